@@ -21,7 +21,9 @@ finding but the last has a test that failed before its fix.
   which disks are missing, since that error comes from a running generation.
 - The wait for an absent holder could have been in `Fetcher`, where the error arises. But peers' requests
   and prefetches go through there, and must not stall. It is where an error would reach the program: at the
-  end of a call, and in the prepare. That leaves out a merge that a holder has to make before the sync.
+  end of a call, and in the prepare. That at first left out a merge that a holder has to make before the
+  sync. Waiting there would keep a writer unanswered for longer than it takes to be accused, so such a
+  merge notes the error, and the prepare raises it.
 - A failed phase is not saved, so a program that catches the error and goes on can't be replayed. Counting
   failures in each step would detect that even under equal names, but would also turn away a replacement
   from a program that simply retries. It is documented instead.

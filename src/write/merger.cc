@@ -124,15 +124,24 @@ Task<> Merger::merge(BlockId block) {
   co_await partial_of(block);
   Partial partial = *take_partial(block);
   co_await log_.replay(block, partial.filled, partial.buffer);
-  if (const IntervalSet gaps = partial.filled.gaps(block_bytes_); !gaps.empty()) {
-    context_.counters.add(Counter::merges_with_base);
-    const Buffer base = co_await present_bytes(block);
-    for (const Interval gap : gaps) {
-      std::memcpy(partial.buffer.data() + gap.begin, base.data() + gap.begin, gap.size());
-    }
-  }
+  if (!partial.filled.covers({0, block_bytes_})) co_await fill_gaps(partial);
   context_.counters.add(Counter::disk_writes);
   co_await store_.stage(block, partial.buffer, checksum(partial.buffer.span()));
+}
+
+/// If the present bytes can't be had, the epoch must not commit. But only the prepare can wait for
+/// a copy that is away: here a writer is waiting, and would accuse this worker. So the gaps keep
+/// what they hold, which no writer reads back, and `finish` reports the error.
+Task<> Merger::fill_gaps(Partial& partial) {
+  context_.counters.add(Counter::merges_with_base);
+  try {
+    const Buffer base = co_await present_bytes(partial.block);
+    for (const Interval gap : partial.filled.gaps(block_bytes_)) {
+      std::memcpy(partial.buffer.data() + gap.begin, base.data() + gap.begin, gap.size());
+    }
+  } catch (const DataUnavailable&) {
+    missing_base_ = std::current_exception();
+  }
 }
 
 /// If this worker is still rebuilding the extent, the committed bytes come from the other holder.
@@ -183,6 +192,7 @@ Task<> Merger::finish() {
     co_await merges.wait(kMaxParallelMerges);
   }
   co_await merges.wait();
+  if (missing_base_) std::rethrow_exception(missing_base_);
 }
 
 Task<> Merger::truncate(BlockId block, uint32_t offset) {

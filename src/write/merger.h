@@ -26,7 +26,8 @@ class Merger {
   /// Answers a writer that reads its own evicted bytes back.
   Task<> fetch_staged(Incoming call, BufferPool& buffers);
 
-  /// Stages all that is still collecting.
+  /// Stages all that is still collecting. Throws DataUnavailable if any merge of the epoch lacked
+  /// its block's present bytes.
   Task<> finish();
   /// After `finish`: zeroes everything from byte `offset` of `block` to the end of its extent.
   Task<> truncate(BlockId block, uint32_t offset);
@@ -48,6 +49,7 @@ class Merger {
   Task<Buffer> acquire_for_partial();
   Task<> merge_in_turn(BlockId block);
   Task<> merge(BlockId block);
+  Task<> fill_gaps(Partial& partial);
   std::optional<BlockId> oldest_logged() const;
   void forget(BlockId block);
   std::optional<Partial> take_partial(BlockId block);
@@ -64,6 +66,7 @@ class Merger {
   absl::flat_hash_map<BlockId, Partials::iterator> index_;
   absl::flat_hash_set<BlockId> busy_;
   Signal turn_ended_;
+  std::exception_ptr missing_base_;
 };
 
 }  // namespace epocharray

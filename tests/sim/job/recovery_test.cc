@@ -242,6 +242,27 @@ TEST(Recovery, ACorruptBlockWaitsForItsOtherCopy) {
   }
 }
 
+Task<> write_most_of_each_block(Client& client) {
+  if (client.standing().rank != 0) co_return;
+  for (uint64_t begin = 0; begin < whole_array(client).end; begin += kBlockBytes) {
+    const Range part{begin + 1, begin + kBlockBytes};
+    co_await client.put(kArray, part);
+  }
+}
+
+TEST(Recovery, AMergeBeforeTheSyncWaitsForTheOtherCopyOfItsBase) {
+  auto counts = with_many_seeds({1, 1, 1}, [](Scenario scenario) {
+    scenario.disk_bytes = 4 << 20;  // The holders' logs of parts overflow.
+    Script script(scenario, {create_and_fill, write_most_of_each_block, read_all});
+    rot_while_a_machine_is_away(script, 15s);
+    auto counts = script.finish();
+    EXPECT_FALSE(script.was_told(ErrorKind::data_unavailable));
+    EXPECT_EQ(counts["exclusions"], 0);
+    return counts;
+  });
+  EXPECT_GT(counts["corrupt_blocks"], 0);
+}
+
 TEST(Recovery, ACorruptBlockWhoseOtherCopyStaysAwayIsReported) {
   auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, read_all, read_all});

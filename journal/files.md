@@ -11,6 +11,19 @@ the one phase that fills it needs nothing new: the commit is the only moment at 
 array has no old blocks to keep, so the long epoch costs no disk. It does cost the whole import after a
 failure. If imports of hours become common, a rename is the thing to add.
 
+## An output that a stale worker can't harm
+
+Every attempt, and every job, used to write `NAME.partial`. Nothing fences a system call, so a worker
+that was paused before its `open` and woke late truncated the file that the others had filled, and the
+job reported success. A check of the lease before the call only narrows the window. Opening without
+`O_TRUNC` would do for two formats, but HDF5 and CFITSIO make their own files, and it would leave an
+earlier job's late write or rename.
+
+Now each attempt draws a name, and the commit says which one counts. The price is that a killed job's
+file is no longer replaced by the next one's, and has to be removed. A worker that removed "all but
+mine" would be the same bug again, so the list is made in the phase that creates the file, and acted on
+only once that has committed. The test preloads a library that holds a thread before the very call.
+
 ## CSV
 
 Everything else reads row r at a known offset. For text, a first phase cuts the files into pieces of

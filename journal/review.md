@@ -13,6 +13,7 @@ finding but the last has a test that failed before its fix.
 | `knn` and `nbody` resumed with another input of the same length, or another time step, and reported success. | `declare_task` |
 | Creating or dropping an array after `leave` made the process exit with 0 on the spot. | `UsageError`, as for a handle that outlives its `Job` |
 | `scratch` between two phases let `EpochAborted` escape, so a lost machine failed the job. | It recovers and tries again |
+| A worker that was paused just before it created an output file truncated it on waking. One of an earlier job could write into the next job's file, or name it half filled. | A new name for each attempt: files.md |
 | With pages larger than blocks, `scratch` would have wiped the frames next to those it gave back. Not reproduced: it takes a kernel with large pages. | Such frames stay mapped |
 
 ## Choices
@@ -47,8 +48,6 @@ under 1% of the job's reads; in the other stages the runs differed more among th
 
 ## Left as it is
 
-- A worker that is paused just before it creates an output file, and wakes while the others fill it,
-  truncates that file. The window is a few system calls wide.
 - `--resume` knows an input by its name and length, and does not notice new contents.
 - The ledger remembers only the last job's launches. A worker that is restarted two jobs late starts a job
   of its own.

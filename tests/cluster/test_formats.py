@@ -297,7 +297,7 @@ def test_a_job_that_is_killed_half_way_leaves_nothing_under_the_name(start, fold
     job.kill()
 
     if command == "export":
-        assert [file.name for file in folder.glob("out.*")] == ["out.csv.partial"]
+        assert [file.name.partition("-")[0] for file in folder.glob("out.*")] == ["out.csv.partial"]
     elif start("export", "x", "out.npy", *STORE).wait() == 0:  # The commit won the race.
         assert_array_equal(np.load(folder / "out.npy"), np.load(folder / "in.npy"))
 

@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 
-#include <filesystem>
-
 #include "base/check.h"
 #include "trees/distribute.h"
 #include "trees/files/dtype.h"
@@ -23,10 +21,6 @@ std::uint64_t row_of(const std::byte* record) {
   return row;
 }
 
-void on_one_worker(Job& job, const std::string& name, const std::function<void()>& work) {
-  job.phase(name, [&](Phase& phase) { phase.for_each(1, [&](std::uint64_t) { work(); }); });
-}
-
 }  // namespace
 
 OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t rows,
@@ -34,30 +28,24 @@ OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t
     : job_(job),
       name_(destination.name),
       format_(destination.is_array ? nullptr : &format_of(name_)),
-      partial_path_(name_ + ".partial"),
       rows_(rows),
       columns_(std::move(columns)) {
   if (format_ == nullptr) return;
-  const Results results = job.phase("create the output", [&](Phase& phase) {
-    phase.for_each(1, [&](std::uint64_t) {
-      const std::vector<Placement> places = format_->create(partial_path_, rows_, columns_);
-      File(partial_path_, O_WRONLY).sync();
-      phase.gather_bytes("places", 0, std::as_bytes(std::span(places)));
-    });
-  });
-  places_ = results.gathered<Placement>("places");
+  partial_.emplace(job, name_,
+                   [&](const std::string& path) { return format_->create(path, rows_, columns_); });
 }
 
 void OutputTable::write(std::uint64_t first_row, std::span<std::byte> rows) const {
   if (format_->encode != nullptr) format_->encode(columns_, rows);
-  const File file(partial_path_, O_WRONLY);
+  const File file(partial_->path(), O_WRONLY);
   const std::uint64_t bytes = row_bytes(columns_);
-  if (places_[0].stride == bytes) return file.write(places_[0].offset + first_row * bytes, rows);
+  const std::vector<Placement>& places = partial_->places();
+  if (places[0].stride == bytes) return file.write(places[0].offset + first_row * bytes, rows);
 
   std::vector<std::byte> values;
   for (std::uint64_t offset = 0, index = 0; index < columns_.size();
        offset += columns_[index++].bytes()) {
-    const auto [start, stride] = places_[index];
+    const auto [start, stride] = places[index];
     if (stride == 0) continue;
     EA_CHECK(stride == columns_[index].bytes());
     values.resize(rows.size() / bytes * stride);
@@ -75,9 +63,9 @@ void OutputTable::fill(const Schedule& schedule, const Produce& produce) const {
             .body = [&](Phase&, std::uint64_t item) { produce(item, sink); }};
   if (format_ != nullptr && format_->write == nullptr) {
     // A phase that is saved is not run again, so its rows must outlive this host.
-    pass.finish = [&](Phase&, int) { File(partial_path_, O_WRONLY).sync(); };
+    pass.finish = [&](Phase&, int) { File(partial_->path(), O_WRONLY).sync(); };
     run_pass(job_, pass);
-    return publish();
+    return partial_->publish();
   }
 
   const RawArray array =
@@ -92,23 +80,14 @@ void OutputTable::fill(const Schedule& schedule, const Produce& produce) const {
   array.drop();
 }
 
-void OutputTable::publish() const {
-  on_one_worker(job_, "name the output", [&] {
-    // An attempt that was aborted may have done it already.
-    if (std::filesystem::exists(partial_path_)) std::filesystem::rename(partial_path_, name_);
-    File(std::filesystem::absolute(name_).parent_path(), O_RDONLY).sync();
-  });
-}
-
 void OutputTable::abandon() const {
-  if (format_ == nullptr) return;
-  on_one_worker(job_, "remove the output", [&] { std::filesystem::remove(partial_path_); });
+  if (partial_) partial_->remove();
 }
 
 void OutputTable::copy_from(const TableReader& table) const {
   if (format_ != nullptr && format_->write != nullptr) {
-    format_->write(job_, table, partial_path_);
-    return publish();
+    format_->write(job_, table, partial_->path());
+    return partial_->publish();
   }
   const std::uint64_t bytes = row_bytes(columns_), step = Layout::ceil_div(kBytesPerWrite, bytes);
   fill(Schedule::even(Layout::ceil_div(rows_, step), 1, kPhases),

@@ -2,7 +2,7 @@
 // file system that they share.
 #pragma once
 
-#include "trees/files/table.h"
+#include "trees/files/partial_file.h"
 #include "trees/point_set.h"
 
 namespace epocharray::trees {
@@ -12,7 +12,7 @@ struct Destination {
   bool is_array = false;  ///< Or else an array of the store, which replaces any of that name.
 };
 
-/// A table that is being written. A file is called PATH.partial until it is whole and durable.
+/// A table that is being written. A file gets its name only when it is whole and durable.
 class OutputTable {
  public:
   /// Collective. Make it before the work, so that a path that can't be written is found out early.
@@ -33,15 +33,13 @@ class OutputTable {
 
   void fill(const Schedule& schedule, const Produce& produce) const;
   void write(std::uint64_t first_row, std::span<std::byte> rows) const;
-  void publish() const;
 
   Job& job_;
   std::string name_;
   const Format* format_;  // Null for an array.
-  std::string partial_path_;
   std::uint64_t rows_;
   Columns columns_;
-  std::vector<Placement> places_;
+  std::optional<PartialFile> partial_;  // None for an array.
 };
 
 /// id, position, velocity and mass: the start of a Point. So a PointSet is written in the order of

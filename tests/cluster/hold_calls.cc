@@ -1,0 +1,60 @@
+// A library to preload into a job, which holds a thread just before a system call on a partial
+// output file. If a file hold.CALL is in the working folder, the first thread to make that call
+// turns it into held.CALL, writes its pid there, and waits until the test removes it.
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdarg>
+#include <filesystem>
+#include <fstream>
+#include <string>
+
+namespace {
+
+namespace fs = std::filesystem;
+
+template <class Function>
+Function* real(const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+void hold(const std::string& call, const std::string& path) {
+  if (path.find(".partial") == std::string::npos) return;
+  const std::string held = "held." + call;
+  if (real<decltype(rename)>("rename")(("hold." + call).c_str(), held.c_str()) != 0) return;
+  std::ofstream(held) << getpid();
+  while (fs::exists(held)) usleep(10'000);
+}
+
+std::string path_of(int descriptor) {
+  std::error_code ignored;
+  return fs::read_symlink("/proc/self/fd/" + std::to_string(descriptor), ignored);
+}
+
+}  // namespace
+
+extern "C" int open(const char* path, int flags, ...) {
+  va_list rest;
+  va_start(rest, flags);
+  const bool has_mode = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
+  const mode_t mode = has_mode ? va_arg(rest, mode_t) : 0;
+  va_end(rest);
+  if (has_mode) hold("create", path);
+  return real<int(const char*, int, ...)>("open")(path, flags, mode);
+}
+
+extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t offset) {
+  if (offset > 0) hold("write", path_of(descriptor));  // At 0 lies a header.
+  return real<decltype(pwrite)>("pwrite")(descriptor, bytes, count, offset);
+}
+
+extern "C" int fsync(int descriptor) {
+  hold("sync", path_of(descriptor));
+  return real<decltype(fsync)>("fsync")(descriptor);
+}
+
+extern "C" int rename(const char* from, const char* to) noexcept {
+  hold("rename", from);
+  return real<decltype(rename)>("rename")(from, to);
+}

@@ -1,0 +1,79 @@
+"""The ledger fences a worker off the store, but not off an output file. It must do no harm there."""
+import os
+import signal
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+from harness import TEST_PROGRAMS, wait_until
+
+CLUSTER = ("--workers", 3, "--cache", "16MiB", "--failure-timeout", 2)
+HOLDING = {"LD_PRELOAD": str(TEST_PROGRAMS / "libhold_calls.so")}
+
+
+class Hold:
+    """Holds the first thread that is about to make a call: see hold_calls.cc."""
+
+    def __init__(self, folder, call):
+        self._held = folder / f"held.{call}"
+        (folder / f"hold.{call}").touch()
+
+    def wait_for_pid(self):
+        return int(wait_until(lambda: self._held.exists() and self._held.read_text(), self._held))
+
+    def release(self):
+        self._held.unlink()
+
+
+def fill_store(start, folder, store, first):
+    rows = np.zeros(200_000, [("a", "<i8"), ("b", "<i8")])
+    rows["a"] = rows["b"] = first + np.arange(len(rows))
+    np.save(folder / "in.npy", rows)
+    start("import", "in.npy", "x", *CLUSTER, "--dir", store).succeeds()
+    return rows
+
+
+def read_back(start, folder, name):
+    start("import", name, "y", *CLUSTER, "--dir", "check").succeeds()
+    start("export", "y", "back.npy", *CLUSTER, "--dir", "check").succeeds()
+    return np.load(folder / "back.npy")
+
+
+@pytest.mark.parametrize("name", ["out.npy", "out.h5", "out.fits", "out.csv"])
+def test_a_creator_that_wakes_when_the_others_have_filled_the_file(start, folder, name):
+    rows = fill_store(start, folder, "store", 1)
+    create, rename = Hold(folder, "create"), Hold(folder, "rename")
+    job = start("export", "x", name, *CLUSTER, "--dir", "store", env=HOLDING)
+    sleeper = create.wait_for_pid()
+    os.kill(sleeper, signal.SIGSTOP)
+    rename.wait_for_pid()
+
+    sync = Hold(folder, "sync")
+    create.release()
+    os.kill(sleeper, signal.SIGCONT)
+    assert sync.wait_for_pid() == sleeper
+    sync.release()
+    rename.release()
+    job.succeeds()
+    assert_array_equal(read_back(start, folder, name), rows)
+
+
+@pytest.mark.parametrize("call", ["write", "rename"])
+def test_a_worker_of_an_earlier_job_that_wakes_during_the_next(start, folder, call):
+    fill_store(start, folder, "old", 1)
+    rows = fill_store(start, folder, "new", 1_000_000)
+    late = Hold(folder, call)
+    old = start("export", "x", "out.npy", *CLUSTER, "--dir", "old", env=HOLDING)
+    late.wait_for_pid()
+
+    last_call = Hold(folder, "rename" if call == "write" else "write")
+    new = start("export", "x", "out.npy", *CLUSTER, "--dir", "new", env=HOLDING)
+    last_call.wait_for_pid()
+    late.release()
+    assert old.wait() != 0 and "No such file" in old.stderr
+    assert not (folder / "out.npy").exists()
+    last_call.release()
+    new.succeeds()
+    assert [file.name for file in folder.glob("out.*")] == ["out.npy"]
+    assert_array_equal(np.load(folder / "out.npy"), rows)

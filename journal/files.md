@@ -24,6 +24,23 @@ file is no longer replaced by the next one's, and has to be removed. A worker th
 mine" would be the same bug again, so the list is made in the phase that creates the file, and acted on
 only once that has committed. The test preloads a library that holds a thread before the very call.
 
+## Knowing an input again
+
+`--resume` went by an input's name and length, and so reported success over new contents. Worse, a file
+that was replaced between two phases of a load gave points from both versions.
+
+| Known by | Why not, or why |
+|---|---|
+| A digest of everything | Exact, but every resume and every restarted worker would read terabytes again. |
+| A digest of a sample | It misses the likeliest change, a few corrected rows. |
+| Length and mtime | `cp -p`, `rsync -t` and `touch -r` set the mtime at will. |
+| **Length, mtime and ctime** | No program can set the ctime. The price is a needless refusal after `chmod` or a fresh copy. |
+
+A phase saves that stamp before the file is opened, and every worker compares it when it replays, and after
+its last read in each phase. So a phase that read another version can't commit, abort or no abort. Hosts
+that hold a copy each see other times: all their stamps are saved, and a digest of 16 pages must agree
+between them. That digest also stands in, weakly, where a file system's clock is coarse.
+
 ## CSV
 
 Everything else reads row r at a known offset. For text, a first phase cuts the files into pieces of

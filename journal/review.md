@@ -48,6 +48,7 @@ under 1% of the job's reads; in the other stages the runs differed more among th
 
 ## Left as it is
 
-- `--resume` knows an input by its name and length, and does not notice new contents.
+- `--resume` knew an input by its name and length, and did not notice new contents. That has since been
+  mended: see [files.md](files.md#knowing-an-input-again).
 - The ledger remembers only the last job's launches. A worker that is restarted two jobs late starts a job
   of its own.

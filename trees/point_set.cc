@@ -84,15 +84,15 @@ void write_item(Phase& phase, const PointSet& set, std::uint64_t item, const Poi
 }
 
 PointSet load_points(Job& job, const std::string& name, std::uint64_t count,
-                     const PointSource& source, const std::string& origin) {
+                     const PointSource& source, const PointOrigin& origin) {
   const Layout layout = plan_layout(job, name, count);
   const PointSet set = make_point_set(job, name, layout, fresh_array<Point>(job, name, count));
   const PassResults results = run_pass(
-      job,
-      {.name = "load " + name,
-       .schedule = Schedule::even(layout.items(), layout.lanes, kLoadPhases),
-       .body = [&](Phase& phase, std::uint64_t item) { write_item(phase, set, item, source); }});
-  throw_if_unusable(results, origin, [&] { set.drop(); });
+      job, {.name = "load " + name,
+            .schedule = Schedule::even(layout.items(), layout.lanes, kLoadPhases),
+            .body = [&](Phase& phase, std::uint64_t item) { write_item(phase, set, item, source); },
+            .finish = [&](Phase&, int) { origin.check_unchanged(); }});
+  throw_if_unusable(results, origin.name, [&] { set.drop(); });
   return set;
 }
 

@@ -25,10 +25,16 @@ struct PointSet {
 /// Fills in the points from index `first` on. Called from many threads, and again after an abort.
 using PointSource = std::function<void(std::uint64_t first, std::span<Point> points)>;
 
+struct PointOrigin {
+  std::string name = "the input";  ///< For messages.
+  /// Throws if the source has changed. Each worker calls it after its last read of a phase.
+  std::function<void()> check_unchanged = [] {};
+};
+
 /// Loads points into a new array of that name, in the source's order. If a coordinate is not
 /// usable, it drops the array again and throws UnusableRow with `origin` and the first such row.
 PointSet load_points(Job& job, const std::string& name, std::uint64_t count,
-                     const PointSource& source, const std::string& origin = "the input");
+                     const PointSource& source, const PointOrigin& origin = {});
 
 class UnusableRow : public UsageError {
  public:

@@ -3,6 +3,7 @@
 
 #include "launch/launcher_link.h"
 #include "trees/files/combine.h"
+#include "trees/files/dtype.h"
 #include "trees/files/input.h"
 #include "trees/files/output.h"
 #include "trees/generate.h"
@@ -29,6 +30,8 @@ class GeneratedTable : public TableReader {
  public:
   explicit GeneratedTable(const Options& options)
       : generator_(parse_distribution(options.distribution), options.count, options.seed) {
+    origin =
+        fmt::format("{} {} points of seed {}", options.count, options.distribution, options.seed);
     rows = options.count;
     columns = point_columns();
   }
@@ -45,6 +48,8 @@ class GeneratedTable : public TableReader {
 };
 
 int to_file(Job& job, const TableReader& table, const std::string& path) {
+  declare_task(job, fmt::format("a copy of {} as {} into '{}'", table.origin,
+                                record_type_of(table.columns), path));
   OutputTable(job, {path}, table.rows, table.columns).copy_from(table);
   report_result(fmt::format("wrote {} rows to {}", table.rows, path));
   return 0;

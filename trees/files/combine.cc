@@ -14,11 +14,13 @@ namespace {
 class Concatenation : public TableReader {
  public:
   Concatenation(std::vector<std::string> paths, OpenOne open, std::size_t open_files)
-      : paths_(std::move(paths)), open_(std::move(open)), files_(open_files) {
+      : paths_(std::move(paths)), open_(std::move(open)), opened_(open_files) {
     for (const std::string& path : paths_) {
       const auto file = open_(path);
       pieces_.add(file ? file->rows : 0);
-      if (file) adopt_columns(*file);
+      if (!file) continue;
+      adopt_columns(*file);
+      files.insert(file->files.begin(), file->files.end());
     }
     if (columns.empty()) throw UsageError(paths_[0] + ": none of these files has that part");
     origin += fmt::format(" and {} more files", paths_.size() - 1);
@@ -29,7 +31,7 @@ class Concatenation : public TableReader {
             std::span<std::byte> into) const override {
     pieces_.read(first_row, row_bytes(columns), into,
                  [&](std::size_t piece, std::uint64_t first, std::span<std::byte> part) {
-                   files_.get(piece, [&] { return reopen(piece); })->read(wanted, first, part);
+                   opened_.get(piece, [&] { return reopen(piece); })->read(wanted, first, part);
                  });
   }
 
@@ -56,7 +58,7 @@ class Concatenation : public TableReader {
   std::vector<std::string> paths_;
   OpenOne open_;
   Pieces pieces_;
-  mutable Recent<TableReader> files_;
+  mutable Recent<TableReader> opened_;
 };
 
 class Selection : public TableReader {
@@ -91,6 +93,8 @@ class Selection : public TableReader {
       }
     }
   }
+
+  void check_unchanged() const override { whole_->check_unchanged(); }
 
  private:
   static constexpr std::uint64_t kBytesPerRead = 1 << 20;

@@ -1,7 +1,6 @@
 #include "trees/files/file.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <system_error>
@@ -22,10 +21,10 @@ void File::check(bool succeeded) const {
   if (!succeeded) throw UsageError(path_ + ": " + std::generic_category().message(error));
 }
 
-std::uint64_t File::size() const {
+struct stat File::status() const {
   struct stat status {};
   check(::fstat(descriptor_, &status) == 0);
-  return status.st_size;
+  return status;
 }
 
 void File::resize(std::uint64_t bytes) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <cstdint>
 #include <span>
 #include <string>
@@ -17,7 +19,8 @@ class File {
   ~File();
 
   const std::string& path() const { return path_; }
-  std::uint64_t size() const;
+  struct stat status() const;
+  std::uint64_t size() const { return status().st_size; }
   void resize(std::uint64_t bytes) const;
   void read(std::uint64_t offset, std::span<std::byte> into) const;
   void write(std::uint64_t offset, std::span<const std::byte> from) const;

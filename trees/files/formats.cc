@@ -8,6 +8,7 @@
 #include "trees/files/csv.h"
 #include "trees/files/fits.h"
 #include "trees/files/hdf5.h"
+#include "trees/files/input_stamp.h"
 #include "trees/files/npy.h"
 
 namespace epocharray::trees {
@@ -40,6 +41,28 @@ std::vector<std::string> expand(const std::string& pattern) {
   });
   return paths;
 }
+
+class StampedTable : public TableReader {
+ public:
+  /// The files that are named are stamped first, since opening them may save what it finds.
+  StampedTable(Job& job, const Format& format, const Location& location)
+      : stamps_{InputStamp(job, location.paths)}, table_(format.open(job, location)) {
+    TableReader::operator=(*table_);
+    std::set<std::string> others = files;
+    for (const std::string& path : location.paths) others.erase(path);
+    if (!others.empty()) stamps_.emplace_back(job, std::vector(others.begin(), others.end()));
+  }
+
+  void read(const Wanted& wanted, std::uint64_t first_row,
+            std::span<std::byte> into) const override {
+    table_->read(wanted, first_row, into);
+  }
+  void check_unchanged() const override { std::ranges::for_each(stamps_, &InputStamp::check); }
+
+ private:
+  std::vector<InputStamp> stamps_;
+  std::shared_ptr<const TableReader> table_;
+};
 
 }  // namespace
 
@@ -91,7 +114,7 @@ std::shared_ptr<const TableReader> open_file(Job& job, const std::string& path_a
   const std::string path = path_and_part.substr(0, colon);
   const std::string part = colon == std::string::npos ? "" : path_and_part.substr(colon + 1);
   const Format& format = format_of(path);
-  return format.open(job, {expand(path), part});
+  return std::make_shared<StampedTable>(job, format, Location{expand(path), part});
 }
 
 }  // namespace epocharray::trees

@@ -18,20 +18,33 @@ std::vector<hsize_t> shape_of(hid_t dataset) {
   return shape;
 }
 
-/// The library would read a virtual dataset's missing file as zeros.
-void check_sources(hid_t creation, const std::string& path, const std::string& origin) {
+/// For the library's functions that return a name's length, and fill a buffer if they get one.
+std::string name_from(auto get) {
+  std::string name(std::max<ssize_t>(0, get(nullptr, 0)), 0);
+  get(name.data(), name.size() + 1);
+  return name;
+}
+
+/// Throws if a virtual dataset's source is missing, which the library would read as zeros.
+std::vector<std::string> files_of(hid_t dataset, const std::string& origin) {
+  const std::filesystem::path own = name_from(std::bind_front(H5Fget_name, dataset));
+  std::vector<std::string> files{own};
+  const Handle creation(H5Dget_create_plist(dataset), origin);
   std::size_t count = 0;
-  H5Pget_virtual_count(creation, &count);
+  if (H5Pget_layout(*creation) == H5D_VIRTUAL) H5Pget_virtual_count(*creation, &count);
   for (std::size_t index = 0; index < count; ++index) {
-    std::string name(std::max<ssize_t>(0, H5Pget_virtual_filename(creation, index, nullptr, 0)), 0);
-    H5Pget_virtual_filename(creation, index, name.data(), name.size() + 1);
-    const std::filesystem::path source(name), folder = std::filesystem::path(path).parent_path();
+    const std::string name = name_from(std::bind_front(H5Pget_virtual_filename, *creation, index));
     const bool is_pattern = name.find('%') != std::string::npos;
-    if (name != "." && !is_pattern && !exists(source) && !exists(folder / source) &&
-        !exists(folder / source.filename())) {
+    if (name == "." || is_pattern) continue;
+    const std::filesystem::path source(name), folder = own.parent_path();
+    const std::array places{folder / source, folder / source.filename(), source};
+    const auto found = std::ranges::find_if(places, [](const auto& at) { return exists(at); });
+    if (found == places.end()) {
       throw UsageError(fmt::format("{}: a part of it is in {}, which is missing", origin, name));
     }
+    files.push_back(*found);
   }
+  return files;
 }
 
 /// A chunk that does not fit in the cache is inflated again for every read that touches it. So the
@@ -47,13 +60,11 @@ std::size_t chunk_cache_bytes(hid_t dataset, hid_t creation) {
       std::clamp<double>(bytes, kMinChunkCacheBytes, kMaxChunkCacheBytes));
 }
 
-Handle open_dataset(hid_t file, const std::string& path, const std::string& name,
-                    const std::string& origin) {
+Handle open_dataset(hid_t file, const std::string& name, const std::string& origin) {
   const Handle access(H5Pcreate(H5P_DATASET_ACCESS));
   {
     const Handle dataset(H5Dopen2(file, name.c_str(), H5P_DEFAULT), origin);
     const Handle creation(H5Dget_create_plist(*dataset), origin);
-    if (H5Pget_layout(*creation) == H5D_VIRTUAL) check_sources(*creation, path, origin);
     if (const std::size_t bytes = chunk_cache_bytes(*dataset, *creation)) {
       H5Pset_chunk_cache(*access, kChunkSlots, bytes, H5D_CHUNK_CACHE_W0_DEFAULT);
     }
@@ -65,7 +76,8 @@ Handle open_dataset(hid_t file, const std::string& path, const std::string& name
 
 Dataset::Dataset(hid_t file, const std::string& path, const std::string& name)
     : origin_(path + ":" + name),
-      dataset_(open_dataset(file, path, name, origin_)),
+      dataset_(open_dataset(file, name, origin_)),
+      files_(files_of(*dataset_, origin_)),
       shape_(shape_of(*dataset_)) {
   if (shape_.empty()) return;
   const Handle type(H5Dget_type(*dataset_), origin_);

@@ -14,6 +14,8 @@ class Dataset {
   /// One without a name, or one for each member of a compound; none if it can't be read as rows.
   const Columns& columns() const { return columns_; }
   const std::vector<std::string>& left_out() const { return left_out_; }
+  /// Its own, which a link may have led to, and those that it takes values from.
+  const std::vector<std::string>& files() const { return files_; }
 
   void read(std::uint64_t first_row, std::span<std::byte> into) const;
 
@@ -22,6 +24,7 @@ class Dataset {
 
   std::string origin_;
   Handle dataset_;
+  std::vector<std::string> files_;
   std::vector<hsize_t> shape_;
   Columns columns_;
   std::vector<std::string> left_out_;

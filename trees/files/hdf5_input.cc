@@ -127,6 +127,7 @@ class Hdf5Reader : public TableReader {
       columns.push_back({qualified(column.name), column.type, column.shape});
     }
     for (const std::string& member : dataset.left_out()) left_out.push_back(qualified(member));
+    files.insert(dataset.files().begin(), dataset.files().end());
     datasets_.push_back(std::move(dataset));
   }
 

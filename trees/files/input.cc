@@ -75,6 +75,7 @@ RawArray import_table(Job& job, const std::string& name,
   std::optional<PointDecoder> decoder;
   if (check && PointDecoder::holds_points(table->columns)) decoder.emplace(table);
   const ArrayInfo info = array_for(job, name, table->rows, table->columns);
+  declare_task(job, fmt::format("an import of {} as {}", table->origin, info.type));
 
   // One phase creates the array and fills it, so that the commit is what makes it all or nothing.
   const Results results = job.phase("import " + name, [&](Phase& phase) {
@@ -82,6 +83,7 @@ RawArray import_table(Job& job, const std::string& name,
     phase.for_each(phase.large_chunks(array), [&](Range chunk) {
       copy_chunk(phase, *table, decoder ? &*decoder : nullptr, array, chunk);
     });
+    table->check_unchanged();
   });
   throw_if_unusable({{results}}, table->origin, [&] { job.open(name).drop(); });
   return job.open(name);

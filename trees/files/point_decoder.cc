@@ -161,7 +161,7 @@ void PointDecoder::decode(std::uint64_t first_row, std::span<const std::byte> ro
 
 PointSet load_points(Job& job, const std::string& name, const PointDecoder& decoder) try {
   return load_points(job, name, decoder.table().rows,
-                     std::bind_front(&PointDecoder::read, &decoder), decoder.table().origin);
+                     std::bind_front(&PointDecoder::read, &decoder), decoder.origin());
 } catch (const UnusableRow& error) {
   if (!decoder.has_sky_coordinates()) throw;
   throw UnusableRow(

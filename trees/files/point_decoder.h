@@ -27,6 +27,9 @@ class PointDecoder {
                         Motion motion = Motion::ignored);
 
   const TableReader& table() const { return *table_; }
+  PointOrigin origin() const {
+    return {table_->origin, [table = table_] { table->check_unchanged(); }};
+  }
   bool has_sky_coordinates() const { return !sky_.empty(); }
   /// Whether the points are directions, and so on the unit sphere.
   bool is_on_sky() const { return sky_.size() == 2; }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -45,6 +46,10 @@ class TableReader {
     read(Wanted(columns.size(), true), first_row, into);
   }
 
+  /// Throws UsageError if its files have changed since the run first opened them. Every worker
+  /// calls it after its last read of a phase, so that no commit holds rows of another version.
+  virtual void check_unchanged() const {}
+
   std::string origin;  ///< For messages.
   std::uint64_t rows = 0;
   Columns columns;
@@ -52,6 +57,8 @@ class TableReader {
   std::vector<std::string> left_out;
   /// For a column whose type was inferred to be text: where its first value is that is no number.
   std::map<std::string, std::string> first_text;
+  /// Where the rows lie, for a format in which one file can point to others.
+  std::set<std::string> files;
 };
 
 /// "snap.hdf5:PartType1", taken apart. The rows of several files follow one another.
@@ -96,6 +103,7 @@ const Format* find_format(std::string_view path);
 const Format& format_of(const std::string& path);
 
 /// Collective. Opens "PATH" or "PATH:PART". Wildcards in the path make one table of many files.
+/// Throws UsageError if the run that this one continues saw the files otherwise.
 std::shared_ptr<const TableReader> open_file(Job& job, const std::string& path_and_part);
 
 }  // namespace epocharray::trees

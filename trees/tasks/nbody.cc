@@ -18,7 +18,7 @@ PointSet load_bodies(Job& job, const PointDecoder& input) {
     }
   };
   try {
-    return load_points(job, "_nbody.points", input.table().rows, read, input.table().origin);
+    return load_points(job, "_nbody.points", input.table().rows, read, input.origin());
   } catch (const UnusableRow& error) {
     throw UnusableRow(fmt::format("{}; or a velocity or mass that is not finite, or a mass below 0",
                                   error.what()));

@@ -100,7 +100,6 @@ log entries for followers, and has no option for that: a reason to keep the reco
 
 - A launcher with an empty folder joins any job that goes on running on its hosts, with its port and
   secret: that is how a host is added. Two jobs at once need two values of `--port`.
-- A member whose folder is a copy stays down ([promise-check.md](promise-check.md)). One that was
-  rolled back in place, by a snapshot of its volume, can't be told from one that crashed.
+- What keeps an old member from voting is in [old-disks.md](old-disks.md).
 - One of the first eight hosts must be up to found a ledger; with the site's etcd, the very first.
 - We never compact the site's etcd, since that would cut its other users' history too.

@@ -43,7 +43,8 @@ runs, and all were in the launchers, which the simulator doesn't run.
    which A did not return. Waiting for all members after every restart would be safe, but then that
    power loss needs an operator. Instead a member now notes the inode and birth time of its folder,
    which no copy shares. A copy stays down until the keeper replaces it, unless all voters answer and
-   most are copies: that is a store that was moved. A volume rolled back in place is still not seen.
+   most are copies: that is a store that was moved. For a volume rolled back in place, see
+   [old-disks.md](old-disks.md).
 2. **Three machines committed with a ledger of two.** A host whose disk hung just as it was made a
    learner was barred for five minutes, and with no spare left, commits stopped waiting for slack. The
    host came back; the next cut ended one job, and the next wipe lost another's ledger for good. Now

@@ -78,4 +78,14 @@ void make_private_folder(const fs::path& folder) {
   sync_folder(parent);
 }
 
+std::string identity_of(const fs::path& path) {
+  struct statx status {};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
+    throw_errno("examine", path);
+  }
+  if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
+  return fmt::format("inode {}, born {}.{:09}\n", status.stx_ino, status.stx_btime.tv_sec,
+                     status.stx_btime.tv_nsec);
+}
+
 }  // namespace epocharray

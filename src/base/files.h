@@ -50,4 +50,7 @@ void sync_folder(const std::filesystem::path& folder);
 /// Durably makes whatever is missing of the path, closed to other users.
 void make_private_folder(const std::filesystem::path& folder);
 
+/// What no copy of a file or folder shares with it. Inode numbers alone are reused.
+std::string identity_of(const std::filesystem::path& path);
+
 }  // namespace epocharray

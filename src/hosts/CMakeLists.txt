@@ -1,4 +1,13 @@
+set(generated ${PROJECT_BINARY_DIR}/generated)
+add_custom_command(
+  OUTPUT ${generated}/hosts/etcd_log.pb.cc ${generated}/hosts/etcd_log.pb.h
+  COMMAND ${CMAKE_COMMAND} -E make_directory ${generated}
+  COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/src --cpp_out=${generated} hosts/etcd_log.proto
+  DEPENDS etcd_log.proto)
+
 ea_library(hosts
-  SOURCES elders.cc etcd_process.cc host_launcher.cc host_list.cc inventory.cc job_status.cc
-          keeper.cc ledger_tie.cc mending.cc
-  DEPENDS ea_launch ea_ledger ${CMAKE_DL_LIBS})
+  SOURCES comeback.cc elders.cc etcd_log.cc etcd_process.cc host_launcher.cc host_list.cc
+          inventory.cc job_status.cc keeper.cc ledger_tie.cc log_mark.cc mending.cc
+          ${generated}/hosts/etcd_log.pb.cc
+  DEPENDS ea_launch ea_ledger protobuf::libprotobuf-lite ${CMAKE_DL_LIBS})
+target_include_directories(ea_hosts SYSTEM PRIVATE ${generated})

@@ -1,8 +1,6 @@
 #include "hosts/etcd_process.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <boost/algorithm/string.hpp>
@@ -17,6 +15,10 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr Duration kRestartDelay = 1s;
+/// If the launcher is killed, a snapshot from so shortly before would pass for current.
+constexpr Duration kMarkPeriod = 20ms;
+constexpr Duration kShortRun = 5s;
+constexpr int kShortRunsToFail = 3;
 
 /// Beside this program, where `make dist` puts it, or else in PATH.
 fs::path find_etcd() {
@@ -35,17 +37,6 @@ std::string listening_url(Url url) {
   return url.text();
 }
 
-/// What no copy of a folder shares with it. Inode numbers alone are reused.
-std::string identity_of(const fs::path& folder) {
-  struct statx status {};
-  if (statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
-    throw_errno("examine", folder);
-  }
-  if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
-  return fmt::format("inode {}, born {}.{:09}\n", status.stx_ino, status.stx_btime.tv_sec,
-                     status.stx_btime.tv_nsec);
-}
-
 /// The lines in which etcd says why it stops.
 bool is_last_word(std::string_view line) {
   return line.starts_with("panic:") || boost::contains(line, " C | ") ||
@@ -60,16 +51,50 @@ EtcdProcess::EtcdProcess(RealLoop& loop, const HostList& hosts, const std::strin
       hosts_(hosts),
       credentials_(derive_credentials(secret, hosts.self)),
       folder_(folder),
-      program_(find_etcd()) {
-  if (!fs::exists(folder_ / "member/wal")) return;
-  const std::optional<std::string> origin = read_file(origin_file());
-  holds_copy_ = origin && *origin != identity_of(folder_);
-  if (!holds_copy_) running_.spawn(keep_running({}));
+      program_(find_etcd()),
+      mark_(folder) {
+  if (fs::exists(log_folder()) && !hold_if_in_doubt()) release();
 }
 
-void EtcdProcess::trust_copy() {
-  holds_copy_ = false;
+EtcdProcess::~EtcdProcess() {
+  running_.clear();
+  mark_log();
+}
+
+bool EtcdProcess::hold_if_in_doubt() {
+  const std::optional<std::string> origin = read_file(origin_file());
+  if (!origin || !fs::exists(log_folder())) return false;
+  log_end_ = EtcdLog(log_folder()).find_end();
+  const std::optional<LogMark::Written> marked = mark_.read();
+  const bool is_old = *origin != identity_of(folder_) || (marked && log_end_.written < *marked);
+  is_held_ = is_old || !marked;
+  if (is_held_) was_old_ = is_old;
+  return is_held_;
+}
+
+void EtcdProcess::release() {
+  is_held_ = false;
   running_.spawn(keep_running({}));
+}
+
+MemberState EtcdProcess::state() const {
+  if (is_held_) return MemberState::held;
+  const bool keeps_failing =
+      short_runs_ >= kShortRunsToFail && loop_.now() < started_at_ + kShortRun;
+  return is_member() && !keeps_failing ? MemberState::running : MemberState::none;
+}
+
+void EtcdProcess::mark_log() {
+  if (!log_) return;
+  const LogEnd end = log_->find_end();
+  if (std::exchange(log_end_, end).written != end.written) mark_.write(end.written);
+}
+
+Task<> EtcdProcess::keep_marking_log() {
+  for (;;) {
+    mark_log();
+    co_await sleep(loop_, kMarkPeriod);
+  }
 }
 
 void EtcdProcess::found(uint64_t ledger) {
@@ -93,28 +118,34 @@ void EtcdProcess::join(const std::vector<EtcdMember>& members) {
 
 void EtcdProcess::retire() {
   running_.clear();
-  holds_copy_ = false;
+  is_held_ = false;
+  log_.reset();
+  mark_.erase();
+  short_runs_ = 0;
   fs::remove_all(folder_);
 }
 
 Task<> EtcdProcess::keep_running(std::vector<std::string> first_start) {
   for (bool announced = false;; announced = true) {
     std::string ending;
+    started_at_ = loop_.now();
     try {
       ending = co_await run_once(first_start);
     } catch (const std::exception& error) {
       ending = fmt::format("can't start: {}", error.what());
     }
     if (!announced) announce("this host's member of the ledger " + ending);
+    short_runs_ = loop_.now() < started_at_ + kShortRun ? short_runs_ + 1 : 0;
     co_await sleep(loop_, kRestartDelay);
     // Should its data vanish from now on, it must not come back under the same id, having
     // forgotten its votes. It stays down until the keeper replaces it.
-    if (fs::exists(folder_ / "member/wal")) first_start.clear();
+    if (fs::exists(log_folder())) first_start.clear();
+    if (hold_if_in_doubt()) co_return;
   }
 }
 
 Task<std::string> EtcdProcess::run_once(const std::vector<std::string>& first_start) {
-  if (first_start.empty() && !fs::exists(folder_ / "member/wal")) co_return "has lost its data";
+  if (first_start.empty() && !fs::exists(log_folder())) co_return "has lost its data";
   write_credentials();
   const std::string identity = identity_of(folder_);
   if (read_file(origin_file()) != identity) {
@@ -126,8 +157,14 @@ Task<std::string> EtcdProcess::run_once(const std::vector<std::string>& first_st
   };
   Process::Plan plan{.command = command(), .outputs = {keep_last_word, keep_last_word}};
   plan.command.insert(plan.command.end(), first_start.begin(), first_start.end());
+  log_.emplace(log_folder());
+  log_end_ = {};
+  Scope marking;
+  marking.spawn(keep_marking_log());
   Process process(loop_, std::move(plan));
   const Exit exit = co_await process.wait();
+  mark_log();
+  log_.reset();
   co_return exit.describe() + last_word;
 }
 

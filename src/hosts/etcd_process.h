@@ -1,7 +1,8 @@
 // This host's member of the launchers' own etcd, if it has one.
 #pragma once
 
-#include "hosts/host_list.h"
+#include "hosts/inventory.h"
+#include "hosts/log_mark.h"
 #include "launch/process.h"
 #include "ledger/bulletin.h"
 
@@ -10,17 +11,22 @@ namespace epocharray {
 /// Restarts the member whenever it dies, and kills it when destroyed. Use it on the loop.
 class EtcdProcess {
  public:
-  /// Goes on with the member whose data is in `folder`, if any, unless that is a copy. Throws
-  /// UsageError if there is no etcd program.
+  /// Goes on with the member whose data is in `folder`, if any, or holds it back. Throws UsageError
+  /// if there is no etcd program.
   EtcdProcess(RealLoop& loop, const HostList& hosts, const std::string& secret,
               const std::filesystem::path& folder);
+  ~EtcdProcess();
 
   bool is_member() const { return !running_.empty(); }
-  /// The data here was copied from somewhere, such as a backup. Its member may have forgotten votes
-  /// and commits that it acknowledged, so it stays down.
-  bool holds_copy() const { return holds_copy_; }
-  /// Starts it all the same.
-  void trust_copy();
+  /// There is a member here, but it stays down, as it may have forgotten votes and commits.
+  bool is_held() const { return is_held_; }
+  /// Starts it all the same. comeback.h says when that is safe.
+  void release();
+  /// Whether its data was found to be a copy or to have been put back, and is not just in doubt.
+  bool was_old() const { return was_old_; }
+  MemberState state() const;
+  /// Of a held member.
+  LogEnd log_end() const { return log_end_; }
   /// Names the folder in which the data was written. Without it, the data is trusted.
   std::filesystem::path origin_file() const { return folder_ / "origin"; }
 
@@ -31,6 +37,11 @@ class EtcdProcess {
   void retire();
 
  private:
+  std::filesystem::path log_folder() const { return folder_ / "member/wal"; }
+  /// Holds the member unless its data is known to be as it was left. Returns whether it did.
+  bool hold_if_in_doubt();
+  void mark_log();
+  Task<> keep_marking_log();
   Task<> keep_running(std::vector<std::string> first_start);
   Task<std::string> run_once(const std::vector<std::string>& first_start);
   std::vector<std::string> command() const;
@@ -41,7 +52,14 @@ class EtcdProcess {
   const Credentials credentials_;
   const std::filesystem::path folder_;
   const std::filesystem::path program_;
-  bool holds_copy_ = false;
+  bool is_held_ = false;
+  bool was_old_ = false;
+  LogMark mark_;
+  /// While etcd runs.
+  std::optional<EtcdLog> log_;
+  LogEnd log_end_;
+  Time started_at_{};
+  int short_runs_ = 0;  // In a row.
   Scope running_;
 };
 

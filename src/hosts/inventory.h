@@ -9,6 +9,12 @@
 
 namespace epocharray {
 
+enum class MemberState {
+  none,  ///< Or one that keeps failing.
+  held,  ///< See comeback.h.
+  running
+};
+
 struct Inventory {
   std::string host;
   /// The ledger that it follows, or 0.
@@ -21,8 +27,11 @@ struct Inventory {
   bool undecided = false;
   /// Its folder holds workers' data.
   bool has_data = false;
-  /// It started with a copy of a member of the ledger, which may be old.
-  bool had_copy = false;
+  /// Its member of the ledger, and while that is held, the term and index at which its log ends.
+  MemberState member = MemberState::none;
+  std::pair<uint64_t, uint64_t> last_entry;
+  /// It found that member's folder to be a copy, or to have been put back.
+  bool had_old_member = false;
   /// The client URLs of that ledger's members, as last seen.
   std::vector<std::string> endpoints;
   /// Its workers are running, or are yet to start.
@@ -36,7 +45,8 @@ struct Inventory {
   Time heard_at{};
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inventory, host, ledger, adopted, founding, undecided, has_data,
-                                   had_copy, endpoints, busy, job_is_over, age_ms, workers_age_ms)
+                                   member, last_entry, had_old_member, endpoints, busy, job_is_over,
+                                   age_ms, workers_age_ms)
 
 /// Asks other launchers. Use it on the loop.
 class Surveyor {

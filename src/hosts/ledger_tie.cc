@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "epocharray/errors.hpp"
+#include "hosts/comeback.h"
 #include "launch/secret.h"
 
 namespace epocharray {
@@ -35,6 +36,7 @@ constexpr Duration kPollInHaste = 50ms;
 constexpr Duration kKeeperRound = 200ms;
 constexpr Duration kHostNamesHoldFor = 2s;
 constexpr std::string_view kHostPrefix = "epocharray/hosts/";
+constexpr std::string_view kComebackKey = "epocharray/comeback";
 
 LedgerMemory read_memory(const fs::path& file) {
   const std::optional<std::string> text = read_file(file);
@@ -72,10 +74,6 @@ LedgerTie::LedgerTie(RealLoop& loop, const HostList& hosts, const Settings& sett
                                  folder.string(), at_site ? "without" : "with"));
   }
   if (!at_site) etcd_.emplace(loop, hosts, settings.secret, folder / "etcd");
-  if (etcd_ && etcd_->holds_copy()) {
-    for (const std::string& url : memory_.endpoints)
-      voters_of_copy_.push_back(Url::parse(url).host);
-  }
   background_.spawn(follow());
   if (etcd_) background_.spawn(keep());
 }
@@ -108,7 +106,9 @@ Inventory LedgerTie::inventory() const {
           .founding = founding_,
           .undecided = !memory_.adopted && !elders_.empty(),
           .has_data = has_data_,
-          .had_copy = !voters_of_copy_.empty(),
+          .member = etcd_ ? etcd_->state() : MemberState::none,
+          .last_entry = (etcd_ ? etcd_->log_end() : LogEnd()).entry,
+          .had_old_member = etcd_ && etcd_->was_old(),
           .endpoints = memory_.endpoints};
 }
 
@@ -126,8 +126,9 @@ bool LedgerTie::awaits_verdict() const {
 Task<> LedgerTie::follow() {
   while (etcd_ || !usable_ || awaits_verdict()) {
     try {
+      if (is_held() && voters_when_held_.empty()) note_voters();
       if (!memory_.adopted || !in_touch_ || awaits_verdict()) co_await look_around();
-      if (etcd_ && etcd_->holds_copy() && !last_contact_) co_await consider_trusting_copy();
+      if (is_held() && !in_touch_) co_await consider_comeback();
       in_touch_ = false;
       if (!etcd_) usable_ = memory_.adopted;
       if (!memory_.endpoints.empty()) co_await consult();
@@ -280,21 +281,36 @@ void LedgerTie::consider_founding(const std::string& founder) {
   }
 }
 
-Task<> LedgerTie::consider_trusting_copy() {
-  // A lone copy is replaced by the keeper. If most are copies, the store was moved or restored as a
-  // whole; but a voter that doesn't answer could know of later commits than any of them.
-  const std::vector<Inventory> answers = co_await surveyor_.survey(voters_of_copy_);
-  const size_t copies = std::ranges::count_if(answers, &Inventory::had_copy);
-  if (answers.size() == voters_of_copy_.size() && 2 * copies > answers.size()) etcd_->trust_copy();
+void LedgerTie::note_voters() {
+  voters_when_held_ = {hosts_.self};
+  for (const std::string& url : memory_.endpoints) voters_when_held_.insert(Url::parse(url).host);
+}
+
+Task<> LedgerTie::consider_comeback() {
+  const std::vector<std::string> voters(voters_when_held_.begin(), voters_when_held_.end());
+  std::vector<Inventory> answers = co_await surveyor_.survey(voters);
+  if (answers.size() < voters.size()) co_return;
+  for (Inventory& answer : answers) {
+    if (answer.ledger != memory_.ledger) answer = {.host = answer.host};
+  }
+  if (is_turn_of(hosts_.self, answers)) etcd_->release();
+}
+
+Task<> LedgerTie::come_back_after_a_write() {
+  const Json request = etcd::put(kComebackKey, hosts_.self);
+  const Json reply = co_await client_.call("kv/put", request);
+  if (etcd::number_at(reply.at("header"), "cluster_id") == cluster_id_) etcd_->release();
 }
 
 Task<> LedgerTie::consult() {
   client_.set_endpoints(memory_.endpoints);
   trouble_ =
       fmt::format("most of its members must be up, of {}", fmt::join(memory_.endpoints, ", "));
-  if (etcd_->holds_copy()) {
-    trouble_ += fmt::format("; this host's is a copy, and stays down (remove {} if it is not old)",
-                            etcd_->origin_file().string());
+  if (is_held()) {
+    trouble_ += fmt::format(
+        "; this host's {}, and waits for the launchers on {} (remove {} if it is not old)",
+        etcd_->was_old() ? "is a copy or was put back" : "may have been put back during a reboot",
+        fmt::join(voters_when_held_, ", "), etcd_->origin_file().string());
   }
   BulletinReading reading;
   try {
@@ -312,6 +328,9 @@ Task<> LedgerTie::consult() {
   last_contact_ = loop_.now();
   obey(reading.bulletin);
   changed_.notify_all();
+  // The leader would go on sending an old member what follows the entries that it has forgotten, so
+  // that one waits to be replaced.
+  if (is_held() && !etcd_->was_old()) co_await come_back_after_a_write();
   if (usable_) co_await exchange_host_names();
 }
 
@@ -324,7 +343,7 @@ void LedgerTie::obey(const Bulletin& bulletin) {
   }
   const auto own = std::ranges::find(bulletin.members, hosts_.self, &EtcdMember::host);
   if (own == bulletin.members.end()) {
-    if (etcd_->is_member() || etcd_->holds_copy()) etcd_->retire();
+    if (etcd_->is_member() || is_held()) etcd_->retire();
   } else if (own->learner && own->id != memory.joined_as) {
     etcd_->join(bulletin.members);
     memory.joined_as = own->id;
@@ -333,6 +352,7 @@ void LedgerTie::obey(const Bulletin& bulletin) {
   founding_ &= !memory.adopted;
   usable_ = bulletin.founded;
   is_wanted_ = bulletin.wants_host && !etcd_->is_member();
+  if (!is_held()) voters_when_held_.clear();
   at_rest_ = bulletin.slack && std::ranges::none_of(bulletin.members, &EtcdMember::learner);
 }
 

@@ -63,7 +63,11 @@ class LedgerTie {
   bool choose_ledger(const std::vector<Inventory>& answers);
   void consider_founding(const std::string& founder);
   bool waits_for_all() const;
-  Task<> consider_trusting_copy();
+  /// For this host's member, see comeback.h.
+  bool is_held() const { return etcd_ && etcd_->is_held(); }
+  void note_voters();
+  Task<> consider_comeback();
+  Task<> come_back_after_a_write();
   /// Asks the ledger itself.
   Task<> consult();
   void obey(const Bulletin& bulletin);
@@ -80,8 +84,8 @@ class LedgerTie {
 
   LedgerMemory memory_;
   uint64_t cluster_id_ = 0;
-  /// If this host started with a copy of a member: the voters that the copy knew of.
-  std::vector<std::string> voters_of_copy_;
+  /// Those that this host knew of when its member came to be held.
+  std::set<std::string> voters_when_held_;
   bool founding_ = false;
   bool usable_ = false;
   bool in_touch_ = false;

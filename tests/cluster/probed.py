@@ -1,0 +1,88 @@
+"""A job whose only load is on the ledger, for tests of the launchers that keep it."""
+import contextlib
+import json
+import os
+import pathlib
+import re
+import signal
+import subprocess
+
+from harness import TEST_PROGRAMS, wait_until
+
+
+class Probed:
+    """A job of ledger_probe workers, which count upward in the ledger."""
+
+    def __init__(self, hosts, folder):
+        self.hosts, self._stop_file = hosts, folder / "stop"
+        self.launchers, self._all_launchers = {}, []
+
+    def launch(self, *which, among=None, options=(), failure_timeout_s=1):
+        for host in which:
+            self.launchers[host] = self.hosts.launch(
+                host, "--failure-timeout", failure_timeout_s, *options, "--",
+                TEST_PROGRAMS / "ledger_probe", self._stop_file, among=among)
+            self._all_launchers.append(self.launchers[host])
+
+    def destroy(self, host):
+        self.hosts.destroy(host)
+        del self.launchers[host]
+
+    def crash(self, host):
+        while self.hosts.pids(host):
+            self.hosts.signal(host, signal.SIGKILL)
+
+    def marks_of(self, host):
+        """What its launcher keeps in the machine's memory about its member."""
+        def is_about_host(mark):
+            with contextlib.suppress(OSError):
+                return f"{self.hosts.folder(host)}/" in mark.read_text()
+        return list(filter(is_about_host, pathlib.Path(f"/dev/shm/epocharray-{os.getuid()}").glob("*")))
+
+    def _counts(self, launchers):
+        return [int(count) for each in launchers for count in re.findall(r"won (\d+) ", each.stdout)]
+
+    def goes_on(self, *which):
+        """Waits until each of these hosts has won a count above all so far."""
+        highest = max(self._counts(self._all_launchers), default=0)
+        for host in which or self.launchers:
+            wait_until(lambda: max(self._counts([self.launchers[host]]), default=0) > highest,
+                       f"host {host} to swap", timeout_s=90)
+
+    def voters(self, seen_from):
+        memory = json.loads((self.hosts.folder(seen_from) / self.hosts.addresses[seen_from]
+                             / "ledger.json").read_text())
+        return {self.hosts.addresses.index(url.split("/")[2].split(":")[0])
+                for url in memory["endpoints"]}
+
+    def etcdctl(self, host, *arguments):
+        data = self.hosts.folder(host) / self.hosts.addresses[host] / "etcd"
+        done = subprocess.run(
+            [*self.hosts.wrapper(host), "etcdctl", "--cacert", data / "trusted-ca.pem", "--cert",
+             data / "cert.pem", "--key", data / "key.pem", "--write-out=json", "--endpoints",
+             f"https://{self.hosts.addresses[host]}:14701", *arguments], capture_output=True)
+        return json.loads(done.stdout) if done.returncode == 0 else None
+
+    def leader(self):
+        def leads(host):
+            status = host in self.voters(host) and self.etcdctl(host, "endpoint", "status")
+            return status and status[0]["Status"]["header"]["member_id"] == status[0]["Status"].get("leader")
+        return wait_until(lambda: [host for host in self.launchers if leads(host)], "a leader")[0]
+
+    def wait_for_voters(self, among):
+        """Until three voters are up, all on these hosts."""
+        def are_up():
+            voters = self.voters(among[0])
+            return len(voters) == 3 and voters <= set(among) and all(
+                self.etcdctl(host, "get", "any") for host in voters)
+        wait_until(are_up, f"three voters among {among}", timeout_s=90)
+
+    def stop(self):
+        """Every launcher must succeed, and no count may have been won twice."""
+        self._stop_file.touch()
+        for host, launcher in self.launchers.items():
+            launcher.succeeds(60)
+            assert self.hosts.pids(host) == []
+        self._stop_file.unlink()
+        counts = self._counts(self._all_launchers)
+        assert len(counts) == len(set(counts))

@@ -25,9 +25,16 @@ finding but the last has a test that failed before its fix.
   end of a call, and in the prepare. That at first left out a merge that a holder has to make before the
   sync. Waiting there would keep a writer unanswered for longer than it takes to be accused, so such a
   merge notes the error, and the prepare raises it.
-- A failed phase is not saved, so a program that catches the error and goes on can't be replayed. Counting
-  failures in each step would detect that even under equal names, but would also turn away a replacement
-  from a program that simply retries. It is documented instead.
+- A failed phase is not saved, so a program that catches the error and goes on can't be replayed. At first
+  that was only documented, as counting failures would also turn away a replacement from a program that simply
+  retries. But under equal names it was a silently wrong answer: a resumed search accepted the candidate that
+  had failed. Now each saved phase bears the number of failures before it, and a replay or a worker that has
+  seen another number gets a `UsageError`. Replaying the failure itself was rejected: the worker that threw got
+  its own exception, whose type can't be saved, and a program may branch on that.
+- The ledger remembered only the last job's launches, so a worker restarted two jobs late joined a stranger's job,
+  or began one. A list of the last N would only move the limit. But a launcher locks its folder, and its workers
+  die with it, so of each folder only the latest launch can be alive. Half of a launch's id now stands for its
+  folder, and the ledger keeps the last of each: nothing more, while the hosts stay the same.
 
 ## What was tried and held
 
@@ -50,5 +57,3 @@ under 1% of the job's reads; in the other stages the runs differed more among th
 
 - `--resume` knew an input by its name and length, and did not notice new contents. That has since been
   mended: see [files.md](files.md#knowing-an-input-again).
-- The ledger remembers only the last job's launches. A worker that is restarted two jobs late starts a job
-  of its own.

@@ -128,9 +128,8 @@ class Job : public Reductions {
   /// reductions. If it throws on one worker, the epoch is rolled back, that worker gets its
   /// exception, and the others get JobFailed with its message.
   ///
-  /// Only saved phases are replayed. So a program that catches such an error and goes on to
-  /// something else can't take in a replacement or be resumed; the check of the names says so,
-  /// provided that the phase that failed and the next one have different names.
+  /// Only saved phases are replayed. So a program that catches such an error and goes on, even
+  /// with the same phase, can't take in a replacement or be resumed: both end in a UsageError.
   Results phase(std::string_view name, const std::function<void(Phase&)>& body);
 
   /// Collective. Ends the epoch. On return its writes are on the disks of two machines.

@@ -42,6 +42,13 @@ void check_same_edit(const wire::Edit& edit, const wire::Step& saved) {
       array.size(), array.record_bytes(), array.type(), array.name(), describe(saved)));
 }
 
+void counting_failure(uint32_t& failures, const std::function<void()>& action) try {
+  action();
+} catch (...) {
+  ++failures;
+  throw;
+}
+
 }  // namespace
 
 Client::Client(Settings settings, std::function<bool()> interrupted)
@@ -167,20 +174,28 @@ Results Client::phase(std::string_view name, const std::function<void(Phase&)>& 
 wire::Outcome Client::run_phase(std::string_view name,
                                 const std::function<wire::Outcome()>& attempt) {
   for (;;) {
-    standing_ = recover_or_retire(runtime_);
+    counting_failure(failed_phases_, [&] { standing_ = recover_or_retire(runtime_); });
     failure_.reset();
-    if (std::optional<wire::Outcome> saved = replay(name)) return std::move(*saved);
-    note_attempt(name);
-    try {
-      wire::Outcome contribution = attempt();
-      contribution.mutable_step()->set_kind(wire::Step::PHASE);
-      contribution.mutable_step()->set_name(std::string(name));
-      return commit(std::move(contribution));
-    } catch (...) {
-      view_.roll_back();
-      if (!abort_for_current_exception(name)) throw;
-    }
+    // Its refusal is not counted, or it could pass for the failure that the saved run had there.
+    std::optional<wire::Outcome> outcome = replay(name);
+    if (!outcome) counting_failure(failed_phases_, [&] { outcome = try_phase(name, attempt); });
+    if (outcome) return std::move(*outcome);
   }
+}
+
+std::optional<wire::Outcome> Client::try_phase(std::string_view name,
+                                               const std::function<wire::Outcome()>& attempt) {
+  note_attempt(name);
+  try {
+    wire::Outcome contribution = attempt();
+    contribution.mutable_step()->set_kind(wire::Step::PHASE);
+    contribution.mutable_step()->set_name(std::string(name));
+    return commit(std::move(contribution));
+  } catch (...) {
+    view_.roll_back();
+    if (!abort_for_current_exception(name)) throw;
+  }
+  return std::nullopt;
 }
 
 /// Returns whether to try again. All workers go by the cause that reached the ledger first: if that
@@ -216,26 +231,39 @@ std::optional<wire::Outcome> Client::replay(std::string_view name) {
         return metadata.saved_phase(ordinal_);
       });
   if (!saved) return saved;
-  if (saved->step().name() != name) {
+  if (saved->step().name() != name || saved->step().failed_before() != failed_phases_) {
+    wire::Step step;
+    step.set_kind(wire::Step::PHASE);
+    step.set_name(std::string(name));
+    place(step);
     throw UsageError(
-        fmt::format("the program is at phase {} '{}', but the run that it continues "
-                    "saved {} there",
-                    ordinal_, name, describe(saved->step())));
+        fmt::format("the program is at {}, but the run that it continues saved {} there",
+                    describe(step), describe(saved->step())));
   }
   view_.pass(*saved);
-  ++ordinal_;
+  pass_phase();
   return saved;
+}
+
+void Client::place(wire::Step& phase) const {
+  phase.set_ordinal(ordinal_);
+  phase.set_failed_before(failed_phases_);
+}
+
+void Client::pass_phase() {
+  ++ordinal_;
+  failed_phases_ = 0;
 }
 
 wire::Outcome Client::commit(wire::Outcome contribution) {
   const bool is_phase = contribution.step().kind() == wire::Step::PHASE;
-  if (is_phase) contribution.mutable_step()->set_ordinal(ordinal_);
+  if (is_phase) place(*contribution.mutable_step());
   wire::Outcome outcome =
       runtime_.wait([&](Worker& worker) { return worker.sync(std::move(contribution)); });
   view_.pass(outcome);
   standing_.stamp.epoch = next(standing_.stamp.epoch);
   runtime_.record([&](Recorder& recorder) { recorder.committed(standing_.stamp.epoch); });
-  if (is_phase) ++ordinal_;
+  if (is_phase) pass_phase();
   return outcome;
 }
 

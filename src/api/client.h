@@ -51,6 +51,12 @@ class Client {
   void note_attempt(std::string_view phase);
   std::optional<wire::Outcome> replay(std::string_view name);
   wire::Outcome run_phase(std::string_view name, const std::function<wire::Outcome()>& attempt);
+  /// Nothing if the attempt was aborted, and is worth another.
+  std::optional<wire::Outcome> try_phase(std::string_view name,
+                                         const std::function<wire::Outcome()>& attempt);
+  /// Says where in the program the phase comes.
+  void place(wire::Step& phase) const;
+  void pass_phase();
   wire::Outcome commit(wire::Outcome contribution);
   bool abort_for_current_exception(std::string_view phase);
   void edit_now(const wire::Edit& edit);
@@ -63,6 +69,9 @@ class Client {
   Contribution contribution_;
   Style style_ = Style::undecided;
   uint64_t ordinal_ = 0;
+  /// Phases that have thrown since the last saved one. They take no ordinal, so without this count
+  /// a worker that missed a failure could take the program's next phase for the one that failed.
+  uint32_t failed_phases_ = 0;
   bool in_phase_ = false;
   bool has_left_ = false;
   bool is_interactive_ = false;

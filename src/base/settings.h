@@ -14,7 +14,7 @@ struct Settings {
   std::string name;
   /// What fails together.
   std::string machine;
-  /// Random, and shared by all processes that one launcher starts, replacements included.
+  /// Shared by all processes that one launcher starts, replacements included. See `place_of`.
   uint64_t launch = 0;
   /// How many workers the whole job starts with, and this one's place among them.
   uint32_t expected_workers = 1;
@@ -60,6 +60,10 @@ struct Settings {
   /// How long to wait for lost data or a lost ledger before giving up with an error.
   std::chrono::milliseconds unavailable_timeout{120'000};
 };
+
+/// A launch's lower half is random, and its upper half stands for the folder that its launcher has
+/// locked. So of the launches of one place, only the latest can still have workers.
+constexpr uint32_t place_of(uint64_t launch) { return static_cast<uint32_t>(launch >> 32); }
 
 constexpr uint32_t kDefaultBlockBytes = 64 << 10;
 constexpr uint32_t kMinBlockBytes = 4 << 10;

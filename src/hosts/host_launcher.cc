@@ -32,6 +32,7 @@ std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& ho
               UINT16_MAX + 1 - count - (hosts.first_worker_port() - hosts.port));
   check_range("--workers-per-host", count, 1, kMaxWorkers / int(hosts.hosts.size()));
   Settings common = settings_for_launch(options, count);
+  common.launch = folder.new_launch();
   common.machine = common.host = hosts.self;
   common.expected_workers = count * hosts.hosts.size();
 

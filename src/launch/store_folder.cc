@@ -7,7 +7,9 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/hash.h"
 #include "epocharray/errors.hpp"
+#include "launch/secret.h"
 
 namespace epocharray {
 namespace {
@@ -93,6 +95,12 @@ StoreFolder::~StoreFolder() {
   if (temporary_) fs::remove_all(path_, ignored);
 }
 
+uint64_t StoreFolder::new_launch() const {
+  // The path holds the host's name, if there are several.
+  const std::string place = path_.string() + identity_of(path_ / kLockFile);
+  return uint64_t{checksum(std::as_bytes(std::span(place)))} << 32 | uint32_t(random_id());
+}
+
 std::vector<int> StoreFolder::settle_shape(const JobOptions& options) const {
   std::vector<int> shape = read_shape(path_ / kShapeFile);
   const bool is_new = shape.empty();
@@ -145,6 +153,7 @@ std::vector<Settings> lay_out_workers(const StoreFolder& folder, const JobOption
   const std::vector<int> shape = folder.settle_shape(options);
   Settings common = settings_for_launch(options, int(shape.size()));
   check_range("--port", common.port, 0, UINT16_MAX + 1 - int(shape.size()));
+  common.launch = folder.new_launch();
   common.expected_workers = shape.size();
   common.ledger_folder = ledger_folder_of(folder.path());
 

@@ -27,6 +27,9 @@ class StoreFolder {
   /// Absolute.
   const std::filesystem::path& path() const { return path_; }
 
+  /// A value for Settings::launch.
+  uint64_t new_launch() const;
+
   /// Each worker's machine: as remembered, and grown to what the options ask. Remembers the result.
   /// Throws UsageError if they ask for less than the store has, since that would leave data out.
   std::vector<int> settle_shape(const JobOptions& options) const;

@@ -72,10 +72,9 @@ bool Admission::own_job_has_ended() const {
 
 bool Admission::job_is_over() const {
   const Record& record = ledger_.record();
-  const auto& ended = record.ended_launches();
-  if (own_job_has_ended()) return true;
-  return (run_ != 0 && (run_ != record.run() || record.state() == Record::ENDED)) ||
-         std::find(ended.begin(), ended.end(), context_.settings.launch) != ended.end();
+  const bool has_seen_a_job = run_ != 0 || awaited_run_ != 0;
+  return (has_seen_a_job && record.state() == Record::ENDED) ||
+         (run_ != 0 && run_ != record.run()) || is_retired(record, context_.settings.launch);
 }
 
 Task<> Admission::raise_from_here(Cause cause) {

@@ -16,6 +16,8 @@ namespace {
 
 constexpr size_t kMaxCauseBytes = 4096;
 constexpr int kMaxAccusations = 64;
+/// One is added for each folder that has left the store, or was emptied.
+constexpr size_t kMaxEarlierLaunches = 4096;
 /// More than it takes to exclude one side of a cut, which should not be slowed down.
 constexpr uint32_t kSetbacksPerDoubling = 4;
 constexpr uint32_t kMaxDoublings = 3;
@@ -63,6 +65,26 @@ void incur_lease_debt(wire::LedgerRecord& record, std::span<const wire::Member> 
   }
 }
 
+/// Whatever is left of the record's job must never join a later one, however long it sleeps.
+void retire_launches(wire::LedgerRecord& record) {
+  std::set<uint32_t> places;
+  for (const uint64_t launch : record.launches()) places.insert(place_of(launch));
+  std::vector<uint64_t> earlier(record.ended_launches().begin(), record.ended_launches().end());
+  earlier.insert(earlier.end(), record.earlier_launches().begin(), record.earlier_launches().end());
+  std::erase_if(earlier, [&](uint64_t launch) { return places.contains(place_of(launch)); });
+  earlier.resize(std::min(earlier.size(), kMaxEarlierLaunches));
+  record.mutable_earlier_launches()->Assign(earlier.begin(), earlier.end());
+  *record.mutable_ended_launches() = record.launches();
+  record.clear_launches();
+}
+
+/// The job is alive, so these have joined it, even if they get to close the next list alone.
+void adopt_waiting_launches(wire::LedgerRecord& record) {
+  for (const uint64_t launch : record.waiting_launches()) {
+    if (!has(record.launches(), launch)) record.add_launches(launch);
+  }
+}
+
 void choose_run(wire::LedgerRecord& record, std::span<const wire::Notice> notices,
                 uint64_t random) {
   if (!continues_job(record, notices)) {
@@ -75,9 +97,7 @@ void choose_run(wire::LedgerRecord& record, std::span<const wire::Notice> notice
     const bool resume = std::any_of(notices.begin(), notices.end(),
                                     [](const wire::Notice& notice) { return notice.resume(); });
     if (!resume || record.run() == 0) record.set_run(random | 1);
-    // The job before may have died without ending; whatever is left of it must not join this one.
-    if (!record.launches().empty()) *record.mutable_ended_launches() = record.launches();
-    record.clear_launches();
+    if (!record.launches().empty()) retire_launches(record);  // That job died without ending.
     record.clear_accusations();
     record.clear_setbacks();
     record.clear_exclusions();
@@ -131,6 +151,10 @@ const wire::Member* find_member(const wire::LedgerRecord& record, const std::str
     if (seat_of(record, member).name() == name) return &member;
   }
   return nullptr;
+}
+
+bool is_retired(const wire::LedgerRecord& record, uint64_t launch) {
+  return has(record.ended_launches(), launch) || has(record.earlier_launches(), launch);
 }
 
 std::optional<Cause> last_cause(const wire::LedgerRecord& record) {
@@ -207,10 +231,7 @@ void commit(wire::LedgerRecord& record, uint64_t map_digest) {
   record.clear_lease_debt_ms();
   record.clear_accusations();
   record.clear_setbacks();
-  // The job is alive, so these have joined it, even if they get to close the next list alone.
-  for (const uint64_t launch : record.waiting_launches()) {
-    if (!has(record.launches(), launch)) record.add_launches(launch);
-  }
+  adopt_waiting_launches(record);
   if (!record.waiting().empty()) {
     raise(record, {ErrorKind::epoch_aborted, "worker " + record.waiting(0) + " is joining"});
   }
@@ -226,9 +247,9 @@ void end_job(wire::LedgerRecord& record, const std::optional<Cause>& failure) {
   }
   record.clear_members();
   record.clear_waiting();
+  adopt_waiting_launches(record);
   record.clear_waiting_launches();
-  *record.mutable_ended_launches() = record.launches();
-  record.clear_launches();
+  retire_launches(record);
 }
 
 }  // namespace epocharray

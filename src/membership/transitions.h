@@ -23,6 +23,8 @@ wire::LedgerRecord parse_ledger_record(std::string_view bytes);
 bool is_running(const wire::LedgerRecord& record, Generation generation);
 /// The member of that name, or null.
 const wire::Member* find_member(const wire::LedgerRecord& record, const std::string& name);
+/// Whether that launch was part of a job that is over.
+bool is_retired(const wire::LedgerRecord& record, uint64_t launch);
 /// The cause of the last raise, or of the job's failure. Nothing after a clean end.
 std::optional<Cause> last_cause(const wire::LedgerRecord& record);
 

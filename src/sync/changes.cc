@@ -106,6 +106,7 @@ std::string describe(const wire::Step& step) {
                          ? fmt::format("phase {} '{}'", step.ordinal(), step.name())
                      : step.kind() == wire::Step::LEAVE ? "the end of the program"
                                                         : "a sync";
+  if (step.failed_before() > 0) text += fmt::format(" after {} that failed", step.failed_before());
   for (const wire::Edit& edit : step.edits()) {
     const wire::Array& array = edit.array();
     text += edit.kind() == wire::Edit::DROP

@@ -86,6 +86,13 @@ def test_a_replacement_replays_its_way_to_the_others(make_store, undisturbed_tot
     assert job.stdout.count(f"total {undisturbed_total}\n") == 4
 
 
+def test_a_replay_does_not_take_a_phase_that_failed_for_the_next_of_that_name(make_store):
+    store = make_store()
+    assert store.passes("Driven.GoesOnAfterAFailedPhase").stdout.count("accepted 2") == 4
+    resumed = store.passes("Driven.GoesOnAfterAFailedPhase", "--resume")
+    assert resumed.stdout.count("accepted 0") == 4 and "after 1 that failed" in resumed.stdout
+
+
 def test_scratch_can_be_taken_between_phases_in_spite_of_an_abort(make_store):
     assert "restarting it" in make_store().passes("Driven.ScratchBetweenPhases").stderr
 

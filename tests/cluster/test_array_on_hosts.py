@@ -1,6 +1,7 @@
 """The array across network namespaces, each with its own disk, and its ledger in a real etcd."""
 
 import json
+import signal
 
 from harness import EPOCHARRAY
 from programs import KIB, command_line, environment
@@ -36,3 +37,31 @@ def test_the_model_holds_and_the_store_can_be_listed_verified_and_repaired(make_
     assert damaged["corrupt_copies"] > 0 == damaged["blocks_without_a_sound_copy"]
     repaired = run_everywhere(hosts, EPOCHARRAY, "verify", "--json", "--repair")
     assert repaired["ok"] and repaired["corrupt_copies_replaced"] == damaged["corrupt_copies"]
+
+
+def test_a_worker_that_is_restarted_two_jobs_late_stays_out(make_hosts, folder):
+    hosts = make_hosts(4)
+
+    def start_job(number, among):
+        launchers = hosts.launch_all("--failure-timeout", 1, "--",
+                                     *command_line("Driven.WaitsForItsFlag"), among=among,
+                                     env=environment(job=number))
+        for launcher in launchers.values():
+            launcher.wait_for_output("waiting")
+        return launchers
+
+    def end_job(number, launchers):
+        (folder / f"job {number}.flag").touch()
+        for launcher in launchers.values():
+            launcher.succeeds()
+
+    first = start_job(1, range(4))
+    late = first.pop(3)
+    late.process.send_signal(signal.SIGSTOP)
+    late.signal_machine(hosts.addresses[3], signal.SIGKILL)
+    end_job(1, first)
+    end_job(2, start_job(2, range(3)))
+    third = start_job(3, range(3))
+    late.process.send_signal(signal.SIGCONT)
+    assert late.wait(30) != 0 and "another has begun" in late.stderr
+    end_job(3, third)

@@ -227,5 +227,30 @@ TEST(Driven, Steps) {
   say(fmt::format("total {}", total));
 }
 
+/// Tries one candidate after another under the same name. The first fails.
+TEST(Driven, GoesOnAfterAFailedPhase) {
+  Job job = Job::join();
+  int accepted = 0;
+  for (int candidate = 1; candidate <= 3 && accepted == 0; ++candidate) {
+    try {
+      job.phase("try", [&](Phase&) {
+        if (candidate == 1) throw JobFailed("no good");
+      });
+      accepted = candidate;
+    } catch (const Error& error) {
+      say(error.what());
+    }
+  }
+  say(fmt::format("accepted {}", accepted));
+}
+
+TEST(Driven, WaitsForItsFlag) {
+  Job job = Job::join();
+  job.phase("wait", [&](Phase&) {
+    say("waiting");
+    wait_for_flag(fmt::format("job {}", parameter("JOB")));
+  });
+}
+
 }  // namespace
 }  // namespace epocharray::test

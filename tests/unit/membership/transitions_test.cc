@@ -79,6 +79,18 @@ TEST_F(Transitions, OnlyReplacementsAndResumesKeepTheRun) {
   EXPECT_NE(record_.run(), run);
 }
 
+TEST_F(Transitions, ALaunchStaysRetiredUntilItsPlaceHasHadAnother) {
+  const uint64_t elsewhere = uint64_t{1} << 32;
+  for (uint64_t job = 1; job <= 9; ++job) launch_anew(elsewhere + job, false);
+  EXPECT_TRUE(is_retired(record_, kLaunch));
+  EXPECT_FALSE(is_retired(record_, elsewhere + 9));
+  EXPECT_EQ(record_.earlier_launches_size(), 1);
+  launch_anew(kLaunch + 1, false);
+  end_job(record_, std::nullopt);
+  EXPECT_TRUE(is_retired(record_, elsewhere + 9));
+  EXPECT_FALSE(is_retired(record_, kLaunch));
+}
+
 TEST_F(Transitions, ACommitOpensAListThatWaitsForTheLatecomers) {
   record_.add_waiting("w7");
   commit(record_, 0);

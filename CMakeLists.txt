@@ -6,6 +6,7 @@ include(cmake/Dependencies.cmake)
 
 # From the bottom up: each folder depends only on those before it.
 add_subdirectory(src/base)
+add_subdirectory(src/codec)
 add_subdirectory(src/io)
 add_subdirectory(src/io/real)
 add_subdirectory(src/cache)

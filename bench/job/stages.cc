@@ -10,9 +10,10 @@
 namespace epocharray::bench {
 namespace {
 
-constexpr const char* kCounters[] = {"disk_reads", "disk_writes", "peer_fetches",
-                                     "hedges",     "read_misses", "prefetches_evicted_unused",
-                                     "steals"};
+constexpr const char* kCounters[] = {"disk_reads",   "disk_writes",     "peer_fetches",
+                                     "hedges",       "read_misses",     "prefetches_evicted_unused",
+                                     "steals",       "disk_bytes_read", "disk_bytes_written",
+                                     "bytes_fetched"};
 
 double unix_seconds() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();

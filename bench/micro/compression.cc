@@ -1,4 +1,5 @@
-// Measures the codec alone, on one core, on blocks of several kinds. journal/compression.md quotes it.
+// Measures the codec alone, on one core, on blocks of several kinds. journal/compression.md quotes
+// it.
 #include <blosc.h>
 #include <fmt/format.h>
 
@@ -45,8 +46,9 @@ Codec bit_planes() {
 Codec blosc(const char* name, int shuffle) {
   return {name,
           [shuffle](const std::byte* block, size_t record_bytes, const Buffer& into) {
-            const int bytes = blosc_compress_ctx(5, shuffle, record_bytes, kBlockBytes, block,
-                                                 into.data(), kBlockBytes - 1, "lz4", kBlockBytes, 1);
+            const int bytes =
+                blosc_compress_ctx(5, shuffle, record_bytes, kBlockBytes, block, into.data(),
+                                   kBlockBytes - 1, "lz4", kBlockBytes, 1);
             if (bytes > 0) return static_cast<size_t>(bytes);
             std::memcpy(into.data(), block, kBlockBytes);
             return kBlockBytes;
@@ -74,7 +76,8 @@ Codec plain_copy() {
 double microseconds_of(const std::function<void()>& work) {
   const auto start = std::chrono::steady_clock::now();
   work();
-  return std::chrono::duration<double, std::micro>(std::chrono::steady_clock::now() - start).count();
+  return std::chrono::duration<double, std::micro>(std::chrono::steady_clock::now() - start)
+      .count();
 }
 
 /// Each block comes from memory, as a frame does, and its image stays in the processor's cache.

@@ -16,7 +16,8 @@ namespace epocharray {
 class Buffer {
  public:
   Buffer() = default;
-  Buffer(std::shared_ptr<std::byte> data, size_t size) : data_(std::move(data)), size_(size) {}
+  Buffer(std::shared_ptr<std::byte> data, size_t size)
+      : data_(std::move(data)), size_(size), capacity_(size) {}
 
   /// Takes over a string's memory, which is not aligned for direct I/O.
   static Buffer of(std::string bytes) {
@@ -32,12 +33,20 @@ class Buffer {
 
   Buffer first(size_t size) const {
     EA_CHECK(size <= size_);
-    return {data_, size};
+    return resized(size);
+  }
+  /// May also take back what `first` has cut off.
+  Buffer resized(size_t size) const {
+    EA_CHECK(size <= capacity_);
+    Buffer other = *this;
+    other.size_ = size;
+    return other;
   }
 
  private:
   std::shared_ptr<std::byte> data_;
   size_t size_ = 0;
+  size_t capacity_ = 0;
 };
 
 }  // namespace epocharray

@@ -23,6 +23,8 @@ namespace epocharray {
   /* Writing */                                                                                  \
   X(blocks_flushed) X(bytes_flushed) X(disk_writes) X(merges_with_base) X(pieces_logged)         \
   X(extents_moved) X(extents_released) X(peak_disk_bytes) X(prepared_disk_bytes)                 \
+  /* The disk, and compression */                                                                \
+  X(disk_bytes_read) X(disk_bytes_written) X(blocks_compressed) X(bytes_fetched)                 \
   /* Sync */                                                                                     \
   X(syncs) X(tree_neighbours) X(sync_link_bytes) X(blocks_invalidated) X(requests_held)          \
   X(requests_late) X(steals) X(checkpoints)                                                      \

@@ -151,7 +151,8 @@ uint32_t guess_columns(std::span<const std::byte> block, double least_saving) {
   return columns;
 }
 
-/// A base is the column's least word, leaving the top bit aside: that may be a float's sign.
+/// A column's base is the better of two. Its least word, leaving aside the top bit that may be a
+/// float's sign, suits one number. The bits that all its words have suit several small fields.
 void measure(const std::byte* block, size_t tiles, Columns& columns) {
   const size_t row_bytes = columns.count * kWordBytes;
   for (size_t column = 0; column < columns.count; column += kLanes) {
@@ -164,15 +165,20 @@ void measure(const std::byte* block, size_t tiles, Columns& columns) {
         visit(words);
       }
     };
-    Vector base = ~Vector{};
+    Vector least = ~Vector{}, in_all = ~Vector{}, in_any{}, above_least{};
     for_each_row([&](const Vector& words) {
       const Vector magnitudes = words & uint32_t{INT32_MAX};
-      base = magnitudes < base ? magnitudes : base;
+      least = magnitudes < least ? magnitudes : least;
+      in_all &= words;
+      in_any |= words;
     });
-    Vector mask{};
-    for_each_row([&](const Vector& words) { mask |= words - base; });
-    store(&columns.bases[column], base);
-    store(&columns.masks[column], mask);
+    for_each_row([&](const Vector& words) { above_least |= words - least; });
+    for (size_t lane = 0; lane < kLanes; ++lane) {
+      const uint32_t varying = in_any[lane] ^ in_all[lane];
+      const bool is_number = std::popcount(above_least[lane]) < std::popcount(varying);
+      columns.bases[column + lane] = is_number ? least[lane] : in_all[lane];
+      columns.masks[column + lane] = is_number ? above_least[lane] : varying;
+    }
   }
 }
 

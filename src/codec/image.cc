@@ -51,7 +51,8 @@ std::optional<Columns> read_description(std::span<const std::byte> image, size_t
   Columns columns;
   std::memcpy(&columns.count, image.last(kWordBytes).data(), kWordBytes);
   if (columns.count == 0 || columns.count % codec::kLanes != 0 ||
-      columns.count > codec::kMaxColumns || image.size() < Shape::description_bytes(columns.count)) {
+      columns.count > codec::kMaxColumns ||
+      image.size() < Shape::description_bytes(columns.count)) {
     return std::nullopt;
   }
   const std::byte* bases = image.last(Shape::description_bytes(columns.count)).data();
@@ -68,7 +69,8 @@ std::optional<Columns> describe(std::span<const std::byte> block) {
   if (count == 0) return std::nullopt;
   Columns columns{count};
   codec::fastest_kernels().measure(block.data(), block.size() / columns.tile_bytes(), columns);
-  const auto most_bytes = static_cast<size_t>(static_cast<double>(block.size()) * (1 - kLeastSaving));
+  const auto most_bytes =
+      static_cast<size_t>(static_cast<double>(block.size()) * (1 - kLeastSaving));
   if (Shape(columns, block.size()).image_bytes > most_bytes) return std::nullopt;
   return columns;
 }

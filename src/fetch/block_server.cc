@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "codec/image.h"
+
 namespace epocharray {
 
 void reply_fetched(Incoming& call, wire::Fetched::Status status, Payload payload) {
@@ -46,26 +48,32 @@ Task<> BlockServer::fetch(Incoming call) {
 }
 
 Task<> BlockServer::send_block(Incoming& call, BlockId block, bool may_use_disk) {
+  const bool wants_part = call.request().fetch().has_part();
   Payload payload;
   payload.bytes = co_await buffers_.acquire();
   // A copy, since the program may write to the frame while the socket is still reading it.
   if (const std::byte* frame = cached_.committed(block)) {
-    std::memcpy(payload.bytes.data(), frame, payload.bytes.size());
-    payload = Payload::of(std::move(payload.bytes));
+    if (wants_part) {
+      std::memcpy(payload.bytes.data(), frame, payload.bytes.size());
+    } else {
+      payload = Payload::of(compress(frame, payload.bytes));
+    }
   } else if (may_use_disk) {
-    const Store::Read read = co_await store_.read(block, Store::Version::committed, payload.bytes);
+    const Store::Read read =
+        co_await store_.read_image(block, Store::Version::committed, payload.bytes);
     context_.counters.add(Counter::disk_reads);
-    if (read.status != Store::Read::Status::data) {
+    if (read.status != Store::Read::Status::data ||
+        (wants_part && !expand(payload.bytes.span(), read.image_bytes))) {
       payload = {};
       reply_fetched(call, wire::Fetched::CORRUPT);
       co_await heal(block);
       co_return;
     }
-    payload.checksum = read.checksum;
+    if (!wants_part) payload = {payload.bytes.first(read.image_bytes), read.checksum};
   } else {
     co_return reply_fetched(call, wire::Fetched::NOT_HERE);
   }
-  if (call.request().fetch().has_part()) {
+  if (wants_part) {
     const IntervalSet part = wire::decode(call.request().fetch().part(), store_.block_bytes());
     payload = Payload::of(pack(part, payload.bytes.data(), payload.bytes));
   } else {

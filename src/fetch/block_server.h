@@ -14,7 +14,7 @@ class BlockServer {
   struct Cached {
     /// The committed bytes, or null. They stay valid until the caller's next wait.
     std::function<const std::byte*(BlockId)> committed;
-    /// Tells it that a peer has just been sent these committed bytes, and not the first to be.
+    /// Tells it that a peer has just been sent this committed image, and not the first to be.
     std::function<void(BlockId, const Buffer&)> sent_again;
     /// Returns once the block is no longer on its way into the cache.
     std::function<Task<>(BlockId)> arrival;

@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "base/hash.h"
+#include "codec/image.h"
 
 namespace epocharray {
 namespace {
@@ -20,8 +20,8 @@ void fill_with_zeros(const Buffer& buffer) { std::memset(buffer.data(), 0, buffe
 
 }  // namespace
 
-Task<Fetched> fetch_from(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
-                         Buffer into) {
+Task<Fetched> fetch_image(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
+                          Buffer into) {
   wire::Request request;
   request.mutable_fetch()->set_block(raw(block));
   request.mutable_fetch()->set_mode(mode);
@@ -30,11 +30,20 @@ Task<Fetched> fetch_from(Peers& peers, WorkerId peer, BlockId block, wire::Fetch
   const wire::Fetched& head = answer.head.fetched();
   const Buffer& bytes = answer.payload.bytes;
   if (head.status() == wire::Fetched::DATA) {
-    if (bytes.size() != into.size()) throw Malformed("block");
+    if (!is_image(bytes.span(), into.size())) throw Malformed("block");
     if (bytes.data() != into.data()) std::memcpy(into.data(), bytes.data(), bytes.size());
   }
-  co_return Fetched{head.status(), WorkerId{static_cast<uint16_t>(head.relay())},
-                    answer.payload.checksum};
+  co_return Fetched{head.status(),
+                    WorkerId{static_cast<uint16_t>(head.relay())},
+                    {into.first(std::min(bytes.size(), into.size())), answer.payload.checksum}};
+}
+
+Task<Fetched> fetch_from(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
+                         Buffer into) {
+  const Fetched fetched = co_await fetch_image(peers, peer, block, mode, into);
+  EA_CHECK(fetched.status != wire::Fetched::DATA ||
+           expand(into.span(), fetched.image.bytes.size()));
+  co_return fetched;
 }
 
 /// The fetches of one block from its two holders.
@@ -76,7 +85,7 @@ Task<Buffer> Fetcher::committed(BlockId block, Buffer into) {
   context_.log(describe_(block) + " is corrupt on this disk; replacing it from the other copy");
   const Buffer sound = co_await from_peers(block, placement, into);
   try {
-    co_await store_.heal(block, sound, checksum(sound.span()));
+    co_await store_.heal(block, sound);
     context_.counters.add(Counter::healed_blocks);
   } catch (const OutOfDisk&) {
     // The reader has its bytes. The next one will try again.
@@ -161,6 +170,7 @@ Task<bool> Fetcher::from_holder(WorkerId holder, BlockId block, Buffer into) {
   }
   if (fetched.status == wire::Fetched::ZEROS) fill_with_zeros(into);
   if (fetched.status == wire::Fetched::DATA) context_.counters.add(Counter::peer_fetches);
+  context_.counters.add(Counter::bytes_fetched, fetched.image.bytes.size());
   if (fetched.status == wire::Fetched::NOT_HERE) context_.counters.add(Counter::fetches_not_here);
   co_return fetched.status == wire::Fetched::DATA || fetched.status == wire::Fetched::ZEROS;
 }

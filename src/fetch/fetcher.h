@@ -9,12 +9,15 @@
 
 namespace epocharray {
 
-/// Asks one peer for one block. DATA is in `into` when it returns.
 struct Fetched {
   wire::Fetched::Status status{};
   WorkerId relay{};
-  uint32_t checksum = 0;
+  Payload image;
 };
+/// Asks one peer for one block. With DATA, its image lies at the start of `into`.
+Task<Fetched> fetch_image(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
+                          Buffer into);
+/// The same, but `into` then holds the block, and of `image` only the length still counts.
 Task<Fetched> fetch_from(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
                          Buffer into);
 

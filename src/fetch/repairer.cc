@@ -70,17 +70,17 @@ Task<> Repairer::rebuild(ExtentId extent) {
 Task<> Repairer::copy_block(WorkerId source, BlockId block, Buffer buffer,
                             std::exception_ptr& failure) {
   try {
-    Fetched fetched = co_await fetch_from(peers_, source, block, wire::Fetch::DIRECT, buffer);
+    Fetched fetched = co_await fetch_image(peers_, source, block, wire::Fetch::DIRECT, buffer);
     if (const WorkerId spare = layout_.spare(extent_of(block));
         fetched.status != wire::Fetched::DATA && spare != WorkerId::none) {
       context_.counters.add(Counter::spares_asked);
-      fetched = co_await fetch_from(peers_, spare, block, wire::Fetch::DIRECT, buffer);
+      fetched = co_await fetch_image(peers_, spare, block, wire::Fetch::DIRECT, buffer);
     }
     if (fetched.status != wire::Fetched::DATA) {
       throw DataUnavailable(fmt::format("{} can't be rebuilt: its only copy, at {}, is corrupt",
                                         describe_(block), peers_.roster().describe(source)));
     }
-    co_await store_.restore(block, buffer, fetched.checksum);
+    co_await store_.restore(block, fetched.image.bytes, fetched.image.checksum);
   } catch (const Error&) {
     failure = std::current_exception();
   }

@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "base/run_list.h"
+#include "codec/image.h"
 #include "wire/convert.h"
 
 namespace epocharray {
@@ -18,7 +19,8 @@ DiskAudit audit_disk(const std::filesystem::path& data_folder, WorkerId worker,
   DiskAudit audit{.worker = worker, .trouble = why_not_current(disk, commit.ledger)};
   std::vector<std::byte> bytes(commit.ledger.block_bytes());
   // One holder may store a block of zeros for which the other has no slot.
-  const uint32_t checksum_of_zeros = checksum(bytes);
+  const Buffer zeros = Buffer::of(std::string(bytes.size(), '\0'));
+  const uint32_t checksum_of_zeros = checksum(compress(zeros.data(), zeros).span());
   RunWriter corrupt;
   RunWriter missing;
   commit.metadata.map().for_each([&](ExtentId extent, Placement placement) {

@@ -24,11 +24,10 @@ Recorder::Recorder(Context& context) : context_(context), epoch_began_{context.l
 observe::Traffic Recorder::traffic() const {
   if (!worker_->is_open()) return {};
   const Counters& counters = context_.counters;
-  const uint64_t block_bytes = worker_->replica().metadata().block_bytes();
   return {worker_->memory().cache.counters().hits + counters[Counter::read_hits_on_loop],
-          counters[Counter::read_misses], counters[Counter::disk_reads] * block_bytes,
-          counters[Counter::disk_writes] * block_bytes,
-          counters[Counter::peer_fetches] * block_bytes + counters[Counter::part_bytes_fetched]};
+          counters[Counter::read_misses], counters[Counter::disk_bytes_read],
+          counters[Counter::disk_bytes_written],
+          counters[Counter::bytes_fetched] + counters[Counter::part_bytes_fetched]};
 }
 
 Recorder::Reading Recorder::read() const {
@@ -46,6 +45,7 @@ std::map<std::string, uint64_t> Recorder::counters() const {
   counters["evictions"] = cache.evictions;
   counters["prefetches_evicted_unused"] = cache.prefetches_evicted_unused;
   counters["disk_bytes"] = is_open ? worker_->replica().store().allocated_bytes() : 0;
+  counters["spare_disk_bytes"] = is_open ? worker_->replica().store().spare_bytes() : 0;
   return counters;
 }
 

@@ -1,4 +1,4 @@
-// Which slot holds which block: eight bytes of memory for each, and about fifty for an extent.
+// Which slot holds which block: twelve bytes of memory for each, and about fifty for an extent.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -11,14 +11,28 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "io/disk.h"
+#include "store/page_runs.h"
 
 namespace epocharray::store {
 
-/// A block-sized place in the blocks file, counted from its start.
-using Slot = uint32_t;
+/// The blocks file has no more: 16 TiB.
+constexpr uint32_t kMaxPages = UINT32_MAX;
+
+/// The place of one block's image in the blocks file. It has its last page to itself.
+struct Slot {
+  uint32_t first_page = 0;
+  uint32_t bytes = 0;
+
+  uint64_t offset() const { return first_page * kPageBytes; }
+  Run run() const {
+    return {first_page, static_cast<uint32_t>(round_up_to_page(bytes) / kPageBytes)};
+  }
+  friend auto operator<=>(const Slot&, const Slot&) = default;
+};
 
 struct Location {
-  Slot slot = 0;
+  Slot slot;
   uint32_t checksum = 0;
   friend bool operator==(const Location&, const Location&) = default;
 };
@@ -43,7 +57,7 @@ class ExtentBlocks {
 
   BlockMask stored_ = 0;
   BlockMask zeroed_ = 0;
-  absl::InlinedVector<Location, 2> locations_;
+  absl::InlinedVector<Location, 1> locations_;
 };
 
 /// Ordered, so that the same history always gives the same files.

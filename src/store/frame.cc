@@ -33,11 +33,15 @@ uint32_t checksum_of(const void* frame, uint64_t body_bytes) {
 
 bool decode_extent(const record::Extent& extent, ExtentBlocks& into) {
   const int count = std::popcount(extent.stored());
-  if (extent.slots_size() != count || extent.checksums_size() != count) return false;
+  if (extent.first_pages_size() != count || extent.image_bytes_size() != count ||
+      extent.checksums_size() != count) {
+    return false;
+  }
   if ((extent.stored() & extent.zeroed()) != 0) return false;
   int index = 0;
   for_each_position(extent.stored(), [&](uint32_t position) {
-    into.put(position, {extent.slots(index), extent.checksums(index)});
+    into.put(position,
+             {{extent.first_pages(index), extent.image_bytes(index)}, extent.checksums(index)});
     ++index;
   });
   for_each_position(extent.zeroed(), [&](uint32_t position) { into.put_zeros(position); });
@@ -84,10 +88,12 @@ void encode_extent(ExtentId extent, const ExtentBlocks& blocks, record::Extent& 
   into.set_id(raw(extent));
   into.set_stored(blocks.stored());
   into.set_zeroed(blocks.zeroed());
-  into.mutable_slots()->Reserve(std::popcount(blocks.stored()));
+  into.mutable_first_pages()->Reserve(std::popcount(blocks.stored()));
+  into.mutable_image_bytes()->Reserve(std::popcount(blocks.stored()));
   into.mutable_checksums()->Reserve(std::popcount(blocks.stored()));
   for (const Location& location : blocks.locations()) {
-    into.add_slots(location.slot);
+    into.add_first_pages(location.slot.first_page);
+    into.add_image_bytes(location.slot.bytes);
     into.add_checksums(location.checksum);
   }
 }

@@ -12,7 +12,7 @@
 
 namespace epocharray::store {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 
 struct FrameLabel {
   uint32_t format_version = kFormatVersion;

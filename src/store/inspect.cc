@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/hash.h"
+#include "codec/image.h"
 #include "epocharray/errors.hpp"
 #include "store/replay.h"
 
@@ -62,8 +63,8 @@ uint64_t StoreInspector::allocated_bytes() const {
 std::optional<StoreInspector::Place> StoreInspector::place_of(BlockId block) const {
   const auto location = store::locate(found_->held, block);
   if (!location) return std::nullopt;
-  return Place{folder_ / store::name_of(store::kBlocksFile),
-               uint64_t{location->slot} * block_bytes(), location->checksum};
+  return Place{folder_ / store::name_of(store::kBlocksFile), location->slot.offset(),
+               location->slot.bytes, location->checksum};
 }
 
 Store::Read StoreInspector::read(BlockId block, std::span<std::byte> into) {
@@ -76,9 +77,10 @@ Store::Read StoreInspector::read(BlockId block, std::span<std::byte> into) {
   }
   blocks_.clear();
   blocks_.seekg(static_cast<std::streamoff>(place->offset));
-  blocks_.read(reinterpret_cast<char*>(into.data()), std::ssize(into));
-  const bool is_intact = blocks_ && checksum(into) == place->checksum;
-  return {is_intact ? Status::data : Status::corrupt, place->checksum};
+  blocks_.read(reinterpret_cast<char*>(into.data()), place->bytes);
+  const bool is_intact = blocks_ && checksum(into.first(place->bytes)) == place->checksum &&
+                         expand(into, place->bytes);
+  return {is_intact ? Status::data : Status::corrupt, place->checksum, place->bytes};
 }
 
 std::vector<BlockId> StoreInspector::corrupt_blocks() {

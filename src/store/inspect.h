@@ -21,10 +21,11 @@ struct Replayed;
 /// that, blocks that it has replaced may read as corrupt. For one thread at a time.
 class StoreInspector {
  public:
-  /// Where a block's bytes lie.
+  /// Where a block's image lies.
   struct Place {
     std::filesystem::path file;
     uint64_t offset = 0;
+    uint32_t bytes = 0;
     uint32_t checksum = 0;
   };
 

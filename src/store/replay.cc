@@ -23,13 +23,19 @@ bool has_zeroed_blocks(const BlockTable& table) {
   return std::ranges::any_of(table, [](const auto& entry) { return entry.second.zeroed() != 0; });
 }
 
-bool shares_a_slot(const Replayed& store) {
+bool has_sound_slots(const Replayed& store) {
   std::vector<Slot> slots;
   const auto collect = [&](Slot slot) { slots.push_back(slot); };
   for_each_slot(store.held, collect);
   for_each_slot(store.prepared_changes.staged, collect);
   std::ranges::sort(slots);
-  return std::ranges::adjacent_find(slots) != slots.end();
+  uint64_t end_page = 0;
+  for (const Slot slot : slots) {
+    if (slot.bytes == 0 || slot.bytes > store.block_bytes || slot.first_page < end_page)
+      return false;
+    end_page = uint64_t{slot.first_page} + slot.run().pages;
+  }
+  return end_page <= kMaxPages;
 }
 
 /// The store as of a file's head, with nothing held yet.
@@ -171,8 +177,8 @@ bool read_body(std::string_view bytes, Replayed& store, DamageReport& damage) {
   if (!replay.read_log()) {
     damage.add(file, fmt::format("its log is corrupt at byte {}", store.position.end_offset));
   }
-  if (shares_a_slot(store)) {
-    damage.add(file, "it gives one slot to two blocks");
+  if (!has_sound_slots(store)) {
+    damage.add(file, "it gives one slot to two blocks, or names one that can't be");
     return false;
   }
   return true;

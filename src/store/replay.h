@@ -21,7 +21,7 @@ struct ManifestPosition {
   uint64_t end_offset = 0;
 };
 
-/// A store as its manifest describes it. No two of its blocks share a slot.
+/// A store as its manifest describes it. No two of its blocks share a page.
 struct Replayed {
   StoreId id = StoreId::none;
   uint32_t block_bytes = 0;

@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "base/settings.h"
+#include "codec/image.h"
 
 namespace epocharray {
 
@@ -33,6 +34,10 @@ Task<Buffer> read_durably(WatchedDisk& disk, FileId file, uint64_t bytes) {
   co_return request.buffer;
 }
 
+DiskRequest request_for(Kind kind, Slot slot, const Buffer& buffer) {
+  return {kind, kBlocksFile, slot.offset(), 0, buffer.resized(round_up_to_page(slot.bytes))};
+}
+
 void sort_without_repeats(std::vector<ExtentId>& extents) {
   std::ranges::sort(extents);
   extents.erase(std::unique(extents.begin(), extents.end()), extents.end());
@@ -42,6 +47,7 @@ void sort_without_repeats(std::vector<ExtentId>& extents) {
 
 ShadowStore::ShadowStore(Loop& loop, Disk& disk, Options options)
     : loop_(loop),
+      counters_(options.counters),
       quota_{options.worker_name, options.quota_bytes},
       disk_(loop, disk, options.worker_name, options.hang_timeout),
       slots_(loop, disk_, quota_, [this] { record_outcome_now(); }),
@@ -87,48 +93,62 @@ bool ShadowStore::is_staged(BlockId block) const {
          ((found->second.stored() | found->second.zeroed()) & mask_of(block)) != 0;
 }
 
-DiskRequest ShadowStore::request_for(Kind kind, Slot slot, Buffer buffer) const {
-  EA_CHECK(buffer.size() == block_bytes_);
-  return {kind, kBlocksFile, uint64_t{slot} * block_bytes_, 0, std::move(buffer)};
+Task<Store::Read> ShadowStore::read(BlockId block, Version version, Buffer into) {
+  Read read = co_await read_image(block, version, into);
+  if (read.status == Read::Status::data && !expand(into.span(), read.image_bytes)) {
+    read.status = Read::Status::corrupt;
+  }
+  co_return read;
 }
 
-Task<Store::Read> ShadowStore::read(BlockId block, Version version, Buffer into) {
+Task<Store::Read> ShadowStore::read_image(BlockId block, Version version, Buffer into) {
   disk_.throw_if_failed();
   const bool is_committed = version == Version::committed;
   EA_CHECK(is_committed ? holds(extent_of(block)) : is_staged(block));
+  EA_CHECK(into.size() == block_bytes_);
   const auto location = locate(is_committed ? held_ : changes_.staged, block);
   if (!location) co_return Read{Read::Status::zeros};
 
-  const DiskRequest request = request_for(Kind::read, location->slot, std::move(into));
-  auto unpin = slots_.pin(location->slot);
+  const Slot slot = location->slot;
+  const DiskRequest request = request_for(Kind::read, slot, into);
+  if (counters_ != nullptr) counters_->add(Counter::disk_bytes_read, request.buffer.size());
+  auto unpin = slots_.pin(slot);
   const std::error_code error = co_await disk_.attempt(request, std::move(unpin));
-  const bool is_intact = !error && checksum(request.buffer.span()) == location->checksum;
-  co_return Read{is_intact ? Read::Status::data : Read::Status::corrupt, location->checksum};
+  const bool is_intact = !error && checksum(into.span().first(slot.bytes)) == location->checksum;
+  co_return Read{is_intact ? Read::Status::data : Read::Status::corrupt, location->checksum,
+                 slot.bytes};
 }
 
-Task<> ShadowStore::write_block(BlockTable& table, BlockId block, Buffer bytes, uint32_t checksum) {
+Task<> ShadowStore::write_image(Slot slot, Buffer image) {
+  const DiskRequest request = request_for(Kind::write, slot, image);
+  // What the buffer held before, perhaps of an array that was dropped, is not to reach the disk.
+  std::ranges::fill(request.buffer.span().subspan(slot.bytes), std::byte{0});
+  if (counters_ != nullptr) counters_->add(Counter::disk_bytes_written, request.buffer.size());
+  auto unpin = slots_.pin(slot);
+  if (!co_await disk_.take_space(request, std::move(unpin))) throw quota_.refusal(0);
+}
+
+Task<> ShadowStore::write_block(BlockTable& table, BlockId block, Buffer image, uint32_t checksum) {
   disk_.throw_if_failed();
-  EA_CHECK(id_ != StoreId::none);
+  EA_CHECK(id_ != StoreId::none && image.size() > 0 && image.size() <= block_bytes_);
   const uint64_t attempt = attempt_;
-  std::optional<Slot> unused = co_await slots_.take();
+  std::optional<Slot> unused = co_await slots_.take(static_cast<uint32_t>(image.size()));
   const Finally free_unused([&] {
     if (unused) slots_.free(*unused);
   });
 
   const Slot slot = *unused;
-  const DiskRequest request = request_for(Kind::write, slot, std::move(bytes));
-  auto unpin = slots_.pin(slot);
-  if (!co_await disk_.take_space(request, std::move(unpin))) throw quota_.refusal(0);
+  co_await write_image(slot, std::move(image));
   if (attempt != attempt_) co_return;
   has_unsynced_blocks_ = true;
   unused = table[extent_of(block)].put(position_in_extent(block), {slot, checksum});
 }
 
-Task<> ShadowStore::stage(BlockId block, Buffer bytes, uint32_t checksum) {
+Task<> ShadowStore::stage(BlockId block, Buffer image, uint32_t checksum) {
   EA_CHECK(!is_epoch_ending());
   ++stages_under_way_;
   const Finally count_out([this] { --stages_under_way_; });
-  co_await write_block(changes_.staged, block, std::move(bytes), checksum);
+  co_await write_block(changes_.staged, block, std::move(image), checksum);
 }
 
 void ShadowStore::stage_zeros(BlockId block) {
@@ -137,18 +157,21 @@ void ShadowStore::stage_zeros(BlockId block) {
   if (before) slots_.free(*before);
 }
 
-Task<> ShadowStore::restore(BlockId block, Buffer bytes, uint32_t checksum) {
-  return write_block(restored_, block, std::move(bytes), checksum);
+Task<> ShadowStore::restore(BlockId block, Buffer image, uint32_t checksum) {
+  return write_block(restored_, block, std::move(image), checksum);
 }
 
-Task<> ShadowStore::heal(BlockId block, Buffer bytes, uint32_t checksum) {
+Task<> ShadowStore::heal(BlockId block, Buffer bytes) {
   disk_.throw_if_failed();
   const auto location = locate(held_, block);
-  if (!location || location->checksum != checksum) co_return;
+  if (!location) co_return;
+  Buffer image = bytes;
+  if (location->slot.bytes < block_bytes_)
+    image = compress(bytes.data(), page_buffer(block_bytes_));
+  if (image.size() != location->slot.bytes || checksum(image.span()) != location->checksum)
+    co_return;
   // In place: these are the bytes that the manifest says are there, so a torn write loses nothing.
-  const DiskRequest request = request_for(Kind::write, location->slot, std::move(bytes));
-  auto unpin = slots_.pin(location->slot);
-  if (!co_await disk_.take_space(request, std::move(unpin))) throw quota_.refusal(0);
+  co_await write_image(location->slot, std::move(image));
   co_await disk_.sync(kBlocksFile);
 }
 
@@ -230,15 +253,15 @@ Task<> ShadowStore::close() {
 
 void ShadowStore::commit() {
   EA_CHECK(prepared_.has_value());
-  uint64_t written_slots = 0;
-  for (const auto& [extent, blocks] : changes_.staged) written_slots += blocks.locations().size();
-  const size_t retired_before = slots_.retired_count();
+  uint64_t written_pages = 0;
+  for_each_slot(changes_.staged, [&](Slot slot) { written_pages += slot.run().pages; });
+  const uint64_t retired_before = slots_.retired_pages();
   apply_changes(changes_, held_, [this](Slot slot) { slots_.retire(slot); });
-  const size_t freed_slots = slots_.retired_count() - retired_before;
+  const uint64_t freed_pages = slots_.retired_pages() - retired_before;
   committed_ = *prepared_;
   forget_attempt();
   await_record();
-  slots_.after_commit(written_slots, freed_slots);
+  slots_.after_commit(written_pages, freed_pages);
 }
 
 void ShadowStore::rollback() {

@@ -26,12 +26,14 @@ class ShadowStore final : public Store {
   BlockMask stored(ExtentId extent) const override { return stored_in(held_, extent); }
   bool is_staged(BlockId block) const override;
   uint64_t allocated_bytes() const override { return quota_.used_bytes(); }
+  uint64_t spare_bytes() const override { return slots_.spare_pages() * kPageBytes; }
 
   Task<Read> read(BlockId block, Version version, Buffer into) override;
-  Task<> stage(BlockId block, Buffer bytes, uint32_t checksum) override;
+  Task<Read> read_image(BlockId block, Version version, Buffer into) override;
+  Task<> stage(BlockId block, Buffer image, uint32_t checksum) override;
   void stage_zeros(BlockId block) override;
-  Task<> restore(BlockId block, Buffer bytes, uint32_t checksum) override;
-  Task<> heal(BlockId block, Buffer bytes, uint32_t checksum) override;
+  Task<> restore(BlockId block, Buffer image, uint32_t checksum) override;
+  Task<> heal(BlockId block, Buffer bytes) override;
 
   Task<> adopt(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot) override;
   Task<> seal(ExtentId extent) override;
@@ -64,8 +66,8 @@ class ShadowStore final : public Store {
   };
 
   // shadow_store.cc: blocks, and the ends of epochs.
-  DiskRequest request_for(DiskRequest::Kind kind, Slot slot, Buffer buffer) const;
-  Task<> write_block(BlockTable& table, BlockId block, Buffer bytes, uint32_t checksum);
+  Task<> write_image(Slot slot, Buffer image);
+  Task<> write_block(BlockTable& table, BlockId block, Buffer image, uint32_t checksum);
   bool is_epoch_ending() const { return preparing_ || prepared_; }
   std::shared_ptr<SealJob> seal_job_of(ExtentId extent) const;
   void forget_attempt();
@@ -88,6 +90,7 @@ class ShadowStore final : public Store {
   void outcome_is_recorded();
 
   Loop& loop_;
+  Counters* counters_;
   Quota quota_;
   WatchedDisk disk_;
   SlotPool slots_;

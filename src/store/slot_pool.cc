@@ -7,13 +7,17 @@ namespace {
 
 /// Taking space stalls the file's other requests, so the steps lengthen while an epoch goes on
 /// growing. They start small again with each epoch, so that a steady store stays its size.
-constexpr uint64_t kMinStepBytes = 256 << 10;
-constexpr uint64_t kMaxStepBytes = 64 << 20;
+constexpr uint64_t kMinStepPages = (256 << 10) / kPageBytes;
+constexpr uint64_t kMaxStepPages = (64 << 20) / kPageBytes;
 constexpr uint64_t kStepDivisor = 8;
 
-/// Left unused in the quota for each slot, so that the manifest has room to name them all.
-constexpr uint64_t kManifestBytesPerSlot = 64;
-constexpr uint64_t kMaxSlots = std::numeric_limits<Slot>::max();
+/// Left unused in the quota for each block's worth of slots, so that the manifest has room to name
+/// them.
+constexpr uint64_t kManifestBytesPerBlock = 64;
+
+DiskRequest request_for(DiskRequest::Kind kind, Run run) {
+  return {kind, kBlocksFile, run.first * kPageBytes, run.pages * kPageBytes};
+}
 
 }  // namespace
 
@@ -27,73 +31,92 @@ SlotPool::SlotPool(Loop& loop, WatchedDisk& disk, Quota& quota, std::function<vo
 
 void SlotPool::reset(uint32_t block_bytes, uint64_t file_bytes) {
   EA_CHECK(!resizing_ && pins_.empty());
-  block_bytes_ = block_bytes;
-  end_slot_ = std::min(file_bytes / block_bytes, kMaxSlots);
-  spare_ = holes_ = {};
+  block_pages_ = block_bytes / kPageBytes;
+  spare_ = holes_ = PageRuns(block_pages_);
+  holes_.insert({0, kMaxPages});
   retired_ = {};
   policy_ = {};
-  grown_this_epoch_ = slots_to_release_ = 0;
+  retired_pages_ = grown_this_epoch_ = pages_to_release_ = quota_.slot_bytes = 0;
   // Holes of an earlier process are not known. They pass for spare until a commit releases them.
-  for (Slot slot = 0; slot < end_slot_; ++slot) spare_.insert(slot);
-  quota_.slot_bytes = end_slot_ * block_bytes;
+  count_as_spare(
+      {0, static_cast<uint32_t>(std::min<uint64_t>(file_bytes / kPageBytes, kMaxPages))});
+}
+
+void SlotPool::count_as_spare(Run hole) {
+  holes_.erase(hole);
+  spare_.insert(hole);
+  quota_.slot_bytes += hole.pages * kPageBytes;
 }
 
 void SlotPool::mark_taken(Slot slot) {
   // A file that was cut short has lost blocks, but their slots stay theirs to be healed in.
-  for (; end_slot_ <= slot; quota_.slot_bytes += block_bytes_) {
-    spare_.insert(static_cast<Slot>(end_slot_++));
-  }
-  spare_.erase(slot);
+  const auto end = static_cast<uint32_t>(allocated_pages());
+  if (slot.run().end() > end) count_as_spare({end, slot.run().end() - end});
+  spare_.erase(slot.run());
 }
 
-Task<Slot> SlotPool::take() {
-  const uint64_t refusals_before = refusals_;
-  ++takers_;
-  const Finally count_out([this] { --takers_; });
-  while (spare_.empty()) {
+Task<Slot> SlotPool::take(uint32_t bytes) {
+  Slot slot{.bytes = bytes};
+  const uint32_t pages = slot.run().pages;
+  wanted_pages_ += pages;
+  const Finally count_out([this, pages] { wanted_pages_ -= pages; });
+  uint64_t refusals_before = refusals_;
+  bool has_released_gaps = false;
+  while (!spare_.best_fit(pages)) {
     disk_.throw_if_failed();
     if (!retired_.empty()) {
       record_soon_();
-    } else if (!resizing_ && freed_but_pinned_ == 0) {
-      if (slots_within_quota() == 0 || refusals_ != refusals_before) {
-        const uint64_t slots = quota_.slot_bytes / block_bytes_ + 1;
-        throw quota_.refusal(block_bytes_ + slots * kManifestBytesPerSlot);
-      }
-      background_.spawn(grow());
+    } else if (resizing_ || freed_but_pinned_pages_ > 0) {
+      // Either may bring a run that is long enough.
+    } else if (pages_within_quota() >= pages && refusals_ == refusals_before) {
+      background_.spawn(grow(pages));
+    } else if (!spare_.empty() && can_release_ && !std::exchange(has_released_gaps, true)) {
+      refusals_before = refusals_;
+      pages_to_release_ = spare_.pages();
+      start_releasing();
+    } else {
+      const uint64_t blocks = allocated_pages() / block_pages_ + 1;
+      throw quota_.refusal(pages * kPageBytes + blocks * kManifestBytesPerBlock);
     }
     co_await changed_.wait();
   }
-  const Slot slot = spare_.lowest();
-  spare_.erase(slot);
+  slot.first_page = spare_.best_fit(pages)->first;
+  spare_.erase(slot.run());
   co_return slot;
 }
 
 void SlotPool::free(Slot slot) {
-  if (const auto pin = pins_.find(slot); pin != pins_.end()) {
+  if (const auto pin = pins_.find(slot.first_page); pin != pins_.end()) {
     pin->second.freed = true;
-    ++freed_but_pinned_;
+    freed_but_pinned_pages_ += slot.run().pages;
     return;
   }
-  spare_.insert(slot);
+  spare_.insert(slot.run());
   changed_.notify_all();
+}
+
+void SlotPool::retire(Slot slot) {
+  retired_.push_back(slot);
+  retired_pages_ += slot.run().pages;
 }
 
 void SlotPool::free_retired() {
   for (const Slot slot : std::exchange(retired_, {})) free(slot);
+  retired_pages_ = 0;
   start_releasing();
 }
 
 std::function<void()> SlotPool::pin(Slot slot) {
-  ++pins_[slot].requests;
+  ++pins_[slot.first_page].requests;
   return [this, slot] { unpin(slot); };
 }
 
 void SlotPool::unpin(Slot slot) {
-  const auto pin = pins_.find(slot);
+  const auto pin = pins_.find(slot.first_page);
   if (--pin->second.requests > 0) return;
   const bool freed = pin->second.freed;
   pins_.erase(pin);
-  freed_but_pinned_ -= freed ? 1 : 0;
+  freed_but_pinned_pages_ -= freed ? slot.run().pages : 0;
   if (freed) free(slot);
   if (pins_.empty()) changed_.notify_all();
 }
@@ -105,65 +128,58 @@ Task<> SlotPool::quiet() {
   }
 }
 
-DiskRequest SlotPool::request_for(DiskRequest::Kind kind, Run run) const {
-  return {kind, kBlocksFile, uint64_t{run.first} * block_bytes_, run.count * block_bytes_};
-}
-
-uint64_t SlotPool::slots_within_quota() const {
+uint64_t SlotPool::pages_within_quota() const {
   const uint64_t for_slots =
       quota_.limit_bytes - std::min(quota_.limit_bytes, quota_.manifest_bytes);
-  const uint64_t most = std::min(for_slots / (block_bytes_ + kManifestBytesPerSlot), kMaxSlots);
-  return most - std::min(most, quota_.slot_bytes / block_bytes_);
+  if (!holes_.best_fit(block_pages_)) return 0;
+  const uint64_t most =
+      for_slots / (block_pages_ * kPageBytes + kManifestBytesPerBlock) * block_pages_;
+  return most - std::min(most, allocated_pages());
 }
 
-SlotPool::Run SlotPool::lowest_unallocated(uint64_t max_count) {
-  if (holes_.empty()) return {static_cast<Slot>(end_slot_), max_count};
-  Run run{holes_.lowest(), 1};
-  const auto is_unallocated = [&](uint64_t slot) {
-    return slot >= end_slot_ || holes_.contains(slot);
-  };
-  while (run.count < max_count && is_unallocated(run.first + run.count)) ++run.count;
-  return run;
+/// Rounded up. While no block is compressed, that keeps the file free of gaps.
+uint64_t SlotPool::whole_blocks(uint64_t pages) const {
+  return (pages + block_pages_ - 1) / block_pages_ * block_pages_;
 }
 
-Task<> SlotPool::grow() {
+Task<> SlotPool::grow(uint32_t least_pages) {
   resizing_ = true;
-  slots_to_release_ = 0;
-  const uint64_t step = std::clamp(std::max(grown_this_epoch_ / kStepDivisor, takers_),
-                                   slots_in(kMinStepBytes), slots_in(kMaxStepBytes));
-  Run run = lowest_unallocated(std::min(step, slots_within_quota()));
-  for (; run.count > 0; run.count /= 2) {
+  pages_to_release_ = 0;
+  const uint64_t step = whole_blocks(std::clamp(
+      std::max(grown_this_epoch_ / kStepDivisor, wanted_pages_), kMinStepPages, kMaxStepPages));
+  Run run = *holes_.best_fit(block_pages_);
+  run.pages = static_cast<uint32_t>(std::min<uint64_t>({run.pages, step, pages_within_quota()}));
+  for (; run.pages >= least_pages; run.pages /= 2) {
     // Counted in advance, so that the manifest can't take the same room meanwhile.
-    quota_.slot_bytes += run.count * block_bytes_;
+    quota_.slot_bytes += run.pages * kPageBytes;
     const DiskRequest request = request_for(DiskRequest::Kind::allocate, run);
-    if (co_await disk_.take_space(request)) break;
-    quota_.slot_bytes -= run.count * block_bytes_;
+    const bool is_granted = co_await disk_.take_space(request);
+    quota_.slot_bytes -= run.pages * kPageBytes;
+    if (is_granted) break;
   }
-  for (Slot slot = run.first; slot < run.first + run.count; ++slot) {
-    if (slot < end_slot_) holes_.erase(slot);
-    spare_.insert(slot);
+  if (run.pages >= least_pages) {
+    count_as_spare(run);
+    grown_this_epoch_ += run.pages;
+  } else {
+    ++refusals_;
   }
-  end_slot_ = std::max(end_slot_, run.first + run.count);
-  grown_this_epoch_ += run.count;
-  refusals_ += run.count == 0 ? 1 : 0;
   resizing_ = false;
   changed_.notify_all();
   start_releasing();
 }
 
-void SlotPool::after_commit(uint64_t written_slots, uint64_t freed_slots) {
-  const uint64_t spare = spare_.size() + retired_.size() + freed_but_pinned_;
-  const uint64_t live = quota_.slot_bytes / block_bytes_ - spare;
-  slots_to_release_ =
-      policy_.slots_to_release({written_slots, freed_slots, live, spare}, slots_in(kMinStepBytes));
+void SlotPool::after_commit(uint64_t written_pages, uint64_t freed_pages) {
+  const uint64_t spare = spare_pages();
+  const SparePolicy::Commit commit{written_pages, freed_pages, allocated_pages() - spare, spare};
+  pages_to_release_ = policy_.pages_to_release(commit, whole_blocks(kMinStepPages));
   grown_this_epoch_ = 0;
-  if (slots_to_release_ == 0) return;
+  if (pages_to_release_ == 0) return;
   if (retired_.empty()) return start_releasing();
   record_soon_();
 }
 
 Task<> SlotPool::release_spare(uint64_t bytes) {
-  slots_to_release_ = std::min(spare_.size(), bytes / block_bytes_ + 1);
+  pages_to_release_ = std::min(spare_.pages(), whole_blocks(bytes / kPageBytes + 1));
   start_releasing();
   while (resizing_) {
     disk_.throw_if_failed();
@@ -172,33 +188,26 @@ Task<> SlotPool::release_spare(uint64_t bytes) {
 }
 
 void SlotPool::start_releasing() {
-  if (slots_to_release_ > 0 && !resizing_) background_.spawn(release());
-}
-
-SlotPool::Run SlotPool::take_highest_spare(uint64_t max_count) {
-  Run run{spare_.highest() + 1, 0};
-  while (run.count < max_count && run.first > 0 && spare_.contains(run.first - 1)) {
-    spare_.erase(--run.first);
-    ++run.count;
-  }
-  return run;
+  if (pages_to_release_ > 0 && !resizing_) background_.spawn(release());
 }
 
 Task<> SlotPool::release() {
   resizing_ = true;
-  while (slots_to_release_ > 0 && !spare_.empty() && can_release_) {
-    const Run run = take_highest_spare(std::min(slots_to_release_, slots_in(kMaxStepBytes)));
-    slots_to_release_ -= run.count;
+  while (pages_to_release_ > 0 && !spare_.empty() && can_release_) {
+    const Run highest = spare_.highest();
+    const auto pages = static_cast<uint32_t>(
+        std::min<uint64_t>({highest.pages, pages_to_release_, kMaxStepPages}));
+    const Run run{highest.end() - pages, pages};
+    spare_.erase(run);
+    pages_to_release_ -= pages;
     const DiskRequest request = request_for(DiskRequest::Kind::release, run);
     const std::error_code error = co_await disk_.attempt(request);
     can_release_ = error != std::errc::operation_not_supported;
-    for (Slot slot = run.first; slot < run.first + run.count; ++slot) {
-      (error ? spare_ : holes_).insert(slot);
-    }
+    (error ? spare_ : holes_).insert(run);
     if (error) break;
-    quota_.slot_bytes -= run.count * block_bytes_;
+    quota_.slot_bytes -= pages * kPageBytes;
   }
-  slots_to_release_ = 0;
+  pages_to_release_ = 0;
   resizing_ = false;
   changed_.notify_all();
 }

@@ -6,12 +6,12 @@
 
 namespace epocharray::store {
 
-/// Decides at each commit how many free slots keep their disk space. Space that recent epochs
+/// Decides at each commit how many free pages keep their disk space. Space that recent epochs
 /// took again after it was freed will probably be taken once more, so it stays. Space that was
 /// freed for the first time, as by a drop, goes back at once.
 class SparePolicy {
  public:
-  /// All in slots.
+  /// All in pages.
   struct Commit {
     uint64_t written = 0;
     uint64_t freed = 0;
@@ -19,8 +19,8 @@ class SparePolicy {
     uint64_t spare = 0;  ///< Afterwards.
   };
 
-  /// `slack` is a number of slots that is not worth the system calls.
-  uint64_t slots_to_release(const Commit& commit, uint64_t slack) {
+  /// `slack` is a number of pages that is not worth the system calls.
+  uint64_t pages_to_release(const Commit& commit, uint64_t slack) {
     uint64_t once_spare = spare_before_;
     for (const Past& past : recent_) once_spare += past.released;
     Past& now = recent_[commits_++ % recent_.size()];

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/counters.h"
 #include "base/ids.h"
 #include "io/task.h"
 
@@ -26,7 +27,8 @@ class DiskFailure : public std::runtime_error {
 /// all that, and `prepare`, then `commit` or `rollback`, end the epoch.
 ///
 /// Any task here may be cancelled at any wait. Any may throw DiskFailure, and those that take up
-/// space may throw OutOfDisk. Block buffers are aligned and exactly one block long.
+/// space may throw OutOfDisk. Block buffers are aligned and exactly one block long. Blocks are
+/// kept as the images (codec/image.h) that are given, each at the start of such a buffer.
 class Store {
  public:
   struct Options {
@@ -39,6 +41,8 @@ class Store {
     /// Called once if the disk fails. No task may be there to throw it: the requests of cancelled
     /// ones can hang with all the buffers that new ones are waiting for.
     std::function<void(const DiskFailure&)> on_failure = nullptr;
+    /// If given, the bytes of images that are read and written are counted here.
+    Counters* counters = nullptr;
   };
 
   struct Metadata {
@@ -71,31 +75,36 @@ class Store {
   virtual BlockMask stored(ExtentId extent) const = 0;
   virtual bool is_staged(BlockId block) const = 0;
   virtual uint64_t allocated_bytes() const = 0;
+  /// The part of that which is kept for blocks to come.
+  virtual uint64_t spare_bytes() const = 0;
 
   enum class Version { committed, staged };
   struct Read {
     enum class Status { data, zeros, corrupt };
     Status status = Status::zeros;  ///< Only `data` says anything about the buffer's bytes.
-    uint32_t checksum = 0;
+    uint32_t checksum = 0;          ///< Of the image.
+    uint32_t image_bytes = 0;
   };
   /// The block's extent must be held, or the block staged, according to `version`. The block is
   /// the one at the time of the call, whatever is staged or committed meanwhile. A block that the
   /// disk can't read is corrupt.
   virtual Task<Read> read(BlockId block, Version version, Buffer into) = 0;
+  /// Likewise, but leaves the image as it is, at the start of `into`.
+  virtual Task<Read> read_image(BlockId block, Version version, Buffer into) = 0;
 
   /// Stages a block's new bytes, in any extent. Calls for one block must not overlap.
-  virtual Task<> stage(BlockId block, Buffer bytes, uint32_t checksum) = 0;
+  virtual Task<> stage(BlockId block, Buffer image, uint32_t checksum) = 0;
   virtual void stage_zeros(BlockId block) = 0;
 
   /// Rebuilding an extent that is not held: restore its stored blocks, then seal it. Once the seal
   /// is durable the extent is held. Seals survive a rollback; restored blocks without one don't,
   /// nor a commit or an OutOfDisk from `seal`. From `prepare` to the epoch's end, `seal` does
   /// nothing.
-  virtual Task<> restore(BlockId block, Buffer bytes, uint32_t checksum) = 0;
+  virtual Task<> restore(BlockId block, Buffer image, uint32_t checksum) = 0;
   virtual Task<> seal(ExtentId extent) = 0;
-  /// Replaces a corrupt committed block by a good copy. Does nothing unless that is still the
-  /// committed block and has this checksum.
-  virtual Task<> heal(BlockId block, Buffer bytes, uint32_t checksum) = 0;
+  /// Replaces a corrupt committed block by a good copy, which is expanded. Does nothing unless that
+  /// is still the committed block.
+  virtual Task<> heal(BlockId block, Buffer bytes) = 0;
 
   struct Prepare {
     Stamp commit;  ///< The commit that this would become; its parent is `committed()`.

@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "codec/image.h"
+
 namespace epocharray {
 namespace {
 
@@ -202,13 +204,14 @@ const std::byte* View::committed(BlockId block) const {
   return cache_.find(block)->frame.data();
 }
 
-void View::keep_for_peers(BlockId block, const Buffer& committed) {
+void View::keep_for_peers(BlockId block, const Buffer& image) {
   if (Cache::Entry* entry = cache_.find(block)) return cache_.note_reuse(*entry);
   if (loads_.contains(block) || writer_.may_have_written(block)) return;
   Buffer frame = cache_.try_allocate();
   if (!frame) return;
+  std::memcpy(frame.data(), image.data(), image.size());
+  if (!expand(frame.span(), image.size())) return;
   context_.counters.add(Counter::kept_for_peers);
-  std::memcpy(frame.data(), committed.data(), frame.size());
   install(block, std::move(frame), Cache::Arrival::demand);
 }
 

@@ -59,7 +59,7 @@ class View {
   Task<> arrival(BlockId block);
   /// A peer's read counts as a use of the block, so the caches together hold what the job reads
   /// most.
-  void keep_for_peers(BlockId block, const Buffer& committed);
+  void keep_for_peers(BlockId block, const Buffer& image);
 
  private:
   struct Load {

@@ -60,7 +60,8 @@ Task<> Worker::open() {
                                .quota_bytes = settings.disk_bytes,
                                .hang_timeout = settings.failure_timeout * kTimeoutsForDisk,
                                .log_bytes = settings.manifest_log_bytes,
-                               .on_failure = on_failure};
+                               .on_failure = on_failure,
+                               .counters = &context_.counters};
   std::unique_ptr<Store> store = co_await Store::open(context_.loop, seams_.disk, options);
   co_await ledger_.refresh();
   if (!ledger_.exists() && store->id() != StoreId::none) {

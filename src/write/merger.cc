@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/hash.h"
 #include "base/run_list.h"
+#include "codec/image.h"
 #include "fetch/block_server.h"
 
 namespace epocharray {
@@ -37,10 +37,14 @@ Task<> Merger::write(Incoming call) {
   const BlockId block{call.request().write().block()};
   const IntervalSet bytes = wire::decode(call.request().write().bytes(), block_bytes_);
   Payload payload = call.take_payload();
-  if (payload.bytes.size() != bytes.bytes()) throw Malformed("write");
+  const bool is_whole = bytes.bytes() == block_bytes_;
+  if (is_whole ? !is_image(payload.bytes.span(), block_bytes_)
+               : payload.bytes.size() != bytes.bytes()) {
+    throw Malformed("write");
+  }
 
   co_await take_turn(block);
-  if (payload.bytes.size() == block_bytes_) {
+  if (is_whole) {
     forget(block);
     context_.counters.add(Counter::disk_writes);
     co_await store_.stage(block, std::move(payload.bytes), payload.checksum);
@@ -126,7 +130,12 @@ Task<> Merger::merge(BlockId block) {
   co_await log_.replay(block, partial.filled, partial.buffer);
   if (!partial.filled.covers({0, block_bytes_})) co_await fill_gaps(partial);
   context_.counters.add(Counter::disk_writes);
-  co_await store_.stage(block, partial.buffer, checksum(partial.buffer.span()));
+  co_await compress_and_stage(block, partial.buffer);
+}
+
+Task<> Merger::compress_and_stage(BlockId block, const Buffer& bytes) {
+  const Payload image = Payload::of(compress(bytes.data(), bytes));
+  return store_.stage(block, image.bytes, image.checksum);
 }
 
 /// If the present bytes can't be had, the epoch must not commit. But only the prepare can wait for
@@ -177,11 +186,12 @@ Task<> Merger::fetch_staged(Incoming call, BufferPool& buffers) {
   // Only now: a merge may need a peer, whose merges may need one of these buffers.
   Buffer buffer = co_await buffers.acquire();
   Store::Read read{Store::Read::Status::corrupt};
-  if (store_.is_staged(block)) read = co_await store_.read(block, Store::Version::staged, buffer);
+  if (store_.is_staged(block))
+    read = co_await store_.read_image(block, Store::Version::staged, buffer);
   end_turn(block);
   if (read.status != Store::Read::Status::data)
     co_return reply_fetched(call, wire::Fetched::CORRUPT);
-  reply_fetched(call, wire::Fetched::DATA, {std::move(buffer), read.checksum});
+  reply_fetched(call, wire::Fetched::DATA, {buffer.first(read.image_bytes), read.checksum});
 }
 
 Task<> Merger::finish() {
@@ -203,7 +213,7 @@ Task<> Merger::truncate(BlockId block, uint32_t offset) {
   if (offset == 0) co_return;
   const Buffer bytes = co_await present_bytes(block);
   std::memset(bytes.data() + offset, 0, block_bytes_ - offset);
-  co_await store_.stage(block, bytes, checksum(bytes.span()));
+  co_await compress_and_stage(block, bytes);
 }
 
 }  // namespace epocharray

@@ -49,6 +49,7 @@ class Merger {
   Task<Buffer> acquire_for_partial();
   Task<> merge_in_turn(BlockId block);
   Task<> merge(BlockId block);
+  Task<> compress_and_stage(BlockId block, const Buffer& bytes);
   Task<> fill_gaps(Partial& partial);
   std::optional<BlockId> oldest_logged() const;
   void forget(BlockId block);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "claims/packing.h"
+#include "codec/image.h"
 
 namespace epocharray {
 namespace {
@@ -184,7 +185,10 @@ Task<> Writer::flush(Draft& draft, Placement target, Buffer buffer) {
   const BlockId block = draft.block;
   const IntervalSet bytes = take_unsent(draft);
   Cache::Entry& entry = *cache_.find(block);
-  const Payload payload = Payload::of(pack(bytes, entry.frame.data(), buffer));
+  const std::byte* frame = entry.frame.data();
+  const bool is_whole = bytes.bytes() == block_bytes_;
+  const Payload payload =
+      Payload::of(is_whole ? compress(frame, buffer) : pack(bytes, frame, buffer));
   draft.unlink();
   draft.in_flight = true;
   entry.dirty = false;
@@ -194,7 +198,8 @@ Task<> Writer::flush(Draft& draft, Placement target, Buffer buffer) {
   disturb(block);
   cache_.notify();
   context_.counters.add(Counter::blocks_flushed);
-  context_.counters.add(Counter::bytes_flushed, payload.bytes.size());
+  context_.counters.add(Counter::bytes_flushed, bytes.bytes());
+  if (payload.bytes.size() < bytes.bytes()) context_.counters.add(Counter::blocks_compressed);
 
   wire::Request request;
   request.mutable_write()->set_block(raw(block));

@@ -20,7 +20,10 @@ void draw_extents(FuzzedDataProvider& input,
                   google::protobuf::RepeatedPtrField<record::Extent>& to) {
   while (input.ConsumeBool()) {
     ExtentBlocks blocks;
-    while (input.ConsumeBool()) blocks.put(small(input, kExtentBlocks - 1), {small(input, 20), 0});
+    while (input.ConsumeBool()) {
+      const Slot slot{small(input, 20), small(input, 5) * uint32_t{kPageBytes} / 2};
+      blocks.put(small(input, kExtentBlocks - 1), {slot, 0});
+    }
     if (input.ConsumeBool()) blocks.put_zeros(small(input, kExtentBlocks - 1));
     encode_extent(ExtentId{small(input, 3)}, blocks, *to.Add());
   }
@@ -30,7 +33,7 @@ record::Record draw_record(FuzzedDataProvider& input, uint64_t offset) {
   record::Record record;
   if (offset == 0) {
     record.mutable_head()->set_sequence(small(input, 2));
-    record.mutable_head()->set_block_bytes(kPageBytes);
+    record.mutable_head()->set_block_bytes(2 * kPageBytes);
     record.mutable_head()->set_log_offset((1 + small(input, 2)) * kPageBytes);
   } else if (const uint32_t kind = small(input, 3); kind == 0) {
     draw_extents(input, *record.mutable_checkpoint_part()->mutable_extents());
@@ -69,8 +72,12 @@ std::string draw_file(FuzzedDataProvider& input) {
 }
 
 void check_tables(const Replayed& store) {
-  std::set<Slot> slots;
-  const auto check_unique = [&](Slot slot) { EA_CHECK(slots.insert(slot).second); };
+  std::set<uint32_t> pages;
+  const auto check_unique = [&](Slot slot) {
+    EA_CHECK(slot.bytes > 0 && slot.bytes <= store.block_bytes);
+    for (uint32_t page = 0; page < slot.run().pages; ++page)
+      EA_CHECK(pages.insert(slot.first_page + page).second);
+  };
   for_each_slot(store.held, check_unique);
   for_each_slot(store.prepared_changes.staged, check_unique);
   for (const auto& [extent, blocks] : store.held) EA_CHECK(blocks.zeroed() == 0);

@@ -13,7 +13,7 @@ namespace epocharray {
 class ContiguousArea {
  public:
   static constexpr size_t kBytes = 2 << 20;
-  static constexpr size_t kUnitBytes = 64 << 10;
+  static constexpr size_t kUnitBytes = 16 << 10;
 
   /// Whether the system hands out huge pages.
   static bool is_available();

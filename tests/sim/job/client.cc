@@ -12,11 +12,13 @@ namespace epocharray::sim {
 namespace {
 
 /// Slices of this are what programs write: far cheaper than fresh random bytes, and as telling.
+/// Blocks that come from its second half can be compressed.
 std::string_view noise() {
   static const std::string bytes = [] {
     Random random(0);
     std::string made(64 << 10, '\0');
     for (char& byte : made) byte = static_cast<char>(random.between(1, 255));
+    for (size_t at = made.size() / 2; at < made.size(); ++at) made[at] |= 0x61;
     return made;
   }();
   return bytes;

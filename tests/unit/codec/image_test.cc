@@ -46,7 +46,7 @@ double round_trip(const std::string& block) {
 }
 
 TEST(Image, FindsTheRecordsAndLeavesOutWhatTheyShare) {
-  for (const size_t record_bytes : {4, 6, 8, 12, 16, 20, 24, 28, 40, 48, 56, 64, 96, 128, 512}) {
+  for (const size_t record_bytes : {2, 4, 6, 8, 12, 16, 20, 24, 28, 40, 48, 56, 64, 96, 128, 512}) {
     const double share = round_trip(records(record_bytes, record_bytes / 2));
     EXPECT_GT(share, 0.5) << record_bytes;
     EXPECT_LT(share, 0.6) << record_bytes;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "codec/image.h"
 #include "store/frame.h"
 
 namespace epocharray::store {
@@ -15,10 +16,20 @@ using Token = uint64_t;
 
 inline Buffer block_of(Token token) {
   Buffer block = page_buffer(kTestBlockBytes);
-  if (token != 0) std::fill_n(reinterpret_cast<uint64_t*>(block.data()), block.size() / 8, token);
+  if (token == 0) return block;
+  // The first word is the token. It also says how many bits of the others vary, and so whether the
+  // image takes one page or two, or is the block itself.
+  const uint64_t varying = UINT64_MAX >> (token % 3 * 20);
+  auto* words = reinterpret_cast<uint64_t*>(block.data());
+  for (size_t index = 0; index < block.size() / sizeof *words; ++index) {
+    words[index] = token ^ (scramble(index) & varying);
+  }
   return block;
 }
 
-inline uint32_t checksum_of(Token token) { return checksum(block_of(token).span()); }
+inline Buffer compressed(Token token) {
+  const Buffer block = block_of(token);
+  return compress(block.data(), block);
+}
 
 }  // namespace epocharray::store

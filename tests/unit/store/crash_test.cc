@@ -27,15 +27,15 @@ void expect_rare_paths_reached(const Model::Coverage& reached) {
   EXPECT_GT(reached.found_prepared_and_aborted, 0);
 }
 
-TEST(StoreCrash, PowerLossAfterEveryRequest) {
+void lose_power_after_every_request(bool compresses) {
   Model::Coverage reached;
   for (uint64_t seed = 0; seed < 3; ++seed) {
     Status status = Status::crashed;
-    for (uint64_t point = 0; status == Status::crashed && !HasFailure(); ++point) {
+    for (uint64_t point = 0; status == Status::crashed && !testing::Test::HasFailure(); ++point) {
       SCOPED_TRACE(testing::Message() << "seed " << seed << ", request " << point);
       sim::SimDisk disk(seed);
       Model model{.coverage = reached};
-      status = simulate_life(disk, model, {seed, 20, point});
+      status = simulate_life(disk, model, {seed, 20, point, 1 << 30, compresses});
       disk.lose_power();
       EXPECT_EQ(simulate_life(disk, model, {point, 2}), Status::finished);
       reached = model.coverage;
@@ -44,16 +44,21 @@ TEST(StoreCrash, PowerLossAfterEveryRequest) {
   expect_rare_paths_reached(reached);
 }
 
+TEST(StoreCrash, PowerLossAfterEveryRequest) { lose_power_after_every_request(false); }
+TEST(StoreCrash, PowerLossAfterEveryRequestOfCompressedBlocks) {
+  lose_power_after_every_request(true);
+}
+
 /// Many short lives on one disk, so that crashes also strike during recovery, and a power loss can
 /// take away what an earlier process had written but not synced.
-Model live_many_lives(sim::SimDisk& disk, uint64_t seed, uint64_t quota_bytes,
-                      Model::Coverage sum) {
+Model live_many_lives(sim::SimDisk& disk, uint64_t seed, uint64_t quota_bytes, Model::Coverage sum,
+                      bool compresses = false) {
   sim::Random random(seed);
   Model model{.coverage = sum};
   for (int life = 0; life < 25 && !testing::Test::HasFailure(); ++life) {
     SCOPED_TRACE(testing::Message() << "seed " << seed << ", life " << life);
     const uint64_t requests = random.below(random.pick({10, 60, 300}));
-    simulate_life(disk, model, {random.bits(), 30, requests, quota_bytes});
+    simulate_life(disk, model, {random.bits(), 30, requests, quota_bytes, compresses});
     if (random.percent(50)) disk.lose_power();
   }
   return model;
@@ -78,6 +83,20 @@ TEST(StoreCrash, WithATightQuota) {
     sim::SimDisk disk(seed);
     reached = live_many_lives(disk, seed, kQuotaBytes, reached).coverage;
     EXPECT_LE(disk.allocated_bytes(), kQuotaBytes);
+  }
+  expect_rare_paths_reached(reached);
+  EXPECT_GT(reached.refusals, 0);
+}
+
+TEST(StoreCrash, WithCompressedBlocksAndLittleRoom) {
+  constexpr uint64_t kRoomBytes = 440 << 10;
+  Model::Coverage reached;
+  for (uint64_t seed = 0; seed < 120; ++seed) {
+    sim::SimDisk disk(seed);
+    const bool is_quota = seed % 2 == 0;
+    if (!is_quota) disk.faults.capacity_bytes = kRoomBytes;
+    reached = live_many_lives(disk, seed, is_quota ? kRoomBytes : 1 << 30, reached, true).coverage;
+    EXPECT_LE(disk.allocated_bytes(), kRoomBytes);
   }
   expect_rare_paths_reached(reached);
   EXPECT_GT(reached.refusals, 0);

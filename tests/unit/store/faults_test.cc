@@ -38,15 +38,34 @@ TEST_F(StoreFaults, ARottenBlockIsFoundAndHealed) {
   EXPECT_EQ(read(2), 7);
   EXPECT_EQ(read(3), std::nullopt);
 
-  wait(store->heal(BlockId{3}, block_of(8), checksum_of(8)));
+  wait(store->heal(BlockId{3}, block_of(8)));
   EXPECT_EQ(read(3), std::nullopt) << "those were another version's bytes";
-  wait(store->heal(BlockId{3}, block_of(7), checksum_of(7)));
+  wait(store->heal(BlockId{3}, block_of(7)));
   store.reset();
   access.reset();
   disk.lose_power();
   restart();
   if (store->prepared()) store->commit();
   EXPECT_EQ(read(3), 7);
+}
+
+TEST_F(StoreFaults, ACompressedBlockIsHealedWithoutTouchingItsNeighbours) {
+  compresses = true;
+  constexpr Token kOnePage = 8;
+  write_extents(0, 1, kOnePage);
+  disk.flip_bit("blocks", 3 * kPageBytes + 100, 2);
+  EXPECT_EQ(read(3), std::nullopt);
+  wait(store->heal(BlockId{3}, block_of(kOnePage + 3)));
+  EXPECT_EQ(read(3), std::nullopt) << "those were another version's bytes";
+  wait(store->heal(BlockId{3}, block_of(kOnePage)));
+  for (const uint64_t block : {2, 3, 4}) EXPECT_EQ(read(block), kOnePage);
+}
+
+TEST_F(StoreFaults, BytesThatAreNoImageAreCorruptInSpiteOfTheirChecksum) {
+  const Buffer bytes = block_of(3).first(1000);
+  wait(store->stage(BlockId{0}, bytes, checksum(bytes.span())));
+  commit({.gained = extents(0, 1)});
+  EXPECT_EQ(read(0), std::nullopt);
 }
 
 TEST_F(StoreFaults, AnUnreadableBlockIsCorruptAndTheStoreGoesOn) {
@@ -137,7 +156,7 @@ TEST_F(StoreFaults, ARolledBackPrepareIsGoneBeforeItsSlotsAreReused) {
 TEST_F(StoreFaults, AnUnknownFormatIsRefusedUntouched) {
   overwrite(FileId{0}, 0, encode_frame({.format_version = kFormatVersion + 1}, {}));
   const std::string before = disk.contents("manifest.0");
-  EXPECT_THAT([&] { restart(); }, ThrowsMessage<UsageError>(HasSubstr("disk format 2")));
+  EXPECT_THAT([&] { restart(); }, ThrowsMessage<UsageError>(HasSubstr("disk format 3")));
   EXPECT_TRUE(disk.contents("manifest.0") == before);
 }
 

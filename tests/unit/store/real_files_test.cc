@@ -61,20 +61,23 @@ TEST_P(RealFiles, KeepTheLastCommitThroughCrashes) {
     EXPECT_NE(live({random.bits(), 30, random.below(150)}), Status::disk_failed);
     if (model.is_adopted) expect_inspector_agrees();
   }
-  EXPECT_EQ(live({random.bits(), 20}), Status::finished);
+  EXPECT_EQ(live({.seed = random.bits(), .epochs = 20, .compresses = true}), Status::finished);
+  expect_inspector_agrees();
   EXPECT_GT(model.coverage.commits, 0);
   EXPECT_EQ(StoreInspector(folder.path()).committed(), model.commit) << "`close` records it";
 }
 
 TEST_P(RealFiles, InspectorFindsACorruptBlock) {
-  for (uint64_t seed = 0; !any_stored_block(); ++seed) ASSERT_EQ(live({seed, 3}), Status::finished);
+  for (uint64_t seed = 0; !any_stored_block(); ++seed)
+    ASSERT_EQ(live({.seed = seed, .epochs = 3, .compresses = true}), Status::finished);
   const BlockId block = *any_stored_block();
   StoreInspector intact(folder.path());
   EXPECT_THAT(intact.corrupt_blocks(), testing::IsEmpty());
   EXPECT_GE(intact.allocated_bytes(), kTestBlockBytes);
 
   const StoreInspector::Place place = *intact.place_of(block);
-  std::fstream(place.file).seekp(static_cast<std::streamoff>(place.offset + 5000)) << "rotten";
+  std::fstream(place.file).seekp(static_cast<std::streamoff>(place.offset + place.bytes * 5 / 8))
+      << "rotten";
   EXPECT_THAT(StoreInspector(folder.path()).corrupt_blocks(), testing::ElementsAre(block));
 }
 

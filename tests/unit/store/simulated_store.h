@@ -48,7 +48,8 @@ class SimulatedStore : public testing::Test {
   }
 
   Task<> staging(uint64_t block, Token token) {
-    return store->stage(BlockId{block}, block_of(token), checksum_of(token));
+    const Buffer image = compresses ? compressed(token) : block_of(token);
+    return store->stage(BlockId{block}, image, checksum(image.span()));
   }
   /// Stages `token` in the blocks from `first` on.
   void stage(uint64_t first, uint64_t count, Token token) {
@@ -96,6 +97,7 @@ class SimulatedStore : public testing::Test {
   sim::SimLoop& loop = world.new_loop();
   sim::SimDisk disk{1};
   Store::Options options{"host/3", 1 << 30, 5s};
+  bool compresses = false;
   std::string snapshot = "snapshot";
   std::unique_ptr<Disk> access;
   std::unique_ptr<Store> store;

@@ -131,6 +131,55 @@ TEST_F(StoreSpace, ThereIsRoomToDropEverythingWhereverTheLogStands) {
   }
 }
 
+// Images of these take one page and two.
+constexpr Token kShort = 2;
+constexpr Token kLong = 3;
+
+TEST_F(StoreSpace, ACompressedBlockTakesOnlyItsPages) {
+  compresses = true;
+  write_extents(0, 100, kShort);
+  commit();
+  EXPECT_LE(settled_bytes(), 100 * kExtentBytes / 2 + kOverheadBytes);
+}
+
+TEST_F(StoreSpace, GapsAreGivenBackBeforeAWriteIsRefused) {
+  compresses = true;
+  options.quota_bytes = 8 << 20;
+  start_afresh();
+  constexpr uint64_t kExtents = 48;  // Three quarters of the quota.
+  write_extents(0, kExtents, kShort);
+  // A second round teaches the store to keep what is freed.
+  for (int round = 0; round < 2; ++round) {
+    stage(kExtents * kExtentBlocks, 8 * kExtentBlocks, kShort);
+    commit();
+  }
+  for (uint64_t block = 0; block < kExtents * kExtentBlocks; block += 2) {
+    store->stage_zeros(BlockId{block});
+  }
+  commit();
+  settled_bytes();
+  ASSERT_GE(store->spare_bytes(), 4 * kExtentBytes);
+  const uint64_t free_bytes = options.quota_bytes - settled_bytes() + store->spare_bytes();
+  write_extents(100, free_bytes / kExtentBytes - 1, kLong);
+  EXPECT_LE(settled_bytes(), options.quota_bytes);
+  EXPECT_EQ(read(1), kShort);
+}
+
+TEST_F(StoreSpace, RewritingAtRandomWithOtherLengthsLeavesTheFileCompact) {
+  compresses = true;
+  constexpr uint64_t kExtents = 40;
+  write_extents(0, kExtents, kLong);
+  sim::Random random(1);
+  for (int epoch = 0; epoch < 100; ++epoch) {
+    for (int write = 0; write < 100; ++write) {
+      stage(random.below(kExtents * kExtentBlocks), 1, random.pick({kShort, kLong}));
+    }
+    commit();
+  }
+  EXPECT_LE(settled_bytes(), kExtents * kExtentBytes * 3 / 4 * 1.1 + kOverheadBytes);
+  EXPECT_LE(disk.contents("blocks").size(), kExtents * kExtentBytes * 1.2);
+}
+
 TEST_F(StoreSpace, AWriteWaitsForTheSlotsThatACommitFrees) {
   options.quota_bytes = 8 << 20;
   start_afresh();

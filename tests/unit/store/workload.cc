@@ -6,6 +6,7 @@
 #include <set>
 
 #include "epocharray/errors.hpp"
+#include "store/files.h"
 
 namespace epocharray::store {
 namespace {
@@ -29,7 +30,9 @@ class Workload::UnevenDisk final : public Disk {
   }
   void start(DiskRequest request, std::function<void(std::error_code)> done) override {
     if (owner_.status_ == Status::crashed) return;
-    const bool is_slow = request.buffer.size() == kTestBlockBytes && owner_.random_.percent(5);
+    const bool is_slow = (request.buffer.size() == kTestBlockBytes ||
+                          (request.file == kBlocksFile && request.buffer)) &&
+                         owner_.random_.percent(5);
     auto begin = [this, request, done] {
       disk_->start(request, [this, done](std::error_code error) {
         if (owner_.plan_.requests_until_crash-- == 0) owner_.status_ = Status::crashed;
@@ -171,7 +174,8 @@ Task<> Workload::rebuild(ExtentId extent) {
   std::array<Token, kExtentBlocks> tokens{};
   for (const uint32_t position : {0, 2, 31}) {
     const Token token = tokens[position] = random_.bits();
-    co_await store_->restore(block_at(extent, position), block_of(token), checksum_of(token));
+    const Buffer image = image_of(token);
+    co_await store_->restore(block_at(extent, position), image, checksum(image.span()));
   }
   model_.maybe_sealed[extent] = tokens;
   co_await store_->seal(extent);
@@ -263,7 +267,12 @@ BlockId Workload::any_block_of(ExtentId extent) {
 
 Task<> Workload::stage(BlockId block, Token token) {
   if (token == 0) co_return store_->stage_zeros(block);
-  co_await store_->stage(block, block_of(token), checksum_of(token));
+  const Buffer image = image_of(token);
+  co_await store_->stage(block, image, checksum(image.span()));
+}
+
+Buffer Workload::image_of(Token token) const {
+  return plan_.compresses ? compressed(token) : block_of(token);
 }
 
 Task<> Workload::short_wait() { return sleep(loop_, random_.between(0us, 600us)); }

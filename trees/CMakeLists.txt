@@ -18,7 +18,7 @@ function(ea_simd_kernels target source)
 endfunction()
 
 # Work in memory: it needs no job, and tests and benchmarks can drive it alone.
-ea_library(tree_kernels SOURCES buckets.cc generate.cc knn/search.cc leaf_order.cc local_tree.cc
+ea_library(tree_kernels SOURCES buckets.cc generate.cc knn/search.cc leaf_order.cc local_tree.cc planes.cc
            sources.cc DEPENDS ea_base)
 target_include_directories(ea_tree_kernels PUBLIC ${PROJECT_SOURCE_DIR})
 target_compile_options(ea_tree_kernels PRIVATE ${exact_arithmetic})

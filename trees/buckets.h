@@ -5,49 +5,20 @@
 #include <vector>
 
 #include "epocharray/checkout.hpp"
-#include "trees/point.h"
+#include "trees/planes.h"
 
 namespace epocharray::trees {
 
-struct SamplePoint {
-  Position position;
-  std::uint64_t id;
-};
-
-/// Points that lie in the plane itself go by their id, so that even identical ones are divided.
-struct Plane {
-  double coordinate = 0;
-  std::uint64_t id = 0;
-  std::uint64_t axis = 0;
-
-  bool is_above(const Position& position, std::uint64_t point_id) const {
-    return (position[axis] > coordinate) | ((position[axis] == coordinate) & (point_id >= id));
-  }
-};
-
-/// A k-d tree whose shape follows from counts alone: a range of buckets is cut at its `middle`, by
-/// the plane of that index. It takes under 100 bytes a bucket, and every worker has it.
+/// A k-d tree of the planes that `choose_planes` gave. It takes under 100 bytes a bucket, and every
+/// worker has it.
 class Buckets {
  public:
-  /// The cuts fall between machines first, and then between lanes, so that the buckets of each form
-  /// one box. Each count divides the one before it.
-  struct Counts {
-    std::uint64_t all = 1;
-    std::uint64_t of_machine = 1;
-    std::uint64_t of_lane = 1;
-
-    std::uint64_t middle(Range buckets) const;
-  };
-
-  /// Cuts at the sample's quantiles, each time across the widest axis. Reorders the sample. There
-  /// is a plane for each bucket, and the first is not used.
-  static std::vector<Plane> choose_planes(std::span<SamplePoint> sample, const Counts& counts);
-
   Buckets() = default;
-  Buckets(const Counts& counts, std::span<const Plane> planes);
+  explicit Buckets(std::span<const Plane> planes);
 
-  std::uint64_t count() const { return counts_.all; }
-  std::uint64_t middle(Range buckets) const { return counts_.middle(buckets); }
+  std::uint64_t count() const { return forks_.size() / 2; }
+  /// The highest plane among two or more buckets: the first of them on its far side.
+  std::uint64_t middle(Range buckets) const;
   void set_sizes(std::span<const std::uint64_t> sizes);
   /// Where the bucket's points start; or, for `count()`, where the last one's end.
   std::uint64_t offset(std::uint64_t bucket) const { return offsets_[bucket]; }
@@ -80,18 +51,11 @@ class Buckets {
   };
 
  private:
-  /// First the planes, and after them one for each bucket, which leads to itself.
-  struct Fork {
-    Plane plane;
-    std::array<std::uint32_t, 2> next{};  // Below and above.
-  };
+  std::uint32_t root() const { return forks_[0].next[0]; }
+  /// Whether `bucket`, which is under the plane of that index, lies above it.
+  bool is_above(std::uint32_t fork, std::uint64_t bucket) const;
 
-  std::uint32_t link(Range buckets, int depth);
-
-  Counts counts_;
-  std::vector<Fork> forks_;
-  std::uint32_t root_ = 0;
-  int levels_ = 0;
+  std::vector<Plane> forks_;  // The planes, and then one for each bucket, which leads to itself.
   std::vector<std::uint64_t> offsets_;  // Where each bucket's points start, and the last end.
 };
 

@@ -1,6 +1,7 @@
 #include "trees/local_tree.h"
 
 #include <bit>
+#include <cmath>
 #include <cstring>
 #include <numeric>
 
@@ -22,6 +23,41 @@ constexpr auto kSpread = [] {
   }
   return table;
 }();
+
+/// Morton keys in a box, whose bits always halve the widest axis that is left. So each axis is
+/// stretched to a power of two of cells: a common scale would leave slivers along the far faces.
+class Grid {
+ public:
+  static bool can_divide(const Box& box) {
+    return kCellsPerAxis / box.width(box.widest_axis()) < kInfinity;
+  }
+
+  explicit Grid(const Box& box) : low_(box.low) {
+    const double widest = box.width(box.widest_axis());
+    for (int axis = 0; axis < 3; ++axis) {
+      const double cells = std::ceil(box.width(axis) / widest * kCellsPerAxis);
+      if (cells > 1) scale_[axis] = (std::bit_ceil(unsigned(cells)) - 0.001) / box.width(axis);
+      if (scale_[axis] == kInfinity) scale_[axis] = 0;
+    }
+    std::array<int, 3> axes{0, 1, 2};
+    std::ranges::sort(axes, {}, [&](int axis) { return std::pair(-scale_[axis], axis); });
+    for (int place = 0; place < 3; ++place) shift_[axes[place]] = place;
+  }
+
+  std::uint64_t key(const Position& position) const {
+    std::uint32_t key = 0;
+    for (int axis = 0; axis < 3; ++axis) {
+      key |= kSpread[static_cast<int>((position[axis] - low_[axis]) * scale_[axis])]
+             << shift_[axis];
+    }
+    return key;
+  }
+
+ private:
+  Position low_;
+  std::array<double, 3> scale_{};
+  std::array<int, 3> shift_{};  // The axis with the longest cells has the highest bit of three.
+};
 
 std::uint32_t key_of(std::uint64_t entry) { return entry >> 32; }
 std::uint32_t index_of(std::uint64_t entry) { return static_cast<std::uint32_t>(entry); }
@@ -103,15 +139,10 @@ class LocalTree::Builder {
   void assign_keys(std::span<std::uint64_t> entries) const {
     Box box;
     for (const std::uint64_t entry : entries) box.include(points[index_of(entry)].position);
-    const double scale = (kCellsPerAxis - 0.001) / box.width(box.widest_axis());
-    if (scale == kInfinity) return assign_keys_by_id(entries);
+    if (!Grid::can_divide(box)) return assign_keys_by_id(entries);
+    const Grid grid(box);
     for (std::uint64_t& entry : entries) {
-      const Position& position = points[index_of(entry)].position;
-      std::uint64_t key = 0;
-      for (int axis = 0; axis < 3; ++axis) {
-        key = key << 1 | kSpread[static_cast<int>((position[axis] - box.low[axis]) * scale)];
-      }
-      entry = key << 32 | index_of(entry);
+      entry = grid.key(points[index_of(entry)].position) << 32 | index_of(entry);
     }
     sort_entries(entries, spare);
   }

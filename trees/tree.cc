@@ -8,25 +8,21 @@
 namespace epocharray::trees {
 namespace {
 
-Buckets::Counts counts_of(const Layout& layout) {
-  if (layout.buckets % layout.lanes != 0) return {layout.buckets};
-  const std::uint64_t machines = layout.lanes % layout.machines == 0 ? layout.machines : 1;
-  return {layout.buckets, layout.buckets / machines, layout.buckets / layout.lanes};
-}
-
 Buckets choose_buckets(Job& job, const PointSet& set) {
-  const Buckets::Counts counts = counts_of(set.layout);
+  const std::uint64_t buckets = set.layout.buckets;
+  const std::uint64_t lane_buckets =
+      buckets % set.layout.lanes == 0 ? buckets / set.layout.lanes : 1;
   const ThreadScratch scratch(job, set.layout.samples() * sizeof(SamplePoint));
   const Results results = job.phase("cut " + set.name, [&](Phase& phase) {
     phase.for_each(1, [&](std::uint64_t) {
       const auto sample = scratch.get<SamplePoint>(set.layout.samples());
       set.get_sample(sample);
-      const std::vector<Plane> planes = Buckets::choose_planes(sample, counts);
+      const std::vector<Plane> planes = choose_planes(sample, buckets, lane_buckets);
       phase.gather_bytes("planes", 0, std::as_bytes(std::span(planes)));
     });
   });
   set.sample.drop();
-  return {counts, results.gathered<Plane>("planes")};
+  return Buckets(results.gathered<Plane>("planes"));
 }
 
 }  // namespace

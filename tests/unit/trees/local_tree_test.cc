@@ -46,8 +46,7 @@ TEST_P(ShapeTest, PlanesDivideASampleEvenlyAndCellsAgreeWithThem) {
   const auto points = make_shape(GetParam(), 45 * 100);
   std::vector<SamplePoint> sample;
   for (const Point& point : points) sample.push_back({point.position, point.id});
-  const Buckets::Counts counts{45, 15, 5};
-  const Buckets buckets(counts, Buckets::choose_planes(sample, counts));
+  const Buckets buckets(choose_planes(sample, 45, 5));
   std::vector<std::uint32_t> routes(points.size());
   buckets.route(points, routes);
   for (std::uint32_t bucket = 0; bucket < 45; ++bucket) {
@@ -57,11 +56,30 @@ TEST_P(ShapeTest, PlanesDivideASampleEvenlyAndCellsAgreeWithThem) {
   }
 }
 
-TEST(Buckets, NoCutGoesThroughALaneOrAMachineWhileItCouldGoBetweenThem) {
-  const Buckets::Counts counts{1500, 150, 15};
-  EXPECT_EQ(counts.middle({0, 750}), 300);
-  EXPECT_EQ(counts.middle({300, 375}), 330);
-  EXPECT_EQ(counts.middle({330, 345}), 337);
+double aspect_of(const Box& box) {
+  return box.width(box.widest_axis()) / std::min({box.width(0), box.width(1), box.width(2)});
+}
+
+TEST(Buckets, ADenseClumpIsNotSlicedIntoSheets) {
+  constexpr std::uint32_t kBuckets = 1000;
+  std::vector<Point> points(kBuckets * 100);
+  Generator(Distribution::plummer, points.size(), 1).fill(0, points);
+  std::vector<SamplePoint> sample;
+  for (const Point& point : points) sample.push_back({point.position, point.id});
+  std::vector<std::uint32_t> routes(points.size());
+  Buckets(choose_planes(sample, kBuckets, 1)).route(points, routes);
+  std::vector<Box> boxes(kBuckets);
+  for (std::size_t i = 0; i < points.size(); ++i) boxes[routes[i]].include(points[i].position);
+  const auto is_thin = [](const Box& box) { return aspect_of(box) > 4; };
+  EXPECT_LT(std::ranges::count_if(boxes, is_thin), kBuckets / 50);
+}
+
+TEST(LocalTree, ABoxThatIsNoCubeLeavesNoSlivers) {
+  std::vector<Point> points(100'000);
+  Generator(Distribution::uniform, points.size(), 1).fill(0, points);
+  for (Point& point : points) point.position[1] *= 0.51;
+  const MemoryTree tree(points, {.leaf_points = 256});
+  for (const Node& node : tree.nodes()) ASSERT_LT(aspect_of(node.box), 2.5);
 }
 
 TEST(LeafOrder, PutsAPlaneBetweenTheHalves) {

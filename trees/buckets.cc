@@ -10,14 +10,10 @@ Buckets::Buckets(std::span<const Plane> planes) : forks_(planes.begin(), planes.
   }
 }
 
-bool Buckets::is_above(std::uint32_t fork, std::uint64_t bucket) const {
-  return (bucket >= fork) == (forks_[fork].next[1] % count() >= fork);
-}
-
 std::uint64_t Buckets::middle(Range buckets) const {
   std::uint32_t fork = root();
   while (fork <= buckets.begin || fork >= buckets.end) {
-    fork = forks_[fork].next[is_above(fork, buckets.begin)];
+    fork = forks_[fork].next[buckets.begin >= fork];
   }
   return fork;
 }
@@ -60,7 +56,7 @@ Buckets::Cell::Cell(const Buckets& buckets, std::uint64_t bucket)
   std::swap(box_.low, box_.high);  // From nothing to everything.
   for (std::uint32_t fork = buckets.root(); fork < buckets.count();) {
     const Plane& plane = buckets.forks_[fork];
-    const bool above = buckets.is_above(fork, bucket);
+    const bool above = bucket >= fork;
     if (above) box_.low[plane.axis] = std::max(box_.low[plane.axis], plane.coordinate);
     if (!above) box_.high[plane.axis] = std::min(box_.high[plane.axis], plane.coordinate);
     fork = plane.next[above];

@@ -17,7 +17,7 @@ class Buckets {
   explicit Buckets(std::span<const Plane> planes);
 
   std::uint64_t count() const { return forks_.size() / 2; }
-  /// The highest plane among two or more buckets: the first of them on its far side.
+  /// The highest plane among two or more buckets, which is the first of them above it.
   std::uint64_t middle(Range buckets) const;
   void set_sizes(std::span<const std::uint64_t> sizes);
   /// Where the bucket's points start; or, for `count()`, where the last one's end.
@@ -52,8 +52,6 @@ class Buckets {
 
  private:
   std::uint32_t root() const { return forks_[0].next[0]; }
-  /// Whether `bucket`, which is under the plane of that index, lies above it.
-  bool is_above(std::uint32_t fork, std::uint64_t bucket) const;
 
   std::vector<Plane> forks_;  // The planes, and then one for each bucket, which leads to itself.
   std::vector<std::uint64_t> offsets_;  // Where each bucket's points start, and the last end.

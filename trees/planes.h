@@ -14,7 +14,7 @@ struct SamplePoint {
 };
 
 /// A fork of a k-d tree with n buckets. The plane at index i, from 1 to n - 1, has the buckets
-/// before i on one side and those from i on on the other. Plane 0 only leads to the root.
+/// before i below it, and the others above. Plane 0 only leads to the root.
 struct Plane {
   double coordinate = 0;
   std::uint64_t id = 0;
@@ -28,10 +28,8 @@ struct Plane {
   }
 };
 
-/// Planes that give every bucket an equal share of the sample, which they reorder. The buckets of
-/// a lane form one box. Boxes are as close to cubes as equal shares allow, and consecutive ones are
-/// mostly neighbours. `lane_buckets` divides `buckets`.
-std::vector<Plane> choose_planes(std::span<SamplePoint> sample, std::uint64_t buckets,
-                                 std::uint64_t lane_buckets);
+/// Planes that give every bucket an equal share of the sample, which they reorder. The boxes are
+/// as close to cubes as equal shares allow, so the tree is deeper where points are denser.
+std::vector<Plane> choose_planes(std::span<SamplePoint> sample, std::uint64_t buckets);
 
 }  // namespace epocharray::trees

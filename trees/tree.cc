@@ -9,15 +9,12 @@ namespace epocharray::trees {
 namespace {
 
 Buckets choose_buckets(Job& job, const PointSet& set) {
-  const std::uint64_t buckets = set.layout.buckets;
-  const std::uint64_t lane_buckets =
-      buckets % set.layout.lanes == 0 ? buckets / set.layout.lanes : 1;
   const ThreadScratch scratch(job, set.layout.samples() * sizeof(SamplePoint));
   const Results results = job.phase("cut " + set.name, [&](Phase& phase) {
     phase.for_each(1, [&](std::uint64_t) {
       const auto sample = scratch.get<SamplePoint>(set.layout.samples());
       set.get_sample(sample);
-      const std::vector<Plane> planes = choose_planes(sample, buckets, lane_buckets);
+      const std::vector<Plane> planes = choose_planes(sample, set.layout.buckets);
       phase.gather_bytes("planes", 0, std::as_bytes(std::span(planes)));
     });
   });

@@ -46,7 +46,7 @@ TEST_P(ShapeTest, PlanesDivideASampleEvenlyAndCellsAgreeWithThem) {
   const auto points = make_shape(GetParam(), 45 * 100);
   std::vector<SamplePoint> sample;
   for (const Point& point : points) sample.push_back({point.position, point.id});
-  const Buckets buckets(choose_planes(sample, 45, 5));
+  const Buckets buckets(choose_planes(sample, 45));
   std::vector<std::uint32_t> routes(points.size());
   buckets.route(points, routes);
   for (std::uint32_t bucket = 0; bucket < 45; ++bucket) {
@@ -67,7 +67,7 @@ TEST(Buckets, ADenseClumpIsNotSlicedIntoSheets) {
   std::vector<SamplePoint> sample;
   for (const Point& point : points) sample.push_back({point.position, point.id});
   std::vector<std::uint32_t> routes(points.size());
-  Buckets(choose_planes(sample, kBuckets, 1)).route(points, routes);
+  Buckets(choose_planes(sample, kBuckets)).route(points, routes);
   std::vector<Box> boxes(kBuckets);
   for (std::size_t i = 0; i < points.size(); ++i) boxes[routes[i]].include(points[i].position);
   const auto is_thin = [](const Box& box) { return aspect_of(box) > 4; };

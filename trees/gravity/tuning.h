@@ -15,6 +15,8 @@ inline constexpr float kRegionShare = 0.5f;
 inline constexpr float kPatchShare = 3.0f;
 inline constexpr float kBunchShare = 6.5f;
 inline constexpr float kPointShare = 3.0f;
+/// Coincident points all have one error, so the rms does not average it out: they get this part.
+inline constexpr float kCoincidentShare = 0.2f;
 
 /// The share of the squared softening that does not count as distance in that estimate.
 inline constexpr float kSofteningDiscount = 0.95f;

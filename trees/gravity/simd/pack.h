@@ -114,6 +114,7 @@ class Pack {
     }
     // Where the pulls cancel at a cell's centre, they don't elsewhere in it.
     strength_ = max(rough_length(pull), 1e-2f * gross);
+    strength_ = strength_ * select(at_most(radius_, 0.0f), tuning::kCoincidentShare, 1.0f);
     strictness_ = inverse_root(share * strength_ + kLeastTolerance);
   }
 

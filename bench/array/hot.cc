@@ -6,6 +6,7 @@ namespace epocharray::bench {
 namespace {
 
 constexpr uint64_t kHotBlocks = 64;
+constexpr const char* kCounted[] = {"redirects", "stampedes", "tree_fetches", "hedges"};
 
 }  // namespace
 
@@ -24,6 +25,7 @@ Figures hot(Job& job, const HotOptions& options) {
   });
 
   Latencies waits;
+  Latencies first_waits;
   uint64_t blocks_sent = 0;
   double seconds = 0;
   for (uint64_t set = 0; set < sets; ++set) {
@@ -41,6 +43,7 @@ Figures hot(Job& job, const HotOptions& options) {
         const Stopwatch wait;
         const Checkout<const uint64_t> words = array.read(range);
         waits.record(wait.seconds());
+        if (index == 0) first_waits.record(wait.seconds());
         verify(words.span(), key, range.begin);
       }
     });
@@ -51,6 +54,8 @@ Figures hot(Job& job, const HotOptions& options) {
   const Results results = job.phase("report", [&](Phase& phase) {
     const auto counters = job.counters();
     waits.contribute(phase, "waits");
+    first_waits.contribute(phase, "first waits");
+    for (const char* name : kCounted) phase.sum(name, counters.at(name));
     phase.max("copies", counters.at("max_copies_sent"));
     phase.max("blocks", blocks_sent);
     phase.max("aborts", counters.at("aborts"));
@@ -59,13 +64,17 @@ Figures hot(Job& job, const HotOptions& options) {
   });
   array.drop();
   const Latencies all(results, "waits");
-  return {{"epochs", options.epochs},
-          {"max_copies_sent", results.integer("copies")},
-          {"max_blocks_sent", results.integer("blocks")},
-          {"p50_ms", all.quantile_seconds(0.5) * 1e3},
-          {"p99_ms", all.quantile_seconds(0.99) * 1e3},
-          {"reads_per_s", static_cast<double>(results.integer("reads")) / results.real("seconds")},
-          {"aborts", results.integer("aborts")}};
+  Figures figures = {
+      {"epochs", options.epochs},
+      {"max_copies_sent", results.integer("copies")},
+      {"max_blocks_sent", results.integer("blocks")},
+      {"p50_ms", all.quantile_seconds(0.5) * 1e3},
+      {"p99_ms", all.quantile_seconds(0.99) * 1e3},
+      {"first_read_p50_ms", Latencies(results, "first waits").quantile_seconds(0.5) * 1e3},
+      {"reads_per_s", static_cast<double>(results.integer("reads")) / results.real("seconds")},
+      {"aborts", results.integer("aborts")}};
+  for (const char* name : kCounted) figures[name] = results.integer(name);
+  return figures;
 }
 
 }  // namespace epocharray::bench

@@ -16,6 +16,7 @@ namespace epocharray {
   X(healed_blocks) X(fetches_not_here) X(spares_asked)                                           \
   /* Serving */                                                                                  \
   X(blocks_sent) X(max_copies_sent) X(redirects) X(relay_misses) X(kept_for_peers)               \
+  X(stampedes) X(tree_fetches) X(tree_misses) X(loads_for_children)                              \
   /* Claims */                                                                                   \
   X(write_checkouts) X(claim_round_trips) X(recalls) X(recalls_delayed) X(redelegations)         \
   X(tentative_waits) X(claims_withdrawn) X(overlaps) X(claim_sweeps)                             \

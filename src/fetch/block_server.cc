@@ -25,17 +25,21 @@ BlockServer::BlockServer(Context& context, Peers& peers, Store& store, Fetcher& 
 Task<> BlockServer::fetch(Incoming call) {
   const BlockId block{call.request().fetch().block()};
   const wire::Fetch::Mode mode = call.request().fetch().mode();
-  if (mode == wire::Fetch::RELAY) {
-    co_await cached_.arrival(block);
-    co_await send_block(call, block, false);
-    co_return;
+  const bool is_stampede =
+      !call.request().fetch().has_part() && hot_.note_request(block, context_.loop.now());
+  if (mode == wire::Fetch::RELAY || mode == wire::Fetch::TREE) {
+    co_return co_await relay(call, block);
   }
   // An extent that is still being rebuilt is "not here", never zeros.
   if (!store_.holds(extent_of(block))) co_return reply_fetched(call, wire::Fetched::NOT_HERE);
   if ((store_.stored(extent_of(block)) & mask_of(block)) == 0) {
     co_return reply_fetched(call, wire::Fetched::ZEROS);
   }
-  if (mode == wire::Fetch::ANY && context_.settings.hot_relief) {
+  if (mode != wire::Fetch::DIRECT && context_.settings.hot_relief) {
+    if (mode == wire::Fetch::ANY && is_stampede) {
+      context_.counters.add(Counter::stampedes);
+      co_return reply_fetched(call, wire::Fetched::STAMPEDE);
+    }
     if (const std::optional<WorkerId> relay = hot_.route(block, call.from(), context_.loop.now())) {
       context_.counters.add(Counter::redirects);
       wire::Reply reply;
@@ -44,10 +48,22 @@ Task<> BlockServer::fetch(Incoming call) {
       co_return call.reply(std::move(reply));
     }
   }
-  co_await send_block(call, block, true);
+  co_await send_block(call, block, Source::cache_or_disk, true);
 }
 
-Task<> BlockServer::send_block(Incoming& call, BlockId block, bool may_use_disk) {
+/// It holds none of the reserve while it waits for others.
+Task<> BlockServer::relay(Incoming& call, BlockId block) {
+  bool was_wanted = true;
+  if (call.request().fetch().mode() == wire::Fetch::TREE) {
+    fetcher_.expect_stampede(block);
+    was_wanted = !cached_.load_for_child(block);
+  }
+  co_await cached_.arrival(block);
+  co_await send_block(call, block, Source::cache, was_wanted);
+}
+
+Task<> BlockServer::send_block(Incoming& call, BlockId block, Source source, bool was_wanted) {
+  const bool may_use_disk = source == Source::cache_or_disk;
   const bool wants_part = call.request().fetch().has_part();
   Payload payload;
   payload.bytes = co_await buffers_.acquire();
@@ -82,7 +98,10 @@ Task<> BlockServer::send_block(Incoming& call, BlockId block, bool may_use_disk)
     context_.counters.raise_to(Counter::max_copies_sent, copies);
     if (copies > 1 && may_use_disk) cached_.sent_again(block, payload.bytes);
   }
-  reply_fetched(call, wire::Fetched::DATA, std::move(payload));
+  wire::Reply reply;
+  reply.mutable_fetched()->set_status(wire::Fetched::DATA);
+  reply.mutable_fetched()->set_was_wanted(was_wanted);
+  call.reply(std::move(reply), std::move(payload));
 }
 
 /// Reading the block as this worker's own program would has the side effect of replacing it.

@@ -16,6 +16,8 @@ class BlockServer {
     std::function<const std::byte*(BlockId)> committed;
     /// Tells it that a peer has just been sent this committed image, and not the first to be.
     std::function<void(BlockId, const Buffer&)> sent_again;
+    /// Starts to bring the block into the cache. False if it is there or on its way, or can't be.
+    std::function<bool(BlockId)> load_for_child;
     /// Returns once the block is no longer on its way into the cache.
     std::function<Task<>(BlockId)> arrival;
   };
@@ -29,7 +31,10 @@ class BlockServer {
   HotBlocks::Hottest hottest() const { return hot_.hottest(); }
 
  private:
-  Task<> send_block(Incoming& call, BlockId block, bool may_use_disk);
+  enum class Source { cache, cache_or_disk };
+
+  Task<> relay(Incoming& call, BlockId block);
+  Task<> send_block(Incoming& call, BlockId block, Source source, bool was_wanted);
   Task<> heal(BlockId block);
 
   Context& context_;

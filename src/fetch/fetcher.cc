@@ -18,6 +18,10 @@ constexpr int kMaxRelaysTried = 3;
 
 void fill_with_zeros(const Buffer& buffer) { std::memset(buffer.data(), 0, buffer.size()); }
 
+bool is_answer(wire::Fetched::Status status) {
+  return status == wire::Fetched::DATA || status == wire::Fetched::ZEROS;
+}
+
 }  // namespace
 
 Task<Fetched> fetch_image(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
@@ -35,7 +39,7 @@ Task<Fetched> fetch_image(Peers& peers, WorkerId peer, BlockId block, wire::Fetc
   }
   co_return Fetched{head.status(),
                     WorkerId{static_cast<uint16_t>(head.relay())},
-                    {into.first(std::min(bytes.size(), into.size())), answer.payload.checksum}};
+                    {into.first(std::min(bytes.size(), into.size())), answer.payload.checksum}, head.was_wanted()};
 }
 
 Task<Fetched> fetch_from(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
@@ -56,13 +60,14 @@ struct Fetcher::Race {
 };
 
 Fetcher::Fetcher(Context& context, Peers& peers, const Layout& layout, Store& store, Cache& cache,
-                 FetchTimes& times, Describe describe)
+                 Experience& experience, Describe describe)
     : context_(context),
       peers_(peers),
       layout_(layout),
       store_(store),
       cache_(cache),
-      times_(times),
+      times_(experience.times),
+      stampedes_(experience.stampedes),
       describe_(std::move(describe)) {}
 
 Task<Buffer> Fetcher::committed(BlockId block, Buffer into) {
@@ -119,7 +124,7 @@ Task<Buffer> Fetcher::from_either_holder(BlockId block, Placement placement, Buf
     race.error = std::move(error);
     race.changed.notify_all();
   });
-  fetches.spawn(run_in(race, first, block, into));
+  fetches.spawn(run_in(race, from_tree_or(first, block, placement, into), into));
   while (!race.winner) {
     if (race.error) std::rethrow_exception(race.error);
     if (!second_is_left) {
@@ -127,15 +132,15 @@ Task<Buffer> Fetcher::from_either_holder(BlockId block, Placement placement, Buf
       co_await race.changed.wait();
     } else if (race.running == 0) {
       second_is_left = false;
-      fetches.spawn(run_in(race, second, block, into));
+      fetches.spawn(run_in(race, from_holder(second, block, into), into));
     } else {
-      co_await race.changed.wait_for(hedge_delay());
+      co_await race.changed.wait_for(hedge_delay(block, placement.owner));
       if (race.running == 0) continue;
       // The first fetch may still be writing to its buffer, so a hedge needs another.
       if (Buffer frame = cache_.try_allocate()) {
         context_.counters.add(Counter::hedges);
         second_is_left = false;
-        fetches.spawn(run_in(race, second, block, std::move(frame)));
+        fetches.spawn(run_in(race, from_holder(second, block, frame), frame));
       }
     }
   }
@@ -144,20 +149,62 @@ Task<Buffer> Fetcher::from_either_holder(BlockId block, Placement placement, Buf
   co_return race.winner;
 }
 
-Task<> Fetcher::run_in(Race& race, WorkerId holder, BlockId block, Buffer into) {
+Task<> Fetcher::run_in(Race& race, Task<bool> fetch, Buffer into) {
   ++race.running;
-  const bool found = co_await from_holder(holder, block, into);
+  const bool found = co_await fetch;
   if (found && !race.winner) race.winner = into;
   --race.running;
   race.changed.notify_all();
 }
 
+Task<bool> Fetcher::from_tree_or(WorkerId holder, BlockId block, Placement placement, Buffer into) {
+  // A holder that asks is healing or rebuilding its copy, and those below it may be waiting for it.
+  if (placement.includes(peers_.self())) co_return co_await from_holder(holder, block, into);
+  if (!stampedes_.is_likely(placement.owner, block)) {
+    const auto status = co_await ask_holder(holder, block, wire::Fetch::ANY, into);
+    if (status != wire::Fetched::STAMPEDE) co_return is_answer(status);
+    stampedes_.note_company(placement.owner, block);
+  }
+  const bool found = co_await from_parent(block, placement.owner, into);
+  if (found) co_return true;
+  co_return co_await from_holder(holder, block, into);
+}
+
+Task<bool> Fetcher::from_parent(BlockId block, WorkerId owner, Buffer into) {
+  const WorkerId parent = Uplink::of(peers_.roster(), owner, peers_.self()).parent;
+  const Fetched fetched = co_await fetch_from(peers_, parent, block, wire::Fetch::TREE, into);
+  const bool found = fetched.status == wire::Fetched::DATA;
+  if (found && fetched.was_wanted) {
+    stampedes_.note_company(owner, block);
+  } else {
+    stampedes_.note_solitude(owner);
+  }
+  context_.counters.add(found ? Counter::tree_fetches : Counter::tree_misses);
+  if (found) context_.counters.add(Counter::peer_fetches);
+  context_.counters.add(Counter::bytes_fetched, fetched.image.bytes.size());
+  co_return found;
+}
+
+void Fetcher::expect_stampede(BlockId block) {
+  const Placement placement = layout_.at(extent_of(block));
+  if (placement && !stampedes_.is_likely(placement.owner, block)) {
+    stampedes_.note_company(placement.owner, block);
+  }
+}
+
 Task<bool> Fetcher::from_holder(WorkerId holder, BlockId block, Buffer into) {
+  const auto status = co_await ask_holder(holder, block, wire::Fetch::NO_TREE, into);
+  co_return is_answer(status);
+}
+
+/// Follows its redirects.
+Task<wire::Fetched::Status> Fetcher::ask_holder(WorkerId holder, BlockId block,
+                                                wire::Fetch::Mode mode, Buffer into) {
   Fetched fetched;
   {
     const Time start = context_.loop.now();
     const Finally record([&] { times_.record_answer(holder, context_.loop.now() - start); });
-    fetched = co_await fetch_from(peers_, holder, block, wire::Fetch::ANY, into);
+    fetched = co_await fetch_from(peers_, holder, block, mode, into);
   }
   // The holder has noted this worker as a relay for later askers.
   if (fetched.status == wire::Fetched::REDIRECT) cache_.expect_reuse(block);
@@ -165,14 +212,15 @@ Task<bool> Fetcher::from_holder(WorkerId holder, BlockId block, Buffer into) {
     fetched = co_await fetch_from(peers_, fetched.relay, block, wire::Fetch::RELAY, into);
     if (fetched.status == wire::Fetched::DATA) break;
     context_.counters.add(Counter::relay_misses);
-    const auto mode = relays < kMaxRelaysTried ? wire::Fetch::ANY : wire::Fetch::DIRECT;
+    // Its parent may be one of those later askers, so the tree is closed to it now.
+    mode = relays < kMaxRelaysTried ? wire::Fetch::NO_TREE : wire::Fetch::DIRECT;
     fetched = co_await fetch_from(peers_, holder, block, mode, into);
   }
   if (fetched.status == wire::Fetched::ZEROS) fill_with_zeros(into);
   if (fetched.status == wire::Fetched::DATA) context_.counters.add(Counter::peer_fetches);
   context_.counters.add(Counter::bytes_fetched, fetched.image.bytes.size());
   if (fetched.status == wire::Fetched::NOT_HERE) context_.counters.add(Counter::fetches_not_here);
-  co_return fetched.status == wire::Fetched::DATA || fetched.status == wire::Fetched::ZEROS;
+  co_return fetched.status;
 }
 
 Task<bool> Fetcher::try_part(BlockId block, Interval bytes, std::span<std::byte> into) {
@@ -204,8 +252,11 @@ WorkerId Fetcher::nearest_peer(Placement placement) {
   return backup;
 }
 
-Duration Fetcher::hedge_delay() const {
-  return std::max(kMinHedgeDelay, times_.typical() * kHedgeAfterTypicalWaits);
+/// In a tree those just below the trouble hedge first, which cures it for all who are below them.
+Duration Fetcher::hedge_delay(BlockId block, WorkerId owner) const {
+  const Duration delay = std::max(kMinHedgeDelay, times_.typical() * kHedgeAfterTypicalWaits);
+  if (!stampedes_.is_likely(owner, block)) return delay;
+  return delay * Uplink::of(peers_.roster(), owner, peers_.self()).depth;
 }
 
 void Fetcher::throw_unavailable(BlockId block, Placement placement) const {

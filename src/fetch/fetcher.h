@@ -3,6 +3,7 @@
 
 #include "cache/cache.h"
 #include "fetch/fetch_times.h"
+#include "fetch/relay_tree.h"
 #include "membership/peers.h"
 #include "ownership/layout.h"
 #include "store/store.h"
@@ -13,6 +14,7 @@ struct Fetched {
   wire::Fetched::Status status{};
   WorkerId relay{};
   Payload image;
+  bool was_wanted = false;
 };
 /// Asks one peer for one block. With DATA, its image lies at the start of `into`.
 Task<Fetched> fetch_image(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
@@ -25,9 +27,14 @@ Task<Fetched> fetch_from(Peers& peers, WorkerId peer, BlockId block, wire::Fetch
 class Fetcher {
  public:
   using Describe = std::function<std::string(BlockId)>;
-  /// `times` outlives it, and carries what it has learned about the network.
+  /// What it learns about its peers. That outlives it, and says nothing about any block's bytes.
+  struct Experience {
+    FetchTimes times;
+    Stampedes stampedes;
+  };
+
   Fetcher(Context& context, Peers& peers, const Layout& layout, Store& store, Cache& cache,
-          FetchTimes& times, Describe describe);
+          Experience& experience, Describe describe);
 
   /// Returns the buffer that holds the block: `into`, or a frame of the cache if a hedge won.
   /// Throws DataUnavailable if no copy is sound.
@@ -37,15 +44,22 @@ class Fetcher {
   /// gain nothing, or did not work at the first try; the whole block is then the way to go.
   Task<bool> try_part(BlockId block, Interval bytes, std::span<std::byte> into);
 
+  /// For a block that a child has asked for: it is to come down the tree, whatever the guess was.
+  void expect_stampede(BlockId block);
+
  private:
   struct Race;
 
   Task<Buffer> from_peers(BlockId block, Placement placement, Buffer into);
   Task<Buffer> from_either_holder(BlockId block, Placement placement, Buffer into);
-  Task<> run_in(Race& race, WorkerId holder, BlockId block, Buffer into);
+  Task<> run_in(Race& race, Task<bool> fetch, Buffer into);
+  Task<bool> from_tree_or(WorkerId holder, BlockId block, Placement placement, Buffer into);
+  Task<bool> from_parent(BlockId block, WorkerId owner, Buffer into);
   Task<bool> from_holder(WorkerId holder, BlockId block, Buffer into);
+  Task<wire::Fetched::Status> ask_holder(WorkerId holder, BlockId block, wire::Fetch::Mode mode,
+                                         Buffer into);
   WorkerId nearest_peer(Placement placement);
-  Duration hedge_delay() const;
+  Duration hedge_delay(BlockId block, WorkerId owner) const;
   [[noreturn]] void throw_unavailable(BlockId block, Placement placement) const;
 
   Context& context_;
@@ -54,6 +68,7 @@ class Fetcher {
   Store& store_;
   Cache& cache_;
   FetchTimes& times_;
+  Stampedes& stampedes_;
   Describe describe_;
 };
 

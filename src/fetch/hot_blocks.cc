@@ -12,6 +12,12 @@ constexpr uint32_t kFreshMs = 1000;
 /// A block that has had few askers in this long is not hot, however long the epoch.
 constexpr uint32_t kForgottenMs = 10'000;
 constexpr int kFanOutOfRepeater = 4;
+/// A hundred requests a second for one block, or fewer, are answered one by one.
+constexpr uint32_t kPauseMs = 10;
+
+uint32_t in_ms(Time time) {
+  return static_cast<uint32_t>(time.time_since_epoch() / std::chrono::milliseconds(1));
+}
 
 }  // namespace
 
@@ -28,9 +34,17 @@ HotBlocks::Crowd& HotBlocks::crowd_of(BlockId block) {
   return crowd;
 }
 
+bool HotBlocks::note_request(BlockId block, Time now) {
+  Crowd& crowd = crowd_of(block);
+  if (in_ms(now) - std::exchange(crowd.last_request_ms, in_ms(now)) > kPauseMs) crowd.rush = 0;
+  if (++crowd.requests > hottest_.requests) hottest_ = {block, crowd.requests};
+  // With so few workers the holder can't be asked for too many copies.
+  return ++crowd.rush > kFanOut && roster_.size() > 2 * kFanOut;
+}
+
 std::optional<WorkerId> HotBlocks::route(BlockId block, WorkerId asker, Time now) {
   Crowd& crowd = crowd_of(block);
-  const auto now_ms = static_cast<uint32_t>(now.time_since_epoch() / std::chrono::milliseconds(1));
+  const uint32_t now_ms = in_ms(now);
   // Others may still be on their way to one that asked a moment ago, and sending it to them would
   // close a circle of waits. So it is sent only to one that has repeated itself at least as often.
   const auto before = std::ranges::find(crowd.askers, asker, &Asker::worker);
@@ -43,23 +57,12 @@ std::optional<WorkerId> HotBlocks::route(BlockId block, WorkerId asker, Time now
   if (Asker* chosen = choose_relay(crowd, asker, repeats, now_ms)) {
     ++chosen->referrals;
     relay = chosen->worker;
-    count_request(block, crowd);
   }
   // One that repeats itself may have done its share of relaying already.
   const uint16_t referrals = is_repeating ? kFanOut - kFanOutOfRepeater : 0;
   crowd.askers.push_back({asker, referrals, now_ms, repeats});
   ++recent_askers_;
   return relay;
-}
-
-uint32_t HotBlocks::count_copy(BlockId block) {
-  Crowd& crowd = crowd_of(block);
-  count_request(block, crowd);
-  return ++crowd.copies;
-}
-
-void HotBlocks::count_request(BlockId block, Crowd& crowd) {
-  if (++crowd.requests > hottest_.requests) hottest_ = {block, crowd.requests};
 }
 
 /// Best is a fresh one on the asker's own machine, which spares the network. Then the earliest

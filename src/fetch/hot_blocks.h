@@ -13,17 +13,19 @@ namespace epocharray {
 /// It forgets the blocks that have not been asked for lately, so it stays small.
 class HotBlocks {
  public:
-  /// A relay can be named by both holders, so twice this is the most copies that it sends.
+  /// A relay may have six children in the owner's tree besides, which keeps it below 16 copies.
   static constexpr int kFanOut = 8;
 
   explicit HotBlocks(const Roster& roster) : roster_(roster) {}
 
+  /// Notes a request, and says whether they come too fast for this worker to answer each.
+  bool note_request(BlockId block, Time now);
   /// The relay that `asker` should turn to, or nothing if the holder should send the block.
   std::optional<WorkerId> route(BlockId block, WorkerId asker, Time now);
   /// Counts a copy that this worker sends, as holder or relay, and returns the count so far.
-  uint32_t count_copy(BlockId block);
+  uint32_t count_copy(BlockId block) { return ++crowd_of(block).copies; }
 
-  /// The block for which this worker has sent the most copies and redirects.
+  /// The block for which this worker has had the most requests.
   struct Hottest {
     BlockId block{};
     uint32_t requests = 0;
@@ -41,10 +43,11 @@ class HotBlocks {
     std::vector<Asker> askers;
     uint32_t copies = 0;
     uint32_t requests = 0;
+    uint32_t last_request_ms = 0;
+    uint32_t rush = 0;  // The requests since the last pause.
   };
 
   Crowd& crowd_of(BlockId block);
-  void count_request(BlockId block, Crowd& crowd);
   Asker* choose_relay(Crowd& crowd, WorkerId asker, uint32_t repeats, uint32_t now_ms) const;
 
   const Roster& roster_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,13 @@ class Roster {
   int rank_of(WorkerId id) const { return raw(id) < ranks_.size() ? ranks_[raw(id)] : -1; }
   bool contains(WorkerId id) const { return rank_of(id) >= 0; }
   bool same_machine(WorkerId a, WorkerId b) const { return member(a).machine == member(b).machine; }
+  std::span<const Member> members_on(int machine) const {
+    return {members_.begin() + machine_starts_[machine],
+            members_.begin() + machine_starts_[machine + 1]};
+  }
+  int place_on_machine(WorkerId id) const {
+    return rank_of(id) - machine_starts_[member(id).machine];
+  }
   /// One more than the highest id that the store has given out.
   size_t id_limit() const { return ranks_.size(); }
 

@@ -106,7 +106,8 @@ Task<> View::load(BlockId block, std::shared_ptr<Load> load, Buffer frame) {
       if (!watch.disturbed()) break;
       context_.counters.add(Counter::loads_restarted);
     }
-    const auto arrival = load->is_demanded ? Cache::Arrival::demand : Cache::Arrival::prefetch;
+    const auto arrival =
+        load->is_demanded || load->is_for_child ? Cache::Arrival::demand : Cache::Arrival::prefetch;
     Cache::Entry& entry = install(block, std::move(frame), arrival);
     if (load->is_demanded) load->guard = Pinned(cache_.pin(entry));
   } catch (const CacheExhausted&) {
@@ -215,9 +216,25 @@ void View::keep_for_peers(BlockId block, const Buffer& image) {
   install(block, std::move(frame), Cache::Arrival::demand);
 }
 
+/// Such a load pins nothing, since the program may call a sync at any moment.
+bool View::load_for_child(BlockId block) {
+  if (Cache::Entry* entry = cache_.find(block)) {
+    cache_.note_reuse(*entry);
+    return false;
+  }
+  cache_.expect_reuse(block);
+  if (loads_.contains(block) || writer_.may_have_written(block)) return false;
+  Buffer frame = loads_.size() < cache_.frames() / 2 ? cache_.try_allocate() : Buffer();
+  if (!frame) return false;
+  context_.counters.add(Counter::loads_for_children);
+  start_load(block, false, std::move(frame))->is_for_child = true;
+  return true;
+}
+
 Task<> View::arrival(BlockId block) {
   const auto running = loads_.find(block);
-  if (running == loads_.end()) co_return;
+  // A load of own writes can't be passed on, and may be waiting for the asker's merge.
+  if (running == loads_.end() || writer_.may_have_written(block)) co_return;
   const std::shared_ptr<Load> load = running->second;
   // Bounded, since the two holders' trees of relays could together form a circle.
   co_await load->finished.wait_for(context_.settings.failure_timeout);

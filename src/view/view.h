@@ -57,6 +57,9 @@ class View {
   /// For serving peers: the committed bytes if they are cached, and a wait for them to arrive.
   const std::byte* committed(BlockId block) const;
   Task<> arrival(BlockId block);
+  /// Starts a load for a child in the tree of relays. False if the block is here or on its way, or
+  /// could not be passed on, or there is no room.
+  bool load_for_child(BlockId block);
   /// A peer's read counts as a use of the block, so the caches together hold what the job reads
   /// most.
   void keep_for_peers(BlockId block, const Buffer& image);
@@ -67,6 +70,7 @@ class View {
     Signal finished;
     bool is_done = false;
     bool is_demanded = false;
+    bool is_for_child = false;
     std::exception_ptr error;
     Pinned guard;  // Keeps the entry until those who waited for it have run.
   };

@@ -9,7 +9,7 @@ constexpr size_t kClaimTables = 4;
 }  // namespace
 
 Attempt::Attempt(Context& context, Peers& peers, const Layout& layout, Replica& replica,
-                 Memory& memory, FetchTimes& fetch_times, const Scope::OnError& on_error)
+                 Memory& memory, Fetcher::Experience& experience, const Scope::OnError& on_error)
     : number_(raw(peers.stamp().generation) + raw(peers.stamp().epoch)),
       memory_(memory),
       block_bytes_(replica.metadata().block_bytes()),
@@ -25,7 +25,7 @@ Attempt::Attempt(Context& context, Peers& peers, const Layout& layout, Replica& 
                    }}),
       arbiter_(context, peers, layout, table_space_),
       claimant_(context, peers, layout, placer_, table_space_),
-      fetcher_(context, peers, layout, replica.store(), memory.cache, fetch_times,
+      fetcher_(context, peers, layout, replica.store(), memory.cache, experience,
                [this](BlockId block) {
                  return describe_blocks(catalogue_, block_bytes_, block, next(block));
                }),
@@ -37,6 +37,7 @@ Attempt::Attempt(Context& context, Peers& peers, const Layout& layout, Replica& 
       server_(context, peers, replica.store(), fetcher_, memory.cache, memory.serving,
               {.committed = [this](BlockId block) { return view_.committed(block); },
                .sent_again = std::bind_front(&View::keep_for_peers, &view_),
+               .load_for_child = std::bind_front(&View::load_for_child, &view_),
                .arrival = [this](BlockId block) { return view_.arrival(block); }}),
       access_(context, catalogue_, peers.roster(), block_bytes_, memory.cache, claimant_, writer_,
               view_, scope_),

@@ -14,7 +14,7 @@ namespace epocharray {
 class Attempt {
  public:
   Attempt(Context& context, Peers& peers, const Layout& layout, Replica& replica, Memory& memory,
-          FetchTimes& fetch_times, const Scope::OnError& on_error);
+          Fetcher::Experience& experience, const Scope::OnError& on_error);
 
   /// Rises with each attempt, so that a write is only ever closed in the one that opened it.
   uint64_t number() const { return number_; }

@@ -154,7 +154,7 @@ Task<> Term::wait_if_curable(std::exception_ptr error) {
 
 void Term::begin_attempt() {
   attempt_ =
-      std::make_unique<Attempt>(context_, peers_, *layout_, replica_, memory_, fetch_times_,
+      std::make_unique<Attempt>(context_, peers_, *layout_, replica_, memory_, fetch_experience_,
                                 [this](const std::exception_ptr& error) { on_error(error); });
   is_syncing_ = false;
   for (Incoming& call : std::exchange(early_, {})) handle(std::move(call));

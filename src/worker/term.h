@@ -85,7 +85,7 @@ class Term {
   std::string obstacle_;
   bool is_syncing_ = false;
   bool job_ended_ = false;
-  FetchTimes fetch_times_{roster_};
+  Fetcher::Experience fetch_experience_{FetchTimes(roster_)};
 
   Peers peers_;
   Lease lease_;

@@ -27,4 +27,4 @@ ea_test(ownership_test SOURCES ownership/layout_test.cc ownership/ownership_map_
 ea_test(stealing_test SOURCES stealing/deal_test.cc DEPENDS ea_stealing)
 ea_test(sync_test SOURCES sync/changes_test.cc DEPENDS ea_sync)
 ea_test(observe_test SOURCES observe/observe_test.cc DEPENDS ea_observe ea_recorder)
-ea_test(fetch_test SOURCES fetch/hot_blocks_test.cc DEPENDS ea_fetch)
+ea_test(fetch_test SOURCES fetch/hot_blocks_test.cc fetch/relay_tree_test.cc DEPENDS ea_fetch)

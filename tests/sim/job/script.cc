@@ -61,13 +61,17 @@ std::map<std::string, uint64_t> with_many_seeds(
 
 Range whole_array(const Client& client) { return {0, client.arrays().at(kArray).size()}; }
 
-Task<> create_and_fill(Client& client) {
+Task<> create(Client& client, uint64_t bytes) {
   wire::Array array;
   array.set_id(raw(kArray));
   array.set_name("bytes");
   array.set_record_bytes(1);
-  array.set_size(2 * kExtentBytes * client.standing().size);
+  array.set_size(bytes);
   co_await client.edit(wire::Edit::CREATE, array);
+}
+
+Task<> create_and_fill(Client& client) {
+  co_await create(client, 2 * kExtentBytes * client.standing().size);
   co_await rewrite(client);
 }
 

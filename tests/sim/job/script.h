@@ -52,6 +52,7 @@ std::map<std::string, uint64_t> with_many_seeds(
 
 // Bodies, and parts of them.
 Range whole_array(const Client& client);
+Task<> create(Client& client, uint64_t bytes);
 /// Creates the array with two extents for each worker, and has them write it.
 Task<> create_and_fill(Client& client);
 /// The workers take the extents in turns, and with each epoch they shift by one.

@@ -69,6 +69,50 @@ TEST(Trap, ARelaysCopyCrossesASync) {
   EXPECT_GT(counts["relay_misses"], 0);
 }
 
+constexpr uint64_t kHotBlocks = 6;
+
+Task<> create_one_extent(Client& client) {
+  co_await create(client, kExtentBytes);
+  if (client.standing().rank == 0) co_await client.put(kArray, whole_array(client));
+}
+
+/// Each epoch has other blocks.
+Task<> read_hot_blocks(Client& client) {
+  const uint64_t first = raw(client.standing().stamp.epoch) * kHotBlocks;
+  for (uint64_t block = first + kHotBlocks; block-- > first;) {
+    co_await client.read(kArray, Range{block * kBlockBytes, (block + 1) * kBlockBytes});
+  }
+}
+
+TEST(Trap, AStampedeIsNotToldBlockByBlock) {
+  with_many_seeds(std::vector(8, 5), [](Scenario scenario) {
+    scenario.cache_blocks = 256;
+    Script script(scenario, {create_one_extent, read_hot_blocks, read_hot_blocks, read_hot_blocks});
+    auto counts = script.finish();
+    const uint64_t reads = 3 * kHotBlocks * scenario.workers();
+    EXPECT_GT(counts["tree_fetches"], reads / 2);
+    EXPECT_LT(counts["stampedes"] + counts["redirects"], reads / 4);
+    return counts;
+  });
+}
+
+// Some write to the blocks that they are to pass on, and some have gone into the sync already.
+TEST(Trap, ATreesRelayWritesOrSyncsWhileItsChildrenAsk) {
+  auto counts = with_many_seeds(std::vector(6, 4), [](const Scenario& scenario) {
+    const Body body = [](Client& client) -> Task<> {
+      const uint64_t rank = client.standing().rank;
+      const uint64_t first = raw(client.standing().stamp.epoch) * kHotBlocks;
+      const uint64_t byte = (first + rank % kHotBlocks) * kBlockBytes + rank;
+      if (client.random().percent(25)) co_await client.put(kArray, Range{byte, byte + 1});
+      if (client.random().percent(80)) co_await read_hot_blocks(client);
+    };
+    return Script(scenario, {create_one_extent, body, body, body, read_all}).finish();
+  });
+  EXPECT_GT(counts["loads_for_children"], 0);
+  EXPECT_GT(counts["tree_misses"], 0);
+  EXPECT_EQ(counts["aborts"], 0);
+}
+
 TEST(Trap, ARequestFromTheNextEpochIsHeld) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, rewrite, read_all});

@@ -51,5 +51,15 @@ TEST_F(HotBlocksTest, AFewWorkersAreAlwaysServedDirectly) {
   for (int round = 0; round < 20; ++round) EXPECT_EQ(ask_in_turn(8, 3s)[WorkerId::none], 8);
 }
 
+TEST_F(HotBlocksTest, OnlyRequestsInQuickSuccessionAreAStampede) {
+  for (int request = 0; request < 100; ++request) {
+    EXPECT_FALSE(hot_.note_request(kBlock, now_ += 20ms));
+  }
+  now_ += 1s;
+  for (int request = 0; request < 100; ++request) {
+    EXPECT_EQ(hot_.note_request(kBlock, now_ += 1ms), request >= HotBlocks::kFanOut);
+  }
+}
+
 }  // namespace
 }  // namespace epocharray

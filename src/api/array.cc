@@ -38,11 +38,11 @@ void check_bounds(const ArrayState& array, Range range) {
   }
 }
 
-bool is_one_cached_block(const ArrayState& array, Range range) {
+bool keep_if_one_cached_block(const ArrayState& array, Range range) {
   const uint64_t index = range.begin / array.records_per_block;
   return range.begin < range.end && range.end <= array.info.size &&
          range.end <= (index + 1) * array.records_per_block &&
-         array.client->cache().is_visible(block_at(array.id, index));
+         array.client->cache().keep(block_at(array.id, index));
 }
 
 template <class Byte>
@@ -231,7 +231,8 @@ void RawArray::put(uint64_t first, std::span<const std::byte> from) const {
 
 void RawArray::prefetch(std::span<const Range> ranges, Intent intent) const {
   const ArrayState& array = for_access(state_);
-  if (intent == Intent::read && ranges.size() == 1 && is_one_cached_block(array, ranges[0])) return;
+  if (intent == Intent::read && ranges.size() == 1 && keep_if_one_cached_block(array, ranges[0]))
+    return;
   array.client->runtime().enter([&](Worker& worker) {
     if (Attempt* attempt = worker.attempt()) attempt->access().prefetch(array.id, ranges, intent);
   });

@@ -24,8 +24,10 @@ Cache::Pin Cache::pin(Entry& entry) {
   return {pool_.address_of(frame), &pins_.pin(frame)};
 }
 
-void Cache::note_reuse(const Entry& entry) {
-  if (!replacement_.is_unused_prefetch(frame_of(entry))) replacement_.note_use(frame_of(entry));
+bool Cache::keep(BlockId block) {
+  const FrameIndex frame = find_visible(block);
+  if (frame != kNoFrame) replacement_.note_reuse(frame);
+  return frame != kNoFrame;
 }
 
 bool Cache::is_pinned(const Entry& entry) const { return pins_.is_pinned(frame_of(entry)); }
@@ -59,7 +61,7 @@ bool Cache::evict_one(bool spare_reused) {
     }
     ++counters_.evictions;
     if (replacement_.is_unused_prefetch(victim)) ++counters_.prefetches_evicted_unused;
-    remove(victim, /*evicted=*/true);
+    remove(victim);
     return true;
   }
 }
@@ -70,7 +72,7 @@ Cache::Entry& Cache::insert(BlockId block, Buffer frame, Arrival arrival) {
   entries_[index] = {.block = block, .frame = std::move(frame)};
   ++entry_count_;
   index_.insert(block, index);
-  replacement_.admit(index, block, arrival == Arrival::prefetch);
+  replacement_.admit(index, block, arrival);
   notify();
   return entries_[index];
 }
@@ -81,18 +83,24 @@ void Cache::make_visible(Entry& entry) {
 
 bool Cache::is_visible(const Entry& entry) const { return tags_[frame_of(entry)] != kHidden; }
 
-Buffer Cache::remove(FrameIndex frame, bool evicted) {
+void Cache::make_clean(Entry& entry) {
+  entry.dirty = false;
+  replacement_.offer(frame_of(entry));
+  notify();
+}
+
+Buffer Cache::remove(FrameIndex frame) {
   Entry entry = std::exchange(entries_[frame], {});
   --entry_count_;
   index_.erase(entry.block, frame);
-  replacement_.remove(frame, entry.block, evicted);
+  replacement_.remove(frame, entry.block);
   return std::move(entry.frame);
 }
 
 void Cache::erase(Entry& entry) {
   const FrameIndex frame = frame_of(entry);
   tags_[frame] = kHidden;
-  Buffer buffer = remove(frame, /*evicted=*/false);
+  Buffer buffer = remove(frame);
   if (pins_.is_pinned(frame)) erased_but_pinned_.push_back(std::move(buffer));
 }
 

@@ -14,7 +14,7 @@
 namespace epocharray {
 
 /// A frame is free, *lent* (allocated, and being filled or used for something else), or holds an
-/// entry. Everything runs on the loop, except `try_pin`, `is_visible` and `unpin`.
+/// entry. Everything runs on the loop, except `try_pin`, `is_visible`, `keep` and `unpin`.
 class Cache {
  public:
   /// Keeps a frame's memory in place until `unpin`, even if its entry is erased.
@@ -27,15 +27,11 @@ class Cache {
   struct Entry {
     BlockId block{};
     Buffer frame;
-    /// It holds bytes that exist nowhere else, so it can't be evicted. Call `notify` on clearing
-    /// it.
+    /// It holds bytes that exist nowhere else, so it can't be evicted until `make_clean`.
     bool dirty = false;
   };
 
-  enum class Arrival {
-    demand,    ///< Somebody is waiting for it.
-    prefetch,  ///< Its first use is yet to come, and will not count as a reuse.
-  };
+  using Arrival = epocharray::Arrival;
 
   struct Counters {
     uint64_t hits = 0;  ///< Successful calls of `try_pin`.
@@ -52,6 +48,8 @@ class Cache {
   /// write. It finds only visible entries, and may miss one that overflowed its set.
   Pin try_pin(BlockId block);
   bool is_visible(BlockId block) const { return find_visible(block) != kNoFrame; }
+  /// For a prefetch: whether the block is visible. If so, that counts as in `note_reuse`.
+  bool keep(BlockId block);
   static void unpin(std::atomic<uint32_t>* count) {
     count->fetch_sub(1, std::memory_order_release);
   }
@@ -61,8 +59,8 @@ class Cache {
   /// Pins an entry, visible or not, and counts that as a use.
   Pin pin(Entry& entry);
   /// Counts a use without a pin, unless the entry still awaits the one that it was prefetched for.
-  void note_reuse(const Entry& entry);
-  /// For a block on its way here: it is to be kept as if it had been reused already.
+  void note_reuse(const Entry& entry) { replacement_.note_reuse(frame_of(entry)); }
+  /// For a block on its way here: it is to be kept for a while, whatever its prospects.
   void expect_reuse(BlockId block) { replacement_.expect_reuse(block); }
   bool is_pinned(const Entry& entry) const;
   bool any_pinned() const { return pins_.any_pinned(); }
@@ -76,6 +74,7 @@ class Cache {
   /// Shows the entry to `try_pin`, once all of its bytes are valid.
   void make_visible(Entry& entry);
   bool is_visible(const Entry& entry) const;
+  void make_clean(Entry& entry);
 
   void erase(Entry& entry);
   void erase_if(const std::function<bool(const Entry&)>& condition);
@@ -104,7 +103,7 @@ class Cache {
   }
   bool can_evict(FrameIndex frame);
   bool evict_one(bool spare_reused);
-  Buffer remove(FrameIndex frame, bool evicted);
+  Buffer remove(FrameIndex frame);
 
   // By frame. A tag is the block that `try_pin` may find there; an entry without a buffer is
   // unused.

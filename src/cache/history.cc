@@ -18,19 +18,28 @@ History::Bucket& History::bucket_of(BlockId block) {
   return buckets_[(scramble(raw(block)) >> 32) % buckets_.size()];
 }
 
-void History::remember(BlockId block, Ghost ghost, Ticks now) {
+void History::remember(BlockId block, Past past, Ticks now) {
   const auto age = [now](const Slot& slot) {
-    return slot.fingerprint == 0 ? std::numeric_limits<Ticks>::max() : now - slot.ghost.last_use;
+    return slot.fingerprint == 0 ? std::numeric_limits<Ticks>::max() : now - slot.past.last_use;
   };
-  *std::ranges::max_element(bucket_of(block), {}, age) = {fingerprint_of(block), ghost};
+  *std::ranges::max_element(bucket_of(block), {}, age) = {fingerprint_of(block), past};
 }
 
-std::optional<Ghost> History::recall(BlockId block) {
+std::optional<Past> History::recall(BlockId block) {
   Bucket& bucket = bucket_of(block);
   const auto slot = std::ranges::find(bucket, fingerprint_of(block), &Slot::fingerprint);
   if (slot == bucket.end()) return std::nullopt;
   slot->fingerprint = 0;
-  return slot->ghost;
+  return slot->past;
+}
+
+void History::count_waiting(Prospects& prospects, Ticks now) const {
+  constexpr size_t kStride = 8;
+  for (size_t bucket = now % kStride; bucket < buckets_.size(); bucket += kStride) {
+    for (const Slot& slot : buckets_[bucket]) {
+      if (slot.fingerprint != 0) prospects.count_waiting(slot.past, now, kStride);
+    }
+  }
 }
 
 }  // namespace epocharray

@@ -1,191 +1,161 @@
 #include "cache/replacement.h"
 
 #include <algorithm>
-#include <numeric>
+#include <functional>
+#include <limits>
 
 namespace epocharray {
 namespace {
 
-// In multiples or parts of the cache. journal/cache.md has the runs that chose them.
-constexpr size_t kHistoryCaches = 8;
-constexpr size_t kPrefetchPatienceCaches = 2;
-constexpr size_t kLeastPart = 32;
-constexpr size_t kMarginPart = 8;
-constexpr size_t kBurstPart = 64;
+constexpr size_t kMinArrivalsPerTick = 4;
+/// How long an awaited block is spared.
+constexpr Ticks kPatience = 2 * kTicksPerCache;
+constexpr size_t kMaxExpectedBlocks = 512;
 
-/// Long enough for a reader to issue a batch of prefetches between two touches of one block.
-constexpr size_t kMinBurstTicks = 32;
-constexpr size_t kSampleFrames = 32;
-constexpr uint32_t kDepartureMask = (1U << 31) - 1;
-
-size_t scattering_stride(size_t frames) {
-  size_t stride = frames * 618 / 1000;
-  while (std::gcd(stride, frames) != 1) ++stride;
-  return stride;
-}
+// Above all that Prospects can say.
+constexpr float kWorthOfBusy = 2;
+constexpr float kWorthOfExpected = 3;
+constexpr float kWorthOfAwaited = 4;
 
 }  // namespace
 
 Replacement::Replacement(size_t frames)
-    : burst_ticks_(std::max(kMinBurstTicks, frames / kBurstPart)),
-      horizon_ticks_(kHistoryCaches * frames),
-      usage_(frames),
-      history_(kHistoryCaches * frames),
-      places_(frames),
-      trial_frames_(frames / kLeastPart),
-      stride_(scattering_stride(frames)) {}
+    : marks_(frames),
+      arrivals_per_tick_(std::max(kMinArrivalsPerTick, frames / kTicksPerCache)),
+      residents_(frames),
+      history_(frames * kHorizon / kTicksPerCache),
+      expected_(std::min(frames, kMaxExpectedBlocks)) {}
 
-Ticks Replacement::next_interval(Ticks mean, Ticks latest) const {
-  return std::midpoint(mean, std::min(latest, horizon_ticks_));
-}
-
-void Replacement::record_use(Usage& usage) {
-  if (usage.unused.load(kRelaxed)) {
-    usage.unused.store(false, kRelaxed);  // The prefetch has already been counted as this use.
-  } else {
-    usage.interval.store(next_interval(usage.interval.load(kRelaxed), age_of(usage)), kRelaxed);
+void Replacement::admit(FrameIndex frame, BlockId block, Arrival arrival) {
+  if (++arrivals_ % arrivals_per_tick_ == 0) end_tick();
+  Resident& resident = residents_[frame];
+  resident.is_admitted = true;
+  resident.is_expected = expected_.recall(block).has_value();
+  resident.past = {.last_use = now_, .arrival = arrival};
+  if (const std::optional<Past> past = history_.recall(block)) {
+    if (past->last_use != now_) prospects_.count_use(*past, now_);
+    resident.past = *past;
+    resident.past.add_use(now_, arrival);
   }
-  usage.last_use.store(now(), kRelaxed);
+  set_mark(frame, arrival == Arrival::prefetch ? Mark::awaited : Mark::none);
+  if (arrival == Arrival::prefetch) awaited_.push_back(resident);
+  offer(frame);
 }
 
-Ticks Replacement::expected_wait(FrameIndex frame) const {
-  const Usage& usage = usage_[frame];
-  return std::max(usage.interval.load(kRelaxed), age_of(usage));
+void Replacement::remove(FrameIndex frame, BlockId block) {
+  collect_mark(frame);
+  Resident& resident = residents_[frame];
+  if (!is_unused_prefetch(frame)) history_.remember(block, resident.past, now_);
+  stop_awaiting(resident);
+  resident.is_admitted = false;
 }
 
-bool Replacement::is_in_use(FrameIndex frame) const {
-  const Ticks interval = usage_[frame].interval.load(kRelaxed);
-  return is_unused_prefetch(frame) ||
-         (interval < horizon_ticks_ && age_of(usage_[frame]) / 2 < interval);
+void Replacement::end_tick() {
+  review_awaited();
+  for (FrameIndex frame = 0; frame < residents_.size(); ++frame) {
+    const Resident& resident = residents_[frame];
+    if (!resident.is_admitted || is_unused_prefetch(frame)) continue;
+    collect_mark(frame);
+    prospects_.count_waiting(resident.past, now_ + 1, 1);
+  }
+  ++now_;
+  history_.count_waiting(prospects_, now_);
+  prospects_.end_tick();
+  candidates_.clear();
+  cutoff_ = -1;
 }
 
-void Replacement::expect_reuse(BlockId block) {
-  history_.recall(block);
-  // Beyond the margin, since it says nothing about the length of the queue.
-  const uint32_t departure = departures_[false] - places_.size();
-  history_.remember(block, {.last_use = now(), .departure = departure & kDepartureMask}, now());
+void Replacement::collect_mark(FrameIndex frame) {
+  if (mark_of(frame) != Mark::used) return;
+  set_mark(frame, Mark::none);
+  Resident& resident = residents_[frame];
+  if (resident.is_linked()) {
+    stop_awaiting(resident);
+    resident.past.last_use = now_;  // The prefetch has already been counted as this use.
+  } else if (resident.past.last_use != now_) {
+    prospects_.count_use(resident.past, now_);
+    resident.past.add_use(now_, Arrival::none);
+  }
 }
 
-void Replacement::admit(FrameIndex frame, BlockId block, bool prefetched) {
-  clock_.store(now() + 1, kRelaxed);
-  const std::optional<Ghost> ghost = history_.recall(block);
-  if (ghost) adapt_trial(*ghost);
-  Usage& usage = usage_[frame];
-  usage.interval.store(
-      ghost ? next_interval(ghost->interval, now() - ghost->last_use) : horizon_ticks_, kRelaxed);
-  usage.last_use.store(now(), kRelaxed);
-  usage.unused.store(prefetched, kRelaxed);
-  move(frame, prefetched ? Stage::awaited : Stage::on_trial);
-}
-
-/// A block that comes back soon after its eviction would have been a hit, had its part of the cache
-/// been a little larger. So that part grows, until both gain as much from their last frame.
-void Replacement::adapt_trial(const Ghost& returned) {
-  const size_t frames = places_.size();
-  const uint32_t departures_since =
-      (departures_[returned.was_settled] - returned.departure) & kDepartureMask;
-  if (departures_since > frames / kMarginPart) return;
-  const size_t least = frames / kLeastPart;
-  trial_frames_ = returned.was_settled ? std::max(trial_frames_, least + 1) - 1
-                                       : std::min(trial_frames_ + 1, frames - least);
-}
-
-void Replacement::remove(FrameIndex frame, BlockId block, bool evicted) {
-  const bool settled = places_[frame].stage == Stage::settled;
-  move(frame, Stage::absent);
-  if (is_unused_prefetch(frame)) return;
-  // No larger share of the cache would have saved an erased block, so it is put beyond the margin.
-  const uint32_t departure =
-      evicted ? ++departures_[settled] : departures_[settled] - places_.size();
-  const Usage& usage = usage_[frame];
-  history_.remember(block,
-                    {.last_use = usage.last_use.load(kRelaxed),
-                     .interval = usage.interval.load(kRelaxed),
-                     .departure = departure & kDepartureMask,
-                     .was_settled = settled},
-                    now());
-}
-
-FrameIndex Replacement::frame_of(const Place& place) const {
-  return static_cast<FrameIndex>(&place - places_.data());
-}
-
-void Replacement::move(FrameIndex frame, Stage stage) {
-  Place& place = places_[frame];
-  if (place.stage == Stage::awaited) awaited_.erase(Queue::s_iterator_to(place));
-  if (place.stage == Stage::on_trial) on_trial_.erase(Queue::s_iterator_to(place));
-  place.stage = stage;
-  if (stage == Stage::awaited) awaited_.push_back(place);
-  if (stage == Stage::on_trial) on_trial_.push_back(place);
+void Replacement::stop_awaiting(Resident& resident) {
+  if (resident.is_linked()) awaited_.erase(awaited_.iterator_to(resident));
 }
 
 void Replacement::review_awaited() {
-  last_review_ = now();
-  for (auto place = awaited_.begin(); place != awaited_.end();) {
-    const FrameIndex frame = frame_of(*place++);
-    const bool abandoned = age_of(usage_[frame]) > kPrefetchPatienceCaches * places_.size();
-    if (!is_unused_prefetch(frame) || abandoned) move(frame, Stage::on_trial);
+  for (auto next = awaited_.begin(); next != awaited_.end();) {
+    Resident& resident = *next++;
+    collect_mark(static_cast<FrameIndex>(&resident - residents_.data()));
+    if (now_ - resident.past.last_use > kPatience) stop_awaiting(resident);
   }
+}
+
+bool Replacement::is_in_use(FrameIndex frame) const {
+  const Resident& resident = residents_[frame];
+  const Past& past = resident.past;
+  return resident.is_linked() ||
+         (past.interval < kHorizon && (now_ - past.last_use) / 2 < past.interval);
+}
+
+Replacement::Candidate Replacement::appraise(FrameIndex frame) {
+  collect_mark(frame);
+  Resident& resident = residents_[frame];
+  const Past& past = resident.past;
+  const Ticks age = now_ - past.last_use;
+  if (age > kTicksPerCache || past.arrival == Arrival::none) resident.is_expected = false;
+  // The latest prefetch is the one that will be needed last.
+  if (resident.is_linked()) return {kWorthOfAwaited + static_cast<float>(age), age, frame};
+  if (is_unused_prefetch(frame)) return {0, age, frame};
+  if (resident.is_expected) return {kWorthOfExpected, age, frame};
+  if (age == 0) return {kWorthOfBusy, age, frame};
+  // The table is slow to credit blocks that all wait at the same time, so a regular gets this much.
+  const bool is_regular =
+      past.reuses == Past::kOften && past.arrival == Arrival::none && is_in_use(frame);
+  const float least = is_regular ? 0.5F / past.interval : 0;
+  return {std::max(prospects_.worth(past, now_), least), age, frame};
+}
+
+void Replacement::offer(FrameIndex frame) {
+  const Candidate candidate = appraise(frame);
+  if (candidate.worth > cutoff_ || candidates_.size() >= residents_.size()) return;
+  candidates_.push_back(candidate);
+  std::ranges::push_heap(candidates_, &Candidate::is_better_than);
+}
+
+void Replacement::list_candidates(CanEvict can_evict) {
+  candidates_.clear();
+  for (FrameIndex frame = 0; frame < residents_.size(); ++frame) {
+    if (residents_[frame].is_admitted && can_evict(frame)) candidates_.push_back(appraise(frame));
+  }
+  cutoff_ = std::numeric_limits<float>::infinity();
+  // Twice what a tick takes, since some will be used before their turn comes.
+  if (const size_t wanted = 2 * arrivals_per_tick_; candidates_.size() > wanted) {
+    const auto best = candidates_.end() - static_cast<std::ptrdiff_t>(wanted);
+    std::ranges::nth_element(candidates_, best, &Candidate::is_better_than);
+    cutoff_ = best->worth;
+    candidates_.erase(candidates_.begin(), best);
+  }
+  std::ranges::make_heap(candidates_, &Candidate::is_better_than);
+}
+
+FrameIndex Replacement::worst_candidate(CanEvict can_evict) {
+  while (!candidates_.empty()) {
+    const Candidate listed = candidates_.front();
+    const bool is_there = residents_[listed.frame].is_admitted && can_evict(listed.frame);
+    if (is_there && !appraise(listed.frame).is_better_than(listed)) return listed.frame;
+    std::ranges::pop_heap(candidates_, &Candidate::is_better_than);
+    candidates_.pop_back();
+    if (is_there) offer(listed.frame);
+  }
+  return kNoFrame;
 }
 
 FrameIndex Replacement::choose_victim(CanEvict can_evict) {
-  // A first use takes no lock and tells nobody. Looking this often costs 8 steps for each miss.
-  if (now() - last_review_ > awaited_.size() / 8) review_awaited();
-
-  // Blocks that found a free frame, or that a shrinking queue has no room for, settle unopposed.
-  const size_t longest_trial = trial_frames_ + awaited_.size() / 4 + 2;
-  while (on_trial_.size() > longest_trial) move(frame_of(on_trial_.front()), Stage::settled);
-
-  if (const FrameIndex newcomer = oldest_on_trial(trial_frames_, can_evict); newcomer != kNoFrame) {
-    // It must be clearly better, or the blocks of a long loop would evict each other to no gain.
-    const uint64_t handicapped_wait = uint64_t{expected_wait(newcomer)} * 5 / 4;
-    const FrameIndex victim = worst_settled({newcomer, handicapped_wait}, kSampleFrames, can_evict);
-    if (victim != newcomer) move(newcomer, Stage::settled);
-    return victim;
+  for (;;) {
+    if (const FrameIndex victim = worst_candidate(can_evict); victim != kNoFrame) return victim;
+    list_candidates(can_evict);
+    if (candidates_.empty()) return kNoFrame;
   }
-  FrameIndex victim = worst_settled({}, kSampleFrames, can_evict);
-  // A queue that has seen little reason to grow is not worth a block that is in regular use.
-  if (victim != kNoFrame && is_in_use(victim) && trial_frames_ <= places_.size() / kMarginPart) {
-    const FrameIndex newcomer = oldest_on_trial(0, can_evict);
-    if (newcomer != kNoFrame && expected_wait(newcomer) > expected_wait(victim)) return newcomer;
-  }
-  // Only a cache that is nearly all pinned or dirty gets any of these.
-  if (victim == kNoFrame) victim = oldest_on_trial(0, can_evict);
-  if (victim == kNoFrame) victim = worst_settled({}, places_.size(), can_evict);
-  return victim != kNoFrame ? victim : latest_awaited(can_evict);
-}
-
-/// Those that can't be evicted settle, so that no later call has to step over them.
-FrameIndex Replacement::oldest_on_trial(size_t spared_frames, CanEvict can_evict) {
-  while (on_trial_.size() > spared_frames) {
-    const FrameIndex frame = frame_of(on_trial_.front());
-    if (can_evict(frame)) return frame;
-    move(frame, Stage::settled);
-  }
-  return kNoFrame;
-}
-
-/// Goes beyond a sample only while it has found nothing.
-FrameIndex Replacement::worst_settled(Candidate rival, size_t max_steps, CanEvict can_evict) {
-  Candidate worst = rival;
-  for (size_t step = 0; step < max_steps; ++step) {
-    if (step >= kSampleFrames && worst.frame != kNoFrame) break;
-    hand_ += stride_;
-    if (hand_ >= places_.size()) hand_ -= places_.size();
-    const auto frame = static_cast<FrameIndex>(hand_);
-    if (places_[frame].stage != Stage::settled) continue;
-    const Ticks wait = expected_wait(frame);
-    if (wait >= worst.wait && can_evict(frame)) worst = {frame, wait};
-  }
-  return worst.frame;
-}
-
-/// The latest prefetch is the one that will be needed last.
-FrameIndex Replacement::latest_awaited(CanEvict can_evict) const {
-  for (auto place = awaited_.rbegin(); place != awaited_.rend(); ++place) {
-    if (can_evict(frame_of(*place))) return frame_of(*place);
-  }
-  return kNoFrame;
 }
 
 }  // namespace epocharray

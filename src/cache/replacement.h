@@ -2,7 +2,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <array>
 #include <atomic>
 #include <boost/intrusive/list.hpp>
 #include <vector>
@@ -12,95 +11,89 @@
 
 namespace epocharray {
 
-/// Chooses which block to evict: the one that is likely to wait longest for its next use, judged by
-/// the time between its past uses (journal/cache.md). A block goes through three stages.
-/// - *Awaited*: prefetched and not yet used. Evicted only as a last resort.
-/// - *On trial*: a queue, in which a newcomer has the chance to be used again. It grows, up to
-///   nearly the whole cache, for a program that reuses what it used last.
-/// - *Settled*: it left that queue with better prospects than a sample of the settled blocks. A
-///   scanned block doesn't get here, so a scan only ever turns over the queue.
+/// Chooses which block to evict: the one with the worst Prospects. A use only sets a mark on its
+/// frame. At the end of each tick the marks are collected, and the worst blocks are listed as the
+/// *candidates* for the next. Three kinds of block are evicted only as a last resort, for a while:
+/// those in use right now, those that peers may be sent for, and the *awaited* ones, which were
+/// prefetched and have not been used.
 ///
-/// Everything runs on the loop, except `note_use`.
+/// Everything runs on the loop, except `note_use` and `note_reuse`.
 class Replacement {
  public:
   using CanEvict = absl::FunctionRef<bool(FrameIndex)>;
 
   explicit Replacement(size_t frames);
 
-  /// For any thread. Uses in quick succession count as one, so it seldom writes anything.
+  /// They write once a tick at most. `note_reuse` leaves an awaited block awaited.
   void note_use(FrameIndex frame) {
-    Usage& usage = usage_[frame];
-    if (usage.unused.load(kRelaxed) || age_of(usage) >= burst_ticks_) [[unlikely]] {
-      record_use(usage);
-    }
+    if (mark_of(frame) != Mark::used) [[unlikely]]
+      set_mark(frame, Mark::used);
+  }
+  void note_reuse(FrameIndex frame) {
+    if (mark_of(frame) == Mark::none) set_mark(frame, Mark::used);
   }
 
-  /// Has a block that is about to be admitted pass for one that was used a moment ago.
-  void expect_reuse(BlockId block);
-  void admit(FrameIndex frame, BlockId block, bool prefetched);
-  void remove(FrameIndex frame, BlockId block, bool evicted);
+  /// Of a block that is about to be admitted: peers may be sent here for it.
+  void expect_reuse(BlockId block) { expected_.remember(block, {.last_use = now_}, now_); }
+  void admit(FrameIndex frame, BlockId block, Arrival arrival);
+  void remove(FrameIndex frame, BlockId block);
+  /// For a frame that could not be evicted, and now can. Otherwise it waits for the next tick.
+  void offer(FrameIndex frame);
   /// kNoFrame only if `can_evict` refused every admitted frame. The victim stays until `remove`.
   FrameIndex choose_victim(CanEvict can_evict);
 
-  bool is_unused_prefetch(FrameIndex frame) const { return usage_[frame].unused.load(kRelaxed); }
+  bool is_unused_prefetch(FrameIndex frame) const { return mark_of(frame) == Mark::awaited; }
   /// Whether the block is awaited, or has been reused and is not yet long overdue.
   bool is_in_use(FrameIndex frame) const;
   size_t awaited() const { return awaited_.size(); }
-  /// Puts the awaited blocks on trial that have been used, or that nobody seems to want after all.
+  /// Stops awaiting the blocks that have been used, or that nobody seems to want after all.
   void review_awaited();
 
  private:
-  /// Threads race on a Usage, and may lose each other's updates. It is only a hint.
-  static constexpr auto kRelaxed = std::memory_order_relaxed;
-  struct Usage {
-    std::atomic<Ticks> last_use;
-    std::atomic<Ticks> interval;
-    std::atomic<bool> unused;
-  };
+  /// Threads race on a mark, and may lose each other's updates. It is only a hint.
+  enum class Mark : uint8_t { none, used, awaited };
 
-  enum class Stage : uint8_t { absent, awaited, on_trial, settled };
-  struct Place : boost::intrusive::list_base_hook<> {
-    Stage stage = Stage::absent;
+  struct Resident : boost::intrusive::list_base_hook<> {  // Linked while it is awaited.
+    Past past;
+    bool is_admitted = false;
+    bool is_expected = false;
   };
-  using Queue = boost::intrusive::list<Place>;
-
   struct Candidate {
+    float worth = 0;
+    Ticks age = 0;
     FrameIndex frame = kNoFrame;
-    uint64_t wait = 0;
+
+    bool is_better_than(const Candidate& other) const {
+      return worth != other.worth ? worth > other.worth : age < other.age;
+    }
   };
 
-  Ticks now() const { return clock_.load(kRelaxed); }
-  Ticks age_of(const Usage& usage) const { return now() - usage.last_use.load(kRelaxed); }
-  void record_use(Usage& usage);
-  Ticks next_interval(Ticks mean, Ticks latest) const;
-  Ticks expected_wait(FrameIndex frame) const;
+  Mark mark_of(FrameIndex frame) const { return marks_[frame].load(std::memory_order_relaxed); }
+  void set_mark(FrameIndex frame, Mark mark) {
+    marks_[frame].store(mark, std::memory_order_relaxed);
+  }
+  void end_tick();
+  void collect_mark(FrameIndex frame);
+  void stop_awaiting(Resident& resident);
+  Candidate appraise(FrameIndex frame);
+  void list_candidates(CanEvict can_evict);
+  FrameIndex worst_candidate(CanEvict can_evict);
 
-  FrameIndex frame_of(const Place& place) const;
-  void move(FrameIndex frame, Stage stage);
-  void adapt_trial(const Ghost& returned);
-  FrameIndex oldest_on_trial(size_t spared_frames, CanEvict can_evict);
-  FrameIndex worst_settled(Candidate rival, size_t max_steps, CanEvict can_evict);
-  FrameIndex latest_awaited(CanEvict can_evict) const;
-
-  /// Uses closer than this are one burst.
-  const Ticks burst_ticks_;
-  /// How far back the history reaches, and so the interval of a block that was used only once.
-  const Ticks horizon_ticks_;
-  std::vector<Usage> usage_;
+  std::vector<std::atomic<Mark>> marks_;
 
   // What follows changes with every miss, and is kept off the line above.
-  alignas(kCacheLineBytes) std::atomic<Ticks> clock_ = 0;
-  alignas(kCacheLineBytes) History history_;
-  std::vector<Place> places_;
-  Queue awaited_;
-  Queue on_trial_;
-  size_t trial_frames_;
-  /// How many blocks were evicted, by whether they were settled.
-  std::array<uint32_t, 2> departures_{};
-  Ticks last_review_ = 0;
-  /// Samples are taken at a stride that visits every frame before it repeats one.
-  const size_t stride_;
-  size_t hand_ = 0;
+  alignas(kCacheLineBytes) const size_t arrivals_per_tick_;
+  size_t arrivals_ = 0;
+  Ticks now_ = 0;
+  std::vector<Resident> residents_;
+  boost::intrusive::list<Resident> awaited_;
+  History history_;
+  History expected_;
+  Prospects prospects_;
+  /// A heap with the worst on top, which may name frames that have changed since.
+  std::vector<Candidate> candidates_;
+  /// Blocks that are worth more were left off that list. Negative while there is no list.
+  float cutoff_ = -1;
 };
 
 }  // namespace epocharray

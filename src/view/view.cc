@@ -67,7 +67,7 @@ Task<Pinned> View::pin_without_loading(BlockId block) {
   if (cache_.find(block) == nullptr) {
     Buffer frame = co_await allocate();
     if (cache_.find(block) == nullptr)
-      cache_.insert(block, std::move(frame), Cache::Arrival::demand);
+      cache_.insert(block, std::move(frame), Cache::Arrival::overwrite);
   }
   co_return Pinned(cache_.pin(*cache_.find(block)));
 }
@@ -163,7 +163,7 @@ Cache::Entry& View::install(BlockId block, Buffer frame, Cache::Arrival arrival)
 
 bool View::prefetch(BlockId block) {
   if (wishes_.size() >= cache_.frames()) return false;
-  if (is_visible(block) || loads_.contains(block)) return true;
+  if (cache_.keep(block) || is_visible(block) || loads_.contains(block)) return true;
   wishes_.push_back(block);
   wished_.notify_all();
   return true;

@@ -191,12 +191,11 @@ Task<> Writer::flush(Draft& draft, Placement target, Buffer buffer) {
       Payload::of(is_whole ? compress(frame, buffer) : pack(bytes, frame, buffer));
   draft.unlink();
   draft.in_flight = true;
-  entry.dirty = false;
+  cache_.make_clean(entry);
   --dirty_frames_;
   ++flushes_;
   if (frames_wanted_ > 0) --frames_wanted_;
   disturb(block);
-  cache_.notify();
   context_.counters.add(Counter::blocks_flushed);
   context_.counters.add(Counter::bytes_flushed, bytes.bytes());
   if (payload.bytes.size() < bytes.bytes()) context_.counters.add(Counter::blocks_compressed);

@@ -60,7 +60,7 @@ TEST_F(ReplacementTest, ANewWorkingSetSoonReplacesAnOldOne) {
   EXPECT_GE(read_all(5000, kBlocks), 0.9);
 }
 
-TEST_F(ReplacementTest, TheTrialGrowsForAProgramThatReusesWhatItUsedLast) {
+TEST_F(ReplacementTest, AProgramThatReusesWhatItUsedLastFindsIt) {
   double hits = 0;
   for (uint64_t block = kFrames; block < 101 * kFrames; ++block) {
     read(block);
@@ -69,13 +69,34 @@ TEST_F(ReplacementTest, TheTrialGrowsForAProgramThatReusesWhatItUsedLast) {
   EXPECT_GE(hits / (100 * kFrames), 0.9);
 }
 
+// As a sweep that reads its halo again, beside results that it writes and never looks at.
+TEST_F(ReplacementTest, WhatIsNeverUsedAgainMakesRoomForWhatIs) {
+  constexpr uint64_t kSteps = 100 * kFrames;
+  constexpr uint64_t kLag = kFrames * 2 / 3;  // Beyond the reach of LRU.
+  double hits = 0;
+  for (uint64_t block = kLag; block < kLag + kSteps; ++block) {
+    read(block);
+    load(1'000'000 + block, Arrival::overwrite);
+    hits += read(block - kLag);
+  }
+  EXPECT_GE(hits / kSteps, 0.9);
+}
+
+TEST_F(ReplacementTest, APrefetchOfACachedBlockKeepsIt) {
+  read(1);
+  for (uint64_t block = 5000; block < 5000 + 20 * kFrames; ++block) {
+    read(block);
+    ASSERT_TRUE(cache.keep(BlockId{1}));
+  }
+}
+
 TEST_F(ReplacementTest, WithNearlyAllHeldAChoiceLooksAtFewFrames) {
   constexpr FrameIndex kMany = 10'000;
   constexpr FrameIndex kEvictable = 50;
   constexpr uint64_t kMisses = 10'000;
   Replacement replacement(kMany);
   for (FrameIndex frame = 0; frame < kMany; ++frame)
-    replacement.admit(frame, BlockId{frame}, false);
+    replacement.admit(frame, BlockId{frame}, Arrival::demand);
   uint64_t questions = 0;
   for (uint64_t block = kMany; block < kMany + kMisses; ++block) {
     const FrameIndex victim = replacement.choose_victim([&](FrameIndex frame) {
@@ -83,8 +104,8 @@ TEST_F(ReplacementTest, WithNearlyAllHeldAChoiceLooksAtFewFrames) {
       return frame < kEvictable;
     });
     ASSERT_LT(victim, kEvictable);
-    replacement.remove(victim, BlockId{block - 1}, /*evicted=*/false);
-    replacement.admit(victim, BlockId{block}, false);
+    replacement.remove(victim, BlockId{block - 1});
+    replacement.admit(victim, BlockId{block}, Arrival::demand);
   }
   EXPECT_LT(questions / kMisses, 50);
 }

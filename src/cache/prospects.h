@@ -1,0 +1,87 @@
+// What blocks are worth keeping, as learned from the program that is running.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+namespace epocharray {
+
+/// The cache's time. A tick ends each time that a fixed part of the cache has been loaded. It
+/// wraps, so use only differences.
+using Ticks = uint32_t;
+constexpr Ticks kTicksPerCache = 32;
+/// Longer ages and intervals are not told apart.
+constexpr Ticks kHorizon = 8 * kTicksPerCache;
+
+/// How a use found its block.
+enum class Arrival : uint8_t {
+  demand,     ///< Somebody was waiting for it.
+  prefetch,   ///< Its first use was yet to come, and does not count as a reuse.
+  overwrite,  ///< It was not fetched.
+  none,       ///< It was in the cache already.
+};
+
+/// All that is known of a block's uses.
+struct Past {
+  static constexpr uint8_t kOften = 2;
+
+  /// Uses in consecutive ticks are one burst, and no reuse.
+  void add_use(Ticks now, Arrival how);
+
+  Ticks last_use = 0;
+  /// A running mean of the time between its bursts.
+  uint16_t interval = kHorizon;
+  uint8_t reuses = 0;               ///< Up to kOften.
+  Arrival arrival = Arrival::none;  ///< At the start of its last burst.
+};
+
+/// Sorts blocks into a few *kinds* by their past, and measures how often those of each kind and age
+/// are used. A sweep with a halo, a loop, a scan and popular blocks each give that table another
+/// shape, so no rule has to recognise them (journal/cache-policy.md).
+class Prospects {
+ public:
+  Prospects();
+
+  /// The evidence: blocks like this one have spent that many ticks waiting, and one was used.
+  void count_waiting(const Past& past, Ticks now, float ticks) { cell(past, now).waited += ticks; }
+  void count_use(const Past& past, Ticks now) { cell(past, now).uses += 1; }
+  /// Call it once a tick.
+  void end_tick();
+
+  /// The most hits that its frame can be expected to yield in a tick, from 0 to 1, if the block is
+  /// kept until it is used or until the best age to give up on it.
+  float worth(const Past& past, Ticks now) const {
+    return cells_[kind_of(past)][span_of(now - past.last_use)].worth;
+  }
+
+ private:
+  /// Ages fall into spans that grow by about half each.
+  static constexpr size_t kSpans = 16;
+  /// A kind is an Arrival and a *habit*: never reused, or once or often at about some interval.
+  static constexpr size_t kSpansPerHabit = 2;
+  static constexpr size_t kHabits = 1 + Past::kOften * kSpans / kSpansPerHabit;
+  static constexpr size_t kKinds = 4 * kHabits;
+
+  struct Cell {
+    float uses = 0;
+    float waited = 0;
+    float worth = 0;
+  };
+
+  static size_t span_of(Ticks age);
+  static size_t kind_of(const Past& past);
+  static Ticks typical_interval(size_t kind);
+  Cell& cell(const Past& past, Ticks now) {
+    const size_t kind = kind_of(past);
+    has_news_[kind] = true;
+    return cells_[kind][span_of(now - past.last_use)];
+  }
+  void learn(size_t kind);
+
+  std::array<std::array<Cell, kSpans>, kKinds> cells_{};
+  std::array<bool, kKinds> has_news_{};
+  Ticks ticks_ = 0;
+};
+
+}  // namespace epocharray

@@ -44,6 +44,8 @@ second look at the tag, or the evictor's second look at the pins) fails
 
 ## Eviction
 
+This is the first policy, last seen in 463535e. cache-policy.md says why it was replaced.
+
 Misses in per cent, from a cold start. The rivals are models, in commit 70a8408, and they too spare
 unused prefetches. "Tuned" gives S3-FIFO ghosts for three caches, and ignores reuse within 32 misses
 of a block's arrival.

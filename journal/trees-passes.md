@@ -74,11 +74,6 @@ all of its blocks; now they come first. These changes were reasoned from that ru
 - Each worker scans part of the directory of runs for each of its buckets. For the leavers of 3.5
   billion points that directory has 27 MB, and a bucket at one of the top planes may need most of it.
 - Creating and dropping arrays takes about 40 small syncs a job. They could share a few.
-- The cache's policy costs the sweeps fetches: a halo block is reused soon and once, and the trial
-  queue is short. With 4 workers of 64 MiB and that queue fixed at half the cache, the neighbours read
-  1.27 units and not 1.73, and gravity 2.7 and not 3.1 (one run each). But merely starting it at half
-  took `bench pressure` from 0.93 hits to 0.71, and letting it grow more easily to 0.38, so both were
-  dropped. A hint from the sweep would serve both.
 - With 4 times the points on 4 workers of 64 MiB, the time for each point grew by 5% (78 s against 18
   and 19, on a busy machine). But gravity then read every block 6 to 7 times, against 3, which a
   slower disk would not hide. The cause is not known.

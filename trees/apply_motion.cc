@@ -67,7 +67,8 @@ void drop_input(const Tree& tree, Motion& motion) {
 Tree rebuild(Job& job, Tree tree, Motion motion) {
   if (!motion.leavers) {
     const TreeShape shape = tree.shape;
-    return build_tree(job, settle(job, std::move(tree), std::move(motion)), shape);
+    return build_tree(job, load_points(job, settle(job, std::move(tree), std::move(motion))),
+                      shape);
   }
   tree.nodes.array().drop();
   Buckets buckets = tree.buckets;
@@ -116,9 +117,9 @@ PointSet settle(Job& job, Tree tree, Motion motion) {
   pass.ahead = [&](std::uint64_t item) {
     if (!motion.is_settled(item)) points.read_ahead(layout.item(item));
   };
-  pass.body = [&](Phase& phase, std::uint64_t item) {
+  pass.body = [&](Phase&, std::uint64_t item) {
     if (motion.is_settled(item)) return;
-    write_item(phase, *motion.settled, item, [&](std::uint64_t first, std::span<Point> into) {
+    write_item(*motion.settled, item, [&](std::uint64_t first, std::span<Point> into) {
       points.read_ahead({first, layout.item(item).end});
       points.get(first, into);
     });

@@ -18,15 +18,13 @@ constexpr std::uint64_t kReadAheadBlocks = 128;
 /// One thread's run, while it is being grouped.
 class RunBuffer {
  public:
-  static constexpr std::uint64_t kOverheadBytes = 2 * sizeof(std::uint32_t);
-
   RunBuffer(Job& job, std::uint64_t run_records, std::uint64_t record_bytes)
       : capacity_(run_records),
         record_bytes_(record_bytes),
-        scratch_(job, run_records * (record_bytes + kOverheadBytes)) {}
+        scratch_(job, run_records * (record_bytes + Runs::kWorkspaceBytes)) {}
 
   std::span<std::byte> records(std::uint64_t count) const {
-    return scratch_.get<std::byte>(count * record_bytes_, capacity_ * kOverheadBytes);
+    return scratch_.get<std::byte>(count * record_bytes_, capacity_ * Runs::kWorkspaceBytes);
   }
   void write(Phase& phase, const Runs& runs, std::uint64_t run, std::uint64_t count,
              const Router& route) const {
@@ -42,17 +40,11 @@ class RunBuffer {
   ThreadScratch scratch_;
 };
 
-/// As long as memory allows, but so that every thread gets equally many runs in every phase.
 std::uint64_t choose_run_records(const RawArray& input, const Layout& layout, int phases) {
   const std::uint64_t fitting =
-      layout.thread_bytes / (input.info().record_bytes + RunBuffer::kOverheadBytes);
-  const std::uint64_t share = std::max<std::uint64_t>(
-      1, Layout::ceil_div(input.size(), layout.lanes * layout.threads_per_lane * phases));
-  const bool long_runs = std::min(share, fitting) >= 8 * input.records_per_extent();
-  const std::uint64_t unit = long_runs ? input.records_per_extent() : input.records_per_block();
-  const std::uint64_t units = Layout::ceil_div(share, unit);
-  const std::uint64_t rounds = Layout::ceil_div(units, std::max<std::uint64_t>(1, fitting / unit));
-  return Layout::ceil_div(units, rounds) * unit;
+      layout.thread_bytes / (input.info().record_bytes + Runs::kWorkspaceBytes);
+  return even_run_records(input.size(), layout.threads() * phases, fitting,
+                          input.records_per_block());
 }
 
 void read_ahead(const RawArray& input, Range range) {
@@ -177,7 +169,7 @@ class TwoLevels {
          .body =
              [&](Phase& phase, std::uint64_t i) {
                const Slice& slice = slices[i];
-               coarse.read(slice.group, slice.part, buffer_.records(slice.part.size()));
+               coarse.read_part(slice.group, slice.part, buffer_.records(slice.part.size()));
                buffer_.write(phase, runs, first_run + i, slice.part.size(), route_);
              }});
   }

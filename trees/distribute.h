@@ -1,4 +1,5 @@
-// The first half of an out-of-core sort: from an array in any order to runs.
+// The first half of a sort of any records, such as results on their way back into the order of
+// the input: from an array to runs. Points go through load.h.
 #pragma once
 
 #include "trees/layout.h"

@@ -35,17 +35,16 @@ std::uint64_t count_buckets(const Layout& layout, std::uint64_t threads) {
 }
 
 std::uint64_t choose_sample_stride(const Layout& layout) {
-  // One thread sorts the sample. Rounding the stride down may double it.
+  // One thread sorts the sample.
   const std::uint64_t per_bucket =
-      std::min(layout.thread_bytes / (2 * kSampleBytes * layout.buckets), kMaxSamplesPerBucket);
+      std::min(layout.thread_bytes / (kSampleBytes * layout.buckets), kMaxSamplesPerBucket);
   if (per_bucket < kMinSamplesPerBucket) {
     throw UsageError(fmt::format(
         "{} points can't be sorted with {} bytes for each thread: give the workers a larger "
         "--cache or fewer --threads",
         layout.points, layout.thread_bytes));
   }
-  const std::uint64_t stride = layout.points / (layout.buckets * per_bucket);
-  return std::bit_floor(std::clamp<std::uint64_t>(stride, 1, layout.item_points));
+  return std::max<std::uint64_t>(1, Layout::ceil_div(layout.points, layout.buckets * per_bucket));
 }
 
 }  // namespace

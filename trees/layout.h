@@ -19,9 +19,10 @@ struct Layout {
   std::uint64_t max_bucket_points = 0;
   /// The unit of loading and of sweeps. A power of two, so that items are whole blocks or extents.
   std::uint64_t item_points = 1;
-  /// One point in this many is sampled. It divides `item_points`.
+  /// One point in this many is sampled.
   std::uint64_t sample_stride = 1;
 
+  std::uint64_t threads() const { return lanes * threads_per_lane; }
   std::uint64_t samples() const { return ceil_div(points, sample_stride); }
   std::uint64_t items() const { return ceil_div(points, item_points); }
   Range item(std::uint64_t index) const {

@@ -66,14 +66,14 @@ void kick_batch(const Batch& batch, std::span<Velocity> velocities, double dt, c
   }
 }
 
-void store(Phase& phase, const Tree& tree, const Motion& motion, std::uint64_t item,
+void store(const Tree& tree, const Motion& motion, std::uint64_t item,
            std::span<const Velocity> velocities) {
   const Range range = tree.layout.item(item);
   if (!motion.is_settled(item)) {
     return motion.velocities.RawArray::put(Motion::floats_of(range).begin,
                                            std::as_bytes(velocities));
   }
-  write_item(phase, *motion.settled, item, [&](std::uint64_t first, std::span<Point> points) {
+  write_item(*motion.settled, item, [&](std::uint64_t first, std::span<Point> points) {
     tree.get(first, points);
     for (std::size_t i = 0; i < points.size(); ++i) {
       points[i] = moved(points[i], velocities[first - range.begin + i], motion.dt);
@@ -99,7 +99,7 @@ void count_buckets(const Tree& tree, Motion& motion) {
 
 void Motion::start_settling(Job& job, const Tree& tree) {
   const auto points = fresh_array<Point>(job, tree.name + ".moved", tree.layout.points);
-  settled = make_point_set(job, tree.name, tree.layout, points);
+  settled = PointSet{tree.name, tree.layout, points};
 }
 
 double Motion::side_share(const Tree& tree) const {
@@ -146,7 +146,7 @@ Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, doubl
       if (motion.leavers) leavers.collect(batch, kicked, dt);
     });
     if (motion.leavers) leavers.write(phase, *motion.leavers, item);
-    store(phase, tree, motion, item, velocities);
+    store(tree, motion, item, velocities);
   };
   pass.saved = [&](const PassResults& results) {
     if (!motion.leavers) return;

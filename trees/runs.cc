@@ -4,17 +4,24 @@
 
 #include "base/check.h"
 #include "trees/layout.h"
+#include "trees/mix.h"
 
 namespace epocharray::trees {
 namespace {
 
-/// How far a reader's fetches run ahead of its copying.
-constexpr std::uint64_t kReadAheadBlocks = 96;
-constexpr std::uint64_t kCacheBlocksPerPiece = 8;
+/// Of a thread's share of the cache, what may be fetched for the next buckets, and pinned to write.
+constexpr std::uint64_t kCacheOverPrefetch = 5;
+constexpr std::uint64_t kCacheOverPinned = 64;
+constexpr std::uint64_t kMaxPinnedBlocks = 16;
 /// Where their pieces lie is reported for this many buckets together, which keeps the saved results
 /// small. One worker tends to read them all.
 constexpr std::uint64_t kBucketsPerStripe = 16;
-constexpr std::uint64_t kRowsPerRead = 64;
+constexpr std::uint64_t kPiecesPerRead = 1 << 15;
+/// What a reader may have to scan of the directory: so many bytes, and this share of its memory.
+constexpr std::uint64_t kMaxScanBytes = 2 << 20;
+constexpr std::uint64_t kMemoryOverScan = 32;
+constexpr std::uint64_t kMaxIndexRunPieces = 1 << 19;
+constexpr std::uint64_t kExtentBlocks = 32;
 constexpr std::size_t kCopyAhead = 16;
 
 /// Keeps the ranges ascending and apart.
@@ -27,9 +34,19 @@ void unite(std::vector<Range>& ranges, Range added) {
   ranges.insert(std::ranges::lower_bound(ranges, added.begin, {}, &Range::begin), added);
 }
 
-std::span<const Range> window(std::span<const Range> parts, std::size_t first, std::size_t count) {
-  first = std::min(first, parts.size());
-  return parts.subspan(first, std::min(count, parts.size() - first));
+/// The whole blocks within the ranges, which may touch.
+std::vector<Range> whole_blocks(std::vector<Range> ranges, std::uint64_t block_records) {
+  std::ranges::sort(ranges, {}, &Range::begin);
+  std::vector<Range> blocks;
+  for (std::size_t i = 0; i < ranges.size();) {
+    Range joined = ranges[i];
+    while (++i < ranges.size() && ranges[i].begin == joined.end) joined.end = ranges[i].end;
+    for (std::uint64_t block = Layout::ceil_div(joined.begin, block_records);
+         block < joined.end / block_records; ++block) {
+      blocks.push_back({block * block_records, (block + 1) * block_records});
+    }
+  }
+  return blocks;
 }
 
 }  // namespace
@@ -39,10 +56,18 @@ Runs::Runs(Job& job, const std::string& name, const ArrayInfo& like, const Shape
       sizes_(shape.buckets),
       runs_of_(Layout::ceil_div(shape.buckets, kBucketsPerStripe)),
       cache_blocks_(job.pinnable_bytes() / job.block_bytes() / job.threads()) {
+  if (shape_.order.empty()) {
+    shape_.order.resize(shape.buckets);
+    std::iota(shape_.order.begin(), shape_.order.end(), 0u);
+  }
   const std::uint64_t block = std::max<std::uint64_t>(1, job.block_bytes() / like.record_bytes);
   run_stride_ = Layout::ceil_div(shape.run_records, block) * block;
   records_ = fresh_array(job, {name, shape.runs * run_stride_, like.record_bytes, like.type});
   directory_ = fresh_array<Piece>(job, name + ".directory", shape.runs * shape.run_pieces);
+}
+
+void Runs::expect(std::uint64_t run, std::uint64_t records) const {
+  records_.prefetch({run * run_stride_, run * run_stride_ + records}, Intent::overwrite);
 }
 
 bool Runs::write(Phase& phase, std::uint64_t run, std::span<const std::byte> records,
@@ -50,17 +75,16 @@ bool Runs::write(Phase& phase, std::uint64_t run, std::span<const std::byte> rec
   std::vector<std::uint32_t> next(shape_.buckets);
   for (const std::uint32_t bucket : buckets) ++next[bucket];
   std::vector<Piece> row;
-  for (std::uint32_t bucket = 0; bucket < next.size(); ++bucket) {
+  for (std::uint32_t start = 0; const std::uint32_t bucket : shape_.order) {
     if (next[bucket] > 0) row.push_back({bucket, next[bucket]});
+    start += std::exchange(next[bucket], start);
   }
   if (buckets.size() > shape_.run_records || row.size() > shape_.run_pieces) return false;
   if (row.empty()) return true;
 
-  const Range place{run * run_stride_, run * run_stride_ + buckets.size()};
-  records_.prefetch(place, Intent::overwrite);
-  std::exclusive_scan(next.begin(), next.end(), next.begin(), 0u);
+  expect(run, buckets.size());
   for (std::uint32_t i = 0; i < buckets.size(); ++i) order[next[buckets[i]]++] = i;
-  write_in_order(place.begin, records, order.first(buckets.size()));
+  write_in_order(run * run_stride_, records, order.first(buckets.size()));
   directory_.put(run * shape_.run_pieces, row);
   report(phase, run, row);
   return true;
@@ -70,14 +94,21 @@ bool Runs::write(Phase& phase, std::uint64_t run, std::span<const std::byte> rec
 void Runs::write_in_order(std::uint64_t first, std::span<const std::byte> records,
                           std::span<const std::uint32_t> order) const {
   const std::size_t bytes = records_.info().record_bytes;
+  const std::uint64_t block_records = records_.records_per_block();
+  const std::uint64_t step =
+      std::clamp<std::uint64_t>(cache_blocks_ / kCacheOverPinned, 1, kMaxPinnedBlocks) *
+      block_records;
+  const std::uint64_t end = first + Layout::ceil_div(order.size(), block_records) * block_records;
   for (std::size_t i = 0; i < order.size();) {
-    const Checkout<std::byte> block = records_.overwrite(records_.block_of(first + i));
-    std::byte* to = block.begin();
-    for (; to != block.end() && i < order.size(); to += bytes, ++i) {
-      __builtin_prefetch(&records[order[std::min(i + kCopyAhead, order.size() - 1)] * bytes]);
-      std::memcpy(to, &records[order[i] * bytes], bytes);
+    const Range blocks{first + i, std::min(first + i + step, end)};
+    for (const Checkout<std::byte>& block : records_.overwrite_batch({&blocks, 1})) {
+      std::byte* to = block.begin();
+      for (; to != block.end() && i < order.size(); to += bytes, ++i) {
+        __builtin_prefetch(&records[order[std::min(i + kCopyAhead, order.size() - 1)] * bytes]);
+        std::memcpy(to, &records[order[i] * bytes], bytes);
+      }
+      std::fill(to, block.end(), std::byte{0});
     }
-    std::fill(to, block.end(), std::byte{0});
   }
 }
 
@@ -109,8 +140,10 @@ void Runs::take_in(const PassResults& results) {
 /// Calls `visit(bucket, records)` for each piece of the runs, in order.
 void Runs::for_each_piece(Range runs, const auto& visit) const {
   std::vector<Piece> rows;
-  for (std::uint64_t run = runs.begin; run < runs.end; run += kRowsPerRead) {
-    const std::uint64_t count = std::min(kRowsPerRead, runs.end - run);
+  directory_.prefetch({runs.begin * shape_.run_pieces, runs.end * shape_.run_pieces});
+  const std::uint64_t step = Layout::ceil_div(kPiecesPerRead, shape_.run_pieces);
+  for (std::uint64_t run = runs.begin; run < runs.end; run += step) {
+    const std::uint64_t count = std::min(step, runs.end - run);
     rows.resize(count * shape_.run_pieces);
     directory_.get(run * shape_.run_pieces, rows);
     for (std::uint64_t row = 0; row < count; ++row) {
@@ -125,55 +158,107 @@ void Runs::for_each_piece(Range runs, const auto& visit) const {
   }
 }
 
-Runs::Parts Runs::locate(std::uint64_t bucket, Range part) const {
-  std::vector<Range> pieces;
-  std::uint64_t passed = 0;
-  for (const Range runs : runs_of_[bucket / kBucketsPerStripe]) {
-    directory_.prefetch({runs.begin * shape_.run_pieces, runs.end * shape_.run_pieces});
-    for_each_piece(runs, [&](std::uint64_t piece_bucket, Range piece) {
-      if (piece_bucket != bucket) return;
-      const std::uint64_t begin = std::max(part.begin, passed);
-      const std::uint64_t end = std::min(part.end, passed + piece.size());
-      if (begin < end) pieces.push_back({piece.begin + begin - passed, piece.begin + end - passed});
-      passed += piece.size();
+/// The same for the pieces of a stripe's buckets, and perhaps for others.
+void Runs::for_each_piece_in_stripe(std::uint64_t stripe, const auto& visit) const {
+  if (!index_) {
+    for (const Range runs : runs_of_[stripe]) for_each_piece(runs, visit);
+    return;
+  }
+  std::vector<Place> places(index_->sizes()[stripe]);
+  index_->read({stripe, stripe + 1}, std::as_writable_bytes(std::span(places)));
+  for (const Place& place : places) {
+    visit(place.bucket, Range{place.first, place.first + place.records});
+  }
+}
+
+std::uint64_t Runs::most_rows_to_scan() const {
+  std::uint64_t most = 0;
+  for (const std::vector<Range>& ranges : runs_of_) {
+    std::uint64_t rows = 0;
+    for (const Range runs : ranges) rows += runs.size();
+    most = std::max(most, rows);
+  }
+  return most;
+}
+
+void Runs::index(Job& job, std::uint64_t thread_bytes) {
+  const std::uint64_t scan_bytes = most_rows_to_scan() * shape_.run_pieces * sizeof(Piece);
+  if (scan_bytes <= std::min(kMaxScanBytes, thread_bytes / kMemoryOverScan)) return;
+  constexpr std::uint64_t kPlaceBytes = sizeof(Place) + kWorkspaceBytes;
+  const std::uint64_t rows = std::clamp<std::uint64_t>(
+      std::min(kMaxIndexRunPieces, thread_bytes / kPlaceBytes) / shape_.run_pieces, 2,
+      shape_.runs + 1);
+  const Shape shape{Layout::ceil_div(shape_.runs, rows), rows * shape_.run_pieces, runs_of_.size(),
+                    runs_of_.size()};
+  Runs index(job, records_.name() + ".index", {.record_bytes = sizeof(Place)}, shape);
+  {
+    const ThreadScratch scratch(job, shape.run_records * kPlaceBytes);
+    const auto body = [&](Phase& phase, std::uint64_t run) {
+      const auto places = scratch.get<Place>(shape.run_records);
+      const auto words = scratch.get<std::uint32_t>(2 * shape.run_records, places.size_bytes());
+      std::size_t count = 0;
+      for_each_piece({run * rows, std::min((run + 1) * rows, shape_.runs)},
+                     [&](std::uint32_t bucket, Range piece) {
+                       places[count] = {piece.begin, bucket, std::uint32_t(piece.size())};
+                       words[count++] = bucket / kBucketsPerStripe;
+                     });
+      const bool fits = index.write(phase, run, std::as_bytes(places.first(count)),
+                                    words.first(count), words.last(count));
+      EA_CHECK(fits);
+    };
+    index.take_in(run_pass(job, {.name = "index " + records_.name(),
+                                 .schedule = Schedule::even(shape.runs, 1, 1),
+                                 .body = body}));
+  }
+  index.index(job, thread_bytes);
+  index_ = std::make_shared<Runs>(std::move(index));
+}
+
+/// The buckets' pieces, bucket after bucket.
+std::vector<Range> Runs::locate(Range buckets) const {
+  std::vector<std::vector<Range>> pieces(buckets.size());
+  for (std::uint64_t first = buckets.begin; first < buckets.end;) {
+    const std::uint64_t stripe = first / kBucketsPerStripe;
+    const std::uint64_t end = std::min(buckets.end, (stripe + 1) * kBucketsPerStripe);
+    for_each_piece_in_stripe(stripe, [&](std::uint64_t bucket, Range piece) {
+      if (first <= bucket && bucket < end) pieces[bucket - buckets.begin].push_back(piece);
     });
+    first = end;
   }
-  // A directory that disagreed with the saved sizes would lose points silently.
-  EA_CHECK(passed == sizes_[bucket]);
-
-  // The rest of a block that a piece only partly fills belongs to a neighbouring bucket, which is
-  // likely to be this worker's next. That helps only if the block stays in the cache until then.
-  const bool ends_stay_cached =
-      part.size() == passed && pieces.size() * kCacheBlocksPerPiece <= cache_blocks_;
-  Parts parts;
-  for (Range piece : pieces) {
-    const bool is_large = piece.size() >= records_.records_per_block();
-    while (!piece.empty()) {
-      const Range block = records_.block_of(piece.begin);
-      const Range within{piece.begin, std::min(piece.end, block.end)};
-      (within == block || (is_large && ends_stay_cached) ? parts.through_cache : parts.scattered)
-          .push_back(within);
-      piece.begin = within.end;
-    }
+  std::vector<Range> all;
+  for (std::uint64_t bucket = buckets.begin; bucket < buckets.end; ++bucket) {
+    std::uint64_t records = 0;
+    for (const Range piece : pieces[bucket - buckets.begin])
+      records += all.emplace_back(piece).size();
+    // A directory that disagreed with the saved sizes would lose points silently.
+    EA_CHECK(records == sizes_[bucket]);
   }
-  return parts;
+  return all;
 }
 
-void Runs::prefetch(std::uint64_t bucket, Range part) const {
-  records_.prefetch(window(locate(bucket, part).through_cache, 0, kReadAheadBlocks));
+void Runs::prefetch(Range buckets) const {
+  if (index_) return;  // Reading it twice would cost more than so small pieces could gain.
+  std::vector<Range> blocks = whole_blocks(locate(buckets), records_.records_per_block());
+  if (blocks.empty()) return;
+  // Not everybody from the first run on.
+  std::ranges::rotate(blocks, blocks.begin() + mix(buckets.begin) % blocks.size());
+  blocks.resize(std::min(blocks.size(), cache_blocks_ / kCacheOverPrefetch));
+  records_.prefetch(blocks);
 }
 
-void Runs::read(std::uint64_t bucket, Range part, std::span<std::byte> into) const {
-  constexpr std::size_t kStep = kReadAheadBlocks / 4;
-  EA_CHECK(into.size() == part.size() * records_.info().record_bytes);
-  const auto [parts, scattered] = locate(bucket, part);
-  records_.prefetch(window(parts, 0, kReadAheadBlocks));
-  auto to = into.begin();
-  for (std::size_t i = 0; i < parts.size(); ++i) {
-    if (i % kStep == 0) records_.prefetch(window(parts, i + kReadAheadBlocks, kStep));
-    to = std::ranges::copy(records_.read(parts[i]), to).out;
+void Runs::read(Range buckets, std::span<std::byte> into) const {
+  records_.get_scattered(locate(buckets), into);
+}
+
+void Runs::read_part(std::uint64_t bucket, Range part, std::span<std::byte> into) const {
+  std::vector<Range> wanted;
+  for (std::uint64_t passed = 0; const Range piece : locate({bucket, bucket + 1})) {
+    const std::uint64_t begin = std::max(part.begin, passed);
+    const std::uint64_t end = std::min(part.end, passed + piece.size());
+    if (begin < end) wanted.push_back({piece.begin + begin - passed, piece.begin + end - passed});
+    passed += piece.size();
   }
-  records_.get_scattered(scattered, {to, into.end()});
+  records_.get_scattered(wanted, into);
 }
 
 void Runs::discard_read(Phase& phase, int index, const PhaseOf& phase_of) const {
@@ -201,6 +286,18 @@ void Runs::discard_read(Phase& phase, int index, const PhaseOf& phase_of) const 
 void Runs::drop() const {
   records_.drop();
   directory_.drop();
+  if (index_) index_->drop();
+}
+
+std::uint64_t even_run_records(std::uint64_t records, std::uint64_t shares, std::uint64_t most,
+                               std::uint64_t block_records) {
+  const std::uint64_t share = std::max<std::uint64_t>(1, Layout::ceil_div(records, shares));
+  const std::uint64_t extent_records = kExtentBlocks * block_records;
+  const std::uint64_t unit =
+      std::min(share, most) >= 8 * extent_records ? extent_records : block_records;
+  const std::uint64_t units = Layout::ceil_div(share, unit);
+  const std::uint64_t rounds = Layout::ceil_div(units, std::max<std::uint64_t>(1, most / unit));
+  return Layout::ceil_div(units, rounds) * unit;
 }
 
 }  // namespace epocharray::trees

@@ -1,26 +1,103 @@
 #include "trees/tree.h"
 
-#include <fmt/format.h>
-
-#include "trees/distribute.h"
+#include "trees/local_tree.h"
+#include "trees/sort_plan.h"
 #include "trees/tree_writer.h"
 
 namespace epocharray::trees {
 namespace {
 
-Buckets choose_buckets(Job& job, const PointSet& set) {
-  const ThreadScratch scratch(job, set.layout.samples() * sizeof(SamplePoint));
-  const Results results = job.phase("cut " + set.name, [&](Phase& phase) {
-    phase.for_each(1, [&](std::uint64_t) {
-      const auto sample = scratch.get<SamplePoint>(set.layout.samples());
-      set.get_sample(sample);
-      const std::vector<Plane> planes = choose_planes(sample, set.layout.buckets);
-      phase.gather_bytes("planes", 0, std::as_bytes(std::span(planes)));
-    });
-  });
-  set.sample.drop();
-  return Buckets(results.gathered<Plane>("planes"));
-}
+/// Collects the buckets of a first sort from their runs, a group at a time, and writes them.
+class GroupBuilder {
+ public:
+  GroupBuilder(Job& job, const Tree& tree, const Runs& runs)
+      : job_(job),
+        tree_(tree),
+        runs_(runs),
+        plan_(tree.layout, tree.points.records_per_block()),
+        scratch_(job, most_bytes()) {}
+
+  PassResults run() const {
+    const Schedule schedule =
+        Schedule::within_disk(plan_.groups(), tree_.layout.lanes, tree_.spare_disk(), 0);
+    const auto finish = [&](Phase& phase, int index) {
+      if (index + 1 == schedule.phases()) return;  // The runs are about to be dropped.
+      runs_.discard_read(phase, index, [&](std::uint64_t bucket) {
+        return schedule.phase_of(plan_.group_of(bucket));
+      });
+    };
+    return run_pass(job_,
+                    {.name = "build " + tree_.name,
+                     .schedule = schedule,
+                     .ahead = [&](std::uint64_t group) { runs_.prefetch(helpings_of(group)[0]); },
+                     .gather = [&](std::uint64_t group) { collect(helpings_of(group)[0]); },
+                     .body = [&](Phase& phase, std::uint64_t group) { build(phase, group); },
+                     .finish = finish});
+  }
+
+ private:
+  Range points_of(Range buckets) const {
+    return {tree_.buckets.offset(buckets.begin), tree_.buckets.offset(buckets.end)};
+  }
+
+  /// For the buckets' points, and to sort the largest.
+  std::uint64_t bytes_for(Range buckets) const {
+    std::uint64_t most = 0;
+    for (std::uint64_t bucket = buckets.begin; bucket < buckets.end; ++bucket) {
+      most = std::max(most, tree_.buckets.points_of(bucket).size());
+    }
+    return points_of(buckets).size() * sizeof(Point) + most * 8 * LocalTree::kWorkspaceWords;
+  }
+
+  /// The group's buckets, in as few ranges as fit in memory: nearly always one.
+  std::vector<Range> helpings_of(std::uint64_t group) const {
+    const Range all = plan_.buckets_of(group);
+    std::vector<Range> helpings{{all.begin, all.begin + 1}};
+    for (std::uint64_t bucket = all.begin + 1; bucket < all.end; ++bucket) {
+      if (bytes_for({helpings.back().begin, bucket + 1}) > plan_.thread_bytes()) {
+        helpings.push_back({bucket, bucket});
+      }
+      ++helpings.back().end;
+    }
+    return helpings;
+  }
+
+  std::uint64_t most_bytes() const {
+    std::uint64_t most = 0;
+    for (std::uint64_t group = 0; group < plan_.groups(); ++group) {
+      for (const Range buckets : helpings_of(group)) most = std::max(most, bytes_for(buckets));
+    }
+    return most;
+  }
+
+  void collect(Range buckets) const {
+    const Range place = points_of(buckets);
+    if (!place.empty()) tree_.points.prefetch(place, Intent::overwrite);
+    runs_.read(buckets, std::as_writable_bytes(scratch_.get<Point>(place.size())));
+  }
+
+  /// The first helping has been collected.
+  void build(Phase& phase, std::uint64_t group) const {
+    for (const Range buckets : helpings_of(group)) {
+      if (buckets.begin != plan_.buckets_of(group).begin) collect(buckets);
+      std::span<const Point> points = scratch_.get<Point>(points_of(buckets).size());
+      const std::uint64_t workspace_offset = points.size_bytes();
+      for (std::uint64_t bucket = buckets.begin; bucket < buckets.end; ++bucket) {
+        const std::uint64_t count = tree_.buckets.points_of(bucket).size();
+        sort_and_write(
+            phase, tree_, bucket, points.first(count),
+            scratch_.get<std::uint64_t>(count * LocalTree::kWorkspaceWords, workspace_offset));
+        points = points.subspan(count);
+      }
+    }
+  }
+
+  Job& job_;
+  const Tree& tree_;
+  const Runs& runs_;
+  const SortPlan plan_;
+  const ThreadScratch scratch_;
+};
 
 }  // namespace
 
@@ -52,26 +129,12 @@ void Tree::drop() const {
   if (neighbourhoods) neighbourhoods->drop();
 }
 
-Tree build_tree(Job& job, PointSet set, const TreeShape& shape) {
-  Buckets buckets = choose_buckets(job, set);
-  const auto route = [&](std::span<const std::byte> records, std::span<std::uint32_t> to) {
-    buckets.route({reinterpret_cast<const Point*>(records.data()), to.size()}, to);
-  };
-  const std::string previous = set.points.name();
-  const Runs runs =
-      distribute(job, set.name + ".runs", set.points, set.layout, buckets.count(), route);
-  buckets.set_sizes(runs.sizes());
-  if (buckets.most_points() > set.layout.max_bucket_points) {
-    runs.drop();
-    throw UsageError(fmt::format("{} points of '{}' can't be told apart: are their ids unique?",
-                                 buckets.most_points(), set.name));
-  }
-
-  Tree tree = new_tree(job, {set.name, set.layout, shape, std::move(buckets)}, previous);
-  const Schedule schedule =
-      Schedule::within_disk(tree.buckets.count(), tree.layout.lanes, tree.spare_disk(), 0);
-  write_tree(job, tree, schedule, runs, {});
-  runs.drop();
+Tree build_tree(Job& job, LoadedPoints loaded, const TreeShape& shape) {
+  loaded.runs.index(job, loaded.layout.thread_bytes);
+  Tree tree = new_tree(job, {loaded.name, loaded.layout, shape, std::move(loaded.buckets)}, "");
+  const PassResults results = GroupBuilder(job, tree, loaded.runs).run();
+  join_buckets(job, tree, results);
+  loaded.drop();
   return tree;
 }
 

@@ -1,8 +1,8 @@
 // A tree in arrays, and how to build one. README.md has the whole picture.
 #pragma once
 
+#include "trees/load.h"
 #include "trees/node_array.h"
-#include "trees/point_set.h"
 
 namespace epocharray::trees {
 
@@ -27,7 +27,7 @@ struct Tree {
   void drop() const;
 };
 
-/// Sorts the points and builds their tree. The set's arrays are consumed.
-Tree build_tree(Job& job, PointSet points, const TreeShape& shape = {});
+/// Sorts the points and builds their tree. Their arrays are consumed.
+Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape = {});
 
 }  // namespace epocharray::trees

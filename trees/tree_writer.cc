@@ -3,11 +3,9 @@
 #include "trees/local_tree.h"
 
 namespace epocharray::trees {
-namespace {
 
-/// Returns the number of nodes.
-std::uint64_t sort_and_write(const Tree& tree, std::uint64_t bucket, std::span<const Point> points,
-                             std::span<std::uint64_t> workspace) {
+void sort_and_write(Phase& phase, const Tree& tree, std::uint64_t bucket,
+                    std::span<const Point> points, std::span<std::uint64_t> workspace) {
   const Range place = tree.buckets.points_of(bucket);
   if (!place.empty()) tree.points.prefetch(place, Intent::overwrite);
   LocalTree local;
@@ -23,10 +21,8 @@ std::uint64_t sort_and_write(const Tree& tree, std::uint64_t bucket, std::span<c
   }
   if (tree.shape.summarizer) local.summarize(points, *tree.shape.summarizer);
   tree.nodes.put_subtree(tree.buckets, bucket, local);
-  return local.nodes().size();
+  phase.sum("nodes", local.nodes().size());
 }
-
-}  // namespace
 
 Tree new_tree(Job& job, Tree tree, const std::string& previous) {
   const std::string name = tree.name + (previous == tree.name + ".tree0" ? ".tree1" : ".tree0");
@@ -41,27 +37,31 @@ void write_tree(Job& job, Tree& tree, const Schedule& schedule, const Runs& runs
   const ThreadScratch scratch(job, most * (sizeof(Point) + 8 * LocalTree::kWorkspaceWords));
   const auto ahead = [&](std::uint64_t bucket) {
     if (residents.prefetch) residents.prefetch(bucket);
-    runs.prefetch(bucket, {0, runs.sizes()[bucket]});
+    runs.prefetch({bucket, bucket + 1});
   };
   const auto gather = [&](std::uint64_t bucket) {
     const auto points = scratch.get<Point>(tree.buckets.points_of(bucket).size());
     const std::uint64_t arrivals = runs.sizes()[bucket];
     if (residents.read) residents.read(bucket, points.subspan(arrivals));
-    runs.read(bucket, {0, arrivals}, std::as_writable_bytes(points.first(arrivals)));
+    runs.read({bucket, bucket + 1}, std::as_writable_bytes(points.first(arrivals)));
   };
   const auto body = [&](Phase& phase, std::uint64_t bucket) {
     const auto points = scratch.get<Point>(tree.buckets.points_of(bucket).size());
     const auto workspace =
         scratch.get<std::uint64_t>(points.size() * LocalTree::kWorkspaceWords, points.size_bytes());
-    phase.sum("nodes", sort_and_write(tree, bucket, points, workspace));
+    sort_and_write(phase, tree, bucket, points, workspace);
   };
   const auto finish = [&](Phase& phase, int index) {
     if (index + 1 == schedule.phases()) return;  // They are about to be dropped.
     runs.discard_read(phase, index,
                       [&](std::uint64_t bucket) { return schedule.phase_of(bucket); });
   };
-  const PassResults results =
-      run_pass(job, {"build " + tree.name, schedule, residents.home, ahead, gather, body, finish});
+  join_buckets(
+      job, tree,
+      run_pass(job, {"build " + tree.name, schedule, residents.home, ahead, gather, body, finish}));
+}
+
+void join_buckets(Job& job, Tree& tree, const PassResults& results) {
   const std::uint64_t nodes = results.integer("nodes", Reduce::sum) + tree.buckets.count() - 1;
   tree.node_bytes = nodes * tree.nodes.array().info().record_bytes;
   job.phase("join " + tree.name, [&](Phase& phase) {

@@ -11,6 +11,12 @@ namespace epocharray::trees {
 /// whose points are in the array `previous`, so that both can exist at once.
 Tree new_tree(Job& job, Tree tree, const std::string& previous);
 
+/// Sorts one bucket's points, and writes them with their subtree. `workspace` as for LocalTree.
+void sort_and_write(Phase& phase, const Tree& tree, std::uint64_t bucket,
+                    std::span<const Point> points, std::span<std::uint64_t> workspace);
+/// Writes the top of the tree, after the pass that wrote all of its buckets.
+void join_buckets(Job& job, Tree& tree, const PassResults& results);
+
 /// Points of a bucket that do not come from runs. All of it may be left out.
 struct Residents {
   std::function<int(std::uint64_t bucket)> home = nullptr;

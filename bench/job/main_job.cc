@@ -44,13 +44,15 @@ class MainJob {
   }
 
   void run() {
-    trees::PointSet set;
+    std::optional<trees::LoadedPoints> loaded;
     const trees::Generator generator(trees::Distribution::clustered, points_, options_.seed);
     stages_.time("load", [&] {
-      set = trees::load_points(job_, "job", points_,
-                               std::bind_front(&trees::Generator::fill, &generator));
+      loaded = trees::load_points(job_, "job", points_,
+                                  std::bind_front(&trees::Generator::fill, &generator));
     });
-    stages_.time("sort", [&] { tree_ = build_tree(job_, set, trees::gravity::tree_shape()); });
+    stages_.time("sort", [&] {
+      tree_ = build_tree(job_, std::move(*loaded), trees::gravity::tree_shape());
+    });
     node_bytes_ = tree_.node_bytes;
     stages_.time("knn", [&] { store_neighbourhoods(job_, tree_, kNeighbours); });
     stages_.check("check knn", [&] { check_knn(); });
@@ -64,6 +66,7 @@ class MainJob {
       stages_.time(fmt::format("sort {}", step + 1), [&] { tree_ = rebuild(job_, tree_, motion); });
     }
     const trees::Motion motion = gravity(options_.steps, trees::Then::settle);
+    trees::PointSet set;
     stages_.time("drift", [&] { set = settle(job_, tree_, motion); });
     stages_.check("check points", [&] { judge(take_census(job_, set, expected_), "at the end"); });
     if (!options_.picture.empty()) draw_points(job_, set.points, options_.picture);

@@ -77,7 +77,8 @@ class RawArray {
   void get(std::uint64_t first, std::span<std::byte> into) const;
   void put(std::uint64_t first, std::span<const std::byte> from) const;
   /// Copies many ranges, back to back, with their misses overlapped. Peers send only the bytes that
-  /// are asked for, and those are not cached: it is for small pieces that are read once.
+  /// are asked for, and parts of blocks are not cached: it is for small pieces that are read once.
+  /// Ranges that touch share a request, in whatever order they are given.
   void get_scattered(std::span<const Range> ranges, std::span<std::byte> into) const;
 
   /// Starts what the checkouts will need, and returns at once: the fetches, and for writes the

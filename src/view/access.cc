@@ -5,11 +5,14 @@
 #include <algorithm>
 #include <cstring>
 
+#include "view/scattered_read.h"
+
 namespace epocharray {
 namespace {
 
 constexpr size_t kMaxParallelMisses = 64;
 constexpr size_t kMaxScatteredBytes = 4 << 20;
+constexpr size_t kMaxScatteredPieces = 1 << 15;
 /// Read-ahead starts at the third consecutive miss, and doubles with each further one.
 constexpr uint32_t kMissesBeforeReadAhead = 3;
 constexpr uint32_t kMaxReadAheadDoublings = 3;
@@ -194,16 +197,18 @@ Task<> Access::get_scattered(ArrayId array, std::span<const Range> ranges,
   // Any of them may need a frame after all, or a block's worth of the heap.
   const size_t window =
       std::min({kMaxParallelMisses, cache_.frames() / 8, kMaxScatteredBytes / block_bytes_});
-  TaskGroup copies(context_.loop);
+  std::vector<WantedBytes> wanted;
   for (Range range : ranges) {
     while (!range.empty()) {
       const Piece piece = where.take_block(range);
-      copies.spawn(view_.copy_out(piece.block, piece.bytes, into.first(piece.bytes.size())));
+      wanted.push_back({piece.block, piece.bytes, into.data()});
       into = into.subspan(piece.bytes.size());
-      co_await copies.wait(window);
+      if (wanted.size() < kMaxScatteredPieces && !into.empty()) continue;
+      Task<> batch =
+          read_scattered(context_.loop, view_, std::exchange(wanted, {}), block_bytes_, window);
+      co_await std::move(batch);
     }
   }
-  co_await copies.wait();
 }
 
 Task<> Access::pin(Piece& piece, Intent intent) {

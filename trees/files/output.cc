@@ -118,7 +118,7 @@ void OutputTable::sort_from(const RawArray& records, std::uint64_t row_offset,
     EA_CHECK(runs.sizes()[bucket] == count);
     const auto arrived = scratch.get<std::byte>(count * record_bytes);
     const auto rows = scratch.get<std::byte>(count * bytes, arrived.size());
-    runs.read(bucket, {0, count}, arrived);
+    runs.read({bucket, bucket + 1}, arrived);
     for (std::uint64_t i = 0; i < count; ++i) {
       const std::byte* record = &arrived[i * record_bytes];
       std::memcpy(&rows[(row_of(record) - first) * bytes], record + row_offset, bytes);

@@ -159,7 +159,7 @@ void PointDecoder::decode(std::uint64_t first_row, std::span<const std::byte> ro
   }
 }
 
-PointSet load_points(Job& job, const std::string& name, const PointDecoder& decoder) try {
+LoadedPoints load_points(Job& job, const std::string& name, const PointDecoder& decoder) try {
   return load_points(job, name, decoder.table().rows,
                      std::bind_front(&PointDecoder::read, &decoder), decoder.origin());
 } catch (const UnusableRow& error) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "trees/files/table.h"
-#include "trees/point_set.h"
+#include "trees/load.h"
 
 namespace epocharray::trees {
 
@@ -59,7 +59,7 @@ class PointDecoder {
 };
 
 /// As load_points.
-PointSet load_points(Job& job, const std::string& name, const PointDecoder& decoder);
+LoadedPoints load_points(Job& job, const std::string& name, const PointDecoder& decoder);
 
 /// The angle between two points of the unit sphere that are `chord` apart.
 double degrees_of_chord(double chord);

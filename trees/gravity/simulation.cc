@@ -71,7 +71,7 @@ bool is_physical(const Point& point) {
          std::ranges::all_of(point.velocity, [](float v) { return std::isfinite(v); });
 }
 
-PointSet simulate(Job& job, PointSet points, const Simulation& simulation) {
+PointSet simulate(Job& job, LoadedPoints points, const Simulation& simulation) {
   Tree tree = build_tree(job, std::move(points), tree_shape());
   for (std::uint64_t step = 0;; ++step) {
     Motion motion = advance(job, tree, simulation, step);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "trees/gravity/settings.h"
-#include "trees/point_set.h"
+#include "trees/load.h"
 
 namespace epocharray::trees::gravity {
 
@@ -35,6 +35,6 @@ bool is_physical(const Point& point);
 ///
 /// The closing kick of a step and the opening kick of the next use the same forces, so they are
 /// one pass. The points are rewritten once for each step, by the sort that follows it.
-PointSet simulate(Job& job, PointSet points, const Simulation& simulation);
+PointSet simulate(Job& job, LoadedPoints points, const Simulation& simulation);
 
 }  // namespace epocharray::trees::gravity

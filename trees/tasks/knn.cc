@@ -60,18 +60,18 @@ RawArray search(Job& job, const Tree& queries, const Tree& references, const Knn
 /// Loads all inputs before it sorts any, and leaves nothing behind if one has a bad row.
 std::vector<Tree> build_trees(Job& job, const std::vector<PointDecoder>& inputs,
                               const OutputTable& output) {
-  std::vector<PointSet> sets;
+  std::vector<LoadedPoints> sets;
   try {
     for (const PointDecoder& input : inputs) {
       sets.push_back(load_points(job, sets.empty() ? "_knn.queries" : "_knn.references", input));
     }
   } catch (const UnusableRow&) {
-    for (const PointSet& set : sets) set.drop();
+    for (const LoadedPoints& set : sets) set.drop();
     output.abandon();
     throw;
   }
   std::vector<Tree> trees;
-  for (const PointSet& set : sets) trees.push_back(build_tree(job, set, kNeighbourTreeShape));
+  for (const LoadedPoints& set : sets) trees.push_back(build_tree(job, set, kNeighbourTreeShape));
   return trees;
 }
 

@@ -9,7 +9,7 @@
 namespace epocharray::trees {
 namespace {
 
-PointSet load_bodies(Job& job, const PointDecoder& input) {
+LoadedPoints load_bodies(Job& job, const PointDecoder& input) {
   // A point without a position is what load_points refuses, on all workers and leaving no trace.
   const auto read = [&](uint64_t first, std::span<Point> points) {
     input.read(first, points);
@@ -53,7 +53,6 @@ std::uint64_t run_nbody(Job& job, const NbodyTask& task) {
     throw;
   }
   if (output) {
-    points.sample.drop();
     output->sort_from(points.points, 0, points.layout);
   } else {
     points.drop();

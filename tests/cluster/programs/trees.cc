@@ -8,6 +8,7 @@
 #include "trees/local_tree.h"
 #include "trees/motion.h"
 #include "trees/pair_counts.h"
+#include "trees/sort_plan.h"
 
 namespace epocharray::test {
 namespace {
@@ -41,13 +42,15 @@ class Trees : public testing::Test {
  protected:
   using Steer = std::function<Velocity(const Point&)>;
 
-  void build(const std::function<void(Point&)>& place = [](Point&) {}) {
-    Generator(Distribution::uniform, kPoints, 1).fill(0, model_);
+  void build(
+      const std::function<void(Point&)>& place = [](Point&) {}, const PointOrigin& origin = {}) {
+    Generator(Distribution::uniform, model_.size(), 1).fill(0, model_);
     std::ranges::for_each(model_, place);
     const auto source = [&](uint64_t first, std::span<Point> into) {
       std::copy_n(&model_[first], into.size(), into.begin());
     };
-    tree_ = build_tree(job_, load_points(job_, "points", kPoints, source), {64, &id_sums_});
+    tree_ = build_tree(job_, load_points(job_, "points", model_.size(), source, origin),
+                       {64, &id_sums_});
     ASSERT_GT(tree_.buckets.count(), 10);
     expect_tree_is_model();
   }
@@ -77,23 +80,23 @@ class Trees : public testing::Test {
     MemoryTree whole(model_, {});
     const auto search = NeighbourSearch::make({.k = kNeighbours});
     search->run(whole.nodes(), whole.points(), whole);
-    for (size_t i = 0; i < kPoints; ++i) {
+    for (size_t i = 0; i < model_.size(); ++i) {
       model_[whole.points()[i].id].neighbourhood = neighbourhood_of(search->neighbours(i));
     }
   }
 
   void expect_model(std::vector<Point> points) const {
     std::ranges::sort(points, {}, &Point::id);
-    EXPECT_EQ(std::memcmp(points.data(), model_.data(), kPoints * sizeof(Point)), 0);
+    EXPECT_EQ(std::memcmp(points.data(), model_.data(), model_.size() * sizeof(Point)), 0);
   }
 
   void expect_tree_is_model() {
     job_.phase("look", [&](Phase& phase) {
       phase.for_each(1, [&](uint64_t) {
-        std::vector<Point> points(kPoints);
+        std::vector<Point> points(model_.size());
         tree_.get(0, points);
         expect_model(points);
-        EXPECT_EQ(expect_subtree(0, points), (Range{0, kPoints}));
+        EXPECT_EQ(expect_subtree(0, points), (Range{0, model_.size()}));
       });
     });
   }
@@ -133,7 +136,7 @@ TEST_F(Trees, SmallStepsMoveOnlyTheLeaversAndKeepResults) {
   store_neighbours();
   const PointSet set = settle(job_, tree_, move(Then::settle, nudge));
   job_.phase("look", [&](Phase&) {
-    std::vector<Point> points(kPoints);
+    std::vector<Point> points(model_.size());
     set.points.get(0, points);
     expect_model(points);
   });
@@ -169,6 +172,23 @@ TEST_F(Trees, SubtreesOfLonePointsStillFitTheirRegions) {
   build([](Point& point) {
     point.position = {std::ldexp(1.0, -int(point.id % 500)), double(point.id / 500) * 8, 0};
   });
+}
+
+TEST_F(Trees, AGroupThatAFalseSampleOverfillsIsBuiltInHelpings) {
+  const auto pick = [&](std::span<const uint64_t> rows, std::span<Point> points) {
+    for (size_t i = 0; i < rows.size(); ++i) {
+      points[i] = model_[rows[i]];
+      points[i].position[0] = std::pow(points[i].position[0], 1.7);
+    }
+  };
+  model_.resize(200'000);
+  build([](Point&) {}, {.pick = pick});
+  const SortPlan plan(tree_.layout, tree_.points.records_per_block());
+  std::vector<uint64_t> group_points(plan.groups());
+  for (uint64_t bucket = 0; bucket < tree_.buckets.count(); ++bucket) {
+    group_points[plan.group_of(bucket)] += tree_.buckets.points_of(bucket).size();
+  }
+  EXPECT_GT(std::ranges::max(group_points) * sizeof(Point), plan.thread_bytes());
 }
 
 TEST_F(Trees, AStepToNowhereIsRefusedAndChangesNothing) {

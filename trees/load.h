@@ -1,0 +1,45 @@
+// The first half of a sort: from a source of points to runs, with one write.
+//
+// The functions here, and in the other headers that take a Job, are collective, run phases of their
+// own, and so are called between phases. What they return is the same on every worker, also on one
+// that replays the program.
+#pragma once
+
+#include "trees/buckets.h"
+#include "trees/point_set.h"
+#include "trees/runs.h"
+
+namespace epocharray::trees {
+
+/// Points that are saved, and know their buckets. `build_tree` takes them from there.
+struct LoadedPoints {
+  std::string name;  ///< Its arrays' names, and those of the tree made from it, start with this.
+  Layout layout;
+  Buckets buckets;
+  Runs runs;
+
+  void drop() const { runs.drop(); }
+};
+
+/// Fills in the points from index `first` on. Called from many threads, in any order, and more
+/// than once for some points.
+using PointSource = std::function<void(std::uint64_t first, std::span<Point> points)>;
+
+/// What else a load may know of its source.
+struct PointOrigin {
+  std::string name = "the input";  ///< For messages.
+  /// Throws if the source has changed. Each worker calls it after its last read of a phase.
+  std::function<void()> check_unchanged = [] {};
+  /// For a source that is faster at many single points than at one after another. `rows` ascend.
+  std::function<void(std::span<const std::uint64_t> rows, std::span<Point> points)> pick = nullptr;
+};
+
+/// Reads a sample of the source, cuts space into buckets by it, and then stores every point in a
+/// run. If a coordinate is not usable, it drops its arrays again and throws UnusableRow with the
+/// first such row.
+LoadedPoints load_points(Job& job, const std::string& name, std::uint64_t count,
+                         const PointSource& source, const PointOrigin& origin = {});
+/// The same from a set, which is consumed.
+LoadedPoints load_points(Job& job, const PointSet& set);
+
+}  // namespace epocharray::trees

@@ -1,6 +1,7 @@
 #include "trees/buckets.h"
 
 #include <numeric>
+#include <utility>
 
 namespace epocharray::trees {
 
@@ -33,21 +34,29 @@ std::uint64_t Buckets::most_points() const {
   return most;
 }
 
-// Several points descend together and without branches, so that their loads overlap.
+// Many points descend together, a level at a time and without branches, so that their loads
+// overlap. Depths differ widely, so those that have arrived drop out.
 void Buckets::route(std::span<const Point> points, std::span<std::uint32_t> buckets) const {
-  constexpr std::size_t kTogether = 16;
+  constexpr std::size_t kTogether = 128;
+  const Plane* const forks = forks_.data();
+  const std::uint32_t first_bucket = count();
   for (std::size_t first = 0; first < points.size(); first += kTogether) {
-    const std::size_t end = std::min(first + kTogether, points.size());
-    std::ranges::fill(buckets.subspan(first, end - first), root());
-    for (std::uint32_t least = root(); least < count();) {
-      least = count();
-      for (std::size_t i = first; i < end; ++i) {
-        const Plane& plane = forks_[buckets[i]];
-        buckets[i] = plane.next[plane.is_above(points[i].position, points[i].id)];
-        least = std::min(least, buckets[i]);
+    std::array<std::uint32_t, kTogether> descending;
+    std::size_t left = std::min(kTogether, points.size() - first);
+    std::iota(descending.begin(), descending.begin() + left, 0u);
+    const auto some = points.subspan(first, left);
+    const auto at = buckets.subspan(first, left);
+    std::ranges::fill(at, root());
+    while (left > 0) {
+      for (const std::uint32_t i : std::span(descending).first(std::exchange(left, 0))) {
+        const Plane& plane = forks[at[i]];
+        const std::uint32_t next = plane.next[plane.is_above(some[i].position, some[i].id)];
+        at[i] = next;
+        descending[left] = i;
+        left += next < first_bucket;
       }
     }
-    for (std::size_t i = first; i < end; ++i) buckets[i] -= count();
+    for (std::uint32_t& bucket : at) bucket -= first_bucket;
   }
 }
 

@@ -24,7 +24,9 @@ struct Plane {
 
   /// Points that lie in the plane itself go by their id, so that even identical ones are divided.
   bool is_above(const Position& position, std::uint64_t point_id) const {
-    return (position[axis] > coordinate) | ((position[axis] == coordinate) & (point_id >= id));
+    if (position[axis] == coordinate) [[unlikely]]
+      return point_id >= id;
+    return position[axis] > coordinate;
   }
 };
 

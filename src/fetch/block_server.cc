@@ -5,6 +5,12 @@
 #include "codec/image.h"
 
 namespace epocharray {
+namespace {
+
+/// For less, the request costs far more than its bytes.
+constexpr size_t kLeastCompressedPartBytes = 2 << 10;
+
+}  // namespace
 
 void reply_fetched(Incoming& call, wire::Fetched::Status status, Payload payload) {
   wire::Reply reply;
@@ -91,7 +97,9 @@ Task<> BlockServer::send_block(Incoming& call, BlockId block, Source source, boo
   }
   if (wants_part) {
     const IntervalSet part = wire::decode(call.request().fetch().part(), store_.block_bytes());
-    payload = Payload::of(pack(part, payload.bytes.data(), payload.bytes));
+    const Buffer bytes = pack(part, payload.bytes.data(), payload.bytes);
+    payload = Payload::of(bytes.size() < kLeastCompressedPartBytes ? bytes
+                                                                   : compress(bytes.data(), bytes));
   } else {
     context_.counters.add(Counter::blocks_sent);
     const uint32_t copies = hot_.count_copy(block);

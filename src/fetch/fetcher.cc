@@ -39,7 +39,8 @@ Task<Fetched> fetch_image(Peers& peers, WorkerId peer, BlockId block, wire::Fetc
   }
   co_return Fetched{head.status(),
                     WorkerId{static_cast<uint16_t>(head.relay())},
-                    {into.first(std::min(bytes.size(), into.size())), answer.payload.checksum}, head.was_wanted()};
+                    {into.first(std::min(bytes.size(), into.size())), answer.payload.checksum},
+                    head.was_wanted()};
 }
 
 Task<Fetched> fetch_from(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
@@ -233,10 +234,13 @@ Task<bool> Fetcher::try_part(BlockId block, Interval bytes, std::span<std::byte>
   // Into the heap: after an abort the socket may go on writing, but `into` may be gone.
   const Answer answer = co_await peers_.call(nearest_peer(placement), std::move(request));
   if (answer.head.fetched().status() != wire::Fetched::DATA) co_return false;
-  if (answer.payload.bytes.size() != into.size()) throw Malformed("part of a block");
-  std::memcpy(into.data(), answer.payload.bytes.data(), into.size());
+  const Buffer& image = answer.payload.bytes;
+  if (!is_image(image.span(), into.size())) throw Malformed("part of a block");
+  std::memcpy(into.data(), image.data(), image.size());
+  const bool is_expanded = expand(into, image.size());
+  EA_CHECK(is_expanded);
   context_.counters.add(Counter::part_fetches);
-  context_.counters.add(Counter::part_bytes_fetched, into.size());
+  context_.counters.add(Counter::part_bytes_fetched, image.size());
   co_return true;
 }
 

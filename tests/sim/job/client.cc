@@ -170,6 +170,21 @@ Task<> Client::read(ArrayId array, std::vector<Range> ranges, Duration hold) {
   }
 }
 
+Task<> Client::get_scattered(ArrayId array, std::vector<Range> ranges) {
+  std::string expected;
+  for (const Range range : ranges) {
+    for_each_block(arrays().at(array), range, [&](BlockId block, Interval bytes) {
+      expected += oracle_.expected(*draft_, block).substr(bytes.begin, bytes.size());
+    });
+  }
+  std::string seen(expected.size(), '\0');
+  const auto call = [&](Attempt& attempt) {
+    return attempt.access().get_scattered(array, ranges, std::as_writable_bytes(std::span(seen)));
+  };
+  co_await in_attempt<void>(call);
+  if (seen != expected) report_.fail("snapshot: " + draft_->worker + " gathered other bytes");
+}
+
 Task<bool> Client::claim(ArrayId array, std::vector<Range> ranges, Task<> call) {
   ClaimRecord& record = oracle_.claiming(*draft_, array, std::move(ranges));
   try {

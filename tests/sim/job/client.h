@@ -30,6 +30,7 @@ class Client {
   /// These keep their checkouts for `hold`. Those that claim return false if they were refused.
   Task<> read(ArrayId array, std::vector<Range> ranges, Duration hold = {});
   Task<> read(ArrayId array, Range range) { return read(array, std::vector<Range>(1, range)); }
+  Task<> get_scattered(ArrayId array, std::vector<Range> ranges);
   Task<bool> write(ArrayId array, std::vector<Range> ranges, Intent intent, Duration hold = {});
   Task<bool> put(ArrayId array, Range range);
   Task<bool> discard(ArrayId array, Range range);

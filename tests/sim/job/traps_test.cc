@@ -52,6 +52,34 @@ TEST(Trap, PrefetchesOfOwnWritesCrossAnAbort) {
   EXPECT_GT(counts["aborts"], 0);
 }
 
+constexpr uint64_t kGatheredBytes = 3000;
+
+/// Three ranges of each block, which touch or overlap, and are far apart in the list.
+Task<> rewrite_and_gather(Client& client) {
+  co_await rewrite(client);
+  std::vector<Range> ranges;
+  for (const Range part : {Range{2000, kGatheredBytes}, Range{0, 900}, Range{900, 2100}}) {
+    for (uint64_t start = 7; start < whole_array(client).end; start += kBlockBytes) {
+      ranges.push_back({start + part.begin, start + part.end});
+    }
+  }
+  co_await client.get_scattered(kArray, ranges);
+}
+
+TEST(Trap, PiecesThatTravelTogetherCrossAnAbort) {
+  auto counts = with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, rewrite_and_gather, rewrite_and_gather, do_nothing});
+    script.moments.at(Moment::drain, 0, [&](Machine& machine) {
+      script.faults.abort_from_program(*machine.nodes[0]);
+    });
+    return script.finish();
+  });
+  EXPECT_GT(counts["aborts"], 0);
+  // Joined, and some of them compressed.
+  EXPECT_GT(counts["part_bytes_fetched"], counts["part_fetches"] * kGatheredBytes / 2);
+  EXPECT_LT(counts["part_bytes_fetched"], counts["part_fetches"] * kGatheredBytes);
+}
+
 TEST(Trap, ARelaysCopyCrossesASync) {
   auto counts = with_many_seeds(std::vector(8, 3), [](const Scenario& scenario) {
     // The writer is among the first to ask, and so is named as a relay for a block that it has

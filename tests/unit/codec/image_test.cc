@@ -54,7 +54,7 @@ TEST(Image, FindsTheRecordsAndLeavesOutWhatTheyShare) {
 }
 
 TEST(Image, GivesBackRecordsOfAnySizeInBlocksOfAnySize) {
-  for (const size_t block_bytes : {4 << 10, 12 << 10, 64 << 10}) {
+  for (const size_t block_bytes : {2 << 10, 2051, 4 << 10, 7001, 12 << 10, 64 << 10}) {
     for (size_t record_bytes = 1; record_bytes < 140; ++record_bytes) {
       for (const size_t eighths : {0, 1, 6, 7}) {
         round_trip(records(record_bytes, record_bytes * eighths / 8, block_bytes));

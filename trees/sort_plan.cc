@@ -9,20 +9,26 @@ namespace {
 /// Runs grow until a bucket's pieces have this many blocks, and then groups until theirs have that.
 constexpr std::uint64_t kAmplePieceBlocks = 4;
 constexpr double kFairPieceBlocks = 2;
-/// Nothing that a first sort reads is read again, so it may take more of the cache than other
-/// passes.
-constexpr double kMemoryOverUsual = 1.6;
 /// A group that turns out larger than this over the mean may have to be collected in two helpings.
-constexpr double kGroupHeadroom = 1.15;
+constexpr double kGroupHeadroom = 1.1;
 /// The build's phases can't be cut finer than its groups.
 constexpr std::uint64_t kLeastGroupsPerThread = 3;
+
+/// Other passes take half of the cache. A first sort reads nothing twice, so it can have nearly
+/// all: the rest is for the blocks on their way in and out.
+std::uint64_t memory_for_thread(const Layout& layout, std::uint64_t block_points) {
+  constexpr std::uint64_t kLeastBlocksLeft = 32;
+  const std::uint64_t all = 2 * layout.thread_bytes;
+  const std::uint64_t left = std::max(all / 8, kLeastBlocksLeft * block_points * sizeof(Point));
+  return all - std::min(left, layout.thread_bytes);
+}
 
 }  // namespace
 
 SortPlan::SortPlan(const Layout& layout, std::uint64_t block_points)
     : layout_(layout),
       block_points_(block_points),
-      thread_bytes_(layout.thread_bytes * kMemoryOverUsual),
+      thread_bytes_(memory_for_thread(layout, block_points)),
       groups_(layout.buckets) {
   most_run_points_ =
       std::min<std::uint64_t>(thread_bytes_ / (sizeof(Point) + Runs::kWorkspaceBytes),

@@ -7,6 +7,8 @@
 namespace epocharray::trees {
 namespace {
 
+constexpr std::uint64_t kReadAheadBlocks = 32;
+
 class ArrayReader : public TableReader {
  public:
   explicit ArrayReader(const RawArray& array) : array_(array) {
@@ -16,7 +18,19 @@ class ArrayReader : public TableReader {
     rows = array.size() / records_per_row_;
   }
   void read(const Wanted&, std::uint64_t first_row, std::span<std::byte> into) const override {
-    array_.get(first_row * records_per_row_, into);
+    // Readers come for a few blocks at a time, and mostly go on from there.
+    const std::uint64_t first = first_row * records_per_row_;
+    const std::uint64_t end = first + kReadAheadBlocks * array_.records_per_block();
+    array_.prefetch({first, std::min(end, array_.size())});
+    array_.get(first, into);
+  }
+  void pick(const Wanted&, std::span<const std::uint64_t> picked,
+            std::span<std::byte> into) const override {
+    std::vector<Range> ranges;
+    for (const std::uint64_t row : picked) {
+      ranges.push_back({row * records_per_row_, (row + 1) * records_per_row_});
+    }
+    array_.get_scattered(ranges, into);
   }
 
  private:

@@ -134,6 +134,26 @@ void PointDecoder::read(std::uint64_t first_row, std::span<Point> points) const 
   }
 }
 
+void PointDecoder::pick(std::span<const std::uint64_t> picked, std::span<Point> points) const {
+  const std::uint64_t bytes = row_bytes(table_->columns);
+  const std::uint64_t step = Layout::ceil_div(kBytesPerRead, bytes);
+  std::vector<std::byte> rows;
+  for (std::uint64_t done = 0; done < picked.size(); done += step) {
+    const auto part = picked.subspan(done, std::min(step, picked.size() - done));
+    rows.resize(part.size() * bytes);
+    table_->pick(wanted_, part, rows);
+    for (std::size_t i = 0; i < part.size(); ++i) {
+      decode(part[i], std::span(rows).subspan(i * bytes), points.subspan(done + i, 1));
+    }
+  }
+}
+
+PointOrigin PointDecoder::origin() const {
+  return {.name = table_->origin,
+          .check_unchanged = [this] { table_->check_unchanged(); },
+          .pick = std::bind_front(&PointDecoder::pick, this)};
+}
+
 /// What is no place on the sky becomes NaN, and so a row that is refused.
 Position PointDecoder::position_in(const std::byte* row) const {
   if (sky_.empty()) return {position_[0].in(row), position_[1].in(row), position_[2].in(row)};

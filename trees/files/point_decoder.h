@@ -27,9 +27,8 @@ class PointDecoder {
                         Motion motion = Motion::ignored);
 
   const TableReader& table() const { return *table_; }
-  PointOrigin origin() const {
-    return {table_->origin, [table = table_] { table->check_unchanged(); }};
-  }
+  /// Valid as long as this decoder.
+  PointOrigin origin() const;
   bool has_sky_coordinates() const { return !sky_.empty(); }
   /// Whether the points are directions, and so on the unit sphere.
   bool is_on_sky() const { return sky_.size() == 2; }
@@ -51,6 +50,7 @@ class PointDecoder {
 
   /// The columns must have `count` numbers between them, unless no column is named.
   Fields take(const Names& names, std::size_t count, std::string_view meaning);
+  void pick(std::span<const std::uint64_t> picked, std::span<Point> points) const;
   Position position_in(const std::byte* row) const;
 
   std::shared_ptr<const TableReader> table_;

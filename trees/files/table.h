@@ -46,6 +46,15 @@ class TableReader {
     read(Wanted(columns.size(), true), first_row, into);
   }
 
+  /// The same for single rows, in ascending order.
+  virtual void pick(const Wanted& wanted, std::span<const std::uint64_t> picked,
+                    std::span<std::byte> into) const {
+    const std::uint64_t bytes = row_bytes(columns);
+    for (std::size_t i = 0; i < picked.size(); ++i) {
+      read(wanted, picked[i], into.subspan(i * bytes, bytes));
+    }
+  }
+
   /// Throws UsageError if its files have changed since the run first opened them. Every worker
   /// calls it after its last read of a phase, so that no commit holds rows of another version.
   virtual void check_unchanged() const {}

@@ -29,9 +29,12 @@ EtcdClient::EtcdClient(RealLoop& loop, Tls tls, std::function<void()> on_trouble
       on_trouble_(std::move(on_trouble)),
       turn_(loop.random() >> 1) {}
 
+std::string EtcdClient::current_endpoint() const {
+  return endpoints_.empty() ? "" : endpoints_[turn_ % endpoints_.size()].text();
+}
+
 void EtcdClient::set_endpoints(const std::vector<std::string>& urls) {
-  const std::string current =
-      endpoints_.empty() ? "" : endpoints_[turn_ % endpoints_.size()].text();
+  const std::string current = current_endpoint();
   endpoints_.clear();
   for (const std::string& url : urls) endpoints_.push_back(Url::parse(url));
   const auto kept = std::ranges::find(endpoints_, current, &Url::text);

@@ -22,6 +22,10 @@ class EtcdClient {
   /// folder runs one at the very address of ours. 0 takes any.
   void insist_on(uint64_t cluster_id) { cluster_id_ = cluster_id; }
   void try_another_endpoint() { ++turn_; }
+  /// Otherwise it begins with any, which spreads the load.
+  void begin_with_first_endpoint() { turn_ = 0; }
+  /// Empty if there is none.
+  std::string current_endpoint() const;
 
   /// For a request that is harmless to repeat. `method` is such as "kv/range".
   Task<Json> call(std::string method, const Json& request);

@@ -1,7 +1,10 @@
 #include "ledger/etcd_ledger.h"
 
+#include <map>
+
 #include "ledger/bulletin.h"
 #include "ledger/calls.h"
+#include "ledger/record_split.h"
 
 namespace epocharray {
 namespace {
@@ -23,11 +26,18 @@ Task<Result> catching(Task<Result> task) {
   co_return failed;
 }
 
+/// The key that the `index`th request of a transaction has found, if any.
+const Json* found_by(const Json& reply, size_t index) {
+  const Json& range = reply.at("responses").at(index).at("response_range");
+  return range.contains("kvs") ? &range["kvs"].at(0) : nullptr;
+}
+
 class EtcdLedger final : public Ledger {
  public:
   EtcdLedger(RealLoop& loop, const Settings& settings)
       : loop_(loop),
-        record_key_(settings.etcd_prefix + "/record"),
+        tip_key_(settings.etcd_prefix + "/record"),
+        base_key_(settings.etcd_prefix + "/base"),
         notice_prefix_(settings.etcd_prefix + "/notices/"),
         launcher_url_(settings.launcher_url),
         tls_(is_ours() ? tls_from_secret(settings.secret)
@@ -36,6 +46,7 @@ class EtcdLedger final : public Ledger {
         etcd_(loop, tls_, [this] { trouble_.notify_all(); }) {
     etcd_.set_endpoints(settings.etcd_endpoints);
     etcd_.insist_on(settings.etcd_cluster_id);
+    if (is_ours()) etcd_.begin_with_first_endpoint();
     if (is_ours()) background_.spawn(follow_members());
   }
 
@@ -43,7 +54,7 @@ class EtcdLedger final : public Ledger {
     calls_.start(catching(read(known)), std::move(done));
   }
   void swap(Version expected, std::string record, std::function<void(Swap)> done) override {
-    calls_.start(catching(swap(etcd::put_if_unchanged(record_key_, expected, record))),
+    calls_.start(catching(swap(expected, split_.split(expected, record, loop_.random()))),
                  std::move(done));
   }
   void post(std::string name, std::string value, std::function<void(std::string)> done) override {
@@ -62,25 +73,41 @@ class EtcdLedger final : public Ledger {
   bool is_ours() const { return !launcher_url_.empty(); }
 
   Task<Reading> read(Version known) {
-    // A transaction that writes nothing is served as a linearizable read, with no disk I/O.
-    Json request = etcd::if_unchanged(record_key_, known);
-    request["failure"][0]["request_range"] = etcd::get(record_key_);
-    const Json reply = co_await etcd_.call("kv/txn", request);
-    Reading reading;
-    if (reply.value("succeeded", false)) {
-      reading.version = known;
-    } else if (const Json& found = reply.at("responses").at(0).at("response_range");
-               found.contains("kvs")) {
-      reading.version = etcd::number_at(found["kvs"].at(0), "mod_revision");
-      reading.record = etcd::bytes_at(found["kvs"].at(0), "value");
+    for (const bool with_base : {known == 0, true}) {
+      // A transaction that writes nothing is served as a linearizable read, with no disk I/O.
+      Json request = etcd::if_unchanged(tip_key_, known);
+      request["failure"][0]["request_range"] = etcd::get(tip_key_);
+      if (with_base) request["failure"][1]["request_range"] = etcd::get(base_key_);
+      const Json reply = co_await etcd_.call("kv/txn", request);
+      std::optional<Reading> reading = reading_from(reply, known, with_base);
+      if (reading) co_return std::move(*reading);
     }
-    co_return reading;
+    throw std::runtime_error("the base of its record is missing");
   }
 
-  Task<Swap> swap(Json request) {
+  /// Nothing if that takes another base.
+  std::optional<Reading> reading_from(const Json& reply, Version known, bool with_base) {
+    if (reply.value("succeeded", false)) return Reading{.version = known};
+    const Json* tip = found_by(reply, 0);
+    if (tip == nullptr) return Reading();
+    RecordSplit::Parts parts{etcd::bytes_at(*tip, "value")};
+    if (const Json* base = with_base ? found_by(reply, 1) : nullptr) {
+      parts.base = etcd::bytes_at(*base, "value");
+    }
+    const Version version = etcd::number_at(*tip, "mod_revision");
+    std::optional<std::string> record = split_.join(version, parts);
+    if (!record) return std::nullopt;
+    return Reading{.version = version, .record = std::move(*record)};
+  }
+
+  Task<Swap> swap(Version expected, RecordSplit::Parts parts) {
+    Json request = etcd::put_if_unchanged(tip_key_, expected, parts.tip);
+    if (parts.base) request["success"][1]["request_put"] = etcd::put(base_key_, *parts.base);
     const Json reply = co_await etcd_.call_once("kv/txn", request);
     Swap swap{.won = reply.value("succeeded", false)};
-    if (swap.won) swap.version = etcd::number_at(reply.at("header"), "revision");
+    if (!swap.won) co_return swap;
+    swap.version = etcd::number_at(reply.at("header"), "revision");
+    split_.join(swap.version, parts);
     co_return swap;
   }
 
@@ -91,12 +118,19 @@ class EtcdLedger final : public Ledger {
   }
 
   Task<Notices> notices() {
-    const Json reply = co_await etcd_.call("kv/range", etcd::get_all_under(notice_prefix_));
-    Notices notices;
-    if (reply.contains("kvs")) {
-      for (const Json& entry : reply["kvs"])
-        notices.values.push_back(etcd::bytes_at(entry, "value"));
+    Json request = etcd::get_all_under(notice_prefix_);
+    request["min_mod_revision"] = std::to_string(board_revision_ + 1);
+    const Json reply = co_await etcd_.call("kv/range", request);
+    // Of two calls that overlap, the older answer must not undo the newer.
+    if (const uint64_t revision = etcd::number_at(reply.at("header"), "revision");
+        revision > board_revision_) {
+      board_revision_ = revision;
+      for (const Json& entry : reply.value("kvs", Json::array())) {
+        board_[entry.at("key")] = etcd::bytes_at(entry, "value");
+      }
     }
+    Notices notices;
+    for (const auto& [key, value] : board_) notices.values.push_back(value);
     co_return notices;
   }
 
@@ -132,13 +166,18 @@ class EtcdLedger final : public Ledger {
   }
 
   RealLoop& loop_;
-  const std::string record_key_;
+  const std::string tip_key_;
+  const std::string base_key_;
   const std::string notice_prefix_;
   const std::string launcher_url_;
   const Tls tls_;
   Signal trouble_{loop_};
   EtcdClient etcd_;
   Time slack_until_;
+  RecordSplit split_;
+  /// The notices as of a revision, by key, so that only newer ones have to travel.
+  std::map<std::string, std::string> board_;
+  uint64_t board_revision_ = 0;
   Scope background_;
   Calls calls_{loop_};
 };

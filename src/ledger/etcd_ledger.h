@@ -6,8 +6,9 @@
 
 namespace epocharray {
 
-/// The ledger of a job on several hosts. The record is one key, and its version is the revision of
-/// its last change. As `open_ledger`; throws UsageError for a bad URL or certificate file.
+/// The ledger of a job on several hosts. The record is in two keys (record_split.h), and its
+/// version is the revision of the tip's last change. As `open_ledger`; throws UsageError for a bad
+/// URL or certificate file.
 std::unique_ptr<Ledger> open_etcd_ledger(RealLoop& loop, const Settings& settings);
 
 }  // namespace epocharray

@@ -1,6 +1,7 @@
 // What io/ledger.h promises, checked of every ledger.
 #include <gmock/gmock.h>
 
+#include <random>
 #include <set>
 #include <thread>
 
@@ -62,6 +63,22 @@ TEST_P(Contract, AnyBytesOutliveTheirWriterAndAreNotSentTwice) {
   const Ledger::Reading again = reader.read(version);
   EXPECT_EQ(again.version, version);
   EXPECT_EQ(again.record, "");
+}
+
+TEST_P(Contract, LongRecordsThatChangeHereAndThereAreReadAsWritten) {
+  std::array<BlockingLedger, 3> clients{BlockingLedger(settings_), BlockingLedger(settings_),
+                                        BlockingLedger(settings_)};
+  std::array<Ledger::Version, 3> known{};
+  std::mt19937 random(1);
+  std::string record;
+  Ledger::Version version = 0;
+  for (int round = 0; round < 100; ++round) {
+    if (round % 10 == 0) record.resize(random() % 2 == 0 ? 9'000 : 100, char(round));
+    ++record[random() % record.size()];
+    version = clients[random() % 3].swap(version, record).version;
+    const size_t reader = random() % 3;
+    ASSERT_EQ(clients[reader].read(std::exchange(known[reader], version)).record, record);
+  }
 }
 
 TEST_P(Contract, RacingClientsLoseNoIncrementAndReadTheirOwn) {

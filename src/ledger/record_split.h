@@ -1,0 +1,40 @@
+// Keeps the ledger's record in two parts, so that a commit sends etcd only the end of it.
+//
+// The record lists every worker, but a commit changes only a few of its last bytes. And etcd holds
+// thousands of old values in memory. So the *base* is some earlier record, which is seldom
+// replaced, and the *tip* says how much of that still stands, and what follows. They change in one
+// transaction.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace epocharray {
+
+/// Remembers the latest base. Does no I/O.
+class RecordSplit {
+ public:
+  static constexpr size_t kMaxTipBytes = 2048;
+
+  struct Parts {
+    std::string tip;
+    std::optional<std::string> base;  ///< Only if it changes.
+  };
+
+  /// What to write in order to replace version `expected` by `record`. `random` names a new base.
+  Parts split(uint64_t expected, std::string_view record, uint64_t random) const;
+
+  /// Takes note of what was written or read at `version`, and returns the record. Nothing if that
+  /// needs a base which is neither given nor known. Throws std::runtime_error for garbage.
+  std::optional<std::string> join(uint64_t version, const Parts& parts);
+
+ private:
+  /// With its id in front, as it is stored; empty if there is none.
+  std::string base_;
+  /// The latest version seen. `base_` is known to be in force only at that one.
+  uint64_t version_ = 0;
+};
+
+}  // namespace epocharray

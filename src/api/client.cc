@@ -287,6 +287,7 @@ void Client::recover() {
 void Client::leave() {
   if (in_phase_) throw UsageError("leave was called inside a phase");
   if (std::exchange(has_left_, true)) return;
+  report_leaving();
   for (;;) {
     try {
       runtime_.wait([](Worker& worker) { return worker.recover(); });

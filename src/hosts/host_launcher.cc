@@ -20,7 +20,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr Duration kTimeToFreePorts = 3s;
-constexpr std::ptrdiff_t kLingerBatch = 32;
+constexpr std::ptrdiff_t kLingerBatch = 128;
 constexpr Duration kLingerPoll = 100ms;
 /// Beyond the time after which other launchers stop their stragglers.
 constexpr Duration kLingerMargin = 5s;
@@ -118,6 +118,9 @@ class HostLauncher {
     const Time deadline = supervisor_.job_is_over()
                               ? since + 2 * options_.worker.failure_timeout + kLingerMargin
                               : Time::max();
+    // Another host's workers may exit, and its next job start, well before this host's have gone.
+    const Time next_job_from =
+        supervisor_.job_is_over() ? supervisor_.last_seen_running().value_or(since) : since;
     std::vector<std::string> unchecked = tie_->known_hosts();
     while (!unchecked.empty() && tie_->is_needed_by_others() && loop_.now() < deadline) {
       const auto batch = unchecked.end() - std::min(std::ssize(unchecked), kLingerBatch);
@@ -129,7 +132,7 @@ class HostLauncher {
       for (const Inventory& answer : answers) {
         // A younger launcher is of the next job, and is itself waiting for this host.
         const bool shares_ledger = answer.ledger == tie_->inventory().ledger;
-        const Time too_young = shares_ledger ? since : *workers_started_;
+        const Time too_young = shares_ledger ? next_job_from : *workers_started_;
         if (answer.busy && asked_at - answer.age_ms * 1ms < too_young) {
           unchecked.push_back(answer.host);
         }
@@ -156,6 +159,10 @@ class HostLauncher {
     settings.etcd_prefix = fmt::format("epocharray/{:016x}", inventory.ledger);
     if (uses_site_etcd()) return;
     settings.etcd_endpoints = inventory.endpoints;
+    // Workers begin with the first. The way there is known to work, and this launcher keeps it
+    // warm.
+    std::ranges::rotate(settings.etcd_endpoints,
+                        std::ranges::find(settings.etcd_endpoints, tie_->endpoint_in_use()));
     settings.etcd_cluster_id = tie_->cluster_id();
     settings.launcher_url = hosts_.launcher_url(hosts_.self).text();
   }

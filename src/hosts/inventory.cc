@@ -3,8 +3,9 @@
 namespace epocharray {
 namespace {
 
-/// More handshakes at once would use up each other's time.
-constexpr size_t kAskedAtOnce = 32;
+/// More handshakes at once would use up each other's time. With fewer, hosts that are slow to
+/// answer a first packet would make a survey of hundreds take a quarter of a minute.
+constexpr size_t kAskedAtOnce = 128;
 
 }  // namespace
 

@@ -55,7 +55,7 @@ class Surveyor {
 
   Surveyor(RealLoop& loop, const HostList& hosts, const Tls& tls);
 
-  /// Returns those that answered, in order. Takes twice `patience` at most for every 32 hosts.
+  /// Returns those that answered, in order. Takes twice `patience` at most for every 128 hosts.
   Task<std::vector<Inventory>> survey(std::vector<std::string> hosts,
                                       Duration patience = kPatience);
 

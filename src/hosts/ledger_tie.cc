@@ -32,6 +32,8 @@ constexpr Duration kTimeToFound = 15s;
 /// A keeper that takes longer can't reach this host, which then could not hold a member anyway.
 constexpr Duration kTimeToBeNoticed = 20s;
 constexpr Duration kPollAtRest = 700ms;
+/// Well within the time that a keeper gives a learner to appear.
+constexpr Duration kSlowestPoll = 4s;
 constexpr Duration kPollInHaste = 50ms;
 constexpr Duration kKeeperRound = 200ms;
 constexpr Duration kHostNamesHoldFor = 2s;
@@ -136,11 +138,17 @@ Task<> LedgerTie::follow() {
       trouble_ = error.what();
     }
     changed_.notify_all();
-    // The first hosts are the likeliest to be given a member. The others can afford to be slower.
-    const bool at_rest = at_rest_ && usable_ && !awaits_verdict();
-    const Duration in_haste = kPollInHaste + 2ms * int64_t(hosts_.order());
-    co_await sleep(loop_, at_rest ? kPollAtRest : std::min(in_haste, kPollAtRest));
+    co_await sleep(loop_, time_to_next_look());
   }
+}
+
+/// The first hosts are the likeliest to be given a member. The others can afford to be slower, and
+/// must be: hundreds of them would take a good part of each member's machine.
+Duration LedgerTie::time_to_next_look() const {
+  const auto order = int64_t(hosts_.order());
+  if (!usable_ || awaits_verdict()) return std::min(kPollInHaste + 2ms * order, kPollAtRest);
+  const Duration by_order = etcd_ && etcd_->is_member() ? 0ms : 40ms * order;
+  return std::clamp(by_order, at_rest_ ? kPollAtRest : kPollInHaste, kSlowestPoll);
 }
 
 Task<> LedgerTie::keep() {

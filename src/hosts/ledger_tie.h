@@ -41,6 +41,8 @@ class LedgerTie {
   Inventory inventory() const;
   /// etcd's own name for the ledger, once it is usable.
   uint64_t cluster_id() const { return cluster_id_; }
+  /// The member that answered last.
+  std::string endpoint_in_use() const { return client_.current_endpoint(); }
   /// Whether other hosts' workers may depend on this launcher.
   bool is_needed_by_others() const { return etcd_ ? etcd_->is_member() : hosts_.order() == 0; }
   /// Those listed, and on a member's host also those that have joined since.
@@ -50,6 +52,7 @@ class LedgerTie {
   bool awaits_verdict() const;
   Task<> wait_for_keeper();
   Task<> follow();
+  Duration time_to_next_look() const;
   Task<> keep();
   /// Asks other launchers.
   Task<> look_around();

@@ -35,7 +35,7 @@ namespace {
 constexpr const char* kSettingsVariable = "EPOCHARRAY_SETTINGS";
 constexpr const char* kSecretVariable = "EPOCHARRAY_SECRET";
 /// By Report::Kind. A constant, since reports are sent while exit() destroys static objects.
-constexpr std::array kReportKinds{"failure", "result", "left", "update"};
+constexpr std::array kReportKinds{"failure", "result", "leaving", "left", "update"};
 static_assert(kReportKinds.size() == size_t(Report::Kind::update) + 1);
 
 bool has_launcher() {
@@ -88,6 +88,8 @@ void report_failure(const std::string& cause) {
 void report_result(const std::string& text) {
   if (!send({Report::Kind::result, text})) fmt::print("{}\n", text);
 }
+
+void report_leaving() { send({Report::Kind::leaving}); }
 
 void report_left() { send({Report::Kind::left}); }
 

@@ -25,6 +25,8 @@ void report_failure(const std::string& cause);
 /// benchmark's JSON, say. A later one replaces it. Prints it if there is no launcher.
 void report_result(const std::string& text);
 
+/// Tells the launcher that this worker is about to enter the job's last barrier.
+void report_leaving();
 /// Tells the launcher that this worker has passed the job's last barrier. From then on nobody is
 /// restarted, and workers that don't get there soon are stragglers, whose fate doesn't count.
 void report_left();
@@ -48,7 +50,7 @@ std::vector<std::string> worker_environment(const Settings& settings);
 constexpr int kReportDescriptor = 3;
 
 struct Report {
-  enum class Kind { failure, result, left, update };
+  enum class Kind { failure, result, leaving, left, update };
   Kind kind{};
   std::string text;
 };

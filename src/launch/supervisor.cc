@@ -127,6 +127,9 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
     case Report::Kind::update:
       monitor_.hear(worker.index, report->text);
       break;
+    case Report::Kind::leaving:
+      if (!job_left_) last_seen_running_ = loop_.now();
+      break;
     case Report::Kind::left:
       worker.left = true;
       restarting_ = false;

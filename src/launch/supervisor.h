@@ -50,6 +50,8 @@ class Supervisor {
   const observe::Monitor& monitor() const { return monitor_; }
   /// Whether the job is known to be over, well or badly, on other hosts too.
   bool job_is_over() const { return job_left_ || failure_; }
+  /// When the last worker here came to the last barrier: no host can have finished much before.
+  std::optional<Time> last_seen_running() const { return last_seen_running_; }
 
  private:
   struct Worker : WorkerStatus {
@@ -87,6 +89,7 @@ class Supervisor {
 
   bool restarting_ = true;
   bool job_left_ = false;
+  std::optional<Time> last_seen_running_;
   bool any_succeeded_ = false;
   bool signalled_ = false;
   std::optional<Failure> failure_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "base/build_id.h"
 #include "io/real/file_disk.h"
 #include "io/real/tcp_network.h"
 #include "launch/launcher_link.h"
@@ -22,6 +23,7 @@ void log_line(const std::string& message) {
 
 Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
     : interrupted_(std::move(interrupted)), context_{loop_, std::move(settings), log_line} {
+  context_.settings.build = build_id();
   const Settings& given = context_.settings;
   const Worker::Hooks hooks{
       .allow_hits_until = [this](Time until) { gate_.open_until(until, loop_); },

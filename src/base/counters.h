@@ -32,7 +32,8 @@ namespace epocharray {
   /* Failure */                                                                                  \
   X(aborts) X(fenced) X(commits_learned_from_ledger) X(prepares_dropped) X(lease_waits)          \
   X(lease_debts_paid) X(snapshots_adopted) X(extents_repaired) X(max_repair_ms) X(seals_reused)  \
-  X(exclusions) X(knocks) X(roll_calls_unanswered) X(generations_joined) X(generations_blocked)
+  X(exclusions) X(knocks) X(roll_calls_unanswered) X(generations_joined) X(generations_blocked)   \
+  X(machines_unreached)
 // clang-format on
 
 enum class Counter {

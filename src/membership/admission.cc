@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <set>
 
 #include "membership/exclusion.h"
+#include "membership/reach.h"
 #include "membership/transitions.h"
 
 namespace epocharray {
@@ -13,18 +16,37 @@ namespace epocharray {
 using namespace std::chrono_literals;
 using Record = wire::LedgerRecord;
 
-Admission::Admission(Context& context, LedgerClient& ledger, std::string address,
-                     CheckDisk check_disk)
+namespace {
+
+/// Empty if all run the same build.
+std::string describe_odd_builds(std::span<const wire::Notice> notices) {
+  std::map<uint32_t, std::set<std::string>> machines;
+  for (const wire::Notice& notice : notices)
+    machines[notice.build()].insert(notice.seat().machine());
+  if (machines.size() == 1) return "";
+  std::string text =
+      "warning: the workers run different builds, which may not give the same answers";
+  for (const auto& [build, names] : machines) {
+    text += fmt::format("; {:08x} on {}", build, *names.begin());
+    if (names.size() > 1) text += fmt::format(" and {} more", names.size() - 1);
+  }
+  return text;
+}
+
+}  // namespace
+
+Admission::Admission(Context& context, LedgerClient& ledger, Network& network, CheckDisk check_disk)
     : context_(context),
       ledger_(ledger),
-      address_(std::move(address)),
+      network_(network),
       check_disk_(std::move(check_disk)),
       process_(context.loop.random()),
       news_(context.loop) {}
 
 Task<bool> Admission::join() {
   const std::string& name = context_.settings.name;
-  for (Duration pause = 1ms;; pause = std::min(pause * 3 / 2, longest_pause())) {
+  for (Duration pause = longest_pause() / 20;; pause = std::min(pause * 3 / 2, longest_pause())) {
+    has_news_ = false;
     confirmed_at_ = context_.loop.now();
     co_await ledger_.refresh();
     const Record& record = ledger_.record();
@@ -55,7 +77,7 @@ Task<bool> Admission::join() {
     if (!cause.message.empty()) {
       co_await raise_from_here(cause);
     } else if (!is_running(ledger_.record(), registered_for_)) {
-      co_await news_.wait_for(pause);
+      if (!has_news_) co_await news_.wait_for(pause);
     } else if (find_member(ledger_.record(), name) == nullptr) {
       co_await sleep(context_.loop, pause);
     }
@@ -101,20 +123,26 @@ Task<> Admission::ask_to_join() {
   }
   if (context_.loop.now() < back_off_until_) co_return;
 
-  const LedgerClient::Change knock = [&](Record& record) {
-    const auto& waiting = record.waiting();
-    if (!is_running(record, Generation{generation}) ||
-        std::find(waiting.begin(), waiting.end(), name) != waiting.end()) {
-      return false;
+  if (tried_links_in_ != generation || (!is_fit_ && context_.loop.now() >= next_try_of_links_)) {
+    const uint32_t unreached = co_await try_links();
+    is_fit_ = unreached == 0;
+    next_try_of_links_ = context_.loop.now() + context_.settings.failure_timeout / 2;
+    if (std::exchange(tried_links_in_, generation) != generation && !is_fit_) {
+      context_.log(fmt::format("{} of the job's machines don't answer; joining later", unreached));
     }
-    record.add_waiting(name);
-    if (std::ranges::count(record.waiting_launches(), context_.settings.launch) == 0) {
-      record.add_waiting_launches(context_.settings.launch);
+  }
+  const LedgerClient::Change change = [&](Record& record) {
+    if (!is_running(record, Generation{generation}) || !knock(record, context_.settings, is_fit_)) {
+      return false;
     }
     context_.counters.add(Counter::knocks);
     return true;
   };
-  co_await ledger_.update(knock);
+  co_await ledger_.update(change);
+}
+
+Task<uint32_t> Admission::try_links() {
+  return count_unreached(context_, network_, ledger_.record(), window() / 3);
 }
 
 /// If all members die, only a latecomer is left to raise the generation. It asks through the
@@ -142,29 +170,47 @@ Task<bool> Admission::members_are_gone(Duration pause) {
 }
 
 Task<> Admission::register_for_list(bool has_commit) {
-  const Time now = context_.loop.now();
-  if (now < back_off_until_) co_return;
+  if (context_.loop.now() < back_off_until_) co_return;
   const uint64_t generation = ledger_.record().generation();
   if (opening_.generation != generation) {
-    wire::Notice notice;
-    notice.set_store(ledger_.record().store());
-    notice.set_generation(generation);
-    notice.mutable_seat()->set_name(context_.settings.name);
-    notice.mutable_seat()->set_machine(context_.settings.machine);
-    notice.mutable_member()->set_address(address_);
-    notice.mutable_member()->set_process(process_);
-    notice.mutable_member()->set_has_commit(has_commit);
-    notice.set_launch(context_.settings.launch);
-    notice.set_resume(context_.settings.resume);
+    const Time now = context_.loop.now();
+    wire::Notice notice = own_notice(has_commit);
+    const wire::Member* listed = find_member(ledger_.record(), context_.settings.name);
+    if (listed != nullptr && registered_for_ != Generation{generation} &&
+        is_in_repeated_quarrel(ledger_.record(), listed->worker())) {
+      const uint32_t unreached = co_await try_links();
+      notice.mutable_member()->set_unreached(unreached);
+    }
     registered_for_ = Generation{generation};
     const bool posted = co_await ledger_.try_post(notice);
     if (!posted) co_return;
-    // Anyone may close the list, but if all read all notices the ledger would drown. So they take
-    // turns, and the later ones only ever act if the earlier ones are gone.
-    const double turn = std::log2(1.0 + static_cast<double>(closing_order())) / 4;
-    opening_ = {generation, now, now + std::chrono::duration_cast<Duration>(window() * turn), now};
+    opening_ = {generation, now, now + time_to_first_look(), now};
   }
-  if (now >= opening_.next_look) co_await try_closing();
+  if (context_.loop.now() >= opening_.next_look) co_await try_closing();
+}
+
+wire::Notice Admission::own_notice(bool has_commit) const {
+  const Settings& settings = context_.settings;
+  wire::Notice notice;
+  notice.set_store(ledger_.record().store());
+  notice.set_generation(ledger_.record().generation());
+  notice.mutable_seat()->set_name(settings.name);
+  notice.mutable_seat()->set_machine(settings.machine);
+  notice.mutable_member()->set_address(network_.address());
+  notice.mutable_member()->set_process(process_);
+  notice.mutable_member()->set_has_commit(has_commit);
+  notice.set_launch(settings.launch);
+  notice.set_resume(settings.resume);
+  notice.set_build(settings.build);
+  return notice;
+}
+
+/// Anyone may close the list, but if all read all notices the ledger would drown. So they take
+/// turns, at most 30 in a window, and the later ones only ever act if the earlier ones are gone.
+Duration Admission::time_to_first_look() const {
+  const auto order = static_cast<double>(closing_order());
+  const double windows = std::max(std::log2(1 + order) / 4, order / 30);
+  return std::chrono::duration_cast<Duration>(window() * windows);
 }
 
 Task<> Admission::try_closing() {
@@ -194,18 +240,21 @@ Task<> Admission::try_closing() {
     return true;
   };
   co_await ledger_.update(change);
+  if (const std::string odd = describe_odd_builds(notices); !odd.empty()) context_.log(odd);
 }
 
 /// A list without any worker of the last job ends that job. If it has not ended by itself, its
 /// members may be alive, and get the time that they need to notice the raise.
 Duration Admission::wait_for_absent(std::span<const wire::Notice> notices) const {
   const Settings& settings = context_.settings;
-  if (continues_job(ledger_.record(), notices)) return window();
+  if (continues_job(ledger_.record(), notices)) {
+    return registration_window(ledger_.record(), notices, settings);
+  }
   if (notices.size() < settings.expected_workers) return settings.start_timeout;
   return 2 * settings.failure_timeout + window();
 }
 
-Duration Admission::window() const { return patience(ledger_.record(), context_.settings) * 3 / 5; }
+Duration Admission::window() const { return shortest_window(ledger_.record(), context_.settings); }
 
 size_t Admission::closing_order() const {
   const auto& members = ledger_.record().members();
@@ -215,11 +264,11 @@ size_t Admission::closing_order() const {
   return context_.settings.start_order;
 }
 
-/// Keeps all workers together to about 2,000 reads of the ledger a second.
+/// Only those that may have to close the list need to ask the ledger often. The others hear from
+/// their neighbours in the tree that it is closed.
 Duration Admission::longest_pause() const {
-  const Duration fair = 500us * context_.settings.expected_workers;
-  const bool is_latecomer = ledger_.record().state() == Record::RUNNING;
-  return std::min(is_latecomer ? window() : std::max<Duration>(fair, 20ms), window() / 8);
+  if (ledger_.record().state() == Record::RUNNING) return window() / 8;
+  return std::min<Duration>(10ms * (2 + closing_order()), window() / 3);
 }
 
 }  // namespace epocharray

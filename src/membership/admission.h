@@ -1,6 +1,7 @@
 // How a worker gets into a generation: starting a job, registering, closing the list, or knocking.
 #pragma once
 
+#include "io/network.h"
 #include "membership/ledger_client.h"
 
 namespace epocharray {
@@ -11,7 +12,7 @@ class Admission {
   /// if the disk does not belong with this ledger, and says whether it is at the last commit.
   using CheckDisk = std::function<bool(const wire::LedgerRecord&)>;
 
-  Admission(Context& context, LedgerClient& ledger, std::string address, CheckDisk check_disk);
+  Admission(Context& context, LedgerClient& ledger, Network& network, CheckDisk check_disk);
 
   /// Random, and new for each process.
   uint64_t process() const { return process_; }
@@ -20,7 +21,10 @@ class Admission {
   /// When the read began that showed this worker admitted: its first lease runs from there.
   Time confirmed_at() const { return confirmed_at_; }
   /// A peer says that the list is closed: look now.
-  void hurry() { news_.notify_all(); }
+  void hurry() {
+    has_news_ = true;
+    news_.notify_all();
+  }
 
   /// Returns true once the ledger's record lists this process in a generation that is new to it,
   /// and false if its job is over. Throws Fenced if another process has taken its place.
@@ -42,8 +46,11 @@ class Admission {
 
   Task<> raise_from_here(Cause cause);
   Task<> ask_to_join();
+  Task<uint32_t> try_links();
   Task<bool> members_are_gone(Duration pause);
   Task<> register_for_list(bool has_commit);
+  wire::Notice own_notice(bool has_commit) const;
+  Duration time_to_first_look() const;
   Task<> try_closing();
   Duration wait_for_absent(std::span<const wire::Notice> notices) const;
   Duration window() const;
@@ -52,7 +59,7 @@ class Admission {
 
   Context& context_;
   LedgerClient& ledger_;
-  const std::string address_;
+  Network& network_;
   CheckDisk check_disk_;
   const uint64_t process_;
   uint64_t run_ = 0;          // Once its launch belongs to the job.
@@ -65,6 +72,11 @@ class Admission {
   Duration roll_call_age_{};
   uint64_t excluded_from_ = 0;
   Time back_off_until_{};
+  /// As a latecomer: whether it could reach all members, as last tried in that generation.
+  bool is_fit_ = false;
+  uint64_t tried_links_in_ = 0;
+  Time next_try_of_links_{};
+  bool has_news_ = false;
   Signal news_;
 };
 

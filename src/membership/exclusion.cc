@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <set>
 
 namespace epocharray {
@@ -38,6 +39,34 @@ Workers failing_worker(const wire::LedgerRecord& record, const std::vector<wire:
   return {};
 }
 
+/// What is known of a machine that has quarrelled.
+struct Suspect {
+  Suspect(const wire::LedgerRecord& record, const std::vector<wire::Member>& members,
+          const std::string& machine) {
+    for (const wire::Member& member : members) {
+      if (machine_of(record, member.worker()) != machine) continue;
+      workers.insert(member.worker());
+      has_commit |= member.has_commit();
+      unreached = std::max(unreached, member.unreached());
+    }
+    for (const wire::Exclusion& exclusion : record.exclusions()) {
+      if (workers.contains(exclusion.worker())) last_excluded = exclusion.generation();
+    }
+  }
+
+  /// How many quarrels its own are worth.
+  int weigh(int quarrels) const {
+    // It has just come back, and holds nothing that the job would miss.
+    if (last_excluded != 0 && !has_commit) return quarrels + kAccusationsForExclusion - 1;
+    return quarrels + (unreached > 1 ? 1 : 0);  // The other side is not all that it can't reach.
+  }
+
+  Workers workers;
+  bool has_commit = false;
+  uint32_t unreached = 0;
+  uint64_t last_excluded = 0;  // A generation.
+};
+
 /// The machine that has the most quarrels with machines that are alive and well.
 Workers cut_machine(const wire::LedgerRecord& record, const std::vector<wire::Member>& members) {
   std::map<std::string, int> quarrels;
@@ -53,27 +82,18 @@ Workers cut_machine(const wire::LedgerRecord& record, const std::vector<wire::Me
     ++quarrels[machine_of(record, accusation.accused())];
   }
 
-  // Between two equal sides, a disk that counts must stay. Otherwise they take turns: if the job
-  // can't go on without one side, the next exclusion tries the other.
-  std::tuple<int, bool, int64_t> worst{kAccusationsForExclusion - 1, true, 0};
+  // Between two equal sides, the one that reaches fewer machines goes, and a disk that counts
+  // stays. Otherwise they take turns: if the job can't go on without one, the next exclusion tries
+  // the other.
+  std::optional<std::tuple<int, uint32_t, bool, int64_t>> worst;
   Workers excluded;
   for (const auto& [machine, count] : quarrels) {
-    Workers workers;
-    bool has_commit = false;
-    for (const wire::Member& member : members) {
-      if (machine_of(record, member.worker()) != machine) continue;
-      workers.insert(member.worker());
-      has_commit |= member.has_commit();
-    }
-    int64_t last_excluded = 0;
-    for (const wire::Exclusion& exclusion : record.exclusions()) {
-      if (workers.contains(exclusion.worker())) {
-        last_excluded = static_cast<int64_t>(exclusion.generation());
-      }
-    }
-    if (const std::tuple blame(count, !has_commit, -last_excluded); blame > worst) {
+    const Suspect suspect(record, members, machine);
+    const std::tuple blame(suspect.weigh(count), suspect.unreached, !suspect.has_commit,
+                           -static_cast<int64_t>(suspect.last_excluded));
+    if (suspect.weigh(count) >= kAccusationsForExclusion && blame > worst) {
       worst = blame;
-      excluded = workers;
+      excluded = suspect.workers;
     }
   }
   return excluded;
@@ -98,6 +118,12 @@ void exclude_troublemakers(wire::LedgerRecord& record, std::vector<wire::Member>
   std::erase_if(members, [&](auto& member) { return excluded.contains(member.worker()); });
   for (const uint32_t worker : excluded) add_strike(record, worker);
   record.clear_accusations();
+}
+
+bool is_in_repeated_quarrel(const wire::LedgerRecord& record, uint32_t worker) {
+  if (record.accusations_size() < 2) return false;
+  const wire::Accusation& latest = *record.accusations().rbegin();
+  return latest.accuser() == worker || latest.accused() == worker;
 }
 
 uint32_t strikes_against(const wire::LedgerRecord& record, const std::string& name) {

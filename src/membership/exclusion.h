@@ -11,6 +11,11 @@ namespace epocharray {
 /// accusations since the last commit show either. Records that, with a strike for the backoff.
 void exclude_troublemakers(wire::LedgerRecord& record, std::vector<wire::Member>& members);
 
+/// Whether this worker should say, when it registers, how many machines it can't reach. That takes
+/// time, so it is not asked for after a first accusation, which is mostly of a machine that is
+/// dead.
+bool is_in_repeated_quarrel(const wire::LedgerRecord& record, uint32_t worker);
+
 /// How many strikes a worker has, if the closing of the record's generation excluded it; else 0.
 uint32_t strikes_against(const wire::LedgerRecord& record, const std::string& name);
 

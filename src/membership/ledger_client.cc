@@ -32,7 +32,7 @@ Task<> LedgerClient::update(Change change) {
     wire::LedgerRecord changed = record_;
     if (!change(changed)) co_return;
     Future<Ledger::Swap> future(context_.loop);
-    ledger_.swap(version_, changed.SerializeAsString(), future.callback());
+    ledger_.swap(version_, serialize(changed), future.callback());
     const Ledger::Swap swap = co_await future.get();
     if (swap.won) {
       if (swap.version > version_) {

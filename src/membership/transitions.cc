@@ -21,6 +21,8 @@ constexpr size_t kMaxEarlierLaunches = 4096;
 /// More than it takes to exclude one side of a cut, which should not be slowed down.
 constexpr uint32_t kSetbacksPerDoubling = 4;
 constexpr uint32_t kMaxDoublings = 3;
+/// Each doubling beyond this adds a window.
+constexpr unsigned kFewWorkers = 16;
 
 template <class Container, class Value>
 bool has(const Container& container, const Value& value) {
@@ -107,6 +109,22 @@ void choose_run(wire::LedgerRecord& record, std::span<const wire::Notice> notice
   }
 }
 
+std::set<std::string_view> names_in(std::span<const wire::Notice> notices) {
+  std::set<std::string_view> names;
+  for (const wire::Notice& notice : notices) names.insert(notice.seat().name());
+  return names;
+}
+
+size_t machines_with_absentees(const wire::LedgerRecord& record,
+                               const std::set<std::string_view>& present) {
+  std::set<std::string_view> machines;
+  for (const wire::Member& member : record.members()) {
+    const wire::Seat& seat = seat_of(record, member);
+    if (!present.contains(seat.name())) machines.insert(seat.machine());
+  }
+  return machines.size();
+}
+
 /// Shorter names first, so that worker 9 comes before worker 10.
 auto natural_order(const wire::Seat& seat) {
   return std::tuple(seat.machine().size(), std::string_view(seat.machine()), seat.name().size(),
@@ -122,6 +140,18 @@ wire::LedgerRecord new_ledger(StoreId store, uint32_t block_bytes) {
   record.set_block_bytes(block_bytes);
   record.set_copies(1);
   return record;
+}
+
+std::string serialize(wire::LedgerRecord record) {
+  // Two messages, one after the other, are read as one.
+  wire::LedgerRecord lists;
+  lists.mutable_seats()->Swap(record.mutable_seats());
+  lists.mutable_members()->Swap(record.mutable_members());
+  lists.mutable_exclusions()->Swap(record.mutable_exclusions());
+  lists.mutable_launches()->Swap(record.mutable_launches());
+  lists.mutable_ended_launches()->Swap(record.mutable_ended_launches());
+  lists.mutable_earlier_launches()->Swap(record.mutable_earlier_launches());
+  return lists.SerializeAsString() + record.SerializeAsString();
 }
 
 wire::LedgerRecord parse_ledger_record(std::string_view bytes) {
@@ -167,6 +197,10 @@ Duration patience(const wire::LedgerRecord& record, const Settings& settings) {
   return settings.failure_timeout * (1 << doublings);
 }
 
+Duration shortest_window(const wire::LedgerRecord& record, const Settings& settings) {
+  return patience(record, settings) * 3 / 5;
+}
+
 void raise(wire::LedgerRecord& record, const Cause& cause, WorkerId accuser) {
   if (cause.accused != WorkerId::none) record.set_setbacks(record.setbacks() + 1);
   record.set_generation(record.generation() + 1);
@@ -193,13 +227,19 @@ bool continues_job(const wire::LedgerRecord& record, std::span<const wire::Notic
 bool all_registered(const wire::LedgerRecord& record, std::span<const wire::Notice> notices,
                     const Settings& settings) {
   if (!continues_job(record, notices) && notices.size() < settings.expected_workers) return false;
-  std::set<std::string_view> present;
-  for (const wire::Notice& notice : notices) present.insert(notice.seat().name());
-  return std::all_of(
-             record.members().begin(), record.members().end(),
-             [&](auto& member) { return present.contains(seat_of(record, member).name()); }) &&
+  const std::set<std::string_view> present = names_in(notices);
+  return machines_with_absentees(record, present) == 0 &&
          std::all_of(record.waiting().begin(), record.waiting().end(),
                      [&](const std::string& name) { return present.contains(name); });
+}
+
+/// One machine can be done without. Two may well have both copies of something, so that closing
+/// early would gain nothing; and the more workers there are, the likelier that some are just slow.
+Duration registration_window(const wire::LedgerRecord& record,
+                             std::span<const wire::Notice> notices, const Settings& settings) {
+  const Duration window = shortest_window(record, settings);
+  if (machines_with_absentees(record, names_in(notices)) <= 1) return window;
+  return window * std::max<int>(1, std::bit_width(unsigned(record.members_size()) / kFewWorkers));
 }
 
 void close(wire::LedgerRecord& record, std::vector<wire::Notice> notices, const Settings& settings,
@@ -218,10 +258,25 @@ void close(wire::LedgerRecord& record, std::vector<wire::Notice> notices, const 
     record.set_copies(2);
   }
   record.clear_waiting();
+  record.clear_unfit();
   record.clear_waiting_launches();
   record.clear_roll_call();
   record.set_lease_ms(static_cast<uint32_t>(settings.failure_timeout.count()));
   record.set_state(wire::LedgerRecord::RUNNING);
+}
+
+bool knock(wire::LedgerRecord& record, const Settings& settings, bool is_fit) {
+  const bool is_new = !has(record.waiting(), settings.name);
+  auto& unfit = *record.mutable_unfit();
+  const auto entry = std::find(unfit.begin(), unfit.end(), settings.name);
+  if (!is_new && (!is_fit || entry == unfit.end())) return false;
+  if (is_new) record.add_waiting(settings.name);
+  if (!has(record.waiting_launches(), settings.launch)) {
+    record.add_waiting_launches(settings.launch);
+  }
+  if (entry != unfit.end()) unfit.erase(entry);
+  if (!is_fit) record.add_unfit(settings.name);
+  return true;
 }
 
 void commit(wire::LedgerRecord& record, uint64_t map_digest) {
@@ -232,8 +287,9 @@ void commit(wire::LedgerRecord& record, uint64_t map_digest) {
   record.clear_accusations();
   record.clear_setbacks();
   adopt_waiting_launches(record);
-  if (!record.waiting().empty()) {
-    raise(record, {ErrorKind::epoch_aborted, "worker " + record.waiting(0) + " is joining"});
+  for (const std::string& name : record.waiting()) {
+    if (has(record.unfit(), name)) continue;
+    return raise(record, {ErrorKind::epoch_aborted, "worker " + name + " is joining"});
   }
 }
 
@@ -247,6 +303,7 @@ void end_job(wire::LedgerRecord& record, const std::optional<Cause>& failure) {
   }
   record.clear_members();
   record.clear_waiting();
+  record.clear_unfit();
   adopt_waiting_launches(record);
   record.clear_waiting_launches();
   retire_launches(record);

@@ -17,6 +17,8 @@ namespace epocharray {
 constexpr uint32_t kLedgerFormat = 1;
 
 wire::LedgerRecord new_ledger(StoreId store, uint32_t block_bytes);
+/// The long lists come first, since a ledger may send only what follows the first change.
+std::string serialize(wire::LedgerRecord record);
 /// Throws UsageError for an unknown format, and Malformed for what no transition could have made.
 wire::LedgerRecord parse_ledger_record(std::string_view bytes);
 
@@ -32,6 +34,9 @@ std::optional<Cause> last_cause(const wire::LedgerRecord& record);
 /// has failed without a commit. The hosts may then be only overloaded, and recovery adds to that.
 Duration patience(const wire::LedgerRecord& record, const Settings& settings);
 
+/// The shortest time for which a list stays open while anybody is missing.
+Duration shortest_window(const wire::LedgerRecord& record, const Settings& settings);
+
 /// Opens the next generation's list. From here on the old root's swap can't succeed.
 void raise(wire::LedgerRecord& record, const Cause& cause, WorkerId accuser = WorkerId::none);
 
@@ -40,12 +45,19 @@ bool continues_job(const wire::LedgerRecord& record, std::span<const wire::Notic
 /// Whether nobody is left to wait for.
 bool all_registered(const wire::LedgerRecord& record, std::span<const wire::Notice> notices,
                     const Settings& settings);
+/// How long a list of a running job stays open for those who have not registered.
+Duration registration_window(const wire::LedgerRecord& record,
+                             std::span<const wire::Notice> notices, const Settings& settings);
 /// Makes the registered workers the members, less those who are excluded. A new job gets the run id
 /// `random` unless it resumes. Strangers who lack the last commit leave an unfinished job as it is.
 void close(wire::LedgerRecord& record, std::vector<wire::Notice> notices, const Settings& settings,
            uint64_t random);
 
-/// The commit point. If latecomers are waiting, the same write opens a list for them.
+/// A latecomer asks to join. One that is not fit, as it can't reach all members, is let in only if
+/// the job can't go on without it. Returns whether that is news.
+bool knock(wire::LedgerRecord& record, const Settings& settings, bool is_fit);
+
+/// The commit point. If latecomers are waiting and fit, the same write opens a list for them.
 void commit(wire::LedgerRecord& record, uint64_t map_digest);
 
 /// Ends the job: cleanly, with all members at the last barrier, or else for `failure`.

@@ -9,6 +9,7 @@ namespace {
 
 /// A disk gets longer than a peer does, since nothing else can do its work.
 constexpr int kTimeoutsForDisk = 6;
+constexpr int kTimeoutsToReadList = 2;
 
 }  // namespace
 
@@ -18,7 +19,7 @@ Worker::Worker(Context& context, Seams seams, Hooks hooks)
       hooks_(std::move(hooks)),
       changed_(context.loop),
       ledger_(context, seams.ledger),
-      admission_(context, ledger_, seams.network.address(),
+      admission_(context, ledger_, seams.network,
                  [this](const wire::LedgerRecord& record) { return replica_->reconcile(record); }),
       absentees_(context, ledger_),
       scope_([this](const std::exception_ptr& error) { stop_for(error); }) {
@@ -220,8 +221,12 @@ void Worker::route(Incoming call) {
   if (term_ || stopped_by_ || generation != admission_.registered_for() || generation <= served_) {
     return call.refuse();
   }
-  early_.push_back(std::move(call));
   admission_.hurry();
+  if (early_.empty()) early_since_ = context_.loop.now();
+  // A worker that is still waiting for a busy ledger to show it the list is not dead.
+  const Duration grace = context_.settings.failure_timeout * kTimeoutsToReadList;
+  if (call.request().has_ping() && context_.loop.now() < early_since_ + grace) return call.reply();
+  early_.push_back(std::move(call));
 }
 
 // ---- What the program calls

@@ -106,6 +106,7 @@ class Worker {
   std::optional<Replica> replica_;
   std::optional<Memory> memory_;
   std::vector<Incoming> early_;  // For the generation that this worker has registered for.
+  Time early_since_{};
   std::unique_ptr<Term> term_;
   Generation served_{};  // That of the latest term.
   int operations_ = 0;

@@ -62,6 +62,46 @@ def test_a_folder_of_another_store_is_refused_and_kept(make_hosts, folder):
     assert json.loads(memory.read_text()) == before
 
 
+def test_members_do_not_wait_for_a_host_that_has_begun_the_next_job(make_hosts, folder):
+    hosts = make_hosts(4)
+
+    def run(host):
+        """Where there is a member, the program goes on after it has left the job."""
+        return hosts.launch(host, "--cache", "8MiB", "--failure-timeout", 600, "--", "sh", "-c",
+                            f"{BUILD}/bin/example-drift && until [ -e stop ] || "
+                            f"[ ! -e {hosts.folder(host)}/*/etcd ]; do sleep 0.1; done")
+
+    first = [run(host) for host in range(4)]
+    early, = wait_until(lambda: [host for host in range(4) if first[host].process.poll() == 0],
+                        "the host with no member to end", 90)
+    second = [run(early)]
+    wait_until(second[0].workers, "its next job to start")
+    (folder / "stop").touch()
+    for launcher in first:
+        launcher.succeeds(60)
+    second += [run(host) for host in range(4) if host != early]
+    for launcher in second:
+        launcher.succeeds(90)
+
+
+def test_a_host_with_another_build_is_named(make_hosts, folder):
+    hosts = make_hosts(3)
+    usual, odd = BUILD / "bin" / "example-drift", folder / "odd-build"
+    build_id = bytes.fromhex(subprocess.check_output(["readelf", "-n", usual], text=True)
+                             .partition("Build ID: ")[2].split()[0])
+    odd.write_bytes(usual.read_bytes().replace(build_id, build_id[::-1]))
+    odd.chmod(0o700)
+
+    def warnings(*programs):
+        launchers = [hosts.launch(host, "--cache", "8MiB", "--", program)
+                     for host, program in enumerate(programs)]
+        return [line for launcher in launchers for line in launcher.succeeds(90).stderr.splitlines()
+                if "different builds" in line]
+
+    assert warnings(usual, usual, usual) == []
+    assert f"on {hosts.addresses[2]}" in warnings(usual, usual, odd)[0]
+
+
 @pytest.mark.parametrize("second_store_is_new", [True, False])
 def test_the_next_job_keeps_to_its_own_store_while_the_last_one_ends(lone_host, folder,
                                                                      second_store_is_new):

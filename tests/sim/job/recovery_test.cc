@@ -1,6 +1,7 @@
 // What a user is promised about failures, case by case, and the bugs that the seeds have found.
 #include <gmock/gmock.h>
 
+#include "membership/transitions.h"
 #include "sim/job/script.h"
 #include "sim/job/simulation.h"
 
@@ -285,6 +286,25 @@ TEST(Recovery, APermanentOneWayCutExcludesOneSide) {
     auto counts = script.finish();
     EXPECT_GT(counts["exclusions"], 0);
     return counts;
+  });
+}
+
+// The cut machine's only neighbour in the tree is the root, so that those two quarrel every time.
+TEST(Recovery, APartlyCutMachineCostsTwoAbortsAndStaysOutUntilItIsHealed) {
+  with_many_seeds({1, 1, 1, 1, 1, 1}, [](const Scenario& scenario) {
+    std::vector<Body> bodies(40, computing_for(scenario.failure_timeout));
+    bodies.front() = create_and_fill;
+    Script script(scenario, bodies);
+    script.run_to_epoch(1);
+    const wire::LedgerRecord& ledger = script.cluster.oracle.ledger();
+    const uint64_t before = ledger.generation();
+    script.faults.cut({MachineId{4}}, {MachineId{0}, MachineId{2}}, 25 * script.timeout());
+    script.cluster.world.run_for(24 * script.timeout());
+    EXPECT_EQ(ledger.generation(), before + 2);
+    EXPECT_EQ(find_member(ledger, script.machine(4).nodes[0]->name), nullptr);
+    script.run_until([&] { return ledger.members_size() == 6; });
+    EXPECT_EQ(ledger.generation(), before + 3);
+    return script.finish();
   });
 }
 

@@ -100,6 +100,50 @@ TEST_F(Transitions, ACommitOpensAListThatWaitsForTheLatecomers) {
   EXPECT_TRUE(all_registered(record_, notices_of(4, 2), Settings()));
 }
 
+TEST_F(Transitions, ALatecomerThatCannotReachAllDoesNotInterruptTheJob) {
+  const Settings latecomer{.name = "w7"};
+  EXPECT_TRUE(knock(record_, latecomer, false));
+  EXPECT_FALSE(knock(record_, latecomer, false));
+  commit(record_, 0);
+  EXPECT_EQ(record_.state(), wire::LedgerRecord::RUNNING);
+  EXPECT_TRUE(knock(record_, latecomer, true));
+  commit(record_, 0);
+  EXPECT_EQ(record_.state(), wire::LedgerRecord::OPEN);
+}
+
+TEST_F(Transitions, ALargeJobWaitsLongerOnlyIfMoreThanOneMachineIsMissing) {
+  const auto windows = [](int machines, int missing_workers) {
+    const std::vector<wire::Notice> all = notices_of(machines, 10);
+    const wire::LedgerRecord record = running_record(all);
+    return registration_window(record, std::span(all).subspan(missing_workers), Settings()) /
+           shortest_window(record, Settings());
+  };
+  EXPECT_EQ(windows(100, 10), 1);
+  EXPECT_EQ(windows(100, 11), 6);
+  EXPECT_EQ(windows(3, 11), 1);
+}
+
+TEST_F(Transitions, ACommitChangesOnlyTheEndOfTheRecord) {
+  record_ = running_record(notices_of(100, 10));
+  const std::string before = serialize(record_);
+  commit(record_, 99);
+  raise(record_, {ErrorKind::epoch_aborted, "a test", worker(1)}, worker(2));
+  const std::string after = serialize(record_);
+  EXPECT_LT(after.end() - std::ranges::mismatch(after, before).in1, 100);
+  EXPECT_EQ(parse_ledger_record(after).SerializeAsString(), record_.SerializeAsString());
+}
+
+TEST_F(Transitions, AMachineThatComesBackEmptyIsExcludedAgainAtItsFirstQuarrel) {
+  for (const int accused : {1, 5, 2}) reassemble(record_, notices_, 3, accused);
+  commit(record_, 0);
+  for (const int index : {2, 3}) notices_[index].mutable_member()->set_has_commit(false);
+  reassemble(record_, notices_);
+  ASSERT_TRUE(is_member("w3"));
+  reassemble(record_, notices_, 3, 1);
+  EXPECT_EQ(strikes_against(record_, "w3"), 2U);
+  EXPECT_TRUE(is_member("w1"));
+}
+
 TEST_F(Transitions, AWorkerInACrashLoopIsExcludedAlone) {
   for (int crash = 0; crash < 3; ++crash) {
     EXPECT_TRUE(is_member("w3"));

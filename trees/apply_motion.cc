@@ -1,65 +1,161 @@
 // The second half of motion.h: rebuild and settle.
 #include "base/check.h"
+#include "trees/disk_budget.h"
+#include "trees/local_tree.h"
 #include "trees/motion.h"
 #include "trees/tree_writer.h"
 
 namespace epocharray::trees {
 namespace {
 
-constexpr std::uint64_t kStreamPoints = 1 << 13;
-constexpr std::uint64_t kReadAheadPoints = 1 << 17;
+/// Read at a time: little enough to stay in the processor's cache until it is used.
+constexpr std::uint64_t kStretchPoints = 1 << 12;
+/// Fetches run ahead by this part of a thread's memory.
+constexpr std::uint64_t kMemoryOverReadAhead = 4;
 
 /// The points of a tree as they are after a step. Each may be read once.
 class MovedPoints {
  public:
-  const Tree& tree;
-  const Motion& motion;
+  MovedPoints(const Tree& tree, const Motion& motion)
+      : tree_(tree),
+        velocities_(*motion.velocities),
+        dt_(motion.dt),
+        ahead_points_(tree.layout.thread_bytes / kMemoryOverReadAhead / sizeof(Point)) {}
 
-  void read_ahead(Range range) const {
-    range.end = std::min(range.end, range.begin + kReadAheadPoints);
-    if (range.empty()) return;
-    tree.prefetch(range);
-    motion.velocities.prefetch(Motion::floats_of(range));
+  std::vector<RawArray> arrays() const {
+    std::vector<RawArray> arrays = tree_.point_arrays();
+    arrays.push_back(velocities_);
+    return arrays;
   }
 
-  void get(std::uint64_t first, std::span<Point> into) const {
-    tree.get(first, into);
-    std::vector<Velocity> velocities(into.size());
-    motion.velocities.RawArray::get(3 * first, std::as_writable_bytes(std::span(velocities)));
-    for (std::size_t i = 0; i < into.size(); ++i)
-      into[i] = moved(into[i], velocities[i], motion.dt);
+  /// Fetches the start of the range.
+  void prefetch(Range range) const {
+    range.end = std::min(range.end, range.begin + ahead_points_);
+    if (range.begin >= range.end) return;
+    tree_.prefetch(range);
+    velocities_.prefetch(Motion::floats_of(range));
   }
 
-  void read_stayers(std::uint64_t bucket, std::span<Point> into) const {
-    const Range range = tree.buckets.points_of(bucket);
-    const Buckets::Cell cell(tree.buckets, bucket);
+  /// Shows them to `use(first, points)`, a stretch at a time, and discards them.
+  void consume(Range range, const auto& use) const {
+    prefetch(range);
     std::vector<Point> points;
-    std::size_t stayers = 0;
+    std::vector<Velocity> velocities;
     for (std::uint64_t first = range.begin; first < range.end; first += points.size()) {
-      read_ahead({first, range.end});
-      points.resize(std::min(kStreamPoints, range.end - first));
-      get(first, points);
-      for (const Point& point : points) {
-        if (cell.route(point) != bucket) continue;
-        EA_CHECK(stayers < into.size());
-        into[stayers++] = point;
+      points.resize(std::min(kStretchPoints - first % kStretchPoints, range.end - first));
+      velocities.resize(points.size());
+      prefetch({first + ahead_points_, std::min(first + ahead_points_ + points.size(), range.end)});
+      tree_.get(first, points);
+      velocities_.RawArray::get(3 * first, std::as_writable_bytes(std::span(velocities)));
+      for (std::size_t i = 0; i < points.size(); ++i) {
+        points[i].velocity = velocities[i];
+        drift(points[i], dt_);
       }
+      use(first, std::span<const Point>(points));
     }
-    EA_CHECK(stayers == into.size());
-    discard(range);
+    for (const RawArray& array : tree_.point_arrays()) discard_whole_blocks(array, range);
+    discard_whole_blocks(velocities_, Motion::floats_of(range));
   }
 
-  void discard(Range range) const {
-    discard_whole_blocks(tree.points, range);
-    discard_whole_blocks(motion.velocities, Motion::floats_of(range));
-    if (tree.neighbourhoods) discard_whole_blocks(*tree.neighbourhoods, range);
-  }
+ private:
+  const Tree& tree_;
+  const Array<float>& velocities_;
+  double dt_;
+  std::uint64_t ahead_points_;
 };
 
-void drop_input(const Tree& tree, Motion& motion) {
-  tree.points.drop();
-  if (tree.neighbourhoods) tree.neighbourhoods->drop();
-  motion.drop();
+/// The pass that makes each bucket of the next tree from its stayers and its arrivals.
+class Rebuild {
+ public:
+  Rebuild(Job& job, const Tree& old, const Motion& motion, const Tree& next)
+      : job_(job),
+        old_(old),
+        next_(next),
+        moved_(old, motion),
+        leavers_(*motion.leavers),
+        scratch_(job,
+                 next.buckets.most_points() * (sizeof(Point) + 8 * LocalTree::kWorkspaceWords)) {}
+
+  /// The leavers stay to the end. To discard them sooner, all would have to wait for each other.
+  PassResults run() const {
+    const DiskBudget budget(job_, old_.layout, moved_.arrays(), {&leavers_.records(), 1});
+    return run_pass(job_, {.name = "build " + next_.name,
+                           .schedule = budget.schedule(next_.buckets.count()),
+                           .home = std::bind_front(&Rebuild::home, this),
+                           .ahead = std::bind_front(&Rebuild::prefetch, this),
+                           .gather = std::bind_front(&Rebuild::gather, this),
+                           .body = std::bind_front(&Rebuild::write, this)});
+  }
+
+ private:
+  std::span<Point> points_of(std::uint64_t bucket) const {
+    return scratch_.get<Point>(next_.buckets.points_of(bucket).size());
+  }
+
+  int home(std::uint64_t bucket) const {
+    const Range range = old_.buckets.points_of(bucket);
+    return range.empty() ? -1 : old_.points.home_of(range.begin + range.size() / 2);
+  }
+
+  void prefetch(std::uint64_t bucket) const {
+    moved_.prefetch(old_.buckets.points_of(bucket));
+    leavers_.prefetch({bucket, bucket + 1});
+  }
+
+  void gather(std::uint64_t bucket) const {
+    const std::span<Point> points = points_of(bucket);
+    const Buckets::Cell cell(old_.buckets, bucket);
+    const std::size_t arrivals = leavers_.sizes()[bucket];
+    std::size_t count = arrivals;
+    moved_.consume(old_.buckets.points_of(bucket), [&](std::uint64_t, std::span<const Point> some) {
+      for (const Point& point : some) {
+        if (cell.route(point) != bucket) continue;
+        EA_CHECK(count < points.size());
+        points[count++] = point;
+      }
+    });
+    EA_CHECK(count == points.size());
+    leavers_.read({bucket, bucket + 1}, std::as_writable_bytes(points.first(arrivals)));
+  }
+
+  void write(Phase& phase, std::uint64_t bucket) const {
+    const std::span<const Point> points = points_of(bucket);
+    const auto workspace = scratch_.get<std::uint64_t>(points.size() * LocalTree::kWorkspaceWords,
+                                                       points.size_bytes());
+    sort_and_write(phase, next_, bucket, points, workspace);
+  }
+
+  Job& job_;
+  const Tree& old_;
+  const Tree& next_;
+  const MovedPoints moved_;
+  const Runs& leavers_;
+  const ThreadScratch scratch_;
+};
+
+/// The tree's nodes have gone before. One sync serves for all the rest.
+void drop_input(Job& job, const Tree& tree, const Motion& motion) {
+  job.phase("drop the old " + tree.name, [&](Phase&) {
+    for (const RawArray& array : tree.point_arrays()) array.drop();
+    motion.drop_side_arrays();
+  });
+}
+
+PointSet write_moved(Job& job, const Tree& tree, const Motion& motion) {
+  const Layout& layout = tree.layout;
+  const PointSet set = new_moved_points(job, tree);
+  const MovedPoints moved(tree, motion);
+  const DiskBudget budget(job, layout, moved.arrays());
+  Pass pass = pass_over(tree, "settle " + tree.name, budget.schedule(layout.items()));
+  pass.ahead = [&](std::uint64_t item) { moved.prefetch(layout.item(item)); };
+  pass.body = [&](Phase&, std::uint64_t item) {
+    set.points.prefetch(layout.item(item), Intent::overwrite);
+    moved.consume(layout.item(item), [&](std::uint64_t first, std::span<const Point> points) {
+      set.points.put(first, points);
+    });
+  };
+  run_pass(job, pass);
+  return set;
 }
 
 }  // namespace
@@ -71,63 +167,23 @@ Tree rebuild(Job& job, Tree tree, Motion motion) {
                       shape);
   }
   tree.nodes.array().drop();
+  motion.leavers->index(job, tree.layout.thread_bytes);
   Buckets buckets = tree.buckets;
   buckets.set_sizes(motion.bucket_sizes);
   Tree next =
       new_tree(job, {tree.name, tree.layout, tree.shape, std::move(buckets)}, tree.points.name());
-
-  const MovedPoints points{tree, motion};
-  const Residents stayers{
-      .home =
-          [&](std::uint64_t bucket) {
-            const Range range = tree.buckets.points_of(bucket);
-            return range.empty() ? -1 : tree.points.home_of(range.begin + range.size() / 2);
-          },
-      .prefetch = [&](std::uint64_t bucket) { points.read_ahead(tree.buckets.points_of(bucket)); },
-      .read = [&](std::uint64_t bucket,
-                  std::span<Point> into) { points.read_stayers(bucket, into); }};
-  write_tree(job, next,
-             Schedule::within_disk(tree.buckets.count(), tree.layout.lanes, tree.spare_disk(),
-                                   motion.side_share(tree)),
-             *motion.leavers, stayers);
-  drop_input(tree, motion);
+  const PassResults results = Rebuild(job, tree, motion, next).run();
+  join_buckets(job, next, results);
+  drop_input(job, tree, motion);
   return next;
 }
 
 PointSet settle(Job& job, Tree tree, Motion motion) {
   motion.give_up_leavers();
   tree.nodes.array().drop();
-  if (!motion.settled) motion.start_settling(job, tree);
-  const Layout& layout = tree.layout;
-  const MovedPoints points{tree, motion};
-  if (motion.settled_tenths > 0) {
-    Pass make_room = pass_over(tree, "make room for " + tree.name,
-                               Schedule::even(layout.items(), layout.lanes, 1));
-    make_room.ahead = nullptr;
-    make_room.body = [&](Phase&, std::uint64_t item) {
-      if (motion.is_settled(item)) points.discard(layout.item(item));
-    };
-    run_pass(job, make_room);
-  }
-
-  Pass pass =
-      pass_over(tree, "settle " + tree.name,
-                Schedule::within_disk(layout.items(), layout.lanes, tree.spare_disk(),
-                                      motion.side_share(tree), 1 - motion.settled_tenths / 10.0));
-  pass.ahead = [&](std::uint64_t item) {
-    if (!motion.is_settled(item)) points.read_ahead(layout.item(item));
-  };
-  pass.body = [&](Phase&, std::uint64_t item) {
-    if (motion.is_settled(item)) return;
-    write_item(*motion.settled, item, [&](std::uint64_t first, std::span<Point> into) {
-      points.read_ahead({first, layout.item(item).end});
-      points.get(first, into);
-    });
-    points.discard(layout.item(item));
-  };
-  run_pass(job, pass);
-  drop_input(tree, motion);
-  return *motion.settled;
+  const PointSet set = motion.settled ? *motion.settled : write_moved(job, tree, motion);
+  drop_input(job, tree, motion);
+  return set;
 }
 
 }  // namespace epocharray::trees

@@ -110,7 +110,7 @@ class TwoLevels {
               {most_runs, input_.records, group_buckets_, buckets_});
     for (int phase = 0; phase < schedule.phases(); ++phase) {
       const std::vector<std::uint64_t> chunks = schedule.items_of(phase);
-      Runs coarse(job_, name + ".coarse", runs.info(),
+      Runs coarse(job_, name + ".coarse", runs.records().info(),
                   {chunks.size(), input_.records, groups, groups});
       coarse.take_in(run_pass(
           job_, scatter(
@@ -187,7 +187,7 @@ class TwoLevels {
 Runs in_one_level(Job& job, const std::string& name, const Chunks& input, const Schedule& schedule,
                   std::uint64_t buckets, const Router& route) {
   Runs runs(job, name, input.array.info(), {input.count(), input.records, buckets, buckets});
-  const RunBuffer buffer(job, input.records, runs.info().record_bytes);
+  const RunBuffer buffer(job, input.records, runs.records().info().record_bytes);
   runs.take_in(run_pass(job, scatter(input, std::identity(), schedule, runs, buffer, route)));
   return runs;
 }

@@ -1,5 +1,7 @@
 #include "trees/motion.h"
 
+#include "trees/disk_budget.h"
+
 namespace epocharray::trees {
 namespace {
 
@@ -8,6 +10,12 @@ namespace {
 constexpr double kMaxLeaverShare = 0.25;
 constexpr std::uint64_t kMaxDestinations = 128;
 constexpr double kMaxBucketGrowth = 2.5;
+
+Point moved(Point point, const Velocity& velocity, double dt) {
+  point.velocity = velocity;
+  drift(point, dt);
+  return point;
+}
 
 /// Collects the points of one item that leave their bucket, in one thread's scratch memory.
 class Leavers {
@@ -66,19 +74,42 @@ void kick_batch(const Batch& batch, std::span<Velocity> velocities, double dt, c
   }
 }
 
-void store(const Tree& tree, const Motion& motion, std::uint64_t item,
-           std::span<const Velocity> velocities) {
-  const Range range = tree.layout.item(item);
-  if (!motion.is_settled(item)) {
-    return motion.velocities.RawArray::put(Motion::floats_of(range).begin,
-                                           std::as_bytes(velocities));
+Motion new_motion(Job& job, const Tree& tree, double dt, Then then) {
+  const Layout& layout = tree.layout;
+  if (then == Then::settle && DiskBudget(job, layout, tree.point_arrays()).has_room_for_both()) {
+    return {.dt = dt, .settled = new_moved_points(job, tree)};
   }
-  write_item(*motion.settled, item, [&](std::uint64_t first, std::span<Point> points) {
-    tree.get(first, points);
-    for (std::size_t i = 0; i < points.size(); ++i) {
-      points[i] = moved(points[i], velocities[first - range.begin + i], motion.dt);
+  Motion motion{
+      .dt = dt,
+      .velocities = fresh_array<float>(job, tree.name + ".velocities", 3 * layout.points)};
+  if (then == Then::rebuild) {
+    motion.leavers.emplace(job, tree.name + ".leavers", tree.points.info(),
+                           Runs::Shape{layout.items(), layout.item_points,
+                                       std::min(kMaxDestinations, layout.buckets), layout.buckets});
+  }
+  return motion;
+}
+
+/// Starts the round trips that storing the item's results will need.
+void expect_to_store(const Motion& motion, std::uint64_t item, Range points) {
+  if (motion.settled) motion.settled->points.prefetch(points, Intent::overwrite);
+  if (motion.velocities) motion.velocities->prefetch(Motion::floats_of(points), Intent::overwrite);
+  if (motion.leavers) motion.leavers->expect(item, 1);
+}
+
+void store(const Motion& motion, const Batch& batch, std::span<const Velocity> velocities) {
+  if (motion.velocities) {
+    return motion.velocities->RawArray::put(3 * batch.first, std::as_bytes(velocities));
+  }
+  const Array<Point>& array = motion.settled->points;
+  for (std::size_t i = 0; i < velocities.size();) {
+    const std::uint64_t end =
+        std::min(batch.first + velocities.size(), array.block_of(batch.first + i).end);
+    for (Point& point : array.overwrite({batch.first + i, end})) {
+      point = moved(batch.points[i], velocities[i], motion.dt);
+      ++i;
     }
-  });
+  }
 }
 
 void count_buckets(const Tree& tree, Motion& motion) {
@@ -97,14 +128,9 @@ void count_buckets(const Tree& tree, Motion& motion) {
 
 }  // namespace
 
-void Motion::start_settling(Job& job, const Tree& tree) {
-  const auto points = fresh_array<Point>(job, tree.name + ".moved", tree.layout.points);
-  settled = PointSet{tree.name, tree.layout, points};
-}
-
-double Motion::side_share(const Tree& tree) const {
-  const double bytes = sizeof(Velocity) + (tree.neighbourhoods ? sizeof(Neighbourhood) : 0);
-  return bytes / sizeof(Point) * (1 - settled_tenths / 10.0) + (leavers ? leaver_share : 0);
+PointSet new_moved_points(Job& job, const Tree& tree) {
+  return {tree.name, tree.layout,
+          fresh_array<Point>(job, tree.name + ".moved", tree.layout.points)};
 }
 
 void Motion::give_up_leavers() {
@@ -112,41 +138,31 @@ void Motion::give_up_leavers() {
   leavers.reset();
 }
 
-void Motion::drop() {
-  velocities.drop();
-  give_up_leavers();
+void Motion::drop_side_arrays() const {
+  if (velocities) velocities->drop();
+  if (leavers) leavers->drop();
 }
 
 Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, double dt, Then then,
                       const Kick& kick) {
   const Layout& layout = tree.layout;
-  Motion motion{dt, fresh_array<float>(job, tree.name + ".velocities", 3 * layout.points)};
-  const std::uint64_t capacity = then == Then::rebuild ? layout.item_points : 0;
-  if (then == Then::rebuild) {
-    motion.leavers.emplace(job, tree.name + ".leavers", tree.points.info(),
-                           Runs::Shape{layout.items(), capacity,
-                                       std::min(kMaxDestinations, layout.buckets), layout.buckets});
-  } else {
-    motion.start_settling(job, tree);
-    const double side = motion.side_share(tree), saved = double{sizeof(Velocity)} / sizeof(Point);
-    motion.settled_tenths = static_cast<int>(10 * (tree.spare_disk() - side) / (1 - saved));
-  }
-  const std::uint64_t leaver_bytes = capacity * Leavers::kBytesPerPoint;
-  const ThreadScratch scratch(job, leaver_bytes + layout.item_points * sizeof(Velocity));
+  Motion motion = new_motion(job, tree, dt, then);
+  const std::uint64_t capacity = motion.leavers ? layout.item_points : 0;
+  const ThreadScratch scratch(job, capacity * Leavers::kBytesPerPoint);
 
   Pass pass =
       pass_over(tree, name, Schedule::even(layout.items(), layout.lanes, kSweepPhases).backwards());
   pass.body = [&](Phase& phase, std::uint64_t item) {
-    const Range range = layout.item(item);
-    const auto velocities = scratch.get<Velocity>(range.size(), leaver_bytes);
+    expect_to_store(motion, item, layout.item(item));
     Leavers leavers(tree.buckets, scratch, capacity);
+    std::vector<Velocity> velocities;
     for_each_batch(phase, tree, item, [&](const Batch& batch) {
-      const auto kicked = velocities.subspan(batch.first - range.begin, batch.points.size());
-      kick_batch(batch, kicked, dt, kick);
-      if (motion.leavers) leavers.collect(batch, kicked, dt);
+      velocities.resize(batch.points.size());
+      kick_batch(batch, velocities, dt, kick);
+      store(motion, batch, velocities);
+      if (motion.leavers) leavers.collect(batch, velocities, dt);
     });
     if (motion.leavers) leavers.write(phase, *motion.leavers, item);
-    store(tree, motion, item, velocities);
   };
   pass.saved = [&](const PassResults& results) {
     if (!motion.leavers) return;
@@ -161,7 +177,7 @@ Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, doubl
   motion.results = run_pass(job, pass);
 
   throw_if_unusable(motion.results, "after " + name, [&] {
-    motion.drop();
+    motion.drop_side_arrays();
     if (motion.settled) motion.settled->drop();
   });
   if (motion.leavers) count_buckets(tree, motion);

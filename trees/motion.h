@@ -6,38 +6,28 @@
 
 namespace epocharray::trees {
 
-/// A step that has been computed and saved, but not yet applied to the points.
+/// A step that has been computed and saved, but not yet applied to the tree's points.
 struct Motion {
   double dt = 0;
-  /// The new ones, three numbers for each of the tree's points: so a batch's fill whole blocks.
-  Array<float> velocities;
+  /// The moved points themselves, if they are to be settled and the disks had room for them beside
+  /// the tree. While the kick computes, the disks have time for them too.
+  std::optional<PointSet> settled;
+  /// Or else the new velocities, three numbers for each point: so a batch's fill whole blocks.
+  std::optional<Array<float>> velocities;
   /// Copies of the points that leave their bucket, already moved. None if there were too many.
   std::optional<Runs> leavers;
   double leaver_share = 0;
   std::vector<std::uint64_t> bucket_sizes;  ///< After the step, if there are `leavers`.
-  /// Before `settle`: its output. Some items are in it already, as many as the disk had room for:
-  /// while the kick computes, the disk has time for them.
-  std::optional<PointSet> settled;
-  int settled_tenths = 0;
-  PassResults results;  ///< With the kick's own reductions.
+  PassResults results;                      ///< With the kick's own reductions.
 
   // For the functions below.
   static Range floats_of(Range points) { return {3 * points.begin, 3 * points.end}; }
-  bool is_settled(std::uint64_t item) const {
-    return static_cast<int>(item * settled_tenths % 10) < settled_tenths;
-  }
-  void start_settling(Job& job, const Tree& tree);
-  /// The disk taken by what is still to be merged into the points, as a share of theirs.
-  double side_share(const Tree& tree) const;
   void give_up_leavers();
-  void drop();
+  void drop_side_arrays() const;
 };
 
-inline Point moved(Point point, const Velocity& velocity, double dt) {
-  point.velocity = velocity;
-  drift(point, dt);
-  return point;
-}
+/// Collective. The empty array for the tree's points after a step.
+PointSet new_moved_points(Job& job, const Tree& tree);
 
 /// Gives the batch's points their new velocities. These start as the present ones.
 using Kick = std::function<void(const Batch& batch, std::span<Velocity> velocities)>;

@@ -10,9 +10,6 @@
 namespace epocharray::trees {
 namespace {
 
-constexpr double kSmallestPhase = 0.05;
-constexpr double kLargestPhase = 0.34;
-
 template <class T>
 void combine(std::vector<T>& total, const std::vector<T>& part, Reduce how) {
   const std::size_t common = std::min(total.size(), part.size());
@@ -57,20 +54,6 @@ Schedule::Schedule(std::uint64_t items, std::uint64_t lanes, const std::vector<d
 Schedule Schedule::even(std::uint64_t items, std::uint64_t lanes, int phases) {
   std::vector<double> ends;
   for (int i = 1; i <= phases; ++i) ends.push_back(static_cast<double>(i) / phases);
-  return {items, lanes, ends};
-}
-
-Schedule Schedule::within_disk(std::uint64_t items, std::uint64_t lanes, double spare, double side,
-                               double rewritten) {
-  const auto longest =
-      static_cast<double>(std::max<std::uint64_t>(1, Layout::ceil_div(items, lanes)));
-  std::vector<double> ends;
-  for (double done = 0; done < longest;) {
-    const double room = spare - side * (1 - done / longest);
-    done += std::max(
-        1.0, std::floor(longest * std::clamp(room, kSmallestPhase, kLargestPhase) / rewritten));
-    ends.push_back(done / longest);
-  }
   return {items, lanes, ends};
 }
 

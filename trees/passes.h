@@ -16,11 +16,6 @@ class Schedule {
   /// `ends` rise to 1: the share of each lane that is done after each phase.
   Schedule(std::uint64_t items, std::uint64_t lanes, const std::vector<double>& ends);
   static Schedule even(std::uint64_t items, std::uint64_t lanes, int phases);
-  /// For a pass that rewrites points and discards its input: as few phases as keep the disk within
-  /// `spare` beyond one set of them. `side` is the input beyond the points, and `rewritten` the
-  /// part of any stretch that the pass writes. All three are shares of the points.
-  static Schedule within_disk(std::uint64_t items, std::uint64_t lanes, double spare, double side,
-                              double rewritten = 1);
 
   /// The same, from the end of each lane to its start. Passes that write points go forwards and
   /// the others backwards, so that each begins with what the last one left in the caches.

@@ -3,11 +3,6 @@
 #include <fmt/format.h>
 
 namespace epocharray::trees {
-namespace {
-
-constexpr std::uint64_t kPointsPerCall = 1 << 13;
-
-}  // namespace
 
 bool report_unusable(Phase& phase, std::uint64_t first_row, std::span<const Point> points) {
   const auto bad = std::ranges::find_if_not(points, is_usable, &Point::position);
@@ -22,18 +17,6 @@ void throw_if_unusable(const PassResults& results, const std::string& origin,
   clean_up();
   throw UnusableRow(fmt::format("{}: row {} has a coordinate that is NaN, infinite or beyond {}",
                                 origin, row, kMaxCoordinate));
-}
-
-void write_item(const PointSet& set, std::uint64_t item,
-                const std::function<void(std::uint64_t first, std::span<Point> points)>& fill) {
-  const Range range = set.layout.item(item);
-  set.points.prefetch(range, Intent::overwrite);
-  std::vector<Point> points;
-  for (std::uint64_t first = range.begin; first < range.end; first += points.size()) {
-    points.resize(std::min(kPointsPerCall, range.end - first));
-    fill(first, points);
-    set.points.put(first, points);
-  }
 }
 
 }  // namespace epocharray::trees

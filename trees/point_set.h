@@ -27,8 +27,4 @@ bool report_unusable(Phase& phase, std::uint64_t first_row, std::span<const Poin
 void throw_if_unusable(const PassResults& results, const std::string& origin,
                        const std::function<void()>& clean_up);
 
-/// For passes that produce a PointSet: writes one item of its layout, a stretch at a time.
-void write_item(const PointSet& set, std::uint64_t item,
-                const std::function<void(std::uint64_t first, std::span<Point> points)>& fill);
-
 }  // namespace epocharray::trees

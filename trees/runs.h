@@ -25,7 +25,7 @@ class Runs {
   /// Collective. Makes the arrays, for records like those of `like`.
   Runs(Job& job, const std::string& name, const ArrayInfo& like, const Shape& shape);
 
-  const ArrayInfo& info() const { return records_.info(); }
+  const RawArray& records() const { return records_; }
 
   /// Starts the round trips that `write` will need for a run of that many records.
   void expect(std::uint64_t run, std::uint64_t records) const;

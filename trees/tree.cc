@@ -1,5 +1,6 @@
 #include "trees/tree.h"
 
+#include "trees/disk_budget.h"
 #include "trees/local_tree.h"
 #include "trees/sort_plan.h"
 #include "trees/tree_writer.h"
@@ -19,7 +20,7 @@ class GroupBuilder {
 
   PassResults run() const {
     const Schedule schedule =
-        Schedule::within_disk(plan_.groups(), tree_.layout.lanes, tree_.spare_disk(), 0);
+        DiskBudget(job_, tree_.layout, {&runs_.records(), 1}).schedule(plan_.groups());
     const auto finish = [&](Phase& phase, int index) {
       if (index + 1 == schedule.phases()) return;  // The runs are about to be dropped.
       runs_.discard_read(phase, index, [&](std::uint64_t bucket) {
@@ -115,12 +116,9 @@ void Tree::prefetch(Range range) const {
   if (neighbourhoods) neighbourhoods->prefetch(range);
 }
 
-// Half would make three times the points with both copies. The workers don't peak together, and
-// each bucket leaves a few blocks behind that it shares with its neighbours.
-double Tree::spare_disk() const {
-  constexpr double kWithLargeBuckets = 0.45, kLeast = 0.34, kSharedBlocks = 4;
-  const double shared_points = kSharedBlocks * points.records_per_block() * layout.buckets;
-  return std::max(kLeast, kWithLargeBuckets - shared_points / (layout.points + 1));
+std::vector<RawArray> Tree::point_arrays() const {
+  if (neighbourhoods) return {points, *neighbourhoods};
+  return {points};
 }
 
 void Tree::drop() const {

@@ -21,8 +21,8 @@ struct Tree {
   /// A copy of points, with their latest results.
   void get(std::uint64_t first, std::span<Point> into) const;
   void prefetch(Range range) const;
-  /// How far a pass may go beyond one set of the points on disk, as a share of them.
-  double spare_disk() const;
+  /// Those that `get` reads.
+  std::vector<RawArray> point_arrays() const;
   /// Collective. Drops all of its arrays.
   void drop() const;
 };

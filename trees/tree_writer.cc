@@ -31,36 +31,6 @@ Tree new_tree(Job& job, Tree tree, const std::string& previous) {
   return tree;
 }
 
-void write_tree(Job& job, Tree& tree, const Schedule& schedule, const Runs& runs,
-                const Residents& residents) {
-  const std::uint64_t most = tree.buckets.most_points();
-  const ThreadScratch scratch(job, most * (sizeof(Point) + 8 * LocalTree::kWorkspaceWords));
-  const auto ahead = [&](std::uint64_t bucket) {
-    if (residents.prefetch) residents.prefetch(bucket);
-    runs.prefetch({bucket, bucket + 1});
-  };
-  const auto gather = [&](std::uint64_t bucket) {
-    const auto points = scratch.get<Point>(tree.buckets.points_of(bucket).size());
-    const std::uint64_t arrivals = runs.sizes()[bucket];
-    if (residents.read) residents.read(bucket, points.subspan(arrivals));
-    runs.read({bucket, bucket + 1}, std::as_writable_bytes(points.first(arrivals)));
-  };
-  const auto body = [&](Phase& phase, std::uint64_t bucket) {
-    const auto points = scratch.get<Point>(tree.buckets.points_of(bucket).size());
-    const auto workspace =
-        scratch.get<std::uint64_t>(points.size() * LocalTree::kWorkspaceWords, points.size_bytes());
-    sort_and_write(phase, tree, bucket, points, workspace);
-  };
-  const auto finish = [&](Phase& phase, int index) {
-    if (index + 1 == schedule.phases()) return;  // They are about to be dropped.
-    runs.discard_read(phase, index,
-                      [&](std::uint64_t bucket) { return schedule.phase_of(bucket); });
-  };
-  join_buckets(
-      job, tree,
-      run_pass(job, {"build " + tree.name, schedule, residents.home, ahead, gather, body, finish}));
-}
-
 void join_buckets(Job& job, Tree& tree, const PassResults& results) {
   const std::uint64_t nodes = results.integer("nodes", Reduce::sum) + tree.buckets.count() - 1;
   tree.node_bytes = nodes * tree.nodes.array().info().record_bytes;

@@ -2,7 +2,6 @@
 // subtree. Shared by the first build and by the rebuild after a step.
 #pragma once
 
-#include "trees/runs.h"
 #include "trees/tree.h"
 
 namespace epocharray::trees {
@@ -16,16 +15,5 @@ void sort_and_write(Phase& phase, const Tree& tree, std::uint64_t bucket,
                     std::span<const Point> points, std::span<std::uint64_t> workspace);
 /// Writes the top of the tree, after the pass that wrote all of its buckets.
 void join_buckets(Job& job, Tree& tree, const PassResults& results);
-
-/// Points of a bucket that do not come from runs. All of it may be left out.
-struct Residents {
-  std::function<int(std::uint64_t bucket)> home = nullptr;
-  std::function<void(std::uint64_t bucket)> prefetch = nullptr;
-  std::function<void(std::uint64_t bucket, std::span<Point> into)> read = nullptr;
-};
-
-/// Fills the tree's arrays. `schedule` is over its buckets. Discards the runs as they are read.
-void write_tree(Job& job, Tree& tree, const Schedule& schedule, const Runs& runs,
-                const Residents& residents);
 
 }  // namespace epocharray::trees

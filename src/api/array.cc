@@ -152,6 +152,21 @@ int RawArray::home_of(uint64_t record) const {
   });
 }
 
+uint64_t RawArray::owned_disk_bytes() const {
+  const ArrayState& array = existing(state_);
+  return array.client->runtime().enter([&](Worker& worker) {
+    uint64_t bytes = 0;
+    if (worker.attempt() == nullptr) return bytes;
+    const Store& store = worker.replica().store();
+    for (const ExtentId extent : store.held()) {
+      if (array_of(extent) != array.id) continue;
+      if (worker.layout().at(extent).owner == worker.term()->self())
+        bytes += store.stored_bytes(extent);
+    }
+    return bytes;
+  });
+}
+
 Chunks RawArray::chunks(uint64_t records) const {
   return {*this, records != 0 ? records : records_per_block()};
 }

@@ -87,6 +87,12 @@ Task<> ShadowStore::load() {
   }
 }
 
+uint64_t ShadowStore::stored_bytes(ExtentId extent) const {
+  uint64_t bytes = 0;
+  for_each_slot(held_.at(extent), [&](Slot slot) { bytes += round_up_to_page(slot.bytes); });
+  return bytes;
+}
+
 bool ShadowStore::is_staged(BlockId block) const {
   const auto found = changes_.staged.find(extent_of(block));
   return found != changes_.staged.end() &&

@@ -24,6 +24,7 @@ class ShadowStore final : public Store {
   bool holds(ExtentId extent) const override { return held_.contains(extent); }
   std::vector<ExtentId> held() const override { return extents_in(held_); }
   BlockMask stored(ExtentId extent) const override { return stored_in(held_, extent); }
+  uint64_t stored_bytes(ExtentId extent) const override;
   bool is_staged(BlockId block) const override;
   uint64_t allocated_bytes() const override { return quota_.used_bytes(); }
   uint64_t spare_bytes() const override { return slots_.spare_pages() * kPageBytes; }

@@ -73,6 +73,7 @@ class Store {
   virtual std::vector<ExtentId> held() const = 0;
   /// Which committed blocks of a held extent take up space. The others are zeros.
   virtual BlockMask stored(ExtentId extent) const = 0;
+  virtual uint64_t stored_bytes(ExtentId extent) const = 0;
   virtual bool is_staged(BlockId block) const = 0;
   virtual uint64_t allocated_bytes() const = 0;
   /// The part of that which is kept for blocks to come.

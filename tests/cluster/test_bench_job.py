@@ -18,6 +18,19 @@ def test_the_demo_is_right_and_keeps_its_bounds(start):
     assert figures["neighbour_digest"] == "b817d0e3d213de5f"
 
 
+def test_phases_are_as_large_as_the_disks_allow(start):
+    def run(*options):
+        figures = start(*JOB, "--steps", 2, *options).succeeds().result()
+        assert figures["ok"] and figures["peak_disk_over_array"] < 2.95
+        drift, = (stage for stage in figures["stages"] if stage["name"] == "drift")
+        return drift["disk_writes"], [figures[key] for key in DIGESTS]
+
+    # A block of one page takes that page however well it compresses.
+    (roomy, digests), (tight, tight_digests) = run(), run("--block-size", "4KiB")
+    assert roomy == 0 < tight  # With room, the last kick has stored the moved points itself.
+    assert digests[0] == tight_digests[0]
+
+
 def test_killed_machines_change_no_bit_of_the_result(start):
     options = (*JOB, "--points", 1_500_000, "--max-restarts", 10)
     clean = start(*options).succeeds().result()

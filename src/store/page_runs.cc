@@ -1,7 +1,5 @@
 #include "store/page_runs.h"
 
-#include <algorithm>
-
 #include "base/check.h"
 
 namespace epocharray::store {
@@ -40,28 +38,26 @@ void PageRuns::erase(Run run) {
 }
 
 std::optional<Run> PageRuns::best_fit(uint32_t pages) const {
-  const auto found = by_fit_.lower_bound({pages, 0});
-  if (found == by_fit_.end()) return std::nullopt;
-  return run_of(*pages_by_first_.find(found->second));
+  const auto found = by_length_.lower_bound({pages, 0});
+  if (found == by_length_.end()) return std::nullopt;
+  return Run{found->second, found->first};
 }
 
-Run PageRuns::highest() const { return run_of(*pages_by_first_.rbegin()); }
-
-std::pair<uint32_t, uint32_t> PageRuns::fit_of(Run run) const {
-  return {std::min(run.pages, block_pages_), run.first};
+Run PageRuns::longest() const {
+  return empty() ? Run() : Run{by_length_.rbegin()->second, by_length_.rbegin()->first};
 }
 
 void PageRuns::add(Run run) {
   if (run.pages == 0) return;
   pages_by_first_.emplace(run.first, run.pages);
-  by_fit_.insert(fit_of(run));
+  by_length_.insert({run.pages, run.first});
   pages_ += run.pages;
 }
 
 void PageRuns::remove(Run run) {
   if (run.pages == 0) return;
   pages_by_first_.erase(run.first);
-  by_fit_.erase(fit_of(run));
+  by_length_.erase({run.pages, run.first});
   pages_ -= run.pages;
 }
 

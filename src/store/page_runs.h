@@ -22,9 +22,6 @@ struct Run {
 /// every operation takes logarithmic time.
 class PageRuns {
  public:
-  /// Nobody will look for a run of more than `block_pages`.
-  explicit PageRuns(uint32_t block_pages = 1) : block_pages_(block_pages) {}
-
   uint64_t pages() const { return pages_; }
   bool empty() const { return pages_ == 0; }
 
@@ -33,21 +30,18 @@ class PageRuns {
   /// All of these must be.
   void erase(Run run);
 
-  /// The shortest gap that has so many pages, a *gap* being a run too short for a whole block.
-  /// Failing that, the lowest of the other runs.
+  /// The shortest run that has so many pages; of equals, the lowest.
   std::optional<Run> best_fit(uint32_t pages) const;
-  /// Needs a set that is not empty.
-  Run highest() const;
+  /// Of equals, the highest. It has no pages if the set is empty.
+  Run longest() const;
 
  private:
-  std::pair<uint32_t, uint32_t> fit_of(Run run) const;
   void add(Run run);
   void remove(Run run);
 
-  uint32_t block_pages_;
   uint64_t pages_ = 0;
   absl::btree_map<uint32_t, uint32_t> pages_by_first_;
-  absl::btree_set<std::pair<uint32_t, uint32_t>> by_fit_;
+  absl::btree_set<std::pair<uint32_t, uint32_t>> by_length_;  ///< Pages, and the first of them.
 };
 
 }  // namespace epocharray::store

@@ -254,6 +254,7 @@ Task<> ShadowStore::settle() {
 Task<> ShadowStore::close() {
   record_outcome_now();
   co_await settle();
+  co_await slots_.finish_releasing();
   co_await slots_.quiet();
 }
 

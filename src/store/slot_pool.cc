@@ -11,6 +11,12 @@ constexpr uint64_t kMinStepPages = (256 << 10) / kPageBytes;
 constexpr uint64_t kMaxStepPages = (64 << 20) / kPageBytes;
 constexpr uint64_t kStepDivisor = 8;
 
+/// Giving space back stalls them too, and nearly as long for a short run as for a long one. So
+/// while the file is in use, short runs go back slowly. Most are taken again before their turn
+/// comes.
+constexpr uint64_t kLongRunPages = (4 << 20) / kPageBytes;
+constexpr auto kReleasePause = std::chrono::milliseconds(100);
+
 /// Left unused in the quota for each block's worth of slots, so that the manifest has room to name
 /// them.
 constexpr uint64_t kManifestBytesPerBlock = 64;
@@ -22,7 +28,8 @@ DiskRequest request_for(DiskRequest::Kind kind, Run run) {
 }  // namespace
 
 SlotPool::SlotPool(Loop& loop, WatchedDisk& disk, Quota& quota, std::function<void()> record_soon)
-    : disk_(disk),
+    : loop_(loop),
+      disk_(disk),
       quota_(quota),
       record_soon_(std::move(record_soon)),
       changed_(loop),
@@ -32,26 +39,28 @@ SlotPool::SlotPool(Loop& loop, WatchedDisk& disk, Quota& quota, std::function<vo
 void SlotPool::reset(uint32_t block_bytes, uint64_t file_bytes) {
   EA_CHECK(!resizing_ && pins_.empty());
   block_pages_ = block_bytes / kPageBytes;
-  spare_ = holes_ = PageRuns(block_pages_);
-  holes_.insert({0, kMaxPages});
+  spare_ = holes_ = {};
   retired_ = {};
   policy_ = {};
-  retired_pages_ = grown_this_epoch_ = pages_to_release_ = quota_.slot_bytes = 0;
+  pages_to_keep_.reset();
+  end_page_ = 0;
+  retired_pages_ = grown_this_epoch_ = quota_.slot_bytes = 0;
   // Holes of an earlier process are not known. They pass for spare until a commit releases them.
-  count_as_spare(
-      {0, static_cast<uint32_t>(std::min<uint64_t>(file_bytes / kPageBytes, kMaxPages))});
+  const uint64_t file_pages = std::min<uint64_t>(file_bytes / kPageBytes, kMaxPages);
+  count_as_spare({0, static_cast<uint32_t>(file_pages)});
 }
 
-void SlotPool::count_as_spare(Run hole) {
-  holes_.erase(hole);
-  spare_.insert(hole);
-  quota_.slot_bytes += hole.pages * kPageBytes;
+/// For pages of a hole, or those that begin at the file's end.
+void SlotPool::count_as_spare(Run run) {
+  if (run.first < end_page_) holes_.erase(run);
+  end_page_ = std::max(end_page_, run.end());
+  spare_.insert(run);
+  quota_.slot_bytes += run.pages * kPageBytes;
 }
 
 void SlotPool::mark_taken(Slot slot) {
   // A file that was cut short has lost blocks, but their slots stay theirs to be healed in.
-  const auto end = static_cast<uint32_t>(allocated_pages());
-  if (slot.run().end() > end) count_as_spare({end, slot.run().end() - end});
+  if (slot.run().end() > end_page_) count_as_spare({end_page_, slot.run().end() - end_page_});
   spare_.erase(slot.run());
 }
 
@@ -68,12 +77,12 @@ Task<Slot> SlotPool::take(uint32_t bytes) {
       record_soon_();
     } else if (resizing_ || freed_but_pinned_pages_ > 0) {
       // Either may bring a run that is long enough.
-    } else if (pages_within_quota() >= pages && refusals_ == refusals_before) {
+    } else if (pages_to_be_had() >= pages && refusals_ == refusals_before) {
       background_.spawn(grow(pages));
     } else if (!spare_.empty() && can_release_ && !std::exchange(has_released_gaps, true)) {
+      co_await release_spare(quota_.slot_bytes);
       refusals_before = refusals_;
-      pages_to_release_ = spare_.pages();
-      start_releasing();
+      continue;
     } else {
       const uint64_t blocks = allocated_pages() / block_pages_ + 1;
       throw quota_.refusal(pages * kPageBytes + blocks * kManifestBytesPerBlock);
@@ -107,6 +116,7 @@ void SlotPool::free_retired() {
 }
 
 std::function<void()> SlotPool::pin(Slot slot) {
+  ++requests_;
   ++pins_[slot.first_page].requests;
   return [this, slot] { unpin(slot); };
 }
@@ -128,13 +138,12 @@ Task<> SlotPool::quiet() {
   }
 }
 
-uint64_t SlotPool::pages_within_quota() const {
+uint64_t SlotPool::pages_to_be_had() const {
   const uint64_t for_slots =
       quota_.limit_bytes - std::min(quota_.limit_bytes, quota_.manifest_bytes);
-  if (!holes_.best_fit(block_pages_)) return 0;
   const uint64_t most =
       for_slots / (block_pages_ * kPageBytes + kManifestBytesPerBlock) * block_pages_;
-  return most - std::min(most, allocated_pages());
+  return std::min<uint64_t>(most - std::min(most, allocated_pages()), room_to_grow().pages);
 }
 
 /// Rounded up. While no block is compressed, that keeps the file free of gaps.
@@ -142,13 +151,18 @@ uint64_t SlotPool::whole_blocks(uint64_t pages) const {
   return (pages + block_pages_ - 1) / block_pages_ * block_pages_;
 }
 
+Run SlotPool::room_to_grow() const {
+  const Run hole = holes_.longest();
+  return hole.pages >= block_pages_ ? hole : Run{end_page_, kMaxPages - end_page_};
+}
+
 Task<> SlotPool::grow(uint32_t least_pages) {
   resizing_ = true;
-  pages_to_release_ = 0;
+  pages_to_keep_.reset();
   const uint64_t step = whole_blocks(std::clamp(
       std::max(grown_this_epoch_ / kStepDivisor, wanted_pages_), kMinStepPages, kMaxStepPages));
-  Run run = *holes_.best_fit(block_pages_);
-  run.pages = static_cast<uint32_t>(std::min<uint64_t>({run.pages, step, pages_within_quota()}));
+  Run run = room_to_grow();
+  run.pages = static_cast<uint32_t>(std::min<uint64_t>(step, pages_to_be_had()));
   for (; run.pages >= least_pages; run.pages /= 2) {
     // Counted in advance, so that the manifest can't take the same room meanwhile.
     quota_.slot_bytes += run.pages * kPageBytes;
@@ -171,15 +185,25 @@ Task<> SlotPool::grow(uint32_t least_pages) {
 void SlotPool::after_commit(uint64_t written_pages, uint64_t freed_pages) {
   const uint64_t spare = spare_pages();
   const SparePolicy::Commit commit{written_pages, freed_pages, allocated_pages() - spare, spare};
-  pages_to_release_ = policy_.pages_to_release(commit, whole_blocks(kMinStepPages));
+  const uint64_t excess = policy_.pages_to_release(commit, whole_blocks(kMinStepPages));
+  pages_to_keep_ = excess > 0 ? std::optional(spare - excess) : std::nullopt;
   grown_this_epoch_ = 0;
-  if (pages_to_release_ == 0) return;
+  if (excess == 0) return;
   if (retired_.empty()) return start_releasing();
   record_soon_();
 }
 
 Task<> SlotPool::release_spare(uint64_t bytes) {
-  pages_to_release_ = std::min(spare_.pages(), whole_blocks(bytes / kPageBytes + 1));
+  const uint64_t pages = std::min(spare_.pages(), whole_blocks(bytes / kPageBytes + 1));
+  pages_to_keep_ = spare_pages() - pages;
+  co_await finish_releasing();
+  // The room is about to be taken elsewhere, and a power loss must not leave it taken twice.
+  if (pages > 0) co_await disk_.sync(kBlocksFile);
+}
+
+Task<> SlotPool::finish_releasing() {
+  ++impatient_;
+  const Finally count_out([this] { --impatient_; });
   start_releasing();
   while (resizing_) {
     disk_.throw_if_failed();
@@ -188,26 +212,37 @@ Task<> SlotPool::release_spare(uint64_t bytes) {
 }
 
 void SlotPool::start_releasing() {
-  if (pages_to_release_ > 0 && !resizing_) background_.spawn(release());
+  if (!resizing_ && next_to_release().pages > 0) background_.spawn(release());
+}
+
+/// The end of the longest spare run. Writes that take spare pages meanwhile leave less to do.
+Run SlotPool::next_to_release() const {
+  if (!can_release_ || !pages_to_keep_ || spare_pages() <= *pages_to_keep_) return {};
+  const Run longest = spare_.longest();
+  const auto pages = static_cast<uint32_t>(
+      std::min<uint64_t>({longest.pages, spare_pages() - *pages_to_keep_, kMaxStepPages}));
+  return {longest.end() - pages, pages};
 }
 
 Task<> SlotPool::release() {
   resizing_ = true;
-  while (pages_to_release_ > 0 && !spare_.empty() && can_release_) {
-    const Run highest = spare_.highest();
-    const auto pages = static_cast<uint32_t>(
-        std::min<uint64_t>({highest.pages, pages_to_release_, kMaxStepPages}));
-    const Run run{highest.end() - pages, pages};
+  for (Run run = next_to_release(); run.pages > 0; run = next_to_release()) {
+    const uint64_t requests_before = requests_;
     spare_.erase(run);
-    pages_to_release_ -= pages;
     const DiskRequest request = request_for(DiskRequest::Kind::release, run);
     const std::error_code error = co_await disk_.attempt(request);
     can_release_ = error != std::errc::operation_not_supported;
     (error ? spare_ : holes_).insert(run);
     if (error) break;
-    quota_.slot_bytes -= pages * kPageBytes;
+    quota_.slot_bytes -= run.pages * kPageBytes;
+
+    const bool is_in_the_way = requests_ != requests_before || !pins_.empty();
+    if (is_in_the_way && run.pages < kLongRunPages && impatient_ == 0) {
+      pause_ = loop_.after(kReleasePause, [this] { start_releasing(); });
+      break;
+    }
   }
-  pages_to_release_ = 0;
+  if (next_to_release().pages == 0 && retired_.empty()) pages_to_keep_.reset();
   resizing_ = false;
   changed_.notify_all();
 }

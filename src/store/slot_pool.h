@@ -29,7 +29,7 @@ class SlotPool {
   void reset(uint32_t block_bytes, uint64_t file_bytes);
   void mark_taken(Slot slot);
 
-  /// For an image of so many bytes: a gap if one fits, or else the lowest spare pages. Waits for
+  /// For an image of so many bytes: the start of the shortest spare run that fits. Waits for
   /// those that are on their way back before it takes more space.
   Task<Slot> take(uint32_t bytes);
   /// For a slot that no durable record names.
@@ -48,8 +48,10 @@ class SlotPool {
   uint64_t spare_pages() const { return spare_.pages() + retired_pages_ + freed_but_pinned_pages_; }
   /// Call it after the commit has retired its slots. Gives back the space that seems not needed.
   void after_commit(uint64_t written_pages, uint64_t freed_pages);
-  /// At least so much, if there is that much.
+  /// At least so much, if there is that much; at once, and durably.
   Task<> release_spare(uint64_t bytes);
+  /// Gives back at once what the last commit left to be given back.
+  Task<> finish_releasing();
   /// Waits until no request of the pool's, or on a pinned slot, is under way.
   Task<> quiet();
   void wake_waiters() { changed_.notify_all(); }
@@ -65,18 +67,22 @@ class SlotPool {
   uint64_t whole_blocks(uint64_t pages) const;
 
   Task<> grow(uint32_t least_pages);
-  uint64_t pages_within_quota() const;
-  void count_as_spare(Run hole);
+  Run room_to_grow() const;
+  uint64_t pages_to_be_had() const;
+  void count_as_spare(Run run);
 
   void start_releasing();
+  Run next_to_release() const;
   Task<> release();
 
+  Loop& loop_;
   WatchedDisk& disk_;
   Quota& quota_;
   std::function<void()> record_soon_;
   uint32_t block_pages_ = 0;
+  uint32_t end_page_ = 0;
   PageRuns spare_;
-  PageRuns holes_;  ///< With all that lies beyond the file's end.
+  PageRuns holes_;
   std::vector<Slot> retired_;
   uint64_t retired_pages_ = 0;
   absl::flat_hash_map<uint32_t, Pin> pins_;  ///< By first page.
@@ -86,7 +92,10 @@ class SlotPool {
   uint64_t wanted_pages_ = 0;  ///< By the calls of `take` that are waiting.
   uint64_t grown_this_epoch_ = 0;
   uint64_t refusals_ = 0;
-  uint64_t pages_to_release_ = 0;
+  std::optional<uint64_t> pages_to_keep_;  ///< Set while spare pages are to be given back.
+  uint64_t impatient_ = 0;                 ///< Tasks that are waiting for that.
+  uint64_t requests_ = 0;                  ///< Counts reads and writes of slots.
+  std::unique_ptr<Pending> pause_;
   bool can_release_ = true;
   SparePolicy policy_;
   Signal changed_;

@@ -69,6 +69,19 @@ TEST_F(StoreSpace, DroppingAndDiscardingGiveTheDiskBack) {
   EXPECT_EQ(disk.contents("blocks").size(), file_bytes) << "holes are filled first";
 }
 
+TEST_F(StoreSpace, WhileTheFileIsInUseLongRunsGoBackAtOnceAndShortOnesLater) {
+  write_extents(0, 60, 1);
+  for (uint64_t block = 0; block < 20 * kExtentBlocks; block += 2)
+    store->stage_zeros(BlockId{block});
+  commit({.dropped = extents(20, 40)});
+  const uint64_t releases_before = disk.counts.releases;
+  for (const Time end = loop.now() + 1s; loop.now() < end;) ASSERT_EQ(read(1), 1);
+  EXPECT_LE(store->allocated_bytes(), 20 * kExtentBytes + kOverheadBytes);
+  EXPECT_LE(disk.counts.releases - releases_before, 15);
+  wait(store->close());
+  EXPECT_EQ(store->spare_bytes(), 0);
+}
+
 TEST_F(StoreSpace, ASteadyJobNeitherGrowsNorThrashes) {
   write_extents(0, 40, 1);
   const auto run_epoch = [&](uint64_t epoch) {

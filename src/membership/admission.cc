@@ -45,7 +45,8 @@ Admission::Admission(Context& context, LedgerClient& ledger, Network& network, C
 
 Task<bool> Admission::join() {
   const std::string& name = context_.settings.name;
-  for (Duration pause = longest_pause() / 20;; pause = std::min(pause * 3 / 2, longest_pause())) {
+  const Duration first_pause = std::min<Duration>(1ms + 5ms * closing_order(), longest_pause());
+  for (Duration pause = first_pause;; pause = std::min(pause * 3 / 2, longest_pause())) {
     has_news_ = false;
     confirmed_at_ = context_.loop.now();
     co_await ledger_.refresh();

@@ -60,6 +60,10 @@ Runtime::~Runtime() {
   tear_down();
 }
 
+void Runtime::note_failed_checkout(const std::exception_ptr& error, Duration waited) {
+  if (cause_of(error).worth_retrying()) recorder_->checkouts().add_interrupted(waited);
+}
+
 void Runtime::heed_interruption() {
   thread_local std::chrono::steady_clock::time_point asked_at;
   const auto now = std::chrono::steady_clock::now();

@@ -84,9 +84,16 @@ class Runtime {
   T wait_for_task(Task<T> task, observe::Use use) {
     if (interrupted_) heed_interruption();
     Waiting<T> waiting;
-    loop_.enter([&] { calls_.spawn(complete(std::move(task), waiting)); });
-    const std::optional<Time> blocked_at =
-        waiting.has_ended ? std::nullopt : std::optional(loop_.now());
+    const bool is_checkout = use == observe::Use::reads || use == observe::Use::writes;
+    std::optional<Time> blocked_at;
+    loop_.enter([&] {
+      calls_.spawn(complete(std::move(task), waiting));
+      if (!waiting.has_ended) {
+        blocked_at = loop_.now();
+      } else if (is_checkout && !waiting.error) {
+        recorder_->checkouts().add_prompt();
+      }
+    });
     loop_.spin_until(waiting.has_ended);
     std::unique_lock lock(waiting.mutex);
     const auto has_ended = [&] { return waiting.has_ended.load(); };
@@ -96,16 +103,21 @@ class Runtime {
       lock.lock();
     }
     waiting.ended.wait(lock, has_ended);
-    if (blocked_at) recorder_->add_wait(use, loop_.now() - *blocked_at);
+    const Duration waited = blocked_at ? loop_.now() - *blocked_at : Duration::zero();
+    if (blocked_at) recorder_->add_wait(use, waited);
     if (waiting.error) {
       // The loop may still hold the exception. Taking a turn orders its release before ours.
       lock.unlock();
-      loop_.enter([] {});
+      loop_.enter([&] {
+        if (is_checkout) note_failed_checkout(waiting.error, waited);
+      });
       std::rethrow_exception(waiting.error);
     }
+    if (is_checkout && blocked_at) recorder_->checkouts().add_wait(waited);
     return waiting.result.take();
   }
 
+  void note_failed_checkout(const std::exception_ptr& error, Duration waited);
   void heed_interruption();
   void tear_down();
 

@@ -100,6 +100,7 @@ void History::add(const Abort& abort) {
   const auto place = std::ranges::lower_bound(aborts, abort.generation, {}, &Abort::generation);
   if (place != aborts.end() && place->generation == abort.generation) {
     place->lost_s = std::max(place->lost_s, abort.lost_s);
+    place->recovery_s = std::max(place->recovery_s, abort.recovery_s);
     return;
   }
   aborts.insert(place, abort);
@@ -114,6 +115,7 @@ void History::add(const History& later) {
   for (const Straggler& straggler : later.stragglers) add(straggler);
   for (const HotBlock& block : later.hot_blocks) add(block);
   for (const Abort& abort : later.aborts) add(abort);
+  checkouts.add(later.checkouts);
 }
 
 Account History::total() const {

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "observe/checkout_times.h"
+
 namespace epocharray::observe {
 
 /// What a compute thread's time can go to.
@@ -66,6 +68,7 @@ struct Abort {
   std::string phase;
   std::string cause;
   double lost_s = 0;
+  double recovery_s = 0;  ///< The part of that from the abort until the program went on.
 };
 
 /// A worker keeps what it has not yet told its launcher in one of these, and the launcher all of
@@ -85,6 +88,7 @@ struct History {
   std::vector<HotBlock> hot_blocks;   ///< Hottest first.
   std::vector<Abort> aborts;          ///< The latest.
   uint64_t earlier_aborts = 0;
+  CheckoutTimes checkouts;
 
   void add(const Account& account);
   void add(const Straggler& straggler);

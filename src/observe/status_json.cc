@@ -35,11 +35,34 @@ void from_json(const json& from, Account& account) {
   }
 }
 
+void to_json(json& to, const CheckoutTimes& times) {
+  to = json::array();
+  for (const CheckoutSlice& slice : times.slices) {
+    to.push_back({{"unix_s", slice.unix_s},
+                  {"seconds", slice.seconds},
+                  {"checkouts", slice.checkouts},
+                  {"waited", slice.waited()},
+                  {"waits", slice.waits},
+                  {"p99_ms", 1e3 * slice.wait_s_exceeded_by(slice.checkouts / 100)},
+                  {"p99_of_waits_ms", 1e3 * slice.wait_s_exceeded_by(slice.waited() / 100)},
+                  {"max_ms", 1e3 * slice.wait_s_exceeded_by(0)},
+                  {"interrupted", slice.interrupted},
+                  {"longest_interrupted_s", slice.longest_interrupted_s}});
+  }
+}
+
+void from_json(const json& from, CheckoutTimes& times) {
+  for (const json& slice : from) {
+    times.add({slice.at("unix_s"), slice.at("seconds"), slice.at("checkouts"), slice.at("waits"),
+               slice.at("interrupted"), slice.at("longest_interrupted_s")});
+  }
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Straggler, worker, epochs, delay_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotBlock, block, phase, requests)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Abort, generation, unix_s, phase, cause, lost_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Abort, generation, unix_s, phase, cause, lost_s, recovery_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, timeline, phases, stragglers, hot_blocks, aborts,
-                                   earlier_aborts)
+                                   earlier_aborts, checkouts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerState, name, stage, silent_s, rank, members, machines,
                                    copies, generation, epoch, phase, phase_s, trouble, repairing,
                                    items_done, items, disk_quota_bytes, traffic, counters)

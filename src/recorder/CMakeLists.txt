@@ -1,3 +1,3 @@
 ea_library(recorder
-  SOURCES accounts.cc recorder.cc
+  SOURCES accounts.cc checkout_meter.cc recorder.cc
   DEPENDS ea_status ea_worker)

@@ -31,6 +31,36 @@ void add_hot_blocks(wire::Account& into, const wire::Account& other) {
 
 }  // namespace
 
+observe::CheckoutTimes checkouts_in(const wire::Account& account) {
+  observe::CheckoutTimes times;
+  for (const wire::Account::Checkouts& sent : account.checkouts()) {
+    observe::CheckoutSlice slice{sent.unix_s(),      sent.seconds(),
+                                 sent.count(),       {},
+                                 sent.interrupted(), sent.longest_interrupted_s()};
+    for (int i = 0; i < std::min(sent.bins_size(), sent.waits_size()); ++i) {
+      slice.waits[static_cast<int>(sent.bins(i))] = sent.waits(i);
+    }
+    times.add(slice);
+  }
+  return times;
+}
+
+void set_checkouts(wire::Account& account, const observe::CheckoutTimes& times) {
+  account.clear_checkouts();
+  for (const observe::CheckoutSlice& slice : times.slices) {
+    wire::Account::Checkouts& sent = *account.add_checkouts();
+    sent.set_unix_s(slice.unix_s);
+    sent.set_seconds(slice.seconds);
+    sent.set_count(slice.checkouts);
+    for (const auto& [bin, count] : slice.waits) {
+      sent.add_bins(bin);
+      sent.add_waits(count);
+    }
+    sent.set_interrupted(slice.interrupted);
+    sent.set_longest_interrupted_s(static_cast<float>(slice.longest_interrupted_s));
+  }
+}
+
 void add_account(wire::Account& into, const wire::Account& other) {
 #define EA_ADD(field) into.set_##field(into.field() + other.field());
   // clang-format off
@@ -45,6 +75,9 @@ void add_account(wire::Account& into, const wire::Account& other) {
     into.set_slowest(other.slowest());
   }
   add_hot_blocks(into, other);
+  observe::CheckoutTimes times = checkouts_in(into);
+  times.add(checkouts_in(other));
+  set_checkouts(into, times);
 }
 
 double delay_s(const wire::Account& all) {

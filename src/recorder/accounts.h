@@ -15,4 +15,7 @@ observe::Account split_time(const wire::Account& all, double seconds);
 /// How long after the average worker the slowest was ready.
 double delay_s(const wire::Account& all);
 
+observe::CheckoutTimes checkouts_in(const wire::Account& account);
+void set_checkouts(wire::Account& account, const observe::CheckoutTimes& times);
+
 }  // namespace epocharray

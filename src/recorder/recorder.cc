@@ -37,6 +37,10 @@ Recorder::Reading Recorder::read() const {
   return reading;
 }
 
+void Recorder::sample_checkouts() {
+  if (worker_->is_open()) checkouts_.sample(worker_->memory().cache.counters().hits);
+}
+
 std::map<std::string, uint64_t> Recorder::counters() const {
   std::map<std::string, uint64_t> counters = context_.counters.by_name();
   const bool is_open = worker_->is_open();
@@ -66,6 +70,7 @@ void Recorder::begin(std::string_view phase) {
   if (std::exchange(has_begun_, true) && !abort_) return;
   if (abort_) {
     abort_->lost_s = (context_.loop.now() - epoch_began_.at) / 1.0s;
+    abort_->recovery_s = (context_.loop.now() - aborted_at_) / 1.0s;
     lost_s_ += abort_->lost_s;
     news_.add(*std::exchange(abort_, std::nullopt));
   }
@@ -80,14 +85,17 @@ void Recorder::committed(Epoch epoch) {
     account[Use::lost] = lost_s_;
     news_.add(account);
     news_.add(findings_);
+    news_.checkouts.add(checkouts_in(*all_));
   }
   state_.epoch = raw(epoch);
   all_.reset();
+  checkouts_.clear();
   lost_s_ = 0;
   epoch_began_ = now;
 }
 
 void Recorder::aborted(Generation ended, const std::string& cause) {
+  if (!abort_) aborted_at_ = context_.loop.now();
   abort_ = {raw(ended), observe::unix_seconds(), observe::PhaseName(state_.phase).whole,
             cause.substr(0, kMaxCauseBytes)};
   news_.add(*abort_);
@@ -131,6 +139,8 @@ wire::Account Recorder::own_account() {
   account.set_disk_read_bytes(traffic.disk_read_bytes);
   account.set_disk_written_bytes(traffic.disk_written_bytes);
   account.set_fetched_bytes(traffic.fetched_bytes);
+  sample_checkouts();
+  set_checkouts(account, checkouts_.times());
   const HotBlocks::Hottest hottest = worker_->term()->attempt()->hottest_block();
   if (hottest.requests != 0) {
     wire::Account::HotBlock& block = *account.add_hot_blocks();
@@ -199,6 +209,7 @@ void Recorder::note_standing(const Term& term) {
 observe::Update Recorder::take_update() {
   const Term* term = worker_->term();
   if (term != nullptr) note_standing(*term);
+  sample_checkouts();
   observe::WorkerState state = state_;
   state.stage = stage();
   state.traffic = traffic();

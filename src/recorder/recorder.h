@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "observe/status.h"
+#include "recorder/checkout_meter.h"
 #include "worker/worker.h"
 
 namespace epocharray {
@@ -19,6 +20,8 @@ class Recorder final : public Witness {
   void add_wait(observe::Use use, Duration time) {
     waited_ns_[static_cast<size_t>(use)].fetch_add(time.count(), std::memory_order_relaxed);
   }
+
+  CheckoutMeter& checkouts() { return checkouts_; }
 
   /// The program begins an attempt, or goes on after a recovery.
   void begin(std::string_view phase);
@@ -48,6 +51,7 @@ class Recorder final : public Witness {
   };
   Reading read() const;
   observe::Traffic traffic() const;
+  void sample_checkouts();
   observe::Stage stage() const;
   void note_standing(const Term& term);
   bool speaks_for_host(const Term& term) const;
@@ -55,6 +59,7 @@ class Recorder final : public Witness {
   Context& context_;
   Worker* worker_ = nullptr;
   std::array<std::atomic<uint64_t>, observe::kUses> waited_ns_{};
+  CheckoutMeter checkouts_;  // Since the last commit.
 
   observe::WorkerState state_;
   observe::History news_;
@@ -70,6 +75,7 @@ class Recorder final : public Witness {
   observe::History findings_;
   /// Since the last attempt began, and what they have cost since the last commit.
   std::optional<observe::Abort> abort_;
+  Time aborted_at_;
   double lost_s_ = 0;
 };
 

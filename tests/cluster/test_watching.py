@@ -226,3 +226,17 @@ def test_the_main_job_draws_its_points_for_the_report(start, folder):
     assert fetch(source) == picture and picture.startswith(b"\x89PNG")
     assert len(picture) > 20_000  # A blank one compresses to a tenth of that.
     assert "gravity 1" in page.texts
+
+
+def test_the_history_has_the_checkouts_of_all_workers_and_the_recovery_apart(make_store):
+    store, reads = make_store(), 100_000
+    store.passes("Driven.ReadsThroughAFailure", reads=reads)
+    history = json.loads((store.path / "status.json").read_text())["history"]
+
+    def total(key):
+        return sum(each[key] for each in history["checkouts"])
+
+    assert 4 * reads <= total("checkouts") < 8 * reads and total("interrupted") == 3
+    assert 0 < total("waited") < reads / 10
+    assert all(each["p99_ms"] <= each["p99_of_waits_ms"] <= each["max_ms"] for each in history["checkouts"])
+    assert 0 < history["aborts"][0]["recovery_s"] < history["aborts"][0]["lost_s"]

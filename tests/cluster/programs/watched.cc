@@ -1,4 +1,7 @@
 // A job that holds still while ../test_watching.py looks at it.
+#include <csignal>
+#include <thread>
+
 #include "program.h"
 
 namespace epocharray::test {
@@ -25,6 +28,20 @@ TEST(Driven, Watched) {
       say("holding");
       wait_for_flag("go on");
     });
+  });
+}
+
+TEST(Driven, ReadsThroughAFailure) {
+  Job job = Job::join();
+  const Words words = array_of_extents(job, "words", 8);
+  job.phase("fill", [&](Phase&) { fill(words, part_of(words, job.rank(), job.size()), 1); });
+  const uint64_t generation = job.generation();
+  job.phase("read", [&](Phase&) {
+    for (uint64_t read = 0; read < parameter("READS"); ++read) words.get(read % words.size());
+    if (job.generation() != generation || !is_first_time("pass " + std::to_string(job.rank())))
+      return;
+    if (job.rank() == 1) std::raise(SIGKILL);
+    for (;; std::this_thread::sleep_for(std::chrono::milliseconds(10))) words.get(0);
   });
 }
 

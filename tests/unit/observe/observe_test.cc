@@ -42,6 +42,24 @@ TEST(History, CountsAnAbortOnceWhoeverTellsOfIt) {
   EXPECT_EQ(history.aborts[0].lost_s, 3);
 }
 
+TEST(CheckoutTimes, StayFewOverDaysAndKeepTheSlowest) {
+  CheckoutTimes times;
+  constexpr int64_t kSeconds = 200'000;
+  const int quick = CheckoutSlice::bin_of(0.001), slow = CheckoutSlice::bin_of(3);
+  for (int64_t second = 0; second < kSeconds; ++second) {
+    times.add({.unix_s = second, .checkouts = 1000, .waits = {{quick, 20}, {slow, 1}}});
+  }
+  EXPECT_LE(times.slices.size(), CheckoutTimes::kMaxSlices);
+  uint64_t total = 0;
+  for (const CheckoutSlice& slice : times.slices) total += slice.checkouts;
+  EXPECT_EQ(total, 1000U * kSeconds);
+  const CheckoutSlice& slice = times.slices.front();
+  EXPECT_EQ(slice.checkouts, 1000U * slice.seconds);
+  EXPECT_EQ(slice.wait_s_exceeded_by(slice.checkouts / 2), 0);
+  EXPECT_NEAR(slice.wait_s_exceeded_by(slice.checkouts / 100), 0.0011, 0.0001);
+  EXPECT_NEAR(slice.wait_s_exceeded_by(0), 3.3, 0.3);
+}
+
 TEST(PhaseName, HasPartsOnlyIfItEndsInAFraction) {
   const PhaseName name("gravity 1 3/8");
   EXPECT_EQ(std::tie(name.whole, name.part, name.parts), std::tuple("gravity 1", 3U, 8U));

@@ -1,0 +1,45 @@
+// How long the program waited for its checkouts, by the time of day.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <vector>
+
+namespace epocharray::observe {
+
+/// Over a few seconds. A call that checks out several blocks at once counts as one checkout.
+struct CheckoutSlice {
+  static constexpr int kBinsPerDoubling = 4;
+  /// From a microsecond to over an hour.
+  static constexpr int kBins = 32 * kBinsPerDoubling;
+  static int bin_of(double wait_s);
+
+  int64_t unix_s = 0;  ///< When it began: a multiple of `seconds`.
+  int64_t seconds = 0;
+  /// Those that succeeded, and by bin those of them that had to wait.
+  uint64_t checkouts = 0;
+  std::map<int, uint64_t> waits;
+  /// Those that ended in an abort instead. They have waited for the failure to be noticed.
+  uint64_t interrupted = 0;
+  double longest_interrupted_s = 0;
+
+  uint64_t waited() const;
+  /// The wait that no more than `count` checkouts exceeded, rounded up by at most a fifth.
+  double wait_s_exceeded_by(uint64_t count) const;
+};
+
+/// When it is full, its slices become twice as long.
+struct CheckoutTimes {
+  static constexpr int64_t kShortestSliceSeconds = 4;
+  static constexpr size_t kMaxSlices = 160;
+
+  /// In order, all equally long, and without the empty ones.
+  std::vector<CheckoutSlice> slices;
+
+  /// Its length must be the shortest, doubled any number of times. Its start is rounded down.
+  void add(const CheckoutSlice& slice);
+  void add(const CheckoutTimes& other);
+};
+
+}  // namespace epocharray::observe

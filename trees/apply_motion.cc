@@ -103,6 +103,7 @@ class Rebuild {
   }
 
   void gather(std::uint64_t bucket) const {
+    expect_bucket(next_, bucket);
     const std::span<Point> points = points_of(bucket);
     const Buckets::Cell cell(old_.buckets, bucket);
     const std::size_t arrivals = leavers_.sizes()[bucket];

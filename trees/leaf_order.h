@@ -5,8 +5,7 @@
 
 namespace epocharray::trees {
 
-/// Permutes `entries`, which stand for `positions` one for one. `box` holds all of them.
-void order_leaf(std::span<const Position> positions, const Box& box,
-                std::span<std::uint64_t> entries);
+/// Copies a leaf's `points` into that order. `box` holds all of them.
+void order_leaf(std::span<const Point> points, const Box& box, std::span<Point> into);
 
 }  // namespace epocharray::trees

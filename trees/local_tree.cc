@@ -85,47 +85,73 @@ void sort_entries(std::span<std::uint64_t> entries, std::span<std::uint64_t> spa
 
 /// Sorts by Morton keys of 30 bits, and cuts where the highest bit changes. Points that share a
 /// key get new keys from their own box, so no range of scales exhausts the bits.
+///
+/// A leaf's points are fetched from memory once: while they are in the processor's cache, they are
+/// ordered, summarized and handed on.
 class LocalTree::Builder {
  public:
-  std::span<const Point> points;
-  std::span<std::uint64_t> order;
-  std::span<std::uint64_t> spare;
-  std::uint32_t leaf_points;
-  std::uint32_t min_leaf_points;
-  std::vector<Node>& nodes;
+  Builder(LocalTree& tree, std::span<const Point> points, std::span<std::uint64_t> workspace,
+          const TreeShape& shape, const LeafSink& sink, std::uint32_t min_leaf_points)
+      : nodes_(tree.nodes_),
+        summaries_(tree.summaries_),
+        points_(points),
+        order_(workspace.first(points.size())),
+        spare_(workspace.subspan(points.size())),
+        shape_(shape),
+        sink_(sink),
+        min_leaf_points_(min_leaf_points),
+        summary_bytes_(shape.summarizer ? shape.summarizer->summary_bytes() : 0),
+        gathered_(shape.leaf_points),
+        ordered_(shape.leaf_points) {}
 
-  Node subtree(Range range) {
-    if (range.size() <= leaf_points) return leaf(range);
-    const auto entries = order.subspan(range.begin, range.size());
-    if (key_of(entries.front()) == key_of(entries.back())) assign_keys(entries);
-    const std::uint64_t middle =
-        range.begin +
-        std::clamp<std::size_t>(cut(entries), min_leaf_points, entries.size() - min_leaf_points);
-    const std::uint64_t children = nodes.size();
-    nodes.resize(children + 2);
-    const Node first = subtree({range.begin, middle});
-    const Node second = subtree({middle, range.end});
-    nodes[children] = first;
-    nodes[children + 1] = second;
-    return join_nodes(first, second, children);
+  void run() {
+    std::iota(order_.begin(), order_.end(), std::uint64_t{0});
+    nodes_.clear();
+    summaries_.clear();
+    add_nodes(1);
+    if (!points_.empty()) make_subtree(0, {0, points_.size()});
   }
 
  private:
-  // Not inlined, to keep its buffer out of the frames of the recursion.
-  [[gnu::noinline]] Node leaf(Range range) {
+  /// Returns the index of the first.
+  std::uint64_t add_nodes(std::size_t count) {
+    nodes_.resize(nodes_.size() + count);
+    summaries_.resize(nodes_.size() * summary_bytes_);
+    return nodes_.size() - count;
+  }
+  std::byte* summary(std::uint64_t index) { return &summaries_[index * summary_bytes_]; }
+
+  void make_subtree(std::uint64_t index, Range range) {
+    if (range.size() <= shape_.leaf_points) return make_leaf(index, range);
+    const auto entries = order_.subspan(range.begin, range.size());
+    if (key_of(entries.front()) == key_of(entries.back())) assign_keys(entries);
+    const std::uint64_t middle =
+        range.begin +
+        std::clamp<std::size_t>(cut(entries), min_leaf_points_, entries.size() - min_leaf_points_);
+    const std::uint64_t first = add_nodes(2), second = first + 1;
+    make_subtree(first, {range.begin, middle});
+    make_subtree(second, {middle, range.end});
+    nodes_[index] = join_nodes(nodes_[first], nodes_[second], first);
+    if (shape_.summarizer == nullptr) return;
+    shape_.summarizer->of_parent(nodes_[index], {nodes_[first], summary(first)},
+                                 {nodes_[second], summary(second)}, summary(index));
+  }
+
+  void make_leaf(std::uint64_t index, Range range) {
     Node node{.points = range};
-    std::array<Position, kMaxLeafPoints> positions;
     for (std::uint64_t place = range.begin; place < range.end; ++place) {
       __builtin_prefetch(
-          &points[index_of(order[std::min(place + kPrefetchAhead, order.size() - 1)])]);
-      const Point& point = points[index_of(order[place])];
+          &points_[index_of(order_[std::min(place + kPrefetchAhead, order_.size() - 1)])]);
+      const Point& point = points_[index_of(order_[place])];
       node.box.include(point.position);
       node.min_id = std::min(node.min_id, point.id);
-      positions[place - range.begin] = point.position;
+      gathered_[place - range.begin] = point;
     }
-    order_leaf(std::span(positions).first(range.size()), node.box,
-               order.subspan(range.begin, range.size()));
-    return node;
+    const auto ordered = std::span(ordered_).first(range.size());
+    order_leaf(std::span(gathered_).first(range.size()), node.box, ordered);
+    nodes_[index] = node;
+    if (shape_.summarizer) shape_.summarizer->of_leaf(node, ordered, summary(index));
+    sink_(ordered);
   }
 
   static std::size_t cut(std::span<const std::uint64_t> entries) {
@@ -138,66 +164,44 @@ class LocalTree::Builder {
   /// Afterwards the entries are sorted, and the first and the last have different keys.
   void assign_keys(std::span<std::uint64_t> entries) const {
     Box box;
-    for (const std::uint64_t entry : entries) box.include(points[index_of(entry)].position);
+    for (const std::uint64_t entry : entries) box.include(points_[index_of(entry)].position);
     if (!Grid::can_divide(box)) return assign_keys_by_id(entries);
     const Grid grid(box);
     for (std::uint64_t& entry : entries) {
-      entry = grid.key(points[index_of(entry)].position) << 32 | index_of(entry);
+      entry = grid.key(points_[index_of(entry)].position) << 32 | index_of(entry);
     }
-    sort_entries(entries, spare);
+    sort_entries(entries, spare_);
   }
 
   void assign_keys_by_id(std::span<std::uint64_t> entries) const {
-    std::ranges::sort(entries, {}, [&](std::uint64_t entry) { return points[index_of(entry)].id; });
+    std::ranges::sort(entries, {},
+                      [&](std::uint64_t entry) { return points_[index_of(entry)].id; });
     for (std::uint64_t rank = 0; rank < entries.size(); ++rank) {
       entries[rank] = rank << 32 | index_of(entries[rank]);
     }
   }
+
+  std::vector<Node>& nodes_;
+  std::vector<std::byte>& summaries_;
+  const std::span<const Point> points_;
+  const std::span<std::uint64_t>
+      order_;  // A cell's key in the high half, a point's index in the low.
+  const std::span<std::uint64_t> spare_;
+  const TreeShape& shape_;
+  const LeafSink& sink_;
+  const std::uint32_t min_leaf_points_;
+  const std::size_t summary_bytes_;
+  std::vector<Point> gathered_;
+  std::vector<Point> ordered_;
 };
 
 void LocalTree::build(std::span<const Point> points, std::span<std::uint64_t> workspace,
-                      std::uint32_t leaf_points, std::uint32_t min_leaf_points) {
+                      const TreeShape& shape, const LeafSink& sink, std::uint32_t min_leaf_points) {
   EA_CHECK(points.size() <= std::numeric_limits<std::uint32_t>::max());
   EA_CHECK(workspace.size() >= kWorkspaceWords * points.size());
-  EA_CHECK(leaf_points <= kMaxLeafPoints);
-  EA_CHECK(min_leaf_points >= 1 && 2 * min_leaf_points <= leaf_points + 1);
-  order_ = workspace.first(points.size());
-  std::iota(order_.begin(), order_.end(), std::uint64_t{0});
-  summaries_.clear();
-  nodes_.assign(1, Node{});
-  Builder builder{points,      order_,          workspace.subspan(points.size()),
-                  leaf_points, min_leaf_points, nodes_};
-  const Node root = builder.subtree({0, points.size()});
-  nodes_[0] = root;
-}
-
-void LocalTree::arrange(std::span<const Point> points, std::size_t first,
-                        std::span<Point> into) const {
-  for (std::size_t i = 0; i < into.size(); ++i) {
-    __builtin_prefetch(&points[origin(std::min(first + i + kPrefetchAhead, order_.size() - 1))]);
-    into[i] = points[origin(first + i)];
-  }
-}
-
-void LocalTree::summarize(std::span<const Point> points, const Summarizer& summarizer) {
-  const std::size_t bytes = summarizer.summary_bytes();
-  summaries_.assign(nodes_.size() * bytes, std::byte{0});
-  if (points.empty()) return;
-  std::vector<Point> leaf_points;
-  const auto summarize_subtree = [&](const auto& self, std::size_t index) -> Summarizer::Child {
-    const Node& node = nodes_[index];
-    std::byte* summary = &summaries_[index * bytes];
-    if (node.is_leaf()) {
-      leaf_points.resize(node.points.size());
-      arrange(points, node.points.begin, leaf_points);
-      summarizer.of_leaf(node, leaf_points, summary);
-    } else {
-      const Summarizer::Child first = self(self, node.children);
-      summarizer.of_parent(node, first, self(self, node.children + 1), summary);
-    }
-    return {node, summary};
-  };
-  summarize_subtree(summarize_subtree, 0);
+  EA_CHECK(shape.leaf_points <= kMaxLeafPoints);
+  EA_CHECK(min_leaf_points >= 1 && 2 * min_leaf_points <= shape.leaf_points + 1);
+  Builder(*this, points, workspace, shape, sink, min_leaf_points).run();
 }
 
 Node join_nodes(const Node& first, const Node& second, std::uint64_t children) {
@@ -210,12 +214,12 @@ Node join_nodes(const Node& first, const Node& second, std::uint64_t children) {
 }
 
 MemoryTree::MemoryTree(std::span<const Point> points, const TreeShape& shape)
-    : points_(points.size()),
-      summary_bytes_(shape.summarizer ? shape.summarizer->summary_bytes() : 0) {
+    : summary_bytes_(shape.summarizer ? shape.summarizer->summary_bytes() : 0) {
   std::vector<std::uint64_t> workspace(LocalTree::kWorkspaceWords * points.size());
-  tree_.build(points, workspace, shape.leaf_points);
-  tree_.arrange(points, 0, points_);
-  if (shape.summarizer) tree_.summarize(points, *shape.summarizer);
+  points_.reserve(points.size());
+  tree_.build(points, workspace, shape, [&](std::span<const Point> leaf) {
+    points_.insert(points_.end(), leaf.begin(), leaf.end());
+  });
 }
 
 void MemoryTree::read_nodes(std::uint64_t first, std::span<Node> nodes, std::byte* summaries) {

@@ -1,6 +1,7 @@
 // Trees over points that fit in memory: the subtree of a bucket, or a small set.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "trees/node.h"
@@ -16,20 +17,13 @@ class LocalTree {
   /// The workspace of `build`, in words for each point.
   static constexpr std::size_t kWorkspaceWords = 2;
 
-  /// Builds the nodes without moving the points. No leaf but a lone root gets fewer than
-  /// `min_leaf_points`, which is at most half of `leaf_points`. `workspace` must outlive the use
-  /// of `origin` and `arrange`.
-  void build(std::span<const Point> points, std::span<std::uint64_t> workspace,
-             std::uint32_t leaf_points, std::uint32_t min_leaf_points = 1);
+  /// Is shown the points of each leaf in turn, and so all of them in the tree's order.
+  using LeafSink = std::function<void(std::span<const Point> points)>;
 
-  /// Which of the given points comes at `place` in the order of the leaves.
-  std::uint32_t origin(std::size_t place) const {
-    return static_cast<std::uint32_t>(order_[place]);
-  }
-  /// Copies the points of the places from `first` on.
-  void arrange(std::span<const Point> points, std::size_t first, std::span<Point> into) const;
-  /// Summarizes every node. `points` are as they were given to `build`.
-  void summarize(std::span<const Point> points, const Summarizer& summarizer);
+  /// Builds the nodes and their summaries. No leaf but a lone root gets fewer than
+  /// `min_leaf_points`, which is at most half of the shape's.
+  void build(std::span<const Point> points, std::span<std::uint64_t> workspace,
+             const TreeShape& shape, const LeafSink& sink, std::uint32_t min_leaf_points = 1);
 
   std::span<const Node> nodes() const { return nodes_; }
   std::span<const std::byte> summaries() const { return summaries_; }
@@ -39,7 +33,6 @@ class LocalTree {
 
   std::vector<Node> nodes_;
   std::vector<std::byte> summaries_;
-  std::span<std::uint64_t> order_;  // A cell's key in the high half, a point's index in the low.
 };
 
 /// The parent of two nodes whose points are adjacent, and which lie at `children`.

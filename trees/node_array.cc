@@ -144,6 +144,14 @@ bool NodeArray::fits(const Buckets& buckets, std::uint64_t bucket, const LocalTr
          1 + kCrownNodes + region(buckets, bucket + 1) - region(buckets, bucket);
 }
 
+void NodeArray::expect_subtree(const Buckets& buckets, std::uint64_t bucket) const {
+  const std::uint64_t start = region(buckets, bucket);
+  // Leaves are mostly twice as large as the region allows for.
+  const Range places[] = {{crown(buckets, bucket), crown(buckets, bucket + 1)},
+                          {start, start + (region(buckets, bucket + 1) - start) / 2}};
+  array_.prefetch(places, Intent::overwrite);
+}
+
 void NodeArray::put_subtree(const Buckets& buckets, std::uint64_t bucket,
                             const LocalTree& subtree) const {
   EA_CHECK(fits(buckets, bucket, subtree));

@@ -31,6 +31,8 @@ class NodeArray {
   /// Any subtree whose leaves have this many points fits.
   std::uint32_t safe_leaf_points() const { return safe_leaf_points_; }
   bool fits(const Buckets& buckets, std::uint64_t bucket, const LocalTree& subtree) const;
+  /// Starts the round trips that `put_subtree` will need.
+  void expect_subtree(const Buckets& buckets, std::uint64_t bucket) const;
   void put_subtree(const Buckets& buckets, std::uint64_t bucket, const LocalTree& subtree) const;
   /// Once all subtrees are saved: makes the nodes above them.
   void put_top(const Buckets& buckets, const Summarizer* summarizer) const;

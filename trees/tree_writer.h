@@ -10,6 +10,8 @@ namespace epocharray::trees {
 /// whose points are in the array `previous`, so that both can exist at once.
 Tree new_tree(Job& job, Tree tree, const std::string& previous);
 
+/// Starts the round trips that writing the bucket will need.
+void expect_bucket(const Tree& tree, std::uint64_t bucket);
 /// Sorts one bucket's points, and writes them with their subtree. `workspace` as for LocalTree.
 void sort_and_write(Phase& phase, const Tree& tree, std::uint64_t bucket,
                     std::span<const Point> points, std::span<std::uint64_t> workspace);

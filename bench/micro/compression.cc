@@ -112,11 +112,8 @@ void measure_points(std::mt19937_64& random) {
   trees::Generator(trees::Distribution::clustered, kPoints, 1).fill(0, points);
   measure("points as loaded", points);
 
-  std::vector<uint64_t> workspace(kPoints * trees::LocalTree::kWorkspaceWords);
-  trees::LocalTree tree;
-  tree.build(points, workspace, 16);
-  std::vector<Point> sorted(kPoints);
-  tree.arrange(points, 0, sorted);
+  trees::MemoryTree tree(points, {.leaf_points = 16});
+  std::vector<Point> sorted(tree.points().begin(), tree.points().end());
   measure("sorted", sorted);
 
   std::lognormal_distribution<float> spread;

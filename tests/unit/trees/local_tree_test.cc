@@ -38,7 +38,8 @@ TEST_P(ShapeTest, ASmallestLeafBoundsTheNodes) {
   const auto points = make_shape(GetParam(), 5000);
   std::vector<std::uint64_t> workspace(points.size() * LocalTree::kWorkspaceWords);
   LocalTree tree;
-  tree.build(points, workspace, 64, 16);
+  tree.build(
+      points, workspace, {.leaf_points = 64}, [](auto) {}, 16);
   for (const Node& node : tree.nodes()) ASSERT_GE(node.points.size(), 16);
 }
 
@@ -82,16 +83,16 @@ TEST(LocalTree, ABoxThatIsNoCubeLeavesNoSlivers) {
   for (const Node& node : tree.nodes()) ASSERT_LT(aspect_of(node.box), 2.5);
 }
 
-TEST(LeafOrder, PutsAPlaneBetweenTheHalves) {
-  std::vector<Point> points(1000);
-  Generator(Distribution::uniform, points.size(), 3).fill(0, points);
-  MemoryTree tree(points, {});
-  const auto check = [](const auto& self, std::span<const Point> cell) -> void {
+TEST_P(ShapeTest, APlaneLiesBetweenTheHalvesOfALeaf) {
+  MemoryTree tree(make_shape(GetParam(), 1000), {});
+  const Box& box = tree.nodes()[0].box;
+  const double grain = 1e-4 * box.width(box.widest_axis());
+  const auto check = [&](const auto& self, std::span<const Point> cell) -> void {
     if (cell.size() <= kGroupPoints) return;
     const auto first = cell.first(first_half(cell.size())), second = cell.subspan(first.size());
     bool apart = false;
     for (int axis = 0; axis < 3; ++axis) {
-      apart |= box_of(first).high[axis] < box_of(second).low[axis] + 1e-4;
+      apart |= box_of(first).high[axis] <= box_of(second).low[axis] + grain;
     }
     EXPECT_TRUE(apart);
     self(self, first);

@@ -14,7 +14,7 @@ constexpr uint64_t kStepDivisor = 8;
 /// Giving space back stalls them too, and nearly as long for a short run as for a long one. So
 /// while the file is in use, short runs go back slowly. Most are taken again before their turn
 /// comes.
-constexpr uint64_t kLongRunPages = (4 << 20) / kPageBytes;
+constexpr uint64_t kLongRunPages = (1 << 20) / kPageBytes;
 constexpr auto kReleasePause = std::chrono::milliseconds(100);
 
 /// Left unused in the quota for each block's worth of slots, so that the manifest has room to name
@@ -186,7 +186,7 @@ void SlotPool::after_commit(uint64_t written_pages, uint64_t freed_pages) {
   const uint64_t spare = spare_pages();
   const SparePolicy::Commit commit{written_pages, freed_pages, allocated_pages() - spare, spare};
   const uint64_t excess = policy_.pages_to_release(commit, whole_blocks(kMinStepPages));
-  pages_to_keep_ = excess > 0 ? std::optional(spare - excess) : std::nullopt;
+  pages_to_keep_ = excess > 0 ? std::optional(allocated_pages() - excess) : std::nullopt;
   grown_this_epoch_ = 0;
   if (excess == 0) return;
   if (retired_.empty()) return start_releasing();
@@ -195,7 +195,7 @@ void SlotPool::after_commit(uint64_t written_pages, uint64_t freed_pages) {
 
 Task<> SlotPool::release_spare(uint64_t bytes) {
   const uint64_t pages = std::min(spare_.pages(), whole_blocks(bytes / kPageBytes + 1));
-  pages_to_keep_ = spare_pages() - pages;
+  pages_to_keep_ = allocated_pages() - pages;
   co_await finish_releasing();
   // The room is about to be taken elsewhere, and a power loss must not leave it taken twice.
   if (pages > 0) co_await disk_.sync(kBlocksFile);
@@ -215,12 +215,12 @@ void SlotPool::start_releasing() {
   if (!resizing_ && next_to_release().pages > 0) background_.spawn(release());
 }
 
-/// The end of the longest spare run. Writes that take spare pages meanwhile leave less to do.
+/// The end of the longest spare run.
 Run SlotPool::next_to_release() const {
-  if (!can_release_ || !pages_to_keep_ || spare_pages() <= *pages_to_keep_) return {};
+  if (!can_release_ || !pages_to_keep_ || allocated_pages() <= *pages_to_keep_) return {};
   const Run longest = spare_.longest();
   const auto pages = static_cast<uint32_t>(
-      std::min<uint64_t>({longest.pages, spare_pages() - *pages_to_keep_, kMaxStepPages}));
+      std::min<uint64_t>({longest.pages, allocated_pages() - *pages_to_keep_, kMaxStepPages}));
   return {longest.end() - pages, pages};
 }
 

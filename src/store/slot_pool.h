@@ -92,7 +92,7 @@ class SlotPool {
   uint64_t wanted_pages_ = 0;  ///< By the calls of `take` that are waiting.
   uint64_t grown_this_epoch_ = 0;
   uint64_t refusals_ = 0;
-  std::optional<uint64_t> pages_to_keep_;  ///< Set while spare pages are to be given back.
+  std::optional<uint64_t> pages_to_keep_;  ///< In all. Set while some are to be given back.
   uint64_t impatient_ = 0;                 ///< Tasks that are waiting for that.
   uint64_t requests_ = 0;                  ///< Counts reads and writes of slots.
   std::unique_ptr<Pending> pause_;

@@ -25,8 +25,10 @@ class SparePolicy {
     for (const Past& past : recent_) once_spare += past.released;
     Past& now = recent_[commits_++ % recent_.size()];
     now.reused = std::min(commit.written, std::max(commit.freed, once_spare));
+    now.peak = commit.live + commit.freed;
 
-    const uint64_t keep = std::min(typical_reuse(), commit.live);
+    const uint64_t up_to_peak = std::max(certain_peak(), commit.live) - commit.live;
+    const uint64_t keep = std::min({typical(&Past::reused), up_to_peak, commit.live});
     const bool is_worth_it = commit.spare > keep + std::max(slack, commit.live / 256);
     now.released = is_worth_it ? commit.spare - keep : 0;
     spare_before_ = commit.spare - now.released;
@@ -37,22 +39,34 @@ class SparePolicy {
   struct Past {
     uint64_t reused = 0;
     uint64_t released = 0;
+    uint64_t peak = 0;  ///< What was in slots just before the commit.
   };
 
-  /// Epochs that reused at least this much account for half of all recent reuse. So small
+  /// Epochs in which the figure was at least this account for half of all recent reuse. So small
   /// epochs between large ones don't count, and neither does an occasional peak: each worker has
   /// its own at another time, and keeping them all would let the disks creep up together.
-  uint64_t typical_reuse() const {
+  uint64_t typical(uint64_t Past::*figure) const {
     auto sorted = recent_;
-    std::ranges::sort(sorted, {}, &Past::reused);
+    std::ranges::sort(sorted, {}, figure);
     uint64_t total = 0;
     for (const Past& past : sorted) total += past.reused;
     uint64_t smaller = 0;
     for (const Past& past : sorted) {
       smaller += past.reused;
-      if (smaller > total / 2) return past.reused;
+      if (smaller > total / 2) return past.*figure;
     }
     return 0;
+  }
+
+  /// The lowest of the peaks that are about the typical one. Workers share the data a little
+  /// differently in each epoch, so the sum of their typical peaks is more than any epoch needs.
+  uint64_t certain_peak() const {
+    const uint64_t usual = typical(&Past::peak);
+    uint64_t lowest = usual;
+    for (const Past& past : recent_) {
+      if (past.peak >= usual - usual / 16) lowest = std::min(lowest, past.peak);
+    }
+    return lowest;
   }
 
   std::array<Past, 16> recent_{};

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <limits>
+#include <span>
 
 namespace epocharray::trees {
 
@@ -75,6 +76,12 @@ struct Box {
   }
   double squared_diagonal() const { return squared_distance(low, high); }
 };
+
+inline Box box_of(std::span<const Point> points) {
+  Box box;
+  for (const Point& point : points) box.include(point.position);
+  return box;
+}
 
 /// Never more than squared_distance() of a point in `a` and a point in `b`, rounding included.
 inline double squared_gap(const Box& a, const Box& b) {

@@ -6,7 +6,6 @@
 #include <set>
 #include <unordered_map>
 
-#include "trees/knn/leaf_groups.h"
 #include "trees/knn/search.h"
 #include "trees/mix.h"
 #include "trees/sweep.h"

@@ -1,50 +1,11 @@
 // As many queries as a vector has lanes, each with its sorted list of neighbours. Candidates are
 // broadcast to all lanes, and inserted without a branch.
-//
-// Compiled once for each instruction set: include it after simd/target_begin.h.
 #pragma once
+
+#include "trees/knn/reals.h"
 
 namespace epocharray::trees {
 namespace {
-
-constexpr std::size_t kLanes = EA_VECTOR_BITS / 64;
-using Reals = double __attribute__((vector_size(EA_VECTOR_BITS / 8), aligned(EA_VECTOR_BITS / 8)));
-
-inline Reals broadcast(double value) { return value - Reals{}; }
-inline Reals lesser(Reals a, Reals b) { return a < b ? a : b; }
-inline Reals greater(Reals a, Reals b) { return a > b ? a : b; }
-
-/// Ids are compared as float64 too, which holds them exactly; SSE2 can't compare 64-bit integers.
-inline double as_real(std::uint64_t id) {
-  return static_cast<double>(static_cast<std::int64_t>(id));
-}
-
-// A mask has a bit for each lane with AVX-512, and a whole word otherwise.
-#if EA_VECTOR_BITS == 512
-using Mask = __mmask8;
-inline Mask at_most(Reals a, Reals b) { return _mm512_cmp_pd_mask(a, b, _CMP_LE_OQ); }
-inline Mask before(Reals a, Reals a_id, Reals b, Reals b_id) {
-  return _kor_mask8(_mm512_cmp_pd_mask(a, b, _CMP_LT_OQ),
-                    _mm512_mask_cmp_pd_mask(at_most(a, b), a_id, b_id, _CMP_LT_OQ));
-}
-inline bool any(Mask mask) { return mask != 0; }
-inline Reals pick(Mask mask, Reals yes, Reals no) { return _mm512_mask_blend_pd(mask, no, yes); }
-#else
-using Mask = std::uint32_t __attribute__((vector_size(EA_VECTOR_BITS / 8)));
-inline Mask at_most(Reals a, Reals b) { return Mask(a <= b); }
-inline Mask before(Reals a, Reals a_id, Reals b, Reals b_id) {
-  return Mask(a < b) | (at_most(a, b) & Mask(a_id < b_id));
-}
-#if EA_VECTOR_BITS == 256
-inline bool any(Mask mask) { return _mm256_movemask_pd(Reals(mask)) != 0; }
-inline Reals pick(Mask mask, Reals yes, Reals no) { return _mm256_blendv_pd(no, yes, Reals(mask)); }
-#else
-inline bool any(Mask mask) { return (mask[0] | mask[2]) != 0; }
-inline Reals pick(Mask mask, Reals yes, Reals no) {
-  return Reals((Mask(yes) & mask) | (Mask(no) & ~mask));
-}
-#endif
-#endif
 
 /// One place in the lists of a pack. An empty place is infinitely far.
 struct Place {
@@ -81,14 +42,23 @@ class Pack {
   void offer(std::span<const Point> candidates) {
     Reals distances[kGroupPoints];
     const Reals bound = places_.back().squared_distance;
-    std::uint32_t useful = 0;
-    for (std::size_t i = 0; i < candidates.size(); ++i) {
+    Words marks{};
+    const auto measure = [&](std::size_t i) __attribute__((always_inline)) {
       const Position& position = candidates[i].position;
       const Reals x = position_[0] - position[0], y = position_[1] - position[1];
       const Reals z = position_[2] - position[2];
       distances[i] = x * x + y * y + z * z;
-      useful |= std::uint32_t{any(at_most(distances[i], bound))} << i;
+      marks = with_bits(marks, at_most(distances[i], bound), 1u << i);
+    };
+    if (candidates.size() == kGroupPoints) {
+#pragma GCC unroll 16
+      for (std::size_t i = 0; i < kGroupPoints; ++i) measure(i);
+    } else {
+      for (std::size_t i = 0; i < candidates.size(); ++i) measure(i);
     }
+    std::uint32_t useful = 0;
+#pragma GCC unroll 8
+    for (std::size_t lane = 0; lane < kLanes; ++lane) useful |= marks[lane];
     for (; useful != 0; useful &= useful - 1) {
       const int i = __builtin_ctz(useful);
       const Reals id = broadcast(as_real(candidates[i].id));
@@ -118,6 +88,7 @@ class Pack {
   void insert(Reals distance, Reals id) {
     Reals incoming_distance = distance;
     Reals incoming_id = id;
+#pragma GCC unroll 4
     for (Place& place : places_) {
       const Place old = place;
       const Mask displaced = before(distance, id, old.squared_distance, old.id);

@@ -1,16 +1,18 @@
 // The rule of the search for neighbours. Compiled once for each instruction set.
-#include "trees/knn/leaf_groups.h"
+#include <bit>
+#include <cstring>
+#include <optional>
+
 #include "trees/knn/search.h"
 #include "trees/traversal.h"
 
 #include "trees/simd/target_begin.h"
 
+#include "trees/knn/leaf_groups.h"
 #include "trees/knn/pack.h"
 
 namespace epocharray::trees {
 namespace {
-
-constexpr std::size_t kMaxGroups = kMaxLeafPoints / kGroupPoints;
 
 /// Bounds are tested from coarse to fine: a query leaf's, a group's, and then each query's own. The
 /// last matters: one lonely query in a group would otherwise drag a whole cluster in.
@@ -40,21 +42,22 @@ class NeighbourRule final : public NeighbourSearch {
       return gap == 0 && larger && !source.node.is_leaf() ? Verdict::open_source
                                                           : Verdict::open_query;
     }
-    if (gap > leaves_[query].bound) return Verdict::done;
-    for (std::uint32_t i = leaves_[query].first_group; i < leaves_[query].end_group; ++i) {
-      if (wants(groups_[i], source.node)) return Verdict::open_source;
+    const Leaf& leaf = leaves_[query];
+    if (gap > leaf.bound) return Verdict::done;
+    for (GroupSet near = groups_near(leaf, source.node); near != 0; near &= near - 1) {
+      if (wants(leaf, std::countr_zero(near), source.node)) return Verdict::open_source;
     }
     return Verdict::done;
   }
 
   void meet(std::uint32_t query, const Source& source, std::span<const Point> points) {
-    const std::span<const Box> boxes = leaf_groups_.boxes(source, points);
+    const GroupBoxes& boxes = leaf_groups_.boxes(source, points);
     Leaf& leaf = leaves_[query];
-    leaf.bound = 0;
-    for (std::uint32_t i = leaf.first_group; i < leaf.end_group; ++i) {
-      if (wants(groups_[i], source.node)) search_leaf(groups_[i], source.node, points, boxes);
-      leaf.bound = std::max(leaf.bound, groups_[i].bound);
+    for (GroupSet near = groups_near(leaf, source.node); near != 0; near &= near - 1) {
+      search_leaf(leaf, std::countr_zero(near), source.node, points, boxes);
     }
+    const auto bounds = std::span(group_bounds_).subspan(leaf.first_group, leaf.boxes.size());
+    leaf.bound = std::ranges::max(bounds);
   }
 
   double urgency(std::uint32_t query, const Source& source) const {
@@ -67,14 +70,10 @@ class NeighbourRule final : public NeighbourSearch {
 
  private:
   // Bounds are squared distances, beyond which none of the queries has any interest.
-  struct Group {
-    Box box;
-    double bound;
-    std::uint32_t first_pack, end_pack;
-  };
   struct Leaf {
     double bound;
-    std::uint32_t first_group, end_group;
+    std::uint32_t first_group, first_pack, end_pack;
+    GroupBoxes boxes;
   };
 
   void make_packs(std::span<const Point> points) {
@@ -83,71 +82,99 @@ class NeighbourRule final : public NeighbourSearch {
       if (node.is_leaf()) packs += (node.points.size() + kLanes - 1) / kLanes;
     }
     packs_.clear();
-    groups_.clear();
+    group_bounds_.clear();
     if (places_.size() < packs * settings_.k) {
       places_ = std::vector<Place>();  // Lest the old and the new exist at once.
       places_.resize(packs * settings_.k * 17 / 16);
     }
     lane_of_.resize(points.size());
-    leaves_.assign(nodes_.size(), {kInfinity, 0, 0});
+    if (leaves_.size() < nodes_.size()) leaves_.resize(nodes_.size());
     for (std::size_t i = 0; i < nodes_.size(); ++i) {
-      if (!nodes_[i].is_leaf()) continue;
+      leaves_[i].bound = kInfinity;
       const Range range = nodes_[i].points;
-      leaves_[i].first_group = groups_.size();
-      for (std::size_t first = range.begin; first < range.end; first += kGroupPoints) {
-        add_group(points.subspan(first, std::min<std::size_t>(kGroupPoints, range.end - first)),
-                  first);
-      }
-      leaves_[i].end_group = groups_.size();
+      if (!nodes_[i].is_leaf()) continue;
+      start_leaf(leaves_[i], points.subspan(range.begin, range.size()), range.begin);
     }
+    group_bounds_.resize(group_bounds_.size() + kLanes);  // They are read a vector at a time.
   }
 
-  void add_group(std::span<const Point> points, std::size_t first_point) {
-    const auto first_pack = static_cast<std::uint32_t>(packs_.size());
+  void start_leaf(Leaf& leaf, std::span<const Point> points, std::size_t first_point) {
+    leaf.boxes.assign(points);
+    leaf.first_group = group_bounds_.size();
+    group_bounds_.resize(leaf.first_group + leaf.boxes.size(), kInfinity);
+    leaf.first_pack = packs_.size();
     for (std::size_t i = 0; i < points.size(); ++i) {
-      lane_of_[first_point + i] = first_pack * kLanes + i;
+      lane_of_[first_point + i] = leaf.first_pack * kLanes + i;
     }
     for (std::size_t i = 0; i < points.size(); i += kLanes) {
       const auto places = std::span(places_).subspan(packs_.size() * settings_.k, settings_.k);
       packs_.emplace_back().start(points.subspan(i), places, settings_.exclude_self);
     }
-    groups_.push_back(
-        {box_of(points), kInfinity, first_pack, static_cast<std::uint32_t>(packs_.size())});
+    leaf.end_pack = packs_.size();
   }
 
-  bool wants(const Group& group, const Node& source) const {
-    if (squared_gap(group.box, source.box) > group.bound) return false;
-    for (std::uint32_t i = group.first_pack; i < group.end_pack; ++i) {
+  static Range packs_of(const Leaf& leaf, std::size_t group) {
+    constexpr std::size_t kPacks = kGroupPoints / kLanes;
+    const std::size_t first = leaf.first_pack + group * kPacks;
+    return {first, std::min<std::size_t>(first + kPacks, leaf.end_pack)};
+  }
+
+  GroupSet groups_near(const Leaf& leaf, const Node& source) const {
+    return leaf.boxes.select(source.box, [&](std::size_t first, Reals gaps) {
+      Reals bounds;
+      std::memcpy(&bounds, &group_bounds_[leaf.first_group + first], sizeof bounds);
+      return at_most(gaps, bounds);
+    });
+  }
+
+  bool wants(const Leaf& leaf, std::size_t group, const Node& source) const {
+    const Range packs = packs_of(leaf, group);
+    for (std::size_t i = packs.begin; i < packs.end; ++i) {
       if (packs_[i].wants(source.box, source.min_id)) return true;
     }
     return false;
   }
 
-  /// Takes the leaf's groups nearest first, since each one spares insertions from the next.
-  void search_leaf(Group& group, const Node& leaf, std::span<const Point> points,
-                   std::span<const Box> boxes) {
-    std::array<double, kMaxGroups> gaps;
-    std::array<std::uint8_t, kMaxGroups> near;
-    std::size_t count = 0;
-    for (std::size_t i = 0; i < boxes.size(); ++i) {
-      gaps[count] = squared_gap(group.box, boxes[i]);
-      near[count] = i;
-      count += gaps[count] <= group.bound;
-    }
-    while (count > 0) {
-      std::size_t nearest = 0;
-      for (std::size_t i = 1; i < count; ++i) nearest = gaps[i] < gaps[nearest] ? i : nearest;
-      for (std::uint32_t i = group.first_pack; i < group.end_pack; ++i) {
-        if (!packs_[i].wants(boxes[near[nearest]], leaf.min_id)) continue;
-        packs_[i].offer(group_of(points, near[nearest]));
+  /// Takes the source's groups nearest first, since each one spares insertions from the next.
+  void search_leaf(const Leaf& leaf, std::size_t group, const Node& source,
+                   std::span<const Point> points, const GroupBoxes& boxes) {
+    double& bound = group_bounds_[leaf.first_group + group];
+    const Range packs = packs_of(leaf, group);
+    double gaps[kMaxGroups];
+    const auto within_bound = [&] {
+      return boxes.select(leaf.boxes[group], [&](std::size_t first, Reals some) {
+        std::memcpy(gaps + first, &some, sizeof some);
+        return at_most(some, broadcast(bound));
+      });
+    };
+    for (GroupSet near = within_bound(); near != 0;) {
+      const int nearest = least_among(near, gaps);
+      near ^= GroupSet{1} << nearest;
+      const Box box = boxes[nearest];
+      for (std::size_t i = packs.begin; i < packs.end; ++i) {
+        if (packs_[i].wants(box, source.min_id)) packs_[i].offer(group_of(points, nearest));
       }
-      gaps[nearest] = gaps[--count];
-      near[nearest] = near[count];
+      if (bound == kInfinity && (bound = bound_of(packs)) < kInfinity) near &= within_bound();
     }
-    group.bound = 0;
-    for (std::uint32_t i = group.first_pack; i < group.end_pack; ++i) {
-      group.bound = std::max(group.bound, packs_[i].bound());
+    bound = bound_of(packs);
+  }
+
+  /// Near enough: the last bits of a gap give way to its index, so that nothing branches on it.
+  static int least_among(GroupSet groups, const double* gaps) {
+    std::uint64_t least = ~std::uint64_t{0};
+    for (; groups != 0; groups &= groups - 1) {
+      const unsigned group = std::countr_zero(groups);
+      least = std::min(least,
+                       std::bit_cast<std::uint64_t>(gaps[group]) / kMaxGroups * kMaxGroups + group);
     }
+    return least % kMaxGroups;
+  }
+
+  double bound_of(Range packs) const {
+    double bound = 0;
+    for (std::size_t i = packs.begin; i < packs.end; ++i)
+      bound = std::max(bound, packs_[i].bound());
+    return bound;
   }
 
   SearchSettings settings_;
@@ -155,7 +182,7 @@ class NeighbourRule final : public NeighbourSearch {
   LeafGroups leaf_groups_;
   std::span<const Node> nodes_;
   std::vector<Leaf> leaves_;  // Indexed like `nodes_`.
-  std::vector<Group> groups_;
+  std::vector<double> group_bounds_;
   std::vector<Pack> packs_;
   std::vector<Place> places_;
   std::vector<std::uint32_t> lane_of_;  // For each point, counted through all packs.

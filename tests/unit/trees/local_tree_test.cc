@@ -6,7 +6,6 @@
 
 #include "shapes.h"
 #include "trees/buckets.h"
-#include "trees/knn/leaf_groups.h"
 
 namespace epocharray::trees {
 namespace {

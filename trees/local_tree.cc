@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstring>
 #include <numeric>
+#include <optional>
 
 #include "base/check.h"
 #include "trees/leaf_order.h"
@@ -14,6 +15,7 @@ namespace {
 constexpr int kAxisBits = 10;
 constexpr std::uint32_t kCellsPerAxis = 1u << kAxisBits;
 constexpr std::size_t kPrefetchAhead = 16;
+constexpr std::uint64_t kCentreSamples = 4;
 
 /// Each number with two zero bits put between any two of its own.
 constexpr auto kSpread = [] {
@@ -109,10 +111,17 @@ class LocalTree::Builder {
     nodes_.clear();
     summaries_.clear();
     add_nodes(1);
-    if (!points_.empty()) make_subtree(0, {0, points_.size()});
+    if (points_.empty()) return;
+    behind_ = points_.front().position;
+    make_subtree(0, {0, points_.size()}, std::nullopt);
   }
 
  private:
+  struct Half {
+    Range range;
+    Position centre{};  // Roughly.
+  };
+
   /// Returns the index of the first.
   std::uint64_t add_nodes(std::size_t count) {
     nodes_.resize(nodes_.size() + count);
@@ -121,7 +130,8 @@ class LocalTree::Builder {
   }
   std::byte* summary(std::uint64_t index) { return &summaries_[index * summary_bytes_]; }
 
-  void make_subtree(std::uint64_t index, Range range) {
+  /// `range` is of `order_`. `ahead` is about where the leaves go on after these, if they do.
+  void make_subtree(std::uint64_t index, Range range, const std::optional<Position>& ahead) {
     if (range.size() <= shape_.leaf_points) return make_leaf(index, range);
     const auto entries = order_.subspan(range.begin, range.size());
     if (key_of(entries.front()) == key_of(entries.back())) assign_keys(entries);
@@ -129,16 +139,40 @@ class LocalTree::Builder {
         range.begin +
         std::clamp<std::size_t>(cut(entries), min_leaf_points_, entries.size() - min_leaf_points_);
     const std::uint64_t first = add_nodes(2), second = first + 1;
-    make_subtree(first, {range.begin, middle});
-    make_subtree(second, {middle, range.end});
+    const auto [earlier, later] =
+        in_turn(half({range.begin, middle}), half({middle, range.end}), ahead);
+    make_subtree(first, earlier.range, later.centre);
+    make_subtree(second, later.range, ahead);
     nodes_[index] = join_nodes(nodes_[first], nodes_[second], first);
     if (shape_.summarizer == nullptr) return;
     shape_.summarizer->of_parent(nodes_[index], {nodes_[first], summary(first)},
                                  {nodes_[second], summary(second)}, summary(index));
   }
 
+  Half half(Range range) const {
+    Half half{range};
+    for (std::uint64_t i = 0; i < kCentreSamples; ++i) {
+      const std::uint64_t place = range.begin + range.size() * (2 * i + 1) / (2 * kCentreSamples);
+      const Position& position = points_[index_of(order_[place])].position;
+      for (int axis = 0; axis < 3; ++axis) half.centre[axis] += position[axis] / kCentreSamples;
+    }
+    return half;
+  }
+
+  /// The order with the shorter jumps. The keys' own order leaps across the box at every level, and
+  /// a block that holds such a leap is wanted by the neighbours of both its ends.
+  std::pair<Half, Half> in_turn(const Half& a, const Half& b,
+                                const std::optional<Position>& ahead) const {
+    const auto jumps = [&](const Half& earlier, const Half& later) {
+      return std::sqrt(squared_distance(behind_, earlier.centre)) +
+             (ahead ? std::sqrt(squared_distance(later.centre, *ahead)) : 0);
+    };
+    return jumps(b, a) < jumps(a, b) ? std::pair(b, a) : std::pair(a, b);
+  }
+
   void make_leaf(std::uint64_t index, Range range) {
-    Node node{.points = range};
+    Node node{.points = {placed_, placed_ + range.size()}};
+    placed_ = node.points.end;
     for (std::uint64_t place = range.begin; place < range.end; ++place) {
       __builtin_prefetch(
           &points_[index_of(order_[std::min(place + kPrefetchAhead, order_.size() - 1)])]);
@@ -150,6 +184,7 @@ class LocalTree::Builder {
     const auto ordered = std::span(ordered_).first(range.size());
     order_leaf(std::span(gathered_).first(range.size()), node.box, ordered);
     nodes_[index] = node;
+    behind_ = node.box.centre();
     if (shape_.summarizer) shape_.summarizer->of_leaf(node, ordered, summary(index));
     sink_(ordered);
   }
@@ -193,6 +228,8 @@ class LocalTree::Builder {
   const std::size_t summary_bytes_;
   std::vector<Point> gathered_;
   std::vector<Point> ordered_;
+  std::uint64_t placed_ = 0;  // The points of the leaves so far.
+  Position behind_{};         // The centre of the latest leaf.
 };
 
 void LocalTree::build(std::span<const Point> points, std::span<std::uint64_t> workspace,

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
 #include "shapes.h"
@@ -80,6 +81,21 @@ TEST(LocalTree, ABoxThatIsNoCubeLeavesNoSlivers) {
   for (Point& point : points) point.position[1] *= 0.51;
   const MemoryTree tree(points, {.leaf_points = 256});
   for (const Node& node : tree.nodes()) ASSERT_LT(aspect_of(node.box), 2.5);
+}
+
+TEST(LocalTree, NearlyEveryLeafTouchesTheOneBefore) {
+  std::vector<Point> points(100'000);
+  Generator(Distribution::uniform, points.size(), 1).fill(0, points);
+  const MemoryTree tree(points, {.leaf_points = 256});
+  std::map<std::uint64_t, Box> leaves;
+  for (const Node& node : tree.nodes()) {
+    if (node.is_leaf()) leaves[node.points.begin] = node.box;
+  }
+  std::size_t leaps = 0;
+  for (Box last = leaves[0]; const auto& [first_point, box] : leaves) {
+    leaps += squared_gap(std::exchange(last, box), box) > box.squared_diagonal() / 16;
+  }
+  EXPECT_LT(leaps, leaves.size() / 25);
 }
 
 TEST_P(ShapeTest, APlaneLiesBetweenTheHalvesOfALeaf) {

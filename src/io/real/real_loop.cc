@@ -21,6 +21,8 @@ namespace intrusive = boost::intrusive;
 
 /// About one read of a fast disk, with the network before and after it.
 constexpr Duration kSpinLimit = std::chrono::microseconds(250);
+/// Spinning shortens waits, and so is of no use to a program that computes while its reads go on.
+constexpr Duration kSpinAfterWait = std::chrono::milliseconds(1);
 
 struct Timer final : Pending,
                      intrusive::set_base_hook<intrusive::link_mode<intrusive::auto_unlink>> {
@@ -117,17 +119,22 @@ void RealLoop::run() {
   asio::io_context& context = state_->context;
   while (context.run_one() > 0) {
     Time last_event = now();
-    spare_cores_.update(last_event);
-    while (spare_cores_.exist() && now() < last_event + kSpinLimit) {
-      if (context.poll_one() == 0) continue;
-      last_event = now();
-      spare_cores_.update(last_event);
+    while (now() < last_event + kSpinLimit && is_worth_spinning(last_event)) {
+      if (context.poll_one() > 0) last_event = now();
     }
   }
 }
 
-void RealLoop::spin_until(const std::atomic<bool>& has_ended) const {
-  if (has_ended || !spare_cores_.exist()) return;
+bool RealLoop::is_worth_spinning(Time now) {
+  if (now > last_wait_.load(std::memory_order_relaxed) + kSpinAfterWait) return false;
+  spare_cores_.update(now);
+  return spare_cores_.exist();
+}
+
+void RealLoop::spin_until(const std::atomic<bool>& has_ended) {
+  if (has_ended) return;
+  last_wait_.store(now(), std::memory_order_relaxed);
+  if (!spare_cores_.exist()) return;
   for (const Time limit = now() + kSpinLimit; !has_ended && now() < limit;) relax_cpu();
 }
 

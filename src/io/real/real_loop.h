@@ -58,7 +58,7 @@ class RealLoop final : public Loop {
   }
 
   /// For any thread. Returns once `has_ended`, or sooner if it would be better to sleep.
-  void spin_until(const std::atomic<bool>& has_ended) const;
+  void spin_until(const std::atomic<bool>& has_ended);
 
   /// For the real seams. Their handlers run without the lock, and call `enter`.
   boost::asio::io_context& context();
@@ -66,10 +66,13 @@ class RealLoop final : public Loop {
  private:
   struct State;
   void run();
+  bool is_worth_spinning(Time now);
   void finish_turn();
 
   LoopLock lock_;
   SpareCores spare_cores_;
+  /// When a thread of the program last began to wait for the loop.
+  std::atomic<Time> last_wait_{};
   boost::intrusive::list<EndOfTurn, boost::intrusive::constant_time_size<false>> end_of_turn_;
   std::unique_ptr<State> state_;
 };

@@ -11,6 +11,8 @@ namespace {
 
 /// How many lingering drafts go out each time that the cache is found full.
 constexpr size_t kReliefFrames = 8;
+/// Finished blocks go out so many at a time, and so share system calls, wake-ups and disk requests.
+constexpr size_t kBurstBlocks = 8;
 constexpr size_t kMaxParallelDiscards = 32;
 /// The flush that a permit waits for may be put off by another thread's checkout.
 constexpr Duration kRetryPause = std::chrono::milliseconds(10);
@@ -148,12 +150,18 @@ void Writer::enqueue(Draft& draft) {
                            (extent->flushed & mask_of(draft.block)) == 0 &&
                            (is_rewritten(*extent) || !may_move(id, *extent));
   draft.unlink();
-  (is_finished ? finished_ : lingering_).push_back(draft);
+  (is_finished ? gathering_ : lingering_).push_back(draft);
+  // The next extent's blocks will probably go to other holders.
+  if (gathering_.size() >= std::min(kBurstBlocks, buffers_.count() / 2) ||
+      position_in_extent(draft.block) == kExtentBlocks - 1) {
+    finished_.splice(finished_.end(), gathering_);
+  }
   if (next_to_flush() != nullptr) work_.notify_all();
 }
 
 bool Writer::relieve() {
   frames_wanted_ = kReliefFrames;
+  finished_.splice(finished_.end(), gathering_);
   work_.notify_all();
   return !finished_.empty() || !lingering_.empty() || flushes_ > 0;
 }
@@ -162,7 +170,8 @@ Writer::Draft* Writer::next_to_flush() {
   if (!finished_.empty()) return &finished_.front();
   const bool pressed = draining_ || frames_wanted_ > 0 || dirty_frames_ > cache_.frames() / 2 ||
                        unsent_heap_bytes_ > max_unsent_heap_bytes_ / 2;
-  return pressed && !lingering_.empty() ? &lingering_.front() : nullptr;
+  Queue& next = gathering_.empty() ? lingering_ : gathering_;
+  return pressed && !next.empty() ? &next.front() : nullptr;
 }
 
 Task<> Writer::flush_for_ever() {

@@ -122,7 +122,8 @@ class Writer {
   ExtentTable<Extent> extents_;
   absl::node_hash_map<BlockId, Draft> drafts_;
   absl::flat_hash_map<BlockId, bool> watches_;
-  Queue finished_;   // Drafts that nothing more is expected for: flushed at once.
+  Queue gathering_;  // A few drafts that nothing more is expected for,
+  Queue finished_;   // and bursts of those, which are flushed at once.
   Queue lingering_;  // The others, oldest first: flushed when their frames are needed.
   size_t dirty_frames_ = 0;
   size_t unsent_heap_bytes_ = 0;  // What the drafts' lists of unsent bytes take.

@@ -11,6 +11,7 @@ namespace {
 
 /// Enough to cover a round trip of 2 ms at 2 GB/s.
 constexpr size_t kMaxLoadsForPrefetch = 64;
+constexpr size_t kBurstWishes = 16;
 /// Hits are not announced to the loop, so a prefetcher that is too far ahead has to look again.
 constexpr Duration kPrefetchPause = std::chrono::milliseconds(2);
 
@@ -48,6 +49,7 @@ Task<Pinned> View::pin(BlockId block) {
     const std::shared_ptr<Load> load =
         running != loads_.end() ? running->second : start_load(block, true, {});
     load->is_demanded = true;
+    wished_.notify_all();
     while (!load->is_done) co_await load->finished.wait();
     if (load->error) std::rethrow_exception(load->error);
   }
@@ -119,6 +121,7 @@ Task<> View::load(BlockId block, std::shared_ptr<Load> load, Buffer frame) {
   load->is_done = true;
   load->finished.notify_all();
   load_ended_.notify_all();
+  if (!wishes_.empty()) wished_.notify_all();
 }
 
 /// Everything but the bytes that are still unsent. Those are in the block's entry.
@@ -165,7 +168,9 @@ bool View::prefetch(BlockId block) {
   if (wishes_.size() >= cache_.frames()) return false;
   if (cache_.keep(block) || is_visible(block) || loads_.contains(block)) return true;
   wishes_.push_back(block);
-  wished_.notify_all();
+  // Otherwise the next load to end will start it, together with the wishes that follow. Requests
+  // that go out together share system calls, packets and wake-ups, which cost more than the bytes.
+  if (loads_.empty() || wishes_.size() >= kBurstWishes) wished_.notify_all();
   return true;
 }
 
@@ -184,7 +189,7 @@ Task<> View::prefetch_for_ever() {
     } else if (const BlockId block = wishes_.front(); is_visible(block) || loads_.contains(block)) {
       wishes_.pop_front();
     } else if (loads_.size() >= max_loads) {
-      co_await load_ended_.wait();
+      while (loads_.size() > max_loads * 3 / 4) co_await load_ended_.wait();
     } else if (Buffer frame = prefetches_fill_cache() ? Buffer() : cache_.try_allocate()) {
       wishes_.pop_front();
       context_.counters.add(Counter::prefetches);

@@ -105,7 +105,12 @@ class UringEngine final : public DiskEngine, public std::enable_shared_from_this
 std::shared_ptr<DiskEngine> make_uring_engine(boost::asio::io_context& context,
                                               DiskEngine::Finished finished, size_t depth) {
   io_uring ring{};
-  if (io_uring_queue_init(depth, &ring, 0) != 0) return nullptr;
+  // The loop's thread is never long without a system call, so a completion need not interrupt it.
+  // That flag came with Linux 5.19.
+  if (io_uring_queue_init(depth, &ring, IORING_SETUP_COOP_TASKRUN) != 0 &&
+      io_uring_queue_init(depth, &ring, 0) != 0) {
+    return nullptr;
+  }
   // Before Linux 5.12, which brought this feature, its helpers were not threads of the process.
   if ((ring.features & IORING_FEAT_NATIVE_WORKERS) == 0) {
     io_uring_queue_exit(&ring);

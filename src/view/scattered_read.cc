@@ -55,11 +55,14 @@ Task<> read_scattered(Loop& loop, View& view, std::vector<WantedBytes> wanted, u
     return std::pair(raw(piece.block) - raw(start), piece.bytes.begin);
   });
   TaskGroup reads(loop);
+  const size_t burst = std::max<size_t>(1, window / 2);
+  size_t started = 0;
   for (std::span<const WantedBytes> rest = wanted; !rest.empty();) {
     const Stretch stretch = first_stretch(rest);
     rest = rest.subspan(stretch.pieces.size());
     reads.spawn(read_stretch(view, stretch, block_bytes));
-    co_await reads.wait(window);
+    // Requests go out in bursts, so that those to one holder share a packet, and its disk's work.
+    if (++started % burst == 0) co_await reads.wait(window - std::min(window, burst));
   }
   co_await reads.wait();
 }

@@ -194,6 +194,30 @@ Runs in_one_level(Job& job, const std::string& name, const Chunks& input, const 
 
 }  // namespace
 
+Runs refine(Job& job, const std::string& name, const Runs& coarse, const Layout& layout,
+            const Router& route) {
+  const std::uint64_t lanes = layout.lanes / layout.machines, groups = coarse.sizes().size();
+  const std::uint64_t run_records = even_run_records(
+      layout.points * 21 / 20, layout.threads(), layout.thread_bytes / 72, job.block_bytes() / 64);
+  const std::uint64_t slices =
+      lanes * Layout::ceil_div(std::ranges::max(coarse.sizes()), run_records * lanes);
+  Runs runs(job, name, coarse.records().info(),
+            {groups * slices, run_records, layout.coarse_buckets, layout.buckets});
+  const RunBuffer buffer(job, run_records, coarse.records().info().record_bytes);
+  const auto body = [&](Phase& phase, std::uint64_t run) {
+    const std::uint64_t size = coarse.sizes()[run / slices], i = run % slices;
+    const Range part{size * i / slices, size * (i + 1) / slices};
+    runs.expect(run, part.size());
+    coarse.read_part(run / slices, part, buffer.records(part.size()));
+    buffer.write(phase, runs, run, part.size(), route);
+  };
+  runs.take_in(run_pass(
+      job,
+      {.name = "refine " + name, .schedule = Schedule::even(groups * slices, 1, 1), .body = body}));
+  coarse.drop();
+  return runs;
+}
+
 Runs distribute(Job& job, const std::string& name, const RawArray& input, const Layout& layout,
                 std::uint64_t buckets, const Router& route) {
   const std::uint64_t run_blocks =

@@ -16,4 +16,8 @@ using Router =
 Runs distribute(Job& job, const std::string& name, const RawArray& input, const Layout& layout,
                 std::uint64_t buckets, const Router& route);
 
+/// Collective. Consumes runs that have a piece for each `layout.coarse_buckets` buckets.
+Runs refine(Job& job, const std::string& name, const Runs& coarse, const Layout& layout,
+            const Router& route);
+
 }  // namespace epocharray::trees

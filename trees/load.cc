@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "trees/distribute.h"
 #include "trees/mix.h"
 #include "trees/sort_plan.h"
 
@@ -38,6 +39,12 @@ class Load {
   LoadedPoints run() const {
     Buckets buckets = choose_buckets();
     Runs runs = write_runs(buckets);
+    if (layout.coarse_buckets > 1) {
+      const auto route = [&](std::span<const std::byte> records, std::span<std::uint32_t> to) {
+        buckets.route({reinterpret_cast<const Point*>(records.data()), to.size()}, to);
+      };
+      runs = refine(job, name + ".fine", runs, layout, route);
+    }
     buckets.set_sizes(runs.sizes());
     if (buckets.most_points() > layout.max_bucket_points) {
       runs.drop();
@@ -99,6 +106,7 @@ class Load {
       source(rows.begin + done, some);
       if (report_unusable(phase, rows.begin + done, some)) return false;
       buckets.route(some, routes.subspan(done, some.size()));
+      for (std::uint32_t& to : routes.subspan(done, some.size())) to /= layout.coarse_buckets;
     }
     return true;
   }
@@ -110,8 +118,10 @@ class Load {
                                : std::clamp<int>(rounds / kRunsPerThreadAndPhase, 1, kMaxPhases);
     const std::uint64_t run_points = plan.run_points(phases);
     const std::uint64_t count = Layout::ceil_div(layout.points, run_points);
+    const std::uint64_t width = Layout::ceil_div(layout.buckets, layout.coarse_buckets);
     Runs runs(job, name + ".runs", {.record_bytes = sizeof(Point), .type = Point::kRecordType},
-              {count, run_points, layout.buckets, layout.buckets, plan.order()});
+              {count, run_points, width, width,
+               layout.coarse_buckets > 1 ? std::vector<std::uint32_t>() : plan.order()});
 
     const ThreadScratch scratch(job, run_points * (sizeof(Point) + Runs::kWorkspaceBytes));
     const auto body = [&](Phase& phase, std::uint64_t run) {

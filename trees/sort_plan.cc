@@ -33,7 +33,7 @@ SortPlan::SortPlan(const Layout& layout, std::uint64_t block_points)
   most_run_points_ =
       std::min<std::uint64_t>(thread_bytes_ / (sizeof(Point) + Runs::kWorkspaceBytes),
                               kAmplePieceBlocks * block_points * layout.buckets);
-  if (layout.buckets % layout.lanes != 0) return;
+  if (layout.buckets % layout.lanes != 0 || layout.coarse_buckets > 1) return;
 
   const double wanted = kFairPieceBlocks * block_points * layout.buckets / most_run_points_;
   const double bucket_points = kGroupHeadroom * (layout.points + 1) / layout.buckets;

@@ -2,22 +2,13 @@
 // the input: from an array to runs. Points go through load.h.
 #pragma once
 
-#include "trees/layout.h"
-#include "trees/runs.h"
+#include "trees/run_buffer.h"
 
 namespace epocharray::trees {
-
-/// Tells the bucket of each record. Called from many threads.
-using Router =
-    std::function<void(std::span<const std::byte> records, std::span<std::uint32_t> buckets)>;
 
 /// Collective. Consumes `input`. That takes one pass; or two, if there are so many buckets that a
 /// run's pieces would be much smaller than the blocks in which they are fetched.
 Runs distribute(Job& job, const std::string& name, const RawArray& input, const Layout& layout,
                 std::uint64_t buckets, const Router& route);
-
-/// Collective. Consumes runs that have a piece for each `layout.coarse_buckets` buckets.
-Runs refine(Job& job, const std::string& name, const Runs& coarse, const Layout& layout,
-            const Router& route);
 
 }  // namespace epocharray::trees

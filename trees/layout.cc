@@ -65,8 +65,6 @@ Layout plan_layout(Job& job, const std::string& name, std::uint64_t points) {
   layout.thread_bytes = std::min<std::uint64_t>(cluster.integer("thread_bytes"), kMaxThreadBytes);
   layout.max_bucket_points = layout.thread_bytes / kSortBytesPerPoint;
   layout.buckets = count_buckets(layout, threads);
-  if (std::getenv("EPOCHARRAY_TWO_LEVELS"))
-    layout.coarse_buckets = Layout::ceil_div(layout.buckets, layout.machines);
   layout.item_points = std::bit_floor(std::max(
       std::min(points / (threads * kItemsPerThread), points / layout.buckets), kMinItemPoints));
   layout.sample_stride = choose_sample_stride(layout);

@@ -16,8 +16,6 @@ struct Layout {
   std::uint64_t thread_bytes = 0;
   /// A bucket is a box of space whose points one thread sorts in memory.
   std::uint64_t buckets = 1;
-  /// If above 1, the load groups points by this many buckets, and a second pass refines that.
-  std::uint64_t coarse_buckets = 1;
   std::uint64_t max_bucket_points = 0;
   /// The unit of loading and of sweeps. A power of two, so that items are whole blocks or extents.
   std::uint64_t item_points = 1;

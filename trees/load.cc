@@ -1,11 +1,7 @@
 #include "trees/load.h"
 
-#include <fmt/format.h>
-
-#include "base/check.h"
-#include "trees/distribute.h"
+#include "trees/districts.h"
 #include "trees/mix.h"
-#include "trees/sort_plan.h"
 
 namespace epocharray::trees {
 namespace {
@@ -35,23 +31,11 @@ class Load {
   const PointOrigin& origin;
   /// If set, it is called for the rows of each run, which will not be read again.
   std::function<void(Range rows)> consume = nullptr;
+  const SortPlan plan{layout, job.block_bytes() / sizeof(Point)};
 
   LoadedPoints run() const {
-    Buckets buckets = choose_buckets();
-    Runs runs = write_runs(buckets);
-    if (layout.coarse_buckets > 1) {
-      const auto route = [&](std::span<const std::byte> records, std::span<std::uint32_t> to) {
-        buckets.route({reinterpret_cast<const Point*>(records.data()), to.size()}, to);
-      };
-      runs = refine(job, name + ".fine", runs, layout, route);
-    }
-    buckets.set_sizes(runs.sizes());
-    if (buckets.most_points() > layout.max_bucket_points) {
-      runs.drop();
-      throw UsageError(fmt::format("{} points of '{}' can't be told apart: are their ids unique?",
-                                   buckets.most_points(), name));
-    }
-    return {name, layout, std::move(buckets), std::move(runs)};
+    const Buckets buckets = choose_buckets();
+    return {name, layout, plan, buckets, write_runs(buckets)};
   }
 
  private:
@@ -99,46 +83,52 @@ class Load {
   }
 
   /// False if a point is not usable.
-  bool read_and_route(Phase& phase, Range rows, const Buckets& buckets, std::span<Point> points,
-                      std::span<std::uint32_t> routes) const {
+  bool fill(Phase& phase, Range rows, const Buckets& buckets, const RunBuffer& buffer) const {
+    auto* const points = reinterpret_cast<Point*>(buffer.records(rows.size()).data());
+    const std::span<std::uint32_t> routes = buffer.buckets(rows.size());
     for (std::uint64_t done = 0; done < rows.size(); done += kPointsPerCall) {
-      const auto some = points.subspan(done, std::min(kPointsPerCall, rows.size() - done));
+      const std::span some(points + done, std::min(kPointsPerCall, rows.size() - done));
       source(rows.begin + done, some);
       if (report_unusable(phase, rows.begin + done, some)) return false;
       buckets.route(some, routes.subspan(done, some.size()));
-      for (std::uint32_t& to : routes.subspan(done, some.size())) to /= layout.coarse_buckets;
+    }
+    if (plan.districts) {
+      for (std::uint32_t& route : routes) route = plan.districts->group_of(route);
     }
     return true;
   }
 
-  Runs write_runs(const Buckets& buckets) const {
-    const SortPlan plan(layout, job.block_bytes() / sizeof(Point));
-    const std::uint64_t rounds = layout.points / layout.threads() / plan.most_run_points();
-    const int phases = consume ? kConsumingPhases
-                               : std::clamp<int>(rounds / kRunsPerThreadAndPhase, 1, kMaxPhases);
-    const std::uint64_t run_points = plan.run_points(phases);
-    const std::uint64_t count = Layout::ceil_div(layout.points, run_points);
-    const std::uint64_t width = Layout::ceil_div(layout.buckets, layout.coarse_buckets);
-    Runs runs(job, name + ".runs", {.record_bytes = sizeof(Point), .type = Point::kRecordType},
-              {count, run_points, width, width,
-               layout.coarse_buckets > 1 ? std::vector<std::uint32_t>() : plan.order()});
+  int count_phases() const {
+    if (consume) return kConsumingPhases;
+    const std::uint64_t rounds = layout.points / layout.threads() / plan.most_run_points;
+    return std::clamp<std::uint64_t>(rounds / kRunsPerThreadAndPhase, 1, kMaxPhases);
+  }
 
-    const ThreadScratch scratch(job, run_points * (sizeof(Point) + Runs::kWorkspaceBytes));
+  Runs::Shape shape_of_runs() const {
+    const std::uint64_t points =
+        even_run_records(layout.points, layout.threads() * count_phases(), plan.most_run_points,
+                         job.block_bytes() / sizeof(Point));
+    const std::uint64_t runs = Layout::ceil_div(layout.points, points);
+    if (plan.districts) return shape_by_district(*plan.districts, runs, points);
+    return {runs, points, layout.buckets, layout.buckets, plan.groups.buckets_by_turn()};
+  }
+
+  Runs write_runs(const Buckets& buckets) const {
+    const Runs::Shape shape = shape_of_runs();
+    Runs runs(job, name + ".runs", {.record_bytes = sizeof(Point), .type = Point::kRecordType},
+              shape);
+    const RunBuffer buffer(job, shape.run_records, sizeof(Point));
     const auto body = [&](Phase& phase, std::uint64_t run) {
-      const Range rows{run * run_points, std::min((run + 1) * run_points, layout.points)};
+      const Range rows{run * shape.run_records,
+                       std::min((run + 1) * shape.run_records, layout.points)};
       runs.expect(run, rows.size());
-      const auto points = scratch.get<Point>(rows.size());
-      const auto words = scratch.get<std::uint32_t>(2 * rows.size(), points.size_bytes());
-      const auto routes = words.first(rows.size());
-      if (!read_and_route(phase, rows, buckets, points, routes)) return;
+      if (!fill(phase, rows, buckets, buffer)) return;
       if (consume) consume(rows);
-      const bool fits =
-          runs.write(phase, run, std::as_bytes(points), routes, words.last(rows.size()));
-      EA_CHECK(fits);
+      buffer.write(phase, runs, run, rows.size());
     };
     const PassResults results =
         run_pass(job, {.name = "load " + name,
-                       .schedule = Schedule::even(count, layout.lanes, phases),
+                       .schedule = Schedule::even(shape.runs, layout.lanes, count_phases()),
                        .body = body,
                        .finish = [&](Phase&, int) { origin.check_unchanged(); }});
     throw_if_unusable(results, origin.name, [&] { runs.drop(); });

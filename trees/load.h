@@ -8,14 +8,17 @@
 #include "trees/buckets.h"
 #include "trees/point_set.h"
 #include "trees/runs.h"
+#include "trees/sort_plan.h"
 
 namespace epocharray::trees {
 
-/// Points that are saved, and know their buckets. `build_tree` takes them from there.
+/// Points that are saved in runs: by bucket or, if the plan has two levels, by district.
+/// `build_tree` takes them from there.
 struct LoadedPoints {
   std::string name;  ///< Its arrays' names, and those of the tree made from it, start with this.
   Layout layout;
-  Buckets buckets;
+  SortPlan plan;
+  Buckets buckets;  ///< Without their sizes.
   Runs runs;
 
   void drop() const { runs.drop(); }

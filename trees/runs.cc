@@ -21,6 +21,8 @@ constexpr std::uint64_t kPiecesPerRead = 1 << 15;
 constexpr std::uint64_t kMaxScanBytes = 2 << 20;
 constexpr std::uint64_t kMemoryOverScan = 32;
 constexpr std::uint64_t kMaxIndexRunPieces = 1 << 19;
+/// So that no few workers have to send the index to all.
+constexpr std::uint64_t kLeastIndexRuns = 48;
 constexpr std::uint64_t kExtentBlocks = 32;
 constexpr std::size_t kCopyAhead = 16;
 
@@ -185,9 +187,10 @@ void Runs::index(Job& job, std::uint64_t thread_bytes) {
   const std::uint64_t scan_bytes = most_rows_to_scan() * shape_.run_pieces * sizeof(Piece);
   if (scan_bytes <= std::min(kMaxScanBytes, thread_bytes / kMemoryOverScan)) return;
   constexpr std::uint64_t kPlaceBytes = sizeof(Place) + kWorkspaceBytes;
-  const std::uint64_t rows = std::clamp<std::uint64_t>(
-      std::min(kMaxIndexRunPieces, thread_bytes / kPlaceBytes) / shape_.run_pieces, 2,
-      shape_.runs + 1);
+  const std::uint64_t fitting =
+      std::min(kMaxIndexRunPieces, thread_bytes / kPlaceBytes) / shape_.run_pieces;
+  const std::uint64_t rows =
+      std::max<std::uint64_t>(2, std::min(fitting, shape_.runs / kLeastIndexRuns));
   const Shape shape{Layout::ceil_div(shape_.runs, rows), rows * shape_.run_pieces, runs_of_.size(),
                     runs_of_.size()};
   Runs index(job, records_.name() + ".index", {.record_bytes = sizeof(Place)}, shape);

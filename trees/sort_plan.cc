@@ -1,7 +1,7 @@
 #include "trees/sort_plan.h"
 
+#include "trees/districts.h"
 #include "trees/local_tree.h"
-#include "trees/runs.h"
 
 namespace epocharray::trees {
 namespace {
@@ -14,6 +14,13 @@ constexpr double kGroupHeadroom = 1.1;
 /// The build's phases can't be cut finer than its groups.
 constexpr std::uint64_t kLeastGroupsPerThread = 3;
 
+/// With smaller pieces, reading each block for several of them costs more than a second level.
+constexpr double kLeastPieceBlocks = 0.2;
+/// Among so many workers, each small piece also has a connection of its own, and every reader waits
+/// for the slowest machine.
+constexpr std::uint64_t kCrowdLanes = 256;
+constexpr double kLeastPieceBlocksInCrowd = 0.8;
+
 /// Other passes take half of the cache. A first sort reads nothing twice, so it can have nearly
 /// all: the rest is for the blocks on their way in and out.
 std::uint64_t memory_for_thread(const Layout& layout, std::uint64_t block_points) {
@@ -23,56 +30,40 @@ std::uint64_t memory_for_thread(const Layout& layout, std::uint64_t block_points
   return all - std::min(left, layout.thread_bytes);
 }
 
+Grouping single_buckets(const Layout& layout) {
+  if (layout.buckets % layout.lanes != 0) return {layout.buckets, layout.buckets, 1};
+  return {layout.buckets, layout.lanes, layout.buckets / layout.lanes};
+}
+
+/// `piece_blocks` is for a single bucket.
+Grouping choose_groups(const Layout& layout, std::uint64_t thread_bytes, double piece_blocks) {
+  const double bucket_points = kGroupHeadroom * (layout.points + 1) / layout.buckets;
+  const double fitting =
+      (thread_bytes / bucket_points - 8 * LocalTree::kWorkspaceWords) / sizeof(Point);
+  const auto group_buckets = static_cast<std::uint64_t>(
+      std::max(1.0, std::min(kFairPieceBlocks / piece_blocks + 0.5, fitting)));
+  Grouping groups = single_buckets(layout);
+  groups.turns = std::max(Layout::ceil_div(groups.turns, group_buckets),
+                          std::min(groups.turns, kLeastGroupsPerThread * layout.threads_per_lane));
+  return groups;
+}
+
 }  // namespace
 
 SortPlan::SortPlan(const Layout& layout, std::uint64_t block_points)
-    : layout_(layout),
-      block_points_(block_points),
-      thread_bytes_(memory_for_thread(layout, block_points)),
-      groups_(layout.buckets) {
-  most_run_points_ =
-      std::min<std::uint64_t>(thread_bytes_ / (sizeof(Point) + Runs::kWorkspaceBytes),
-                              kAmplePieceBlocks * block_points * layout.buckets);
-  if (layout.buckets % layout.lanes != 0 || layout.coarse_buckets > 1) return;
+    : thread_bytes(memory_for_thread(layout, block_points)),
+      most_run_points(std::min(thread_bytes / (sizeof(Point) + Runs::kWorkspaceBytes),
+                               kAmplePieceBlocks * block_points * layout.buckets)) {
+  const double run_points = std::min(most_run_points, layout.points / layout.threads() + 1);
+  const double run_blocks = run_points / block_points;
+  groups = choose_groups(layout, thread_bytes, run_blocks / layout.buckets);
 
-  const double wanted = kFairPieceBlocks * block_points * layout.buckets / most_run_points_;
-  const double bucket_points = kGroupHeadroom * (layout.points + 1) / layout.buckets;
-  const double fitting =
-      (thread_bytes_ / bucket_points - 8 * LocalTree::kWorkspaceWords) / sizeof(Point);
-  const auto group_buckets =
-      static_cast<std::uint64_t>(std::max(1.0, std::min(wanted + 0.5, fitting)));
-  const std::uint64_t lane_buckets = layout.buckets / layout.lanes;
-  groups_ = layout.lanes *
-            std::max(Layout::ceil_div(lane_buckets, group_buckets),
-                     std::min(lane_buckets, kLeastGroupsPerThread * layout.threads_per_lane));
-}
-
-std::uint64_t SortPlan::run_points(int phases) const {
-  return even_run_records(layout_.points, layout_.threads() * phases, most_run_points_,
-                          block_points_);
-}
-
-Range SortPlan::buckets_of(std::uint64_t group) const {
-  return {Layout::ceil_div(group * layout_.buckets, groups_),
-          Layout::ceil_div((group + 1) * layout_.buckets, groups_)};
-}
-
-std::uint64_t SortPlan::group_of(std::uint64_t bucket) const {
-  return bucket * groups_ / layout_.buckets;
-}
-
-std::vector<std::uint32_t> SortPlan::order() const {
-  const std::uint64_t turns = Layout::ceil_div(groups_, layout_.lanes);
-  std::vector<std::uint32_t> order;
-  for (std::uint64_t turn = 0; turn < turns; ++turn) {
-    for (std::uint64_t group = turn; group < groups_; group += turns) {
-      const Range buckets = buckets_of(group);
-      for (std::uint64_t bucket = buckets.begin; bucket < buckets.end; ++bucket) {
-        order.push_back(bucket);
-      }
-    }
+  const double least = layout.lanes > kCrowdLanes ? kLeastPieceBlocksInCrowd : kLeastPieceBlocks;
+  const Grouping first_level = choose_districts(layout, layout.buckets);
+  if (run_blocks / groups.count() < least && 2 * first_level.count() < groups.count()) {
+    groups = single_buckets(layout);
+    districts = first_level;
   }
-  return order;
 }
 
 }  // namespace epocharray::trees

@@ -1,8 +1,10 @@
 #include "trees/tree.h"
 
+#include <fmt/format.h>
+
 #include "trees/disk_budget.h"
+#include "trees/districts.h"
 #include "trees/local_tree.h"
-#include "trees/sort_plan.h"
 #include "trees/tree_writer.h"
 
 namespace epocharray::trees {
@@ -11,20 +13,16 @@ namespace {
 /// Collects the buckets of a first sort from their runs, a group at a time, and writes them.
 class GroupBuilder {
  public:
-  GroupBuilder(Job& job, const Tree& tree, const Runs& runs)
-      : job_(job),
-        tree_(tree),
-        runs_(runs),
-        plan_(tree.layout, tree.points.records_per_block()),
-        scratch_(job, most_bytes()) {}
+  GroupBuilder(Job& job, const Tree& tree, const Runs& runs, const SortPlan& plan)
+      : job_(job), tree_(tree), runs_(runs), plan_(plan), scratch_(job, most_bytes()) {}
 
   PassResults run() const {
     const Schedule schedule =
-        DiskBudget(job_, tree_.layout, {&runs_.records(), 1}).schedule(plan_.groups());
+        DiskBudget(job_, tree_.layout, {&runs_.records(), 1}).schedule(plan_.groups.count());
     const auto finish = [&](Phase& phase, int index) {
       if (index + 1 == schedule.phases()) return;  // The runs are about to be dropped.
       runs_.discard_read(phase, index, [&](std::uint64_t bucket) {
-        return schedule.phase_of(plan_.group_of(bucket));
+        return schedule.phase_of(plan_.groups.group_of(bucket));
       });
     };
     return run_pass(job_,
@@ -52,10 +50,10 @@ class GroupBuilder {
 
   /// The group's buckets, in as few ranges as fit in memory: nearly always one.
   std::vector<Range> helpings_of(std::uint64_t group) const {
-    const Range all = plan_.buckets_of(group);
+    const Range all = plan_.groups.buckets_of(group);
     std::vector<Range> helpings{{all.begin, all.begin + 1}};
     for (std::uint64_t bucket = all.begin + 1; bucket < all.end; ++bucket) {
-      if (bytes_for({helpings.back().begin, bucket + 1}) > plan_.thread_bytes()) {
+      if (bytes_for({helpings.back().begin, bucket + 1}) > plan_.thread_bytes) {
         helpings.push_back({bucket, bucket});
       }
       ++helpings.back().end;
@@ -65,7 +63,7 @@ class GroupBuilder {
 
   std::uint64_t most_bytes() const {
     std::uint64_t most = 0;
-    for (std::uint64_t group = 0; group < plan_.groups(); ++group) {
+    for (std::uint64_t group = 0; group < plan_.groups.count(); ++group) {
       for (const Range buckets : helpings_of(group)) most = std::max(most, bytes_for(buckets));
     }
     return most;
@@ -80,7 +78,7 @@ class GroupBuilder {
   /// The first helping has been collected.
   void build(Phase& phase, std::uint64_t group) const {
     for (const Range buckets : helpings_of(group)) {
-      if (buckets.begin != plan_.buckets_of(group).begin) collect(buckets);
+      if (buckets.begin != plan_.groups.buckets_of(group).begin) collect(buckets);
       std::span<const Point> points = scratch_.get<Point>(points_of(buckets).size());
       const std::uint64_t workspace_offset = points.size_bytes();
       for (std::uint64_t bucket = buckets.begin; bucket < buckets.end; ++bucket) {
@@ -96,9 +94,25 @@ class GroupBuilder {
   Job& job_;
   const Tree& tree_;
   const Runs& runs_;
-  const SortPlan plan_;
+  const SortPlan& plan_;
   const ThreadScratch scratch_;
 };
+
+/// The second level of a sort that has two: in one phase, if the disks have room.
+Runs refine_points(Job& job, const LoadedPoints& loaded) {
+  const auto route = [&](std::span<const std::byte> records, std::span<std::uint32_t> to) {
+    loaded.buckets.route({reinterpret_cast<const Point*>(records.data()), to.size()}, to);
+  };
+  const auto schedule = [&](std::uint64_t items, std::uint64_t lanes) {
+    Layout layout = loaded.layout;
+    layout.lanes = lanes;
+    const DiskBudget budget(job, layout, {&loaded.runs.records(), 1});
+    return budget.has_room_for_both() ? Schedule::even(items, lanes, 1) : budget.schedule(items);
+  };
+  return refine(job, loaded.layout, loaded.runs,
+                {loaded.name + ".refined", *loaded.plan.districts, route, schedule,
+                 loaded.plan.groups.buckets_by_turn()});
+}
 
 }  // namespace
 
@@ -128,9 +142,16 @@ void Tree::drop() const {
 }
 
 Tree build_tree(Job& job, LoadedPoints loaded, const TreeShape& shape) {
+  if (loaded.plan.districts) loaded.runs = refine_points(job, loaded);
+  loaded.buckets.set_sizes(loaded.runs.sizes());
+  if (loaded.buckets.most_points() > loaded.layout.max_bucket_points) {
+    loaded.drop();
+    throw UsageError(fmt::format("{} points of '{}' can't be told apart: are their ids unique?",
+                                 loaded.buckets.most_points(), loaded.name));
+  }
   loaded.runs.index(job, loaded.layout.thread_bytes);
   Tree tree = new_tree(job, {loaded.name, loaded.layout, shape, std::move(loaded.buckets)}, "");
-  const PassResults results = GroupBuilder(job, tree, loaded.runs).run();
+  const PassResults results = GroupBuilder(job, tree, loaded.runs, loaded.plan).run();
   join_buckets(job, tree, results);
   loaded.drop();
   return tree;

@@ -79,18 +79,21 @@ def test_a_cross_match_with_the_most_neighbours(knn):
 
 
 @pytest.mark.parametrize("order", ["random", "sorted", "dealt"])
-def test_so_many_buckets_that_the_runs_need_an_index_and_the_output_two_levels(knn, folder, order):
+@pytest.mark.parametrize("block_size, detour", [
+    ("64KiB", "refine _knn.queries.refined"), ("4KiB", "index _knn.queries.runs")])
+def test_so_many_buckets_that_the_sort_takes_two_levels_or_an_index(knn, folder, order, block_size, detour):
     points = np.random.default_rng(2).random((400_000, 3))
     if order != "random":  # Then each run has points for a few buckets only.
         points = points[np.argsort(points[:, 0])]
     if order == "dealt":  # A sample of every n-th row would see only a slab.
         points = points.reshape(4, -1, 3).swapaxes(0, 1).reshape(-1, 3)
-    cluster = ("--workers", 2, "--cache", "16MiB", "--threads", 12, "--dir", "store")
+    cluster = ("--workers", 2, "--cache", "16MiB", "--threads", 12, "--block-size", block_size,
+               "--dir", "store")
     assert_exact(knn(points, 2, cluster=cluster), points, 2)
     history = json.loads(next(folder.glob("store/**/status.json")).read_text())["history"]
     phases = {phase["phase"] for phase in history["phases"]}
-    assert "refine _knn.results" in phases
-    assert "index _knn.queries.runs" in phases or order != "random"
+    assert detour in phases or (order != "random" and block_size == "4KiB")
+    assert "refine _knn.results.by_row" in phases or block_size == "4KiB"
 
 
 def test_ties_go_to_the_lower_id(knn):

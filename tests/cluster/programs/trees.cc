@@ -184,11 +184,11 @@ TEST_F(Trees, AGroupThatAFalseSampleOverfillsIsBuiltInHelpings) {
   model_.resize(200'000);
   build([](Point&) {}, {.pick = pick});
   const SortPlan plan(tree_.layout, tree_.points.records_per_block());
-  std::vector<uint64_t> group_points(plan.groups());
+  std::vector<uint64_t> group_points(plan.groups.count());
   for (uint64_t bucket = 0; bucket < tree_.buckets.count(); ++bucket) {
-    group_points[plan.group_of(bucket)] += tree_.buckets.points_of(bucket).size();
+    group_points[plan.groups.group_of(bucket)] += tree_.buckets.points_of(bucket).size();
   }
-  EXPECT_GT(std::ranges::max(group_points) * sizeof(Point), plan.thread_bytes());
+  EXPECT_GT(std::ranges::max(group_points) * sizeof(Point), plan.thread_bytes);
 }
 
 TEST_F(Trees, AStepToNowhereIsRefusedAndChangesNothing) {

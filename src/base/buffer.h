@@ -42,6 +42,10 @@ class Buffer {
     other.size_ = size;
     return other;
   }
+  Buffer after(size_t size) const {
+    EA_CHECK(size <= size_);
+    return {{data_, data() + size}, size_ - size};
+  }
 
  private:
   std::shared_ptr<std::byte> data_;

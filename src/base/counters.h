@@ -21,9 +21,11 @@ namespace epocharray {
   X(write_checkouts) X(claim_round_trips) X(recalls) X(recalls_delayed) X(redelegations)         \
   X(tentative_waits) X(claims_withdrawn) X(overlaps) X(claim_sweeps)                             \
   X(claim_blocks_spilled) X(claim_blocks_read) X(claim_wait_ns)                                  \
+  X(loans) X(loans_recalled) X(claims_on_loan)                                                   \
   /* Writing */                                                                                  \
   X(blocks_flushed) X(bytes_flushed) X(disk_writes) X(merges_with_base) X(pieces_logged)         \
   X(extents_moved) X(extents_released) X(peak_disk_bytes) X(prepared_disk_bytes)                 \
+  X(parts_batched) X(segments_read) X(frames_borrowed) X(frames_recalled) X(writers_paced)        \
   /* The disk, and compression */                                                                \
   X(disk_bytes_read) X(disk_bytes_written) X(blocks_compressed) X(bytes_fetched)                 \
   /* Sync */                                                                                     \

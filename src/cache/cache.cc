@@ -8,7 +8,8 @@ Cache::Cache(Loop& loop, size_t frames, size_t block_bytes)
       pool_(loop, frames, block_bytes),
       index_(frames),
       pins_(frames),
-      replacement_(frames) {
+      replacement_(frames),
+      exhausted_(loop) {
   for (std::atomic<BlockId>& tag : tags_) tag.store(kHidden, std::memory_order_relaxed);
 }
 
@@ -39,6 +40,7 @@ Buffer Cache::try_allocate(bool spare_reused) {
   }
   // An eviction frees nothing yet if a disk or socket operation shares the entry's buffer.
   while (pool_.available() == 0 && evict_one(spare_reused)) continue;
+  if (pool_.available() == 0 && !spare_reused) exhausted_.notify_all();
   return pool_.try_acquire();
 }
 

@@ -89,6 +89,8 @@ class Cache {
 
   /// Notified when a lent frame comes back or becomes an entry, and by `notify`.
   Signal& changed() { return pool_.released(); }
+  /// Notified when an allocation finds every frame pinned, dirty or lent.
+  Signal& exhausted() { return exhausted_; }
   void notify() { changed().notify_all(); }
 
  private:
@@ -117,6 +119,7 @@ class Cache {
   /// The frames of erased entries, which were pinned when last seen.
   std::vector<Buffer> erased_but_pinned_;
   Counters counters_;
+  Signal exhausted_;
 };
 
 inline Cache::Pin Cache::try_pin(BlockId block) {

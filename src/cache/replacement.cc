@@ -93,8 +93,8 @@ void Replacement::review_awaited() {
 bool Replacement::is_in_use(FrameIndex frame) const {
   const Resident& resident = residents_[frame];
   const Past& past = resident.past;
-  return resident.is_linked() ||
-         (past.interval < kHorizon && (now_ - past.last_use) / 2 < past.interval);
+  return resident.is_linked() || (past.interval < kHorizon && past.arrival != Arrival::overwrite &&
+                                  (now_ - past.last_use) / 2 < past.interval);
 }
 
 Replacement::Candidate Replacement::appraise(FrameIndex frame) {

@@ -43,7 +43,7 @@ class Replacement {
   FrameIndex choose_victim(CanEvict can_evict);
 
   bool is_unused_prefetch(FrameIndex frame) const { return mark_of(frame) == Mark::awaited; }
-  /// Whether the block is awaited, or has been reused and is not yet long overdue.
+  /// Whether the block is awaited, or has been read again and is not yet long overdue.
   bool is_in_use(FrameIndex frame) const;
   size_t awaited() const { return awaited_.size(); }
   /// Stops awaiting the blocks that have been used, or that nobody seems to want after all.

@@ -13,6 +13,10 @@ WorkerId arbiter_of(ExtentId extent, const Layout& layout);
 /// An extent is *free*, then *delegated* to its first claimant, who keeps its own books. A second
 /// claimant makes the arbiter recall those books, and the extent is *contested* from then on:
 /// every claim is judged here. If the books come back empty, it is simply free again.
+///
+/// In a contested extent a claimant may get a *loan* of bytes that it expects to claim next, and
+/// that nobody else has or was lent. It draws on them without a message. A loan refuses nobody: a
+/// claim that meets it waits until the borrower has said what it drew.
 class Arbiter {
  public:
   Arbiter(Context& context, Peers& peers, const Layout& layout, const TableSpace& space);
@@ -27,6 +31,11 @@ class Arbiter {
     WorkerId worker{};
     IntervalSet bytes;
     IntervalSet tentative;
+    IntervalSet loan;
+    /// Only while the case is open. Meanwhile it gets no new loan, which the reply would not cover.
+    bool recalling = false;
+
+    void end_loan(const IntervalSet& drawn);
   };
   struct Case {
     Placement proposal;  // The delegate's, if nobody owns the extent.
@@ -43,12 +52,17 @@ class Arbiter {
 
   wire::Grant grant_delegation(Case& extent, const wire::Wish& wish, WorkerId claimant) const;
   Task<> recall(ExtentId id, Case& extent);
+  bool recall_loans(ExtentId id, Case& extent, WorkerId claimant, const IntervalSet& bytes);
+  Task<> recall_loan(ExtentId id, WorkerId borrower);
+  Task<IntervalSet> ask_what_was_claimed(ExtentId id, WorkerId worker);
   static std::optional<wire::Grant> judge(Case& extent, WorkerId claimant, const IntervalSet& bytes,
                                           bool tentative);
+  uint32_t lend(Case& extent, WorkerId claimant, const IntervalSet& wanted);
 
   Context& context_;
   Peers& peers_;
   const Layout& layout_;
+  Scope& scope_;
   const uint32_t extent_bytes_;
   ExtentTable<Case> cases_;
   Signal changed_;

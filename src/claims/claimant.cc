@@ -20,7 +20,7 @@ ExtentId extent_at(const Claim& claim, uint64_t index) {
 std::string Claimant::Book::pack() const {
   Packer packer;
   packer.number(delegated).number(asked).number(locked).number(tentative);
-  return packer.set(bytes).number(proposal.packed()).finish();
+  return packer.set(bytes).number(proposal.packed()).set(loan).set(drawn).finish();
 }
 
 Claimant::Book Claimant::Book::unpack(std::string_view bytes) {
@@ -31,6 +31,8 @@ Claimant::Book Claimant::Book::unpack(std::string_view bytes) {
   }
   book.bytes = packed.set();
   book.proposal = Placement::unpack(packed.number());
+  book.loan = packed.set();
+  book.drawn = packed.set();
   return book;
 }
 
@@ -40,6 +42,7 @@ Claimant::Claimant(Context& context, Peers& peers, const Layout& layout, Placer&
       peers_(peers),
       layout_(layout),
       placer_(placer),
+      strides_(static_cast<uint32_t>(space.block_bytes) * kExtentBlocks),
       books_(space),
       unlocked_(context.loop) {}
 
@@ -55,13 +58,16 @@ bool Claimant::is_delegated(ExtentId extent) const {
 }
 
 Task<std::optional<Refusal>> Claimant::claim(std::span<const Claim> claims) {
+  Strides::Guess guess;
   if (claims.size() > 1 || (!claims.empty() && claims.front().extents > 1)) {
     co_await ask_for_delegations(claims);
+  } else if (!claims.empty() && claims.front().bytes.count() == 1) {
+    guess = strides_.note(claims.front().first, *claims.front().bytes.begin());
   }
   for (const Claim& claim : claims) {
     for (uint64_t index = 0; index < claim.extents; ++index) {
       const bool is_last = &claim == &claims.back() && index + 1 == claim.extents;
-      const auto refusal = co_await lock(extent_at(claim, index), claim.bytes, is_last);
+      const auto refusal = co_await lock(extent_at(claim, index), claim.bytes, is_last, guess);
       if (!refusal) continue;
       co_await conclude(claims, refusal->extent);
       co_return refusal;
@@ -72,17 +78,19 @@ Task<std::optional<Refusal>> Claimant::claim(std::span<const Claim> claims) {
 }
 
 /// Leaves the book locked, whatever the answer.
-Task<std::optional<Refusal>> Claimant::lock(ExtentId extent, const IntervalSet& bytes,
-                                            bool is_last) {
+Task<std::optional<Refusal>> Claimant::lock(ExtentId extent, const IntervalSet& bytes, bool is_last,
+                                            Strides::Guess guess) {
   const OpenBook book = co_await books_.open(extent);
   while (book->locked) co_await unlocked_.wait();
   book->locked = true;
-  if (book->delegated || book->bytes.covers(bytes)) co_return std::nullopt;
+  if (book->delegated || book->bytes.covers(bytes) || book->loan.covers(bytes)) {
+    co_return std::nullopt;
+  }
 
   const wire::Wish wish = wish_for(extent, *book);
-  wire::Request request;
+  const IntervalSet wanted = strides_.bytes_of(guess, *bytes.begin());
+  wire::Request request = request_for(*book, bytes, wanted);
   *request.mutable_claim()->mutable_wish() = wish;
-  *request.mutable_claim()->mutable_bytes() = wire::encode(bytes);
   request.mutable_claim()->set_tentative(!is_last);
   const WorkerId arbiter = arbiter_of(extent, layout_);
   count_round_trip(arbiter);
@@ -90,10 +98,22 @@ Task<std::optional<Refusal>> Claimant::lock(ExtentId extent, const IntervalSet& 
   const wire::Grant& grant = answer.head.grant();
   if (grant.verdict() == wire::Grant::NONE) throw Malformed("grant");
   note(*book, wish, grant);
+  book->loan = wanted.slice({0, grant.lent_below()});
+  book->drawn = {};
   book->tentative = grant.verdict() == wire::Grant::GRANTED && !is_last;
   if (grant.verdict() != wire::Grant::REFUSED) co_return std::nullopt;
   co_return Refusal{
       extent, {grant.overlap_begin(), grant.overlap_end()}, static_cast<WorkerId>(grant.rival())};
+}
+
+wire::Request Claimant::request_for(const Book& book, const IntervalSet& bytes,
+                                    const IntervalSet& wanted) {
+  wire::Request request;
+  wire::Claim& claim = *request.mutable_claim();
+  *claim.mutable_bytes() = wire::encode(bytes);
+  if (!book.loan.empty() || !book.drawn.empty()) *claim.mutable_drawn() = wire::encode(book.drawn);
+  if (!wanted.empty()) *claim.mutable_wanted() = wire::encode(wanted);
+  return request;
 }
 
 /// Enters or withdraws the claim, and unlocks its books.
@@ -104,7 +124,7 @@ Task<> Claimant::conclude(std::span<const Claim> claims, std::optional<ExtentId>
       const ExtentId extent = extent_at(claim, index);
       if (refused_at && extent > *refused_at) break;
       OpenBook book = co_await books_.open(extent);
-      if (!refused_at) book->bytes.add(claim.bytes);
+      if (!refused_at) enter(*book, claim.bytes);
       if (std::exchange(book->tentative, false)) {
         calls.spawn(settle(extent, std::move(book), !refused_at));
         co_await calls.wait(kMaxParallelRequests);
@@ -114,6 +134,13 @@ Task<> Claimant::conclude(std::span<const Claim> claims, std::optional<ExtentId>
     }
   }
   co_await calls.wait();
+}
+
+void Claimant::enter(Book& book, const IntervalSet& bytes) {
+  book.bytes.add(bytes);
+  if (!book.loan.covers(bytes)) return;
+  book.drawn.add(bytes);
+  context_.counters.add(Counter::claims_on_loan);
 }
 
 Task<> Claimant::settle(ExtentId extent, OpenBook book, bool keep) {
@@ -186,12 +213,13 @@ Task<> Claimant::answer_recall(Incoming call) {
   // The lock also covers a recall that has overtaken its own delegation.
   if (book->locked) context_.counters.add(Counter::recalls_delayed);
   while (book->locked) co_await unlocked_.wait();
-  book->delegated = false;
+  const bool was_delegated = std::exchange(book->delegated, false);
+  book->loan = {};
   // If nothing was claimed, the extent goes to the other, together with the choice of its
   // placement.
   if (book->bytes.empty()) placer_.cancel(std::exchange(book->proposal, {}));
   wire::Reply reply;
-  *reply.mutable_recalled() = wire::encode(book->bytes);
+  *reply.mutable_recalled() = wire::encode(was_delegated ? book->bytes : book->drawn);
   call.reply(std::move(reply));
 }
 

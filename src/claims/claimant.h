@@ -4,6 +4,7 @@
 #include <span>
 
 #include "claims/extent_table.h"
+#include "claims/strides.h"
 #include "membership/peers.h"
 #include "ownership/placer.h"
 
@@ -24,18 +25,22 @@ struct Refusal {
 };
 
 /// A claim takes its extents in ascending order, and keeps each locked until it has them all. In a
-/// delegated extent that lock is the tentative claim: a recall waits for it. In a contested one the
-/// arbiter records it. Since every wait is for a higher extent, none can be circular.
+/// delegated extent, or on loan, that lock is the tentative claim: a recall waits for it. Otherwise
+/// the arbiter records it. Since every wait is for a higher extent, none can be circular.
 class Claimant {
   struct Book {
     IntervalSet bytes;
+    IntervalSet loan;
+    IntervalSet drawn;  // Of the last loan. It outlasts a recall, whose reply a claim may overtake.
     Placement proposal;  // The one that was accepted, if nobody owns the extent.
     bool delegated = false;
     bool asked = false;
     bool locked = false;
     bool tentative = false;  // The arbiter waits to hear whether the claim under way succeeds.
 
-    size_t heap_bytes() const { return bytes.heap_bytes(); }
+    size_t heap_bytes() const {
+      return bytes.heap_bytes() + loan.heap_bytes() + drawn.heap_bytes();
+    }
     std::string pack() const;
     static Book unpack(std::string_view bytes);
   };
@@ -63,9 +68,13 @@ class Claimant {
  private:
   Task<> ask_for_delegations(std::span<const Claim> claims);
   Task<> ask_one_arbiter(WorkerId arbiter, std::vector<ExtentId> extents);
-  Task<std::optional<Refusal>> lock(ExtentId extent, const IntervalSet& bytes, bool is_last);
+  Task<std::optional<Refusal>> lock(ExtentId extent, const IntervalSet& bytes, bool is_last,
+                                    Strides::Guess guess);
+  static wire::Request request_for(const Book& book, const IntervalSet& bytes,
+                                   const IntervalSet& wanted);
   Task<> conclude(std::span<const Claim> claims, std::optional<ExtentId> refused_at);
   Task<> settle(ExtentId extent, OpenBook book, bool keep);
+  void enter(Book& book, const IntervalSet& bytes);
   void unlock(Book& book);
   wire::Wish wish_for(ExtentId extent, const Book& book);
   void note(Book& book, const wire::Wish& wish, const wire::Grant& grant);
@@ -75,6 +84,7 @@ class Claimant {
   Peers& peers_;
   const Layout& layout_;
   Placer& placer_;
+  Strides strides_;
   ExtentTable<Book> books_;
   Signal unlocked_;
 };

@@ -17,7 +17,7 @@ constexpr int kTimeoutsForOneOfManyLinks = 3;
 constexpr int kFewMachines = 16;
 
 Lane lane_of(const wire::Request& request) {
-  if (request.has_write()) return Lane::write;
+  if (request.has_write() || request.has_write_parts()) return Lane::write;
   if (request.has_fetch() || request.has_get_snapshot()) return Lane::read;
   return Lane::control;
 }

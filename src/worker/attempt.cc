@@ -31,7 +31,8 @@ Attempt::Attempt(Context& context, Peers& peers, const Layout& layout, Replica& 
                }),
       writer_(context, peers, layout, placer_, claimant_, memory.cache, memory.outgoing,
               table_space_),
-      merger_(context, replica.store(), fetcher_, memory.collecting, memory.segments, memory.bases),
+      pieces_(context, replica.store(), memory.segments, memory.cache, scope_),
+      merger_(context, replica.store(), fetcher_, pieces_, memory.merging, memory.bases, scope_),
       view_(context, peers, fetcher_, writer_, memory.cache, memory.overlays, memory.scratch_frames,
             scope_),
       server_(context, peers, replica.store(), fetcher_, memory.cache, memory.serving,
@@ -56,6 +57,8 @@ void Attempt::handle(Incoming call) {
       return spawn(claimant_.answer_recall(std::move(call)));
     case wire::Request::kWrite:
       return spawn(merger_.write(std::move(call)));
+    case wire::Request::kWriteParts:
+      return spawn(merger_.write_parts(std::move(call)));
     case wire::Request::kZero:
       return spawn(merger_.zero(std::move(call)));
     case wire::Request::kFetch:

@@ -57,6 +57,7 @@ class Attempt {
   Claimant claimant_;
   Fetcher fetcher_;
   Writer writer_;
+  PieceLog pieces_;
   Merger merger_;
   View view_;
   BlockServer server_;

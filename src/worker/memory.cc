@@ -45,13 +45,13 @@ Memory::Memory(Context& context, uint32_t block_bytes)
       outgoing(context.loop, share(context.settings, block_bytes, 32, 256), block_bytes),
       overlays(context.loop, share(context.settings, block_bytes, 512, 16), block_bytes),
       incoming(context.loop, share(context.settings, block_bytes, 48, 128), block_bytes),
-      collecting(context.loop, share(context.settings, block_bytes, 64, 256), block_bytes),
+      merging(context.loop, share(context.settings, block_bytes, 64, 256), block_bytes),
       segments(context.loop, 1 + share(context.settings, block_bytes, 96, 128), block_bytes),
       bases(context.loop, share(context.settings, block_bytes, 96, 128), block_bytes),
       serving(context.loop, share(context.settings, block_bytes, 48, 256), block_bytes),
       cache(context.loop,
             budget_blocks(context.settings, block_bytes) - outgoing.count() - overlays.count() -
-                incoming.count() - collecting.count() - segments.count() - bases.count() -
+                incoming.count() - merging.count() - segments.count() - bases.count() -
                 serving.count(),
             block_bytes) {}
 

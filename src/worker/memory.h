@@ -15,8 +15,8 @@ struct Memory {
   const size_t claim_bytes;  ///< On the heap. What does not fit goes to the disk.
   BufferPool outgoing;       ///< Flushes, until both holders have answered.
   BufferPool overlays;       ///< Own writes that are being read back.
-  BufferPool incoming;       ///< Others' flushes, until they are staged or collected.
-  BufferPool collecting;     ///< Blocks that have arrived in part.
+  BufferPool incoming;       ///< Others' flushes, until they are staged or logged.
+  BufferPool merging;        ///< Blocks that are being put together from parts.
   BufferPool segments;       ///< The log of such parts.
   BufferPool bases;    ///< The present bytes of such blocks; blocks being rebuilt; spilled claims.
   BufferPool serving;  ///< Replies to fetches.

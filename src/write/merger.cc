@@ -12,15 +12,16 @@ namespace {
 constexpr size_t kMaxParallelMerges = 32;
 }
 
-Merger::Merger(Context& context, Store& store, Fetcher& fetcher, BufferPool& collecting,
-               BufferPool& segments, BufferPool& bases)
+Merger::Merger(Context& context, Store& store, Fetcher& fetcher, PieceLog& log, BufferPool& merging,
+               BufferPool& bases, Scope& scope)
     : context_(context),
       store_(store),
       fetcher_(fetcher),
-      collecting_(collecting),
+      log_(log),
+      merging_(merging),
       bases_(bases),
+      scope_(scope),
       block_bytes_(store.block_bytes()),
-      log_(context, store, segments),
       turn_ended_(context.loop) {}
 
 // A turn needs no guard: whatever makes a task here fail or be cancelled ends the epoch.
@@ -35,84 +36,54 @@ void Merger::end_turn(BlockId block) {
 
 Task<> Merger::write(Incoming call) {
   const BlockId block{call.request().write().block()};
-  const IntervalSet bytes = wire::decode(call.request().write().bytes(), block_bytes_);
-  Payload payload = call.take_payload();
-  const bool is_whole = bytes.bytes() == block_bytes_;
-  if (is_whole ? !is_image(payload.bytes.span(), block_bytes_)
-               : payload.bytes.size() != bytes.bytes()) {
-    throw Malformed("write");
-  }
-
+  Payload image = call.take_payload();
+  if (!is_image(image.bytes.span(), block_bytes_)) throw Malformed("write");
   co_await take_turn(block);
-  if (is_whole) {
-    forget(block);
-    context_.counters.add(Counter::disk_writes);
-    co_await store_.stage(block, std::move(payload.bytes), payload.checksum);
-  } else {
-    co_await collect(block, bytes, std::move(payload.bytes));
-  }
+  log_.forget(block);
+  context_.counters.add(Counter::disk_writes);
+  co_await store_.stage(block, std::move(image.bytes), image.checksum);
   end_turn(block);
-  while (log_.is_overfull() && oldest_logged()) co_await merge_in_turn(*oldest_logged());
   call.reply();
 }
 
-Task<> Merger::collect(BlockId block, const IntervalSet& bytes, Buffer packed) {
-  const Partials::iterator partial = co_await partial_of(block);
-  const std::byte* source = packed.data();
-  for (const Interval interval : bytes) {
-    std::memcpy(partial->buffer.data() + interval.begin, source, interval.size());
-    source += interval.size();
-  }
-  packed = {};
-  partial->filled.add(bytes);
-  IntervalSet known = log_.bytes_of(block);
-  known.add(partial->filled);
-  if (known.covers({0, block_bytes_})) co_await merge(block);
-}
-
-Task<Merger::Partials::iterator> Merger::partial_of(BlockId block) {
-  if (!index_.contains(block)) {
-    Buffer buffer = co_await acquire_for_partial();
-    index_[block] = partials_.insert(partials_.end(), Partial{block, std::move(buffer)});
-  }
-  partials_.splice(partials_.end(), partials_, index_.at(block));
-  co_return index_.at(block);
-}
-
-Task<Buffer> Merger::acquire_for_partial() {
-  for (;;) {
-    if (Buffer buffer = collecting_.try_acquire()) co_return buffer;
-    const auto victim =
-        std::find_if(partials_.begin(), partials_.end(),
-                     [&](const Partial& partial) { return !busy_.contains(partial.block); });
-    if (victim == partials_.end()) {
-      // The buffers are on their way to the disk, or were left there by an aborted epoch.
-      co_await turn_ended_.wait_for(std::chrono::milliseconds(10));
-      continue;
+Task<> Merger::write_parts(Incoming call) {
+  const auto& parts = call.request().write_parts().parts();
+  if (parts.empty()) throw Malformed("write of parts");
+  Buffer rest = call.take_payload().bytes;
+  TaskGroup merges(context_.loop);
+  for (const wire::WriteParts::Part& part : parts) {
+    const BlockId block{part.block()};
+    const IntervalSet bytes = wire::decode(part.bytes(), block_bytes_);
+    if (bytes.bytes() > rest.size()) throw Malformed("write of parts");
+    co_await log_.append(block, bytes, rest.span());
+    rest = rest.after(bytes.bytes());
+    if (log_.is_ripe(block) && log_.is_in_memory(block)) {
+      merges.spawn(merge_in_turn(block));
+    } else if (log_.is_ripe(block)) {
+      backlog_.push_back(block);
+      if (backlog_mergers_ < merging_.count()) scope_.spawn(merge_backlog());
     }
-    Partial evicted = *take_partial(victim->block);
-    co_await take_turn(evicted.block);
-    co_await log_.append(evicted.block, evicted.filled, evicted.buffer);
-    end_turn(evicted.block);
-    co_return std::move(evicted.buffer);
+    while (log_.is_overfull() && oldest_logged()) co_await merge_in_turn(*oldest_logged());
   }
-}
-
-std::optional<Merger::Partial> Merger::take_partial(BlockId block) {
-  const auto found = index_.extract(block);
-  if (!found) return std::nullopt;
-  Partial partial = std::move(*found.mapped());
-  partials_.erase(found.mapped());
-  return partial;
-}
-
-void Merger::forget(BlockId block) {
-  take_partial(block);
-  log_.forget(block);
+  rest = {};
+  co_await merges.wait();
+  co_await log_.keep_pace(BlockId{parts[0].block()});
+  call.reply();
 }
 
 std::optional<BlockId> Merger::oldest_logged() const {
   return log_.oldest([this](BlockId block) { return !busy_.contains(block); });
+}
+
+Task<> Merger::merge_backlog() {
+  ++backlog_mergers_;
+  while (!backlog_.empty()) {
+    const BlockId block = backlog_.front();
+    backlog_.pop_front();
+    co_await merge_in_turn(block);
+  }
+  --backlog_mergers_;
+  turn_ended_.notify_all();
 }
 
 Task<> Merger::merge_in_turn(BlockId block) {
@@ -121,16 +92,14 @@ Task<> Merger::merge_in_turn(BlockId block) {
   end_turn(block);
 }
 
-/// Stages the block if any part of it is waiting: the newest parts, on the logged ones, on its
-/// present bytes.
+/// Stages the block if any part of it is waiting: those, on its present bytes.
 Task<> Merger::merge(BlockId block) {
-  if (!index_.contains(block) && !log_.contains(block)) co_return;
-  co_await partial_of(block);
-  Partial partial = *take_partial(block);
-  co_await log_.replay(block, partial.filled, partial.buffer);
-  if (!partial.filled.covers({0, block_bytes_})) co_await fill_gaps(partial);
+  if (!log_.contains(block)) co_return;
+  const Buffer image = co_await merging_.acquire();
+  const IntervalSet gaps = (co_await log_.replay(block, image)).gaps(block_bytes_);
+  if (!gaps.empty()) co_await fill_gaps(block, gaps, image);
   context_.counters.add(Counter::disk_writes);
-  co_await compress_and_stage(block, partial.buffer);
+  co_await compress_and_stage(block, image);
 }
 
 Task<> Merger::compress_and_stage(BlockId block, const Buffer& bytes) {
@@ -141,12 +110,12 @@ Task<> Merger::compress_and_stage(BlockId block, const Buffer& bytes) {
 /// If the present bytes can't be had, the epoch must not commit. But only the prepare can wait for
 /// a copy that is away: here a writer is waiting, and would accuse this worker. So the gaps keep
 /// what they hold, which no writer reads back, and `finish` reports the error.
-Task<> Merger::fill_gaps(Partial& partial) {
+Task<> Merger::fill_gaps(BlockId block, const IntervalSet& gaps, Buffer into) {
   context_.counters.add(Counter::merges_with_base);
   try {
-    const Buffer base = co_await present_bytes(partial.block);
-    for (const Interval gap : partial.filled.gaps(block_bytes_)) {
-      std::memcpy(partial.buffer.data() + gap.begin, base.data() + gap.begin, gap.size());
+    const Buffer base = co_await present_bytes(block);
+    for (const Interval gap : gaps) {
+      std::memcpy(into.data() + gap.begin, base.data() + gap.begin, gap.size());
     }
   } catch (const DataUnavailable&) {
     missing_base_ = std::current_exception();
@@ -172,7 +141,7 @@ Task<> Merger::zero(Incoming call) {
     if (reader.peek()->end - reader.peek()->begin >= 2 * kExtentBlocks) throw Malformed("discard");
     const BlockId block{reader.peek()->begin};
     co_await take_turn(block);
-    forget(block);
+    log_.forget(block);
     store_.stage_zeros(block);
     end_turn(block);
   }
@@ -195,13 +164,14 @@ Task<> Merger::fetch_staged(Incoming call, BufferPool& buffers) {
 }
 
 Task<> Merger::finish() {
+  while (backlog_mergers_ > 0) co_await turn_ended_.wait();
   TaskGroup merges(context_.loop);
-  while (!partials_.empty() || oldest_logged()) {
-    // Those that have a buffer go first, so that none has to be logged to make room.
-    merges.spawn(merge_in_turn(partials_.empty() ? *oldest_logged() : partials_.front().block));
+  while (oldest_logged()) {
+    merges.spawn(merge_in_turn(*oldest_logged()));
     co_await merges.wait(kMaxParallelMerges);
   }
   co_await merges.wait();
+  co_await log_.close();
   if (missing_base_) std::rethrow_exception(missing_base_);
 }
 

@@ -2,144 +2,91 @@
 
 #include <cstring>
 
-#include "base/hash.h"
-#include "epocharray/errors.hpp"
-
 namespace epocharray {
 namespace {
 
 constexpr size_t kMaxIndexBytes = 4 << 20;
-constexpr size_t kIndexBytesPerBlock = 96;
+constexpr size_t kIndexBytesPerBlock = 128;
 constexpr uint64_t kQuotaPart = 16;
-/// An aborted epoch's buffers come back without a word to this one.
-constexpr Duration kRetryPause = std::chrono::milliseconds(10);
-
-BlockId block_of_segment(uint32_t number) { return block_at(ArrayId{0}, number); }
+/// How long after the last finished block the others are still expected.
+constexpr Duration kPatience = std::chrono::milliseconds(500);
 
 }  // namespace
 
-PieceLog::PieceLog(Context& context, Store& store, BufferPool& buffers)
-    : context_(context), store_(store), buffers_(buffers), changed_(context.loop) {
-  EA_CHECK(buffers.count() >= 2);
-}
+PieceLog::PieceLog(Context& context, Store& store, BufferPool& reserve, Cache& cache, Scope& scope)
+    : context_(context),
+      block_bytes_(store.block_bytes()),
+      segments_(context, store, reserve, cache, scope) {}
 
-Task<> PieceLog::append(BlockId block, const IntervalSet& bytes, Buffer image) {
-  if (!contains(block)) index_[block] = order_.insert(order_.end(), Logged{block});
-  Logged& logged = *index_[block];
+Task<> PieceLog::append(BlockId block, const IntervalSet& bytes,
+                        std::span<const std::byte> packed) {
   for (Interval rest : bytes) {
     while (rest.size() > 0) {
-      co_await make_room();
-      Segment& segment = segments_.at(*filling_);
-      const uint32_t size = std::min(rest.size(), store_.block_bytes() - filled_bytes_);
-      std::memcpy(segment.buffer.data() + filled_bytes_, image.data() + rest.begin, size);
-      logged.pieces.push_back({*filling_, filled_bytes_, {rest.begin, rest.begin + size}});
-      ++segment.pieces;
-      ++pieces_;
-      filled_bytes_ += size;
+      if (segments_.room() == 0) co_await segments_.make_room();
+      const uint32_t size = std::min(rest.size(), segments_.room());
+      add(block, {segments_.put(packed.first(size)), {rest.begin, rest.begin + size}});
+      packed = packed.subspan(size);
       rest.begin += size;
     }
   }
   context_.counters.add(Counter::pieces_logged, bytes.count());
 }
 
-/// Returns with a segment being filled that has a free byte.
-Task<> PieceLog::make_room() {
-  while (!filling_ || filled_bytes_ == store_.block_bytes()) {
-    if (filling_) {
-      const uint32_t number = *std::exchange(filling_, std::nullopt);
-      Segment& full = segments_.at(number);
-      context_.counters.add(Counter::disk_writes);
-      co_await store_.stage(block_of_segment(number), full.buffer, checksum(full.buffer.span()));
-      full.is_busy = false;
-      resident_.push_front(number);
-      drop_if_dead(number);
-      changed_.notify_all();
-    } else if (Buffer buffer = try_acquire_buffer()) {
-      filling_ = next_segment_++;
-      filled_bytes_ = 0;
-      segments_[*filling_] = {.buffer = std::move(buffer), .is_busy = true};
-      changed_.notify_all();
-    } else {
-      co_await changed_.wait_for(kRetryPause);
-    }
-  }
+void PieceLog::add(BlockId block, Piece piece) {
+  const auto [found, is_new] = index_.try_emplace(block);
+  if (is_new) found->second = order_.emplace(order_.end(), block, context_.loop);
+  found->second->bytes += piece.bytes.size();
+  found->second->pieces.push_back(piece);
+  ++pieces_;
 }
 
-Buffer PieceLog::try_acquire_buffer() {
-  while (buffers_.available() == 0 && !resident_.empty()) {
-    segments_.at(resident_.front()).buffer = {};
-    resident_.pop_front();
-  }
-  return buffers_.try_acquire();
+PieceLog::Pieces PieceLog::take(BlockId block) {
+  const auto found = index_.extract(block);
+  if (!found) return {};
+  Pieces pieces = std::move(found.mapped()->pieces);
+  found.mapped()->taken.notify_all();
+  order_.erase(found.mapped());
+  pieces_ -= pieces.size();
+  return pieces;
 }
 
-Task<> PieceLog::replay(BlockId block, IntervalSet& filled, Buffer image) {
-  const auto found = index_.find(block);
-  if (found == index_.end()) co_return;
-  const auto& pieces = found->second->pieces;
-  for (auto piece = pieces.rbegin(); piece != pieces.rend(); ++piece) {
-    const IntervalSet wanted = filled.slice(piece->bytes).gaps(piece->bytes.size());
-    if (wanted.empty()) continue;
-    co_await load(piece->segment);
-    const std::byte* source = segments_.at(piece->segment).buffer.data() + piece->offset;
-    for (const Interval part : wanted) {
-      std::memcpy(image.data() + piece->bytes.begin + part.begin, source + part.begin, part.size());
-    }
-    filled.add(piece->bytes);
+Task<IntervalSet> PieceLog::replay(BlockId block, Buffer image) {
+  if (patient_until_ && is_ripe(block)) patient_until_ = context_.loop.now() + kPatience;
+  Pieces pieces = take(block);
+  for (const Piece& piece : pieces) {
+    if (segments_.find(piece.run) == nullptr) co_await segments_.load(piece.run);
+    std::memcpy(image.data() + piece.bytes.begin, segments_.find(piece.run), piece.bytes.size());
+    segments_.release(piece.run);
   }
-  forget(block);
-}
-
-/// Returns with the segment in its buffer, until the caller's next wait.
-Task<> PieceLog::load(uint32_t number) {
-  Segment& segment = segments_.at(number);
-  while (segment.is_loading) co_await changed_.wait();
-  if (segment.buffer && segment.is_busy) co_return;
-  if (segment.buffer) {
-    resident_.remove(number);
-  } else {
-    segment.is_loading = true;
-    Buffer buffer;
-    while (!(buffer = try_acquire_buffer())) co_await changed_.wait_for(kRetryPause);
-    const Store::Read read =
-        co_await store_.read(block_of_segment(number), Store::Version::staged, buffer);
-    if (read.status != Store::Read::Status::data) {
-      throw EpochAborted("the disk of worker " + context_.settings.name + " corrupted a new block");
-    }
-    context_.counters.add(Counter::disk_reads);
-    segment.buffer = std::move(buffer);
-    segment.is_loading = false;
-    changed_.notify_all();
-  }
-  resident_.push_back(number);
+  std::ranges::sort(pieces, {}, [](const Piece& piece) { return piece.bytes.begin; });
+  IntervalSet filled;
+  for (const Piece& piece : pieces) filled.add(piece.bytes);
+  co_return filled;
 }
 
 void PieceLog::forget(BlockId block) {
-  const auto found = index_.extract(block);
-  if (!found) return;
-  for (const Piece& piece : found.mapped()->pieces) {
-    --segments_.at(piece.segment).pieces;
-    --pieces_;
-    drop_if_dead(piece.segment);
-  }
-  order_.erase(found.mapped());
+  for (const Piece& piece : take(block)) segments_.release(piece.run);
 }
 
-void PieceLog::drop_if_dead(uint32_t number) {
-  const Segment& segment = segments_.at(number);
-  if (segment.pieces > 0 || segment.is_busy) return;
-  store_.stage_zeros(block_of_segment(number));
-  resident_.remove(number);
-  segments_.erase(number);
-  changed_.notify_all();
+Task<> PieceLog::keep_pace(BlockId block) {
+  const auto found = index_.find(block);
+  if (found == index_.end() || !segments_.is_crowded()) co_return;
+  const Time now = context_.loop.now();
+  if (!patient_until_) patient_until_ = now + kPatience;
+  if (now >= *patient_until_) co_return;
+  context_.counters.add(Counter::writers_paced);
+  co_await found->second->taken.wait_for(*patient_until_ - now);
 }
 
-IntervalSet PieceLog::bytes_of(BlockId block) const {
-  IntervalSet bytes;
-  if (const auto found = index_.find(block); found != index_.end()) {
-    for (const Piece& piece : found->second->pieces) bytes.add(piece.bytes);
-  }
-  return bytes;
+bool PieceLog::is_in_memory(BlockId block) const {
+  return std::ranges::all_of(index_.at(block)->pieces, [&](const Piece& piece) {
+    return segments_.find(piece.run) != nullptr;
+  });
+}
+
+bool PieceLog::is_ripe(BlockId block) const {
+  const auto found = index_.find(block);
+  return found != index_.end() && found->second->bytes >= block_bytes_;
 }
 
 std::optional<BlockId> PieceLog::oldest(const std::function<bool(BlockId)>& is_eligible) const {
@@ -151,7 +98,7 @@ std::optional<BlockId> PieceLog::oldest(const std::function<bool(BlockId)>& is_e
 
 bool PieceLog::is_overfull() const {
   return order_.size() * kIndexBytesPerBlock + pieces_ * sizeof(Piece) > kMaxIndexBytes ||
-         segments_.size() * store_.block_bytes() > context_.settings.disk_bytes / kQuotaPart;
+         segments_.count() * block_bytes_ > context_.settings.disk_bytes / kQuotaPart;
 }
 
 }  // namespace epocharray

@@ -1,38 +1,39 @@
-// Where parts of blocks wait on the disk for the rest.
+// Where parts of blocks wait for the rest.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <list>
-#include <map>
 
 #include "base/interval_set.h"
-#include "io/buffer_pool.h"
-#include "io/context.h"
-#include "store/store.h"
+#include "write/segments.h"
 
 namespace epocharray {
 
 /// When many workers write into the same blocks, but not at the same time, merging each part into
 /// its block would rewrite the block once for every part. Instead the parts are packed into
-/// *segments*, and a block is put together once. Segments are staged as blocks of an array that
-/// does not exist, so the store forgets them when the epoch ends.
-///
-/// Calls for one block must not overlap. Lives for one epoch.
+/// Segments, and a block is put together once. Lives for one epoch.
 class PieceLog {
  public:
-  /// `buffers`, at least two, hold the segment being filled and those that were used last.
-  PieceLog(Context& context, Store& store, BufferPool& buffers);
+  PieceLog(Context& context, Store& store, BufferPool& reserve, Cache& cache, Scope& scope);
 
-  /// Logs `bytes` of `image`, on top of what the log has of the block.
-  Task<> append(BlockId block, const IntervalSet& bytes, Buffer image);
-  /// Copies what the log has of the block into the parts of `image` that are not `filled`, adds
-  /// those to `filled`, and forgets the block.
-  Task<> replay(BlockId block, IntervalSet& filled, Buffer image);
+  /// Logs `bytes` of the block, which lie back to back in `packed`, on top of what it has of it.
+  Task<> append(BlockId block, const IntervalSet& bytes, std::span<const std::byte> packed);
+  /// Copies what it has of the block now into `image`, forgets that, and says which bytes they
+  /// were.
+  Task<IntervalSet> replay(BlockId block, Buffer image);
   void forget(BlockId block);
+  /// For a writer that has sent a part of the block, and may be far ahead of the others. If memory
+  /// is getting short, and blocks do get finished, this waits a little for that one.
+  Task<> keep_pace(BlockId block);
+  /// Once it is empty, and before the store prepares.
+  Task<> close() { return segments_.close(); }
 
   bool contains(BlockId block) const { return index_.contains(block); }
-  IntervalSet bytes_of(BlockId block) const;
+  /// Whether it has a block's worth of pieces. Unless bytes were written twice, that is all of it.
+  bool is_ripe(BlockId block) const;
+  /// Of a block that it contains.
+  bool is_in_memory(BlockId block) const;
   /// In the order of their first pieces, which is the order that reads each segment least often.
   std::optional<BlockId> oldest(const std::function<bool(BlockId)>& is_eligible) const;
   /// Whether it takes more memory or disk than it should, so that some block must be merged.
@@ -40,38 +41,28 @@ class PieceLog {
 
  private:
   struct Piece {
-    uint32_t segment = 0;
-    uint32_t offset = 0;
+    Segments::Run run;
     Interval bytes;
   };
+  using Pieces = absl::InlinedVector<Piece, 1>;  // Oldest first.
   struct Logged {
-    BlockId block{};
-    absl::InlinedVector<Piece, 1> pieces;  // Oldest first.
-  };
-  struct Segment {
-    Buffer buffer;  // Empty if it is only on the disk.
-    uint32_t pieces = 0;
-    bool is_busy = false;  // Being filled, written or read.
-    bool is_loading = false;
+    Logged(BlockId block, Loop& loop) : block(block), taken(loop) {}
+    BlockId block;
+    Signal taken;
+    uint32_t bytes = 0;
+    Pieces pieces;
   };
 
-  Task<> make_room();
-  Task<> load(uint32_t number);
-  Buffer try_acquire_buffer();
-  void drop_if_dead(uint32_t number);
+  void add(BlockId block, Piece piece);
+  Pieces take(BlockId block);
 
   Context& context_;
-  Store& store_;
-  BufferPool& buffers_;
+  const uint32_t block_bytes_;
+  Segments segments_;
   std::list<Logged> order_;
   absl::flat_hash_map<BlockId, std::list<Logged>::iterator> index_;
-  std::map<uint32_t, Segment> segments_;
-  std::list<uint32_t> resident_;  // Idle segments that have a buffer, first to go first.
-  std::optional<uint32_t> filling_;
-  uint32_t filled_bytes_ = 0;
-  uint32_t next_segment_ = 0;
   size_t pieces_ = 0;
-  Signal changed_;
+  std::optional<Time> patient_until_;
 };
 
 }  // namespace epocharray

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kReliefFrames = 8;
 /// Finished blocks go out so many at a time, and so share system calls, wake-ups and disk requests.
 constexpr size_t kBurstBlocks = 8;
+/// How many of the oldest lingering drafts may share a message.
+constexpr size_t kBatchLooks = 2 * kExtentBlocks;
 constexpr size_t kMaxParallelDiscards = 32;
 /// The flush that a permit waits for may be put off by another thread's checkout.
 constexpr Duration kRetryPause = std::chrono::milliseconds(10);
@@ -55,8 +57,14 @@ Interval Writer::place_in_extent(BlockId block, Interval bytes) const {
   return {start + bytes.begin, start + bytes.end};
 }
 
+/// Unfinished blocks leave some of the cache to the parts that this worker collects for others.
+bool Writer::is_overfull() const {
+  return unsent_heap_bytes_ > max_unsent_heap_bytes_ ||
+         (finished_.empty() && dirty_frames_ > cache_.frames() / 8 * 5);
+}
+
 Task<Writer::Permit> Writer::permit(ExtentId extent) {
-  while (unsent_heap_bytes_ > max_unsent_heap_bytes_ && next_to_flush() != nullptr) {
+  while (is_overfull() && next_to_flush() != nullptr) {
     work_.notify_all();
     co_await flushed_.wait_for(kRetryPause);
   }
@@ -184,49 +192,87 @@ Task<> Writer::flush_for_ever() {
     const Claimant::OpenBook book = co_await claimant_.open(id);
     if (Draft* draft = next_to_flush(); draft != nullptr && extent_of(draft->block) == id) {
       const Placement target = target_of(id, *extent);
-      extent->flushed |= mask_of(draft->block);
-      scope_.spawn(flush(*draft, target, std::move(buffer)));
+      Batch batch = batch_from(*draft);
+      for (const Draft* member : batch) extent->flushed |= mask_of(member->block);
+      scope_.spawn(flush(std::move(batch), target, std::move(buffer)));
     }
   }
 }
 
-Task<> Writer::flush(Draft& draft, Placement target, Buffer buffer) {
-  const BlockId block = draft.block;
-  const IntervalSet bytes = take_unsent(draft);
-  Cache::Entry& entry = *cache_.find(block);
-  const std::byte* frame = entry.frame.data();
-  const bool is_whole = bytes.bytes() == block_bytes_;
-  const Payload payload =
-      Payload::of(is_whole ? compress(frame, buffer) : pack(bytes, frame, buffer));
-  draft.unlink();
-  draft.in_flight = true;
-  cache_.make_clean(entry);
-  --dirty_frames_;
-  ++flushes_;
-  if (frames_wanted_ > 0) --frames_wanted_;
-  disturb(block);
-  context_.counters.add(Counter::blocks_flushed);
-  context_.counters.add(Counter::bytes_flushed, bytes.bytes());
-  if (payload.bytes.size() < bytes.bytes()) context_.counters.add(Counter::blocks_compressed);
+/// Only drafts that are about to go anyway join the first: a younger one may yet be finished.
+Writer::Batch Writer::batch_from(Draft& first) {
+  Batch batch = {&first};
+  uint32_t room = block_bytes_ - first.unsent.bytes();
+  size_t looks = 0;
+  for (Draft& draft : lingering_) {
+    if (room == 0 || ++looks > kBatchLooks) break;
+    if (&draft == &first || extent_of(draft.block) != extent_of(first.block)) continue;
+    const uint32_t bytes = draft.unsent.bytes();
+    if (bytes > room) continue;
+    room -= bytes;
+    batch.push_back(&draft);
+  }
+  return batch;
+}
 
+Task<> Writer::flush(Batch batch, Placement target, Buffer buffer) {
   wire::Request request;
-  request.mutable_write()->set_block(raw(block));
-  *request.mutable_write()->mutable_bytes() = wire::encode(bytes);
+  const Payload payload = batch[0]->unsent.covers({0, block_bytes_})
+                              ? take_whole(*batch[0], buffer, *request.mutable_write())
+                              : take_parts(batch, buffer, *request.mutable_write_parts());
   TaskGroup sends(context_.loop);
   for (const WorkerId holder : {target.backup, target.owner}) {
     if (holder != WorkerId::none) sends.spawn(peers_.tell(holder, request, payload));
   }
   co_await sends.wait();
+  for (Draft* draft : batch) end_flight(*draft);
+  flushed_.notify_all();
+  cache_.notify();
+}
 
+Payload Writer::take_whole(Draft& draft, const Buffer& buffer, wire::Write& write) {
+  write.set_block(raw(draft.block));
+  const Buffer image = compress(cache_.find(draft.block)->frame.data(), buffer);
+  if (image.size() < block_bytes_) context_.counters.add(Counter::blocks_compressed);
+  begin_flight(draft);
+  return Payload::of(image);
+}
+
+Payload Writer::take_parts(const Batch& batch, const Buffer& buffer, wire::WriteParts& parts) {
+  size_t packed = 0;
+  for (Draft* draft : batch) {
+    packed +=
+        pack(draft->unsent, cache_.find(draft->block)->frame.data(), buffer.after(packed)).size();
+    wire::WriteParts::Part& part = *parts.add_parts();
+    part.set_block(raw(draft->block));
+    *part.mutable_bytes() = wire::encode(begin_flight(*draft));
+  }
+  context_.counters.add(Counter::parts_batched, batch.size() - 1);
+  return Payload::of(buffer.first(packed));
+}
+
+/// Returns the bytes that were unsent.
+IntervalSet Writer::begin_flight(Draft& draft) {
+  draft.unlink();
+  draft.in_flight = true;
+  cache_.make_clean(*cache_.find(draft.block));
+  --dirty_frames_;
+  ++flushes_;
+  if (frames_wanted_ > 0) --frames_wanted_;
+  disturb(draft.block);
+  context_.counters.add(Counter::blocks_flushed);
+  context_.counters.add(Counter::bytes_flushed, draft.unsent.bytes());
+  return take_unsent(draft);
+}
+
+void Writer::end_flight(Draft& draft) {
   --flushes_;
   draft.in_flight = false;
   if (draft.unsent.empty()) {
-    drafts_.erase(block);
+    drafts_.erase(BlockId(draft.block));
   } else {
     enqueue(draft);
   }
-  flushed_.notify_all();
-  cache_.notify();
 }
 
 struct Writer::Summary {

@@ -36,7 +36,7 @@ class Writer {
   Writer(Context& context, Peers& peers, const Layout& layout, Placer& placer, Claimant& claimant,
          Cache& cache, BufferPool& buffers, const TableSpace& space);
 
-  /// Waits while the record of what was written takes too much memory.
+  /// Waits while unfinished blocks, or the record of what was written, take too much memory.
   Task<Permit> permit(ExtentId extent);
   /// Begins a write of claimed bytes into a pinned entry. They count as written from now on.
   void open(const Permit& permit, Cache::Entry& entry, Interval bytes);
@@ -93,9 +93,12 @@ class Writer {
     bool in_flight = false;
   };
   struct Summary;
+  /// What one message carries: a whole block, or parts of blocks of one extent.
+  using Batch = absl::InlinedVector<Draft*, 8>;
   using Queue = boost::intrusive::list<Draft, boost::intrusive::constant_time_size<false>>;
 
   Interval place_in_extent(BlockId block, Interval bytes) const;
+  bool is_overfull() const;
   bool is_rewritten(const Extent& extent) const;
   bool may_move(ExtentId id, const Extent& extent) const;
   Placement target_of(ExtentId id, Extent& extent);
@@ -103,7 +106,12 @@ class Writer {
   void enqueue(Draft& draft);
   Draft* next_to_flush();
   Task<> flush_for_ever();
-  Task<> flush(Draft& draft, Placement target, Buffer buffer);
+  Batch batch_from(Draft& first);
+  Task<> flush(Batch batch, Placement target, Buffer buffer);
+  Payload take_whole(Draft& draft, const Buffer& buffer, wire::Write& write);
+  Payload take_parts(const Batch& batch, const Buffer& buffer, wire::WriteParts& parts);
+  IntervalSet begin_flight(Draft& draft);
+  void end_flight(Draft& draft);
   IntervalSet take_unsent(Draft& draft);
   void report(ExtentId id, const Extent& extent, Summary& summary);
   Task<> send_discards(std::map<WorkerId, RunWriter>& by_holder);

@@ -81,16 +81,17 @@ class Victim {
 /// Some kind of request with any bytes as its fields, or a write of ranges that make sense.
 std::string any_head(FuzzedDataProvider& input) {
   const int field = input.ConsumeIntegralInRange<int>(wire::Request::kPingFieldNumber - 1,
-                                                      wire::Request::kStealFieldNumber);
+                                                      wire::Request::kWritePartsFieldNumber);
   if (field >= wire::Request::kPingFieldNumber) {
     const std::string body = input.ConsumeRandomLengthString(127);
     return std::string{char(field << 3 | 0x82), char(field >> 4), char(body.size())} + body;
   }
   wire::Request request;
-  request.mutable_write()->set_block(input.ConsumeIntegral<uint8_t>());
+  wire::WriteParts::Part& part = *request.mutable_write_parts()->add_parts();
+  part.set_block(input.ConsumeIntegral<uint8_t>());
   const auto begin = input.ConsumeIntegralInRange<uint32_t>(0, kMinBlockBytes - 1);
   const auto end = input.ConsumeIntegralInRange<uint32_t>(begin + 1, kMinBlockBytes);
-  *request.mutable_write()->mutable_bytes() = wire::encode(IntervalSet({begin, end}));
+  *part.mutable_bytes() = wire::encode(IntervalSet({begin, end}));
   return request.SerializeAsString();
 }
 
@@ -101,9 +102,10 @@ Packet forge(FuzzedDataProvider& input, const wire::LedgerRecord& record, Lane& 
   if (!request.ParseFromString(head)) return {head, {}};
   // A round's part would stand in for a member's own. metadata_fuzzer covers what they carry.
   if (request.has_round()) request.clear_round();
-  uint32_t bytes = 0;
-  for (int step = 1; step < request.write().bytes().steps_size(); step += 2) {
-    bytes += request.write().bytes().steps(step);
+  uint32_t bytes = request.has_write() ? kMinBlockBytes : 0;
+  for (const wire::WriteParts::Part& part : request.write_parts().parts()) {
+    for (int step = 1; step < part.bytes().steps_size(); step += 2)
+      bytes += part.bytes().steps(step);
   }
   const Payload payload = Payload::of(Buffer::of(std::string(bytes % (kMinBlockBytes + 1), 'x')));
   request.set_generation(record.generation());
@@ -111,7 +113,7 @@ Packet forge(FuzzedDataProvider& input, const wire::LedgerRecord& record, Lane& 
   request.set_to(record.members(0).process());
   request.set_from(1 + request.from() % 3);
   request.set_payload_checksum(payload.checksum);
-  lane = request.has_write() ? Lane::write : Lane::control;
+  lane = request.has_write() || request.has_write_parts() ? Lane::write : Lane::control;
   return {request.SerializeAsString(), payload.bytes};
 }
 

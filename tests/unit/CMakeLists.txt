@@ -1,6 +1,6 @@
 # One test program for each folder of src/.
 ea_test(cache_test SOURCES cache/cache_test.cc cache/replacement_test.cc DEPENDS ea_cache)
-ea_test(claims_test SOURCES claims/extent_table_test.cc DEPENDS ea_claims ea_sim)
+ea_test(claims_test SOURCES claims/extent_table_test.cc claims/strides_test.cc DEPENDS ea_claims ea_sim)
 ea_test(codec_test SOURCES codec/image_test.cc DEPENDS ea_codec)
 ea_test(file_disk_test SOURCES io/file_disk_test.cc DEPENDS ea_io_real)
 ea_test(io_test SOURCES io/buffer_pool_test.cc io/real_loop_test.cc io/task_test.cc

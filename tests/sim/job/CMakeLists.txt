@@ -12,5 +12,6 @@ else()
   add_test(NAME simulate COMMAND simulate --seeds 2000 --require-rare-paths)
   add_test(NAME simulate_replays
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replay.sh $<TARGET_FILE:simulate>)
-  ea_test(sim_directed_test SOURCES recovery_test.cc script.cc traps_test.cc DEPENDS ea_sim_job)
+  ea_test(sim_directed_test SOURCES recovery_test.cc script.cc shared_blocks_test.cc traps_test.cc
+          DEPENDS ea_sim_job)
 endif()

@@ -9,7 +9,7 @@ std::optional<Moment> moment_of(const wire::Request& request) {
   if (request.has_ping()) return Moment::ping;
   if (request.has_claim()) return Moment::claim;
   if (request.has_recall()) return Moment::recall;
-  if (request.has_write()) return Moment::write;
+  if (request.has_write() || request.has_write_parts()) return Moment::write;
   if (request.has_fetch()) return Moment::fetch;
   if (request.has_get_snapshot()) return Moment::snapshot;
   if (request.has_list_blocks()) return Moment::repair;

@@ -210,6 +210,8 @@ Task<> Workload::perform(Operation operation) {
     }
     case kNeighbour:
       return write(id, {neighbours_range(array)});
+    case kStrided:
+      return write_strided(array);
     case kAcrossExtents:
       return put(id, range_across_extents(array));
     case kRewrite:
@@ -246,6 +248,17 @@ Task<> Workload::write(ArrayId array, std::vector<Range> ranges) {
   const Intent intent = random_.pick({Intent::write, Intent::overwrite});
   const Duration hold = random_.percent(30) ? draw_hold() : Duration();
   if (lock) co_await client_.write(array, std::move(ranges), intent, hold);
+}
+
+/// Long enough to get a loan. All start near one spot, so their guesses run into each other.
+Task<> Workload::write_strided(const wire::Array& array) {
+  const uint64_t size = std::max<uint64_t>(1, records_per_block(array) / 8);
+  const uint64_t stride = random_.pick<uint64_t>({1, 3, 4, 8}) * size;
+  uint64_t first = scramble(hot_spot_) % array.size() + random_.below(32) * size;
+  for (uint64_t left = random_.between(3, 9); left > 0 && first < array.size();
+       --left, first += stride) {
+    co_await put(ArrayId{array.id()}, within(array, first, size));
+  }
 }
 
 Task<> Workload::put(ArrayId array, Range range) {

@@ -22,6 +22,7 @@ class Workload {
     kWrite,
     kBatch,
     kNeighbour,
+    kStrided,
     kAcrossExtents,
     kRewrite,
     kDiscard,
@@ -49,6 +50,7 @@ class Workload {
   Task<> read(ArrayId array, std::vector<Range> ranges);
   Task<> scan(const wire::Array& array);
   Task<> write(ArrayId array, std::vector<Range> ranges);
+  Task<> write_strided(const wire::Array& array);
   Task<> put(ArrayId array, Range range);
   Task<> discard(ArrayId array, Range range);
 

@@ -13,7 +13,7 @@ constexpr std::uint64_t kStretchPoints = 1 << 12;
 /// Fetches run ahead by this part of a thread's memory.
 constexpr std::uint64_t kMemoryOverReadAhead = 4;
 
-/// The points of a tree as they are after a step. Each may be read once.
+/// The points of a tree as they are after a step.
 class MovedPoints {
  public:
   MovedPoints(const Tree& tree, const Motion& motion)
@@ -36,8 +36,8 @@ class MovedPoints {
     velocities_.prefetch(Motion::floats_of(range));
   }
 
-  /// Shows them to `use(first, points)`, a stretch at a time, and discards them.
-  void consume(Range range, const auto& use) const {
+  /// Shows them to `use(first, points)`, a stretch at a time.
+  void read(Range range, const auto& use) const {
     prefetch(range);
     std::vector<Point> points;
     std::vector<Velocity> velocities;
@@ -53,6 +53,12 @@ class MovedPoints {
       }
       use(first, std::span<const Point>(points));
     }
+  }
+
+  /// Those of the last phase are left to be dropped. Giving their space back would stall the disks
+  /// just when all wait for the top of the tree.
+  void discard(Range range, const Schedule& schedule, std::uint64_t item) const {
+    if (schedule.phase_of(item) + 1 == schedule.phases()) return;
     for (const RawArray& array : tree_.point_arrays()) discard_whole_blocks(array, range);
     discard_whole_blocks(velocities_, Motion::floats_of(range));
   }
@@ -67,20 +73,22 @@ class MovedPoints {
 /// The pass that makes each bucket of the next tree from its stayers and its arrivals.
 class Rebuild {
  public:
+  /// Collective.
   Rebuild(Job& job, const Tree& old, const Motion& motion, const Tree& next)
       : job_(job),
         old_(old),
         next_(next),
         moved_(old, motion),
         leavers_(*motion.leavers),
+        schedule_(DiskBudget(job, old.layout, moved_.arrays(), {&leavers_.records(), 1})
+                      .schedule(next.buckets.count())),
         scratch_(job,
                  next.buckets.most_points() * (sizeof(Point) + 8 * LocalTree::kWorkspaceWords)) {}
 
   /// The leavers stay to the end. To discard them sooner, all would have to wait for each other.
   PassResults run() const {
-    const DiskBudget budget(job_, old_.layout, moved_.arrays(), {&leavers_.records(), 1});
     return run_pass(job_, {.name = "build " + next_.name,
-                           .schedule = budget.schedule(next_.buckets.count()),
+                           .schedule = schedule_,
                            .home = std::bind_front(&Rebuild::home, this),
                            .ahead = std::bind_front(&Rebuild::prefetch, this),
                            .gather = std::bind_front(&Rebuild::gather, this),
@@ -108,7 +116,7 @@ class Rebuild {
     const Buckets::Cell cell(old_.buckets, bucket);
     const std::size_t arrivals = leavers_.sizes()[bucket];
     std::size_t count = arrivals;
-    moved_.consume(old_.buckets.points_of(bucket), [&](std::uint64_t, std::span<const Point> some) {
+    moved_.read(old_.buckets.points_of(bucket), [&](std::uint64_t, std::span<const Point> some) {
       for (const Point& point : some) {
         if (cell.route(point) != bucket) continue;
         EA_CHECK(count < points.size());
@@ -116,6 +124,7 @@ class Rebuild {
       }
     });
     EA_CHECK(count == points.size());
+    moved_.discard(old_.buckets.points_of(bucket), schedule_, bucket);
     leavers_.read({bucket, bucket + 1}, std::as_writable_bytes(points.first(arrivals)));
   }
 
@@ -131,10 +140,11 @@ class Rebuild {
   const Tree& next_;
   const MovedPoints moved_;
   const Runs& leavers_;
+  const Schedule schedule_;
   const ThreadScratch scratch_;
 };
 
-/// The tree's nodes have gone before. One sync serves for all the rest.
+/// The tree's nodes have gone before, to make room. One sync serves for all the rest.
 void drop_input(Job& job, const Tree& tree, const Motion& motion) {
   job.phase("drop the old " + tree.name, [&](Phase&) {
     for (const RawArray& array : tree.point_arrays()) array.drop();
@@ -151,9 +161,10 @@ PointSet write_moved(Job& job, const Tree& tree, const Motion& motion) {
   pass.ahead = [&](std::uint64_t item) { moved.prefetch(layout.item(item)); };
   pass.body = [&](Phase&, std::uint64_t item) {
     set.points.prefetch(layout.item(item), Intent::overwrite);
-    moved.consume(layout.item(item), [&](std::uint64_t first, std::span<const Point> points) {
+    moved.read(layout.item(item), [&](std::uint64_t first, std::span<const Point> points) {
       set.points.put(first, points);
     });
+    moved.discard(layout.item(item), pass.schedule, item);
   };
   run_pass(job, pass);
   return set;

@@ -21,7 +21,7 @@ def test_the_demo_is_right_and_keeps_its_bounds(start):
 def test_phases_are_as_large_as_the_disks_allow(start):
     def run(*options):
         figures = start(*JOB, "--steps", 2, *options).succeeds().result()
-        assert figures["ok"] and figures["peak_disk_over_array"] < 2.95
+        assert figures["ok"] and figures["peak_disk_over_array"] < 3
         drift, = (stage for stage in figures["stages"] if stage["name"] == "drift")
         return drift["disk_writes"], [figures[key] for key in DIGESTS]
 

@@ -22,7 +22,8 @@ least). With 80 workers on 8 machines the ends of 480 runs no longer fit, and th
 units. Now pieces' ends go through `get_scattered`, which sends only their bytes, whenever they
 would not stay cached. Above two pieces a block the directory (runs x buckets) becomes the limit, and
 the sort takes two levels. Its groups are machines where that is reasonable, so that the second
-exchange stays off the network.
+exchange stays off the network. The load, the levels and the directory have been reworked since: see
+[first-sort.md](first-sort.md).
 
 ## A step: one rewrite, not two
 | Way | Units written a step, one copy | Why not |
@@ -71,8 +72,6 @@ all of its blocks; now they come first. These changes were reasoned from that ru
 ## Left
 - A sweep's halo costs more than the model says (peers sent 0.6 to 0.7 units for the neighbours,
   against 0.4). Stolen items are remote, and have halos of their own.
-- Each worker scans part of the directory of runs for each of its buckets. For the leavers of 3.5
-  billion points that directory has 27 MB, and a bucket at one of the top planes may need most of it.
 - Creating and dropping arrays takes about 40 small syncs a job. They could share a few.
 - With 4 times the points on 4 workers of 64 MiB, the time for each point grew by 5% (78 s against 18
   and 19, on a busy machine). But gravity then read every block 6 to 7 times, against 3, which a

@@ -23,11 +23,13 @@ float shape_penalty(const float* moments, float trace) {
 
 }  // namespace
 
-void Cell::complete() {
+void Cell::complete(const float* __restrict moments) {
+  constexpr int kThird = kMoment<0, 0, 0>;
+  unroll<0, kMoments>([&](auto i) { weighted[i] = (i < kThird ? 3.0f : -7.5f) * moments[i]; });
   trace = moments[kMoment<0, 0>] + moments[kMoment<1, 1>] + moments[kMoment<2, 2>];
   unroll<0, 3>([&](auto i) {
-    half_traces[i] =
-        (moments[kMoment<i, 0, 0>] + moments[kMoment<i, 1, 1>] + moments[kMoment<i, 2, 2>]) / 2;
+    third_traces[i] =
+        (moments[kMoment<i, 0, 0>] + moments[kMoment<i, 1, 1>] + moments[kMoment<i, 2, 2>]) * 1.5f;
   });
   divisible = bunch == nullptr && radius > 0;
   spread = radius * std::sqrt(trace);

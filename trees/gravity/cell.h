@@ -30,6 +30,7 @@ struct alignas(64) Bunch {
   float mass[kLanes];
   int first_place;   ///< Of its points in their patch.
   float resolution;  ///< Rounding has spoiled distances shorter than this.
+  bool unit_masses;  ///< Every lane has a mass of exactly 1, as in any set of equal masses.
 };
 
 struct Cell {
@@ -46,14 +47,16 @@ struct Cell {
   mutable const Cell* children;  ///< Two in a row. Null until opened, and for a bunch.
   const Bunch* bunch;            ///< Null unless it is one.
   const Node* node;              ///< Its own, or that of the patch that it is part of.
-  float moments[kMoments];
-  float trace;           ///< Of the second moments.
-  float half_traces[3];  ///< Of the third.
+  /// With the factors that fields.h would otherwise apply in every interaction: the second moments
+  /// times 3, and the third times -15 / 2.
+  float weighted[kMoments];
+  float trace;            ///< Of the second moments.
+  float third_traces[3];  ///< Times 3 / 2.
 
   bool is_patch() const { return stored && patch_points > 0; }
 
-  /// Sets what follows from the mass, the radius, the moments and `bunch`.
-  void complete();
+  /// Sets what follows from the mass, the radius, `bunch` and these.
+  void complete(const float* moments);
 };
 
 /// How many bunches a patch is cut into. A cell has two children or none, so the second may be

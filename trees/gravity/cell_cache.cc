@@ -8,9 +8,10 @@ namespace epocharray::trees::gravity {
 namespace {
 
 constexpr std::size_t kStoredBytes = 3 << 20;
-constexpr std::size_t kPatchBytes = 6 << 20;
+constexpr std::size_t kShelfBytes = 1 << 20;
 /// Room for what is opened between two checks of a budget.
-constexpr std::size_t kSlackBytes = 1 << 20;
+constexpr std::size_t kStoredSlackBytes = 1 << 20;
+constexpr std::size_t kShelfSlackBytes = 128 << 10;
 constexpr int kTreeRadiusLog2 = 30;
 
 /// A power of two, so that scaling rounds nothing.
@@ -25,8 +26,7 @@ Cell cell_from(const Node& node, const Multipole& multipole, const Units& units)
             .stored = true,
             .node = &node};
   for (int axis = 0; axis < 3; ++axis) cell.centre[axis] = multipole.centre[axis] * units.length;
-  std::ranges::copy(multipole.moments, cell.moments);
-  cell.complete();
+  cell.complete(multipole.moments.data());
   return cell;
 }
 
@@ -41,22 +41,30 @@ void CellCache::Arena::clear() {
   used_bytes_ = 0;
 }
 
+CellCache::Shelf::Shelf() : arena(kShelfBytes + kShelfSlackBytes) {}
+
+void CellCache::Shelf::clear() {
+  for (const Cell* patch : patches) {
+    patch->children = nullptr;
+    patch->requested = false;
+  }
+  patches.clear();
+  arena.clear();
+}
+
 CellCache::CellCache(TreeReader& reader, double softening, PatchExpander expander)
-    : reader_(reader),
-      expander_(expander),
-      stored_(kStoredBytes + kSlackBytes),
-      patches_(kPatchBytes + kSlackBytes) {
+    : reader_(reader), expander_(expander), stored_(kStoredBytes + kStoredSlackBytes) {
   EA_CHECK(reader.summary_bytes() == sizeof(Multipole));
   Node root;
   Multipole whole;
   reader.read_nodes(0, {&root, 1}, reinterpret_cast<std::byte*>(&whole));
   units_ = {.length = scale_to(kTreeRadiusLog2, std::max(whole.radius, softening)),
-            .mass = scale_to(0, whole.mass / root.points.size())};
+            .mass = whole.mass > 0 ? root.points.size() / whole.mass : 1.0};
 }
 
 const Cell& CellCache::start() {
   if (root_ == nullptr || stored_.used_bytes() > kStoredBytes) {
-    close_patches();
+    for (Shelf& shelf : shelves_) shelf.clear();
     stored_.clear();
     root_ = nullptr;  // In case reading throws.
     root_ = load_nodes(0, 1);
@@ -65,25 +73,19 @@ const Cell& CellCache::start() {
 }
 
 void CellCache::trim() {
-  if (patches_.used_bytes() > kPatchBytes) close_patches();
-}
-
-void CellCache::close_patches() {
-  for (const Cell* patch : open_patches_) {
-    patch->children = nullptr;
-    patch->requested = false;
-  }
-  open_patches_.clear();
-  patches_.clear();
+  if (shelves_[newest_shelf_].arena.used_bytes() < kShelfBytes) return;
+  newest_shelf_ = (newest_shelf_ + 1) % kShelves;
+  shelves_[newest_shelf_].clear();
 }
 
 const Cell* CellCache::load_children(const Cell& cell) {
   if (!cell.is_patch()) return cell.children = load_nodes(cell.node->children, 2);
   EA_CHECK(cell.node->points.size() <= kPatchPoints);
   const int bunches = bunches_for(cell.patch_points);
-  Cell* cells = patches_.allocate<Cell>(2 * bunches - 2);
-  expander_(cell, patch_points(cell), units_, cells, patches_.allocate<Bunch>(bunches));
-  open_patches_.push_back(&cell);
+  Shelf& shelf = shelves_[newest_shelf_];
+  Cell* cells = shelf.arena.allocate<Cell>(2 * bunches - 2);
+  expander_(cell, patch_points(cell), units_, cells, shelf.arena.allocate<Bunch>(bunches));
+  shelf.patches.push_back(&cell);
   return cell.children = cells;
 }
 

@@ -33,7 +33,7 @@ class CellCache {
       reader_.request_contents(*cell.node);
   }
 
-  /// Keeps memory within its budget, by closing the patches if they have outgrown it. The caller
+  /// Keeps memory within its budget, by closing the patches that were opened first. The caller
   /// must hold no pointer to a cell inside one.
   void trim();
 
@@ -56,17 +56,26 @@ class CellCache {
     std::size_t used_bytes_ = 0;
   };
 
+  /// Patches that were opened at about the same time, and are closed together.
+  struct Shelf {
+    Shelf();
+    void clear();
+
+    Arena arena;
+    std::vector<const Cell*> patches;
+  };
+  static constexpr std::size_t kShelves = 6;
+
   const Cell* load_children(const Cell& cell);
   const Cell* load_nodes(std::uint64_t first, std::size_t count);
-  void close_patches();
 
   TreeReader& reader_;
   PatchExpander expander_;
   Units units_;
   Arena stored_;
-  Arena patches_;
+  std::array<Shelf, kShelves> shelves_;
+  std::size_t newest_shelf_ = 0;
   const Cell* root_ = nullptr;
-  std::vector<const Cell*> open_patches_;
 };
 
 }  // namespace epocharray::trees::gravity

@@ -33,18 +33,17 @@ class Sighting {
       qu_[i] = moment(kMoment<i, 0>) * u[0] + moment(kMoment<i, 1>) * u[1] +
                moment(kMoment<i, 2>) * u[2];
     });
-    uqu_ = dot(u, qu_);
+    quadrupole_ = u[0] * qu_[0] - source.trace + u[1] * qu_[1] + u[2] * qu_[2];
     angle_squared_ = angle_ * angle_;
-    radial_ = angle_squared_ * (1.5f * source.trace - 7.5f * uqu_) - 1.0f;
+    radial_ = -2.5f * quadrupole_ - source.trace;
   }
 
   /// Adds the potential to field[0], and the acceleration to the next three.
   EA_INLINE void add_field(T* field) const {
-    const T v[3] = {-2.5f * u[0], -2.5f * u[1], -2.5f * u[2]};
-    const T twice[2] = {v[0] + v[0], v[1] + v[1]};
-    const T pairs[6] = {v[0] * u[0], twice[0] * u[1], twice[0] * u[2],
-                        v[1] * u[1], twice[1] * u[2], v[2] * u[2]};
-    const float* traces = source_.half_traces;
+    const T twice[2] = {u[0] + u[0], u[1] + u[1]};
+    const T pairs[6] = {u[0] * u[0], twice[0] * u[1], twice[0] * u[2],
+                        u[1] * u[1], twice[1] * u[2], u[2] * u[2]};
+    const float* traces = source_.third_traces;
     T ouu[3];
     unroll<0, 3>([&](auto i) EA_INLINE {
       ouu[i] = traces[i] + moment(kMoment<i, 0, 0>) * pairs[0] +
@@ -52,13 +51,12 @@ class Sighting {
                moment(kMoment<i, 1, 1>) * pairs[3] + moment(kMoment<i, 1, 2>) * pairs[4] +
                moment(kMoment<i, 2, 2>) * pairs[5];
     });
-    const T uouu = dot(u, ouu), trace = u[0] * traces[0] + u[1] * traces[1] + u[2] * traces[2],
-            angle_cubed = angle_squared_ * angle_;
-    const T quadrupole = 1.5f * uqu_ - 0.5f * source_.trace;
-    field[0] = field[0] + potential_ * (1.0f + angle_squared_ * quadrupole +
-                                        angle_cubed * (uouu + trace + trace));
-    const T along_u = pull * (radial_ - angle_cubed * (7.0f * uouu + 8.0f * trace));
-    const T across = 3.0f * pull * angle_squared_;
+    const T trace = u[0] * traces[0] + u[1] * traces[1] + u[2] * traces[2], doubled = trace + trace;
+    const T octupole = angle_ * (doubled + u[0] * ouu[0] + u[1] * ouu[1] + u[2] * ouu[2]);
+    field[0] = field[0] +
+               potential_ * (1.0f + angle_squared_ * (0.5f * quadrupole_ + (1.0f / 3) * octupole));
+    const T across = pull * angle_squared_;
+    const T along_u = across * (radial_ + angle_ * doubled - (7.0f / 3) * octupole) - pull;
     unroll<0, 3>([&](auto i) EA_INLINE {
       field[1 + i] = field[1 + i] + along_u * u[i] + across * (qu_[i] + angle_ * ouu[i]);
     });
@@ -68,8 +66,8 @@ class Sighting {
   /// ones are halved, and lack a common part, which goes to `isotropic`.
   EA_INLINE void add_tide(const T& weight, T* tide, T& isotropic) const {
     const T scaled = weight * angle_squared_;
-    const T with_u = 1.5f * weight + scaled * (26.25f * uqu_ - 3.75f * source_.trace);
-    const T with_qu = -15.0f * scaled, with_q[2] = {1.5f * scaled, 3.0f * scaled};
+    const T with_u = 1.5f * weight + scaled * (-3.75f * quadrupole_ - 5.0f * radial_);
+    const T with_qu = -5.0f * scaled, with_q[2] = {0.5f * scaled, scaled};
     T y[3];
     unroll<0, 3>([&](auto i) EA_INLINE { y[i] = with_u * u[i] + with_qu * qu_[i]; });
     unroll<0, 6>([&](auto n) EA_INLINE {
@@ -78,22 +76,22 @@ class Sighting {
       tide[n] = tide[n] + u[i] * y[j] + with_q[i != j] * moment(n);
       if constexpr (i != j) tide[n] = tide[n] + u[j] * y[i];
     });
-    isotropic = isotropic + weight * radial_;
+    isotropic = isotropic + (scaled * radial_ - weight);
   }
 
   T u[3];
   T pull;  ///< mass / r^2
 
  private:
-  EA_INLINE float moment(int index) const { return source_.moments[index]; }
+  EA_INLINE float moment(int index) const { return source_.weighted[index]; }
 
   const Cell& source_;
   T potential_;
   T angle_;  // The source's radius / r.
   T angle_squared_;
-  T qu_[3];  // The second moments times u.
-  T uqu_;
-  T radial_;  // The acceleration along u, up to the second moments, over `pull`.
+  T qu_[3];       // The weighted second moments times u.
+  T quadrupole_;  // Twice their term in the potential, over mass / r and the squared angle.
+  T radial_;      // Their term in the acceleration along u, over `pull` and the squared angle.
 };
 
 /// The derivatives of one rank, for many sources that count by their mass alone. Only weighted

@@ -10,7 +10,9 @@ class BunchSum {
  public:
   /// Starts with the field of the sources that `target` has dealt with. `patch` holds the bunch.
   BunchSum(const Target& target, const Cell& patch, float softening, float tolerance)
-      : cell_(*target.cell), patch_(patch), strictness_(inverse_root(tolerance + kLeastTolerance)) {
+      : cell_(*target.cell),
+        patch_(patch),
+        strictness_(inverse_root(splat(tolerance + kLeastTolerance))) {
     view_.softening_squared = softening * softening;
     const Meeting own = Meeting::of(cell_, patch, kAllLanes);
     const float per_radius = reciprocal(cell_.radius);
@@ -25,10 +27,15 @@ class BunchSum {
 
   const Cell& origin() const { return patch_; }
 
-  EA_INLINE Mask far_enough(const Meeting& meeting) const {
+  /// For all points. They share one tolerance, so the nearer ones decide.
+  EA_INLINE bool far_enough(const Meeting& meeting) const {
     const Cell& source = *meeting.source;
-    const Lanes need = strictness_ * source.hazard * source.spread * source.radius;
-    return view_.far_enough(meeting, Lanes(source.radius) + cell_.bunch->resolution, need);
+    Lanes away[3];
+    const Register squared = narrow(view_.separate(meeting, away), kSmaller);
+    const Register need = strictness_ * source.hazard * source.spread * source.radius;
+    return Viewpoints::far_enough(squared, view_.softening_squared.part[0],
+                                  splat(source.radius) + cell_.bunch->resolution,
+                                  need) == first_lanes(kWidth);
   }
 
   /// `far` act by their multipoles, and `close` point by point. One of those that is not a bunch
@@ -77,13 +84,19 @@ class BunchSum {
         const Register toward[3] = {x - at[0], y - at[1], z - at[2]};
         const Register inverse = inverse_root<kRefined>(squared_length(toward, softening_squared));
         const Register potential = mass * inverse, pull = potential * (inverse * inverse);
-        closeness = kLarger(closeness, inverse);
+        closeness = larger_magnitude(closeness, inverse);
         sum[0] += potential;
         unroll<0, 3>([&](auto axis) EA_INLINE { sum[1 + axis] += pull * toward[axis]; });
       };
       const Bunch* bunch = meeting.source->bunch;
       if (bunch == nullptr) {
         add(0, 0, 0, meeting.source->mass, slice.softening_squared);
+      } else if (bunch != cell_.bunch && bunch->unit_masses) {
+#pragma GCC unroll 4
+        for (int i = 0; i < kLanes; ++i) {
+          add(bunch->position[0][i], bunch->position[1][i], bunch->position[2][i], 1.0f,
+              slice.softening_squared);
+        }
       } else if (bunch != cell_.bunch) {
 #pragma GCC unroll 4
         for (int i = 0; i < kLanes; ++i) {
@@ -105,7 +118,7 @@ class BunchSum {
 
   const Cell& cell_;
   const Cell& patch_;
-  Lanes strictness_;
+  Register strictness_;
   Viewpoints view_;
   Lanes far_[4];
   Lanes near_[4] = {0.0f, 0.0f, 0.0f, 0.0f};

@@ -55,13 +55,14 @@ class Expander {
     const int points = std::min<int>(last * kLanes, patch_.patch_points) - first * kLanes;
     cell = {.patch_points = static_cast<std::uint16_t>(std::max(points, 0)), .node = patch_.node};
     const Offset centre = weigh(first, last, cell);
-    take_moments(first, last, centre, cell);
+    float moments[kMoments];
+    take_moments(first, last, centre, cell, moments);
     if (last - first == 1) {
       cell.bunch = make_bunch(first, centre);
     } else {
       cell.children = make_children(first, last);
     }
-    cell.complete();
+    cell.complete(moments);
   }
 
   EA_INLINE void away_from(const Offset& centre, int bunch, Lanes (&away)[3]) const {
@@ -93,21 +94,22 @@ class Expander {
     return centre;
   }
 
-  EA_INLINE void take_moments(int first, int last, const Offset& centre, Cell& cell) const {
-    Lanes sums[kMoments], offset[3];
-    unroll<0, kMoments>([&](auto i) EA_INLINE { sums[i] = 0.0f; });
+  EA_INLINE void take_moments(int first, int last, const Offset& centre, const Cell& cell,
+                              float* moments) const {
+    Register sums[kMoments] = {}, offset[3];
     const float per_mass = reciprocal(cell.mass), scale = -reciprocal(cell.radius);
-    for (int bunch = first; bunch < last; ++bunch) {
-      away_from(centre, bunch, offset);
-      unroll<0, 3>([&](auto axis) EA_INLINE { offset[axis] = offset[axis] * scale; });
-      const Lanes share = column(kMass, bunch) * per_mass;
+    for (int place = first * kLanes; place < last * kLanes; place += kWidth) {
+      unroll<0, 3>([&](auto axis) EA_INLINE {
+        offset[axis] = (load_register(&columns_[axis][place]) - centre[axis]) * scale;
+      });
+      const Register share = load_register(&columns_[kMass][place]) * per_mass;
       unroll<0, kMoments>([&](auto i) EA_INLINE {
         constexpr int axis = powers_at(kFirstMoment + i).first_axis();
         constexpr int rest = (powers_at(kFirstMoment + i) - along(axis)).index();
-        sums[i] = sums[i] + (share * offset[axis]) * monomial<rest>(offset);
+        sums[i] += (share * offset[axis]) * monomial<rest>(offset);
       });
     }
-    store_sums(sums, cell.moments);
+    store_sums(sums, moments);
   }
 
   EA_INLINE const Bunch* make_bunch(int index, const Offset& centre) {
@@ -118,6 +120,8 @@ class Expander {
     __builtin_memcpy(bunch.mass, &columns_[kMass][index * kLanes], sizeof bunch.mass);
     bunch.first_place = index * kLanes;
     bunch.resolution = patch_.radius * kResolution;
+    const Lanes mass = column(kMass, index);
+    bunch.unit_masses = (at_most(mass, 1.0f) & at_most(1.0f, mass)) == kAllLanes;
     return &bunch;
   }
 

@@ -24,6 +24,12 @@ constexpr float reciprocal(float value) { return value > 1e-37f ? 1 / value : 0;
 
 EA_INLINE inline Register splat(float value) { return value - Register{}; }
 
+EA_INLINE inline Register load_register(const float* from) {
+  Register result;
+  __builtin_memcpy(&result, from, sizeof result);
+  return result;
+}
+
 struct Lanes {
   Register part[kRegisters];
 
@@ -33,9 +39,8 @@ struct Lanes {
   }
   EA_INLINE static Lanes load(const float* from) {
     Lanes result;
-    unroll<0, kRegisters>([&](auto i) EA_INLINE {
-      __builtin_memcpy(&result.part[i], from + i * kWidth, sizeof(Register));
-    });
+    unroll<0, kRegisters>([&](auto i)
+                              EA_INLINE { result.part[i] = load_register(from + i * kWidth); });
     return result;
   }
   void set(int lane, float value) {
@@ -69,19 +74,28 @@ EA_INLINE inline Lanes max(const Lanes& a, const Lanes& b) { return zip(a, b, kL
 EA_INLINE inline Lanes abs(const Lanes& a) { return max(a, 0.0f - a); }
 
 /// The lanes where a <= b, which is false if either is not a number.
+EA_INLINE inline Mask at_most(Register a, Register b) {
+#if EA_VECTOR_BITS == 512
+  return _mm512_cmp_ps_mask(a, b, _CMP_LE_OQ);
+#elif EA_VECTOR_BITS == 256
+  return _mm256_movemask_ps(_mm256_cmp_ps(a, b, _CMP_LE_OQ));
+#else
+  const Integers bits = (a <= b) & Integers{1, 2, 4, 8};
+  return bits[0] | bits[1] | bits[2] | bits[3];
+#endif
+}
+
 EA_INLINE inline Mask at_most(const Lanes& a, const Lanes& b) {
   Mask mask = 0;
-  unroll<0, kRegisters>([&](auto i) EA_INLINE {
-#if EA_VECTOR_BITS == 512
-    mask = _mm512_cmp_ps_mask(a.part[i], b.part[i], _CMP_LE_OQ);
-#elif EA_VECTOR_BITS == 256
-    mask |= _mm256_movemask_ps(_mm256_cmp_ps(a.part[i], b.part[i], _CMP_LE_OQ)) << i * kWidth;
-#else
-    const Integers bits = (a.part[i] <= b.part[i]) & Integers{1, 2, 4, 8};
-    mask |= (bits[0] | bits[1] | bits[2] | bits[3]) << i * kWidth;
-#endif
-  });
+  unroll<0, kRegisters>([&](auto i)
+                            EA_INLINE { mask |= at_most(a.part[i], b.part[i]) << i * kWidth; });
   return mask;
+}
+
+/// For numbers that are not negative. As integers they leave the multipliers' ports free.
+EA_INLINE inline Register larger_magnitude(Register a, Register b) {
+  return reinterpret_cast<Register>(
+      kLarger(reinterpret_cast<Integers>(a), reinterpret_cast<Integers>(b)));
 }
 
 /// `a` in the lanes of `mask`, and `b` in the others.
@@ -103,7 +117,7 @@ EA_INLINE inline Lanes select(Mask mask, const Lanes& a, const Lanes& b) {
 }
 
 /// 1 / sqrt(x), to 12 bits or more; or to all of them if `kRefined`.
-template <bool kRefined>
+template <bool kRefined = false>
 EA_INLINE inline Register inverse_root(Register x) {
 #if EA_VECTOR_BITS == 512
   const Register y = _mm512_maskz_rsqrt14_ps(kAllLanes, x);
@@ -120,11 +134,18 @@ EA_INLINE inline Lanes inverse_root(const Lanes& x) {
   return zip(x, x, [](Register part, Register) EA_INLINE { return inverse_root<false>(part); });
 }
 
+/// Combines the lanes into as many as one register holds.
+template <class Operation>
+EA_INLINE inline Register narrow(const Lanes& a, Operation operation) {
+  Register all = a.part[0];
+  unroll<1, kRegisters>([&](auto i) EA_INLINE { all = operation(a.part[i], all); });
+  return all;
+}
+
 /// Combines all lanes, halving their number at each step.
 template <class Operation>
 EA_INLINE inline float fold(const Lanes& a, Operation operation) {
-  Register all = a.part[0];
-  unroll<1, kRegisters>([&](auto i) EA_INLINE { all = operation(a.part[i], all); });
+  const Register all = narrow(a, operation);
 #if EA_VECTOR_BITS == 512
   const auto eight = operation(__builtin_shufflevector(all, all, 0, 1, 2, 3, 4, 5, 6, 7),
                                __builtin_shufflevector(all, all, 8, 9, 10, 11, 12, 13, 14, 15));
@@ -141,25 +162,33 @@ EA_INLINE inline float fold(const Lanes& a, Operation operation) {
   return operation(four, __builtin_shufflevector(four, four, 1, 0, 3, 2))[0];
 }
 
-/// Stores the sum of the lanes of each row. With AVX-512, rows are added in pairs as they shrink.
-EA_INLINE inline void store_sums(Lanes (&rows)[kLanes], float* sums) {
+/// Adds neighbouring lanes: those of `a` for the lower half of the result, and `b` for the upper.
+/// With AVX2 that holds within each half of a register.
+EA_INLINE inline Register add_neighbours(Register a, Register b) {
 #if EA_VECTOR_BITS == 512
   const Integers even{0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30};
-  const auto add_neighbours = [](Register a, Register b, Integers at) EA_INLINE {
-    const auto pick = [&](Integers lanes) EA_INLINE {
-      return _mm512_permutex2var_ps(a, reinterpret_cast<__m512i>(lanes), b);
-    };
-    return pick(at) + pick(at + 1);
-  };
-  unroll<0, 4>([&](auto round) EA_INLINE {
-    unroll<0, (kLanes / 2 >> round)>([&](auto i) EA_INLINE {
-      rows[i].part[0] = add_neighbours(rows[2 * i].part[0], rows[2 * i + 1].part[0], even);
-    });
-  });
-  _mm512_storeu_ps(sums, rows[0].part[0]);
+#elif EA_VECTOR_BITS == 256
+  const Integers even{0, 2, 8, 10, 4, 6, 12, 14};
 #else
-  unroll<0, kLanes>([&](auto i) EA_INLINE { sums[i] = fold(rows[i], kAdd); });
+  const Integers even{0, 2, 4, 6};
 #endif
+  return __builtin_shuffle(a, b, even) + __builtin_shuffle(a, b, even + 1);
+}
+
+/// Stores the sum of the lanes of each row. Rows are added in pairs as they shrink.
+EA_INLINE inline void store_sums(Register (&rows)[kLanes], float* sums) {
+  constexpr int kRounds = kWidth == 16 ? 4 : 2;
+  unroll<0, kRounds>([&](auto round) EA_INLINE {
+    unroll<0, (kLanes / 2 >> round)>(
+        [&](auto i) EA_INLINE { rows[i] = add_neighbours(rows[2 * i], rows[2 * i + 1]); });
+  });
+#if EA_VECTOR_BITS == 256
+  unroll<0, 2>([&](auto i) EA_INLINE {
+    rows[i] = _mm256_permute2f128_ps(rows[2 * i], rows[2 * i + 1], 0x20) +
+              _mm256_permute2f128_ps(rows[2 * i], rows[2 * i + 1], 0x31);
+  });
+#endif
+  __builtin_memcpy(sums, rows, kLanes * sizeof(float));
 }
 
 template <class T>

@@ -66,10 +66,10 @@ struct Viewpoints {
   /// as mass / (r - R)^2 x (s / r)^2 x (R / r)^2. That is within a tolerance if
   ///   r^2 (r - R) >= s R sqrt(mass / tolerance), which is the `need`.
   /// Within the softening length errors add up instead of averaging out, so r^2 is discounted.
-  EA_INLINE Mask far_enough(const Meeting& meeting, const Lanes& radii, const Lanes& need) const {
-    Lanes away[3];
-    const Lanes squared = separate(meeting, away);
-    const Lanes gap = squared * inverse_root(squared) - radii;
+  template <class T>
+  EA_INLINE static Mask far_enough(const T& squared, const T& softening_squared, const T& radii,
+                                   const T& need) {
+    const T gap = squared * inverse_root(squared) - radii;
     return at_most(need, (squared - softening_squared * tuning::kSofteningDiscount) * gap);
   }
 };
@@ -122,7 +122,9 @@ class Pack {
     const Cell& source = *meeting.source;
     const Lanes size = radius_ + source.spread;
     const Lanes need = strictness_ * source.hazard * size * (radius_ + source.radius);
-    return view_.far_enough(meeting, reach_ + source.radius, need);
+    Lanes away[3];
+    return Viewpoints::far_enough(view_.separate(meeting, away), view_.softening_squared,
+                                  reach_ + source.radius, need);
   }
   /// The lanes that are too large for it to pay to open the source.
   EA_INLINE Mask large_beside(const Cell& source) const {

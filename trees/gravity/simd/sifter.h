@@ -84,7 +84,7 @@ class Sifter {
     Meeting *far_end = ends_[kFar], *close_end = ends_[kClose], *open_end = ends_[kOpen];
     const Test* test = tests_.data();
     for (const Meeting meeting : sources) {
-      const unsigned far = test++->far == kAllLanes, open = meeting.source->divisible & ~far;
+      const unsigned far = test++->far, open = meeting.source->divisible & ~far;
       *far_end = *close_end = *open_end = meeting;
       far_end += far;
       open_end += open;

@@ -19,6 +19,7 @@ constexpr Duration kRestartDelay = 1s;
 constexpr Duration kMarkPeriod = 20ms;
 constexpr Duration kShortRun = 5s;
 constexpr int kShortRunsToFail = 3;
+constexpr int kMostCores = 4;
 
 /// Beside this program, where `make dist` puts it, or else in PATH.
 fs::path find_etcd() {
@@ -35,6 +36,11 @@ fs::path find_etcd() {
 std::string listening_url(Url url) {
   url.host = listening_address(url.host).to_string();
   return url.text();
+}
+
+/// By default Go lets its heap grow to twice what is live, and keeps a cache for every core.
+std::vector<std::string> go_settings() {
+  return {"GOGC=25", fmt::format("GOMAXPROCS={}", std::min(usable_cores(), kMostCores))};
 }
 
 /// The lines in which etcd says why it stops.
@@ -155,7 +161,9 @@ Task<std::string> EtcdProcess::run_once(const std::vector<std::string>& first_st
   const Process::OnLine keep_last_word = [&](std::string_view line) {
     if (is_last_word(line)) last_word = fmt::format(": {}", line);
   };
-  Process::Plan plan{.command = command(), .outputs = {keep_last_word, keep_last_word}};
+  Process::Plan plan{.command = command(),
+                     .environment = go_settings(),
+                     .outputs = {keep_last_word, keep_last_word}};
   plan.command.insert(plan.command.end(), first_start.begin(), first_start.end());
   log_.emplace(log_folder());
   log_end_ = {};

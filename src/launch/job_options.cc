@@ -45,12 +45,12 @@ void check_sizes(const Settings& worker) {
   }
 }
 
+}  // namespace
+
 int usable_cores() {
   cpu_set_t cores;
   return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
-
-}  // namespace
 
 void check_range(const char* option, int value, int least, int most) {
   if (value >= least && value <= most) return;

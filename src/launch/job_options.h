@@ -44,6 +44,9 @@ void check_range(const char* option, int value, int least, int most);
 /// `options.worker`, made ready for one launch of `workers_here` workers on this host.
 Settings settings_for_launch(const JobOptions& options, int workers_here);
 
+/// How many cores this process may run on.
+int usable_cores();
+
 /// Reads "128MiB", "4 GB", "1.5G" (a bare letter is binary) or "4096". Throws UsageError.
 uint64_t parse_size(std::string_view text);
 std::string format_size(uint64_t bytes);

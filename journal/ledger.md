@@ -67,7 +67,8 @@ The keeper also compacts etcd's history every 100 revisions. One member, swapped
 | 100 KB | 9,800 | 13 MiB | 258 MiB | not read |
 
 The disk stays flat. The memory goes with the record's size, because etcd 3.4 keeps its last 5,000
-log entries for followers, and has no option for that: a reason to keep the record small.
+log entries for followers, and has no option for that. So a commit now sends only the record's
+end ([recovery-at-scale.md](recovery-at-scale.md)).
 
 ## What went wrong
 

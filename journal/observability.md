@@ -79,3 +79,11 @@ a phase of several parts that was resumed halfway.
 The Prometheus format is written by hand, in a dozen lines: all values come from one snapshot, so a
 library's registry and second HTTP server would have had nothing to do. The report has no script, and
 so can be mailed or opened anywhere.
+
+## The latency of checkouts over time
+
+A user wants the slowest 1% around a failure, for a program that times nothing itself. A checkout that waits already reads
+the clock twice, so it now also adds one to a histogram; hits are taken from the cache's counter, and cost nothing more.
+Slices of 4 s ride up the sync tree with the accounts, so that any one host has the whole job's. Through each worker's own
+launcher they would be fresher, but afterwards somebody would have to collect a file from every host. Checkouts that an
+abort ends are counted apart: they have waited out a timeout, and would hide everything else.

@@ -107,7 +107,8 @@ above: four hosts, 35,346 commits and 21 faults, without a breach. The mark was 
 | A sync, ms, on a host whose other load varied | 12.5 | 6.0 |
 
 Etcd's memory misses it, by growing 15%. Most of that came between minutes 55 and 75, and it stayed at 79
-to 81 MiB afterwards. We don't know why, or that it would stay there.
+to 81 MiB afterwards. The reason was found later:
+[recovery-at-scale.md](recovery-at-scale.md#etcds-memory-in-the-soak).
 
 ## Can it fail?
 

@@ -59,7 +59,8 @@ Two earlier attempts at it got only 3 to 6 cores of the shared host, and were st
 The first, with one peer at a time, was about a quarter through after six minutes, without
 an abort. The second, with 32 at a time, **did not survive the starvation**: workers were silent for
 5 s, lists were closed without those that were too slow to register, and the job was still
-recovering two minutes later. Its largest worker had 21.8 MiB, and the host 385,000 sockets.
+recovering two minutes later. Its largest worker had 21.8 MiB, and the host 385,000 sockets. It was
+repeated after the remedies: [recovery-at-scale.md](recovery-at-scale.md#starvation).
 
 ## Where memory is not bounded
 

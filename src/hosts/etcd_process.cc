@@ -1,6 +1,7 @@
 #include "hosts/etcd_process.h"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <boost/algorithm/string.hpp>
@@ -20,6 +21,7 @@ constexpr Duration kMarkPeriod = 20ms;
 constexpr Duration kShortRun = 5s;
 constexpr int kShortRunsToFail = 3;
 constexpr int kMostCores = 4;
+constexpr int kNiceness = -5;
 
 /// Beside this program, where `make dist` puts it, or else in PATH.
 fs::path find_etcd() {
@@ -170,6 +172,8 @@ Task<std::string> EtcdProcess::run_once(const std::vector<std::string>& first_st
   Scope marking;
   marking.spawn(keep_marking_log());
   Process process(loop_, std::move(plan));
+  // Every lease hangs on it, and it shares the cores with busy workers. Most users may not do this.
+  setpriority(PRIO_PGRP, process.pid(), kNiceness);
   const Exit exit = co_await process.wait();
   mark_log();
   log_.reset();

@@ -7,6 +7,8 @@ using namespace std::chrono_literals;
 
 constexpr size_t kLargeCluster = 20;
 constexpr int kFewestForSlack = 3;
+/// While no commit waits for it, a member that may be only overloaded is worth more time.
+constexpr int kPatiencesWithSlack = 3;
 /// A learner's host has to notice, and start it.
 constexpr Duration kLearnerPatience = 10s;
 
@@ -58,7 +60,8 @@ Mending plan_mending(std::span<const MemberHealth> members, std::span<const std:
     // Two voters are no safer than two of three, and the third may yet come back.
     if (spares.empty() && census.voters <= kFewestForSlack)
       return {.slack = true, .wants_host = true};
-    const bool is_due = silent->silent_for >= rules.patience && census.can_spare_a_silent_voter();
+    const Duration patience = rules.patience * (slack ? kPatiencesWithSlack : 1);
+    const bool is_due = silent->silent_for >= patience && census.can_spare_a_silent_voter();
     return {is_due ? remove : none, silent->member, slack};
   }
   // Two voters are less safe than one.

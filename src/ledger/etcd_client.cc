@@ -53,7 +53,8 @@ Task<Json> EtcdClient::call_once(std::string method, const Json& request) {
 Task<Json> EtcdClient::try_in_turn(std::string path, std::string body, bool repeatable) {
   const Time deadline = loop_.now() + kCallLimit;
   while (true) {
-    const Duration limit = std::clamp(try_limit_, kShortestTry, kLongestTry);
+    const Duration limit =
+        std::min(std::max(try_limit_, kShortestTry + extra_patience_), kLongestTry);
     if (endpoints_.empty()) throw std::runtime_error("no member of etcd is known");
     const size_t turn = turn_;
     const Url url = endpoints_[turn % endpoints_.size()];

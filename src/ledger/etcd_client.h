@@ -24,6 +24,8 @@ class EtcdClient {
   void try_another_endpoint() { ++turn_; }
   /// Otherwise it begins with any, which spreads the load.
   void begin_with_first_endpoint() { turn_ = 0; }
+  /// Makes tries that much longer. To give one up costs the server a new handshake.
+  void be_patient(Duration extra) { extra_patience_ = extra; }
   /// Empty if there is none.
   std::string current_endpoint() const;
 
@@ -42,6 +44,7 @@ class EtcdClient {
   std::vector<Url> endpoints_;
   size_t turn_;
   Duration try_limit_{};
+  Duration extra_patience_{};
   uint64_t cluster_id_ = 0;
 };
 

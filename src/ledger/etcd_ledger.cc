@@ -12,6 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSlackHoldsFor = 1s;
+constexpr Duration kPatiencePerPlace = 10ms;
 constexpr Duration kLauncherLimit = 2s;
 constexpr Duration kBetweenQuestions = 500ms;
 
@@ -46,6 +47,8 @@ class EtcdLedger final : public Ledger {
         etcd_(loop, tls_, [this] { trouble_.notify_all(); }) {
     etcd_.set_endpoints(settings.etcd_endpoints);
     etcd_.insist_on(settings.etcd_cluster_id);
+    // Commits hang on the first workers. It is the crowd behind them that could swamp etcd.
+    etcd_.be_patient(kPatiencePerPlace * settings.start_order);
     if (is_ours()) etcd_.begin_with_first_endpoint();
     if (is_ours()) background_.spawn(follow_members());
   }

@@ -124,16 +124,10 @@ Task<> Admission::ask_to_join() {
   }
   if (context_.loop.now() < back_off_until_) co_return;
 
-  if (tried_links_in_ != generation || (!is_fit_ && context_.loop.now() >= next_try_of_links_)) {
-    const uint32_t unreached = co_await try_links();
-    is_fit_ = unreached == 0;
-    next_try_of_links_ = context_.loop.now() + context_.settings.failure_timeout / 2;
-    if (std::exchange(tried_links_in_, generation) != generation && !is_fit_) {
-      context_.log(fmt::format("{} of the job's machines don't answer; joining later", unreached));
-    }
-  }
+  co_await try_links_as_latecomer();
   const LedgerClient::Change change = [&](Record& record) {
-    if (!is_running(record, Generation{generation}) || !knock(record, context_.settings, is_fit_)) {
+    if (!is_running(record, Generation{generation}) ||
+        !knock(record, context_.settings, unreached_.empty())) {
       return false;
     }
     context_.counters.add(Counter::knocks);
@@ -142,8 +136,24 @@ Task<> Admission::ask_to_join() {
   co_await ledger_.update(change);
 }
 
-Task<uint32_t> Admission::try_links() {
-  return count_unreached(context_, network_, ledger_.record(), window() / 3);
+Task<> Admission::try_all_links() {
+  unreached_ = one_on_each_machine(ledger_.record(), context_.settings.machine);
+  unreached_ = co_await find_silent(context_, network_, unreached_, window() / 3);
+}
+
+/// Later tries are only of those that were silent: in a large, busy job somebody always is.
+Task<> Admission::try_links_as_latecomer() {
+  const uint64_t generation = ledger_.record().generation();
+  if (std::exchange(tried_links_in_, generation) != generation) {
+    co_await try_all_links();
+    if (unreached_.empty()) co_return;
+    context_.log(
+        fmt::format("{} of the job's machines don't answer; joining later", unreached_.size()));
+  } else {
+    if (unreached_.empty() || context_.loop.now() < next_try_of_links_) co_return;
+    unreached_ = co_await find_silent(context_, network_, unreached_, window() * 2 / 3);
+  }
+  next_try_of_links_ = context_.loop.now() + context_.settings.failure_timeout / 2;
 }
 
 /// If all members die, only a latecomer is left to raise the generation. It asks through the
@@ -179,8 +189,8 @@ Task<> Admission::register_for_list(bool has_commit) {
     const wire::Member* listed = find_member(ledger_.record(), context_.settings.name);
     if (listed != nullptr && registered_for_ != Generation{generation} &&
         is_in_repeated_quarrel(ledger_.record(), listed->worker())) {
-      const uint32_t unreached = co_await try_links();
-      notice.mutable_member()->set_unreached(unreached);
+      co_await try_all_links();
+      notice.mutable_member()->set_unreached(unreached_.size());
     }
     registered_for_ = Generation{generation};
     const bool posted = co_await ledger_.try_post(notice);

@@ -1,6 +1,8 @@
 // How a worker gets into a generation: starting a job, registering, closing the list, or knocking.
 #pragma once
 
+#include <set>
+
 #include "io/network.h"
 #include "membership/ledger_client.h"
 
@@ -46,7 +48,8 @@ class Admission {
 
   Task<> raise_from_here(Cause cause);
   Task<> ask_to_join();
-  Task<uint32_t> try_links();
+  Task<> try_all_links();
+  Task<> try_links_as_latecomer();
   Task<bool> members_are_gone(Duration pause);
   Task<> register_for_list(bool has_commit);
   wire::Notice own_notice(bool has_commit) const;
@@ -72,9 +75,8 @@ class Admission {
   Duration roll_call_age_{};
   uint64_t excluded_from_ = 0;
   Time back_off_until_{};
-  /// As a latecomer: whether it could reach all members, as last tried in that generation.
-  bool is_fit_ = false;
-  uint64_t tried_links_in_ = 0;
+  std::set<std::string> unreached_;  // The addresses that have not answered.
+  uint64_t tried_links_in_ = 0;      // A generation.
   Time next_try_of_links_{};
   bool has_news_ = false;
   Signal news_;

@@ -45,9 +45,20 @@ Task<> Lease::renew_from_parent(WorkerId parent) {
     wire::Request request;
     request.mutable_ping();
     const Time asked = context_.loop.now();
+    parent_asked_at_ = asked;
     const Answer answer = co_await peers_.call(parent, std::move(request));
+    parent_asked_at_.reset();
     extend(asked, Duration(std::min<uint64_t>(answer.head.lease_ns(), length_.count())));
   }
+}
+
+/// A parent that answers, but has no lease to give, is left to see to that. Otherwise a ledger that
+/// is a little slow for the root would be asked by every worker, and become slower still.
+bool Lease::is_let_down_by_parent() const {
+  const Time now = context_.loop.now();
+  const Duration period = length_ / kRenewalsPerLease;
+  // Early enough for the children to be served in time.
+  return until_ - now < 3 * period && parent_asked_at_ && now - *parent_asked_at_ >= period;
 }
 
 Task<> Lease::renew_from_ledger(bool is_root) {
@@ -56,7 +67,7 @@ Task<> Lease::renew_from_ledger(bool is_root) {
   for (;;) {
     co_await sleep(context_.loop, period);
     const Time asked = context_.loop.now();
-    if (!is_root && until_ - asked > period) {
+    if (!is_root && !is_let_down_by_parent()) {
       failing_since.reset();
       continue;
     }

@@ -9,8 +9,8 @@ namespace epocharray {
 /// The most by which two machines' clocks may differ in speed.
 constexpr double kClockDrift = 0.02;
 
-/// The root renews its lease by reading the ledger, and the others by asking their parent. Whoever
-/// finds that running out reads the ledger too, and so learns the verdict if there is one.
+/// The root renews its lease by reading the ledger, and the others by asking their parent. One
+/// whose parent is silent reads the ledger too, and so learns the verdict if there is one.
 class Lease {
  public:
   /// `renewed` is called whenever `until` has grown, and `ledger_read` after each read that found
@@ -26,6 +26,7 @@ class Lease {
 
  private:
   Task<> renew_from_parent(WorkerId parent);
+  bool is_let_down_by_parent() const;
   Task<> renew_from_ledger(bool is_root);
   Task<> answer_roll_call();
   void extend(Time asked, Duration granted);
@@ -38,6 +39,7 @@ class Lease {
   std::function<void()> ledger_read_;
   const Duration length_;
   Time until_{};
+  std::optional<Time> parent_asked_at_;  // While the answer is outstanding.
   bool is_answering_ = false;
   Scope scope_;
 };

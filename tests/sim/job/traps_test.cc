@@ -143,10 +143,16 @@ TEST(Trap, ATreesRelayWritesOrSyncsWhileItsChildrenAsk) {
 
 TEST(Trap, ARequestFromTheNextEpochIsHeld) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
-    Script script(scenario, {create_and_fill, rewrite, read_all});
+    // Reads alone may all be served by other holders. A claim has to go to the owner.
+    const Body read_and_claim = [](Client& client) -> Task<> {
+      co_await read_all(client);
+      co_await rewrite(client);
+    };
+    Script script(scenario, {create_and_fill, rewrite, read_and_claim});
     uint64_t held_before = 0;
     const auto held = [&] {
-      return script.machine(2).nodes[0]->process->context.counters[Counter::requests_held];
+      const auto& process = script.machine(2).nodes[0]->process;
+      return process ? process->context.counters[Counter::requests_held] : 0;
     };
     script.moments.at(Moment::commit, 1, [&](Machine& root) {
       held_before = held();

@@ -35,6 +35,18 @@ drawn when the host's last worker enters the final barrier, before which no host
 - **Everybody polled,** 15 times in the first half second. Now only the first few do; the rest hear from the tree.
 - **A worker that was waiting for etcd left pings unanswered,** and was accused. It now answers them for two timeouts.
 
+A run on 100 real machines then showed one more way. Under heavy load, the members' hosts accepted twice as many
+connections as others, and two members were replaced for being slow. When the root's read of the ledger is late, all leases
+run short, and *every* worker read the ledger itself, gave up after 0.6 s, and shook hands anew. Now a worker does so only if
+its parent is silent, and later workers give a try up to 3 s. Stopping all members three times for 5 s, under 1,000 workers:
+
+| One run each | Connections accepted | Etcd's CPU, s | False aborts |
+|---|---|---|---|
+| Before | 9,273 | 35 | 2 |
+| After | 1,495 | 15 | 0 |
+
+That has not been repeated on real machines.
+
 A recovery still takes about nine requests a worker, and 21 to 25 s of etcd's CPU on this host. That is what would
 break next. One request for each host, by its launcher, would be the remedy.
 
@@ -59,6 +71,18 @@ A network may take seconds over the first packet to a peer. We imitated that for
 all that a host sent to a peer for 2.5 s, whenever it had sent it nothing for 30 s. With `--failure-timeout 15`, three
 jobs in a row had no abort, and waited 15, 7 and 9 s for their first list. A stopped machine cost one abort, and a
 recovery of 14 s. But `bench sync` took 6 s a sync, as each writes from another worker to holders that it has not met.
+
+## The full size's script, on 8 machines
+
+One worker of 4 GB and two threads on each, 906 million points, `--failure-timeout 15`, and the last machine destroyed in the sort:
+
+| In a row | `job --steps 0 --keep` | `hot` | `sync` | `mixed`, on a new store | `hot` without relief |
+|---|---|---|---|---|---|
+| Seconds, with start and end | 273 | 7 | 17 | 228 | 3 |
+
+The answers were right. The loss cost 37 s: 11 of work, 17 to notice it, and 9 to recover. The slowest 1% of checkouts took up
+to 7 ms in the slices before it, and up to 23 ms in those after; the 14 that the abort ended had waited up to 17.5 s. Jobs after the
+loss must list only the hosts that are left, or each waits out `--start-timeout`.
 
 ## Starvation
 

@@ -1,6 +1,7 @@
 """Pretend hosts: network namespaces on a bridge of their own, with no route to anywhere else."""
 import contextlib
 import os
+import pathlib
 import secrets
 import shutil
 import signal
@@ -86,6 +87,13 @@ class Hosts:
         while self.pids(host):
             self.signal(host, signal.SIGKILL)
         shutil.rmtree(self.folder(host))
+
+    def marks_of(self, host):
+        """What its launcher keeps in the machine's memory about its member of etcd."""
+        def is_about_host(mark):
+            with contextlib.suppress(OSError):
+                return f"{self.folder(host)}/" in mark.read_text()
+        return list(filter(is_about_host, pathlib.Path(f"/dev/shm/epocharray-{os.getuid()}").glob("*")))
 
     def cut(self, senders, receivers):
         """Loses what `senders` send to `receivers`. Call it both ways for a partition."""

@@ -1,8 +1,5 @@
 """A job whose only load is on the ledger, for tests of the launchers that keep it."""
-import contextlib
 import json
-import os
-import pathlib
 import re
 import signal
 import subprocess
@@ -31,13 +28,6 @@ class Probed:
     def crash(self, host):
         while self.hosts.pids(host):
             self.hosts.signal(host, signal.SIGKILL)
-
-    def marks_of(self, host):
-        """What its launcher keeps in the machine's memory about its member."""
-        def is_about_host(mark):
-            with contextlib.suppress(OSError):
-                return f"{self.hosts.folder(host)}/" in mark.read_text()
-        return list(filter(is_about_host, pathlib.Path(f"/dev/shm/epocharray-{os.getuid()}").glob("*")))
 
     def _counts(self, launchers):
         return [int(count) for each in launchers for count in re.findall(r"won (\d+) ", each.stdout)]

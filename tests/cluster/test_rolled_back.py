@@ -27,7 +27,7 @@ def roll_back(job, host, snapshot):
 def reboot(job, host):
     """Leaves nothing of the host but its disk."""
     job.crash(host)
-    for mark in job.marks_of(host):
+    for mark in job.hosts.marks_of(host):
         mark.unlink()
 
 

@@ -1,5 +1,5 @@
 # A client of the public API alone. It is a product, so that `make dist` carries it along.
-add_executable(promise-client client/attempt.cc client/cells.cc client/main.cc client/operations.cc
+add_executable(promise-client client/attempt.cc client/cells.cc client/crowd.cc client/main.cc client/operations.cc
                               client/record.cc)
 target_link_libraries(promise-client PRIVATE epocharray CLI11::CLI11 fmt::fmt)
 add_dependencies(products promise-client)

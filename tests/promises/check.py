@@ -16,7 +16,13 @@ import sys
 import record
 from model import Model, chain, fold, stamp_of
 
-ARRAY_NAMES = {"b": "bulk", "c": "contested", "p": "passing"}
+ARRAY_NAMES = {"b": "bulk", "c": "contested", "p": "passing", "z": "packed"}
+ITEMS_PER_THREAD = {"item": 1, "chore": 4}
+# Counters that show which paths a run has taken. They are reported, and judge nothing.
+PATHS = ["blocks_compressed", "claims_on_loan", "extents_moved", "extents_repaired",
+         "frames_recalled", "healed_blocks", "hedges_won", "loads_for_children", "loans_recalled",
+         "merges_with_base", "own_writes_read_back", "part_fetches", "parts_batched", "prefetches",
+         "redirects", "segments_read", "steals", "tree_fetches", "writers_paced"]
 Claim = collections.namedtuple("Claim", "array begin end rank")
 
 
@@ -63,6 +69,8 @@ class Checker:
                 if parts[0].generation == self._winners.get(epoch):
                     self._commit(parts)
         self._verdict.counts["processes"] = self._history.processes
+        for name in PATHS:
+            self._count(f"reached_{name}", self._history.counter(name))
         self._require(self._winners, "record", lambda: "nothing was ever committed")
         return self._verdict
 
@@ -116,7 +124,7 @@ class Checker:
         self._require(len(set(ranks)) == len(ranks) and len(sizes) == 1 and max(ranks) < min(sizes),
                       "ranks", lambda: f"attempt {epoch}.{generation} had ranks {ranks} of {sizes}")
         overtaken_ms = min((commit.time_ms for commit in self._commits[epoch]), default=None)
-        grants, refusals, items = [], [], []
+        grants, refusals, items = [], [], {word: [] for word in ITEMS_PER_THREAD}
         for part in parts:
             with self._model.trial():
                 self._replay(part, overtaken_ms, grants, refusals, items)
@@ -125,7 +133,8 @@ class Checker:
             f"{epoch}.{generation} was committed, but only {sum(p.reached_sync for p in parts)} of "
             f"{parts[0].size} workers recorded a sync: is a record missing?"))
         self._check_claims(parts[0], sorted(grants), refusals if complete else [])
-        self._check_items(parts[0], items, generation == winner)
+        for word, indices in items.items():
+            self._check_items(parts[0], word, indices, generation == winner)
 
     def _replay(self, part, overtaken_ms, grants, refusals, items):
         """Follows one worker through one attempt, on top of the last commit."""
@@ -152,8 +161,8 @@ class Checker:
                 self._check_inheritance(part, *values)
             elif word == "resize":
                 self._model.resize(values[0], int(values[1]))
-            elif word == "item":
-                items.append(int(values[0]))
+            elif word in items:
+                items[word].append(int(values[0]))
 
     def _write(self, part, values):
         array, first, count, serial = values[0], *map(int, values[1:])
@@ -204,12 +213,13 @@ class Checker:
             self._require(any(grant.rank != refusal.rank for grant in rivals), "refusal",
                           lambda: f"in {attempt}: {refusal} was refused, but nobody else held it")
 
-    def _check_items(self, attempt, items, committed):
+    def _check_items(self, attempt, word, items, committed):
         if attempt.style == "phases":
-            self._count("items", len(items))
-            wanted = range(attempt.size * attempt.threads) if committed else sorted(set(items))
+            self._count(f"{word}s", len(items))
+            count = attempt.size * attempt.threads * ITEMS_PER_THREAD[word]
+            wanted = range(count) if committed else sorted(set(items))
             self._require(sorted(items) == list(wanted), "for_each",
-                          lambda: f"in {attempt}: the items run were {sorted(items)}")
+                          lambda: f"in {attempt}: the {word}s run were {sorted(items)}")
 
     def _commit(self, parts):
         epoch, generation = parts[0].epoch, parts[0].generation

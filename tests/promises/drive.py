@@ -50,7 +50,8 @@ def run_job(arguments, seed):
     """Returns what went wrong, or None, and the counts."""
     folder = arguments.folder / f"seed-{seed}"
     shape = Shape(style=["loop", "phases"][seed % 2], failure_timeout_s=arguments.failure_timeout,
-                  machines=arguments.machines, own_disks=arguments.own_disks, tls=arguments.tls)
+                  machines=arguments.machines, own_disks=arguments.own_disks, tls=arguments.tls,
+                  workers_per_host=arguments.workers_per_host)
     counts, trouble = collections.Counter(jobs=1), ""
     with Job(folder, shape) as job:
         try:
@@ -76,6 +77,8 @@ def main():
     parser.add_argument("--parallel", type=int, default=1)
     parser.add_argument("--seed", type=int, default=0, help="of the first job; odd ones use phases")
     parser.add_argument("--machines", type=int, default=Shape.machines, help="at the start")
+    parser.add_argument("--workers-per-host", type=int, default=Shape.workers_per_host,
+                        help="a stampede takes more than 16 workers in all")
     parser.add_argument("--failure-timeout", type=float, default=Shape.failure_timeout_s)
     parser.add_argument("--own-disks", action="store_true",
                         help="give each host a loop device, for power losses and failing disks")

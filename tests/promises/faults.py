@@ -96,6 +96,21 @@ class Faults(Means):
         self._job.launch(*self._job.machines, resume=True)
 
     @fault
+    def reboot_machine(self):
+        with self._rebooting(self._job.etcd_leader()):
+            self._perhaps_go_on()
+
+    @fault
+    def reboot_quorum(self):
+        with self._rebooting(*self._etcd_hosts(2)):
+            self._sleep(0, 3)
+
+    @fault
+    def reboot_everything(self):
+        with self._rebooting(*self._job.machines):
+            self._sleep(0, 0.5)
+
+    @fault
     def crash_during_recovery(self):
         """The first victim loses its disk, so the second one may hold the only copies."""
         first, second = self._two_hosts()
@@ -242,24 +257,35 @@ class Faults(Means):
             self._perhaps_go_on()
 
     @fault
-    def wipe_a_witness(self, restored=False):
+    def wipe_a_witness(self, restore=None):
         """Of three members of etcd, one misses some commits, one forgets them, and the third is
         paused. The first two are a majority, and must not go on from before those commits."""
         absent, forgetful, witness = self._etcd_hosts(3)
         with contextlib.ExitStack() as pause:
             with self._cut([absent]):
-                if restored:
+                if restore:
                     self._back_up(forgetful)
                 self._job.goes_on()
                 self._job.crash(forgetful)
-                self._restore(forgetful) if restored else self._job.wipe(forgetful)
+                (restore or self._job.wipe)(forgetful)
                 pause.enter_context(self._paused(self._hosts.pids(witness)))
             self._job.launch(forgetful, resume=True)
             self._sleep(5, 5)
 
     @fault
     def restore_a_witness(self):
-        self.wipe_a_witness(restored=True)
+        self.wipe_a_witness(self._restore)
+
+    @fault
+    def roll_back_a_witness(self):
+        self.wipe_a_witness(self._roll_back)
+
+    @fault
+    def roll_back_and_reboot_a_witness(self):
+        def restore(host):
+            self._roll_back(host)
+            self._forget_memory(host)
+        self.wipe_a_witness(restore)
 
     @fault
     def move_every_disk(self):

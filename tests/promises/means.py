@@ -49,8 +49,22 @@ class Means:
             subprocess.run(["cp", "--archive", disk, backup])
 
     def _restore(self, host):
-        disk, backup = self._hosts.folder(host), self._job.folder / "backup"
         self._job.wipe(host)
+        self._copy_back(host)
+
+    def _roll_back(self, host):
+        """As a volume's snapshot is restored: every folder stays the very same one."""
+        for path in list(self._hosts.folder(host).rglob("*")):
+            if not path.is_dir():
+                path.unlink()
+        self._copy_back(host)
+
+    def _forget_memory(self, host):
+        for mark in self._hosts.marks_of(host):
+            mark.unlink(missing_ok=True)
+
+    def _copy_back(self, host):
+        disk, backup = self._hosts.folder(host), self._job.folder / "backup"
         subprocess.run(["cp", "--archive", "--no-target-directory", backup, disk], check=True)
         subprocess.run(["sync", "--file-system", disk], check=True)  # A power loss may follow.
         shutil.rmtree(backup)
@@ -75,6 +89,13 @@ class Means:
         self._job.crash(*hosts)
         yield
         self._job.launch(*hosts, resume=True)
+
+    @contextlib.contextmanager
+    def _rebooting(self, *hosts):
+        with self._down(*hosts):
+            for host in hosts:
+                self._forget_memory(host)
+            yield
 
     @contextlib.contextmanager
     def _paused(self, pids):

@@ -8,6 +8,7 @@ taken before the call and a commit's after it, so that "began after the commit" 
     found PARENT PASSING_SIZE PHASES DIGEST      what it inherited; PARENT is EPOCH.GENERATION
     resize ARRAY SIZE                            0 is a drop
     item INDEX                                   for_each called the body
+    chore INDEX                                  a second for_each, with more items, called its body
     read ARRAY FIRST COUNT DIGEST [CELL:STAMP]...
     write ARRAY FIRST COUNT SERIAL               granted and released; serial 0 is a discard
     refused ARRAY FIRST COUNT [MESSAGE]
@@ -69,6 +70,10 @@ class History:
         self.commits = []
         self.fatal_errors = []  # [(source, kind, message)]
         self.processes = 0
+        self._counters = collections.defaultdict(dict)  # {name: {source: its latest value}}
+
+    def counter(self, name):
+        return sum(self._counters[name].values())
 
     def add(self, source, text):
         texts = text.split("\n")[:-1]  # A power loss may tear the last line.
@@ -92,7 +97,10 @@ class History:
                 part.error = values[0]
             elif word == "fatal":
                 self.fatal_errors.append((source, *values[0].split(" ", 1)))
-            elif word not in ("counter", "left"):
+            elif word == "counter":
+                name, value = values[0].split()
+                self._counters[name][source] = int(value)
+            elif word != "left":
                 part.texts.append(line)
 
 

@@ -77,6 +77,8 @@ def test_an_honest_record_passes(honest, style):
     ("finishes", "loop", r"\n(\d+) left", r"\n\1 fatal JobFailed a cause"),
     ("for_each", "phases", r"\n\d+ item \d+", ""),
     ("for_each", "phases", r"(\n\d+ item \d+)", r"\1\1"),
+    ("for_each", "phases", r"\n\d+ chore \d+", ""),
+    ("snapshot", "loop", r"( read z \d+ \d+) \w+", r"\1 12345678"),
     ("replay", "phases", r"( found \S+ \d+ \d+) \w+", r"\1 12345678"),
 ])
 def test_a_doctored_line_is_caught(honest, promise, style, pattern, replacement):

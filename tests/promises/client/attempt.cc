@@ -1,6 +1,9 @@
 #include "attempt.h"
 
 #include <chrono>
+#include <thread>
+
+#include "crowd.h"
 
 namespace promises {
 namespace {
@@ -8,11 +11,6 @@ namespace {
 constexpr std::uint32_t kContestedCellBytes = 13;
 constexpr std::uint64_t kPassingCells = 1500;
 constexpr std::uint64_t kPassingPeriod = 8;
-
-/// `size` cells from `cell` on, or fewer at the array's end.
-ea::Range from(const Cells& cells, std::uint64_t cell, std::uint64_t size) {
-  return {cell, std::min(cell + size, cells.array.size())};
-}
 
 /// A few cells, in one block. Often four aligned ones, so that different writers' ranges touch.
 ea::Range few(std::mt19937_64& random, const Cells& cells, std::uint64_t cell) {
@@ -24,7 +22,7 @@ ea::Range few(std::mt19937_64& random, const Cells& cells, std::uint64_t cell) {
 
 ea::Range extent_of(const Cells& cells, std::uint64_t cell) {
   const std::uint64_t size = cells.array.records_per_extent();
-  return from(cells, cell / size * size, size);
+  return cells.from(cell / size * size, size);
 }
 
 }  // namespace
@@ -50,6 +48,9 @@ void Attempt::open(const Passed& passed, bool time_is_up) {
   const std::uint64_t cells = (load_.array_mib << 20) / load_.cell_bytes;
   bulk_ = open_array('b', "bulk", cells, load_.cell_bytes);
   contested_ = open_array('c', "contested", cells / 64 + 64, kContestedCellBytes);
+  packed_ =
+      open_array('z', "packed", (load_.array_mib << 18) / Crowd::kCellBytes, Crowd::kCellBytes);
+  packed_.compresses = true;
   change_passing_array();
 
   reductions_.set_attribute("parent", fmt::format("{}.{}", epoch_, generation_));
@@ -94,7 +95,13 @@ void Attempt::change_passing_array() {
 }
 
 void Attempt::run(std::uint64_t item) {
-  if (first_) return operations_.overwrite(bulk_, share(bulk_, item));
+  if (first_) {
+    for (const Cells* cells : {&bulk_, &packed_})
+      operations_.overwrite(*cells, share(*cells, item));
+    return;
+  }
+  Crowd crowd(operations_, packed_, {epoch_, item, items()}, scramble(~stamp_) + item);
+  if (!last_) crowd.stampede();
   if (last_ || (after_recovery_ && load_.audits)) audit(item);
   if (last_) return;
 
@@ -107,9 +114,19 @@ void Attempt::run(std::uint64_t item) {
     }
     operate(random, last_cell);
   }
+  crowd.rewrite();
+  crowd.interleave();
+  crowd.gather(epoch_ % 2 == 0 ? packed_ : bulk_);
   if (load_.hit_ms > 0) {
     const std::int64_t until_ms = now_ms() + load_.hit_ms;
     operations_.hit(bulk_, last_cell, [&] { return now_ms() < until_ms; });
+  }
+}
+
+void Attempt::do_chore(std::uint64_t chore) const {
+  record_.note(now_ms(), "chore {}", chore);
+  if (std::cmp_equal(epoch_ % job_.size(), job_.rank())) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(8));
   }
 }
 
@@ -125,7 +142,7 @@ ea::Range Attempt::share(const Cells& cells, std::uint64_t item) const {
 /// All items together read every cell, before a loss could be covered up by new writes.
 void Attempt::audit(std::uint64_t item) {
   const std::uint64_t turned = (item + scramble(epoch_) % items()) % items();
-  for (const Cells* cells : {&bulk_, &contested_, passing_ ? &*passing_ : nullptr}) {
+  for (const Cells* cells : {&bulk_, &contested_, &packed_, passing_ ? &*passing_ : nullptr}) {
     if (cells == nullptr || share(*cells, turned).empty()) continue;
     operations_.scan(*cells, share(*cells, turned));
   }
@@ -150,9 +167,9 @@ void Attempt::read_somehow(Random& random, const Cells& cells, std::uint64_t cel
   const std::uint64_t block = cells.array.records_per_block();
   switch (random() % 8) {
     case 0:
-      return operations_.scan(cells, from(cells, cell, 1 + random() % (48 * block)));
+      return operations_.scan(cells, cells.from(cell, 1 + random() % (48 * block)));
     case 1:
-      return operations_.read_batch(cells, from(cells, cell, 1 + random() % (4 * block)));
+      return operations_.read_batch(cells, cells.from(cell, 1 + random() % (4 * block)));
     case 2:
     case 3:
       return operations_.read(cells, cells.array.block_of(cell));
@@ -164,7 +181,7 @@ void Attempt::read_somehow(Random& random, const Cells& cells, std::uint64_t cel
 void Attempt::write_somehow(Random& random, const Cells& cells, std::uint64_t cell) {
   const bool small = &cells == &contested_;
   const std::uint64_t most = small ? 24 : 3 * cells.array.records_per_block();
-  const ea::Range some = from(cells, cell, 1 + random() % most);
+  const ea::Range some = cells.from(cell, 1 + random() % most);
   switch (random() % 16) {
     case 0:
       return operations_.overwrite(cells, small ? some : extent_of(cells, cell));

@@ -38,12 +38,16 @@ class Attempt {
   std::uint64_t items() const { return static_cast<std::uint64_t>(job_.size()) * job_.threads(); }
   /// Thread-safe.
   void run(std::uint64_t item);
+  /// Short items for a second for_each. One worker dawdles over them, so that the others steal.
+  std::uint64_t chores() const { return kChoresPerItem * items(); }
+  void do_chore(std::uint64_t chore) const;
 
   /// Whether the last epoch, which reads everything once more, has been committed.
   static bool finished(const ea::Job& job);
 
  private:
   using Random = std::mt19937_64;
+  static constexpr std::uint64_t kChoresPerItem = 4;
 
   Cells open_array(char letter, const std::string& name, std::uint64_t size, std::uint32_t bytes);
   void change_passing_array();
@@ -67,6 +71,7 @@ class Attempt {
   bool after_recovery_ = false;
   Cells bulk_;                    // Larger than the caches.
   Cells contested_;               // Small cells of an odd size, for which the workers compete.
+  Cells packed_;                  // Compressible, and used by all in step: see Crowd.
   std::optional<Cells> passing_;  // Created, shrunk, grown and dropped, again and again.
 };
 

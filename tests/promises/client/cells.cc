@@ -10,11 +10,19 @@ namespace {
 
 constexpr std::uint64_t kGolden = 0x9e3779b97f4a7c15;
 
+/// Which bits of each word are noise: a block of such cells takes from an eighth to all of its
+/// size.
+std::uint64_t noisy_bits(const Cells& cells, Stamp stamp) {
+  const std::uint64_t bits = cells.compresses ? 4 + 4 * (fold(stamp) % 8) : 32;
+  return ((std::uint64_t{1} << bits) - 1) * 0x100000001;
+}
+
 /// Calls `visit(offset, word, bytes)` for each word of a cell, the last of which may be short.
 void for_each_word(const Cells& cells, std::uint64_t cell, Stamp stamp, auto visit) {
   const std::uint64_t seed = scramble(scramble(cell * 256 + cells.letter) ^ stamp);
   visit(0, stamp, 8);
-  const auto noise = [&](std::size_t at) { return stamp == kZeros ? 0 : scramble(seed + at); };
+  const std::uint64_t mask = stamp == kZeros ? 0 : noisy_bits(cells, stamp);
+  const auto noise = [&](std::size_t at) { return scramble(seed + at) & mask; };
   std::size_t at = 8;
   for (; at + 8 <= cells.cell_bytes; at += 8) visit(at, noise(at), 8);
   visit(at, noise(at), cells.cell_bytes - at);
@@ -33,6 +41,10 @@ std::uint64_t scramble(std::uint64_t value) {
 }
 
 std::uint32_t fold(std::uint64_t value) { return scramble(value) & 0xffffffff; }
+
+ea::Range Cells::from(std::uint64_t cell, std::uint64_t size) const {
+  return {std::min(cell, array.size()), std::min(cell + size, array.size())};
+}
 
 void Cells::fill(std::uint64_t first, std::span<std::byte> bytes, Stamp stamp) const {
   for (; !bytes.empty(); bytes = bytes.subspan(cell_bytes)) {

@@ -26,7 +26,11 @@ struct Cells {
   char letter = 0;
   ea::RawArray array;
   std::uint32_t cell_bytes = 0;
+  /// Whether most writes use only some bits of each word, some more and some fewer.
+  bool compresses = false;
 
+  /// `size` cells from `cell` on, or fewer at the array's end.
+  ea::Range from(std::uint64_t cell, std::uint64_t size) const;
   void fill(std::uint64_t first, std::span<std::byte> bytes, Stamp stamp) const;
   Stamp identify(std::uint64_t cell, std::span<const std::byte> bytes) const;
 };

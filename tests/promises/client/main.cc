@@ -14,6 +14,9 @@
 namespace promises {
 namespace {
 
+/// Few processes live to note their counters at the end.
+constexpr int kEpochsBetweenCounters = 16;
+
 struct Options {
   std::filesystem::path records;
   std::string style = "loop";
@@ -59,6 +62,12 @@ class Client {
     }
   }
 
+  void note_counters() const {
+    for (const auto& [name, value] : job_.counters()) {
+      if (options_.load.runs > 0 && value > 0) record_.note(now_ms(), "counter {} {}", name, value);
+    }
+  }
+
  private:
   void run_phase(ea::Phase& phase) {
     Attempt attempt(job_, phase, record_, options_.load);
@@ -67,6 +76,7 @@ class Client {
       record_.note(now_ms(), "item {}", item);
       attempt.run(item);
     });
+    phase.for_each(attempt.chores(), [&](std::uint64_t chore) { attempt.do_chore(chore); });
     record_.note(now_ms(), "sync");
   }
 
@@ -99,6 +109,7 @@ class Client {
     record_.note(now_ms(), "commit {} {} {} {} {:x}", results.integer("epoch", -1),
                  results.integer("generation", -1), results.integer("workers"),
                  results.integer("cells"), digest_of(results));
+    if (results.integer("epoch", -1) % kEpochsBetweenCounters == 0) note_counters();
   }
 
   const Options& options_;
@@ -136,9 +147,7 @@ void run(const Options& options) {
     job.emplace(ea::Job::join());
     Client client(options, record, *job);
     options.style == "phases" ? client.run_phases() : client.run_own_loop();
-    for (const auto& [name, value] : job->counters()) {
-      if (options.load.runs > 0 && value > 0) record.note(now_ms(), "counter {} {}", name, value);
-    }
+    client.note_counters();
     job->leave();
     record.note(now_ms(), "left");
   } catch (const std::exception& error) {

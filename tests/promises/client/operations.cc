@@ -45,6 +45,25 @@ void Operations::scan(const Cells& cells, ea::Range range) {
   });
 }
 
+void Operations::get_scattered(const Cells& cells, std::span<const ea::Range> ranges) {
+  ea::Range hull = ranges.front();
+  std::uint64_t count = 0;
+  for (const ea::Range range : ranges) {
+    hull = {std::min(hull.begin, range.begin), std::max(hull.end, range.end)};
+    count += range.size();
+  }
+  const RangeLocks::Lock lock(locks_, {cells.letter, hull, false});
+  const std::int64_t began_ms = now_ms();
+  std::vector<std::byte> bytes(count * cells.cell_bytes);
+  cells.array.get_scattered(ranges, bytes);
+  for (std::span<const std::byte> rest = bytes; const ea::Range range : ranges) {
+    Sighting seen(cells, runs_);
+    seen.add(range.begin, rest.first(range.size() * cells.cell_bytes));
+    rest = rest.subspan(range.size() * cells.cell_bytes);
+    note_read(began_ms, cells, range, seen);
+  }
+}
+
 void Operations::hit(const Cells& cells, std::uint64_t cell, const std::function<bool()>& go_on) {
   const ea::Range range{cell, cell + 1};
   const RangeLocks::Lock lock(locks_, {cells.letter, range, false});

@@ -31,6 +31,7 @@ class Operations {
 
   /// Of any length.
   void scan(const Cells& cells, ea::Range range);
+  void get_scattered(const Cells& cells, std::span<const ea::Range> ranges);
   void discard(const Cells& cells, ea::Range range);
   /// Block by block, as a program fills an array. It ends at the first refusal.
   void overwrite(const Cells& cells, ea::Range range);

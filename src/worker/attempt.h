@@ -55,6 +55,7 @@ class Attempt {
   Placer placer_;
   Arbiter arbiter_;
   Claimant claimant_;
+  RemoteCopies copies_;
   Fetcher fetcher_;
   Writer writer_;
   PieceLog pieces_;

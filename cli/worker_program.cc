@@ -55,9 +55,6 @@ void add_worker_settings(CLI::App& app, Settings& worker) {
   app.add_option("--threads", worker.threads, "Compute threads in each worker");
   app.add_flag("--resume", worker.resume, "Go on from the last run's last saved phase");
   app.add_flag("--tls", worker.tls, "Encrypt the traffic between workers");
-  app.add_flag("--keep-remote-blocks", worker.keep_remote_blocks, "Only for comparison")->group("");
-  app.add_flag("--one-fetch-per-machine", worker.one_fetch_per_machine, "Only for comparison")
-      ->group("");
   app.add_flag("!--no-hot-relief", worker.hot_relief,
                "Owners send hot blocks to everyone themselves; only for comparison");
   add_seconds_option(app, "--failure-timeout", worker.failure_timeout,

@@ -10,21 +10,9 @@
 namespace epocharray::bench {
 namespace {
 
-constexpr const char* kCounters[] = {"disk_reads",
-                                     "disk_writes",
-                                     "peer_fetches",
-                                     "hedges",
-                                     "far_fetches",
-                                     "remote_copies_written",
-                                     "remote_copies_read",
-                                     "tree_fetches",
-                                     "loads_for_children",
-                                     "redirects",
-                                     "read_misses",
-                                     "prefetches_evicted_unused",
-                                     "steals",
-                                     "disk_bytes_read",
-                                     "disk_bytes_written",
+constexpr const char* kCounters[] = {"disk_reads",   "disk_writes",     "peer_fetches",
+                                     "hedges",       "read_misses",     "prefetches_evicted_unused",
+                                     "steals",       "disk_bytes_read", "disk_bytes_written",
                                      "bytes_fetched"};
 
 double unix_seconds() {

@@ -17,7 +17,6 @@ namespace epocharray {
   /* Serving */                                                                                  \
   X(blocks_sent) X(max_copies_sent) X(redirects) X(relay_misses) X(kept_for_peers)               \
   X(stampedes) X(tree_fetches) X(tree_misses) X(loads_for_children)                              \
-  X(far_fetches) X(remote_copies_written) X(remote_copies_read)                                  \
   /* Claims */                                                                                   \
   X(write_checkouts) X(claim_round_trips) X(recalls) X(recalls_delayed) X(redelegations)         \
   X(tentative_waits) X(claims_withdrawn) X(overlaps) X(claim_sweeps)                             \

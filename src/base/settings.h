@@ -55,10 +55,6 @@ struct Settings {
   int threads = 1;
   /// Whether hot blocks spread through other workers' caches. Off only for measuring that.
   bool hot_relief = true;
-  /// Two rivals, for comparison: blocks from other machines are copied to the local disk, and are
-  /// fetched through one worker of this machine.
-  bool keep_remote_blocks = false;
-  bool one_fetch_per_machine = false;
 
   std::chrono::milliseconds failure_timeout{5'000};
   /// How long a starting job waits for all expected workers before it goes on without some.

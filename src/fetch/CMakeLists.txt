@@ -1,3 +1,3 @@
 ea_library(fetch
-  SOURCES block_server.cc fetcher.cc hot_blocks.cc relay_tree.cc remote_copies.cc repairer.cc
+  SOURCES block_server.cc fetcher.cc hot_blocks.cc relay_tree.cc repairer.cc
   DEPENDS ea_cache ea_ownership ea_store absl::flat_hash_set)

@@ -33,7 +33,7 @@ Task<> BlockServer::fetch(Incoming call) {
   const wire::Fetch::Mode mode = call.request().fetch().mode();
   const bool is_stampede =
       !call.request().fetch().has_part() && hot_.note_request(block, context_.loop.now());
-  if (mode == wire::Fetch::RELAY || mode == wire::Fetch::GATEWAY || mode == wire::Fetch::TREE) {
+  if (mode == wire::Fetch::RELAY || mode == wire::Fetch::TREE) {
     co_return co_await relay(call, block);
   }
   // An extent that is still being rebuilt is "not here", never zeros.
@@ -62,9 +62,8 @@ Task<> BlockServer::relay(Incoming& call, BlockId block) {
   bool was_wanted = true;
   if (call.request().fetch().mode() == wire::Fetch::TREE) {
     fetcher_.expect_stampede(block);
-    was_wanted = !cached_.load_for_child(block, true);
+    was_wanted = !cached_.load_for_child(block);
   }
-  if (call.request().fetch().mode() == wire::Fetch::GATEWAY) cached_.load_for_child(block, false);
   co_await cached_.arrival(block);
   co_await send_block(call, block, Source::cache, was_wanted);
 }

@@ -17,7 +17,7 @@ class BlockServer {
     /// Tells it that a peer has just been sent this committed image, and not the first to be.
     std::function<void(BlockId, const Buffer&)> sent_again;
     /// Starts to bring the block into the cache. False if it is there or on its way, or can't be.
-    std::function<bool(BlockId, bool is_hot)> load_for_child;
+    std::function<bool(BlockId)> load_for_child;
     /// Returns once the block is no longer on its way into the cache.
     std::function<Task<>(BlockId)> arrival;
   };

@@ -61,13 +61,12 @@ struct Fetcher::Race {
 };
 
 Fetcher::Fetcher(Context& context, Peers& peers, const Layout& layout, Store& store, Cache& cache,
-                 RemoteCopies& copies, Experience& experience, Describe describe)
+                 Experience& experience, Describe describe)
     : context_(context),
       peers_(peers),
       layout_(layout),
       store_(store),
       cache_(cache),
-      copies_(copies),
       times_(experience.times),
       stampedes_(experience.stampedes),
       describe_(std::move(describe)) {}
@@ -78,11 +77,7 @@ Task<Buffer> Fetcher::committed(BlockId block, Buffer into) {
     fill_with_zeros(into);
     co_return into;
   }
-  if (!store_.holds(extent_of(block))) {
-    const bool is_copied = co_await copies_.read(block, into);
-    if (is_copied) co_return into;
-    co_return co_await from_peers(block, placement, into);
-  }
+  if (!store_.holds(extent_of(block))) co_return co_await from_peers(block, placement, into);
 
   const Store::Read read = co_await store_.read(block, Store::Version::committed, into);
   if (read.status == Store::Read::Status::zeros) {
@@ -167,11 +162,6 @@ Task<bool> Fetcher::from_tree_or(WorkerId holder, BlockId block, Placement place
   // A holder that asks is healing or rebuilding its copy, and those below it may be waiting for it.
   if (placement.includes(peers_.self())) co_return co_await from_holder(holder, block, into);
   if (!stampedes_.is_likely(placement.owner, block)) {
-    if (context_.settings.one_fetch_per_machine &&
-        !peers_.roster().same_machine(holder, peers_.self())) {
-      const bool found = co_await from_gateway(block, into);
-      if (found) co_return true;
-    }
     const auto status = co_await ask_holder(holder, block, wire::Fetch::ANY, into);
     if (status != wire::Fetched::STAMPEDE) co_return is_answer(status);
     stampedes_.note_company(placement.owner, block);
@@ -179,16 +169,6 @@ Task<bool> Fetcher::from_tree_or(WorkerId holder, BlockId block, Placement place
   const bool found = co_await from_parent(block, placement.owner, into);
   if (found) co_return true;
   co_return co_await from_holder(holder, block, into);
-}
-
-Task<bool> Fetcher::from_gateway(BlockId block, Buffer into) {
-  const Roster& roster = peers_.roster();
-  const auto members = roster.members_on(roster.member(peers_.self()).machine);
-  const WorkerId gateway = members[scramble(raw(extent_of(block))) % members.size()].id;
-  if (gateway == peers_.self()) co_return false;
-  const Fetched fetched = co_await fetch_from(peers_, gateway, block, wire::Fetch::GATEWAY, into);
-  if (fetched.status == wire::Fetched::DATA) context_.counters.add(Counter::peer_fetches);
-  co_return fetched.status == wire::Fetched::DATA;
 }
 
 Task<bool> Fetcher::from_parent(BlockId block, WorkerId owner, Buffer into) {
@@ -236,11 +216,6 @@ Task<wire::Fetched::Status> Fetcher::ask_holder(WorkerId holder, BlockId block,
     // Its parent may be one of those later askers, so the tree is closed to it now.
     mode = relays < kMaxRelaysTried ? wire::Fetch::NO_TREE : wire::Fetch::DIRECT;
     fetched = co_await fetch_from(peers_, holder, block, mode, into);
-  }
-  if (fetched.status == wire::Fetched::DATA &&
-      !peers_.roster().same_machine(holder, peers_.self())) {
-    context_.counters.add(Counter::far_fetches);
-    copies_.keep(block, into);
   }
   if (fetched.status == wire::Fetched::ZEROS) fill_with_zeros(into);
   if (fetched.status == wire::Fetched::DATA) context_.counters.add(Counter::peer_fetches);

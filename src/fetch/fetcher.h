@@ -4,7 +4,6 @@
 #include "cache/cache.h"
 #include "fetch/fetch_times.h"
 #include "fetch/relay_tree.h"
-#include "fetch/remote_copies.h"
 #include "membership/peers.h"
 #include "ownership/layout.h"
 #include "store/store.h"
@@ -35,7 +34,7 @@ class Fetcher {
   };
 
   Fetcher(Context& context, Peers& peers, const Layout& layout, Store& store, Cache& cache,
-          RemoteCopies& copies, Experience& experience, Describe describe);
+          Experience& experience, Describe describe);
 
   /// Returns the buffer that holds the block: `into`, or a frame of the cache if a hedge won.
   /// Throws DataUnavailable if no copy is sound.
@@ -55,7 +54,6 @@ class Fetcher {
   Task<Buffer> from_either_holder(BlockId block, Placement placement, Buffer into);
   Task<> run_in(Race& race, Task<bool> fetch, Buffer into);
   Task<bool> from_tree_or(WorkerId holder, BlockId block, Placement placement, Buffer into);
-  Task<bool> from_gateway(BlockId block, Buffer into);
   Task<bool> from_parent(BlockId block, WorkerId owner, Buffer into);
   Task<bool> from_holder(WorkerId holder, BlockId block, Buffer into);
   Task<wire::Fetched::Status> ask_holder(WorkerId holder, BlockId block, wire::Fetch::Mode mode,
@@ -69,7 +67,6 @@ class Fetcher {
   const Layout& layout_;
   Store& store_;
   Cache& cache_;
-  RemoteCopies& copies_;
   FetchTimes& times_;
   Stampedes& stampedes_;
   Describe describe_;

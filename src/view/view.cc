@@ -222,12 +222,12 @@ void View::keep_for_peers(BlockId block, const Buffer& image) {
 }
 
 /// Such a load pins nothing, since the program may call a sync at any moment.
-bool View::load_for_child(BlockId block, bool is_hot) {
+bool View::load_for_child(BlockId block) {
   if (Cache::Entry* entry = cache_.find(block)) {
     cache_.note_reuse(*entry);
     return false;
   }
-  if (is_hot) cache_.expect_reuse(block);
+  cache_.expect_reuse(block);
   if (loads_.contains(block) || writer_.may_have_written(block)) return false;
   Buffer frame = loads_.size() < cache_.frames() / 2 ? cache_.try_allocate() : Buffer();
   if (!frame) return false;

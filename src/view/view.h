@@ -59,7 +59,7 @@ class View {
   Task<> arrival(BlockId block);
   /// Starts a load for a child in the tree of relays. False if the block is here or on its way, or
   /// could not be passed on, or there is no room.
-  bool load_for_child(BlockId block, bool is_hot);
+  bool load_for_child(BlockId block);
   /// A peer's read counts as a use of the block, so the caches together hold what the job reads
   /// most.
   void keep_for_peers(BlockId block, const Buffer& image);

@@ -25,8 +25,7 @@ Attempt::Attempt(Context& context, Peers& peers, const Layout& layout, Replica& 
                    }}),
       arbiter_(context, peers, layout, table_space_),
       claimant_(context, peers, layout, placer_, table_space_),
-      copies_(context, replica.store(), memory.bases),
-      fetcher_(context, peers, layout, replica.store(), memory.cache, copies_, experience,
+      fetcher_(context, peers, layout, replica.store(), memory.cache, experience,
                [this](BlockId block) {
                  return describe_blocks(catalogue_, block_bytes_, block, next(block));
                }),
@@ -77,7 +76,6 @@ void Attempt::handle(Incoming call) {
 }
 
 Task<> Attempt::close_claims() {
-  co_await copies_.close();
   co_await arbiter_.close();
   co_await claimant_.close();
   co_await writer_.close_records();

@@ -55,7 +55,6 @@ class Attempt {
   Placer placer_;
   Arbiter arbiter_;
   Claimant claimant_;
-  RemoteCopies copies_;
   Fetcher fetcher_;
   Writer writer_;
   PieceLog pieces_;

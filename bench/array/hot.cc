@@ -26,6 +26,7 @@ Figures hot(Job& job, const HotOptions& options) {
 
   Latencies waits;
   Latencies first_waits;
+  Latencies later_waits;  // After the epoch in which everyone first calls the owner.
   uint64_t blocks_sent = 0;
   double seconds = 0;
   for (uint64_t set = 0; set < sets; ++set) {
@@ -42,8 +43,10 @@ Figures hot(Job& job, const HotOptions& options) {
         const Range range = block_range(array, set * kHotBlocks + permute(index, kHotBlocks, key));
         const Stopwatch wait;
         const Checkout<const uint64_t> words = array.read(range);
-        waits.record(wait.seconds());
-        if (index == 0) first_waits.record(wait.seconds());
+        const double waited_s = wait.seconds();
+        waits.record(waited_s);
+        if (index == 0) first_waits.record(waited_s);
+        if (set > 0) later_waits.record(waited_s);
         verify(words.span(), key, range.begin);
       }
     });
@@ -54,6 +57,7 @@ Figures hot(Job& job, const HotOptions& options) {
   const Results results = job.phase("report", [&](Phase& phase) {
     const auto counters = job.counters();
     waits.contribute(phase, "waits");
+    later_waits.contribute(phase, "later waits");
     first_waits.contribute(phase, "first waits");
     for (const char* name : kCounted) phase.sum(name, counters.at(name));
     phase.max("copies", counters.at("max_copies_sent"));
@@ -71,6 +75,7 @@ Figures hot(Job& job, const HotOptions& options) {
       {"p50_ms", all.quantile_seconds(0.5) * 1e3},
       {"p99_ms", all.quantile_seconds(0.99) * 1e3},
       {"first_read_p50_ms", Latencies(results, "first waits").quantile_seconds(0.5) * 1e3},
+      {"later_epochs_p99_ms", Latencies(results, "later waits").quantile_seconds(0.99) * 1e3},
       {"reads_per_s", static_cast<double>(results.integer("reads")) / results.real("seconds")},
       {"aborts", results.integer("aborts")}};
   for (const char* name : kCounted) figures[name] = results.integer(name);

@@ -41,75 +41,88 @@ Task<> BlockServer::fetch(Incoming call) {
   if ((store_.stored(extent_of(block)) & mask_of(block)) == 0) {
     co_return reply_fetched(call, wire::Fetched::ZEROS);
   }
-  if (mode != wire::Fetch::DIRECT && context_.settings.hot_relief) {
-    if (mode == wire::Fetch::ANY && is_stampede) {
-      context_.counters.add(Counter::stampedes);
-      co_return reply_fetched(call, wire::Fetched::STAMPEDE);
-    }
-    if (const std::optional<WorkerId> relay = hot_.route(block, call.from(), context_.loop.now())) {
-      context_.counters.add(Counter::redirects);
-      wire::Reply reply;
-      reply.mutable_fetched()->set_status(wire::Fetched::REDIRECT);
-      reply.mutable_fetched()->set_relay(raw(*relay));
-      co_return call.reply(std::move(reply));
-    }
+  if (send_elsewhere(call, block, is_stampede)) co_return;
+  const bool is_sound = co_await send_own_copy(call, block);
+  if (is_sound) co_return;
+  reply_fetched(call, wire::Fetched::CORRUPT);
+  co_await heal(block);
+}
+
+/// False if this worker should send the block itself.
+bool BlockServer::send_elsewhere(Incoming& call, BlockId block, bool is_stampede) {
+  const wire::Fetch::Mode mode = call.request().fetch().mode();
+  if (mode == wire::Fetch::DIRECT || !context_.settings.hot_relief) return false;
+  if (mode == wire::Fetch::ANY && is_stampede) {
+    context_.counters.add(Counter::stampedes);
+    reply_fetched(call, wire::Fetched::STAMPEDE);
+    return true;
   }
-  co_await send_block(call, block, Source::cache_or_disk, true);
+  const std::optional<WorkerId> relay = hot_.route(block, call.from(), context_.loop.now());
+  if (!relay) return false;
+  context_.counters.add(Counter::redirects);
+  wire::Reply reply;
+  reply.mutable_fetched()->set_status(wire::Fetched::REDIRECT);
+  reply.mutable_fetched()->set_relay(raw(*relay));
+  call.reply(std::move(reply));
+  return true;
 }
 
 /// It holds none of the reserve while it waits for others.
 Task<> BlockServer::relay(Incoming& call, BlockId block) {
-  bool was_wanted = true;
+  wire::Reply reply;
   if (call.request().fetch().mode() == wire::Fetch::TREE) {
     fetcher_.expect_stampede(block);
-    was_wanted = !cached_.load_for_child(block);
+    reply.mutable_fetched()->set_was_wanted(!cached_.load_for_child(block));
   }
   co_await cached_.arrival(block);
-  co_await send_block(call, block, Source::cache, was_wanted);
+  const Buffer buffer = co_await buffers_.acquire();
+  const std::byte* frame = cached_.committed(block);
+  if (frame == nullptr) co_return reply_fetched(call, wire::Fetched::NOT_HERE);
+  count_copy(block);
+  reply.mutable_fetched()->set_status(wire::Fetched::DATA);
+  call.reply(std::move(reply), Payload::of(compress(frame, buffer)));
 }
 
-Task<> BlockServer::send_block(Incoming& call, BlockId block, Source source, bool was_wanted) {
-  const bool may_use_disk = source == Source::cache_or_disk;
+/// False, with the call unanswered, if that copy is corrupt. What goes out is never a frame, since
+/// the program may write to that while the socket is still reading it.
+Task<bool> BlockServer::send_own_copy(Incoming& call, BlockId block) {
   const bool wants_part = call.request().fetch().has_part();
-  Payload payload;
-  payload.bytes = co_await buffers_.acquire();
-  // A copy, since the program may write to the frame while the socket is still reading it.
+  const Buffer buffer = co_await buffers_.acquire();
+  Payload image;
   if (const std::byte* frame = cached_.committed(block)) {
     if (wants_part) {
-      std::memcpy(payload.bytes.data(), frame, payload.bytes.size());
-    } else {
-      payload = Payload::of(compress(frame, payload.bytes));
+      send_part(call, frame, buffer);
+      co_return true;
     }
-  } else if (may_use_disk) {
-    const Store::Read read =
-        co_await store_.read_image(block, Store::Version::committed, payload.bytes);
+    image = Payload::of(compress(frame, buffer));
+  } else {
+    const Store::Read read = co_await store_.read_image(block, Store::Version::committed, buffer);
     context_.counters.add(Counter::disk_reads);
-    if (read.status != Store::Read::Status::data ||
-        (wants_part && !expand(payload.bytes.span(), read.image_bytes))) {
-      payload = {};
-      reply_fetched(call, wire::Fetched::CORRUPT);
-      co_await heal(block);
-      co_return;
+    if (read.status != Store::Read::Status::data) co_return false;
+    if (wants_part) {
+      if (!expand(buffer.span(), read.image_bytes)) co_return false;
+      send_part(call, buffer.data(), buffer);
+      co_return true;
     }
-    if (!wants_part) payload = {payload.bytes.first(read.image_bytes), read.checksum};
-  } else {
-    co_return reply_fetched(call, wire::Fetched::NOT_HERE);
+    image = {buffer.first(read.image_bytes), read.checksum};
   }
-  if (wants_part) {
-    const IntervalSet part = wire::decode(call.request().fetch().part(), store_.block_bytes());
-    const Buffer bytes = pack(part, payload.bytes.data(), payload.bytes);
-    payload = Payload::of(bytes.size() < kLeastCompressedPartBytes ? bytes
-                                                                   : compress(bytes.data(), bytes));
-  } else {
-    context_.counters.add(Counter::blocks_sent);
-    const uint32_t copies = hot_.count_copy(block);
-    context_.counters.raise_to(Counter::max_copies_sent, copies);
-    if (copies > 1 && may_use_disk) cached_.sent_again(block, payload.bytes);
-  }
-  wire::Reply reply;
-  reply.mutable_fetched()->set_status(wire::Fetched::DATA);
-  reply.mutable_fetched()->set_was_wanted(was_wanted);
-  call.reply(std::move(reply), std::move(payload));
+  if (count_copy(block) > 1) cached_.sent_again(block, image.bytes);
+  reply_fetched(call, wire::Fetched::DATA, std::move(image));
+  co_return true;
+}
+
+void BlockServer::send_part(Incoming& call, const std::byte* block, const Buffer& buffer) const {
+  const IntervalSet part = wire::decode(call.request().fetch().part(), store_.block_bytes());
+  Buffer bytes = pack(part, block, buffer);
+  if (bytes.size() >= kLeastCompressedPartBytes) bytes = compress(bytes.data(), bytes);
+  reply_fetched(call, wire::Fetched::DATA, Payload::of(std::move(bytes)));
+}
+
+uint32_t BlockServer::count_copy(BlockId block) {
+  const uint32_t copies = hot_.count_copy(block);
+  context_.counters.add(Counter::blocks_sent);
+  context_.counters.raise_to(Counter::max_copies_sent, copies);
+  return copies;
 }
 
 /// Reading the block as this worker's own program would has the side effect of replacing it.

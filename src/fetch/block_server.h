@@ -31,10 +31,11 @@ class BlockServer {
   HotBlocks::Hottest hottest() const { return hot_.hottest(); }
 
  private:
-  enum class Source { cache, cache_or_disk };
-
+  bool send_elsewhere(Incoming& call, BlockId block, bool is_stampede);
   Task<> relay(Incoming& call, BlockId block);
-  Task<> send_block(Incoming& call, BlockId block, Source source, bool was_wanted);
+  Task<bool> send_own_copy(Incoming& call, BlockId block);
+  void send_part(Incoming& call, const std::byte* block, const Buffer& buffer) const;
+  uint32_t count_copy(BlockId block);
   Task<> heal(BlockId block);
 
   Context& context_;

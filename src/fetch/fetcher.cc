@@ -56,6 +56,7 @@ struct Fetcher::Race {
   explicit Race(Loop& loop) : changed(loop) {}
   Signal changed;
   int running = 0;
+  bool has_asked_parent = false;
   Buffer winner;
   std::exception_ptr error;
 };
@@ -125,7 +126,7 @@ Task<Buffer> Fetcher::from_either_holder(BlockId block, Placement placement, Buf
     race.error = std::move(error);
     race.changed.notify_all();
   });
-  fetches.spawn(run_in(race, from_tree_or(first, block, placement, into), into));
+  fetches.spawn(run_in(race, from_tree_or(race, first, block, into), into));
   while (!race.winner) {
     if (race.error) std::rethrow_exception(race.error);
     if (!second_is_left) {
@@ -141,7 +142,10 @@ Task<Buffer> Fetcher::from_either_holder(BlockId block, Placement placement, Buf
       if (Buffer frame = cache_.try_allocate()) {
         context_.counters.add(Counter::hedges);
         second_is_left = false;
-        fetches.spawn(run_in(race, from_holder(second, block, frame), frame));
+        fetches.spawn(run_in(race,
+                             race.has_asked_parent ? from_holder(second, block, frame)
+                                                   : from_tree_or(race, second, block, frame),
+                             frame));
       }
     }
   }
@@ -158,7 +162,8 @@ Task<> Fetcher::run_in(Race& race, Task<bool> fetch, Buffer into) {
   race.changed.notify_all();
 }
 
-Task<bool> Fetcher::from_tree_or(WorkerId holder, BlockId block, Placement placement, Buffer into) {
+Task<bool> Fetcher::from_tree_or(Race& race, WorkerId holder, BlockId block, Buffer into) {
+  const Placement placement = layout_.at(extent_of(block));
   // A holder that asks is healing or rebuilding its copy, and those below it may be waiting for it.
   if (placement.includes(peers_.self())) co_return co_await from_holder(holder, block, into);
   if (!stampedes_.is_likely(placement.owner, block)) {
@@ -166,8 +171,13 @@ Task<bool> Fetcher::from_tree_or(WorkerId holder, BlockId block, Placement place
     if (status != wire::Fetched::STAMPEDE) co_return is_answer(status);
     stampedes_.note_company(placement.owner, block);
   }
-  const bool found = co_await from_parent(block, placement.owner, into);
-  if (found) co_return true;
+  if (std::exchange(race.has_asked_parent, true)) {
+    // Both holders have said so. This fetch becomes the other one's hedge.
+    co_await sleep(context_.loop, hedge_delay(block, placement.owner));
+  } else {
+    const bool found = co_await from_parent(block, placement.owner, into);
+    if (found) co_return true;
+  }
   co_return co_await from_holder(holder, block, into);
 }
 

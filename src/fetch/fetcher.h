@@ -53,7 +53,7 @@ class Fetcher {
   Task<Buffer> from_peers(BlockId block, Placement placement, Buffer into);
   Task<Buffer> from_either_holder(BlockId block, Placement placement, Buffer into);
   Task<> run_in(Race& race, Task<bool> fetch, Buffer into);
-  Task<bool> from_tree_or(WorkerId holder, BlockId block, Placement placement, Buffer into);
+  Task<bool> from_tree_or(Race& race, WorkerId holder, BlockId block, Buffer into);
   Task<bool> from_parent(BlockId block, WorkerId owner, Buffer into);
   Task<bool> from_holder(WorkerId holder, BlockId block, Buffer into);
   Task<wire::Fetched::Status> ask_holder(WorkerId holder, BlockId block, wire::Fetch::Mode mode,

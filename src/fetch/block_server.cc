@@ -69,17 +69,20 @@ bool BlockServer::send_elsewhere(Incoming& call, BlockId block, bool is_stampede
 
 /// It holds none of the reserve while it waits for others.
 Task<> BlockServer::relay(Incoming& call, BlockId block) {
-  wire::Reply reply;
+  bool is_first_asker = false;
   if (call.request().fetch().mode() == wire::Fetch::TREE) {
+    hot_.note_child(block, context_.loop.now());
     fetcher_.expect_stampede(block);
-    reply.mutable_fetched()->set_was_wanted(!cached_.load_for_child(block));
+    is_first_asker = cached_.load_for_child(block);
   }
   co_await cached_.arrival(block);
   const Buffer buffer = co_await buffers_.acquire();
   const std::byte* frame = cached_.committed(block);
   if (frame == nullptr) co_return reply_fetched(call, wire::Fetched::NOT_HERE);
   count_copy(block);
+  wire::Reply reply;
   reply.mutable_fetched()->set_status(wire::Fetched::DATA);
+  reply.mutable_fetched()->set_was_wanted(!is_first_asker || fetcher_.had_company(block));
   call.reply(std::move(reply), Payload::of(compress(frame, buffer)));
 }
 

@@ -198,7 +198,8 @@ Task<bool> Fetcher::from_parent(BlockId block, WorkerId owner, Buffer into) {
 
 void Fetcher::expect_stampede(BlockId block) {
   const Placement placement = layout_.at(extent_of(block));
-  if (placement && !stampedes_.is_likely(placement.owner, block)) {
+  if (placement && !placement.includes(peers_.self()) &&
+      !stampedes_.is_likely(placement.owner, block)) {
     stampedes_.note_company(placement.owner, block);
   }
 }

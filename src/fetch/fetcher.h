@@ -46,6 +46,10 @@ class Fetcher {
 
   /// For a block that a child has asked for: it is to come down the tree, whatever the guess was.
   void expect_stampede(BlockId block);
+  /// Once it has come: whether it met other askers further up.
+  bool had_company(BlockId block) const {
+    return stampedes_.had_company(layout_.at(extent_of(block)).owner, block);
+  }
 
  private:
   struct Race;

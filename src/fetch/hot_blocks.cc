@@ -38,8 +38,10 @@ bool HotBlocks::note_request(BlockId block, Time now) {
   Crowd& crowd = crowd_of(block);
   if (in_ms(now) - std::exchange(crowd.last_request_ms, in_ms(now)) > kPauseMs) crowd.rush = 0;
   if (++crowd.requests > hottest_.requests) hottest_ = {block, crowd.requests};
+  ++crowd.rush;
+  const bool is_in_tree = crowd.last_child && in_ms(now) - in_ms(*crowd.last_child) <= kFreshMs;
   // With so few workers the holder can't be asked for too many copies.
-  return ++crowd.rush > kFanOut && roster_.size() > 2 * kFanOut;
+  return (is_in_tree ? crowd.requests : crowd.rush) > kFanOut && roster_.size() > 2 * kFanOut;
 }
 
 std::optional<WorkerId> HotBlocks::route(BlockId block, WorkerId asker, Time now) {

@@ -20,6 +20,8 @@ class HotBlocks {
 
   /// Notes a request, and says whether they come too fast for this worker to answer each.
   bool note_request(BlockId block, Time now);
+  /// The block is going down the tree, which for a while is the best way for latecomers too.
+  void note_child(BlockId block, Time now) { crowd_of(block).last_child = now; }
   /// The relay that `asker` should turn to, or nothing if the holder should send the block.
   std::optional<WorkerId> route(BlockId block, WorkerId asker, Time now);
   /// Counts a copy that this worker sends, as holder or relay, and returns the count so far.
@@ -45,6 +47,7 @@ class HotBlocks {
     uint32_t requests = 0;
     uint32_t last_request_ms = 0;
     uint32_t rush = 0;  // The requests since the last pause.
+    std::optional<Time> last_child;
   };
 
   Crowd& crowd_of(BlockId block);

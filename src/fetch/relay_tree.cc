@@ -43,10 +43,15 @@ bool Stampedes::is_likely(WorkerId owner, BlockId block) const {
   return weight >= kWeightForWholeOwner || extent_of(latest) == extent_of(block);
 }
 
+bool Stampedes::had_company(WorkerId owner, BlockId block) const {
+  const auto found = by_owner_.find(owner);
+  return found != by_owner_.end() && found->second.latest == block;
+}
+
 void Stampedes::note_company(WorkerId owner, BlockId block) {
-  Evidence& evidence = by_owner_[owner];
   // The same block again, after an eviction or a sync, is no news about the others.
-  if (evidence.weight > 0 && evidence.latest == block) return;
+  if (had_company(owner, block)) return;
+  Evidence& evidence = by_owner_[owner];
   evidence = {block, std::min(evidence.weight + 1, kMaxWeight)};
 }
 

@@ -29,6 +29,8 @@ struct Uplink {
 class Stampedes {
  public:
   bool is_likely(WorkerId owner, BlockId block) const;
+  /// Whether this is the owner's block that last had company.
+  bool had_company(WorkerId owner, BlockId block) const;
 
   /// Others wanted this block at about the same time.
   void note_company(WorkerId owner, BlockId block);

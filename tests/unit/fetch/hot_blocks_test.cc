@@ -61,5 +61,12 @@ TEST_F(HotBlocksTest, OnlyRequestsInQuickSuccessionAreAStampede) {
   }
 }
 
+TEST_F(HotBlocksTest, LatecomersFollowTheOthersDownTheTreeForAWhile) {
+  for (int request = 0; request < HotBlocks::kFanOut; ++request) hot_.note_request(kBlock, now_);
+  hot_.note_child(kBlock, now_);
+  EXPECT_TRUE(hot_.note_request(kBlock, now_ += 200ms));
+  EXPECT_FALSE(hot_.note_request(kBlock, now_ += 2s));
+}
+
 }  // namespace
 }  // namespace epocharray

@@ -142,10 +142,9 @@ Task<Buffer> Fetcher::from_either_holder(BlockId block, Placement placement, Buf
       if (Buffer frame = cache_.try_allocate()) {
         context_.counters.add(Counter::hedges);
         second_is_left = false;
-        fetches.spawn(run_in(race,
-                             race.has_asked_parent ? from_holder(second, block, frame)
-                                                   : from_tree_or(race, second, block, frame),
-                             frame));
+        Task<bool> hedge = race.has_asked_parent ? from_holder(second, block, frame)
+                                                 : from_tree_or(race, second, block, frame);
+        fetches.spawn(run_in(race, std::move(hedge), frame));
       }
     }
   }
@@ -162,6 +161,7 @@ Task<> Fetcher::run_in(Race& race, Task<bool> fetch, Buffer into) {
   race.changed.notify_all();
 }
 
+/// By the owner's tree if this worker expects a stampede, or `holder` tells it of one.
 Task<bool> Fetcher::from_tree_or(Race& race, WorkerId holder, BlockId block, Buffer into) {
   const Placement placement = layout_.at(extent_of(block));
   // A holder that asks is healing or rebuilding its copy, and those below it may be waiting for it.

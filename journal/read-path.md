@@ -46,7 +46,7 @@ We expected the holder's cache to be the larger gain, since the caches together 
 is a tenth, probably because a run of a few seconds ends before 3 GiB of caches have filled: the disk still
 reads 1 GB/s. The two rows that fell are within what they did before (1.7 to 2.2 and 0.9 to 1.1 GB/s), and
 in a later run with both they made 2,492 and 1,556. **The main job gains nothing, and burns 8% more CPU**
-on cores that were idle.
+on cores that were idle. It no longer spins: see wake-ups.md.
 
 In a profile of the main job (8 workers, a busy host) the loops' threads take a third of the CPU, half
 of that in the kernel, and nothing stands out: copies 2.9% of all samples, checksums 1.0%, sending
@@ -70,8 +70,9 @@ have evicted what they are named for. Both cases went straight to the holder.
 The last is the real cure, and we came to it last. Its p99 was 18 to 23 ms in those runs, but
 42 and 52 in two later ones, against 36 and 39 without any relief: the relief shortens only the median.
 The first eight askers are not redirected, so they may still evict the block; the other changes cover them.
+What shortened the p99 is in hot-blocks.md.
 
-## Keeping evicted remote blocks on the local disk: counted, not built
+## Keeping evicted remote blocks on the local disk: the count
 
 We logged every fetch of one gravity step, with 40 workers of 64 MiB on 4 machines. Of 336,000 from
 peers, 115,000 crossed between machines:
@@ -86,5 +87,6 @@ A local copy of each would save the 51,000, for 63,000 more disk writes. Copying
 would save 25,000 for 26,000. Sending askers to a worker of their own machine that had the block lately
 would save up to 35,000, with no writes. So it is worth building where the network is the limit, and
 can't gain on one host. These caches are half the usual size, which makes repeats more common.
+Both were built later, and lost: see remote-blocks.md.
 
 Other extent sizes and compression have not been measured.

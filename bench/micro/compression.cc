@@ -1,6 +1,5 @@
 // Measures the codec alone, on one core, on blocks of several kinds. journal/compression.md quotes
 // it.
-#include <blosc.h>
 #include <fmt/format.h>
 
 #include <chrono>
@@ -28,43 +27,22 @@ constexpr size_t kNumbers = 16 << 20;
 
 struct Codec {
   const char* name;
-  std::function<size_t(const std::byte* block, size_t record_bytes, const Buffer& into)> compress;
+  std::function<size_t(const std::byte* block, const Buffer& into)> compress;
   std::function<void(const Buffer& image, const Buffer& into)> expand;
 };
 
 Codec bit_planes() {
   return {"bit planes",
-          [](const std::byte* block, size_t, const Buffer& into) {
-            return compress(block, into).size();
-          },
+          [](const std::byte* block, const Buffer& into) { return compress(block, into).size(); },
           [](const Buffer& image, const Buffer& into) {
             std::memcpy(into.data(), image.data(), image.size());
             EA_CHECK(expand(into.span(), image.size()));
           }};
 }
 
-Codec blosc(const char* name, int shuffle) {
-  return {name,
-          [shuffle](const std::byte* block, size_t record_bytes, const Buffer& into) {
-            const int bytes =
-                blosc_compress_ctx(5, shuffle, record_bytes, kBlockBytes, block, into.data(),
-                                   kBlockBytes - 1, "lz4", kBlockBytes, 1);
-            if (bytes > 0) return static_cast<size_t>(bytes);
-            std::memcpy(into.data(), block, kBlockBytes);
-            return kBlockBytes;
-          },
-          [](const Buffer& image, const Buffer& into) {
-            if (image.size() == kBlockBytes) {
-              std::memcpy(into.data(), image.data(), kBlockBytes);
-            } else {
-              EA_CHECK(blosc_decompress_ctx(image.data(), into.data(), kBlockBytes, 1) > 0);
-            }
-          }};
-}
-
 Codec plain_copy() {
   return {"a copy",
-          [](const std::byte* block, size_t, const Buffer& into) {
+          [](const std::byte* block, const Buffer& into) {
             std::memcpy(into.data(), block, kBlockBytes);
             return kBlockBytes;
           },
@@ -88,13 +66,12 @@ void measure(const char* name, const std::vector<Record>& records) {
   const Buffer image(map_memory(kBlockBytes), kBlockBytes);
   const Buffer frame(map_memory(kBlockBytes), kBlockBytes);
   fmt::print("{}\n", name);
-  for (const Codec& codec : {bit_planes(), blosc("bytes + LZ4", BLOSC_SHUFFLE),
-                             blosc("bits + LZ4", BLOSC_BITSHUFFLE), plain_copy()}) {
+  for (const Codec& codec : {bit_planes(), plain_copy()}) {
     double sent_bytes = 0, stored_bytes = 0, compress_us = 0, expand_us = 0;
     for (size_t index = 0; index < blocks; ++index) {
       const auto* block = reinterpret_cast<const std::byte*>(&records[index * kPerBlock]);
       size_t bytes = 0;
-      compress_us += microseconds_of([&] { bytes = codec.compress(block, sizeof(Record), image); });
+      compress_us += microseconds_of([&] { bytes = codec.compress(block, image); });
       expand_us += microseconds_of([&] { codec.expand(image.first(bytes), frame); });
       EA_CHECK(std::memcmp(frame.data(), block, kBlockBytes) == 0);
       sent_bytes += static_cast<double>(bytes);

@@ -1,7 +1,8 @@
 // A block's *image* is the form in which it crosses the network and lies on the disks: the block
 // itself or, if it is shorter than that, the block compressed. Checksums are those of images.
 // A part of a block is sent likewise, as if it were a block of its own length.
-// The same block always gives the same image, on any processor. Nothing here keeps any state.
+// The same block always gives the same image, on any processor. Healing and `verify` rely on that,
+// so changing any choice of the codec's changes the disk format. Nothing here keeps any state.
 #pragma once
 
 #include <cstddef>

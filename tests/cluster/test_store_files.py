@@ -120,6 +120,21 @@ def test_corrupt_and_lost_copies_are_found_and_repaired(store):
     store.passes(PROGRAM, expect=1, words=WORDS)
 
 
+def test_compressed_blocks_take_less_disk_and_are_healed_and_rebuilt(make_store, start):
+    store = make_store(workers=3, machines=3, cache=8192 * KIB, block_size=64 * KIB)
+    start("generate", "uniform", "-n", 1_000_000, "--array", "stars", *store.options).succeeds()
+    [array] = store.command("ls", "--json").succeeds().result()["arrays"]
+    assert store.allocated_bytes() < 0.8 * 2 * array["bytes"]
+
+    rot(store.worker_folders()[0] / "blocks", 0)
+    assert verify(store, ok=False)["corrupt_copies"] == 1
+    assert verify(store, "--repair", ok=True)["corrupt_copies_replaced"] == 1
+    shutil.rmtree(store.path / "machine-1")
+    assert verify(store, "--repair", ok=True)["extent_copies_rebuilt"] > 0
+    assert verify(store, ok=True)["corrupt_copies"] == 0
+    assert store.allocated_bytes() < 0.8 * 2 * array["bytes"]
+
+
 def test_a_reader_never_sees_a_corrupt_copy(store):
     places = copies_by_contents(store)
     for number in range(BLOCKS):

@@ -10,7 +10,7 @@ can reach 10 MB, so no sync may rewrite it.
 
 ## What is on the disk
 
-    blocks       slots of one block each, with no headers; free ones may be holes
+    blocks       slots of whole pages, each with one block's image and no header; free pages may be holes
     manifest.0   head | checkpoint parts ... | log: prepare, seals, outcome, ...
     manifest.1   the same; the file whose head has the higher sequence number is in use
 
@@ -29,7 +29,7 @@ Every record lies in a frame that starts on a 4 KiB page of its own (`src/store/
 
 A block's checksum lives in the manifest beside its slot number, and not with the block, so a write
 that was lost or went astray is found as well as a flipped bit. In memory a stored or staged block
-takes those 8 bytes, and an extent a B-tree entry of 40.
+takes 12 bytes with its length (compression.md), and an extent a B-tree entry of 40.
 
 ## Decisions
 
@@ -70,13 +70,13 @@ because fio shows the same gap between written and merely allocated pages, but i
 **Room for drops.** Records that add blocks or extents must leave 16 KiB plus 32 bytes an extent
 allocated after them. An epoch that only drops may use that, and is followed by a checkpoint.
 
-**One blocks file**, where the first design allowed a few: a prepare syncs one file, and 32-bit slot
-numbers reach 16 TiB even with the smallest blocks.
+**One blocks file**, where the first design allowed a few: a prepare syncs one file, and 32-bit page
+numbers reach 16 TiB.
 
 **Giving space back.** Keeping every freed slot leaves a dropped array on the disk; returning every
 one makes a job that rewrites its data free and allocate it at each sync. So at a commit the store
-keeps as many spare slots as any of the last 16 epochs took again after they had been freed, but
-never more than it has live ones, and punches holes for the rest, from the top. A first drop frees
+keeps as many spare pages as a typical one of the last 16 epochs took again after they had been freed
+(pressure.md), but never more than it has live ones, and punches holes for the rest (disk-io.md). A first drop frees
 its space at once; a job that creates and drops an array in turn stops doing so after one round.
 
 **Healing is in place.** It writes the very bytes that the manifest names, so it needs no record.

@@ -79,6 +79,37 @@ In the same job, giving space back costs about 4,600 hole punches, and makes it 
 not 3.1 GB, out of 13.6 GB written. The peak is the same either way. The host was too busy to show
 what that, or the copy, does to the job's wall time.
 
+## With compressed blocks: the cost was in giving space back
+
+Compression made the job's drift slower, though it moved a third fewer bytes. Counting calls showed
+43,000 that were neither reads nor writes, where there had been 18,000. Arrays that are written side
+by side share the file, so dropping one leaves thousands of short runs, and punching each stalls all
+other requests on that file. `bench job --steps 1` on a quiet host, three alternating runs each:
+
+| | seconds | average read, write, KiB | other calls |
+|---|---|---|---|
+| as at b3efb2a | 23.8, 24.6, 24.7 | 87, 184 | 43,000 |
+| a request waits for the one that it continues, up to 256 KiB | 22.1, 22.2, 25.5 | 86, 230 | 45,000 |
+| that, and pages set aside for each extent | 20.7, 22.0, 22.6 | 98, 198 | 34,000 |
+| no space given back, and steps of 16 MiB | 18.2, 18.5, 18.7 | 87, 190 | 2,400 |
+
+So the size of requests mattered far less than we had thought. Now the longest spare runs go back
+first. While the file is in use, one under 1 MiB is followed by a pause of 100 ms, and most of those are
+taken again before their turn. A store that is idle or closing gives everything back at once.
+
+Setting pages aside for each extent was then tried again, and was no better than the first time: with
+`--steps 2`, 22.3 and 22.4 s against 20.0, 21.1 and 22.8; reads of 95 KiB against 88, but writes of 210
+against 277. Neither it nor the waiting was kept. Reads stay short because they are asked for a few at a time.
+
+What is left: in each re-sort the 16 workers still give back 2 GB in about 400 long runs, and soon take
+much of it again. On a busy host a worker's file spent about a fifth of that stage in such calls.
+
+## Why four times the points loaded slowly
+
+With 45 GB on the disk the load had got 1.3 GB/s. That is this virtual disk, not our file's growth. fio
+alone, writing 44 GiB in eleven rounds of 16 files on a quiet host, got between 0.47 and 2.27 GB/s from
+round to round, in slow and fast spells of several rounds. Writing the same files again gave 0.47 to 2.24.
+
 ## Smaller things
 
 - Only the loop's own thread submits to io_uring, and outside the loop's lock. The kernel ties a

@@ -32,5 +32,23 @@ Workers have their peaks in different epochs, so together they kept more than an
 | the lowest third | 1.1, 1.4% | frees and allocates for ever |
 | the lowest quarter | 0.95% | frees and allocates for ever |
 
-We took the median, and miss the mark: new space is written at half the speed of reused space. The
+We took the median, and missed the mark: new space is written at half the speed of reused space. The
 growth is a bump every tenth epoch, not a trend. The peak is 2.25 times the live data.
+
+
+Each worker's figures, epoch by epoch, then showed why. Their needs always add up to the same total, but
+each one's share changes, as backups fall now here and now there. What exceeds the total is what some
+keep while others grow. So a store now also keeps no more than brings it to its recent *peak*, the lowest
+of those within a sixteenth of the typical one. A perfectly steady store has one peak, and is left alone.
+
+| 200 epochs, a seed each | growth |
+|---|---|
+| the median, with short runs given back slowly (82cd993) | 1.4, 1.5, 2.2% |
+| no more than the typical peak | 1.1, 1.4, 1.7% |
+| no more than the lowest such peak | 1.1, 1.4, 1.8% |
+| the same, counting all pages and not the spare ones | 0.2, 0.2, 0.7, 1.1% |
+| and pausing only after runs under 1 MiB, not 4 (59800b3; measured on later code) | 0.04, 0.3, 0.4% |
+
+The third row hid a flaw: giving back stopped once few enough pages were spare, which also came about when
+new writes took them. The mark is now met, and the peak is 2.21 to 2.22 times the live data.
+The price is that a store which grows steadily keeps less than it will reuse, and allocates that again.

@@ -89,4 +89,4 @@ would save up to 35,000, with no writes. So it is worth building where the netwo
 can't gain on one host. These caches are half the usual size, which makes repeats more common.
 Both were built later, and lost: see remote-blocks.md.
 
-Other extent sizes and compression have not been measured.
+Other extent sizes and compression are in extent-size.md and compression.md.

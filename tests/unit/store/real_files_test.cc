@@ -50,6 +50,20 @@ class RealFiles : public testing::TestWithParam<FileDiskOptions> {
     return std::nullopt;
   }
 
+  void expect_inspector_finds_corruption(bool compresses) {
+    for (uint64_t seed = 0; !any_stored_block(); ++seed)
+      ASSERT_EQ(live({.seed = seed, .epochs = 3, .compresses = compresses}), Status::finished);
+    const BlockId block = *any_stored_block();
+    StoreInspector intact(folder.path());
+    EXPECT_THAT(intact.corrupt_blocks(), testing::IsEmpty());
+    EXPECT_GE(intact.allocated_bytes(), kTestBlockBytes);
+
+    const StoreInspector::Place place = *intact.place_of(block);
+    std::fstream(place.file).seekp(static_cast<std::streamoff>(place.offset + place.bytes * 5 / 8))
+        << "rotten";
+    EXPECT_THAT(StoreInspector(folder.path()).corrupt_blocks(), testing::ElementsAre(block));
+  }
+
   TemporaryFolder folder;
   RealLoop loop;
   Model model;
@@ -61,25 +75,17 @@ TEST_P(RealFiles, KeepTheLastCommitThroughCrashes) {
     EXPECT_NE(live({random.bits(), 30, random.below(150)}), Status::disk_failed);
     if (model.is_adopted) expect_inspector_agrees();
   }
-  EXPECT_EQ(live({.seed = random.bits(), .epochs = 20, .compresses = true}), Status::finished);
-  expect_inspector_agrees();
+  for (const bool compresses : {false, true}) {
+    EXPECT_EQ(live({.seed = random.bits(), .epochs = 20, .compresses = compresses}),
+              Status::finished);
+    expect_inspector_agrees();
+  }
   EXPECT_GT(model.coverage.commits, 0);
   EXPECT_EQ(StoreInspector(folder.path()).committed(), model.commit) << "`close` records it";
 }
 
-TEST_P(RealFiles, InspectorFindsACorruptBlock) {
-  for (uint64_t seed = 0; !any_stored_block(); ++seed)
-    ASSERT_EQ(live({.seed = seed, .epochs = 3, .compresses = true}), Status::finished);
-  const BlockId block = *any_stored_block();
-  StoreInspector intact(folder.path());
-  EXPECT_THAT(intact.corrupt_blocks(), testing::IsEmpty());
-  EXPECT_GE(intact.allocated_bytes(), kTestBlockBytes);
-
-  const StoreInspector::Place place = *intact.place_of(block);
-  std::fstream(place.file).seekp(static_cast<std::streamoff>(place.offset + place.bytes * 5 / 8))
-      << "rotten";
-  EXPECT_THAT(StoreInspector(folder.path()).corrupt_blocks(), testing::ElementsAre(block));
-}
+TEST_P(RealFiles, InspectorFindsACorruptBlock) { expect_inspector_finds_corruption(false); }
+TEST_P(RealFiles, InspectorFindsACorruptImage) { expect_inspector_finds_corruption(true); }
 
 INSTANTIATE_TEST_SUITE_P(Modes, RealFiles, all_disk_modes(), testing::PrintToStringParamName());
 

@@ -98,22 +98,29 @@ TEST(LocalTree, NearlyEveryLeafTouchesTheOneBefore) {
   EXPECT_LT(leaps, leaves.size() / 25);
 }
 
+void expect_planes_between_halves(std::span<const Point> cell, double grain) {
+  if (cell.size() <= kGroupPoints) return;
+  const auto first = cell.first(first_half(cell.size())), second = cell.subspan(first.size());
+  bool apart = false;
+  for (int axis = 0; axis < 3; ++axis) {
+    apart |= box_of(first).high[axis] <= box_of(second).low[axis] + grain;
+  }
+  EXPECT_TRUE(apart);
+  expect_planes_between_halves(first, grain);
+  expect_planes_between_halves(second, grain);
+}
+
+TEST(LeafOrder, PutsAPlaneBetweenTheHalves) {
+  std::vector<Point> points(1000);
+  Generator(Distribution::uniform, points.size(), 3).fill(0, points);
+  MemoryTree tree(points, {});
+  expect_planes_between_halves(tree.points(), 1e-4);
+}
+
 TEST_P(ShapeTest, APlaneLiesBetweenTheHalvesOfALeaf) {
   MemoryTree tree(make_shape(GetParam(), 1000), {});
   const Box& box = tree.nodes()[0].box;
-  const double grain = 1e-4 * box.width(box.widest_axis());
-  const auto check = [&](const auto& self, std::span<const Point> cell) -> void {
-    if (cell.size() <= kGroupPoints) return;
-    const auto first = cell.first(first_half(cell.size())), second = cell.subspan(first.size());
-    bool apart = false;
-    for (int axis = 0; axis < 3; ++axis) {
-      apart |= box_of(first).high[axis] <= box_of(second).low[axis] + grain;
-    }
-    EXPECT_TRUE(apart);
-    self(self, first);
-    self(self, second);
-  };
-  check(check, tree.points());
+  expect_planes_between_halves(tree.points(), 1e-4 * box.width(box.widest_axis()));
 }
 
 }  // namespace

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A letter for each member: `v` a healthy voter, `s` one briefly silent and `x` one long silent;
+/// A letter for each member: `v` a healthy voter, `s`, `m` or `x` one silent for 1, 6 or 60 s;
 /// `l` a healthy learner, `w` one not yet up and `y` one that never came. Its host is its index.
 std::string plan(std::string_view letters, int spare_count, int wanted = 3) {
   std::vector<MemberHealth> members;
@@ -15,6 +15,7 @@ std::string plan(std::string_view letters, int spare_count, int wanted = 3) {
     MemberHealth health{{.host = std::to_string(members.size())}};
     health.member.learner = letter == 'l' || letter == 'w' || letter == 'y';
     if (letter == 's' || letter == 'w') health.silent_for = 1s;
+    if (letter == 'm') health.silent_for = 6s;
     if (letter == 'x' || letter == 'y') health.silent_for = 60s;
     members.push_back(health);
   }
@@ -55,6 +56,8 @@ TEST(Mending, OneMemberGrowsOnlyIfItCanReachThree) {
 TEST(Mending, FiveMembersHoldUpCommitsOnlyAfterTheSecondLoss) {
   EXPECT_EQ(plan("vvv", 9, 5), "add spare");
   EXPECT_EQ(plan("vvvvx", 9, 5), "remove 4");
+  EXPECT_EQ(plan("vvvvm", 9, 5), "rest");
+  EXPECT_EQ(plan("vvvsm", 9, 5), "remove 4, commits wait");
   EXPECT_EQ(plan("svvvx", 0, 5), "remove 4, commits wait");
   EXPECT_EQ(plan("xvvv", 0, 5), "remove 0, commits wait");
   EXPECT_EQ(plan("xvvvl", 9, 5), "promote 4, commits wait");

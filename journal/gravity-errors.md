@@ -62,6 +62,10 @@ softening subtracted afterwards. With a softening of 1e-13 that left a potential
 millions. The test of a single point passed by the luck of rounding, and failed only in the
 sanitizers' build. Such points are now redone in float64.
 
+**Coincident points** all have the same error, so the rms of a set that is two thirds such points is
+that of two draws from the tail. A new shape of the tree moved one test from passing to 1.09e-3. Cells
+without extent now get a fifth of the tolerance, and that test has 2.6e-4.
+
 **The setting is not the tolerance.** A tenth of the tolerance gave only 0.27 of the error, as there
 are then more interactions. The tolerance goes as the setting to the power 1.75.
 

@@ -75,6 +75,24 @@ children, changed nothing measurable. It stayed because it is less code.
 What is left is flat: 21% pairs of points, 13% multipoles at points, 16% multipoles to series, 24%
 testing and filing, 15% opening patches (half of that waiting for memory).
 
+## A second look, for AVX2
+
+Once the disks had become faster, gravity was half of the job on one host. Here the rivals took turns
+in one thread, 65,536 points at a time, which repeats to about 1%. Each row includes those above it,
+and all have the same interactions and errors (3cf678f).
+
+| Time | AVX2 | AVX-512 |
+|---|---|---|
+| a bunch tested by its nearer half; moments summed in transposed pairs | 0.98 | 1.00 |
+| masses in units of the mean, so that equal ones need no multiplication | 0.97 | 1.01 |
+| moments stored with the formulas' factors | 0.94 | 0.99 |
+| the oldest sixth of the patches closed, not all: each is opened 2.9 times, not 3.3 | 0.94 | 0.98 |
+
+Nothing came of skipping the registers of a pack that a source does not act on, of testing and filing
+in one loop, of `-O3`, of a scout that skips the points it scouts for, or of full leaves
+(trees-shape.md). Twice the memory for cells gains 2%, which two threads could not afford. The heavy
+loops are bound by their multiplications, so more would take fewer interactions.
+
 ## The direct sum
 
 The check of the forces first had an AVX-512 loop and a scalar one. On a machine without AVX-512 it

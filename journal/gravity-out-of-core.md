@@ -38,7 +38,14 @@ saved. It stayed for the sake of networks, where a wait is several times as long
 were cut from 3.2 to 1.1 a point, by looking at distant nodes for only one region in 16. That last
 change was measured on the model alone.
 
-## What is left
+With the cells of trees-shape.md, the model waits about once a batch. A scout that reaches 1.9 radii
+of a source in place of 1.7 waits 0.7 times, and loads 0.05 units more; to get to 0.35 takes 0.67 units
+more. Looking eight batches ahead, or keeping ten times as many nodes, hardly changes the waits. A
+cluster is short of bytes and not of latency, so the reach stayed.
+
+## What was left
+
+This section is from before trees-shape.md, which tells why the bytes grew with the size of the job.
 
 On one host the step is now bound by the processor: 3.5 to 4 s of a worker's 5.4 are the solver's.
 

@@ -4,6 +4,8 @@ A *unit* is the size of the points. "The model" is the job's real tree of 60 mil
 memory, with the real solver or search run over 8 of the 16 lanes, against an LRU cache of 1,400
 blocks. It counts misses whatever else the machine is doing.
 
+How the cells got their shape is in trees-shape.md.
+
 ## Where the nodes lie
 At the baseline a gravity sweep read 2.4 to 2.5 units from disk, and fetched 1.8 from peers. We
 blamed the halo of points around each lane. The model showed that this is only 0.3 units, and that
@@ -46,6 +48,18 @@ machine with AVX-512:
 Large leaves win because their groups of 16 are tested in one flat loop. They also make the nodes
 too small to matter on disk. The plain form lost most of its time comparing 64-bit ids, which SSE2
 can't do. With ids as float64 it takes 1.7 times as long as AVX-512, and no longer 4.5.
+
+Later, with the variants taking turns batch by batch in one thread (6b824d2):
+
+| Time, k = 8 | AVX2 | AVX-512 |
+|---|---|---|
+| a leaf's groups tested a vector at a time | 0.96 | 0.96 |
+| **and (distance, id) compared as integers** | 0.90 | 0.90 |
+| no ids in the lists at all, as a bound on what a cleverer insertion could gain | 0.81 | 0.79 |
+
+Testing all near groups first, without branches, was 8 to 11% slower than testing each in its turn.
+Batches of 32,768 points in place of 16,384 cut the waits for blocks from 0.07 to 0.05 a block. Twice
+that again took 8 MiB more, and reading twice as far ahead only read more.
 
 **Ties** go to the lower id, so that the answer is unique. Pruning by distance alone would then have
 every one of a million identical points visit all the others, in case one has a lower id. So each

@@ -54,9 +54,9 @@ array, a worker's region would change from pass to pass, and most reads would be
 array is divided into lanes, and a phase takes a stretch of each. A plain scan of the tree fetches
 0.1 units from peers, steals included.
 
-The planes first cut between machines, and then between lanes. When they simply halved the buckets, a
-lane was one box only for a power of two of workers: with 20 lanes, the model of trees-layout.md
-fetches 0.35 units of others' points for the neighbours that way, and 0.27 now.
+While the planes lay at medians, it paid to cut between machines first and then between lanes: with 20
+lanes, the model of trees-layout.md fetched 0.27 units of others' points for the neighbours, against
+0.35. With planes near the middle of space it no longer does (trees-shape.md).
 
 Passes that read go backwards, to start in what the last pass left in the caches. We hoped for 0.3
 units a pass and got about 0.1 (rebuilds: 1.39 and 1.26 forwards, 1.29 and 1.18 backwards; the

@@ -8,7 +8,7 @@ namespace epocharray::trees {
 
 /// Consecutive points of the query tree, in memory. Valid during one call.
 struct Batch {
-  static constexpr std::uint64_t kUsualPoints = 1 << 14;
+  static constexpr std::uint64_t kMaxPoints = 1 << 14;
 
   Phase& phase;         ///< For reductions.
   std::uint64_t first;  ///< The index of points[0] in the tree's array.
@@ -25,14 +25,14 @@ using BatchBody = std::function<void(const Batch& batch)>;
 
 /// Runs `body` on every batch, near its data, in a few phases. Collective.
 PassResults sweep(Job& job, const std::string& name, const Tree& tree, const BatchBody& body,
-                  std::uint64_t batch_points = Batch::kUsualPoints);
+                  std::uint64_t batch_points = Batch::kMaxPoints);
 
 /// The parts of a sweep, for one that has more to do for each item of the layout. The pass lacks
 /// only its body, and refers to `tree`.
 inline constexpr int kSweepPhases = 2;
 Pass pass_over(const Tree& tree, std::string name, Schedule schedule);
 void for_each_batch(Phase& phase, const Tree& tree, std::uint64_t item, const BatchBody& body,
-                    std::uint64_t batch_points = Batch::kUsualPoints);
+                    std::uint64_t batch_points = Batch::kMaxPoints);
 
 /// Reads a tree through the cache, for one thread. It holds a checkout of the last leaf that it
 /// read, so destroy it, or call `release`, at the end of each batch.

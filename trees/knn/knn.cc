@@ -7,9 +7,8 @@
 namespace epocharray::trees {
 namespace {
 
-/// A search waits for blocks about once a batch, so batches are large. Their lists take 4 MiB.
-constexpr std::uint64_t kNeighboursPerBatch = 1 << 18;
-constexpr std::uint64_t kMaxBatchPoints = 1 << 15;
+/// A batch's lists then take 2 MiB.
+constexpr std::uint64_t kNeighboursPerBatch = 1 << 17;
 
 }  // namespace
 
@@ -35,7 +34,7 @@ PassResults find_neighbours(Job& job, const Tree& queries, const Tree& reference
     sink(batch, search);
   };
   return sweep(job, "neighbours " + queries.name, queries, body,
-               std::min(kMaxBatchPoints, std::bit_floor(kNeighboursPerBatch / settings.k)));
+               std::min(Batch::kMaxPoints, std::bit_floor(kNeighboursPerBatch / settings.k)));
 }
 
 void store_neighbourhoods(Job& job, Tree& tree, int k) {

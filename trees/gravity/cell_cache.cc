@@ -8,10 +8,13 @@ namespace epocharray::trees::gravity {
 namespace {
 
 constexpr std::size_t kStoredBytes = 3 << 20;
+constexpr std::size_t kShelves = 6;
 constexpr std::size_t kShelfBytes = 1 << 20;
 /// Room for what is opened between two checks of a budget.
 constexpr std::size_t kStoredSlackBytes = 1 << 20;
 constexpr std::size_t kShelfSlackBytes = 128 << 10;
+constexpr std::size_t kStoredRoom = kStoredBytes + kStoredSlackBytes;
+constexpr std::size_t kShelfRoom = kShelfBytes + kShelfSlackBytes;
 constexpr int kTreeRadiusLog2 = 30;
 
 /// A power of two, so that scaling rounds nothing.
@@ -32,16 +35,10 @@ Cell cell_from(const Node& node, const Multipole& multipole, const Units& units)
 
 }  // namespace
 
-CellCache::Arena::Arena(std::size_t buffer_bytes)
-    : buffer_(std::make_unique_for_overwrite<std::byte[]>(buffer_bytes)),
-      resource_(buffer_.get(), buffer_bytes) {}
-
 void CellCache::Arena::clear() {
   resource_.release();
   used_bytes_ = 0;
 }
-
-CellCache::Shelf::Shelf() : arena(kShelfBytes + kShelfSlackBytes) {}
 
 void CellCache::Shelf::clear() {
   for (const Cell* patch : patches) {
@@ -52,8 +49,15 @@ void CellCache::Shelf::clear() {
   arena.clear();
 }
 
-CellCache::CellCache(TreeReader& reader, double softening, PatchExpander expander)
-    : reader_(reader), expander_(expander), stored_(kStoredBytes + kStoredSlackBytes) {
+std::size_t CellCache::memory_bytes() { return kStoredRoom + kShelves * kShelfRoom; }
+
+CellCache::CellCache(TreeReader& reader, double softening, PatchExpander expander,
+                     std::span<std::byte> memory)
+    : reader_(reader), expander_(expander), stored_(memory.first(kStoredRoom)) {
+  EA_CHECK(memory.size() >= memory_bytes());
+  for (std::size_t i = 0; i < kShelves; ++i) {
+    shelves_.emplace_back(memory.subspan(kStoredRoom + i * kShelfRoom, kShelfRoom));
+  }
   EA_CHECK(reader.summary_bytes() == sizeof(Multipole));
   Node root;
   Multipole whole;

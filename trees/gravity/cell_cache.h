@@ -1,7 +1,7 @@
 // The cells that a solver has opened so far.
 #pragma once
 
-#include <memory>
+#include <deque>
 #include <memory_resource>
 #include <vector>
 
@@ -12,8 +12,13 @@ namespace epocharray::trees::gravity {
 /// Reads nodes and points through a TreeReader when a cell is first opened. Not thread-safe.
 class CellCache {
  public:
-  /// `reader` must outlive this, and its tree must not change.
-  CellCache(TreeReader& reader, double softening, PatchExpander expander);
+  /// What the cells take, unless a single call opens more.
+  static std::size_t memory_bytes();
+
+  /// `reader` and `memory`, which has `memory_bytes()`, must outlive this. The tree must not
+  /// change.
+  CellCache(TreeReader& reader, double softening, PatchExpander expander,
+            std::span<std::byte> memory);
 
   /// The root. The caller must hold no pointer to a cell: if they outgrew their budget, they go.
   const Cell& start();
@@ -41,7 +46,7 @@ class CellCache {
   /// Takes from a buffer that is reused, and from the heap only once that is full.
   class Arena {
    public:
-    explicit Arena(std::size_t buffer_bytes);
+    explicit Arena(std::span<std::byte> buffer) : resource_(buffer.data(), buffer.size()) {}
     template <class T>
     T* allocate(std::size_t count) {
       used_bytes_ += count * sizeof(T);
@@ -51,20 +56,18 @@ class CellCache {
     std::size_t used_bytes() const { return used_bytes_; }
 
    private:
-    std::unique_ptr<std::byte[]> buffer_;
     std::pmr::monotonic_buffer_resource resource_;
     std::size_t used_bytes_ = 0;
   };
 
   /// Patches that were opened at about the same time, and are closed together.
   struct Shelf {
-    Shelf();
+    explicit Shelf(std::span<std::byte> buffer) : arena(buffer) {}
     void clear();
 
     Arena arena;
     std::vector<const Cell*> patches;
   };
-  static constexpr std::size_t kShelves = 6;
 
   const Cell* load_children(const Cell& cell);
   const Cell* load_nodes(std::uint64_t first, std::size_t count);
@@ -73,7 +76,7 @@ class CellCache {
   PatchExpander expander_;
   Units units_;
   Arena stored_;
-  std::array<Shelf, kShelves> shelves_;
+  std::deque<Shelf> shelves_;
   std::size_t newest_shelf_ = 0;
   const Cell* root_ = nullptr;
 };

@@ -18,6 +18,7 @@ class Kernels {
 
 /// Defined for 128 bits everywhere, and for 256 (AVX2) and 512 (AVX-512) on x86-64.
 template <int VectorBits>
-std::unique_ptr<Kernels> make_kernels(TreeReader& tree, const Settings& settings);
+std::unique_ptr<Kernels> make_kernels(TreeReader& tree, const Settings& settings,
+                                      std::span<std::byte> memory);
 
 }  // namespace epocharray::trees::gravity

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "epocharray/errors.hpp"
+#include "trees/gravity/cell_cache.h"
 
 namespace epocharray::trees::gravity {
 
@@ -20,14 +21,20 @@ void validate(const Settings& settings) {
   }
 }
 
+std::size_t Solver::memory_bytes() { return CellCache::memory_bytes(); }
+
 Solver::Solver(TreeReader& tree, const Settings& settings,
-               [[maybe_unused]] InstructionSet instructions) {
+               [[maybe_unused]] InstructionSet instructions, std::span<std::byte> memory) {
   validate(settings);
+  if (memory.empty()) {
+    own_memory_ = std::make_unique_for_overwrite<std::byte[]>(memory_bytes());
+    memory = {own_memory_.get(), memory_bytes()};
+  }
 #ifdef __x86_64__
-  if (instructions == InstructionSet::avx512) kernels_ = make_kernels<512>(tree, settings);
-  if (instructions == InstructionSet::avx2) kernels_ = make_kernels<256>(tree, settings);
+  if (instructions == InstructionSet::avx512) kernels_ = make_kernels<512>(tree, settings, memory);
+  if (instructions == InstructionSet::avx2) kernels_ = make_kernels<256>(tree, settings, memory);
 #endif
-  if (!kernels_) kernels_ = make_kernels<128>(tree, settings);
+  if (!kernels_) kernels_ = make_kernels<128>(tree, settings, memory);
 }
 
 void Solver::evaluate(Range points, std::span<Force> forces) {

@@ -18,9 +18,12 @@ void validate(const Settings& settings);
 /// thread-safe: give each thread its own.
 class Solver {
  public:
-  /// `tree` must outlive the solver, and must not change.
+  /// Most of what it takes, which the caller may provide.
+  static std::size_t memory_bytes();
+
+  /// `tree` and any `memory` must outlive the solver. The tree must not change.
   Solver(TreeReader& tree, const Settings& settings,
-         InstructionSet instructions = instruction_sets().back());
+         InstructionSet instructions = instruction_sets().back(), std::span<std::byte> memory = {});
 
   /// The forces on some consecutive points. Calls are cheapest with 10,000 to 50,000 points each,
   /// and when each one continues where the last one ended. If the reader throws, the solver can
@@ -34,6 +37,7 @@ class Solver {
   const Work& work() const { return work_; }
 
  private:
+  std::unique_ptr<std::byte[]> own_memory_;
   std::unique_ptr<Kernels> kernels_;
   Work work_;
 };

@@ -3,18 +3,28 @@
 #include <absl/cleanup/cleanup.h>
 
 namespace epocharray::trees::gravity {
+namespace {
+
+/// Up to this, the solvers' memory comes out of the cache, and so is within what the user allowed.
+constexpr double kMostCacheShare = 0.125;
+
+}  // namespace
 
 struct TreeForces::PerThread {
-  PerThread(const Tree& tree, const Settings& settings) : reader(tree), solver(reader, settings) {}
+  PerThread(const Tree& tree, const Settings& settings, std::span<std::byte> memory)
+      : reader(tree), solver(reader, settings, instruction_sets().back(), memory) {}
 
   StoredTreeReader reader;
   Solver solver;
   std::vector<Force> forces;
 };
 
-TreeForces::TreeForces(const Job& job, const Tree& tree, const Settings& settings)
+TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
     : tree_(tree), settings_(settings), threads_(job.threads()) {
   validate(settings);
+  if (job.threads() * Solver::memory_bytes() <= kMostCacheShare * job.pinnable_bytes()) {
+    scratch_.emplace(job, Solver::memory_bytes());
+  }
 }
 
 TreeForces::~TreeForces() = default;
@@ -23,7 +33,11 @@ std::span<const Force> TreeForces::of(const Batch& batch) {
   // Made here, because a solver reads the root, and nothing may be read between phases. What it
   // keeps is a copy of committed data, which an abort does not change.
   std::unique_ptr<PerThread>& mine = threads_[Phase::thread_index()];
-  if (!mine) mine = std::make_unique<PerThread>(tree_, settings_);
+  if (!mine) {
+    const auto memory =
+        scratch_ ? scratch_->get<std::byte>(Solver::memory_bytes()) : std::span<std::byte>();
+    mine = std::make_unique<PerThread>(tree_, settings_, memory);
+  }
   const absl::Cleanup release = [&] { mine->reader.release(); };
   mine->forces.resize(batch.points.size());
   for (const Range upcoming : batch.upcoming) mine->solver.expect(upcoming);

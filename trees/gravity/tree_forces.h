@@ -10,7 +10,7 @@ namespace epocharray::trees::gravity {
 class TreeForces {
  public:
   /// `tree` was built with `tree_shape()`. It must not change while `of` is used.
-  TreeForces(const Job& job, const Tree& tree, const Settings& settings);
+  TreeForces(Job& job, const Tree& tree, const Settings& settings);
   ~TreeForces();
 
   /// The force on each of the batch's points, valid until this thread's next call.
@@ -21,6 +21,7 @@ class TreeForces {
 
   const Tree& tree_;
   Settings settings_;
+  std::optional<ThreadScratch> scratch_;  // For the solvers, if the cache can spare it.
   std::vector<std::unique_ptr<PerThread>> threads_;
 };
 

@@ -16,9 +16,9 @@ namespace {
 template <bool kRefined>
 class Descent final : public Kernels {
  public:
-  Descent(TreeReader& tree, const Settings& settings)
+  Descent(TreeReader& tree, const Settings& settings, std::span<std::byte> memory)
       : tolerance_(tuning::tolerance_for(settings.accuracy)),
-        cells_(tree, settings.softening, &Expander::expand),
+        cells_(tree, settings.softening, &Expander::expand, memory),
         softening_(settings.softening * cells_.units().length) {}
 
   void expect(Range points) override { scout_.explore(cells_.start(), points); }

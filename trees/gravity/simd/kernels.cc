@@ -18,9 +18,9 @@ namespace {
 /// Below this accuracy, the processor's estimate of a square root would show in the result.
 constexpr double kFineAccuracy = EA_VECTOR_BITS == 256 ? 8e-4 : 3e-4;
 
-Kernels* new_descent(TreeReader& tree, const Settings& settings) {
-  if (settings.accuracy < kFineAccuracy) return new Descent<true>(tree, settings);
-  return new Descent<false>(tree, settings);
+Kernels* new_descent(TreeReader& tree, const Settings& settings, std::span<std::byte> memory) {
+  if (settings.accuracy < kFineAccuracy) return new Descent<true>(tree, settings, memory);
+  return new Descent<false>(tree, settings, memory);
 }
 
 }  // namespace
@@ -31,8 +31,9 @@ Kernels* new_descent(TreeReader& tree, const Settings& settings) {
 namespace epocharray::trees::gravity {
 
 template <>
-std::unique_ptr<Kernels> make_kernels<EA_VECTOR_BITS>(TreeReader& tree, const Settings& settings) {
-  return std::unique_ptr<Kernels>(new_descent(tree, settings));
+std::unique_ptr<Kernels> make_kernels<EA_VECTOR_BITS>(TreeReader& tree, const Settings& settings,
+                                                      std::span<std::byte> memory) {
+  return std::unique_ptr<Kernels>(new_descent(tree, settings, memory));
 }
 
 }  // namespace epocharray::trees::gravity

@@ -61,6 +61,9 @@ a machine-mate's file directly, which would save them all.
 
 ## Memory for each link
 
-A worker with 405 open descriptors, in a job of 300, had 0.6 MiB more on its heap than one with 53 in a job of 20. So
-even links to and from a thousand peers can explain only a few MiB, and we changed nothing.
-Of its 23 MiB, 18 were the pages of the program and its libraries.
+A worker with 405 open descriptors, in a job of 300, had 0.6 MiB more on its heap than one with 53
+in a job of 20. At that rate, links to and from a thousand peers on two lanes take about 7 MiB, which
+would be most of what the first sort adds between 80 workers and 1,000 (25 and 35 MiB beyond the cache).
+We have no profile of the heap at that size. Two tables that grow with the peers were cut, by reasoning
+alone: an idle link gives back its table of calls, and a holder remembers a quarter as many askers.
+Of that worker's 23 MiB, 18 were the pages of the program and its libraries.

@@ -6,7 +6,7 @@ namespace epocharray {
 namespace {
 
 constexpr size_t kMaxRecentBlocks = 4096;
-constexpr size_t kMaxRecentAskers = 128 << 10;
+constexpr size_t kMaxRecentAskers = 32 << 10;
 /// An asker of longer ago may well have evicted the block.
 constexpr uint32_t kFreshMs = 1000;
 /// A block that has had few askers in this long is not hot, however long the epoch.

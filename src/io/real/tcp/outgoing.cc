@@ -3,6 +3,11 @@
 #include <fmt/format.h>
 
 namespace epocharray::tcp {
+namespace {
+
+constexpr size_t kMaxIdleCallSlots = 7;
+
+}  // namespace
 
 struct Outgoing::Call final : Pending {
   ~Call() override {
@@ -80,6 +85,8 @@ void Outgoing::rest_if_idle() {
   if (is_closed() || !busy_ || !calls_.empty()) return;
   if (!is_open()) return close("nobody wants it any more");
   busy_ = false;
+  // One burst of calls to each of a thousand peers would otherwise leave megabytes of tables.
+  if (calls_.capacity() > kMaxIdleCallSlots) calls_.rehash(0);
   owner_.on_idle(*this);
 }
 

@@ -38,15 +38,54 @@ A step writes 2.59 units with both copies, where the first sort alone writes 4.0
 results likewise go to an array beside the points (0.25 units and not 2), and the next rewrite takes
 them in.
 
-The price is disk: those side arrays take 0.37 of the 0.5 units that the bound leaves. So the
-rebuild starts with small phases, which grow as it frees them. The first version allowed 0.46 and
-kept the old nodes to the end, and peaked at 3.02 to 3.05 times the array. With 0.43, and the nodes
-dropped first, it is 2.91. Small buckets get less, since they leave more shared blocks behind.
+The price is disk: uncompressed, those side arrays take 0.37 of the 0.5 units that the bound leaves.
+The first version allowed 0.46 and kept the old nodes to the end, and peaked at 3.02 to 3.05 times the
+array. With 0.43, and the nodes dropped first, it was 2.91 on one host, but 3.02 on 1,000 workers.
 
-After the last step nothing is sorted, but the points must still be stored. Three items in ten,
-which is what the disk has room for, are written during the kick, when the disk is half idle. All of
-them could be, if readers rebuilt the old positions as `x - v dt`. That is inexact, so results would
-depend on which blocks a worker had cached, and we left it.
+## Phases as large as the disks allow
+A record of each worker's times in each phase showed why a re-sort took 6 s on one host:
+
+- The first had eight phases, and five of them one bucket for each worker. All read, then all sorted,
+  then all wrote, and nothing overlapped.
+- In every phase but the last, all workers ended within 10 ms of each other. Discarding the leavers was
+  a second `for_each`, in which a thief waits for its victim to arrive: a barrier that nobody had meant.
+  Workers spent 0.07 to 0.2 s of each phase there. The leavers are 6% of the points, and now stay to the end.
+
+Since blocks are compressed, a set of points takes 0.56 to 0.63 units, and 0.81 with unkind data. No
+constant suits both, so `DiskBudget` measures the pass's input in a small phase (d7e288f). It measures
+arrays and not disks, since a store may hold other things. It expects the output to take what the
+input does, and aims at 1.4 units. The job's re-sorts now have two phases, and its peak is 2.6 times the
+array, on one host and on 100 machines. With blocks of one page, which can't shrink, the phases become
+small again, and 4 workers peaked at 2.83; keeping the old nodes, to save a sync, made that 2.92. The
+first build would fit in one phase, but that was 14% of the job on 16 machines, too much to redo.
+
+After the last step the points must still be stored. There used to be room to write three items in ten
+during the kick. Now there is room for all, so the last kick writes moved points and no velocities. Data
+that leaves no such room takes the velocities and a pass of its own; the mixture of both is gone.
+
+| One quiet host, s | re-sorts | last gravity, against the second | drift |
+|---|---|---|---|
+| Before (docs/benchmarks.md at 9b409da) | about 6 each | about equal | 3.7 |
+| At cb36e04, three runs | 2.9 to 3.7 | 0.4 to 0.7 more | 0.03 |
+
+Compression has its part in that, and we did not time the two apart. A re-sort now moves 8.5 GB in 2.9 s,
+and its threads wait for reads more than half of the time, so the disk is the limit. On 16 machines of
+two cores it took 22 s, **no better than before**: there it is CPU time, of which our processes got
+about one core. The drift went from 14 s on 8 machines and 37 s on 100 to 0.3 s, and on 16 the last gravity
+took 9 s more than the first.
+
+## Sorting a bucket
+A re-sort's points are nearly in order, but the radix sort was only 12 of its 479 ns of CPU time a point
+(`perf`, 2 workers, a busy machine), so there was nothing to gain from that. The time went to ordering the
+leaves (50), and to gathering each point three times: for its leaf, its block and its multipole. Now a
+leaf is gathered once, and its halves are selected by dealing it into 32 bins (cb36e04). Building the
+subtree fell from about 165 ns a point to 111, of which the selection is 20.
+
+## Not built: the re-sort inside the kick
+With room for two sets, a kick could write each bucket sorted, and hide that behind its computing as the
+last one does. But a bucket's arrivals are known only when all of its neighbours have been kicked. Given
+subtrees of their own, they would form thin shells, and slivers are what makes gravity slow. Kicking the
+likely leavers in a sweep before the rest would fetch every halo twice.
 
 ## Lanes
 Passes are cut into phases at different places. Had each phase taken a consecutive part of the
@@ -72,7 +111,9 @@ all of its blocks; now they come first. These changes were reasoned from that ru
 ## Left
 - A sweep's halo costs more than the model says (peers sent 0.6 to 0.7 units for the neighbours,
   against 0.4). Stolen items are remote, and have halos of their own.
-- Creating and dropping arrays takes about 40 small syncs a job. They could share a few.
+- Creating an array still takes a small sync each: 10 ms on one host and 30 on 1,000 workers.
+- Just after a rewrite the disks give space back, and the phase that joins the buckets took 0.14 to 0.7 s
+  for that. The last phase's input is now left to be dropped after it; we have not timed that.
 - With 4 times the points on 4 workers of 64 MiB, the time for each point grew by 5% (78 s against 18
   and 19, on a busy machine). But gravity then read every block 6 to 7 times, against 3, which a
   slower disk would not hide. The cause is not known.

@@ -22,6 +22,17 @@ struct Range {
 namespace detail {
 class Client;
 
+/// A pin's word either counts pins, or is this and belongs to one pin alone, which then needs no
+/// locked instruction to let go. Any thread may do so.
+inline constexpr std::uint32_t kSolePin = 1U << 31;
+inline void unpin(std::atomic<std::uint32_t>* pin) noexcept {
+  if (pin->load(std::memory_order_relaxed) == kSolePin) [[likely]] {
+    pin->store(0, std::memory_order_release);
+  } else {
+    pin->fetch_sub(1, std::memory_order_release);
+  }
+}
+
 /// What keeps a checkout's bytes in place. Plain data; Checkout owns it.
 struct Hold {
   std::byte* data = nullptr;
@@ -58,7 +69,7 @@ class Checkout {
   void release() noexcept {
     if (hold_.pin == nullptr) return;
     if (hold_.writer == nullptr) {
-      hold_.pin->fetch_sub(1, std::memory_order_release);
+      detail::unpin(hold_.pin);
     } else {
       detail::release_write(hold_);
     }

@@ -1,5 +1,5 @@
 ea_library(api
-  SOURCES array.cc client.cc for_each.cc job.cc process_end.cc program_view.cc reductions.cc
+  SOURCES array.cc client.cc for_each.cc hit_gate.cc job.cc process_end.cc program_view.cc reductions.cc
           runtime.cc
   DEPENDS ea_io_real ea_launcher_link ea_ledger ea_recorder)
 

@@ -105,20 +105,25 @@ uint64_t window_blocks(const ArrayState& array, uint64_t wanted) {
 
 /// The lease is checked after the pin, which is what a sync relies on.
 [[gnu::flatten]] detail::Hit detail::try_hit(const ArrayState* array, Range range) noexcept {
-  if (array == nullptr || range.begin >= range.end || range.end > array->info.size) return {};
-  const uint64_t per_block = array->records_per_block;
-  const uint64_t index = (per_block & (per_block - 1)) == 0
-                             ? range.begin >> std::countr_zero(per_block)
-                             : range.begin / per_block;
-  const uint64_t place = range.begin - index * per_block;
-  if (place + range.size() > per_block) return {};
-  const Cache::Pin pin = array->client->cache().try_pin(block_at(array->id, index));
-  if (!pin) return {};
-  if (!array->client->allows_hits()) [[unlikely]] {
-    Cache::unpin(pin.count);
+  if (array == nullptr || range.begin >= range.end || range.end > array->info.size) [[unlikely]] {
     return {};
   }
-  return {pin.data + place * array->info.record_bytes, pin.count};
+  const uint64_t per_block = array->records_per_block;
+  const uint64_t index = (per_block & (per_block - 1)) == 0
+                             ? range.begin >> __builtin_ctzll(per_block)
+                             : range.begin / per_block;
+  const uint64_t place = range.begin - index * per_block;
+  if (place + range.size() > per_block) [[unlikely]]
+    return {};
+  Client& client = *array->client;
+  const Cache::Pin pin = client.cache().try_pin(block_at(array->id, index));
+  if (pin.count == nullptr) [[unlikely]]
+    return {};
+  const Hit hit{pin.data + place * array->info.record_bytes, pin.count};
+  if (client.allows_hits()) [[likely]]
+    return hit;
+  Cache::unpin(pin.count);
+  return {};
 }
 
 void detail::release_write(Hold hold) noexcept {

@@ -22,7 +22,7 @@ Cache::Entry* Cache::find(BlockId block) {
 Cache::Pin Cache::pin(Entry& entry) {
   const FrameIndex frame = frame_of(entry);
   replacement_.note_use(frame);
-  return {pool_.address_of(frame), &pins_.pin(frame)};
+  return {pool_.address_of(frame), &pins_.own_stripe().pin(frame)};
 }
 
 bool Cache::keep(BlockId block) {

@@ -50,9 +50,7 @@ class Cache {
   bool is_visible(BlockId block) const { return find_visible(block) != kNoFrame; }
   /// For a prefetch: whether the block is visible. If so, that counts as in `note_reuse`.
   bool keep(BlockId block);
-  static void unpin(std::atomic<uint32_t>* count) {
-    count->fetch_sub(1, std::memory_order_release);
-  }
+  static void unpin(std::atomic<uint32_t>* count) { detail::unpin(count); }
 
   /// Entries stay at their address until they are erased or evicted. This is not a use.
   Entry* find(BlockId block);
@@ -124,14 +122,16 @@ class Cache {
 
 inline Cache::Pin Cache::try_pin(BlockId block) {
   const FrameIndex frame = find_visible(block);
-  if (frame == kNoFrame) return {};
-  PinTable::Count& count = pins_.pin(frame);
+  if (frame == kNoFrame) [[unlikely]]
+    return {};
+  const PinTable::Stripe stripe = pins_.own_stripe();
+  PinTable::Count& count = stripe.pin(frame);
   // The loop hides a frame before it looks for pins. So either it sees this pin, or we see that.
   if (tags_[frame] != block) [[unlikely]] {
     unpin(&count);
     return {};
   }
-  pins_.count_hit();
+  stripe.count_hit();
   replacement_.note_use(frame);
   return {pool_.address_of(frame), &count};
 }

@@ -46,7 +46,7 @@ size_t padded(size_t bytes) {
 
 PinTable::PinTable(size_t frames)
     : frames_(frames),
-      stripe_bytes_(padded(sizeof(uint64_t) + frames * sizeof(Count))),
+      stripe_bytes_(padded(sizeof(uint64_t) + frames * sizeof(Stripe::Pins))),
       memory_(map_memory(kMaxStripes * stripe_bytes_)) {}
 
 uint32_t PinTable::lease_stripe() {
@@ -56,18 +56,18 @@ uint32_t PinTable::lease_stripe() {
 
 bool PinTable::is_pinned(FrameIndex frame) const {
   const uint32_t stripes = stripes_in_use;
-  for (uint32_t stripe = 0; stripe < stripes; ++stripe) {
-    if (counts_of(stripe)[frame] != 0) return true;
+  for (uint32_t number = 0; number < stripes; ++number) {
+    if (stripe(number).is_pinned(frame)) return true;
   }
   return false;
 }
 
 bool PinTable::any_pinned() const {
   const uint32_t stripes = stripes_in_use;
-  for (uint32_t stripe = 0; stripe < stripes; ++stripe) {
-    const Count* counts = counts_of(stripe);
-    if (std::any_of(counts, counts + frames_, [](const Count& count) { return count != 0; })) {
-      return true;
+  for (uint32_t number = 0; number < stripes; ++number) {
+    const Stripe pins = stripe(number);
+    for (FrameIndex frame = 0; frame < frames_; ++frame) {
+      if (pins.is_pinned(frame)) return true;
     }
   }
   return false;
@@ -76,7 +76,7 @@ bool PinTable::any_pinned() const {
 uint64_t PinTable::hits() const {
   const uint32_t stripes = stripes_in_use;
   uint64_t total = 0;
-  for (uint32_t stripe = 0; stripe < stripes; ++stripe) total += hits_of(stripe);
+  for (uint32_t number = 0; number < stripes; ++number) total += stripe(number).hits();
   return total;
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cache/frame.h"
+#include "epocharray/checkout.hpp"
 
 namespace epocharray {
 
@@ -14,42 +15,59 @@ class PinTable {
  public:
   using Count = std::atomic<uint32_t>;
 
+  class Stripe {
+   public:
+    /// `detail::unpin` undoes it. It is sequentially consistent, as is `is_pinned`: of a reader
+    /// that pins and then looks, and an evictor that hides and then asks, at least one sees the
+    /// other.
+    Count& pin(FrameIndex frame) const {
+      Pins& pins = pins_of(frame);
+      if (pins.first.exchange(detail::kSolePin) == 0) [[likely]]
+        return pins.first;
+      pins.others.fetch_add(1);
+      return pins.others;
+    }
+    /// Not a locked instruction, so it may lose counts when there are more threads than stripes.
+    void count_hit() const {
+      hits().store(hits().load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+    }
+
+   private:
+    friend PinTable;
+    struct Pins {
+      Count first;
+      Count others;
+    };
+
+    explicit Stripe(std::byte* memory) : memory_(memory) {}
+    bool is_pinned(FrameIndex frame) const {
+      return pins_of(frame).first != 0 || pins_of(frame).others != 0;
+    }
+    std::atomic<uint64_t>& hits() const {
+      return *reinterpret_cast<std::atomic<uint64_t>*>(memory_);
+    }
+    Pins& pins_of(FrameIndex frame) const { return reinterpret_cast<Pins*>(&hits() + 1)[frame]; }
+
+    std::byte* memory_;
+  };
+
   explicit PinTable(size_t frames);
 
-  /// Any thread may undo it, by decrementing the result. It is sequentially consistent, as is
-  /// `is_pinned`: of a reader that pins and then looks, and an evictor that hides and then asks,
-  /// at least one sees the other.
-  Count& pin(FrameIndex frame) {
-    Count& count = counts_of(own_stripe())[frame];
-    count.fetch_add(1);
-    return count;
+  Stripe own_stripe() const {
+    if (thread_stripe_ == kNoStripe) [[unlikely]] {
+      thread_stripe_ = lease_stripe();
+    }
+    return stripe(thread_stripe_);
   }
   bool is_pinned(FrameIndex frame) const;
   bool any_pinned() const;
-
-  /// Not a locked instruction, so it may lose counts when there are more threads than stripes.
-  void count_hit() {
-    std::atomic<uint64_t>& hits = hits_of(own_stripe());
-    hits.store(hits.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
-  }
   uint64_t hits() const;
 
  private:
   static constexpr uint32_t kNoStripe = ~uint32_t{0};
 
-  static uint32_t own_stripe() {
-    if (thread_stripe_ == kNoStripe) [[unlikely]] {
-      thread_stripe_ = lease_stripe();
-    }
-    return thread_stripe_;
-  }
   static uint32_t lease_stripe();
-
-  // A stripe is its count of hits, and then a Count for each frame.
-  std::atomic<uint64_t>& hits_of(uint32_t stripe) const {
-    return *reinterpret_cast<std::atomic<uint64_t>*>(memory_.get() + stripe * stripe_bytes_);
-  }
-  Count* counts_of(uint32_t stripe) const { return reinterpret_cast<Count*>(&hits_of(stripe) + 1); }
+  Stripe stripe(uint32_t number) const { return Stripe(memory_.get() + number * stripe_bytes_); }
 
   /// The same in all caches of the process.
   static inline constinit thread_local uint32_t thread_stripe_ = kNoStripe;

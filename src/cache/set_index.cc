@@ -14,7 +14,8 @@ constexpr size_t kFramesPerSet = SetIndex::kWays / 4;
 
 SetIndex::SetIndex(size_t frames)
     : frame_mask_(static_cast<uint32_t>(std::bit_ceil(frames) - 1)),
-      sets_(frames / kFramesPerSet + 1) {
+      set_count_(static_cast<uint32_t>(frames / kFramesPerSet + 1)),
+      sets_(set_count_) {
   EA_CHECK(frames <= size_t{1} << 31);
 }
 

@@ -6,7 +6,6 @@
 #include <atomic>
 #include <vector>
 
-#include "base/hash.h"
 #include "base/ids.h"
 #include "cache/frame.h"
 
@@ -23,14 +22,22 @@ class SetIndex {
 
   explicit SetIndex(size_t frames);
 
+  /// Its upper bits choose the set. One folded multiplication mixes well enough for that.
+  static uint64_t hash_of(BlockId block) {
+    const auto product = static_cast<__uint128_t>(raw(block)) * 0x9e3779b97f4a7c15;
+    return static_cast<uint64_t>(product ^ product >> 64);
+  }
+
   /// For any thread. Misses a block that overflowed.
   template <class F>
   FrameIndex find_in_set(BlockId block, F holds_block) const {
     const Place place = place_of(block);
+    const Set& set = sets_[place.set];
     for (uint32_t probe = 0; probe < kWays; ++probe) {
-      const uint32_t way = sets_[place.set].way(place, probe).load(std::memory_order_relaxed);
+      const uint32_t way = set.way(place, probe).load(std::memory_order_relaxed);
       const uint32_t frame = way ^ place.fingerprint;
-      if (frame <= frame_mask_ && holds_block(frame)) return frame;
+      if (frame <= frame_mask_ && holds_block(frame)) [[likely]]
+        return frame;
     }
     return kNoFrame;
   }
@@ -65,15 +72,16 @@ class SetIndex {
   };
 
   Place place_of(BlockId block) const {
-    const uint64_t hash = scramble(raw(block));
+    const uint64_t hash = hash_of(block);
     const auto low = static_cast<uint32_t>(hash);
-    return {.set = static_cast<uint32_t>(((hash >> 32) * sets_.size()) >> 32),
+    return {.set = static_cast<uint32_t>(((hash >> 32) * set_count_) >> 32),
             .first_way = low % kWays,
             .fingerprint = (low | 1U << 31) & ~frame_mask_};
   }
   bool replace_way(const Place& place, uint32_t old_way, uint32_t new_way);
 
   uint32_t frame_mask_;
+  uint32_t set_count_;
   std::vector<Set> sets_;
   absl::flat_hash_map<BlockId, FrameIndex> overflow_;
 };

@@ -89,7 +89,7 @@ TEST_F(CacheTest, APinOutlivesItsThreadAndAnotherMayReleaseIt) {
 TEST_F(CacheTest, BlocksOfOneSetCanFillTheWholeCache) {
   std::vector<uint64_t> blocks;
   for (uint64_t block = 0; blocks.size() < kFrames; ++block) {
-    if (scramble(block) >> 56 == 0) blocks.push_back(block);
+    if (SetIndex::hash_of(BlockId{block}) >> 56 == 0) blocks.push_back(block);
   }
   for (uint64_t block : blocks) EXPECT_EQ(contents(hold(block)), block);
   const auto in_set = [&](uint64_t block) { return cache.is_visible(BlockId{block}); };

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "base/hash.h"
 #include "cache/cache.h"
 #include "unit/io/manual_loop.h"
 

@@ -42,6 +42,30 @@ for 65,536, which is little enough once a sync. Taking out either half of the pr
 second look at the tag, or the evictor's second look at the pins) fails
 `ReadersNeverSeeAFrameChangeUnderTheirPins` within half a second.
 
+## A cheaper hit
+
+The mark is 2.5 atomic increments and decrements. Our VMs have two kinds of processor: on one that pair
+takes 13 ns and the mark was met, on the other 5 ns and a hit took 3.6 to 4.7 times as long.
+
+- **One locked instruction, not two.** A thread's first pin of a frame has a word to itself, so any thread
+  can release it with a plain store. Alone, that takes 6.5 to 6.9 ns where the pair takes 12.6 to 13.3.
+- **One clock, not two.** Both coarse clocks move on the same ticks, so a thread reads the monotonic one only
+  when the wall clock has changed. The lease is as strict as before. The kernel's function is called directly.
+- **One multiplication** for the hash.
+
+| ns for `bench hit` | before | after |
+|---|---|---|
+| slow atomics, busy host, alternating runs | 23.2, 27.6, 28.0 | 19.4, 22.7, 21.0 |
+| fast atomics, different VMs on different days | 17 to 22 | 17.6, 23.6, 27.3 |
+
+So the ratio is about 1.5 on the first kind. **On the second it is still missed**, at 3.5 to 5.4, and we have no
+alternating runs there to show any gain. What remains is some 130 instructions, and the clock's 4 ns.
+
+Thought through and not built: pins with no locked instruction, and `membarrier` on the evictor's side. It
+could save one of the pair, 2.5 ns, which is not enough. And each eviction would interrupt every running thread, on
+VMs where a wake-up is the dearest thing in a fetch. Whole seconds from `time` cost 2 ns less than the coarse
+clock, but a clock that is set back during a pause could then pass for a valid lease.
+
 ## Eviction
 
 This is the first policy, last seen in 463535e. cache-policy.md says why it was replaced.

@@ -35,7 +35,20 @@ extent, owned by someone else.
 
 A sole writer of others' extents makes one round trip for 32 blocks, and fewer with `prefetch`, which
 asks each arbiter once for many extents. Interleaved writers should use `overwrite_batch`, which makes
-one for each extent.
+one for each extent; or rely on loans, below.
+
+## Loans
+
+After two equal steps between claims of one size, a writer asks for the next ones along with its claim: twice
+as many as it has made, up to the extent's end. The arbiter lends what nobody has or was lent. This is the
+splitting of GPFS's tokens after all, but a loan that is recalled says exactly what was drawn, so it refuses
+nobody who would not have been refused. Round trips in the interleaved case fell from 769 to 27 to 30 per 1,000.
+
+Unlike a delegate, a borrower may be waiting at the arbiter when its recall comes, and two of them can wait for each
+other's loans. So every claim also ends its sender's loan, and a claim waits for a loan's end, not for the recall's
+reply. That leaves stale recalls, and a borrower gets no new loan until its recall is answered. Without that rule
+seed 62 grants an overlap (`loan-during-recall.patch`). The simulator also found a lost wake-up in the first form,
+when the arbiter recalled its own loan.
 
 ## Claims in a fixed memory
 

@@ -93,6 +93,10 @@ in one loop, of `-O3`, of a scout that skips the points it scouts for, or of ful
 (trees-shape.md). Twice the memory for cells gains 2%, which two threads could not afford. The heavy
 loops are bound by their multiplications, so more would take fewer interactions.
 
+In the whole job the gain does not show above the noise. In three alternating runs on a quiet machine
+with AVX2, a step took 4.61 s [4.29 to 4.65] before and 4.56 [4.44 to 4.72] after, and 75 against 71
+CPU seconds in the median. The runs after also had the smaller cache of gravity-out-of-core.md.
+
 ## The direct sum
 
 The check of the forces first had an AVX-512 loop and a scalar one. On a machine without AVX-512 it

@@ -43,6 +43,13 @@ of a source in place of 1.7 waits 0.7 times, and loads 0.05 units more; to get t
 more. Looking eight batches ahead, or keeping ten times as many nodes, hardly changes the waits. A
 cluster is short of bytes and not of latency, so the reach stayed.
 
+## Whose memory
+
+On 1,000 workers a step went 56 MiB beyond the cache, where 48 are allowed. The solver's cells are 11
+MiB a thread, and now come out of the cache if that is at most an eighth of it (96bdee5). On one host
+the job's peak fell from 31 MiB to 25, and the step reads 1.75 units in place of 1.66. It has not yet
+been measured on 1,000 workers.
+
 ## What was left
 
 This section is from before trees-shape.md, which tells why the bytes grew with the size of the job.

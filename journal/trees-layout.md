@@ -58,8 +58,9 @@ Later, with the variants taking turns batch by batch in one thread (6b824d2):
 | no ids in the lists at all, as a bound on what a cleverer insertion could gain | 0.81 | 0.79 |
 
 Testing all near groups first, without branches, was 8 to 11% slower than testing each in its turn.
-Batches of 32,768 points in place of 16,384 cut the waits for blocks from 0.07 to 0.05 a block. Twice
-that again took 8 MiB more, and reading twice as far ahead only read more.
+Batches of 32,768 points in place of 16,384 (5e678cb) cut the waits from 0.07 to 0.05 a block, but
+on 1,000 workers the search then ended 48 MiB beyond the cache, so they went again. Reading twice as
+far ahead only read more.
 
 **Ties** go to the lower id, so that the answer is unique. Pruning by distance alone would then have
 every one of a million identical points visit all the others, in case one has a lower id. So each

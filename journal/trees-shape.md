@@ -78,7 +78,7 @@ start in what the last pass left in the cache.
 ## Full leaves: no
 
 Leaves are two thirds full, and so are the solver's vectors. We cut cells of up to 1,024, 2,048 or
-4,096 points by count instead, into leaves of nearly 256. There were a quarter fewer nodes, but no
+4,096 points by count instead, into leaves of nearly 256. A quarter fewer nodes were read, but no
 fewer interactions of bunches, and 5 to 12% more pairs. A cut by count joins a clump to its stragglers:
 the worst sample of 1,000 points had an rms error of 1.1e-3 to 1.7e-3, against 7.4e-4.
 
@@ -89,12 +89,16 @@ the worst sample of 1,000 points had an rms error of 1.1e-3 to 1.7e-3, against 7
 | four times the points on one host: read | 4.2 | 2.0 |
 | 32 machines: read, fetched | 3.0, 2.3 | 2.2, 1.5 |
 | ... seconds | 47 | 35 |
+| 100 machines: read, fetched | 4.9, 4.6 | 2.3, 1.8 |
+| ... seconds | 86 | 35.5 |
 
 The runs after also had compressed blocks and a new policy of eviction, and the machines were others.
+Each is a single run. On 100 machines (at 5e678cb) the step also wrote the moved points, and the search
+for neighbours took 21.6 s against 32.
 
 ## What is left
 
-The halo is one layer of patches, 0.26 units, and comes in 0.65 units of blocks. Asking for patches
-instead of blocks would take more requests, and those cost a small machine more than bytes do. The 32
-machines fetched 0.6 units more than the model; we take that for stolen items, which bring their own
-halos, but did not count it apart.
+The halo is one layer of patches, 0.27 units, and comes in 0.59 units of blocks. Asking for patches
+instead of blocks would take more requests, and those cost a small machine more than bytes do. At full
+size the model now loads 2.12 units, and 0.82 of them from peers. The 100 machines fetched 1.8. We take
+the rest for stolen work, which brings its own halo, but did not count it apart.

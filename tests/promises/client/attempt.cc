@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint32_t kContestedCellBytes = 13;
 constexpr std::uint64_t kPassingCells = 1500;
 constexpr std::uint64_t kPassingPeriod = 8;
+/// Its cells are small, and each takes memory in the checker.
+constexpr std::uint64_t kMaxPackedBytes = 1 << 30;
 
 /// A few cells, in one block. Often four aligned ones, so that different writers' ranges touch.
 ea::Range few(std::mt19937_64& random, const Cells& cells, std::uint64_t cell) {
@@ -48,8 +50,8 @@ void Attempt::open(const Passed& passed, bool time_is_up) {
   const std::uint64_t cells = (load_.array_mib << 20) / load_.cell_bytes;
   bulk_ = open_array('b', "bulk", cells, load_.cell_bytes);
   contested_ = open_array('c', "contested", cells / 64 + 64, kContestedCellBytes);
-  packed_ =
-      open_array('z', "packed", (load_.array_mib << 18) / Crowd::kCellBytes, Crowd::kCellBytes);
+  const std::uint64_t packed_bytes = std::min((load_.array_mib << 20) / 4, kMaxPackedBytes);
+  packed_ = open_array('z', "packed", packed_bytes / Crowd::kCellBytes, Crowd::kCellBytes);
   packed_.compresses = true;
   change_passing_array();
 

@@ -77,7 +77,8 @@ void check_options(const JobOptions& options) {
 Settings settings_for_launch(const JobOptions& options, int workers_here) {
   Settings settings = options.worker;
   if (settings.secret.empty()) settings.secret = generate_secret();
-  if (settings.threads == 0) settings.threads = std::max(1, usable_cores() / workers_here);
+  settings.cores = usable_cores();
+  if (settings.threads == 0) settings.threads = std::max(1, settings.cores / workers_here);
   return settings;
 }
 

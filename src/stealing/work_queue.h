@@ -3,6 +3,7 @@
 
 #include "membership/peers.h"
 #include "stealing/deal.h"
+#include "stealing/pace.h"
 
 namespace epocharray {
 
@@ -22,7 +23,7 @@ class WorkQueue {
     uint64_t item = 0;
     std::optional<uint64_t> following;
   };
-  /// Nothing, once neither this worker nor those that it steals from have an item left.
+  /// Nothing, once this worker has no item left and finds none that is worth stealing.
   Task<std::optional<Taken>> take();
 
   Task<> answer(Incoming call);
@@ -36,10 +37,9 @@ class WorkQueue {
 
  private:
   Task<> steal();
-  Task<> count_at(WorkerId victim, uint64_t& count);
-  Task<Answer> ask(WorkerId victim, bool only_count);
+  Pace pace() const;
   uint64_t size() const;
-  std::string give_half();
+  std::string give(uint64_t wanted);
 
   Context& context_;
   Peers& peers_;
@@ -48,6 +48,8 @@ class WorkQueue {
   uint64_t takes_ = 0;
   uint64_t taken_ = 0;
   uint64_t digest_ = 0;
+  Time began_;  // Later than the loop did, by the time spent looking for items.
+  Time last_taken_;
   bool closed_ = false;
   bool stealing_ = false;
   bool exhausted_ = false;

@@ -30,7 +30,7 @@ namespace epocharray {
   X(disk_bytes_read) X(disk_bytes_written) X(blocks_compressed) X(bytes_fetched)                 \
   /* Sync */                                                                                     \
   X(syncs) X(tree_neighbours) X(sync_link_bytes) X(blocks_invalidated) X(requests_held)          \
-  X(requests_late) X(steals) X(steals_put_off) X(checkpoints)                                    \
+  X(requests_late) X(steals) X(checkpoints)                                                      \
   /* Failure */                                                                                  \
   X(aborts) X(fenced) X(commits_learned_from_ledger) X(prepares_dropped) X(lease_waits)          \
   X(lease_debts_paid) X(snapshots_adopted) X(extents_repaired) X(max_repair_ms) X(seals_reused)  \

@@ -53,8 +53,6 @@ struct Settings {
   /// Memory for claims, beside the share that they get of a large cache.
   uint64_t claim_bytes = 4 << 20;
   int threads = 1;
-  /// Of the host, for all of its workers together.
-  int cores = 1;
   /// Whether hot blocks spread through other workers' caches. Off only for measuring that.
   bool hot_relief = true;
 

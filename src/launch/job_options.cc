@@ -77,8 +77,7 @@ void check_options(const JobOptions& options) {
 Settings settings_for_launch(const JobOptions& options, int workers_here) {
   Settings settings = options.worker;
   if (settings.secret.empty()) settings.secret = generate_secret();
-  settings.cores = usable_cores();
-  if (settings.threads == 0) settings.threads = std::max(1, settings.cores / workers_here);
+  if (settings.threads == 0) settings.threads = std::max(1, usable_cores() / workers_here);
   return settings;
 }
 

@@ -4,9 +4,28 @@
 
 #include "base/hash.h"
 #include "base/run_list.h"
-#include "stealing/thief.h"
 
 namespace epocharray {
+namespace {
+
+constexpr int kMaxSizeForAskingAll = 33;
+
+/// Everyone in a small job. In a large one, the ranks at distances of 1, 2, 4, ...: always the
+/// same few connections, and work still spreads everywhere in a few steals.
+std::vector<WorkerId> victims_of(const Roster& roster, WorkerId thief) {
+  const int size = roster.size();
+  const int rank = roster.rank_of(thief);
+  std::vector<WorkerId> victims;
+  for (int distance = 1; 2 * distance <= size;
+       distance = size <= kMaxSizeForAskingAll ? distance + 1 : distance * 2) {
+    victims.push_back(roster.members()[(rank + distance) % size].id);
+    if (2 * distance < size)
+      victims.push_back(roster.members()[(rank + size - distance) % size].id);
+  }
+  return victims;
+}
+
+}  // namespace
 
 WorkQueue::WorkQueue(Context& context, Peers& peers)
     : context_(context), peers_(peers), changed_(context.loop) {}
@@ -16,7 +35,6 @@ void WorkQueue::open(Hand hand) {
   digest_ = scramble(digest_ + hand.digest);
   exhausted_ = false;
   takes_ = taken_ = 0;
-  began_ = last_taken_ = context_.loop.now();
   ++loop_;
   changed_.notify_all();
 }
@@ -35,10 +53,12 @@ Task<std::optional<WorkQueue::Taken>> WorkQueue::take() {
       co_await changed_.wait();
       continue;
     }
+    stealing_ = true;
     co_await steal();
+    stealing_ = false;
+    changed_.notify_all();
   }
   ++taken_;
-  last_taken_ = context_.loop.now();
   Taken taken{items_.front().begin++};
   if (items_.front().empty()) items_.pop_front();
   if (!items_.empty()) taken.following = items_.front().begin;
@@ -46,15 +66,35 @@ Task<std::optional<WorkQueue::Taken>> WorkQueue::take() {
 }
 
 Task<> WorkQueue::steal() {
-  stealing_ = true;
-  const Time hungry_since = context_.loop.now();
-  Thief thief(context_, peers_, loop_, pace());
-  std::optional<std::deque<Range>> loot = co_await thief.steal();
-  exhausted_ = !loot;
-  if (loot) items_ = std::move(*loot);
-  began_ += context_.loop.now() - hungry_since;
-  stealing_ = false;
-  changed_.notify_all();
+  const std::vector<WorkerId> victims = victims_of(peers_.roster(), peers_.self());
+  std::vector<uint64_t> counts(victims.size());
+  TaskGroup questions(context_.loop);
+  for (size_t index = 0; index < victims.size(); ++index) {
+    questions.spawn(count_at(victims[index], counts[index]));
+  }
+  co_await questions.wait();
+  const auto richest = std::max_element(counts.begin(), counts.end());
+  exhausted_ = richest == counts.end() || *richest == 0;
+  if (exhausted_) co_return;
+
+  const Answer answer = co_await ask(victims[richest - counts.begin()], false);
+  const std::string& loot = answer.head.stolen().items();
+  for (RunReader reader(loot); reader.peek(); reader.skip_to(reader.peek()->end)) {
+    items_.push_back({reader.peek()->begin, reader.peek()->end});
+  }
+  if (!items_.empty()) context_.counters.add(Counter::steals);
+}
+
+Task<> WorkQueue::count_at(WorkerId victim, uint64_t& count) {
+  const Answer answer = co_await ask(victim, true);
+  count = answer.head.stolen().count();
+}
+
+Task<Answer> WorkQueue::ask(WorkerId victim, bool only_count) {
+  wire::Request request;
+  request.mutable_steal()->set_loop(loop_);
+  request.mutable_steal()->set_only_count(only_count);
+  return peers_.call(victim, std::move(request));
 }
 
 Task<> WorkQueue::answer(Incoming call) {
@@ -62,13 +102,9 @@ Task<> WorkQueue::answer(Incoming call) {
   // A worker that has not reached the loop yet has all of its items left.
   while (loop_ < steal.loop() && !closed_) co_await changed_.wait();
   wire::Reply reply;
-  if (loop_ == steal.loop() && !closed_) {
-    wire::Stolen& stolen = *reply.mutable_stolen();
-    if (steal.only_pace()) {
-      *stolen.mutable_pace() = to_wire(pace());
-    } else {
-      stolen.set_items(give(pace().worth_giving(cost_of(steal), context_.settings.threads)));
-    }
+  if (loop_ == steal.loop()) {
+    reply.mutable_stolen()->set_count(size());
+    if (!steal.only_count()) reply.mutable_stolen()->set_items(give_half());
   }
   call.reply(std::move(reply));
 }
@@ -79,22 +115,16 @@ WorkQueue::Progress WorkQueue::progress() const {
   return {closed_ ? taken_ : std::min(taken_, takes_ - first_takes), taken_ + size()};
 }
 
-Pace WorkQueue::pace() const {
-  const Time now = context_.loop.now();
-  const uint64_t done = progress().done;
-  return {done, taken_ - done, size(), now - began_, now - last_taken_};
-}
-
 uint64_t WorkQueue::size() const {
   uint64_t size = 0;
   for (const Range range : items_) size += range.size();
   return size;
 }
 
-/// From the far end, so that this worker's prefetches stay good.
-std::string WorkQueue::give(uint64_t wanted) {
+/// The far half, so that this worker's prefetches stay good.
+std::string WorkQueue::give_half() {
   std::vector<Range> given;
-  while (wanted > 0) {
+  for (uint64_t wanted = (size() + 1) / 2; wanted > 0;) {
     Range& last = items_.back();
     const uint64_t count = std::min(wanted, last.size());
     given.push_back({last.end - count, last.end});

@@ -3,7 +3,6 @@
 
 #include "membership/peers.h"
 #include "stealing/deal.h"
-#include "stealing/pace.h"
 
 namespace epocharray {
 
@@ -23,7 +22,7 @@ class WorkQueue {
     uint64_t item = 0;
     std::optional<uint64_t> following;
   };
-  /// Nothing, once this worker has no item left and finds none that is worth stealing.
+  /// Nothing, once neither this worker nor those that it steals from have an item left.
   Task<std::optional<Taken>> take();
 
   Task<> answer(Incoming call);
@@ -37,9 +36,10 @@ class WorkQueue {
 
  private:
   Task<> steal();
-  Pace pace() const;
+  Task<> count_at(WorkerId victim, uint64_t& count);
+  Task<Answer> ask(WorkerId victim, bool only_count);
   uint64_t size() const;
-  std::string give(uint64_t wanted);
+  std::string give_half();
 
   Context& context_;
   Peers& peers_;
@@ -48,8 +48,6 @@ class WorkQueue {
   uint64_t takes_ = 0;
   uint64_t taken_ = 0;
   uint64_t digest_ = 0;
-  Time began_;  // Later than the loop did, by the time spent looking for items.
-  Time last_taken_;
   bool closed_ = false;
   bool stealing_ = false;
   bool exhausted_ = false;

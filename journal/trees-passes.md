@@ -65,13 +65,14 @@ that leaves no such room takes the velocities and a pass of its own; the mixture
 
 | One quiet host, s | re-sorts | last gravity, against the second | drift |
 |---|---|---|---|
-| Before (docs/benchmarks.md at 9b409da) | about 6 each | about equal | 3.7 |
+| Before | about 6 each | about equal | 3.7 |
 | At cb36e04, three runs | 2.9 to 3.7 | 0.4 to 0.7 more | 0.03 |
 
 Compression has its part in that, and we did not time the two apart. A re-sort now moves 8.5 GB in 2.9 s,
 and its threads wait for reads more than half of the time, so the disk is the limit. On 16 machines of
-two cores it took 22 s, **no better than before**: there it is CPU time, of which our processes got
-about one core. The drift went from 14 s on 8 machines and 37 s on 100 to 0.3 s, and on 16 the last gravity
+two cores it took 22 s before the next section's change, **no better than it had on 8 or 32**: there it is
+CPU time, of which our processes got about one core. On 100 machines, at 0b4273b, the re-sorts took 19.8
+and 18.7 s, against 36.5 and 34.3. The drift went from 14 s on 8 machines and 37 s on 100 to 0.3 s, and on 16 the last gravity
 took 9 s more than the first.
 
 ## Sorting a bucket
@@ -110,7 +111,7 @@ all of its blocks; now they come first. These changes were reasoned from that ru
 
 ## Left
 - A sweep's halo costs more than the model says (peers sent 0.6 to 0.7 units for the neighbours,
-  against 0.4). Stolen items are remote, and have halos of their own.
+  against 0.4). Stolen items are remote, and have halos of their own: see [stealing.md](stealing.md).
 - Creating an array still takes a small sync each: 10 ms on one host and 30 on 1,000 workers.
 - Just after a rewrite the disks give space back, and the phase that joins the buckets took 0.14 to 0.7 s
   for that. The last phase's input is now left to be dropped after it; we have not timed that.

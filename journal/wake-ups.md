@@ -37,6 +37,14 @@ These VMs drift by as much as that from one run to the next, so the counts are t
 
 **Spinning** now goes on only for a millisecond after the program's thread last had to wait (9830392).
 A program that computes while its blocks arrive gains nothing by it, and had paid 8% of its CPU.
+With all four changes, on an idle host of 32 cores, in alternating runs:
+
+| | before | after |
+|---|---|---|
+| the job without steps: CPU seconds | 103, 98, 102 | 91, 90, 95 |
+| ... seconds | 7.4, 7.8, 8.1 | 7.4, 7.6, 8.3 |
+| Zipf, 384 MiB: thousand reads/s | 118, 111, 113 | 129, 124, 111 |
+| Zipf, 128 MiB, prefetched | 132, 113, 114 | 129, 132, 105 |
 
 ## Tried, and not kept
 

@@ -110,12 +110,15 @@ class ExtentTable {
   bool is_overfull() const { return open_bytes_ > limit_bytes_; }
 
   void release(Slot& slot) {
+    const bool was_overfull = is_overfull();
     --slot.handles;
     slot.last_use = ++uses_;
     open_bytes_ -= slot.bytes;
     slot.bytes = kSlotBytes + slot.record.heap_bytes();
     open_bytes_ += slot.bytes;
     if (is_overfull()) overfull_.notify_all();
+    // A record may shrink before the sweep begins. Then there is none to wake those who wait.
+    if (was_overfull && !is_overfull()) changed_.notify_all();
   }
 
   /// Only after a success. A table whose disk has failed it may have lost records, and must give no

@@ -69,5 +69,19 @@ TEST_F(ExtentTableTest, EqualNeighboursTakeTwoBytesEach) {
   EXPECT_EQ(context.counters[Counter::claim_blocks_spilled], 0U);
 }
 
+// A record shrinks when its loan ends.
+TEST_F(ExtentTableTest, WhoeverWaitsForASweepGoesOnIfItIsNotNeededAfterAll) {
+  make_table(16 << 10);
+  put(ExtentId{1}, "known");
+  std::string large(32 << 10, 'a'), late = "late";
+  TaskGroup all(loop);
+  all.spawn(exchange(ExtentId{1}, large));
+  all.spawn(exchange(ExtentId{2}, late));
+  all.spawn(exchange(ExtentId{1}, large));
+  ASSERT_EQ(late, "late") << "it must have had to wait";
+  wait(all.wait());
+  EXPECT_EQ(put(ExtentId{2}, ""), "late");
+}
+
 }  // namespace
 }  // namespace epocharray

@@ -72,6 +72,10 @@ Task<Writer::Permit> Writer::permit(ExtentId extent) {
 }
 
 void Writer::open(const Permit& permit, Cache::Entry& entry, Interval bytes) {
+  // This may take finished blocks out of the queue, and whoever waits for their frames must hear.
+  const Finally wake([this, was_behind = is_behind()] {
+    if (was_behind && !is_behind()) cache_.notify();
+  });
   const BlockId block = entry.block;
   Extent& extent = *permit;
   if ((extent.discarded & mask_of(block)) != 0) {

@@ -15,6 +15,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// A folder that can't be seen may only be unmounted, or in another launcher's container.
+constexpr auto kOrphanAfter = std::chrono::hours(24);
+
 /// Anybody may have made it first, and could then forge marks.
 bool make_own_folder(const fs::path& path) {
   mkdir(path.c_str(), S_IRWXU);
@@ -26,6 +29,8 @@ bool make_own_folder(const fs::path& path) {
 void remove_orphans(const fs::path& marks) {
   std::error_code ignored;
   for (const fs::path& mark : fs::directory_iterator(marks, ignored)) {
+    if (fs::last_write_time(mark, ignored) > fs::file_time_type::clock::now() - kOrphanAfter)
+      continue;
     std::ifstream file(mark);
     std::string folder;
     if (std::getline(file, folder) && !fs::exists(folder, ignored)) fs::remove(mark, ignored);
@@ -44,7 +49,7 @@ LogMark::LogMark(const fs::path& folder) : folder_(folder) {
 std::string LogMark::heading() const { return folder_.string() + "\n" + identity_of(folder_); }
 
 std::optional<LogMark::Written> LogMark::read() const try {
-  const std::string text = read_file(file_).value_or("");
+  const std::string text = text_.empty() ? read_file(file_).value_or("") : text_;
   const std::string expected = heading();
   if (!text.starts_with(expected)) return std::nullopt;
   Written written;
@@ -56,13 +61,15 @@ std::optional<LogMark::Written> LogMark::read() const try {
 }
 
 void LogMark::write(Written written) try {
-  if (file_.empty()) return;
-  replace_file(file_, fmt::format("{}{} {}\n", heading(), written.first, written.second),
-               Durability::cached);
+  text_ = fmt::format("{}{} {}\n", heading(), written.first, written.second);
+  if (!file_.empty()) replace_file(file_, text_, Durability::cached);
 } catch (const std::system_error&) {
   erase();  // An old mark would vouch for an old snapshot.
 }
 
-void LogMark::erase() { unlink(file_.c_str()); }
+void LogMark::erase() {
+  text_.clear();
+  unlink(file_.c_str());
+}
 
 }  // namespace epocharray

@@ -13,7 +13,7 @@ namespace epocharray {
 /// It blocks, and never throws for a mark that can't be kept.
 class LogMark {
  public:
-  /// For the member in `folder`. Removes the marks of folders that are gone.
+  /// For the member in `folder`. Removes the marks of folders that are long gone.
   explicit LogMark(const std::filesystem::path& folder);
 
   /// As in LogEnd.
@@ -30,6 +30,8 @@ class LogMark {
   const std::filesystem::path folder_;
   /// Empty if there is nowhere to keep it.
   std::filesystem::path file_;
+  /// What this process wrote last, which no cleaning of that file's folder can take away.
+  std::string text_;
 };
 
 }  // namespace epocharray

@@ -1,4 +1,6 @@
 """Hosts whose volume was put back to a snapshot, so that nothing in it shows that it is old."""
+import os
+import pathlib
 import shutil
 import signal
 import time
@@ -84,6 +86,21 @@ def test_a_rebooted_member_votes_again_once_the_others_have_gone_on(job):
     job.wait_for_voters([0, 1, 2])
     job.destroy(1)
     job.goes_on()
+    job.stop()
+
+
+def test_a_launcher_that_lives_restarts_its_member_though_the_mark_was_swept_away(job):
+    job.crash(2)
+    del job.launchers[2]
+    job.goes_on()
+    member, = (pid for pid in job.hosts.pids(0)
+               if pathlib.Path(f"/proc/{pid}/comm").read_text() == "etcd\n")
+    os.kill(member, signal.SIGKILL)
+    job.launchers[0].wait_for_output("member of the ledger was killed")
+    for mark in job.hosts.marks_of(0):
+        mark.unlink()
+    job.goes_on()
+    job.goes_on()  # The first may have seen a count from before the kill.
     job.stop()
 
 

@@ -1,0 +1,28 @@
+#include "hosts/log_mark.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/io/temporary_folder.h"
+
+namespace epocharray {
+namespace {
+
+namespace fs = std::filesystem;
+
+// As when its disk is not mounted yet, or the other launcher runs in a container of its own.
+TEST(LogMark, OutlastsALauncherThatCannotSeeItsFolder) {
+  const TemporaryFolder root;
+  const fs::path folder = root.path() + "/member", hidden = root.path() + "/hidden";
+  fs::create_directory(folder);
+  LogMark(folder).write({3, 4});
+  fs::rename(folder, hidden);
+  const LogMark another(root.path());
+  fs::rename(hidden, folder);
+  LogMark mark(folder);
+  EXPECT_EQ(mark.read(), LogMark::Written(3, 4));
+  mark.erase();
+  EXPECT_EQ(mark.read(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace epocharray

@@ -43,6 +43,14 @@ level more at 100 machines. And we had not foreseen that the *quickest* workers 
 they are always the first to ask their parent, and so took every block for their own. Their redirects
 were more than 1% of the reads, and would have been the slowest 1%.
 
+**The guesses confirmed each other.** We had checked the tree's cost on the main job, but not on `mixed` at
+full size. There the rate fell from round to round, and ended at 1.86 million checkouts a second with 0.898
+hits: a quarter of the fetches went through the tree, and an eighth of the loads were for children. With a
+thousand owners under Zipf, most have a hot block or two. A parent took a child's guess for evidence, and then told the child
+that the block had had company. Now a guess is followed but counts for nothing, and a block that its holder
+simply sends counts against its owner. On the same machines that gave 2.18 million and 0.920, and left the
+slowest 1% of `hot` at 17.0 ms (17.7 before; 214 without relief).
+
 ## The result
 
 1,000 workers on 100 two-core VMs, four epochs, one run each. The first two rows are from other machines.

@@ -168,7 +168,10 @@ Task<bool> Fetcher::from_tree_or(Race& race, WorkerId holder, BlockId block, Buf
   if (placement.includes(peers_.self())) co_return co_await from_holder(holder, block, into);
   if (!stampedes_.is_likely(placement.owner, block)) {
     const auto status = co_await ask_holder(holder, block, wire::Fetch::ANY, into);
-    if (status != wire::Fetched::STAMPEDE) co_return is_answer(status);
+    if (status != wire::Fetched::STAMPEDE) {
+      stampedes_.note_solitude(placement.owner);
+      co_return is_answer(status);
+    }
     stampedes_.note_company(placement.owner, block);
   }
   if (std::exchange(race.has_asked_parent, true)) {
@@ -198,10 +201,7 @@ Task<bool> Fetcher::from_parent(BlockId block, WorkerId owner, Buffer into) {
 
 void Fetcher::expect_stampede(BlockId block) {
   const Placement placement = layout_.at(extent_of(block));
-  if (placement && !placement.includes(peers_.self()) &&
-      !stampedes_.is_likely(placement.owner, block)) {
-    stampedes_.note_company(placement.owner, block);
-  }
+  if (placement) stampedes_.note_guess(placement.owner, block);
 }
 
 Task<bool> Fetcher::from_holder(WorkerId holder, BlockId block, Buffer into) {

@@ -5,8 +5,9 @@
 namespace epocharray {
 namespace {
 
-/// One popular block says something about its extent, but little about its owner's other blocks.
-constexpr int kWeightForWholeOwner = 2;
+/// A popular block says something about its extent, but little about its owner's other blocks:
+/// under skewed traffic most owners have one or two.
+constexpr int kWeightForWholeOwner = 4;
 constexpr int kMaxWeight = 16;
 
 int parent_in_heap(int index) { return (index - 1) / Uplink::kFanOut; }
@@ -39,8 +40,9 @@ Uplink Uplink::of(const Roster& roster, WorkerId owner, WorkerId worker) {
 bool Stampedes::is_likely(WorkerId owner, BlockId block) const {
   const auto found = by_owner_.find(owner);
   if (found == by_owner_.end()) return false;
-  const auto& [latest, weight] = found->second;
-  return weight >= kWeightForWholeOwner || extent_of(latest) == extent_of(block);
+  const auto& [latest, asked_for, weight] = found->second;
+  return weight >= kWeightForWholeOwner || asked_for == block ||
+         (latest && extent_of(*latest) == extent_of(block));
 }
 
 bool Stampedes::had_company(WorkerId owner, BlockId block) const {
@@ -52,7 +54,8 @@ void Stampedes::note_company(WorkerId owner, BlockId block) {
   // The same block again, after an eviction or a sync, is no news about the others.
   if (had_company(owner, block)) return;
   Evidence& evidence = by_owner_[owner];
-  evidence = {block, std::min(evidence.weight + 1, kMaxWeight)};
+  evidence.latest = block;
+  evidence.weight = std::min(evidence.weight + 1, kMaxWeight);
 }
 
 void Stampedes::note_solitude(WorkerId owner) {

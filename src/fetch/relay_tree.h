@@ -34,12 +34,16 @@ class Stampedes {
 
   /// Others wanted this block at about the same time.
   void note_company(WorkerId owner, BlockId block);
-  /// It came down the tree for this worker alone.
+  /// Nobody else did.
   void note_solitude(WorkerId owner);
+  /// A child has guessed so of this block. It is followed, but is no evidence: wrong guesses would
+  /// otherwise confirm each other.
+  void note_guess(WorkerId owner, BlockId block) { by_owner_[owner].asked_for = block; }
 
  private:
   struct Evidence {
-    BlockId latest{};
+    std::optional<BlockId> latest;
+    std::optional<BlockId> asked_for;
     int weight = 0;
   };
   absl::flat_hash_map<WorkerId, Evidence> by_owner_;

@@ -53,6 +53,15 @@ TEST(Stampedes, OneHotBlockDoesNotSendAllOfItsOwnersBlocksDownTheTree) {
   EXPECT_FALSE(stampedes.is_likely(WorkerId{4}, kElsewhere));
 }
 
+TEST(Stampedes, AChildsGuessIsFollowedButConfirmsNothing) {
+  Stampedes stampedes;
+  stampedes.note_company(kOwner, kHot);
+  stampedes.note_guess(kOwner, kElsewhere);
+  EXPECT_TRUE(stampedes.is_likely(kOwner, kElsewhere));
+  EXPECT_FALSE(stampedes.had_company(kOwner, kElsewhere));
+  EXPECT_FALSE(stampedes.is_likely(kOwner, BlockId{9000}));
+}
+
 TEST(Stampedes, ALongRunOfRightGuessesExcusesOnlyAFewWrongOnes) {
   Stampedes stampedes;
   for (uint64_t block = 0; block < 1000; ++block) stampedes.note_company(kOwner, BlockId{block});

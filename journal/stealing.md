@@ -23,7 +23,8 @@ machines gravity fetched 1.46 times the points, where a model without stealing f
 |---|---|---|---|
 | 1: neighbours, two sweeps of gravity and a re-sort; 16 machines, one run each | 170.6 s | 167.8 s | Gravity took 1.5 steals a worker and phase, not 1.1, and fetched 12% more. |
 | 2: the job on one quiet host, three alternating runs | 29.6, 31.5, 29.7 s | 31.1, 30.5, 30.0 s | No machine is crowded there. |
-| 3: the same | | 32.0, 32.2, 31.4 s | The neighbours gained 2%, but the re-sorts took 3.2 to 4.3 s, not 3.2 to 3.8. |
+| 2: the job with one step on 8 machines, two alternating runs | 78.8, 78.2 s | 78.5, 78.5 s | Gravity fetched 15 to 19% less and took 4 to 8% less time, and the load and sort as much more. |
+| 3: as on the one host | | 32.0, 32.2, 31.4 s | The neighbours gained 2%, but the re-sorts took 3.2 to 4.3 s, not 3.2 to 3.8. |
 
 **A wrong guess.** We expected the first to steal less. It took smaller portions, and came back for more.
 With ten workers on two cores, a steal within a machine gains nothing until most of them have ended, and
@@ -31,7 +32,7 @@ that is what led to the second.
 
 ## Chosen
 The counts stay. The second design passes the simulator and the tests, but the case that it was made for,
-crowded machines of uneven speed, is not measured, and it is three times the code. It is tried and unproven.
+many crowded machines of uneven speed, is not measured, and it is three times the code. It is tried and unproven.
 To settle it, run the job with and without that commit on 32 machines or more, and compare gravity's
 `peer_fetches` and `steals` as well as its time.
 

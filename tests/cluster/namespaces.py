@@ -29,7 +29,7 @@ class Hosts:
         self._prefix = f"ea-{secrets.token_hex(4)}"
         self._switch = f"{self._prefix}-switch"
         self._folder, self._start = folder, start
-        self.addresses = [f"10.77.{host // 250}.{host % 250 + 1}" for host in range(count)]
+        self.addresses = [f"10.42.{host // 250}.{host % 250 + 1}" for host in range(count)]
         self.secret_file = folder / "secret"
         self.secret_file.write_text(secrets.token_hex(32))
         self.secret_file.chmod(0o600)

@@ -125,7 +125,7 @@ def test_status_of_several_hosts_needs_the_secret(make_hosts, folder):
     hosts = make_hosts(3)
     launchers = hosts.launch_all("--workers-per-host", 2, "--cache", "1MiB", "--block-size", "4KiB",
                                  "--report", "run.html", "--", *command_line("Driven.Watched"))
-    absent = "10.77.0.9"
+    absent = "10.42.0.9"
     listed = ["--hosts", ",".join([*hosts.addresses, "localhost", absent])]  # One host has two names.
     held = wait_for_status(is_held, *listed, "--secret-file", hosts.secret_file, wrapper=hosts.wrapper(1))
     assert held["waiting_for"] == re.findall(HOLDER, "".join(each.stdout for each in launchers.values()))

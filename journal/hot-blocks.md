@@ -21,9 +21,9 @@ asker then turns to its parent in the owner's tree, which fetches the block thro
 it must. So a worker needs one link for each hot owner, and a block enters each machine once.
 
 That alone would leave the owner telling everyone, block by block. So an asker *guesses*: after one
-stampede it uses the tree for that extent, and after two for all of that owner's blocks, in later
+stampede it uses the tree for that extent, and after four for all of that owner's blocks, in later
 epochs too. Each answer says whether anybody else had wanted the block. If not, the evidence is halved,
-so even a long run of right guesses is undone by four wrong ones. Only the guess outlives an epoch.
+so even a long run of right guesses is undone by three wrong ones. Only the guess outlives an epoch.
 
 A relay holds no reserve while it waits, and pins nothing, as its program may be in the sync already.
 One that has written to the block, or has no frame, says "not here", and its child asks the holder.
@@ -47,8 +47,8 @@ were more than 1% of the reads, and would have been the slowest 1%.
 full size. There the rate fell from round to round, and ended at 1.86 million checkouts a second with 0.898
 hits: a quarter of the fetches went through the tree, and an eighth of the loads were for children. With a
 thousand owners under Zipf, most have a hot block or two. A parent took a child's guess for evidence, and then told the child
-that the block had had company. Now a guess is followed but counts for nothing, and a block that its holder
-simply sends counts against its owner. On the same machines that gave 2.18 million and 0.920, and left the
+that the block had had company. Now a guess is followed but counts for nothing, a block that its holder
+simply sends counts against its owner, and it takes four stampedes, not two, to suspect a whole owner. On the same machines that gave 2.18 million and 0.920, and left the
 slowest 1% of `hot` at 17.0 ms (17.7 before; 214 without relief).
 
 ## The result

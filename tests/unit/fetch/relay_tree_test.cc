@@ -49,6 +49,9 @@ TEST(Stampedes, OneHotBlockDoesNotSendAllOfItsOwnersBlocksDownTheTree) {
   EXPECT_TRUE(stampedes.is_likely(kOwner, kBesideIt));
   EXPECT_FALSE(stampedes.is_likely(kOwner, kElsewhere));
   stampedes.note_company(kOwner, kBesideIt);
+  stampedes.note_company(kOwner, BlockId{7});
+  EXPECT_FALSE(stampedes.is_likely(kOwner, kElsewhere));
+  stampedes.note_company(kOwner, BlockId{8});
   EXPECT_TRUE(stampedes.is_likely(kOwner, kElsewhere));
   EXPECT_FALSE(stampedes.is_likely(WorkerId{4}, kElsewhere));
 }
@@ -67,7 +70,7 @@ TEST(Stampedes, ALongRunOfRightGuessesExcusesOnlyAFewWrongOnes) {
   for (uint64_t block = 0; block < 1000; ++block) stampedes.note_company(kOwner, BlockId{block});
   int wrong_guesses = 0;
   for (; stampedes.is_likely(kOwner, kElsewhere); ++wrong_guesses) stampedes.note_solitude(kOwner);
-  EXPECT_EQ(wrong_guesses, 4);
+  EXPECT_EQ(wrong_guesses, 3);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/hash.h"
 #include "epocharray/errors.hpp"
@@ -73,6 +74,19 @@ void grow(std::vector<int>& shape, int workers, int machines) {
   }
 }
 
+/// A killed launcher keeps its lock until the kernel has closed its files, which a slow disk
+/// delays.
+bool lock_patiently(const Descriptor& lock, const fs::path& name) {
+  using namespace std::chrono_literals;
+  const auto deadline = std::chrono::steady_clock::now() + 5s;
+  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) throw_errno("lock", name);
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(20ms);
+  }
+  return true;
+}
+
 }  // namespace
 
 StoreFolder::StoreFolder(const fs::path& path)
@@ -80,14 +94,12 @@ StoreFolder::StoreFolder(const fs::path& path)
   const fs::path lock_file = path_ / kLockFile;
   lock_ = Descriptor(open(lock_file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!lock_) throw_errno("open", lock_file);
-  if (flock(lock_.get(), LOCK_EX | LOCK_NB) == 0) {
-    // Only as a sign for `is_in_use`: there is no way to ask about an flock without taking it.
-    struct flock sign = {.l_type = F_WRLCK};
-    fcntl(lock_.get(), F_OFD_SETLK, &sign);
-    return;
+  if (!lock_patiently(lock_, lock_file)) {
+    throw UsageError(fmt::format("the folder {} is in use by another job", path_.string()));
   }
-  if (errno != EWOULDBLOCK) throw_errno("lock", lock_file);
-  throw UsageError(fmt::format("the folder {} is in use by another job", path_.string()));
+  // Only as a sign for `is_in_use`: there is no way to ask about an flock without taking it.
+  struct flock sign = {.l_type = F_WRLCK};
+  fcntl(lock_.get(), F_OFD_SETLK, &sign);
 }
 
 StoreFolder::~StoreFolder() {

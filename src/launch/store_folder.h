@@ -18,7 +18,7 @@ namespace epocharray {
 class StoreFolder {
  public:
   /// Makes it if need be. An empty path gives a temporary folder, which is removed in the end.
-  /// Throws UsageError if it is in use.
+  /// Throws UsageError if it is in use, and still is five seconds later.
   explicit StoreFolder(const std::filesystem::path& path);
   StoreFolder(const StoreFolder&) = delete;
   StoreFolder& operator=(const StoreFolder&) = delete;

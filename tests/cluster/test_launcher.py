@@ -1,9 +1,11 @@
 """`epocharray run` on one host, with shell scripts for workers."""
+import fcntl
 import json
 import os
 import pathlib
 import signal
 import stat
+import time
 
 import pytest
 
@@ -90,6 +92,15 @@ def test_no_child_or_grandchild_outlives_the_launcher(run, number):
     wait_until(lambda: not any(map(is_running, pids)), "all processes to be gone")
     assert number == signal.SIGKILL or "--resume" in last_message(job)
     run("true", "--resume").succeeds()
+
+
+def test_a_start_waits_for_the_lock_of_a_launcher_that_is_still_dying(run, folder):
+    run("true").succeeds()
+    with (folder / "store/launcher.lock").open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        job = run("true")
+        time.sleep(1)
+    job.succeeds()
 
 
 def test_the_store_is_private_and_locked_and_its_secret_unseen(run, folder):

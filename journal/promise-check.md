@@ -21,8 +21,8 @@ It needs no record, but can't have real races for claims, and trusts the worker 
 committed. It was not built.
 
 Records are text, one `write` call to a line, which SIGKILL can't lose. With `--detail 0 --operations
-8`, 32 workers left 140 bytes for each worker and epoch after xz. A thousand workers could run 400
-epochs within 60 MB.
+8`, 32 workers left 140 bytes for each worker and epoch after xz. That was before the crowd (below),
+which adds about 25 lines for each thread and epoch.
 
 **Clocks.** Epochs and generations order everything, except for one question: did a checkout begin
 after its epoch was over? Its time is taken before the call and the commit's after it, so a breach is
@@ -91,6 +91,57 @@ with no sound copy again, a damaged `shape.json` or `ledger.json`, resuming an e
 on one host. That last script was wrong at first. It shut the disk down under running workers, which
 rightly said `DataUnavailable`. Now it stops them first, and excuses no error. With the ledger's `fsync`s
 taken out, it fails.
+
+## After compression, relays and loans
+
+The work on speed changed the disk format, the ledger's format, claims, the cache and the way of hot
+blocks. An independent check began by asking whether the client reaches any of that. Mostly it could not:
+its cells were pure noise, its writes never kept a stride, it never called `get_scattered`, its `for_each`
+had nothing to steal, a stampede needs more than its 14 workers, and no fault took a host's memory.
+So it would have passed whatever those parts did.
+
+The old load and faults are unchanged. Beside them there are now:
+
+- **A crowd** (`client/crowd.h`), on an array whose cells have 4 to 32 bits of noise in each word,
+  depending on the write. All workers read the same blocks while some change them, take turns along one
+  stretch while some stray, and gather pieces that touch or overlap.
+- **Chores:** a second `for_each`, over which one worker dawdles.
+- **Five faults:** reboots of a machine, the quorum or everything, and a snapshot restored in place,
+  with a reboot or without.
+- **Counters in the verdict,** so that a run says what it reached.
+- **`main_job_storm.py`,** which strikes the main job at random moments, and not once in each stage.
+
+Four bugs were planted in the new parts, and each was seen within six faults: a borrower that hides what
+it drew (overlaps), a gather that ignores its own writes and a relay that passes on its own (wrong reads),
+and a member that votes though it was put back (epochs done twice).
+
+No answer was ever wrong. But jobs stopped, for four reasons:
+
+| Commit | Faults on real processes; seeds of the simulator | What failed | Why | Fix |
+|---|---|---|---|---|
+| up to 299d060 | 391; 10,000 | nothing | | |
+| 0cd85cf | 776; 30,000 | seed 612034 hung | A claim waited for a sweep of its table. A record shrank, as when a loan ends, and so the sweep that would have woken it never ran. | The shrinking wakes it |
+| | | seed 616396 hung | A miss waited for finished blocks to be flushed. A new write took them out of the queue, and they then waited for a burst. | That write wakes it |
+| | | job 49002, on three hosts, lost its quorum | A member was killed, and the leader's host crashed within a second. The member was held back and never restarted. As far as we can tell, another job's launcher had removed its mark, not seeing its folder; that much is reproduced. | c50d7da: a launcher remembers its own mark, and leaves others' for a day |
+| c50d7da | 621; 60,000 | jobs 51002 and 51008 lost a launcher | Started at once after a hung disk, it found its folder locked. We take that for its killed predecessor, still closing its files. | b0e0352: it waits five seconds for the lock |
+| b0e0352 | 686; 30,000 | nothing | | |
+
+Each fix has a test that failed before. That of the second is only the seed, which will lose its meaning
+when the workers change. The jobs were repeated with the seeds that had failed. Both hangs were lost
+wake-ups that came once in 30,000 seeds, and the 2,000 of `make test` would hardly find another: **after a
+change to who waits for whom, run the long campaign.** They were found by listing the source line of
+every `Signal::wait` still pending at the standstill.
+
+One storm at c50d7da, on 20 workers, has no result. At a load of over 100 it was in its fourth step of
+six when a limit of ten minutes ended it. The same seed ended well at b0e0352.
+
+**Were any tests eased?** Every removed or altered line of the existing tests was read. Three cases had
+been replaced by newer ones instead of joined by them, and are back: plain blocks in two tests on real
+files, and uniform points in a leaf. The simulator's bytes are now half compressible and its workload has
+strides, so its seeds play differently; all 18 planted bugs are still caught. One of them, no wait for stale
+leases, is now caught only by its directed test, and one more, the lease from its receipt, by a seed too.
+`ARequestFromTheNextEpochIsHeld` gained a claim, since one seed no longer sent the request. It still fails
+when such requests are answered.
 
 ## The soak
 

@@ -29,3 +29,31 @@ machine without AVX-512.
 The baseline misses the bound on disk by 1%. Keeping it cost time: the sorts are cut into more
 phases, and each barrier leaves the disk idle for a moment. At 3cc9713 they also read further ahead,
 which is wasted when the item is stolen; that was taken back afterwards.
+
+## Against a7b2b8b
+
+Three alternating runs again, on another VM of that kind: medians, and ranges. Every run passed its checks
+and gave that `neighbour_digest`. Par, measured after each of the newer runs, was 38.3 s (36.6 to 38.7).
+
+| | Baseline | a7b2b8b |
+|---|---|---|
+| **seconds** | **59.5** (57.9 to 60.9) | **31.6** (27.8 to 32.0) |
+| load | 3.2 (2.6 to 3.6) | 2.2 (2.1 to 2.6) |
+| sort | 8.4 (8.1 to 9.6) | 3.3 (3.1 to 3.6) |
+| neighbours | 3.4 (3.3 to 3.7) | 2.9 (2.8 to 3.1) |
+| gravity 1 | 9.9 (8.8 to 10.0) | 4.2 (3.9 to 4.6) |
+| sort 2 | 5.3 (5.0 to 6.1) | 3.9 (3.5 to 3.9) |
+| gravity 2 | 9.3 (9.1 to 10.6) | 4.9 (4.4 to 5.0) |
+| sort 3 | 5.1 (4.8 to 6.2) | 3.3 (3.2 to 4.2) |
+| gravity 3 | 9.5 (9.4 to 10.4) | 5.5 (4.7 to 6.3) |
+| last drift | 4.5 (4.1 to 4.6) | 0.1 |
+| `cpu_seconds` | 547 (514 to 585) | 351 (326 to 370) |
+| `knn_points_per_core_s` | 1,112,000 | 1,309,000 |
+| `gravity_points_per_core_s` | 394,000 | 772,000 |
+| `force_rms_error`; 99th percentile | 4.6e-4; 1.6e-3 | 4.2e-4; 1.2e-3 |
+| `rss_over_cache_mib` | 38 | 26 |
+| `peak_disk_over_array` | 3.03 | 2.59 |
+
+Work has moved between the rows. The load now samples and routes the points (first-sort.md), and the last
+kick stores the moved points, which the drift used to do. Blocks are now compressed, these to about 0.6
+(compression.md); par's are not. Two runs at ce69947, on a third VM, took 29.4 and 29.5 s.

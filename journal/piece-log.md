@@ -52,9 +52,10 @@ is slowed filled its own cache with drafts, and overwritten blocks passed for bl
 drafts stop at five eighths of the cache. On a busy host, in memory, a block then took 2.3 to 2.4 disk writes with
 pacing and 3.0 without, and 2.07 after the second mend.
 
-**Where it stands.** The final code ran only on a host with a load of 50 to 160. Three alternating pairs gave 81, 178 and
+**Where it stands.** The final code ran first on a host with a load of 50 to 160. Three alternating pairs gave 81, 178 and
 447 MB/s against 706, 287 and 627 partitioned, with 2.99, 2.09 and 2.04 disk writes for each block; the old code made 53.
-That scatter settles nothing: the ratio was 0.23 to 0.33 on the idle VM before the mends, and is not known after them.
+That scatter settles nothing: the ratio was 0.23 to 0.33 on the idle VM before the mends. After them (ce69947), an idle VM
+gave 660, 650 and 660 MB/s against 1,787, 1,197 and 1,142: 0.37 to 0.58, with 2.04 disk writes for each block.
 Writers that keep pace all work at one owner, so one loop remains the limit.
 
 ## The design's open points

@@ -50,5 +50,6 @@ of those within a sixteenth of the typical one. A perfectly steady store has one
 | and pausing only after runs under 1 MiB, not 4 (59800b3; measured on later code) | 0.04, 0.3, 0.4% |
 
 The third row hid a flaw: giving back stopped once few enough pages were spare, which also came about when
-new writes took them. The mark is now met, and the peak is 2.21 to 2.22 times the live data.
+new writes took them. Those three runs met the mark, with a peak of 2.21 to 2.22 times the live data.
+On an idle VM, at ce69947, the growth was 1.3, 1.4 and 0.7%, so it is still missed more often than met.
 The price is that a store which grows steadily keeps less than it will reuse, and allocates that again.

@@ -1,7 +1,6 @@
 // One run for each thread, while it is being filled and grouped.
 #pragma once
 
-#include "base/check.h"
 #include "trees/layout.h"
 #include "trees/runs.h"
 
@@ -26,11 +25,7 @@ class RunBuffer {
     return scratch_.get<std::uint32_t>(count);
   }
   /// Both of those have been filled.
-  void write(Phase& phase, const Runs& runs, std::uint64_t run, std::uint64_t count) const {
-    const auto order = scratch_.get<std::uint32_t>(2 * count).last(count);
-    const bool fits = runs.write(phase, run, records(count), buckets(count), order);
-    EA_CHECK(fits);
-  }
+  void write(Phase& phase, const Runs& runs, std::uint64_t run, std::uint64_t count) const;
 
  private:
   std::uint64_t record_bytes_;

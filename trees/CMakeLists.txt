@@ -25,8 +25,11 @@ target_compile_options(ea_tree_kernels PRIVATE ${exact_arithmetic})
 ea_simd_kernels(ea_tree_kernels knn/rule.cc ${exact_arithmetic} -O3)
 
 # Work on arrays, through the public API alone.
-ea_library(trees SOURCES apply_motion.cc disk_budget.cc distribute.cc districts.cc knn/knn.cc layout.cc load.cc motion.cc
-           node_array.cc passes.cc point_set.cc run_buffer.cc runs.cc sort_plan.cc sweep.cc tree.cc tree_writer.cc DEPENDS ea_tree_kernels epocharray fmt::fmt)
+ea_library(trees
+  SOURCES apply_motion.cc disk_budget.cc distribute.cc districts.cc knn/knn.cc layout.cc load.cc
+          motion.cc node_array.cc passes.cc point_set.cc run_buffer.cc runs.cc sort_plan.cc sweep.cc
+          tree.cc tree_writer.cc
+  DEPENDS ea_tree_kernels epocharray fmt::fmt)
 target_compile_options(ea_trees PRIVATE ${exact_arithmetic})
 
 add_subdirectory(gravity)

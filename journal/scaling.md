@@ -1,4 +1,4 @@
-# Going from 8 machines to 100
+# Going from 8 machines to 400
 
 The figures are in docs/scaling.md and in scaling/results.jsonl. This is what each step showed.
 
@@ -56,6 +56,36 @@ What was done about these, and about the cut above, is in [recovery-at-scale.md]
   caches. It is mended (journal/ledger.md), but that rehearsal has not been repeated.
 - Hosts with different builds are not told apart unless their protocol versions differ.
 
-## Why the full size was not run
+## 100 machines again: from 516 s to 238
 
-It was to follow once the 100 machines met their marks, and they don't. Its cost allows one attempt.
+Above, we blamed the volume of gravity's fetches on the number of regions, and proposed to cache or shrink
+them. **That was wrong.** The median planes had sliced the halos into sheets, so a point's near field no longer fitted
+in the cache. Both cures that we had proposed were built, and neither shortened the job (remote-blocks.md).
+
+| Seconds | before | after | What did it |
+|---|---|---|---|
+| load and first sort | 119 | 66 | first-sort.md, compression.md |
+| neighbours | 32 | 23 | trees-shape.md, cache-policy.md |
+| gravity, three steps | 258 | 111 | trees-shape.md |
+| two sorts and the drift | 108 | 39 | trees-passes.md, compression.md |
+
+These changes were made side by side and not timed apart at this size, and the two runs were on different VMs.
+The smaller things above are mended in recovery-at-scale.md.
+
+- **A gain that cost elsewhere.** The tree for hot blocks took `mixed` under its mark, which only a thousand
+  workers showed (hot-blocks.md).
+- **A check that we spoiled.** Of a first run under faults on 99 machines, one host's records were not collected
+  before the machines were released. The checker needs them all, and said so: that run shows only that the other hosts
+  ended well. docs/scaling.md reports the next one.
+
+## 400 machines
+
+The load, the sort and the search ran at the first attempt, in about the time of their rehearsal on 8 machines
+(docs/scaling.md). Two fears were unfounded: the sort's single level, in which everyone reads from everyone, did
+not suffer as it had among 1,000 small workers; and first packets were not slow enough to matter.
+
+Our script did fail. It decided on a second, longer `bench sync` from a line that only the first host prints. That
+host started it alone, while the others emptied their folders for `mixed`. It waited, and said that there was no ledger, which
+was right. But when it then came to `mixed` too, **the others, who had waited for over two minutes, had not
+started 40 s later.** We had no time to find out why, and started all of them again. That case, a first host that comes
+very late from another store, needs a test.

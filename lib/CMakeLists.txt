@@ -24,7 +24,7 @@ install(TARGETS epocharray_shared EXPORT targets
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR} ${headers})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/epocharray/ DESTINATION ${headers})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/trees DESTINATION ${headers} FILES_MATCHING PATTERN "*.h"
-        REGEX "/(gravity/simd|hdf5.*|fits.*|csv.*|snapshot.h|knn/pack.h|knn/reals.h)$" EXCLUDE)
+        REGEX "/(gravity/simd|hdf5.*|fits.*|csv.*|snapshot.h|knn/(pack|reals|leaf_groups).h)$" EXCLUDE)
 
 set(package ${CMAKE_INSTALL_LIBDIR}/cmake/epocharray)
 install(EXPORT targets NAMESPACE epocharray:: FILE epocharrayTargets.cmake DESTINATION ${package})

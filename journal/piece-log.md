@@ -65,3 +65,10 @@ Writers that keep pace all work at one owner, so one loop remains the limit.
   send, but add the sending of every block to the one loop that is the limit.
 - **Following the main partial writer** was not built either. In this benchmark there is none, and a new holder
   would have to fetch the blocks that are not rewritten.
+
+## The index and the memory bound
+
+After the parts were batched, four million one-byte writes took a worker with a 4 MiB cache to 36.4 to 38.5 MiB
+on an idle host, where its test allows 36. Counting the index's allocated slots, and not the used ones, hardly
+helped (35.8 to 37.4). Halving the index to 2 MiB gave 30.0 to 32.6. Many tiny writes are then merged sooner,
+which we have not timed.

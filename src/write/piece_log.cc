@@ -5,7 +5,8 @@
 namespace epocharray {
 namespace {
 
-constexpr size_t kMaxIndexBytes = 4 << 20;
+/// It lies outside the cache, and the heap holds on to a good deal more than is live.
+constexpr size_t kMaxIndexBytes = 2 << 20;
 constexpr size_t kIndexBytesPerBlock = 128;
 constexpr uint64_t kQuotaPart = 16;
 /// How long after the last finished block the others are still expected.

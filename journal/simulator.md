@@ -10,7 +10,7 @@ replays exactly.
     tests/sim/planted/run.sh                  # plants each bug, and says what catches it
 
 A seed is only a name for a run of one commit. Any change to the workers or the simulator gives it
-another meaning, so each bug that a seed found became a directed test in `recovery_test.cc`, with one
+another meaning, so each bug that a seed found became a directed test in `tests/sim/directed`, with one
 exception noted below, and two in [promise-check.md](promise-check.md#after-compression-relays-and-loans).
 
 ## What is checked

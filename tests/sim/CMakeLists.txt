@@ -6,3 +6,6 @@ ea_test(sim_seams_test SOURCES seams_test.cc DEPENDS ea_sim)
 if(NOT EPOCHARRAY_SANITIZE STREQUAL "thread") # A simulated job has only one thread to watch.
   add_subdirectory(job)
 endif()
+if(NOT EPOCHARRAY_SANITIZE) # They would take too long.
+  add_subdirectory(directed)
+endif()

@@ -14,6 +14,4 @@ else()
   add_test(NAME simulate_a_lost_wake_up COMMAND simulate --seed 616396 --quiet)
   add_test(NAME simulate_replays
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replay.sh $<TARGET_FILE:simulate>)
-  ea_test(sim_directed_test SOURCES recovery_test.cc script.cc shared_blocks_test.cc traps_test.cc
-          DEPENDS ea_sim_job)
 endif()

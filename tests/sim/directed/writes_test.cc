@@ -1,6 +1,6 @@
-// Many writers in one block: loans of claims, and parts that wait for each other at the holders.
-// The oracle judges every byte and every refusal.
-#include "sim/job/script.h"
+// Many writers in one block: claims, their loans and recalls, and parts that wait for each other at
+// the holders.
+#include "sim/directed/script.h"
 
 namespace epocharray::sim {
 namespace {
@@ -25,7 +25,7 @@ Task<> write_slices(Client& client, uint64_t rank, uint64_t blocks) {
 
 Task<> interleave(Client& client) { return write_slices(client, client.standing().rank, kBlocks); }
 
-TEST(SharedBlocks, InterleavedWritersNeedFewMessages) {
+TEST(Writes, InterleavedWritersNeedFewMessages) {
   with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
     auto counts = Script(scenario, {create_and_fill, interleave, read_all}).finish();
     EXPECT_LT(counts["claim_round_trips"], kWorkers * kBlocks / 8);
@@ -52,7 +52,7 @@ Task<> claim_within_a_loan(Client& client) {
   EXPECT_FALSE(got_drawn);
 }
 
-TEST(SharedBlocks, ALoanRefusesOnlyWhatWasDrawn) {
+TEST(Writes, ALoanRefusesOnlyWhatWasDrawn) {
   with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
     auto counts = Script(scenario, {create_and_fill, claim_within_a_loan, read_all}).finish();
     EXPECT_EQ(counts["loans_recalled"], 1);
@@ -73,7 +73,7 @@ Task<> fight_in_strides(Client& client) {
   }
 }
 
-TEST(SharedBlocks, ClaimsCrossTheRecallsOfLoans) {
+TEST(Writes, ClaimsCrossTheRecallsOfLoans) {
   auto counts = with_many_seeds({2, 2, 1}, [](Scenario scenario) {
     scenario.fabric.connections_per_lane = 3;
     return Script(scenario, {create_and_fill, fight_in_strides, read_all}).finish();
@@ -81,6 +81,46 @@ TEST(SharedBlocks, ClaimsCrossTheRecallsOfLoans) {
   EXPECT_GT(counts["loans_recalled"], 0);
   EXPECT_GT(counts["recalls_delayed"], 0);
   EXPECT_EQ(counts["aborts"], 0);
+}
+
+Task<> fight_over_borders(Client& client) {
+  for (uint64_t border = kExtentBytes; border < whole_array(client).end; border += kExtentBytes) {
+    const Range contested{border - 10, border + 10};
+    const uint64_t own = border + 10 + static_cast<uint64_t>(client.standing().rank);
+    const Range touching{own, own + 1};
+    co_await client.prefetch(kArray, contested, Intent::overwrite);
+    co_await client.put(kArray, contested);
+    const bool granted = co_await client.put(kArray, touching);
+    EXPECT_TRUE(granted);
+  }
+}
+
+TEST(Writes, ClaimsRaceRecalls) {
+  auto counts = with_many_seeds({2, 2, 1}, [](Scenario scenario) {
+    scenario.fabric.connections_per_lane = 3;
+    auto one = Script(scenario, {create_and_fill, fight_over_borders, read_all}).finish();
+    EXPECT_EQ(one["overlaps"], 9 * 4);  // At each border one worker wins, and four lose.
+    return one;
+  });
+  EXPECT_GT(counts["recalls_delayed"], 0);
+  EXPECT_GT(counts["redelegations"], 0);
+}
+
+TEST(Writes, ABrokenConnectionAbortsAndNothingIsSentAgain) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, fight_over_borders, read_all});
+    std::set<std::string> claims;
+    script.cluster.fabric.on_request = [&](const std::string& head, MachineId sender) {
+      if (!wire::parse<wire::Request>(head).has_claim()) return;
+      EXPECT_TRUE(claims.insert(head).second);
+      if (claims.size() != 12) return;
+      Process& process = *script.machine(static_cast<size_t>(sender)).nodes[0]->process;
+      process.loop.post({}, [&] { process.network.reset(); });
+    };
+    auto counts = script.finish();
+    EXPECT_TRUE(script.was_told(ErrorKind::epoch_aborted));
+    return counts;
+  });
 }
 
 }  // namespace

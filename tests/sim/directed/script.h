@@ -1,4 +1,8 @@
 // For directed tests: a job whose phases and faults are written out by hand.
+//
+// There is one such test for each place where the design is known to invite a bug, and for each bug
+// that a seed has found. The oracle judges every byte and every refusal, so a test's own
+// expectations mostly prove that it did get to the place that it names.
 #pragma once
 
 #include <gtest/gtest.h>

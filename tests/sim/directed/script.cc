@@ -1,4 +1,4 @@
-#include "sim/job/script.h"
+#include "sim/directed/script.h"
 
 #include <algorithm>
 

@@ -1,0 +1,110 @@
+// The moments around a commit, and around the barrier that ends a job.
+#include <gmock/gmock.h>
+
+#include "sim/directed/script.h"
+
+namespace epocharray::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+
+TEST(Commits, ARequestFromTheNextEpochIsHeld) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    // Reads alone may all be served by other holders. A claim has to go to the owner.
+    const Body read_and_claim = [](Client& client) -> Task<> {
+      co_await read_all(client);
+      co_await rewrite(client);
+    };
+    Script script(scenario, {create_and_fill, rewrite, read_and_claim});
+    uint64_t held_before = 0;
+    const auto held = [&] {
+      const auto& process = script.machine(2).nodes[0]->process;
+      return process ? process->context.counters[Counter::requests_held] : 0;
+    };
+    script.moments.at(Moment::commit, 1, [&](Machine& root) {
+      held_before = held();
+      script.faults.cut_one_way({root.id}, {script.machine(2).id}, script.timeout() / 2);
+    });
+    script.run_to_epoch(2);
+    script.run_until([&] { return held() > held_before; });
+    auto counts = script.finish();
+    EXPECT_THAT(script.errors, IsEmpty());
+    return counts;
+  });
+}
+
+TEST(Commits, TheCommitLandsButItsBroadcastIsLost) {
+  with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, rewrite, read_all});
+    script.moments.at(Moment::commit, 1, [&](Machine& root) { script.faults.destroy(root); });
+    auto counts = script.finish();
+    EXPECT_EQ(counts["commits_learned_from_ledger"], 3);
+    EXPECT_EQ(counts["sim.syncs_returned"], 4 + 3);
+    EXPECT_EQ((script.attempts[{"m1/0", 1}]), 1);
+    return counts;
+  });
+}
+
+TEST(Commits, TheCommitLandsButTheLedgersReplyIsLost) {
+  with_many_seeds({1, 1, 1}, [](Scenario scenario) {
+    scenario.failure_timeout = 5s;
+    Script script(scenario, {create_and_fill, rewrite, read_all});
+    script.moments.at(Moment::commit, 1, [&](Machine& root) {
+      script.faults.cut_one_way({kLedgerMachine}, {root.id}, 1ms);
+    });
+    auto counts = script.finish();
+    EXPECT_THAT(script.errors, IsEmpty());
+    return counts;
+  });
+}
+
+TEST(Commits, ARestartedWorkerKeepsItsPreparedEpochUntilItHasSeenARaise) {
+  auto counts = with_many_seeds({1, 1, 1}, [](Scenario scenario) {
+    scenario.failure_timeout = 5s;
+    Script script(scenario, {create_and_fill, rewrite, computing_for(1s), read_all});
+    script.run_to_epoch(1);
+    script.faults.set(script.cluster.ledger.has_slack, false, true, 1850ms);
+    script.cluster.world.run_for(1s);
+    // Nobody notices the crash. The successor reads the ledger by 0.8 s, the commit lands by 1.1 s,
+    // and the successor's raise comes too late, at 1.2 s.
+    Machine& victim = script.machine(2);
+    script.faults.cut({victim.id}, script.faults.all_but(victim), 2s);
+    script.faults.delay(victim, 400ms, 2s);
+    script.faults.crash(*victim.nodes[0], 1ms);
+    script.run_to_epoch(2);
+    EXPECT_EQ(script.cluster.oracle.last_commit().stamp.generation, Generation{1});
+    return script.finish();
+  });
+  EXPECT_EQ(counts["snapshots_adopted"], 0);
+}
+
+Task<> only_the_last_reads_and_late(Client& client) {
+  if (client.standing().rank + 1 < client.standing().size) co_return;
+  co_await sleep(client.loop(), 3s);
+  co_await read_all(client);
+}
+
+TEST(Commits, AWorkerThatFinishesFirstGoesOnServing) {
+  auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    return Script(scenario, {create_and_fill, only_the_last_reads_and_late}).finish();
+  });
+  EXPECT_GT(counts["peer_fetches"], 0);
+  EXPECT_EQ(counts["aborts"], 0);
+}
+
+TEST(Commits, TheRootDiesDuringTheLastBarrier) {
+  for (const Moment moment : {Moment::drain, Moment::fetch, Moment::end}) {
+    with_many_seeds({1, 1, 1}, [moment](const Scenario& scenario) {
+      Script script(scenario, {create_and_fill, only_the_last_reads_and_late});
+      script.run_to_epoch(1);
+      script.moments.at(moment, 0, [&](Machine&) { script.faults.destroy(script.machine(0)); });
+      auto counts = script.finish();
+      EXPECT_TRUE(script.machine(0).is_gone);
+      return counts;
+    });
+  }
+}
+
+}  // namespace
+}  // namespace epocharray::sim

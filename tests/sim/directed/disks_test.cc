@@ -1,0 +1,144 @@
+// Disks that are slow, full, hung or rotten.
+#include <gmock/gmock.h>
+
+#include "sim/directed/script.h"
+
+namespace epocharray::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+
+// A hedge lets the reader and the commit go on while the slow disk is still reading the old slot.
+TEST(Disks, ASlotIsReusedUnderARead) {
+  auto counts = with_many_seeds({1, 1, 1}, [](Scenario scenario) {
+    scenario.failure_timeout = 5s;
+    const Body body = [](Client& client) -> Task<> {
+      co_await rewrite(client);
+      const Range block{client.random().below(6) * kExtentBytes, 0};
+      co_await client.read(kArray, Range{block.begin, block.begin + 8 * kBlockBytes});
+    };
+    Script script(scenario, {create_and_fill, body, body, body, body, read_all});
+    script.machine(1).nodes[0]->disk.faults.max_latency = 200ms;
+    return script.finish();
+  });
+  EXPECT_GT(counts["hedges_won"], 0);
+  EXPECT_EQ(counts["corrupt_blocks"], 0);
+  EXPECT_EQ(counts["aborts"], 0);
+}
+
+TEST(Disks, ASlotIsReusedUnderAnAbandonedWrite) {
+  auto counts = with_many_seeds({1, 1, 1}, [](Scenario scenario) {
+    scenario.failure_timeout = 5s;
+    scenario.cache_blocks = 400;
+    Script script(scenario,
+                  {create_and_fill, rewrite, rewrite, rewrite, computing_for(3s), read_all});
+    // By then there are spare slots, so a write need not wait for the file to grow.
+    script.run_to_epoch(3);
+    const SimDisk::Counts& done = script.machine(1).nodes[0]->disk.counts;
+    script.run_until([&, enough = done.writes + 10] { return done.writes >= enough; });
+    SimDisk::Faults& disk = script.machine(1).nodes[0]->disk.faults;
+    script.faults.set<Duration>(disk.max_latency, 2s, disk.max_latency, 30ms);
+    script.cluster.world.run_for(30ms);
+    script.faults.abort_from_program(*script.machine(0).nodes[0]);
+    return script.finish();
+  });
+  EXPECT_GT(counts["aborts"], 0);
+}
+
+TEST(Disks, AFullDiskLeavesRoomToDropAnArray) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    bool gives_up = false;
+    const Body grow_or_drop = [&](Client& client) -> Task<> {
+      wire::Array array = client.arrays().at(kArray);
+      if (gives_up) co_return co_await client.edit(wire::Edit::DROP, array);
+      array.set_size(array.size() * 20);
+      co_await client.edit(wire::Edit::GROW, array);
+      co_await rewrite(client);
+    };
+    Script script(scenario, {create_and_fill, grow_or_drop, do_nothing});
+    script.run_to_epoch(1);
+    for (Node& node : script.cluster.nodes)
+      node.disk.faults.capacity_bytes = node.disk.allocated_bytes();
+    script.run_until([&] { return script.was_told(ErrorKind::out_of_disk); });
+    gives_up = true;
+    auto counts = script.finish();
+    EXPECT_THAT(script.cluster.oracle.last_commit().arrays, IsEmpty());
+    return counts;
+  });
+}
+
+// The aborted attempt's requests hang with all of its buffers, so no new one gets as far as the
+// disk.
+TEST(Disks, AWorkerExitsForAHungDiskThatNobodyWaitsFor) {
+  with_many_seeds({1, 1, 1}, [](Scenario scenario) {
+    scenario.cache_blocks = kMinCacheBlocks;
+    Script script(scenario, {create_and_fill, read_all});
+    script.moments.at(Moment::write, 20, [&](Machine&) {
+      script.faults.set<uint64_t>(script.machine(1).nodes[0]->disk.faults.requests_until_hang, 0,
+                                  SimDisk::kNever, 30s);
+    });
+    script.cluster.world.run_for(1s);
+    script.faults.abort_from_program(*script.machine(0).nodes[0]);
+    script.cluster.world.run_for(7s);
+    EXPECT_EQ(script.cluster.report.counts["sim.exits_for_disk"], 1);
+    return script.finish();
+  });
+}
+
+/// One machine's copies rot while the machine with the other copies of some of them is away.
+void rot_while_a_machine_is_away(Script& script, Duration away) {
+  script.run_to_epoch(1);
+  script.faults.rot_blocks(script.machine(0), 50);
+  script.faults.cut_power(script.machine(1), away);
+}
+
+TEST(Disks, ACorruptBlockWaitsForItsOtherCopy) {
+  for (const Body& finds_it : {Body(read_all), Body(do_nothing)}) {  // A reader, or the repair.
+    with_many_seeds({1, 1, 1}, [&](const Scenario& scenario) {
+      Script script(scenario, {create_and_fill, finds_it, read_all});
+      rot_while_a_machine_is_away(script, 10s);
+      auto counts = script.finish();
+      EXPECT_FALSE(script.was_told(ErrorKind::data_unavailable));
+      return counts;
+    });
+  }
+}
+
+Task<> write_most_of_each_block(Client& client) {
+  if (client.standing().rank != 0) co_return;
+  for (uint64_t begin = 0; begin < whole_array(client).end; begin += kBlockBytes) {
+    const Range part{begin + 1, begin + kBlockBytes};
+    co_await client.put(kArray, part);
+  }
+}
+
+TEST(Disks, AMergeBeforeTheSyncWaitsForTheOtherCopyOfItsBase) {
+  auto counts = with_many_seeds({1, 1, 1}, [](Scenario scenario) {
+    scenario.disk_bytes = 4 << 20;  // The holders' logs of parts overflow.
+    Script script(scenario, {create_and_fill, write_most_of_each_block, read_all});
+    rot_while_a_machine_is_away(script, 15s);
+    auto counts = script.finish();
+    EXPECT_FALSE(script.was_told(ErrorKind::data_unavailable));
+    EXPECT_EQ(counts["exclusions"], 0);
+    return counts;
+  });
+  EXPECT_GT(counts["corrupt_blocks"], 0);
+}
+
+TEST(Disks, ACorruptBlockWhoseOtherCopyStaysAwayIsReported) {
+  auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, read_all, read_all});
+    rot_while_a_machine_is_away(script, 40s);
+    script.cluster.world.run_for(30s);
+    const bool was_told = script.was_told(ErrorKind::data_unavailable);
+    EXPECT_NE(was_told, raw(script.cluster.oracle.last_commit().stamp.epoch) > 1);
+    auto counts = script.finish();
+    counts["told"] = was_told;
+    return counts;
+  });
+  EXPECT_GT(counts["told"], 0);
+}
+
+}  // namespace
+}  // namespace epocharray::sim

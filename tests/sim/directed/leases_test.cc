@@ -1,0 +1,80 @@
+// Workers that are paused or starved: none may answer from a stale cache, or be given up too soon.
+#include <gmock/gmock.h>
+
+#include "sim/directed/script.h"
+
+namespace epocharray::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+
+/// Keeps hitting one block until a worker is gone. Then it lets the others commit.
+Task<> hit_while_all_are_there(Client& client) {
+  for (const Range first_byte{0, 1}; client.standing().size == 3;) {
+    co_await client.read(kArray, first_byte);
+    co_await sleep(client.loop(), 10ms);
+  }
+}
+
+TEST(Leases, AWorkerThatWakesGivesNoStaleAnswerFromItsCache) {
+  auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario,
+                  {create_and_fill, hit_while_all_are_there, computing_for(5s), read_all});
+    script.run_to_epoch(1);
+    script.cluster.world.run_for(500ms);
+    // It stops with a lease's grant on the way to it, and wakes to find that grant and no news.
+    script.moments.at(Moment::ping, scenario.seed % 5, [&](Machine& victim) {
+      script.faults.pause(victim.nodes, 6s);
+      script.cluster.world.schedule(100ms, [&] {
+        std::vector<MachineId> others = script.faults.all_but(victim);
+        others.push_back(kLedgerMachine);
+        script.faults.cut({victim.id}, others, 7s);
+      });
+    });
+    return script.finish();
+  });
+  EXPECT_GT(counts["sim.checkouts_by_stale_workers"], 0);
+}
+
+// The others need no timeout to drop it, so only the wait for its lease keeps them from committing.
+TEST(Leases, ACommitWaitsForTheLeaseOfAWorkerThatWasLeftOut) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario,
+                  {create_and_fill, hit_while_all_are_there, computing_for(5s), read_all});
+    script.run_to_epoch(1);
+    script.cluster.world.run_for(500ms);
+    Machine& victim = script.machine(2);
+    script.faults.cut({victim.id}, {MachineId{0}, MachineId{1}, kLedgerMachine}, 5s);
+    script.faults.abort_from_program(*script.machine(0).nodes[0]);
+    auto counts = script.finish();
+    EXPECT_GT(counts["lease_debts_paid"], 0);
+    return counts;
+  });
+}
+
+TEST(Leases, StarvedCpusAreNotTakenForFailures) {
+  auto counts = with_many_seeds({3, 3, 3}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, rewrite, rewrite, computing_for(30s), read_all});
+    Random& random = script.cluster.world.random();
+    std::vector<Node*> all;
+    for (Node& node : script.cluster.nodes) all.push_back(&node);
+    script.run_to_epoch(1);
+    // Each worker gets a tenth of the time, and now and then all hosts stall together for long.
+    for (int round = 0; round < 40; ++round) {
+      if (random.percent(10)) {
+        script.faults.pause(all, 10s);
+        script.cluster.world.run_for(10s + 50ms);
+      }
+      for (Node*& node : all) script.faults.pause({&node, 1}, random.between(350ms, 450ms));
+      script.cluster.world.run_for(500ms);
+    }
+    auto one = script.finish();
+    EXPECT_THAT(script.errors, IsEmpty());
+    return one;
+  });
+  EXPECT_GT(counts["lease_waits"], 0);
+}
+
+}  // namespace
+}  // namespace epocharray::sim

@@ -1,0 +1,131 @@
+// Who is in the job: latecomers, and machines that can reach only some of the others.
+#include <gmock/gmock.h>
+
+#include "membership/transitions.h"
+#include "sim/directed/script.h"
+
+namespace epocharray::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Property;
+
+TEST(Membership, ALatecomerThatMissesTheJobDoesNotStartAnother) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, computing_for(1s)});
+    script.run_to_epoch(1);
+    script.faults.add_machine(1);
+    auto counts = script.finish();
+    EXPECT_GT(counts["knocks"], 0);
+    return counts;
+  });
+}
+
+TEST(Membership, ALatecomerThatCannotReachTheMembersDoesNotAbortThem) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, computing_for(30s), read_all});
+    script.run_to_epoch(1);
+    script.faults.add_machine(2);
+    script.faults.cut({MachineId{3}}, script.faults.all_but(script.machine(3)), 25s);
+    script.run_to_epoch(2);
+    EXPECT_THAT(script.errors, IsEmpty());
+    return script.finish();
+  });
+}
+
+TEST(Membership, LatecomersTakeOverWhenTheOnlyMemberDies) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, computing_for(1s), read_all});
+    script.run_to_epoch(1);
+    script.faults.cut({MachineId{0}, kLedgerMachine}, {MachineId{1}, MachineId{2}}, 5s);
+    script.cluster.world.run_for(4s);
+    script.faults.destroy(script.machine(0));
+    auto counts = script.finish();
+    EXPECT_GT(counts["roll_calls_unanswered"], 0);
+    return counts;
+  });
+}
+
+// They are as many as the job began with, and the members take a timeout to notice the new list.
+TEST(Membership, NewcomersThatRegisterFirstDoNotEndTheJob) {
+  for (const bool have_knocked : {true, false}) {
+    with_many_seeds({1, 1, 1}, [have_knocked](const Scenario& scenario) {
+      Script script(scenario, {create_and_fill, computing_for(500ms), do_nothing, read_all});
+      script.run_to_epoch(1);
+      script.faults.add_machine(have_knocked ? 3 : 1);
+      script.moments.at(Moment::commit, 0, [&](Machine& root) {
+        script.faults.cut_power(root, 3s);
+        if (have_knocked) return;
+        script.faults.cut_power(script.machine(3), 3s);
+        script.faults.add_machine(3);
+      });
+      return script.finish();
+    });
+  }
+}
+
+// The newcomers raise the generation and close the list alone, but have none of the data.
+TEST(Membership, NewcomersDoNotDisplaceMembersThatAreCutOffForLong) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, computing_for(1s), do_nothing, read_all});
+    script.run_to_epoch(1);
+    script.faults.cut({MachineId{0}, MachineId{1}, MachineId{2}}, {kLedgerMachine}, 15s);
+    script.faults.add_machine(3);
+    auto counts = script.finish();
+    EXPECT_GT(counts["generations_blocked"], 0);
+    return counts;
+  });
+}
+
+// Its program never got to the end, so its launcher must not report a success.
+TEST(Membership, AWorkerThatWakesDoesNotTakeALaterJobsEndForItsOwn) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, computing_for(1s), read_all});
+    script.run_to_epoch(1);
+    script.faults.pause(script.machine(2).nodes, 60s);
+    script.faults.cut_power(script.machine(0), 1s);
+    script.faults.cut_power(script.machine(1), 1s);
+    script.cluster.relaunch();
+    script.machine(2).launch = script.machine(0).launch;  // Or it is dismissed as a stranger.
+    script.run_until([&] { return script.cluster.job_has_ended(); });
+    script.cluster.world.run_for(60s);
+    EXPECT_THAT(script.errors, Contains(Property(&Error::what, HasSubstr("another has begun"))));
+    return script.cluster.finish().counts;
+  });
+}
+
+TEST(Membership, APermanentOneWayCutExcludesOneSide) {
+  with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, rewrite, rewrite, do_nothing});
+    script.run_to_epoch(1);
+    script.faults.cut_one_way({MachineId{0}}, {MachineId{2}}, kForEver);
+    auto counts = script.finish();
+    EXPECT_GT(counts["exclusions"], 0);
+    return counts;
+  });
+}
+
+// The cut machine's only neighbour in the tree is the root, so that those two quarrel every time.
+TEST(Membership, APartlyCutMachineCostsTwoAbortsAndStaysOutUntilItIsHealed) {
+  with_many_seeds({1, 1, 1, 1, 1, 1}, [](const Scenario& scenario) {
+    std::vector<Body> bodies(40, computing_for(scenario.failure_timeout));
+    bodies.front() = create_and_fill;
+    Script script(scenario, bodies);
+    script.run_to_epoch(1);
+    const wire::LedgerRecord& ledger = script.cluster.oracle.ledger();
+    const uint64_t before = ledger.generation();
+    script.faults.cut({MachineId{4}}, {MachineId{0}, MachineId{2}}, 25 * script.timeout());
+    script.cluster.world.run_for(24 * script.timeout());
+    EXPECT_EQ(ledger.generation(), before + 2);
+    EXPECT_EQ(find_member(ledger, script.machine(4).nodes[0]->name), nullptr);
+    script.run_until([&] { return ledger.members_size() == 6; });
+    EXPECT_EQ(ledger.generation(), before + 3);
+    return script.finish();
+  });
+}
+
+}  // namespace
+}  // namespace epocharray::sim

@@ -1,0 +1,121 @@
+// Machines that are lost or added, and the copies that are rebuilt for it.
+#include <gmock/gmock.h>
+
+#include "sim/directed/script.h"
+
+namespace epocharray::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+TEST(Repair, WorkResumesWithinTheTimeoutPlusFiveSeconds) {
+  with_many_seeds({4, 4, 4, 4}, [](Scenario scenario) {
+    scenario.failure_timeout = 5s;
+    Script script(scenario, {create_and_fill, read_all, do_nothing});
+    script.run_to_epoch(1);
+    script.faults.destroy(script.machine(scenario.seed % 3));
+    const Duration lost_at = script.cluster.world.now();
+    script.run_until([&] {
+      return script.attempts[{"m3/0", 1}] >= 1 && !script.errors.empty() &&
+             script.machine(3).nodes[0]->process->worker()->attempt();
+    });
+    EXPECT_LT(script.cluster.world.now() - lost_at, 10s);
+    return script.finish();
+  });
+}
+
+TEST(Repair, ARestartedWorkerRejoinsWithoutCopying) {
+  auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, rewrite, read_all});
+    script.run_to_epoch(1);
+    script.moments.at(Moment::prepare, 0,
+                      [&](Machine& machine) { script.faults.cut_power(machine, 100ms); });
+    return script.finish();
+  });
+  EXPECT_GT(counts["aborts"], 0);
+  EXPECT_EQ(counts["extents_repaired"], 0);
+  EXPECT_EQ(counts["snapshots_adopted"], 0);
+}
+
+TEST(Repair, MachinesAreLostOneAfterAnother) {
+  with_many_seeds(std::vector(7, 1), [](const Scenario& scenario) {
+    Script script(scenario,
+                  {create_and_fill, do_nothing, do_nothing, do_nothing, do_nothing, read_all});
+    for (uint64_t lost = 0; lost < 4; ++lost) {
+      script.run_to_epoch(lost + 1);
+      script.faults.destroy(script.machine(lost));
+    }
+    return script.finish();
+  });
+}
+
+TEST(Repair, TheOnlySourceIsLostDuringRepair) {
+  with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, computing_for(1s), read_all});
+    script.run_to_epoch(1);
+    script.faults.destroy(script.machine(3));
+    script.moments.at(Moment::repair, 0, [&](Machine& rebuilder) {
+      for (const MachineId id : script.faults.all_but(rebuilder)) {
+        script.faults.cut_power(script.machine(static_cast<size_t>(id)), 60s);
+      }
+      script.faults.add_machine(1);
+    });
+    script.run_until([&] { return script.was_told(ErrorKind::data_unavailable); });
+    const Error& error = script.errors.back();
+    EXPECT_THAT(error.what(), HasSubstr("array 'bytes', records ["));
+    EXPECT_THAT(error.what(), HasSubstr("m3"));
+    return script.finish();
+  });
+}
+
+TEST(Repair, ASecondMachineIsLostAfterRepairButBeforeTheCommit) {
+  auto counts = with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, computing_for(10s), read_all});
+    script.run_to_epoch(1);
+    script.faults.destroy(script.machine(3));
+    script.cluster.world.run_for(5s);
+    script.faults.destroy(script.machine(0));
+    // The seals must be on the disks, not just in memory.
+    script.faults.cut_power(script.machine(1), 1ms);
+    script.faults.cut_power(script.machine(2), 1ms);
+    auto one = script.finish();
+    EXPECT_FALSE(script.was_told(ErrorKind::data_unavailable));
+    return one;
+  });
+  EXPECT_GT(counts["seals_reused"], 0);
+}
+
+TEST(Repair, ANewMachineGetsItsShare) {
+  with_many_seeds({2, 2, 2}, [](const Scenario& scenario) {
+    const Body grow = [](Client& client) -> Task<> {
+      wire::Array array = client.arrays().at(kArray);
+      array.set_size(2 * array.size());
+      co_await client.edit(wire::Edit::GROW, array);
+      co_await rewrite(client);
+    };
+    Script script(scenario, {create_and_fill, grow, computing_for(1s), do_nothing, read_all});
+    script.run_to_epoch(2);
+    // Its copies are rebuilt from these, or else from the ones that it is to replace.
+    script.faults.rot_blocks(script.machine(0), 50);
+    script.faults.add_machine(1);
+    auto counts = script.finish();
+    EXPECT_GE(counts["extents_repaired"], 4);
+    EXPECT_FALSE(script.was_told(ErrorKind::data_unavailable));
+    return counts;
+  });
+}
+
+TEST(Repair, CopiesThatEndUpOnOneMachineAreSpreadAgain) {
+  auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, computing_for(1s), read_all});
+    script.run_to_epoch(1);
+    script.machine(1).home = script.machine(0).id;
+    script.faults.cut_all_power(1s);
+    return script.finish();
+  });
+  EXPECT_GT(counts["extents_repaired"], 0);
+}
+
+}  // namespace
+}  // namespace epocharray::sim

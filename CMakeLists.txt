@@ -33,6 +33,7 @@ add_subdirectory(src/c_api)
 add_subdirectory(src/inspection)
 
 add_subdirectory(trees)
+add_subdirectory(bench/measure)
 add_subdirectory(bench/array)
 add_subdirectory(bench/job)
 add_subdirectory(bench/failover)
@@ -42,8 +43,10 @@ add_subdirectory(lib)
 if(EPOCHARRAY_PYTHON AND NOT EPOCHARRAY_SANITIZE) # An interpreter can't load a sanitizer late.
   add_subdirectory(python)
 endif()
-add_subdirectory(bench/micro)
-add_subdirectory(bench/slices)
+if(NOT EPOCHARRAY_SANITIZE) # Their figures would mean nothing.
+  add_subdirectory(bench/micro)
+  add_subdirectory(bench/slices)
+endif()
 add_subdirectory(bench/peers)
 add_subdirectory(examples)
 

@@ -11,28 +11,32 @@ namespace epocharray::bench {
 
 using Figures = nlohmann::ordered_json;
 
+/// The checkout and release of one cached block, by one thread and by 16.
 struct HitOptions {
   uint64_t seed = 1;
   double seconds = 1;
 };
 Figures hit(Job& job, const HitOptions& options);
 
+/// Every worker checks out whole blocks, and verifies 64 bytes of each.
 struct ReadOptions {
   uint64_t seed = 1;
   uint64_t bytes = uint64_t{2} << 30;
-  std::string pattern = "zipf";
-  uint32_t prefetch = 0;
+  std::string pattern = "zipf";  ///< Or "uniform", or "scan".
+  uint32_t prefetch = 0;         ///< How many reads ahead.
   double seconds = 4;
 };
 Figures read(Job& job, const ReadOptions& options);
 
+/// The workers rewrite an array and sync.
 struct WriteOptions {
   uint64_t seed = 1;
   uint64_t bytes = uint64_t{2} << 30;
-  std::string pattern = "partitioned";
+  std::string pattern = "partitioned";  ///< Or "interleaved": all workers write in every block.
 };
 Figures write(Job& job, const WriteOptions& options);
 
+/// Reads in a window of the worker's own and skewed reads anywhere, with 1% of writes.
 struct MixedOptions {
   uint64_t seed = 1;
   double array_over_cache = 1.8;
@@ -40,6 +44,7 @@ struct MixedOptions {
 };
 Figures mixed(Job& job, const MixedOptions& options);
 
+/// Syncs that change few blocks of an array in which every extent is in use.
 struct SyncOptions {
   uint64_t seed = 1;
   uint64_t blocks = 50'000;
@@ -48,15 +53,18 @@ struct SyncOptions {
 };
 Figures sync(Job& job, const SyncOptions& options);
 
+/// In each epoch all workers read the same 64 blocks, which one of them has just rewritten.
 struct HotOptions {
   uint64_t seed = 1;
   int epochs = 10;
 };
 Figures hot(Job& job, const HotOptions& options);
 
+/// Pins, prefetched scans and rewrites compete with a reused set of blocks for a small cache.
 struct PressureOptions {
   uint64_t seed = 1;
   int epochs = 200;
+  // The parts of each cache that are held throughout an epoch, and that are read again and again.
   double pinned = 0.5;
   double reused = 0.25;
 };

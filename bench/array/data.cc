@@ -9,6 +9,9 @@ namespace epocharray::bench {
 namespace {
 
 constexpr double kExponent = 0.99;
+/// Beyond this rank the curve is so flat that no draw needs to be rejected.
+constexpr double kLastCurvedRank = 100;
+/// How far ahead a writer asks for its claims.
 constexpr uint64_t kExtentsAhead = 4;
 
 /// The area under x^-kExponent from 0 to x, and its inverse.
@@ -42,8 +45,19 @@ Words create(Job& job, const std::string& name, uint64_t blocks) {
 
 uint64_t block_count(const Words& array) { return array.size() / array.records_per_block(); }
 
+uint64_t blocks_per_extent(const Words& array) {
+  return array.records_per_extent() / array.records_per_block();
+}
+
 Range block_range(const Words& array, uint64_t block) {
   return {block * array.records_per_block(), (block + 1) * array.records_per_block()};
+}
+
+uint64_t blocks_in_all_caches(Job& job) {
+  const Results results = job.phase("measure the caches", [&](Phase& phase) {
+    phase.sum("blocks", job.cache_bytes() / job.block_bytes());
+  });
+  return results.integer("blocks");
 }
 
 Range share_of(const Job& job, uint64_t count, uint64_t unit) {
@@ -55,7 +69,12 @@ Range share_of(const Job& job, uint64_t count, uint64_t unit) {
 }
 
 Range own_blocks(const Job& job, const Words& array) {
-  return share_of(job, block_count(array), array.records_per_extent() / array.records_per_block());
+  return share_of(job, block_count(array), blocks_per_extent(array));
+}
+
+void write_block(const Words& array, uint64_t block, uint64_t key) {
+  const Range range = block_range(array, block);
+  fill(array.overwrite(range).span(), key, range.begin);
 }
 
 void write_own_blocks(Job& job, const Words& array,
@@ -103,7 +122,7 @@ uint64_t Zipf::operator()(Random& random) const {
   for (;;) {
     const double drawn = std::uniform_real_distribution(bounds_.first, bounds_.second)(random);
     const double rank = std::clamp(std::round(reach(drawn)), 1.0, static_cast<double>(count_));
-    if (rank > 100 || area(rank + 0.5) - drawn <= std::pow(rank, -kExponent)) {
+    if (rank > kLastCurvedRank || area(rank + 0.5) - drawn <= std::pow(rank, -kExponent)) {
       return permute(static_cast<uint64_t>(rank) - 1, count_, seed_);
     }
   }

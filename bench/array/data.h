@@ -14,6 +14,7 @@ using Random = std::mt19937_64;
 /// Word `index` of an array, in the version that `key` names.
 constexpr uint64_t word_at(uint64_t key, uint64_t index) { return scramble(scramble(key) + index); }
 
+/// `first` is the index in the array of the first of `words`.
 void fill(std::span<uint64_t> words, uint64_t key, uint64_t first);
 /// Throws if any word differs.
 void verify(std::span<const uint64_t> words, uint64_t key, uint64_t first);
@@ -21,16 +22,23 @@ void verify(std::span<const uint64_t> words, uint64_t key, uint64_t first);
 /// An empty array of that name, whatever the store had.
 Words create(Job& job, const std::string& name, uint64_t blocks);
 uint64_t block_count(const Words& array);
+uint64_t blocks_per_extent(const Words& array);
 Range block_range(const Words& array, uint64_t block);
+
+/// Collective, and a phase. How many blocks the caches of all workers hold together.
+uint64_t blocks_in_all_caches(Job& job);
 
 /// This worker's even part of [0, count), cut at multiples of `unit`.
 Range share_of(const Job& job, uint64_t count, uint64_t unit = 1);
 /// The same of an array's blocks, in whole extents.
 Range own_blocks(const Job& job, const Words& array);
 
+/// Overwrites one block with the version that `key` names.
+void write_block(const Words& array, uint64_t block, uint64_t key);
 /// Has each worker write its own blocks through `fill_block`, in one phase.
 void write_own_blocks(Job& job, const Words& array,
                       const std::function<void(std::span<uint64_t>, uint64_t first)>& fill_block);
+/// The same, with the version that `key` names.
 void write_version(Job& job, const Words& array, uint64_t key);
 
 /// A seeded one-to-one map of [0, count) onto itself.

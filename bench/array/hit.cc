@@ -4,7 +4,7 @@
 
 #include "bench/array/benchmarks.h"
 #include "bench/array/data.h"
-#include "bench/array/measure.h"
+#include "bench/measure/stopwatch.h"
 
 namespace epocharray::bench {
 namespace {

@@ -3,7 +3,9 @@
 
 #include "bench/array/benchmarks.h"
 #include "bench/array/data.h"
-#include "bench/array/measure.h"
+#include "bench/measure/latencies.h"
+#include "bench/measure/stopwatch.h"
+#include "bench/measure/usage.h"
 
 namespace epocharray::bench {
 namespace {
@@ -13,10 +15,13 @@ constexpr uint64_t kReadWords = 1024 / 8;
 constexpr uint64_t kWriteWords = 4096 / 8;
 /// How many operations ahead a worker knows what it will do. A tenth of them may miss.
 constexpr size_t kLookAhead = 256;
+constexpr std::array kCounters{"loads", "peer_fetches", "disk_reads"};
+constexpr std::array kRoundSums{"checkouts", "refused"};
 
 /// Each KiB starts with a tag that says which worker wrote it in which round, and the rest follows
 /// from that tag. So any read can be checked, and one from another worker's future is caught.
 uint64_t tag_of(uint64_t round, int rank) { return round << 32 | static_cast<uint32_t>(rank); }
+uint64_t round_of(uint64_t tag) { return tag >> 32; }
 
 void fill_tagged(std::span<uint64_t> words, uint64_t first, uint64_t seed, uint64_t tag) {
   fill(words, seed + tag, first);
@@ -93,7 +98,7 @@ class Round {
     const Checkout<const uint64_t> words = array_.read({first, first + kReadWords});
     const uint64_t tag = words[0] ^ word_at(seed_, first);
     verify(words.span().subspan(1), seed_ + tag, first + 1);
-    if (tag >> 32 >= tag_ >> 32 && tag != tag_) {
+    if (round_of(tag) >= round_of(tag_) && tag != tag_) {
       throw std::runtime_error("a read saw another worker's write before the sync");
     }
   }
@@ -112,11 +117,8 @@ class Round {
 }  // namespace
 
 Figures mixed(Job& job, const MixedOptions& options) {
-  const Results shape = job.phase("measure the caches", [&](Phase& phase) {
-    phase.sum("cache_blocks", job.cache_bytes() / job.block_bytes());
-  });
   const auto blocks = static_cast<uint64_t>(options.array_over_cache *
-                                            static_cast<double>(shape.integer("cache_blocks")));
+                                            static_cast<double>(blocks_in_all_caches(job)));
   const Words array = create(job, "bench-mixed", blocks);
   const Stopwatch loading;
   write_own_blocks(job, array, [&](std::span<uint64_t> words, uint64_t first) {
@@ -124,7 +126,6 @@ Figures mixed(Job& job, const MixedOptions& options) {
   });
   const double load_seconds = loading.seconds();
 
-  const auto counted = {"loads", "peer_fetches", "disk_reads", "checkouts", "refused"};
   Totals totals;
   Latencies latencies;
   Figures rates = Figures::array();
@@ -136,10 +137,11 @@ Figures mixed(Job& job, const MixedOptions& options) {
       const CounterWatch counters(job);
       Round(job, array, options.seed, round)
           .run(phase, options.seconds / static_cast<double>(rounds));
-      counters.contribute(phase, {"loads", "peer_fetches", "disk_reads"});
+      counters.contribute(phase, kCounters);
       phase.max("rss", peak_rss_bytes() - std::min(peak_rss_bytes(), job.cache_bytes()));
     });
-    add_sums(totals, results, counted);
+    add_sums(totals, results, kCounters);
+    add_sums(totals, results, kRoundSums);
     totals["rss"] = static_cast<double>(results.integer("rss"));
     latencies += Latencies(results, "latencies");
     rates.push_back(std::round(static_cast<double>(results.integer("checkouts")) / lap.seconds()));

@@ -1,6 +1,8 @@
+#include "base/ids.h"
 #include "bench/array/benchmarks.h"
 #include "bench/array/data.h"
-#include "bench/array/measure.h"
+#include "bench/measure/stopwatch.h"
+#include "bench/measure/usage.h"
 
 namespace epocharray::bench {
 namespace {
@@ -11,7 +13,11 @@ constexpr uint64_t kTenths = 10;
 /// in an epoch, the best possible hit rate is 96.7%.
 constexpr int kTouchesPerEpoch = 3;
 constexpr uint64_t kScanAheadBlocks = 8;
+constexpr uint64_t kWordsVerified = 8;
+/// The disks' size after so many epochs is what their later growth is measured against.
 constexpr int kSettlingEpochs = 10;
+constexpr std::array kCounters{"prefetches", "prefetches_evicted_unused"};
+constexpr std::array kLoadSums{"hits", "touches"};
 
 /// One worker's reads and writes. The array's tenths are rewritten in turn, each with the number
 /// of the epoch as its key.
@@ -46,10 +52,11 @@ class Load {
   Checkout<const uint64_t> read(uint64_t block, int epoch) const {
     const Range range = block_range(array_, block);
     Checkout<const uint64_t> words = array_.read(range);
-    int written = epoch - 1;
+    int written = epoch - 1;  // The latest committed epoch that rewrote its tenth, or 0.
     while (written > 0 && written % kTenths != block / (blocks_ / kTenths)) --written;
-    const uint64_t place = scramble(block + epoch) % (range.size() - 8);
-    verify(words.span().subspan(place, 8), options_.seed + written, range.begin + place);
+    const uint64_t place = scramble(block + epoch) % (range.size() - kWordsVerified);
+    verify(words.span().subspan(place, kWordsVerified), options_.seed + written,
+           range.begin + place);
     return words;
   }
 
@@ -64,11 +71,9 @@ class Load {
 
   void rewrite(int epoch) const {
     const uint64_t tenth = blocks_ / kTenths;
-    const Range own =
-        share_of(job_, tenth, array_.records_per_extent() / array_.records_per_block());
+    const Range own = share_of(job_, tenth, blocks_per_extent(array_));
     for (uint64_t block = own.begin; block < own.end; ++block) {
-      const Range range = block_range(array_, epoch % kTenths * tenth + block);
-      fill(array_.overwrite(range).span(), options_.seed + epoch, range.begin);
+      write_block(array_, epoch % kTenths * tenth + block, options_.seed + epoch);
     }
   }
 
@@ -92,11 +97,9 @@ void create_or_drop_second(Job& job, uint64_t blocks, uint64_t key) {
 }  // namespace
 
 Figures pressure(Job& job, const PressureOptions& options) {
-  const Results shape = job.phase("measure the caches", [&](Phase& phase) {
-    phase.sum("cache_blocks", job.cache_bytes() / job.block_bytes());
-  });
   const uint64_t tenth =
-      (kArrayOverCaches * shape.integer("cache_blocks") / kTenths + 31) / 32 * 32;
+      (kArrayOverCaches * blocks_in_all_caches(job) / kTenths + kExtentBlocks - 1) / kExtentBlocks *
+      kExtentBlocks;
   const Words array = create(job, "bench-pressure", tenth * kTenths);
   write_version(job, array, options.seed);
 
@@ -106,16 +109,17 @@ Figures pressure(Job& job, const PressureOptions& options) {
   double peak_disk = 0;
   const Stopwatch watch;
   for (int epoch = 1; epoch <= options.epochs + 1; ++epoch) {
-    // The disk is read at the start of the next epoch, so there is one more than has a load.
+    // An epoch's use of the disk is known only in the next one, so a last epoch runs without load.
     const Results results = job.phase("pressure", [&](Phase& phase) {
       const CounterWatch counters(job);
       phase.sum("disk", job.counters().at("prepared_disk_bytes"));
       if (epoch > options.epochs) return;
       load.run(phase, epoch);
       create_or_drop_second(job, tenth, options.seed + epoch);
-      counters.contribute(phase, {"prefetches", "prefetches_evicted_unused"});
+      counters.contribute(phase, kCounters);
     });
-    add_sums(totals, results, {"hits", "touches", "prefetches", "prefetches_evicted_unused"});
+    add_sums(totals, results, kCounters);
+    add_sums(totals, results, kLoadSums);
     peak_disk = std::max(peak_disk, static_cast<double>(results.integer("disk")));
     if (epoch <= kSettlingEpochs + 1) settled_disk = peak_disk;
   }

@@ -2,12 +2,15 @@
 
 #include "bench/array/benchmarks.h"
 #include "bench/array/data.h"
-#include "bench/array/measure.h"
+#include "bench/measure/latencies.h"
+#include "bench/measure/stopwatch.h"
+#include "bench/measure/usage.h"
 
 namespace epocharray::bench {
 namespace {
 
 constexpr uint64_t kWordsVerified = 8;
+constexpr std::array kCounters{"loads", "disk_reads", "peer_fetches"};
 
 std::function<uint64_t(Random&)> block_source(const Job& job, const Words& array,
                                               const ReadOptions& options) {
@@ -18,43 +21,64 @@ std::function<uint64_t(Random&)> block_source(const Job& job, const Words& array
   return [blocks, next = own_blocks(job, array).begin](Random&) mutable { return next++ % blocks; };
 }
 
-}  // namespace
+/// One worker's reads. They go on from one phase to the next with the same sequence of blocks.
+class Reader {
+ public:
+  Reader(const Job& job, const Words& array, const ReadOptions& options)
+      : job_(job),
+        array_(array),
+        options_(options),
+        random_(scramble(options.seed) + job.rank()),
+        next_block_(block_source(job, array, options)) {}
 
-Figures read(Job& job, const ReadOptions& options) {
-  const Words array =
-      create(job, "bench-read", std::max<uint64_t>(1, options.bytes / job.block_bytes()));
-  write_version(job, array, options.seed);
-  Random random(scramble(options.seed) + job.rank());
-  const auto next_block = block_source(job, array, options);
-  std::deque<uint64_t> coming;
-
-  const auto run = [&](Phase& phase, double seconds) {
-    const CounterWatch counters(job);
+  void run(Phase& phase, double seconds) {
+    const CounterWatch counters(job_);
     const Stopwatch watch;
     Latencies latencies;
     int64_t operations = 0;
     for (double before = 0; before < seconds; ++operations) {
-      while (coming.size() <= options.prefetch) {
-        coming.push_back(next_block(random));
-        const Range range = block_range(array, coming.back());
-        if (options.prefetch > 0) array.prefetch(range);
-      }
-      const Range range = block_range(array, coming.front());
-      coming.pop_front();
-      const uint64_t place = random() % (range.size() / kWordsVerified) * kWordsVerified;
-      verify(array.read(range).span().subspan(place, kWordsVerified), options.seed,
-             range.begin + place);
+      read_next();
       const double now = watch.seconds();
       latencies.record(now - std::exchange(before, now));
     }
     phase.sum("rate", static_cast<double>(operations) / watch.seconds());
     phase.sum("operations", operations);
     latencies.contribute(phase, "latencies");
-    counters.contribute(phase, {"loads", "disk_reads", "peer_fetches"});
-  };
+    counters.contribute(phase, kCounters);
+  }
+
+ private:
+  void read_next() {
+    while (coming_.size() <= options_.prefetch) {
+      coming_.push_back(next_block_(random_));
+      if (options_.prefetch > 0) array_.prefetch(block_range(array_, coming_.back()));
+    }
+    const Range range = block_range(array_, coming_.front());
+    coming_.pop_front();
+    const uint64_t place = random_() % (range.size() / kWordsVerified) * kWordsVerified;
+    verify(array_.read(range).span().subspan(place, kWordsVerified), options_.seed,
+           range.begin + place);
+  }
+
+  const Job& job_;
+  const Words& array_;
+  const ReadOptions& options_;
+  Random random_;
+  const std::function<uint64_t(Random&)> next_block_;
+  std::deque<uint64_t> coming_;
+};
+
+}  // namespace
+
+Figures read(Job& job, const ReadOptions& options) {
+  const Words array =
+      create(job, "bench-read", std::max<uint64_t>(1, options.bytes / job.block_bytes()));
+  write_version(job, array, options.seed);
+  Reader reader(job, array, options);
   // The caches start out with what was written last, which no pattern would have put there.
-  job.phase("warm up", [&](Phase& phase) { run(phase, options.seconds / 2); });
-  const Results results = job.phase("read", [&](Phase& phase) { run(phase, options.seconds); });
+  job.phase("warm up", [&](Phase& phase) { reader.run(phase, options.seconds / 2); });
+  const Results results =
+      job.phase("read", [&](Phase& phase) { reader.run(phase, options.seconds); });
   array.drop();
 
   const double rate = results.real("rate");

@@ -1,21 +1,20 @@
 #include "bench/array/benchmarks.h"
 #include "bench/array/data.h"
-#include "bench/array/measure.h"
+#include "bench/measure/latencies.h"
+#include "bench/measure/stopwatch.h"
+#include "bench/measure/usage.h"
 
 namespace epocharray::bench {
 namespace {
 
 /// Few enough that a phase's claims take no memory to speak of.
 constexpr uint64_t kExtentsPerPhase = 4096;
-
-void write_block(const Words& array, uint64_t block, uint64_t key) {
-  const Range range = block_range(array, block);
-  fill(array.overwrite(range).span(), key, range.begin);
-}
+/// A writer asks for its claims this far ahead, each time that it has used up half of them.
+constexpr uint64_t kExtentsAhead = 64;
 
 /// Writes the first block of every extent, so that the whole map is in use.
 void own_every_extent(Job& job, const Words& array, uint64_t key) {
-  const uint64_t stride = array.records_per_extent() / array.records_per_block();
+  const uint64_t stride = blocks_per_extent(array);
   const uint64_t extents = (block_count(array) + stride - 1) / stride;
   const auto workers = static_cast<uint64_t>(
       job.phase("count the workers", [](Phase& phase) { phase.sum("all", 1); }).integer("all"));
@@ -23,8 +22,9 @@ void own_every_extent(Job& job, const Words& array, uint64_t key) {
     job.phase("fill the map", [&](Phase&) {
       const Range own = share_of(job, std::min(kExtentsPerPhase * workers, extents - first));
       for (uint64_t extent = first + own.begin; extent < first + own.end; ++extent) {
-        const uint64_t ahead = std::min(extent + 64, first + own.end) * array.records_per_extent();
-        if ((extent - first - own.begin) % 32 == 0) {
+        const uint64_t ahead =
+            std::min(extent + kExtentsAhead, first + own.end) * array.records_per_extent();
+        if ((extent - first - own.begin) % (kExtentsAhead / 2) == 0) {
           array.prefetch({extent * array.records_per_extent(), std::min(ahead, array.size())},
                          Intent::overwrite);
         }

@@ -1,9 +1,13 @@
 #include "bench/array/benchmarks.h"
 #include "bench/array/data.h"
-#include "bench/array/measure.h"
+#include "bench/measure/stopwatch.h"
+#include "bench/measure/usage.h"
 
 namespace epocharray::bench {
 namespace {
+
+constexpr uint64_t kBlocksAhead = 16;
+constexpr std::array kCounters{"claim_round_trips", "write_checkouts", "disk_writes"};
 
 /// Every worker writes its own slice of every block, one checkout at a time.
 void write_interleaved(Job& job, const Words& array, uint64_t key) {
@@ -20,9 +24,12 @@ void write_interleaved(Job& job, const Words& array, uint64_t key) {
 void verify_all(Job& job, const Words& array, uint64_t key) {
   job.phase("verify", [&](Phase&) {
     const Range own = own_blocks(job, array);
+    const auto mirrored = [&](uint64_t block) {
+      return block_range(array, block_count(array) - 1 - block);
+    };
     for (uint64_t block = own.begin; block < own.end; ++block) {
-      const Range range = block_range(array, block_count(array) - 1 - block);
-      if (block + 16 < own.end) array.prefetch(block_range(array, block_count(array) - 17 - block));
+      if (block + kBlocksAhead < own.end) array.prefetch(mirrored(block + kBlocksAhead));
+      const Range range = mirrored(block);
       verify(array.read(range).span(), key, range.begin);
     }
   });
@@ -46,7 +53,7 @@ Figures write(Job& job, const WriteOptions& options) {
   const double seconds = watch.seconds();
   const Results results = job.phase("report", [&](Phase& phase) {
     phase.max("seconds", seconds);
-    counters.contribute(phase, {"claim_round_trips", "write_checkouts", "disk_writes"});
+    counters.contribute(phase, kCounters);
   });
   verify_all(job, array, key);
 

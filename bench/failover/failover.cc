@@ -67,7 +67,8 @@ double seconds_after_loss(const ordered_json& figures) {
   return seconds;
 }
 
-/// Returns when it fell silent.
+/// Stops the machine's workers so far into the stage of the loss, and destroys it once the others
+/// have gone on without it. Returns the time at which it fell silent.
 double lose_machine(LocalCluster& cluster, int machine, const std::filesystem::path& timeline,
                     double seconds_into_stage) {
   const auto wait_for = [&](const char* event) {
@@ -82,8 +83,9 @@ double lose_machine(LocalCluster& cluster, int machine, const std::filesystem::p
   std::this_thread::sleep_for(std::chrono::duration<double>(
       times_of(timeline, kStageOfLoss).front() + seconds_into_stage - now_s()));
   for (const WorkerStatus& worker : cluster.workers()) {
-    if (worker.pid != 0 && worker.settings.machine == machine_name(machine))
+    if (worker.pid != 0 && worker.settings.machine == machine_name(machine)) {
       kill(worker.pid, SIGSTOP);
+    }
   }
   const double lost_s = now_s();
   wait_for(kResumption);

@@ -18,12 +18,13 @@ using trees::Point;
 
 constexpr std::uint64_t kScanPoints = 1 << 10;
 constexpr std::uint64_t kReadAheadPoints = 1 << 16;
-/// Far more than a probe with the right distance has within it; a wrong one must not flood the
-/// sync.
+/// Probes with the right distances have far fewer candidates than this. One with a wrong distance
+/// must not flood the sync.
 constexpr std::size_t kMaxCandidatesPerItem = 4096;
 
 using Expected = std::unordered_map<std::uint64_t, const Point*>;
 
+/// The census of some of the points. It is nothing but sums, and is reduced as an array of them.
 class Tally {
  public:
   void add(std::uint64_t index, const Point& point, const Expected& expected) {
@@ -117,8 +118,9 @@ struct CandidateCollector {
       for (const Point& point : points) {
         const double squared = trees::squared_distance(centre, point.position);
         if (squared > radius * radius || point.id == probes[i].id) continue;
-        if (candidates.size() < kMaxCandidatesPerItem)
+        if (candidates.size() < kMaxCandidatesPerItem) {
           candidates.push_back({i, {squared, point.id}});
+        }
       }
     }
   }

@@ -3,54 +3,62 @@
 #include <fmt/format.h>
 
 #include <chrono>
-#include <ctime>
-
-#include "bench/array/measure.h"
 
 namespace epocharray::bench {
 namespace {
 
-constexpr const char* kCounters[] = {"disk_reads",   "disk_writes",     "peer_fetches",
-                                     "hedges",       "read_misses",     "prefetches_evicted_unused",
-                                     "steals",       "disk_bytes_read", "disk_bytes_written",
-                                     "bytes_fetched"};
+constexpr std::array kCounters{"disk_reads",   "disk_writes",     "peer_fetches",
+                               "hedges",       "read_misses",     "prefetches_evicted_unused",
+                               "steals",       "disk_bytes_read", "disk_bytes_written",
+                               "bytes_fetched"};
+/// With `read_misses`, these make up all checkouts.
+constexpr std::array kCheckoutCounters{"read_hits", "write_checkouts"};
 
 double unix_seconds() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
+/// The job as it now stands, and the peaks of memory and disk so far.
+void contribute_standing(const Phase& phase, const Job& job) {
+  phase.max("generation", job.generation());
+  phase.sum("workers", 1);
+  phase.max("machines", job.machines());
+  phase.sum("threads", job.threads());
+  phase.sum("cache_bytes", job.cache_bytes());
+  phase.max("rss_over_cache_bytes", std::int64_t(peak_rss_bytes() - job.cache_bytes()));
+  const auto counters = job.counters();
+  const std::uint64_t disk_bytes =
+      std::max(counters.at("peak_disk_bytes"), counters.at("disk_bytes"));
+  phase.sum("disk_bytes", disk_bytes);
+  phase.max("worker_disk_bytes", disk_bytes);
+}
+
 }  // namespace
 
 Stages::Stages(Job& job, std::function<void(const std::string&)> on_start)
-    : job_(job), on_start_(std::move(on_start)), first_(report("start")), latest_(first_) {}
+    : job_(job),
+      on_start_(std::move(on_start)),
+      reported_counters_(job),
+      first_(report("start")),
+      latest_(first_) {}
 
 Results Stages::report(const std::string& name) {
-  Stage now = reported_;
+  // The phase may be tried several times, and only the try that commits has reported anything.
+  CounterWatch counters_now = reported_counters_;
+  double cpu_seconds_now = reported_cpu_seconds_;
   is_replaying_ = true;
   Results results = job_.phase(name, [&](Phase& phase) {
     is_replaying_ = false;
-    auto counters = job_.counters();
-    now.cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
-    now.checkouts = counters["read_hits"] + counters["read_misses"] + counters["write_checkouts"];
-    for (const char* counter : kCounters) {
-      now.counters[counter] = counters[counter];
-      phase.sum(counter, now.counters[counter] - reported_.counters[counter]);
-    }
+    counters_now = CounterWatch(job_);
+    cpu_seconds_now = cpu_seconds();
+    reported_counters_.contribute(phase, kCounters);
+    reported_counters_.contribute(phase, kCheckoutCounters);
+    phase.sum("cpu_seconds", cpu_seconds_now - reported_cpu_seconds_);
     phase.max("unix_s", unix_seconds());
-    phase.sum("cpu_seconds", now.cpu_seconds - reported_.cpu_seconds);
-    phase.sum("checkouts", now.checkouts - reported_.checkouts);
-
-    phase.max("generation", job_.generation());
-    phase.sum("workers", 1);
-    phase.max("machines", job_.machines());
-    phase.sum("threads", job_.threads());
-    phase.sum("cache_bytes", job_.cache_bytes());
-    phase.max("rss_over_cache_bytes", std::int64_t(peak_rss_bytes() - job_.cache_bytes()));
-    const std::uint64_t disk_bytes = std::max(counters["peak_disk_bytes"], counters["disk_bytes"]);
-    phase.sum("disk_bytes", disk_bytes);
-    phase.max("worker_disk_bytes", disk_bytes);
+    contribute_standing(phase, job_);
   });
-  reported_ = now;
+  reported_counters_ = std::move(counters_now);
+  reported_cpu_seconds_ = cpu_seconds_now;
   return results;
 }
 
@@ -66,7 +74,8 @@ void Stages::run(const std::string& name, bool is_check, const std::function<voi
   Stage& stage = stages_.emplace_back(Stage{name, is_check, started_unix_s});
   stage.seconds = latest_.real("unix_s") - started_unix_s;
   stage.cpu_seconds = latest_.real("cpu_seconds");
-  stage.checkouts = latest_.integer("checkouts");
+  stage.checkouts = latest_.integer("read_hits") + latest_.integer("read_misses") +
+                    latest_.integer("write_checkouts");
   for (const char* counter : kCounters) stage.counters[counter] = latest_.integer(counter);
   stage.peak_disk_bytes = latest_.integer("disk_bytes");
   stage.rss_over_cache_bytes = latest_.integer("rss_over_cache_bytes");

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/measure/usage.h"
 #include "epocharray/job.hpp"
 
 namespace epocharray::bench {
@@ -29,7 +30,7 @@ class Stages {
   /// Collective. The first stage starts now.
   Stages(Job& job, std::function<void(const std::string& stage)> on_start);
 
-  /// Collective. Runs `work`, and prints the progress.
+  /// Collective. Both run `work` and print the progress. A check is not part of the job's time.
   void time(const std::string& name, const std::function<void()>& work) { run(name, false, work); }
   void check(const std::string& name, const std::function<void()>& work) { run(name, true, work); }
 
@@ -37,8 +38,8 @@ class Stages {
   /// The sum of the stages, checks aside, whose names start so.
   Stage total(std::string_view prefix = {}) const;
   double check_seconds() const;
-  /// The workers' reports at the start, and after the latest stage. Besides a Stage's figures:
-  /// generation, workers, machines, threads, cache_bytes, and the peaks rss_over_cache_bytes,
+  /// The workers' reports at the start, and after the latest stage. Besides a Stage's figures, they
+  /// have generation, workers, machines, threads, cache_bytes, and the peaks rss_over_cache_bytes,
   /// disk_bytes and worker_disk_bytes.
   const Results& first() const { return first_; }
   const Results& latest() const { return latest_; }
@@ -50,7 +51,9 @@ class Stages {
   Job& job_;
   std::function<void(const std::string&)> on_start_;
   bool is_replaying_ = false;  // As of the last report.
-  Stage reported_;             // This process's own counts, as of its last report.
+  // What this process had done at its last report.
+  CounterWatch reported_counters_;
+  double reported_cpu_seconds_ = 0;
   Results first_;
   Results latest_;
   std::vector<Stage> stages_;

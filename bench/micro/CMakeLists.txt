@@ -1,8 +1,14 @@
-# Measurements of single parts, which the journal quotes: cmake --build build --target NAME
-foreach(name cache_hits cache_traces store_io transport)
-  add_executable(${name} EXCLUDE_FROM_ALL ${name}.cc)
+# Measurements of single parts, which the journal quotes. They are no products, but `make test`
+# builds them, so that they keep up with the parts. Not in bin/, all of which `make dist` ships.
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+function(ea_micro_benchmark name)
+  add_executable(${name} ${name}.cc)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name} PRIVATE ea_cache ea_io_real ea_store CLI11::CLI11)
-endforeach()
-add_executable(compression EXCLUDE_FROM_ALL compression.cc)
-target_link_libraries(compression PRIVATE ea_codec ea_io ea_tree_kernels)
+  target_link_libraries(${name} PRIVATE ea_bench_measure ${ARGN})
+endfunction()
+
+ea_micro_benchmark(cache_hits ea_cache)
+ea_micro_benchmark(cache_traces ea_cache)
+ea_micro_benchmark(store_io ea_io_real ea_store CLI11::CLI11)
+ea_micro_benchmark(transport ea_io_real CLI11::CLI11)
+ea_micro_benchmark(compression ea_codec ea_io ea_tree_kernels)

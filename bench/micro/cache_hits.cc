@@ -4,6 +4,7 @@
 #include <latch>
 #include <thread>
 
+#include "bench/measure/stopwatch.h"
 #include "unit/cache/cache_user.h"
 
 namespace epocharray {
@@ -18,9 +19,9 @@ double ns_each(size_t threads, uint64_t count, F operation) {
   for (double& result : results) {
     running.emplace_back([&] {
       start.arrive_and_wait();
-      const auto began = std::chrono::steady_clock::now();
+      const bench::Stopwatch watch;
       for (uint64_t i = 0; i < count; ++i) operation(i);
-      result = static_cast<double>((std::chrono::steady_clock::now() - began).count()) / count;
+      result = watch.seconds() * 1e9 / static_cast<double>(count);
     });
   }
   running.clear();

@@ -41,8 +41,9 @@ Trace pressure(size_t ring_caches) {
   constexpr uint64_t kSmall = 256;
   Trace trace{fmt::format("pressure, ring of {}", ring_caches), kSmall};
   const auto scanned = [&](uint64_t step) { return kSmall + step % (ring_caches * kSmall); };
-  for (uint64_t block = kSmall / 2; block < kSmall; ++block)
+  for (uint64_t block = kSmall / 2; block < kSmall; ++block) {
     trace.steps.push_back({block, Step::hold});
+  }
   for (uint64_t step = 0; step < 200 * 2 * kSmall; ++step) {
     if (step % 8 == 0) trace.steps.push_back({step / 8 % (kSmall / 4)});
     trace.steps.push_back({scanned(step + 16), Step::prefetch});

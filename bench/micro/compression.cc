@@ -1,8 +1,7 @@
-// Measures the codec alone, on one core, on blocks of several kinds. journal/compression.md quotes
-// it.
+// Measures the codec alone, on one core, on blocks of several kinds.
+// journal/compression.md quotes it.
 #include <fmt/format.h>
 
-#include <chrono>
 #include <cmath>
 #include <cstring>
 #include <functional>
@@ -10,6 +9,7 @@
 
 #include "base/hash.h"
 #include "base/settings.h"
+#include "bench/measure/stopwatch.h"
 #include "codec/image.h"
 #include "io/buffer_pool.h"
 #include "io/disk.h"
@@ -52,10 +52,9 @@ Codec plain_copy() {
 }
 
 double microseconds_of(const std::function<void()>& work) {
-  const auto start = std::chrono::steady_clock::now();
+  const bench::Stopwatch watch;
   work();
-  return std::chrono::duration<double, std::micro>(std::chrono::steady_clock::now() - start)
-      .count();
+  return watch.seconds() * 1e6;
 }
 
 /// Each block comes from memory, as a frame does, and its image stays in the processor's cache.

@@ -10,6 +10,8 @@
 
 #include "base/hash.h"
 #include "base/settings.h"
+#include "bench/measure/stopwatch.h"
+#include "bench/measure/usage.h"
 #include "io/buffer_pool.h"
 #include "io/real/file_disk.h"
 #include "store/store.h"
@@ -116,29 +118,23 @@ class Worker {
   Scope scope_;
 };
 
-double cpu_seconds() {
-  timespec time{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
-}
-
 /// Runs a step on all workers at once, and returns the seconds until the last has finished.
 double run(std::deque<Worker>& workers, Task<> (Worker::*step)()) {
-  const auto start = std::chrono::steady_clock::now();
+  const bench::Stopwatch watch;
   std::latch done(std::ssize(workers));
   for (Worker& worker : workers) worker.start(step, done);
   done.wait();
-  return std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+  return watch.seconds();
 }
 
 void measure_transfers(std::deque<Worker>& workers, const StoreBench& settings) {
   const auto blocks = static_cast<double>(settings.workers * settings.extents * kExtentBlocks);
   const auto measure = [&](const char* name, Task<> (Worker::*step)()) {
-    const double cpu_before = cpu_seconds();
+    const double cpu_before = bench::cpu_seconds();
     const double seconds = run(workers, step);
     fmt::print("{} {:.0f} MB/s {:.1f} CPU us/block\n", name,
                blocks * settings.block_bytes / seconds / 1e6,
-               (cpu_seconds() - cpu_before) / blocks * 1e6);
+               (bench::cpu_seconds() - cpu_before) / blocks * 1e6);
   };
   measure("grow", &Worker::write);
   run(workers, &Worker::write);  // Makes the second copy, whose slots the next step reuses.

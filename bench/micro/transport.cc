@@ -9,6 +9,7 @@
 #include <future>
 #include <thread>
 
+#include "bench/measure/stopwatch.h"
 #include "io/real/tcp_network.h"
 
 namespace epocharray {
@@ -122,9 +123,9 @@ void measure(const Plan& plan) {
     _exit(0);
   }
   board.meet();
-  const auto start = std::chrono::steady_clock::now();
+  const bench::Stopwatch watch;
   board.meet();
-  const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start;
+  const double seconds = watch.seconds();
   while (wait(nullptr) > 0) continue;
 
   rusage usage{};
@@ -134,8 +135,8 @@ void measure(const Plan& plan) {
   fmt::print(
       "{:.1f} s, {:.1f} k calls/s, {} failed; CPU us per call {:.1f} user + {:.1f} system; "
       "peak RSS {:.1f} MiB\n",
-      elapsed.count(), calls / elapsed.count() / 1e3, board.failed.load(),
-      us(usage.ru_utime) / calls, us(usage.ru_stime) / calls, usage.ru_maxrss / 1024.0);
+      seconds, calls / seconds / 1e3, board.failed.load(), us(usage.ru_utime) / calls,
+      us(usage.ru_stime) / calls, usage.ru_maxrss / 1024.0);
 }
 
 }  // namespace

@@ -6,8 +6,8 @@
 
 #include "base/files.h"
 #include "base/hash.h"
+#include "bench/measure/stopwatch.h"
 #include "bench/par/par.h"
-#include "bench/par/threads.h"
 #include "io/real/contiguous_area.h"
 
 namespace epocharray::bench {

@@ -3,8 +3,8 @@
 #include <nanoflann.hpp>
 #include <stdexcept>
 
+#include "bench/measure/stopwatch.h"
 #include "bench/par/par.h"
-#include "bench/par/threads.h"
 #include "trees/generate.h"
 
 namespace epocharray::bench {

@@ -3,7 +3,7 @@
 // servers each GET one block at a time.
 #include <hiredis/hiredis.h>
 
-#include "bench/par/threads.h"
+#include "bench/measure/stopwatch.h"
 #include "bench/peers/zipf_reads.h"
 
 namespace epocharray::bench {

@@ -5,7 +5,8 @@
 
 #include "bench/array/benchmarks.h"
 #include "bench/array/data.h"
-#include "bench/array/measure.h"
+#include "bench/measure/latencies.h"
+#include "bench/measure/stopwatch.h"
 
 namespace epocharray::bench {
 

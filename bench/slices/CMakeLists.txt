@@ -1,3 +1,3 @@
-add_executable(slices EXCLUDE_FROM_ALL slices.cc)
+add_executable(slices slices.cc)
 target_link_libraries(slices PRIVATE epocharray)
 set_target_properties(slices PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

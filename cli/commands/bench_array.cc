@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include "bench/array/benchmarks.h"
-#include "bench/array/measure.h"
+#include "bench/measure/stopwatch.h"
 #include "launch/launcher_link.h"
 #include "worker_program.h"
 

@@ -75,8 +75,9 @@ class Source {
   }
 
   Status from_hosts() {
-    if (!client_)
+    if (!client_) {
       client_.emplace(HostList{expand_hosts(hosts_), "", port_}, read_secret(secret_file_));
+    }
     Status all = client_->ask_all();
     if (all.workers.empty()) {
       throw UsageError(fmt::format(

@@ -183,8 +183,9 @@ Findings audit_as_worker(const Settings& worker, bool repair) {
     }
     const std::string encoded = encode(audit);
     job.gather_bytes("audits", job.rank(), std::as_bytes(std::span(encoded)));
-    for (const char* name : {"healed_blocks", "extents_repaired"})
+    for (const char* name : {"healed_blocks", "extents_repaired"}) {
       job.sum(name, job.counters()[name]);
+    }
     const Results results = job.sync();
     findings = Verdict(commit, decode_audits(results.gathered_bytes("audits"))).findings();
     findings["corrupt_copies_replaced"] = results.integer("healed_blocks");

@@ -33,8 +33,9 @@ DiskAudit audit_disk(const std::filesystem::path& data_folder, WorkerId worker,
       const Store::Read read = disk.read(block, bytes);
       ++audit.blocks_read;
       if (read.status == Store::Read::Status::corrupt) corrupt.add(raw(block));
-      if (read.checksum != checksum_of_zeros)
+      if (read.checksum != checksum_of_zeros) {
         digest += scramble(scramble(raw(block)) + read.checksum);
+      }
     }
   });
   audit.corrupt_blocks = corrupt.finish();

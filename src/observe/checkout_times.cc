@@ -12,8 +12,9 @@ constexpr double kShortestWaitSeconds = 1e-6;
 void merge_into(std::vector<CheckoutSlice>& slices, const CheckoutSlice& part, int64_t seconds) {
   const int64_t start = part.unix_s / seconds * seconds;
   auto slice = std::ranges::lower_bound(slices, start, {}, &CheckoutSlice::unix_s);
-  if (slice == slices.end() || slice->unix_s != start)
+  if (slice == slices.end() || slice->unix_s != start) {
     slice = slices.insert(slice, {start, seconds});
+  }
   slice->checkouts += part.checkouts;
   for (const auto& [bin, count] : part.waits) slice->waits[bin] += count;
   slice->interrupted += part.interrupted;
@@ -41,8 +42,9 @@ double CheckoutSlice::wait_s_exceeded_by(uint64_t count) const {
   uint64_t longer = 0;
   for (auto bin = waits.rbegin(); bin != waits.rend(); ++bin) {
     longer += bin->second;
-    if (longer > count)
+    if (longer > count) {
       return kShortestWaitSeconds * std::exp2(double(bin->first) / kBinsPerDoubling);
+    }
   }
   return 0;
 }

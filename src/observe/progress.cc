@@ -20,8 +20,9 @@ std::vector<std::string> figures_of(const Status& status, const Summary& summary
     return {summary.state + (job.trouble.empty() ? "" : ": " + job.trouble)};
   }
   std::vector<std::string> figures;
-  if (summary.fraction_done)
+  if (summary.fraction_done) {
     figures.push_back(fmt::format("{:.0f}%", *summary.fraction_done * 100));
+  }
   figures.push_back(summary.seconds_left ? fmt::format("{} left", time_text(*summary.seconds_left))
                                          : fmt::format("for {}", time_text(job.phase_s)));
   if (summary.repairing) figures.emplace_back("rebuilding copies");

@@ -41,8 +41,9 @@ std::vector<size_t> laggards(const std::vector<WorkerState>& workers, const Work
       latest = std::max(latest, worker.stage);
     }
   }
-  if (latest == Stage::computing || earliest == Stage::drained || earliest == Stage::prepared)
+  if (latest == Stage::computing || earliest == Stage::drained || earliest == Stage::prepared) {
     return silent;
+  }
   std::ranges::copy_if(current, std::back_inserter(silent), [&](size_t index) {
     return workers[index].stage <= std::max(earliest, Stage::draining);
   });
@@ -84,8 +85,9 @@ std::optional<double> hit_rate(const Traffic& traffic) {
 void Status::add_host(Status other) {
   // One host may have been asked under two names.
   if (other.workers.empty() ||
-      std::ranges::count(workers, other.workers[0].name, &WorkerState::name) != 0)
+      std::ranges::count(workers, other.workers[0].name, &WorkerState::name) != 0) {
     return;
+  }
   // A host that is at work speaks for the job, or else one that saw it succeed.
   const auto authority = [](const Status& status) {
     return std::tuple(!status.workers.empty(), !status.exit_code, status.exit_code == 0,
@@ -112,8 +114,10 @@ Summary::Summary(const Status& status) {
   uint64_t items_done = 0;
   uint64_t items = 0;
   for (const WorkerState& worker : status.workers) {
-    if (status.exit_code ? worker.generation != foremost.generation : !is_member(worker, foremost))
+    if (status.exit_code ? worker.generation != foremost.generation
+                         : !is_member(worker, foremost)) {
       continue;
+    }
     ++workers_seen;
     repairing = repairing || worker.repairing;
     disk_bytes += worker.disk_bytes();

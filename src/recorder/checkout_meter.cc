@@ -22,8 +22,9 @@ void CheckoutMeter::sample(uint64_t hits) {
   CheckoutSlice slice = std::exchange(latest_, {});
   slice.unix_s = static_cast<int64_t>(observe::unix_seconds());
   for (int bin = 0; bin < CheckoutSlice::kBins; ++bin) {
-    if (waits_[bin].load(std::memory_order_relaxed) != 0)
+    if (waits_[bin].load(std::memory_order_relaxed) != 0) {
       slice.waits[bin] = waits_[bin].exchange(0);
+    }
   }
   slice.checkouts = slice.waited() + std::exchange(prompt_, 0) + hits - std::exchange(hits_, hits);
   times_.add(slice);

@@ -1,7 +1,7 @@
-#include "bench/array/measure.h"
+#include "bench/measure/latencies.h"
 
+#include <algorithm>
 #include <cmath>
-#include <fstream>
 #include <numeric>
 
 namespace epocharray::bench {
@@ -29,23 +29,10 @@ Latencies& Latencies::operator+=(const Latencies& other) {
 double Latencies::quantile_seconds(double fraction) const {
   const auto total = static_cast<double>(std::reduce(counts_.begin(), counts_.end()));
   size_t step = 0;
-  for (int64_t seen = counts_[0]; static_cast<double>(seen) < fraction * total;)
+  for (int64_t seen = counts_[0]; static_cast<double>(seen) < fraction * total;) {
     seen += counts_[++step];
-  return std::exp2((static_cast<double>(step) + 0.5) / kStepsPerDoubling) / 1e9;
-}
-
-void add_sums(Totals& totals, const Results& results, std::initializer_list<const char*> names) {
-  for (const char* name : names) totals[name] += static_cast<double>(results.integer(name));
-}
-
-uint64_t peak_rss_bytes() {
-  // Not getrusage, whose peak is inherited from the launcher across exec.
-  std::ifstream status("/proc/self/status");
-  uint64_t kib = 0;
-  for (std::string word; status >> word;) {
-    if (word == "VmHWM:") status >> kib;
   }
-  return kib << 10;
+  return std::exp2((static_cast<double>(step) + 0.5) / kStepsPerDoubling) / 1e9;
 }
 
 }  // namespace epocharray::bench

@@ -60,7 +60,9 @@ Signing the first greeting proves nothing, as it can be replayed. But it sorts r
 strangers at once. Strangers are limited to 1,024 and to 10 s, oldest out first. A real peer that is
 dropped among them has sent nothing and dials again, so a flood or an overloaded host can delay a
 call but not fail it. The limit that *would* fail calls, on peers that owe their last greeting, is
-out of a stranger's reach unless it has recorded a greeting.
+out of a stranger's reach unless it has recorded a greeting. That limit was at first 4,096, whatever
+the limit on descriptors, so replays of one greeting could take all that a worker had, and for good.
+It is now a share of them.
 
 ## TLS
 

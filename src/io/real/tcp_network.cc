@@ -21,8 +21,9 @@ constexpr size_t kLoopbackConnections = 192;
 constexpr size_t kConnectionsBetweenHosts = 2048;
 /// OpenSSL keeps 14 KB for each end.
 constexpr size_t kTlsConnections = 512;
+/// Connections in the two stages of a handshake: see Acceptor::Limits.
 constexpr size_t kMaxStrangers = 1024;
-constexpr size_t kMinChallenged = 4096;
+constexpr size_t kMaxChallenged = 4096;
 
 /// Three lanes in, and the control lane out, which never waits for another connection to close.
 constexpr size_t kDescriptorsPerPeer = 4;
@@ -44,12 +45,15 @@ struct Budget {
   tcp::Acceptor::Limits unproven;
 };
 
+/// What the job's own peers need is set aside first. Of the rest, half is for outgoing connections,
+/// and half for incoming ones that have yet to prove themselves.
 Budget share_descriptors(const TcpOptions& options, bool loopback) {
   size_t outgoing = options.tls ? kTlsConnections : kConnectionsBetweenHosts;
   if (loopback) outgoing = kLoopbackConnections;
   if (options.max_connections != 0) outgoing = options.max_connections;
   const size_t reserved = kDescriptorsPerPeer * options.workers + kOtherDescriptors;
-  const size_t limit = raise_descriptor_limit(2 * (reserved + std::max(outgoing, kMaxStrangers)));
+  const size_t wanted_share = std::max(outgoing, 2 * kMaxStrangers);
+  const size_t limit = raise_descriptor_limit(2 * (reserved + wanted_share));
   if (limit < reserved + kMinSpareDescriptors) {
     throw UsageError(fmt::format(
         "too few file descriptors: a worker in a job of {} needs {}, and the limit is {}; raise it "
@@ -57,10 +61,12 @@ Budget share_descriptors(const TcpOptions& options, bool loopback) {
         options.workers, reserved + kMinSpareDescriptors, limit));
   }
   const size_t share = (limit - reserved) / 2;
+  // All peers may be in their handshakes at once, and none of them must be dropped.
+  const size_t challenged = std::max(reserved, std::min(kMaxChallenged, share / 2));
   return {.outgoing = std::min(outgoing, share),
-          .unproven = {.strangers = std::min(kMaxStrangers, share),
+          .unproven = {.strangers = std::min(kMaxStrangers, share / 2),
                        .silence = options.max_silence,
-                       .challenged = std::max(kMinChallenged, reserved)}};
+                       .challenged = challenged}};
 }
 
 std::shared_ptr<tcp::Socket> listen_everywhere(RealLoop& loop, uint16_t port) {

@@ -1,5 +1,6 @@
 // A worker faced with strangers, garbage and other jobs.
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <cstring>
 
@@ -132,6 +133,28 @@ TEST_F(StrangersTest, AFloodDisplacesOlderStrangersButNotASlowMember) {
   slow_member.send(empty_request);
   EXPECT_FALSE(slow_member.is_hung_up_on());
   server.loop.enter([&] { server.served = 0; });
+}
+
+TEST_F(StrangersTest, AFloodOfOneRecordedGreetingLeavesDescriptorsForTheJob) {
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const Finally restore([&] { setrlimit(RLIMIT_NOFILE, &usual); });
+  rlimit limit{256, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &limit);
+  const TestWorker victim;  // It raises the limit to what it means to live within.
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const size_t allowed = std::exchange(limit.rlim_cur, limit.rlim_max);
+  if (limit.rlim_max < 3 * allowed) GTEST_SKIP() << "the flood itself needs more descriptors";
+  setrlimit(RLIMIT_NOFILE, &limit);
+
+  const size_t before = open_descriptors();
+  const tcp::Greeting recorded = tcp::Handshake(credentials).say();
+  std::deque<RawSocket> flood;
+  while (flood.size() < allowed) {
+    flood.emplace_back(victim.port()).send(recorded);
+    flood.back().receive_greeting();
+  }
+  EXPECT_LE(open_descriptors() - before - flood.size(), allowed / 2);
 }
 
 /// Lets a test stand between two workers.

@@ -58,8 +58,13 @@ void write_file(const fs::path& path, std::string_view bytes, Durability durabil
 
 void replace_file(const fs::path& path, std::string_view bytes, Durability durability) {
   const fs::path draft = fmt::format("{}.{}.draft", path.string(), gettid());
-  write_file(draft, bytes, durability);
-  if (rename(draft.c_str(), path.c_str()) != 0) throw_errno("replace", path);
+  try {
+    write_file(draft, bytes, durability);
+    if (rename(draft.c_str(), path.c_str()) != 0) throw_errno("replace", path);
+  } catch (const std::system_error&) {
+    unlink(draft.c_str());
+    throw;
+  }
   if (durability == Durability::synced) sync_folder(fs::absolute(path).parent_path());
 }
 

@@ -19,7 +19,8 @@ ea_test(tcp_test SOURCES tcp/calls_test.cc tcp/connections_test.cc tcp/framing_t
 ea_test(trees_test SOURCES trees/local_tree_test.cc trees/traversal_test.cc DEPENDS ea_tree_kernels)
 ea_test(sort_plan_test SOURCES trees/sort_plan_test.cc DEPENDS ea_trees)
 ea_test(gravity_test SOURCES gravity/solver_test.cc DEPENDS ea_gravity_kernels)
-ea_test(base_test SOURCES base/interval_set_test.cc base/run_list_test.cc DEPENDS ea_base)
+ea_test(base_test SOURCES base/files_test.cc base/interval_set_test.cc base/run_list_test.cc
+        DEPENDS ea_base)
 ea_test(membership_test SOURCES membership/roster_test.cc membership/transitions_test.cc
         DEPENDS ea_membership)
 ea_test(metadata_test SOURCES metadata/metadata_test.cc DEPENDS ea_metadata)

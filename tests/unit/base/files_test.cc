@@ -1,0 +1,23 @@
+#include "base/files.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/io/temporary_folder.h"
+
+namespace epocharray {
+namespace {
+
+namespace fs = std::filesystem;
+
+TEST(Files, AReplacementLeavesNoDraftWhetherItSucceedsOrFails) {
+  const TemporaryFolder folder;
+  const fs::path file = folder.path() + "/file", obstacle = folder.path() + "/obstacle";
+  for (const char* bytes : {"old", "new"}) replace_file(file, bytes, Durability::synced);
+  EXPECT_EQ(read_file(file), "new");
+  fs::create_directory(obstacle);
+  EXPECT_THROW(replace_file(obstacle, "bytes", Durability::cached), std::system_error);
+  EXPECT_EQ(std::ranges::distance(fs::directory_iterator(folder.path())), 2);
+}
+
+}  // namespace
+}  // namespace epocharray

@@ -40,7 +40,8 @@ function(ea_library name)
   target_include_directories(ea_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include
                              ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(ea_${name} PUBLIC ${ARG_DEPENDS})
-  # GCC 12's vectorizer has broken a coroutine (journal/promise-check.md), and src/ is full of them.
+  # GCC 12's vectorizer can use a value before it is computed, in a loop that a coroutine resumes
+  # into (journal/promise-check.md). src/ is full of such loops.
   file(RELATIVE_PATH folder ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})
   if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND folder MATCHES "^src/")
     target_compile_options(ea_${name} PRIVATE -fno-tree-vectorize)

@@ -66,8 +66,12 @@ runs, and all were in the launchers, which the simulator doesn't run.
 5. **The compiler.** Removing two unrelated lines for the second fix made every new ledger stay at one
    member. The same source worked with `-O1`, with a line of logging, or with any one of
    `-fno-tree-vectorize`, `-fno-tree-sra`, `-fno-tree-pre` and `-fno-thread-jumps`, but not with
-   `-fno-strict-aliasing`. We found no undefined behaviour, and take it for a bug of GCC 12.2 in
-   coroutines, without having reduced it. `src/` is now built without the vectorizer.
+   `-fno-strict-aliasing`. `src/` is now built without the vectorizer. It is a bug of GCC 12.2, and no
+   undefined behaviour of ours: with the vectorizer and `-fchecking`, the compiler rejects its own work on
+   `Keeper::find_spares` of f58a439 ("definition in block 119 does not dominate use in block 2"). It
+   had packed the two ends of a vector into one register at the top of the coroutine, before loading
+   them. A loop that a coroutine resumes into has two entries, and GCC's bug 111387 is about this
+   vectorizer in such loops; we have not checked that its fix cures our case.
 
 ## Repeating it on the last commits
 

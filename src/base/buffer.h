@@ -35,13 +35,14 @@ class Buffer {
     EA_CHECK(size <= size_);
     return resized(size);
   }
-  /// May also take back what `first` has cut off.
+  /// Unlike `first`, this may also grow the view again, up to the size that it was made with.
   Buffer resized(size_t size) const {
     EA_CHECK(size <= capacity_);
     Buffer other = *this;
     other.size_ = size;
     return other;
   }
+  /// All but the first `size` bytes.
   Buffer after(size_t size) const {
     EA_CHECK(size <= size_);
     return {{data_, data() + size}, size_ - size};

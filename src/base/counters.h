@@ -8,32 +8,33 @@
 
 namespace epocharray {
 
+// docs/reference.md says what each one counts.
 // clang-format off
-#define EA_COUNTERS(X)                                                                           \
-  /* Reading */                                                                                  \
-  X(read_misses) X(loads) X(read_hits_on_loop) X(disk_reads) X(peer_fetches) X(part_fetches) X(part_bytes_fetched) X(prefetches)       \
-  X(hedges) X(hedges_won) X(owners_avoided) X(own_writes_read_back) X(loads_restarted) X(corrupt_blocks)           \
-  X(healed_blocks) X(fetches_not_here) X(spares_asked)                                           \
-  /* Serving */                                                                                  \
-  X(blocks_sent) X(max_copies_sent) X(redirects) X(relay_misses) X(kept_for_peers)               \
-  X(stampedes) X(tree_fetches) X(tree_misses) X(loads_for_children)                              \
-  /* Claims */                                                                                   \
-  X(write_checkouts) X(claim_round_trips) X(recalls) X(recalls_delayed) X(redelegations)         \
-  X(tentative_waits) X(claims_withdrawn) X(overlaps) X(claim_sweeps)                             \
-  X(claim_blocks_spilled) X(claim_blocks_read) X(claim_wait_ns)                                  \
-  X(loans) X(loans_recalled) X(claims_on_loan)                                                   \
-  /* Writing */                                                                                  \
-  X(blocks_flushed) X(bytes_flushed) X(disk_writes) X(merges_with_base) X(pieces_logged)         \
-  X(extents_moved) X(extents_released) X(peak_disk_bytes) X(prepared_disk_bytes)                 \
-  X(parts_batched) X(segments_read) X(frames_borrowed) X(frames_recalled) X(writers_paced)        \
-  /* The disk, and compression */                                                                \
-  X(disk_bytes_read) X(disk_bytes_written) X(blocks_compressed) X(bytes_fetched)                 \
-  /* Sync */                                                                                     \
-  X(syncs) X(tree_neighbours) X(sync_link_bytes) X(blocks_invalidated) X(requests_held)          \
-  X(requests_late) X(steals) X(checkpoints)                                                      \
-  /* Failure */                                                                                  \
-  X(aborts) X(fenced) X(commits_learned_from_ledger) X(prepares_dropped) X(lease_waits)          \
-  X(lease_debts_paid) X(snapshots_adopted) X(extents_repaired) X(max_repair_ms) X(seals_reused)  \
+#define EA_COUNTERS(X)                                                                            \
+  /* Reading */                                                                                   \
+  X(read_misses) X(loads) X(read_hits_on_loop) X(disk_reads) X(peer_fetches) X(part_fetches)      \
+  X(part_bytes_fetched) X(prefetches) X(hedges) X(hedges_won) X(owners_avoided)                   \
+  X(own_writes_read_back) X(loads_restarted) X(corrupt_blocks) X(healed_blocks)                   \
+  X(fetches_not_here) X(spares_asked)                                                             \
+  /* Serving */                                                                                   \
+  X(blocks_sent) X(max_copies_sent) X(redirects) X(relay_misses) X(kept_for_peers) X(stampedes)   \
+  X(tree_fetches) X(tree_misses) X(loads_for_children)                                            \
+  /* Claims */                                                                                    \
+  X(write_checkouts) X(claim_round_trips) X(recalls) X(recalls_delayed) X(redelegations)          \
+  X(tentative_waits) X(claims_withdrawn) X(overlaps) X(claim_sweeps) X(claim_blocks_spilled)      \
+  X(claim_blocks_read) X(claim_wait_ns) X(loans) X(loans_recalled) X(claims_on_loan)              \
+  /* Writing */                                                                                   \
+  X(blocks_flushed) X(bytes_flushed) X(disk_writes) X(merges_with_base) X(pieces_logged)          \
+  X(extents_moved) X(extents_released) X(peak_disk_bytes) X(prepared_disk_bytes) X(parts_batched) \
+  X(segments_read) X(frames_borrowed) X(frames_recalled) X(writers_paced)                         \
+  /* The disk, and compression */                                                                 \
+  X(disk_bytes_read) X(disk_bytes_written) X(blocks_compressed) X(bytes_fetched)                  \
+  /* Sync */                                                                                      \
+  X(syncs) X(tree_neighbours) X(sync_link_bytes) X(blocks_invalidated) X(requests_held)           \
+  X(requests_late) X(steals) X(checkpoints)                                                       \
+  /* Failure */                                                                                   \
+  X(aborts) X(fenced) X(commits_learned_from_ledger) X(prepares_dropped) X(lease_waits)           \
+  X(lease_debts_paid) X(snapshots_adopted) X(extents_repaired) X(max_repair_ms) X(seals_reused)   \
   X(exclusions) X(knocks) X(roll_calls_unanswered) X(generations_joined) X(generations_blocked)   \
   X(machines_unreached)
 // clang-format on
@@ -45,7 +46,7 @@ enum class Counter {
       end
 };
 
-/// For use on the loop.
+/// Not thread-safe: a worker uses its counters only on the loop.
 class Counters {
  public:
   void add(Counter counter, uint64_t amount = 1) {

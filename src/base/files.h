@@ -39,10 +39,11 @@ std::optional<std::string> read_file(const std::filesystem::path& path);
 
 enum class Durability { cached, synced };
 
-/// Makes a file that only its user can read. `synced` covers its bytes, and not yet its name.
+/// Makes a file that only its user can read. With `synced` its bytes are durable, but a new file's
+/// name is not until `sync_folder`.
 void write_file(const std::filesystem::path& path, std::string_view bytes, Durability durability);
 
-/// Readers see the old bytes or the new, never a mixture. `synced` covers the name too.
+/// Readers see the old bytes or the new, never a mixture. With `synced` the name is durable too.
 void replace_file(const std::filesystem::path& path, std::string_view bytes, Durability durability);
 
 void sync_folder(const std::filesystem::path& folder);
@@ -50,7 +51,8 @@ void sync_folder(const std::filesystem::path& folder);
 /// Durably makes whatever is missing of the path, closed to other users.
 void make_private_folder(const std::filesystem::path& folder);
 
-/// What no copy of a file or folder shares with it. Inode numbers alone are reused.
+/// A text that stays the same for the life of a file or folder, but differs for any copy of it. It
+/// includes the time of birth, because inode numbers are reused.
 std::string identity_of(const std::filesystem::path& path);
 
 }  // namespace epocharray

@@ -6,7 +6,8 @@
 
 namespace epocharray {
 
-/// CRC32C, for everything that crosses a disk or the network. `so_far` is that of bytes before.
+/// CRC32C, for everything that crosses a disk or the network. To continue a checksum over more
+/// bytes, pass it as `so_far`.
 uint32_t checksum(std::span<const std::byte> bytes, uint32_t so_far = 0);
 
 /// Scatters a number's bits (the SplitMix64 finalizer). The same on every worker and in every run.

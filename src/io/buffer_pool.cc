@@ -14,8 +14,8 @@ std::shared_ptr<std::byte> map_memory(size_t bytes) {
 }
 
 /// A task in the queue. A released buffer goes straight to it, so that nobody can jump the queue.
-struct BufferPool::Claimant : Waiter {
-  explicit Claimant(Loop& loop) : served(loop) {}
+struct BufferPool::Borrower : Waiter {
+  explicit Borrower(Loop& loop) : served(loop) {}
   Signal served;
   Buffer buffer;
 };
@@ -32,15 +32,15 @@ BufferPool::BufferPool(Loop& loop, size_t count, size_t buffer_bytes)
 
 Buffer BufferPool::lend(const std::shared_ptr<Shared>& shared, std::byte* data, size_t bytes) {
   auto give_back = [shared, bytes](std::byte* returned) {
-    if (shared->claimants.empty()) {
+    if (shared->borrowers.empty()) {
       shared->free.push_back(returned);
       shared->released.notify_all();
       return;
     }
-    auto& claimant = static_cast<Claimant&>(shared->claimants.front());
-    shared->claimants.pop_front();
-    claimant.buffer = lend(shared, returned, bytes);
-    claimant.served.notify_all();
+    auto& borrower = static_cast<Borrower&>(shared->borrowers.front());
+    shared->borrowers.pop_front();
+    borrower.buffer = lend(shared, returned, bytes);
+    borrower.served.notify_all();
   };
   return {std::shared_ptr<std::byte>(data, std::move(give_back)), bytes};
 }
@@ -54,10 +54,10 @@ Buffer BufferPool::try_acquire() {
 
 Task<Buffer> BufferPool::acquire() {
   if (Buffer buffer = try_acquire()) co_return buffer;
-  Claimant claimant(loop_);
-  shared_->claimants.push_back(claimant);
-  co_await claimant.served.wait();
-  co_return std::move(claimant.buffer);
+  Borrower borrower(loop_);
+  shared_->borrowers.push_back(borrower);
+  co_await borrower.served.wait();
+  co_return std::move(borrower.buffer);
 }
 
 }  // namespace epocharray

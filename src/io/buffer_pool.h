@@ -11,7 +11,7 @@ namespace epocharray {
 std::shared_ptr<std::byte> map_memory(size_t bytes);
 
 /// A fixed number of equal buffers, aligned for direct I/O. Whoever finds none left waits, which
-/// is how every queue of block data pushes back. Buffers may outlive the pool.
+/// is how every queue of block data pushes back. Use it on the loop. Buffers may outlive the pool.
 class BufferPool {
  public:
   BufferPool(Loop& loop, size_t count, size_t buffer_bytes);
@@ -36,12 +36,12 @@ class BufferPool {
   Signal& released() { return shared_->released; }
 
  private:
-  struct Claimant;
+  struct Borrower;
   struct Shared {
     explicit Shared(Loop& loop) : released(loop) {}
     std::shared_ptr<std::byte> memory;
     std::vector<std::byte*> free;
-    WaiterList claimants;
+    WaiterList borrowers;
     Signal released;
   };
   static Buffer lend(const std::shared_ptr<Shared>& shared, std::byte* data, size_t bytes);

@@ -43,8 +43,9 @@ class Ledger {
                     std::function<void(std::string error)> done) = 0;
   virtual void notices(std::function<void(Notices)> done) = 0;
 
-  /// Whether the ledger itself would survive the loss of one more machine, or has no means to.
-  /// A commit waits for that. Cheap: it may answer from a check of the last second or two.
+  /// False while the ledger itself would not survive the loss of one more machine, but there are
+  /// machines enough to mend that. A commit waits until it is true. The call is cheap, since it may
+  /// answer from a check of the last second or two.
   virtual void has_slack(std::function<void(bool)> done) = 0;
 };
 

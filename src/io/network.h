@@ -33,6 +33,8 @@ class Responder {
   virtual void reply(Packet packet) = 0;
 };
 
+/// Use and destroy it on the loop.
+///
 /// A request is delivered at most once, and never sent again after a broken connection. Calls may
 /// overtake each other. They have no deadline here: a silent peer leaves them open.
 class Network {

@@ -4,7 +4,10 @@
 //
 // GCC 12 destroys some temporaries twice if they are built inside a co_await expression (braced
 // aggregates, capturing lambdas, the arms of ?:). Give those a name first. It also miscompiles
-// `if (co_await ...)` in a coroutine that has no local variable: name the result.
+// `if (co_await ...)` in a coroutine that has no local variable: name the result. And its
+// vectorizer can break a loop that has a co_await in it, which is why src/ is built without it.
+//
+// Nothing here is thread-safe. Use and destroy all of it on the loop.
 #pragma once
 
 #include <coroutine>
@@ -31,7 +34,8 @@ struct Result<void> {
 };
 }  // namespace task_detail
 
-/// Starts when it is awaited or spawned. Reference parameters must outlive it.
+/// A coroutine that gives a `T` or throws. It starts when it is awaited or spawned, and whatever
+/// its parameters refer to must outlive it.
 template <class T = void>
 class [[nodiscard]] Task {
  public:
@@ -143,9 +147,8 @@ class Future {
       state->arrived.notify_all();
     };
   }
-  bool ready() const { return state_->value.has_value(); }
   Task<T> get() {
-    while (!ready()) co_await state_->arrived.wait();
+    while (!state_->value) co_await state_->arrived.wait();
     co_return std::move(*state_->value);
   }
 
@@ -181,7 +184,8 @@ class TaskGroup {
 
 Task<> sleep(Loop& loop, Duration duration);
 
-/// Runs a function when it goes out of scope, which for a cancelled task is the only notice.
+/// Runs a function when it goes out of scope. A cancelled task is never resumed, so this is how it
+/// clears up.
 template <class F>
 class Finally {
  public:

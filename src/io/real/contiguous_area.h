@@ -7,9 +7,9 @@
 
 namespace epocharray {
 
-/// One huge page, lent out in runs. A disk sees it as one piece of memory, where an ordinary buffer
-/// is a piece for every 4 KiB, and a virtual disk pays for each piece: more than it costs to copy
-/// the bytes through here. It takes no memory until it is used.
+/// One huge page, lent out in runs as bounce buffers for the disk. To a disk, an ordinary buffer is
+/// a separate piece of memory for every 4 KiB. A virtual disk pays so much for each piece that it
+/// is cheaper to copy the bytes through here. The area takes no memory until it is used.
 class ContiguousArea {
  public:
   static constexpr size_t kBytes = 2 << 20;

@@ -5,22 +5,21 @@
 #include <system_error>
 #include <vector>
 
+#include "base/files.h"
+
 namespace epocharray {
 
 /// A worker's folder, locked, and the files that are open in it. Everything here blocks.
 class DataFolder {
  public:
   struct File {
-    int descriptor = -1;
+    Descriptor descriptor;
     bool is_direct = false;
     uint64_t bytes = 0;  ///< When it was opened.
   };
 
   /// Creates the folder if need be. Throws UsageError if it is in use or can't be had.
   explicit DataFolder(const std::filesystem::path& path);
-  DataFolder(const DataFolder&) = delete;
-  DataFolder& operator=(const DataFolder&) = delete;
-  ~DataFolder();
 
   /// Closes the earlier files, if any. Those that are missing are created durably.
   std::error_code open(const std::vector<std::string>& names, bool try_direct);
@@ -29,10 +28,9 @@ class DataFolder {
  private:
   std::error_code open_file(const std::string& name, bool try_direct);
   std::error_code sync_names() const;
-  void close_files();
 
   std::filesystem::path path_;
-  int lock_descriptor_ = -1;
+  Descriptor lock_;  ///< Declared before the files, so that it is released after they are closed.
   std::vector<File> files_;
 };
 

@@ -86,17 +86,17 @@ int system_call(const DiskCall& call) {
 }  // namespace
 
 std::span<const iovec> DiskCall::begin_transfer() const {
-  if (detour.iov_len == 0) return pieces;
+  if (bounce_buffer.iov_len == 0) return pieces;
   if (kind == Kind::write) {
-    void* to = detour.iov_base;
+    void* to = bounce_buffer.iov_base;
     for (const iovec& piece : pieces) to = mempcpy(to, piece.iov_base, piece.iov_len);
   }
-  return {&detour, 1};
+  return {&bounce_buffer, 1};
 }
 
 void DiskCall::end_transfer() const {
-  if (detour.iov_len == 0 || kind != Kind::read) return;
-  const char* from = static_cast<const char*>(detour.iov_base);
+  if (bounce_buffer.iov_len == 0 || kind != Kind::read) return;
+  const char* from = static_cast<const char*>(bounce_buffer.iov_base);
   for (const iovec& piece : pieces) {
     std::memcpy(piece.iov_base, from, piece.iov_len);
     from += piece.iov_len;
@@ -104,8 +104,8 @@ void DiskCall::end_transfer() const {
 }
 
 void perform_blocking(DiskCall& call) {
-  if (call.custom) {
-    call.error = call.custom();
+  if (call.other_work) {
+    call.error = call.other_work();
     return;
   }
   do {

@@ -21,18 +21,21 @@ namespace epocharray {
 struct DiskCall {
   DiskRequest::Kind kind{};
   int descriptor = -1;
-  bool is_direct = true;  ///< Else it goes through the page cache, and must clear up there.
+  bool is_direct = true;  ///< If not, its pages are dropped from the page cache afterwards.
   uint64_t offset = 0;
   uint64_t bytes = 0;
   std::vector<iovec> pieces;  ///< Of a read or write.
-  /// If not empty, the disk moves these bytes, which are copied from or to `pieces`.
-  iovec detour{};
-  /// If set, this is the work, in place of all the above.
-  std::function<std::error_code()> custom;
+  /// If not empty, the disk transfers these bytes instead, and they are copied from or to `pieces`.
+  /// ContiguousArea says why.
+  iovec bounce_buffer{};
+  /// If set, this function is the work, and the fields above are not used. Opening the files is
+  /// one.
+  std::function<std::error_code()> other_work;
 
   std::error_code error;
 
-  /// An engine calls these in this order, and has the disk transfer what the first returns.
+  /// An engine calls these before and after a read or write. The first returns what to hand to the
+  /// disk, and between them they do the copying through the bounce buffer.
   std::span<const iovec> begin_transfer() const;
   void end_transfer() const;
 };
@@ -43,7 +46,7 @@ void perform_blocking(DiskCall& call);
 /// Runs calls without making its caller wait. Its methods may be called from any thread.
 class DiskEngine {
  public:
-  /// Called on the context's thread, without the loop's lock. It must allow for coming after
+  /// Called on the context's thread, without the loop's lock. A last call may come after
   /// `stop`.
   using Finished = std::function<void(std::span<DiskCall* const>)>;
 

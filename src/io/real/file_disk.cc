@@ -25,20 +25,21 @@ constexpr size_t kOtherDepth = 4;
 constexpr size_t kMergeWindow = 8;
 
 /// A call, with the requests that were merged into it. This part is touched only on the loop.
-struct Job : DiskCall {
+struct MergedCall : DiskCall {
   std::vector<std::pair<DiskRequest, Done>> requests;
-  std::list<Job>::iterator place;
+  std::list<MergedCall>::iterator place;
 };
 
 /// Reads don't wait behind writes, nor a sync behind either.
 struct Queue {
   size_t depth;
   size_t under_way = 0;
-  std::deque<Job*> waiting;
+  std::deque<MergedCall*> waiting;
   std::optional<ContiguousArea> area;
 };
 
-/// All that is under way. Handlers on the context share it, and find it closed if they come late.
+/// Queues the requests, merges neighbours, and hands the resulting calls to an engine. Handlers on
+/// the context share it, so it outlives the FileDisk, and those that come late find it closed.
 class Scheduler : public std::enable_shared_from_this<Scheduler> {
  public:
   Scheduler(RealLoop& loop, const std::string& folder, FileDiskOptions options)
@@ -63,30 +64,32 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   }
 
   void open(std::vector<std::string> names, std::function<void(Disk::Opened)> done) {
-    Job& job = add_job(Kind::truncate);
-    job.custom = [this, names = std::move(names)] { return folder_->open(names, options_.direct); };
-    job.requests.emplace_back(DiskRequest{}, [this, done = std::move(done)](std::error_code error) {
+    MergedCall& call = add_call(Kind::truncate);
+    call.other_work = [this, names = std::move(names)] {
+      return folder_->open(names, options_.direct);
+    };
+    Done report = [this, done = std::move(done)](std::error_code error) {
       Disk::Opened opened{error};
       for (const DataFolder::File& file : folder_->files()) opened.file_bytes.push_back(file.bytes);
       done(std::move(opened));
-    });
+    };
+    append(call, DiskRequest{}, std::move(report));
   }
 
   void start(DiskRequest request, Done done) {
-    Job* job = request.buffer ? job_ending_at(request) : nullptr;
-    append(job != nullptr ? *job : add_job(request), std::move(request), std::move(done));
+    MergedCall* call = request.buffer ? call_ending_at(request) : nullptr;
+    append(call != nullptr ? *call : add_call(request), std::move(request), std::move(done));
   }
 
   void close() {
     is_closed_ = true;
     const bool uring_stopped = !uring_ || uring_->stop(kStopLimit);
     if (threads_->stop(kStopLimit) && uring_stopped) {
-      jobs_.clear();
+      calls_.clear();
       folder_.reset();
       return;
     }
-    // The kernel may yet write to the buffers and the files, so they are kept until the process
-    // ends.
+    // The disk hangs. The kernel may yet use the buffers and the files, so we keep them for good.
     never_freed_ = shared_from_this();
   }
 
@@ -98,45 +101,45 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     return folder_->files().at(static_cast<size_t>(request.file));
   }
 
-  Job& add_job(Kind kind) {
-    Job& job = jobs_.emplace_back();
-    job.place = std::prev(jobs_.end());
-    job.kind = kind;
+  MergedCall& add_call(Kind kind) {
+    MergedCall& call = calls_.emplace_back();
+    call.place = std::prev(calls_.end());
+    call.kind = kind;
     Queue& queue = queue_of(kind);
-    queue.waiting.push_back(&job);
-    // Left for the loop's own thread, by which time the job's neighbours may have joined it.
+    queue.waiting.push_back(&call);
+    // Left for the loop's own thread, by which time the call's neighbours may have joined it.
     if (queue.under_way < queue.depth && !std::exchange(is_turn_coming_, true)) {
       boost::asio::post(loop_.context(), [self = shared_from_this()] { self->turn({}); });
     }
-    return job;
+    return call;
   }
 
-  Job& add_job(const DiskRequest& request) {
-    Job& job = add_job(request.kind);
-    job.descriptor = file_of(request).descriptor;
-    job.is_direct = file_of(request).is_direct;
-    job.offset = request.offset;
-    job.bytes = request.bytes;
-    return job;
+  MergedCall& add_call(const DiskRequest& request) {
+    MergedCall& call = add_call(request.kind);
+    call.descriptor = file_of(request).descriptor.get();
+    call.is_direct = file_of(request).is_direct;
+    call.offset = request.offset;
+    call.bytes = request.bytes;
+    return call;
   }
 
-  Job* job_ending_at(const DiskRequest& request) {
-    const std::deque<Job*>& waiting = queue_of(request.kind).waiting;
+  MergedCall* call_ending_at(const DiskRequest& request) {
+    const std::deque<MergedCall*>& waiting = queue_of(request.kind).waiting;
     for (size_t age = 0; age < std::min(kMergeWindow, waiting.size()); ++age) {
-      Job* job = waiting[waiting.size() - 1 - age];
-      if (job->descriptor == file_of(request).descriptor &&
-          job->offset + job->bytes == request.offset && job->pieces.size() < IOV_MAX &&
-          job->bytes + request.buffer.size() <= options_.merge_bytes) {
-        return job;
+      MergedCall* call = waiting[waiting.size() - 1 - age];
+      if (call->descriptor == file_of(request).descriptor.get() &&
+          call->offset + call->bytes == request.offset && call->pieces.size() < IOV_MAX &&
+          call->bytes + request.buffer.size() <= options_.merge_bytes) {
+        return call;
       }
     }
     return nullptr;
   }
 
-  static void append(Job& job, DiskRequest&& request, Done&& done) {
-    if (request.buffer) job.pieces.push_back({request.buffer.data(), request.buffer.size()});
-    job.bytes += request.buffer.size();
-    job.requests.emplace_back(std::move(request), std::move(done));
+  static void append(MergedCall& call, DiskRequest&& request, Done&& done) {
+    if (request.buffer) call.pieces.push_back({request.buffer.data(), request.buffer.size()});
+    call.bytes += request.buffer.size();
+    call.requests.emplace_back(std::move(request), std::move(done));
   }
 
   /// On the context's thread: reports what has finished, and starts what can be started. The system
@@ -145,9 +148,9 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     std::vector<DiskCall*> for_uring;
     std::vector<DiskCall*> for_threads;
     loop_.enter([&] {
-      is_turn_coming_ = true;
-      for (DiskCall* call : finished) {
-        if (!is_closed_) finish(static_cast<Job&>(*call));
+      is_turn_coming_ = true;  // This turn also starts whatever the callbacks ask for.
+      for (DiskCall* ended : finished) {
+        if (!is_closed_) finish(static_cast<MergedCall&>(*ended));
       }
       loop_.run_ready();
       is_turn_coming_ = false;
@@ -160,38 +163,40 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   void take_startable(std::vector<DiskCall*>& for_uring, std::vector<DiskCall*>& for_threads) {
     for (Queue& queue : queues_) {
       for (; queue.under_way < queue.depth && !queue.waiting.empty(); queue.waiting.pop_front()) {
-        Job* job = queue.waiting.front();
-        if (queue.area && job->is_direct && ContiguousArea::suits(job->bytes)) {
-          const std::span<std::byte> run = queue.area->take(job->bytes);
+        MergedCall* call = queue.waiting.front();
+        if (queue.area && call->is_direct && ContiguousArea::suits(call->bytes)) {
+          const std::span<std::byte> run = queue.area->take(call->bytes);
           if (run.empty()) break;
-          job->detour = {run.data(), run.size()};
+          call->bounce_buffer = {run.data(), run.size()};
         }
         const bool suits_uring =
-            job->is_direct && (!job->pieces.empty() || job->kind == Kind::sync);
-        (uring_ && suits_uring && !job->error ? for_uring : for_threads).push_back(job);
+            call->is_direct && (!call->pieces.empty() || call->kind == Kind::sync);
+        const bool is_second_try = static_cast<bool>(call->error);
+        (uring_ && suits_uring && !is_second_try ? for_uring : for_threads).push_back(call);
         ++queue.under_way;
       }
     }
   }
 
-  void finish(Job& job) {
-    Queue& queue = queue_of(job.kind);
+  void finish(MergedCall& call) {
+    Queue& queue = queue_of(call.kind);
     --queue.under_way;
-    if (const iovec run = std::exchange(job.detour, {}); run.iov_len > 0) {
+    if (const iovec run = std::exchange(call.bounce_buffer, {}); run.iov_len > 0) {
       queue.area->give_back({static_cast<std::byte*>(run.iov_base), run.iov_len});
     }
-    if (job.error == std::errc::interrupted) return queue.waiting.push_front(&job);
+    // io_uring has done only a part of it. A thread does it again, and to its end.
+    if (call.error == std::errc::interrupted) return queue.waiting.push_front(&call);
 
-    std::error_code error = job.error ? job.error : std::error_code();
+    std::error_code error = call.error ? call.error : std::error_code();
     if (error.value() == EDQUOT || error.value() == EFBIG) error.assign(ENOSPC, error.category());
-    auto requests = std::move(job.requests);
-    jobs_.erase(job.place);
+    auto requests = std::move(call.requests);
+    calls_.erase(call.place);
     // One bad sector should not spoil the reads that happened to be merged with it.
     const bool retry_singly = error && requests.size() > 1 && requests[0].first.kind == Kind::read;
     for (auto& [request, done] : requests) {
       if (is_closed_) return;
       if (retry_singly) {
-        append(add_job(request), std::move(request), std::move(done));
+        append(add_call(request), std::move(request), std::move(done));
       } else {
         done(error);
       }
@@ -203,7 +208,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   std::unique_ptr<DataFolder> folder_;
   std::shared_ptr<DiskEngine> threads_;
   std::shared_ptr<DiskEngine> uring_;
-  std::list<Job> jobs_;
+  std::list<MergedCall> calls_;
   std::array<Queue, 3> queues_;
   bool is_turn_coming_ = false;
   bool is_closed_ = false;

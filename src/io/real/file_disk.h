@@ -1,3 +1,4 @@
+// The real form of the disk seam: files with direct I/O, through io_uring or a few threads.
 #pragma once
 
 #include <string>
@@ -9,7 +10,7 @@ namespace epocharray {
 
 /// journal/disk-io.md has the measurements behind these.
 struct FileDiskOptions {
-  /// Each is used only where it works. The environment's EPOCHARRAY_NO_IO_URING rules that one out.
+  /// Each is used only where it works. EPOCHARRAY_NO_IO_URING in the environment forbids io_uring.
   bool direct = true;
   bool io_uring = true;
   bool contiguous = true;  ///< Whether bytes go through a ContiguousArea.

@@ -19,9 +19,11 @@ namespace {
 namespace asio = boost::asio;
 namespace intrusive = boost::intrusive;
 
-/// About one read of a fast disk, with the network before and after it.
+/// How long a thread spins before it sleeps: about one read of a fast disk, with the network before
+/// and after it.
 constexpr Duration kSpinLimit = std::chrono::microseconds(250);
-/// Spinning shortens waits, and so is of no use to a program that computes while its reads go on.
+/// The loop's thread spins only for this long after the program has last waited for it. A program
+/// that computes while its reads go on would gain nothing.
 constexpr Duration kSpinAfterWait = std::chrono::milliseconds(1);
 
 struct Timer final : Pending,

@@ -57,7 +57,9 @@ class RealLoop final : public Loop {
     return action();
   }
 
-  /// For any thread. Returns once `has_ended`, or sooner if it would be better to sleep.
+  /// For any thread that is about to sleep until `has_ended` is set. If the host has cores to
+  /// spare, this first spins for a moment, which is often long enough. It may return before the
+  /// flag is set.
   void spin_until(const std::atomic<bool>& has_ended);
 
   /// For the real seams. Their handlers run without the lock, and call `enter`.

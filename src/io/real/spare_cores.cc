@@ -14,7 +14,8 @@ namespace {
 
 constexpr Duration kLookInterval = std::chrono::milliseconds(5);
 constexpr double kWeightOfLook = 0.25;
-/// Those that spin count too. Much beyond half, threads would share the halves of a core.
+/// Cores are spare while fewer than this share of them run a thread, be it one that spins. Much
+/// beyond half, threads would begin to share physical cores.
 constexpr double kBusyShare = 0.6;
 
 /// A container with a quota has no spare core, however idle its host is.
@@ -26,7 +27,7 @@ double count_usable_cores() {
   return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 0;
 }
 
-/// Of the whole host, at this moment.
+/// How many threads of the whole host are running or ready to run, at this moment.
 std::optional<int> running_threads(const Descriptor& load_file) {
   std::array<char, 128> text{};
   if (pread(load_file.get(), text.data(), text.size() - 1, 0) <= 0) return std::nullopt;

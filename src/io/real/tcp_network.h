@@ -1,3 +1,13 @@
+// The real form of the network seam. Its parts are in tcp/, and each uses those below it:
+//
+//     calling                                  serving
+//     Client    keeps few connections          Server    keeps all that peers have made
+//     Outgoing  matches replies to calls       Incoming  hands requests to the worker
+//     Dialer    connects                       Acceptor  admits, and keeps strangers few
+//
+//     Connection  moves frames both ways, with SendQueue and FrameReader
+//     Handshake   proves that both ends hold the secret
+//     Socket      makes the system calls, through a TlsSession if there is one
 #pragma once
 
 #include "io/network.h"

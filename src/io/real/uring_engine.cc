@@ -13,7 +13,7 @@ namespace epocharray {
 namespace {
 
 using Kind = DiskRequest::Kind;
-using Descriptor = boost::asio::posix::stream_descriptor;
+using Watcher = boost::asio::posix::stream_descriptor;
 
 class UringEngine final : public DiskEngine, public std::enable_shared_from_this<UringEngine> {
  public:
@@ -80,7 +80,7 @@ class UringEngine final : public DiskEngine, public std::enable_shared_from_this
 
   void await_completions() {
     if (under_way_ == 0 || std::exchange(is_awaiting_, true)) return;
-    readiness_.async_wait(Descriptor::wait_read, [self = shared_from_this()](auto /*error*/) {
+    readiness_.async_wait(Watcher::wait_read, [self = shared_from_this()](auto /*error*/) {
       std::unique_lock lock(self->mutex_);
       if (self->stopped_) return;
       self->is_awaiting_ = false;
@@ -94,7 +94,7 @@ class UringEngine final : public DiskEngine, public std::enable_shared_from_this
   const Finished finished_;
   std::mutex mutex_;
   io_uring ring_;
-  Descriptor readiness_;  ///< Borrows the ring's descriptor, until `stop`.
+  Watcher readiness_;  ///< Borrows the ring's descriptor, until `stop`.
   size_t under_way_ = 0;
   bool is_awaiting_ = false;
   bool stopped_ = false;

@@ -13,16 +13,16 @@ constexpr Duration kPauseWithoutDescriptors = std::chrono::milliseconds(10);
 }  // namespace
 
 /// A socket's place among the unproven. If there are too many, the one that came first is dropped.
-class Acceptor::Seat {
+class Acceptor::Place {
  public:
-  Seat(Unproven& unproven, size_t limit, uint64_t arrival, Socket& socket)
+  Place(Unproven& unproven, size_t limit, uint64_t arrival, Socket& socket)
       : unproven_(unproven), arrival_(arrival) {
     if (unproven.size() >= limit) unproven.extract(unproven.begin()).mapped()->close();
     unproven.emplace(arrival, &socket);
   }
-  Seat(const Seat&) = delete;
-  Seat& operator=(const Seat&) = delete;
-  ~Seat() { unproven_.erase(arrival_); }
+  Place(const Place&) = delete;
+  Place& operator=(const Place&) = delete;
+  ~Place() { unproven_.erase(arrival_); }
 
  private:
   Unproven& unproven_;
@@ -70,7 +70,7 @@ Task<> Acceptor::admit(std::shared_ptr<Socket> socket) {
 }
 
 Task<bool> Acceptor::hear_greeting(Socket& socket, Handshake& handshake) {
-  const Seat seat(strangers_, limits_.strangers, ++arrivals_, socket);
+  const Place place(strangers_, limits_.strangers, ++arrivals_, socket);
   const auto deadline = loop_.after(limits_.silence, [&socket] { socket.close(); });
   Greeting greeting{};
   co_await socket.read_all(greeting);
@@ -83,7 +83,7 @@ Task<bool> Acceptor::hear_greeting(Socket& socket, Handshake& handshake) {
 }
 
 Task<bool> Acceptor::challenge(Socket& socket, Handshake& handshake) {
-  const Seat seat(challenged_, limits_.challenged, ++arrivals_, socket);
+  const Place place(challenged_, limits_.challenged, ++arrivals_, socket);
   Greeting greeting = handshake.say();
   co_await socket.write_all(greeting);
   co_await socket.read_all(greeting);

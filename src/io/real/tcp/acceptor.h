@@ -7,17 +7,18 @@
 
 namespace epocharray::tcp {
 
-/// Accepts connections, and hands over those that prove to hold the secret. The others cost a
-/// descriptor and a kilobyte for a short while, and their number is bounded.
+/// Accepts connections, and hands over those whose other end proves that it holds the secret. The
+/// others cost a descriptor and a kilobyte for a short while, and their number is bounded.
 class Acceptor {
  public:
   struct Limits {
     /// Connections that have yet to send a valid greeting. A real peer that is dropped here has
     /// sent no request, and dials again.
     size_t strangers = 0;
+    /// How long each of those may take.
     Duration silence{};
-    /// Those that have, and owe the answer to our challenge. Dropping a real one would fail its
-    /// calls, so they have no deadline and don't compete with strangers.
+    /// Connections that have greeted us, and owe the answer to our challenge. Dropping a real one
+    /// would fail its calls, so they have no deadline and don't compete with strangers.
     size_t challenged = 0;
   };
   using OnPeer = std::function<void(std::shared_ptr<Socket>, Lane)>;
@@ -29,7 +30,7 @@ class Acceptor {
  private:
   /// By order of arrival.
   using Unproven = std::map<uint64_t, Socket*>;
-  class Seat;
+  class Place;
 
   Task<> accept_all();
   Task<> admit(std::shared_ptr<Socket> socket);

@@ -3,8 +3,9 @@
 namespace epocharray::tcp {
 namespace {
 
-/// Then a connection is dialed above the bound. The busy ones may all be waiting for peers that are
-/// in turn waiting for us, so an unbounded wait could be a deadlock.
+/// A connection that has waited this long for its turn is dialed in spite of the bound. The busy
+/// ones may all be waiting for peers that are in turn waiting for us, so an unbounded wait could be
+/// a deadlock.
 constexpr Duration kLongestWait = std::chrono::seconds(1);
 
 }  // namespace

@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kLongLookaheadBytes = 16 << 10;
 constexpr size_t kShortLookaheadBytes = 1 << 10;
 
-/// Then other connections and other threads get the loop.
+/// After this many reads, a connection lets other connections and other threads have the loop.
 constexpr int kReadsPerTurn = 8;
 constexpr size_t kPartsPerWrite = 192;
 
@@ -73,7 +73,7 @@ void Connection::resume_reading() {
 
 void Connection::read() {
   const auto keep_alive = shared_from_this();
-  if (!digest(std::exchange(read_ahead_, {}))) return;
+  if (!parse(std::exchange(read_ahead_, {}))) return;
 
   std::array<std::byte, kLongLookaheadBytes> stack;
   const auto lookahead = std::span(stack).first(lookahead_bytes_);
@@ -85,14 +85,15 @@ void Connection::read() {
 
     const size_t placed_bytes = std::min(progress.bytes, space.size());
     reader_.advance(placed_bytes);
-    if (!digest(std::span(stack).first(progress.bytes - placed_bytes))) return;
+    if (!parse(std::span(stack).first(progress.bytes - placed_bytes))) return;
     if (progress.blocked) return socket_->when(Socket::Event::readable, [this] { read(); });
   }
   resume_reading();
 }
 
-/// False if reading is not to go on, because of a pause or the end.
-bool Connection::digest(std::span<const std::byte> bytes) {
+/// Feeds the reader, and delivers each frame that it completes. False if the connection has closed,
+/// or must pause until there is space for a payload.
+bool Connection::parse(std::span<const std::byte> bytes) {
   using State = FrameReader::State;
   while (!closed_) {
     bytes = reader_.consume(bytes);

@@ -14,7 +14,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
  public:
   virtual ~Connection() = default;
 
-  /// Lets go of the socket and of all buffers. Calls nobody back from inside.
+  /// Lets go of the socket and of all buffers. Open calls fail later, not from inside this one.
   void close(const std::string& reason);
 
   /// Frames go out at the end of the turn, so that those of one turn share a system call.
@@ -30,7 +30,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// `expects_blocks` says whether large payloads will come this way.
   Connection(RealLoop& loop, bool expects_blocks);
 
-  /// What was sent before this has waited.
+  /// Frames that were sent before there was a socket go out now.
   void attach(std::shared_ptr<Socket> socket);
   bool is_open() const { return socket_ != nullptr; }
   bool is_closed() const { return closed_; }
@@ -46,7 +46,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   void write();
   void read();
-  bool digest(std::span<const std::byte> bytes);
+  bool parse(std::span<const std::byte> bytes);
 
   RealLoop& loop_;
   const size_t lookahead_bytes_;

@@ -22,8 +22,8 @@ struct FrameHeader {
   uint32_t payload_bytes = 0;
 };
 
-/// It carries a checksum of itself, so that no damaged length is believed, and one of the head.
-/// Payloads have theirs from end to end, in the layer above.
+/// A header on the wire. It carries a checksum of itself, so that no damaged length is believed,
+/// and one of the head. Payloads have theirs from end to end, in the layer above.
 using EncodedHeader = std::array<std::byte, 28>;
 EncodedHeader encode_header(FrameKind kind, uint64_t call, const Packet& packet);
 

@@ -25,8 +25,8 @@ enum class Verdict : uint8_t { accepted, foreign, other_version, other_secret, o
 
 /// One end of an exchange of three greetings: the caller's, the listener's, the caller's again.
 /// Each has a fresh nonce, and an HMAC over itself and the HMAC before it. So the second and third
-/// answer a challenge. The first could be a replay, but keeps strangers from getting any further,
-/// or an HMAC against which to guess the secret.
+/// answer a challenge. The first proves nothing, since it could be a replay. But a stranger who
+/// can't produce it is sent no HMAC, against which it could try guesses of the secret.
 class Handshake {
  public:
   /// The credentials must outlive it. A listener learns the lane from the first greeting.

@@ -24,7 +24,7 @@ class Server {
 
  private:
   struct Flush {
-    /// Each with the last reply that counts.
+    /// The connections that still have replies to send, each with the last one to wait for.
     std::vector<std::pair<std::weak_ptr<Incoming>, SendQueue::Ticket>> behind;
     std::function<void()> done;
     std::unique_ptr<Pending> next_look;

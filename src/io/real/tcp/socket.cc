@@ -14,7 +14,7 @@ namespace {
 
 constexpr int kFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 
-[[noreturn]] void throw_errno(int error = errno) {
+[[noreturn]] void throw_socket_error(int error = errno) {
   throw std::system_error(error, std::generic_category());
 }
 
@@ -38,19 +38,19 @@ Socket::Socket(RealLoop& loop, int descriptor) : loop_(loop), watched_(loop.cont
   watched_.assign(descriptor, error);
   if (!error) return;
   ::close(descriptor);
-  throw_errno(error.value());
+  throw_socket_error(error.value());
 }
 
 Socket::~Socket() = default;
 
 template <class T>
 void Socket::set_option(int level, int name, T value) {
-  if (setsockopt(descriptor(), level, name, &value, sizeof value) != 0) throw_errno();
+  if (setsockopt(descriptor(), level, name, &value, sizeof value) != 0) throw_socket_error();
 }
 
 std::shared_ptr<Socket> Socket::open(RealLoop& loop, const Endpoint& endpoint) {
   const int descriptor = ::socket(endpoint.protocol().family(), SOCK_STREAM | kFlags, 0);
-  if (descriptor < 0) throw_errno();
+  if (descriptor < 0) throw_socket_error();
   auto socket = std::make_shared<Socket>(loop, descriptor);
   socket->set_option(IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
   // On outgoing sockets too: one of them may be given the port that a restarting worker needs.
@@ -64,30 +64,30 @@ std::shared_ptr<Socket> Socket::connect(RealLoop& loop, const Endpoint& endpoint
   // no TIME_WAIT, of which a thousand workers on a host would make millions.
   socket->set_option(SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
   const int result = ::connect(socket->descriptor(), endpoint.data(), endpoint.size());
-  if (result != 0 && errno != EINPROGRESS) throw_errno();
+  if (result != 0 && errno != EINPROGRESS) throw_socket_error();
   return socket;
 }
 
 std::shared_ptr<Socket> Socket::listen(RealLoop& loop, const Endpoint& endpoint) {
   auto socket = open(loop, endpoint);
   if (endpoint.address().is_v6()) socket->set_option(IPPROTO_IPV6, IPV6_V6ONLY, 0);
-  if (::bind(socket->descriptor(), endpoint.data(), endpoint.size()) != 0) throw_errno();
+  if (::bind(socket->descriptor(), endpoint.data(), endpoint.size()) != 0) throw_socket_error();
   constexpr int kLongestBacklog = std::numeric_limits<int>::max();  // The kernel lowers it.
-  if (::listen(socket->descriptor(), kLongestBacklog) != 0) throw_errno();
+  if (::listen(socket->descriptor(), kLongestBacklog) != 0) throw_socket_error();
   return socket;
 }
 
 std::shared_ptr<Socket> Socket::accept() {
   const int accepted = accept4(descriptor(), nullptr, nullptr, kFlags);
   if (accepted >= 0) return std::make_shared<Socket>(loop_, accepted);
-  if (errno != EAGAIN && errno != ECONNABORTED) throw_errno();
+  if (errno != EAGAIN && errno != ECONNABORTED) throw_socket_error();
   return nullptr;
 }
 
 uint16_t Socket::local_port() {
   Endpoint endpoint;
   auto size = static_cast<socklen_t>(endpoint.capacity());
-  if (getsockname(descriptor(), endpoint.data(), &size) != 0) throw_errno();
+  if (getsockname(descriptor(), endpoint.data(), &size) != 0) throw_socket_error();
   return endpoint.port();
 }
 
@@ -118,7 +118,7 @@ Task<> Socket::read_all(std::span<std::byte> bytes) {
   while (!bytes.empty()) {
     const iovec part = iovec_of(bytes);
     const Progress progress = read({&part, 1});
-    if (progress.error != 0) throw_errno(progress.error);
+    if (progress.error != 0) throw_socket_error(progress.error);
     bytes = bytes.subspan(progress.bytes);
     if (progress.blocked) co_await until(Event::readable);
   }
@@ -128,7 +128,7 @@ Task<> Socket::write_all(std::span<const std::byte> bytes) {
   while (!bytes.empty()) {
     const iovec part = iovec_of(bytes);
     const Progress progress = write({&part, 1});
-    if (progress.error != 0) throw_errno(progress.error);
+    if (progress.error != 0) throw_socket_error(progress.error);
     bytes = bytes.subspan(progress.bytes);
     if (progress.blocked) co_await until(Event::writable);
   }

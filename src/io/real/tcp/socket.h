@@ -30,7 +30,7 @@ inline iovec iovec_of(std::span<const std::byte> bytes) {
 
 /// A non-blocking TCP socket. Asio only tells when it is ready; the system calls are made here,
 /// under the loop's lock, so no buffer is ever in use off the loop and an idle socket needs none.
-/// What makes a socket or is a task throws std::system_error.
+/// `read` and `write` return their errors. Everything else that can fail throws std::system_error.
 class Socket : public std::enable_shared_from_this<Socket> {
  public:
   enum class Event : uint8_t { readable, writable };
@@ -60,7 +60,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   /// One waiter for each event. It is not called after the socket's destruction.
   void when(Event event, std::function<void()> callback);
-  /// Takes the event as given, and calls back once the other sockets have had their turn.
+  /// Like `when`, but assumes that the event has happened: it calls back once the other sockets
+  /// have had their turn.
   void soon(Event event, std::function<void()> callback);
   Task<> until(Event event);
 

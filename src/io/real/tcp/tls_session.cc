@@ -92,8 +92,9 @@ Task<> TlsSession::shake_hands() {
     drained_ = false;
     ERR_clear_error();
     const int result = SSL_do_handshake(ssl_);
-    if (result != 1 && failure(result) != 0)
+    if (result != 1 && failure(result) != 0) {
       throw std::system_error(error_, std::generic_category());
+    }
     const std::string flight = std::exchange(backlog_, {});
     co_await socket_.write_all(std::as_bytes(std::span(flight)));
     if (result == 1) break;

@@ -1,3 +1,3 @@
 ea_library(write
-  SOURCES merger.cc piece_log.cc segments.cc writer.cc
+  SOURCES drafts.cc extent_writes.cc merger.cc piece_log.cc segments.cc writer.cc
   DEPENDS ea_claims ea_fetch absl::node_hash_map)

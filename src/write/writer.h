@@ -2,60 +2,39 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
 
-#include <boost/intrusive/list.hpp>
-
-#include "base/run_list.h"
-#include "cache/cache.h"
 #include "claims/claimant.h"
+#include "write/drafts.h"
+#include "write/extent_writes.h"
 
 namespace epocharray {
 
-/// The program writes in place, into the cache's frames. A block with bytes that have not been sent
-/// yet is a *draft*, and can't be evicted. Flushing copies those bytes out and sends them to the
-/// extent's owner and backup. A block has at most one flush under way, so its writes stay in order.
-///
-/// An entry that is not visible holds nothing but its draft's unsent bytes.
+/// Records each write, and *flushes* the Drafts as they come due: it copies their unsent bytes out
+/// of the cache, and sends them to the extent's owner and backup. It also decides who those are, if
+/// this worker rewrites the whole extent. It lives for one epoch, on the loop.
 class Writer {
-  struct Extent {
-    IntervalSet written;
-    BlockMask discarded = 0;
-    BlockMask flushed = 0;
-    Placement target;  // Fixed by the first flush.
-
-    size_t heap_bytes() const { return written.heap_bytes(); }
-    std::string pack() const;
-    static Extent unpack(std::string_view bytes);
-  };
-
  public:
-  /// Leave to call `open` and `discard` for the blocks of one extent.
-  using Permit = ExtentTable<Extent>::Handle;
-
+  /// Flushes take their copies in `buffers`.
   Writer(Context& context, Peers& peers, const Layout& layout, Placer& placer, Claimant& claimant,
          Cache& cache, BufferPool& buffers, const TableSpace& space);
 
+  // ---- Writing
+
+  /// Keeps one extent's record in memory, so that `open` and `discard` need not wait for it.
+  using Permit = ExtentTable<ExtentWrites>::Handle;
   /// Waits while unfinished blocks, or the record of what was written, take too much memory.
   Task<Permit> permit(ExtentId extent);
   /// Begins a write of claimed bytes into a pinned entry. They count as written from now on.
   void open(const Permit& permit, Cache::Entry& entry, Interval bytes);
-  void close(BlockId block);
+  void close(BlockId block) { drafts_.close(block); }
   /// Writes zeros over a whole claimed block that has no entry, without using a frame.
   void discard(const Permit& permit, BlockId block);
 
-  /// Whether finished blocks are waiting for their flush, and so frames will soon be evictable.
-  bool is_behind() const { return !finished_.empty(); }
-  /// Starts to make frames evictable. False if there are none that it could.
-  bool relieve();
+  /// For those who wait for a frame. See Drafts.
+  bool is_behind() const { return drafts_.is_behind(); }
+  bool relieve() { return drafts_.relieve(); }
 
-  /// Returns once all writes have reached their holders, with what the sync must report of them.
-  struct Report {
-    std::string blocks;
-    std::string moves;
-  };
-  Task<Report> drain();
-  Task<> close_records() { return extents_.close(); }
+  // ---- Reading what was written
 
   /// What a read of the block must lay over its committed bytes.
   struct Own {
@@ -63,14 +42,14 @@ class Writer {
     IntervalSet sent;  ///< To be had from `holder`, unless they are also `unsent`.
     WorkerId holder{};
   };
+  /// Waits for the block's flush, if one is under way.
   Task<Own> own_bytes(BlockId block);
-  IntervalSet unsent(BlockId block) const;
-  /// False only if it has not.
+  IntervalSet unsent(BlockId block) const { return drafts_.unsent(block); }
+  /// It may be true by mistake, since it does not wait for a record that is not in memory.
   bool may_have_written(BlockId block) const;
-  /// True only if a visible entry of the block is what the commit will make it.
-  bool is_sole_writer(BlockId block) const;
 
-  /// Tells a load that the block was flushed or discarded under it. One for each block at most.
+  /// Tells a load that the block was flushed or discarded under it, so that what `own_bytes` said
+  /// is out of date. A block has one at most.
   class Watch {
    public:
     Watch(Writer& writer, BlockId block);
@@ -84,36 +63,34 @@ class Writer {
     BlockId block_;
   };
 
- private:
-  struct Draft : boost::intrusive::list_base_hook<
-                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-    BlockId block{};
-    IntervalSet unsent;
-    int open_writes = 0;
-    bool in_flight = false;
-  };
-  struct Summary;
-  /// What one message carries: a whole block, or parts of blocks of one extent.
-  using Batch = absl::InlinedVector<Draft*, 8>;
-  using Queue = boost::intrusive::list<Draft, boost::intrusive::constant_time_size<false>>;
+  // ---- The sync
 
-  Interval place_in_extent(BlockId block, Interval bytes) const;
-  bool is_overfull() const;
-  bool is_rewritten(const Extent& extent) const;
-  bool may_move(ExtentId id, const Extent& extent) const;
-  Placement target_of(ExtentId id, Extent& extent);
+  /// As the run lists of wire::Changes.
+  struct Report {
+    std::string blocks;
+    std::string moves;
+  };
+  /// Returns once all writes have reached their holders, with what the sync must report of them.
+  Task<Report> drain();
+  Task<> close_records() { return extents_.close(); }
+  /// Whether a visible entry of the block is what the commit will make it. It may be false by
+  /// mistake.
+  bool is_sole_writer(BlockId block) const;
+
+ private:
+  using Draft = Drafts::Draft;
+
+  bool is_rewritten(const ExtentWrites& writes) const;
+  bool may_move(ExtentId extent, const ExtentWrites& writes) const;
+  bool is_finished(BlockId block) const;
+  Placement target_of(ExtentId extent, ExtentWrites& writes);
   void disturb(BlockId block);
-  void enqueue(Draft& draft);
-  Draft* next_to_flush();
+
   Task<> flush_for_ever();
-  Batch batch_from(Draft& first);
-  Task<> flush(Batch batch, Placement target, Buffer buffer);
+  Task<> flush(Drafts::Batch batch, Placement target, Buffer buffer);
   Payload take_whole(Draft& draft, const Buffer& buffer, wire::Write& write);
-  Payload take_parts(const Batch& batch, const Buffer& buffer, wire::WriteParts& parts);
+  Payload take_parts(const Drafts::Batch& batch, const Buffer& buffer, wire::WriteParts& parts);
   IntervalSet begin_flight(Draft& draft);
-  void end_flight(Draft& draft);
-  IntervalSet take_unsent(Draft& draft);
-  void report(ExtentId id, const Extent& extent, Summary& summary);
   Task<> send_discards(std::map<WorkerId, RunWriter>& by_holder);
 
   Context& context_;
@@ -125,20 +102,10 @@ class Writer {
   BufferPool& buffers_;
   Scope& scope_;
   const uint32_t block_bytes_;
-  const size_t max_unsent_heap_bytes_;
 
-  ExtentTable<Extent> extents_;
-  absl::node_hash_map<BlockId, Draft> drafts_;
-  absl::flat_hash_map<BlockId, bool> watches_;
-  Queue gathering_;  // A few drafts that nothing more is expected for,
-  Queue finished_;   // and bursts of those, which are flushed at once.
-  Queue lingering_;  // The others, oldest first: flushed when their frames are needed.
-  size_t dirty_frames_ = 0;
-  size_t unsent_heap_bytes_ = 0;  // What the drafts' lists of unsent bytes take.
-  size_t frames_wanted_ = 0;
-  size_t flushes_ = 0;
-  bool draining_ = false;
-  Signal work_;
+  ExtentTable<ExtentWrites> extents_;
+  Drafts drafts_;
+  absl::flat_hash_map<BlockId, bool> watches_;  // Whether each has been disturbed.
   Signal flushed_;
 };
 

@@ -1,0 +1,109 @@
+// The blocks that this worker has written to and not yet sent, and the order in which they go.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <boost/intrusive/list.hpp>
+
+#include "base/interval_set.h"
+#include "cache/cache.h"
+
+namespace epocharray {
+
+/// The program writes in place, into the cache's frames. A block with bytes that have not been sent
+/// yet is a *draft*, and can't be evicted. While the program has it checked out it is *open*, and
+/// while a flush of it is under way it is *in flight*. Otherwise it waits in one of three queues:
+///
+///   gathering   Nothing more is expected for it. It waits for a few others to go with.
+///   finished    Bursts of those, which are flushed at once.
+///   lingering   The rest, oldest first. They are flushed only when their memory is needed.
+///
+/// A block has at most one flush under way, so its writes stay in order. This class only decides:
+/// the Writer does the sending. It lives for one epoch, on the loop.
+class Drafts {
+ public:
+  struct Draft : boost::intrusive::list_base_hook<
+                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    BlockId block{};
+    IntervalSet unsent;
+    int open_writes = 0;
+    bool in_flight = false;
+  };
+  /// What one message carries: a whole block, or parts of blocks of one extent.
+  using Batch = absl::InlinedVector<Draft*, 8>;
+
+  struct Options {
+    uint32_t block_bytes = 0;
+    /// Finished blocks go out so many at a time.
+    size_t burst_blocks = 1;
+    /// What the lists of unsent bytes may take of the heap.
+    size_t max_heap_bytes = 0;
+    /// Asked of a draft that fills its block: whether there is no reason left to hold it back.
+    std::function<bool(BlockId)> is_finished;
+  };
+
+  Drafts(Loop& loop, Cache& cache, Options options);
+
+  // ---- The program's side
+
+  /// Adds bytes to the draft of a pinned entry, and keeps it out of the queues until `close`. An
+  /// entry that is not visible holds nothing but its unsent bytes, until those are all of it.
+  void open(Cache::Entry& entry, Interval bytes);
+  void close(BlockId block);
+  /// Asks `is_finished` again of the extent's queued drafts.
+  void reconsider(ExtentId extent);
+  /// Drops the unsent bytes of a block whose entry has been erased.
+  void forget(BlockId block);
+
+  IntervalSet unsent(BlockId block) const;
+  bool is_in_flight(BlockId block) const;
+  bool empty() const { return drafts_.empty(); }
+
+  // ---- Pressure
+
+  /// Whether finished blocks are waiting for their flush, and so frames will soon be evictable.
+  /// When that stops being so, the cache's `changed` is notified.
+  bool is_behind() const { return !finished_.empty(); }
+  /// Whether the program should wait for flushes before it writes more.
+  bool is_overfull() const;
+  /// Makes a few drafts due, for the sake of their frames. False if no frame will come of it.
+  bool relieve();
+  /// Makes every draft due from now on.
+  void drain();
+
+  // ---- The flusher's side
+
+  /// The draft to flush next, or null if none is due.
+  Draft* next_due();
+  /// Notified when a draft may have become due.
+  Signal& became_due() { return became_due_; }
+  /// `first`, and the drafts that can share its message.
+  Batch batch_from(Draft& first);
+  /// Call it once the unsent bytes have been copied out of the frame. Returns which they were.
+  IntervalSet begin_flight(Draft& draft);
+  /// Call it once the holders have them. The draft is destroyed unless it has been written again.
+  void end_flight(Draft& draft);
+
+ private:
+  using Queue = boost::intrusive::list<Draft, boost::intrusive::constant_time_size<false>>;
+
+  bool is_whole(const Draft& draft) const { return draft.unsent.covers({0, options_.block_bytes}); }
+  void enqueue(Draft& draft);
+  void dequeue(Draft& draft);
+  IntervalSet take_unsent(Draft& draft);
+
+  Cache& cache_;
+  const Options options_;
+  absl::node_hash_map<BlockId, Draft> drafts_;
+  Queue gathering_;
+  Queue finished_;
+  Queue lingering_;
+  size_t dirty_frames_ = 0;
+  size_t heap_bytes_ = 0;
+  size_t frames_wanted_ = 0;
+  size_t flights_ = 0;
+  bool is_draining_ = false;
+  Signal became_due_;
+};
+
+}  // namespace epocharray

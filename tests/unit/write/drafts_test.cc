@@ -1,0 +1,115 @@
+#include "write/drafts.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/io/manual_loop.h"
+
+namespace epocharray {
+namespace {
+
+constexpr uint32_t kBlockBytes = 64;
+constexpr Interval kWhole{0, kBlockBytes};
+constexpr size_t kFrames = 16;
+constexpr size_t kBurstBlocks = 2;
+
+class DraftsTest : public testing::Test {
+ protected:
+  void open(uint64_t block, Interval bytes) {
+    Cache::Entry* entry = cache.find(BlockId{block});
+    if (entry == nullptr) {
+      entry = &cache.insert(BlockId{block}, cache.try_allocate(), Arrival::overwrite);
+    }
+    drafts.open(*entry, bytes);
+  }
+  void write(uint64_t block, Interval bytes) {
+    open(block, bytes);
+    drafts.close(BlockId{block});
+  }
+
+  /// Flushes all that is due, and returns the blocks of each message.
+  std::vector<std::vector<uint64_t>> flush() {
+    std::vector<std::vector<uint64_t>> messages;
+    while (Drafts::Draft* first = drafts.next_due()) {
+      messages.emplace_back();
+      for (Drafts::Draft* draft : drafts.batch_from(*first)) {
+        messages.back().push_back(raw(draft->block));
+        drafts.begin_flight(*draft);
+        drafts.end_flight(*draft);
+      }
+    }
+    return messages;
+  }
+
+  /// As a miss does that finds no frame to spare.
+  Task<> wait_for_finished_blocks() {
+    while (drafts.is_behind()) co_await cache.changed().wait();
+  }
+
+  ManualLoop loop;
+  Cache cache{loop, kFrames, kBlockBytes};
+  bool are_finished = true;
+  Drafts drafts{loop,
+                cache,
+                {.block_bytes = kBlockBytes,
+                 .burst_blocks = kBurstBlocks,
+                 .max_heap_bytes = 1 << 10,
+                 .is_finished = [this](BlockId) { return are_finished; }}};
+  Scope misses;
+};
+
+using Messages = std::vector<std::vector<uint64_t>>;
+
+TEST_F(DraftsTest, FinishedBlocksGoInBurstsThatEndWithTheirExtent) {
+  write(0, kWhole);
+  EXPECT_EQ(flush(), Messages());
+  write(1, kWhole);
+  EXPECT_EQ(flush(), (Messages{{0}, {1}}));
+  write(kExtentBlocks - 1, kWhole);
+  EXPECT_EQ(flush(), (Messages{{kExtentBlocks - 1}}));
+  EXPECT_TRUE(drafts.empty());
+}
+
+TEST_F(DraftsTest, PartsLingerAndThenShareAMessageWithinTheirExtent) {
+  for (const uint64_t block : {0U, kExtentBlocks, 1U, 2U}) write(block, {0, kBlockBytes / 2});
+  EXPECT_EQ(flush(), Messages());
+  EXPECT_TRUE(drafts.relieve());
+  EXPECT_EQ(flush(), (Messages{{0, 1}, {kExtentBlocks}, {2}}));
+  EXPECT_FALSE(drafts.relieve());
+}
+
+TEST_F(DraftsTest, ABlockHasOneFlushAtATime) {
+  drafts.drain();
+  write(0, {0, 8});
+  Drafts::Draft& draft = *drafts.next_due();
+  drafts.begin_flight(draft);
+  write(0, {4, 12});
+  EXPECT_EQ(drafts.next_due(), nullptr);
+  drafts.end_flight(draft);
+  ASSERT_EQ(drafts.next_due(), &draft);
+  EXPECT_EQ(drafts.begin_flight(draft), IntervalSet({4, 12}));
+}
+
+TEST_F(DraftsTest, AMissIsWokenWhenTheProgramTakesTheFinishedBlocksBack) {
+  write(0, kWhole);
+  write(1, kWhole);
+  misses.spawn(wait_for_finished_blocks());
+  open(0, {0, 1});
+  loop.advance({});
+  ASSERT_FALSE(misses.empty());
+  open(1, {0, 1});
+  loop.advance({});
+  EXPECT_TRUE(misses.empty());
+}
+
+TEST_F(DraftsTest, AMissIsWokenWhenTheFinishedBlocksAreHeldBackAfterAll) {
+  write(0, kWhole);
+  write(1, kWhole);
+  misses.spawn(wait_for_finished_blocks());
+  are_finished = false;
+  drafts.reconsider(ExtentId{0});
+  loop.advance({});
+  EXPECT_TRUE(misses.empty());
+}
+
+}  // namespace
+}  // namespace epocharray

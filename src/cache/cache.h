@@ -31,8 +31,6 @@ class Cache {
     bool dirty = false;
   };
 
-  using Arrival = epocharray::Arrival;
-
   struct Counters {
     uint64_t hits = 0;  ///< Successful calls of `try_pin`.
     uint64_t evictions = 0;

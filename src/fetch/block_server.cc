@@ -7,25 +7,19 @@
 namespace epocharray {
 namespace {
 
-/// For less, the request costs far more than its bytes.
+/// A smaller part is not worth compressing: its request costs far more than its bytes.
 constexpr size_t kLeastCompressedPartBytes = 2 << 10;
 
 }  // namespace
 
-void reply_fetched(Incoming& call, wire::Fetched::Status status, Payload payload) {
-  wire::Reply reply;
-  reply.mutable_fetched()->set_status(status);
-  call.reply(std::move(reply), std::move(payload));
-}
-
 BlockServer::BlockServer(Context& context, Peers& peers, Store& store, Fetcher& fetcher,
-                         Cache& cache, BufferPool& buffers, Cached cached)
+                         Cache& cache, BufferPool& buffers, CachedBlocks& cached)
     : context_(context),
       store_(store),
       fetcher_(fetcher),
       cache_(cache),
       buffers_(buffers),
-      cached_(std::move(cached)),
+      cached_(cached),
       hot_(peers.roster()) {}
 
 Task<> BlockServer::fetch(Incoming call) {
@@ -67,7 +61,8 @@ bool BlockServer::send_elsewhere(Incoming& call, BlockId block, bool is_stampede
   return true;
 }
 
-/// It holds none of the reserve while it waits for others.
+/// Passes on a block that this worker has fetched or is fetching. It takes its buffer only after
+/// the wait, since the workers that it waits for may need an answer from here.
 Task<> BlockServer::relay(Incoming& call, BlockId block) {
   bool is_first_asker = false;
   if (call.request().fetch().mode() == wire::Fetch::TREE) {
@@ -109,7 +104,7 @@ Task<bool> BlockServer::send_own_copy(Incoming& call, BlockId block) {
     }
     image = {buffer.first(read.image_bytes), read.checksum};
   }
-  if (count_copy(block) > 1) cached_.sent_again(block, image.bytes);
+  if (count_copy(block) > 1) cached_.keep_for_peers(block, image.bytes);
   reply_fetched(call, wire::Fetched::DATA, std::move(image));
   co_return true;
 }

@@ -8,23 +8,32 @@
 
 namespace epocharray {
 
+/// What this worker's cache can offer to its peers. View implements it, since only that knows which
+/// frames have this worker's own writes in them.
+class CachedBlocks {
+ public:
+  /// The committed bytes, or null. They stay valid until the caller's next wait.
+  virtual const std::byte* committed(BlockId block) const = 0;
+  /// Returns once the block is no longer on its way into the cache.
+  virtual Task<> arrival(BlockId block) = 0;
+  /// Starts to bring the block in, for a child in the tree of relays. False if it is here or on its
+  /// way, or could not be passed on, or there is no room.
+  virtual bool load_for_child(BlockId block) = 0;
+  /// For a committed image that more than one peer has asked for. Their reads count as uses of the
+  /// block, so that the caches together hold what the job reads most.
+  virtual void keep_for_peers(BlockId block, const Buffer& image) = 0;
+
+ protected:
+  ~CachedBlocks() = default;
+};
+
+/// As a holder it sends a block from the cache or the disk, unless HotBlocks sends the asker
+/// elsewhere. As a relay it sends only from the cache. It lives for one epoch, on the loop.
 class BlockServer {
  public:
-  /// What this worker's cache can offer.
-  struct Cached {
-    /// The committed bytes, or null. They stay valid until the caller's next wait.
-    std::function<const std::byte*(BlockId)> committed;
-    /// Tells it that a peer has just been sent this committed image, and not the first to be.
-    std::function<void(BlockId, const Buffer&)> sent_again;
-    /// Starts to bring the block into the cache. False if it is there or on its way, or can't be.
-    std::function<bool(BlockId)> load_for_child;
-    /// Returns once the block is no longer on its way into the cache.
-    std::function<Task<>(BlockId)> arrival;
-  };
-
   /// Replies wait for nothing but `buffers` and the disk, and nobody else draws on `buffers`.
   BlockServer(Context& context, Peers& peers, Store& store, Fetcher& fetcher, Cache& cache,
-              BufferPool& buffers, Cached cached);
+              BufferPool& buffers, CachedBlocks& cached);
 
   Task<> fetch(Incoming call);
   void list_blocks(Incoming call) const;
@@ -43,12 +52,9 @@ class BlockServer {
   Fetcher& fetcher_;
   Cache& cache_;
   BufferPool& buffers_;
-  Cached cached_;
+  CachedBlocks& cached_;
   HotBlocks hot_;
-  absl::flat_hash_set<BlockId> healing_;
+  absl::flat_hash_set<BlockId> healing_;  // Also those that could not be healed.
 };
-
-/// The reply to a Fetch.
-void reply_fetched(Incoming& call, wire::Fetched::Status status, Payload payload = {});
 
 }  // namespace epocharray

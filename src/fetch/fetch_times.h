@@ -1,3 +1,4 @@
+// Which holders are slow, and what counts as slow.
 #pragma once
 
 #include <vector>
@@ -14,6 +15,7 @@ class FetchTimes {
  public:
   explicit FetchTimes(const Roster& roster) : roster_(roster), by_machine_(roster.machines()) {}
 
+  /// How long a block took, from whichever holder. `typical` is a running mean of that.
   void record_block(Duration wait) { typical_ += (wait - typical_) / 16; }
   Duration typical() const { return typical_; }
 

@@ -9,57 +9,44 @@
 namespace epocharray {
 namespace {
 
-/// A hedge is for a holder in trouble, not for the tail of a busy one: it doubles the traffic.
-constexpr int kHedgeAfterTypicalWaits = 8;
-constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(50);
-/// A full cache may evict a block at once, and all whom that relay fails must not fall on the
-/// holder.
-constexpr int kMaxRelaysTried = 3;
-
 void fill_with_zeros(const Buffer& buffer) { std::memset(buffer.data(), 0, buffer.size()); }
 
-bool is_answer(wire::Fetched::Status status) {
-  return status == wire::Fetched::DATA || status == wire::Fetched::ZEROS;
-}
+/// Fetches of the same block, of which the first to find it wins. Its end cancels the others.
+class Race {
+ public:
+  explicit Race(Loop& loop)
+      : changed_(loop), fetches_([this](std::exception_ptr error) {
+          error_ = std::move(error);
+          changed_.notify_all();
+        }) {}
+
+  /// `fetch` says whether it has filled `into`.
+  void enter(Task<bool> fetch, Buffer into) { fetches_.spawn(run(std::move(fetch), into)); }
+  bool is_over() const { return winner_ || error_ || running_ == 0; }
+  Signal& changed() { return changed_; }
+  /// Empty if none has found the block. Throws instead if one has thrown.
+  Buffer winner() const {
+    if (!winner_ && error_) std::rethrow_exception(error_);
+    return winner_;
+  }
+
+ private:
+  Task<> run(Task<bool> fetch, Buffer into) {
+    ++running_;
+    const bool found = co_await fetch;
+    if (found && !winner_) winner_ = into;
+    --running_;
+    changed_.notify_all();
+  }
+
+  Signal changed_;
+  int running_ = 0;
+  Buffer winner_;
+  std::exception_ptr error_;
+  Scope fetches_;
+};
 
 }  // namespace
-
-Task<Fetched> fetch_image(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
-                          Buffer into) {
-  wire::Request request;
-  request.mutable_fetch()->set_block(raw(block));
-  request.mutable_fetch()->set_mode(mode);
-  const Payload none;
-  const Answer answer = co_await peers.call(peer, std::move(request), none, into);
-  const wire::Fetched& head = answer.head.fetched();
-  const Buffer& bytes = answer.payload.bytes;
-  if (head.status() == wire::Fetched::DATA) {
-    if (!is_image(bytes.span(), into.size())) throw Malformed("block");
-    if (bytes.data() != into.data()) std::memcpy(into.data(), bytes.data(), bytes.size());
-  }
-  co_return Fetched{head.status(),
-                    WorkerId{static_cast<uint16_t>(head.relay())},
-                    {into.first(std::min(bytes.size(), into.size())), answer.payload.checksum},
-                    head.was_wanted()};
-}
-
-Task<Fetched> fetch_from(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
-                         Buffer into) {
-  const Fetched fetched = co_await fetch_image(peers, peer, block, mode, into);
-  EA_CHECK(fetched.status != wire::Fetched::DATA ||
-           expand(into.span(), fetched.image.bytes.size()));
-  co_return fetched;
-}
-
-/// The fetches of one block from its two holders.
-struct Fetcher::Race {
-  explicit Race(Loop& loop) : changed(loop) {}
-  Signal changed;
-  int running = 0;
-  bool has_asked_parent = false;
-  Buffer winner;
-  std::exception_ptr error;
-};
 
 Fetcher::Fetcher(Context& context, Peers& peers, const Layout& layout, Store& store, Cache& cache,
                  Experience& experience, Describe describe)
@@ -68,8 +55,8 @@ Fetcher::Fetcher(Context& context, Peers& peers, const Layout& layout, Store& st
       layout_(layout),
       store_(store),
       cache_(cache),
-      times_(experience.times),
       stampedes_(experience.stampedes),
+      routes_(context, peers, cache, experience),
       describe_(std::move(describe)) {}
 
 Task<Buffer> Fetcher::committed(BlockId block, Buffer into) {
@@ -106,7 +93,7 @@ Task<Buffer> Fetcher::from_peers(BlockId block, Placement placement, Buffer into
   if (const WorkerId spare = layout_.spare(extent_of(block));
       spare != WorkerId::none && spare != peers_.self()) {
     context_.counters.add(Counter::spares_asked);
-    const bool is_there = co_await from_holder(spare, block, into);
+    const bool is_there = co_await routes_.from_holder(spare, block, into);
     if (is_there) co_return into;
   }
   throw_unavailable(block, placement);
@@ -114,125 +101,34 @@ Task<Buffer> Fetcher::from_peers(BlockId block, Placement placement, Buffer into
 
 /// Empty if neither has a sound copy.
 Task<Buffer> Fetcher::from_either_holder(BlockId block, Placement placement, Buffer into) {
-  const WorkerId self = peers_.self();
-  const WorkerId first = nearest_peer(placement);
+  const WorkerId first = routes_.first_choice(placement);
   const WorkerId second = placement.other_than(first);
-  if (first == self) co_return Buffer();
-  bool second_is_left = second != WorkerId::none && second != self;
+  if (first == peers_.self()) co_return Buffer();
+  bool second_is_left = second != WorkerId::none && second != peers_.self();
 
   const Time start = context_.loop.now();
+  Routes::Errand errand{block, placement};
   Race race(context_.loop);
-  Scope fetches([&](std::exception_ptr error) {
-    race.error = std::move(error);
-    race.changed.notify_all();
-  });
-  fetches.spawn(run_in(race, from_tree_or(race, first, block, into), into));
-  while (!race.winner) {
-    if (race.error) std::rethrow_exception(race.error);
-    if (!second_is_left) {
-      if (race.running == 0) co_return Buffer();
-      co_await race.changed.wait();
-    } else if (race.running == 0) {
-      second_is_left = false;
-      fetches.spawn(run_in(race, from_holder(second, block, into), into));
-    } else {
-      co_await race.changed.wait_for(hedge_delay(block, placement.owner));
-      if (race.running == 0) continue;
-      // The first fetch may still be writing to its buffer, so a hedge needs another.
-      if (Buffer frame = cache_.try_allocate()) {
-        context_.counters.add(Counter::hedges);
-        second_is_left = false;
-        Task<bool> hedge = race.has_asked_parent ? from_holder(second, block, frame)
-                                                 : from_tree_or(race, second, block, frame);
-        fetches.spawn(run_in(race, std::move(hedge), frame));
-      }
-    }
+  race.enter(routes_.from_tree_or_holder(errand, first, into), into);
+  while (second_is_left && !race.is_over()) {
+    co_await race.changed().wait_for(routes_.hedge_delay(errand));
+    // The first fetch may still be writing to its buffer, so a hedge needs another.
+    const Buffer frame = race.is_over() ? Buffer() : cache_.try_allocate();
+    if (!frame) continue;
+    context_.counters.add(Counter::hedges);
+    second_is_left = false;
+    Task<bool> hedge = errand.has_asked_parent ? routes_.from_holder(second, block, frame)
+                                               : routes_.from_tree_or_holder(errand, second, frame);
+    race.enter(std::move(hedge), frame);
   }
-  if (race.winner.data() != into.data()) context_.counters.add(Counter::hedges_won);
-  times_.record_block(context_.loop.now() - start);
-  co_return race.winner;
-}
+  if (second_is_left && !race.winner()) race.enter(routes_.from_holder(second, block, into), into);
+  while (!race.is_over()) co_await race.changed().wait();
 
-Task<> Fetcher::run_in(Race& race, Task<bool> fetch, Buffer into) {
-  ++race.running;
-  const bool found = co_await fetch;
-  if (found && !race.winner) race.winner = into;
-  --race.running;
-  race.changed.notify_all();
-}
-
-/// By the owner's tree if this worker expects a stampede, or `holder` tells it of one.
-Task<bool> Fetcher::from_tree_or(Race& race, WorkerId holder, BlockId block, Buffer into) {
-  const Placement placement = layout_.at(extent_of(block));
-  // A holder that asks is healing or rebuilding its copy, and those below it may be waiting for it.
-  if (placement.includes(peers_.self())) co_return co_await from_holder(holder, block, into);
-  if (!stampedes_.is_likely(placement.owner, block)) {
-    const auto status = co_await ask_holder(holder, block, wire::Fetch::ANY, into);
-    if (status != wire::Fetched::STAMPEDE) {
-      stampedes_.note_solitude(placement.owner);
-      co_return is_answer(status);
-    }
-    stampedes_.note_company(placement.owner, block);
-  }
-  if (std::exchange(race.has_asked_parent, true)) {
-    // Both holders have said so. This fetch becomes the other one's hedge.
-    co_await sleep(context_.loop, hedge_delay(block, placement.owner));
-  } else {
-    const bool found = co_await from_parent(block, placement.owner, into);
-    if (found) co_return true;
-  }
-  co_return co_await from_holder(holder, block, into);
-}
-
-Task<bool> Fetcher::from_parent(BlockId block, WorkerId owner, Buffer into) {
-  const WorkerId parent = Uplink::of(peers_.roster(), owner, peers_.self()).parent;
-  const Fetched fetched = co_await fetch_from(peers_, parent, block, wire::Fetch::TREE, into);
-  const bool found = fetched.status == wire::Fetched::DATA;
-  if (found && fetched.was_wanted) {
-    stampedes_.note_company(owner, block);
-  } else {
-    stampedes_.note_solitude(owner);
-  }
-  context_.counters.add(found ? Counter::tree_fetches : Counter::tree_misses);
-  if (found) context_.counters.add(Counter::peer_fetches);
-  context_.counters.add(Counter::bytes_fetched, fetched.image.bytes.size());
-  co_return found;
-}
-
-void Fetcher::expect_stampede(BlockId block) {
-  const Placement placement = layout_.at(extent_of(block));
-  if (placement) stampedes_.note_guess(placement.owner, block);
-}
-
-Task<bool> Fetcher::from_holder(WorkerId holder, BlockId block, Buffer into) {
-  const auto status = co_await ask_holder(holder, block, wire::Fetch::NO_TREE, into);
-  co_return is_answer(status);
-}
-
-/// Follows its redirects.
-Task<wire::Fetched::Status> Fetcher::ask_holder(WorkerId holder, BlockId block,
-                                                wire::Fetch::Mode mode, Buffer into) {
-  Fetched fetched;
-  {
-    const Time start = context_.loop.now();
-    const Finally record([&] { times_.record_answer(holder, context_.loop.now() - start); });
-    fetched = co_await fetch_from(peers_, holder, block, mode, into);
-  }
-  // The holder has noted this worker as a relay for later askers.
-  if (fetched.status == wire::Fetched::REDIRECT) cache_.expect_reuse(block);
-  for (int relays = 1; fetched.status == wire::Fetched::REDIRECT; ++relays) {
-    fetched = co_await fetch_from(peers_, fetched.relay, block, wire::Fetch::RELAY, into);
-    if (fetched.status == wire::Fetched::DATA) break;
-    context_.counters.add(Counter::relay_misses);
-    // Its parent may be one of those later askers, so the tree is closed to it now.
-    mode = relays < kMaxRelaysTried ? wire::Fetch::NO_TREE : wire::Fetch::DIRECT;
-    fetched = co_await fetch_from(peers_, holder, block, mode, into);
-  }
-  if (fetched.status == wire::Fetched::ZEROS) fill_with_zeros(into);
-  if (fetched.status == wire::Fetched::DATA) context_.counters.add(Counter::peer_fetches);
-  context_.counters.add(Counter::bytes_fetched, fetched.image.bytes.size());
-  if (fetched.status == wire::Fetched::NOT_HERE) context_.counters.add(Counter::fetches_not_here);
-  co_return fetched.status;
+  const Buffer winner = race.winner();
+  if (!winner) co_return winner;
+  if (winner.data() != into.data()) context_.counters.add(Counter::hedges_won);
+  routes_.note_arrival(context_.loop.now() - start);
+  co_return winner;
 }
 
 Task<bool> Fetcher::try_part(BlockId block, Interval bytes, std::span<std::byte> into) {
@@ -243,7 +139,7 @@ Task<bool> Fetcher::try_part(BlockId block, Interval bytes, std::span<std::byte>
   request.mutable_fetch()->set_mode(wire::Fetch::DIRECT);
   *request.mutable_fetch()->mutable_part() = wire::encode(IntervalSet(bytes));
   // Into the heap: after an abort the socket may go on writing, but `into` may be gone.
-  const Answer answer = co_await peers_.call(nearest_peer(placement), std::move(request));
+  const Answer answer = co_await peers_.call(routes_.first_choice(placement), std::move(request));
   if (answer.head.fetched().status() != wire::Fetched::DATA) co_return false;
   const Buffer& image = answer.payload.bytes;
   if (!is_image(image.span(), into.size())) throw Malformed("part of a block");
@@ -255,23 +151,13 @@ Task<bool> Fetcher::try_part(BlockId block, Interval bytes, std::span<std::byte>
   co_return true;
 }
 
-/// The owner, unless that is this worker, or the backup is on this machine or answers much sooner.
-WorkerId Fetcher::nearest_peer(Placement placement) {
-  const WorkerId self = peers_.self();
-  const Roster& roster = peers_.roster();
-  const auto [owner, backup] = placement;
-  if (backup == WorkerId::none || backup == self) return owner;
-  if (owner == self || roster.same_machine(backup, self)) return backup;
-  if (roster.same_machine(owner, self) || !times_.should_avoid(owner, backup)) return owner;
-  context_.counters.add(Counter::owners_avoided);
-  return backup;
+void Fetcher::expect_stampede(BlockId block) {
+  const Placement placement = layout_.at(extent_of(block));
+  if (placement) stampedes_.note_guess(placement.owner, block);
 }
 
-/// In a tree those just below the trouble hedge first, which cures it for all who are below them.
-Duration Fetcher::hedge_delay(BlockId block, WorkerId owner) const {
-  const Duration delay = std::max(kMinHedgeDelay, times_.typical() * kHedgeAfterTypicalWaits);
-  if (!stampedes_.is_likely(owner, block)) return delay;
-  return delay * Uplink::of(peers_.roster(), owner, peers_.self()).depth;
+bool Fetcher::had_company(BlockId block) const {
+  return stampedes_.had_company(layout_.at(extent_of(block)).owner, block);
 }
 
 void Fetcher::throw_unavailable(BlockId block, Placement placement) const {

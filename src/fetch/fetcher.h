@@ -1,37 +1,20 @@
-// Gets committed blocks from wherever they are: the local disk, a holder, or a relay.
+// Gets a committed block from whichever copy of it is sound and near.
 #pragma once
 
-#include "cache/cache.h"
-#include "fetch/fetch_times.h"
-#include "fetch/relay_tree.h"
-#include "membership/peers.h"
-#include "ownership/layout.h"
+#include "fetch/routes.h"
 #include "store/store.h"
 
 namespace epocharray {
 
-struct Fetched {
-  wire::Fetched::Status status{};
-  WorkerId relay{};
-  Payload image;
-  bool was_wanted = false;
-};
-/// Asks one peer for one block. With DATA, its image lies at the start of `into`.
-Task<Fetched> fetch_image(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
-                          Buffer into);
-/// The same, but `into` then holds the block, and of `image` only the length still counts.
-Task<Fetched> fetch_from(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
-                         Buffer into);
-
-/// Lives for one epoch, so nothing that it fetched can be taken for a later one.
+/// It tries this worker's own disk, then the holder that Routes prefers, and the other holder too
+/// if that one is slow (a *hedge*) or has no sound copy. A corrupt copy on this disk is replaced on
+/// the way. It lives for one epoch, on the loop, so nothing that it fetched can be taken for a
+/// later one.
 class Fetcher {
  public:
+  /// Names a block for the user, in messages.
   using Describe = std::function<std::string(BlockId)>;
-  /// What it learns about its peers. That outlives it, and says nothing about any block's bytes.
-  struct Experience {
-    FetchTimes times;
-    Stampedes stampedes;
-  };
+  using Experience = Routes::Experience;
 
   Fetcher(Context& context, Peers& peers, const Layout& layout, Store& store, Cache& cache,
           Experience& experience, Describe describe);
@@ -44,26 +27,15 @@ class Fetcher {
   /// gain nothing, or did not work at the first try; the whole block is then the way to go.
   Task<bool> try_part(BlockId block, Interval bytes, std::span<std::byte> into);
 
-  /// For a block that a child has asked for: it is to come down the tree, whatever the guess was.
+  /// For a block that a child in the tree has asked for: this worker is to ask its own parent,
+  /// whatever it would have guessed.
   void expect_stampede(BlockId block);
-  /// Once it has come: whether it met other askers further up.
-  bool had_company(BlockId block) const {
-    return stampedes_.had_company(layout_.at(extent_of(block)).owner, block);
-  }
+  /// Once that block has come: whether others had asked for it further up the tree.
+  bool had_company(BlockId block) const;
 
  private:
-  struct Race;
-
   Task<Buffer> from_peers(BlockId block, Placement placement, Buffer into);
   Task<Buffer> from_either_holder(BlockId block, Placement placement, Buffer into);
-  Task<> run_in(Race& race, Task<bool> fetch, Buffer into);
-  Task<bool> from_tree_or(Race& race, WorkerId holder, BlockId block, Buffer into);
-  Task<bool> from_parent(BlockId block, WorkerId owner, Buffer into);
-  Task<bool> from_holder(WorkerId holder, BlockId block, Buffer into);
-  Task<wire::Fetched::Status> ask_holder(WorkerId holder, BlockId block, wire::Fetch::Mode mode,
-                                         Buffer into);
-  WorkerId nearest_peer(Placement placement);
-  Duration hedge_delay(BlockId block, WorkerId owner) const;
   [[noreturn]] void throw_unavailable(BlockId block, Placement placement) const;
 
   Context& context_;
@@ -71,8 +43,8 @@ class Fetcher {
   const Layout& layout_;
   Store& store_;
   Cache& cache_;
-  FetchTimes& times_;
   Stampedes& stampedes_;
+  Routes routes_;
   Describe describe_;
 };
 

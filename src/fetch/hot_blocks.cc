@@ -76,8 +76,9 @@ HotBlocks::Asker* HotBlocks::choose_relay(Crowd& crowd, WorkerId asker, uint32_t
   Asker* earliest = nullptr;
   for (Asker& earlier : crowd.askers) {
     if (earlier.referrals >= kFanOut || now_ms - earlier.at_ms > kFreshMs ||
-        earlier.repeats < repeats)
+        earlier.repeats < repeats) {
       continue;
+    }
     if (roster_.same_machine(earlier.worker, asker)) return &earlier;
     if (earliest == nullptr) earliest = &earlier;
   }

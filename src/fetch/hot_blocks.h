@@ -37,7 +37,7 @@ class HotBlocks {
  private:
   struct Asker {
     WorkerId worker{};
-    uint16_t referrals = 0;
+    uint16_t referrals = 0;  // How many later askers have been sent to it.
     uint32_t at_ms = 0;
     uint32_t repeats = 0;  // How often it has asked again, each time soon after the last.
   };
@@ -46,14 +46,15 @@ class HotBlocks {
     uint32_t copies = 0;
     uint32_t requests = 0;
     uint32_t last_request_ms = 0;
-    uint32_t rush = 0;  // The requests since the last pause.
-    std::optional<Time> last_child;
+    uint32_t rush = 0;               // The requests since the last pause.
+    std::optional<Time> last_child;  // When a child in the tree last asked.
   };
 
   Crowd& crowd_of(BlockId block);
   Asker* choose_relay(Crowd& crowd, WorkerId asker, uint32_t repeats, uint32_t now_ms) const;
 
   const Roster& roster_;
+  // When `recent_` is full it replaces `older_`, and so forgets what has not been asked for since.
   absl::flat_hash_map<BlockId, Crowd> recent_;
   absl::flat_hash_map<BlockId, Crowd> older_;
   size_t recent_askers_ = 0;

@@ -22,10 +22,11 @@ struct Uplink {
   int depth = 0;
 };
 
-/// An asker's guess of which blocks everybody else is asking for too. It can't be told block by
-/// block, since telling a thousand workers takes the owner longer than the tree takes to serve
-/// them. A wrong guess sends a block through several machines for nothing, so guesses must keep
-/// coming true. It has at most one entry for each member, and outlives the epochs.
+/// An asker's guess of which blocks everybody else is asking for too, so that it can go straight to
+/// its parent. It has to guess, since telling a thousand workers of each block would take the owner
+/// longer than the tree takes to serve them. A wrong guess sends a block through several machines
+/// for nothing, so the evidence fades unless guesses keep coming true. It has at most one entry for
+/// each member, and outlives the epochs.
 class Stampedes {
  public:
   bool is_likely(WorkerId owner, BlockId block) const;
@@ -42,8 +43,8 @@ class Stampedes {
 
  private:
   struct Evidence {
-    std::optional<BlockId> latest;
-    std::optional<BlockId> asked_for;
+    std::optional<BlockId> latest;     // The last block that had company.
+    std::optional<BlockId> asked_for;  // A child's last guess.
     int weight = 0;
   };
   absl::flat_hash_map<WorkerId, Evidence> by_owner_;

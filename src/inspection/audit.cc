@@ -13,7 +13,6 @@
 #include "launch/store_folder.h"
 #include "membership/roster.h"
 #include "membership/transitions.h"
-#include "view/access.h"
 
 namespace epocharray {
 namespace {

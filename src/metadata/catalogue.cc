@@ -1,5 +1,7 @@
 #include "metadata/catalogue.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/malformed.h"
@@ -75,6 +77,16 @@ void Catalogue::apply(const wire::Outcome& outcome) {
       attributes_[attribute.name()] = attribute.value();
     }
   }
+}
+
+std::string describe_blocks(const Catalogue& catalogue, uint32_t block_bytes, BlockId begin,
+                            BlockId end) {
+  const wire::Array* array = catalogue.find(array_of(begin));
+  if (array == nullptr) return "a block of a dropped array";
+  const uint64_t records = Geometry(*array, block_bytes).records_per_block;
+  const uint64_t first = index_in_array(begin) * records;
+  return fmt::format("array '{}', records [{}, {})", array->name(), first,
+                     std::min(first + (raw(end) - raw(begin)) * records, array->size()));
 }
 
 }  // namespace epocharray

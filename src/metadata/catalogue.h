@@ -49,4 +49,8 @@ class Catalogue {
   uint32_t last_id_ = 0;
 };
 
+/// "array 'stars', records [10, 20)", for messages. The blocks need not be in any array.
+std::string describe_blocks(const Catalogue& catalogue, uint32_t block_bytes, BlockId begin,
+                            BlockId end);
+
 }  // namespace epocharray

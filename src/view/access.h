@@ -1,30 +1,19 @@
 // Checkouts and copies in terms of arrays and records.
 #pragma once
 
-#include <array>
 #include <span>
 
 #include "epocharray/array.hpp"
-#include "metadata/catalogue.h"
+#include "view/array_shape.h"
+#include "view/read_ahead.h"
 #include "view/view.h"
 
 namespace epocharray {
 
-/// A checkout's bytes, in a pinned frame.
-struct Piece {
-  BlockId block{};
-  Interval bytes;
-  Pinned pinned;
-
-  std::span<std::byte> span() const { return {pinned.data() + bytes.begin, bytes.size()}; }
-};
-
-/// "array 'stars', records 10 to 19", for messages. The block need not be in any array.
-std::string describe_blocks(const Catalogue& catalogue, uint32_t block_bytes, BlockId begin,
-                            BlockId end);
-
-/// Checks what the program asks for, claims it, and pins it. Lives for one epoch. Throws
-/// UsageError, Overlap, CacheExhausted and DataUnavailable, none of which ends the epoch.
+/// Where every use of an array's contents begins, but for a hit. It checks what the program asks
+/// for, has the Claimant claim it and the View pin it, and tells the Writer. It lives for one
+/// epoch, on the loop. It throws UsageError, Overlap, CacheExhausted and DataUnavailable, none of
+/// which ends the epoch.
 class Access {
  public:
   Access(Context& context, const Catalogue& catalogue, const Roster& roster, uint32_t block_bytes,
@@ -39,25 +28,20 @@ class Access {
 
   /// Claims the range as a whole, so that checkouts within it can't be refused.
   Task<> claim(ArrayId array, Range range);
+  /// These two are as in RawArray.
   Task<> discard(ArrayId array, Range range);
   void prefetch(ArrayId array, std::span<const Range> ranges, Intent intent);
 
  private:
-  class Target;
-  /// A run of misses of consecutive blocks.
-  struct Stream {
-    BlockId expected{};
-    uint32_t misses = 0;
-  };
-
-  Target target(ArrayId array, std::span<const Range> ranges) const;
-  Task<> claim_all(const Target& target, std::span<const Range> ranges);
+  ArrayShape shape_of(ArrayId array, std::span<const Range> ranges) const;
+  std::vector<Piece> pieces_of(const ArrayShape& shape, std::span<const Range> ranges) const;
+  void read_ahead_if_missing(const ArrayShape& shape, BlockId block);
   Task<> pin(Piece& piece, Intent intent);
-  Task<> open_all(const Target& target, std::span<const Piece> pieces);
-  bool discard_whole(const Target& target, const Writer::Permit& permit, const Piece& piece);
-  Task<> write_zeros(const Target& target, const Writer::Permit& permit, Piece& piece);
-  void open(const Target& target, const Writer::Permit& permit, const Piece& piece);
-  void read_ahead(BlockId missed, BlockId end);
+  Task<> open_all(const ArrayShape& shape, std::span<const Piece> pieces);
+  void open(const ArrayShape& shape, const Writer::Permit& permit, const Piece& piece);
+  Task<> claim_all(const ArrayShape& shape, std::span<const Range> ranges);
+  bool discard_whole(const ArrayShape& shape, const Writer::Permit& permit, const Piece& piece);
+  Task<> write_zeros(const ArrayShape& shape, const Writer::Permit& permit, Piece& piece);
 
   Context& context_;
   const Catalogue& catalogue_;
@@ -68,8 +52,7 @@ class Access {
   Writer& writer_;
   View& view_;
   Scope& scope_;
-  std::array<Stream, 8> streams_{};
-  size_t oldest_stream_ = 0;
+  ReadAhead read_ahead_;
 };
 
 }  // namespace epocharray

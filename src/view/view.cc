@@ -11,7 +11,7 @@ namespace {
 
 /// Enough to cover a round trip of 2 ms at 2 GB/s.
 constexpr size_t kMaxLoadsForPrefetch = 64;
-constexpr size_t kBurstWishes = 16;
+constexpr size_t kBurstPrefetches = 16;
 /// Hits are not announced to the loop, so a prefetcher that is too far ahead has to look again.
 constexpr Duration kPrefetchPause = std::chrono::milliseconds(2);
 
@@ -33,11 +33,12 @@ View::View(Context& context, Peers& peers, Fetcher& fetcher, Writer& writer, Cac
       overlays_(overlays),
       scratch_frames_(scratch_frames),
       scope_(scope),
-      wished_(context.loop),
+      may_prefetch_(context.loop),
       load_ended_(context.loop) {
   scope_.spawn(prefetch_for_ever());
 }
 
+/// Unlike the cache's own lock-free answer, this never misses a block.
 bool View::is_visible(BlockId block) const {
   const Cache::Entry* entry = cache_.find(block);
   return entry != nullptr && cache_.is_visible(*entry);
@@ -49,7 +50,7 @@ Task<Pinned> View::pin(BlockId block) {
     const std::shared_ptr<Load> load =
         running != loads_.end() ? running->second : start_load(block, true, {});
     load->is_demanded = true;
-    wished_.notify_all();
+    may_prefetch_.notify_all();  // What is queued may as well go out with this request.
     while (!load->is_done) co_await load->finished.wait();
     if (load->error) std::rethrow_exception(load->error);
   }
@@ -68,15 +69,17 @@ Task<> View::copy_out(BlockId block, Interval bytes, std::span<std::byte> into) 
 Task<Pinned> View::pin_without_loading(BlockId block) {
   if (cache_.find(block) == nullptr) {
     Buffer frame = co_await allocate();
-    if (cache_.find(block) == nullptr)
-      cache_.insert(block, std::move(frame), Cache::Arrival::overwrite);
+    if (cache_.find(block) == nullptr) {
+      cache_.insert(block, std::move(frame), Arrival::overwrite);
+    }
   }
   co_return Pinned(cache_.pin(*cache_.find(block)));
 }
 
 Task<Buffer> View::allocate() {
   for (;;) {
-    // A program that writes faster than the disks would otherwise flush its own working set.
+    // While finished blocks are about to free their frames, it is better to wait than to evict what
+    // is in use. A program that writes faster than the disks would otherwise lose its working set.
     const bool is_behind = writer_.is_behind();
     if (Buffer frame = cache_.try_allocate(is_behind)) co_return frame;
     if (!is_behind && !writer_.relieve() && cache_.lent_frames() <= scratch_frames_) {
@@ -89,6 +92,9 @@ Task<Buffer> View::allocate() {
   }
 }
 
+// ---- Loads
+
+/// If `frame` is empty, the load waits for one.
 std::shared_ptr<View::Load> View::start_load(BlockId block, bool is_demanded, Buffer frame) {
   auto started = std::make_shared<Load>(context_.loop);
   started->is_demanded = is_demanded;
@@ -109,7 +115,7 @@ Task<> View::load(BlockId block, std::shared_ptr<Load> load, Buffer frame) {
       context_.counters.add(Counter::loads_restarted);
     }
     const auto arrival =
-        load->is_demanded || load->is_for_child ? Cache::Arrival::demand : Cache::Arrival::prefetch;
+        load->is_demanded || load->is_for_child ? Arrival::demand : Arrival::prefetch;
     Cache::Entry& entry = install(block, std::move(frame), arrival);
     if (load->is_demanded) load->guard = Pinned(cache_.pin(entry));
   } catch (const CacheExhausted&) {
@@ -121,7 +127,7 @@ Task<> View::load(BlockId block, std::shared_ptr<Load> load, Buffer frame) {
   load->is_done = true;
   load->finished.notify_all();
   load_ended_.notify_all();
-  if (!wishes_.empty()) wished_.notify_all();
+  if (!prefetch_queue_.empty()) may_prefetch_.notify_all();
 }
 
 /// Everything but the bytes that are still unsent. Those are in the block's entry.
@@ -143,14 +149,14 @@ Task<Buffer> View::assemble(BlockId block, Writer::Own own, Buffer frame) {
 
 Task<> View::read_back(BlockId block, WorkerId holder, Buffer into) {
   context_.counters.add(Counter::own_writes_read_back);
-  const Fetched fetched = co_await fetch_from(peers_, holder, block, wire::Fetch::STAGED, into);
+  const Fetched fetched = co_await fetch_block(peers_, holder, block, wire::Fetch::STAGED, into);
   if (fetched.status != wire::Fetched::DATA) {
     throw EpochAborted("the disk of " + peers_.roster().describe(holder) +
                        " corrupted a new block");
   }
 }
 
-Cache::Entry& View::install(BlockId block, Buffer frame, Cache::Arrival arrival) {
+Cache::Entry& View::install(BlockId block, Buffer frame, Arrival arrival) {
   Cache::Entry* entry = cache_.find(block);
   if (entry == nullptr) {
     entry = &cache_.insert(block, std::move(frame), arrival);
@@ -164,13 +170,15 @@ Cache::Entry& View::install(BlockId block, Buffer frame, Cache::Arrival arrival)
   return *entry;
 }
 
+// ---- Prefetching
+
 bool View::prefetch(BlockId block) {
-  if (wishes_.size() >= cache_.frames()) return false;
+  if (prefetch_queue_.size() >= cache_.frames()) return false;
   if (cache_.keep(block) || is_visible(block) || loads_.contains(block)) return true;
-  wishes_.push_back(block);
-  // Otherwise the next load to end will start it, together with the wishes that follow. Requests
+  prefetch_queue_.push_back(block);
+  // Otherwise the next load to end will start it, together with those that follow. Requests
   // that go out together share system calls, packets and wake-ups, which cost more than the bytes.
-  if (loads_.empty() || wishes_.size() >= kBurstWishes) wished_.notify_all();
+  if (loads_.empty() || prefetch_queue_.size() >= kBurstPrefetches) may_prefetch_.notify_all();
   return true;
 }
 
@@ -184,14 +192,15 @@ bool View::prefetches_fill_cache() {
 Task<> View::prefetch_for_ever() {
   const size_t max_loads = std::min(kMaxLoadsForPrefetch, cache_.frames() / 4);
   for (;;) {
-    if (wishes_.empty()) {
-      co_await wished_.wait();
-    } else if (const BlockId block = wishes_.front(); is_visible(block) || loads_.contains(block)) {
-      wishes_.pop_front();
+    if (prefetch_queue_.empty()) {
+      co_await may_prefetch_.wait();
+    } else if (const BlockId block = prefetch_queue_.front();
+               is_visible(block) || loads_.contains(block)) {
+      prefetch_queue_.pop_front();
     } else if (loads_.size() >= max_loads) {
       while (loads_.size() > max_loads * 3 / 4) co_await load_ended_.wait();
     } else if (Buffer frame = prefetches_fill_cache() ? Buffer() : cache_.try_allocate()) {
-      wishes_.pop_front();
+      prefetch_queue_.pop_front();
       context_.counters.add(Counter::prefetches);
       start_load(block, false, std::move(frame));
     } else {
@@ -201,9 +210,11 @@ Task<> View::prefetch_for_ever() {
 }
 
 Task<> View::close() {
-  wishes_.clear();
+  prefetch_queue_.clear();
   while (!loads_.empty()) co_await load_ended_.wait();
 }
+
+// ---- Serving peers
 
 const std::byte* View::committed(BlockId block) const {
   if (!is_visible(block) || writer_.may_have_written(block)) return nullptr;
@@ -218,7 +229,7 @@ void View::keep_for_peers(BlockId block, const Buffer& image) {
   std::memcpy(frame.data(), image.data(), image.size());
   if (!expand(frame.span(), image.size())) return;
   context_.counters.add(Counter::kept_for_peers);
-  install(block, std::move(frame), Cache::Arrival::demand);
+  install(block, std::move(frame), Arrival::demand);
 }
 
 /// Such a load pins nothing, since the program may call a sync at any moment.

@@ -5,36 +5,18 @@
 
 #include <deque>
 
-#include "fetch/fetcher.h"
+#include "fetch/block_server.h"
+#include "view/piece.h"
 #include "write/writer.h"
 
 namespace epocharray {
 
-/// Owns one pin of a frame.
-class Pinned {
+/// Brings blocks into the cache: on demand, ahead of it, and for peers. A *load* gets the committed
+/// bytes from the Fetcher, and lays over them what the Writer says that this worker has written. It
+/// lives for one epoch, on the loop.
+class View final : public CachedBlocks {
  public:
-  Pinned() = default;
-  explicit Pinned(Cache::Pin pin) : pin_(pin) {}
-  Pinned(Pinned&& other) noexcept : pin_(other.give_up()) {}
-  Pinned& operator=(Pinned&& other) noexcept {
-    std::swap(pin_, other.pin_);
-    return *this;
-  }
-  ~Pinned() {
-    if (pin_) Cache::unpin(pin_.count);
-  }
-
-  explicit operator bool() const { return static_cast<bool>(pin_); }
-  std::byte* data() const { return pin_.data; }
-  Cache::Pin give_up() { return std::exchange(pin_, {}); }
-
- private:
-  Cache::Pin pin_;
-};
-
-/// Brings blocks into the cache, on demand and ahead of it. Lives for one epoch.
-class View {
- public:
+  /// Own writes that were evicted are read back into `overlays`.
   /// `scratch_frames` counts the frames that are lent to the program, and so won't come back soon.
   View(Context& context, Peers& peers, Fetcher& fetcher, Writer& writer, Cache& cache,
        BufferPool& overlays, const size_t& scratch_frames, Scope& scope);
@@ -45,31 +27,26 @@ class View {
   Task<> copy_out(BlockId block, Interval bytes, std::span<std::byte> into);
   /// The block's entry, whatever it holds.
   Task<Pinned> pin_without_loading(BlockId block);
-  /// Waits while a frame is sure to come free; otherwise throws CacheExhausted.
+  /// A free frame. Waits while one is sure to come free; otherwise throws CacheExhausted.
   Task<Buffer> allocate();
 
   bool is_loading(BlockId block) const { return loads_.contains(block); }
-  /// False if the queue is full.
+  /// Queues a load. False if the queue is full.
   bool prefetch(BlockId block);
   /// Ends prefetching for this epoch, and waits for the loads that are under way.
   Task<> close();
 
-  /// For serving peers: the committed bytes if they are cached, and a wait for them to arrive.
-  const std::byte* committed(BlockId block) const;
-  Task<> arrival(BlockId block);
-  /// Starts a load for a child in the tree of relays. False if the block is here or on its way, or
-  /// could not be passed on, or there is no room.
-  bool load_for_child(BlockId block);
-  /// A peer's read counts as a use of the block, so the caches together hold what the job reads
-  /// most.
-  void keep_for_peers(BlockId block, const Buffer& image);
+  const std::byte* committed(BlockId block) const override;
+  Task<> arrival(BlockId block) override;
+  bool load_for_child(BlockId block) override;
+  void keep_for_peers(BlockId block, const Buffer& image) override;
 
  private:
   struct Load {
     explicit Load(Loop& loop) : finished(loop) {}
     Signal finished;
     bool is_done = false;
-    bool is_demanded = false;
+    bool is_demanded = false;  // The program is waiting for it.
     bool is_for_child = false;
     std::exception_ptr error;
     Pinned guard;  // Keeps the entry until those who waited for it have run.
@@ -79,7 +56,7 @@ class View {
   Task<> load(BlockId block, std::shared_ptr<Load> load, Buffer frame);
   Task<Buffer> assemble(BlockId block, Writer::Own own, Buffer frame);
   Task<> read_back(BlockId block, WorkerId holder, Buffer into);
-  Cache::Entry& install(BlockId block, Buffer frame, Cache::Arrival arrival);
+  Cache::Entry& install(BlockId block, Buffer frame, Arrival arrival);
   bool is_visible(BlockId block) const;
   Task<> prefetch_for_ever();
   bool prefetches_fill_cache();
@@ -93,8 +70,8 @@ class View {
   const size_t& scratch_frames_;
   Scope& scope_;
   absl::flat_hash_map<BlockId, std::shared_ptr<Load>> loads_;
-  std::deque<BlockId> wishes_;
-  Signal wished_;
+  std::deque<BlockId> prefetch_queue_;
+  Signal may_prefetch_;
   Signal load_ended_;
 };
 

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/run_list.h"
-#include "view/access.h"
 
 namespace epocharray {
 namespace {

@@ -5,7 +5,6 @@
 
 #include "base/run_list.h"
 #include "codec/image.h"
-#include "fetch/block_server.h"
 
 namespace epocharray {
 namespace {

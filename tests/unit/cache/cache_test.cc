@@ -23,7 +23,7 @@ struct CacheTest : testing::Test, CacheUser {
 TEST_F(CacheTest, AnEntryIsHiddenFromTheHitPathUntilMadeVisible) {
   Buffer frame = cache.try_allocate();
   EXPECT_EQ(cache.lent_frames(), 1);
-  Cache::Entry& entry = cache.insert(BlockId{0}, std::move(frame), Cache::Arrival::demand);
+  Cache::Entry& entry = cache.insert(BlockId{0}, std::move(frame), Arrival::demand);
   EXPECT_EQ(cache.lent_frames(), 0);
   EXPECT_EQ(cache.find(BlockId{0}), &entry);
   EXPECT_FALSE(cache.try_pin(BlockId{0}));

@@ -19,7 +19,7 @@ struct CacheUser {
   }
 
   /// Null if no frame can be had.
-  Cache::Entry* load(uint64_t block, Cache::Arrival arrival = Cache::Arrival::demand) {
+  Cache::Entry* load(uint64_t block, Arrival arrival = Arrival::demand) {
     if (Cache::Entry* entry = cache.find(BlockId{block})) return entry;
     Buffer frame = cache.try_allocate();
     if (!frame) return nullptr;
@@ -29,7 +29,7 @@ struct CacheUser {
     cache.make_visible(entry);
     return &entry;
   }
-  void prefetch(uint64_t block) { load(block, Cache::Arrival::prefetch); }
+  void prefetch(uint64_t block) { load(block, Arrival::prefetch); }
 
   Cache::Pin hold(uint64_t block) {
     const Cache::Pin pin = cache.try_pin(BlockId{block});

@@ -1,0 +1,25 @@
+// Both ends of one Fetch: the request to one peer, and its reply.
+#pragma once
+
+#include "membership/peers.h"
+
+namespace epocharray {
+
+/// A wire::Fetched, with the bytes that came with it.
+struct Fetched {
+  wire::Fetched::Status status{};
+  WorkerId relay{};
+  Payload image;
+  bool was_wanted = false;
+};
+
+/// Asks one peer for one block. With DATA, its image lies at the start of `into`.
+Task<Fetched> fetch_image(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
+                          Buffer into);
+/// The same, but `into` then holds the block, and of `image` only the length still counts.
+Task<Fetched> fetch_block(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
+                          Buffer into);
+
+void reply_fetched(Incoming& call, wire::Fetched::Status status, Payload payload = {});
+
+}  // namespace epocharray

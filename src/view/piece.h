@@ -1,0 +1,40 @@
+// Bytes that are pinned in the cache, as the loop's side of a checkout holds them.
+#pragma once
+
+#include "base/interval_set.h"
+#include "cache/cache.h"
+
+namespace epocharray {
+
+/// Owns one pin of a frame.
+class Pinned {
+ public:
+  Pinned() = default;
+  explicit Pinned(Cache::Pin pin) : pin_(pin) {}
+  Pinned(Pinned&& other) noexcept : pin_(other.give_up()) {}
+  Pinned& operator=(Pinned&& other) noexcept {
+    std::swap(pin_, other.pin_);
+    return *this;
+  }
+  ~Pinned() {
+    if (pin_) Cache::unpin(pin_.count);
+  }
+
+  explicit operator bool() const { return static_cast<bool>(pin_); }
+  std::byte* data() const { return pin_.data; }
+  Cache::Pin give_up() { return std::exchange(pin_, {}); }
+
+ private:
+  Cache::Pin pin_;
+};
+
+/// The part of a checkout that lies in one block.
+struct Piece {
+  BlockId block{};
+  Interval bytes;
+  Pinned pinned;  ///< Empty until the block has a frame.
+
+  std::span<std::byte> span() const { return {pinned.data() + bytes.begin, bytes.size()}; }
+};
+
+}  // namespace epocharray

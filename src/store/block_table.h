@@ -25,7 +25,7 @@ struct Slot {
   uint32_t bytes = 0;
 
   uint64_t offset() const { return first_page * kPageBytes; }
-  Run run() const {
+  PageRun run() const {
     return {first_page, static_cast<uint32_t>(round_up_to_page(bytes) / kPageBytes)};
   }
   friend auto operator<=>(const Slot&, const Slot&) = default;

@@ -10,12 +10,12 @@
 namespace epocharray::store {
 
 /// Consecutive pages of the blocks file.
-struct Run {
+struct PageRun {
   uint32_t first = 0;
   uint32_t pages = 0;
 
   uint32_t end() const { return first + pages; }
-  friend bool operator==(const Run&, const Run&) = default;
+  friend bool operator==(const PageRun&, const PageRun&) = default;
 };
 
 /// A set of pages, kept as runs that are as long as they can be. A run takes about 24 bytes, and
@@ -26,18 +26,18 @@ class PageRuns {
   bool empty() const { return pages_ == 0; }
 
   /// None of these pages may be in the set.
-  void insert(Run run);
+  void insert(PageRun run);
   /// All of these must be.
-  void erase(Run run);
+  void erase(PageRun run);
 
   /// The shortest run that has so many pages; of equals, the lowest.
-  std::optional<Run> best_fit(uint32_t pages) const;
+  std::optional<PageRun> best_fit(uint32_t pages) const;
   /// Of equals, the highest. It has no pages if the set is empty.
-  Run longest() const;
+  PageRun longest() const;
 
  private:
-  void add(Run run);
-  void remove(Run run);
+  void add(PageRun run);
+  void remove(PageRun run);
 
   uint64_t pages_ = 0;
   absl::btree_map<uint32_t, uint32_t> pages_by_first_;

@@ -27,7 +27,7 @@ bool has_sound_slots(const Replayed& store) {
   std::vector<Slot> slots;
   const auto collect = [&](Slot slot) { slots.push_back(slot); };
   for_each_slot(store.held, collect);
-  for_each_slot(store.prepared_changes.staged, collect);
+  for_each_slot(store.changes.staged, collect);
   std::ranges::sort(slots);
   uint64_t end_page = 0;
   for (const Slot slot : slots) {
@@ -45,11 +45,12 @@ std::optional<Replayed> read_head(const Frame& frame, FileId file) {
   const record::Head& head = record->head();
   const uint32_t block_bytes = head.block_bytes();
   if (block_bytes == 0 || block_bytes % kPageBytes != 0 || block_bytes > kMaxBlockBytes) return {};
-  return Replayed{
-      .id = frame.label.store,
-      .block_bytes = block_bytes,
-      .committed = frame.label.stamp,
-      .position = {file, head.sequence(), frame.label.salt, head.log_offset(), frame.end_offset}};
+  Replayed store;
+  store.id = frame.label.store;
+  store.block_bytes = block_bytes;
+  store.committed = frame.label.stamp;
+  store.position = {file, head.sequence(), frame.label.salt, head.log_offset(), frame.end_offset};
+  return store;
 }
 
 /// Carries a store forward from a file's head, frame by frame.
@@ -114,7 +115,7 @@ class FileReplay {
     for (const uint64_t extent : prepare.gained()) changes.gained.push_back(ExtentId{extent});
     move_to(parent);
     store_.prepared = commit;
-    store_.prepared_changes = std::move(changes);
+    store_.changes = std::move(changes);
     store_.metadata.prepared_delta = std::move(*prepare.mutable_delta());
     return true;
   }
@@ -200,12 +201,12 @@ Replayed replay(const ManifestBytes& files, std::string_view whose) {
 
 void resolve_prepared(Replayed& store, bool committed) {
   if (committed) {
-    apply_changes(store.prepared_changes, store.held, [](Slot) {});
+    apply_changes(store.changes, store.held, [](Slot) {});
     store.committed = *store.prepared;
     store.metadata.deltas.push_back(std::move(store.metadata.prepared_delta));
   }
   store.prepared.reset();
-  store.prepared_changes = {};
+  store.changes = {};
   store.metadata.prepared_delta.clear();
 }
 

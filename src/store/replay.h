@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "store/block_table.h"
+#include "store/contents.h"
 #include "store/files.h"
 #include "store/store.h"
 
@@ -22,13 +22,7 @@ struct ManifestPosition {
 };
 
 /// A store as its manifest describes it. No two of its blocks share a page.
-struct Replayed {
-  StoreId id = StoreId::none;
-  uint32_t block_bytes = 0;
-  Stamp committed;
-  BlockTable held;
-  std::optional<Stamp> prepared;
-  Changes prepared_changes;
+struct Replayed : Contents {
   Store::Metadata metadata;
   /// Empty if a crash could have left the files like this.
   std::string damage;

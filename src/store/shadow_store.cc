@@ -19,11 +19,6 @@ namespace {
 
 using Kind = DiskRequest::Kind;
 
-/// The next prepare records an outcome for nothing, so a job that syncs often pays one fdatasync
-/// for each. One that frees many slots should not have to wait for them.
-constexpr auto kOutcomeDelay = std::chrono::milliseconds(200);
-constexpr size_t kFewRetiredSlots = 16;
-
 Task<Buffer> read_durably(WatchedDisk& disk, FileId file, uint64_t bytes) {
   // The last process may have died before its sync. What is acted on must outlast a power loss,
   // even if it is only that the file is empty.
@@ -46,15 +41,13 @@ void sort_without_repeats(std::vector<ExtentId>& extents) {
 }  // namespace
 
 ShadowStore::ShadowStore(Loop& loop, Disk& disk, Options options)
-    : loop_(loop),
-      counters_(options.counters),
+    : counters_(options.counters),
       quota_{options.worker_name, options.quota_bytes},
       disk_(loop, disk, options.worker_name, options.hang_timeout),
-      slots_(loop, disk_, quota_, [this] { record_outcome_now(); }),
-      manifest_(loop, disk_, quota_, options.log_bytes),
-      recorded_(loop) {
+      slots_(loop, disk_, quota_, [this] { recorder_.record_outcome_now(); }),
+      recorder_(loop, disk_, quota_, slots_, contents_, options.log_bytes) {
   disk_.on_failure([this, tell = options.on_failure](const std::string& why) {
-    recorded_.notify_all();
+    recorder_.wake_waiters();
     slots_.wake_waiters();
     if (tell) tell(DiskFailure(why));
   });
@@ -65,23 +58,18 @@ Task<> ShadowStore::load() {
   const Buffer first = co_await read_durably(disk_, FileId{0}, file_bytes[0]);
   const Buffer second = co_await read_durably(disk_, FileId{1}, file_bytes[1]);
   Replayed found = replay({first.view(), second.view()}, "worker " + quota_.worker_name);
-  manifest_.resume(found, file_bytes);
-  id_ = found.id;
-  block_bytes_ = found.block_bytes;
-  committed_ = found.committed;
-  held_ = std::move(found.held);
-  prepared_ = found.prepared;
-  changes_ = std::move(found.prepared_changes);
+  recorder_.resume(found, file_bytes);
   damage_ = std::move(found.damage);
   metadata_ = std::move(found.metadata);
+  contents_ = std::move(static_cast<Contents&>(found));
 
-  slots_.reset(std::max(block_bytes_, kMinBlockBytes), file_bytes[raw(kBlocksFile)]);
+  slots_.reset(std::max(contents_.block_bytes, kMinBlockBytes), file_bytes[raw(kBlocksFile)]);
   const auto mark_taken = [this](Slot slot) { slots_.mark_taken(slot); };
-  for_each_slot(held_, mark_taken);
-  for_each_slot(changes_.staged, mark_taken);
-  // The quota may have been lowered, and filling the file's unknown holes must not exceed it
-  // either. In a damaged store, though, the slots that look spare may be all that is left of some
-  // data.
+  for_each_slot(contents_.held, mark_taken);
+  for_each_slot(contents_.changes.staged, mark_taken);
+  // The account can be over the quota, which may have been lowered, and the file's holes count as
+  // spare until they are released. A damaged store releases nothing, though: the slots that look
+  // spare there may be all that is left of some data.
   if (quota_.used_bytes() > quota_.limit_bytes && damage_.empty()) {
     co_await slots_.release_spare(quota_.used_bytes() - quota_.limit_bytes);
   }
@@ -89,13 +77,14 @@ Task<> ShadowStore::load() {
 
 uint64_t ShadowStore::stored_bytes(ExtentId extent) const {
   uint64_t bytes = 0;
-  for_each_slot(held_.at(extent), [&](Slot slot) { bytes += round_up_to_page(slot.bytes); });
+  for_each_slot(contents_.held.at(extent),
+                [&](Slot slot) { bytes += round_up_to_page(slot.bytes); });
   return bytes;
 }
 
 bool ShadowStore::is_staged(BlockId block) const {
-  const auto found = changes_.staged.find(extent_of(block));
-  return found != changes_.staged.end() &&
+  const auto found = contents_.changes.staged.find(extent_of(block));
+  return found != contents_.changes.staged.end() &&
          ((found->second.stored() | found->second.zeroed()) & mask_of(block)) != 0;
 }
 
@@ -111,8 +100,8 @@ Task<Store::Read> ShadowStore::read_image(BlockId block, Version version, Buffer
   disk_.throw_if_failed();
   const bool is_committed = version == Version::committed;
   EA_CHECK(is_committed ? holds(extent_of(block)) : is_staged(block));
-  EA_CHECK(into.size() == block_bytes_);
-  const auto location = locate(is_committed ? held_ : changes_.staged, block);
+  EA_CHECK(into.size() == contents_.block_bytes);
+  const auto location = locate(is_committed ? contents_.held : contents_.changes.staged, block);
   if (!location) co_return Read{Read::Status::zeros};
 
   const Slot slot = location->slot;
@@ -136,7 +125,8 @@ Task<> ShadowStore::write_image(Slot slot, Buffer image) {
 
 Task<> ShadowStore::write_block(BlockTable& table, BlockId block, Buffer image, uint32_t checksum) {
   disk_.throw_if_failed();
-  EA_CHECK(id_ != StoreId::none && image.size() > 0 && image.size() <= block_bytes_);
+  EA_CHECK(contents_.id != StoreId::none && image.size() > 0 &&
+           image.size() <= contents_.block_bytes);
   const uint64_t attempt = attempt_;
   std::optional<Slot> unused = co_await slots_.take(static_cast<uint32_t>(image.size()));
   const Finally free_unused([&] {
@@ -146,7 +136,7 @@ Task<> ShadowStore::write_block(BlockTable& table, BlockId block, Buffer image, 
   const Slot slot = *unused;
   co_await write_image(slot, std::move(image));
   if (attempt != attempt_) co_return;
-  has_unsynced_blocks_ = true;
+  recorder_.note_unsynced_blocks();
   unused = table[extent_of(block)].put(position_in_extent(block), {slot, checksum});
 }
 
@@ -154,12 +144,13 @@ Task<> ShadowStore::stage(BlockId block, Buffer image, uint32_t checksum) {
   EA_CHECK(!is_epoch_ending());
   ++stages_under_way_;
   const Finally count_out([this] { --stages_under_way_; });
-  co_await write_block(changes_.staged, block, std::move(image), checksum);
+  co_await write_block(contents_.changes.staged, block, std::move(image), checksum);
 }
 
 void ShadowStore::stage_zeros(BlockId block) {
   EA_CHECK(!is_epoch_ending());
-  const auto before = changes_.staged[extent_of(block)].put_zeros(position_in_extent(block));
+  const auto before =
+      contents_.changes.staged[extent_of(block)].put_zeros(position_in_extent(block));
   if (before) slots_.free(*before);
 }
 
@@ -169,11 +160,11 @@ Task<> ShadowStore::restore(BlockId block, Buffer image, uint32_t checksum) {
 
 Task<> ShadowStore::heal(BlockId block, Buffer bytes) {
   disk_.throw_if_failed();
-  const auto location = locate(held_, block);
+  const auto location = locate(contents_.held, block);
   if (!location) co_return;
   Buffer image = bytes;
-  if (location->slot.bytes < block_bytes_)
-    image = compress(bytes.data(), page_buffer(block_bytes_));
+  if (location->slot.bytes < contents_.block_bytes)
+    image = compress(bytes.data(), page_buffer(contents_.block_bytes));
   if (image.size() != location->slot.bytes || checksum(image.span()) != location->checksum)
     co_return;
   // In place: these are the bytes that the manifest says are there, so a torn write loses nothing.
@@ -185,123 +176,81 @@ Task<> ShadowStore::adopt(StoreId id, uint32_t block_bytes, Stamp commit, std::s
   EA_CHECK(id != StoreId::none && block_bytes > 0 && block_bytes % kPageBytes == 0);
   co_await settle();
   forget_attempt();
-  id_ = StoreId::none;
-  committed_ = {};
-  held_.clear();
-  const auto job = std::make_shared<AdoptJob>();
-  *job = {{}, id, block_bytes, commit, std::move(snapshot)};
-  adopting_ = job;
-  co_await result_of(job);
-}
-
-std::shared_ptr<ShadowStore::SealJob> ShadowStore::seal_job_of(ExtentId extent) const {
-  if (sealing_ && sealing_->extents.contains(extent)) return sealing_;
-  return next_sealing_ && next_sealing_->extents.contains(extent) ? next_sealing_ : nullptr;
+  contents_.id = StoreId::none;
+  contents_.committed = {};
+  contents_.held.clear();
+  co_await recorder_.adopt(id, block_bytes, commit, std::move(snapshot));
 }
 
 Task<> ShadowStore::seal(ExtentId extent) {
   disk_.throw_if_failed();
-  EA_CHECK(id_ != StoreId::none);
+  EA_CHECK(contents_.id != StoreId::none);
   if (holds(extent) || is_epoch_ending()) co_return;
-  auto job = seal_job_of(extent);
-  if (!job) {
-    if (!next_sealing_) next_sealing_ = std::make_shared<SealJob>();
-    job = next_sealing_;
-    job->extents[extent] = std::move(restored_[extent]);
-    restored_.erase(extent);
-  }
-  co_await result_of(job);
+  co_await recorder_.seal(extent, restored_);
 }
 
 Task<> ShadowStore::prepare(Prepare prepare) {
   disk_.throw_if_failed();
-  EA_CHECK(id_ != StoreId::none && !is_epoch_ending() && stages_under_way_ == 0);
-  EA_CHECK(prepare.commit != committed_);
+  EA_CHECK(contents_.id != StoreId::none && !is_epoch_ending() && stages_under_way_ == 0);
+  EA_CHECK(prepare.commit != contents_.committed);
   sort_without_repeats(prepare.dropped);
   std::erase_if(prepare.gained, [&](ExtentId extent) {
     return holds(extent) || std::ranges::binary_search(prepare.dropped, extent);
   });
   // The caller takes an extent whose seal is still under way for one that is not held, and so does
   // not keep it up to date. It is good for this commit, but must not pass into the next.
-  for (const auto& job : {sealing_, next_sealing_}) {
-    if (!job) continue;
-    for (const auto& [extent, blocks] : job->extents) prepare.dropped.push_back(extent);
-  }
+  for (const ExtentId extent : recorder_.being_sealed()) prepare.dropped.push_back(extent);
   sort_without_repeats(prepare.dropped);
   sort_without_repeats(prepare.gained);
-  changes_.dropped = std::move(prepare.dropped);
-  changes_.gained = std::move(prepare.gained);
-
-  const auto job = std::make_shared<PrepareJob>();
-  *job = {{}, prepare.commit, std::move(prepare.delta)};
-  preparing_ = job;
-  co_await result_of(job);
-}
-
-Task<> ShadowStore::result_of(std::shared_ptr<const Job> job) {
-  wake_recorder();
-  while (!job->done) {
-    disk_.throw_if_failed();
-    co_await recorded_.wait();
-  }
-  if (job->refusal) std::rethrow_exception(job->refusal);
-}
-
-Task<> ShadowStore::settle() {
-  for (disk_.throw_if_failed(); is_recording_; disk_.throw_if_failed()) co_await recorded_.wait();
+  contents_.changes.dropped = std::move(prepare.dropped);
+  contents_.changes.gained = std::move(prepare.gained);
+  co_await recorder_.prepare(prepare.commit, std::move(prepare.delta));
 }
 
 Task<> ShadowStore::close() {
-  record_outcome_now();
+  recorder_.record_outcome_now();
   co_await settle();
   co_await slots_.finish_releasing();
   co_await slots_.quiet();
 }
 
 void ShadowStore::commit() {
-  EA_CHECK(prepared_.has_value());
+  EA_CHECK(contents_.prepared.has_value());
   uint64_t written_pages = 0;
-  for_each_slot(changes_.staged, [&](Slot slot) { written_pages += slot.run().pages; });
+  for_each_slot(contents_.changes.staged, [&](Slot slot) { written_pages += slot.run().pages; });
   const uint64_t retired_before = slots_.retired_pages();
-  apply_changes(changes_, held_, [this](Slot slot) { slots_.retire(slot); });
+  apply_changes(contents_.changes, contents_.held, [this](Slot slot) { slots_.retire(slot); });
   const uint64_t freed_pages = slots_.retired_pages() - retired_before;
-  committed_ = *prepared_;
+  contents_.committed = *contents_.prepared;
   forget_attempt();
-  await_record();
+  recorder_.record_outcome_soon();
   slots_.after_commit(written_pages, freed_pages);
 }
 
 void ShadowStore::rollback() {
-  EA_CHECK(!preparing_);
-  const bool was_prepared = prepared_.has_value();
-  for_each_slot(changes_.staged,
+  EA_CHECK(!recorder_.is_preparing());
+  const bool was_prepared = contents_.prepared.has_value();
+  for_each_slot(contents_.changes.staged,
                 [&](Slot slot) { was_prepared ? slots_.retire(slot) : slots_.free(slot); });
   forget_attempt();
-  if (was_prepared) await_record();
+  if (was_prepared) recorder_.record_outcome_soon();
 }
 
 void ShadowStore::forget_attempt() {
   for_each_slot(restored_, [this](Slot slot) { slots_.free(slot); });
   restored_.clear();
-  changes_ = {};
-  prepared_.reset();
+  contents_.changes = {};
+  contents_.prepared.reset();
   ++attempt_;
 }
 
-void ShadowStore::await_record() {
-  outcome_ = Outcome::can_wait;
-  if (slots_.retired_count() > kFewRetiredSlots) return record_outcome_now();
-  outcome_timer_ = loop_.after(kOutcomeDelay, [this] { record_outcome_now(); });
-}
-
 bool ShadowStore::wants_checkpoint() const {
-  return id_ != StoreId::none && !checkpoint_snapshot_ && manifest_.wants_checkpoint(held_.size());
+  return contents_.id != StoreId::none && recorder_.wants_checkpoint();
 }
 
 void ShadowStore::checkpoint(std::string snapshot) {
-  if (id_ == StoreId::none || checkpoint_snapshot_ || is_epoch_ending()) return;
-  checkpoint_snapshot_ = std::move(snapshot);
-  wake_recorder();
+  if (contents_.id != StoreId::none && !is_epoch_ending())
+    recorder_.checkpoint(std::move(snapshot));
 }
 
 }  // namespace epocharray::store

@@ -12,16 +12,14 @@ constexpr uint64_t kMaxStepPages = (64 << 20) / kPageBytes;
 constexpr uint64_t kStepDivisor = 8;
 
 /// Giving space back stalls them too, and nearly as long for a short run as for a long one. So
-/// while the file is in use, short runs go back slowly. Most are taken again before their turn
-/// comes.
+/// short runs go back slowly while the file is in use. Most are taken again before their turn.
 constexpr uint64_t kLongRunPages = (1 << 20) / kPageBytes;
 constexpr auto kReleasePause = std::chrono::milliseconds(100);
 
-/// Left unused in the quota for each block's worth of slots, so that the manifest has room to name
-/// them.
+/// For each block's worth of slots, this much of the quota is left to the manifest that names them.
 constexpr uint64_t kManifestBytesPerBlock = 64;
 
-DiskRequest request_for(DiskRequest::Kind kind, Run run) {
+DiskRequest request_for(DiskRequest::Kind kind, PageRun run) {
   return {kind, kBlocksFile, run.first * kPageBytes, run.pages * kPageBytes};
 }
 
@@ -51,7 +49,7 @@ void SlotPool::reset(uint32_t block_bytes, uint64_t file_bytes) {
 }
 
 /// For pages of a hole, or those that begin at the file's end.
-void SlotPool::count_as_spare(Run run) {
+void SlotPool::count_as_spare(PageRun run) {
   if (run.first < end_page_) holes_.erase(run);
   end_page_ = std::max(end_page_, run.end());
   spare_.insert(run);
@@ -151,9 +149,9 @@ uint64_t SlotPool::whole_blocks(uint64_t pages) const {
   return (pages + block_pages_ - 1) / block_pages_ * block_pages_;
 }
 
-Run SlotPool::room_to_grow() const {
-  const Run hole = holes_.longest();
-  return hole.pages >= block_pages_ ? hole : Run{end_page_, kMaxPages - end_page_};
+PageRun SlotPool::room_to_grow() const {
+  const PageRun hole = holes_.longest();
+  return hole.pages >= block_pages_ ? hole : PageRun{end_page_, kMaxPages - end_page_};
 }
 
 Task<> SlotPool::grow(uint32_t least_pages) {
@@ -161,7 +159,7 @@ Task<> SlotPool::grow(uint32_t least_pages) {
   pages_to_keep_.reset();
   const uint64_t step = whole_blocks(std::clamp(
       std::max(grown_this_epoch_ / kStepDivisor, wanted_pages_), kMinStepPages, kMaxStepPages));
-  Run run = room_to_grow();
+  PageRun run = room_to_grow();
   run.pages = static_cast<uint32_t>(std::min<uint64_t>(step, pages_to_be_had()));
   for (; run.pages >= least_pages; run.pages /= 2) {
     // Counted in advance, so that the manifest can't take the same room meanwhile.
@@ -216,9 +214,9 @@ void SlotPool::start_releasing() {
 }
 
 /// The end of the longest spare run.
-Run SlotPool::next_to_release() const {
+PageRun SlotPool::next_to_release() const {
   if (!can_release_ || !pages_to_keep_ || allocated_pages() <= *pages_to_keep_) return {};
-  const Run longest = spare_.longest();
+  const PageRun longest = spare_.longest();
   const auto pages = static_cast<uint32_t>(
       std::min<uint64_t>({longest.pages, allocated_pages() - *pages_to_keep_, kMaxStepPages}));
   return {longest.end() - pages, pages};
@@ -226,7 +224,7 @@ Run SlotPool::next_to_release() const {
 
 Task<> SlotPool::release() {
   resizing_ = true;
-  for (Run run = next_to_release(); run.pages > 0; run = next_to_release()) {
+  for (PageRun run = next_to_release(); run.pages > 0; run = next_to_release()) {
     const uint64_t requests_before = requests_;
     spare_.erase(run);
     const DiskRequest request = request_for(DiskRequest::Kind::release, run);

@@ -67,12 +67,12 @@ class SlotPool {
   uint64_t whole_blocks(uint64_t pages) const;
 
   Task<> grow(uint32_t least_pages);
-  Run room_to_grow() const;
+  PageRun room_to_grow() const;
   uint64_t pages_to_be_had() const;
-  void count_as_spare(Run run);
+  void count_as_spare(PageRun run);
 
   void start_releasing();
-  Run next_to_release() const;
+  PageRun next_to_release() const;
   Task<> release();
 
   Loop& loop_;

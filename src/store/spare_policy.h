@@ -21,6 +21,7 @@ class SparePolicy {
 
   /// `slack` is a number of pages that is not worth the system calls.
   uint64_t pages_to_release(const Commit& commit, uint64_t slack) {
+    // What would be spare now, had the recent commits released nothing.
     uint64_t once_spare = spare_before_;
     for (const Past& past : recent_) once_spare += past.released;
     Past& now = recent_[commits_++ % recent_.size()];
@@ -42,9 +43,9 @@ class SparePolicy {
     uint64_t peak = 0;  ///< What was in slots just before the commit.
   };
 
-  /// Epochs in which the figure was at least this account for half of all recent reuse. So small
-  /// epochs between large ones don't count, and neither does an occasional peak: each worker has
-  /// its own at another time, and keeping them all would let the disks creep up together.
+  /// The figure's median over the recent epochs, each weighted by the space that it reused. So
+  /// small epochs between large ones don't count, and neither does an occasional peak: each worker
+  /// has its own at another time, and keeping them all would let the disks creep up together.
   uint64_t typical(uint64_t Past::*figure) const {
     auto sorted = recent_;
     std::ranges::sort(sorted, {}, figure);

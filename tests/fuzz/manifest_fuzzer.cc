@@ -79,7 +79,7 @@ void check_tables(const Replayed& store) {
       EA_CHECK(pages.insert(slot.first_page + page).second);
   };
   for_each_slot(store.held, check_unique);
-  for_each_slot(store.prepared_changes.staged, check_unique);
+  for_each_slot(store.changes.staged, check_unique);
   for (const auto& [extent, blocks] : store.held) EA_CHECK(blocks.zeroed() == 0);
 }
 

@@ -54,11 +54,12 @@ struct Suspect {
     }
   }
 
-  /// How many quarrels its own are worth.
+  /// Its count of quarrels, with more added for what else speaks against it.
   int weigh(int quarrels) const {
     // It has just come back, and holds nothing that the job would miss.
     if (last_excluded != 0 && !has_commit) return quarrels + kAccusationsForExclusion - 1;
-    return quarrels + (unreached > 1 ? 1 : 0);  // The other side is not all that it can't reach.
+    // It can't reach other machines either, besides the one that it quarrels with.
+    return quarrels + (unreached > 1 ? 1 : 0);
   }
 
   Workers workers;

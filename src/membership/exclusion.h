@@ -1,4 +1,5 @@
-// What to do about workers that keep registering, and keep breaking the generation.
+// What to do about workers that keep registering, and keep breaking the generation. A *quarrel* is
+// an accusation between two machines that both register again, so it tells of a cut between them.
 #pragma once
 
 #include <vector>
@@ -12,8 +13,7 @@ namespace epocharray {
 void exclude_troublemakers(wire::LedgerRecord& record, std::vector<wire::Member>& members);
 
 /// Whether this worker should say, when it registers, how many machines it can't reach. That takes
-/// time, so it is not asked for after a first accusation, which is mostly of a machine that is
-/// dead.
+/// time, so it is not asked for after a first accusation, which is mostly of a dead machine.
 bool is_in_repeated_quarrel(const wire::LedgerRecord& record, uint32_t worker);
 
 /// How many strikes a worker has, if the closing of the record's generation excluded it; else 0.

@@ -1,7 +1,5 @@
 #include "membership/lease.h"
 
-#include "membership/transitions.h"
-
 namespace epocharray {
 namespace {
 constexpr int kRenewalsPerLease = 10;

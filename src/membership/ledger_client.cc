@@ -3,6 +3,11 @@
 #include "membership/transitions.h"
 
 namespace epocharray {
+namespace {
+
+constexpr int kRetriesPerTimeout = 25;
+
+}  // namespace
 
 Task<bool> LedgerClient::try_refresh() {
   Future<Ledger::Reading> future(context_.loop);
@@ -23,7 +28,7 @@ Task<> LedgerClient::refresh() {
   for (;;) {
     const bool reached = co_await try_refresh();
     if (reached) co_return;
-    co_await sleep(context_.loop, Duration(context_.settings.failure_timeout) / 25);
+    co_await sleep(context_.loop, Duration(context_.settings.failure_timeout) / kRetriesPerTimeout);
   }
 }
 
@@ -43,10 +48,29 @@ Task<> LedgerClient::update(Change change) {
     }
     if (!swap.error.empty()) {
       trouble_ = swap.error;
-      co_await sleep(context_.loop, Duration(context_.settings.failure_timeout) / 25);
+      co_await sleep(context_.loop,
+                     Duration(context_.settings.failure_timeout) / kRetriesPerTimeout);
     }
     co_await refresh();
   }
+}
+
+Task<> LedgerClient::create(uint32_t block_bytes) {
+  const Change change = [&](wire::LedgerRecord& record) {
+    if (exists()) return false;
+    record = new_ledger(StoreId{context_.loop.random() | 1}, block_bytes);
+    return true;
+  };
+  co_await update(change);
+}
+
+Task<> LedgerClient::raise(Generation generation, Cause cause, WorkerId accuser) {
+  const Change change = [&](wire::LedgerRecord& record) {
+    if (record.generation() != raw(generation)) return false;
+    epocharray::raise(record, cause, accuser);
+    return true;
+  };
+  co_await update(change);
 }
 
 Task<bool> LedgerClient::try_post(const wire::Notice& notice) {

@@ -4,8 +4,7 @@
 #include "io/context.h"
 #include "io/ledger.h"
 #include "io/task.h"
-#include "membership/cause.h"
-#include "wire/convert.h"
+#include "membership/ledger_record.h"
 
 namespace epocharray {
 
@@ -30,9 +29,15 @@ class LedgerClient {
   using Change = std::function<bool(wire::LedgerRecord&)>;
   Task<> update(Change change);
 
+  /// Makes the first record of a new store, unless there is one.
+  Task<> create(uint32_t block_bytes);
+  /// Ends `generation`, unless somebody else has. The record then tells whose cause came first.
+  Task<> raise(Generation generation, Cause cause, WorkerId accuser = WorkerId::none);
+
   Task<bool> try_post(const wire::Notice& notice);
   /// Those for this store and generation; none if the ledger is out of reach.
   Task<std::vector<wire::Notice>> notices(uint64_t generation);
+  /// Whether the ledger would survive the loss of another machine.
   Task<bool> has_slack();
 
  private:

@@ -2,12 +2,12 @@
 
 #include <map>
 
-#include "wire/convert.h"
+#include "membership/patience.h"
 
 namespace epocharray {
 namespace {
 
-/// A request for no process is refused. That, or any other failure, has come through the link.
+/// The ping names no process, and so is refused. But even a refusal shows that the link works.
 Task<> call_on(Loop& loop, Network& network, std::string address, std::set<std::string>& silent) {
   wire::Request request;
   request.mutable_ping();
@@ -18,19 +18,25 @@ Task<> call_on(Loop& loop, Network& network, std::string address, std::set<std::
   silent.erase(address);
 }
 
-}  // namespace
-
 std::set<std::string> one_on_each_machine(const wire::LedgerRecord& record,
                                           const std::string& own_machine) {
   std::map<std::string, std::string> by_machine;
   for (const wire::Member& member : record.members()) {
     // The last, as a machine's first worker has the most connections already.
-    by_machine[record.seats(static_cast<int>(member.worker()) - 1).machine()] = member.address();
+    by_machine[seat_of(record, member).machine()] = member.address();
   }
   by_machine.erase(own_machine);
   std::set<std::string> addresses;
   for (const auto& [machine, address] : by_machine) addresses.insert(address);
   return addresses;
+}
+
+}  // namespace
+
+Task<std::set<std::string>> find_silent_machines(Context& context, Network& network,
+                                                 const wire::LedgerRecord& record) {
+  return find_silent(context, network, one_on_each_machine(record, context.settings.machine),
+                     shortest_window(record, context.settings) / 3);
 }
 
 Task<std::set<std::string>> find_silent(Context& context, Network& network,

@@ -10,12 +10,11 @@
 
 namespace epocharray {
 
-/// The addresses of one of the record's members on each machine but `own_machine`.
-std::set<std::string> one_on_each_machine(const wire::LedgerRecord& record,
-                                          const std::string& own_machine);
-
-/// Calls them all, and returns those that were silent for `patience`. Only for a worker that is in
-/// no generation: it may break all connections.
+/// Calls one of the record's members on each other machine, and returns the addresses that were
+/// silent. Only for a worker that is in no generation: it may break all connections.
+Task<std::set<std::string>> find_silent_machines(Context& context, Network& network,
+                                                 const wire::LedgerRecord& record);
+/// The same for these addresses, which get `patience` to answer.
 Task<std::set<std::string>> find_silent(Context& context, Network& network,
                                         std::set<std::string> addresses, Duration patience);
 

@@ -11,6 +11,7 @@
 
 namespace epocharray {
 
+/// It never changes, so any thread may read it.
 class Roster {
  public:
   struct Member {

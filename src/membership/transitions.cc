@@ -1,40 +1,20 @@
 #include "membership/transitions.h"
 
-#include <fmt/format.h>
+#include <absl/algorithm/container.h>
 
 #include <algorithm>
-#include <bit>
 #include <map>
 #include <set>
 
 #include "membership/exclusion.h"
-#include "membership/roster.h"
-#include "wire/convert.h"
 
 namespace epocharray {
 namespace {
 
 constexpr size_t kMaxCauseBytes = 4096;
 constexpr int kMaxAccusations = 64;
-/// One is added for each folder that has left the store, or was emptied.
+/// The list grows by one for each launcher's folder that has left the store, or was emptied.
 constexpr size_t kMaxEarlierLaunches = 4096;
-/// More than it takes to exclude one side of a cut, which should not be slowed down.
-constexpr uint32_t kSetbacksPerDoubling = 4;
-constexpr uint32_t kMaxDoublings = 3;
-/// Each doubling beyond this adds a window.
-constexpr unsigned kFewWorkers = 16;
-
-template <class Container, class Value>
-bool has(const Container& container, const Value& value) {
-  return std::find(container.begin(), container.end(), value) != container.end();
-}
-
-const wire::Seat& seat_of(const wire::LedgerRecord& record, const wire::Member& member) {
-  if (member.worker() == 0 || member.worker() > static_cast<uint32_t>(record.seats_size())) {
-    throw Malformed("list of members");
-  }
-  return record.seats(static_cast<int>(member.worker()) - 1);
-}
 
 void set_cause(wire::LedgerRecord& record, const Cause& cause) {
   record.mutable_cause()->set_kind(static_cast<uint32_t>(cause.kind));
@@ -44,8 +24,9 @@ void set_cause(wire::LedgerRecord& record, const Cause& cause) {
 /// Gives each registered worker its old seat or a new one.
 std::vector<wire::Member> seat(wire::LedgerRecord& record, std::span<const wire::Notice> notices) {
   std::map<std::string, int> seats;
-  for (int index = 0; index < record.seats_size(); ++index)
+  for (int index = 0; index < record.seats_size(); ++index) {
     seats[record.seats(index).name()] = index;
+  }
   std::vector<wire::Member> members;
   for (const wire::Notice& notice : notices) {
     const auto [place, is_new] = seats.try_emplace(notice.seat().name(), record.seats_size());
@@ -67,7 +48,8 @@ void incur_lease_debt(wire::LedgerRecord& record, std::span<const wire::Member> 
   }
 }
 
-/// Whatever is left of the record's job must never join a later one, however long it sleeps.
+/// Whatever is left of the record's job must never join a later one, however long it sleeps. Of
+/// each launcher's folder, or *place*, only the latest launch can be alive, so only that is kept.
 void retire_launches(wire::LedgerRecord& record) {
   std::set<uint32_t> places;
   for (const uint64_t launch : record.launches()) places.insert(place_of(launch));
@@ -80,13 +62,16 @@ void retire_launches(wire::LedgerRecord& record) {
   record.clear_launches();
 }
 
-/// The job is alive, so these have joined it, even if they get to close the next list alone.
-void adopt_waiting_launches(wire::LedgerRecord& record) {
-  for (const uint64_t launch : record.waiting_launches()) {
-    if (!has(record.launches(), launch)) record.add_launches(launch);
-  }
+void add_launch(wire::LedgerRecord& record, uint64_t launch) {
+  if (!absl::c_linear_search(record.launches(), launch)) record.add_launches(launch);
 }
 
+/// The job is alive, so these have joined it, even if they get to close the next list alone.
+void adopt_waiting_launches(wire::LedgerRecord& record) {
+  for (const uint64_t launch : record.waiting_launches()) add_launch(record, launch);
+}
+
+/// Decides whether these workers go on with the record's job, or begin one of their own.
 void choose_run(wire::LedgerRecord& record, std::span<const wire::Notice> notices,
                 uint64_t random) {
   if (!continues_job(record, notices)) {
@@ -96,33 +81,14 @@ void choose_run(wire::LedgerRecord& record, std::span<const wire::Notice> notice
           return notice.member().has_commit();
         });
     if (!has_data && !record.launches().empty()) return;
-    const bool resume = std::any_of(notices.begin(), notices.end(),
-                                    [](const wire::Notice& notice) { return notice.resume(); });
+    const bool resume = std::ranges::any_of(notices, &wire::Notice::resume);
     if (!resume || record.run() == 0) record.set_run(random | 1);
     if (!record.launches().empty()) retire_launches(record);  // That job died without ending.
     record.clear_accusations();
     record.clear_setbacks();
     record.clear_exclusions();
   }
-  for (const wire::Notice& notice : notices) {
-    if (!has(record.launches(), notice.launch())) record.add_launches(notice.launch());
-  }
-}
-
-std::set<std::string_view> names_in(std::span<const wire::Notice> notices) {
-  std::set<std::string_view> names;
-  for (const wire::Notice& notice : notices) names.insert(notice.seat().name());
-  return names;
-}
-
-size_t machines_with_absentees(const wire::LedgerRecord& record,
-                               const std::set<std::string_view>& present) {
-  std::set<std::string_view> machines;
-  for (const wire::Member& member : record.members()) {
-    const wire::Seat& seat = seat_of(record, member);
-    if (!present.contains(seat.name())) machines.insert(seat.machine());
-  }
-  return machines.size();
+  for (const wire::Notice& notice : notices) add_launch(record, notice.launch());
 }
 
 /// Shorter names first, so that worker 9 comes before worker 10.
@@ -132,74 +98,6 @@ auto natural_order(const wire::Seat& seat) {
 }
 
 }  // namespace
-
-wire::LedgerRecord new_ledger(StoreId store, uint32_t block_bytes) {
-  wire::LedgerRecord record;
-  record.set_format(kLedgerFormat);
-  record.set_store(raw(store));
-  record.set_block_bytes(block_bytes);
-  record.set_copies(1);
-  return record;
-}
-
-std::string serialize(wire::LedgerRecord record) {
-  // Two messages, one after the other, are read as one.
-  wire::LedgerRecord lists;
-  lists.mutable_seats()->Swap(record.mutable_seats());
-  lists.mutable_members()->Swap(record.mutable_members());
-  lists.mutable_exclusions()->Swap(record.mutable_exclusions());
-  lists.mutable_launches()->Swap(record.mutable_launches());
-  lists.mutable_ended_launches()->Swap(record.mutable_ended_launches());
-  lists.mutable_earlier_launches()->Swap(record.mutable_earlier_launches());
-  return lists.SerializeAsString() + record.SerializeAsString();
-}
-
-wire::LedgerRecord parse_ledger_record(std::string_view bytes) {
-  auto record = wire::parse<wire::LedgerRecord>(bytes);
-  if (record.format() != kLedgerFormat) {
-    throw UsageError(fmt::format("the ledger has format {}, but this version knows only {}",
-                                 record.format(), kLedgerFormat));
-  }
-  const uint32_t block_bytes = record.block_bytes();
-  const bool runs = record.state() == wire::LedgerRecord::RUNNING;
-  if (!std::has_single_bit(block_bytes) || block_bytes > kMaxBlockBytes || record.copies() == 0 ||
-      record.copies() > 2 || !wire::LedgerRecord::State_IsValid(record.state()) ||
-      record.cause().kind() > static_cast<uint32_t>(ErrorKind::job_failed) ||
-      (runs && (record.members().empty() || record.lease_ms() == 0))) {
-    throw Malformed("record in the ledger");
-  }
-  Roster::check(record);
-  return record;
-}
-
-bool is_running(const wire::LedgerRecord& record, Generation generation) {
-  return record.state() == wire::LedgerRecord::RUNNING && record.generation() == raw(generation);
-}
-
-const wire::Member* find_member(const wire::LedgerRecord& record, const std::string& name) {
-  for (const wire::Member& member : record.members()) {
-    if (seat_of(record, member).name() == name) return &member;
-  }
-  return nullptr;
-}
-
-bool is_retired(const wire::LedgerRecord& record, uint64_t launch) {
-  return has(record.ended_launches(), launch) || has(record.earlier_launches(), launch);
-}
-
-std::optional<Cause> last_cause(const wire::LedgerRecord& record) {
-  if (record.cause().kind() == 0) return std::nullopt;
-  return Cause{static_cast<ErrorKind>(record.cause().kind()), record.cause().message()};
-}
-
-Duration patience(const wire::LedgerRecord& record, const Settings& settings) {
-  const uint32_t doublings = std::min(record.setbacks() / kSetbacksPerDoubling, kMaxDoublings);
-  return settings.failure_timeout * (1 << doublings);
-}
-
-Duration shortest_window(const wire::LedgerRecord& record, const Settings& settings) {
-  return patience(record, settings) * 3 / 5;
-}
 
 void raise(wire::LedgerRecord& record, const Cause& cause, WorkerId accuser) {
   if (cause.accused != WorkerId::none) record.set_setbacks(record.setbacks() + 1);
@@ -216,30 +114,6 @@ void raise(wire::LedgerRecord& record, const Cause& cause, WorkerId accuser) {
     accusation.set_accused(member.worker());
     accusation.set_accused_process(member.process());
   }
-}
-
-bool continues_job(const wire::LedgerRecord& record, std::span<const wire::Notice> notices) {
-  return std::any_of(notices.begin(), notices.end(), [&](const wire::Notice& notice) {
-    return has(record.launches(), notice.launch());
-  });
-}
-
-bool all_registered(const wire::LedgerRecord& record, std::span<const wire::Notice> notices,
-                    const Settings& settings) {
-  if (!continues_job(record, notices) && notices.size() < settings.expected_workers) return false;
-  const std::set<std::string_view> present = names_in(notices);
-  return machines_with_absentees(record, present) == 0 &&
-         std::all_of(record.waiting().begin(), record.waiting().end(),
-                     [&](const std::string& name) { return present.contains(name); });
-}
-
-/// One machine can be done without. Two may well have both copies of something, so that closing
-/// early would gain nothing; and the more workers there are, the likelier that some are just slow.
-Duration registration_window(const wire::LedgerRecord& record,
-                             std::span<const wire::Notice> notices, const Settings& settings) {
-  const Duration window = shortest_window(record, settings);
-  if (machines_with_absentees(record, names_in(notices)) <= 1) return window;
-  return window * std::max<int>(1, std::bit_width(unsigned(record.members_size()) / kFewWorkers));
 }
 
 void close(wire::LedgerRecord& record, std::vector<wire::Notice> notices, const Settings& settings,
@@ -266,12 +140,12 @@ void close(wire::LedgerRecord& record, std::vector<wire::Notice> notices, const 
 }
 
 bool knock(wire::LedgerRecord& record, const Settings& settings, bool is_fit) {
-  const bool is_new = !has(record.waiting(), settings.name);
+  const bool is_new = !absl::c_linear_search(record.waiting(), settings.name);
   auto& unfit = *record.mutable_unfit();
   const auto entry = std::find(unfit.begin(), unfit.end(), settings.name);
   if (!is_new && (!is_fit || entry == unfit.end())) return false;
   if (is_new) record.add_waiting(settings.name);
-  if (!has(record.waiting_launches(), settings.launch)) {
+  if (!absl::c_linear_search(record.waiting_launches(), settings.launch)) {
     record.add_waiting_launches(settings.launch);
   }
   if (entry != unfit.end()) unfit.erase(entry);
@@ -288,7 +162,7 @@ void commit(wire::LedgerRecord& record, uint64_t map_digest) {
   record.clear_setbacks();
   adopt_waiting_launches(record);
   for (const std::string& name : record.waiting()) {
-    if (has(record.unfit(), name)) continue;
+    if (absl::c_linear_search(record.unfit(), name)) continue;
     return raise(record, {ErrorKind::epoch_aborted, "worker " + name + " is joining"});
   }
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/run_list.h"
+#include "membership/patience.h"
 #include "membership/transitions.h"
 #include "sync/changes.h"
 #include "worker/muster.h"

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/malformed.h"
 #include "membership/exclusion.h"
+#include "membership/patience.h"
 #include "membership/roster.h"
 #include "unit/membership/records.h"
 

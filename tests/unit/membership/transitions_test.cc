@@ -2,6 +2,7 @@
 
 #include "base/malformed.h"
 #include "membership/exclusion.h"
+#include "membership/patience.h"
 #include "records.h"
 
 namespace epocharray {

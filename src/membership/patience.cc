@@ -1,0 +1,67 @@
+#include "membership/patience.h"
+
+#include <algorithm>
+#include <bit>
+#include <set>
+
+namespace epocharray {
+namespace {
+
+/// More than it takes to exclude one side of a cut, which should not be slowed down.
+constexpr uint32_t kSetbacksPerDoubling = 4;
+constexpr uint32_t kMaxDoublings = 3;
+/// Each doubling beyond this adds a window.
+constexpr unsigned kFewWorkers = 16;
+
+std::set<std::string_view> names_in(std::span<const wire::Notice> notices) {
+  std::set<std::string_view> names;
+  for (const wire::Notice& notice : notices) names.insert(notice.seat().name());
+  return names;
+}
+
+size_t machines_with_absentees(const wire::LedgerRecord& record,
+                               const std::set<std::string_view>& present) {
+  std::set<std::string_view> machines;
+  for (const wire::Member& member : record.members()) {
+    const wire::Seat& seat = seat_of(record, member);
+    if (!present.contains(seat.name())) machines.insert(seat.machine());
+  }
+  return machines.size();
+}
+
+}  // namespace
+
+Duration patience(const wire::LedgerRecord& record, const Settings& settings) {
+  const uint32_t doublings = std::min(record.setbacks() / kSetbacksPerDoubling, kMaxDoublings);
+  return settings.failure_timeout * (1 << doublings);
+}
+
+Duration shortest_window(const wire::LedgerRecord& record, const Settings& settings) {
+  return patience(record, settings) * 3 / 5;
+}
+
+bool all_registered(const wire::LedgerRecord& record, std::span<const wire::Notice> notices,
+                    const Settings& settings) {
+  if (!continues_job(record, notices) && notices.size() < settings.expected_workers) return false;
+  const std::set<std::string_view> present = names_in(notices);
+  return machines_with_absentees(record, present) == 0 &&
+         std::all_of(record.waiting().begin(), record.waiting().end(),
+                     [&](const std::string& name) { return present.contains(name); });
+}
+
+Duration registration_window(const wire::LedgerRecord& record,
+                             std::span<const wire::Notice> notices, const Settings& settings) {
+  const Duration window = shortest_window(record, settings);
+  if (!continues_job(record, notices)) {
+    // A list without any worker of the last job ends that job. If it has not ended by itself, its
+    // members may be alive, and get the time that they need to notice the raise.
+    if (notices.size() < settings.expected_workers) return settings.start_timeout;
+    return 2 * settings.failure_timeout + window;
+  }
+  // One machine can be done without. Two may well have both copies of something, so that closing
+  // early would gain nothing; and the more workers there are, the likelier that some are just slow.
+  if (machines_with_absentees(record, names_in(notices)) <= 1) return window;
+  return window * std::max<int>(1, std::bit_width(unsigned(record.members_size()) / kFewWorkers));
+}
+
+}  // namespace epocharray

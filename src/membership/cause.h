@@ -21,6 +21,9 @@ struct Cause {
   }
 };
 
+/// The message of a worker that finds the generation raised. The ledger has the real cause.
+constexpr const char* kGenerationEnded = "the generation has ended";
+
 /// An Error keeps its kind. Anything else is a fault of ours or of a peer's, worth another attempt.
 inline Cause cause_of(const std::exception_ptr& exception) {
   try {

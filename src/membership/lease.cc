@@ -77,7 +77,7 @@ Task<> Lease::renew_from_ledger(bool is_root) {
       abort_({ErrorKind::epoch_aborted,
               context_.settings.name + " can't reach the ledger: " + ledger_.trouble()});
     } else if (!is_running(ledger_.record(), peers_.stamp().generation)) {
-      abort_({ErrorKind::epoch_aborted, "the generation has ended"});
+      abort_({ErrorKind::epoch_aborted, kGenerationEnded});
     } else {
       failing_since.reset();
       extend(asked, length_);

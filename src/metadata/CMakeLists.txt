@@ -1,3 +1,3 @@
 ea_library(metadata
   SOURCES catalogue.cc metadata.cc saved_phases.cc
-  DEPENDS ea_ownership)
+  DEPENDS ea_base ea_ownership ea_wire)

@@ -19,8 +19,9 @@ std::vector<WorkerId> victims_of(const Roster& roster, WorkerId thief) {
   for (int distance = 1; 2 * distance <= size;
        distance = size <= kMaxSizeForAskingAll ? distance + 1 : distance * 2) {
     victims.push_back(roster.members()[(rank + distance) % size].id);
-    if (2 * distance < size)
+    if (2 * distance < size) {
       victims.push_back(roster.members()[(rank + size - distance) % size].id);
+    }
   }
   return victims;
 }

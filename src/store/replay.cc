@@ -31,8 +31,9 @@ bool has_sound_slots(const Replayed& store) {
   std::ranges::sort(slots);
   uint64_t end_page = 0;
   for (const Slot slot : slots) {
-    if (slot.bytes == 0 || slot.bytes > store.block_bytes || slot.first_page < end_page)
+    if (slot.bytes == 0 || slot.bytes > store.block_bytes || slot.first_page < end_page) {
       return false;
+    }
     end_page = uint64_t{slot.first_page} + slot.run().pages;
   }
   return end_page <= kMaxPages;

@@ -163,10 +163,12 @@ Task<> ShadowStore::heal(BlockId block, Buffer bytes) {
   const auto location = locate(contents_.held, block);
   if (!location) co_return;
   Buffer image = bytes;
-  if (location->slot.bytes < contents_.block_bytes)
+  if (location->slot.bytes < contents_.block_bytes) {
     image = compress(bytes.data(), page_buffer(contents_.block_bytes));
-  if (image.size() != location->slot.bytes || checksum(image.span()) != location->checksum)
+  }
+  if (image.size() != location->slot.bytes || checksum(image.span()) != location->checksum) {
     co_return;
+  }
   // In place: these are the bytes that the manifest says are there, so a torn write loses nothing.
   co_await write_image(location->slot, std::move(image));
   co_await disk_.sync(kBlocksFile);

@@ -38,8 +38,9 @@ void combine_by_name(List& into, List& other) {
     const bool take_mine =
         theirs == other.end() || (mine != into.end() && mine->name() <= theirs->name());
     auto& item = *merged.Add() = std::move(take_mine ? *mine++ : *theirs++);
-    if (take_mine && theirs != other.end() && theirs->name() == item.name())
+    if (take_mine && theirs != other.end() && theirs->name() == item.name()) {
       combine(item, *theirs++);
+    }
   }
   into = std::move(merged);
 }
@@ -56,6 +57,13 @@ void check_same_step(const wire::Changes& a, const wire::Changes& b, const Roste
   if (a.loops_digest() != b.loops_digest()) {
     throw UsageError(fmt::format("in {}, {} and {} called for_each with different items",
                                  describe(step), who(a), who(b)));
+  }
+}
+
+void check_size(const wire::Outcome& outcome) {
+  if (outcome.ByteSizeLong() > kMaxOutcomeBytes) {
+    throw UsageError(fmt::format("the reductions and attributes of {} take more than {} MiB",
+                                 describe(outcome.step()), kMaxOutcomeBytes >> 20));
   }
 }
 
@@ -83,16 +91,13 @@ void combine(wire::Changes& into, wire::Changes other, const Roster& roster) {
   wire::Outcome& outcome = *into.mutable_outcome();
   combine_by_name(*outcome.mutable_reductions(), *other.mutable_outcome()->mutable_reductions());
   combine_by_name(*outcome.mutable_attributes(), *other.mutable_outcome()->mutable_attributes());
-  if (outcome.ByteSizeLong() > kMaxOutcomeBytes) finish(outcome);
+  check_size(outcome);
   if (!other.blocks().empty()) into.set_blocks(merge_runs(into.blocks(), other.blocks()));
   if (!other.moves().empty()) into.set_moves(merge_runs(into.moves(), other.moves()));
 }
 
 void finish(wire::Outcome& outcome) {
-  if (outcome.ByteSizeLong() > kMaxOutcomeBytes) {
-    throw UsageError(fmt::format("the reductions and attributes of {} take more than {} MiB",
-                                 describe(outcome.step()), kMaxOutcomeBytes >> 20));
-  }
+  check_size(outcome);
   for (wire::Reduction& reduction : *outcome.mutable_reductions()) {
     auto& parts = *reduction.mutable_parts();
     std::sort(parts.pointer_begin(), parts.pointer_end(), [](const auto* a, const auto* b) {

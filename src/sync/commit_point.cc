@@ -8,7 +8,7 @@ namespace epocharray {
 CommitPoint::CommitPoint(Context& context, LedgerClient& ledger, Generation generation)
     : context_(context), ledger_(ledger), generation_(generation), began_(context.loop.now()) {}
 
-Task<bool> CommitPoint::commit(Epoch prepared, uint64_t map_digest) {
+Task<> CommitPoint::commit(Epoch prepared, uint64_t map_digest) {
   co_await wait_for_stale_leases();
   co_await wait_for_slack();
   const LedgerClient::Change change = [&](wire::LedgerRecord& record) {
@@ -18,7 +18,7 @@ Task<bool> CommitPoint::commit(Epoch prepared, uint64_t map_digest) {
     return true;
   };
   co_await ledger_.update(change);
-  co_return is_running(ledger_.record(), generation_);
+  if (!is_running(ledger_.record(), generation_)) throw EpochAborted(kGenerationEnded);
 }
 
 /// A process that was left out of the list may be paused, and would wake to answer from its cache.
@@ -36,14 +36,15 @@ Task<> CommitPoint::wait_for_slack() {
   for (bool first = true;; first = false) {
     const bool has_slack = co_await ledger_.has_slack();
     if (has_slack) co_return;
-    if (context_.loop.now() >= deadline)
+    if (context_.loop.now() >= deadline) {
       throw DataUnavailable(problem + ", so nothing is committed");
+    }
     if (first) context_.log(problem + "; the commit waits for its members to be replaced");
     co_await sleep(context_.loop, Duration(context_.settings.failure_timeout) / 25);
   }
 }
 
-Task<bool> CommitPoint::end_job() {
+Task<> CommitPoint::end_job() {
   const LedgerClient::Change change = [&](wire::LedgerRecord& record) {
     if (!is_running(record, generation_)) return false;
     epocharray::end_job(record, std::nullopt);
@@ -51,7 +52,9 @@ Task<bool> CommitPoint::end_job() {
   };
   co_await ledger_.update(change);
   const wire::LedgerRecord& record = ledger_.record();
-  co_return record.state() == wire::LedgerRecord::ENDED && !last_cause(record);
+  if (record.state() != wire::LedgerRecord::ENDED || last_cause(record)) {
+    throw EpochAborted(kGenerationEnded);
+  }
 }
 
 }  // namespace epocharray

@@ -10,11 +10,11 @@ class CommitPoint {
   /// Make it when the generation's list has been seen closed.
   CommitPoint(Context& context, LedgerClient& ledger, Generation generation);
 
-  /// Makes the prepared epoch the last commit. False if the generation is over, and then the ledger
-  /// alone says whether the commit was made.
-  Task<bool> commit(Epoch prepared, uint64_t map_digest);
-  /// False if the generation ended in some other way first.
-  Task<bool> end_job();
+  /// Makes the prepared epoch the last commit. Throws EpochAborted if the generation is over by
+  /// then: the ledger alone says whether the commit was made.
+  Task<> commit(Epoch prepared, uint64_t map_digest);
+  /// Ends the job cleanly. Throws EpochAborted if the generation ended in some other way first.
+  Task<> end_job();
 
  private:
   Task<> wait_for_stale_leases();

@@ -30,7 +30,8 @@ Task<Payload> Rounds::ask_parent(wire::Round::Kind kind, Payload part) {
   request.mutable_round()->set_kind(kind);
   const size_t bytes_up = part.bytes.size();
   Answer answer = co_await peers_.call(*parent_, std::move(request), std::move(part), Buffer());
-  // A request's head has the same fields as its reply's, and the addressee.
+  // For the counter, which sums a sync's two rounds. The request's head is not at hand, but it has
+  // the same fields as the reply's, and the addressee.
   const size_t bytes = bytes_up + answer.payload.bytes.size() + 2 * answer.head.ByteSizeLong() + 16;
   link_bytes_ = kind == wire::Round::PREPARE ? link_bytes_ + bytes : bytes;
   if (kind == wire::Round::PREPARE) context_.counters.add(Counter::sync_link_bytes, link_bytes_);

@@ -17,12 +17,14 @@ bool has_every_holder(const Roster& roster, const OwnershipMap& map) {
 
 }  // namespace
 
-Task<> Absentees::wait(const Roster& roster, const OwnershipMap& map, Epoch epoch,
-                       std::string trouble) {
-  if (has_every_holder(roster, map)) co_return;
+Task<> Absentees::wait_if_curable(std::exception_ptr error, const Peers& peers,
+                                  const OwnershipMap& map) {
+  const Cause cause = cause_of(error);
+  if (cause.kind != ErrorKind::data_unavailable || has_every_holder(peers.roster(), map)) co_return;
+  const Epoch epoch = peers.stamp().epoch;
   if (std::exchange(waited_in_, epoch) != epoch) {
     deadline_ = context_.loop.now() + context_.settings.unavailable_timeout;
-    context_.log(trouble + ". Waiting for the workers that are away");
+    context_.log(cause.message + ". Waiting for the workers that are away");
   }
   while (context_.loop.now() < deadline_) {
     co_await ledger_.try_refresh();

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "membership/ledger_client.h"
-#include "membership/roster.h"
+#include "membership/peers.h"
 #include "ownership/ownership_map.h"
 
 namespace epocharray {
@@ -12,9 +12,10 @@ class Absentees {
  public:
   Absentees(Context& context, LedgerClient& ledger) : context_(context), ledger_(ledger) {}
 
-  /// Throws EpochAborted as soon as a worker asks to join, so that the next attempt has its disk.
-  /// Returns at once if `roster` has every holder of `map`, and else when the time is up.
-  Task<> wait(const Roster& roster, const OwnershipMap& map, Epoch epoch, std::string trouble);
+  /// To be awaited before `error` is passed on. It waits only for a DataUnavailable, while some
+  /// holder of `map` is no member, and until the time is up. Throws EpochAborted as soon as a
+  /// worker asks to join, so that the next attempt has its disk.
+  Task<> wait_if_curable(std::exception_ptr error, const Peers& peers, const OwnershipMap& map);
 
  private:
   Context& context_;

@@ -13,6 +13,28 @@ constexpr size_t kRangesToName = 8;
 
 Task<> accept_as_it_is(wire::Muster& /*muster*/) { co_return; }
 
+std::string describe_unavailable(const Layout& layout, const Metadata& metadata) {
+  std::vector<std::string> ranges;
+  size_t count = 0;
+  for (RunReader runs(layout.unavailable()); runs.peek(); runs.skip_to(runs.peek()->end)) {
+    if (++count > kRangesToName) continue;
+    ranges.push_back(describe_blocks(metadata.catalogue(), metadata.block_bytes(),
+                                     block_at(ExtentId{runs.peek()->begin}, 0),
+                                     block_at(ExtentId{runs.peek()->end}, 0)));
+  }
+  if (count > kRangesToName) ranges.push_back(fmt::format("{} more ranges", count - kRangesToName));
+
+  std::set<std::string> machines;
+  for_each_in(layout.unavailable(), [&](uint64_t extent, uint32_t) {
+    const Placement placement = metadata.map().at(ExtentId{extent});
+    for (const WorkerId holder : {placement.owner, placement.backup}) {
+      if (holder != WorkerId::none) machines.insert(layout.roster().machine_name(holder));
+    }
+  });
+  return fmt::format("no copy is within reach of {}; they were on machines {}",
+                     fmt::join(ranges, "; "), fmt::join(machines, ", "));
+}
+
 }  // namespace
 
 Task<bool> catch_up(Context& context, Peers& peers, Replica& replica, StoreId store, Stamp commit) {
@@ -58,37 +80,26 @@ Task<wire::Muster> muster(Rounds& rounds, Replica& replica, WorkerId self) {
       accept_as_it_is);
 }
 
+std::string find_obstacle(const Layout& layout, const Metadata& metadata) {
+  const Roster& roster = layout.roster();
+  if (!layout.unavailable().empty()) return describe_unavailable(layout, metadata);
+  if (layout.copies() == 1 || roster.machines() > 1) return "";
+  return fmt::format("the store keeps two copies, but only machine {} is here",
+                     roster.machine_name(roster.members().front().id));
+}
+
 Duties::Duties(const Layout& layout, Replica& replica, WorkerId self) {
-  replica.metadata().map().for_each([&](ExtentId extent, Placement) {
-    if (layout.at(extent).includes(self) && !replica.store().holds(extent)) {
+  replica.metadata().map().for_each([&](ExtentId extent, Placement committed) {
+    if (!layout.at(extent).includes(self)) return;
+    if (!replica.store().holds(extent)) {
       to_rebuild.push_back(extent);
+    } else if (!committed.includes(self)) {
+      ++seals_reused;
     }
   });
   for (const ExtentId extent : replica.store().held()) {
     if (!layout.at(extent).includes(self)) strays.push_back(extent);
   }
-}
-
-std::string describe_unavailable(const Layout& layout, const Metadata& metadata) {
-  std::vector<std::string> ranges;
-  size_t count = 0;
-  for (RunReader runs(layout.unavailable()); runs.peek(); runs.skip_to(runs.peek()->end)) {
-    if (++count > kRangesToName) continue;
-    ranges.push_back(describe_blocks(metadata.catalogue(), metadata.block_bytes(),
-                                     block_at(ExtentId{runs.peek()->begin}, 0),
-                                     block_at(ExtentId{runs.peek()->end}, 0)));
-  }
-  if (count > kRangesToName) ranges.push_back(fmt::format("{} more ranges", count - kRangesToName));
-
-  std::set<std::string> machines;
-  for_each_in(layout.unavailable(), [&](uint64_t extent, uint32_t) {
-    const Placement placement = metadata.map().at(ExtentId{extent});
-    for (const WorkerId holder : {placement.owner, placement.backup}) {
-      if (holder != WorkerId::none) machines.insert(layout.roster().machine_name(holder));
-    }
-  });
-  return fmt::format("no copy is within reach of {}; they were on machines {}",
-                     fmt::join(ranges, "; "), fmt::join(machines, ", "));
 }
 
 }  // namespace epocharray

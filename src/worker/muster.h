@@ -14,14 +14,16 @@ Task<bool> catch_up(Context& context, Peers& peers, Replica& replica, StoreId st
 /// Tells everyone how each member's disk differs from the map.
 Task<wire::Muster> muster(Rounds& rounds, Replica& replica, WorkerId self);
 
+/// Why the job can't go on with this layout, such as the ranges that have no copy among the
+/// members. Empty if it can.
+std::string find_obstacle(const Layout& layout, const Metadata& metadata);
+
 /// What follows from the layout for this worker's disk.
 struct Duties {
   Duties(const Layout& layout, Replica& replica, WorkerId self);
   std::vector<ExtentId> to_rebuild;
   std::vector<ExtentId> strays;  ///< Held, but given to others. The next commit drops them.
+  uint64_t seals_reused = 0;     ///< Extents that an aborted generation has rebuilt here already.
 };
-
-/// Which ranges have no copy among the members, and on which machines their copies are.
-std::string describe_unavailable(const Layout& layout, const Metadata& metadata);
 
 }  // namespace epocharray

@@ -2,20 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "base/run_list.h"
 #include "membership/patience.h"
-#include "membership/transitions.h"
-#include "sync/changes.h"
-#include "worker/muster.h"
 
 namespace epocharray {
-namespace {
-
-WorkerId own_id(const wire::LedgerRecord& record, const Settings& settings) {
-  return WorkerId{static_cast<uint16_t>(find_member(record, settings.name)->worker())};
-}
-
-}  // namespace
 
 Term::Term(Context& context, Network& network, LedgerClient& ledger, Replica& replica,
            Memory& memory, Absentees& absentees, Observer observer)
@@ -28,7 +17,7 @@ Term::Term(Context& context, Network& network, LedgerClient& ledger, Replica& re
       roster_(ledger.record()),
       run_(ledger.record().run()),
       peers_(
-          context, network, roster_, own_id(ledger.record(), context.settings),
+          context, network, roster_, id_of(*find_member(ledger.record(), context.settings.name)),
           {Generation{ledger.record().generation()}, Epoch{ledger.record().commit_epoch()}},
           patience(ledger.record(), context.settings),
           [this](Cause cause) { abort(std::move(cause)); },
@@ -37,7 +26,7 @@ Term::Term(Context& context, Network& network, LedgerClient& ledger, Replica& re
           context, ledger, peers_, [this](Cause cause) { abort(std::move(cause)); },
           observer_.changed, [this] { admit_latecomers_if_blocked(); }),
       rounds_(context, peers_),
-      commit_point_(context, ledger, peers_.stamp().generation),
+      steps_(context, ledger, peers_, rounds_, replica, absentees, observer_.witness),
       scope_([this](const std::exception_ptr& error) { on_error(error); }) {}
 
 void Term::start(Time confirmed) {
@@ -52,13 +41,6 @@ void Term::abort(Cause cause) {
   if (abort_cause_ || job_ended_) return;
   abort_cause_ = std::move(cause);
   observer_.changed();
-}
-
-/// For when the ledger has left this generation: waits to be cancelled.
-Task<> Term::stop() {
-  abort({ErrorKind::epoch_aborted, "the generation has ended"});
-  Signal never(context_.loop);
-  co_await never.wait();
 }
 
 void Term::on_error(const std::exception_ptr& error) {
@@ -110,28 +92,20 @@ Task<> Term::assemble(StoreId store, uint64_t map_digest, uint32_t copies) {
   const wire::Muster holdings = co_await muster(rounds_, replica_, self());
   layout_.emplace(metadata.map(), roster_, copies);
   layout_->amend(holdings);
-  if (!layout_->unavailable().empty()) co_return block(describe_unavailable(*layout_, metadata));
-  if (copies > 1 && roster_.machines() == 1) {
-    co_return block(fmt::format("the store keeps two copies, but only machine {} is here",
-                                roster_.machine_name(self())));
-  }
+  const std::string obstacle = find_obstacle(*layout_, metadata);
+  if (!obstacle.empty()) co_return block(obstacle);
 
   Duties duties(*layout_, replica_, self());
-  strays_ = std::move(duties.strays);
-  layout_->amendments().for_each([&](ExtentId extent, Placement placement) {
-    if (placement.includes(self()) && !metadata.map().at(extent).includes(self()) &&
-        replica_.store().holds(extent)) {
-      context_.counters.add(Counter::seals_reused);
-    }
-  });
+  repairs_.strays = std::move(duties.strays);
+  context_.counters.add(Counter::seals_reused, duties.seals_reused);
   context_.counters.add(Counter::generations_joined);
   begin_attempt();
   if (duties.to_rebuild.empty()) co_return;
-  repairer_.emplace(
+  repairs_.repairer.emplace(
       context_, peers_, *layout_, replica_.store(), memory_.bases, [&](BlockId block) {
         return describe_blocks(metadata.catalogue(), metadata.block_bytes(), block, next(block));
       });
-  scope_.spawn(repairer_->run(std::move(duties.to_rebuild)));
+  scope_.spawn(repairs_.repairer->run(std::move(duties.to_rebuild)));
 }
 
 void Term::block(std::string obstacle) {
@@ -148,9 +122,7 @@ void Term::admit_latecomers_if_blocked() {
 }
 
 Task<> Term::wait_if_curable(std::exception_ptr error) {
-  const Cause cause = cause_of(error);
-  if (cause.kind != ErrorKind::data_unavailable) co_return;
-  co_await absentees_.wait(roster_, replica_.metadata().map(), stamp().epoch, cause.message);
+  return absentees_.wait_if_curable(std::move(error), peers_, replica_.metadata().map());
 }
 
 void Term::begin_attempt() {
@@ -170,101 +142,14 @@ void Term::begin_sync(wire::Outcome contribution) {
 }
 
 Task<> Term::sync(wire::Outcome contribution) {
-  const wire::Changes changes = co_await drain(std::move(contribution));
+  const wire::Changes changes = co_await steps_.drain(*attempt_, std::move(contribution));
   if (changes.outcome().step().kind() == wire::Step::LEAVE) {
     job_ended_ = true;
     co_return observer_.changed();
   }
-  observer_.witness.all_drained();
-  const uint64_t map_digest = co_await prepare(changes);
-
-  wire::Prepared prepared;
-  prepared.set_map_digest(map_digest);
-  if (wire::Account account = observer_.witness.own_account(); account.workers() != 0) {
-    *prepared.mutable_account() = std::move(account);
-  }
-  Task<wire::Prepared> commit = rounds_.exchange<wire::Prepared>(
-      wire::Round::PREPARE, prepared,
-      [this](wire::Prepared& mine, const wire::Prepared& theirs) {
-        EA_CHECK(mine.map_digest() == theirs.map_digest());
-        if (theirs.has_account()) observer_.witness.add(*mine.mutable_account(), theirs.account());
-      },
-      [this](wire::Prepared& all) { return decide_on_commit(all); });
-  const wire::Prepared all = co_await commit;
-  observer_.witness.all_prepared(all.account());
+  const uint64_t map_digest = co_await steps_.prepare(*attempt_, *layout_, repairs_, changes);
+  co_await steps_.commit(map_digest);
   apply_commit(changes, map_digest);
-}
-
-/// When this returns, every write of the epoch has reached both of its holders.
-Task<wire::Changes> Term::drain(wire::Outcome contribution) {
-  attempt_->work().close();
-  co_await attempt_->view().close();
-  wire::Changes mine;
-  if (contribution.step().kind() != wire::Step::LEAVE) {
-    Writer::Report report = co_await attempt_->writer().drain();
-    mine.set_blocks(std::move(report.blocks));
-    mine.set_moves(std::move(report.moves));
-    mine.set_loops_digest(attempt_->work().digest());
-    contribution.mutable_step()->mutable_edits()->Assign(attempt_->edits().begin(),
-                                                         attempt_->edits().end());
-  }
-  *mine.mutable_outcome() = std::move(contribution);
-  mine.set_reporter(raw(self()));
-  observer_.witness.drained();
-  Task<wire::Changes> all = rounds_.exchange<wire::Changes>(
-      wire::Round::DRAIN, std::move(mine),
-      [this](wire::Changes& into, wire::Changes other) {
-        combine(into, std::move(other), roster_);
-      },
-      [this](wire::Changes& changes) { return decide_on_changes(changes); });
-  co_return co_await all;
-}
-
-Task<> Term::decide_on_changes(wire::Changes& changes) {
-  finish(*changes.mutable_outcome());
-  if (changes.outcome().step().kind() != wire::Step::LEAVE) co_return;
-  const bool ended = co_await commit_point_.end_job();
-  if (!ended) co_await stop();
-}
-
-/// When this returns, the disk durably holds every extent that the new map gives this worker.
-Task<uint64_t> Term::prepare(const wire::Changes& changes) {
-  wire::Delta delta;
-  delta.set_run(run_);
-  *delta.mutable_outcome() = changes.outcome();
-  delta.set_moves(merge_runs(layout_->amendments().encode(), changes.moves()));
-  Transition transition(replica_.metadata(), *layout_, delta, self(), strays_);
-
-  co_await attempt_->close_claims();
-  co_await finish_blocks(transition);
-
-  const Store& store = replica_.store();
-  std::erase_if(transition.arriving, [&](ExtentId extent) { return store.holds(extent); });
-  std::erase_if(transition.leaving, [&](ExtentId extent) { return !store.holds(extent); });
-  const Stamp commit{stamp().generation, next(stamp().epoch)};
-  co_await replica_.prepare(commit, std::move(delta), std::move(transition.arriving),
-                            std::move(transition.leaving));
-  co_return transition.map_digest;
-}
-
-Task<> Term::finish_blocks(const Transition& transition) {
-  std::exception_ptr error;
-  try {
-    Merger& merger = attempt_->merger();
-    co_await merger.finish();
-    for (const Cut cut : transition.cuts) co_await merger.truncate(cut.block, cut.offset);
-    if (repairer_) co_await repairer_->finish(transition.leaving);
-    co_return;
-  } catch (const DataUnavailable&) {
-    error = std::current_exception();
-  }
-  co_await wait_if_curable(error);
-  std::rethrow_exception(error);
-}
-
-Task<> Term::decide_on_commit(wire::Prepared& prepared) {
-  const bool goes_on = co_await commit_point_.commit(next(stamp().epoch), prepared.map_digest());
-  if (!goes_on) co_await stop();
 }
 
 void Term::apply_commit(const wire::Changes& changes, uint64_t map_digest) {
@@ -273,8 +158,8 @@ void Term::apply_commit(const wire::Changes& changes, uint64_t map_digest) {
                  [&](BlockId block) { return attempt_->writer().is_sole_writer(block); });
   context_.counters.add(Counter::blocks_invalidated, dropped);
   attempt_.reset();
-  repairer_.reset();
-  strays_.clear();
+  repairs_.repairer.reset();
+  repairs_.strays.clear();
   replica_.commit();
   EA_CHECK(replica_.metadata().map().digest() == map_digest);
   layout_->forget_amendments();

@@ -1,18 +1,14 @@
 // A worker's membership of one generation: from the muster, through its epochs, to the abort.
 #pragma once
 
-#include "fetch/repairer.h"
 #include "membership/lease.h"
-#include "sync/commit_point.h"
-#include "sync/rounds.h"
-#include "sync/transition.h"
-#include "worker/absentees.h"
-#include "worker/attempt.h"
-#include "worker/witness.h"
+#include "worker/muster.h"
+#include "worker/sync_steps.h"
 
 namespace epocharray {
 
-/// It only ever asks to be ended. The Worker raises the generation, and then destroys it.
+/// It holds the muster, and then one Attempt after another, each of which a sync ends. On a failure
+/// it only notes the cause: the Worker raises the generation, and then destroys the term.
 class Term {
  public:
   struct Observer {
@@ -49,7 +45,7 @@ class Term {
   /// Ends in a commit of the replica, in `job_ended`, or in an abort.
   void begin_sync(wire::Outcome contribution);
   bool is_syncing() const { return is_syncing_; }
-  bool is_repairing() const { return repairer_ && repairer_->is_running(); }
+  bool is_repairing() const { return repairs_.repairer && repairs_.repairer->is_running(); }
   bool job_ended() const { return job_ended_; }
 
   /// The first cause counts.
@@ -63,14 +59,8 @@ class Term {
   void begin_attempt();
 
   Task<> sync(wire::Outcome contribution);
-  Task<wire::Changes> drain(wire::Outcome contribution);
-  Task<> decide_on_changes(wire::Changes& changes);
-  Task<uint64_t> prepare(const wire::Changes& changes);
-  Task<> finish_blocks(const Transition& transition);
-  Task<> decide_on_commit(wire::Prepared& prepared);
   void apply_commit(const wire::Changes& changes, uint64_t map_digest);
 
-  Task<> stop();
   void on_error(const std::exception_ptr& error);
 
   Context& context_;
@@ -90,12 +80,11 @@ class Term {
   Peers peers_;
   Lease lease_;
   Rounds rounds_;
-  CommitPoint commit_point_;
-  std::vector<Incoming> watchers_;
-  std::vector<Incoming> early_;  // For an epoch that this worker has not begun yet.
+  SyncSteps steps_;
+  std::vector<Incoming> watchers_;  // Never answered: these calls fail when the term ends.
+  std::vector<Incoming> early_;     // For an epoch that this worker has not begun yet.
   std::optional<Layout> layout_;
-  std::vector<ExtentId> strays_;
-  std::optional<Repairer> repairer_;
+  SyncSteps::Repairs repairs_;
   std::unique_ptr<Attempt> attempt_;
   Scope scope_;
 };

@@ -9,7 +9,6 @@ namespace {
 
 /// A disk gets longer than a peer does, since nothing else can do its work.
 constexpr int kTimeoutsForDisk = 6;
-constexpr int kTimeoutsToReadList = 2;
 
 }  // namespace
 
@@ -21,11 +20,9 @@ Worker::Worker(Context& context, Seams seams, Hooks hooks)
       ledger_(context, seams.ledger),
       admission_(context, ledger_, seams.network,
                  [this](const wire::LedgerRecord& record) { return replica_->reconcile(record); }),
+      router_(context, seams.network, admission_),
       absentees_(context, ledger_),
       scope_([this](const std::exception_ptr& error) { stop_for(error); }) {
-  seams_.network.serve([this](Packet packet, std::unique_ptr<Responder> responder) {
-    receive(std::move(packet), std::move(responder));
-  });
   scope_.spawn(live());
 }
 
@@ -33,7 +30,6 @@ Worker::~Worker() {
   scope_.clear();
   end_term();
   seams_.network.receive_writes_into(nullptr);
-  seams_.network.serve([](const Packet&, std::unique_ptr<Responder>) {});
 }
 
 // ---- The worker's own life
@@ -41,7 +37,7 @@ Worker::~Worker() {
 Task<> Worker::live() {
   const Finally fall_silent([this] { end_term(); });
   co_await open();
-  while (!admission_.job_is_over() && !job_succeeded_ && !stopped_by_) {
+  while (!admission_.job_is_over() && !job_succeeded_ && !verdicts_.is_stopped()) {
     const bool admitted = co_await admission_.join();
     if (admitted) co_await serve_term();
   }
@@ -49,7 +45,7 @@ Task<> Worker::live() {
   co_await replica_->store().settle();
   if (!replica_->store().prepared()) replica_->store().rollback();
   co_await replica_->store().close();
-  note_end_of_job();
+  throw_end_of_job();
 }
 
 Task<> Worker::open() {
@@ -70,13 +66,7 @@ Task<> Worker::open() {
                      " belongs to a store, but the ledger is empty. Without " +
                      "its ledger a store can't be opened; nothing was erased");
   }
-  const LedgerClient::Change create = [&](wire::LedgerRecord& record) {
-    if (ledger_.exists()) return false;
-    record = new_ledger(StoreId{context_.loop.random() | 1},
-                        settings.block_bytes != 0 ? settings.block_bytes : kDefaultBlockBytes);
-    return true;
-  };
-  co_await ledger_.update(create);
+  co_await ledger_.create(settings.block_bytes != 0 ? settings.block_bytes : kDefaultBlockBytes);
 
   const uint32_t block_bytes = ledger_.record().block_bytes();
   if (settings.block_bytes != 0 && settings.block_bytes != block_bytes) {
@@ -96,21 +86,24 @@ Task<> Worker::serve_term() {
                                  observer);
   served_ = term_->stamp().generation;
   term_->start(admission_.confirmed_at());
-  for (Incoming& call : std::exchange(early_, {})) route(std::move(call));
-  while (!term_->abort_cause() && !term_->job_ended() && !stopped_by_) co_await changed_.wait();
-  if (stopped_by_) co_return;
+  router_.connect(*term_);
+  while (!term_->abort_cause() && !term_->job_ended() && !verdicts_.is_stopped())
+    co_await changed_.wait();
+  if (verdicts_.is_stopped()) co_return;
   if (term_->job_ended()) {
     co_await flush_replies();
     job_succeeded_ = true;
-    co_return;
+  } else {
+    co_await roll_back(*term_->abort_cause());
   }
+}
 
+/// Ends the term, settles its last epoch by the ledger, and has the program told.
+Task<> Worker::roll_back(Cause cause) {
   // The raise comes before the connections are broken, or the peers would race it with a cause of
   // their own: that this worker is lost.
-  const Generation generation = term_->stamp().generation;
-  const Cause cause = *term_->abort_cause();
   TaskGroup raising(context_.loop);
-  raising.spawn(raise_generation(generation, cause, term_->self()));
+  raising.spawn(raise_generation(cause, term_->self()));
   const bool raised = co_await raising.wait_for(context_.settings.failure_timeout);
   end_term();
   if (!raised) {
@@ -121,7 +114,7 @@ Task<> Worker::serve_term() {
     co_await raising.wait();
   }
   co_await replica_->store().settle();
-  pass_verdict(generation, replica_->reconcile(ledger_.record()));
+  pass_verdict(replica_->reconcile(ledger_.record()));
 }
 
 /// Bounded, since a machine that has just died takes no bytes. Whoever misses the last reply learns
@@ -132,15 +125,10 @@ Task<> Worker::flush_replies() {
   co_await flushed->wait_for(context_.settings.failure_timeout);
 }
 
-Task<> Worker::raise_generation(Generation generation, Cause cause, WorkerId self) {
+Task<> Worker::raise_generation(Cause cause, WorkerId self) {
   // Most workers only hear of another's raise, and a read costs the ledger less than a lost swap.
   if (cause.worth_retrying()) co_await ledger_.refresh();
-  const LedgerClient::Change change = [&](wire::LedgerRecord& record) {
-    if (record.generation() != raw(generation)) return false;
-    raise(record, cause, self);
-    return true;
-  };
-  co_await ledger_.update(change);
+  co_await ledger_.raise(served_, cause, self);
   const std::optional<Cause> recorded = last_cause(ledger_.record());
   if (cause.worth_retrying() && recorded && recorded->message == cause.message) {
     context_.log("rolling back to the last commit: " + cause.message);
@@ -149,13 +137,13 @@ Task<> Worker::raise_generation(Generation generation, Cause cause, WorkerId sel
 
 void Worker::end_term() {
   seams_.network.reset();
+  router_.disconnect();
   term_.reset();
-  early_.clear();
   if (memory_) memory_->cache.erase_if([](const Cache::Entry&) { return true; });
   on_change();
 }
 
-void Worker::pass_verdict(Generation ended, bool has_commit) {
+void Worker::pass_verdict(bool has_commit) {
   if (admission_.job_is_over()) return;
   const wire::LedgerRecord& record = ledger_.record();
   Cause verdict = last_cause(record).value_or(Cause());
@@ -164,7 +152,8 @@ void Worker::pass_verdict(Generation ended, bool has_commit) {
                                               record.commit_epoch(), context_.settings.name)};
   } else {
     context_.counters.add(Counter::aborts);
-    if (record.generation() != raw(ended) + 1) verdict.kind = ErrorKind::epoch_aborted;
+    // The cause of a later generation's end is no reason not to try this one's epoch again.
+    if (record.generation() != raw(served_) + 1) verdict.kind = ErrorKind::epoch_aborted;
   }
   interrupt(std::move(verdict));
 }
@@ -175,15 +164,12 @@ void Worker::interrupt(Cause verdict) {
     context_.counters.add(Counter::fenced);
     context_.log(verdict.message);
   }
-  // A verdict that must not be retried stays until the program has seen it.
-  if (!verdict_ || verdict_thrown_ || verdict_->worth_retrying()) {
-    verdict_ = std::move(verdict);
-    verdict_thrown_ = false;
-  }
+  verdicts_.pass(std::move(verdict));
   on_change();
 }
 
-void Worker::note_end_of_job() {
+/// What this throws stops the worker, and is what the program gets from then on.
+void Worker::throw_end_of_job() {
   const wire::LedgerRecord& record = ledger_.record();
   const bool has_ended = admission_.own_job_has_ended();
   if (const std::optional<Cause> failure = last_cause(record);
@@ -196,8 +182,9 @@ void Worker::note_end_of_job() {
 }
 
 void Worker::stop_for(const std::exception_ptr& error) {
-  if (stopped_by_) return;
-  stopped_by_ = error;
+  if (verdicts_.is_stopped()) return;
+  verdicts_.stop(error);
+  router_.hold_no_more();
   on_change();
   try {
     std::rethrow_exception(error);
@@ -208,36 +195,16 @@ void Worker::stop_for(const std::exception_ptr& error) {
   }
 }
 
-void Worker::receive(Packet packet, std::unique_ptr<Responder> responder) try {
-  route(Incoming::parse(std::move(packet), std::move(responder)));
-} catch (const Malformed& error) {
-  context_.log(std::string("refused a request: ") + error.what());
-}
-
-void Worker::route(Incoming call) {
-  const Generation generation{call.request().generation()};
-  if (call.request().to() != admission_.process()) return call.refuse();
-  if (term_ && generation == term_->stamp().generation) return term_->handle(std::move(call));
-  if (term_ || stopped_by_ || generation != admission_.registered_for() || generation <= served_) {
-    return call.refuse();
-  }
-  admission_.hurry();
-  if (early_.empty()) early_since_ = context_.loop.now();
-  // A worker that is still waiting for a busy ledger to show it the list is not dead.
-  const Duration grace = context_.settings.failure_timeout * kTimeoutsToReadList;
-  if (call.request().has_ping() && context_.loop.now() < early_since_ + grace) return call.reply();
-  early_.push_back(std::move(call));
-}
-
 // ---- What the program calls
 
 bool Worker::is_running() const {
-  return !stopped_by_ && term_ && term_->attempt() != nullptr && !term_->abort_cause() &&
+  return !verdicts_.is_stopped() && term_ && term_->attempt() != nullptr && !term_->abort_cause() &&
          !term_->job_ended();
 }
 
 Attempt* Worker::attempt() {
-  return is_running() && !verdict_ && !term_->is_syncing() ? term_->attempt() : nullptr;
+  return is_running() && !verdicts_.has_verdict() && !term_->is_syncing() ? term_->attempt()
+                                                                          : nullptr;
 }
 
 void Worker::on_change() {
@@ -245,16 +212,9 @@ void Worker::on_change() {
   changed_.notify_all();
 }
 
-void Worker::throw_if_interrupted() {
-  if (stopped_by_) std::rethrow_exception(stopped_by_);
-  if (!verdict_) return;
-  verdict_thrown_ = true;
-  throw_error(verdict_->kind, verdict_->message);
-}
-
 Task<> Worker::wait_for_lease() {
   for (;;) {
-    throw_if_interrupted();
+    verdicts_.throw_if_any();
     if (is_running() && term_->is_syncing()) {
       throw UsageError("one thread used an array while another was in a sync");
     }
@@ -266,7 +226,7 @@ Task<> Worker::wait_for_lease() {
 
 Task<> Worker::wait_for_verdict() {
   for (;;) {
-    throw_if_interrupted();
+    verdicts_.throw_if_any();
     co_await changed_.wait();
   }
 }
@@ -285,21 +245,20 @@ Task<Worker::Standing> Worker::recover() {
   Time stuck_since{};
   std::optional<Time> last_stuck;
   for (;;) {
-    if (stopped_by_ || (verdict_ && !verdict_thrown_ && !verdict_->worth_retrying())) {
-      throw_if_interrupted();
-    }
+    verdicts_.throw_unless_recoverable();
     if (is_running() && operations_ == 0) break;
     if (const std::optional<Cause> cause = obstacle()) {
       const Time now = context_.loop.now();
       // A new list that is stuck like the last one does not restart the wait.
       if (!last_stuck || now - *last_stuck > 2 * settings.failure_timeout) stuck_since = now;
       last_stuck = now;
-      if (now - stuck_since >= settings.unavailable_timeout)
+      if (now - stuck_since >= settings.unavailable_timeout) {
         throw_error(cause->kind, cause->message);
+      }
     }
     co_await changed_.wait_for(Duration(settings.failure_timeout) / 10);
   }
-  verdict_.reset();
+  verdicts_.recovered();
   on_change();
   const Roster& roster = term_->roster();
   co_return Standing{roster.rank_of(term_->self()), roster.size(), roster.machines(),
@@ -323,7 +282,7 @@ Task<wire::Outcome> Worker::sync(wire::Outcome contribution) {
   const uint64_t commits = replica_->commits();
   begin_sync(std::move(contribution));
   while (replica_->commits() == commits) {
-    throw_if_interrupted();
+    verdicts_.throw_if_any();
     co_await changed_.wait();
   }
   co_return replica_->last_outcome();
@@ -342,7 +301,7 @@ Task<> Worker::leave() {
 }
 
 Task<Cause> Worker::abort(Cause cause) {
-  if (is_running() && !verdict_) term_->abort(cause);
+  if (is_running() && !verdicts_.has_verdict()) term_->abort(cause);
   try {
     co_await wait_for_verdict();
   } catch (const std::exception&) {

@@ -2,7 +2,10 @@
 #pragma once
 
 #include "membership/admission.h"
+#include "worker/operation.h"
+#include "worker/router.h"
 #include "worker/term.h"
+#include "worker/verdicts.h"
 
 namespace epocharray {
 
@@ -13,6 +16,8 @@ namespace epocharray {
 ///   Worker   the process's life: ledger, disk, cache
 ///     Term     one generation: peers, lease, layout, repair, syncs
 ///       Attempt  one epoch: claims, drafts, merges, fetches
+///
+/// Use it on the loop only.
 class Worker {
  public:
   struct Seams {
@@ -68,7 +73,7 @@ class Worker {
   /// What keeps the job from running, if that is more than a recovery under way.
   std::optional<Cause> obstacle() const;
 
-  /// Whether the next two exist. They do after the first `recover`.
+  /// Whether `memory` and `replica` exist. They do after the first `recover`.
   bool is_open() const { return replica_.has_value(); }
   Memory& memory() { return *memory_; }
   Replica& replica() { return *replica_; }
@@ -80,18 +85,16 @@ class Worker {
   Task<> open();
   Task<> serve_term();
   Task<> flush_replies();
-  Task<> raise_generation(Generation generation, Cause cause, WorkerId self);
+  Task<> roll_back(Cause cause);
+  Task<> raise_generation(Cause cause, WorkerId self);
   void end_term();
-  void pass_verdict(Generation ended, bool has_commit);
+  void pass_verdict(bool has_commit);
   void interrupt(Cause verdict);
-  void note_end_of_job();
+  [[noreturn]] void throw_end_of_job();
   void stop_for(const std::exception_ptr& error);
-  void receive(Packet packet, std::unique_ptr<Responder> responder);
-  void route(Incoming call);
 
   bool is_running() const;
   void on_change();
-  void throw_if_interrupted();
   Task<> wait_for_lease();
   Task<> wait_for_verdict();
   void begin_sync(wire::Outcome contribution);
@@ -102,58 +105,17 @@ class Worker {
   Signal changed_;
   LedgerClient ledger_;
   Admission admission_;
+  Router router_;
   Absentees absentees_;
   std::optional<Replica> replica_;
   std::optional<Memory> memory_;
-  std::vector<Incoming> early_;  // For the generation that this worker has registered for.
-  Time early_since_{};
   std::unique_ptr<Term> term_;
   Generation served_{};  // That of the latest term.
   int operations_ = 0;
-
-  std::optional<Cause> verdict_ = Cause{ErrorKind::fenced, "this worker has not joined yet"};
-  bool verdict_thrown_ = true;
-  std::exception_ptr stopped_by_;
+  Verdicts verdicts_;
   bool job_succeeded_ = false;
   Scope scope_;
 };
-
-namespace worker_detail {
-
-template <class T>
-struct Operation {
-  explicit Operation(Loop& loop) : ended(loop) {}
-  Signal ended;
-  bool has_ended = false;
-  bool has_finished = false;
-  task_detail::Result<T> result;
-  std::exception_ptr error;
-};
-
-/// Errors that are the program's business go to the caller. Others escape, and end the attempt.
-template <class T>
-Task<> run(std::function<Task<T>(Attempt&)> body, Term& term,
-           std::shared_ptr<Operation<T>> operation) {
-  const Finally end([&] {
-    operation->has_ended = true;
-    operation->ended.notify_all();
-  });
-  try {
-    if constexpr (std::is_void_v<T>) {
-      co_await body(*term.attempt());
-    } else {
-      operation->result.return_value(co_await body(*term.attempt()));
-    }
-  } catch (const EpochAborted&) {
-    throw;
-  } catch (const Error&) {
-    operation->error = std::current_exception();
-  }
-  if (operation->error) co_await term.wait_if_curable(operation->error);
-  operation->has_finished = true;
-}
-
-}  // namespace worker_detail
 
 template <class T>
 Task<T> Worker::in_attempt(std::function<Task<T>(Attempt&)> operation) {
@@ -161,8 +123,8 @@ Task<T> Worker::in_attempt(std::function<Task<T>(Attempt&)> operation) {
   ++operations_;
   const Finally count([this] { --operations_; });
   const Generation generation = served_;
-  const auto state = std::make_shared<worker_detail::Operation<T>>(context_.loop);
-  attempt()->spawn(worker_detail::run<T>(std::move(operation), *term_, state));
+  const auto state = std::make_shared<Operation<T>>(context_.loop);
+  attempt()->spawn(Operation<T>::run(std::move(operation), *term_, state));
   while (!state->has_ended) co_await state->ended.wait();
   if (!state->has_finished || !term_ || served_ != generation) co_await wait_for_verdict();
   if (state->error) std::rethrow_exception(state->error);

@@ -6,7 +6,7 @@
 #include "base/run_list.h"
 #include "sim/world.h"
 #include "sync/changes.h"
-#include "sync/transition.h"
+#include "sync/commit_plan.h"
 #include "unit/membership/records.h"
 #include "wire/convert.h"
 
@@ -71,12 +71,12 @@ void commit_with(FuzzedDataProvider& input) {
     if (is_sound_but_large(edit.array())) return;
   }
   const wire::Delta delta = delta_of(changes);
-  const Transition transition(metadata, layout, delta, worker(1), {});
+  const CommitPlan plan(metadata, layout, delta, worker(1), {});
   sim::World world(1);
   Cache cache(world.new_loop(), 8, kBlockBytes);
   invalidate(cache, changes, kBlockBytes, [](BlockId) { return false; });
   metadata.apply(delta);
-  EA_CHECK(metadata.map().digest() == transition.map_digest);
+  EA_CHECK(metadata.map().digest() == plan.map_digest);
 }
 
 }  // namespace

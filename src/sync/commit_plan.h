@@ -16,9 +16,9 @@ struct Cut {
 };
 
 /// Costs time in proportion to the changes alone.
-struct Transition {
+struct CommitPlan {
   /// `strays` are extents on this disk that the layout gives to others.
-  Transition(const Metadata& metadata, const Layout& layout, const wire::Delta& delta,
+  CommitPlan(const Metadata& metadata, const Layout& layout, const wire::Delta& delta,
              WorkerId self, const std::vector<ExtentId>& strays);
 
   std::vector<ExtentId> arriving;  ///< Moved extents that this worker holds afterwards.

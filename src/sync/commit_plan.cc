@@ -1,4 +1,4 @@
-#include "sync/transition.h"
+#include "sync/commit_plan.h"
 
 #include <algorithm>
 #include <set>
@@ -31,7 +31,7 @@ std::map<ExtentId, Cut> cuts_of(const wire::Step& step, uint32_t block_bytes) {
 
 }  // namespace
 
-Transition::Transition(const Metadata& metadata, const Layout& layout, const wire::Delta& delta,
+CommitPlan::CommitPlan(const Metadata& metadata, const Layout& layout, const wire::Delta& delta,
                        WorkerId self, const std::vector<ExtentId>& strays)
     : map_digest(metadata.map().digest()) {
   const std::map<ExtentId, Cut> all_cuts = cuts_of(delta.outcome().step(), metadata.block_bytes());

@@ -1,0 +1,56 @@
+#include "worker/router.h"
+
+namespace epocharray {
+namespace {
+
+constexpr int kTimeoutsToReadList = 2;
+
+}  // namespace
+
+Router::Router(Context& context, Network& network, Admission& admission)
+    : context_(context), network_(network), admission_(admission) {
+  network_.serve([this](Packet packet, std::unique_ptr<Responder> responder) {
+    receive(std::move(packet), std::move(responder));
+  });
+}
+
+Router::~Router() {
+  network_.serve([](const Packet&, std::unique_ptr<Responder>) {});
+}
+
+void Router::connect(Term& term) {
+  term_ = &term;
+  served_ = term.stamp().generation;
+  for (Incoming& call : std::exchange(held_, {})) route(std::move(call));
+}
+
+void Router::disconnect() {
+  term_ = nullptr;
+  held_.clear();
+}
+
+void Router::receive(Packet packet, std::unique_ptr<Responder> responder) try {
+  route(Incoming::parse(std::move(packet), std::move(responder)));
+} catch (const Malformed& error) {
+  context_.log(std::string("refused a request: ") + error.what());
+}
+
+void Router::route(Incoming call) {
+  const Generation generation{call.request().generation()};
+  if (call.request().to() != admission_.process()) return call.refuse();
+  if (term_ != nullptr && generation == served_) return term_->handle(std::move(call));
+  const bool is_awaited = generation == admission_.registered_for() && generation > served_;
+  if (term_ != nullptr || !holds_requests_ || !is_awaited) return call.refuse();
+  hold(std::move(call));
+}
+
+void Router::hold(Incoming call) {
+  admission_.hurry();
+  if (held_.empty()) held_since_ = context_.loop.now();
+  // A worker that is still waiting for a busy ledger to show it the list is not dead.
+  const Duration grace = context_.settings.failure_timeout * kTimeoutsToReadList;
+  if (call.request().has_ping() && context_.loop.now() < held_since_ + grace) return call.reply();
+  held_.push_back(std::move(call));
+}
+
+}  // namespace epocharray

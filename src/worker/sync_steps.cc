@@ -1,0 +1,101 @@
+#include "worker/sync_steps.h"
+
+#include "base/run_list.h"
+#include "sync/changes.h"
+
+namespace epocharray {
+
+SyncSteps::SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Rounds& rounds,
+                     Replica& replica, Absentees& absentees, Witness& witness)
+    : peers_(peers),
+      rounds_(rounds),
+      replica_(replica),
+      absentees_(absentees),
+      witness_(witness),
+      run_(ledger.record().run()),
+      commit_point_(context, ledger, peers.stamp().generation) {}
+
+Task<wire::Changes> SyncSteps::drain(Attempt& attempt, wire::Outcome contribution) {
+  attempt.work().close();
+  co_await attempt.view().close();
+  wire::Changes mine;
+  if (contribution.step().kind() != wire::Step::LEAVE) {
+    Writer::Report report = co_await attempt.writer().drain();
+    mine.set_blocks(std::move(report.blocks));
+    mine.set_moves(std::move(report.moves));
+    mine.set_loops_digest(attempt.work().digest());
+    contribution.mutable_step()->mutable_edits()->Assign(attempt.edits().begin(),
+                                                         attempt.edits().end());
+  }
+  *mine.mutable_outcome() = std::move(contribution);
+  mine.set_reporter(raw(peers_.self()));
+  witness_.drained();
+  Task<wire::Changes> all = rounds_.exchange<wire::Changes>(
+      wire::Round::DRAIN, std::move(mine),
+      [this](wire::Changes& into, wire::Changes other) {
+        combine(into, std::move(other), peers_.roster());
+      },
+      [this](wire::Changes& changes) { return decide_on_changes(changes); });
+  co_return co_await all;
+}
+
+Task<> SyncSteps::decide_on_changes(wire::Changes& changes) {
+  finish(*changes.mutable_outcome());
+  if (changes.outcome().step().kind() == wire::Step::LEAVE) co_await commit_point_.end_job();
+}
+
+Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repairs& repairs,
+                                  const wire::Changes& changes) {
+  witness_.all_drained();
+  wire::Delta delta;
+  delta.set_run(run_);
+  *delta.mutable_outcome() = changes.outcome();
+  delta.set_moves(merge_runs(layout.amendments().encode(), changes.moves()));
+  CommitPlan plan(replica_.metadata(), layout, delta, peers_.self(), repairs.strays);
+
+  co_await attempt.close_claims();
+  co_await finish_blocks(attempt.merger(), repairs, plan);
+
+  const Store& store = replica_.store();
+  std::erase_if(plan.arriving, [&](ExtentId extent) { return store.holds(extent); });
+  std::erase_if(plan.leaving, [&](ExtentId extent) { return !store.holds(extent); });
+  const Stamp commit{peers_.stamp().generation, next(peers_.stamp().epoch)};
+  co_await replica_.prepare(commit, std::move(delta), std::move(plan.arriving),
+                            std::move(plan.leaving));
+  co_return plan.map_digest;
+}
+
+Task<> SyncSteps::finish_blocks(Merger& merger, Repairs& repairs, const CommitPlan& plan) {
+  std::exception_ptr error;
+  try {
+    co_await merger.finish();
+    for (const Cut cut : plan.cuts) co_await merger.truncate(cut.block, cut.offset);
+    if (repairs.repairer) co_await repairs.repairer->finish(plan.leaving);
+    co_return;
+  } catch (const DataUnavailable&) {
+    error = std::current_exception();
+  }
+  co_await absentees_.wait_if_curable(error, peers_, replica_.metadata().map());
+  std::rethrow_exception(error);
+}
+
+Task<> SyncSteps::commit(uint64_t map_digest) {
+  wire::Prepared prepared;
+  prepared.set_map_digest(map_digest);
+  if (wire::Account account = witness_.own_account(); account.workers() != 0) {
+    *prepared.mutable_account() = std::move(account);
+  }
+  Task<wire::Prepared> round = rounds_.exchange<wire::Prepared>(
+      wire::Round::PREPARE, prepared,
+      [this](wire::Prepared& mine, const wire::Prepared& theirs) {
+        EA_CHECK(mine.map_digest() == theirs.map_digest());
+        if (theirs.has_account()) witness_.add(*mine.mutable_account(), theirs.account());
+      },
+      [this](wire::Prepared& all) {
+        return commit_point_.commit(next(peers_.stamp().epoch), all.map_digest());
+      });
+  const wire::Prepared all = co_await round;
+  witness_.all_prepared(all.account());
+}
+
+}  // namespace epocharray

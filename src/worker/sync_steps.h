@@ -1,0 +1,51 @@
+// The steps of a sync, as one worker goes through them. docs/architecture.md tells the whole.
+#pragma once
+
+#include "fetch/repairer.h"
+#include "sync/commit_plan.h"
+#include "sync/commit_point.h"
+#include "sync/rounds.h"
+#include "worker/absentees.h"
+#include "worker/attempt.h"
+#include "worker/witness.h"
+
+namespace epocharray {
+
+/// Lives for one generation. What a step throws must abort that generation. Up to the end of
+/// `commit` nothing has changed that a rollback could not forget: the caller then puts the commit
+/// in force.
+class SyncSteps {
+ public:
+  /// What the muster has left for a generation's first sync to see to.
+  struct Repairs {
+    std::optional<Repairer> repairer;  ///< If this worker has extents to rebuild.
+    std::vector<ExtentId> strays;      ///< On its disk, but given to others.
+  };
+
+  /// Make it when the generation's list has been seen closed.
+  SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Rounds& rounds, Replica& replica,
+            Absentees& absentees, Witness& witness);
+
+  /// Returns what all workers have changed, once all their writes have reached both holders.
+  /// If the step is LEAVE, the job has then ended, and nothing follows.
+  Task<wire::Changes> drain(Attempt& attempt, wire::Outcome contribution);
+  /// Returns the new map's digest, once the disk durably holds all that this map gives the worker.
+  Task<uint64_t> prepare(Attempt& attempt, const Layout& layout, Repairs& repairs,
+                         const wire::Changes& changes);
+  /// Returns once all workers have prepared, and the root has made the commit in the ledger.
+  Task<> commit(uint64_t map_digest);
+
+ private:
+  Task<> decide_on_changes(wire::Changes& changes);
+  Task<> finish_blocks(Merger& merger, Repairs& repairs, const CommitPlan& plan);
+
+  Peers& peers_;
+  Rounds& rounds_;
+  Replica& replica_;
+  Absentees& absentees_;
+  Witness& witness_;
+  const uint64_t run_;
+  CommitPoint commit_point_;
+};
+
+}  // namespace epocharray

@@ -1,9 +1,9 @@
 #include <fmt/format.h>
 
 #include <filesystem>
-#include <map>
+#include <span>
 
-#include "command.h"
+#include "commands.h"
 #include "epocharray/errors.hpp"
 #include "launch/launcher_link.h"
 
@@ -12,7 +12,6 @@ namespace {
 
 constexpr int kExitFailure = 1;
 constexpr int kExitUsage = 2;
-constexpr std::string_view kBenchPrefix = "bench ";
 
 constexpr const char* kExamples = R"(Examples (--help after a command tells more):
   epocharray generate clustered -n 1000000 -o points.npy
@@ -24,14 +23,36 @@ constexpr const char* kBenchExamples = R"(Examples:
   epocharray run --hosts a,b,c --secret-file ~/secret -- epocharray bench mixed --json)";
 
 struct Command {
-  std::string summary;
-  Registration::Define define;
+  const char* name;
+  const char* summary;
+  Action (*define)(CLI::App&);
 };
 
-std::map<std::string, Command>& commands() {
-  static std::map<std::string, Command> by_name;
-  return by_name;
-}
+constexpr Command kCommands[] = {
+    {"run", "Starts a job's workers on this host, and looks after them", define_run},
+    {"status", "Shows what a job is doing", define_status},
+    {"report", "Writes an HTML report of a run", define_report},
+    {"ls", "Lists a store's arrays and attributes", define_ls},
+    {"verify", "Checks every copy of every block in a store", define_verify},
+    {"generate", "Makes synthetic points", define_generate},
+    {"import", "Copies a file into a new array of a store", define_import},
+    {"export", "Copies an array of a store into a file", define_export},
+    {"knn", "Finds the exact k nearest neighbours of every point", define_knn},
+    {"nbody", "Moves points under their own gravity", define_nbody},
+};
+
+constexpr Command kBenchmarks[] = {
+    {"job", "The main job: sort, nearest neighbours and gravity", define_bench_job},
+    {"failover", "The main job, clean and with a machine lost", define_bench_failover},
+    {"par", "The main job's yardstick: nanoflann's rate and the disk's limit", define_bench_par},
+    {"hit", "Checkout and release of a cached block", define_bench_hit},
+    {"read", "Reads of whole blocks", define_bench_read},
+    {"write", "Rewriting an array, and the sync", define_bench_write},
+    {"mixed", "Local and skewed reads, and some writes", define_bench_mixed},
+    {"sync", "The cost of a sync that changes little", define_bench_sync},
+    {"hot", "Everyone reads the same new blocks", define_bench_hot},
+    {"pressure", "Pins, scans and rewrites in small caches", define_bench_pressure},
+};
 
 std::vector<std::string>& arguments() {
   static std::vector<std::string> after_the_program;
@@ -39,13 +60,9 @@ std::vector<std::string>& arguments() {
 }
 
 /// Parsing will set `chosen` to the action of the command that was named.
-void add_commands(CLI::App& app, Action& chosen) {
-  CLI::App* bench = app.add_subcommand("bench", "Runs a benchmark, and checks its answers");
-  bench->require_subcommand(1)->footer(kBenchExamples);
-  for (const auto& [name, command] : commands()) {
-    CLI::App* added = name.starts_with(kBenchPrefix)
-                          ? bench->add_subcommand(name.substr(kBenchPrefix.size()), command.summary)
-                          : app.add_subcommand(name, command.summary);
+void add_commands(CLI::App& parent, std::span<const Command> commands, Action& chosen) {
+  for (const Command& command : commands) {
+    CLI::App* added = parent.add_subcommand(command.name, command.summary);
     added->callback([&chosen, action = command.define(*added)] { chosen = action; });
   }
 }
@@ -56,7 +73,10 @@ int parse_and_run(int argc, char** argv) {
   app.footer(kExamples);
   app.require_subcommand(0, 1);
   Action chosen;
-  add_commands(app, chosen);
+  add_commands(app, kCommands, chosen);
+  CLI::App* bench = app.add_subcommand("bench", "Runs a benchmark, and checks its answers");
+  bench->require_subcommand(1)->footer(kBenchExamples);
+  add_commands(*bench, kBenchmarks, chosen);
   try {
     app.parse(argc, argv);
   } catch (const CLI::Success& help_or_version) {
@@ -70,10 +90,6 @@ int parse_and_run(int argc, char** argv) {
 }
 
 }  // namespace
-
-Registration::Registration(std::string name, std::string summary, Define define) {
-  commands().emplace(std::move(name), Command{std::move(summary), std::move(define)});
-}
 
 std::vector<std::string> own_command_line() {
   std::vector<std::string> line = arguments();

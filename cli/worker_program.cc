@@ -9,38 +9,17 @@
 #include "launch/launcher_link.h"
 #include "launch/local_cluster.h"
 #include "launch/store_folder.h"
+#include "options.h"
 
 namespace epocharray::cli {
 namespace {
 
 constexpr int kLaptopWorkers = 4;
-constexpr double kLongestTimeoutSeconds = 1e6;
 
 /// A quarter of the host's memory between all workers, up to 1 GiB each.
 uint64_t laptop_cache_bytes(int workers) {
   const uint64_t memory_mib = (uint64_t(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE)) >> 20;
   return std::clamp<uint64_t>(memory_mib / 4 / workers, 32, 1024) << 20;
-}
-
-void add_seconds_option(CLI::App& app, const std::string& name, std::chrono::milliseconds& value,
-                        const std::string& help) {
-  const auto parse = [name, &value](const std::string& text) {
-    char* unit = nullptr;
-    double seconds = std::strtod(text.c_str(), &unit);
-    if (unit == std::string_view("ms")) {
-      seconds /= 1000;
-    } else if (*unit != '\0' && unit != std::string_view("s")) {
-      seconds = 0;
-    }
-    if (!(seconds >= 0.001 && seconds <= kLongestTimeoutSeconds)) {
-      throw UsageError(
-          fmt::format("{} takes a time such as 5, 2.5s or 500ms, not '{}'", name, text));
-    }
-    value = std::chrono::milliseconds(std::llround(seconds * 1000));
-  };
-  app.add_option_function<std::string>(name, parse, help)
-      ->type_name("SECONDS")
-      ->default_str(fmt::format("{}", double(value.count()) / 1000));
 }
 
 void add_worker_settings(CLI::App& app, Settings& worker) {
@@ -57,12 +36,12 @@ void add_worker_settings(CLI::App& app, Settings& worker) {
   app.add_flag("--tls", worker.tls, "Encrypt the traffic between workers");
   app.add_flag("!--no-hot-relief", worker.hot_relief,
                "Owners send hot blocks to everyone themselves; only for comparison");
-  add_seconds_option(app, "--failure-timeout", worker.failure_timeout,
-                     "How long a silent worker is taken to be only slow");
-  add_seconds_option(app, "--start-timeout", worker.start_timeout,
-                     "How long a starting job waits for all of its workers");
-  add_seconds_option(app, "--unavailable-timeout", worker.unavailable_timeout,
-                     "How long to wait for lost data or a lost ledger");
+  add_time_option(app, "--failure-timeout", worker.failure_timeout,
+                  "How long a silent worker is taken to be only slow");
+  add_time_option(app, "--start-timeout", worker.start_timeout,
+                  "How long a starting job waits for all of its workers");
+  add_time_option(app, "--unavailable-timeout", worker.unavailable_timeout,
+                  "How long to wait for lost data or a lost ledger");
 }
 
 void add_monitor_options(CLI::App& app, observe::MonitorOptions& monitor) {
@@ -82,20 +61,6 @@ void add_monitor_options(CLI::App& app, observe::MonitorOptions& monitor) {
 }
 
 }  // namespace
-
-CLI::Option* add_size_option(CLI::App& app, const std::string& name, uint64_t& bytes,
-                             const std::string& help) {
-  const auto parse = [name, &bytes](const std::string& text) {
-    try {
-      bytes = parse_size(text);
-    } catch (const UsageError& error) {
-      throw UsageError(fmt::format("{}: {}", name, error.what()));
-    }
-  };
-  return app.add_option_function<std::string>(name, parse, help)
-      ->type_name("SIZE")
-      ->default_str(format_size(bytes));
-}
 
 std::shared_ptr<JobOptions> add_job_options(CLI::App& app, const ClusterDefaults& defaults) {
   auto options = std::make_shared<JobOptions>();
@@ -132,11 +97,6 @@ Action worker_program(CLI::App& app, const ClusterDefaults& defaults, Action wor
     }
     return run_locally(*options);
   };
-}
-
-void add_names_option(CLI::App& app, const std::string& name, std::vector<std::string>& names,
-                      const std::string& help) {
-  app.add_option(name, names, help)->delimiter(',')->allow_extra_args(false)->type_name("A,B");
 }
 
 }  // namespace epocharray::cli

@@ -1,7 +1,8 @@
-// For commands whose work is done by the workers of a job.
+// For commands whose work is done by the workers of a job. Such a command runs in two roles: as
+// the launcher that its user started, and as each of the workers that this launcher starts.
 #pragma once
 
-#include "command.h"
+#include "commands.h"
 #include "launch/job_options.h"
 
 namespace epocharray::cli {
@@ -25,13 +26,5 @@ Action worker_program(CLI::App& app, const ClusterDefaults& defaults, Action wor
 /// The options alone, for a command that starts its own LocalCluster. They are complete, with this
 /// process's command line as the program, once parsing is over.
 std::shared_ptr<JobOptions> add_job_options(CLI::App& app, const ClusterDefaults& defaults);
-
-/// An option in bytes that takes "128MiB", "4GB" or "65536".
-CLI::Option* add_size_option(CLI::App& app, const std::string& name, uint64_t& bytes,
-                             const std::string& help);
-
-/// An option that takes "a,b,c".
-void add_names_option(CLI::App& app, const std::string& name, std::vector<std::string>& names,
-                      const std::string& help);
 
 }  // namespace epocharray::cli

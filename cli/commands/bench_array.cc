@@ -1,9 +1,10 @@
-// `epocharray bench hit | read | write | mixed | sync | hot | pressure`.
+// The benchmarks of the array itself: bench hit, read, write, mixed, sync, hot and pressure.
 #include <fmt/format.h>
 
 #include "bench/array/benchmarks.h"
 #include "bench/measure/stopwatch.h"
 #include "launch/launcher_link.h"
+#include "options.h"
 #include "worker_program.h"
 
 namespace epocharray::cli {
@@ -21,10 +22,11 @@ std::string as_lines(const bench::Figures& figures) {
   return text;
 }
 
-/// Adds what all benchmarks take, and the cluster's options.
+/// Adds what all benchmarks take, and the cluster's options. Their workers have one compute thread.
 template <class Options>
-Action benchmark(CLI::App& app, const ClusterDefaults& defaults, std::shared_ptr<Options> options,
+Action benchmark(CLI::App& app, ClusterDefaults defaults, std::shared_ptr<Options> options,
                  bench::Figures (*run)(Job&, const Options&)) {
+  defaults.threads = 1;
   auto json = std::make_shared<bool>(false);
   app.add_option("--seed", options->seed, "Decides the data and the order")->capture_default_str();
   app.add_flag("--json", *json, "End with one line of JSON");
@@ -45,85 +47,82 @@ Action benchmark(CLI::App& app, const ClusterDefaults& defaults, std::shared_ptr
   });
 }
 
-void add_seconds(CLI::App& app, double& seconds) {
-  app.add_option("--seconds", seconds, "How long to measure")
-      ->capture_default_str()
-      ->check(CLI::PositiveNumber);
-}
+}  // namespace
 
-template <class Number>
-void add_count(CLI::App& app, const char* name, Number& count, const char* help) {
-  app.add_option(name, count, help)->capture_default_str()->check(CLI::PositiveNumber);
-}
-
-const Registration kHit("bench hit", "Checkout and release of a cached block", [](CLI::App& app) {
+Action define_bench_hit(CLI::App& app) {
   auto options = std::make_shared<bench::HitOptions>();
-  add_seconds(app, options->seconds);
+  add_positive_option(app, "--seconds", options->seconds, "How long to measure");
   app.footer("Example: epocharray bench hit --seconds 3");
-  return benchmark(app, {1, 1, 128 * kMiB, 1}, options, bench::hit);
-});
+  return benchmark(app, {.workers = 1, .machines = 1, .cache_bytes = 128 * kMiB}, options,
+                   bench::hit);
+}
 
-const Registration kRead("bench read", "Reads of whole blocks", [](CLI::App& app) {
+Action define_bench_read(CLI::App& app) {
   auto options = std::make_shared<bench::ReadOptions>();
   app.add_option("--pattern", options->pattern, "Which blocks")
       ->capture_default_str()
       ->check(CLI::IsMember({"zipf", "uniform", "scan"}));
   app.add_option("--prefetch", options->prefetch, "How many reads ahead to prefetch");
   add_size_option(app, "--bytes", options->bytes, "The array's size");
-  add_seconds(app, options->seconds);
+  add_positive_option(app, "--seconds", options->seconds, "How long to measure");
   app.footer("Example: epocharray bench read --pattern scan --prefetch 16 --bytes 1GiB");
-  return benchmark(app, {8, 4, 128 * kMiB, 1}, options, bench::read);
-});
+  return benchmark(app, {.workers = 8, .machines = 4, .cache_bytes = 128 * kMiB}, options,
+                   bench::read);
+}
 
-const Registration kWrite("bench write", "Rewriting an array, and the sync", [](CLI::App& app) {
+Action define_bench_write(CLI::App& app) {
   auto options = std::make_shared<bench::WriteOptions>();
   app.add_option("--pattern", options->pattern, "One writer in each block, or all of them")
       ->capture_default_str()
       ->check(CLI::IsMember({"partitioned", "interleaved"}));
   add_size_option(app, "--bytes", options->bytes, "The array's size");
   app.footer("Example: epocharray bench write --pattern interleaved --bytes 512MiB");
-  return benchmark(app, {8, 4, 128 * kMiB, 1}, options, bench::write);
-});
+  return benchmark(app, {.workers = 8, .machines = 4, .cache_bytes = 128 * kMiB}, options,
+                   bench::write);
+}
 
-const Registration kMixed("bench mixed", "Local and skewed reads, and some writes",
-                          [](CLI::App& app) {
-                            auto options = std::make_shared<bench::MixedOptions>();
-                            add_seconds(app, options->seconds);
-                            add_count(app, "--array-over-cache", options->array_over_cache,
-                                      "The array's size, in caches");
-                            app.footer("Example: epocharray bench mixed --workers 4 --seconds 30");
-                            return benchmark(app, {16, 4, 128 * kMiB, 1}, options, bench::mixed);
-                          });
+Action define_bench_mixed(CLI::App& app) {
+  auto options = std::make_shared<bench::MixedOptions>();
+  add_positive_option(app, "--seconds", options->seconds, "How long to measure");
+  add_positive_option(app, "--array-over-cache", options->array_over_cache,
+                      "The array's size, in caches");
+  app.footer("Example: epocharray bench mixed --workers 4 --seconds 30");
+  return benchmark(app, {.workers = 16, .machines = 4, .cache_bytes = 128 * kMiB}, options,
+                   bench::mixed);
+}
 
-const Registration kSync("bench sync", "The cost of a sync that changes little", [](CLI::App& app) {
+Action define_bench_sync(CLI::App& app) {
   auto options = std::make_shared<bench::SyncOptions>();
-  add_count(app, "--blocks", options->blocks, "The array's size");
-  add_count(app, "--changed", options->changed, "Scattered blocks that each sync changes");
-  add_count(app, "--syncs", options->syncs, "How many to time");
+  add_positive_option(app, "--blocks", options->blocks, "The array's size");
+  add_positive_option(app, "--changed", options->changed,
+                      "Scattered blocks that each sync changes");
+  add_positive_option(app, "--syncs", options->syncs, "How many to time");
   app.footer("Example: epocharray bench sync --workers 16 --changed 1000");
-  return benchmark(app, {64, 8, 16 * kMiB, 1, 4096}, options, bench::sync);
-});
+  return benchmark(app,
+                   {.workers = 64, .machines = 8, .cache_bytes = 16 * kMiB, .block_bytes = 4096},
+                   options, bench::sync);
+}
 
-const Registration kHot("bench hot", "Everyone reads the same new blocks", [](CLI::App& app) {
+Action define_bench_hot(CLI::App& app) {
   auto options = std::make_shared<bench::HotOptions>();
-  add_count(app, "--epochs", options->epochs, "How many sets of 64 blocks");
+  add_positive_option(app, "--epochs", options->epochs, "How many sets of 64 blocks");
   app.footer("Example: epocharray bench hot --workers 40 --machines 8");
-  return benchmark(app, {400, 40, 16 * kMiB, 1}, options, bench::hot);
-});
+  return benchmark(app, {.workers = 400, .machines = 40, .cache_bytes = 16 * kMiB}, options,
+                   bench::hot);
+}
 
-const Registration kPressure(
-    "bench pressure", "Pins, scans and rewrites in small caches", [](CLI::App& app) {
-      auto options = std::make_shared<bench::PressureOptions>();
-      add_count(app, "--epochs", options->epochs, "How many");
-      app.add_option("--pinned", options->pinned, "The part of each cache that is pinned")
-          ->capture_default_str()
-          ->check(CLI::Range(0.0, 1.0));
-      app.add_option("--reused", options->reused, "The part that is reused")
-          ->capture_default_str()
-          ->check(CLI::Range(0.0, 1.0));
-      app.footer("Example: epocharray bench pressure --epochs 20 --pinned 0.25");
-      return benchmark(app, {4, 4, 16 * kMiB, 1}, options, bench::pressure);
-    });
+Action define_bench_pressure(CLI::App& app) {
+  auto options = std::make_shared<bench::PressureOptions>();
+  add_positive_option(app, "--epochs", options->epochs, "How many");
+  app.add_option("--pinned", options->pinned, "The part of each cache that is pinned")
+      ->capture_default_str()
+      ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--reused", options->reused, "The part that is reused")
+      ->capture_default_str()
+      ->check(CLI::Range(0.0, 1.0));
+  app.footer("Example: epocharray bench pressure --epochs 20 --pinned 0.25");
+  return benchmark(app, {.workers = 4, .machines = 4, .cache_bytes = 16 * kMiB}, options,
+                   bench::pressure);
+}
 
-}  // namespace
 }  // namespace epocharray::cli

@@ -1,5 +1,7 @@
+// bench job and bench failover: the main job, and what the loss of a machine costs it.
 #include <fmt/format.h>
 
+#include "bench/failover/failover.h"
 #include "bench/job/main_job.h"
 #include "launch/launcher_link.h"
 #include "worker_program.h"
@@ -7,10 +9,22 @@
 namespace epocharray::cli {
 namespace {
 
+constexpr ClusterDefaults kMainJobCluster{
+    .workers = 16, .machines = 4, .cache_bytes = 128 << 20, .threads = 1};
+
 struct Options {
   bench::MainJobOptions job;
   bool json = false;
+  std::string timeline;  ///< What the driver of `bench failover` tells its workers.
 };
+
+std::shared_ptr<Options> add_main_job_options(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.add_flag("--json", options->json, "End with one line of JSON");
+  app.add_option("--seed", options->job.seed, "Which points to generate")->capture_default_str();
+  app.add_option("-n,--points", options->job.points, "How many; by default 1.8 times the caches");
+  return options;
+}
 
 std::string summary(const nlohmann::ordered_json& figures) {
   const auto number = [&](const char* key) { return figures[key].get<double>(); };
@@ -29,7 +43,7 @@ std::string summary(const nlohmann::ordered_json& figures) {
   return text + (figures["ok"] ? "Checked by brute force: the answers are right." : "FAILED");
 }
 
-int run(const Options& options) {
+int run_job(const Options& options) {
   Job job = Job::join();
   const nlohmann::ordered_json figures = bench::run_main_job(job, options.job);
   job.leave();
@@ -38,28 +52,47 @@ int run(const Options& options) {
   return figures["ok"] ? 0 : 1;
 }
 
-const Registration kBenchJob(
-    "bench job", "The main job: sort, nearest neighbours and gravity", [](CLI::App& app) {
-      auto options = std::make_shared<Options>();
-      app.add_flag("--json", options->json, "End with one line of JSON");
-      app.add_option("--seed", options->job.seed, "Which points to generate")
-          ->capture_default_str();
-      app.add_option("-n,--points", options->job.points,
-                     "How many; by default 1.8 times the caches");
-      app.add_option("--steps", options->job.steps,
-                     "Steps of gravity; 0 stops after the neighbours")
-          ->check(CLI::Range(0, 100))
-          ->capture_default_str();
-      app.add_flag("--keep", options->job.keep,
-                   "Leave the arrays, named job.*, in the store of --dir");
-      app.add_option("--picture", options->job.picture,
-                     "Draw the points after the last step, as PNG")
-          ->type_name("FILE");
-      app.footer("Example: epocharray bench job --workers 4 --cache 32MiB");
-      return worker_program(app,
-                            {.workers = 16, .machines = 4, .cache_bytes = 128 << 20, .threads = 1},
-                            [options] { return run(*options); });
-    });
+int work_in_failover(const Options& options) {
+  if (options.timeline.empty()) {
+    throw UsageError("bench failover starts its own clusters, so it can't be given to `run`");
+  }
+  Job job = Job::join();
+  const nlohmann::ordered_json figures = bench::failover_worker(job, options.job, options.timeline);
+  job.leave();
+  report_result(figures.dump());
+  return 0;
+}
+
+int drive_failover(const Options& options, JobOptions cluster) {
+  if (!cluster.folder.empty()) throw UsageError("bench failover needs new stores; set TMPDIR");
+  cluster.program.emplace_back("--timeline");
+  const nlohmann::ordered_json figures = bench::failover(std::move(cluster));
+  fmt::print("{}\n", figures.dump(options.json ? -1 : 2));
+  return figures["ok"] ? 0 : 1;
+}
 
 }  // namespace
+
+Action define_bench_job(CLI::App& app) {
+  const std::shared_ptr<Options> options = add_main_job_options(app);
+  app.add_option("--steps", options->job.steps, "Steps of gravity; 0 stops after the neighbours")
+      ->check(CLI::Range(0, 100))
+      ->capture_default_str();
+  app.add_flag("--keep", options->job.keep, "Leave the arrays, named job.*, in the store of --dir");
+  app.add_option("--picture", options->job.picture, "Draw the points after the last step, as PNG")
+      ->type_name("FILE");
+  app.footer("Example: epocharray bench job --workers 4 --cache 32MiB");
+  return worker_program(app, kMainJobCluster, [options] { return run_job(*options); });
+}
+
+Action define_bench_failover(CLI::App& app) {
+  const std::shared_ptr<Options> options = add_main_job_options(app);
+  app.add_option("--timeline", options->timeline)->group("");  // Hidden from --help.
+  app.footer("Example: epocharray bench failover --workers 6 --machines 3 --cache 32MiB");
+  return [options, cluster = add_job_options(app, kMainJobCluster)] {
+    return settings_from_launcher() ? work_in_failover(*options)
+                                    : drive_failover(*options, *cluster);
+  };
+}
+
 }  // namespace epocharray::cli

@@ -1,7 +1,8 @@
-// generate, import and export.
+// generate, import and export: copies between files and stored arrays.
 #include <fmt/format.h>
 
 #include "launch/launcher_link.h"
+#include "options.h"
 #include "trees/files/combine.h"
 #include "trees/files/dtype.h"
 #include "trees/files/input.h"
@@ -26,6 +27,7 @@ struct Options {
   bool unchecked = false;
 };
 
+/// Synthetic points, as if they were read from a file.
 class GeneratedTable : public TableReader {
  public:
   explicit GeneratedTable(const Options& options)
@@ -66,11 +68,14 @@ int to_array(Job& job, const std::shared_ptr<const TableReader>& table, const Op
   return 0;
 }
 
-void need_dir(CLI::App& app, CLI::Option* option) {
+/// An array would vanish with a temporary store. Under `run` the launcher has the --dir.
+void require_dir_for(CLI::App& app, CLI::Option* option) {
   if (!settings_from_launcher()) option->needs(app.get_option("--dir"));
 }
 
-const Registration kGenerate("generate", "Makes synthetic points", [](CLI::App& app) {
+}  // namespace
+
+Action define_generate(CLI::App& app) {
   auto options = std::make_shared<Options>();
   app.add_option("distribution", options->distribution,
                  "The main job's points are the clustered ones")
@@ -93,36 +98,32 @@ const Registration kGenerate("generate", "Makes synthetic points", [](CLI::App& 
     return options->array.empty() ? to_file(job, *table, options->path)
                                   : to_array(job, table, *options);
   });
-  need_dir(app, array);
+  require_dir_for(app, array);
   return action;
-});
+}
 
-const Registration kImport(
-    "import", "Copies a file into a new array of a store", [](CLI::App& app) {
-      auto options = std::make_shared<Options>();
-      app.add_option("file", options->path, "A .npy, .h5, .fits or .csv file, or FILE:PART")
-          ->required();
-      CLI::Option* array =
-          app.add_option("array", options->array, "The new array's name")->required();
-      add_names_option(app, "--columns", options->columns, "Only these");
-      app.add_flag("--unchecked", options->unchecked,
-                   "Accept points with NaN or infinite coordinates");
-      app.footer(
-          "A part is a dataset or group of HDF5, or an extension of FITS. One file of a GADGET or\n"
-          "SWIFT snapshot stands for all. The array appears whole, or not at all.\n\n"
-          "Examples: epocharray import stars.fits stars --dir store\n"
-          "          epocharray import 'gaia_*.csv' gaia --columns source_id,ra,dec --dir store\n"
-          "          epocharray import snap_099.0.hdf5:PartType1 dark_matter --dir store");
-      Action action = worker_program(app, {}, [options] {
-        Job job = Job::join();
-        return to_array(job, select_columns(open_file(job, options->path), options->columns),
-                        *options);
-      });
-      need_dir(app, array);
-      return action;
-    });
+Action define_import(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.add_option("file", options->path, "A .npy, .h5, .fits or .csv file, or FILE:PART")
+      ->required();
+  CLI::Option* array = app.add_option("array", options->array, "The new array's name")->required();
+  add_names_option(app, "--columns", options->columns, "Only these");
+  app.add_flag("--unchecked", options->unchecked, "Accept points with NaN or infinite coordinates");
+  app.footer(
+      "A part is a dataset or group of HDF5, or an extension of FITS. One file of a GADGET or\n"
+      "SWIFT snapshot stands for all. The array appears whole, or not at all.\n\n"
+      "Examples: epocharray import stars.fits stars --dir store\n"
+      "          epocharray import 'gaia_*.csv' gaia --columns source_id,ra,dec --dir store\n"
+      "          epocharray import snap_099.0.hdf5:PartType1 dark_matter --dir store");
+  Action action = worker_program(app, {}, [options] {
+    Job job = Job::join();
+    return to_array(job, select_columns(open_file(job, options->path), options->columns), *options);
+  });
+  require_dir_for(app, array);
+  return action;
+}
 
-const Registration kExport("export", "Copies an array of a store into a file", [](CLI::App& app) {
+Action define_export(CLI::App& app) {
   auto options = std::make_shared<Options>();
   app.add_option("array", options->array, "The array's name")->required();
   app.add_option("file,-o,--output", options->path, kOutputHelp)->required();
@@ -133,7 +134,6 @@ const Registration kExport("export", "Copies an array of a store into a file", [
     return to_file(job, *select_columns(table_of(job.open(options->array)), options->columns),
                    options->path);
   });
-});
+}
 
-}  // namespace
 }  // namespace epocharray::cli

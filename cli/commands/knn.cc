@@ -1,6 +1,8 @@
+// knn: the nearest neighbours of the points in a file or a stored array.
 #include <fmt/format.h>
 
 #include "launch/launcher_link.h"
+#include "options.h"
 #include "trees/knn/search.h"
 #include "trees/tasks/tasks.h"
 #include "worker_program.h"
@@ -26,34 +28,32 @@ void add_coordinate_options(CLI::App& app, const std::string& prefix, Coordinate
                    "Or those with RA and Dec in degrees, and perhaps a distance");
 }
 
-const Registration kKnn(
-    "knn", "Finds the exact k nearest neighbours of every point", [](CLI::App& app) {
-      auto task = std::make_shared<KnnTask>();
-      app.add_option("input", task->queries.name,
-                     "A stored array, or FILE or FILE:PART, as for `import`")
-          ->required();
-      app.add_option("-k", task->k, "How many neighbours")
-          ->check(CLI::Range(1, kMaxNeighbours))
-          ->capture_default_str();
-      app.add_option("-o,--output", task->output.name, "A .h5, .npy, .fits or .csv file")
-          ->required();
-      add_coordinate_options(app, "--", task->queries.coordinates);
-      app.add_option("--reference", task->references.name,
-                     "Search among these points: a cross-match");
-      add_coordinate_options(app, "--reference-", task->references.coordinates);
-      app.add_flag("--kth-only", task->kth_only, "Write only each point's distance to its k-th");
-      app.footer(
-          "The output has `ids` and `distances`, N x k, nearest first, in the input's order. An\n"
-          "id is a row's number, from 0. Of equally distant points the lower id comes first.\n"
-          "Without --reference a point is not its own neighbour, but its duplicates are.\n"
-          "N x 3 numbers, and columns with the usual names, are found without being named.\n"
-          "Distances on the sky are in degrees.\n\n"
-          "Examples: epocharray knn stars.fits -k 8 -o out.h5\n"
-          "          epocharray knn stars.csv --sky alpha,delta --reference gaia.fits -k 1 -o "
-          "m.csv\n"
-          "          epocharray knn snap_099.0.hdf5:PartType1 -k 32 --kth-only -o radii.npy");
-      return worker_program(app, {}, [task] { return run(*task); });
-    });
-
 }  // namespace
+
+Action define_knn(CLI::App& app) {
+  auto task = std::make_shared<KnnTask>();
+  app.add_option("input", task->queries.name,
+                 "A stored array, or FILE or FILE:PART, as for `import`")
+      ->required();
+  app.add_option("-k", task->k, "How many neighbours")
+      ->check(CLI::Range(1, kMaxNeighbours))
+      ->capture_default_str();
+  app.add_option("-o,--output", task->output.name, "A .h5, .npy, .fits or .csv file")->required();
+  add_coordinate_options(app, "--", task->queries.coordinates);
+  app.add_option("--reference", task->references.name, "Search among these points: a cross-match");
+  add_coordinate_options(app, "--reference-", task->references.coordinates);
+  app.add_flag("--kth-only", task->kth_only, "Write only each point's distance to its k-th");
+  app.footer(
+      "The output has `ids` and `distances`, N x k, nearest first, in the input's order. An\n"
+      "id is a row's number, from 0. Of equally distant points the lower id comes first.\n"
+      "Without --reference a point is not its own neighbour, but its duplicates are.\n"
+      "N x 3 numbers, and columns with the usual names, are found without being named.\n"
+      "Distances on the sky are in degrees.\n\n"
+      "Examples: epocharray knn stars.fits -k 8 -o out.h5\n"
+      "          epocharray knn stars.csv --sky alpha,delta --reference gaia.fits -k 1 -o "
+      "m.csv\n"
+      "          epocharray knn snap_099.0.hdf5:PartType1 -k 32 --kth-only -o radii.npy");
+  return worker_program(app, {}, [task] { return run(*task); });
+}
+
 }  // namespace epocharray::cli

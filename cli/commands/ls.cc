@@ -1,4 +1,5 @@
-#include "command.h"
+// ls: a store's arrays and attributes, as of its last commit.
+#include "commands.h"
 #include "inspection/listing.h"
 #include "inspection/visit.h"
 #include "launch/launcher_link.h"
@@ -35,6 +36,8 @@ int list(const Options& options) {
   return 0;
 }
 
+}  // namespace
+
 Action define_ls(CLI::App& app) {
   auto options = std::make_shared<Options>();
   app.add_option("--dir", options->folder, "The store's folder")
@@ -44,7 +47,4 @@ Action define_ls(CLI::App& app) {
   return [options] { return list(*options); };
 }
 
-const Registration kLs("ls", "Lists a store's arrays and attributes", define_ls);
-
-}  // namespace
 }  // namespace epocharray::cli

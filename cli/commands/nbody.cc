@@ -1,9 +1,11 @@
+// nbody: moves points under their own gravity, and reports their energy on the way.
 #include <fmt/format.h>
 
 #include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "launch/launcher_link.h"
+#include "options.h"
 #include "trees/tasks/tasks.h"
 #include "worker_program.h"
 
@@ -69,7 +71,9 @@ int run(const Options& options) {
   return 0;
 }
 
-const Registration kNbody("nbody", "Moves points under their own gravity", [](CLI::App& app) {
+}  // namespace
+
+Action define_nbody(CLI::App& app) {
   auto options = std::make_shared<Options>();
   gravity::Simulation& simulation = options->task.simulation;
   app.add_option("input", options->task.bodies.name,
@@ -97,7 +101,6 @@ const Registration kNbody("nbody", "Moves points under their own gravity", [](CL
       "Example: epocharray generate plummer -n 100000 -o sphere.npy\n"
       "         epocharray nbody sphere.npy --steps 200 --dt 0.015625 --softening 0.02 -o end.npy");
   return worker_program(app, {}, [options] { return run(*options); });
-});
+}
 
-}  // namespace
 }  // namespace epocharray::cli

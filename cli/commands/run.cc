@@ -1,3 +1,4 @@
+// run: the launcher, for a job on this host or for this host's part of a job on several.
 #include <fmt/format.h>
 
 #include "epocharray/errors.hpp"
@@ -49,7 +50,8 @@ void add_host_options(CLI::App& app, HostOptions& hosts, Settings& worker) {
   app.option_defaults()->group("Options");
 }
 
-int run_on_this_host(const HostOptions& given, JobOptions options) {
+/// This host's part of a job on several.
+int run_among_hosts(const HostOptions& given, JobOptions options) {
   if (options.workers || options.machines) {
     throw UsageError(
         "--workers and --machines are for one host; on several, use --workers-per-host");
@@ -66,6 +68,8 @@ int run_on_this_host(const HostOptions& given, JobOptions options) {
   options.workers = given.workers_per_host;
   return run_on_host(list, std::move(options));
 }
+
+}  // namespace
 
 Action define_run(CLI::App& app) {
   auto options = add_job_options(app, {.cache_bytes = Settings().cache_bytes, .threads = 1});
@@ -86,12 +90,8 @@ Action define_run(CLI::App& app) {
     };
     return app.get_options(std::function<bool(CLI::Option*)>(asks_for_several)).empty()
                ? run_locally(*options)
-               : run_on_this_host(*hosts, *options);
+               : run_among_hosts(*hosts, *options);
   };
 }
 
-const Registration kRun("run", "Starts a job's workers on this host, and looks after them",
-                        define_run);
-
-}  // namespace
 }  // namespace epocharray::cli

@@ -5,7 +5,7 @@
 #include <set>
 #include <thread>
 
-#include "command.h"
+#include "commands.h"
 #include "epocharray/errors.hpp"
 #include "hosts/job_status.h"
 #include "launch/secret.h"
@@ -21,6 +21,7 @@ using observe::Status;
 
 constexpr std::chrono::seconds kWatchPeriod{1};
 constexpr const char* kClearScreen = "\x1b[H\x1b[J";
+/// As a shell reports SIGKILL.
 constexpr int kExitKilled = 137;
 
 constexpr const char* kStatusExamples = R"(Examples:
@@ -61,8 +62,8 @@ class Source {
   Status get() { return hosts_.empty() ? from_folder() : from_hosts(); }
 
  private:
-  /// On several hosts each has a folder in there, and all are in sight if the file system is
-  /// shared.
+  /// A job on several hosts has a subfolder for each host. If the file system is shared, all of
+  /// them are in sight.
   Status from_folder() const {
     Status all = status_in(folder_);
     std::error_code missing;
@@ -110,21 +111,23 @@ int show_status(Source& source, const StatusOptions& options) {
   }
 }
 
-const Registration kStatus("status", "Shows what a job is doing", [](CLI::App& app) {
+struct ReportOptions {
+  std::string output;
+  std::string picture;
+};
+
+}  // namespace
+
+Action define_status(CLI::App& app) {
   auto source = std::make_shared<Source>(app);
   auto options = std::make_shared<StatusOptions>();
   app.add_flag("--watch", options->watch, "Again each second, until the job ends");
   app.add_flag("--json", options->json, "Everything, as one line of JSON");
   app.footer(kStatusExamples);
   return [source, options] { return show_status(*source, *options); };
-});
+}
 
-struct ReportOptions {
-  std::string output;
-  std::string picture;
-};
-
-const Registration kReport("report", "Writes an HTML report of a run", [](CLI::App& app) {
+Action define_report(CLI::App& app) {
   auto source = std::make_shared<Source>(app);
   auto options = std::make_shared<ReportOptions>();
   app.add_option("-o,--output", options->output, "The HTML file")->required();
@@ -137,7 +140,6 @@ const Registration kReport("report", "Writes an HTML report of a run", [](CLI::A
     fmt::print("wrote {}\n", options->output);
     return 0;
   };
-});
+}
 
-}  // namespace
 }  // namespace epocharray::cli

@@ -1,4 +1,5 @@
-#include "command.h"
+// verify: checks the copies on the disks, and perhaps repairs them.
+#include "commands.h"
 #include "inspection/audit.h"
 #include "inspection/listing.h"
 #include "launch/launcher_link.h"
@@ -30,6 +31,8 @@ int conclude(const Findings& findings, const Options& options) {
   return 1;
 }
 
+}  // namespace
+
 Action define_verify(CLI::App& app) {
   auto options = std::make_shared<Options>();
   app.add_flag("--repair", options->repair, "Replace corrupt and lost copies from the sound ones");
@@ -44,7 +47,4 @@ Action define_verify(CLI::App& app) {
   };
 }
 
-const Registration kVerify("verify", "Checks every copy of every block in a store", define_verify);
-
-}  // namespace
 }  // namespace epocharray::cli

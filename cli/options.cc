@@ -1,0 +1,57 @@
+#include "options.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "epocharray/errors.hpp"
+#include "launch/job_options.h"
+
+namespace epocharray::cli {
+namespace {
+
+constexpr double kLongestTimeSeconds = 1e6;
+
+}  // namespace
+
+void add_size_option(CLI::App& app, const std::string& name, uint64_t& bytes,
+                     const std::string& help) {
+  const auto parse = [name, &bytes](const std::string& text) {
+    try {
+      bytes = parse_size(text);
+    } catch (const UsageError& error) {
+      throw UsageError(fmt::format("{}: {}", name, error.what()));
+    }
+  };
+  app.add_option_function<std::string>(name, parse, help)
+      ->type_name("SIZE")
+      ->default_str(format_size(bytes));
+}
+
+void add_time_option(CLI::App& app, const std::string& name, std::chrono::milliseconds& time,
+                     const std::string& help) {
+  const auto parse = [name, &time](const std::string& text) {
+    char* unit = nullptr;
+    double seconds = std::strtod(text.c_str(), &unit);
+    if (unit == std::string_view("ms")) {
+      seconds /= 1000;
+    } else if (*unit != '\0' && unit != std::string_view("s")) {
+      seconds = 0;
+    }
+    if (!(seconds >= 0.001 && seconds <= kLongestTimeSeconds)) {
+      throw UsageError(
+          fmt::format("{} takes a time such as 5, 2.5s or 500ms, not '{}'", name, text));
+    }
+    time = std::chrono::milliseconds(std::llround(seconds * 1000));
+  };
+  app.add_option_function<std::string>(name, parse, help)
+      ->type_name("SECONDS")
+      ->default_str(fmt::format("{}", double(time.count()) / 1000));
+}
+
+void add_names_option(CLI::App& app, const std::string& name, std::vector<std::string>& names,
+                      const std::string& help) {
+  app.add_option(name, names, help)->delimiter(',')->allow_extra_args(false)->type_name("A,B");
+}
+
+}  // namespace epocharray::cli

@@ -1,0 +1,31 @@
+// Kinds of options that several commands have. Each writes to its variable while the command line
+// is parsed, so the variable must outlive the parsing. Its value beforehand is the default.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <chrono>
+#include <string>
+#include <vector>
+
+namespace epocharray::cli {
+
+/// Takes "128MiB", "4GB" or "65536".
+void add_size_option(CLI::App& app, const std::string& name, uint64_t& bytes,
+                     const std::string& help);
+
+/// Takes "5" or "2.5s" for seconds, or "500ms".
+void add_time_option(CLI::App& app, const std::string& name, std::chrono::milliseconds& time,
+                     const std::string& help);
+
+/// Takes "a,b,c".
+void add_names_option(CLI::App& app, const std::string& name, std::vector<std::string>& names,
+                      const std::string& help);
+
+/// Takes a number above zero.
+template <class Number>
+void add_positive_option(CLI::App& app, const std::string& name, Number& number,
+                         const std::string& help) {
+  app.add_option(name, number, help)->capture_default_str()->check(CLI::PositiveNumber);
+}
+
+}  // namespace epocharray::cli

@@ -51,7 +51,7 @@ int main() {
       std::printf("trying again: %s\n", error.what());
     } catch (const ea::Fenced& error) {
       std::printf("rejoining: %s\n", error.what());
-      job.recover();
+      job.recover();  // Outside the `try`, so that the program ends if it can't rejoin.
     }
   }
 }

@@ -50,6 +50,7 @@ std::string encode(const DiskAudit& audit) {
 }
 
 std::vector<DiskAudit> decode_audits(const std::string& joined) {
+  // Between these two bytes, CBOR reads any number of values as one list.
   constexpr char kOpenList = '\x9f';
   constexpr char kCloseList = '\xff';
   return nlohmann::json::from_cbor(kOpenList + joined + kCloseList);

@@ -10,14 +10,15 @@
 
 namespace epocharray {
 
-/// Small enough to send, however large the disk.
+/// What was found on one disk. It is small enough to send, however large the disk.
 struct DiskAudit {
   WorkerId worker{};
   std::string trouble;  ///< Why the disk as a whole does not count, if it doesn't.
   uint64_t blocks_read = 0;
   std::string corrupt_blocks;   ///< A run list.
   std::string missing_extents;  ///< A run list.
-  /// A digest of the extents of each packed placement. Its two holders' must be equal.
+  /// For each pair of holders (a packed Placement) of which this worker is one, a digest of all the
+  /// blocks that they share. The other holder must come to the same digest.
   std::map<uint32_t, uint64_t> digests;
 };
 

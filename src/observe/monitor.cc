@@ -28,7 +28,7 @@ constexpr double kLinePeriodOverAge = 0.01;
 
 double seconds_of(std::chrono::steady_clock::duration time) { return time / 1.0s; }
 
-/// Only a literal address, since a name would mean every interface to the server.
+/// It takes only a literal address, since the server would listen on every interface for a name.
 Url metrics_url(const std::string& option) try {
   Url url = Url::parse((option.find(':') == std::string::npos ? "http://127.0.0.1:" : "http://") +
                        option);
@@ -50,7 +50,9 @@ bool has_rank_zero(const Status& status) {
 }  // namespace
 
 Monitor::Monitor(RealLoop& loop, MonitorOptions options, Job job)
-    : options_(std::move(options)), job_(std::move(job)), heard_at_(job_.workers.size(), started_) {
+    : options_(std::move(options)),
+      job_(std::move(job)),
+      contacts_(job_.workers.size(), {started_}) {
   status_.program = job_.program;
   status_.started_unix_s = unix_seconds();
   for (const std::string& name : job_.workers) status_.workers.push_back({name});
@@ -74,16 +76,15 @@ void Monitor::hear(size_t worker, std::string_view line) {
   std::optional<Update> update = parse_update(line);
   if (!update) return;
   const std::lock_guard lock(mutex_);
-  WorkerState& known = status_.workers[worker];
-  // A replacement counts from zero.
-  traffic_ += update->state.traffic - (known.stage == Stage::stopped ? Traffic() : known.traffic);
-  known = std::move(update->state);
-  heard_at_[worker] = Clock::now();
+  traffic_ += update->state.traffic - contacts_[worker].counted;
+  contacts_[worker] = {Clock::now(), update->state.traffic};
+  status_.workers[worker] = std::move(update->state);
   status_.history.add(update->news);
 }
 
 void Monitor::note_exit(size_t worker) {
   const std::lock_guard lock(mutex_);
+  contacts_[worker].counted = {};  // A replacement counts from zero.
   if (status_.workers[worker].stage != Stage::left) status_.workers[worker].stage = Stage::stopped;
 }
 
@@ -93,7 +94,7 @@ Status Monitor::status() const {
   if (now.exit_code) return now;
   now.seconds = seconds_of(Clock::now() - started_);
   for (size_t worker = 0; worker < now.workers.size(); ++worker) {
-    now.workers[worker].silent_s = seconds_of(Clock::now() - heard_at_[worker]);
+    now.workers[worker].silent_s = seconds_of(Clock::now() - contacts_[worker].heard_at);
   }
   return now;
 }
@@ -110,7 +111,7 @@ void Monitor::finish(int exit_code, std::string outcome) {
   }
   const Status last = status();
   save(last);
-  // All hosts have the same to tell, and may have been given the same path.
+  // All hosts would write the same report, perhaps to one shared file, so only rank 0's does.
   if (options_.report.empty() ||
       (job_.workers.size() < job_.workers_in_job && !has_rank_zero(last))) {
     return;
@@ -167,7 +168,7 @@ void Monitor::save(const Status& now) const {
   try {
     replace_file(job_.folder / kStatusFile, to_line(now) + "\n", Durability::cached);
   } catch (const std::system_error&) {
-    // The workers will say what is wrong with that disk, and the status file's age shows the rest.
+    // A job must not fail for this. If the disk is at fault, its workers will say so.
   }
 }
 

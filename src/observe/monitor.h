@@ -1,4 +1,5 @@
-// A launcher's knowledge of its job, and all the ways in which it shows that.
+// Collects the workers' updates in their launcher, and shows them: as progress on the terminal, in
+// the status file, as metrics, and in the report at the end.
 #pragma once
 
 #include <deque>
@@ -27,7 +28,7 @@ class Monitor {
   Monitor(RealLoop& loop, MonitorOptions options, Job job);
   ~Monitor();
 
-  /// Takes a worker's Update.
+  /// Takes the line of an Update. `worker` is an index into Job::workers.
   void hear(size_t worker, std::string_view line);
   void note_exit(size_t worker);
   /// Removes the bar, and writes the status file for the last time, and the report.
@@ -37,6 +38,11 @@ class Monitor {
 
  private:
   using Clock = std::chrono::steady_clock;
+
+  struct Contact {
+    Clock::time_point heard_at;
+    Traffic counted;  // How much of its present process's traffic is in `traffic_`.
+  };
 
   void show();
   void stop_showing();
@@ -48,10 +54,10 @@ class Monitor {
   const Job job_;
   const Clock::time_point started_ = Clock::now();
 
-  mutable std::mutex mutex_;
+  mutable std::mutex mutex_;  // Guards the next three.
   Status status_;
-  std::vector<Clock::time_point> heard_at_;
-  Traffic traffic_;  // Of all processes so far, so that it never falls.
+  std::vector<Contact> contacts_;  // For each of `status_.workers`.
+  Traffic traffic_;                // Of all processes so far, so that it never falls.
 
   // The thread's own.
   std::deque<std::pair<Clock::time_point, Traffic>> samples_;

@@ -1,3 +1,4 @@
+// How a launcher shows its job, as chosen on the command line.
 #pragma once
 
 #include <string>

@@ -15,6 +15,8 @@ bool is_member(const WorkerState& worker, const WorkerState& foremost) {
          worker.stage != Stage::stopped;
 }
 
+/// Of those in the latest epoch it prefers one that is alive, then one that knows of an abort, and
+/// then the one with the freshest news.
 const WorkerState* foremost_of(const std::vector<WorkerState>& workers) {
   const auto found = std::ranges::max_element(workers, {}, [](const WorkerState& worker) {
     return std::tuple(worker.generation, worker.epoch, worker.stage != Stage::stopped,
@@ -23,31 +25,34 @@ const WorkerState* foremost_of(const std::vector<WorkerState>& workers) {
   return found == workers.end() ? nullptr : &*found;
 }
 
+/// The silent workers, and those for which the others wait in a sync.
+///
 /// Updates are not taken at the same moment, so a worker that seems an epoch behind is only late
 /// with its news, unless it has gone silent. Then its stage says nothing either.
 std::vector<size_t> laggards(const std::vector<WorkerState>& workers, const WorkerState& foremost) {
   Stage earliest = Stage::left;
   Stage latest = Stage::computing;
-  std::vector<size_t> silent;
+  std::vector<size_t> result;
   std::vector<size_t> current;
   for (size_t index = 0; index < workers.size(); ++index) {
     const WorkerState& worker = workers[index];
     if (!is_member(worker, foremost) || worker.stage == Stage::left) continue;
     if (is_silent(worker)) {
-      silent.push_back(index);
+      result.push_back(index);
     } else if (worker.epoch == foremost.epoch) {
       current.push_back(index);
       earliest = std::min(earliest, worker.stage);
       latest = std::max(latest, worker.stage);
     }
   }
-  if (latest == Stage::computing || earliest == Stage::drained || earliest == Stage::prepared) {
-    return silent;
-  }
-  std::ranges::copy_if(current, std::back_inserter(silent), [&](size_t index) {
-    return workers[index].stage <= std::max(earliest, Stage::draining);
-  });
-  return silent;
+  const bool sync_has_begun = latest != Stage::computing;
+  const bool even_the_last_is_waiting = earliest == Stage::drained || earliest == Stage::prepared;
+  if (!sync_has_begun || even_the_last_is_waiting) return result;
+  // Computing and draining both come before the first round, so either holds it up.
+  const Stage holding_up = std::max(earliest, Stage::draining);
+  std::ranges::copy_if(current, std::back_inserter(result),
+                       [&](size_t index) { return workers[index].stage <= holding_up; });
+  return result;
 }
 
 std::string state_of(const Status& status, const WorkerState& foremost) {
@@ -88,7 +93,8 @@ void Status::add_host(Status other) {
       std::ranges::count(workers, other.workers[0].name, &WorkerState::name) != 0) {
     return;
   }
-  // A host that is at work speaks for the job, or else one that saw it succeed.
+  // The job's own facts come from one host: one that is still at work if there is any, or else one
+  // that saw the job succeed.
   const auto authority = [](const Status& status) {
     return std::tuple(!status.workers.empty(), !status.exit_code, status.exit_code == 0,
                       status.history.total().epochs);
@@ -114,10 +120,10 @@ Summary::Summary(const Status& status) {
   uint64_t items_done = 0;
   uint64_t items = 0;
   for (const WorkerState& worker : status.workers) {
-    if (status.exit_code ? worker.generation != foremost.generation
-                         : !is_member(worker, foremost)) {
-      continue;
-    }
+    // Once the job has ended all have stopped, and the last generation's figures stand.
+    const bool counts =
+        status.exit_code ? worker.generation == foremost.generation : is_member(worker, foremost);
+    if (!counts) continue;
     ++workers_seen;
     repairing = repairing || worker.repairing;
     disk_bytes += worker.disk_bytes();

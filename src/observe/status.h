@@ -41,7 +41,8 @@ struct WorkerState {
   std::string trouble;  ///< What it is recovering from, or what keeps the job from going on.
   bool repairing = false;
 
-  /// Of the present parallel loop: those that it has finished, and those with the ones it has left.
+  /// Of the present parallel loop: the items that it has finished, and those plus its remaining
+  /// ones.
   uint64_t items_done = 0;
   uint64_t items = 0;
 
@@ -59,7 +60,8 @@ struct Update {
   History news;
 };
 
-/// How often it does. A launcher may have all of the job's workers to listen to.
+/// How often a worker sends one: more rarely in a large job, all of whose workers may be on one
+/// host.
 std::chrono::milliseconds update_period(size_t workers_in_job);
 
 /// One launcher's view, or several put together.
@@ -79,10 +81,11 @@ struct Status {
   /// Of the whole job. Every launcher has it all, from when its own workers joined.
   History history;
 
+  /// Merges in the view of another launcher of the same job.
   void add_host(Status other);
 };
 
-/// What the workers' states come to.
+/// The state of the job as a whole, worked out from those of its workers.
 struct Summary {
   explicit Summary(const Status& status);
 

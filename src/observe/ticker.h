@@ -1,3 +1,4 @@
+// A thread for work that comes round regularly.
 #pragma once
 
 #include <chrono>

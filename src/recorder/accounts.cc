@@ -62,15 +62,19 @@ void set_checkouts(wire::Account& account, const observe::CheckoutTimes& times) 
 }
 
 void add_account(wire::Account& into, const wire::Account& other) {
-#define EA_ADD(field) into.set_##field(into.field() + other.field());
-  // clang-format off
-  EA_ADD(workers) EA_ADD(working_us) EA_ADD(ready_us)
-  EA_ADD(reads_us) EA_ADD(claims_us) EA_ADD(writes_us) EA_ADD(stealing_us)
-  EA_ADD(hits) EA_ADD(misses) EA_ADD(disk_read_bytes) EA_ADD(disk_written_bytes)
-  EA_ADD(fetched_bytes)
-  // clang-format on
-#undef EA_ADD
-              if (other.slowest_ready_us() > into.slowest_ready_us()) {
+  into.set_workers(into.workers() + other.workers());
+  into.set_working_us(into.working_us() + other.working_us());
+  into.set_ready_us(into.ready_us() + other.ready_us());
+  into.set_reads_us(into.reads_us() + other.reads_us());
+  into.set_claims_us(into.claims_us() + other.claims_us());
+  into.set_writes_us(into.writes_us() + other.writes_us());
+  into.set_stealing_us(into.stealing_us() + other.stealing_us());
+  into.set_hits(into.hits() + other.hits());
+  into.set_misses(into.misses() + other.misses());
+  into.set_disk_read_bytes(into.disk_read_bytes() + other.disk_read_bytes());
+  into.set_disk_written_bytes(into.disk_written_bytes() + other.disk_written_bytes());
+  into.set_fetched_bytes(into.fetched_bytes() + other.fetched_bytes());
+  if (other.slowest_ready_us() > into.slowest_ready_us()) {
     into.set_slowest_ready_us(other.slowest_ready_us());
     into.set_slowest(other.slowest());
   }

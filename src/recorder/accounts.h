@@ -1,4 +1,5 @@
-// The accounts that ride on a sync: how they add up, and what they say.
+// A worker's account says how it spent an epoch. Accounts are added up on their way up the sync's
+// tree, and the sum comes back down. These pure functions make that sum, and read it.
 #pragma once
 
 #include "observe/history.h"
@@ -15,6 +16,7 @@ observe::Account split_time(const wire::Account& all, double seconds);
 /// How long after the average worker the slowest was ready.
 double delay_s(const wire::Account& all);
 
+/// Between an account's checkouts and their form in memory.
 observe::CheckoutTimes checkouts_in(const wire::Account& account);
 void set_checkouts(wire::Account& account, const observe::CheckoutTimes& times);
 

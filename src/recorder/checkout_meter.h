@@ -16,9 +16,11 @@ class CheckoutMeter {
   void add_prompt() { ++prompt_; }
   /// Any thread may call it.
   void add_wait(Duration time);
+  /// For a checkout that ended in an abort.
   void add_interrupted(Duration time);
 
-  /// Puts what has ended since the last call down to the present moment. `hits` is a running total.
+  /// Books the checkouts that have ended since the last call under the present time of day.
+  /// `hits` is the running total of lock-free hits.
   void sample(uint64_t hits);
   const observe::CheckoutTimes& times() const { return times_; }
   void clear() { times_ = {}; }

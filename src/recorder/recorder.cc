@@ -58,64 +58,77 @@ std::map<std::string, uint64_t> Recorder::counters() const {
 void Recorder::begin(std::string_view phase) {
   // A call of `recover` with nothing wrong, or one that an abort has overtaken already.
   if (worker_->attempt() == nullptr) return;
-  const std::string name(phase.substr(0, kMaxNameBytes));
+  note_phase(std::string(phase.substr(0, kMaxNameBytes)));
+  note_standing(*worker_->term());
+  // Otherwise the epoch's time has been running since the last commit.
+  const bool starts_afresh = !has_begun_ || recovery_;
+  has_begun_ = true;
+  if (recovery_) end_recovery();
+  if (starts_afresh) epoch_began_ = read();
+}
+
+/// A phase's time runs on through all its parts, but leaves out the attempts that were aborted.
+void Recorder::note_phase(std::string name) {
   const observe::PhaseName next(name);
   if (next.part == 1 || next.whole != observe::PhaseName(state_.phase).whole) {
     phase_began_ = context_.loop.now();
-  } else if (abort_) {
+  } else if (recovery_) {
     phase_began_ += context_.loop.now() - epoch_began_.at;
   }
-  state_.phase = name;
-  note_standing(*worker_->term());
-  if (std::exchange(has_begun_, true) && !abort_) return;
-  if (abort_) {
-    abort_->lost_s = (context_.loop.now() - epoch_began_.at) / 1.0s;
-    abort_->recovery_s = (context_.loop.now() - aborted_at_) / 1.0s;
-    lost_s_ += abort_->lost_s;
-    news_.add(*std::exchange(abort_, std::nullopt));
-  }
-  epoch_began_ = read();
+  state_.phase = std::move(name);
+}
+
+/// Tells of the abort once more, now that its cost is known.
+void Recorder::end_recovery() {
+  const Time now = context_.loop.now();
+  observe::Abort& abort = recovery_->latest_abort;
+  abort.lost_s = (now - epoch_began_.at) / 1.0s;
+  abort.recovery_s = (now - recovery_->began_at) / 1.0s;
+  lost_s_ += abort.lost_s;
+  news_.add(abort);
+  recovery_.reset();
 }
 
 void Recorder::committed(Epoch epoch) {
   const Reading now = read();
-  if (all_) {
-    observe::Account account = split_time(*all_, (now.at - epoch_began_.at) / 1.0s);
+  if (sync_.job_account) {
+    observe::Account account = split_time(*sync_.job_account, (now.at - epoch_began_.at) / 1.0s);
     account.phase = observe::PhaseName(state_.phase).whole;
     account[Use::lost] = lost_s_;
     news_.add(account);
-    news_.add(findings_);
-    news_.checkouts.add(checkouts_in(*all_));
+    news_.add(sync_.stragglers_and_hot_blocks);
+    news_.checkouts.add(checkouts_in(*sync_.job_account));
   }
   state_.epoch = raw(epoch);
-  all_.reset();
+  sync_.job_account.reset();
   checkouts_.clear();
   lost_s_ = 0;
   epoch_began_ = now;
 }
 
 void Recorder::aborted(Generation ended, const std::string& cause) {
-  if (!abort_) aborted_at_ = context_.loop.now();
-  abort_ = {raw(ended), observe::unix_seconds(), observe::PhaseName(state_.phase).whole,
-            cause.substr(0, kMaxCauseBytes)};
-  news_.add(*abort_);
+  if (!recovery_) recovery_ = Recovery{context_.loop.now()};
+  recovery_->latest_abort = {raw(ended), observe::unix_seconds(),
+                             observe::PhaseName(state_.phase).whole,
+                             cause.substr(0, kMaxCauseBytes)};
+  news_.add(recovery_->latest_abort);
 }
 
 // ---- The sync
 
 void Recorder::sync_called() {
-  sync_called_ = context_.loop.now();
-  sync_stage_ = Stage::draining;
-  all_.reset();
+  sync_.called_at = context_.loop.now();
+  sync_.stage = Stage::draining;
+  sync_.job_account.reset();
 }
 
 void Recorder::drained() {
-  drained_ = context_.loop.now();
-  sync_stage_ = Stage::drained;
+  sync_.drained_at = context_.loop.now();
+  sync_.stage = Stage::drained;
 }
 
 wire::Account Recorder::own_account() {
-  sync_stage_ = Stage::prepared;
+  sync_.stage = Stage::prepared;
   const Reading now = read();
   const auto waited_us = [&](Use use) {
     const auto index = static_cast<size_t>(use);
@@ -125,12 +138,13 @@ wire::Account Recorder::own_account() {
   const observe::Traffic traffic = now.traffic - epoch_began_.traffic;
   wire::Account account;
   account.set_workers(1);
-  account.set_working_us((sync_called_ - epoch_began_.at) / 1us);
-  account.set_ready_us((drained_ - epoch_began_.at) / 1us);
+  account.set_working_us((sync_.called_at - epoch_began_.at) / 1us);
+  account.set_ready_us((sync_.drained_at - epoch_began_.at) / 1us);
   account.set_slowest_ready_us(account.ready_us());
   account.set_slowest(raw(worker_->term()->self()));
   account.set_reads_us(waited_us(Use::reads));
   account.set_claims_us(waited_us(Use::claims));
+  // The waits for writes include those for claims.
   account.set_writes_us(std::max(waited_us(Use::writes), account.claims_us()) -
                         account.claims_us());
   account.set_stealing_us(waited_us(Use::others));
@@ -147,14 +161,15 @@ wire::Account Recorder::own_account() {
     block.set_block(raw(hottest.block));
     block.set_requests(hottest.requests);
   }
-  // It has to stand for all if this worker learns of the commit only from the ledger.
+  // A worker that learns of the commit only from the ledger never hears the sum, and then its own
+  // account has to stand for the job's.
   all_prepared(account);
   return account;
 }
 
 void Recorder::add(wire::Account& into, const wire::Account& other) { add_account(into, other); }
 
-/// Every worker hears the same, so one for each launcher passes it on.
+/// Every worker hears the job's whole account, so only the first on each host tells its launcher.
 bool Recorder::speaks_for_host(const Term& term) const {
   const Roster& roster = term.roster();
   const int rank = roster.rank_of(term.self());
@@ -167,17 +182,18 @@ bool Recorder::speaks_for_host(const Term& term) const {
 void Recorder::all_prepared(const wire::Account& all) {
   const Term& term = *worker_->term();
   if (!speaks_for_host(term)) return;
-  all_ = all;
-  findings_ = {};
+  sync_.job_account = all;
+  sync_.stragglers_and_hot_blocks = {};
   const WorkerId slowest{static_cast<uint16_t>(all.slowest())};
   if (all.workers() > 1 && term.roster().contains(slowest)) {
-    findings_.add(observe::Straggler{term.roster().name(slowest), 1, delay_s(all)});
+    sync_.stragglers_and_hot_blocks.add(
+        observe::Straggler{term.roster().name(slowest), 1, delay_s(all)});
   }
   const Metadata& metadata = worker_->replica().metadata();
   for (const wire::Account::HotBlock& hot : all.hot_blocks()) {
     if (hot.requests() < kLeastHotRequests) continue;
     const BlockId block{hot.block()};
-    findings_.add(observe::HotBlock{
+    sync_.stragglers_and_hot_blocks.add(observe::HotBlock{
         describe_blocks(metadata.catalogue(), metadata.block_bytes(), block, next(block)),
         observe::PhaseName(state_.phase).whole, hot.requests()});
   }
@@ -194,7 +210,7 @@ Stage Recorder::stage() const {
   if (term == nullptr || term->attempt() == nullptr || term->abort_cause()) {
     return has_begun_ ? Stage::recovering : Stage::starting;
   }
-  return term->is_syncing() ? sync_stage_ : Stage::computing;
+  return term->is_syncing() ? sync_.stage : Stage::computing;
 }
 
 void Recorder::note_standing(const Term& term) {
@@ -216,10 +232,11 @@ observe::Update Recorder::take_update() {
   state.counters = counters();
   if (has_begun_) state.phase_s = (context_.loop.now() - phase_began_) / 1.0s;
   if (state.stage <= Stage::recovering) {
-    const std::optional<Cause> obstacle = worker_->obstacle();
-    state.trouble = obstacle ? obstacle->message.substr(0, kMaxCauseBytes)
-                    : abort_ ? abort_->cause
-                             : "";
+    if (const std::optional<Cause> obstacle = worker_->obstacle()) {
+      state.trouble = obstacle->message.substr(0, kMaxCauseBytes);
+    } else if (recovery_) {
+      state.trouble = recovery_->latest_abort.cause;
+    }
   } else if (state.stage != Stage::left) {
     const WorkQueue::Progress loop = term->attempt()->progress();
     state.items_done = loop.done;

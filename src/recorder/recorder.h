@@ -1,4 +1,5 @@
-// Keeps one worker's account of its time, and its news for the launcher.
+// Keeps one worker's account of its time, and its news for the launcher. The API tells it what the
+// program does, and the protocol tells it, as its Witness, how each sync goes.
 #pragma once
 
 #include <atomic>
@@ -13,7 +14,7 @@ namespace epocharray {
 class Recorder final : public Witness {
  public:
   explicit Recorder(Context& context);
-  /// Before anything else. The worker's constructor needs this object, so it comes second.
+  /// Call it first. The constructor can't take the worker, which is made with this as its witness.
   void watch(Worker& worker) { worker_ = &worker; }
 
   /// Any thread may call it. Waits for claims come under `writes`, and are told apart later.
@@ -29,14 +30,14 @@ class Recorder final : public Witness {
   void committed(Epoch epoch);
   void left() { has_left_ = true; }
 
-  /// With what has happened since the last call.
+  /// The worker's present state, and what has happened since the last call.
   observe::Update take_update();
   /// Those of the Context, and the cache's and the disk's.
   std::map<std::string, uint64_t> counters() const;
 
   void sync_called() override;
   void drained() override;
-  void all_drained() override { sync_stage_ = observe::Stage::preparing; }
+  void all_drained() override { sync_.stage = observe::Stage::preparing; }
   wire::Account own_account() override;
   void add(wire::Account& into, const wire::Account& other) override;
   void all_prepared(const wire::Account& all) override;
@@ -49,10 +50,28 @@ class Recorder final : public Witness {
     std::array<uint64_t, observe::kUses> waited_ns{};
     observe::Traffic traffic;
   };
+  /// The sync under way.
+  struct Sync {
+    Time called_at;
+    Time drained_at;
+    observe::Stage stage = observe::Stage::computing;
+    /// What it will add to the news if it commits. Only a worker that speaks for its host has
+    /// these.
+    std::optional<wire::Account> job_account;
+    observe::History stragglers_and_hot_blocks;
+  };
+  /// It lasts from an abort until the program goes on, through any further aborts.
+  struct Recovery {
+    Time began_at;
+    observe::Abort latest_abort;
+  };
+
   Reading read() const;
   observe::Traffic traffic() const;
   void sample_checkouts();
   observe::Stage stage() const;
+  void note_phase(std::string name);
+  void end_recovery();
   void note_standing(const Term& term);
   bool speaks_for_host(const Term& term) const;
 
@@ -62,21 +81,14 @@ class Recorder final : public Witness {
   CheckoutMeter checkouts_;  // Since the last commit.
 
   observe::WorkerState state_;
-  observe::History news_;
+  observe::History news_;  // What the launcher has not been told yet.
   bool has_begun_ = false;
   bool has_left_ = false;
   Time phase_began_;
   Reading epoch_began_;
-  Time sync_called_;
-  Time drained_;
-  observe::Stage sync_stage_ = observe::Stage::computing;
-  /// What the sync under way will add to the news, if this worker speaks for its host.
-  std::optional<wire::Account> all_;
-  observe::History findings_;
-  /// Since the last attempt began, and what they have cost since the last commit.
-  std::optional<observe::Abort> abort_;
-  Time aborted_at_;
-  double lost_s_ = 0;
+  Sync sync_;
+  std::optional<Recovery> recovery_;
+  double lost_s_ = 0;  // To aborts, since the last commit.
 };
 
 }  // namespace epocharray

@@ -90,6 +90,15 @@ def test_the_installed_headers_need_nothing_else(folder, shell, prefix):
     assert len(headers) > 20 and not re.search("absl|boost|fmt/|hdf5|fitsio", needed)
 
 
+def test_the_library_has_all_that_the_inline_functions_call(folder, shell):
+    (folder / "all.cc").write_text("#include <epocharray/epocharray.hpp>\n"
+                                   "template class epocharray::Array<double>;\n"
+                                   "template class epocharray::Checkout<double>;\n"
+                                   "int main() {}\n")
+    shell("g++ -std=c++20 -fkeep-inline-functions all.cc $(pkg-config --cflags --libs epocharray)",
+          folder)
+
+
 def test_the_library_shows_only_its_interfaces_and_fortran_has_all_of_c(folder, shell, prefix):
     symbols = shell(f"nm -DC --defined-only -j {next(prefix.rglob('libepocharray.so'))}", folder)
     declared = set(re.findall(r"\b(ea_\w+)\(", (ROOT / "include/epocharray/epocharray.h").read_text()))

@@ -12,16 +12,6 @@
 
 namespace epocharray {
 
-namespace detail {
-struct ArrayState;
-
-/// Small enough to be returned in registers. Empty unless the records were ready in the cache.
-struct Hit {
-  std::byte* data = nullptr;
-  std::atomic<std::uint32_t>* pin = nullptr;
-};
-Hit try_hit(const ArrayState* array, Range range) noexcept;
-}  // namespace detail
 struct Chunks;
 
 /// What the catalogue says of an array.
@@ -38,20 +28,27 @@ struct ArrayInfo {
 enum class Intent { read, write, overwrite };
 
 /// An array whose record type is known only at run time. Ranges count records; checkouts and
-/// buffers hold their bytes. Records never straddle blocks.
+/// buffers hold their bytes. Most programs use Array<T>, below, which has the same calls.
 ///
-/// A cheap handle that may be copied. Any thread may use it, except for the calls marked
+/// An array is cut into *blocks*, the unit of caching, and records never straddle those. A read
+/// sees the last sync, plus this worker's own writes since. A write first *claims* its bytes: until
+/// the next sync, no other worker may write them, and none can see them.
+///
+/// It is a cheap handle that may be copied. Any thread may use it, except for the calls marked
 /// collective, which every worker makes in the same order, from one thread.
 class RawArray {
  public:
   RawArray() = default;
   explicit RawArray(std::shared_ptr<detail::ArrayState> state) : state_(std::move(state)) {}
 
+  // ---- Its shape, and where it lies
+
   const ArrayInfo& info() const;
   const std::string& name() const { return info().name; }
   std::uint64_t size() const { return info().size; }
   std::uint64_t records_per_block() const;
-  /// An extent is the unit of ownership. One that a single worker rewrites whole moves to it.
+  /// An *extent* is a run of blocks with one owner. A worker that rewrites all of it becomes that
+  /// owner, if it has room.
   std::uint64_t records_per_extent() const;
   /// The records of the block that holds `record`, up to the array's end.
   Range block_of(std::uint64_t record) const;
@@ -62,6 +59,8 @@ class RawArray {
   std::uint64_t owned_disk_bytes() const;
   /// The array in pieces for Phase::for_each: of `records` each, or by default of one block.
   Chunks chunks(std::uint64_t records = 0) const;
+
+  // ---- Its contents
 
   /// Checkouts, each within one block. `write` shows the present bytes. `overwrite` does not fetch
   /// them, so the caller must fill all of it. Both throw Overlap if another worker has claimed any
@@ -84,9 +83,9 @@ class RawArray {
   /// Ranges that touch share a request, in whatever order they are given.
   void get_scattered(std::span<const Range> ranges, std::span<std::byte> into) const;
 
-  /// Starts what the checkouts will need, and returns at once: the fetches, and for writes the
-  /// round trips to the arbiters. It claims no byte. A hint: what exceeds half the cache is queued
-  /// or dropped.
+  /// Starts what later checkouts would wait for, and returns at once: the fetches, and for writes
+  /// the messages that make claims quick. It claims no byte. It is only a hint, and what exceeds
+  /// half the cache is queued or dropped.
   void prefetch(std::span<const Range> ranges, Intent intent = Intent::read) const;
   void prefetch(Range range, Intent intent = Intent::read) const { prefetch({&range, 1}, intent); }
   /// Whether a read of the block that holds `record` would return without waiting.
@@ -94,7 +93,11 @@ class RawArray {
 
   /// Writes zeros, and frees the disk of whole blocks at the commit. It claims, as a write does.
   void discard(Range range) const;
-  /// Collective. Records that an array gains are zeros, also if it once had them.
+
+  // ---- The catalogue (see Job::array for when a change commits)
+
+  /// Collective. Records that an array gains are zeros, also if it once had them. An array that has
+  /// shrunk can't grow again before the next sync: that is a UsageError.
   void resize(std::uint64_t records) const;
   /// Collective. Removes the array and frees its disk.
   void drop() const;
@@ -111,7 +114,9 @@ struct Chunks {
   RawArray array;
   std::uint64_t records = 1;
 
-  std::uint64_t count() const { return (array.size() + records - 1) / records; }
+  std::uint64_t count() const {
+    return array.size() / records + (array.size() % records != 0 ? 1 : 0);
+  }
   Range operator[](std::uint64_t index) const {
     return {index * records, std::min((index + 1) * records, array.size())};
   }
@@ -176,6 +181,7 @@ class Array : public RawArray {
   void get_scattered(std::span<const Range> ranges, std::span<T> into) const {
     RawArray::get_scattered(ranges, std::as_writable_bytes(into));
   }
+  /// One record. Each is a whole checkout, so prefer ranges in a loop.
   T get(std::uint64_t index) const { return read({index, index + 1})[0]; }
   void set(std::uint64_t index, const T& value) const { put(index, {&value, 1}); }
 
@@ -189,6 +195,7 @@ class Array : public RawArray {
   }
 };
 
+/// For contents that have no records.
 using ByteArray = Array<std::byte>;
 
 }  // namespace epocharray

@@ -1,11 +1,13 @@
 // Checkouts: zero-copy views of the cache, released by scope.
 #pragma once
 
-#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <type_traits>
 #include <utility>
+
+#include "epocharray/detail.hpp"
 
 namespace epocharray {
 
@@ -18,32 +20,6 @@ struct Range {
   bool empty() const { return begin == end; }
   friend bool operator==(const Range&, const Range&) = default;
 };
-
-namespace detail {
-class Client;
-
-/// A pin's word either counts pins, or is this and belongs to one pin alone, which then needs no
-/// locked instruction to let go. Any thread may do so.
-inline constexpr std::uint32_t kSolePin = 1U << 31;
-inline void unpin(std::atomic<std::uint32_t>* pin) noexcept {
-  if (pin->load(std::memory_order_relaxed) == kSolePin) [[likely]] {
-    pin->store(0, std::memory_order_release);
-  } else {
-    pin->fetch_sub(1, std::memory_order_release);
-  }
-}
-
-/// What keeps a checkout's bytes in place. Plain data; Checkout owns it.
-struct Hold {
-  std::byte* data = nullptr;
-  std::uint32_t bytes = 0;
-  std::atomic<std::uint32_t>* pin = nullptr;
-  Client* writer = nullptr;  // Null for a read.
-  std::uint64_t block = 0;
-  std::uint64_t attempt = 0;
-};
-void release_write(Hold hold) noexcept;
-}  // namespace detail
 
 /// Records within one block: read-only if T is const. The memory stays valid until release, even
 /// across an abort. It may be moved to another thread, and must not outlive its Job.

@@ -1,4 +1,17 @@
-// A worker's view of its job: arrays, phases and the sync.
+// A worker's view of its job: arrays, phases and the sync. Every worker runs the same program:
+//
+//     Job job = Job::join();
+//     const Array<double> heat = job.array<double>("heat", 1'000'000'000);
+//     job.phase("warm up", [&](Phase& phase) {
+//       phase.for_each(heat.chunks(), [&](Range range) {
+//         for (double& cell : heat.write(range)) cell += 1;
+//       });
+//     });
+//
+// Time passes in *epochs*. A *sync* ends one: it commits what all workers wrote, and lets all see
+// it. If a machine fails first, the epoch is rolled back. A *phase* is the work of one epoch, which
+// is then run again. A *collective* call is one that every worker makes, in the same order, from
+// one thread.
 #pragma once
 
 #include <functional>
@@ -78,6 +91,8 @@ using Scratch = std::shared_ptr<std::byte[]>;
 /// on the catalogue and on attributes, which are replayed, but not on `rank` or `size`.
 class Job : public Reductions {
  public:
+  // ---- Joining and leaving
+
   /// Joins the job that the launcher started, and waits until it runs. Without a launcher this is
   /// a job of one worker.
   ///
@@ -101,6 +116,8 @@ class Job : public Reductions {
   /// of either. Throws UsageError in a job that has a launcher, and so replays.
   void make_interactive();
 
+  // ---- The catalogue: the store's arrays and attributes
+
   /// Collective. Opens the array, or creates it full of zeros. An existing one must match.
   ///
   /// Inside a phase, or once the program has called `sync` or `recover`, a change of the catalogue
@@ -119,9 +136,11 @@ class Job : public Reductions {
   }
   bool exists(std::string_view name) const;
   std::vector<ArrayInfo> arrays() const;
-  /// As of the last sync that this program has passed.
+  /// What `set_attribute` has set, as of the last sync that this program has passed.
   std::optional<std::string> attribute(std::string_view name) const;
   std::vector<std::string> attribute_names() const;
+
+  // ---- Phases, or a loop of one's own
 
   /// Collective. Runs `body` and syncs; after an abort, recovers and runs it again. So `body` must
   /// carry nothing from one attempt to the next, and pass its findings on only through arrays and
@@ -138,13 +157,19 @@ class Job : public Reductions {
   /// later than the last one that this worker saw. Returns at once if nothing is wrong.
   void recover();
 
-  /// Ranks are dense. They and the size change only in `recover` and between attempts at a phase.
+  // ---- This worker
+
+  /// Ranks run from 0 to `size() - 1`. They and the size change only in `recover` and between
+  /// attempts at a phase.
   int rank() const;
   int size() const;
   int machines() const;
+  /// How many syncs the store has committed.
   std::uint64_t epoch() const;
+  /// Rises with each rollback and each change of the job's workers.
   std::uint64_t generation() const;
 
+  /// How many threads Phase::for_each uses.
   int threads() const;
   std::uint64_t block_bytes() const;
   std::uint64_t cache_bytes() const;

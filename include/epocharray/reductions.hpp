@@ -10,25 +10,23 @@
 #include <string_view>
 #include <vector>
 
+#include "epocharray/detail.hpp"
 #include "epocharray/errors.hpp"
 
 namespace epocharray {
 
-namespace detail {
-class Client;
-struct ResultsState;
-}  // namespace detail
-
 enum class Reduce { sum, min, max };
 
-/// Contributions to the next sync. Any thread may contribute any number of times, or never. All
-/// of one sync's results together may take 4 MiB; larger things belong in an array.
+/// What Job and Phase have in common: contributions to the next sync, which returns them as its
+/// Results. Any thread may contribute any number of times, or never. All of one sync's results
+/// together may take 4 MiB; larger things belong in an array.
 class Reductions {
  public:
   /// Combines element by element. Integers wrap. The order of a floating-point sum may vary.
   void reduce(std::string_view name, Reduce how, std::span<const std::int64_t> values) const;
   void reduce(std::string_view name, Reduce how, std::span<const double> values) const;
 
+  /// The same for one number. An integer counts as an int64_t, and anything else as a double.
   void sum(std::string_view name, auto value) const { scalar(name, Reduce::sum, value); }
   void min(std::string_view name, auto value) const { scalar(name, Reduce::min, value); }
   void max(std::string_view name, auto value) const { scalar(name, Reduce::max, value); }
@@ -65,6 +63,7 @@ class Results {
   explicit Results(std::shared_ptr<const detail::ResultsState> state) : state_(std::move(state)) {}
 
   std::vector<std::string> names() const;
+  /// Each throws UsageError if the result is of another kind.
   std::vector<std::int64_t> integers(std::string_view name) const;
   std::vector<double> reals(std::string_view name) const;
   std::string gathered_bytes(std::string_view name) const;
@@ -73,6 +72,7 @@ class Results {
   std::int64_t integer(std::string_view name, std::int64_t otherwise = 0) const;
   double real(std::string_view name, double otherwise = 0) const;
 
+  /// What `gather` was given, in the order of the keys.
   template <class T>
     requires std::is_trivially_copyable_v<T>
   std::vector<T> gathered(std::string_view name) const {

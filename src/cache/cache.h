@@ -56,7 +56,8 @@ class Cache {
   Pin pin(Entry& entry);
   /// Counts a use without a pin, unless the entry still awaits the one that it was prefetched for.
   void note_reuse(const Entry& entry) { replacement_.note_reuse(frame_of(entry)); }
-  /// For a block on its way here: it is to be kept for a while, whatever its prospects.
+  /// For a block on its way here: it is to be kept for a while, since peers may be sent here for
+  /// it.
   void expect_reuse(BlockId block) { replacement_.expect_reuse(block); }
   bool is_pinned(const Entry& entry) const;
   bool any_pinned() const { return pins_.any_pinned(); }
@@ -72,6 +73,7 @@ class Cache {
   bool is_visible(const Entry& entry) const;
   void make_clean(Entry& entry);
 
+  /// If the entry is pinned, its frame is freed only after that ends.
   void erase(Entry& entry);
   void erase_if(const std::function<bool(const Entry&)>& condition);
 

@@ -1,3 +1,4 @@
+// What all parts of the cache call a frame.
 #pragma once
 
 #include <cstddef>

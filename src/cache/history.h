@@ -1,3 +1,4 @@
+// What the cache remembers of the blocks that it has evicted.
 #pragma once
 
 #include <optional>

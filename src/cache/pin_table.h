@@ -1,10 +1,11 @@
+// Which frames are pinned, in a form that costs a hit no shared cache line.
 #pragma once
 
 #include <atomic>
 #include <memory>
 
 #include "cache/frame.h"
-#include "epocharray/checkout.hpp"
+#include "epocharray/detail.hpp"
 
 namespace epocharray {
 

@@ -1,3 +1,4 @@
+// The cache's policy: which block goes next.
 #pragma once
 
 #include <absl/functional/function_ref.h>

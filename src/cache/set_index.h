@@ -1,3 +1,4 @@
+// The cache's index, which a hit can search without a lock.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

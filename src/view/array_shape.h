@@ -2,6 +2,7 @@
 #pragma once
 
 #include "claims/claimant.h"
+#include "epocharray/checkout.hpp"
 #include "metadata/catalogue.h"
 #include "view/piece.h"
 

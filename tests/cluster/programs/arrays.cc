@@ -37,6 +37,7 @@ TEST(Arrays, RecordsNeverStraddleBlocks) {
   const auto array = job.array<Odd>("odd", 10);
   EXPECT_EQ(array.records_per_block(), job.block_bytes() / sizeof(Odd));
   EXPECT_EQ(array.block_of(9), (Range{8, 10}));
+  EXPECT_EQ(array.chunks(UINT64_MAX).count(), 1U);
   const Range ranges[] = {{3, 9}, {5, 5}};
   std::vector<size_t> sizes;
   for (const auto& checkout : array.read_batch(ranges)) sizes.push_back(checkout.size());

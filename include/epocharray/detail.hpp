@@ -1,0 +1,50 @@
+// What the inline functions of the other headers need from the library. It is no part of the API.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+
+namespace epocharray {
+struct Range;
+}
+
+namespace epocharray::detail {
+
+class Client;
+struct ArrayState;
+struct ResultsState;
+
+/// A *pin* keeps a frame of the cache in place, and is a word that is not 0. The word either counts
+/// several pins, or has this value and belongs to one alone, whose release then needs no locked
+/// instruction.
+inline constexpr std::uint32_t kSolePin = 1U << 31;
+
+/// Any thread may release any pin.
+inline void unpin(std::atomic<std::uint32_t>* pin) noexcept {
+  if (pin->load(std::memory_order_relaxed) == kSolePin) [[likely]] {
+    pin->store(0, std::memory_order_release);
+  } else {
+    pin->fetch_sub(1, std::memory_order_release);
+  }
+}
+
+/// What keeps a checkout's bytes in place. Plain data; Checkout owns it.
+struct Hold {
+  std::byte* data = nullptr;
+  std::uint32_t bytes = 0;
+  std::atomic<std::uint32_t>* pin = nullptr;
+  Client* writer = nullptr;  // Null for a read.
+  std::uint64_t block = 0;
+  std::uint64_t attempt = 0;
+};
+void release_write(Hold hold) noexcept;
+
+/// Small enough to be returned in registers. Empty unless the records were ready in the cache.
+struct Hit {
+  std::byte* data = nullptr;
+  std::atomic<std::uint32_t>* pin = nullptr;
+};
+Hit try_hit(const ArrayState* array, Range range) noexcept;
+
+}  // namespace epocharray::detail

@@ -41,7 +41,7 @@ void write_own_blocks(Job& job, const Words& array,
 /// The same, with the version that `key` names.
 void write_version(Job& job, const Words& array, uint64_t key);
 
-/// A seeded one-to-one map of [0, count) onto itself.
+/// A seeded one-to-one map of [0, count) onto itself. `count` must not be 0.
 uint64_t permute(uint64_t index, uint64_t count, uint64_t seed);
 
 /// Zipf's law with exponent 0.99 over [0, count), scrambled. Needs no table, so any count will do.

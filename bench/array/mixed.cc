@@ -119,6 +119,7 @@ class Round {
 Figures mixed(Job& job, const MixedOptions& options) {
   const auto blocks = static_cast<uint64_t>(options.array_over_cache *
                                             static_cast<double>(blocks_in_all_caches(job)));
+  if (blocks == 0) throw UsageError("--array-over-cache leaves the array without a block");
   const Words array = create(job, "bench-mixed", blocks);
   const Stopwatch loading;
   write_own_blocks(job, array, [&](std::span<uint64_t> words, uint64_t first) {

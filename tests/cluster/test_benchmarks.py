@@ -22,6 +22,11 @@ def test_a_benchmark_checks_its_answers_and_reports(start, arguments, keys):
     assert figures["ok"] and set(keys.split()) <= set(figures)
 
 
+def test_a_benchmark_refuses_an_array_without_blocks(start):
+    refused = start("bench", "mixed", "--array-over-cache", 1e-5, "--seconds", 0.1, *SMALL)
+    assert refused.wait() != 0 and "without a block" in refused.stderr
+
+
 def test_a_hot_block_spreads_through_the_caches(start):
     def most_copies(*options):
         return start("bench", "hot", "--workers", 40, "--machines", 10, "--epochs", 2, *options,

@@ -62,7 +62,7 @@ was silent for 15 s. These VMs had some bad links, which all-to-all traffic is s
 worker reads from a tenth of the holders, and the machines stayed busy. We don't know what held up its
 sample, which took 0.4 s in the next run and 11.8 in that one.
 
-So the plan has both (`sort_plan.h`). It takes two levels if pieces would be under 0.8 blocks among more than
+So the plan has both (`trees/sort/sort_plan.h`). It takes two levels if pieces would be under 0.8 blocks among more than
 256 workers, or under 0.2 blocks anywhere. Among few workers one level wins even with small pieces: 48 workers
 of 12 MiB on one host took 28 to 30 CPU seconds in four runs, against 39.
 

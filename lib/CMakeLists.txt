@@ -2,7 +2,8 @@
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
-set(exported ea_api ea_c_api ea_gravity ea_tree_files ea_tree_kernels ea_tree_tasks ea_trees)
+get_property(trees_libraries GLOBAL PROPERTY EA_TREES_LIBRARIES)
+set(exported ea_api ea_c_api ${trees_libraries})
 add_library(epocharray_shared SHARED)
 foreach(library ${exported}) # All of its objects, not only those that something refers to.
   target_sources(epocharray_shared PRIVATE $<TARGET_OBJECTS:${library}>)
@@ -23,8 +24,7 @@ install(TARGETS epocharray_cli)
 install(TARGETS epocharray_shared EXPORT targets
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR} ${headers})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/epocharray/ DESTINATION ${headers})
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/trees DESTINATION ${headers} FILES_MATCHING PATTERN "*.h"
-        REGEX "/(gravity/simd|hdf5.*|fits.*|csv.*|snapshot.h|knn/(pack|reals|leaf_groups).h)$" EXCLUDE)
+# trees/ installs its own headers beside those.
 
 set(package ${CMAKE_INSTALL_LIBDIR}/cmake/epocharray)
 install(EXPORT targets NAMESPACE epocharray:: FILE epocharrayTargets.cmake DESTINATION ${package})

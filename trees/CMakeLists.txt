@@ -1,37 +1,60 @@
+# README.md tells what each folder is for. They are listed here from the bottom up.
+
 # Distances, drifts and generated points must round alike on every machine and instruction set.
 set(exact_arithmetic -ffp-contract=off -fno-math-errno)
+set(fast_arithmetic -ffp-contract=fast -fno-math-errno)
 
-# ea_simd_kernels(TARGET SOURCE OPTIONS...) compiles SOURCE into TARGET once for each instruction set.
-function(ea_simd_kernels target source)
+# ea_trees_library(NAME [FAST] SOURCES ... [KERNELS ... [KERNEL_OPTIONS ...]] DEPENDS ...) is ea_library
+# with exact or FAST arithmetic. KERNELS are compiled once for each instruction set. lib/ puts all of
+# these libraries into the shared one.
+function(ea_trees_library name)
+  cmake_parse_arguments(ARG "FAST" "" "SOURCES;KERNELS;KERNEL_OPTIONS;DEPENDS" ${ARGN})
+  set(arithmetic ${exact_arithmetic})
+  if(ARG_FAST)
+    set(arithmetic ${fast_arithmetic})
+  endif()
+  ea_library(${name} SOURCES ${ARG_SOURCES} DEPENDS ${ARG_DEPENDS})
+  target_include_directories(ea_${name} PUBLIC ${PROJECT_SOURCE_DIR})
+  target_compile_options(ea_${name} PRIVATE ${arithmetic})
+  set_property(GLOBAL APPEND PROPERTY EA_TREES_LIBRARIES ea_${name})
+  if(NOT ARG_KERNELS)
+    return()
+  endif()
+
   set(widths 128)
   if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
     list(APPEND widths 256 512)
   endif()
   foreach(bits ${widths})
-    add_library(${target}_${bits} OBJECT ${source})
-    target_include_directories(${target}_${bits} PRIVATE
-                               $<TARGET_PROPERTY:${target},INCLUDE_DIRECTORIES>)
-    target_compile_definitions(${target}_${bits} PRIVATE EA_VECTOR_BITS=${bits})
-    target_compile_options(${target}_${bits} PRIVATE ${ARGN} -Wno-psabi)
-    target_sources(${target} PRIVATE $<TARGET_OBJECTS:${target}_${bits}>)
+    set(kernels ea_${name}_${bits})
+    add_library(${kernels} OBJECT ${ARG_KERNELS})
+    target_include_directories(${kernels} PRIVATE $<TARGET_PROPERTY:ea_${name},INCLUDE_DIRECTORIES>)
+    target_compile_definitions(${kernels} PRIVATE EA_VECTOR_BITS=${bits})
+    target_compile_options(${kernels} PRIVATE ${arithmetic} ${ARG_KERNEL_OPTIONS} -Wno-psabi)
+    target_sources(ea_${name} PRIVATE $<TARGET_OBJECTS:${kernels}>)
   endforeach()
 endfunction()
 
-# Work in memory: it needs no job, and tests and benchmarks can drive it alone.
-ea_library(tree_kernels SOURCES buckets.cc generate.cc knn/search.cc leaf_order.cc local_tree.cc planes.cc
-           sources.cc DEPENDS ea_base)
-target_include_directories(ea_tree_kernels PUBLIC ${PROJECT_SOURCE_DIR})
-target_compile_options(ea_tree_kernels PRIVATE ${exact_arithmetic})
-ea_simd_kernels(ea_tree_kernels knn/rule.cc ${exact_arithmetic} -O3)
+foreach(folder memory passes exchange stored sort motion knn gravity tables formats files tasks)
+  add_subdirectory(${folder})
+endforeach()
 
-# Work on arrays, through the public API alone.
-ea_library(trees
-  SOURCES apply_motion.cc disk_budget.cc distribute.cc districts.cc knn/knn.cc layout.cc load.cc
-          motion.cc node_array.cc passes.cc point_set.cc run_buffer.cc runs.cc sort_plan.cc sweep.cc
-          tree.cc tree_writer.cc
-  DEPENDS ea_tree_kernels epocharray fmt::fmt)
-target_compile_options(ea_trees PRIVATE ${exact_arithmetic})
+# What a user includes, and then what those headers need. They include nothing of src/, and no
+# third party's headers.
+set(installed_headers
+    generate.h load.h memory_tree.h motion.h node.h pair_counts.h point.h point_set.h sweep.h
+    traversal.h tree.h
+    passes/arrays.h passes/pass.h passes/thread_scratch.h
+    knn/knn.h knn/search.h
+    gravity/direct.h gravity/simulation.h gravity/solver.h gravity/tree_forces.h
+    tables/combine.h tables/dtype.h files/input.h files/output.h tasks/tasks.h
 
-add_subdirectory(gravity)
-add_subdirectory(files)
-add_subdirectory(tasks)
+    integers.h memory/buckets.h memory/planes.h memory/sources.h passes/layout.h passes/schedule.h
+    stored/node_array.h simd/instruction_set.h
+    gravity/indices.h gravity/kernels.h gravity/multipole.h gravity/settings.h
+    tables/table.h files/partial_file.h files/point_decoder.h)
+include(GNUInstallDirs)
+foreach(header ${installed_headers})
+  get_filename_component(folder ${header} DIRECTORY)
+  install(FILES ${header} DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/epocharray/trees/${folder})
+endforeach()

@@ -1,27 +1,25 @@
-// The first half of a sort: from a source of points to runs, with one write.
+// Bringing points into the store, which is also the first half of their sort.
 //
 // The functions here, and in the other headers that take a Job, are collective, run phases of their
 // own, and so are called between phases. What they return is the same on every worker, also on one
 // that replays the program.
 #pragma once
 
-#include "trees/buckets.h"
+#include <functional>
+#include <memory>
+
 #include "trees/point_set.h"
-#include "trees/runs.h"
-#include "trees/sort_plan.h"
 
 namespace epocharray::trees {
 
-/// Points that are saved in runs: by bucket or, if the plan has two levels, by district.
-/// `build_tree` takes them from there.
-struct LoadedPoints {
-  std::string name;  ///< Its arrays' names, and those of the tree made from it, start with this.
-  Layout layout;
-  SortPlan plan;
-  Buckets buckets;  ///< Without their sizes.
-  Runs runs;
+struct LoadedRuns;
 
-  void drop() const { runs.drop(); }
+/// Points that are saved in the store, half sorted. `build_tree` takes them from there.
+struct LoadedPoints {
+  std::shared_ptr<const LoadedRuns> contents;  ///< Opaque.
+
+  /// Collective. For points that will not be built into a tree after all.
+  void drop() const;
 };
 
 /// Fills in the points from index `first` on. Called from many threads, in any order, and more
@@ -37,9 +35,9 @@ struct PointOrigin {
   std::function<void(std::span<const std::uint64_t> rows, std::span<Point> points)> pick = nullptr;
 };
 
-/// Reads a sample of the source, cuts space into buckets by it, and then stores every point in a
-/// run. If a coordinate is not usable, it drops its arrays again and throws UnusableRow with the
-/// first such row.
+/// Reads a sample of the source, cuts space into buckets by it, and then stores every point once,
+/// in arrays whose names start with `name`. If a coordinate is not usable, it drops those again and
+/// throws UnusableRow with the first such row.
 LoadedPoints load_points(Job& job, const std::string& name, std::uint64_t count,
                          const PointSource& source, const PointOrigin& origin = {});
 /// The same from a set, which is consumed.

@@ -1,33 +1,20 @@
 // Moving a tree's points, and sorting them again at the cost of little more than one rewrite.
 #pragma once
 
-#include "trees/runs.h"
 #include "trees/sweep.h"
 
 namespace epocharray::trees {
 
+struct SavedStep;
+
 /// A step that has been computed and saved, but not yet applied to the tree's points.
 struct Motion {
-  double dt = 0;
-  /// The moved points themselves, if they are to be settled and the disks had room for them beside
-  /// the tree. While the kick computes, the disks have time for them too.
-  std::optional<PointSet> settled;
-  /// Or else the new velocities, three numbers for each point: so a batch's fill whole blocks.
-  std::optional<Array<float>> velocities;
-  /// Copies of the points that leave their bucket, already moved. None if there were too many.
-  std::optional<Runs> leavers;
+  std::shared_ptr<const SavedStep> step;  ///< Opaque.
+  PassResults results;                    ///< With the kick's own reductions.
+  /// The share of the points that leave their bucket, if a rebuild is to follow. If there are too
+  /// many, the counting stops early, and this is an estimate.
   double leaver_share = 0;
-  std::vector<std::uint64_t> bucket_sizes;  ///< After the step, if there are `leavers`.
-  PassResults results;                      ///< With the kick's own reductions.
-
-  // For the functions below.
-  static Range floats_of(Range points) { return {3 * points.begin, 3 * points.end}; }
-  void give_up_leavers();
-  void drop_side_arrays() const;
 };
-
-/// Collective. The empty array for the tree's points after a step.
-PointSet new_moved_points(Job& job, const Tree& tree);
 
 /// Gives the batch's points their new velocities. These start as the present ones.
 using Kick = std::function<void(const Batch& batch, std::span<Velocity> velocities)>;

@@ -49,6 +49,8 @@ struct TreeShape {
   /// The most points in a leaf, from 64 to kMaxLeafPoints. Leaves are about two thirds full.
   std::uint32_t leaf_points = kMaxLeafPoints;
   const Summarizer* summarizer = nullptr;  ///< Optional; not owned.
+
+  std::size_t summary_bytes() const { return summarizer ? summarizer->summary_bytes() : 0; }
 };
 
 /// One thread's access to a tree, be it in memory or in arrays.

@@ -1,8 +1,8 @@
-// Points in no particular order, and what becomes of those that can't be used.
+// Points in an array, in no particular order.
 #pragma once
 
-#include "trees/layout.h"
-#include "trees/passes.h"
+#include "epocharray/job.hpp"
+#include "trees/passes/layout.h"
 #include "trees/point.h"
 
 namespace epocharray::trees {
@@ -16,15 +16,10 @@ struct PointSet {
   void drop() const { points.drop(); }
 };
 
+/// A point has a coordinate that is not usable. The message names its row.
 class UnusableRow : public UsageError {
  public:
   using UsageError::UsageError;
 };
-
-/// A bad row does not throw inside its phase, since the first one is to be named, and the phases
-/// before it are to be undone. It is reported, and after the pass all workers clean up and throw.
-bool report_unusable(Phase& phase, std::uint64_t first_row, std::span<const Point> points);
-void throw_if_unusable(const PassResults& results, const std::string& origin,
-                       const std::function<void()>& clean_up);
 
 }  // namespace epocharray::trees

@@ -1,7 +1,7 @@
 // Passes over all the points of a tree, batch by batch: where traversals run.
 #pragma once
 
-#include "trees/passes.h"
+#include "trees/passes/pass.h"
 #include "trees/tree.h"
 
 namespace epocharray::trees {
@@ -27,12 +27,10 @@ using BatchBody = std::function<void(const Batch& batch)>;
 PassResults sweep(Job& job, const std::string& name, const Tree& tree, const BatchBody& body,
                   std::uint64_t batch_points = Batch::kMaxPoints);
 
-/// The parts of a sweep, for one that has more to do for each item of the layout. The pass lacks
-/// only its body, and refers to `tree`.
-inline constexpr int kSweepPhases = 2;
+/// For work that needs the points but no nodes: a pass over the items of the tree's layout, which
+/// runs each near its data and fetches the start of the next. It lacks only its body, and refers to
+/// `tree`.
 Pass pass_over(const Tree& tree, std::string name, Schedule schedule);
-void for_each_batch(Phase& phase, const Tree& tree, std::uint64_t item, const BatchBody& body,
-                    std::uint64_t batch_points = Batch::kMaxPoints);
 
 /// Reads a tree through the cache, for one thread. It holds a checkout of the last leaf that it
 /// read, so destroy it, or call `release`, at the end of each batch.

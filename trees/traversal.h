@@ -4,7 +4,7 @@
 #include <concepts>
 #include <vector>
 
-#include "trees/sources.h"
+#include "trees/memory/sources.h"
 
 namespace epocharray::trees {
 

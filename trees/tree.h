@@ -2,10 +2,12 @@
 #pragma once
 
 #include "trees/load.h"
-#include "trees/node_array.h"
+#include "trees/passes/layout.h"
+#include "trees/stored/node_array.h"
 
 namespace epocharray::trees {
 
+/// A handle: a copy refers to the same arrays. Inside a phase, any thread may read through it.
 struct Tree {
   std::string name;
   Layout layout;

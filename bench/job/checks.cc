@@ -6,8 +6,8 @@
 #include <set>
 #include <unordered_map>
 
+#include "trees/integers.h"
 #include "trees/knn/search.h"
-#include "trees/mix.h"
 #include "trees/sweep.h"
 
 namespace epocharray::bench {

@@ -14,7 +14,7 @@
 #include "io/buffer_pool.h"
 #include "io/disk.h"
 #include "trees/generate.h"
-#include "trees/local_tree.h"
+#include "trees/memory_tree.h"
 
 namespace epocharray {
 namespace {

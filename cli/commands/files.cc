@@ -3,11 +3,12 @@
 
 #include "launch/launcher_link.h"
 #include "options.h"
-#include "trees/files/combine.h"
-#include "trees/files/dtype.h"
 #include "trees/files/input.h"
 #include "trees/files/output.h"
 #include "trees/generate.h"
+#include "trees/passes/pass.h"
+#include "trees/tables/combine.h"
+#include "trees/tables/dtype.h"
 #include "worker_program.h"
 
 namespace epocharray::cli {

@@ -1,6 +1,6 @@
 #include "session.h"
-#include "trees/files/combine.h"
 #include "trees/files/input.h"
+#include "trees/tables/combine.h"
 #include "trees/tasks/tasks.h"
 
 namespace epocharray::python {

@@ -82,8 +82,7 @@ def test_pkg_config_builds_an_example_as_its_comment_says(folder, shell, example
 
 
 def test_the_installed_headers_need_nothing_else(folder, shell, prefix):
-    headers = [path for path in prefix.glob("include/**/*.h*") if "simd" not in path.parts
-               and path.name != "pack.h"]
+    headers = list(prefix.glob("include/**/*.h*"))
     (folder / "all.cc").write_text("".join(f'#include "{path}"\n' for path in headers))
     needed = shell("g++ -std=c++20 -fsyntax-only -H all.cc $(pkg-config --cflags epocharray) 2>&1",
                    folder)
@@ -97,6 +96,23 @@ def test_the_library_has_all_that_the_inline_functions_call(folder, shell):
                                    "int main() {}\n")
     shell("g++ -std=c++20 -fkeep-inline-functions all.cc $(pkg-config --cflags --libs epocharray)",
           folder)
+
+
+def test_the_library_has_what_only_users_call(folder, shell):
+    """Nothing in the library itself refers to these."""
+    (folder / "check.cc").write_text("""
+        #include <trees/generate.h>
+        #include <trees/gravity/direct.h>
+        #include <trees/memory_tree.h>
+        using namespace epocharray::trees;
+        int main() {
+          Point points[2];
+          Generator(Distribution::uniform, 2, 1).fill(0, points);
+          gravity::DirectSum sum(points, 0);
+          sum.add(MemoryTree(points, {}).points());
+          return sum.sums()[0] == 0;
+        }""")
+    shell("g++ -std=c++20 check.cc $(pkg-config --cflags --libs epocharray) && ./a.out", folder)
 
 
 def test_the_library_shows_only_its_interfaces_and_fortran_has_all_of_c(folder, shell, prefix):

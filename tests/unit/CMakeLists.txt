@@ -16,8 +16,8 @@ if(NOT EPOCHARRAY_SANITIZE STREQUAL "thread") # It is long, and has one thread.
 endif()
 ea_test(tcp_test SOURCES tcp/calls_test.cc tcp/connections_test.cc tcp/framing_test.cc
         tcp/strangers_test.cc DEPENDS ea_io_real)
-ea_test(trees_test SOURCES trees/local_tree_test.cc trees/traversal_test.cc DEPENDS ea_tree_kernels)
-ea_test(sort_plan_test SOURCES trees/sort_plan_test.cc DEPENDS ea_trees)
+ea_test(trees_test SOURCES trees/local_tree_test.cc trees/traversal_test.cc DEPENDS ea_knn_kernels)
+ea_test(sort_plan_test SOURCES trees/sort_plan_test.cc DEPENDS ea_tree_sort)
 ea_test(gravity_test SOURCES gravity/solver_test.cc DEPENDS ea_gravity_kernels)
 ea_test(base_test SOURCES base/files_test.cc base/interval_set_test.cc base/run_list_test.cc
         DEPENDS ea_base)

@@ -2,7 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "trees/files/dtype.h"
+#include "trees/stored/unusable.h"
+#include "trees/tables/dtype.h"
 
 namespace epocharray::trees {
 namespace {
@@ -42,8 +43,7 @@ class ArrayReader : public TableReader {
 void copy_chunk(Phase& phase, const TableReader& table, const PointDecoder* decoder,
                 const RawArray& array, Range chunk) {
   const std::uint64_t bytes = row_bytes(table.columns), record_bytes = array.info().record_bytes;
-  const Range rows{chunk.begin * record_bytes / bytes,
-                   Layout::ceil_div(chunk.end * record_bytes, bytes)};
+  const Range rows{chunk.begin * record_bytes / bytes, ceil_div(chunk.end * record_bytes, bytes)};
   array.prefetch(chunk, Intent::overwrite);
   std::vector<std::byte> buffer(rows.size() * bytes);
   table.read_all(rows.begin, buffer);

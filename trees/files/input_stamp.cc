@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/hash.h"
-#include "trees/files/file.h"
+#include "trees/tables/file.h"
 
 namespace epocharray::trees {
 namespace {

@@ -3,10 +3,12 @@
 #include <fcntl.h>
 
 #include "base/check.h"
-#include "trees/distribute.h"
-#include "trees/files/dtype.h"
-#include "trees/files/file.h"
+#include "trees/exchange/distribute.h"
 #include "trees/files/input.h"
+#include "trees/formats/format.h"
+#include "trees/passes/arrays.h"
+#include "trees/tables/dtype.h"
+#include "trees/tables/file.h"
 
 namespace epocharray::trees {
 namespace {
@@ -89,8 +91,8 @@ void OutputTable::copy_from(const TableReader& table) const {
     format_->write(job_, table, partial_->path());
     return partial_->publish();
   }
-  const std::uint64_t bytes = row_bytes(columns_), step = Layout::ceil_div(kBytesPerWrite, bytes);
-  fill(Schedule::even(Layout::ceil_div(rows_, step), 1, kPhases),
+  const std::uint64_t bytes = row_bytes(columns_), step = ceil_div(kBytesPerWrite, bytes);
+  fill(Schedule::even(ceil_div(rows_, step), 1, kPhases),
        [&](std::uint64_t item, const Sink& sink) {
          std::vector<std::byte> rows(std::min(step, rows_ - item * step) * bytes);
          table.read_all(item * step, rows);
@@ -101,14 +103,15 @@ void OutputTable::copy_from(const TableReader& table) const {
 void OutputTable::sort_from(const RawArray& records, std::uint64_t row_offset,
                             const Layout& layout) const {
   const std::uint64_t record_bytes = records.info().record_bytes, bytes = row_bytes(columns_);
-  const std::uint64_t threads = layout.lanes * layout.threads_per_lane;
+  const std::uint64_t threads = layout.threads();
   const std::uint64_t bucket_rows =
-      std::clamp<std::uint64_t>(Layout::ceil_div(rows_, threads * kBucketsPerThread), 1,
+      std::clamp<std::uint64_t>(ceil_div(rows_, threads * kBucketsPerThread), 1,
                                 layout.thread_bytes / (record_bytes + bytes));
-  const std::uint64_t buckets = Layout::ceil_div(rows_, bucket_rows);
+  const std::uint64_t buckets = ceil_div(rows_, bucket_rows);
   const auto route = [&](std::span<const std::byte> from, std::span<std::uint32_t> to) {
-    for (std::size_t i = 0; i < to.size(); ++i)
+    for (std::size_t i = 0; i < to.size(); ++i) {
       to[i] = row_of(&from[i * record_bytes]) / bucket_rows;
+    }
   };
   const Runs runs = distribute(job_, records.name() + ".by_row", records, layout, buckets, route);
 
@@ -123,7 +126,7 @@ void OutputTable::sort_from(const RawArray& records, std::uint64_t row_offset,
       const std::byte* record = &arrived[i * record_bytes];
       std::memcpy(&rows[(row_of(record) - first) * bytes], record + row_offset, bytes);
     }
-    const std::uint64_t step = Layout::ceil_div(kBytesPerWrite, bytes);
+    const std::uint64_t step = ceil_div(kBytesPerWrite, bytes);
     for (std::uint64_t done = 0; done < count; done += step) {
       sink(first + done, rows.subspan(done * bytes, std::min(step, count - done) * bytes));
     }

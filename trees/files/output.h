@@ -3,9 +3,12 @@
 #pragma once
 
 #include "trees/files/partial_file.h"
+#include "trees/passes/schedule.h"
 #include "trees/point_set.h"
 
 namespace epocharray::trees {
+
+struct Format;
 
 struct Destination {
   std::string name;       ///< A path.

@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <random>
 
-#include "trees/files/file.h"
+#include "trees/tables/file.h"
 
 namespace epocharray::trees {
 namespace {

@@ -9,7 +9,7 @@
 // - a rename or a removal was decided by a commit, and either does that or finds the name gone.
 #pragma once
 
-#include "trees/files/table.h"
+#include "trees/tables/table.h"
 
 namespace epocharray::trees {
 

@@ -5,9 +5,8 @@
 #include <cmath>
 #include <numbers>
 
-#include "trees/files/combine.h"
-#include "trees/files/dtype.h"
-#include "trees/files/numbers.h"
+#include "trees/tables/dtype.h"
+#include "trees/tables/numbers.h"
 
 namespace epocharray::trees {
 namespace {
@@ -124,7 +123,7 @@ PointDecoder::Fields PointDecoder::take(const Names& names, std::size_t count,
 
 void PointDecoder::read(std::uint64_t first_row, std::span<Point> points) const {
   const std::uint64_t bytes = row_bytes(table_->columns);
-  const std::uint64_t step = Layout::ceil_div(kBytesPerRead, bytes);
+  const std::uint64_t step = ceil_div(kBytesPerRead, bytes);
   std::vector<std::byte> rows;
   for (std::uint64_t done = 0; done < points.size(); done += step) {
     const auto part = points.subspan(done, std::min(step, points.size() - done));
@@ -136,7 +135,7 @@ void PointDecoder::read(std::uint64_t first_row, std::span<Point> points) const 
 
 void PointDecoder::pick(std::span<const std::uint64_t> picked, std::span<Point> points) const {
   const std::uint64_t bytes = row_bytes(table_->columns);
-  const std::uint64_t step = Layout::ceil_div(kBytesPerRead, bytes);
+  const std::uint64_t step = ceil_div(kBytesPerRead, bytes);
   std::vector<std::byte> rows;
   for (std::uint64_t done = 0; done < picked.size(); done += step) {
     const auto part = picked.subspan(done, std::min(step, picked.size() - done));

@@ -1,8 +1,8 @@
 // Which columns of a table hold its points, and how they become Points.
 #pragma once
 
-#include "trees/files/table.h"
 #include "trees/load.h"
+#include "trees/tables/table.h"
 
 namespace epocharray::trees {
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "trees/gravity/solver.h"
+#include "trees/passes/thread_scratch.h"
 #include "trees/sweep.h"
 
 namespace epocharray::trees::gravity {

@@ -4,6 +4,8 @@
 
 #include <bit>
 
+#include "trees/passes/arrays.h"
+
 namespace epocharray::trees {
 namespace {
 

@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "base/check.h"
-#include "trees/mix.h"
+#include "trees/integers.h"
 
 namespace epocharray::trees {
 

@@ -1,1 +1,3 @@
-ea_library(tree_tasks SOURCES knn.cc nbody.cc DEPENDS ea_gravity ea_tree_files)
+ea_trees_library(tree_tasks
+  SOURCES knn.cc nbody.cc
+  DEPENDS ea_gravity ea_knn ea_tree_files fmt::fmt)

@@ -5,6 +5,8 @@
 #include <cmath>
 
 #include "trees/files/input.h"
+#include "trees/passes/arrays.h"
+#include "trees/passes/pass.h"
 #include "trees/tasks/tasks.h"
 
 namespace epocharray::trees {

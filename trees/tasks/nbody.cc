@@ -4,6 +4,7 @@
 
 #include "trees/files/input.h"
 #include "trees/gravity/solver.h"
+#include "trees/passes/pass.h"
 #include "trees/tasks/tasks.h"
 
 namespace epocharray::trees {

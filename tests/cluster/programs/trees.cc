@@ -5,10 +5,11 @@
 #include "program.h"
 #include "trees/generate.h"
 #include "trees/knn/knn.h"
-#include "trees/local_tree.h"
+#include "trees/memory_tree.h"
 #include "trees/motion.h"
+#include "trees/motion/saved_step.h"
 #include "trees/pair_counts.h"
-#include "trees/sort_plan.h"
+#include "trees/sort/sort_plan.h"
 
 namespace epocharray::test {
 namespace {
@@ -72,7 +73,7 @@ class Trees : public testing::Test {
     const Motion motion = move(Then::rebuild, steer);
     tree_ = rebuild(job_, tree_, motion);
     expect_tree_is_model();
-    return motion.leavers.has_value();
+    return motion.step->leavers.has_value();
   }
 
   void store_neighbours() {
@@ -174,7 +175,7 @@ TEST_F(Trees, SubtreesOfLonePointsStillFitTheirRegions) {
   });
 }
 
-TEST_F(Trees, AGroupThatAFalseSampleOverfillsIsBuiltInHelpings) {
+TEST_F(Trees, AGroupThatAFalseSampleOverfillsIsBuiltInParts) {
   const auto pick = [&](std::span<const uint64_t> rows, std::span<Point> points) {
     for (size_t i = 0; i < rows.size(); ++i) {
       points[i] = model_[rows[i]];

@@ -10,7 +10,7 @@
 #include "epocharray/errors.hpp"
 #include "trees/generate.h"
 #include "trees/gravity/direct.h"
-#include "trees/local_tree.h"
+#include "trees/memory_tree.h"
 
 namespace epocharray::trees::gravity {
 namespace {

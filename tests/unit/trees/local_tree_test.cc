@@ -1,4 +1,4 @@
-#include "trees/local_tree.h"
+#include "trees/memory/local_tree.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,8 @@
 #include <set>
 
 #include "shapes.h"
-#include "trees/buckets.h"
+#include "trees/memory/buckets.h"
+#include "trees/memory_tree.h"
 
 namespace epocharray::trees {
 namespace {

@@ -1,4 +1,4 @@
-#include "trees/sort_plan.h"
+#include "trees/sort/sort_plan.h"
 
 #include <gtest/gtest.h>
 

@@ -6,7 +6,7 @@
 
 #include "shapes.h"
 #include "trees/knn/search.h"
-#include "trees/local_tree.h"
+#include "trees/memory_tree.h"
 #include "trees/pair_counts.h"
 
 namespace epocharray::trees {

@@ -1,0 +1,261 @@
+#include "trees/exchange/runs.h"
+
+#include <numeric>
+
+#include "base/check.h"
+#include "trees/integers.h"
+#include "trees/passes/arrays.h"
+
+namespace epocharray::trees {
+namespace {
+
+/// The parts of a thread's share of the cache that may be fetched for the next buckets, and that
+/// may be pinned to write a run.
+constexpr std::uint64_t kCacheOverPrefetch = 5;
+constexpr std::uint64_t kCacheOverPinned = 64;
+constexpr std::uint64_t kMaxPinnedBlocks = 16;
+/// A directory is indexed if a reader would scan more bytes of it, or a larger part of its memory.
+constexpr std::uint64_t kMaxScanBytes = 2 << 20;
+constexpr std::uint64_t kMemoryOverScan = 32;
+constexpr std::uint64_t kMaxIndexRunPieces = 1 << 19;
+/// With fewer runs, a few workers would have to send the index to all the others.
+constexpr std::uint64_t kLeastIndexRuns = 48;
+constexpr std::uint64_t kExtentBlocks = 32;
+constexpr std::size_t kCopyAhead = 16;
+
+/// A record of an index: a piece that says where it starts, and so needs no row around it.
+struct IndexEntry {
+  std::uint64_t first;
+  std::uint32_t bucket;
+  std::uint32_t records;
+};
+
+std::uint64_t round_up_to_blocks(const Job& job, std::uint64_t records,
+                                 std::uint64_t record_bytes) {
+  const std::uint64_t block = std::max<std::uint64_t>(1, job.block_bytes() / record_bytes);
+  return ceil_div(records, block) * block;
+}
+
+/// The whole blocks within the ranges, which may touch.
+std::vector<Range> whole_blocks(std::vector<Range> ranges, std::uint64_t block_records) {
+  std::ranges::sort(ranges, {}, &Range::begin);
+  std::vector<Range> blocks;
+  for (std::size_t i = 0; i < ranges.size();) {
+    Range joined = ranges[i];
+    while (++i < ranges.size() && ranges[i].begin == joined.end) joined.end = ranges[i].end;
+    for (std::uint64_t block = ceil_div(joined.begin, block_records);
+         block < joined.end / block_records; ++block) {
+      blocks.push_back({block * block_records, (block + 1) * block_records});
+    }
+  }
+  return blocks;
+}
+
+}  // namespace
+
+Runs::Runs(Job& job, const std::string& name, const ArrayInfo& like, const Shape& shape)
+    : shape_(shape),
+      run_stride_(round_up_to_blocks(job, shape.run_records, like.record_bytes)),
+      records_(fresh_array(job, {name, shape.runs * run_stride_, like.record_bytes, like.type})),
+      directory_(job, name + ".directory",
+                 {shape.runs, run_stride_, shape.run_pieces, shape.buckets}),
+      cache_blocks_(job.pinnable_bytes() / job.block_bytes() / job.threads()) {
+  if (shape_.order.empty()) {
+    shape_.order.resize(shape.buckets);
+    std::iota(shape_.order.begin(), shape_.order.end(), 0u);
+  }
+}
+
+void Runs::expect(std::uint64_t run, std::uint64_t records) const {
+  records_.prefetch({run * run_stride_, run * run_stride_ + records}, Intent::overwrite);
+}
+
+void Runs::write(Phase& phase, std::uint64_t run, const RunInMemory& contents) const {
+  const bool fits = try_write(phase, run, contents);
+  EA_CHECK(fits);
+}
+
+// A counting sort: `next` first counts each bucket's records, and then says where its next one
+// goes.
+bool Runs::try_write(Phase& phase, std::uint64_t run, const RunInMemory& contents) const {
+  const auto [records, buckets, order] = contents;
+  std::vector<std::uint32_t> next(shape_.buckets);
+  for (const std::uint32_t bucket : buckets) ++next[bucket];
+  std::vector<Directory::Piece> row;
+  for (std::uint32_t start = 0; const std::uint32_t bucket : shape_.order) {
+    if (next[bucket] > 0) row.push_back({bucket, next[bucket]});
+    start += std::exchange(next[bucket], start);
+  }
+  if (buckets.size() > shape_.run_records || row.size() > shape_.run_pieces) return false;
+  if (row.empty()) return true;
+
+  expect(run, buckets.size());
+  for (std::uint32_t i = 0; i < buckets.size(); ++i) order[next[buckets[i]]++] = i;
+  write_in_order(run * run_stride_, records, order);
+  directory_.put(phase, run, row);
+  return true;
+}
+
+/// The last block is filled up with zeros, since whole blocks need no merging.
+void Runs::write_in_order(std::uint64_t first, std::span<const std::byte> records,
+                          std::span<const std::uint32_t> order) const {
+  const std::size_t bytes = records_.info().record_bytes;
+  const std::uint64_t block_records = records_.records_per_block();
+  const std::uint64_t step =
+      std::clamp<std::uint64_t>(cache_blocks_ / kCacheOverPinned, 1, kMaxPinnedBlocks) *
+      block_records;
+  const std::uint64_t end = first + ceil_div(order.size(), block_records) * block_records;
+  for (std::size_t i = 0; i < order.size();) {
+    const Range blocks{first + i, std::min(first + i + step, end)};
+    for (const Checkout<std::byte>& block : records_.overwrite_batch({&blocks, 1})) {
+      std::byte* to = block.begin();
+      for (; to != block.end() && i < order.size(); to += bytes, ++i) {
+        __builtin_prefetch(&records[order[std::min(i + kCopyAhead, order.size() - 1)] * bytes]);
+        std::memcpy(to, &records[order[i] * bytes], bytes);
+      }
+      std::fill(to, block.end(), std::byte{0});
+    }
+  }
+}
+
+void Runs::index(Job& job, std::uint64_t thread_bytes) {
+  if (directory_.most_scan_bytes() <= std::min(kMaxScanBytes, thread_bytes / kMemoryOverScan))
+    return;
+  Runs index = write_index(job, thread_bytes);
+  index.index(job, thread_bytes);  // This ends, since each level has fewer buckets and runs.
+  index_ = std::make_shared<Runs>(std::move(index));
+}
+
+/// Each run of the index is made from some consecutive rows of the directory.
+Runs Runs::write_index(Job& job, std::uint64_t thread_bytes) const {
+  const std::uint64_t fitting_rows =
+      std::min(kMaxIndexRunPieces, RunBuffer::records_in(thread_bytes, sizeof(IndexEntry))) /
+      shape_.run_pieces;
+  const std::uint64_t rows =
+      std::max<std::uint64_t>(2, std::min(fitting_rows, shape_.runs / kLeastIndexRuns));
+  const Shape shape{.runs = ceil_div(shape_.runs, rows),
+                    .run_records = rows * shape_.run_pieces,
+                    .run_pieces = directory_.stripes(),
+                    .buckets = directory_.stripes()};
+  Runs index(job, records_.name() + ".index", {.record_bytes = sizeof(IndexEntry)}, shape);
+  const RunBuffer buffer(job, shape.run_records, sizeof(IndexEntry));
+  const auto body = [&](Phase& phase, std::uint64_t run) {
+    const RunInMemory room = buffer.first(shape.run_records);
+    std::size_t count = 0;
+    const auto add = [&](std::uint32_t bucket, Range piece) {
+      room.records_as<IndexEntry>()[count] = {piece.begin, bucket, std::uint32_t(piece.size())};
+      room.buckets[count++] = bucket / Directory::kBucketsPerStripe;
+    };
+    directory_.for_each_piece({run * rows, std::min((run + 1) * rows, shape_.runs)}, add);
+    index.write(phase, run, buffer.first(count));
+  };
+  index.take_in(run_pass(job, {.name = "index " + records_.name(),
+                               .schedule = Schedule::even(shape.runs, 1, 1),
+                               .body = body}));
+  return index;
+}
+
+/// Calls `visit(bucket, range of records)` for each piece of the stripe's buckets, and perhaps for
+/// other pieces too.
+void Runs::for_each_piece_in_stripe(std::uint64_t stripe, const auto& visit) const {
+  if (!index_) {
+    for (const Range runs : directory_.runs_of(stripe)) directory_.for_each_piece(runs, visit);
+    return;
+  }
+  std::vector<IndexEntry> entries(index_->sizes()[stripe]);
+  index_->read({stripe, stripe + 1}, std::as_writable_bytes(std::span(entries)));
+  for (const IndexEntry& entry : entries) {
+    visit(entry.bucket, Range{entry.first, entry.first + entry.records});
+  }
+}
+
+/// The buckets' pieces, bucket after bucket.
+std::vector<Range> Runs::locate(Range buckets) const {
+  std::vector<std::vector<Range>> pieces(buckets.size());
+  for (std::uint64_t first = buckets.begin; first < buckets.end;) {
+    const std::uint64_t stripe = first / Directory::kBucketsPerStripe;
+    const std::uint64_t end = std::min(buckets.end, (stripe + 1) * Directory::kBucketsPerStripe);
+    for_each_piece_in_stripe(stripe, [&](std::uint64_t bucket, Range piece) {
+      if (first <= bucket && bucket < end) pieces[bucket - buckets.begin].push_back(piece);
+    });
+    first = end;
+  }
+  std::vector<Range> all;
+  for (std::uint64_t bucket = buckets.begin; bucket < buckets.end; ++bucket) {
+    std::uint64_t records = 0;
+    for (const Range piece : pieces[bucket - buckets.begin]) {
+      records += all.emplace_back(piece).size();
+    }
+    // A directory that disagreed with the saved sizes would lose points silently.
+    EA_CHECK(records == sizes()[bucket]);
+  }
+  return all;
+}
+
+void Runs::prefetch(Range buckets) const {
+  // With an index the pieces are small, and would gain less than a second reading of it costs.
+  if (index_) return;
+  std::vector<Range> blocks = whole_blocks(locate(buckets), records_.records_per_block());
+  if (blocks.empty()) return;
+  // If all readers began with the first run, they would all wait for the same holders.
+  std::ranges::rotate(blocks, blocks.begin() + mix(buckets.begin) % blocks.size());
+  blocks.resize(std::min(blocks.size(), cache_blocks_ / kCacheOverPrefetch));
+  records_.prefetch(blocks);
+}
+
+void Runs::read(Range buckets, std::span<std::byte> into) const {
+  records_.get_scattered(locate(buckets), into);
+}
+
+void Runs::read_part(std::uint64_t bucket, Range part, std::span<std::byte> into) const {
+  std::vector<Range> wanted;
+  for (std::uint64_t passed = 0; const Range piece : locate({bucket, bucket + 1})) {
+    const std::uint64_t begin = std::max(part.begin, passed);
+    const std::uint64_t end = std::min(part.end, passed + piece.size());
+    if (begin < end) wanted.push_back({piece.begin + begin - passed, piece.begin + end - passed});
+    passed += piece.size();
+  }
+  records_.get_scattered(wanted, into);
+}
+
+void Runs::discard_read(Phase& phase, int index, const PhaseOf& phase_of) const {
+  const Items runs{shape_.runs,
+                   [&](std::uint64_t run) { return records_.home_of(run * run_stride_); }};
+  const std::uint64_t block = records_.records_per_block();
+  phase.for_each(runs, [&](std::uint64_t run) {
+    const std::uint64_t start = run * run_stride_;
+    std::vector<int> last_reader(run_stride_ / block, -1);
+    directory_.for_each_piece({run, run + 1}, [&](std::uint64_t bucket, Range piece) {
+      const int reader = phase_of(bucket);
+      for (auto i = (piece.begin - start) / block; i <= (piece.end - 1 - start) / block; ++i) {
+        last_reader[i] = std::max(last_reader[i], reader);
+      }
+    });
+    for (std::size_t end = 0; end < last_reader.size();) {
+      const std::size_t begin = end;
+      while (end < last_reader.size() && last_reader[end] == last_reader[begin]) ++end;
+      if (last_reader[begin] == index) {
+        records_.discard({start + begin * block, start + end * block});
+      }
+    }
+  });
+}
+
+void Runs::drop() const {
+  records_.drop();
+  directory_.drop();
+  if (index_) index_->drop();
+}
+
+std::uint64_t even_run_records(std::uint64_t records, std::uint64_t shares, std::uint64_t most,
+                               std::uint64_t block_records) {
+  const std::uint64_t share = std::max<std::uint64_t>(1, ceil_div(records, shares));
+  const std::uint64_t extent_records = kExtentBlocks * block_records;
+  const std::uint64_t unit =
+      std::min(share, most) >= 8 * extent_records ? extent_records : block_records;
+  const std::uint64_t units = ceil_div(share, unit);
+  const std::uint64_t rounds = ceil_div(units, std::max<std::uint64_t>(1, most / unit));
+  return ceil_div(units, rounds) * unit;
+}
+
+}  // namespace epocharray::trees

@@ -1,0 +1,82 @@
+// Records on their way to buckets: the all-to-all exchange under every sort.
+//
+// A writer groups its records by bucket and stores them as one *run*, on its own disk and in whole
+// blocks. A bucket's reader then pulls its *piece* of each run. So no two workers write near each
+// other, and nobody needs to know the buckets' sizes in advance.
+#pragma once
+
+#include "trees/exchange/directory.h"
+#include "trees/exchange/run_buffer.h"
+
+namespace epocharray::trees {
+
+/// One pass writes the runs. Then every worker calls `take_in` and `index`, and a later pass reads
+/// them. A copy refers to the same arrays. The const functions are thread-safe.
+class Runs {
+ public:
+  struct Shape {
+    std::uint64_t runs;
+    std::uint64_t run_records;  ///< The most in one run.
+    std::uint64_t run_pieces;   ///< The most buckets that one run has records for.
+    std::uint64_t buckets;
+    /// Of the buckets within a run. Empty for ascending.
+    std::vector<std::uint32_t> order = {};
+  };
+
+  /// Collective. Makes the arrays, for records like those of `like`.
+  Runs(Job& job, const std::string& name, const ArrayInfo& like, const Shape& shape);
+
+  const RawArray& records() const { return records_; }
+
+  /// Starts the round trips that `write` will need for a run of that many records.
+  void expect(std::uint64_t run, std::uint64_t records) const;
+  /// Stores a run, and reports it through the phase's reductions. It must fit the shape.
+  void write(Phase& phase, std::uint64_t run, const RunInMemory& contents) const;
+  /// The same; but if it does not fit, this does nothing and returns false.
+  bool try_write(Phase& phase, std::uint64_t run, const RunInMemory& contents) const;
+
+  /// Takes in what the pass that wrote the runs has reported.
+  void take_in(const PassResults& results) { directory_.take_in(results); }
+  /// The number of records for each bucket.
+  const std::vector<std::uint64_t>& sizes() const { return directory_.sizes(); }
+  /// Collective. If the directory is too large for every reader to scan, this sorts its entries by
+  /// stripe. That is a small exchange of its own, which takes `thread_bytes` for each thread.
+  void index(Job& job, std::uint64_t thread_bytes);
+
+  /// Fetches as much of the buckets' records as this thread's share of the cache can keep.
+  void prefetch(Range buckets) const;
+  /// Bucket after bucket; within each, in no promised order. Reading several at once takes fewer
+  /// requests, if they are neighbours in the runs.
+  void read(Range buckets, std::span<std::byte> into) const;
+  /// `part` selects among one bucket's records.
+  void read_part(std::uint64_t bucket, Range part, std::span<std::byte> into) const;
+
+  /// The index of the last phase in which the reading pass needs that bucket.
+  using PhaseOf = std::function<int(std::uint64_t bucket)>;
+  /// Collective, as the `finish` of the reading pass. Discards the blocks that no later phase
+  /// needs.
+  void discard_read(Phase& phase, int index, const PhaseOf& phase_of) const;
+  /// Collective.
+  void drop() const;
+
+ private:
+  void write_in_order(std::uint64_t first, std::span<const std::byte> records,
+                      std::span<const std::uint32_t> order) const;
+  Runs write_index(Job& job, std::uint64_t thread_bytes) const;
+  void for_each_piece_in_stripe(std::uint64_t stripe, const auto& visit) const;
+  std::vector<Range> locate(Range buckets) const;
+
+  Shape shape_;
+  std::uint64_t run_stride_;  // In records: room for the longest run, in whole blocks.
+  RawArray records_;          // Sparse, since each run starts at a multiple of the stride.
+  Directory directory_;
+  std::shared_ptr<const Runs> index_;  // If there is one. It has a bucket for each stripe.
+  std::uint64_t cache_blocks_;         // One thread's share.
+};
+
+/// The length of runs for `records` in all: whole blocks, or extents if that is many, of at most
+/// `most` records, and such that each of `shares` gets equally many runs.
+std::uint64_t even_run_records(std::uint64_t records, std::uint64_t shares, std::uint64_t most,
+                               std::uint64_t block_records);
+
+}  // namespace epocharray::trees

@@ -1,0 +1,16 @@
+// Comma-separated text. Its rows vary in length, so it is gone over twice, in parallel both times:
+// once to learn where each piece's rows belong, and once to move them.
+#pragma once
+
+#include "trees/formats/format.h"
+
+namespace epocharray::trees {
+
+/// Runs a phase that checks every line, and infers each column's type from all of its values.
+std::shared_ptr<const TableReader> open_csv(Job& job, const Location& location);
+
+/// An empty file, if the columns can be written as text.
+std::vector<Placement> create_csv(const std::string& path, std::uint64_t rows, const Columns&);
+void write_csv(Job& job, const TableReader& table, const std::string& path);
+
+}  // namespace epocharray::trees

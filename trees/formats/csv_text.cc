@@ -1,0 +1,145 @@
+#include "trees/formats/csv_text.h"
+
+#include <fmt/format.h>
+
+#include <bit>
+#include <charconv>
+#include <cmath>
+#include <cstring>
+
+namespace epocharray::trees::csv {
+namespace {
+
+constexpr std::uint64_t kBytesPerExtension = 16 << 10;
+constexpr std::uint64_t kMaxLineBytes = 16 << 20;
+constexpr int kExactBitsOfDouble = 53;
+
+bool is_blank(char c) { return c == ' ' || c == '\t' || c == '\r'; }
+bool is_missing(std::string_view field) { return field.empty() || field == "null"; }
+
+template <class T>
+std::optional<T> number_in(std::string_view field) {
+  if (field.starts_with('+') && !field.starts_with("+-")) field.remove_prefix(1);
+  T value{};
+  const auto [end, error] = std::from_chars(field.data(), field.data() + field.size(), value);
+  if (error != std::errc() || end != field.data() + field.size()) return std::nullopt;
+  return value;
+}
+
+template <class T>
+bool store(std::optional<T> number, std::span<std::byte> value) {
+  if (number) std::memcpy(value.data(), &*number, sizeof(T));
+  return number.has_value();
+}
+
+/// Moves the text after the quote at `at` down over it. Returns nothing if no quote closes it.
+std::optional<std::string_view> unquote(char*& at, const char* end) {
+  char *const start = at++, *to = start;
+  for (; at < end; *to++ = *at++) {
+    if (*at == '"' && (++at == end || *at != '"')) return std::string_view(start, to);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string read_lines(const File& file, Range range) {
+  const std::uint64_t size = file.size();
+  std::string text;
+  const std::uint64_t first = range.begin - (range.begin > 0);  // Does a line end just before?
+  const auto extend = [&](std::uint64_t bytes) {
+    const std::size_t had = text.size();
+    text.resize(had + bytes);
+    file.read(first + had, std::as_writable_bytes(std::span(text).subspan(had)));
+  };
+  extend(range.end - first);
+  const std::size_t before = range.begin > 0 ? text.find('\n') : 0;
+  if (before == std::string::npos || text.empty()) return {};
+
+  std::size_t newline = text.find('\n', text.size() - 1);
+  while (newline == std::string::npos && first + text.size() < size) {
+    const std::size_t had = text.size();
+    if (first + had > range.end + kMaxLineBytes) {
+      throw UsageError(fmt::format("{}: the line at byte {} is longer than {} bytes", file.path(),
+                                   range.end, kMaxLineBytes));
+    }
+    extend(std::min(kBytesPerExtension, size - first - had));
+    newline = text.find('\n', had);
+  }
+  if (newline != std::string::npos) text.resize(newline + 1);
+  text.erase(0, before + (range.begin > 0));
+  return text;
+}
+
+bool Lines::next() {
+  while (!rest_.empty()) {
+    const std::string_view text(rest_.data(), rest_.size());
+    const std::size_t length = std::min(text.find('\n'), text.size());
+    char *const start = rest_.data(), *const end = start + length;
+    rest_ = rest_.subspan(std::min(length + 1, text.size()));
+    ++count_;
+    if (std::all_of(start, end, is_blank) || *start == '#') continue;
+    split(start, end);
+    return true;
+  }
+  return false;
+}
+
+void Lines::split(char* at, char* end) {
+  for (fields_.clear();; ++at) {
+    at = std::find_if_not(at, end, is_blank);
+    if (at < end && *at == '"') {
+      const std::optional<std::string_view> field = unquote(at, end);
+      at = std::find_if_not(at, end, is_blank);
+      if (!field || (at < end && *at != ',')) return fields_.clear();
+      fields_.push_back(*field);
+    } else {
+      char* const start = at;
+      at = std::find(at, end, ',');
+      std::string_view& field = fields_.emplace_back(start, at);
+      while (!field.empty() && is_blank(field.back())) field.remove_suffix(1);
+    }
+    if (at == end) return;
+  }
+}
+
+void Evidence::add(std::string_view field) {
+  width = std::max(width, std::ssize(field));
+  if (has_text != 0) return;
+  const auto note_integer = [&](std::uint64_t magnitude) {
+    integer_bits = std::max<std::int64_t>(integer_bits, std::bit_width(magnitude));
+  };
+  if (const auto natural = number_in<std::uint64_t>(field)) {
+    note_integer(*natural);
+  } else if (const auto negative = number_in<std::int64_t>(field)) {
+    has_negative = 1;
+    note_integer(*negative < 0 ? ~*negative : 0);
+  } else {
+    (is_missing(field) || is_number(field) ? has_real : has_text) = 1;
+  }
+}
+
+std::string Evidence::type() const {
+  if (has_text == 0 && has_real == 0 && integer_bits < 64) return "<i8";
+  if (has_text == 0 && has_real == 0 && has_negative == 0) return "<u8";
+  if (has_text == 0 && integer_bits <= kExactBitsOfDouble) return "<f8";
+  return fmt::format("|S{}", width);
+}
+
+bool is_number(std::string_view field) { return number_in<double>(field).has_value(); }
+
+bool parse(std::string_view field, char kind, std::span<std::byte> value) {
+  switch (kind) {
+    case 'i':
+      return store(number_in<std::int64_t>(field), value);
+    case 'u':
+      return store(number_in<std::uint64_t>(field), value);
+    case 'f':
+      return store(is_missing(field) ? double{NAN} : number_in<double>(field), value);
+    default:
+      std::ranges::copy(std::as_bytes(std::span(field.substr(0, value.size()))), value.begin());
+      return field.size() <= value.size();
+  }
+}
+
+}  // namespace epocharray::trees::csv

@@ -1,0 +1,53 @@
+// Lines, fields and values of CSV text.
+#pragma once
+
+#include <optional>
+
+#include "trees/tables/file.h"
+#include "trees/tables/table.h"
+
+namespace epocharray::trees::csv {
+
+/// The whole lines that begin within the bytes `range` of the file.
+std::string read_lines(const File& file, Range range);
+
+/// Goes through lines, and passes over those that are blank or start with '#'. A quoted field can't
+/// span lines: otherwise no piece of a file could be read without all that comes before it.
+class Lines {
+ public:
+  /// Rewrites quoted fields in `text`, which must outlive it.
+  explicit Lines(std::span<char> text) : rest_(text) {}
+
+  bool next();
+  /// Without quotes, and without blanks around them. Empty if a quote is not closed properly.
+  const std::vector<std::string_view>& fields() const { return fields_; }
+  /// How many lines have been read, of all kinds.
+  std::uint32_t count() const { return count_; }
+  std::size_t bytes_left() const { return rest_.size(); }
+
+ private:
+  void split(char* at, char* end);
+
+  std::span<char> rest_;
+  std::vector<std::string_view> fields_;
+  std::uint32_t count_ = 0;
+};
+
+/// What has been seen in a column. Two of them combine by the maximum of each member.
+struct Evidence {
+  std::int64_t width = 1;
+  std::int64_t has_text = 0;
+  std::int64_t has_real = 0;  ///< Or a missing value, which is NaN.
+  std::int64_t has_negative = 0;
+  std::int64_t integer_bits = 0;
+
+  void add(std::string_view field);
+  /// The first of int64, uint64, float64 and text that loses no digit of an integer.
+  std::string type() const;
+};
+
+bool is_number(std::string_view field);
+/// `value` is zeros, of a type that Evidence gave. Returns false if the field does not fit it.
+bool parse(std::string_view field, char kind, std::span<std::byte> value);
+
+}  // namespace epocharray::trees::csv

@@ -1,0 +1,210 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <charconv>
+#include <cmath>
+#include <cstring>
+
+#include "trees/formats/fits.h"
+#include "trees/formats/fits_library.h"
+#include "trees/tables/combine.h"
+#include "trees/tables/file.h"
+
+namespace epocharray::trees {
+namespace {
+
+using namespace fits;
+
+constexpr int kMaxDimensions = 8;
+
+Handle open_for_reading(const std::string& path) {
+  fitsfile* file = nullptr;
+  int status = 0;
+  fits_open_diskfile(&file, path.c_str(), READONLY, &status);
+  check(status, path + ": this is not a FITS file");
+  return Handle(file);
+}
+
+void move_to_table(fitsfile* file, const std::string& path, std::string part) {
+  int status = 0, kind = IMAGE_HDU, number = 0;
+  const char* end = part.data() + part.size();
+  if (part.empty()) {
+    while (status == 0 && kind == IMAGE_HDU) fits_movrel_hdu(file, 1, &kind, &status);
+    return check(status, path + ": it has no table");
+  }
+  if (std::from_chars(part.data(), end, number).ptr == end) {
+    fits_movabs_hdu(file, number + 1, nullptr, &status);
+  } else {
+    fits_movnam_hdu(file, ANY_HDU, part.data(), 0, &status);
+  }
+  fits_get_hdu_type(file, &kind, &status);
+  check(status, fmt::format("{}: it has no extension '{}'", path, part));
+  if (kind == IMAGE_HDU)
+    throw UsageError(fmt::format("{}:{} is an image, not a table", path, part));
+}
+
+/// What to read a column as. FITS stores unsigned integers as signed ones with an offset.
+int reading_code(int stored, double scale, double zero) {
+  if (stored == TSTRING || stored == TBIT || stored == TCOMPLEX || stored == TDBLCOMPLEX) {
+    return stored;
+  }
+  if (scale != 1) return TDOUBLE;
+  if (zero == 0) return stored == TLONG ? TINT : stored;
+  if (stored == TBYTE && zero == -0x1p7) return TSBYTE;
+  if (stored == TSHORT && zero == 0x1p15) return TUSHORT;
+  if (stored == TLONG && zero == 0x1p31) return TUINT;
+  if (stored == TLONGLONG && zero == 0x1p63) return TULONGLONG;
+  return TDOUBLE;
+}
+
+std::string type_for(int code, LONGLONG width) {
+  if (code == TSTRING) return fmt::format("|S{}", width);
+  const std::string_view type =
+      std::ranges::find(kElementTypes, code == TBIT ? TLOGICAL : code, &ElementType::code)->type;
+  return (type.substr(1) == "1" ? "|" : "<") + std::string(type);
+}
+
+class FitsReader : public TableReader {
+ public:
+  FitsReader(const std::string& path, const std::string& part) {
+    origin = part.empty() ? path : path + ":" + part;
+    const std::uint64_t file_bytes = File(path, O_RDONLY).size();
+    const auto held = lock();
+    file_ = open_for_reading(path);
+    move_to_table(file_.get(), path, part);
+    int status = 0, count = 0, kind = 0;
+    LONGLONG row_count = 0, stored_row_bytes = 0, data_offset = 0;
+    fits_get_hdu_type(file_.get(), &kind, &status);
+    fits_get_num_cols(file_.get(), &count, &status);
+    fits_get_num_rowsll(file_.get(), &row_count, &status);
+    fits_read_key(file_.get(), TLONGLONG, "NAXIS1", &stored_row_bytes, nullptr, &status);
+    fits_get_hduaddrll(file_.get(), nullptr, &data_offset, nullptr, &status);
+    fits_get_rowsize(file_.get(), &buffered_rows_, &status);
+    check(status, origin);
+    for (int number = 1; number <= count; ++number) add_column(number, kind == ASCII_TBL);
+    if (columns.empty()) throw UsageError(origin + ": its table has no column of fixed size");
+    rows = row_count;
+    check_not_truncated(origin, file_bytes - data_offset, stored_row_bytes, rows);
+  }
+
+  /// The library reads by column, so the rows are taken in runs that fit in its buffers.
+  void read(const Wanted& wanted, std::uint64_t first_row,
+            std::span<std::byte> into) const override {
+    const std::uint64_t bytes = row_bytes(columns), count = into.size() / bytes;
+    std::vector<std::byte> values;
+    for (std::uint64_t done = 0; done < count; done += buffered_rows_) {
+      const std::uint64_t run = std::min<std::uint64_t>(buffered_rows_, count - done);
+      const auto held = lock();
+      for (std::size_t index = 0, offset = 0; index < columns.size();
+           offset += columns[index++].bytes()) {
+        if (!wanted[index]) continue;
+        values.assign(run * columns[index].bytes(), std::byte{0});
+        read_column(index, first_row + done, values);
+        interleave(values, columns[index].bytes(), offset, into.subspan(done * bytes, run * bytes));
+      }
+    }
+  }
+
+ private:
+  struct Field {
+    int number;
+    int code;
+    bool has_nan;  ///< Where the file says "null" in another way.
+  };
+
+  void add_column(int number, bool is_ascii) {
+    int status = 0, stored = 0;
+    char name[FLEN_VALUE] = "";
+    double scale = 1, zero = 0;
+    LONGLONG repeat = 0, width = 0;
+    if (is_ascii) {
+      fits_get_acolparms(file_.get(), number, name, nullptr, nullptr, nullptr, &scale, &zero,
+                         nullptr, nullptr, &status);
+    } else {
+      fits_get_bcolparmsll(file_.get(), number, name, nullptr, nullptr, nullptr, &scale, &zero,
+                           nullptr, nullptr, &status);
+    }
+    fits_get_coltypell(file_.get(), number, &stored, &repeat, &width, &status);
+    check(status, fmt::format("{}: column {}", origin, number));
+    Column column{*name != '\0' ? name : fmt::format("col{}", number)};
+    if (stored < 0 || repeat == 0 || width == 0) return left_out.push_back(column.name);
+
+    // A number in text may have more digits than its format's letter suggests.
+    if (is_ascii && stored != TSTRING) {
+      stored = stored == TFLOAT || stored == TDOUBLE ? TDOUBLE : TLONGLONG;
+    }
+    const int code = reading_code(stored, scale, zero);
+    column.type = type_for(code, width);
+    if (!is_ascii) column.shape = shape_of(number, code == TSTRING ? repeat / width : repeat);
+    fields_.push_back({number, code, code == TDOUBLE && (is_ascii || stored != TDOUBLE)});
+    columns.push_back(std::move(column));
+  }
+
+  std::vector<std::uint64_t> shape_of(int number, std::uint64_t elements) const {
+    if (elements == 1) return {};
+    int status = 0, count = 0;
+    LONGLONG lengths[kMaxDimensions];
+    fits_read_tdimll(file_.get(), number, kMaxDimensions, &count, lengths, &status);
+    // TDIM has the fastest axis first. For text that one counts the characters, and is not taken.
+    std::vector<std::uint64_t> shape;
+    std::uint64_t product = 1;
+    for (int axis = std::min(count, kMaxDimensions) - 1; axis >= 0 && product < elements; --axis) {
+      product *= shape.emplace_back(lengths[axis]);
+    }
+    return status == 0 && product == elements ? shape : std::vector{elements};
+  }
+
+  void read_column(std::size_t index, std::uint64_t first_row, std::span<std::byte> values) const {
+    const Field& field = fields_[index];
+    const Column& column = columns[index];
+    const auto row = static_cast<LONGLONG>(first_row) + 1;
+    const auto elements = static_cast<LONGLONG>(values.size() / column.element_bytes());
+    int status = 0, any_null = 0;
+    double nan = NAN;
+    if (field.code == TSTRING) {
+      status = read_text(field.number, row, column.element_bytes(), values);
+    } else if (field.code == TBIT) {  // Each row's bits are padded to whole bytes.
+      const auto bits = static_cast<LONGLONG>(column.bytes());
+      for (LONGLONG done = 0; done * bits < elements; ++done) {
+        fits_read_col_bit(file_.get(), field.number, row + done, 1, bits,
+                          reinterpret_cast<char*>(&values[done * bits]), &status);
+      }
+    } else {
+      fits_read_col(file_.get(), field.code, field.number, row, 1, elements,
+                    field.has_nan ? &nan : nullptr, values.data(), &any_null, &status);
+    }
+    if (status == 0) return;
+    check(status, fmt::format("{}: column '{}', in rows {} to {}", origin, column.name, first_row,
+                              first_row + values.size() / column.bytes() - 1));
+  }
+
+  /// Returns the status. Trailing blanks mean nothing in FITS, and become zeros.
+  int read_text(int number, LONGLONG row, std::size_t width, std::span<std::byte> values) const {
+    std::vector<char*> texts(values.size() / width);
+    std::vector<char> memory(texts.size() * (width + 2));
+    for (std::size_t i = 0; i < texts.size(); ++i) texts[i] = &memory[i * (width + 2)];
+    int status = 0, any_null = 0;
+    char none[] = "";
+    fits_read_col_str(file_.get(), number, row, 1, std::ssize(texts), none, texts.data(), &any_null,
+                      &status);
+    for (std::size_t i = 0; i < texts.size(); ++i) {
+      const std::size_t length = std::string_view(texts[i]).find_last_not_of(' ') + 1;
+      std::memcpy(&values[i * width], texts[i], std::min(length, width));
+    }
+    return status;
+  }
+
+  Handle file_;
+  std::vector<Field> fields_;  // One for each column.
+  long buffered_rows_ = 1;
+};
+
+}  // namespace
+
+std::shared_ptr<const TableReader> open_fits(Job& job, const Location& location) {
+  return concatenate(job, location.paths, [part = location.part](const std::string& path) {
+    return std::make_shared<FitsReader>(path, part);
+  });
+}
+
+}  // namespace epocharray::trees

@@ -1,0 +1,42 @@
+// What a file format has to provide, and the list of those that there are.
+#pragma once
+
+#include "trees/tables/table.h"
+
+namespace epocharray::trees {
+
+/// "snap.hdf5:PartType1", taken apart. The rows of several files follow one another.
+struct Location {
+  std::vector<std::string> paths;
+  std::string part;  ///< Which of a file's tables. Empty leaves the choice to the format.
+};
+
+/// For a file that has whole rows, one after another, from `offset` on.
+std::vector<Placement> places_in_rows(std::uint64_t offset, const Columns& columns);
+
+/// Checks that several formats share.
+void check_has_no_part(const Location& location);
+void check_not_truncated(const std::string& origin, std::uint64_t data_bytes,
+                         std::uint64_t row_bytes, std::uint64_t rows);
+
+/// To add a format, write these functions and list them in format.cc. Their errors are
+/// UsageErrors that name the file.
+struct Format {
+  std::vector<std::string_view> extensions;
+  /// Collective.
+  std::shared_ptr<const TableReader> (*open)(Job& job, const Location& location);
+  /// Makes the file at its full size, and returns the place of each column.
+  std::vector<Placement> (*create)(const std::string& path, std::uint64_t rows, const Columns&);
+  /// Optional: turns rows into the file's representation, of the same size.
+  void (*encode)(const Columns& columns, std::span<std::byte> rows) = nullptr;
+  /// Only for a format whose rows vary in size, and so have no places. Collective. Fills the file
+  /// that `create` made, durably.
+  void (*write)(Job& job, const TableReader& table, const std::string& path) = nullptr;
+};
+
+/// By the path's extension. Null if that is unknown.
+const Format* find_format(std::string_view path);
+/// Throws UsageError instead, which lists the extensions that would do.
+const Format& format_of(const std::string& path);
+
+}  // namespace epocharray::trees

@@ -1,0 +1,16 @@
+// HDF5 files. The parallel build of the library, and with it MPI, is not needed: every worker opens
+// an input by itself, and of an output only the empty file is made through the library.
+#pragma once
+
+#include "trees/formats/format.h"
+
+namespace epocharray::trees {
+
+/// The part is a dataset, or a group whose datasets become the columns. One file of a GADGET or
+/// SWIFT snapshot stands for all of them.
+std::shared_ptr<const TableReader> open_hdf5(Job& job, const Location& location);
+
+/// One contiguous dataset for each column. A column without a name becomes the dataset `data`.
+std::vector<Placement> create_hdf5(const std::string& path, std::uint64_t rows, const Columns&);
+
+}  // namespace epocharray::trees

@@ -1,0 +1,126 @@
+#include "trees/formats/hdf5_dataset.h"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+
+namespace epocharray::trees::hdf5 {
+namespace {
+
+constexpr std::size_t kChunkSlots = 10'007;
+constexpr std::size_t kMinChunkCacheBytes = 1 << 20;
+constexpr std::size_t kMaxChunkCacheBytes = 64 << 20;
+
+std::vector<hsize_t> shape_of(hid_t dataset) {
+  const Handle space(H5Dget_space(dataset));
+  std::vector<hsize_t> shape(std::max(0, H5Sget_simple_extent_ndims(*space)));
+  H5Sget_simple_extent_dims(*space, shape.data(), nullptr);
+  return shape;
+}
+
+/// For the library's functions that return a name's length, and fill a buffer if they get one.
+std::string name_from(auto get) {
+  std::string name(std::max<ssize_t>(0, get(nullptr, 0)), 0);
+  get(name.data(), name.size() + 1);
+  return name;
+}
+
+/// Throws if a virtual dataset's source is missing, which the library would read as zeros.
+std::vector<std::string> files_of(hid_t dataset, const std::string& origin) {
+  const std::filesystem::path own = name_from(std::bind_front(H5Fget_name, dataset));
+  std::vector<std::string> files{own};
+  const Handle creation(H5Dget_create_plist(dataset), origin);
+  std::size_t count = 0;
+  if (H5Pget_layout(*creation) == H5D_VIRTUAL) H5Pget_virtual_count(*creation, &count);
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::string name = name_from(std::bind_front(H5Pget_virtual_filename, *creation, index));
+    const bool is_pattern = name.find('%') != std::string::npos;
+    if (name == "." || is_pattern) continue;
+    const std::filesystem::path source(name), folder = own.parent_path();
+    const std::array places{folder / source, folder / source.filename(), source};
+    const auto found = std::ranges::find_if(places, [](const auto& at) { return exists(at); });
+    if (found == places.end()) {
+      throw UsageError(fmt::format("{}: a part of it is in {}, which is missing", origin, name));
+    }
+    files.push_back(*found);
+  }
+  return files;
+}
+
+/// A chunk that does not fit in the cache is inflated again for every read that touches it. So the
+/// cache gets room for the chunks that lie side by side in a row.
+std::size_t chunk_cache_bytes(hid_t dataset, hid_t creation) {
+  std::vector<hsize_t> shape = shape_of(dataset), chunk(shape.size());
+  if (H5Pget_chunk(creation, static_cast<int>(chunk.size()), chunk.data()) < 1) return 0;
+  auto bytes = static_cast<double>(H5Tget_size(*Handle(H5Dget_type(dataset))) * chunk[0]);
+  for (std::size_t axis = 1; axis < shape.size(); ++axis) {
+    bytes *= static_cast<double>((shape[axis] + chunk[axis] - 1) / chunk[axis] * chunk[axis]);
+  }
+  return static_cast<std::size_t>(
+      std::clamp<double>(bytes, kMinChunkCacheBytes, kMaxChunkCacheBytes));
+}
+
+Handle open_dataset(hid_t file, const std::string& name, const std::string& origin) {
+  const Handle access(H5Pcreate(H5P_DATASET_ACCESS));
+  {
+    const Handle dataset(H5Dopen2(file, name.c_str(), H5P_DEFAULT), origin);
+    const Handle creation(H5Dget_create_plist(*dataset), origin);
+    if (const std::size_t bytes = chunk_cache_bytes(*dataset, *creation)) {
+      H5Pset_chunk_cache(*access, kChunkSlots, bytes, H5D_CHUNK_CACHE_W0_DEFAULT);
+    }
+  }
+  return Handle(H5Dopen2(file, name.c_str(), *access), origin);
+}
+
+}  // namespace
+
+Dataset::Dataset(hid_t file, const std::string& path, const std::string& name)
+    : origin_(path + ":" + name),
+      dataset_(open_dataset(file, name, origin_)),
+      files_(files_of(*dataset_, origin_)),
+      shape_(shape_of(*dataset_)) {
+  if (shape_.empty()) return;
+  const Handle type(H5Dget_type(*dataset_), origin_);
+  if (std::optional<Column> column = column_for(*type)) {
+    memory_type_.emplace(memory_type(*type, *column));
+    column->shape.insert(column->shape.begin(), shape_.begin() + 1, shape_.end());
+    if (column->bytes() > 0) columns_.push_back(std::move(*column));
+  } else if (H5Tget_class(*type) == H5T_COMPOUND && shape_.size() == 1) {
+    describe_members(*type);
+  }
+}
+
+void Dataset::describe_members(hid_t compound) {
+  std::vector<Handle> types;
+  for (int index = 0; index < H5Tget_nmembers(compound); ++index) {
+    const Handle member(H5Tget_member_type(compound, index), origin_);
+    if (std::optional<Column> column = column_for(*member)) {
+      types.push_back(memory_type(*member, *column));
+      column->name = member_name(compound, index);
+      columns_.push_back(std::move(*column));
+    } else {
+      left_out_.push_back(member_name(compound, index));
+    }
+  }
+  if (columns_.empty()) return;
+  memory_type_.emplace(H5Tcreate(H5T_COMPOUND, row_bytes(columns_)), origin_);
+  for (std::size_t index = 0, offset = 0; index < types.size();
+       offset += columns_[index++].bytes()) {
+    H5Tinsert(**memory_type_, columns_[index].name.c_str(), offset, *types[index]);
+  }
+}
+
+void Dataset::read(std::uint64_t first_row, std::span<std::byte> into) const {
+  std::vector<hsize_t> start(shape_.size()), count = shape_;
+  start[0] = first_row;
+  count[0] = into.size() / row_bytes(columns_);
+  const Handle in_file(H5Dget_space(*dataset_), origin_);
+  H5Sselect_hyperslab(*in_file, H5S_SELECT_SET, start.data(), nullptr, count.data(), nullptr);
+  const Handle in_memory(H5Screate_simple(static_cast<int>(count.size()), count.data(), nullptr));
+  if (H5Dread(*dataset_, **memory_type_, *in_memory, *in_file, H5P_DEFAULT, into.data()) < 0) {
+    fail(fmt::format("{}: rows {} to {} can't be read", origin_, first_row,
+                     first_row + count[0] - 1));
+  }
+}
+
+}  // namespace epocharray::trees::hdf5

@@ -1,0 +1,171 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "trees/formats/hdf5.h"
+#include "trees/formats/hdf5_dataset.h"
+#include "trees/formats/snapshot.h"
+#include "trees/tables/combine.h"
+#include "trees/tables/file.h"
+
+namespace epocharray::trees {
+namespace {
+
+using namespace hdf5;
+
+constexpr char kMasses[] = "Masses";
+
+Handle open_for_reading(const std::string& path) {
+  const File says_why_not(path, O_RDONLY);
+  const Handle access(H5Pcreate(H5P_FILE_ACCESS));
+  H5Pset_file_locking(*access, /*use=*/true, /*ignore_when_disabled=*/true);  // As on Lustre.
+  return Handle(H5Fopen(path.c_str(), H5F_ACC_RDONLY, *access), path + ": HDF5 can't open it");
+}
+
+/// In the order of their creation, if the file records that.
+std::vector<std::string> names_in(hid_t group) {
+  std::vector<std::string> names;
+  const auto add = [](hid_t, const char* name, const H5L_info_t*, void* list) {
+    static_cast<std::vector<std::string>*>(list)->emplace_back(name);
+    return herr_t{0};
+  };
+  for (const H5_index_t order : {H5_INDEX_CRT_ORDER, H5_INDEX_NAME}) {
+    names.clear();
+    if (H5Literate(group, order, H5_ITER_INC, nullptr, add, &names) >= 0) return names;
+  }
+  fail("HDF5 can't list a group");
+}
+
+class Hdf5Reader : public TableReader {
+ public:
+  Hdf5Reader(Handle file, const std::string& path, const std::string& part, double common_mass)
+      : file_(std::move(file)), path_(path) {
+    origin = part.empty() ? path : path + ":" + part;
+    const Handle object = open_object(part);
+    if (H5Iget_type(*object) == H5I_GROUP) {
+      add_group(*object, part);
+    } else {
+      add(Dataset(*file_, path, part), "");
+      if (columns.empty()) {
+        throw UsageError(origin + ": it is a scalar, or its values have no fixed size");
+      }
+    }
+    if (common_mass > 0 && !find_column(columns, kMasses)) {
+      common_mass_ = common_mass;
+      columns.push_back({kMasses, "<f8"});
+    }
+  }
+
+  void read(const Wanted& wanted, std::uint64_t first_row,
+            std::span<std::byte> into) const override {
+    const std::uint64_t bytes = row_bytes(columns), count = into.size() / bytes;
+    std::vector<std::byte> values;
+    std::uint64_t offset = 0;
+    for (auto flags = wanted.begin(); const Dataset& dataset : datasets_) {
+      const std::uint64_t value_bytes = row_bytes(dataset.columns());
+      const auto first_flag = std::exchange(flags, flags + std::ssize(dataset.columns()));
+      if (value_bytes == bytes) return read_locked(dataset, first_row, into);
+      if (std::find(first_flag, flags, true) != flags) {
+        values.resize(count * value_bytes);
+        read_locked(dataset, first_row, values);
+        interleave(values, value_bytes, offset, into);
+      }
+      offset += value_bytes;
+    }
+    if (common_mass_ > 0) {
+      const std::vector<double> masses(count, common_mass_);
+      interleave(std::as_bytes(std::span(masses)), sizeof(double), offset, into);
+    }
+  }
+
+ private:
+  static void read_locked(const Dataset& dataset, std::uint64_t first, std::span<std::byte> into) {
+    const auto held = lock();
+    dataset.read(first, into);
+  }
+
+  Handle open_object(const std::string& name) const {
+    const hid_t object = H5Oopen(*file_, ("/" + name).c_str(), H5P_DEFAULT);
+    if (object >= 0) return Handle(object);
+    throw UsageError(fmt::format("{}: it has no '{}'; at its top are: {}", path_, name,
+                                 fmt::join(names_in(*file_), ", ")));
+  }
+
+  void add_group(hid_t group, const std::string& part) {
+    const std::vector<std::string> names = names_in(group);
+    for (const std::string& name : names) {
+      const std::string full_name = part.empty() ? name : fmt::format("{}/{}", part, name);
+      if (H5Iget_type(*open_object(full_name)) != H5I_DATASET) {
+        left_out.push_back(name);
+        continue;
+      }
+      Dataset dataset(*file_, path_, full_name);
+      // That is how a plain array is exported, and how other programs store a table of records.
+      const bool stands_alone = names.size() == 1 && !dataset.columns().empty() &&
+                                (name == "data" || !dataset.columns()[0].name.empty());
+      add(std::move(dataset), stands_alone ? "" : name);
+    }
+    if (columns.empty()) {
+      throw UsageError(
+          fmt::format("{}: no dataset here makes rows; choose a part, as in {}:NAME, "
+                      "from: {}",
+                      origin, path_, fmt::join(names, ", ")));
+    }
+  }
+
+  void add(Dataset dataset, const std::string& prefix) {
+    const auto qualified = [&](const std::string& member) {
+      return prefix + (prefix.empty() || member.empty() ? "" : ".") + member;
+    };
+    if (dataset.columns().empty()) return left_out.push_back(prefix);
+    if (!columns.empty() && dataset.rows() != rows) {
+      throw UsageError(
+          fmt::format("{}: '{}' has {} rows, but '{}' has {}; choose one, as in {}:NAME", origin,
+                      columns[0].name, rows, prefix, dataset.rows(), path_));
+    }
+    rows = dataset.rows();
+    for (const Column& column : dataset.columns()) {
+      columns.push_back({qualified(column.name), column.type, column.shape});
+    }
+    for (const std::string& member : dataset.left_out()) left_out.push_back(qualified(member));
+    files.insert(dataset.files().begin(), dataset.files().end());
+    datasets_.push_back(std::move(dataset));
+  }
+
+  Handle file_;
+  std::string path_;
+  std::vector<Dataset> datasets_;
+  double common_mass_ = 0;  // If above 0, it is the last column.
+};
+
+std::shared_ptr<const TableReader> open_one(const std::string& part, const std::string& path) {
+  const auto held = lock();
+  Handle file = open_for_reading(path);
+  const Snapshot snapshot(*file);
+  if (snapshot.is_elsewhere(part)) return nullptr;
+  return std::make_shared<Hdf5Reader>(std::move(file), path, part, snapshot.common_mass(part));
+}
+
+Location completed(Location location) {
+  const auto held = lock();
+  const std::string first = location.paths[0];
+  const Snapshot snapshot(*open_for_reading(first));
+  if (location.paths.size() == 1) location.paths = snapshot.files(first);
+  const std::vector<std::string> groups = snapshot.groups();
+  if (location.part.empty() && groups.size() > 1) {
+    throw UsageError(fmt::format("{0}: choose one kind of particle, as in {0}:{1}, from: {2}",
+                                 first, groups[0], fmt::join(groups, ", ")));
+  }
+  if (location.part.empty() && groups.size() == 1) location.part = groups[0];
+  location.part.erase(0, location.part.find_first_not_of('/'));
+  location.part.erase(location.part.find_last_not_of('/') + 1);
+  return location;
+}
+
+}  // namespace
+
+std::shared_ptr<const TableReader> open_hdf5(Job& job, const Location& location) {
+  const auto [paths, part] = completed(location);
+  return concatenate(job, paths, std::bind_front(open_one, part));
+}
+
+}  // namespace epocharray::trees

@@ -1,0 +1,53 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "trees/formats/hdf5.h"
+#include "trees/formats/hdf5_library.h"
+#include "trees/tables/file.h"
+
+namespace epocharray::trees {
+namespace {
+
+using hdf5::Handle;
+
+Placement add_dataset(hid_t file, const std::string& path, std::uint64_t rows,
+                      const Column& column) {
+  const std::string name = column.name.empty() ? "data" : column.name;
+  const std::string failure = fmt::format("{}: HDF5 can't make the dataset '{}'", path, name);
+  std::vector<hsize_t> shape{rows};
+  shape.insert(shape.end(), column.shape.begin(), column.shape.end());
+  const Handle space(H5Screate_simple(static_cast<int>(shape.size()), shape.data(), nullptr),
+                     failure);
+  const Handle type = hdf5::element_type(column);
+  const Handle properties(H5Pcreate(H5P_DATASET_CREATE), failure);
+  H5Pset_layout(*properties, H5D_CONTIGUOUS);
+  H5Pset_alloc_time(*properties, H5D_ALLOC_TIME_EARLY);
+  H5Pset_fill_time(*properties, H5D_FILL_TIME_NEVER);
+  const Handle dataset(
+      H5Dcreate2(file, name.c_str(), *type, *space, H5P_DEFAULT, *properties, H5P_DEFAULT),
+      failure);
+  const haddr_t offset = H5Dget_offset(*dataset);
+  if (offset == HADDR_UNDEF && rows * column.bytes() > 0) hdf5::fail(failure);
+  return {offset, column.bytes()};
+}
+
+}  // namespace
+
+std::vector<Placement> create_hdf5(const std::string& path, std::uint64_t rows,
+                                   const Columns& columns) {
+  const File says_why_not(path, O_WRONLY | O_CREAT);  // The library would not.
+  const auto held = hdf5::lock();
+  const std::string failure = path + ": HDF5 can't write this file";
+  const Handle properties(H5Pcreate(H5P_FILE_CREATE), failure);
+  H5Pset_link_creation_order(*properties, H5P_CRT_ORDER_TRACKED | H5P_CRT_ORDER_INDEXED);
+  const Handle file(H5Fcreate(path.c_str(), H5F_ACC_TRUNC, *properties, H5P_DEFAULT), failure);
+  std::vector<Placement> places;
+  for (const Column& column : columns) {
+    const bool is_stored = columns.size() == 1 || !column.is_padding();
+    places.push_back(is_stored ? add_dataset(*file, path, rows, column) : Placement());
+  }
+  if (H5Fflush(*file, H5F_SCOPE_GLOBAL) < 0) hdf5::fail(failure);
+  return places;
+}
+
+}  // namespace epocharray::trees

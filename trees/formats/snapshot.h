@@ -1,0 +1,28 @@
+// The layout that GADGET, AREPO and SWIFT share: a group `Header`, and a group `PartTypeN` for each
+// kind of particle, perhaps spread over files NAME.0.hdf5, NAME.1.hdf5, ...
+#pragma once
+
+#include "trees/formats/hdf5_library.h"
+
+namespace epocharray::trees::hdf5 {
+
+/// What a file's header says. A file without one is a snapshot of no particles. Call it under
+/// `lock()`.
+class Snapshot {
+ public:
+  explicit Snapshot(hid_t file);
+
+  /// The files of the snapshot that `path` belongs to.
+  std::vector<std::string> files(const std::string& path) const;
+  /// The groups that have particles in any of those files.
+  std::vector<std::string> groups() const;
+  /// Whether `part` is, or is in, a group that has particles only in the other files.
+  bool is_elsewhere(std::string_view part) const;
+  /// The mass that all particles of the group share, or 0.
+  double common_mass(std::string_view group) const;
+
+ private:
+  std::vector<double> file_count_, total_, total_high_, here_, masses_;
+};
+
+}  // namespace epocharray::trees::hdf5

@@ -1,0 +1,9 @@
+# Work in memory: it needs no job.
+ea_trees_library(knn_kernels
+  SOURCES search.cc
+  KERNELS simd/rule.cc KERNEL_OPTIONS -O3
+  DEPENDS ea_tree_memory)
+
+ea_trees_library(knn
+  SOURCES knn.cc
+  DEPENDS ea_knn_kernels ea_tree_stored fmt::fmt)

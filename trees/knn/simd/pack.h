@@ -1,0 +1,108 @@
+// As many queries as a vector has lanes, each with its sorted list of neighbours. Candidates are
+// broadcast to all lanes, and inserted without a branch.
+#pragma once
+
+#include "trees/knn/simd/reals.h"
+
+namespace epocharray::trees {
+namespace {
+
+/// One place in the lists of a pack. An empty place is infinitely far.
+struct Place {
+  Reals squared_distance;
+  Reals id;
+};
+
+class Pack {
+ public:
+  /// Lanes beyond `points` repeat the last of them.
+  void start(std::span<const Point> points, std::span<Place> places, bool exclude_self) {
+    places_ = places;
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
+      const Point& point = points[std::min(lane, points.size() - 1)];
+      for (int axis = 0; axis < 3; ++axis) position_[axis][lane] = point.position[axis];
+      excluded_[lane] = exclude_self ? as_real(point.id) : -1;
+    }
+    for (Place& place : places) place = {broadcast(kInfinity), Reals{}};
+  }
+
+  /// Whether a box whose ids start at `min_id` could hold a better neighbour for some lane.
+  bool wants(const Box& box, std::uint64_t min_id) const {
+    Reals sum{};
+    for (int axis = 0; axis < 3; ++axis) {
+      const Reals low = broadcast(box.low[axis]), high = broadcast(box.high[axis]);
+      const Reals gap = lesser(greater(position_[axis], low), high) - position_[axis];
+      sum += gap * gap;
+    }
+    return any(before(sum, broadcast(as_real(min_id)), places_.back().squared_distance,
+                      places_.back().id));
+  }
+
+  /// At most kGroupPoints. Marking the useful ones first costs one misprediction, not one for each.
+  void offer(std::span<const Point> candidates) {
+    Reals distances[kGroupPoints];
+    const Reals bound = places_.back().squared_distance;
+    Words marks{};
+    const auto measure = [&](std::size_t i) __attribute__((always_inline)) {
+      const Position& position = candidates[i].position;
+      const Reals x = position_[0] - position[0], y = position_[1] - position[1];
+      const Reals z = position_[2] - position[2];
+      distances[i] = x * x + y * y + z * z;
+      marks = with_bits(marks, at_most(distances[i], bound), 1u << i);
+    };
+    if (candidates.size() == kGroupPoints) {
+#pragma GCC unroll 16
+      for (std::size_t i = 0; i < kGroupPoints; ++i) measure(i);
+    } else {
+      for (std::size_t i = 0; i < candidates.size(); ++i) measure(i);
+    }
+    std::uint32_t useful = 0;
+#pragma GCC unroll 8
+    for (std::size_t lane = 0; lane < kLanes; ++lane) useful |= marks[lane];
+    for (; useful != 0; useful &= useful - 1) {
+      const int i = __builtin_ctz(useful);
+      const Reals id = broadcast(as_real(candidates[i].id));
+      insert(id == excluded_ ? broadcast(kInfinity) : distances[i], id);
+    }
+  }
+
+  /// The farthest that any lane still looks, squared.
+  double bound() const {
+    double farthest = 0;
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
+      const double distance = places_.back().squared_distance[lane];
+      farthest = distance > farthest ? distance : farthest;
+    }
+    return farthest;
+  }
+
+  void read(std::size_t lane, Neighbour* neighbours) const {
+    for (const Place& place : places_) {
+      *neighbours++ = {place.squared_distance[lane], static_cast<std::uint64_t>(place.id[lane])};
+    }
+  }
+
+ private:
+  /// Each place keeps its entry, or takes the candidate or the entry before it. No place waits for
+  /// another's outcome.
+  void insert(Reals distance, Reals id) {
+    Reals incoming_distance = distance;
+    Reals incoming_id = id;
+#pragma GCC unroll 4
+    for (Place& place : places_) {
+      const Place old = place;
+      const Mask displaced = before(distance, id, old.squared_distance, old.id);
+      place = {lesser(incoming_distance, old.squared_distance),
+               pick(displaced, incoming_id, old.id)};
+      incoming_distance = greater(old.squared_distance, distance);
+      incoming_id = pick(displaced, old.id, id);
+    }
+  }
+
+  Reals position_[3];
+  Reals excluded_;
+  std::span<Place> places_;
+};
+
+}  // namespace
+}  // namespace epocharray::trees

@@ -1,0 +1,253 @@
+#include "trees/memory/local_tree.h"
+
+#include <bit>
+#include <cmath>
+#include <cstring>
+#include <numeric>
+#include <optional>
+
+#include "base/check.h"
+#include "trees/memory/leaf_order.h"
+
+namespace epocharray::trees {
+namespace {
+
+constexpr int kAxisBits = 10;
+constexpr std::uint32_t kCellsPerAxis = 1u << kAxisBits;
+constexpr std::size_t kPrefetchAhead = 16;
+constexpr std::uint64_t kCentreSamples = 4;
+
+/// Each number with two zero bits put between any two of its own.
+constexpr auto kSpread = [] {
+  std::array<std::uint32_t, kCellsPerAxis> table{};
+  for (std::uint32_t value = 0; value < kCellsPerAxis; ++value) {
+    for (int bit = 0; bit < kAxisBits; ++bit) table[value] |= (value >> bit & 1) << (3 * bit);
+  }
+  return table;
+}();
+
+/// Morton keys in a box, whose bits always halve the widest axis that is left. So each axis is
+/// stretched to a power of two of cells: a common scale would leave slivers along the far faces.
+class Grid {
+ public:
+  static bool can_divide(const Box& box) {
+    return kCellsPerAxis / box.width(box.widest_axis()) < kInfinity;
+  }
+
+  explicit Grid(const Box& box) : low_(box.low) {
+    const double widest = box.width(box.widest_axis());
+    for (int axis = 0; axis < 3; ++axis) {
+      const double cells = std::ceil(box.width(axis) / widest * kCellsPerAxis);
+      if (cells > 1) scale_[axis] = (std::bit_ceil(unsigned(cells)) - 0.001) / box.width(axis);
+      if (scale_[axis] == kInfinity) scale_[axis] = 0;
+    }
+    std::array<int, 3> axes{0, 1, 2};
+    std::ranges::sort(axes, {}, [&](int axis) { return std::pair(-scale_[axis], axis); });
+    for (int place = 0; place < 3; ++place) shift_[axes[place]] = place;
+  }
+
+  std::uint64_t key(const Position& position) const {
+    std::uint32_t key = 0;
+    for (int axis = 0; axis < 3; ++axis) {
+      key |= kSpread[static_cast<int>((position[axis] - low_[axis]) * scale_[axis])]
+             << shift_[axis];
+    }
+    return key;
+  }
+
+ private:
+  Position low_;
+  std::array<double, 3> scale_{};
+  std::array<int, 3> shift_{};  // The axis with the longest cells has the highest bit of three.
+};
+
+std::uint32_t key_of(std::uint64_t entry) { return entry >> 32; }
+std::uint32_t index_of(std::uint64_t entry) { return static_cast<std::uint32_t>(entry); }
+
+/// Sorts by key, in three passes of ten bits.
+void sort_entries(std::span<std::uint64_t> entries, std::span<std::uint64_t> spare) {
+  if (entries.size() < 256) return std::sort(entries.begin(), entries.end());
+  const auto digit = [](std::uint64_t entry, int pass) {
+    return key_of(entry) >> (pass * kAxisBits) & (kCellsPerAxis - 1);
+  };
+  std::array<std::array<std::uint32_t, kCellsPerAxis>, 3> next{};
+  for (const std::uint64_t entry : entries) {
+    for (int pass = 0; pass < 3; ++pass) ++next[pass][digit(entry, pass)];
+  }
+  std::span<std::uint64_t> from = entries, to = spare.first(entries.size());
+  for (int pass = 0; pass < 3; ++pass) {
+    std::exclusive_scan(next[pass].begin(), next[pass].end(), next[pass].begin(), 0u);
+    for (const std::uint64_t entry : from) to[next[pass][digit(entry, pass)]++] = entry;
+    std::swap(from, to);
+  }
+  std::ranges::copy(from, entries.begin());
+}
+
+}  // namespace
+
+/// Sorts by Morton keys of 30 bits, and cuts where the highest bit changes. Points that share a
+/// key get new keys from their own box, so no range of scales exhausts the bits.
+///
+/// A leaf's points are fetched from memory once: while they are in the processor's cache, they are
+/// ordered, summarized and handed on.
+class LocalTree::Builder {
+ public:
+  Builder(LocalTree& tree, std::span<const Point> points, std::span<std::uint64_t> workspace,
+          const TreeShape& shape, const LeafSink& sink, std::uint32_t min_leaf_points)
+      : nodes_(tree.nodes_),
+        summaries_(tree.summaries_),
+        points_(points),
+        order_(workspace.first(points.size())),
+        spare_(workspace.subspan(points.size())),
+        shape_(shape),
+        sink_(sink),
+        min_leaf_points_(min_leaf_points),
+        summary_bytes_(shape.summary_bytes()),
+        gathered_(shape.leaf_points),
+        ordered_(shape.leaf_points) {}
+
+  void run() {
+    std::iota(order_.begin(), order_.end(), std::uint64_t{0});
+    nodes_.clear();
+    summaries_.clear();
+    add_nodes(1);
+    if (points_.empty()) return;
+    behind_ = points_.front().position;
+    make_subtree(0, {0, points_.size()}, std::nullopt);
+  }
+
+ private:
+  struct Half {
+    Range range;
+    Position centre{};  // Roughly.
+  };
+
+  /// Returns the index of the first.
+  std::uint64_t add_nodes(std::size_t count) {
+    nodes_.resize(nodes_.size() + count);
+    summaries_.resize(nodes_.size() * summary_bytes_);
+    return nodes_.size() - count;
+  }
+  std::byte* summary(std::uint64_t index) { return &summaries_[index * summary_bytes_]; }
+
+  /// `range` is of `order_`. `ahead` is about where the leaves go on after these, if they do.
+  void make_subtree(std::uint64_t index, Range range, const std::optional<Position>& ahead) {
+    if (range.size() <= shape_.leaf_points) return make_leaf(index, range);
+    const auto entries = order_.subspan(range.begin, range.size());
+    if (key_of(entries.front()) == key_of(entries.back())) assign_keys(entries);
+    const std::uint64_t middle =
+        range.begin +
+        std::clamp<std::size_t>(cut(entries), min_leaf_points_, entries.size() - min_leaf_points_);
+    const std::uint64_t first = add_nodes(2), second = first + 1;
+    const auto [earlier, later] =
+        in_turn(half({range.begin, middle}), half({middle, range.end}), ahead);
+    make_subtree(first, earlier.range, later.centre);
+    make_subtree(second, later.range, ahead);
+    nodes_[index] = join_nodes(nodes_[first], nodes_[second], first);
+    if (shape_.summarizer == nullptr) return;
+    shape_.summarizer->of_parent(nodes_[index], {nodes_[first], summary(first)},
+                                 {nodes_[second], summary(second)}, summary(index));
+  }
+
+  Half half(Range range) const {
+    Half half{range};
+    for (std::uint64_t i = 0; i < kCentreSamples; ++i) {
+      const std::uint64_t place = range.begin + range.size() * (2 * i + 1) / (2 * kCentreSamples);
+      const Position& position = points_[index_of(order_[place])].position;
+      for (int axis = 0; axis < 3; ++axis) half.centre[axis] += position[axis] / kCentreSamples;
+    }
+    return half;
+  }
+
+  /// The order with the shorter jumps. The keys' own order leaps across the box at every level, and
+  /// a block that holds such a leap is wanted by the neighbours of both its ends.
+  std::pair<Half, Half> in_turn(const Half& a, const Half& b,
+                                const std::optional<Position>& ahead) const {
+    const auto jumps = [&](const Half& earlier, const Half& later) {
+      return std::sqrt(squared_distance(behind_, earlier.centre)) +
+             (ahead ? std::sqrt(squared_distance(later.centre, *ahead)) : 0);
+    };
+    return jumps(b, a) < jumps(a, b) ? std::pair(b, a) : std::pair(a, b);
+  }
+
+  void make_leaf(std::uint64_t index, Range range) {
+    Node node{.points = {placed_, placed_ + range.size()}};
+    placed_ = node.points.end;
+    for (std::uint64_t place = range.begin; place < range.end; ++place) {
+      __builtin_prefetch(
+          &points_[index_of(order_[std::min(place + kPrefetchAhead, order_.size() - 1)])]);
+      const Point& point = points_[index_of(order_[place])];
+      node.box.include(point.position);
+      node.min_id = std::min(node.min_id, point.id);
+      gathered_[place - range.begin] = point;
+    }
+    const auto ordered = std::span(ordered_).first(range.size());
+    order_leaf(std::span(gathered_).first(range.size()), node.box, ordered);
+    nodes_[index] = node;
+    behind_ = node.box.centre();
+    if (shape_.summarizer) shape_.summarizer->of_leaf(node, ordered, summary(index));
+    sink_(ordered);
+  }
+
+  static std::size_t cut(std::span<const std::uint64_t> entries) {
+    const std::uint32_t bit = std::bit_floor(key_of(entries.front()) ^ key_of(entries.back()));
+    return std::ranges::partition_point(
+               entries, [bit](std::uint64_t entry) { return (key_of(entry) & bit) == 0; }) -
+           entries.begin();
+  }
+
+  /// Afterwards the entries are sorted, and the first and the last have different keys.
+  void assign_keys(std::span<std::uint64_t> entries) const {
+    Box box;
+    for (const std::uint64_t entry : entries) box.include(points_[index_of(entry)].position);
+    if (!Grid::can_divide(box)) return assign_keys_by_id(entries);
+    const Grid grid(box);
+    for (std::uint64_t& entry : entries) {
+      entry = grid.key(points_[index_of(entry)].position) << 32 | index_of(entry);
+    }
+    sort_entries(entries, spare_);
+  }
+
+  void assign_keys_by_id(std::span<std::uint64_t> entries) const {
+    std::ranges::sort(entries, {},
+                      [&](std::uint64_t entry) { return points_[index_of(entry)].id; });
+    for (std::uint64_t rank = 0; rank < entries.size(); ++rank) {
+      entries[rank] = rank << 32 | index_of(entries[rank]);
+    }
+  }
+
+  std::vector<Node>& nodes_;
+  std::vector<std::byte>& summaries_;
+  const std::span<const Point> points_;
+  // Each entry has a cell's key in its high half, and a point's index in the low one.
+  const std::span<std::uint64_t> order_;
+  const std::span<std::uint64_t> spare_;
+  const TreeShape& shape_;
+  const LeafSink& sink_;
+  const std::uint32_t min_leaf_points_;
+  const std::size_t summary_bytes_;
+  std::vector<Point> gathered_;
+  std::vector<Point> ordered_;
+  std::uint64_t placed_ = 0;  // The points of the leaves so far.
+  Position behind_{};         // The centre of the latest leaf.
+};
+
+void LocalTree::build(std::span<const Point> points, std::span<std::uint64_t> workspace,
+                      const TreeShape& shape, const LeafSink& sink, std::uint32_t min_leaf_points) {
+  EA_CHECK(points.size() <= std::numeric_limits<std::uint32_t>::max());
+  EA_CHECK(workspace.size() >= kWorkspaceWords * points.size());
+  EA_CHECK(shape.leaf_points <= kMaxLeafPoints);
+  EA_CHECK(min_leaf_points >= 1 && 2 * min_leaf_points <= shape.leaf_points + 1);
+  Builder(*this, points, workspace, shape, sink, min_leaf_points).run();
+}
+
+Node join_nodes(const Node& first, const Node& second, std::uint64_t children) {
+  Node parent{first.box,
+              {first.points.begin, second.points.end},
+              children,
+              std::min(first.min_id, second.min_id)};
+  parent.box.include(second.box);
+  return parent;
+}
+
+}  // namespace epocharray::trees

@@ -1,0 +1,42 @@
+// Building a tree over points that fit in memory: the subtree of a bucket, or a small set.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "trees/node.h"
+
+namespace epocharray::trees {
+
+/// Cuts space in halves, so that cells stay close to cubes however the points cluster. Coincident
+/// points are cut by id. Children come after their parent, and a subtree's nodes are consecutive.
+///
+/// One object can build many trees in turn, and then reuses its memory. Not thread-safe.
+class LocalTree {
+ public:
+  /// The workspace of `build`, in words for each point.
+  static constexpr std::size_t kWorkspaceWords = 2;
+  static constexpr std::size_t kWorkspaceBytes = kWorkspaceWords * sizeof(std::uint64_t);
+
+  /// Is shown the points of each leaf in turn, and so all of them in the tree's order.
+  using LeafSink = std::function<void(std::span<const Point> points)>;
+
+  /// Builds the nodes and their summaries. No leaf but a lone root gets fewer than
+  /// `min_leaf_points`, which is at most half of the shape's.
+  void build(std::span<const Point> points, std::span<std::uint64_t> workspace,
+             const TreeShape& shape, const LeafSink& sink, std::uint32_t min_leaf_points = 1);
+
+  std::span<const Node> nodes() const { return nodes_; }
+  std::span<const std::byte> summaries() const { return summaries_; }
+
+ private:
+  class Builder;
+
+  std::vector<Node> nodes_;
+  std::vector<std::byte> summaries_;
+};
+
+/// The parent of two nodes whose points are adjacent, and which lie at `children`.
+Node join_nodes(const Node& first, const Node& second, std::uint64_t children);
+
+}  // namespace epocharray::trees

@@ -1,0 +1,31 @@
+// A whole tree in memory, for small sets of points and for tests. It needs no job.
+#pragma once
+
+#include <vector>
+
+#include "trees/node.h"
+
+namespace epocharray::trees {
+
+/// It has its own sorted copy of the points. Any number of threads may read it.
+class MemoryTree : public TreeReader {
+ public:
+  MemoryTree(std::span<const Point> points, const TreeShape& shape);
+
+  std::span<Point> points() { return points_; }
+  std::span<const Node> nodes() const { return nodes_; }
+
+  std::size_t summary_bytes() const override { return summary_bytes_; }
+  void read_nodes(std::uint64_t first, std::span<Node> nodes, std::byte* summaries) override;
+  std::span<const Point> read_points(const Node& leaf) override;
+  bool has_contents(const Node&) override { return true; }
+  bool request_contents(const Node& node) override { return has_contents(node); }
+
+ private:
+  std::vector<Point> points_;
+  std::vector<Node> nodes_;
+  std::vector<std::byte> summaries_;
+  std::size_t summary_bytes_;
+};
+
+}  // namespace epocharray::trees

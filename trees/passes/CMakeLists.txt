@@ -1,0 +1,3 @@
+ea_trees_library(tree_passes
+  SOURCES arrays.cc pass.cc schedule.cc thread_scratch.cc
+  DEPENDS epocharray fmt::fmt)

@@ -1,0 +1,38 @@
+// The sizes into which work on a set of points is cut.
+#pragma once
+
+#include <algorithm>
+
+#include "epocharray/checkout.hpp"
+#include "trees/integers.h"
+
+namespace epocharray::trees {
+
+/// A load chooses these from the size of the cluster, and saves them. So all later phases agree on
+/// them, however many workers are left to run those.
+struct Layout {
+  std::uint64_t points = 0;
+  /// One for each worker that there was at the load. Schedule tells what a lane is.
+  std::uint64_t lanes = 1;
+  std::uint64_t machines = 1;
+  std::uint64_t threads_per_lane = 1;
+  /// The memory that each thread may take out of the cache to sort in.
+  std::uint64_t thread_bytes = 0;
+  /// A bucket is a box of space whose points one thread sorts in memory.
+  std::uint64_t buckets = 1;
+  std::uint64_t max_bucket_points = 0;
+  /// The size of an item of a sweep. A power of two, so that items are whole blocks or extents.
+  std::uint64_t item_points = 1;
+  /// One point in this many is sampled to choose the buckets.
+  std::uint64_t sample_stride = 1;
+
+  std::uint64_t threads() const { return lanes * threads_per_lane; }
+  std::uint64_t samples() const { return ceil_div(points, sample_stride); }
+  std::uint64_t items() const { return ceil_div(points, item_points); }
+  /// The points of an item.
+  Range item(std::uint64_t index) const {
+    return {index * item_points, std::min((index + 1) * item_points, points)};
+  }
+};
+
+}  // namespace epocharray::trees

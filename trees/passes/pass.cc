@@ -1,0 +1,84 @@
+#include "trees/passes/pass.h"
+
+#include <fmt/format.h>
+
+namespace epocharray::trees {
+namespace {
+
+template <class T>
+void combine(std::vector<T>& total, const std::vector<T>& part, Reduce how) {
+  const std::size_t common = std::min(total.size(), part.size());
+  for (std::size_t i = 0; i < common; ++i) {
+    total[i] = how == Reduce::sum   ? total[i] + part[i]
+               : how == Reduce::min ? std::min(total[i], part[i])
+                                    : std::max(total[i], part[i]);
+  }
+  total.insert(total.end(), part.begin() + common, part.end());
+}
+
+void run_items(Job& job, Phase& phase, const Pass& pass, int index) {
+  const std::vector<std::uint64_t> chosen = pass.schedule.items_of(index);
+  std::vector<std::optional<std::uint64_t>> expected(job.threads());
+  Items items{.count = chosen.size(),
+              .ahead = [&](std::uint64_t i) { expected[Phase::thread_index()] = chosen[i]; }};
+  if (pass.home) items.home = [&](std::uint64_t i) { return pass.home(chosen[i]); };
+  phase.for_each(items, [&](std::uint64_t i) {
+    std::optional<std::uint64_t> next = std::exchange(expected[Phase::thread_index()], {});
+    if (const auto after = pass.schedule.after(chosen[i]);
+        !next && after && pass.schedule.phase_of(*after) > index) {
+      next = after;
+    }
+    if (pass.gather) pass.gather(chosen[i]);
+    if (pass.ahead && next) pass.ahead(*next);
+    pass.body(phase, chosen[i]);
+  });
+}
+
+}  // namespace
+
+std::vector<std::int64_t> PassResults::integers(std::string_view name, Reduce how) const {
+  std::vector<std::int64_t> total;
+  for (const Results& results : phases) combine(total, results.integers(name), how);
+  return total;
+}
+
+std::vector<double> PassResults::reals(std::string_view name, Reduce how) const {
+  std::vector<double> total;
+  for (const Results& results : phases) combine(total, results.reals(name), how);
+  return total;
+}
+
+std::int64_t PassResults::integer(std::string_view name, Reduce how, std::int64_t otherwise) const {
+  const auto values = integers(name, how);
+  return values.empty() ? otherwise : values[0];
+}
+
+double PassResults::real(std::string_view name, Reduce how, double otherwise) const {
+  const auto values = reals(name, how);
+  return values.empty() ? otherwise : values[0];
+}
+
+PassResults run_pass(Job& job, const Pass& pass) {
+  PassResults results;
+  for (int index = 0; index < pass.schedule.phases(); ++index) {
+    const auto name = fmt::format("{} {}/{}", pass.name, index + 1, pass.schedule.phases());
+    results.phases.push_back(job.phase(name, [&](Phase& phase) {
+      run_items(job, phase, pass, index);
+      if (pass.finish) pass.finish(phase, index);
+    }));
+    if (pass.saved) pass.saved(results);
+  }
+  return results;
+}
+
+void declare_task(Job& job, const std::string& description) {
+  const Results results = job.phase("begin", [&](Phase& phase) {
+    if (job.rank() == 0) phase.gather_bytes("task", 0, std::as_bytes(std::span(description)));
+  });
+  if (const std::string saved = results.gathered_bytes("task"); saved != description) {
+    throw UsageError(
+        fmt::format("this is {}, but the run that it continues is {}", description, saved));
+  }
+}
+
+}  // namespace epocharray::trees

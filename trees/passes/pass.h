@@ -1,0 +1,58 @@
+// A pass is a parallel loop cut into several phases, so that a failure costs only a part of it,
+// and so that consumed input can give its disk back before all of the output is written.
+#pragma once
+
+#include "epocharray/job.hpp"
+#include "trees/passes/schedule.h"
+
+namespace epocharray::trees {
+
+/// The results of a pass's phases, combined.
+struct PassResults {
+  std::vector<Results> phases;
+
+  /// Element by element. Empty if nobody contributed.
+  std::vector<std::int64_t> integers(std::string_view name, Reduce how) const;
+  std::vector<double> reals(std::string_view name, Reduce how) const;
+  std::int64_t integer(std::string_view name, Reduce how, std::int64_t otherwise = 0) const;
+  double real(std::string_view name, Reduce how, double otherwise = 0) const;
+
+  template <class T>
+  std::vector<T> gathered(std::string_view name) const {
+    std::vector<T> all;
+    for (const Results& results : phases) {
+      for (const T& value : results.gathered<T>(name)) all.push_back(value);
+    }
+    return all;
+  }
+};
+
+/// For each item, one thread calls `gather`, then `ahead` for the item that it expects next, and
+/// then `body`. Only `body` is required.
+struct Pass {
+  std::string name;
+  Schedule schedule;
+  /// The rank that holds the item's input, as in Items.
+  std::function<int(std::uint64_t item)> home = nullptr;
+  /// Starts to fetch the input of a later item, which may be in the next phase.
+  std::function<void(std::uint64_t item)> ahead = nullptr;
+  /// Reads the input of an item that needs all of it before it computes. Since this comes first,
+  /// the next item's fetches don't delay it, and keep the disk busy during `body`.
+  std::function<void(std::uint64_t item)> gather = nullptr;
+  std::function<void(Phase& phase, std::uint64_t item)> body;
+  /// Runs on every worker when it has no more items in the phase of that index. The place to
+  /// discard shared input: a worker reads its own discards at once, the others after the sync.
+  std::function<void(Phase& phase, int index)> finish = nullptr;
+  /// Runs after each phase has been saved, with the results so far.
+  std::function<void(const PassResults& results)> saved = nullptr;
+};
+
+/// Collective. The phases are named "NAME 1/3", "NAME 2/3", and so on.
+PassResults run_pass(Job& job, const Pass& pass);
+
+/// Collective. Saves a description of what the following phases depend on, such as their options.
+/// Throws UsageError if the program resumes a run that had saved another one. A replay can't notice
+/// that by itself, since it compares only the phases' names.
+void declare_task(Job& job, const std::string& description);
+
+}  // namespace epocharray::trees

@@ -1,0 +1,41 @@
+// Which items of a pass run in which of its phases.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+namespace epocharray::trees {
+
+/// The items are divided into *lanes* of consecutive ones, a lane for each worker, and each phase
+/// takes the same stretch of every lane. So every phase has work for every worker, and a worker
+/// keeps one compact region of space from pass to pass, wherever their phases are cut.
+class Schedule {
+ public:
+  /// `ends` rise to 1: the share of each lane that is done after each phase.
+  Schedule(std::uint64_t items, std::uint64_t lanes, const std::vector<double>& ends);
+  static Schedule even(std::uint64_t items, std::uint64_t lanes, int phases);
+
+  /// The same, from the end of each lane to its start. Passes that write points go forwards and
+  /// the others backwards, so that each begins with what the last one left in the caches.
+  Schedule backwards() const;
+
+  /// At least one, and none is empty unless all are.
+  int phases() const { return static_cast<int>(ends_.size()); }
+  int phase_of(std::uint64_t item) const;
+  std::vector<std::uint64_t> items_of(int phase) const;
+  /// The item that follows it in its lane, in this phase or in the next.
+  std::optional<std::uint64_t> after(std::uint64_t item) const;
+
+ private:
+  std::uint64_t lane_start(std::uint64_t lane) const;
+  /// From an item's place in its lane to its position in the order of work, or the reverse.
+  std::uint64_t mirrored(std::uint64_t lane, std::uint64_t place) const;
+
+  std::uint64_t items_;
+  std::uint64_t lanes_;
+  std::vector<std::uint64_t> ends_;  // In items from the start of a lane.
+  bool backwards_ = false;
+};
+
+}  // namespace epocharray::trees

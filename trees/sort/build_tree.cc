@@ -1,0 +1,138 @@
+// The second half of a first sort: from the runs of a load to a tree.
+#include <fmt/format.h>
+
+#include "trees/exchange/districts.h"
+#include "trees/memory/local_tree.h"
+#include "trees/passes/thread_scratch.h"
+#include "trees/sort/disk_budget.h"
+#include "trees/sort/loaded_runs.h"
+#include "trees/sort/tree_writer.h"
+#include "trees/tree.h"
+
+namespace epocharray::trees {
+namespace {
+
+/// Collects the buckets of a first sort from their runs, a group at a time, and writes them.
+class GroupBuilder {
+ public:
+  GroupBuilder(Job& job, const Tree& tree, const Runs& runs, const SortPlan& plan)
+      : job_(job), tree_(tree), runs_(runs), plan_(plan), scratch_(job, most_bytes()) {}
+
+  PassResults run() const {
+    const Schedule schedule =
+        DiskBudget(job_, tree_.layout, {&runs_.records(), 1}).schedule(plan_.groups.count());
+    const auto finish = [&](Phase& phase, int index) {
+      if (index + 1 == schedule.phases()) return;  // The runs are about to be dropped.
+      runs_.discard_read(phase, index, [&](std::uint64_t bucket) {
+        return schedule.phase_of(plan_.groups.group_of(bucket));
+      });
+    };
+    return run_pass(job_,
+                    {.name = "build " + tree_.name,
+                     .schedule = schedule,
+                     .ahead = [&](std::uint64_t group) { runs_.prefetch(parts_of(group)[0]); },
+                     .gather = [&](std::uint64_t group) { collect(parts_of(group)[0]); },
+                     .body = [&](Phase& phase, std::uint64_t group) { build(phase, group); },
+                     .finish = finish});
+  }
+
+ private:
+  Range points_of(Range buckets) const {
+    return {tree_.buckets.offset(buckets.begin), tree_.buckets.offset(buckets.end)};
+  }
+
+  /// The memory for the buckets' points, and to sort the largest of them.
+  std::uint64_t bytes_for(Range buckets) const {
+    std::uint64_t most = 0;
+    for (std::uint64_t bucket = buckets.begin; bucket < buckets.end; ++bucket) {
+      most = std::max(most, tree_.buckets.points_of(bucket).size());
+    }
+    return points_of(buckets).size() * sizeof(Point) + most * LocalTree::kWorkspaceBytes;
+  }
+
+  /// The group's buckets, in as few ranges as fit in memory: nearly always one.
+  std::vector<Range> parts_of(std::uint64_t group) const {
+    const Range all = plan_.groups.buckets_of(group);
+    std::vector<Range> parts{{all.begin, all.begin + 1}};
+    for (std::uint64_t bucket = all.begin + 1; bucket < all.end; ++bucket) {
+      if (bytes_for({parts.back().begin, bucket + 1}) > plan_.thread_bytes) {
+        parts.push_back({bucket, bucket});
+      }
+      ++parts.back().end;
+    }
+    return parts;
+  }
+
+  std::uint64_t most_bytes() const {
+    std::uint64_t most = 0;
+    for (std::uint64_t group = 0; group < plan_.groups.count(); ++group) {
+      for (const Range buckets : parts_of(group)) most = std::max(most, bytes_for(buckets));
+    }
+    return most;
+  }
+
+  void collect(Range buckets) const {
+    const Range place = points_of(buckets);
+    if (!place.empty()) tree_.points.prefetch(place, Intent::overwrite);
+    runs_.read(buckets, std::as_writable_bytes(scratch_.get<Point>(place.size())));
+  }
+
+  /// The first part has been collected.
+  void build(Phase& phase, std::uint64_t group) const {
+    for (const Range buckets : parts_of(group)) {
+      if (buckets.begin != plan_.groups.buckets_of(group).begin) collect(buckets);
+      std::span<const Point> points = scratch_.get<Point>(points_of(buckets).size());
+      const std::uint64_t workspace_offset = points.size_bytes();
+      for (std::uint64_t bucket = buckets.begin; bucket < buckets.end; ++bucket) {
+        const std::uint64_t count = tree_.buckets.points_of(bucket).size();
+        sort_and_write(
+            phase, tree_, bucket, points.first(count),
+            scratch_.get<std::uint64_t>(count * LocalTree::kWorkspaceWords, workspace_offset));
+        points = points.subspan(count);
+      }
+    }
+  }
+
+  Job& job_;
+  const Tree& tree_;
+  const Runs& runs_;
+  const SortPlan& plan_;
+  const ThreadScratch scratch_;
+};
+
+/// The second level of a sort that has two: in one phase, if the disks have room.
+Runs refine_points(Job& job, const LoadedRuns& loaded) {
+  const auto route = [&](std::span<const std::byte> records, std::span<std::uint32_t> to) {
+    loaded.buckets.route({reinterpret_cast<const Point*>(records.data()), to.size()}, to);
+  };
+  const auto schedule = [&](std::uint64_t items, std::uint64_t lanes) {
+    Layout layout = loaded.layout;
+    layout.lanes = lanes;
+    const DiskBudget budget(job, layout, {&loaded.runs.records(), 1});
+    return budget.has_room_for_both() ? Schedule::even(items, lanes, 1) : budget.schedule(items);
+  };
+  return refine(job, loaded.layout, loaded.runs,
+                {loaded.name + ".refined", *loaded.plan.districts, route, schedule,
+                 loaded.plan.groups.buckets_by_turn()});
+}
+
+}  // namespace
+
+Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape) {
+  LoadedRuns loaded = *points.contents;
+  if (loaded.plan.districts) loaded.runs = refine_points(job, loaded);
+  loaded.buckets.set_sizes(loaded.runs.sizes());
+  if (loaded.buckets.most_points() > loaded.layout.max_bucket_points) {
+    loaded.runs.drop();
+    throw UsageError(fmt::format("{} points of '{}' can't be told apart: are their ids unique?",
+                                 loaded.buckets.most_points(), loaded.name));
+  }
+  loaded.runs.index(job, loaded.layout.thread_bytes);
+  Tree tree = new_tree(job, {loaded.name, loaded.layout, shape, std::move(loaded.buckets)}, "");
+  const PassResults results = GroupBuilder(job, tree, loaded.runs, loaded.plan).run();
+  join_buckets(job, tree, results);
+  loaded.runs.drop();
+  return tree;
+}
+
+}  // namespace epocharray::trees

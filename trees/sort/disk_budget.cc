@@ -1,0 +1,49 @@
+#include "trees/sort/disk_budget.h"
+
+#include <cmath>
+
+#include "trees/point.h"
+
+namespace epocharray::trees {
+namespace {
+
+/// What one copy of everything may take, as a share of the points. With two copies, 1.5 would be
+/// the limit. The margin is for workers that don't peak together, and for the blocks that a bucket
+/// can't discard because it shares them with a neighbour. The nodes are allowed for separately.
+constexpr double kBudget = 1.4;
+/// Points that have moved may compress less well.
+constexpr double kGrowth = 1.05;
+/// When the input alone fills the budget, the pass must still get on.
+constexpr double kSmallestPhase = 0.05;
+
+}  // namespace
+
+DiskBudget::DiskBudget(Job& job, const Layout& layout, std::span<const RawArray> input,
+                       std::span<const RawArray> kept)
+    : lanes_(layout.lanes) {
+  const Results results = job.phase("measure the disks", [&](Phase& phase) {
+    for (const RawArray& array : input) phase.sum("input", array.owned_disk_bytes());
+    for (const RawArray& array : kept) phase.sum("kept", array.owned_disk_bytes());
+  });
+  const auto points_bytes = static_cast<double>((layout.points + 1) * sizeof(Point));
+  input_ = results.integer("input") / points_bytes;
+  kept_ = results.integer("kept") / points_bytes;
+}
+
+double DiskBudget::output() const { return std::clamp(input_ * kGrowth, kSmallestPhase, 1.0); }
+
+bool DiskBudget::has_room_for_both() const { return input_ + kept_ + output() <= kBudget; }
+
+Schedule DiskBudget::schedule(std::uint64_t items) const {
+  const auto longest = static_cast<double>(std::max<std::uint64_t>(1, ceil_div(items, lanes_)));
+  std::vector<double> ends;
+  for (double done = 0; done < longest;) {
+    const double held = kept_ + input_ + (output() - input_) * done / longest;
+    const double share = std::max((kBudget - held) / output(), kSmallestPhase);
+    done += std::clamp(std::floor(longest * share), 1.0, std::ceil(longest / 2));
+    ends.push_back(done / longest);
+  }
+  return {items, lanes_, ends};
+}
+
+}  // namespace epocharray::trees

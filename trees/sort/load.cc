@@ -1,0 +1,125 @@
+#include "trees/load.h"
+
+#include "trees/exchange/districts.h"
+#include "trees/passes/arrays.h"
+#include "trees/sort/loaded_runs.h"
+#include "trees/sort/plan_layout.h"
+#include "trees/sort/sampling.h"
+#include "trees/stored/unusable.h"
+
+namespace epocharray::trees {
+namespace {
+
+/// As many as stay in the processor's cache from the source to their routing.
+constexpr std::uint64_t kPointsPerCall = 1 << 12;
+constexpr std::uint64_t kReadAheadPoints = 1 << 17;
+/// Everybody waits for the last runs of a phase, so a short load has only one. A long one has a
+/// few, to bound what a failure costs.
+constexpr std::uint64_t kRunsPerThreadAndPhase = 8;
+constexpr std::uint64_t kMaxPhases = 4;
+/// A load that consumes its input needs several, since only a commit gives the disk back.
+constexpr int kConsumingPhases = 3;
+
+/// Each item of its pass reads consecutive rows of the source, and stores them as one run.
+class Load {
+ public:
+  Job& job;
+  const std::string& name;
+  const Layout& layout;
+  const PointSource& source;
+  const PointOrigin& origin;
+  /// If set, it is called for the rows of each run, which will not be read again.
+  std::function<void(Range rows)> consume = nullptr;
+  const SortPlan plan{layout, job.block_bytes() / sizeof(Point)};
+
+  LoadedPoints run() const {
+    const Buckets buckets = choose_buckets(job, name, layout, source, origin);
+    return {
+        std::make_shared<LoadedRuns>(LoadedRuns{name, layout, plan, buckets, write_runs(buckets)})};
+  }
+
+ private:
+  /// Reads the rows and finds their buckets, or their districts. False if a point is not usable.
+  bool fill(Phase& phase, Range rows, const Buckets& buckets, const RunInMemory& run) const {
+    for (std::uint64_t done = 0; done < rows.size(); done += kPointsPerCall) {
+      const auto some =
+          run.records_as<Point>().subspan(done, std::min(kPointsPerCall, rows.size() - done));
+      source(rows.begin + done, some);
+      if (report_unusable(phase, rows.begin + done, some)) return false;
+      buckets.route(some, run.buckets.subspan(done, some.size()));
+    }
+    if (plan.districts) {
+      for (std::uint32_t& route : run.buckets) route = plan.districts->group_of(route);
+    }
+    return true;
+  }
+
+  int count_phases() const {
+    if (consume) return kConsumingPhases;
+    const std::uint64_t rounds = layout.points / layout.threads() / plan.most_run_points;
+    return std::clamp<std::uint64_t>(rounds / kRunsPerThreadAndPhase, 1, kMaxPhases);
+  }
+
+  Runs::Shape shape_of_runs() const {
+    const std::uint64_t points =
+        even_run_records(layout.points, layout.threads() * count_phases(), plan.most_run_points,
+                         job.block_bytes() / sizeof(Point));
+    const std::uint64_t runs = ceil_div(layout.points, points);
+    if (plan.districts) return shape_by_district(*plan.districts, runs, points);
+    return {runs, points, layout.buckets, layout.buckets, plan.groups.buckets_by_turn()};
+  }
+
+  Runs write_runs(const Buckets& buckets) const {
+    const Runs::Shape shape = shape_of_runs();
+    Runs runs(job, name + ".runs", {.record_bytes = sizeof(Point), .type = Point::kRecordType},
+              shape);
+    const RunBuffer buffer(job, shape.run_records, sizeof(Point));
+    const auto body = [&](Phase& phase, std::uint64_t run) {
+      const Range rows{run * shape.run_records,
+                       std::min((run + 1) * shape.run_records, layout.points)};
+      runs.expect(run, rows.size());
+      const RunInMemory contents = buffer.first(rows.size());
+      if (!fill(phase, rows, buckets, contents)) return;
+      if (consume) consume(rows);
+      runs.write(phase, run, contents);
+    };
+    const PassResults results =
+        run_pass(job, {.name = "load " + name,
+                       .schedule = Schedule::even(shape.runs, layout.lanes, count_phases()),
+                       .body = body,
+                       .finish = [&](Phase&, int) { origin.check_unchanged(); }});
+    throw_if_unusable(results, origin.name, [&] { runs.drop(); });
+    runs.take_in(results);
+    return runs;
+  }
+};
+
+}  // namespace
+
+void LoadedPoints::drop() const { contents->runs.drop(); }
+
+LoadedPoints load_points(Job& job, const std::string& name, std::uint64_t count,
+                         const PointSource& source, const PointOrigin& origin) {
+  return Load{job, name, plan_layout(job, name, count), source, origin}.run();
+}
+
+LoadedPoints load_points(Job& job, const PointSet& set) {
+  const PointSource source = [&](std::uint64_t first, std::span<Point> points) {
+    if (first % (kReadAheadPoints / 4) < points.size()) {
+      set.points.prefetch({first, std::min(first + kReadAheadPoints, set.points.size())});
+    }
+    set.points.get(first, points);
+  };
+  const PointOrigin origin{
+      .pick = [&](std::span<const std::uint64_t> rows, std::span<Point> points) {
+        std::vector<Range> ranges;
+        for (const std::uint64_t row : rows) ranges.push_back({row, row + 1});
+        set.points.get_scattered(ranges, points);
+      }};
+  const auto discard = [&](Range rows) { set.points.discard(rows); };
+  LoadedPoints loaded = Load{job, set.name, set.layout, source, origin, discard}.run();
+  set.drop();
+  return loaded;
+}
+
+}  // namespace epocharray::trees

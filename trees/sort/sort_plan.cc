@@ -1,0 +1,70 @@
+#include "trees/sort/sort_plan.h"
+
+#include "trees/exchange/districts.h"
+#include "trees/memory/local_tree.h"
+
+namespace epocharray::trees {
+namespace {
+
+/// Runs are no longer than it takes for a bucket's pieces to have this many blocks.
+constexpr std::uint64_t kAmplePieceBlocks = 4;
+/// If the longest runs leave them smaller, groups grow until a group's pieces have this many.
+constexpr double kFairPieceBlocks = 2;
+/// A group that turns out larger than this over the mean may have to be collected in two parts.
+constexpr double kGroupHeadroom = 1.1;
+/// The build's phases can't be cut finer than its groups.
+constexpr std::uint64_t kLeastGroupsPerThread = 3;
+
+/// With smaller pieces, reading each block for several of them costs more than a second level.
+constexpr double kLeastPieceBlocks = 0.2;
+/// Among more workers than this, each small piece also has a connection of its own, and every
+/// reader waits for the slowest machine. So a second level pays sooner.
+constexpr std::uint64_t kCrowdLanes = 256;
+constexpr double kLeastPieceBlocksInCrowd = 0.8;
+
+/// Other passes take half of the cache. A first sort reads nothing twice, so it can have nearly
+/// all: the rest is for the blocks on their way in and out.
+std::uint64_t memory_for_thread(const Layout& layout, std::uint64_t block_points) {
+  constexpr std::uint64_t kLeastBlocksLeft = 32;
+  const std::uint64_t all = 2 * layout.thread_bytes;
+  const std::uint64_t left = std::max(all / 8, kLeastBlocksLeft * block_points * sizeof(Point));
+  return all - std::min(left, layout.thread_bytes);
+}
+
+Grouping single_buckets(const Layout& layout) {
+  if (layout.buckets % layout.lanes != 0) return {layout.buckets, layout.buckets, 1};
+  return {layout.buckets, layout.lanes, layout.buckets / layout.lanes};
+}
+
+/// `piece_blocks` is for a single bucket.
+Grouping choose_groups(const Layout& layout, std::uint64_t thread_bytes, double piece_blocks) {
+  const double bucket_points = kGroupHeadroom * (layout.points + 1) / layout.buckets;
+  const double fitting =
+      (thread_bytes / bucket_points - LocalTree::kWorkspaceBytes) / sizeof(Point);
+  const auto group_buckets = static_cast<std::uint64_t>(
+      std::max(1.0, std::min(kFairPieceBlocks / piece_blocks + 0.5, fitting)));
+  Grouping groups = single_buckets(layout);
+  groups.turns = std::max(ceil_div(groups.turns, group_buckets),
+                          std::min(groups.turns, kLeastGroupsPerThread * layout.threads_per_lane));
+  return groups;
+}
+
+}  // namespace
+
+SortPlan::SortPlan(const Layout& layout, std::uint64_t block_points)
+    : thread_bytes(memory_for_thread(layout, block_points)),
+      most_run_points(std::min(RunBuffer::records_in(thread_bytes, sizeof(Point)),
+                               kAmplePieceBlocks * block_points * layout.buckets)) {
+  const double run_points = std::min(most_run_points, layout.points / layout.threads() + 1);
+  const double run_blocks = run_points / block_points;
+  groups = choose_groups(layout, thread_bytes, run_blocks / layout.buckets);
+
+  const double least = layout.lanes > kCrowdLanes ? kLeastPieceBlocksInCrowd : kLeastPieceBlocks;
+  const Grouping first_level = choose_districts(layout, layout.buckets);
+  if (run_blocks / groups.count() < least && 2 * first_level.count() < groups.count()) {
+    groups = single_buckets(layout);
+    districts = first_level;
+  }
+}
+
+}  // namespace epocharray::trees

@@ -1,0 +1,28 @@
+// How large the runs of a sort of points are, and how their pieces get to the buckets.
+#pragma once
+
+#include <optional>
+
+#include "trees/exchange/grouping.h"
+#include "trees/passes/layout.h"
+
+namespace epocharray::trees {
+
+/// Every run has a piece for every bucket, so with more workers the pieces shrink, and each costs a
+/// request and the read of a block. Longer runs make them larger again, and so does collecting a
+/// *group* of consecutive buckets, whose pieces lie side by side. Both take memory, and leave less
+/// to steal and to overlap, so they grow only as far as the pieces need it. If even that is not
+/// enough, the exchange takes two levels. journal/first-sort.md has the measurements.
+struct SortPlan {
+  SortPlan(const Layout& layout, std::uint64_t block_points);
+
+  /// What each thread may take for a run or a group.
+  std::uint64_t thread_bytes;
+  std::uint64_t most_run_points;
+  /// The buckets that the build collects at once.
+  Grouping groups;
+  /// Of the first level, if there are two.
+  std::optional<Grouping> districts;
+};
+
+}  // namespace epocharray::trees

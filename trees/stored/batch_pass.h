@@ -1,0 +1,28 @@
+// What `sweep` is made of, for a sweep that has more to do for each item than for each batch.
+#pragma once
+
+#include "trees/sweep.h"
+
+namespace epocharray::trees {
+
+/// A pass over the items of a tree's layout, whose threads go through each item batch by batch.
+class BatchPass {
+ public:
+  /// Does an item's work, and calls `for_each_batch` once as a part of it.
+  using ItemBody = std::function<void(Phase& phase, std::uint64_t item)>;
+
+  /// `tree` must outlive it.
+  BatchPass(Job& job, const Tree& tree, std::uint64_t batch_points = Batch::kMaxPoints);
+
+  /// For run_pass. It refers to this object.
+  Pass pass(std::string name, ItemBody body);
+  /// Called from many threads.
+  void for_each_batch(Phase& phase, std::uint64_t item, const BatchBody& body);
+
+ private:
+  const Tree& tree_;
+  std::uint64_t batch_points_;
+  std::vector<Range> expected_;  // For each thread, the points of its next item, if it knows that.
+};
+
+}  // namespace epocharray::trees

@@ -1,0 +1,190 @@
+#include "trees/stored/node_array.h"
+
+#include "base/check.h"
+#include "trees/memory/local_tree.h"
+#include "trees/passes/arrays.h"
+
+namespace epocharray::trees {
+namespace {
+
+/// Records of a NodeArray, in memory.
+class Records {
+ public:
+  Records(std::size_t count, std::size_t summary_bytes)
+      : record_bytes_(sizeof(Node) + summary_bytes), bytes_(count * record_bytes_) {}
+
+  std::span<std::byte> bytes(Range range) {
+    return std::span(bytes_).subspan(range.begin * record_bytes_, range.size() * record_bytes_);
+  }
+  std::byte* summary(std::size_t index) { return bytes({index, index + 1}).data() + sizeof(Node); }
+  Node node(std::size_t index) const {
+    Node node;
+    std::memcpy(&node, &bytes_[index * record_bytes_], sizeof(Node));
+    return node;
+  }
+  void set(std::size_t index, const Node& node) {
+    std::memcpy(&bytes_[index * record_bytes_], &node, sizeof(Node));
+  }
+
+ private:
+  std::size_t record_bytes_;
+  std::vector<std::byte> bytes_;
+};
+
+/// A new order of a subtree's nodes: the root, the crown, and the rest as it was. Returns the new
+/// place of each.
+std::vector<std::uint64_t> crown_first(std::span<const Node> nodes, std::size_t crown_nodes) {
+  std::vector<const Node*> parents;
+  for (const Node& node : nodes) {
+    if (!node.is_leaf()) parents.push_back(&node);
+  }
+  const auto crown_end =
+      parents.begin() + std::ptrdiff_t(std::min(crown_nodes / 2, parents.size()));
+  std::ranges::nth_element(parents, crown_end, std::greater(),
+                           [](const Node* parent) { return parent->box.squared_diagonal(); });
+  std::ranges::sort(crown_end, parents.end(), {}, &Node::children);
+  std::vector<std::uint64_t> places(nodes.size());
+  for (std::uint64_t place = 1; const Node* parent : parents) {
+    places[parent->children] = place++;
+    places[parent->children + 1] = place++;
+  }
+  return places;
+}
+
+/// Makes the nodes above the buckets from their roots. Every traversal needs the upper ones, so
+/// those come first, in a block or two that stay in every cache. The rest lie depth first.
+class Top {
+ public:
+  Top(const Buckets& buckets, Records& roots, const Summarizer* summarizer,
+      std::size_t summary_bytes)
+      : buckets_(buckets),
+        roots_(roots),
+        summarizer_(summarizer),
+        records_(2 * buckets.count(), summary_bytes) {
+    next_lower_ += 2 * count_upper({0, buckets.count()});
+    join({0, buckets.count()}, 0);
+  }
+  std::span<const std::byte> bytes() { return records_.bytes({0, 2 * buckets_.count()}); }
+
+ private:
+  static constexpr std::uint64_t kUpperParts = 256;
+
+  bool is_upper(Range range) const {
+    return range.size() > std::max<std::uint64_t>(1, buckets_.count() / kUpperParts);
+  }
+  std::uint64_t count_upper(Range range) const {
+    if (!is_upper(range)) return 0;
+    const std::uint64_t middle = buckets_.middle(range);
+    return 1 + count_upper({range.begin, middle}) + count_upper({middle, range.end});
+  }
+
+  void copy(Records& from, std::uint64_t index, std::uint64_t to) {
+    std::ranges::copy(from.bytes({index, index + 1}), records_.bytes({to, to + 1}).begin());
+  }
+
+  void join(Range range, std::uint64_t parent) {
+    if (range.size() == 1) return copy(roots_, range.begin, parent);
+    std::uint64_t& next = is_upper(range) ? next_upper_ : next_lower_;
+    const std::uint64_t children = std::exchange(next, next + 2), middle = buckets_.middle(range);
+    join({range.begin, middle}, children);
+    join({middle, range.end}, children + 1);
+    const Node first = records_.node(children), second = records_.node(children + 1);
+    if (first.points.empty()) return copy(records_, children + 1, parent);
+    if (second.points.empty()) return copy(records_, children, parent);
+    const Node joined = join_nodes(first, second, children);
+    records_.set(parent, joined);
+    if (summarizer_ == nullptr) return;
+    summarizer_->of_parent(joined, {first, records_.summary(children)},
+                           {second, records_.summary(children + 1)}, records_.summary(parent));
+  }
+
+  const Buckets& buckets_;
+  Records& roots_;
+  const Summarizer* summarizer_;
+  Records records_;
+  std::uint64_t next_upper_ = 2;
+  std::uint64_t next_lower_ = 2;
+};
+
+}  // namespace
+
+NodeArray::NodeArray(Job& job, const std::string& name, const Buckets& buckets,
+                     const TreeShape& shape)
+    : safe_leaf_points_(shape.leaf_points / 4) {
+  const std::size_t bytes = sizeof(Node) + shape.summary_bytes();
+  array_ = fresh_array(job, {name, region(buckets, buckets.count()), std::uint32_t(bytes)});
+}
+
+std::uint64_t NodeArray::crown(const Buckets& buckets, std::uint64_t bucket) {
+  return 2 * buckets.count() + bucket * (1 + kCrownNodes);
+}
+
+std::uint64_t NodeArray::region(const Buckets& buckets, std::uint64_t bucket) const {
+  return crown(buckets, buckets.count()) + 2 * (buckets.offset(bucket) / safe_leaf_points_);
+}
+
+void NodeArray::get(std::uint64_t first, std::span<Node> nodes, std::byte* summaries) const {
+  for (Node& node : nodes) {
+    const Checkout<const std::byte> record = array_.read({first, first + 1});
+    std::memcpy(&node, record.data(), sizeof(Node));
+    if (summaries != nullptr) {
+      summaries = std::copy(record.begin() + sizeof(Node), record.end(), summaries);
+    }
+    ++first;
+  }
+}
+
+Node NodeArray::get(std::uint64_t index) const {
+  Node node;
+  get(index, {&node, 1}, nullptr);
+  return node;
+}
+
+bool NodeArray::fits(const Buckets& buckets, std::uint64_t bucket, const LocalTree& subtree) const {
+  return subtree.nodes().size() <=
+         1 + kCrownNodes + region(buckets, bucket + 1) - region(buckets, bucket);
+}
+
+void NodeArray::expect_subtree(const Buckets& buckets, std::uint64_t bucket) const {
+  const std::uint64_t start = region(buckets, bucket);
+  // Leaves are mostly twice as large as the region allows for.
+  const Range places[] = {{crown(buckets, bucket), crown(buckets, bucket + 1)},
+                          {start, start + (region(buckets, bucket + 1) - start) / 2}};
+  array_.prefetch(places, Intent::overwrite);
+}
+
+void NodeArray::put_subtree(const Buckets& buckets, std::uint64_t bucket,
+                            const LocalTree& subtree) const {
+  EA_CHECK(fits(buckets, bucket, subtree));
+  const std::uint64_t root = crown(buckets, bucket);
+  const std::uint64_t first_point = buckets.offset(bucket);
+  const std::vector<std::uint64_t> places = crown_first(subtree.nodes(), kCrownNodes);
+  const auto index_of = [&](std::uint64_t place) {
+    return place <= kCrownNodes ? root + place : region(buckets, bucket) + place - 1 - kCrownNodes;
+  };
+
+  const std::size_t count = std::max<std::size_t>(places.size(), 1 + kCrownNodes);
+  Records records(count, summary_bytes());
+  for (std::size_t i = 0; i < places.size(); ++i) {
+    Node node = subtree.nodes()[i];
+    node.points = {node.points.begin + first_point, node.points.end + first_point};
+    if (!node.is_leaf()) node.children = index_of(places[node.children]);
+    records.set(places[i], node);
+    std::ranges::copy(subtree.summaries().subspan(i * summary_bytes(), summary_bytes()),
+                      records.summary(places[i]));
+  }
+  array_.put(root, records.bytes({0, 1 + kCrownNodes}));
+  array_.put(region(buckets, bucket), records.bytes({1 + kCrownNodes, count}));
+}
+
+void NodeArray::put_top(const Buckets& buckets, const Summarizer* summarizer) const {
+  std::vector<Range> places;
+  for (std::uint64_t bucket = 0; bucket < buckets.count(); ++bucket) {
+    places.push_back({crown(buckets, bucket), crown(buckets, bucket) + 1});
+  }
+  Records roots(buckets.count(), summary_bytes());
+  array_.get_scattered(places, roots.bytes({0, buckets.count()}));
+  array_.put(0, Top(buckets, roots, summarizer, summary_bytes()).bytes());
+}
+
+}  // namespace epocharray::trees

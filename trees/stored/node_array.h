@@ -1,0 +1,53 @@
+// How a tree's nodes lie in their array.
+//
+// A traversal opens the top few levels of many distant buckets, and goes deep into only a few. So
+// the array has three parts, and a record holds a node together with its summary:
+//   the top      two nodes for each bucket: those above the buckets, and copies of their roots;
+//   the crowns   side by side, each bucket's root and the children of its widest nodes;
+//   the regions  the rest of each bucket, depth first. They are sized for the worst case, and what
+//                is never written costs nothing.
+#pragma once
+
+#include "epocharray/job.hpp"
+#include "trees/memory/buckets.h"
+#include "trees/node.h"
+
+namespace epocharray::trees {
+
+class LocalTree;
+
+/// A cheap handle that may be copied. Any thread may use it.
+class NodeArray {
+ public:
+  NodeArray() = default;
+  /// Collective. Makes the array.
+  NodeArray(Job& job, const std::string& name, const Buckets& buckets, const TreeShape& shape);
+
+  const RawArray& array() const { return array_; }
+  std::size_t summary_bytes() const { return array_.info().record_bytes - sizeof(Node); }
+
+  /// `summaries` may be null.
+  void get(std::uint64_t first, std::span<Node> nodes, std::byte* summaries) const;
+  Node get(std::uint64_t index) const;
+
+  /// Any subtree whose leaves have this many points fits.
+  std::uint32_t safe_leaf_points() const { return safe_leaf_points_; }
+  bool fits(const Buckets& buckets, std::uint64_t bucket, const LocalTree& subtree) const;
+  /// Starts the round trips that `put_subtree` will need.
+  void expect_subtree(const Buckets& buckets, std::uint64_t bucket) const;
+  void put_subtree(const Buckets& buckets, std::uint64_t bucket, const LocalTree& subtree) const;
+  /// Once all subtrees are saved: makes the nodes above them.
+  void put_top(const Buckets& buckets, const Summarizer* summarizer) const;
+
+ private:
+  static constexpr std::uint64_t kCrownNodes = 64;
+
+  static std::uint64_t crown(const Buckets& buckets, std::uint64_t bucket);
+  /// Where a bucket's region starts; or, for the number of buckets, where the last one ends.
+  std::uint64_t region(const Buckets& buckets, std::uint64_t bucket) const;
+
+  RawArray array_;
+  std::uint32_t safe_leaf_points_ = 1;
+};
+
+}  // namespace epocharray::trees

@@ -1,0 +1,36 @@
+// Tables that are made of other tables.
+#pragma once
+
+#include "trees/tables/table.h"
+
+namespace epocharray::trees {
+
+/// Row numbers of a table that is cut into consecutive pieces, some of which may be empty.
+class Pieces {
+ public:
+  void add(std::uint64_t rows) { starts_.push_back(starts_.back() + rows); }
+  std::uint64_t rows() const { return starts_.back(); }
+  std::uint64_t rows_of(std::size_t piece) const { return starts_[piece + 1] - starts_[piece]; }
+
+  using Read = std::function<void(std::size_t piece, std::uint64_t first_row_in_piece,
+                                  std::span<std::byte> into)>;
+  /// Splits a read of the whole table into reads of pieces.
+  void read(std::uint64_t first_row, std::uint64_t row_bytes, std::span<std::byte> into,
+            const Read& read_piece) const;
+
+ private:
+  std::vector<std::uint64_t> starts_{0};
+};
+
+/// May return null for a file that adds no rows.
+using OpenOne = std::function<std::shared_ptr<const TableReader>(const std::string& path)>;
+
+/// The rows of all the files, which must have the same columns. Only a few are open at a time.
+std::shared_ptr<const TableReader> concatenate(const Job& job, std::vector<std::string> paths,
+                                               OpenOne open);
+
+/// Only those columns, in that order.
+std::shared_ptr<const TableReader> select_columns(std::shared_ptr<const TableReader> table,
+                                                  const std::vector<std::string>& names);
+
+}  // namespace epocharray::trees

@@ -1,0 +1,37 @@
+// A user's input or output file. The store's own files are read elsewhere, through src/io.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+namespace epocharray::trees {
+
+/// An open file, for reads and writes at given offsets from any thread. Every failure is a
+/// UsageError that names it.
+class File {
+ public:
+  /// `flags` as for open(2).
+  File(std::string path, int flags);
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+  ~File();
+
+  const std::string& path() const { return path_; }
+  struct stat status() const;
+  std::uint64_t size() const { return status().st_size; }
+  void resize(std::uint64_t bytes) const;
+  void read(std::uint64_t offset, std::span<std::byte> into) const;
+  void write(std::uint64_t offset, std::span<const std::byte> from) const;
+  void sync() const;
+
+ private:
+  void check(bool succeeded) const;
+
+  std::string path_;
+  int descriptor_;
+};
+
+}  // namespace epocharray::trees

@@ -1,0 +1,88 @@
+// What every file format is reduced to: rows of fixed size, made of named columns.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "epocharray/job.hpp"
+
+namespace epocharray::trees {
+
+struct Column {
+  std::string name;                  ///< Empty in a plain array, and for padding.
+  std::string type;                  ///< Of one element, as NumPy spells it: "<f8".
+  std::vector<std::uint64_t> shape;  ///< Of one row's value; empty for a scalar.
+
+  std::uint64_t element_bytes() const;
+  std::uint64_t bytes() const;
+  bool is_padding() const { return name.empty() && type[1] == 'V'; }
+  friend bool operator==(const Column&, const Column&) = default;
+};
+
+/// A row holds its columns in order, with nothing between them.
+using Columns = std::vector<Column>;
+std::uint64_t row_bytes(const Columns& columns);
+/// Copies consecutive values of `value_bytes` each to their place, `offset`, in each of `rows`.
+void interleave(std::span<const std::byte> values, std::uint64_t value_bytes, std::uint64_t offset,
+                std::span<std::byte> rows);
+
+/// Random access to the rows of a file or an array. Thread-safe.
+class TableReader {
+ public:
+  /// One flag for each column.
+  using Wanted = std::vector<bool>;
+
+  virtual ~TableReader() = default;
+
+  /// Throws UsageError if the rows can't be read. Columns that are not wanted may be left unfilled.
+  virtual void read(const Wanted& wanted, std::uint64_t first_row,
+                    std::span<std::byte> into) const = 0;
+  void read_all(std::uint64_t first_row, std::span<std::byte> into) const {
+    read(Wanted(columns.size(), true), first_row, into);
+  }
+
+  /// The same for single rows, in ascending order.
+  virtual void pick(const Wanted& wanted, std::span<const std::uint64_t> picked,
+                    std::span<std::byte> into) const {
+    const std::uint64_t bytes = row_bytes(columns);
+    for (std::size_t i = 0; i < picked.size(); ++i) {
+      read(wanted, picked[i], into.subspan(i * bytes, bytes));
+    }
+  }
+
+  /// Throws UsageError if its files have changed since the run first opened them. Every worker
+  /// calls it after its last read of a phase, so that no commit holds rows of another version.
+  virtual void check_unchanged() const {}
+
+  std::string origin;  ///< For messages.
+  std::uint64_t rows = 0;
+  Columns columns;
+  /// What the file has that fits in no row of fixed size, such as lists of varying length.
+  std::vector<std::string> left_out;
+  /// For a column whose type was inferred to be text: where its first value is that is no number.
+  std::map<std::string, std::string> first_text;
+  /// Where the rows lie, for a format in which one file can point to others.
+  std::set<std::string> files;
+};
+
+/// The index of the column of that name; failing that, of one that differs only in case.
+std::optional<std::size_t> find_column(const Columns& columns, const std::string& name);
+/// Throws UsageError if there is none.
+std::size_t column_named(const TableReader& table, const std::string& name);
+/// Where the column starts in a row, in bytes.
+std::uint64_t offset_of(const Columns& columns, std::size_t index);
+
+/// Where a column lies in an output file: row r's value is at `offset + r * stride`. A format
+/// writes only its own structure, and then all workers fill in the values side by side.
+struct Placement {
+  std::uint64_t offset = 0;
+  std::uint64_t stride = 0;  ///< 0 for a column that is not stored.
+};
+
+}  // namespace epocharray::trees

@@ -96,11 +96,23 @@ end ([recovery-at-scale.md](recovery-at-scale.md)).
   work on for a second, with none of its job saying that it is over; and until that host's next
   launcher answers, nobody founds ([elders.h](../src/hosts/elders.h)). A wiped or added host joins a
   running job a second later for it.
+- **400 hosts waited for a ledger that nobody had.** One host still had the last job's store, and the
+  others, with empty folders, rightly adopted its ledger. Then that folder was emptied too, and its
+  host adopted the same ledger from the others. Only the number was left, and since it was on every
+  disk, starting them all again did not help. We had suspected the elders, who had no part in it. To
+  forget a ledger after a time would bring back the first failure of this list. So it is forgotten
+  only when *every* listed host, and every host named as a member's, says that it has no data, no member, and
+  no answer from a ledger: founding is then just what empty folders would have led to
+  ([ledger_search.h](../src/hosts/ledger_search.h)). With 400 launchers on one busy machine, all workers
+  ran 18 s after the late host came (one run). Besides, a launcher used to say nothing until it gave up.
+  Now it says what it waits for after 10 s, and whenever the wait has doubled.
 
 ## Limits
 
 - A launcher with an empty folder joins any job that goes on running on its hosts, with its port and
   secret: that is how a host is added. Two jobs at once need two values of `--port`.
+- A vanished ledger is not forgotten while any host is silent, by a launcher that it has answered, or
+  in the site's etcd. Empty every folder then, and start all launchers again.
 - What keeps an old member from voting is in [old-disks.md](old-disks.md).
 - One of the first eight hosts must be up to found a ledger; with the site's etcd, the very first.
 - We never compact the site's etcd, since that would cut its other users' history too.

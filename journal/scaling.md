@@ -87,5 +87,6 @@ not suffer as it had among 1,000 small workers; and first packets were not slow 
 Our script did fail. It decided on a second, longer `bench sync` from a line that only the first host prints. That
 host started it alone, while the others emptied their folders for `mixed`. It waited, and said that there was no ledger, which
 was right. But when it then came to `mixed` too, **the others, who had waited for over two minutes, had not
-started 40 s later.** We had no time to find out why, and started all of them again. That case, a first host that comes
-very late from another store, needs a test.
+started 40 s later.** We started all of them again. They would never have started: they had adopted the old
+store's ledger on the first host's word, and it then adopted it on theirs. That is
+[mended](ledger.md#what-went-wrong), and has been tried with 400 launchers on one machine, but not on 400 machines.

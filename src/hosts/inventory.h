@@ -3,6 +3,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "hosts/host_list.h"
 #include "https/http_client.h"
@@ -19,7 +20,7 @@ struct Inventory {
   std::string host;
   /// The ledger that it follows, or 0.
   uint64_t ledger = 0;
-  /// It has taken that ledger for its store's, for good.
+  /// It has taken that ledger for its store's (ledger_memory.h).
   bool adopted = false;
   /// It has started that ledger itself, which is not yet fit to adopt.
   bool founding = false;
@@ -27,6 +28,10 @@ struct Inventory {
   bool undecided = false;
   /// Its folder holds workers' data.
   bool has_data = false;
+  /// It has at most heard of a store: it has no data and no member, and no ledger has answered it.
+  bool holds_nothing = false;
+  /// Ledgers of which every host was found to hold nothing (ledger_search.h).
+  std::set<uint64_t> vanished_ledgers;
   /// Its member of the ledger, and while that is held, the term and index at which its log ends.
   MemberState member = MemberState::none;
   std::pair<uint64_t, uint64_t> last_entry;
@@ -45,8 +50,9 @@ struct Inventory {
   Time heard_at{};
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inventory, host, ledger, adopted, founding, undecided, has_data,
-                                   member, last_entry, had_old_member, endpoints, busy, job_is_over,
-                                   age_ms, workers_age_ms)
+                                   holds_nothing, vanished_ledgers, member, last_entry,
+                                   had_old_member, endpoints, busy, job_is_over, age_ms,
+                                   workers_age_ms)
 
 /// Asks other launchers. Use it on the loop.
 class Surveyor {

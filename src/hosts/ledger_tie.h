@@ -1,30 +1,20 @@
-// Ties a host to its store's ledger: finds it or founds it, and then keeps track of its members.
+// Ties a host to its store's ledger. It does the I/O, round after round, for decisions that are
+// made elsewhere:
 //
-// A new ledger is founded by the first host that answers, once most do and none has a store. It
-// starts as one member, and grows as any ledger that is short of members does. When it would
-// survive a loss, hosts adopt it for good. Workers start only after most have, so there can't be
-// two.
+//     ledger_search.h   which ledger to follow, or whether to found one, by the launchers' answers
+//     member_duty.h     whether to start or erase this host's member, by the keeper's bulletin
+//     comeback.h        when a member that may have forgotten something can vote again
+//     mending.h         which member to replace next, if this host is the keeper (keeper.h)
 #pragma once
 
 #include <set>
 
-#include "base/settings.h"
-#include "hosts/elders.h"
 #include "hosts/etcd_process.h"
 #include "hosts/keeper.h"
+#include "hosts/known_hosts.h"
+#include "hosts/ledger_search.h"
 
 namespace epocharray {
-
-/// What a host keeps on its disk about the ledger.
-struct LedgerMemory {
-  uint64_t ledger = 0;
-  bool adopted = false;
-  /// Empty if the ledger is in the site's etcd.
-  std::vector<std::string> endpoints;
-  /// The id under which this host last started a learner.
-  uint64_t joined_as = 0;
-  bool operator==(const LedgerMemory&) const = default;
-};
 
 /// Works in the background from construction on. Use it on the loop.
 class LedgerTie {
@@ -34,7 +24,7 @@ class LedgerTie {
   LedgerTie(RealLoop& loop, const HostList& hosts, const Settings& settings, const Tls& tls,
             Surveyor& surveyor, const std::filesystem::path& folder);
 
-  /// Returns when workers may start. Throws, with the reason, if that takes too long.
+  /// Returns when workers may start. If that takes long it prints why, and in the end it throws.
   Task<> wait_until_usable();
 
   /// The ledger's part of it.
@@ -46,72 +36,57 @@ class LedgerTie {
   /// Whether other hosts' workers may depend on this launcher.
   bool is_needed_by_others() const { return etcd_ ? etcd_->is_member() : hosts_.order() == 0; }
   /// Those listed, and on a member's host also those that have joined since.
-  std::vector<std::string> known_hosts() const;
+  std::vector<std::string> known_hosts() const { return known_hosts_.all(); }
 
  private:
+  bool is_usable() const { return etcd_ ? bulletin_.founded : memory_.adopted; }
+  bool is_held() const { return etcd_ && etcd_->is_held(); }
+  bool holds_nothing() const;
   bool awaits_verdict() const;
   Task<> wait_for_keeper();
-  Task<> follow();
-  Duration time_to_next_look() const;
-  Task<> keep();
-  /// Asks other launchers.
-  Task<> look_around();
-  Task<> ask_a_few();
-  /// Returns the answers that may be believed.
-  Task<std::vector<Inventory>> ask(std::vector<std::string> hosts,
-                                   Duration patience = Surveyor::kPatience);
-  /// False if the answers were of no help.
-  bool learn_from(const std::vector<Inventory>& answers, size_t asked);
-  bool learn_endpoints(const std::vector<Inventory>& answers, size_t asked);
-  bool choose_ledger(const std::vector<Inventory>& answers);
-  void consider_founding(const std::string& founder);
-  bool waits_for_all() const;
-  /// For this host's member, see comeback.h.
-  bool is_held() const { return etcd_ && etcd_->is_held(); }
-  void note_voters();
-  Task<> consider_comeback();
-  Task<> come_back_after_a_write();
-  /// Asks the ledger itself.
-  Task<> consult();
+
+  Task<> follow_ledger();
+  Duration time_to_next_round() const;
+  Task<> run_keeper();
+
+  Task<> ask_launchers();
+  void found_ledger();
+  Task<> ask_ledger();
+  std::string explain_silent_ledger() const;
   void obey(const Bulletin& bulletin);
-  Task<> exchange_host_names();
   void remember(const LedgerMemory& memory);
+
+  /// For a member that is held: the two ways out that comeback.h describes.
+  void note_voters();
+  Task<> come_back_in_turn();
+  Task<> come_back_after_a_write();
 
   RealLoop& loop_;
   const HostList& hosts_;
   const Settings& settings_;
   Surveyor& surveyor_;
   const std::filesystem::path memory_file_;
-  const bool has_data_;
+  const bool had_data_at_start_;
   const Time started_;
 
   LedgerMemory memory_;
+  /// As in Inventory.
+  bool founding_ = false;
+  /// From the ledger's latest answer.
+  Bulletin bulletin_;
   uint64_t cluster_id_ = 0;
+  std::optional<Time> last_contact_;
+  /// Whether it answered in the latest round. While it does, there is no need to ask launchers.
+  bool in_touch_ = false;
   /// Those that this host knew of when its member came to be held.
   std::set<std::string> voters_when_held_;
-  bool founding_ = false;
-  bool usable_ = false;
-  bool in_touch_ = false;
-  /// It has slack and no learner, so nothing is about to be asked of this host.
-  bool at_rest_ = false;
-  /// It could use a member here, and its keeper has yet to notice this host.
-  bool is_wanted_ = false;
-  std::optional<Time> last_contact_;
-  std::optional<Time> names_exchanged_;
-  std::set<std::string> joined_hosts_;
-  std::string trouble_ = "no host has answered";
-  /// Hosts that have told this founder that they know of no ledger.
-  std::set<std::string> heard_from_;
-  /// Once one has been seen, no ledger is founded.
-  std::string host_with_data_;
-  /// Nor is one while this host has elders, or others say that they have.
-  Elders elders_{started_};
-  std::set<std::string> undecided_hosts_;
-  /// What most of the hosts that were asked say of this host's store.
-  enum class Verdict { none_yet, same_store, another_store };
-  Verdict verdict_ = Verdict::none_yet;
+  /// In words for the operator, why the ledger is not usable yet.
+  std::string obstacle_ = "no host answers";
 
+  LedgerSearch search_;
   EtcdClient client_;
+  KnownHosts known_hosts_;
+  /// Nothing if the ledger is in the site's etcd.
   std::optional<EtcdProcess> etcd_;
   Keeper keeper_;
   Signal changed_;

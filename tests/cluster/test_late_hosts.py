@@ -1,0 +1,57 @@
+"""Hosts that start with empty folders, while one of them still has the last job's store."""
+import json
+import shutil
+
+import pytest
+
+from harness import BUILD, wait_until
+
+JOB = "--cache", "8MiB", "--start-timeout", 30, "--", BUILD / "bin" / "example-drift"
+
+
+def ledgers(hosts, *which):
+    return [json.loads(file.read_text())["ledger"]
+            for host in which for file in hosts.folder(host).glob("*/ledger.json")]
+
+
+def leave_the_store_on_one_host(hosts, stray):
+    """Returns the launchers of a second job, once all have heard of the first one's ledger."""
+    everyone = range(len(hosts.addresses))
+    for launcher in hosts.launch_all(*JOB).values():
+        launcher.succeeds(90)
+    for host in set(everyone) - {stray}:
+        hosts.destroy(host)
+    launchers = hosts.launch_all(*JOB)
+    wait_until(lambda: ledgers(hosts, *everyone) == ledgers(hosts, stray) * len(everyone),
+               "the emptied hosts to hear of the old ledger")
+    return launchers
+
+
+@pytest.mark.parametrize("count, stray", [(10, 0), (3, 2)])
+def test_a_new_store_is_made_once_the_last_host_has_emptied_its_folder_too(make_hosts, count, stray):
+    hosts = make_hosts(count)
+    launchers = leave_the_store_on_one_host(hosts, stray)
+    old, = ledgers(hosts, stray)
+    hosts.destroy(stray)
+    launchers[stray] = hosts.launch(stray, *JOB)
+    for launcher in launchers.values():
+        launcher.succeeds(90)
+    new, = set(ledgers(hosts, *range(count)))
+    assert new != old
+
+
+def test_while_that_host_is_away_the_others_say_so_and_can_be_started_again(make_hosts):
+    hosts = make_hosts(3)
+    launchers = leave_the_store_on_one_host(hosts, 2)
+    old = ledgers(hosts, 0, 1)
+    launchers[2].kill()
+    for host in 0, 1:
+        launchers[host].wait_for_output("every host with an empty --dir")
+        assert launchers[host].process.poll() is None, "it must say so before it gives up"
+    assert ledgers(hosts, 0, 1) == old
+
+    for host in 0, 1:
+        launchers[host].kill()
+    shutil.rmtree(hosts.folder(2))
+    for launcher in hosts.launch_all(*JOB).values():
+        launcher.succeeds(90)

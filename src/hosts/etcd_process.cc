@@ -126,7 +126,7 @@ void EtcdProcess::join(const std::vector<EtcdMember>& members) {
 
 void EtcdProcess::retire() {
   running_.clear();
-  is_held_ = false;
+  is_held_ = was_old_ = false;
   log_.reset();
   mark_.erase();
   short_runs_ = 0;

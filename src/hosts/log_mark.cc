@@ -29,8 +29,9 @@ bool make_own_folder(const fs::path& path) {
 void remove_orphans(const fs::path& marks) {
   std::error_code ignored;
   for (const fs::path& mark : fs::directory_iterator(marks, ignored)) {
-    if (fs::last_write_time(mark, ignored) > fs::file_time_type::clock::now() - kOrphanAfter)
+    if (fs::last_write_time(mark, ignored) > fs::file_time_type::clock::now() - kOrphanAfter) {
       continue;
+    }
     std::ifstream file(mark);
     std::string folder;
     if (std::getline(file, folder) && !fs::exists(folder, ignored)) fs::remove(mark, ignored);
@@ -61,10 +62,11 @@ std::optional<LogMark::Written> LogMark::read() const try {
 }
 
 void LogMark::write(Written written) try {
+  text_.clear();  // In case the folder is gone, and has no heading.
   text_ = fmt::format("{}{} {}\n", heading(), written.first, written.second);
   if (!file_.empty()) replace_file(file_, text_, Durability::cached);
 } catch (const std::system_error&) {
-  erase();  // An old mark would vouch for an old snapshot.
+  unlink(file_.c_str());  // An old mark would vouch for an old snapshot.
 }
 
 void LogMark::erase() {

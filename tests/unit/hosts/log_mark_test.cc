@@ -1,6 +1,9 @@
 #include "hosts/log_mark.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <csignal>
 
 #include "unit/io/temporary_folder.h"
 
@@ -22,6 +25,24 @@ TEST(LogMark, OutlastsALauncherThatCannotSeeItsFolder) {
   EXPECT_EQ(mark.read(), LogMark::Written(3, 4));
   mark.erase();
   EXPECT_EQ(mark.read(), std::nullopt);
+}
+
+TEST(LogMark, AFileThatCannotBeWrittenIsRemovedAndTheLauncherStillRemembers) {
+  const TemporaryFolder folder;
+  LogMark mark(folder.path());
+  mark.write({3, 4});
+
+  rlimit usual{};
+  getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit no_room{0, usual.rlim_max};
+  const auto usual_handler = std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &no_room);
+  mark.write({3, 5});
+  setrlimit(RLIMIT_FSIZE, &usual);
+  std::signal(SIGXFSZ, usual_handler);
+
+  EXPECT_EQ(mark.read(), LogMark::Written(3, 5));
+  EXPECT_EQ(LogMark(folder.path()).read(), std::nullopt);
 }
 
 }  // namespace

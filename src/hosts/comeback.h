@@ -5,8 +5,8 @@
 // held back unless its launcher knows that its log is whole. There are two ways out:
 //
 // - The others accept a write without it. A majority then has all that it could have forgotten.
-// - All voters' launchers answer, and the longest logs make a bare quorum. The rest go the first
-// way.
+// - All voters' launchers answer. Those with the longest logs then start, just enough of them for a
+//   quorum, and the rest go the first way.
 //
 // Nothing less will do: a voter that is silent may be the only one left that knows of a commit.
 #pragma once

@@ -7,7 +7,8 @@
 #include <boost/algorithm/string.hpp>
 
 #include "epocharray/errors.hpp"
-#include "launch/supervisor.h"
+#include "launch/announce.h"
+#include "launch/job_options.h"
 
 namespace epocharray {
 namespace {

@@ -30,11 +30,12 @@ class EtcdProcess {
   /// Names the folder in which the data was written. Without it, the data is trusted.
   std::filesystem::path origin_file() const { return folder_ / "origin"; }
 
-  /// These three erase the member that was here.
-  void found(uint64_t ledger);
-  /// `members` includes this host, which has just been added.
-  void join(const std::vector<EtcdMember>& members);
+  /// Stops the member that is here, if any, and erases its data.
   void retire();
+  /// Retires it, and starts the first member of a new ledger.
+  void found(uint64_t ledger);
+  /// Retires it, and starts the one that has just been added to `members` for this host.
+  void join(const std::vector<EtcdMember>& members);
 
  private:
   std::filesystem::path log_folder() const { return folder_ / "member/wal"; }
@@ -42,7 +43,9 @@ class EtcdProcess {
   bool hold_if_in_doubt();
   void mark_log();
   Task<> keep_marking_log();
+  /// `first_start` has the flags that make a new member, and is empty for one that has a log.
   Task<> keep_running(std::vector<std::string> first_start);
+  /// Returns how it ended, in words.
   Task<std::string> run_once(const std::vector<std::string>& first_start);
   std::vector<std::string> command() const;
   void write_credentials() const;

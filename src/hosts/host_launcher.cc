@@ -9,6 +9,7 @@
 #include "hosts/job_status.h"
 #include "hosts/ledger_tie.h"
 #include "https/http_server.h"
+#include "launch/announce.h"
 #include "launch/stop_signals.h"
 #include "launch/store_folder.h"
 #include "launch/supervisor.h"
@@ -112,6 +113,7 @@ class HostLauncher {
     co_await client.call("kv/range", request);
   }
 
+  /// Stays while other hosts' workers of this job may need this host's member of the ledger.
   Task<> linger() {
     const Time since = loop_.now();
     // If only this host's workers were lost, the job may go on for hours.

@@ -24,7 +24,7 @@ struct Inventory {
   bool adopted = false;
   /// It has started that ledger itself, which is not yet fit to adopt.
   bool founding = false;
-  /// It has heard of a ledger that may or may not be its store's (elders.h).
+  /// It has heard of a ledger that may be its store's, or only an earlier job's (elders.h).
   bool undecided = false;
   /// Its folder holds workers' data.
   bool has_data = false;
@@ -43,6 +43,7 @@ struct Inventory {
   bool busy = false;
   /// It knows that its job has ended or failed, though its workers may still be running.
   bool job_is_over = false;
+  /// Since the launcher was started.
   int64_t age_ms = 0;
   /// Since it first started its workers, or 0.
   int64_t workers_age_ms = 0;

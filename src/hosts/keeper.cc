@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "launch/supervisor.h"
+#include "launch/announce.h"
 
 namespace epocharray {
 namespace {
@@ -22,6 +22,17 @@ constexpr size_t kSparesNeeded = 2;
 constexpr uint64_t kRevisionsKept = 100;
 
 uint64_t id_in(const Json& status) { return etcd::number_at(status.at("header"), "member_id"); }
+
+Bulletin next_bulletin(uint64_t ledger, const BulletinReading& last,
+                       const std::vector<MemberHealth>& members, const Mending& mending) {
+  Bulletin bulletin{.ledger = ledger,
+                    .founded = last.bulletin.founded,
+                    .slack = mending.slack,
+                    .wants_host = mending.wants_host,
+                    .term = last.term};
+  for (const MemberHealth& health : members) bulletin.members.push_back(health.member);
+  return bulletin;
+}
 
 }  // namespace
 
@@ -53,17 +64,14 @@ Task<bool> Keeper::do_round(uint64_t ledger, std::vector<std::string> known_host
   std::vector<std::string> spares;
   if (needs_spares(members, rules_)) spares = co_await find_spares(ledger, known_hosts, members);
   const Mending mending = plan_mending(members, spares, rules_);
-  // A host that wakes answers as a spare a moment before its member does, which needs its chance.
+  // Silence counts only from when there is a spare host. One that wakes from a pause answers as a
+  // spare a moment before its member does, which would otherwise be removed at once.
   if (mending.wants_host) silent_since_.clear();
 
-  Bulletin bulletin{.ledger = ledger,
-                    .founded = last.bulletin.founded,
-                    .slack = mending.slack,
-                    .wants_host = mending.wants_host,
-                    .term = last.term};
-  for (const MemberHealth& health : members) bulletin.members.push_back(health.member);
-  if (!bulletin.founded && last.bulletin.slack)
+  Bulletin bulletin = next_bulletin(ledger, last, members, mending);
+  if (!bulletin.founded && last.bulletin.slack) {
     bulletin.founded = co_await most_have_adopted(ledger);
+  }
   if (bulletin != last.bulletin) co_await publish_bulletin(leader_, last, bulletin);
 
   co_await compact(last.latest_revision);
@@ -176,8 +184,8 @@ Task<> Keeper::carry_out(const Mending& mending, bool quietly) {
   }
   request["ID"] = std::to_string(member.id);
   if (mending.step == Mending::Step::promote) {
-    co_await leader_.call_once("cluster/member/promote",
-                               request);  // Refused until it has caught up.
+    // Refused until it has caught up.
+    co_await leader_.call_once("cluster/member/promote", request);
     if (!quietly) announce(fmt::format("{} now holds a member of the ledger", member.host));
     co_return;
   }

@@ -42,9 +42,11 @@ class Keeper {
   const MendingRules rules_;
   HttpClient probes_;
   EtcdClient leader_;
+  /// By member id.
   std::map<uint64_t, Time> silent_since_;
   /// Hosts on which a learner came to nothing, so that trying them again can't hold up commits.
   std::map<std::string, Time> barred_at_;
+  /// By ledger, the hosts that have said that they adopted it.
   std::map<uint64_t, std::set<std::string>> adopters_;
   uint64_t compacted_at_ = 0;
   /// Until it is seen to be gone: a removal can take effect although its call fails.

@@ -7,8 +7,8 @@
 #include "epocharray/errors.hpp"
 #include "hosts/comeback.h"
 #include "hosts/member_duty.h"
+#include "launch/announce.h"
 #include "launch/secret.h"
-#include "launch/supervisor.h"
 
 namespace epocharray {
 namespace {

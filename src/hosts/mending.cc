@@ -58,8 +58,9 @@ Mending plan_mending(std::span<const MemberHealth> members, std::span<const std:
   }
   if (const MemberHealth* silent = census.longest_silent) {
     // Two voters are no safer than two of three, and the third may yet come back.
-    if (spares.empty() && census.voters <= kFewestForSlack)
+    if (spares.empty() && census.voters <= kFewestForSlack) {
       return {.slack = true, .wants_host = true};
+    }
     const Duration patience = rules.patience * (slack ? kPatiencesWithSlack : 1);
     const bool is_due = silent->silent_for >= patience && census.can_spare_a_silent_voter();
     return {is_due ? remove : none, silent->member, slack};

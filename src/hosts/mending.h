@@ -23,7 +23,7 @@ struct MendingRules {
 struct Mending {
   enum class Step { none, add, promote, remove };
   Step step = Step::none;
-  /// For `add`, only its host.
+  /// The one that the step is about. For `add` only its host is known.
   EtcdMember member;
   /// As in Bulletin.
   bool slack = false;

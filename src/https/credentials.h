@@ -28,8 +28,8 @@ struct Tls {
 /// Admits any holder of the secret, under any name, and nobody else.
 Tls tls_from_secret(const std::string& secret);
 
-/// For a client of somebody else's server. Without `authority_file` it
-/// trusts the system's authorities; the other two may be empty too. Throws UsageError.
+/// For a client of somebody else's server. Without `authority_file` it trusts the system's
+/// authorities; the other two may be empty too. Throws UsageError.
 Tls tls_from_files(const std::string& authority_file, const std::string& certificate_file,
                    const std::string& key_file);
 

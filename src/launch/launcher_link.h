@@ -1,4 +1,5 @@
-// A worker's side of its tie to the launcher.
+// How a launcher and its workers talk: settings go down in the environment, and reports come up
+// through a pipe. First a worker's side.
 #pragma once
 
 #include <optional>
@@ -41,7 +42,7 @@ bool launcher_has_caught_up();
 /// the job. A worker that dies of a signal is restarted.
 constexpr int kExitRestartMe = 75;  ///< Its disk failed: another process may fare better.
 
-// The launcher's side of the same tie.
+// The launcher's side.
 
 /// The variables, as NAME=VALUE, that give a worker its settings.
 std::vector<std::string> worker_environment(const Settings& settings);

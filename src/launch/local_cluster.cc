@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "launch/announce.h"
 #include "launch/stop_signals.h"
 #include "launch/store_folder.h"
 

@@ -24,8 +24,9 @@ std::string generate_secret() {
 
 std::string read_secret(const std::string& path) {
   std::ifstream file(path, std::ios::binary);
-  if (!file)
+  if (!file) {
     throw UsageError(fmt::format("can't read --secret-file {}: {}", path, strerror(errno)));
+  }
   std::string text(kMaxSecretBytes, '\0');
   text.resize(file.read(text.data(), kMaxSecretBytes).gcount());
   // Copies that differ only in an editor's last newline are the same secret.

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "launch/announce.h"
 #include "launch/launcher_link.h"
 #include "observe/console.h"
 
@@ -230,8 +231,6 @@ Outcome stopped_by(int signal, const JobOptions& options) {
   if (!options.folder.empty()) cause += "; --resume goes on from the last saved phase";
   return {.exit_code = kExitSignalBase + signal, .cause = cause};
 }
-
-void announce(std::string_view message) { pass_on(STDERR_FILENO, "epocharray: ", message); }
 
 int conclude(const Outcome& outcome) {
   if (outcome.exit_code != 0) announce(outcome.cause);

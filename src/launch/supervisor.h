@@ -101,9 +101,6 @@ class Supervisor {
 
 Outcome stopped_by(int signal, const JobOptions& options);
 
-/// Prints a line of the launcher's own on standard error.
-void announce(std::string_view message);
-
 /// Prints the cause and the result, if any, and returns the exit code.
 int conclude(const Outcome& outcome);
 

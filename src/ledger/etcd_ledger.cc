@@ -143,8 +143,9 @@ class EtcdLedger final : public Ledger {
     try {
       const BulletinReading reading = co_await read_bulletin(etcd_);
       // While a host is wanted, the keeper may begin to change the members at any moment.
-      if (reading.has_slack() && !reading.bulletin.wants_host)
+      if (reading.has_slack() && !reading.bulletin.wants_host) {
         slack_until_ = asked + kSlackHoldsFor;
+      }
       co_return reading.has_slack();
     } catch (const std::exception&) {
       co_return false;

@@ -1,5 +1,6 @@
 #include "metadata/metadata.h"
 
+#include "base/check.h"
 #include "base/run_list.h"
 #include "wire/convert.h"
 
@@ -36,7 +37,10 @@ std::string Metadata::snapshot() const {
   snapshot.set_run(run_);
   *snapshot.mutable_catalogue_at_run_start() = catalogue_at_run_start_.encode();
   snapshot.set_saved_phases(phases_.encoded());
-  return snapshot.SerializeAsString();
+  std::string bytes;
+  const bool fits = snapshot.SerializeToString(&bytes);
+  EA_CHECK(fits);  // Or a checkpoint would replace the map by nothing.
+  return bytes;
 }
 
 /// A few bytes can name any number of extents, so each run is held against the catalogue first.

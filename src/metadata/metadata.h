@@ -24,6 +24,7 @@ class Metadata {
     return run == run_ ? catalogue_at_run_start_ : catalogue_;
   }
   uint64_t phases_saved_by(uint64_t run) const { return run == run_ ? phases_.count() : 0; }
+  size_t bytes_saved_by(uint64_t run) const { return run == run_ ? phases_.encoded().size() : 0; }
   wire::Outcome saved_phase(uint64_t ordinal) const { return phases_.at(ordinal); }
 
   /// Visits what `delta` would do to the map: its moves, less those beyond the end of an array, and

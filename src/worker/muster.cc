@@ -37,26 +37,6 @@ std::string describe_unavailable(const Layout& layout, const Metadata& metadata)
 
 }  // namespace
 
-Task<bool> catch_up(Context& context, Peers& peers, Replica& replica, StoreId store, Stamp commit) {
-  if (replica.store().id() == store && replica.store().committed() == commit) co_return true;
-  std::string snapshot;
-  if (commit != Stamp()) {
-    std::vector<WorkerId> sources;
-    for (const Roster::Member& member : peers.roster().members()) {
-      if (member.has_commit) sources.push_back(member.id);
-    }
-    if (sources.empty()) co_return false;
-    wire::Request request;
-    request.mutable_get_snapshot();
-    const WorkerId source = sources[context.loop.random() % sources.size()];
-    const Answer answer = co_await peers.call(source, std::move(request));
-    snapshot = answer.payload.bytes.view();
-    context.counters.add(Counter::snapshots_adopted);
-  }
-  co_await replica.adopt(store, commit, std::move(snapshot));
-  co_return true;
-}
-
 Task<wire::Muster> muster(Rounds& rounds, Replica& replica, WorkerId self) {
   const OwnershipMap& map = replica.metadata().map();
   RunWriter missing;

@@ -7,10 +7,6 @@
 
 namespace epocharray {
 
-/// Brings a disk that is not at the ledger's last commit to it, as an empty one. False if no member
-/// knows that commit.
-Task<bool> catch_up(Context& context, Peers& peers, Replica& replica, StoreId store, Stamp commit);
-
 /// Tells everyone how each member's disk differs from the map.
 Task<wire::Muster> muster(Rounds& rounds, Replica& replica, WorkerId self);
 

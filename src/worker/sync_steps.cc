@@ -41,6 +41,7 @@ Task<wire::Changes> SyncSteps::drain(Attempt& attempt, wire::Outcome contributio
 
 Task<> SyncSteps::decide_on_changes(wire::Changes& changes) {
   finish(*changes.mutable_outcome());
+  check_room_to_save(changes.outcome(), replica_.metadata().bytes_saved_by(run_));
   if (changes.outcome().step().kind() == wire::Step::LEAVE) co_await commit_point_.end_job();
 }
 

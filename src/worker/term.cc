@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "membership/patience.h"
+#include "worker/muster.h"
 
 namespace epocharray {
 
@@ -69,7 +70,7 @@ void Term::handle(Incoming call) try {
   } else if (request.has_round()) {
     rounds_.receive(std::move(call));
   } else if (request.has_get_snapshot()) {
-    call.reply({}, Payload::of(Buffer::of(replica_.metadata().snapshot())));
+    snapshots_.answer(std::move(call));
   } else {
     attempt_->handle(std::move(call));
   }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "membership/lease.h"
-#include "worker/muster.h"
+#include "worker/catch_up.h"
 #include "worker/sync_steps.h"
 
 namespace epocharray {
@@ -81,6 +81,7 @@ class Term {
   Lease lease_;
   Rounds rounds_;
   SyncSteps steps_;
+  SnapshotServer snapshots_{replica_};
   std::vector<Incoming> watchers_;  // Never answered: these calls fail when the term ends.
   std::vector<Incoming> early_;     // For an epoch that this worker has not begun yet.
   std::optional<Layout> layout_;

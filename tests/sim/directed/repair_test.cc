@@ -38,6 +38,28 @@ TEST(Repair, ARestartedWorkerRejoinsWithoutCopying) {
   EXPECT_EQ(counts["snapshots_adopted"], 0);
 }
 
+/// The edit is kept with the saved phase, so each of these makes the snapshot longer.
+Task<> grow_with_a_long_type(Client& client) {
+  wire::Array array = client.arrays().at(kArray);
+  array.set_size(array.size() + 1);
+  array.set_type(std::string(kSnapshotPieceBytes * 3 / 4, 't'));
+  co_await client.edit(wire::Edit::GROW, array);
+}
+
+// Sent whole, a snapshot that had outgrown the largest message stopped whoever was asked for it.
+TEST(Repair, EmptyDisksGetALongSnapshotInPieces) {
+  Script script(
+      {.machines = {1, 3}, .disk_bytes = 1 << 30},
+      {create_and_fill, grow_with_a_long_type, grow_with_a_long_type, computing_for(1s), read_all});
+  script.run_to_epoch(3);
+  // All three must ask the same worker, each for three pieces.
+  bool was_asked_nine_times = false;
+  script.moments.at(Moment::snapshot, 8, [&](Machine&) { was_asked_nine_times = true; });
+  script.faults.wipe(script.machine(1), 100ms);
+  EXPECT_EQ(script.finish()["snapshots_adopted"], 3);
+  EXPECT_TRUE(was_asked_nine_times);
+}
+
 TEST(Repair, MachinesAreLostOneAfterAnother) {
   with_many_seeds(std::vector(7, 1), [](const Scenario& scenario) {
     Script script(scenario,

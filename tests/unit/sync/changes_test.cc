@@ -93,6 +93,17 @@ TEST_F(Changes, ContributionsOfDifferentLengthsAreRefused) {
   EXPECT_THAT([&] { combined(); }, ThrowsMessage<UsageError>(HasSubstr("'a'")));
 }
 
+TEST_F(Changes, OnlyPhasesAreRefusedWhenTheRunHasSavedTooMuch) {
+  wire::Outcome& outcome = *mine_.mutable_outcome();
+  EXPECT_NO_THROW(check_room_to_save(outcome, kMaxSavedBytes + 1));
+  outcome.mutable_step()->set_kind(wire::Step::PHASE);
+  outcome.mutable_step()->set_name("drift");
+  const size_t room_for_it = kMaxSavedBytes - outcome.ByteSizeLong();
+  EXPECT_NO_THROW(check_room_to_save(outcome, room_for_it));
+  EXPECT_THAT([&] { check_room_to_save(outcome, room_for_it + 1); },
+              ThrowsMessage<UsageError>(HasSubstr("'drift'")));
+}
+
 TEST_F(Changes, WorkersAtDifferentStepsAreBothNamed) {
   theirs_.mutable_outcome()->mutable_step()->set_kind(wire::Step::LEAVE);
   EXPECT_THAT([&] { combined(); },

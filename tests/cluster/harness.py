@@ -24,6 +24,18 @@ def wait_until(condition, what, timeout_s=60):
     return value
 
 
+def send(pid, number):
+    """Sends a signal to a process that may have ended meanwhile."""
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(pid, number)
+
+
+def program_of(pid):
+    with contextlib.suppress(OSError):
+        return pathlib.Path(f"/proc/{pid}/comm").read_text().strip()
+    return None
+
+
 def is_running(pid):
     try:
         return pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
@@ -55,6 +67,10 @@ def peak_rss_bytes(pid):
     return int(status.partition("VmHWM:")[2].split()[0]) << 10
 
 
+def allocated_bytes(files):
+    return sum(file.stat().st_blocks * 512 for file in files)
+
+
 class Command:
     """One `epocharray ...` in the background, with its output in files beside `log`."""
 
@@ -73,6 +89,11 @@ class Command:
     def stderr(self):
         return self._stderr.read_text(errors="replace")
 
+    @property
+    def cause(self):
+        """The last line of its standard error, which says why it failed."""
+        return self.stderr.splitlines()[-1]
+
     def result(self):
         """The JSON on the last line of its output."""
         return json.loads(self.stdout.splitlines()[-1])
@@ -85,8 +106,7 @@ class Command:
 
     def signal_machine(self, machine, number):
         for pid in self.workers(machine).values():
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, number)
+            send(pid, number)
 
     def wait_for_output(self, text, times=1, timeout_s=60):
         def seen():

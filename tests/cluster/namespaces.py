@@ -1,11 +1,16 @@
 """Pretend hosts: network namespaces on a bridge of their own, with no route to anywhere else."""
 import contextlib
+import json
 import os
 import pathlib
 import secrets
 import shutil
 import signal
 import subprocess
+
+from harness import program_of, send
+
+ETCD_CLIENT_PORT = 14701
 
 
 def _ip(*arguments, script=None):
@@ -60,6 +65,14 @@ class Hosts:
     def folder(self, host):
         return self._folder / f"host-{host}"
 
+    def launcher_folder(self, host):
+        """Where the launcher on that host keeps its part of the store."""
+        return self.folder(host) / self.addresses[host]
+
+    def member_folder(self, host):
+        """That of its member of etcd, if it has one."""
+        return self.launcher_folder(host) / "etcd"
+
     def launch(self, host, *arguments, among=None, env=None):
         """`epocharray run` on one host. `among` is its --hosts; the default is all of them."""
         listed = self.addresses if among is None else [self.addresses[other] for other in among]
@@ -72,28 +85,48 @@ class Hosts:
         hosts = range(len(self.addresses)) if among is None else among
         return {host: self.launch(host, *arguments, among=among, env=env) for host in hosts}
 
-    def pids(self, host):
+    def pids(self, host, program=None):
         listing = subprocess.check_output(["ip", "netns", "pids", self.namespace(host)], text=True)
-        return [int(pid) for pid in listing.split()]
+        return [pid for pid in map(int, listing.split()) if not program or program_of(pid) == program]
 
     def signal(self, host, number):
-        """To everything on the host: SIGKILL is a crash, and SIGSTOP a pause."""
+        """To everything on the host: SIGSTOP is a pause."""
         for pid in self.pids(host):
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, number)
+            send(pid, number)
+
+    def crash(self, *hosts):
+        """Kills everything on them at once, and returns when nothing is left."""
+        for host in hosts:
+            self.signal(host, signal.SIGKILL)
+        for host in hosts:
+            while self.pids(host):
+                self.signal(host, signal.SIGKILL)
 
     def destroy(self, host):
         """A crash that takes the disk too."""
-        while self.pids(host):
-            self.signal(host, signal.SIGKILL)
+        self.crash(host)
         shutil.rmtree(self.folder(host))
 
-    def marks_of(self, host):
-        """What its launcher keeps in the machine's memory about its member of etcd."""
-        def is_about_host(mark):
-            with contextlib.suppress(OSError):
-                return f"{self.folder(host)}/" in mark.read_text()
-        return list(filter(is_about_host, pathlib.Path(f"/dev/shm/epocharray-{os.getuid()}").glob("*")))
+    def etcdctl(self, host, *arguments):
+        """What the member of etcd on that host answers, or None."""
+        keys = self.member_folder(host)
+        done = subprocess.run(
+            [*self.wrapper(host), "etcdctl", "--cacert", keys / "trusted-ca.pem", "--cert",
+             keys / "cert.pem", "--key", keys / "key.pem", "--write-out=json", "--endpoints",
+             f"https://{self.addresses[host]}:{ETCD_CLIENT_PORT}", *arguments], capture_output=True)
+        return json.loads(done.stdout) if done.returncode == 0 else None
+
+    def leads_etcd(self, host):
+        answer = self.etcdctl(host, "endpoint", "status")
+        status = answer and answer[0]["Status"]
+        return status and status["header"]["member_id"] == status.get("leader")
+
+    def erase_marks(self, host):
+        """As a reboot would: forgets what the launcher keeps in memory about its member of etcd."""
+        for mark in pathlib.Path(f"/dev/shm/epocharray-{os.getuid()}").glob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                if f"{self.folder(host)}/" in mark.read_text():
+                    mark.unlink()
 
     def cut(self, senders, receivers):
         """Loses what `senders` send to `receivers`. Call it both ways for a partition."""

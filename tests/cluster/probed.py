@@ -1,8 +1,6 @@
 """A job whose only load is on the ledger, for tests of the launchers that keep it."""
 import json
 import re
-import signal
-import subprocess
 
 from harness import TEST_PROGRAMS, wait_until
 
@@ -25,10 +23,6 @@ class Probed:
         self.hosts.destroy(host)
         del self.launchers[host]
 
-    def crash(self, host):
-        while self.hosts.pids(host):
-            self.hosts.signal(host, signal.SIGKILL)
-
     def _counts(self, launchers):
         return [int(count) for each in launchers for count in re.findall(r"won (\d+) ", each.stdout)]
 
@@ -40,23 +34,13 @@ class Probed:
                        f"host {host} to swap", timeout_s=90)
 
     def voters(self, seen_from):
-        memory = json.loads((self.hosts.folder(seen_from) / self.hosts.addresses[seen_from]
-                             / "ledger.json").read_text())
+        memory = json.loads((self.hosts.launcher_folder(seen_from) / "ledger.json").read_text())
         return {self.hosts.addresses.index(url.split("/")[2].split(":")[0])
                 for url in memory["endpoints"]}
 
-    def etcdctl(self, host, *arguments):
-        data = self.hosts.folder(host) / self.hosts.addresses[host] / "etcd"
-        done = subprocess.run(
-            [*self.hosts.wrapper(host), "etcdctl", "--cacert", data / "trusted-ca.pem", "--cert",
-             data / "cert.pem", "--key", data / "key.pem", "--write-out=json", "--endpoints",
-             f"https://{self.hosts.addresses[host]}:14701", *arguments], capture_output=True)
-        return json.loads(done.stdout) if done.returncode == 0 else None
-
     def leader(self):
         def leads(host):
-            status = host in self.voters(host) and self.etcdctl(host, "endpoint", "status")
-            return status and status[0]["Status"]["header"]["member_id"] == status[0]["Status"].get("leader")
+            return host in self.voters(host) and self.hosts.leads_etcd(host)
         return wait_until(lambda: [host for host in self.launchers if leads(host)], "a leader")[0]
 
     def wait_for_voters(self, among):
@@ -64,7 +48,7 @@ class Probed:
         def are_up():
             voters = self.voters(among[0])
             return len(voters) == 3 and voters <= set(among) and all(
-                self.etcdctl(host, "get", "any") for host in voters)
+                self.hosts.etcdctl(host, "get", "any") for host in voters)
         wait_until(are_up, f"three voters among {among}", timeout_s=90)
 
     def stop(self):

@@ -2,7 +2,7 @@
 
 import subprocess
 
-from harness import SANITIZED, TEST_PROGRAMS
+from harness import SANITIZED, TEST_PROGRAMS, allocated_bytes
 
 BINARY = TEST_PROGRAMS / "worker_programs"
 KIB, MIB = 1 << 10, 1 << 20
@@ -45,6 +45,7 @@ class Store:
                            env=environment(**parameters), wrapper=wrapper)
 
     def passes(self, name, *options, **parameters):
+        """Runs a job to its end. Success alone would not show that there is a TEST of that name."""
         job = self.run(name, *options, **parameters).succeeds()
         assert "[  PASSED  ] 1 test" in job.stdout
         return job
@@ -56,4 +57,4 @@ class Store:
         return sorted(self.path.glob("machine-*/worker-*"))
 
     def allocated_bytes(self):
-        return sum(file.stat().st_blocks * 512 for file in self.path.rglob("*"))
+        return allocated_bytes(self.path.rglob("*"))

@@ -1,8 +1,7 @@
-"""Debian's Slurm on pretend hosts. Host 0 is the controller, and the others are node1, node2, ..."""
+"""Debian's Slurm on pretend hosts. Host 0 is the controller, and the others are compute1, compute2, ..."""
 import os
 import pwd
 import shutil
-import signal
 import subprocess
 
 from harness import EPOCHARRAY, wait_until
@@ -12,7 +11,7 @@ AS_USER = ["setpriv", f"--reuid={USER.pw_uid}", f"--regid={USER.pw_gid}", "--cle
 
 CONFIGURATION = """
 ClusterName=test
-SlurmctldHost=node0
+SlurmctldHost=controller
 SlurmUser=root
 AuthInfo=socket={folder}/munge/socket
 StateSaveLocation={folder}/controller
@@ -23,13 +22,17 @@ ProctrackType=proctrack/linuxproc
 MailProg=/bin/true
 SlurmdTimeout=10
 SlurmdParameters=config_overrides
-NodeName=node[1-{nodes}] CPUs=1
+NodeName=compute[1-{nodes}] CPUs=1
 PartitionName=all Nodes=ALL Default=YES
 """
 
 
 def available():
     return all(map(shutil.which, ["munged", "slurmctld", "slurmd", "sbatch"]))
+
+
+def name_of(host):
+    return f"compute{host}" if host else "controller"
 
 
 class Slurm:
@@ -52,7 +55,7 @@ class Slurm:
         # Nothing here uses cgroups, but slurmd won't start without a plugin for them.
         (self._folder / "cgroup.conf").write_text("CgroupPlugin=cgroup/v1\n")
         (self._folder / "hosts").write_text("127.0.0.1 localhost\n" + "".join(
-            f"{address} node{host}\n" for host, address in enumerate(self.hosts.addresses)))
+            f"{address} {name_of(host)}\n" for host, address in enumerate(self.hosts.addresses)))
         munge = self._folder / "munge"
         subprocess.run(["mungekey", "--create", "--keyfile", munge / "key"], check=True)
         self._start_daemon(0, "munged", "--foreground", "--force", f"--socket={munge}/socket",
@@ -64,16 +67,11 @@ class Slurm:
         wait_until(lambda: self.run("sinfo", "--noheader", "--format=%t %D") == f"idle {nodes}", "the nodes")
 
     def stop(self):
-        for host in range(len(self.hosts.addresses)):
-            self.crash(host)
+        self.hosts.crash(*range(len(self.hosts.addresses)))
         for daemon in self._daemons:
             daemon.wait()
         for log in *self._folder.glob("*.log"), *self.home.glob("*.out"), *self.home.glob("*/*.log"):
             print(f"--- {log.name}\n{log.read_text()[-3000:]}")
-
-    def crash(self, host):
-        while self.hosts.pids(host):
-            self.hosts.signal(host, signal.SIGKILL)
 
     def run(self, *command, **variables):
         """One of Slurm's commands, as the user. Returns what it printed."""
@@ -93,7 +91,7 @@ class Slurm:
     def _on(self, host):
         """With that host's name, and an /etc/hosts that knows the others."""
         return [*self.hosts.wrapper(host), "unshare", "--uts", "--mount", "sh", "-c",
-                f'hostname node{host} && mount --bind {self._folder}/hosts /etc/hosts && exec "$@"', "-"]
+                f'hostname {name_of(host)} && mount --bind {self._folder}/hosts /etc/hosts && exec "$@"', "-"]
 
     def _start_daemon(self, host, *command):
         with (self._folder / f"{command[0]}-{host}.log").open("w") as log:

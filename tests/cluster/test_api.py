@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 import programs
-from harness import BUILD
+from harness import BUILD, allocated_bytes
 from programs import KIB, MIB
 
 
@@ -64,7 +64,7 @@ def undisturbed_total(make_store):
 def test_resume_skips_the_saved_phases_and_returns_their_results(make_store, undisturbed_total):
     store = make_store()
     failed = store.run("Driven.Steps", step=4)
-    assert failed.wait() != 0 and "out of coffee" in failed.stderr.splitlines()[-1]
+    assert failed.wait() != 0 and "out of coffee" in failed.cause
 
     changed = store.run("Driven.Steps", "--resume", rename=10)
     assert changed.wait() != 0 and "'step 11'" in changed.stderr and "'step 1'" in changed.stderr
@@ -105,7 +105,7 @@ def test_one_workers_mistake_fails_the_job_with_its_cause(make_store, how, cause
     store.passes("Driven.CheckAndWrite", write=1, words=100_000)
     job = store.run("Driven.Misbehaviour", "--failure-timeout", 1, how=how)
     assert job.wait() == 1
-    assert cause in job.stderr.splitlines()[-1]
+    assert cause in job.cause
     store.passes("Driven.CheckAndWrite", expect=1, words=100_000)
 
 
@@ -115,7 +115,7 @@ def test_exit_with_the_job_alive_gives_the_programs_own_code(make_store, code, i
     assert job.wait(60) == code
     assert "restarting" not in job.stderr and "signal" not in job.stderr
     assert job.stdout.count("own handler ran") >= (1 if in_loop else 4)
-    assert code == 0 or "exit(3)" in job.stderr.splitlines()[-1]
+    assert code == 0 or "exit(3)" in job.cause
 
 
 @pytest.mark.sanitize
@@ -124,7 +124,7 @@ def test_a_full_quota_loses_nothing_and_can_be_emptied(make_store, name):
     store = make_store()
     store.passes(name, "--disk", 4 * MIB)
     for folder in store.worker_folders():
-        assert sum(file.stat().st_blocks * 512 for file in folder.iterdir()) <= 4 * MIB
+        assert allocated_bytes(folder.iterdir()) <= 4 * MIB
 
 
 def test_a_crash_aborts_the_epoch_and_names_the_worker(make_store, folder):

@@ -26,7 +26,7 @@ def ports():
 
 
 @pytest.mark.sanitize
-def test_garbage_on_the_workers_ports_gets_nothing_and_disturbs_nothing(make_store, ports):
+def test_garbage_on_the_workers_ports_disturbs_nothing(make_store, ports):
     store = make_store(cache=256 * KIB)
     job = store.run("Driven.RandomWorkload", "--port", ports[0], "--max-restarts", 0, epochs=2,
                     array_bytes=4 * store.workers * store.cache)
@@ -48,7 +48,7 @@ def test_a_port_in_use_is_named_and_loses_nothing(make_store, ports):
     store.passes("Driven.CheckAndWrite", write=1, words=WORDS)
     with socket.create_server(("127.0.0.1", ports[2])):
         job = store.run("Driven.CheckAndWrite", "--port", ports[0], expect=1, write=2, words=WORDS)
-        assert job.wait() != 0 and str(ports[2]) in job.stderr.splitlines()[-1]
+        assert job.wait() != 0 and str(ports[2]) in job.cause
     store.passes("Driven.CheckAndWrite", expect=1, words=WORDS)
 
 
@@ -74,7 +74,7 @@ def test_a_disk_of_an_unknown_format_is_refused_and_kept(make_store):
     for start in (lambda: store.command("verify"),
                   lambda: store.run("Driven.CheckAndWrite", write=2, words=WORDS)):
         refused = start()
-        assert refused.wait() != 0 and "format 99" in refused.stderr.splitlines()[-1]
+        assert refused.wait() != 0 and "format 99" in refused.cause
     assert manifest.read_bytes() == newer
     manifest.write_bytes(original)
     store.passes("Driven.CheckAndWrite", expect=1, words=WORDS)
@@ -87,4 +87,4 @@ def test_a_full_file_system_loses_nothing_and_can_be_emptied(make_store):
     small = store.path / "machine-1"
     small.mkdir(parents=True)
     mount = f'mount -t tmpfs -o size={8 * MIB} small {small} && exec "$@"'
-    store.run("Driven.OutOfDisk", wrapper=["unshare", "--mount", "sh", "-c", mount, "sh"]).succeeds()
+    store.passes("Driven.OutOfDisk", wrapper=["unshare", "--mount", "sh", "-c", mount, "sh"])

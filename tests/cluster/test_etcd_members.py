@@ -1,6 +1,5 @@
 """The etcd that launchers keep, under faults, in network namespaces, with ledger_probe for load."""
 import os
-import pathlib
 import shutil
 import signal
 import time
@@ -52,14 +51,13 @@ def test_a_keeper_that_wakes_does_not_count_on_a_voter_that_was_lost_meanwhile(m
     job.wait_for_voters([0, 1, 2])
     leader = job.leader()
     slow, lost = {0, 1, 2} - {leader}
-    slow_member, = (pid for pid in job.hosts.pids(slow)
-                    if pathlib.Path(f"/proc/{pid}/comm").read_text() == "etcd\n")
+    slow_member, = job.hosts.pids(slow, "etcd")
     keeper = job.launchers[leader].process
     os.kill(slow_member, signal.SIGSTOP)
     time.sleep(3)  # The keeper now spends most of each round waiting for it, having heard the others.
     keeper.send_signal(signal.SIGSTOP)
     os.kill(slow_member, signal.SIGKILL)
-    wait_until(lambda: job.etcdctl(slow, "get", "any"), "the slow member to be back")
+    wait_until(lambda: job.hosts.etcdctl(slow, "get", "any"), "the slow member to be back")
     job.destroy(lost)
     time.sleep(5)
     keeper.send_signal(signal.SIGCONT)
@@ -128,7 +126,7 @@ def test_a_third_host_whose_learner_failed_gets_a_member_as_soon_as_it_is_well(m
     victim = (leader + 1) % 3
     job.hosts.block_port(victim, 14702)
     wait_until(lambda: any(member.get("isLearner") for member in
-                           (job.etcdctl(leader, "member", "list") or {"members": []})["members"]),
+                           (job.hosts.etcdctl(leader, "member", "list") or {"members": []})["members"]),
                "its member to be replaced by a learner")
     if excuse == "paused":
         job.hosts.signal(victim, signal.SIGSTOP)

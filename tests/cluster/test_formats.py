@@ -11,7 +11,7 @@ from astropy.table import Table
 from numpy.testing import assert_allclose, assert_array_equal
 from scipy.spatial import cKDTree
 
-from harness import wait_until
+from harness import allocated_bytes, wait_until
 
 CLUSTER = ("--workers", 3, "--cache", "16MiB", "--threads", 2)
 STORE = (*CLUSTER, "--dir", "store")
@@ -284,7 +284,7 @@ def under_way(start, folder, command):
 
     def bytes_written():
         files = folder.glob("out.csv*" if command == "export" else "store/*/*/blocks")
-        return sum(file.stat().st_blocks * 512 for file in files)
+        return allocated_bytes(files)
     wait_until(lambda: bytes_written() > 50 << 20, "the job to get going")
     return job
 

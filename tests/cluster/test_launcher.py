@@ -27,10 +27,6 @@ def run(start, folder):
     return run_script
 
 
-def last_message(job):
-    return job.stderr.splitlines()[-1]
-
-
 def test_lines_are_prefixed_and_the_result_comes_last_and_plain(run):
     result = report("result", '{"ok": true}')
     job = run(f"[ $me = 0 ] && {result}; sleep 0.2; echo err >&2; printf 'no newline'",
@@ -44,7 +40,7 @@ def test_lines_are_prefixed_and_the_result_comes_last_and_plain(run):
 def test_a_failure_stops_the_rest_and_gives_the_exit_code(run):
     job = run("[ $me = 1 ] && { echo no such file >&2; exit 7; }; trap '' TERM; sleep 600")
     assert job.wait(60) == 7
-    assert last_message(job).endswith("machine-1/1 exited with code 7 after printing: no such file")
+    assert job.cause.endswith("machine-1/1 exited with code 7 after printing: no such file")
 
 
 def test_the_cause_is_the_first_failure_and_not_the_first_exit(run):
@@ -52,7 +48,7 @@ def test_the_cause_is_the_first_failure_and_not_the_first_exit(run):
               "kill -ABRT $$; else until [ -e told ]; do sleep 0.1; done; sleep 0.3;"
               f"{report('failure', 'an effect')}; exit 1; fi", "--workers", 2)
     assert job.wait(60) == 128 + signal.SIGABRT
-    assert last_message(job) == "epocharray: worker machine-0/0: the cause"
+    assert job.cause == "epocharray: worker machine-0/0: the cause"
 
 
 @pytest.mark.parametrize("death", ["kill -KILL $$", "exit 75"])
@@ -69,7 +65,7 @@ def test_a_lost_worker_is_restarted_and_then_done_without(run, folder, death):
 def test_a_job_that_loses_every_worker_fails(run):
     job = run("kill -SEGV $$", "--max-restarts", 1)
     assert job.wait(60) == 128 + signal.SIGSEGV
-    assert "Segmentation fault" in last_message(job)
+    assert "Segmentation fault" in job.cause
 
 
 def test_stragglers_are_stopped_but_a_worker_that_left_may_take_its_time(run):
@@ -90,7 +86,7 @@ def test_no_child_or_grandchild_outlives_the_launcher(run, number):
     job.process.send_signal(number)
     assert job.wait(60) == (-number if number == signal.SIGKILL else 128 + number)
     wait_until(lambda: not any(map(is_running, pids)), "all processes to be gone")
-    assert number == signal.SIGKILL or "--resume" in last_message(job)
+    assert number == signal.SIGKILL or "--resume" in job.cause
     run("true", "--resume").succeeds()
 
 

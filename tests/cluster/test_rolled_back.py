@@ -1,6 +1,5 @@
-"""Hosts whose volume was put back to a snapshot, so that nothing in it shows that it is old."""
+"""Hosts whose member of etcd may have forgotten something: put back to a snapshot, rebooted or moved."""
 import os
-import pathlib
 import shutil
 import signal
 import time
@@ -10,27 +9,22 @@ import pytest
 from probed import Probed
 
 
-def member_folder(job, host):
-    return job.hosts.folder(host) / job.hosts.addresses[host] / "etcd"
-
-
 def take_snapshot(job, host, snapshot):
     job.hosts.signal(host, signal.SIGSTOP)
-    shutil.copytree(member_folder(job, host), snapshot)
+    shutil.copytree(job.hosts.member_folder(host), snapshot)
     job.hosts.signal(host, signal.SIGCONT)
 
 
 def roll_back(job, host, snapshot):
     """The member's folder stays the very same one."""
-    shutil.rmtree(member_folder(job, host) / "member")
-    shutil.copytree(snapshot, member_folder(job, host), dirs_exist_ok=True)
+    shutil.rmtree(job.hosts.member_folder(host) / "member")
+    shutil.copytree(snapshot, job.hosts.member_folder(host), dirs_exist_ok=True)
 
 
 def reboot(job, host):
     """Leaves nothing of the host but its disk."""
-    job.crash(host)
-    for mark in job.hosts.marks_of(host):
-        mark.unlink()
+    job.hosts.crash(host)
+    job.hosts.erase_marks(host)
 
 
 @pytest.fixture
@@ -44,12 +38,12 @@ def job(make_hosts, folder):
 
 def leave_one_witness(job, folder):
     """Host 2 misses some counts, and host 1 forgets them. Only host 0 knows, and it is paused."""
-    job.crash(2)
+    job.hosts.crash(2)
     take_snapshot(job, 1, folder / "snapshot")
     for _ in range(5):
         job.goes_on(0, 1)
     job.hosts.signal(0, signal.SIGSTOP)
-    job.crash(1)
+    job.hosts.crash(1)
     roll_back(job, 1, folder / "snapshot")
 
 
@@ -90,15 +84,13 @@ def test_a_rebooted_member_votes_again_once_the_others_have_gone_on(job):
 
 
 def test_a_launcher_that_lives_restarts_its_member_though_the_mark_was_swept_away(job):
-    job.crash(2)
+    job.hosts.crash(2)
     del job.launchers[2]
     job.goes_on()
-    member, = (pid for pid in job.hosts.pids(0)
-               if pathlib.Path(f"/proc/{pid}/comm").read_text() == "etcd\n")
+    member, = job.hosts.pids(0, "etcd")
     os.kill(member, signal.SIGKILL)
     job.launchers[0].wait_for_output("member of the ledger was killed")
-    for mark in job.hosts.marks_of(0):
-        mark.unlink()
+    job.hosts.erase_marks(0)
     job.goes_on()
     job.goes_on()  # The first may have seen a count from before the kill.
     job.stop()
@@ -110,9 +102,30 @@ def test_two_rebooted_hosts_go_on_without_the_third_only_on_the_operators_word(j
         reboot(job, host)
     job.launch(0, 1, options=("--unavailable-timeout", 1))
     for host in 0, 1:
-        origin = member_folder(job, host) / "origin"
+        origin = job.hosts.member_folder(host) / "origin"
         assert job.launchers[host].wait(60) == 1 and f"remove {origin}" in job.launchers[host].stderr
         origin.unlink()
+    job.launch(0, 1)
+    job.goes_on()
+    job.stop()
+
+
+def test_a_moved_host_makes_a_quorum_with_one_that_stayed_only_on_the_operators_word(job, folder):
+    job.destroy(2)
+    job.goes_on()
+    job.hosts.crash(0, 1)
+    shutil.copytree(job.hosts.folder(0), folder / "copy")
+    shutil.rmtree(job.hosts.folder(0))
+    (folder / "copy").rename(job.hosts.folder(0))
+
+    job.launch(0, 1, options=("--unavailable-timeout", 1))
+    for launcher in job.launchers.values():
+        assert launcher.wait(60) == 1 and "won" not in launcher.stdout
+    origin = job.hosts.member_folder(0) / "origin"
+    assert "is a copy" in job.launchers[0].cause and f"remove {origin}" in job.launchers[0].cause
+    assert "remove" not in job.launchers[1].cause
+
+    origin.unlink()
     job.launch(0, 1)
     job.goes_on()
     job.stop()

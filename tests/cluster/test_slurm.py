@@ -46,14 +46,14 @@ def result_of(cluster, job):
 def test_the_job_survives_a_node_and_its_disk(cluster, right_answers):
     job = submit(cluster)
     wait_for_gravity(cluster, job)
-    cluster.crash(3)
-    shutil.rmtree(cluster.home / "store/node3")
+    cluster.hosts.crash(3)
+    shutil.rmtree(cluster.home / "store" / slurm.name_of(3))
 
     assert cluster.wait_for_end(job) == "COMPLETED"
     result = result_of(cluster, job)
     assert [result[key] for key in ANSWERS] == right_answers
     assert result["machines"] == 4 and result["recoveries"] > 0
-    assert "node3" in (cluster.home / f"epocharray-{job}/report.html").read_text()
+    assert slurm.name_of(3) in (cluster.home / f"epocharray-{job}/report.html").read_text()
 
 
 def test_a_cancelled_job_resumes_and_needs_neither_root_nor_io_uring(cluster, right_answers):

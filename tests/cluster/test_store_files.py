@@ -150,14 +150,14 @@ def test_a_block_with_no_sound_copy_is_unavailable_and_named(store):
     job = store.run(PROGRAM, expect=1, words=WORDS)
     assert job.wait() == 1
     for part in "'kept', records [3584, 4096)", *(file.parents[1].name for file, _ in places):
-        assert part in job.stderr.splitlines()[-1]
+        assert part in job.cause
 
 
 def test_a_block_with_no_sound_copy_can_be_written_again(store):
     for place in copies_by_contents(store)[block_bytes(7, 1)]:
         rot(*place)
     verify(store, ok=False)
-    store.run("Driven.WriteOneBlock", word=7 * BLOCK_BYTES // 8, write=1).succeeds()
+    store.passes("Driven.WriteOneBlock", word=7 * BLOCK_BYTES // 8, write=1)
     verify(store, ok=True)
     store.passes(PROGRAM, expect=1, words=WORDS)
 
@@ -168,7 +168,7 @@ def test_a_job_without_two_of_its_machines_names_what_it_lacks_and_erases_nothin
     job = store.run(PROGRAM, "--unavailable-timeout", 1, expect=1, words=WORDS)
     assert job.wait() == 1
     for part in "'kept', records [", "machine-0", "machine-2":
-        assert part in job.stderr.splitlines()[-1]
+        assert part in job.cause
     for machine in "machine-0", "machine-2":
         shutil.rmtree(store.path / machine)
         (folder / machine).rename(store.path / machine)
@@ -188,7 +188,7 @@ def test_a_part_of_another_store_stops_the_start_and_loses_nothing(store, make_s
     other.passes(PROGRAM, write=2, words=WORDS)
     swap(store.path / part, other.path / part)
     job = store.run(PROGRAM, write=3, words=WORDS)
-    assert job.wait() != 0 and "another store" in job.stderr.splitlines()[-1]
+    assert job.wait() != 0 and "another store" in job.cause
     swap(store.path / part, other.path / part)
     for each, version in (store, 1), (other, 2):
         verify(each, ok=True)
@@ -202,11 +202,11 @@ def test_a_ledger_that_is_lost_or_older_than_the_disks_stops_the_start(store, fo
     for stand_in, message in ("old", "restored from a backup"), ("empty", "ledger is empty"):
         swap(store.path / "ledger", folder / stand_in)
         job = store.run(PROGRAM, write=3, words=WORDS)
-        assert job.wait() != 0 and message in job.stderr.splitlines()[-1]
+        assert job.wait() != 0 and message in job.cause
         swap(store.path / "ledger", folder / stand_in)
     store.passes(PROGRAM, expect=2, words=WORDS)
 
 
 def test_another_block_size_is_refused(store):
     job = store.command("run", "--block-size", "8KiB", "--", EPOCHARRAY, "ls")
-    assert job.wait() != 0 and "blocks of 4096 bytes" in job.stderr.splitlines()[-1]
+    assert job.wait() != 0 and "blocks of 4096 bytes" in job.cause

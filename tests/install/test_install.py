@@ -56,7 +56,7 @@ def test_a_c_program(start, programs):
 
 def test_a_failed_call_in_c_fails_the_job_with_its_cause(start, programs):
     job = start("run", *CLUSTER, "--disk", "2MiB", "--", programs / "squares")
-    assert job.wait() != 0 and "quota" in job.stderr.splitlines()[-1]
+    assert job.wait() != 0 and "quota" in job.cause
 
 
 def test_a_fortran_program_survives_a_killed_machine(start, folder, programs):

@@ -11,7 +11,8 @@ import subprocess
 import sys
 import time
 
-from means import Means, send
+from harness import send
+from means import Means
 
 FEWEST_MACHINES = 3
 NOISE = pathlib.Path(__file__).with_name("noise.py")
@@ -284,7 +285,7 @@ class Faults(Means):
     def roll_back_and_reboot_a_witness(self):
         def restore(host):
             self._roll_back(host)
-            self._forget_memory(host)
+            self._hosts.erase_marks(host)
         self.wipe_a_witness(restore)
 
     @fault

@@ -1,11 +1,6 @@
 """A job of promise-client on pretend hosts, with the etcd that its launchers keep."""
-import contextlib
 import dataclasses
-import json
-import pathlib
 import shutil
-import signal
-import subprocess
 
 import check
 import disks
@@ -15,7 +10,6 @@ from harness import BUILD, EPOCHARRAY, Command, wait_until
 from progress import Progress
 
 CLIENT = BUILD / "bin" / "promise-client"
-ETCD_CLIENT_PORT = 14701
 PATIENCE_S = 150
 
 
@@ -36,12 +30,6 @@ class Shape:
     @property
     def array_mib(self):
         return round(1.8 * self.cache_mib * self.machines * self.workers_per_host)
-
-
-def program_of(pid):
-    with contextlib.suppress(OSError):
-        return pathlib.Path(f"/proc/{pid}/comm").read_text().strip()
-    return None
 
 
 class Job:
@@ -111,17 +99,14 @@ class Job:
     def crash(self, *hosts):
         for host in hosts:
             self.launchers.pop(host, None)
-            self.hosts.signal(host, signal.SIGKILL)
-        for host in hosts:
-            while self.hosts.pids(host):
-                self.hosts.signal(host, signal.SIGKILL)
+        self.hosts.crash(*hosts)
 
     def wipe(self, host):
         for folder in self.hosts.folder(host).glob("*"):
             shutil.rmtree(folder)
 
     def pids(self, host, program):
-        return [pid for pid in self.hosts.pids(host) if program_of(pid) == program]
+        return self.hosts.pids(host, program)
 
     def workers(self, host):
         return self.pids(host, CLIENT.name)
@@ -133,17 +118,7 @@ class Job:
         return [host for host in self.launchers if self.pids(host, "etcd")]
 
     def etcd_leader(self):
-        return self.wait(lambda: list(filter(self._leads_etcd, self.etcd_hosts())), "a leader")[0]
-
-    def _leads_etcd(self, host):
-        address = self.hosts.addresses[host]
-        data = self.hosts.folder(host) / address / "etcd"
-        done = subprocess.run(
-            [*self.hosts.wrapper(host), "etcdctl", "--cacert", data / "trusted-ca.pem", "--cert",
-             data / "cert.pem", "--key", data / "key.pem", "--write-out=json", "--endpoints",
-             f"https://{address}:{ETCD_CLIENT_PORT}", "endpoint", "status"], capture_output=True)
-        status = json.loads(done.stdout)[0]["Status"] if done.returncode == 0 else None
-        return status and status["header"]["member_id"] == status.get("leader")
+        return self.wait(lambda: list(filter(self.hosts.leads_etcd, self.etcd_hosts())), "a leader")[0]
 
     def wait(self, condition, what):
         """No launcher may end meanwhile."""

@@ -20,8 +20,7 @@ import time
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[1] / "cluster"))
 
 import namespaces
-from harness import EPOCHARRAY, Command, wait_until
-from means import send
+from harness import EPOCHARRAY, Command, send, wait_until
 
 MACHINES = 5
 STEPS = 6
@@ -76,15 +75,11 @@ class Storm:
             time.sleep(lasts_s)
             self.hosts.heal()
         else:
-            self.hosts.destroy(host) if kind == "wipe" else self.crash(host)
+            self.hosts.destroy(host) if kind == "wipe" else self.hosts.crash(host)
             del self.launchers[host]
             time.sleep(lasts_s)
             if not self._ended():
                 self.launchers[host] = self.hosts.launch(host, "--resume", *self._options)
-
-    def crash(self, host):
-        while self.hosts.pids(host):
-            self.hosts.signal(host, signal.SIGKILL)
 
 
 def main():
@@ -110,8 +105,7 @@ def main():
         storm.hosts.create()
         troubled = storm.run()
     finally:
-        for host in range(MACHINES):
-            storm.crash(host)
+        storm.hosts.crash(*range(MACHINES))
         storm.hosts.remove()
     same = all(troubled[digest] == clean[digest] for digest in DIGESTS)
     print(json.dumps({"same": same, "faults": storm.counts} | {

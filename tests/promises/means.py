@@ -1,15 +1,11 @@
 """What the faults are made of: picking victims, and harming them for as long as a block runs."""
 import contextlib
-import os
 import shutil
 import signal
 import subprocess
 import time
 
-
-def send(pid, number):
-    with contextlib.suppress(ProcessLookupError):
-        os.kill(pid, number)
+from harness import send
 
 
 class Means:
@@ -59,10 +55,6 @@ class Means:
                 path.unlink()
         self._copy_back(host)
 
-    def _forget_memory(self, host):
-        for mark in self._hosts.marks_of(host):
-            mark.unlink(missing_ok=True)
-
     def _copy_back(self, host):
         disk, backup = self._hosts.folder(host), self._job.folder / "backup"
         subprocess.run(["cp", "--archive", "--no-target-directory", backup, disk], check=True)
@@ -94,7 +86,7 @@ class Means:
     def _rebooting(self, *hosts):
         with self._down(*hosts):
             for host in hosts:
-                self._forget_memory(host)
+                self._hosts.erase_marks(host)
             yield
 
     @contextlib.contextmanager

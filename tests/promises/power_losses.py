@@ -18,9 +18,8 @@ sys.path.append(str(pathlib.Path(__file__).resolve().parents[1] / "cluster"))
 import check
 import disks
 import record
-from harness import Command, children, wait_until
+from harness import Command, children, send, wait_until
 from job import CLIENT, PATIENCE_S
-from means import send
 from progress import Progress
 
 

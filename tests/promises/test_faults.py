@@ -46,7 +46,7 @@ def test_a_third_host_without_a_member_of_etcd_commits_only_once_it_has_one(fold
         leader = job.etcd_leader()
         third, second = set(job.machines) - {leader}
         job.crash(third)
-        shutil.rmtree(job.hosts.folder(third) / job.hosts.addresses[third] / "etcd")
+        shutil.rmtree(job.hosts.member_folder(third))
         job.goes_on()
 
         keeper = job.launchers[leader].process

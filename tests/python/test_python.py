@@ -55,7 +55,7 @@ def test_a_worker_that_is_killed_in_a_phase_changes_no_count(run, folder):
 def test_one_workers_error_fails_the_job_with_its_cause(run, how, others_get, cause):
     job = run("one_worker_ends", how)
     assert job.wait(60) != 0
-    assert re.search(cause, job.stderr.splitlines()[-1])
+    assert re.search(cause, job.cause)
     assert len(re.findall(f"^\\[.*{others_get}: .*{cause}", job.stderr, re.MULTILINE)) >= 2
     assert "restarting" not in job.stderr
 
@@ -63,7 +63,7 @@ def test_one_workers_error_fails_the_job_with_its_cause(run, how, others_get, ca
 def test_one_workers_exit_code_after_the_last_phase_is_the_jobs(run):
     job = run("one_worker_exits_at_the_end")
     assert job.wait(60) == 3
-    assert "/1 exited with code 3" in job.stderr.splitlines()[-1]
+    assert "/1 exited with code 3" in job.cause
     assert "restarting" not in job.stderr
 
 
@@ -72,7 +72,7 @@ def test_a_sync_lets_other_threads_run_and_ends_at_ctrl_c(run):
     job.wait_for_output("tick 10 ")
     os.kill(int(re.search(r"from (\d+)", job.stdout)[1]), signal.SIGINT)
     assert job.wait(60) != 0
-    assert "KeyboardInterrupt" in job.stderr.splitlines()[-1] and "restarting" not in job.stderr
+    assert "KeyboardInterrupt" in job.cause and "restarting" not in job.stderr
 
 
 def test_at_a_prompt_phases_mix_with_indexing_and_ctrl_c_loses_no_commit(folder):

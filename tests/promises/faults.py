@@ -1,7 +1,8 @@
 """The faults. Each begins with a whole job, undoes its harm or replaces it, and stays within what
 the promises allow: no more than one machine's data is ever gone for good between two commits.
 
-`goes_on` in the middle of a fault demands that the others carry on while it lasts.
+`goes_on` in the middle of a fault demands that the others carry on while it lasts. The order
+of the faults here is that of KINDS, from which drive.py deals: changing it changes what a seed means.
 """
 import contextlib
 import pathlib

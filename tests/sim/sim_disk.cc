@@ -144,7 +144,6 @@ std::error_code SimDisk::perform(File& file, const DiskRequest& request,
     return {};
   }
   counts.writes += request.kind == Kind::write;
-  counts.allocations += request.kind == Kind::allocate;
   counts.releases += request.kind == Kind::release;
   counts.written_bytes += request.buffer.size();
   if (request.kind == Kind::write && happens(faults.write_error_chance)) {
@@ -155,10 +154,7 @@ std::error_code SimDisk::perform(File& file, const DiskRequest& request,
 }
 
 std::error_code SimDisk::modify(File& file, Change change) {
-  if (!has_room(file, change)) {
-    ++counts.refused_for_space;
-    return std::make_error_code(std::errc::no_space_on_device);
-  }
+  if (!has_room(file, change)) return std::make_error_code(std::errc::no_space_on_device);
   apply(change, file.visible);
   file.unsynced.push_back(std::move(change));
   ++file.changes_ever;

@@ -35,9 +35,9 @@ class SimDisk {
   static constexpr uint64_t kNever = std::numeric_limits<uint64_t>::max();
 
   struct Counts {
-    uint64_t reads = 0, writes = 0, syncs = 0, allocations = 0, releases = 0;
+    uint64_t reads = 0, writes = 0, syncs = 0, releases = 0;
     uint64_t written_bytes = 0;
-    uint64_t errors = 0, refused_for_space = 0;
+    uint64_t errors = 0;
     uint64_t dropped_changes = 0, torn_writes = 0;
   };
 

@@ -41,8 +41,6 @@ class SimLoop final : public Loop {
   void pause() { paused_ = true; }
   void resume();
   void kill();
-  bool paused() const { return paused_; }
-  bool dead() const { return dead_; }
 
  private:
   friend class World;

@@ -37,6 +37,7 @@ void Script::run_to_epoch(uint64_t epoch) {
 
 std::map<std::string, uint64_t> Script::finish() {
   run_until([this] { return cluster.is_finished(); });
+  EXPECT_FALSE(moments.is_waiting()) << "the moment for the test's fault never came";
   const Report report = cluster.finish();
   EXPECT_EQ(report.failure, "");
   return report.counts;

@@ -36,6 +36,8 @@ class Moments {
   /// comes. At a step of the ledger, nobody has heard of it yet. It replaces any earlier wish.
   void at(Moment moment, uint64_t skip, Action action);
   void cancel() { action_ = nullptr; }
+  /// Whether an action is still waiting for its moment.
+  bool is_waiting() const { return action_ != nullptr; }
 
  private:
   void on_request(const std::string& head, MachineId sender);

@@ -64,13 +64,13 @@ def undisturbed_total(make_store):
 def test_resume_skips_the_saved_phases_and_returns_their_results(make_store, undisturbed_total):
     store = make_store()
     failed = store.run("Driven.Steps", step=4)
-    assert failed.wait() != 0 and "out of coffee" in failed.cause
+    assert failed.wait() == 1 and "out of coffee" in failed.cause
 
     changed = store.run("Driven.Steps", "--resume", rename=10)
-    assert changed.wait() != 0 and "'step 11'" in changed.stderr and "'step 1'" in changed.stderr
+    assert changed.wait() == 1 and "'step 11'" in changed.stderr and "'step 1'" in changed.stderr
 
     resized = store.run("Driven.Steps", "--resume", words=1234)
-    assert resized.wait() != 0 and "1234 records" in resized.stderr and "200000 records" in resized.stderr
+    assert resized.wait() == 1 and "1234 records" in resized.stderr and "200000 records" in resized.stderr
 
     resumed = store.passes("Driven.Steps", "--resume")
     assert (steps_run(resumed), totals(resumed)) == ([4, 5, 6], {undisturbed_total})

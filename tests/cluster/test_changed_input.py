@@ -50,7 +50,7 @@ def test_a_run_is_not_resumed_over_a_changed_file(start, folder, command, change
     start(*command, "--resume", *STORE).succeeds()
     change_one_byte(folder / changed)
     refused = start(*command, "--resume", *STORE)
-    assert refused.wait() != 0 and "has changed" in refused.stderr
+    assert refused.wait() == 2 and "has changed" in refused.stderr
 
 
 @pytest.mark.parametrize("command, other", [
@@ -60,7 +60,7 @@ def test_a_copy_is_not_resumed_from_another_table(start, folder, command, other)
     write_inputs(folder)
     start(*command, *STORE).succeeds()
     refused = start(*other, "--resume", *STORE)
-    assert refused.wait() != 0 and "the run that it continues" in refused.stderr
+    assert refused.wait() == 2 and "the run that it continues" in refused.stderr
 
 
 @pytest.mark.parametrize("command, aborts", [

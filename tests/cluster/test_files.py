@@ -81,7 +81,7 @@ def test_bad_input_is_named_and_leaves_the_store_as_it_was(start, folder):
             (("knn", "few.npy", "-k", 8, "-o", "out.h5"), "few.npy: k = 8 needs at least 9 points"),
             (("knn", "good.npy", "-o", "nowhere/out.h5"), "nowhere/out.h5")):
         command = start(*arguments, *STORE)
-        assert command.wait() != 0 and message in command.stderr, arguments
+        assert command.wait() == 2 and message in command.stderr, arguments
 
     assert not list(folder.glob("out.*"))
     assert arrays_in_store(start) == ["good"]

@@ -68,7 +68,7 @@ def exported(start, folder):
 def refused(start, folder):
     def run(message, *arguments):
         command = start(*arguments, *STORE)
-        assert command.wait() != 0 and message in command.stderr, arguments
+        assert command.wait() == 2 and message in command.stderr, arguments
     return run
 
 

@@ -140,7 +140,7 @@ def test_a_run_is_not_resumed_with_other_inputs_or_settings(start, folder, comma
     options = ("-o", "out.npy", "--dir", "store", "--resume", *SMALL_CLUSTER)
     start(*command, *options).succeeds()
     refused = start(*other, *options)
-    assert refused.wait() != 0 and "the run that it continues" in refused.stderr
+    assert refused.wait() == 2 and "the run that it continues" in refused.stderr
     start(*command, *options).succeeds()
 
 
@@ -150,7 +150,7 @@ def test_a_bad_row_is_named_and_leaves_nothing(start, folder, field, value):
     points[field][4321] = value
     np.save(folder / "bad.npy", points)
     command = start("nbody", "bad.npy", "--dt", 1, "-o", "out.npy", *SMALL_CLUSTER)
-    assert command.wait() != 0
+    assert command.wait() == 2
     assert "bad.npy: row 4321" in command.stderr
     assert not list(folder.glob("out.npy*"))
 
@@ -160,5 +160,5 @@ def test_a_bad_row_is_named_and_leaves_nothing(start, folder, field, value):
 def test_bad_settings_are_refused(start, folder, options, complaint):
     np.save(folder / "in.npy", np.zeros((3, 3)))
     command = start("nbody", "in.npy", *options, *SMALL_CLUSTER)
-    assert command.wait() != 0
+    assert command.wait() == 2
     assert complaint in command.stderr

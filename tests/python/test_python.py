@@ -54,7 +54,7 @@ def test_a_worker_that_is_killed_in_a_phase_changes_no_count(run, folder):
     ("exit", "UsageError", r"worker machine-\d/1 on machine \S+ is at the end of the program")])
 def test_one_workers_error_fails_the_job_with_its_cause(run, how, others_get, cause):
     job = run("one_worker_ends", how)
-    assert job.wait(60) != 0
+    assert job.wait(60) == 1  # Not the 3 of sys.exit: Python does not tell that to atexit.
     assert re.search(cause, job.cause)
     assert len(re.findall(f"^\\[.*{others_get}: .*{cause}", job.stderr, re.MULTILINE)) >= 2
     assert "restarting" not in job.stderr

@@ -18,6 +18,7 @@ int digest_if_own(dl_phdr_info* module, size_t /*size*/, void* result) {
   if (std::ranges::none_of(segments, holds_own_code)) return 0;
   uint32_t& digest = *static_cast<uint32_t*>(result);
   for (const auto& segment : segments) {
+    // NOLINTNEXTLINE(*-no-int-to-ptr): the loader gives its addresses as integers.
     const auto* start = reinterpret_cast<const std::byte*>(module->dlpi_addr + segment.p_vaddr);
     if (segment.p_type == PT_NOTE) digest = checksum({start, segment.p_memsz}, digest);
   }

@@ -75,8 +75,9 @@ void check_tables(const Replayed& store) {
   std::set<uint32_t> pages;
   const auto check_unique = [&](Slot slot) {
     EA_CHECK(slot.bytes > 0 && slot.bytes <= store.block_bytes);
-    for (uint32_t page = 0; page < slot.run().pages; ++page)
+    for (uint32_t page = 0; page < slot.run().pages; ++page) {
       EA_CHECK(pages.insert(slot.first_page + page).second);
+    }
   };
   for_each_slot(store.held, check_unique);
   for_each_slot(store.changes.staged, check_unique);

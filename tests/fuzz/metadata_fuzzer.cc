@@ -55,8 +55,9 @@ void commit_with(FuzzedDataProvider& input) {
     return;
   }
   Metadata metadata(kBlockBytes, snapshot);
-  if (const uint64_t saved = metadata.phases_saved_by(0); saved > 0)
+  if (const uint64_t saved = metadata.phases_saved_by(0); saved > 0) {
     metadata.saved_phase(saved - 1);
+  }
 
   static const Roster roster(running_record(notices_of(3, 1)));
   Layout layout(metadata.map(), roster, 2);

@@ -104,8 +104,9 @@ Packet forge(FuzzedDataProvider& input, const wire::LedgerRecord& record, Lane& 
   if (request.has_round()) request.clear_round();
   uint32_t bytes = request.has_write() ? kMinBlockBytes : 0;
   for (const wire::WriteParts::Part& part : request.write_parts().parts()) {
-    for (int step = 1; step < part.bytes().steps_size(); step += 2)
+    for (int step = 1; step < part.bytes().steps_size(); step += 2) {
       bytes += part.bytes().steps(step);
+    }
   }
   const Payload payload = Payload::of(Buffer::of(std::string(bytes % (kMinBlockBytes + 1), 'x')));
   request.set_generation(record.generation());

@@ -154,8 +154,9 @@ TEST(Driven, ScatteredClaims) {
     batch.push_back({2 * claim, 2 * claim + 1});
     if (batch.size() < 1000 && claim + job.size() < claims) continue;
     size_t index = 0;
-    for (const auto& byte : array.overwrite_batch(batch))
+    for (const auto& byte : array.overwrite_batch(batch)) {
       byte[0] = byte_of(batch[index++].begin / 2);
+    }
     batch.clear();
   }
   raise_flag("claimed " + std::to_string(job.rank()));

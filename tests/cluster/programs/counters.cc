@@ -35,8 +35,9 @@ TEST(Counters, ASoleWriterMakesAtMostOneClaimRoundTripForEachExtent) {
     const Range mine = part_of(array, job.rank() + shift, job.size());
     const Growth growth(job);
     const auto write_every_other = [&](uint64_t first) {
-      for (uint64_t index = first; index < mine.end; index += 200)
+      for (uint64_t index = first; index < mine.end; index += 200) {
         fill(array, {index, index + 1}, 1);
+      }
     };
     std::thread other(write_every_other, mine.begin + 100);
     write_every_other(mine.begin);

@@ -70,8 +70,9 @@ TEST(Phases, ChunksStartWhereTheirDataLives) {
         EXPECT_EQ(array.home_of(range.begin), job.rank());
         raise_flag("started " + std::to_string(job.rank()));
       }
-      for (int rank = 0; rank < job.size(); ++rank)
+      for (int rank = 0; rank < job.size(); ++rank) {
         wait_for_flag("started " + std::to_string(rank));
+      }
       phase.sum("records", range.size());
     });
   });

@@ -38,8 +38,9 @@ TEST(Driven, ReadsThroughAFailure) {
   const uint64_t generation = job.generation();
   job.phase("read", [&](Phase&) {
     for (uint64_t read = 0; read < parameter("READS"); ++read) words.get(read % words.size());
-    if (job.generation() != generation || !is_first_time("pass " + std::to_string(job.rank())))
+    if (job.generation() != generation || !is_first_time("pass " + std::to_string(job.rank()))) {
       return;
+    }
     if (job.rank() == 1) std::raise(SIGKILL);
     for (;; std::this_thread::sleep_for(std::chrono::milliseconds(10))) words.get(0);
   });

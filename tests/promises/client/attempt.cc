@@ -98,8 +98,9 @@ void Attempt::change_passing_array() {
 
 void Attempt::run(std::uint64_t item) {
   if (first_) {
-    for (const Cells* cells : {&bulk_, &packed_})
+    for (const Cells* cells : {&bulk_, &packed_}) {
       operations_.overwrite(*cells, share(*cells, item));
+    }
     return;
   }
   Crowd crowd(operations_, packed_, {epoch_, item, items()}, scramble(~stamp_) + item);

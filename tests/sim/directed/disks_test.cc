@@ -58,8 +58,9 @@ TEST(Disks, AFullDiskLeavesRoomToDropAnArray) {
     };
     Script script(scenario, {create_and_fill, grow_or_drop, do_nothing});
     script.run_to_epoch(1);
-    for (Node& node : script.cluster.nodes)
+    for (Node& node : script.cluster.nodes) {
       node.disk.faults.capacity_bytes = node.disk.allocated_bytes();
+    }
     script.run_until([&] { return script.was_told(ErrorKind::out_of_disk); });
     gives_up = true;
     auto counts = script.finish();

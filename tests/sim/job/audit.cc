@@ -57,8 +57,9 @@ Task<> Audit::examine(Loop& loop, Disk& disk, MachineId machine, Corrupt corrupt
       const bool is_zeros = expected == commit_.blocks.end();
       if (read.status == Store::Read::Status::corrupt) {
         if (corrupt == Corrupt::is_lost) continue;
-        if (corrupt == Corrupt::is_a_failure)
+        if (corrupt == Corrupt::is_a_failure) {
           report_.fail("saved: " + describe(block) + " is torn");
+        }
       } else if ((read.status == Store::Read::Status::zeros ? zero_block() : buffer.view()) !=
                  (is_zeros ? zero_block() : *expected->second)) {
         report_.fail(fmt::format("saved: machine {} has wrong bytes for {} at epoch {}",

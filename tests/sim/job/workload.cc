@@ -159,8 +159,9 @@ Task<> Workload::run_task(bool has_loop, std::exception_ptr& error) {
       if (has_loop && (operations == 0 || random_.percent(70))) {
         const std::optional<uint64_t> item = co_await client_.take_item();
         has_loop = item.has_value();
-        if (item)
+        if (item) {
           co_await put(looped_array_, extent_range(client_.arrays().at(looped_array_), *item));
+        }
       } else {
         --operations;
         co_await perform(random_.pick(mix_));

@@ -95,8 +95,9 @@ TEST_F(ReplacementTest, WithNearlyAllHeldAChoiceLooksAtFewFrames) {
   constexpr FrameIndex kEvictable = 50;
   constexpr uint64_t kMisses = 10'000;
   Replacement replacement(kMany);
-  for (FrameIndex frame = 0; frame < kMany; ++frame)
+  for (FrameIndex frame = 0; frame < kMany; ++frame) {
     replacement.admit(frame, BlockId{frame}, Arrival::demand);
+  }
   uint64_t questions = 0;
   for (uint64_t block = kMany; block < kMany + kMisses; ++block) {
     const FrameIndex victim = replacement.choose_victim([&](FrameIndex frame) {

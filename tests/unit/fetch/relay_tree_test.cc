@@ -27,8 +27,9 @@ void expect_a_shallow_tree(const Roster& roster, WorkerId owner, int max_depth) 
 
 TEST(RelayTree, EntersEachMachineOnceAndLeadsEveryoneToTheOwner) {
   const Roster roster(running_record(notices_of(100, 10)));
-  for (const int rank : {0, 9, 437, 999})
+  for (const int rank : {0, 9, 437, 999}) {
     expect_a_shallow_tree(roster, roster.members()[rank].id, 6);
+  }
 }
 
 TEST(RelayTree, CopesWithMachinesOfDifferentSizes) {

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/malformed.h"
-#include "records.h"
+#include "unit/membership/records.h"
 
 namespace epocharray {
 namespace {

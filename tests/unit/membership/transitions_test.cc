@@ -3,7 +3,7 @@
 #include "base/malformed.h"
 #include "membership/exclusion.h"
 #include "membership/patience.h"
-#include "records.h"
+#include "unit/membership/records.h"
 
 namespace epocharray {
 namespace {

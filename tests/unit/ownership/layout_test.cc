@@ -139,8 +139,9 @@ TEST_F(LayoutTest, AWorkerAtItsShareMayTakeOverAnotherButNoMore) {
   std::vector<Placement> taken;
   while (placer.may_take_over()) taken.push_back(placer.take_over());
   EXPECT_NEAR(taken.size(), 1.25 * kShare, 5);
-  for (size_t index = 0; index < taken.size(); ++index)
+  for (size_t index = 0; index < taken.size(); ++index) {
     map_.set(ExtentId{kShare + index}, taken[index]);
+  }
   EXPECT_FALSE(placer_of(1).may_take_over());
 }
 

@@ -51,8 +51,9 @@ class RealFiles : public testing::TestWithParam<FileDiskOptions> {
   }
 
   void expect_inspector_finds_corruption(bool compresses) {
-    for (uint64_t seed = 0; !any_stored_block(); ++seed)
+    for (uint64_t seed = 0; !any_stored_block(); ++seed) {
       ASSERT_EQ(live({.seed = seed, .epochs = 3, .compresses = compresses}), Status::finished);
+    }
     const BlockId block = *any_stored_block();
     StoreInspector intact(folder.path());
     EXPECT_THAT(intact.corrupt_blocks(), testing::IsEmpty());

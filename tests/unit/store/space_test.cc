@@ -71,8 +71,9 @@ TEST_F(StoreSpace, DroppingAndDiscardingGiveTheDiskBack) {
 
 TEST_F(StoreSpace, WhileTheFileIsInUseLongRunsGoBackAtOnceAndShortOnesLater) {
   write_extents(0, 60, 1);
-  for (uint64_t block = 0; block < 20 * kExtentBlocks; block += 2)
+  for (uint64_t block = 0; block < 20 * kExtentBlocks; block += 2) {
     store->stage_zeros(BlockId{block});
+  }
   commit({.dropped = extents(20, 40)});
   const uint64_t releases_before = disk.counts.releases;
   for (const Time end = loop.now() + 1s; loop.now() < end;) ASSERT_EQ(read(1), 1);

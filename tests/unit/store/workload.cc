@@ -113,8 +113,9 @@ Task<> Workload::check_everything() {
     for (uint32_t position = 0; position < kExtentBlocks; ++position) {
       const BlockId block = block_at(extent, position);
       EXPECT_EQ((store_->stored(extent) & mask_of(block)) != 0, tokens[position] != 0);
-      if (tokens[position] != 0)
+      if (tokens[position] != 0) {
         reads.spawn(check_read(block, Version::committed, tokens[position]));
+      }
     }
   }
   co_await reads.wait();
@@ -137,8 +138,9 @@ Task<> Workload::run_epoch() {
     for (uint64_t round = random_.below(3); round > 0; --round) {
       TaskGroup work(loop_);
       work.spawn(stage_some(staged));
-      for (const ExtentId extent : std::set{any_extent(), any_extent()})
+      for (const ExtentId extent : std::set{any_extent(), any_extent()}) {
         work.spawn(rebuild(extent));
+      }
       co_await work.wait();
     }
     co_await disturb();

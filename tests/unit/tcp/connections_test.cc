@@ -120,8 +120,9 @@ TEST_F(ConnectionsTest, WhenAllAreBusyABlockWaitsButNotForEverAndControlDoesNot)
 TEST_F(ConnectionsTest, NoSocketSurvivesAnExec) {
   const auto inheritable = [] {
     int count = 0;
-    for (int descriptor = 0; descriptor < 1024; ++descriptor)
+    for (int descriptor = 0; descriptor < 1024; ++descriptor) {
       count += fcntl(descriptor, F_GETFD) == 0;
+    }
     return count;
   };
   const auto before = inheritable();

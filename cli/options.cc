@@ -1,5 +1,6 @@
 #include "options.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <cmath>
@@ -12,7 +13,25 @@ namespace {
 
 constexpr double kLongestTimeSeconds = 1e6;
 
+/// What is no number at all passes, and is refused when it is converted.
+CLI::Validator refuse_numbers(bool (*is_wrong)(double), const char* rule) {
+  const auto complaint = [is_wrong, rule](const std::string& text) {
+    double number = 0;
+    const bool refused = absl::SimpleAtod(text, &number) && is_wrong(number);
+    return refused ? fmt::format("it must be {}, not {}", rule, text) : "";
+  };
+  return {complaint, ""};
+}
+
 }  // namespace
+
+CLI::Validator above_zero() {
+  return refuse_numbers([](double number) { return !(number > 0); }, "above zero");
+}
+
+CLI::Validator not_negative() {
+  return refuse_numbers([](double number) { return !(number >= 0); }, "zero or more");
+}
 
 void add_size_option(CLI::App& app, const std::string& name, uint64_t& bytes,
                      const std::string& help) {

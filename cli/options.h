@@ -21,11 +21,16 @@ void add_time_option(CLI::App& app, const std::string& name, std::chrono::millis
 void add_names_option(CLI::App& app, const std::string& name, std::vector<std::string>& names,
                       const std::string& help);
 
+/// Checks for an option. Those of CLI11 quote the largest double, with all its 309 digits.
+CLI::Validator above_zero();
+/// An unsigned option needs it too, or -1 would be taken for the largest number.
+CLI::Validator not_negative();
+
 /// Takes a number above zero.
 template <class Number>
 void add_positive_option(CLI::App& app, const std::string& name, Number& number,
                          const std::string& help) {
-  app.add_option(name, number, help)->capture_default_str()->check(CLI::PositiveNumber);
+  app.add_option(name, number, help)->capture_default_str()->check(above_zero());
 }
 
 }  // namespace epocharray::cli

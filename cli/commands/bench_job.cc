@@ -4,6 +4,7 @@
 #include "bench/failover/failover.h"
 #include "bench/job/main_job.h"
 #include "launch/launcher_link.h"
+#include "options.h"
 #include "worker_program.h"
 
 namespace epocharray::cli {
@@ -22,7 +23,8 @@ std::shared_ptr<Options> add_main_job_options(CLI::App& app) {
   auto options = std::make_shared<Options>();
   app.add_flag("--json", options->json, "End with one line of JSON");
   app.add_option("--seed", options->job.seed, "Which points to generate")->capture_default_str();
-  app.add_option("-n,--points", options->job.points, "How many; by default 1.8 times the caches");
+  app.add_option("-n,--points", options->job.points, "How many; by default 1.8 times the caches")
+      ->check(not_negative());
   return options;
 }
 

@@ -82,9 +82,7 @@ Action define_generate(CLI::App& app) {
                  "The main job's points are the clustered ones")
       ->required()
       ->check(CLI::IsMember({"uniform", "plummer", "clustered"}));
-  app.add_option("-n,--points", options->count, "How many")
-      ->required()
-      ->check(CLI::NonNegativeNumber.description(""));
+  app.add_option("-n,--points", options->count, "How many")->required()->check(not_negative());
   app.add_option("--seed", options->seed, "The same seed gives the same points")
       ->capture_default_str();
   CLI::App* target = app.add_option_group("Where to")->require_option(1);

@@ -85,7 +85,7 @@ Action define_nbody(CLI::App& app) {
   add_names_option(app, "--position", options->task.bodies.coordinates.position,
                    "The columns with the coordinates, if they have unusual names");
   app.add_option("--steps", simulation.steps, "Leapfrog steps; 0 only reports the energy")
-      ->check(CLI::NonNegativeNumber)
+      ->check(not_negative())
       ->capture_default_str();
   app.add_option("--dt", simulation.dt, "The length of a step");
   app.add_option("--softening", simulation.settings.softening, "Plummer's softening length")

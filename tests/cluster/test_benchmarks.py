@@ -27,6 +27,16 @@ def test_a_benchmark_refuses_an_array_without_blocks(start):
     assert refused.wait() != 0 and "without a block" in refused.stderr
 
 
+@pytest.mark.parametrize("arguments, complaint", [
+    ("bench job -n -1", "--points: it must be zero or more, not -1"),
+    ("bench sync --syncs 0", "--syncs: it must be above zero, not 0"),
+    ("generate uniform -n -1 -o points.npy", "--points: it must be zero or more, not -1"),
+])
+def test_a_count_out_of_range_is_refused_in_plain_words(start, arguments, complaint):
+    refused = start(*arguments.split())
+    assert refused.wait() == 2 and complaint in refused.stderr
+
+
 def test_a_hot_block_spreads_through_the_caches(start):
     def most_copies(*options):
         return start("bench", "hot", "--workers", 40, "--machines", 10, "--epochs", 2, *options,

@@ -26,6 +26,7 @@ class IntervalSet {
 
   void add(Interval interval);
   void add(const IntervalSet& other);
+  void clear() { intervals_.clear(); }
 
   bool covers(Interval interval) const;
   bool covers(const IntervalSet& other) const;

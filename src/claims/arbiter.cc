@@ -27,7 +27,7 @@ Arbiter::Holder& Arbiter::Case::holder(WorkerId worker) {
 
 void Arbiter::Holder::end_loan(const IntervalSet& drawn) {
   bytes.add(drawn);
-  loan = {};
+  loan.clear();
 }
 
 size_t Arbiter::Case::heap_bytes() const {

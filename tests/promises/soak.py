@@ -8,6 +8,7 @@ which no fault strikes, since a restart would hide a leak. Each figure is the me
 minutes' samples, and must end within 10% of what it was once the job had settled.
 """
 import argparse
+import contextlib
 import json
 import pathlib
 import random
@@ -28,7 +29,21 @@ ALLOWED_GROWTH = 1.1
 
 
 def allocated_mib(paths):
-    return sum(path.stat().st_blocks for path in paths) / 2048
+    blocks = 0
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError):  # Files are replaced as the job runs.
+            blocks += path.stat().st_blocks
+    return blocks / 2048
+
+
+def measure_disks(job):
+    watched = job.hosts.folder(WATCHED) / job.hosts.addresses[WATCHED]
+    return {
+        "stores_mib": allocated_mib(job.folder.glob("host-*/*/worker-*/*")),
+        "launcher_files_mib": allocated_mib(path for path in watched.iterdir() if path.is_file()),
+        "etcd_folder_mib": allocated_mib(watched.glob("etcd/**/*")),
+        "etcd_database_mib": max(allocated_mib([path])
+                                 for path in job.folder.glob("host-*/*/etcd/**/snap/db"))}
 
 
 def measure(job):
@@ -39,10 +54,7 @@ def measure(job):
             resident_kib = int((process / "status").read_text().partition("VmRSS:")[2].split()[0])
             sample[f"{name}_memory_mib"] = resident_kib / 1024
             sample[f"{name}_descriptors"] = len(list((process / "fd").iterdir()))
-    sample["stores_mib"] = allocated_mib(job.folder.glob("host-*/*/worker-*/*"))
-    sample["etcd_database_mib"] = max(
-        allocated_mib([path]) for path in job.folder.glob("host-*/*/etcd/**/snap/db"))
-    return sample
+    return sample | measure_disks(job)
 
 
 def compare(samples, settled_minute):
@@ -56,7 +68,7 @@ def compare(samples, settled_minute):
                          for part in (early, late))
         grew = after > ALLOWED_GROWTH * before
         steady &= not grew
-        lines.append(f"{name:24}{before:12.1f}{after:12.1f}{'  GREW' * grew}")
+        lines.append(f"{name:24}{before:12.2f}{after:12.2f}{'  GREW' * grew}")
     return "\n".join(lines), steady
 
 
@@ -84,10 +96,14 @@ def main():
     parser.add_argument("--settled-minute", type=float, default=20)
     parser.add_argument("--fault-minutes", type=float, default=5)
     parser.add_argument("--rest-ms", type=int, default=150, help="in each epoch, to spare the CPU")
+    parser.add_argument("--style", choices=["loop", "phases"], default="loop",
+                        help="whether the client calls sync itself, or runs a phase for each epoch")
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
-    shape = Shape(machines=4, spares=0, workers_per_host=1, failure_timeout_s=5, client_options=(
-        "--rest-ms", arguments.rest_ms, "--operations", 8, "--hit-ms", 0, "--detail", 1))
+    shape = Shape(machines=4, spares=0, workers_per_host=1, failure_timeout_s=5,
+                  style=arguments.style,
+                  client_options=("--rest-ms", arguments.rest_ms, "--operations", 8, "--hit-ms", 0,
+                                  "--detail", 1))
     samples = []
     with Job(arguments.folder, shape) as job, (job.folder / "samples.jsonl").open("w") as log:
         job.launch(*job.machines)

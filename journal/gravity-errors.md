@@ -76,3 +76,31 @@ cell's radius. That holds at any depth of the tree, but not for two points that 
 with their patch: a clump with a straggler, or duplicates. The loop over pairs keeps the largest
 1 / r, and points with a neighbour within 1/2048 of the patch's radius are summed again in float64.
 That is 0.02% of 60 million points, and 0.9% of 100,000.
+
+## What a check from outside found
+
+Someone who knew only `nbody --help` tried hostile catalogues against a direct sum, and got wrong forces
+without a warning in four ways. All have tests now, which failed before.
+
+| Catalogue | Accuracy asked | rms before | after | Cause |
+|---|---|---|---|---|
+| Two clumps, 1e10 sizes apart | 1e-3 | 0.29 | 6.5e-4 | A cell was taken whole by points on its own rim |
+| A ring of evenly spaced points | 1e-4 | 2.2e-3 | 1e-7 | Rounding of two pulls that cancel |
+| Half of the points at the centre of a cube of the others | 0.1 | 0.35 | 0.03 | One error for all, as above; their share is now a fiftieth |
+| A stray point at 1e30; units that underflow | 1e-3 | 0.09; 1 | refused | Beyond float32. Only the solver's README had said so |
+
+**The rim.** The test of a multipole subtracts the radii from a distance that is known to 12 bits. We
+had reasoned that a gap near 0 fails the test anyway, as the error estimate divides by it. But a
+cell that holds a far clump and part of a near one is so weak beside the near clump's own forces that any
+positive gap passes, and rounding made one. Radii now count for a thousandth more. Our own test of a clump with
+outliers had passed, because a tree in memory is cut at gaps: only the top of a stored tree, which is cut at medians,
+splits a clump like that. The first guess, that float32 positions within a leaf were to blame, was wrong.
+
+**Cancellation.** A point is now also summed in float64 if the rounding of its closest neighbour's pull,
+estimated from what the loop over pairs already keeps, is large beside its total. Such points had also been exempt from the
+check for weak forces, which left single errors of 20%. Among 8 million of the job's points:
+
+| Summed again if the estimate exceeds the accuracy by | never | 0.5 | 2 (chosen) | 4 | 8 |
+|---|---|---|---|---|---|
+| Points summed again | 8,032 | 21,405 | 8,936 | 8,311 | 8,140 |
+| rms on a line of random points, for 1e-5 | 8e-4 | 8e-7 | 3e-6 | 6e-6 | 1.1e-5 |

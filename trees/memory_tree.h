@@ -10,7 +10,10 @@ namespace epocharray::trees {
 /// It has its own sorted copy of the points. Any number of threads may read it.
 class MemoryTree : public TreeReader {
  public:
-  MemoryTree(std::span<const Point> points, const TreeShape& shape);
+  /// No leaf but a lone root gets fewer than `min_leaf_points`, which is at most half of the
+  /// shape's.
+  MemoryTree(std::span<const Point> points, const TreeShape& shape,
+             std::uint32_t min_leaf_points = 1);
 
   std::span<Point> points() { return points_; }
   std::span<const Node> nodes() const { return nodes_; }

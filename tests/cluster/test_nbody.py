@@ -49,10 +49,10 @@ def direct_accelerations(points, rows, softening):
     return np.array(result)
 
 
-def force_errors(nbody, positions, softening, *options):
+def force_errors(nbody, positions, softening, *options, **cluster):
     """One step, too short to move anything, leaves dt times the acceleration as the velocity."""
     points, dt = at_rest(positions), 2.0**-80
-    moved, _ = nbody(points, "--dt", dt, "--softening", softening, *options)
+    moved, _ = nbody(points, "--dt", dt, "--softening", softening, *options, **cluster)
     np.testing.assert_array_equal(moved["id"], np.arange(len(points)))
     rows = np.random.default_rng(1).choice(len(points), 1000, replace=False)
     exact = direct_accelerations(points, rows, softening)
@@ -79,6 +79,28 @@ def test_degenerate_shapes(nbody, shape):
     positions = along * [1, 2, 0] if shape == "line" else \
         10**(-15 * along) * random.normal(size=(len(along), 3))
     assert force_errors(nbody, positions, 0) <= 1e-3
+
+
+def test_two_clumps_far_apart(nbody):
+    positions = np.random.default_rng(0).random((27_000, 3))
+    positions[9000:] += 1e10
+    assert force_errors(nbody, positions, 0.01) <= 1e-3
+
+
+def test_half_of_the_points_where_the_pulls_of_the_others_cancel(nbody):
+    positions = np.random.default_rng(0).random((27_000, 3))
+    positions[13_500:] = 0.5
+    two_workers = ("--workers", 2, "--threads", 1)
+    assert force_errors(nbody, positions, 0, "--accuracy", 0.1, cluster=two_workers) <= 0.1
+
+
+@pytest.mark.parametrize("size, advice", [(1e26, "too small"), (1e-30, "too large")])
+def test_forces_that_float32_cannot_hold_are_refused(start, folder, size, advice):
+    np.save(folder / "in.npy", at_rest(size * np.random.default_rng(0).random((1000, 3))))
+    command = start("nbody", "in.npy", "--dt", 1, "-o", "out.npy", *SMALL_CLUSTER)
+    assert command.wait() != 0
+    assert f"{advice} for float32" in command.stderr
+    assert not (folder / "out.npy").exists()
 
 
 @pytest.mark.parametrize("count", [0, 1, 2_000_000])

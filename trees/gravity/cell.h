@@ -16,6 +16,10 @@ inline constexpr std::uint64_t kRegionPoints = 2800;
 /// A distance between two float32 positions is trusted down to this share of their magnitude.
 inline constexpr float kResolution = 0x1p-11f;
 
+/// Radii count for this much more wherever they are subtracted from a distance, which the
+/// processor's square root gives to 12 bits. Else a point on a cell's rim could seem to be outside.
+inline constexpr float kRimMargin = 1 + 0x1p-10f;
+
 /// What lengths and masses are multiplied by inside the solver. The tree gets a radius of about
 /// 2^30 and the mean point a mass of 1, which leaves m / r^3 room for 18 orders of magnitude in r.
 struct Units {

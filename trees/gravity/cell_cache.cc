@@ -1,8 +1,11 @@
 #include "trees/gravity/cell_cache.h"
 
+#include <fmt/format.h>
+
 #include <cmath>
 
 #include "base/check.h"
+#include "epocharray/errors.hpp"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -16,10 +19,34 @@ constexpr std::size_t kShelfSlackBytes = 128 << 10;
 constexpr std::size_t kStoredRoom = kStoredBytes + kStoredSlackBytes;
 constexpr std::size_t kShelfRoom = kShelfBytes + kShelfSlackBytes;
 constexpr int kTreeRadiusLog2 = 30;
+/// In the solver's units. Below it, the cube of a distance inside a patch could underflow.
+constexpr double kSmallestRadius = 0x1p-30;
+/// Forces are stored as float32, which loses digits below 1e-38.
+constexpr double kWeakestPull = 1e-36;
 
 /// A power of two, so that scaling rounds nothing.
 double scale_to(int log2, double value) {
   return value > 0 ? std::ldexp(1.0, std::min(log2 - std::ilogb(value), 500)) : 1.0;
+}
+
+/// The outermost points feel the least pull.
+void require_storable_forces(const Multipole& whole, double softening) {
+  if (whole.mass == 0 || whole.radius == 0) return;
+  const double reach = std::max(whole.radius, softening);
+  if (whole.mass / reach / reach * (whole.radius / reach) >= kWeakestPull) return;
+  throw UsageError(fmt::format(
+      "a mass of {:.3g} within {:.3g} gives accelerations too small for float32: choose other "
+      "units, and look for stray points",
+      whole.mass, reach));
+}
+
+void require_resolvable(const Multipole& cell, const Units& units, double softening) {
+  if (cell.radius == 0 || std::max(cell.radius, softening) * units.length >= kSmallestRadius)
+    return;
+  throw UsageError(fmt::format(
+      "the points within {:.3g} of ({:.6g}) are too close for a set that is {:.0e} across: "
+      "distances may span 18 orders of magnitude. Remove stray points, or raise the softening",
+      cell.radius, fmt::join(cell.centre, ", "), std::ldexp(2 / units.length, kTreeRadiusLog2)));
 }
 
 Cell cell_from(const Node& node, const Multipole& multipole, const Units& units) {
@@ -53,7 +80,10 @@ std::size_t CellCache::memory_bytes() { return kStoredRoom + kShelves * kShelfRo
 
 CellCache::CellCache(TreeReader& reader, double softening, PatchExpander expander,
                      std::span<std::byte> memory)
-    : reader_(reader), expander_(expander), stored_(memory.first(kStoredRoom)) {
+    : reader_(reader),
+      softening_(softening),
+      expander_(expander),
+      stored_(memory.first(kStoredRoom)) {
   EA_CHECK(memory.size() >= memory_bytes());
   for (std::size_t i = 0; i < kShelves; ++i) {
     shelves_.emplace_back(memory.subspan(kStoredRoom + i * kShelfRoom, kShelfRoom));
@@ -62,6 +92,7 @@ CellCache::CellCache(TreeReader& reader, double softening, PatchExpander expande
   Node root;
   Multipole whole;
   reader.read_nodes(0, {&root, 1}, reinterpret_cast<std::byte*>(&whole));
+  require_storable_forces(whole, softening);
   units_ = {.length = scale_to(kTreeRadiusLog2, std::max(whole.radius, softening)),
             .mass = whole.mass > 0 ? root.points.size() / whole.mass : 1.0};
 }
@@ -98,7 +129,10 @@ const Cell* CellCache::load_nodes(std::uint64_t first, std::size_t count) {
   Multipole multipoles[2];
   reader_.read_nodes(first, {nodes, count}, reinterpret_cast<std::byte*>(multipoles));
   Cell* cells = stored_.allocate<Cell>(count);
-  for (std::size_t i = 0; i < count; ++i) cells[i] = cell_from(nodes[i], multipoles[i], units_);
+  for (std::size_t i = 0; i < count; ++i) {
+    require_resolvable(multipoles[i], units_, softening_);
+    cells[i] = cell_from(nodes[i], multipoles[i], units_);
+  }
   return cells;
 }
 

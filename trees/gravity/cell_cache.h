@@ -73,6 +73,7 @@ class CellCache {
   const Cell* load_nodes(std::uint64_t first, std::size_t count);
 
   TreeReader& reader_;
+  double softening_;
   PatchExpander expander_;
   Units units_;
   Arena stored_;

@@ -23,7 +23,9 @@ void PointWalk::add(const Cell& source) {
     met_itself_ = true;
     return;
   }
-  if (add_if_far(source)) return;
+  // A bunch without a spread passes for exact at any distance, yet its centre has been rounded.
+  const bool is_rounded_point = source.bunch != nullptr && source.spread == 0;
+  if (!is_rounded_point && add_if_far(source)) return;
   if (source.bunch != nullptr) return add_bunch(source);
   const Cell* children = cells_.open(source);
   add(children[0]);
@@ -44,11 +46,12 @@ void PointWalk::add_trimming(const Cell& source) {
 bool PointWalk::add_if_far(const Cell& source) {
   const Position centre{source.centre[0], source.centre[1], source.centre[2]};
   const double distance = std::sqrt(squared_distance(position_, centre) + softening_squared_);
-  if (distance <= source.radius) return source.radius == 0;
+  const double gap = distance - kRimMargin * source.radius;
+  if (gap <= 0) return source.radius == 0;
   // The test of Viewpoints::far_enough.
   const double reach = distance * distance - softening_squared_ * tuning::kSofteningDiscount;
   const double need = strictness_ * source.hazard * source.spread * source.radius;
-  if (need > reach * (distance - source.radius)) return false;
+  if (need > reach * gap) return false;
   const double separation[3] = {position_[0] - centre[0], position_[1] - centre[1],
                                 position_[2] - centre[2]};
   Sighting(source, separation, 1 / distance).add_field(field_.data());

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "epocharray/errors.hpp"
 #include "trees/gravity/tree_forces.h"
 #include "trees/motion.h"
 
@@ -37,6 +38,9 @@ void kick(const Batch& batch, std::span<const Force> forces, Kicks kicks,
       sums[kSpin + axis] += point.mass * (point.position[j] * now[k] - point.position[k] * now[j]);
     }
     sums[kPotential] += point.mass * double{forces[i].potential} / 2;  // Each pair counts twice.
+  }
+  if (!std::isfinite(sums[kKinetic] + sums[kPotential])) {
+    throw UsageError("a force is too large for float32: choose other units, or a softening");
   }
   batch.phase.reduce(kSums, Reduce::sum, sums);
 }

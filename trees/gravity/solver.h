@@ -21,7 +21,8 @@ class Solver {
   /// Most of what it takes, which the caller may provide.
   static std::size_t memory_bytes();
 
-  /// `tree` and any `memory` must outlive the solver. The tree must not change.
+  /// `tree` and any `memory` must outlive the solver. The tree must not change. This and `evaluate`
+  /// throw UsageError for points whose distances or forces are beyond float32: see README.md.
   Solver(TreeReader& tree, const Settings& settings,
          InstructionSet instructions = instruction_sets().back(), std::span<std::byte> memory = {});
 

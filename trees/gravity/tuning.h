@@ -15,8 +15,10 @@ inline constexpr float kRegionShare = 0.5f;
 inline constexpr float kPatchShare = 3.0f;
 inline constexpr float kBunchShare = 6.5f;
 inline constexpr float kPointShare = 3.0f;
+/// In a PointWalk, where no nearer point of a bunch has sources opened for the others as well.
+inline constexpr float kLonePointShare = 0.5f;
 /// Coincident points all have one error, so the rms does not average it out: they get this part.
-inline constexpr float kCoincidentShare = 0.2f;
+inline constexpr float kCoincidentShare = 0.02f;
 
 /// The share of the squared softening that does not count as distance in that estimate.
 inline constexpr float kSofteningDiscount = 0.95f;
@@ -27,10 +29,11 @@ inline constexpr float kSheetWeight = 1.0f;
 /// A source is opened, rather than handed down, for targets below this share of its radius.
 inline constexpr float kOpeningRatio = 0.5f;
 
-/// A point is redone if its acceleration was overestimated by this factor,
+/// A point's near field is summed in float64 if an estimate of its rounding error, which errs on
+/// the high side, is this many times the accuracy.
+inline constexpr float kRoundingShare = 2.0f;
+/// A point is redone if its acceleration was overestimated by this factor.
 inline constexpr float kWeakRatio = 8.0f;
-/// and then with this share.
-inline constexpr float kRedoShare = 0.5f;
 /// Float32 moments can't resolve an acceleration below this share of the estimate.
 inline constexpr float kDeepestCancellation = 1e-4f;
 /// A whole call is repeated if its accelerations were overestimated by this factor, as an rms.

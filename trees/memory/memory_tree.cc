@@ -4,14 +4,16 @@
 
 namespace epocharray::trees {
 
-MemoryTree::MemoryTree(std::span<const Point> points, const TreeShape& shape)
+MemoryTree::MemoryTree(std::span<const Point> points, const TreeShape& shape,
+                       std::uint32_t min_leaf_points)
     : summary_bytes_(shape.summary_bytes()) {
   std::vector<std::uint64_t> workspace(LocalTree::kWorkspaceWords * points.size());
   points_.reserve(points.size());
   LocalTree tree;
-  tree.build(points, workspace, shape, [&](std::span<const Point> leaf) {
+  const auto append = [&](std::span<const Point> leaf) {
     points_.insert(points_.end(), leaf.begin(), leaf.end());
-  });
+  };
+  tree.build(points, workspace, shape, append, min_leaf_points);
   nodes_.assign(tree.nodes().begin(), tree.nodes().end());
   summaries_.assign(tree.summaries().begin(), tree.summaries().end());
 }

@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <cstring>
+#include <numbers>
 #include <random>
 #include <set>
 
@@ -40,9 +41,9 @@ struct Outcome {
 };
 
 /// Solves for all points, in calls that cut through leaves, and checks about 2,000 of them.
-Outcome solve(std::span<const Point> input, const Settings& settings,
-              InstructionSet instructions = instruction_sets().back()) {
-  MemoryTree tree(input, tree_shape());
+Outcome solve(std::span<const Point> input, const Settings& settings, InstructionSet instructions,
+              std::uint32_t min_leaf_points) {
+  MemoryTree tree(input, tree_shape(), min_leaf_points);
   const std::span<const Point> points = tree.points();
   std::vector<Force> forces(points.size(), Force{{NAN, NAN, NAN}, NAN});
   Solver solver(tree, settings, instructions);
@@ -74,8 +75,9 @@ Outcome solve(std::span<const Point> input, const Settings& settings,
 }
 
 Outcome expect_accurate(std::span<const Point> points, const Settings& settings,
-                        InstructionSet instructions = instruction_sets().back()) {
-  const Outcome outcome = solve(points, settings, instructions);
+                        InstructionSet instructions = instruction_sets().back(),
+                        std::uint32_t min_leaf_points = 1) {
+  const Outcome outcome = solve(points, settings, instructions, min_leaf_points);
   std::printf("%zu points, softening %g, accuracy %g: rms %.2e, 99th percentile %.2e, worst %.2e\n",
               points.size(), settings.softening, settings.accuracy, outcome.errors.rms,
               outcome.errors.p99, outcome.errors.worst);
@@ -231,6 +233,41 @@ TEST(Solver, FifteenOrdersOfMagnitude) {
   }
 }
 
+/// The heavy points get a leaf with some of the clump's, which so lie on its very rim. The top of a
+/// stored tree is cut at medians, and has such cells too. Whether a distance to the rim is rounded
+/// inward or outward depends on its digits, so many are tried.
+TEST(Solver, PartOfAClumpOnTheRimOfACell) {
+  for (double distance = 1e5; distance < 1e11; distance *= 3.7) {
+    const auto points = made(4000, [&](Point& point, auto uniform) {
+      const bool is_heavy = point.id < 10;
+      for (double& x : point.position) x = uniform() + (is_heavy ? distance : 0);
+      if (is_heavy) point.mass *= 1000;
+    });
+    for (const InstructionSet instructions : instruction_sets()) {
+      expect_accurate(points, {.softening = 1e-2}, instructions, kPatchPoints / 2);
+    }
+  }
+}
+
+/// The pulls of a point's two neighbours cancel, but for less than float32 can tell.
+TEST(Solver, PointsInARow) {
+  const auto ring = made(27'000, [](Point& point, auto) {
+    const double angle = 2 * std::numbers::pi * point.id / 27'000;
+    point.position = {std::cos(angle), std::sin(angle), 0};
+  });
+  const auto ever_sparser =
+      made(27'000, [](Point& point, auto) { point.position = {std::pow(1.0005, point.id)}; });
+  const auto scattered = made(27'000, [](Point& point, auto uniform) {
+    const double along = uniform();
+    point.position = {along, 2 * along, 3 * along};
+  });
+  for (const double accuracy : {1e-3, 1e-4, 1e-5}) {
+    for (const auto& points : {ring, ever_sparser, scattered}) {
+      expect_accurate(points, {.accuracy = accuracy});
+    }
+  }
+}
+
 TEST(Solver, CanGoOnAfterItsReaderThrew) {
   struct FailingTree : MemoryTree {
     using MemoryTree::MemoryTree;
@@ -297,6 +334,22 @@ TEST(Solver, ExpectedPointsSeldomWaitAndGetTheSameForces) {
   solver.evaluate(range, found);
   EXPECT_LT(warned.waits, surprised.waits / 3);
   EXPECT_EQ(std::memcmp(found.data(), expected.data(), found.size() * sizeof(Force)), 0);
+}
+
+TEST(Solver, RefusesWhatFloat32CannotHold) {
+  const auto with_a_stray_at = [](double x) {
+    return made(3000, [x](Point& point, auto uniform) {
+      point.position = {point.id == 0 ? x : uniform(), uniform(), uniform()};
+      point.mass = 1e30;
+    });
+  };
+  expect_accurate(with_a_stray_at(1e17), {});
+  EXPECT_THROW(expect_accurate(with_a_stray_at(1e30), {}), UsageError);
+
+  const auto too_weak = made(3000, [](Point& point, auto uniform) {
+    for (double& x : point.position) x = 1e26 * uniform();
+  });
+  EXPECT_THROW(expect_accurate(too_weak, {}), UsageError);
 }
 
 TEST(Solver, RefusesBadSettings) {

@@ -34,7 +34,7 @@ class BunchSum {
     const Register squared = narrow(view_.separate(meeting, away), kSmaller);
     const Register need = strictness_ * source.hazard * source.spread * source.radius;
     return Viewpoints::far_enough(squared, view_.softening_squared.part[0],
-                                  splat(source.radius) + cell_.bunch->resolution,
+                                  splat(kRimMargin * source.radius + cell_.bunch->resolution),
                                   need) == first_lanes(kWidth);
   }
 
@@ -52,6 +52,14 @@ class BunchSum {
   Mask unresolved() const {
     const Lanes size = near_[0] + rough_length(near_ + 1);
     return (at_most(blur_, 1.0f) & at_most(size, 1e38f)) ^ kAllLanes;
+  }
+  /// An estimate of what rounding has done to the pull of each point's closest neighbour: that of
+  /// their positions, and of the square root. It matters where other pulls cancel that one.
+  template <bool kRefined>
+  Lanes rounding_error() const {
+    const Lanes closeness = blur_ * reciprocal(2 * cell_.bunch->resolution);
+    const Lanes pull = closeness * (closeness * (cell_.mass / cell_.patch_points));
+    return pull * (blur_ * (0x1p-24f / kResolution) + (kRefined ? 0x1p-23f : 0x1p-12f));
   }
   /// Whether the points' own masses were left out. If not, they are in some multipole.
   bool met_itself() const { return met_itself_; }

@@ -17,7 +17,8 @@ template <bool kRefined>
 class Descent final : public Kernels {
  public:
   Descent(TreeReader& tree, const Settings& settings, std::span<std::byte> memory)
-      : tolerance_(tuning::tolerance_for(settings.accuracy)),
+      : accuracy_(settings.accuracy),
+        tolerance_(tuning::tolerance_for(settings.accuracy)),
         cells_(tree, settings.softening, &Expander::expand, memory),
         softening_(settings.softening * cells_.units().length) {}
 
@@ -25,11 +26,11 @@ class Descent final : public Kernels {
 
   void evaluate(Range points, std::span<Force> forces, Work& work) override {
     const double overestimate =
-        run({cells_, cells_.start(), points, forces, softening_, tolerance_, work});
+        run({cells_, cells_.start(), points, forces, softening_, accuracy_, tolerance_, work});
     if (overestimate <= tuning::kOverestimate) return;
     // Most pulls cancel here, as they do on a line, or well within the softening length.
     const float tighter = tolerance_ / power<3>(overestimate);
-    run({cells_, cells_.start(), points, forces, softening_, tighter, work});
+    run({cells_, cells_.start(), points, forces, softening_, accuracy_, tighter, work});
     work.repeated_points += points.size();
   }
 
@@ -105,6 +106,7 @@ class Descent final : public Kernels {
     patches_.push_back({patch, {first, patch_sources_.size()}});
   }
 
+  const float accuracy_;
   const float tolerance_;
   CellCache cells_;
   const double softening_;  // In the solver's units.

@@ -86,7 +86,7 @@ class Pack {
     const Cell& around = *parent.cell;
     view_.softening_squared = softening * softening;
     radius_ = view_.place(cells, origin);
-    reach_ = radius_ + kResolution * rough_length(view_.position);
+    reach_ = kRimMargin * radius_ + kResolution * rough_length(view_.position);
 
     const float per_radius = reciprocal(around.radius);
     Lanes offset[3];
@@ -124,7 +124,7 @@ class Pack {
     const Lanes need = strictness_ * source.hazard * size * (radius_ + source.radius);
     Lanes away[3];
     return Viewpoints::far_enough(view_.separate(meeting, away), view_.softening_squared,
-                                  reach_ + source.radius, need);
+                                  reach_ + kRimMargin * source.radius, need);
   }
   /// The lanes that are too large for it to pay to open the source.
   EA_INLINE Mask large_beside(const Cell& source) const {

@@ -13,7 +13,8 @@ struct Evaluation {
   Range wanted;
   std::span<Force> forces;
   double softening;  ///< In the solver's units.
-  float tolerance;   ///< As a share of the acceleration.
+  float accuracy;    ///< The setting.
+  float tolerance;   ///< For one interaction, as a share of the acceleration.
   Work& work;
   /// The sum over the points of (the acceleration that was assumed / the one found)^2.
   double overestimates = 0;
@@ -82,11 +83,16 @@ class PatchSolver {
             {total[0][lane], total[1][lane], total[2][lane], total[3][lane]},
             sum.met_itself() ? 0 : cell.bunch->mass[lane]);
     }
-    const Mask present = first_lanes(cell.patch_points), unresolved = present & sum.unresolved();
+    Lanes strength = rough_length(total + 1);
+    const Lanes allowed = strength * (evaluation_->accuracy * tuning::kRoundingShare);
+    const Mask present = first_lanes(cell.patch_points);
+    const Mask unresolved =
+        present & (sum.unresolved() | ~at_most(sum.rounding_error<kRefined>(), allowed));
     for (Mask left = unresolved; left != 0; left &= left - 1) {
-      resolve(cell, __builtin_ctz(left), sum, tolerance);
+      const int lane = __builtin_ctz(left);
+      strength.set(lane, resolve(target, lane, sum));
     }
-    check_strength(target, rough_length(total + 1), present & ~unresolved);
+    check_strength(target, strength, present);
     // A point that is alone in its patch takes that for a multipole, and has its own potential
     // subtracted later. If that is most of the sum, rounding has spoiled the rest.
     if (patch_->patch_points == 1 && !sum.met_itself() &&
@@ -95,8 +101,10 @@ class PatchSolver {
     }
   }
 
-  /// Sums the near field of one point again, in float64.
-  void resolve(const Cell& bunch, int lane, const BunchSum& sum, float tolerance) {
+  /// Sums the near field of one point again, in float64. Returns the size of its acceleration.
+  float resolve(const Target& target, int lane, const BunchSum& sum) {
+    const Cell& bunch = *target.cell;
+    const float tolerance = target.strength * evaluation_->tolerance * tuning::kLonePointShare;
     const int place = bunch.bunch->first_place + lane;
     PointWalk walk(evaluation_->cells, bunch, place, evaluation_->softening, tolerance);
     for (const Meeting& meeting : sources_.all()) walk.add(*meeting.source);
@@ -104,6 +112,7 @@ class PatchSolver {
     for (int i = 0; i < 4; ++i) field[i] += sum.far()[i][lane];
     store(place, field, walk.met_itself() ? 0 : bunch.bunch->mass[lane]);
     ++evaluation_->work.close_points;
+    return std::min(std::hypot(field[1], field[2], field[3]), 1e37);
   }
 
   /// Compares the accelerations found with the one that the tolerances assumed.
@@ -125,8 +134,8 @@ class PatchSolver {
   void redo(const WeakPoint& point) {
     ++evaluation_->work.weak_points;
     for (double strength = point.strength;;) {
-      const double tolerance =
-          std::max(strength, point.least_strength) * evaluation_->tolerance * tuning::kRedoShare;
+      const double tolerance = std::max(strength, point.least_strength) * evaluation_->tolerance *
+                               tuning::kLonePointShare;
       PointWalk walk(evaluation_->cells, *patch_, point.place, evaluation_->softening, tolerance);
       walk.add_trimming(evaluation_->root);
       const Field& field = walk.field();

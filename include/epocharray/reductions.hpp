@@ -23,6 +23,7 @@ enum class Reduce { sum, min, max };
 class Reductions {
  public:
   /// Combines element by element. Integers wrap. The order of a floating-point sum may vary.
+  /// If any contribution to an element is NaN, so is its result.
   void reduce(std::string_view name, Reduce how, std::span<const std::int64_t> values) const;
   void reduce(std::string_view name, Reduce how, std::span<const double> values) const;
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/run_list.h"
 #include "epocharray/errors.hpp"
@@ -12,6 +13,8 @@ namespace {
 
 template <class T>
 T reduce(wire::Reduction::Kind kind, T a, T b) {
+  // std::min and std::max keep a NaN only on the left, and which side is which is up to chance.
+  if (std::isnan(b)) return b;
   if (kind == wire::Reduction::MIN) return std::min(a, b);
   if (kind == wire::Reduction::MAX) return std::max(a, b);
   if constexpr (std::is_integral_v<T>) {

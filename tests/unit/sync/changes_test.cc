@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "base/run_list.h"
 #include "unit/membership/records.h"
 
@@ -56,6 +58,18 @@ TEST_F(Changes, ReductionsMeetByNameAndIntegersWrap) {
   }
   EXPECT_THAT(values, ElementsAre(ElementsAre(1, -5), ElementsAre(-7), ElementsAre(INT64_MIN),
                                   ElementsAre(4)));
+}
+
+TEST_F(Changes, ANanWinsWhoeverGivesIt) {
+  for (const auto kind : {wire::Reduction::MIN, wire::Reduction::MAX}) {
+    add(mine_, kind == wire::Reduction::MIN ? "a" : "b", kind).add_reals(1);
+    add(theirs_, kind == wire::Reduction::MIN ? "a" : "b", kind).add_reals(std::nan(""));
+  }
+  for (int order = 0; order < 2; ++order, std::swap(mine_, theirs_)) {
+    const wire::Changes all = combined();
+    EXPECT_THAT(all.outcome().reductions(0).reals(), ElementsAre(testing::IsNan()));
+    EXPECT_THAT(all.outcome().reductions(1).reals(), ElementsAre(testing::IsNan()));
+  }
 }
 
 TEST_F(Changes, AGatherDoesNotDependOnWhoArrivesFirst) {

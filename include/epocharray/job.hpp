@@ -39,15 +39,16 @@ struct Items {
 class Share {
  public:
   /// Nothing, once there is no more to do. Keep asking until then: an item that is left may never
-  /// be run.
+  /// be run. Throws UsageError if the phase has begun another loop since: loops don't nest.
   std::optional<std::uint64_t> next() const;
 
  private:
   friend class Phase;
-  Share(detail::Client* client, std::function<void(std::uint64_t)> ahead)
-      : client_(client), ahead_(std::move(ahead)) {}
+  Share(detail::Client* client, std::uint64_t loop, std::function<void(std::uint64_t)> ahead)
+      : client_(client), loop_(loop), ahead_(std::move(ahead)) {}
 
   detail::Client* client_;
+  std::uint64_t loop_;
   std::function<void(std::uint64_t)> ahead_;
 };
 

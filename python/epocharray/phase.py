@@ -95,7 +95,8 @@ class Phase(Reductions):
         """Collective. This worker's part of range(items), or of an array in slices of `rows`.
 
         Each item goes to exactly one worker: at first to the one that has its data, but one that
-        has run out takes from the others. Its end is no barrier.
+        has run out takes from the others. Its end is no barrier. The next `share` or `for_each`
+        ends it, so they can't be nested or zipped: that is a UsageError.
         """
         count, over, item_at = self._plan(items, rows)
         return map(item_at, iter(self._native.share(count, over).next, None))

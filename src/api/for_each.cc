@@ -64,7 +64,14 @@ int Phase::thread_index() { return t_thread_index; }
 
 std::optional<uint64_t> Share::next() const {
   const auto taken = client_->runtime().in_attempt<std::optional<WorkQueue::Taken>>(
-      observe::Use::others, [](Attempt& attempt) { return attempt.work().take(); });
+      observe::Use::others, [this](Attempt& attempt) {
+        if (attempt.work().loop() != loop_) {
+          throw UsageError(
+              "a share was used after the next loop had begun: loops can't be nested or "
+              "interleaved");
+        }
+        return attempt.work().take();
+      });
   if (!taken) return std::nullopt;
   if (ahead_ && taken->following) ahead_(*taken->following);
   return taken->item;
@@ -75,10 +82,12 @@ Share Phase::share(const Items& items) {
   client_->begin_access();
   const Worker::Standing& standing = client_->standing();
   Hand hand = deal(items.count, items.home, standing.rank, standing.size);
-  client_->runtime().in_attempt<void>(observe::Use::others, [&](Attempt& attempt) -> Task<> {
-    co_return attempt.work().open(std::move(hand));
-  });
-  return {client_, items.ahead};
+  const auto open = [&](Attempt& attempt) -> Task<uint64_t> {
+    attempt.work().open(std::move(hand));
+    co_return attempt.work().loop();
+  };
+  return {client_, client_->runtime().in_attempt<uint64_t>(observe::Use::others, open),
+          items.ahead};
 }
 
 Share Phase::share(const Chunks& chunks) {

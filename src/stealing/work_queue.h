@@ -14,6 +14,8 @@ class WorkQueue {
 
   /// Begins the epoch's next loop.
   void open(Hand hand);
+  /// How many loops the epoch has begun.
+  uint64_t loop() const { return loop_; }
   /// There will be no more loops in this epoch.
   void close();
   uint64_t digest() const { return digest_; }

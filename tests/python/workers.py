@@ -113,6 +113,8 @@ def phases(job):
             x[rows] = np.arange(rows.start, rows.stop)[:, None]
         for item in phase.share(20):
             phase.gather("items", item, {"item": item})
+        with raises(ea.UsageError, match="nested"):
+            next(zip(phase.share(30), phase.share(30)))
         phase.attrs["units"] = {"length": "kpc", "h": np.float32(0.5)}
         kept.append(phase)
     assert job.phase("fill", fill)["items"] == [{"item": item} for item in range(20)]

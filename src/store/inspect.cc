@@ -1,7 +1,5 @@
 #include "store/inspect.h"
 
-#include <sys/stat.h>
-
 #include "base/hash.h"
 #include "codec/image.h"
 #include "epocharray/errors.hpp"
@@ -35,30 +33,14 @@ StoreInspector::StoreInspector(const fs::path& folder, std::optional<Stamp> ledg
   if (ledger_commit && found_->prepared == ledger_commit) store::resolve_prepared(*found_, true);
 }
 
-StoreInspector::StoreInspector(StoreInspector&&) noexcept = default;
-StoreInspector& StoreInspector::operator=(StoreInspector&&) noexcept = default;
 StoreInspector::~StoreInspector() = default;
 
 StoreId StoreInspector::id() const { return found_->id; }
 uint32_t StoreInspector::block_bytes() const { return found_->block_bytes; }
 Stamp StoreInspector::committed() const { return found_->committed; }
-std::optional<Stamp> StoreInspector::prepared() const { return found_->prepared; }
 const std::string& StoreInspector::damage() const { return found_->damage; }
 const Store::Metadata& StoreInspector::metadata() const { return found_->metadata; }
 bool StoreInspector::holds(ExtentId extent) const { return found_->held.contains(extent); }
-std::vector<ExtentId> StoreInspector::held() const { return store::extents_in(found_->held); }
-BlockMask StoreInspector::stored(ExtentId extent) const {
-  return store::stored_in(found_->held, extent);
-}
-
-uint64_t StoreInspector::allocated_bytes() const {
-  uint64_t bytes = 0;
-  for (const char* name : store::kFileNames) {
-    struct stat status {};
-    if (stat((folder_ / name).c_str(), &status) == 0) bytes += status.st_blocks * S_BLKSIZE;
-  }
-  return bytes;
-}
 
 std::optional<StoreInspector::Place> StoreInspector::place_of(BlockId block) const {
   const auto location = store::locate(found_->held, block);
@@ -81,18 +63,6 @@ Store::Read StoreInspector::read(BlockId block, std::span<std::byte> into) {
   const bool is_intact = blocks_ && checksum(into.first(place->bytes)) == place->checksum &&
                          expand(into, place->bytes);
   return {is_intact ? Status::data : Status::corrupt, place->checksum, place->bytes};
-}
-
-std::vector<BlockId> StoreInspector::corrupt_blocks() {
-  std::vector<BlockId> corrupt;
-  std::vector<std::byte> bytes(block_bytes());
-  for (const ExtentId extent : held()) {
-    store::for_each_position(stored(extent), [&](uint32_t position) {
-      const BlockId block = block_at(extent, position);
-      if (read(block, bytes).status == Store::Read::Status::corrupt) corrupt.push_back(block);
-    });
-  }
-  return corrupt;
 }
 
 }  // namespace epocharray

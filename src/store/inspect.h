@@ -7,7 +7,6 @@
 #include <optional>
 #include <span>
 #include <string>
-#include <vector>
 
 #include "store/store.h"
 
@@ -34,29 +33,20 @@ class StoreInspector {
   /// committed. Throws UsageError for an unknown format or files that can't be read.
   explicit StoreInspector(const std::filesystem::path& folder,
                           std::optional<Stamp> ledger_commit = std::nullopt);
-  StoreInspector(StoreInspector&&) noexcept;
-  StoreInspector& operator=(StoreInspector&&) noexcept;
   ~StoreInspector();
 
   /// These mean what they do in Store.
   StoreId id() const;
   uint32_t block_bytes() const;
   Stamp committed() const;
-  std::optional<Stamp> prepared() const;
   const std::string& damage() const;
   const Store::Metadata& metadata() const;
   bool holds(ExtentId extent) const;
-  std::vector<ExtentId> held() const;
-  BlockMask stored(ExtentId extent) const;
-  /// As the file system counts them.
-  uint64_t allocated_bytes() const;
 
   /// Empty if the block is zeros, or its extent not held.
   std::optional<Place> place_of(BlockId block) const;
   /// Reads and verifies a committed block of a held extent. Zeros are filled in too.
   Store::Read read(BlockId block, std::span<std::byte> into);
-  /// Reads every stored block, and returns those that are corrupt.
-  std::vector<BlockId> corrupt_blocks();
 
  private:
   std::filesystem::path folder_;

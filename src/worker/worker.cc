@@ -63,8 +63,8 @@ Task<> Worker::open() {
   co_await ledger_.refresh();
   if (!ledger_.exists() && store->id() != StoreId::none) {
     throw UsageError(settings.data_folder +
-                     " belongs to a store, but the ledger is empty. Without " +
-                     "its ledger a store can't be opened; nothing was erased");
+                     " belongs to a store, but the ledger is empty. Without its ledger a store "
+                     "can't be opened; nothing was erased");
   }
   co_await ledger_.create(settings.block_bytes != 0 ? settings.block_bytes : kDefaultBlockBytes);
 
@@ -87,8 +87,9 @@ Task<> Worker::serve_term() {
   served_ = term_->stamp().generation;
   term_->start(admission_.confirmed_at());
   router_.connect(*term_);
-  while (!term_->abort_cause() && !term_->job_ended() && !verdicts_.is_stopped())
+  while (!term_->abort_cause() && !term_->job_ended() && !verdicts_.is_stopped()) {
     co_await changed_.wait();
+  }
   if (verdicts_.is_stopped()) co_return;
   if (term_->job_ended()) {
     co_await flush_replies();

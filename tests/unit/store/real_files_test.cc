@@ -50,19 +50,31 @@ class RealFiles : public testing::TestWithParam<FileDiskOptions> {
     return std::nullopt;
   }
 
+  std::vector<BlockId> corrupt_blocks() const {
+    StoreInspector inspector(folder.path());
+    std::vector<BlockId> corrupt;
+    std::vector<std::byte> bytes(kTestBlockBytes);
+    for (const auto& [extent, tokens] : model.held) {
+      for (uint32_t position = 0; position < kExtentBlocks; ++position) {
+        const BlockId block = block_at(extent, position);
+        const Store::Read read = inspector.read(block, bytes);
+        if (read.status == Store::Read::Status::corrupt) corrupt.push_back(block);
+      }
+    }
+    return corrupt;
+  }
+
   void expect_inspector_finds_corruption(bool compresses) {
     for (uint64_t seed = 0; !any_stored_block(); ++seed) {
       ASSERT_EQ(live({.seed = seed, .epochs = 3, .compresses = compresses}), Status::finished);
     }
     const BlockId block = *any_stored_block();
-    StoreInspector intact(folder.path());
-    EXPECT_THAT(intact.corrupt_blocks(), testing::IsEmpty());
-    EXPECT_GE(intact.allocated_bytes(), kTestBlockBytes);
+    EXPECT_THAT(corrupt_blocks(), testing::IsEmpty());
 
-    const StoreInspector::Place place = *intact.place_of(block);
+    const StoreInspector::Place place = *StoreInspector(folder.path()).place_of(block);
     std::fstream(place.file).seekp(static_cast<std::streamoff>(place.offset + place.bytes * 5 / 8))
         << "rotten";
-    EXPECT_THAT(StoreInspector(folder.path()).corrupt_blocks(), testing::ElementsAre(block));
+    EXPECT_THAT(corrupt_blocks(), testing::ElementsAre(block));
   }
 
   TemporaryFolder folder;

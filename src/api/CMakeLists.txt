@@ -1,6 +1,7 @@
 ea_library(api
-  SOURCES array.cc client.cc for_each.cc hit_gate.cc job.cc process_end.cc program_view.cc reductions.cc
-          runtime.cc
+  SOURCES array.cc array_state.cc checkouts.cc client.cc contribution.cc copies.cc for_each.cc
+          hit_gate.cc job.cc phase_counter.cc process_end.cc program_view.cc reductions.cc rules.cc
+          runtime.cc scratch.cc
   DEPENDS ea_io_real ea_launcher_link ea_ledger ea_recorder)
 
 # What programs link: the public headers, and all that stands behind them.

@@ -1,3 +1,4 @@
+// A worker's share of the next sync's results.
 #pragma once
 
 #include <map>
@@ -9,6 +10,7 @@
 namespace epocharray {
 
 /// The reductions and attributes that a worker's threads have given to the next sync.
+/// Thread-safe.
 class Contribution {
  public:
   void add(wire::Reduction reduction);
@@ -22,6 +24,7 @@ class Contribution {
   std::map<std::string, wire::Attribute> attributes_;
 };
 
+/// What a sync has returned, as the program sees it.
 Results results_of(wire::Outcome outcome);
 
 }  // namespace epocharray

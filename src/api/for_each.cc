@@ -1,3 +1,4 @@
+// Phase's parallel loops: a worker's threads take items from its WorkQueue.
 #include <bit>
 #include <thread>
 
@@ -79,7 +80,7 @@ std::optional<uint64_t> Share::next() const {
 
 Share Phase::share(const Items& items) {
   if (t_in_loop) throw UsageError("for_each was called inside for_each");
-  client_->begin_access();
+  client_->rules().begin_access();
   const Worker::Standing& standing = client_->standing();
   Hand hand = deal(items.count, items.home, standing.rank, standing.size);
   const auto open = [&](Attempt& attempt) -> Task<uint64_t> {

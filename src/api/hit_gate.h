@@ -1,3 +1,4 @@
+// Whether a hit may be used without asking the loop.
 #pragma once
 
 #include <atomic>
@@ -8,11 +9,13 @@
 namespace epocharray {
 
 /// The lease, in the form in which every hit checks it. A flag that another thread clears would
-/// lose the race after SIGCONT, so the hit reads the time itself, from the coarse clocks. It needs
-/// two: the monotonic one stands still while a host is suspended, and the wall clock can be set
-/// back. But they move on the same ticks, so while the wall clock shows the very nanosecond at
-/// which this thread last read both, the other is known. A hit that either one stops takes the slow
-/// path.
+/// lose the race after SIGCONT, so the hit reads the time itself, from the coarse clocks.
+///
+/// It needs two of those: the monotonic one stands still while a host is suspended, and the wall
+/// clock can be set back. But they move on the same ticks. So as long as the wall clock shows the
+/// very nanosecond at which this thread last read both, the other need not be read again.
+///
+/// Any thread may call `is_open`. If it says no, the checkout takes the slow path.
 class alignas(64) HitGate {
  public:
   HitGate();
@@ -26,6 +29,7 @@ class alignas(64) HitGate {
            wall_ns < wall_until_ns_.load(std::memory_order_relaxed);
   }
 
+  /// On the loop. A time that has passed closes it.
   void open_until(Time until, const Loop& loop);
 
  private:

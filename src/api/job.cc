@@ -1,6 +1,5 @@
+// Job: joining, leaving and the catalogue. Phases and syncs are the Client's.
 #include <fmt/format.h>
-#include <sys/mman.h>
-#include <unistd.h>
 
 #include "api/client.h"
 #include "api/process_end.h"
@@ -46,39 +45,6 @@ wire::Edit creation_of(const ArrayInfo& info, ArrayId id, uint32_t block_bytes) 
   return edit;
 }
 
-/// Frames that the cache has lent out, so that their memory can be given back to the system.
-class Loan {
- public:
-  explicit Loan(Runtime& runtime) : runtime_(runtime) {}
-  Loan(const Loan&) = delete;
-  Loan& operator=(const Loan&) = delete;
-  ~Loan() {
-    runtime_.enter([this](Worker& worker) {
-      worker.memory().scratch_frames -= frames_.size();
-      frames_.clear();
-    });
-  }
-
-  void take(size_t count) {
-    Memory& memory = runtime_.enter([](Worker& worker) -> Memory& { return worker.memory(); });
-    runtime_.in_attempt<void>(observe::Use::writes, [&](Attempt& attempt) -> Task<> {
-      while (frames_.size() < count) {
-        Buffer frame = co_await attempt.view().allocate();
-        frames_.push_back(std::move(frame));
-        ++memory.scratch_frames;
-        memory.cache.notify();
-      }
-    });
-    // The kernel rounds a length up to whole pages, which would wipe a small frame's neighbours.
-    if (frames_.front().size() < static_cast<size_t>(getpagesize())) return;
-    for (const Buffer& frame : frames_) madvise(frame.data(), frame.size(), MADV_DONTNEED);
-  }
-
- private:
-  Runtime& runtime_;
-  std::vector<Buffer> frames_;
-};
-
 }  // namespace
 
 Job Job::join(std::function<bool()> interrupted) {
@@ -109,7 +75,7 @@ Job::~Job() {
   try {
     if (std::uncaught_exceptions() == exceptions_at_join_) {
       client_->leave();
-    } else if (!client_->has_left()) {
+    } else if (!client_->rules().has_left()) {
       client_->fail_job("its program threw an exception");
     }
   } catch (const std::exception& error) {
@@ -128,7 +94,7 @@ void Job::fail(const std::string& cause) {
 
 void Job::make_interactive() {
   if (settings_from_launcher()) throw UsageError("a job that has a launcher can't be interactive");
-  client_->make_interactive();
+  client_->rules().make_interactive();
 }
 
 RawArray Job::array(const ArrayInfo& info) {
@@ -154,8 +120,9 @@ bool Job::exists(std::string_view name) const {
 
 std::vector<ArrayInfo> Job::arrays() const {
   std::vector<ArrayInfo> infos;
-  for (const auto& [id, array] : client_->view().catalogue().arrays())
+  for (const auto& [id, array] : client_->view().catalogue().arrays()) {
     infos.push_back(info_of(array));
+  }
   return infos;
 }
 
@@ -186,25 +153,6 @@ int Job::threads() const { return client_->runtime().settings().threads; }
 uint64_t Job::block_bytes() const { return client_->block_bytes(); }
 uint64_t Job::cache_bytes() const { return client_->runtime().settings().cache_bytes; }
 uint64_t Job::pinnable_bytes() const { return client_->cache().frames() * block_bytes(); }
-
-Scratch Job::scratch(uint64_t bytes) {
-  if (bytes == 0) return nullptr;
-  if (bytes > pinnable_bytes()) {
-    throw CacheExhausted(fmt::format(
-        "{} bytes of scratch were wanted from a cache that can lend {}", bytes, pinnable_bytes()));
-  }
-  // The memory is declared last, and so unmapped before the cache gets its frames back.
-  struct Parts {
-    Loan loan;
-    std::shared_ptr<std::byte> memory;
-  };
-  const std::shared_ptr<Parts> parts(new Parts{Loan(client_->runtime())});
-  client_->retry_between_phases(
-      [&] { parts->loan.take((bytes + block_bytes() - 1) / block_bytes()); });
-  parts->memory = map_memory(bytes);
-  madvise(parts->memory.get(), bytes, MADV_HUGEPAGE);
-  return {parts, parts->memory.get()};
-}
 
 std::map<std::string, uint64_t> Job::counters() const {
   return client_->runtime().record([](Recorder& recorder) { return recorder.counters(); });

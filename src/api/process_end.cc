@@ -54,7 +54,7 @@ void end_job_at_exit(int code, void* /*unused*/) {
   Client* const client = g_client;
   if (client == nullptr) return;
   client->runtime().stop_updates();
-  if (client->has_left() || code == kExitRestartMe) return;
+  if (client->rules().has_left() || code == kExitRestartMe) return;
   if (code != 0) {
     g_failure_code = code;
     return fail_job(fmt::format("the program called exit({})", code));

@@ -3,24 +3,12 @@
 
 #include <memory>
 
-#include "epocharray/array.hpp"
+#include "api/array_state.h"
 #include "metadata/catalogue.h"
 
 namespace epocharray {
 
-namespace detail {
-
-/// What all handles of one array share. It changes only in collective calls.
-struct ArrayState {
-  Client* client = nullptr;
-  ArrayId id{};
-  ArrayInfo info;  // With a size of 0 while the array does not exist.
-  uint64_t records_per_block = 1;
-  bool exists = false;
-};
-
-}  // namespace detail
-
+/// It also keeps the handles of arrays up to date. Only collective calls change it.
 class ProgramView {
  public:
   ProgramView(detail::Client* client, uint32_t block_bytes)
@@ -31,13 +19,16 @@ class ProgramView {
   ~ProgramView() { jump_to({}); }
 
   const Catalogue& catalogue() const { return current_; }
+  /// All handles of one array share their state.
   RawArray handle(const wire::Array& array);
 
   /// An edit of the running epoch.
   void edit(const wire::Edit& edit);
+  /// Forgets those edits.
   void roll_back();
   /// Passes a sync, live or replayed.
   void pass(const wire::Outcome& outcome);
+  /// Goes straight to some commit's catalogue.
   void jump_to(const Catalogue& catalogue);
 
  private:

@@ -1,5 +1,5 @@
+// Reductions, and their Results.
 #include "api/client.h"
-#include "sync/changes.h"
 
 namespace epocharray {
 
@@ -40,36 +40,6 @@ void check_holds_only(const wire::Reduction& reduction, int count, const char* w
 }
 
 }  // namespace
-
-void Contribution::add(wire::Reduction reduction) {
-  const std::lock_guard lock(mutex_);
-  if (const auto known = reductions_.find(reduction.name()); known != reductions_.end()) {
-    combine(known->second, reduction);
-  } else {
-    std::string name = reduction.name();
-    reductions_.emplace(std::move(name), std::move(reduction));
-  }
-}
-
-void Contribution::set(wire::Attribute attribute) {
-  const std::lock_guard lock(mutex_);
-  wire::Attribute& place = attributes_[attribute.name()];
-  place = std::move(attribute);
-}
-
-wire::Outcome Contribution::outcome() const {
-  const std::lock_guard lock(mutex_);
-  wire::Outcome outcome;
-  for (const auto& [name, reduction] : reductions_) *outcome.add_reductions() = reduction;
-  for (const auto& [name, attribute] : attributes_) *outcome.add_attributes() = attribute;
-  return outcome;
-}
-
-void Contribution::clear() {
-  const std::lock_guard lock(mutex_);
-  reductions_.clear();
-  attributes_.clear();
-}
 
 void Reductions::reduce(std::string_view name, Reduce how, std::span<const int64_t> values) const {
   wire::Reduction reduction = named(name, how);

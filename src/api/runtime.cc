@@ -13,6 +13,8 @@
 namespace epocharray {
 namespace {
 
+constexpr std::chrono::milliseconds kInterruptionPeriod{100};
+
 /// One write, and no lock: it runs on the loop, and the program may hold stdio's.
 void log_line(const std::string& message) {
   const std::string line = "epocharray: " + message + "\n";
@@ -60,8 +62,44 @@ Runtime::~Runtime() {
   tear_down();
 }
 
-void Runtime::note_failed_checkout(const std::exception_ptr& error, Duration waited) {
-  if (cause_of(error).worth_retrying()) recorder_->checkouts().add_interrupted(waited);
+void Runtime::run(Task<> task, Call& call, observe::Use use) {
+  if (interrupted_) heed_interruption();
+  const bool is_checkout = use == observe::Use::reads || use == observe::Use::writes;
+  std::optional<Time> blocked_at;
+  loop_.enter([&] {
+    calls_.spawn(std::move(task));
+    if (!call.has_ended) {
+      blocked_at = loop_.now();
+    } else if (is_checkout && !call.error) {
+      recorder_->checkouts().add_prompt();
+    }
+  });
+  block_on(call);
+  const Duration waited = blocked_at ? loop_.now() - *blocked_at : Duration::zero();
+  if (blocked_at) recorder_->add_wait(use, waited);
+  if (call.error) {
+    // The loop may still hold the exception. Taking a turn orders its release before ours.
+    loop_.enter([&] {
+      if (is_checkout && cause_of(call.error).worth_retrying()) {
+        recorder_->checkouts().add_interrupted(waited);
+      }
+    });
+    std::rethrow_exception(call.error);
+  }
+  if (is_checkout && blocked_at) recorder_->checkouts().add_wait(waited);
+}
+
+/// It takes the mutex even if the call has ended, since the task may still be notifying it.
+void Runtime::block_on(Call& call) {
+  loop_.spin_until(call.has_ended);
+  std::unique_lock lock(call.mutex);
+  const auto has_ended = [&] { return call.has_ended.load(); };
+  while (interrupted_ && !call.ended.wait_for(lock, kInterruptionPeriod, has_ended)) {
+    lock.unlock();
+    heed_interruption();
+    lock.lock();
+  }
+  call.ended.wait(lock, has_ended);
 }
 
 void Runtime::heed_interruption() {

@@ -10,6 +10,9 @@
 
 namespace epocharray {
 
+/// The Worker is coroutines on a loop, and the program is threads that call functions. This is the
+/// bridge: a thread takes the loop's lock, runs the task itself as far as it goes, and sleeps only
+/// if that has to wait. Thread-safe.
 class Runtime {
  public:
   /// `interrupted` is as for Job::join.
@@ -51,77 +54,47 @@ class Runtime {
   void stop_updates() { updater_ = {}; }
 
  private:
-  /// Not on the stack, where TSan would take it for whichever of the program's mutexes had that
-  /// address before, and report a cycle with the loop's lock.
-  static inline thread_local std::mutex t_waiting_mutex;
+  /// What a blocked thread shares with its task.
+  struct Call {
+    /// Not on the stack, where TSan would take it for whichever of the program's mutexes had that
+    /// address before, and report a cycle with the loop's lock.
+    static inline thread_local std::mutex t_mutex;
 
-  template <class T>
-  struct Waiting {
-    std::mutex& mutex = t_waiting_mutex;
+    std::mutex& mutex = t_mutex;
     std::condition_variable ended;
     std::atomic<bool> has_ended = false;
-    task_detail::Result<T> result;
     std::exception_ptr error;
   };
 
   template <class T>
-  static Task<> complete(Task<T> task, Waiting<T>& waiting) {
+  static Task<> complete(Task<T> task, task_detail::Result<T>& result, Call& call) {
     try {
       if constexpr (std::is_void_v<T>) {
         co_await task;
       } else {
-        waiting.result.return_value(co_await task);
+        result.return_value(co_await task);
       }
     } catch (...) {
-      waiting.error = std::current_exception();
+      call.error = std::current_exception();
     }
-    const std::lock_guard lock(waiting.mutex);
-    waiting.has_ended = true;
-    waiting.ended.notify_one();
+    const std::lock_guard lock(call.mutex);
+    call.has_ended = true;
+    call.ended.notify_one();
   }
 
   template <class T>
   T wait_for_task(Task<T> task, observe::Use use) {
-    if (interrupted_) heed_interruption();
-    Waiting<T> waiting;
-    const bool is_checkout = use == observe::Use::reads || use == observe::Use::writes;
-    std::optional<Time> blocked_at;
-    loop_.enter([&] {
-      calls_.spawn(complete(std::move(task), waiting));
-      if (!waiting.has_ended) {
-        blocked_at = loop_.now();
-      } else if (is_checkout && !waiting.error) {
-        recorder_->checkouts().add_prompt();
-      }
-    });
-    loop_.spin_until(waiting.has_ended);
-    std::unique_lock lock(waiting.mutex);
-    const auto has_ended = [&] { return waiting.has_ended.load(); };
-    while (interrupted_ && !waiting.ended.wait_for(lock, kInterruptionPeriod, has_ended)) {
-      lock.unlock();
-      heed_interruption();
-      lock.lock();
-    }
-    waiting.ended.wait(lock, has_ended);
-    const Duration waited = blocked_at ? loop_.now() - *blocked_at : Duration::zero();
-    if (blocked_at) recorder_->add_wait(use, waited);
-    if (waiting.error) {
-      // The loop may still hold the exception. Taking a turn orders its release before ours.
-      lock.unlock();
-      loop_.enter([&] {
-        if (is_checkout) note_failed_checkout(waiting.error, waited);
-      });
-      std::rethrow_exception(waiting.error);
-    }
-    if (is_checkout && blocked_at) recorder_->checkouts().add_wait(waited);
-    return waiting.result.take();
+    Call call;
+    task_detail::Result<T> result;
+    run(complete(std::move(task), result, call), call, use);
+    return result.take();
   }
 
-  void note_failed_checkout(const std::exception_ptr& error, Duration waited);
+  /// Returns when `task` has ended the call, and throws the call's error.
+  void run(Task<> task, Call& call, observe::Use use);
+  void block_on(Call& call);
   void heed_interruption();
   void tear_down();
-
-  static constexpr std::chrono::milliseconds kInterruptionPeriod{100};
 
   const std::function<bool()> interrupted_;
   RealLoop loop_;

@@ -1,0 +1,32 @@
+// What stands behind a RawArray.
+#pragma once
+
+#include "base/ids.h"
+#include "epocharray/array.hpp"
+
+namespace epocharray::detail {
+
+/// What all handles of one array share. ProgramView changes it, and only in collective calls, so
+/// any thread may read it without a lock.
+struct ArrayState {
+  Client* client = nullptr;
+  ArrayId id{};
+  ArrayInfo info;  ///< With a size of 0 while the array does not exist.
+  uint64_t records_per_block = 1;
+  bool exists = false;
+
+  BlockId block_of(uint64_t record) const { return block_at(id, record / records_per_block); }
+  /// Where `blocks` blocks end, counted from the one that holds `record`; but at most `limit`.
+  uint64_t end_of_blocks(uint64_t record, uint64_t blocks, uint64_t limit) const {
+    return std::min(limit, (record / records_per_block + blocks) * records_per_block);
+  }
+  /// Throws UsageError.
+  void check_bounds(Range range) const;
+};
+
+/// The state of a handle. Throws UsageError if its array does not exist.
+const ArrayState& existing(const std::shared_ptr<ArrayState>& state);
+/// The same, and also if the program may not use an array's contents now.
+const ArrayState& for_access(const std::shared_ptr<ArrayState>& state);
+
+}  // namespace epocharray::detail

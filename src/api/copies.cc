@@ -1,0 +1,83 @@
+// RawArray: copies of any length, which hold only a few blocks at a time.
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "api/client.h"
+
+namespace epocharray {
+namespace {
+
+using detail::ArrayState;
+using observe::Use;
+
+/// How far `get` prefetches, and how many blocks `put` pins at once, if the cache is big enough.
+constexpr uint64_t kGetAheadBlocks = 128;
+constexpr uint64_t kPutBlocks = 16;
+
+Range records_of(const ArrayState& array, uint64_t first, size_t bytes) {
+  if (bytes % array.info.record_bytes != 0) {
+    throw UsageError(fmt::format("{} bytes are not whole records of array '{}', which have {} each",
+                                 bytes, array.info.name, array.info.record_bytes));
+  }
+  const Range range{first, first + bytes / array.info.record_bytes};
+  array.check_bounds(range);
+  return range;
+}
+
+/// All threads together keep to a sixteenth of the cache.
+uint64_t window_blocks(const ArrayState& array, uint64_t wanted) {
+  const auto threads = static_cast<uint64_t>(array.client->runtime().settings().threads);
+  return std::clamp<uint64_t>(array.client->cache().frames() / 16 / threads, 1, wanted);
+}
+
+}  // namespace
+
+void RawArray::get(uint64_t first, std::span<std::byte> into) const {
+  const ArrayState& array = for_access(state_);
+  const Range range = records_of(array, first, into.size());
+  const uint64_t window = window_blocks(array, kGetAheadBlocks);
+  uint64_t prefetched = array.end_of_blocks(first, 1, range.end);
+  for (uint64_t record = first; record < range.end;) {
+    // The next prefetch goes out when half of the window has been read.
+    if (prefetched < range.end &&
+        prefetched <= array.end_of_blocks(record, window / 2 + 1, range.end)) {
+      const Range ahead{prefetched, array.end_of_blocks(record, window + 1, range.end)};
+      prefetch(ahead);
+      prefetched = ahead.end;
+    }
+    const Range part{record, array.end_of_blocks(record, 1, range.end)};
+    const Checkout<const std::byte> bytes = read(part);
+    std::memcpy(into.data(), bytes.data(), bytes.size());
+    into = into.subspan(bytes.size());
+    record = part.end;
+  }
+}
+
+void RawArray::get_scattered(std::span<const Range> ranges, std::span<std::byte> into) const {
+  const ArrayState& array = for_access(state_);
+  array.client->runtime().in_attempt<void>(Use::reads, [&](Attempt& attempt) {
+    return attempt.access().get_scattered(array.id, ranges, into);
+  });
+}
+
+void RawArray::put(uint64_t first, std::span<const std::byte> from) const {
+  const ArrayState& array = for_access(state_);
+  const Range range = records_of(array, first, from.size());
+  const uint64_t window = window_blocks(array, kPutBlocks);
+  // If it takes several batches, a refusal must come before the first.
+  if (array.end_of_blocks(first, window, range.end) < range.end) {
+    array.client->runtime().in_attempt<void>(
+        Use::writes, [&](Attempt& attempt) { return attempt.access().claim(array.id, range); });
+  }
+  for (uint64_t record = first; record < range.end;) {
+    const Range part{record, array.end_of_blocks(record, window, range.end)};
+    for (const auto& bytes : overwrite_batch({&part, 1})) {
+      std::memcpy(bytes.data(), from.data(), bytes.size());
+      from = from.subspan(bytes.size());
+    }
+    record = part.end;
+  }
+}
+
+}  // namespace epocharray

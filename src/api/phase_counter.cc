@@ -1,0 +1,55 @@
+#include "api/phase_counter.h"
+
+#include <fmt/format.h>
+
+#include "epocharray/errors.hpp"
+#include "sync/changes.h"
+
+namespace epocharray::detail {
+
+wire::Step PhaseCounter::step(std::string_view name) const {
+  wire::Step step;
+  step.set_kind(wire::Step::PHASE);
+  step.set_name(std::string(name));
+  step.set_ordinal(ordinal_);
+  step.set_failed_before(failures_);
+  return step;
+}
+
+void PhaseCounter::check_replays(std::string_view name, const wire::Step& saved) const {
+  if (saved.name() == name && saved.failed_before() == failures_) return;
+  throw UsageError(fmt::format("the program is at {}, but the run that it continues saved {} there",
+                               describe(step(name)), describe(saved)));
+}
+
+void PhaseCounter::pass() {
+  ++ordinal_;
+  failures_ = 0;
+}
+
+void PhaseCounter::count_failure_of(const std::function<void()>& action) try {
+  action();
+} catch (...) {
+  ++failures_;
+  throw;
+}
+
+std::string name_of(const wire::Edit& edit) {
+  const char* verb = edit.kind() == wire::Edit::CREATE ? "create"
+                     : edit.kind() == wire::Edit::DROP ? "drop"
+                                                       : "resize";
+  return fmt::format("{} {}", verb, edit.array().name());
+}
+
+void check_same_edit(const wire::Edit& edit, const wire::Step& saved) {
+  if (saved.edits_size() == 1 && saved.edits(0).SerializeAsString() == edit.SerializeAsString()) {
+    return;
+  }
+  const wire::Array& array = edit.array();
+  throw UsageError(fmt::format(
+      "the program wants {} records of {} bytes and type '{}' in array '{}', but the run that it "
+      "continues saved {}",
+      array.size(), array.record_bytes(), array.type(), array.name(), describe(saved)));
+}
+
+}  // namespace epocharray::detail

@@ -1,0 +1,66 @@
+// Job::scratch: memory for the program, in exchange for frames of the cache.
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "api/client.h"
+
+namespace epocharray {
+namespace {
+
+/// Frames that the cache has lent out, so that their memory can be given back to the system.
+class LentFrames {
+ public:
+  explicit LentFrames(Runtime& runtime) : runtime_(runtime) {}
+  LentFrames(const LentFrames&) = delete;
+  LentFrames& operator=(const LentFrames&) = delete;
+  ~LentFrames() {
+    runtime_.enter([this](Worker& worker) {
+      worker.memory().scratch_frames -= frames_.size();
+      frames_.clear();
+    });
+  }
+
+  /// Goes on from where an abort interrupted the last call.
+  void take(size_t count) {
+    Memory& memory = runtime_.enter([](Worker& worker) -> Memory& { return worker.memory(); });
+    runtime_.in_attempt<void>(observe::Use::writes, [&](Attempt& attempt) -> Task<> {
+      while (frames_.size() < count) {
+        Buffer frame = co_await attempt.view().allocate();
+        frames_.push_back(std::move(frame));
+        ++memory.scratch_frames;
+        memory.cache.notify();
+      }
+    });
+    // The kernel rounds a length up to whole pages, which would wipe a small frame's neighbours.
+    if (frames_.front().size() < static_cast<size_t>(getpagesize())) return;
+    for (const Buffer& frame : frames_) madvise(frame.data(), frame.size(), MADV_DONTNEED);
+  }
+
+ private:
+  Runtime& runtime_;
+  std::vector<Buffer> frames_;
+};
+
+}  // namespace
+
+Scratch Job::scratch(uint64_t bytes) {
+  if (bytes == 0) return nullptr;
+  if (bytes > pinnable_bytes()) {
+    throw CacheExhausted(fmt::format(
+        "{} bytes of scratch were wanted from a cache that can lend {}", bytes, pinnable_bytes()));
+  }
+  // The memory is declared last, and so unmapped before the cache gets its frames back.
+  struct Parts {
+    LentFrames frames;
+    std::shared_ptr<std::byte> memory;
+  };
+  const std::shared_ptr<Parts> parts(new Parts{LentFrames(client_->runtime())});
+  client_->retry_between_phases(
+      [&] { parts->frames.take((bytes + block_bytes() - 1) / block_bytes()); });
+  parts->memory = map_memory(bytes);
+  madvise(parts->memory.get(), bytes, MADV_HUGEPAGE);
+  return {parts, parts->memory.get()};
+}
+
+}  // namespace epocharray

@@ -96,8 +96,8 @@ Each is a patch in `tests/sim/planted`. The seed is the first of 2,000 that fail
 | no lease check on hits | 584 | answered after the job had gone on | `AWorkerThatWakes…` |
 | no wait for stale leases | 505 | the same | `ACommitWaitsForTheLease…` |
 | a lease counted from its receipt | none | | `AWorkerThatWakes…` |
-| no fence on the commit | 282 | a commit out of turn | none |
-| no fence on a request's generation | 156 | an abort that no fault explains | none |
+| no fence on the commit | 282 | a commit out of turn | `ACommitAndARaiseRace…`, added later |
+| no fence on a request's generation | 156 | an abort that no fault explains | `ARequestOfAnAbortedTry…`, added later |
 | no fence on a request's epoch | 1 | a wrong byte | `ARequestFromTheNextEpoch…`, and others |
 | both copies on one machine | 6 | not durable on two machines | many |
 | a missed invalidation | 5 | a wrong byte | `ClaimsRaceRecalls` |

@@ -1,4 +1,4 @@
-// The moments around a commit, and around the barrier that ends a job.
+// The moments around a commit or an abort, and around the barrier that ends a job.
 #include <gmock/gmock.h>
 
 #include "sim/directed/script.h"
@@ -32,6 +32,73 @@ TEST(Commits, ARequestFromTheNextEpochIsHeld) {
     EXPECT_THAT(script.errors, IsEmpty());
     return counts;
   });
+}
+
+/// Sends a request that was overheard on the network once more. Returns whether it was answered.
+bool is_answered_again(Script& script, const std::string& head) {
+  const auto& members = script.cluster.oracle.ledger().members();
+  const uint64_t to = wire::parse<wire::Request>(head).to();
+  const std::string address = std::ranges::find(members, to, &wire::Member::process)->address();
+  Process& sender = *script.machine(0).nodes[0]->process;
+  std::optional<bool> answered;
+  std::unique_ptr<Pending> call;
+  sender.loop.post({}, [&] {
+    call = sender.network.call(address, Lane::read, {head}, {},
+                               [&](const Network::Outcome& got) { answered = got.error.empty(); });
+  });
+  script.run_until([&] { return answered.has_value(); });
+  return answered.value_or(false);
+}
+
+// An epoch that is tried again keeps its number, so only the generation tells the two tries apart.
+TEST(Commits, ARequestOfAnAbortedTryIsRefusedInTheNext) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    const Body read_and_linger = [](Client& client) -> Task<> {
+      co_await read_all(client);
+      co_await sleep(client.loop(), 10s);
+    };
+    Script script(scenario, {create_and_fill, read_and_linger, do_nothing});
+    std::string fetch;
+    script.cluster.fabric.on_request = [&](const std::string& head, MachineId sender) {
+      const bool is_wanted = sender == MachineId{0} && wire::parse<wire::Request>(head).has_fetch();
+      if (is_wanted && fetch.empty()) fetch = head;
+    };
+    script.run_until([&] { return !fetch.empty(); });
+    EXPECT_TRUE(is_answered_again(script, fetch));
+
+    script.faults.abort_from_program(*script.machine(0).nodes[0]);
+    script.run_until([&] {
+      return std::ranges::all_of(script.cluster.nodes, [&](const Node& node) {
+        return script.attempts[{node.name, 1}] == 2;
+      });
+    });
+    EXPECT_FALSE(is_answered_again(script, fetch));
+    return script.finish();
+  });
+}
+
+// The root is slow to reach the ledger, and hears of the raise from nobody else. With each seed the
+// raise comes a little later.
+TEST(Commits, ACommitAndARaiseRaceForTheLedgerAndOnlyOneWins) {
+  auto counts = with_many_seeds({1, 1, 1}, [](Scenario scenario) {
+    scenario.failure_timeout = 5s;
+    Script script(scenario, {create_and_fill, rewrite, read_all});
+    script.run_to_epoch(1);
+    script.moments.at(Moment::prepare, 0, [&](Machine&) {
+      script.faults.delay(script.machine(0), 200ms, 2s);
+      script.cluster.world.schedule(scenario.seed * 30ms, [&] {
+        script.faults.cut_one_way({MachineId{1}, MachineId{2}}, {MachineId{0}}, 2s);
+        script.faults.abort_from_program(*script.machine(2).nodes[0]);
+      });
+    });
+    script.run_to_epoch(2);
+    const bool commit_won = script.cluster.oracle.last_commit().stamp.generation == Generation{1};
+    auto counts = script.finish();
+    ++counts[commit_won ? "commits that won" : "raises that won"];
+    return counts;
+  });
+  EXPECT_GT(counts["commits that won"], 0);
+  EXPECT_GT(counts["raises that won"], 0);
 }
 
 TEST(Commits, TheCommitLandsButItsBroadcastIsLost) {

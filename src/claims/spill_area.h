@@ -1,4 +1,4 @@
-// Disk space for claims that no longer fit in memory.
+// Disk space for what an epoch must remember, and has no memory for: claims, and parts of blocks.
 #pragma once
 
 #include "io/buffer_pool.h"
@@ -7,21 +7,28 @@
 
 namespace epocharray {
 
-/// Keeps strings in staged blocks of an array that does not exist, so the store forgets them when
-/// the epoch ends. It counts those blocks from the array's end, and the PieceLog from its start.
+/// It stages blocks of an array that does not exist, so the store forgets them when the epoch ends.
+/// Their numbers are reused, since the store remembers each until then. Reads throw EpochAborted if
+/// the disk has damaged the bytes. It lives for one epoch, on the loop.
 class SpillArea {
  public:
+  /// Where a string lies.
   struct Place {
-    std::vector<uint32_t> blocks;
+    std::vector<BlockId> blocks;
     size_t bytes = 0;
   };
 
-  /// It takes one of `buffers` for each transfer, and waits only for the disk while it has it.
+  /// It takes one of `buffers` for each string, and waits only for the disk while it has it.
   SpillArea(Context& context, Store& store, BufferPool& buffers)
       : context_(context), store_(store), buffers_(buffers) {}
 
+  /// One block, in the caller's own buffer.
+  Task<BlockId> write_block(Buffer bytes);
+  Task<> read_block(BlockId block, Buffer into);
+  void free_block(BlockId block);
+
+  /// A string of any length, which is counted as claims.
   Task<Place> write(std::string bytes);
-  /// Throws EpochAborted if the disk has damaged it.
   Task<std::string> read(Place place);
   void free(const Place& place);
 
@@ -29,8 +36,8 @@ class SpillArea {
   Context& context_;
   Store& store_;
   BufferPool& buffers_;
-  std::vector<uint32_t> free_blocks_;
-  uint32_t next_block_ = 0;
+  std::vector<BlockId> free_blocks_;
+  uint64_t blocks_made_ = 0;
 };
 
 }  // namespace epocharray

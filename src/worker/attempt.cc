@@ -31,7 +31,7 @@ Attempt::Attempt(Context& context, Peers& peers, const Layout& layout, Replica& 
                }),
       writer_(context, peers, layout, placer_, claimant_, memory.cache, memory.outgoing,
               table_space_),
-      pieces_(context, replica.store(), memory.segments, memory.cache, scope_),
+      pieces_(context, spill_, memory.segments, memory.cache, scope_),
       merger_(context, replica.store(), fetcher_, pieces_, memory.merging, memory.bases, scope_),
       view_(context, peers, fetcher_, writer_, memory.cache, memory.overlays, memory.scratch_frames,
             scope_),

@@ -141,7 +141,6 @@ void Drafts::dequeue(Draft& draft) {
 
 IntervalSet Drafts::take_unsent(Draft& draft) {
   heap_bytes_ -= draft.unsent.heap_bytes();
-  // A swap, because an assignment would leave the list's memory with the draft.
   IntervalSet taken;
   std::swap(taken, draft.unsent);
   return taken;

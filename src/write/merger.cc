@@ -64,7 +64,7 @@ Task<> Merger::write_parts(Incoming call) {
     }
     while (log_.is_overfull() && oldest_logged()) co_await merge_in_turn(*oldest_logged());
   }
-  rest = {};
+  rest = {};  // The buffer is needed for other messages while this one waits.
   co_await merges.wait();
   co_await log_.keep_pace(BlockId{parts[0].block()});
   call.reply();
@@ -91,7 +91,7 @@ Task<> Merger::merge_in_turn(BlockId block) {
   end_turn(block);
 }
 
-/// Stages the block if any part of it is waiting: those, on its present bytes.
+/// If any part of the block is waiting, lays those over its present bytes and stages the result.
 Task<> Merger::merge(BlockId block) {
   if (!log_.contains(block)) co_return;
   const Buffer image = co_await merging_.acquire();
@@ -136,7 +136,8 @@ Task<Buffer> Merger::present_bytes(BlockId block) {
 Task<> Merger::zero(Incoming call) {
   const std::string& blocks = call.request().zero().blocks();
   for (RunReader reader(blocks); reader.peek(); reader.skip_to(reader.peek()->begin + 1)) {
-    // An extent that is discarded whole is released by the sync, and never named here.
+    // An extent that is discarded whole is released by the sync, and never named here. So a run is
+    // at most the end of one extent and the start of the next.
     if (reader.peek()->end - reader.peek()->begin >= 2 * kExtentBlocks) throw Malformed("discard");
     const BlockId block{reader.peek()->begin};
     co_await take_turn(block);
@@ -154,11 +155,13 @@ Task<> Merger::fetch_staged(Incoming call, BufferPool& buffers) {
   // Only now: a merge may need a peer, whose merges may need one of these buffers.
   Buffer buffer = co_await buffers.acquire();
   Store::Read read{Store::Read::Status::corrupt};
-  if (store_.is_staged(block))
+  if (store_.is_staged(block)) {
     read = co_await store_.read_image(block, Store::Version::staged, buffer);
+  }
   end_turn(block);
-  if (read.status != Store::Read::Status::data)
+  if (read.status != Store::Read::Status::data) {
     co_return reply_fetched(call, wire::Fetched::CORRUPT);
+  }
   reply_fetched(call, wire::Fetched::DATA, {buffer.first(read.image_bytes), read.checksum});
 }
 

@@ -12,17 +12,18 @@ namespace epocharray {
 
 /// The owner and the backup each merge for themselves. A whole block goes straight to the disk.
 /// Parts wait in the PieceLog, in the hope that the rest will follow. Only what never comes is
-/// taken from the block's present bytes.
+/// taken from the block's present bytes. It lives for one epoch, on the loop.
 class Merger {
  public:
   /// Blocks are put together in `merging`, and `bases` holds their present bytes meanwhile.
   Merger(Context& context, Store& store, Fetcher& fetcher, PieceLog& log, BufferPool& merging,
          BufferPool& bases, Scope& scope);
 
+  /// Each answers the request of its name in wire/messages.proto.
   Task<> write(Incoming call);
   Task<> write_parts(Incoming call);
   Task<> zero(Incoming call);
-  /// Answers a writer that reads its own evicted bytes back.
+  /// Answers a writer that reads its own evicted bytes back, in one of `buffers`.
   Task<> fetch_staged(Incoming call, BufferPool& buffers);
 
   /// Stages all that is still in the log. Throws DataUnavailable if any merge of the epoch lacked

@@ -5,19 +5,22 @@
 namespace epocharray {
 namespace {
 
-/// It lies outside the cache, and the heap holds on to a good deal more than is live.
+/// The index lies outside the cache's budget, and the heap holds on to a good deal more than is
+/// live.
 constexpr size_t kMaxIndexBytes = 2 << 20;
 constexpr size_t kIndexBytesPerBlock = 128;
-constexpr uint64_t kQuotaPart = 16;
+/// The segments may take a sixteenth of the disk's quota.
+constexpr uint64_t kQuotaDivisor = 16;
 /// How long after the last finished block the others are still expected.
 constexpr Duration kPatience = std::chrono::milliseconds(500);
 
 }  // namespace
 
-PieceLog::PieceLog(Context& context, Store& store, BufferPool& reserve, Cache& cache, Scope& scope)
+PieceLog::PieceLog(Context& context, SpillArea& spill, BufferPool& reserve, Cache& cache,
+                   Scope& scope)
     : context_(context),
-      block_bytes_(store.block_bytes()),
-      segments_(context, store, reserve, cache, scope) {}
+      block_bytes_(static_cast<uint32_t>(reserve.buffer_bytes())),
+      segments_(context, spill, reserve, cache, scope) {}
 
 Task<> PieceLog::append(BlockId block, const IntervalSet& bytes,
                         std::span<const std::byte> packed) {
@@ -99,7 +102,7 @@ std::optional<BlockId> PieceLog::oldest(const std::function<bool(BlockId)>& is_e
 
 bool PieceLog::is_overfull() const {
   return order_.size() * kIndexBytesPerBlock + pieces_ * sizeof(Piece) > kMaxIndexBytes ||
-         segments_.count() * block_bytes_ > context_.settings.disk_bytes / kQuotaPart;
+         segments_.count() * block_bytes_ > context_.settings.disk_bytes / kQuotaDivisor;
 }
 
 }  // namespace epocharray

@@ -3,25 +3,28 @@
 #include <cstring>
 #include <ranges>
 
-#include "base/hash.h"
-#include "epocharray/errors.hpp"
-
 namespace epocharray {
 namespace {
 
-constexpr size_t kBorrowedPart = 4;
-constexpr size_t kCrowdedPart = 4;
-/// Writers that keep pace fill a block sooner. A frame is worth more to the cache than to the rest.
+/// It borrows at most a quarter of the cache's frames, and is crowded from a quarter of that on.
+constexpr size_t kBorrowedDivisor = 4;
+constexpr size_t kCrowdedDivisor = 4;
+/// Writers that keep pace finish their blocks sooner than this. A segment that has waited longer
+/// goes to the disk before another frame is borrowed.
 constexpr Duration kStaleAfter = std::chrono::milliseconds(500);
-/// An aborted epoch's buffers come back without a word to this one.
+/// An aborted epoch's I/O may still hold the reserve, and nothing signals here when it lets go.
 constexpr Duration kRetryPause = std::chrono::milliseconds(10);
-
-BlockId block_of_segment(uint32_t number) { return block_at(ArrayId{0}, number); }
 
 }  // namespace
 
-Segments::Segments(Context& context, Store& store, BufferPool& reserve, Cache& cache, Scope& scope)
-    : context_(context), store_(store), reserve_(reserve), cache_(cache), changed_(context.loop) {
+Segments::Segments(Context& context, SpillArea& spill, BufferPool& reserve, Cache& cache,
+                   Scope& scope)
+    : context_(context),
+      spill_(spill),
+      reserve_(reserve),
+      cache_(cache),
+      segment_bytes_(static_cast<uint32_t>(reserve.buffer_bytes())),
+      changed_(context.loop) {
   EA_CHECK(reserve.count() >= 2);
   scope.spawn(repay_on_demand());
 }
@@ -54,7 +57,7 @@ void Segments::finish_filling() { make_idle(*std::exchange(filling_, std::nullop
 
 const std::byte* Segments::find(Run run) const {
   const Segment& segment = segments_.at(run.segment);
-  const bool is_loading = segment.is_busy && segment.is_staged;
+  const bool is_loading = segment.is_busy && segment.spilled;
   return segment.buffer && !is_loading ? segment.buffer.data() + run.offset : nullptr;
 }
 
@@ -64,11 +67,7 @@ Task<> Segments::load(Run run) {
   if (find(run) != nullptr) co_return;
   segment.is_busy = true;
   co_await give_buffer(segment);
-  const Store::Read read =
-      co_await store_.read(block_of_segment(run.segment), Store::Version::staged, segment.buffer);
-  if (read.status != Store::Read::Status::data) {
-    throw EpochAborted("the disk of worker " + context_.settings.name + " corrupted a new block");
-  }
+  co_await spill_.read_block(*segment.spilled, segment.buffer);
   context_.counters.add(Counter::disk_reads);
   context_.counters.add(Counter::segments_read);
   make_idle(run.segment);
@@ -79,6 +78,7 @@ void Segments::release(Run run) {
   drop_if_dead(run.segment);
 }
 
+/// From the reserve, else a stale segment's, else borrowed from the cache, else any idle segment's.
 Task<> Segments::give_buffer(Segment& segment) {
   while (!(segment.buffer = reserve_.try_acquire())) {
     std::optional<uint32_t> victim = stale_segment();
@@ -93,7 +93,7 @@ Task<> Segments::give_buffer(Segment& segment) {
 }
 
 bool Segments::try_borrow(Segment& segment) {
-  if (is_repaying_ || borrowed_frames_ >= cache_.frames() / kBorrowedPart) return false;
+  if (is_repaying_ || borrowed_frames_ >= cache_.frames() / kBorrowedDivisor) return false;
   segment.buffer = cache_.try_allocate(/*spare_reused=*/true);
   if (!segment.buffer) return false;
   segment.is_borrowed = true;
@@ -109,10 +109,10 @@ std::optional<uint32_t> Segments::stale_segment() const {
 }
 
 /// Blocks tend to be finished in the order in which they were begun, and a segment that was loaded
-/// is being used up. So it is the newest that has not been staged, if there is one.
+/// is being used up. So it is the newest that has not been spilled, if there is one.
 std::optional<uint32_t> Segments::least_needed_segment() const {
   for (auto number = idle_.rbegin(); number != idle_.rend(); ++number) {
-    if (!segments_.at(*number).is_staged) return *number;
+    if (!segments_.at(*number).spilled) return *number;
   }
   return idle_.empty() ? std::nullopt : std::optional(idle_.front());
 }
@@ -120,12 +120,10 @@ std::optional<uint32_t> Segments::least_needed_segment() const {
 Task<> Segments::evict(uint32_t number) {
   Segment& segment = segments_.at(number);
   end_idleness(segment);
-  if (!segment.is_staged) {
+  if (!segment.spilled) {
     segment.is_busy = true;
     context_.counters.add(Counter::disk_writes);
-    co_await store_.stage(block_of_segment(number), segment.buffer,
-                          checksum(segment.buffer.span()));
-    segment.is_staged = true;
+    segment.spilled = co_await spill_.write_block(segment.buffer);
     segment.is_busy = false;
   }
   drop_buffer(segment);
@@ -154,7 +152,7 @@ Task<> Segments::repay_on_demand() {
 }
 
 bool Segments::is_crowded() const {
-  return borrowed_frames_ > cache_.frames() / kBorrowedPart / kCrowdedPart;
+  return borrowed_frames_ > cache_.frames() / kBorrowedDivisor / kCrowdedDivisor;
 }
 
 Task<> Segments::close() {
@@ -183,7 +181,7 @@ void Segments::drop_buffer(Segment& segment) {
 void Segments::drop_if_dead(uint32_t number) {
   Segment& segment = segments_.at(number);
   if (segment.runs > 0 || segment.is_busy) return;
-  if (segment.is_staged) store_.stage_zeros(block_of_segment(number));
+  if (segment.spilled) spill_.free_block(*segment.spilled);
   drop_buffer(segment);
   end_idleness(segment);
   segments_.erase(number);

@@ -5,27 +5,28 @@
 #include <map>
 
 #include "cache/cache.h"
-#include "io/context.h"
-#include "store/store.h"
+#include "claims/spill_area.h"
 
 namespace epocharray {
 
 /// Packs runs of bytes into *segments* of a block's size, each of which lives until its last run is
 /// released. They stay in memory while there is room: in a reserve, and for a short while in frames
-/// borrowed from the cache. Beyond that they are staged, as blocks of an array that does not exist,
-/// so the store forgets them when the epoch ends. Lives for one epoch.
+/// borrowed from the cache. Beyond that they go to the SpillArea. It lives for one epoch, on the
+/// loop.
 class Segments {
  public:
+  /// Where the bytes of one `put` begin.
   struct Run {
     uint32_t segment = 0;
     uint32_t offset = 0;
   };
 
   /// `reserve` has at least two buffers.
-  Segments(Context& context, Store& store, BufferPool& reserve, Cache& cache, Scope& scope);
+  Segments(Context& context, SpillArea& spill, BufferPool& reserve, Cache& cache, Scope& scope);
 
-  /// How many bytes `put` can take now, and a wait until that is not 0.
-  uint32_t room() const { return filling_ ? store_.block_bytes() - filled_bytes_ : 0; }
+  /// How many bytes `put` can take now.
+  uint32_t room() const { return filling_ ? segment_bytes_ - filled_bytes_ : 0; }
+  /// Returns when that is not 0.
   Task<> make_room();
   Run put(std::span<const std::byte> bytes);
 
@@ -37,15 +38,15 @@ class Segments {
   size_t count() const { return segments_.size(); }
   /// Whether it has borrowed so much that the messages under way may not fit any more.
   bool is_crowded() const;
-  /// Once all runs are released: returns when it has stopped using the store.
+  /// Once all runs are released: returns when it has stopped using the disk.
   Task<> close();
 
  private:
   struct Segment {
-    Buffer buffer;  // Empty if it is only on the disk.
+    Buffer buffer;                   // Empty if it is only on the disk.
+    std::optional<BlockId> spilled;  // Where it is on the disk, if it is.
     uint32_t runs = 0;
     bool is_borrowed = false;
-    bool is_staged = false;
     bool is_busy = true;  // Being filled, written or read.
     Time idle_since{};
     std::optional<std::list<uint32_t>::iterator> place;  // In `idle_`.
@@ -64,9 +65,10 @@ class Segments {
   void drop_if_dead(uint32_t number);
 
   Context& context_;
-  Store& store_;
+  SpillArea& spill_;
   BufferPool& reserve_;
   Cache& cache_;
+  const uint32_t segment_bytes_;
   std::map<uint32_t, Segment> segments_;
   std::list<uint32_t> idle_;  // Those that have a buffer and are not busy, longest idle first.
   std::optional<uint32_t> filling_;

@@ -1,3 +1,3 @@
 ea_library(claims
-  SOURCES arbiter.cc claimant.cc packed_records.cc spill_area.cc strides.cc
+  SOURCES arbiter.cc claimant.cc extent_case.cc packed_records.cc spill_area.cc strides.cc
   DEPENDS ea_ownership ea_store)

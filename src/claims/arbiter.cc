@@ -1,9 +1,6 @@
 #include "claims/arbiter.h"
 
-#include <algorithm>
-
 #include "base/hash.h"
-#include "claims/packing.h"
 
 namespace epocharray {
 namespace {
@@ -19,44 +16,6 @@ WorkerId arbiter_of(ExtentId extent, const Layout& layout) {
   return members[scramble(raw(extent) / kExtentsPerHash) % members.size()].id;
 }
 
-Arbiter::Holder& Arbiter::Case::holder(WorkerId worker) {
-  const auto found = std::find_if(holders.begin(), holders.end(),
-                                  [&](const Holder& holder) { return holder.worker == worker; });
-  return found != holders.end() ? *found : holders.emplace_back(Holder{worker});
-}
-
-void Arbiter::Holder::end_loan(const IntervalSet& drawn) {
-  bytes.add(drawn);
-  loan.clear();
-}
-
-size_t Arbiter::Case::heap_bytes() const {
-  size_t bytes = holders.capacity() * sizeof(Holder);
-  for (const Holder& one : holders) {
-    bytes += one.bytes.heap_bytes() + one.tentative.heap_bytes() + one.loan.heap_bytes();
-  }
-  return bytes;
-}
-
-std::string Arbiter::Case::pack() const {
-  Packer packer;
-  packer.number(proposal.packed()).number(raw(delegate)).number(holders.size());
-  for (const Holder& one : holders) {
-    packer.number(raw(one.worker)).set(one.bytes).set(one.tentative).set(one.loan);
-  }
-  return packer.finish();
-}
-
-Arbiter::Case Arbiter::Case::unpack(std::string_view bytes) {
-  Unpacker packed(bytes);
-  Case extent{Placement::unpack(packed.number()), static_cast<WorkerId>(packed.number())};
-  extent.holders.resize(packed.number());
-  for (Holder& one : extent.holders) {
-    one = {static_cast<WorkerId>(packed.number()), packed.set(), packed.set(), packed.set()};
-  }
-  return extent;
-}
-
 Arbiter::Arbiter(Context& context, Peers& peers, const Layout& layout, const TableSpace& space)
     : context_(context),
       peers_(peers),
@@ -66,7 +25,7 @@ Arbiter::Arbiter(Context& context, Peers& peers, const Layout& layout, const Tab
       cases_(space),
       changed_(context.loop) {}
 
-wire::Grant Arbiter::grant_delegation(Case& extent, const wire::Wish& wish,
+wire::Grant Arbiter::grant_delegation(ExtentCase& extent, const wire::Wish& wish,
                                       WorkerId claimant) const {
   if (!layout_.at(ExtentId{wish.extent()})) extent.proposal = Placement::unpack(wish.proposal());
   extent.delegate = claimant;
@@ -91,58 +50,61 @@ Task<> Arbiter::claim(Incoming call) {
   const ExtentId id{claim.wish().extent()};
   const IntervalSet bytes = wire::decode(claim.bytes(), extent_bytes_);
   const auto open_case = co_await cases_.open(id);
-  Case& extent = *open_case;
+  ExtentCase& extent = *open_case;
   // Before any wait: a recall of this loan can't be answered until this claim has been.
   if (claim.has_drawn()) {
-    extent.holder(call.from()).end_loan(wire::decode(claim.drawn(), extent_bytes_));
+    extent.stake_of(call.from()).end_loan(wire::decode(claim.drawn(), extent_bytes_));
     changed_.notify_all();
   }
 
   std::optional<wire::Grant> grant;
   while (!grant) {
-    if (extent.recalling) {
-      co_await changed_.wait();
-    } else if (extent.is_free()) {
+    if (extent.is_free()) {
       grant = grant_delegation(extent, claim.wish(), call.from());
-    } else if (extent.delegate != WorkerId::none) {
+    } else if (extent.delegate != WorkerId::none && !extent.recalling) {
       co_await recall(id, extent);
-    } else if (recall_loans(id, extent, call.from(), bytes)) {
+    } else if (extent.recalling || recall_loans(id, extent, call.from(), bytes)) {
       co_await changed_.wait();
-    } else if (grant = judge(extent, call.from(), bytes, claim.tentative()); !grant) {
+    } else if (grant = extent.judge(call.from(), bytes, claim.tentative()); !grant) {
       context_.counters.add(Counter::tentative_waits);
       co_await changed_.wait();
     }
   }
   if (grant->verdict() == wire::Grant::GRANTED && claim.has_wanted()) {
-    grant->set_lent_below(lend(extent, call.from(), wire::decode(claim.wanted(), extent_bytes_)));
+    const IntervalSet wanted = wire::decode(claim.wanted(), extent_bytes_);
+    grant->set_lent_below(extent.lend(call.from(), wanted, extent_bytes_));
+    if (wanted.intersects({0, grant->lent_below()})) context_.counters.add(Counter::loans);
   }
   wire::Reply reply;
   *reply.mutable_grant() = std::move(*grant);
   call.reply(std::move(reply));
 }
 
-Task<> Arbiter::recall(ExtentId id, Case& extent) {
+/// Leaves the extent contested, or free if the delegate has claimed nothing in it.
+Task<> Arbiter::recall(ExtentId id, ExtentCase& extent) {
   context_.counters.add(Counter::recalls);
   extent.recalling = true;
   IntervalSet taken = co_await ask_what_was_claimed(id, extent.delegate);
   if (taken.empty()) {
     context_.counters.add(Counter::redelegations);
   } else {
-    extent.holder(extent.delegate).bytes = std::move(taken);
+    extent.stake_of(extent.delegate).bytes = std::move(taken);
   }
   extent.delegate = WorkerId::none;
   extent.recalling = false;
   changed_.notify_all();
 }
 
-/// Whether the claim meets any loan. It then waits for the loan's end, not for the recall's reply:
-/// the borrower may be busy with a claim that waits here for this claimant's loan.
-bool Arbiter::recall_loans(ExtentId id, Case& extent, WorkerId claimant, const IntervalSet& bytes) {
+/// Recalls the loans that the claim meets, and says whether it must wait for any. It then waits for
+/// the loan's end, not for the recall's reply: the borrower may be busy with a claim of its own,
+/// which has ended its loan and waits here for this claimant's.
+bool Arbiter::recall_loans(ExtentId id, ExtentCase& extent, WorkerId claimant,
+                           const IntervalSet& bytes) {
   bool meets_loan = false;
-  for (Holder& rival : extent.holders) {
+  for (ExtentCase::Stake& rival : extent.stakes) {
     if (rival.worker == claimant || !rival.loan.first_overlap(bytes)) continue;
     if (!std::exchange(rival.recalling, true)) scope_.spawn(recall_loan(id, rival.worker));
-    // This worker's own loan may have ended already.
+    // If the borrower is this worker itself, the recall may have ended already.
     meets_loan = meets_loan || !rival.loan.empty();
   }
   return meets_loan;
@@ -152,9 +114,9 @@ Task<> Arbiter::recall_loan(ExtentId id, WorkerId borrower) {
   context_.counters.add(Counter::loans_recalled);
   const auto extent = co_await cases_.open(id);
   const IntervalSet drawn = co_await ask_what_was_claimed(id, borrower);
-  Holder& holder = extent->holder(borrower);
-  holder.end_loan(drawn);
-  holder.recalling = false;
+  ExtentCase::Stake& stake = extent->stake_of(borrower);
+  stake.end_loan(drawn);
+  stake.recalling = false;
   changed_.notify_all();
 }
 
@@ -165,52 +127,10 @@ Task<IntervalSet> Arbiter::ask_what_was_claimed(ExtentId id, WorkerId worker) {
   co_return wire::decode(answer.head.recalled(), extent_bytes_);
 }
 
-/// Nothing if the claim has to wait: it meets only bytes that their claimant may yet withdraw.
-std::optional<wire::Grant> Arbiter::judge(Case& extent, WorkerId claimant, const IntervalSet& bytes,
-                                          bool tentative) {
-  wire::Grant grant;
-  bool must_wait = false;
-  for (const Holder& rival : extent.holders) {
-    if (rival.worker == claimant) continue;
-    if (const std::optional<Interval> overlap = rival.bytes.first_overlap(bytes)) {
-      grant.set_verdict(wire::Grant::REFUSED);
-      grant.set_rival(raw(rival.worker));
-      grant.set_overlap_begin(overlap->begin);
-      grant.set_overlap_end(overlap->end);
-      return grant;
-    }
-    must_wait = must_wait || rival.tentative.first_overlap(bytes);
-  }
-  if (must_wait) return std::nullopt;
-  Holder& holder = extent.holder(claimant);
-  (tentative ? holder.tentative : holder.bytes).add(bytes);
-  grant.set_verdict(wire::Grant::GRANTED);
-  grant.set_placement(extent.proposal.packed());
-  return grant;
-}
-
-/// Returns the byte below which `wanted` is lent.
-uint32_t Arbiter::lend(Case& extent, WorkerId claimant, const IntervalSet& wanted) {
-  Holder& borrower = extent.holder(claimant);
-  if (borrower.recalling) return 0;
-  uint32_t limit = extent_bytes_;
-  for (const Holder& rival : extent.holders) {
-    if (rival.worker == claimant) continue;
-    for (const IntervalSet* held : {&rival.bytes, &rival.tentative, &rival.loan}) {
-      if (const auto overlap = held->first_overlap(wanted)) limit = std::min(limit, overlap->begin);
-    }
-  }
-  borrower.loan = wanted.slice({0, limit});
-  if (!borrower.loan.empty()) context_.counters.add(Counter::loans);
-  return limit;
-}
-
 Task<> Arbiter::settle(Incoming call) {
   const wire::Settle& settle = call.request().settle();
   const auto extent = co_await cases_.open(ExtentId{settle.extent()});
-  Holder& holder = extent->holder(call.from());
-  if (settle.keep()) holder.bytes.add(holder.tentative);
-  holder.tentative = {};
+  extent->stake_of(call.from()).settle(settle.keep());
   changed_.notify_all();
   call.reply();
 }

@@ -58,6 +58,8 @@ bool Claimant::is_delegated(ExtentId extent) const {
 }
 
 Task<std::optional<Refusal>> Claimant::claim(std::span<const Claim> claims) {
+  // A claim over several extents first asks for all their delegations at once, to save round trips.
+  // A claim of one interval may be the next of a stride, and then asks for a loan.
   Strides::Guess guess;
   if (claims.size() > 1 || (!claims.empty() && claims.front().extents > 1)) {
     co_await ask_for_delegations(claims);
@@ -83,37 +85,37 @@ Task<std::optional<Refusal>> Claimant::lock(ExtentId extent, const IntervalSet& 
   const OpenBook book = co_await books_.open(extent);
   while (book->locked) co_await unlocked_.wait();
   book->locked = true;
-  if (book->delegated || book->bytes.covers(bytes) || book->loan.covers(bytes)) {
-    co_return std::nullopt;
-  }
+  if (book->allows(bytes)) co_return std::nullopt;
+  co_return co_await ask_arbiter(extent, *book, bytes, is_last, guess);
+}
 
-  const wire::Wish wish = wish_for(extent, *book);
+/// The same request ends the last loan, and asks for the next. The last extent of a claim is not
+/// tentative, since its verdict is that of the whole.
+Task<std::optional<Refusal>> Claimant::ask_arbiter(ExtentId extent, Book& book,
+                                                   const IntervalSet& bytes, bool is_last,
+                                                   Strides::Guess guess) {
+  const wire::Wish wish = wish_for(extent, book);
   const IntervalSet wanted = strides_.bytes_of(guess, *bytes.begin());
-  wire::Request request = request_for(*book, bytes, wanted);
-  *request.mutable_claim()->mutable_wish() = wish;
-  request.mutable_claim()->set_tentative(!is_last);
+  wire::Request request;
+  wire::Claim& claim = *request.mutable_claim();
+  *claim.mutable_wish() = wish;
+  *claim.mutable_bytes() = wire::encode(bytes);
+  claim.set_tentative(!is_last);
+  if (!book.loan.empty() || !book.drawn.empty()) *claim.mutable_drawn() = wire::encode(book.drawn);
+  if (!wanted.empty()) *claim.mutable_wanted() = wire::encode(wanted);
+
   const WorkerId arbiter = arbiter_of(extent, layout_);
   count_round_trip(arbiter);
   const Answer answer = co_await peers_.call(arbiter, std::move(request));
   const wire::Grant& grant = answer.head.grant();
   if (grant.verdict() == wire::Grant::NONE) throw Malformed("grant");
-  note(*book, wish, grant);
-  book->loan = wanted.slice({0, grant.lent_below()});
-  book->drawn = {};
-  book->tentative = grant.verdict() == wire::Grant::GRANTED && !is_last;
+  note_grant(book, wish, grant);
+  book.loan = wanted.slice({0, grant.lent_below()});
+  book.drawn = {};
+  book.tentative = grant.verdict() == wire::Grant::GRANTED && !is_last;
   if (grant.verdict() != wire::Grant::REFUSED) co_return std::nullopt;
   co_return Refusal{
       extent, {grant.overlap_begin(), grant.overlap_end()}, static_cast<WorkerId>(grant.rival())};
-}
-
-wire::Request Claimant::request_for(const Book& book, const IntervalSet& bytes,
-                                    const IntervalSet& wanted) {
-  wire::Request request;
-  wire::Claim& claim = *request.mutable_claim();
-  *claim.mutable_bytes() = wire::encode(bytes);
-  if (!book.loan.empty() || !book.drawn.empty()) *claim.mutable_drawn() = wire::encode(book.drawn);
-  if (!wanted.empty()) *claim.mutable_wanted() = wire::encode(wanted);
-  return request;
 }
 
 /// Enters or withdraws the claim, and unlocks its books.
@@ -203,7 +205,7 @@ Task<> Claimant::ask_one_arbiter(WorkerId arbiter, std::vector<ExtentId> extents
   const Answer answer = co_await peers_.call(arbiter, std::move(request));
   if (answer.head.grants().grants_size() != wishes.wishes_size()) throw Malformed("grants");
   for (int index = 0; index < wishes.wishes_size(); ++index) {
-    note(*books[index], wishes.wishes(index), answer.head.grants().grants(index));
+    note_grant(*books[index], wishes.wishes(index), answer.head.grants().grants(index));
     unlock(*books[index]);
   }
 }
@@ -230,7 +232,7 @@ wire::Wish Claimant::wish_for(ExtentId extent, const Book& book) {
   return wish;
 }
 
-void Claimant::note(Book& book, const wire::Wish& wish, const wire::Grant& grant) {
+void Claimant::note_grant(Book& book, const wire::Wish& wish, const wire::Grant& grant) {
   book.asked = true;
   book.delegated = grant.verdict() == wire::Grant::DELEGATED;
   if (!book.delegated) placer_.cancel(Placement::unpack(wish.proposal()));

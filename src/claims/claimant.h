@@ -24,20 +24,31 @@ struct Refusal {
   WorkerId rival{};
 };
 
-/// A claim takes its extents in ascending order, and keeps each locked until it has them all. In a
-/// delegated extent, or on loan, that lock is the tentative claim: a recall waits for it. Otherwise
-/// the arbiter records it. Since every wait is for a higher extent, none can be circular.
+/// It keeps a *book* for each extent. A claim is settled in that book alone if the extent is
+/// delegated to this worker, or the bytes are on loan to it; otherwise it goes to the Arbiter.
+///
+/// A claim takes its extents in ascending order, and keeps each book locked until it has them all.
+/// Until then it is tentative: a recall waits for the lock, and a rival at the arbiter waits for
+/// the claim to be settled. Since every wait is for a higher extent, none can be circular.
+///
+/// It lives for one epoch, on the loop.
 class Claimant {
   struct Book {
-    IntervalSet bytes;
+    IntervalSet bytes;  // All that this worker has claimed.
     IntervalSet loan;
-    IntervalSet drawn;  // Of the last loan. It outlasts a recall, whose reply a claim may overtake.
+    /// What it has claimed of its last loan. That outlasts a recall, since the next claim may
+    /// overtake the recall's reply, and so has to say it again.
+    IntervalSet drawn;
     Placement proposal;  // The one that was accepted, if nobody owns the extent.
     bool delegated = false;
-    bool asked = false;
+    bool asked = false;  // The arbiter has answered before, so asking for the delegation is futile.
     bool locked = false;
     bool tentative = false;  // The arbiter waits to hear whether the claim under way succeeds.
 
+    /// Whether these bytes can be claimed without a message.
+    bool allows(const IntervalSet& wanted) const {
+      return delegated || bytes.covers(wanted) || loan.covers(wanted);
+    }
     size_t heap_bytes() const {
       return bytes.heap_bytes() + loan.heap_bytes() + drawn.heap_bytes();
     }
@@ -56,6 +67,7 @@ class Claimant {
   /// Asks for those delegations that are free, with one request to each arbiter.
   Task<> ask_for_delegations(std::vector<ExtentId> extents);
   Task<> answer_recall(Incoming call);
+  /// See ExtentTable::close.
   Task<> close() { return books_.close(); }
 
   /// Keeps the extent's book in memory, for the two calls below.
@@ -70,14 +82,14 @@ class Claimant {
   Task<> ask_one_arbiter(WorkerId arbiter, std::vector<ExtentId> extents);
   Task<std::optional<Refusal>> lock(ExtentId extent, const IntervalSet& bytes, bool is_last,
                                     Strides::Guess guess);
-  static wire::Request request_for(const Book& book, const IntervalSet& bytes,
-                                   const IntervalSet& wanted);
+  Task<std::optional<Refusal>> ask_arbiter(ExtentId extent, Book& book, const IntervalSet& bytes,
+                                           bool is_last, Strides::Guess guess);
   Task<> conclude(std::span<const Claim> claims, std::optional<ExtentId> refused_at);
   Task<> settle(ExtentId extent, OpenBook book, bool keep);
   void enter(Book& book, const IntervalSet& bytes);
   void unlock(Book& book);
   wire::Wish wish_for(ExtentId extent, const Book& book);
-  void note(Book& book, const wire::Wish& wish, const wire::Grant& grant);
+  void note_grant(Book& book, const wire::Wish& wish, const wire::Grant& grant);
   void count_round_trip(WorkerId arbiter);
 
   Context& context_;

@@ -117,12 +117,12 @@ class ExtentTable {
     slot.bytes = kSlotBytes + slot.record.heap_bytes();
     open_bytes_ += slot.bytes;
     if (is_overfull()) overfull_.notify_all();
-    // A record may shrink before the sweep begins. Then there is none to wake those who wait.
+    // A record may shrink before the sweep begins. Then no sweep comes to wake those who wait.
     if (was_overfull && !is_overfull()) changed_.notify_all();
   }
 
-  /// Only after a success. A table whose disk has failed it may have lost records, and must give no
-  /// more answers while the abort is under way.
+  /// Ends a use of `packed_`, but only a successful one. A table whose disk has failed it may have
+  /// lost records, and must give no more answers while the abort is under way.
   void end_turn() {
     is_busy_ = false;
     changed_.notify_all();
@@ -149,8 +149,8 @@ class ExtentTable {
     }
   }
 
-  /// The latest use of the records that are to go. The one that crosses the limit stays, so that a
-  /// single huge record is not packed after each of its uses.
+  /// Records that were last used then or earlier are to be packed. The one that crosses the limit
+  /// stays open, so that a single huge record is not packed after each of its uses.
   uint64_t latest_use_to_pack() const {
     std::vector<std::pair<uint64_t, size_t>> uses;
     for (const auto& [extent, slot] : open_) uses.emplace_back(slot.last_use, slot.bytes);
@@ -180,9 +180,9 @@ class ExtentTable {
 
   Context& context_;
   std::map<ExtentId, Slot> open_;
-  PackedRecords packed_;  // Of a record that is open too, this has an older form.
-  const size_t kept_bytes_;
-  size_t limit_bytes_;
+  PackedRecords packed_;     // Of a record that is open too, this has an older form.
+  const size_t kept_bytes_;  // What a sweep leaves open.
+  size_t limit_bytes_;       // The next sweep begins beyond this.
   size_t open_bytes_ = 0;
   uint64_t uses_ = 0;
   bool is_busy_ = false;  // Somebody is using `packed_`.

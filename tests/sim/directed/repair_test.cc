@@ -109,7 +109,7 @@ TEST(Repair, ASecondMachineIsLostAfterRepairButBeforeTheCommit) {
 }
 
 TEST(Repair, ANewMachineGetsItsShare) {
-  with_many_seeds({2, 2, 2}, [](const Scenario& scenario) {
+  auto totals = with_many_seeds({2, 2, 2}, [](const Scenario& scenario) {
     const Body grow = [](Client& client) -> Task<> {
       wire::Array array = client.arrays().at(kArray);
       array.set_size(2 * array.size());
@@ -126,6 +126,7 @@ TEST(Repair, ANewMachineGetsItsShare) {
     EXPECT_FALSE(script.was_told(ErrorKind::data_unavailable));
     return counts;
   });
+  EXPECT_GT(totals["spares_asked"], 0);
 }
 
 TEST(Repair, CopiesThatEndUpOnOneMachineAreSpreadAgain) {

@@ -1,5 +1,9 @@
 #include "metadata/metadata.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
+#include <climits>
+
 #include "base/check.h"
 #include "base/run_list.h"
 #include "wire/convert.h"
@@ -14,6 +18,17 @@ ExtentId end_of(const wire::Array& array, uint32_t block_bytes) {
 }
 
 ExtentId first_of(ArrayId array) { return extent_of(block_at(array, 0)); }
+
+/// Adds a field of type `bytes` to an encoded message, just as Protocol Buffers would write it.
+void append_field(std::string& message, uint32_t number, std::string_view value) {
+  using Stream = google::protobuf::io::CodedOutputStream;
+  constexpr uint32_t kLengthDelimited = 2;
+  if (value.empty()) return;
+  std::array<uint8_t, 16> head{};
+  uint8_t* end = Stream::WriteTagToArray(number << 3 | kLengthDelimited, head.data());
+  end = Stream::WriteVarint64ToArray(value.size(), end);
+  message.append(head.data(), end).append(value);
+}
 
 }  // namespace
 
@@ -36,10 +51,10 @@ std::string Metadata::snapshot() const {
   *snapshot.mutable_catalogue() = catalogue_.encode();
   snapshot.set_run(run_);
   *snapshot.mutable_catalogue_at_run_start() = catalogue_at_run_start_.encode();
-  snapshot.set_saved_phases(phases_.encoded());
-  std::string bytes;
-  const bool fits = snapshot.SerializeToString(&bytes);
-  EA_CHECK(fits);  // Or a checkpoint would replace the map by nothing.
+  std::string bytes = snapshot.SerializeAsString();
+  // They can be far larger than all the rest, so they are not first copied into the message.
+  append_field(bytes, wire::Snapshot::kSavedPhasesFieldNumber, phases_.encoded());
+  EA_CHECK(bytes.size() <= INT_MAX);  // Or it could not be read again.
   return bytes;
 }
 

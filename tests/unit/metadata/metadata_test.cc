@@ -71,6 +71,14 @@ TEST_F(MetadataTest, ANewRunForgetsThePhasesAndStartsFromThePresentCatalogue) {
   EXPECT_EQ(copy.map().digest(), metadata_.map().digest());
 }
 
+TEST_F(MetadataTest, ASnapshotIsEncodedAsProtocolBuffersWouldDoIt) {
+  const std::string bytes = metadata_.snapshot();
+  wire::Snapshot snapshot;
+  ASSERT_TRUE(snapshot.ParseFromString(bytes));
+  EXPECT_NE(snapshot.saved_phases(), "");
+  EXPECT_EQ(snapshot.SerializeAsString(), bytes);
+}
+
 TEST_F(MetadataTest, MovesOutsideEveryArrayAreMalformed) {
   EXPECT_THROW(metadata_.apply(moving({}, kFirst, kFirst + 11)), Malformed);
   EXPECT_THROW(metadata_.apply(moving({}, 0, kRunLimit)), Malformed);

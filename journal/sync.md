@@ -37,6 +37,17 @@ A latecomer notes its name in the ledger, which costs a running job nothing unti
 swap fails on it. That swap then commits and raises the generation in one write. The other workers
 learn of it as they would of a commit whose broadcast was lost, so that rare path runs at every join.
 
+## What grows with a run
+
+A replay must return each phase's results, so every worker keeps them all, and they are part of the
+snapshot. That went in one message: after 70 phases that gathered 3.9 MB each, a worker with an empty disk
+stopped every member that it asked, at the limit of 256 MiB. The snapshot now travels in pieces. A run
+may save 1 GiB, since Protocol Buffers can't read a message of over 2 GiB. Keeping the results on the disk
+alone would need a file that is not rewritten with each checkpoint, and so a new format.
+
+The ledger's record does not grow with epochs or aborts. It gains a seat for each new worker's name, and
+never loses one, so a store can know 65,534 names in its life.
+
 ## Hot blocks
 
 Nothing announces a hot block, so the holder finds out by being asked. It sends the first eight askers

@@ -82,8 +82,10 @@ Task<Slot> SlotPool::take(uint32_t bytes) {
       refusals_before = refusals_;
       continue;
     } else {
-      const uint64_t blocks = allocated_pages() / block_pages_ + 1;
-      throw quota_.refusal(pages * kPageBytes + blocks * kManifestBytesPerBlock);
+      // Counted as `pages_to_be_had` does, so that the error can tell whether the quota is to
+      // blame.
+      const uint64_t blocks = whole_blocks(allocated_pages() + pages) / block_pages_;
+      throw quota_.refusal(blocks * quota_bytes_per_block() - quota_.slot_bytes);
     }
     co_await changed_.wait();
   }
@@ -136,11 +138,14 @@ Task<> SlotPool::quiet() {
   }
 }
 
+uint64_t SlotPool::quota_bytes_per_block() const {
+  return block_pages_ * kPageBytes + kManifestBytesPerBlock;
+}
+
 uint64_t SlotPool::pages_to_be_had() const {
   const uint64_t for_slots =
       quota_.limit_bytes - std::min(quota_.limit_bytes, quota_.manifest_bytes);
-  const uint64_t most =
-      for_slots / (block_pages_ * kPageBytes + kManifestBytesPerBlock) * block_pages_;
+  const uint64_t most = for_slots / quota_bytes_per_block() * block_pages_;
   return std::min<uint64_t>(most - std::min(most, allocated_pages()), room_to_grow().pages);
 }
 

@@ -68,6 +68,7 @@ class SlotPool {
 
   Task<> grow(uint32_t least_pages);
   PageRun room_to_grow() const;
+  uint64_t quota_bytes_per_block() const;
   uint64_t pages_to_be_had() const;
   void count_as_spare(PageRun run);
 

@@ -118,6 +118,18 @@ TEST_F(StoreSpace, AFullQuotaRefusesWritesButNotDrops) {
   expect_dropping_works(blocks);
 }
 
+// The quota is counted in whole blocks, so a short image can be refused while a page of it is left.
+TEST_F(StoreSpace, AFullQuotaIsNotTakenForAFullFileSystem) {
+  compresses = true;
+  for (uint64_t pages = 256; pages < 260; ++pages) {
+    for (const Token token : {1, 2}) {
+      options.quota_bytes = pages * kPageBytes;
+      start_afresh();
+      EXPECT_THAT([&] { stage(0, pages, token); }, ThrowsMessage<OutOfDisk>(HasSubstr("quota is")));
+    }
+  }
+}
+
 TEST_F(StoreSpace, AFullFileSystemRefusesWritesButNotDrops) {
   disk.faults.capacity_bytes = 8 << 20;
   const uint64_t blocks = fill_up();

@@ -97,7 +97,8 @@ Action define_nbody(CLI::App& app) {
   app.footer(
       "The gravitational constant is 1. Energy and momentum are printed after each step.\n"
       "The output has `id`, `position`, `velocity` and `mass`, in the input's order and all at\n"
-      "the final time, so it can be the input of another run.\n\n"
+      "the final time, so it can be the input of another run. An id is a row's number, from 0,\n"
+      "whatever ids the input has. Velocities and masses are float32.\n\n"
       "Example: epocharray generate plummer -n 100000 -o sphere.npy\n"
       "         epocharray nbody sphere.npy --steps 200 --dt 0.015625 --softening 0.02 -o end.npy");
   return worker_program(app, {}, [options] { return run(*options); });

@@ -178,6 +178,15 @@ def test_fits_tables_from_astropy(folder, imported):
     assert_allclose(got["ra"], shorts + 0.123456789, rtol=1e-14)
 
 
+def test_an_ascii_fits_table_keeps_every_digit(folder, imported):
+    ids, reals = (np.arange(3000) + 2**60) * RANDOM.choice([-1, 1], 3000), RANDOM.normal(size=3000)
+    fits.TableHDU.from_columns([
+        fits.Column("id", "I20", array=ids), fits.Column("e", "E15.7", array=reals),
+        fits.Column("d", "D25.17", array=reals)]).writeto(folder / "in.fits")
+    assert_same_columns(imported("in.fits")[0],
+                        {"id": ids, "e": [float(f"{x:.7e}") for x in reals], "d": reals}, ["id", "e", "d"])
+
+
 @pytest.mark.parametrize("count", [0, 50_001])
 def test_astropy_reads_an_exported_fits_table(exported, imported, count):
     records = random_records(count, [*NUMBERS, ("matrix", ">f4", (2, 3)), ("name", "S6"),
@@ -213,6 +222,19 @@ def test_csv_as_people_write_it(folder, imported):
                               "big": [b"9007199254740993", b"", b"1"]}, ["id", "mag, V", "big"])
     (folder / "b.csv").write_bytes(b"\xef\xbb\xbf1,2\n3,4.5\n")
     assert imported("b.csv")[0].tolist() == [(1, 2.0), (3, 4.5)]
+
+
+@pytest.mark.parametrize("text, names, rows", [
+    ("null,,3\n4,5,6\n", ("col1", "col2", "col3"), 2),
+    ('"a,b",2\n"c,d",5\n', ("col1", "col2"), 2),
+    ("foo,\nbar,5\n", ("col1", "col2"), 2),
+    ("id,2019\n,5\n7,8\n", ("id", "2019"), 2),
+    ("name,kind\nAlgol,star\n", ("name", "kind"), 1),
+    ("α,δ\n1,2\n", ("__", "___2"), 1)])
+def test_the_first_line_of_a_csv_file(folder, imported, text, names, rows):
+    (folder / "a.csv").write_text(text, encoding="utf-8")
+    got, _ = imported("a.csv")
+    assert (got.dtype.names, len(got)) == (names, rows)
 
 
 def random_sky(count):
@@ -271,6 +293,32 @@ def test_a_bad_file_gets_its_name_the_place_and_the_reason(start, folder, refuse
             ("the store has no array 'x'", "export", "x", "x.npy")):
         refused(message, *arguments)
     assert not list(folder.glob("o.*"))
+
+
+def test_what_would_lose_data_or_hang_is_refused_at_once(start, folder):
+    with h5py.File(folder / "in.h5", "w") as file:
+        file["stars/position"] = RANDOM.random((99, 3))
+        file.create_dataset("packed", data=np.ones((999, 3)), compression="lzf")
+        file["loose/link"] = h5py.SoftLink("/gone")
+    before = (folder / "in.h5").read_bytes()
+    (folder / "flat.csv").write_text("x,y,z,vx,vy\n1,2,3,4,5\n")
+    (folder / "old.csv").write_bytes(b"x,y\r1,2\r")
+    os.mkfifo(folder / "pipe.csv")
+    (folder / "folder.npy").mkdir()
+
+    for store, (message, *arguments) in enumerate((
+            ("would replace this input", "knn", "in.h5:stars", "-o", "./in.h5"),
+            ("would replace this input", "nbody", "in.h5:stars", "--steps", 0, "-o", "in.h5"),
+            ("folder.npy: it is a folder", "knn", "in.h5:stars", "-o", "folder.npy"),
+            ("it has 'vx', but not all three", "nbody", "flat.csv", "--steps", 0),
+            ("old.csv: its lines end in CR alone", "import", "old.csv", "x"),
+            ("pipe.csv: it is not a regular file", "import", "pipe.csv", "x"),
+            ("lacks its filter 'lzf'", "import", "in.h5:packed", "x"),
+            ("'loose/link' is a link to something that is missing", "import", "in.h5:loose", "x"))):
+        # After a failed job, the next one in the same store would wait out its leases.
+        command = start(*arguments, *CLUSTER, "--dir", f"store{store}")
+        assert command.wait() != 0 and message in command.stderr, arguments
+    assert (folder / "in.h5").read_bytes() == before
 
 
 def under_way(start, folder, command):

@@ -29,6 +29,13 @@ std::vector<std::string> expand(const std::string& pattern) {
   return paths;
 }
 
+/// Opening a named pipe would wait for ever, and its rows could not be read twice.
+void check_is_no_stream(const std::string& path) {
+  std::error_code ignored;  // Opening it will say what is wrong.
+  if (std::filesystem::is_other(path, ignored))
+    throw UsageError(path + ": it is not a regular file");
+}
+
 class StampedTable : public TableReader {
  public:
   /// The files that are named are stamped first, since opening them may save what it finds.
@@ -38,6 +45,7 @@ class StampedTable : public TableReader {
     std::set<std::string> others = files;
     for (const std::string& path : location.paths) others.erase(path);
     if (!others.empty()) stamps_.emplace_back(job, std::vector(others.begin(), others.end()));
+    files.insert(location.paths.begin(), location.paths.end());
   }
 
   void read(const Wanted& wanted, std::uint64_t first_row,
@@ -61,7 +69,9 @@ std::shared_ptr<const TableReader> open_file(Job& job, const std::string& path_a
   const std::string path = path_and_part.substr(0, colon);
   const std::string part = colon == std::string::npos ? "" : path_and_part.substr(colon + 1);
   const Format& format = format_of(path);
-  return std::make_shared<StampedTable>(job, format, Location{expand(path), part});
+  const Location location{expand(path), part};
+  std::ranges::for_each(location.paths, check_is_no_stream);
+  return std::make_shared<StampedTable>(job, format, location);
 }
 
 }  // namespace epocharray::trees

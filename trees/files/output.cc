@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <filesystem>
+
 #include "base/check.h"
 #include "trees/exchange/distribute.h"
 #include "trees/files/input.h"
@@ -25,6 +27,16 @@ std::uint64_t row_of(const std::byte* record) {
 
 }  // namespace
 
+void check_spares_input(const Destination& output, const TableReader& input) {
+  if (output.is_array) return;
+  for (const std::string& path : input.files) {
+    std::error_code ignored;  // Mostly, the output does not exist yet.
+    if (std::filesystem::equivalent(output.name, path, ignored)) {
+      throw UsageError(output.name + ": the output would replace this input; give it another name");
+    }
+  }
+}
+
 OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t rows,
                          Columns columns)
     : job_(job),
@@ -33,6 +45,9 @@ OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t
       rows_(rows),
       columns_(std::move(columns)) {
   if (format_ == nullptr) return;
+  if (std::error_code ignored; std::filesystem::is_directory(name_, ignored)) {
+    throw UsageError(name_ + ": it is a folder");
+  }
   partial_.emplace(job, name_,
                    [&](const std::string& path) { return format_->create(path, rows_, columns_); });
 }

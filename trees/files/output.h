@@ -15,6 +15,9 @@ struct Destination {
   bool is_array = false;  ///< Or else an array of the store, which replaces any of that name.
 };
 
+/// Throws UsageError if writing to `output` would replace a file of `input`.
+void check_spares_input(const Destination& output, const TableReader& input);
+
 /// A table that is being written. A file gets its name only when it is whole and durable.
 class OutputTable {
  public:

@@ -67,6 +67,21 @@ Coordinates guess(const TableReader& table) {
   return found;
 }
 
+/// Empty if the points are at rest.
+Names guess_velocity(const TableReader& table) {
+  const Names names = first_present(table.columns, {{"velocity"},
+                                                    {"velocities"},
+                                                    {"vx", "vy", "vz"},
+                                                    {"velocity_0", "velocity_1", "velocity_2"}});
+  const Names part = first_present(
+      table.columns, {{"vx"}, {"vy"}, {"vz"}, {"velocity_0"}, {"velocity_1"}, {"velocity_2"}});
+  if (names.empty() && !part.empty()) {
+    throw UsageError(fmt::format("{}: it has '{}', but not all three parts of a velocity",
+                                 table.origin, part[0]));
+  }
+  return names;
+}
+
 }  // namespace
 
 bool PointDecoder::holds_points(const Columns& columns) {
@@ -76,7 +91,7 @@ bool PointDecoder::holds_points(const Columns& columns) {
 }
 
 PointDecoder::PointDecoder(std::shared_ptr<const TableReader> table, const Coordinates& chosen,
-                           Motion motion)
+                           Dynamics dynamics)
     : table_(std::move(table)), wanted_(table_->columns.size()) {
   if (!chosen.position.empty() && !chosen.sky.empty()) {
     throw UsageError("name either a position or sky coordinates, not both");
@@ -85,13 +100,8 @@ PointDecoder::PointDecoder(std::shared_ptr<const TableReader> table, const Coord
       chosen.position.empty() && chosen.sky.empty() ? guess(*table_) : chosen;
   position_ = take(position, 3, "a position");
   sky_ = take(sky, sky.size() > 2 ? 3 : 2, "sky coordinates");
-  if (motion == Motion::ignored) return;
-  const Names velocity =
-      first_present(table_->columns, {{"velocity"},
-                                      {"velocities"},
-                                      {"vx", "vy", "vz"},
-                                      {"velocity_0", "velocity_1", "velocity_2"}});
-  velocity_ = take(velocity, 3, "a velocity");
+  if (dynamics == Dynamics::ignored) return;
+  velocity_ = take(guess_velocity(*table_), 3, "a velocity");
   mass_ = take(first_present(table_->columns, {{"mass"}, {"masses"}}), 1, "a mass");
 }
 

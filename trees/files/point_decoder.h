@@ -18,13 +18,13 @@ struct Coordinates {
 class PointDecoder {
  public:
   /// Whether to read velocities (or else 0) and masses (or else 1), if the table has them.
-  enum class Motion { ignored, read };
+  enum class Dynamics { ignored, read };
 
   /// Whether the rows are N x 3 numbers, or have a `position`: points beyond doubt.
   static bool holds_points(const Columns& columns);
   /// Throws UsageError, which says what is missing.
   explicit PointDecoder(std::shared_ptr<const TableReader> table, const Coordinates& chosen = {},
-                        Motion motion = Motion::ignored);
+                        Dynamics dynamics = Dynamics::ignored);
 
   const TableReader& table() const { return *table_; }
   /// Valid as long as this decoder.

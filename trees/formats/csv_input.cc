@@ -19,6 +19,7 @@ constexpr std::uint64_t kMinPieceBytes = 256 << 10;
 constexpr std::uint64_t kMaxPieces = 1 << 16;
 /// Room for a long preamble of comments.
 constexpr std::uint64_t kHeadBytes = 1 << 20;
+constexpr std::uint32_t kRowsToJudgeNames = 100;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::int64_t kNowhere = INT64_MAX;
 constexpr std::size_t kEvidenceWords = sizeof(Evidence) / sizeof(std::int64_t);
@@ -29,23 +30,49 @@ struct Head {
   std::uint64_t lines = 0;  ///< Before those.
 };
 
-/// The first line holds the names, unless it is all numbers.
+bool is_text(std::string_view field) { return !is_missing(field) && !is_number(field); }
+
+/// Whether the line that `lines` is at holds names rather than values. Text above a column of
+/// numbers must be a name. Failing that, the line is a row if it has a number, or a gap in such a
+/// column.
+bool has_names(Lines lines) {
+  const std::vector<std::string_view> first = lines.fields();
+  std::vector<bool> has_number(first.size()), has_text(first.size());  // Below the line.
+  for (std::uint32_t rows = 0;
+       rows < kRowsToJudgeNames && lines.next() && lines.fields().size() == first.size(); ++rows) {
+    for (std::size_t i = 0; i < first.size(); ++i) {
+      if (is_number(lines.fields()[i])) has_number[i] = true;
+      if (is_text(lines.fields()[i])) has_text[i] = true;
+    }
+  }
+  bool any_text = false, any_value = false;
+  for (std::size_t i = 0; i < first.size(); ++i) {
+    const bool heads_numbers = has_number[i] && !has_text[i];
+    if (is_text(first[i]) && heads_numbers) return true;
+    any_text |= is_text(first[i]);
+    any_value |= is_number(first[i]) || heads_numbers;
+  }
+  return any_text && !any_value;
+}
+
 Head read_head(const std::string& path) {
   const File file(path, O_RDONLY);
   std::string text = read_lines(file, {0, std::min(kHeadBytes, file.size())});
+  if (text.find('\n') == std::string::npos && text.find('\r') < text.find_last_not_of('\r')) {
+    throw UsageError(path + ": its lines end in CR alone; they must end in LF, or in CR and LF");
+  }
   const std::size_t start = text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
   Lines lines(std::span<char>{text}.subspan(start));
   if (!lines.next() || lines.fields().empty()) {
     throw UsageError(path + ": it does not start with a line of names or of numbers");
   }
-  const bool has_names = !std::ranges::all_of(
-      lines.fields(), [](std::string_view field) { return field.empty() || is_number(field); });
-  Head head{.data = {has_names ? text.size() - lines.bytes_left() : start, file.size()},
-            .lines = has_names ? lines.count() : 0};
+  const bool is_named = has_names(lines);
+  Head head{.data = {is_named ? text.size() - lines.bytes_left() : start, file.size()},
+            .lines = is_named ? lines.count() : 0};
   std::set<std::string> seen;
   for (const std::string_view field : lines.fields()) {
-    head.names.push_back(has_names && !field.empty() ? std::string(field)
-                                                     : fmt::format("col{}", seen.size() + 1));
+    head.names.push_back(is_named && !field.empty() ? std::string(field)
+                                                    : fmt::format("col{}", seen.size() + 1));
     if (!seen.insert(head.names.back()).second) {
       throw UsageError(fmt::format("{}: line {} has the name '{}' twice", path, lines.count(),
                                    head.names.back()));

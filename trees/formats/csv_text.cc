@@ -15,7 +15,6 @@ constexpr std::uint64_t kMaxLineBytes = 16 << 20;
 constexpr int kExactBitsOfDouble = 53;
 
 bool is_blank(char c) { return c == ' ' || c == '\t' || c == '\r'; }
-bool is_missing(std::string_view field) { return field.empty() || field == "null"; }
 
 template <class T>
 std::optional<T> number_in(std::string_view field) {
@@ -125,6 +124,8 @@ std::string Evidence::type() const {
   if (has_text == 0 && integer_bits <= kExactBitsOfDouble) return "<f8";
   return fmt::format("|S{}", width);
 }
+
+bool is_missing(std::string_view field) { return field.empty() || field == "null"; }
 
 bool is_number(std::string_view field) { return number_in<double>(field).has_value(); }
 

@@ -46,6 +46,7 @@ struct Evidence {
   std::string type() const;
 };
 
+bool is_missing(std::string_view field);
 bool is_number(std::string_view field);
 /// `value` is zeros, of a type that Evidence gave. Returns false if the field does not fit it.
 bool parse(std::string_view field, char kind, std::span<std::byte> value);

@@ -39,8 +39,9 @@ void move_to_table(fitsfile* file, const std::string& path, std::string part) {
   }
   fits_get_hdu_type(file, &kind, &status);
   check(status, fmt::format("{}: it has no extension '{}'", path, part));
-  if (kind == IMAGE_HDU)
+  if (kind == IMAGE_HDU) {
     throw UsageError(fmt::format("{}:{} is an image, not a table", path, part));
+  }
 }
 
 /// What to read a column as. FITS stores unsigned integers as signed ones with an offset.
@@ -64,6 +65,26 @@ std::string type_for(int code, LONGLONG width) {
   return (type.substr(1) == "1" ? "|" : "<") + std::string(type);
 }
 
+/// Overwrites `value` if `field` is a plain number. CFITSIO reads all text as float64, digit by
+/// digit, which rounds a long integer and can miss the nearest float. But it also knows the rarer
+/// forms, such as a decimal point that is only implied, so those keep its value.
+template <class T>
+void parse_exactly(std::string field, std::span<std::byte> value) {
+  std::erase(field, ' ');
+  if (field.starts_with('+')) field.erase(0, 1);
+  if constexpr (std::is_floating_point_v<T>) {
+    T theirs;
+    std::memcpy(&theirs, value.data(), sizeof(T));
+    if (std::isnan(theirs) || field.find('.') == std::string::npos) return;
+    std::ranges::replace(field, 'D', 'E');
+  }
+  T number;
+  const auto [end, error] = std::from_chars(field.data(), field.data() + field.size(), number);
+  if (error == std::errc() && end == field.data() + field.size()) {
+    std::memcpy(value.data(), &number, sizeof(T));
+  }
+}
+
 class FitsReader : public TableReader {
  public:
   FitsReader(const std::string& path, const std::string& part) {
@@ -73,18 +94,18 @@ class FitsReader : public TableReader {
     file_ = open_for_reading(path);
     move_to_table(file_.get(), path, part);
     int status = 0, count = 0, kind = 0;
-    LONGLONG row_count = 0, stored_row_bytes = 0, data_offset = 0;
+    LONGLONG row_count = 0, data_offset = 0;
     fits_get_hdu_type(file_.get(), &kind, &status);
     fits_get_num_cols(file_.get(), &count, &status);
     fits_get_num_rowsll(file_.get(), &row_count, &status);
-    fits_read_key(file_.get(), TLONGLONG, "NAXIS1", &stored_row_bytes, nullptr, &status);
+    fits_read_key(file_.get(), TLONGLONG, "NAXIS1", &stored_row_bytes_, nullptr, &status);
     fits_get_hduaddrll(file_.get(), nullptr, &data_offset, nullptr, &status);
     fits_get_rowsize(file_.get(), &buffered_rows_, &status);
     check(status, origin);
     for (int number = 1; number <= count; ++number) add_column(number, kind == ASCII_TBL);
     if (columns.empty()) throw UsageError(origin + ": its table has no column of fixed size");
     rows = row_count;
-    check_not_truncated(origin, file_bytes - data_offset, stored_row_bytes, rows);
+    check_not_truncated(origin, file_bytes - data_offset, stored_row_bytes_, rows);
   }
 
   /// The library reads by column, so the rows are taken in runs that fit in its buffers.
@@ -110,6 +131,7 @@ class FitsReader : public TableReader {
     int number;
     int code;
     bool has_nan;  ///< Where the file says "null" in another way.
+    Range digits;  ///< Where a row has it, if it is an unscaled number in an ASCII table.
   };
 
   void add_column(int number, bool is_ascii) {
@@ -117,9 +139,10 @@ class FitsReader : public TableReader {
     char name[FLEN_VALUE] = "";
     double scale = 1, zero = 0;
     LONGLONG repeat = 0, width = 0;
+    long first_character = 0;  // Counted from 1.
     if (is_ascii) {
-      fits_get_acolparms(file_.get(), number, name, nullptr, nullptr, nullptr, &scale, &zero,
-                         nullptr, nullptr, &status);
+      fits_get_acolparms(file_.get(), number, name, &first_character, nullptr, nullptr, &scale,
+                         &zero, nullptr, nullptr, &status);
     } else {
       fits_get_bcolparmsll(file_.get(), number, name, nullptr, nullptr, nullptr, &scale, &zero,
                            nullptr, nullptr, &status);
@@ -130,13 +153,16 @@ class FitsReader : public TableReader {
     if (stored < 0 || repeat == 0 || width == 0) return left_out.push_back(column.name);
 
     // A number in text may have more digits than its format's letter suggests.
+    Range digits;
     if (is_ascii && stored != TSTRING) {
       stored = stored == TFLOAT || stored == TDOUBLE ? TDOUBLE : TLONGLONG;
+      const std::uint64_t start = first_character - 1;
+      if (scale == 1 && zero == 0) digits = {start, start + width};
     }
     const int code = reading_code(stored, scale, zero);
     column.type = type_for(code, width);
     if (!is_ascii) column.shape = shape_of(number, code == TSTRING ? repeat / width : repeat);
-    fields_.push_back({number, code, code == TDOUBLE && (is_ascii || stored != TDOUBLE)});
+    fields_.push_back({number, code, code == TDOUBLE && (is_ascii || stored != TDOUBLE), digits});
     columns.push_back(std::move(column));
   }
 
@@ -172,10 +198,26 @@ class FitsReader : public TableReader {
     } else {
       fits_read_col(file_.get(), field.code, field.number, row, 1, elements,
                     field.has_nan ? &nan : nullptr, values.data(), &any_null, &status);
+      if (status == 0 && !field.digits.empty()) status = read_digits(field, row, values);
     }
     if (status == 0) return;
     check(status, fmt::format("{}: column '{}', in rows {} to {}", origin, column.name, first_row,
                               first_row + values.size() / column.bytes() - 1));
+  }
+
+  /// Returns the status. `values` are the library's, of 8 bytes each.
+  int read_digits(const Field& field, LONGLONG row, std::span<std::byte> values) const {
+    const auto parse = field.code == TDOUBLE ? parse_exactly<double> : parse_exactly<std::int64_t>;
+    const std::size_t count = values.size() / 8;
+    std::string text(count * stored_row_bytes_, ' ');
+    int status = 0;
+    fits_read_tblbytes(file_.get(), row, 1, std::ssize(text),
+                       reinterpret_cast<unsigned char*>(text.data()), &status);
+    for (std::size_t i = 0; i < count; ++i) {
+      parse(text.substr(i * stored_row_bytes_ + field.digits.begin, field.digits.size()),
+            values.subspan(i * 8, 8));
+    }
+    return status;
   }
 
   /// Returns the status. Trailing blanks mean nothing in FITS, and become zeros.
@@ -196,6 +238,7 @@ class FitsReader : public TableReader {
 
   Handle file_;
   std::vector<Field> fields_;  // One for each column.
+  LONGLONG stored_row_bytes_ = 0;
   long buffered_rows_ = 1;
 };
 

@@ -60,6 +60,22 @@ std::size_t chunk_cache_bytes(hid_t dataset, hid_t creation) {
       std::clamp<double>(bytes, kMinChunkCacheBytes, kMaxChunkCacheBytes));
 }
 
+/// Throws if the dataset has a filter that the library lacks. Its own message would not name it.
+void check_filters(hid_t dataset, const std::string& origin) {
+  const Handle creation(H5Dget_create_plist(dataset), origin);
+  for (int index = 0; index < H5Pget_nfilters(*creation); ++index) {
+    char name[64] = "";
+    std::size_t values = 0;
+    const H5Z_filter_t filter =
+        H5Pget_filter2(*creation, index, nullptr, &values, nullptr, sizeof name, name, nullptr);
+    if (H5Zfilter_avail(filter) > 0) continue;
+    throw UsageError(
+        fmt::format("{}: this HDF5 library lacks its filter '{}' (number {}); name a folder with a "
+                    "plugin for it in HDF5_PLUGIN_PATH",
+                    origin, name, filter));
+  }
+}
+
 Handle open_dataset(hid_t file, const std::string& name, const std::string& origin) {
   const Handle access(H5Pcreate(H5P_DATASET_ACCESS));
   {
@@ -118,8 +134,10 @@ void Dataset::read(std::uint64_t first_row, std::span<std::byte> into) const {
   H5Sselect_hyperslab(*in_file, H5S_SELECT_SET, start.data(), nullptr, count.data(), nullptr);
   const Handle in_memory(H5Screate_simple(static_cast<int>(count.size()), count.data(), nullptr));
   if (H5Dread(*dataset_, **memory_type_, *in_memory, *in_file, H5P_DEFAULT, into.data()) < 0) {
-    fail(fmt::format("{}: rows {} to {} can't be read", origin_, first_row,
-                     first_row + count[0] - 1));
+    const std::string reason = last_error();
+    check_filters(*dataset_, origin_);
+    throw UsageError(fmt::format("{}: rows {} to {} can't be read: {}", origin_, first_row,
+                                 first_row + count[0] - 1, reason));
   }
 }
 

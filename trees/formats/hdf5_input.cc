@@ -86,6 +86,9 @@ class Hdf5Reader : public TableReader {
   Handle open_object(const std::string& name) const {
     const hid_t object = H5Oopen(*file_, ("/" + name).c_str(), H5P_DEFAULT);
     if (object >= 0) return Handle(object);
+    if (H5Lexists(*file_, ("/" + name).c_str(), H5P_DEFAULT) > 0) {
+      throw UsageError(fmt::format("{}: '{}' is a link to something that is missing", path_, name));
+    }
     throw UsageError(fmt::format("{}: it has no '{}'; at its top are: {}", path_, name,
                                  fmt::join(names_in(*file_), ", ")));
   }

@@ -70,13 +70,18 @@ std::unique_lock<std::recursive_mutex> lock() {
   return held;
 }
 
-void fail(const std::string& failure) {
+std::string last_error() {
   std::string reason;
   const auto keep_innermost = [](unsigned depth, const H5E_error2_t* error, void* text) {
     if (depth == 0 && error->desc != nullptr) *static_cast<std::string*>(text) = error->desc;
     return herr_t{0};
   };
   H5Ewalk2(H5E_DEFAULT, H5E_WALK_UPWARD, keep_innermost, &reason);
+  return reason;
+}
+
+void fail(const std::string& failure) {
+  const std::string reason = last_error();
   throw UsageError(reason.empty() ? failure : failure + ": " + reason);
 }
 

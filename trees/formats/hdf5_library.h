@@ -14,7 +14,9 @@ namespace epocharray::trees::hdf5 {
 /// library from printing its errors.
 std::unique_lock<std::recursive_mutex> lock();
 
-/// Throws a UsageError of `failure` and the library's own reason.
+/// The library's own reason for the failure of the latest call. It may be empty.
+std::string last_error();
+/// Throws a UsageError of `failure` and that reason.
 [[noreturn]] void fail(const std::string& failure);
 
 class Handle {

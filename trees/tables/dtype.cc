@@ -69,11 +69,17 @@ Column checked(Column column) {
   return column;
 }
 
-/// A name goes between quotes, and is not escaped. A file may have any bytes in one.
-std::string quoted(std::string name) {
+/// A name goes between quotes and is not escaped, but a file may have any bytes in one. Those that
+/// can't stay are replaced. A name that is `taken` then gets a number, since NumPy refuses twins.
+std::string spellable(std::string name, std::set<std::string>& taken) {
   const auto needs_escape = [](char c) { return c == '\'' || c == '\\' || c < ' ' || c > '~'; };
   std::ranges::replace_if(name, needs_escape, '_');
-  return "'" + name + "'";
+  if (name.empty()) return name;  // Padding.
+  std::string unique = name;
+  for (int number = 2; !taken.insert(unique).second; ++number) {
+    unique = fmt::format("{}_{}", name, number);
+  }
+  return unique;
 }
 
 }  // namespace
@@ -122,8 +128,9 @@ std::string spell_shape(const std::vector<std::uint64_t>& shape) {
 std::string descr_of(const Columns& columns) {
   if (is_plain(columns)) return fmt::format("'{}'", columns[0].type);
   std::vector<std::string> fields;
+  std::set<std::string> taken;
   for (const Column& column : columns) {
-    fields.push_back(fmt::format("({}, '{}'{})", quoted(column.name), column.type,
+    fields.push_back(fmt::format("('{}', '{}'{})", spellable(column.name, taken), column.type,
                                  column.shape.empty() ? "" : ", " + spell_shape(column.shape)));
   }
   return fmt::format("[{}]", fmt::join(fields, ", "));

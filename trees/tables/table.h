@@ -67,7 +67,8 @@ class TableReader {
   std::vector<std::string> left_out;
   /// For a column whose type was inferred to be text: where its first value is that is no number.
   std::map<std::string, std::string> first_text;
-  /// Where the rows lie, for a format in which one file can point to others.
+  /// Where the rows lie. A format need only name those that its files point to: open_file adds the
+  /// rest.
   std::set<std::string> files;
 };
 

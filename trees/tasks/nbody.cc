@@ -34,10 +34,11 @@ std::uint64_t run_nbody(Job& job, const NbodyTask& task) {
     throw UsageError("--dt must be given, and be finite and not 0, unless --steps is 0");
   }
   const PointDecoder input(open_table(job, task.bodies.name), task.bodies.coordinates,
-                           PointDecoder::Motion::read);
+                           PointDecoder::Dynamics::read);
   if (input.is_on_sky()) {
     throw UsageError(input.table().origin + ": bodies need positions, and it has only directions");
   }
+  check_spares_input(task.output, input.table());
   const std::uint64_t rows = input.table().rows;
   const gravity::Simulation& steps = task.simulation;
   declare_task(job, fmt::format("nbody of {} into '{}' ({} steps of {}, softening {}, accuracy {})",

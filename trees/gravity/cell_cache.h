@@ -34,8 +34,9 @@ class CellCache {
   }
   /// Starts to fetch what opening a stored cell will need.
   void request(const Cell& cell) {
-    if (!std::exchange(cell.requested, true) && !cell.children)
+    if (!std::exchange(cell.requested, true) && !cell.children) {
       reader_.request_contents(*cell.node);
+    }
   }
 
   /// Keeps memory within its budget, by closing the patches that were opened first. The caller

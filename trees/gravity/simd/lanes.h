@@ -166,13 +166,14 @@ EA_INLINE inline float fold(const Lanes& a, Operation operation) {
 /// With AVX2 that holds within each half of a register.
 EA_INLINE inline Register add_neighbours(Register a, Register b) {
 #if EA_VECTOR_BITS == 512
-  const Integers even{0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30};
+  return __builtin_shufflevector(a, b, 0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30) +
+         __builtin_shufflevector(a, b, 1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 29, 31);
 #elif EA_VECTOR_BITS == 256
-  const Integers even{0, 2, 8, 10, 4, 6, 12, 14};
+  return __builtin_shufflevector(a, b, 0, 2, 8, 10, 4, 6, 12, 14) +
+         __builtin_shufflevector(a, b, 1, 3, 9, 11, 5, 7, 13, 15);
 #else
-  const Integers even{0, 2, 4, 6};
+  return __builtin_shufflevector(a, b, 0, 2, 4, 6) + __builtin_shufflevector(a, b, 1, 3, 5, 7);
 #endif
-  return __builtin_shuffle(a, b, even) + __builtin_shuffle(a, b, even + 1);
 }
 
 /// Stores the sum of the lanes of each row. Rows are added in pairs as they shrink.

@@ -8,8 +8,8 @@ namespace {
 
 struct Meeting {
   const Cell* source;
-  std::array<float, 3>
-      offset;  ///< Of the source's centre from the origin of the targets' positions.
+  /// Of the source's centre from the origin of the targets' positions.
+  std::array<float, 3> offset;
   Mask lanes;  ///< The targets that it holds for.
 
   EA_INLINE static Meeting of(const Cell& source, const Cell& origin, Mask lanes) {
@@ -61,8 +61,9 @@ class MeetingList {
   void assign_from(Meetings meetings, const Cell& origin) {
     clear();
     Meeting* end = end_with_room(meetings.size());
-    for (const Meeting& meeting : meetings)
+    for (const Meeting& meeting : meetings) {
       *end++ = Meeting::of(*meeting.source, origin, kAllLanes);
+    }
     set_end(end);
   }
 

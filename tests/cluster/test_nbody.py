@@ -166,6 +166,15 @@ def test_a_run_is_not_resumed_with_other_inputs_or_settings(start, folder, comma
     start(*command, *options).succeeds()
 
 
+def test_a_resumed_run_does_not_claim_an_output_that_is_gone(start, folder):
+    np.save(folder / "in.npy", np.random.default_rng(1).random((100, 3)))
+    command = ("knn", "in.npy", "-o", "out.npy", "--dir", "store", "--resume", *SMALL_CLUSTER)
+    start(*command).succeeds()
+    (folder / "out.npy").unlink()
+    again = start(*command)
+    assert again.wait() == 2 and "out.npy: the run that this one continues wrote it" in again.stderr
+
+
 @pytest.mark.parametrize("field, value", [("position", np.nan), ("velocity", np.inf), ("mass", -1)])
 def test_a_bad_row_is_named_and_leaves_nothing(start, folder, field, value):
     points = at_rest(np.random.default_rng(3).random((5000, 3)))

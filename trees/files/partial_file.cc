@@ -79,6 +79,7 @@ PartialFile::PartialFile(Job& job, std::string name, const Create& create)
 }
 
 void PartialFile::publish() const {
+  const std::uint64_t epoch_before = job_.epoch();
   on_one_worker(job_, "name the output", [&](Phase&) {
     std::error_code error;
     fs::rename(path_, name_, error);
@@ -87,6 +88,14 @@ void PartialFile::publish() const {
     if (error && !was_done) throw UsageError(path_ + ": " + error.message());
     File(folder_of(name_), O_RDONLY).sync();
   });
+  const bool was_replayed = job_.epoch() == epoch_before;
+  if (!was_replayed) return;
+  const File folder(folder_of(name_), O_RDONLY);  // NFS then forgets that the name was missing.
+  if (!fs::exists(name_)) {
+    throw UsageError(
+        name_ +
+        ": the run that this one continues wrote it, but it is gone: start again without --resume");
+  }
 }
 
 void PartialFile::remove() const {

@@ -24,7 +24,8 @@ class PartialFile {
   const std::string& path() const { return path_; }
   const std::vector<Placement>& places() const { return places_; }
 
-  /// Collective. Gives the file its name. Its contents must be durable.
+  /// Collective. Gives the file its name. Its contents must be durable. Throws UsageError on a
+  /// worker that replays this, if the file has been removed since.
   void publish() const;
   /// Collective.
   void remove() const;

@@ -24,6 +24,7 @@ class ThreadScratch {
  private:
   static constexpr std::uint64_t kAlignment = 64;
 
+  Scratch take() const;
   std::byte* at(std::uint64_t offset_bytes, std::uint64_t bytes) const;
 
   Job& job_;

@@ -9,6 +9,7 @@
 #include "trees/motion.h"
 #include "trees/motion/saved_step.h"
 #include "trees/pair_counts.h"
+#include "trees/passes/thread_scratch.h"
 #include "trees/sort/sort_plan.h"
 
 namespace epocharray::test {
@@ -198,6 +199,12 @@ TEST_F(Trees, AStepToNowhereIsRefusedAndChangesNothing) {
   EXPECT_THAT([&] { move(Then::rebuild, to_nan); }, throws<UnusableRow>("row 77 "));
   expect_tree_is_model();
   EXPECT_EQ(job_.arrays().size(), 2);
+}
+
+TEST_F(Trees, ACacheThatIsSmallerThanTheLayoutGetsAdvice) {
+  const ThreadScratch scratch(job_, job_.pinnable_bytes());
+  EXPECT_THAT([&] { scratch.get<std::byte>(1); },
+              throws<CacheExhausted>("same --cache and --threads"));
 }
 
 TEST_F(Trees, ARuleOfTheUsersRunsInASweep) {

@@ -70,6 +70,8 @@ Two levels now write three times and not four, in four or five long phases and n
 three districts, laid out turn by turn, so that points that don't compress can be discarded in thirds. That
 form (b1dfc9d) has run with 300 workers on one host, but not on 100 VMs. With the disk's budget cut so that it
 had to discard, and a machine killed at a random time, ten runs of ten gave the clean run's digest.
+tests/cluster/test_two_levels.py now loses a machine in the second level on purpose: with caches of 4 MiB, a
+million points are enough for the plan to take two.
 
 ## Smaller things
 

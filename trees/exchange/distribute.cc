@@ -7,8 +7,7 @@ namespace {
 
 /// Each phase gives back the disk of what it has read.
 constexpr int kPhases = 3;
-/// With more, the holders read each block too often, and the directory, which has an entry for each
-/// piece, grows too large for every worker to go through.
+/// With more, the holders would read each block too often, so the exchange takes two levels.
 constexpr std::uint64_t kMaxPiecesPerBlock = 2;
 constexpr std::uint64_t kReadAheadBlocks = 128;
 
@@ -53,9 +52,8 @@ Runs scatter(Job& job, const std::string& name, const Chunks& input, const Layou
   return runs;
 }
 
-}  // namespace
-
-Runs distribute(Job& job, const std::string& name, const RawArray& input, const Layout& layout,
+/// In one level or in two.
+Runs to_buckets(Job& job, const std::string& name, const RawArray& input, const Layout& layout,
                 std::uint64_t buckets, const Router& route) {
   const std::uint64_t fitting =
       RunBuffer::records_in(layout.thread_bytes, input.info().record_bytes);
@@ -77,6 +75,15 @@ Runs distribute(Job& job, const std::string& name, const RawArray& input, const 
     return Schedule::even(items, lanes, kPhases);
   };
   return refine(job, layout, std::move(first), {name, districts, route, schedule});
+}
+
+}  // namespace
+
+Runs distribute(Job& job, const std::string& name, const RawArray& input, const Layout& layout,
+                std::uint64_t buckets, const Router& route) {
+  Runs runs = to_buckets(job, name, input, layout, buckets, route);
+  runs.index(job, layout.thread_bytes);
+  return runs;
 }
 
 }  // namespace epocharray::trees

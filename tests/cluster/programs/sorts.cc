@@ -1,0 +1,133 @@
+// The exchange under the sorts, in the forms that otherwise take hundreds of workers: with an index
+// of its directory, and in two levels. ../test_two_levels.py kills a machine in the second level.
+#include <fmt/format.h>
+
+#include <atomic>
+#include <csignal>
+#include <numeric>
+#include <thread>
+
+#include "program.h"
+#include "trees/exchange/distribute.h"
+#include "trees/generate.h"
+#include "trees/knn/knn.h"
+#include "trees/sort/loaded_runs.h"
+
+namespace epocharray::test {
+namespace {
+
+using namespace trees;
+
+bool is_victim(const Job& job) { return job.rank() == 1 && parameter("FAULT") != 0; }
+
+/// The first time only. The phase can't end while this worker stands still, so the test outside may
+/// take its time to kill the machine.
+void stop_for_the_fault() {
+  if (!is_first_time("fault")) return;
+  say("stopped for the fault");
+  std::raise(SIGSTOP);
+}
+
+/// Sends the numbers below kWords to buckets by their remainder, with so little memory that there
+/// are a hundred runs.
+class Remainders {
+ public:
+  static constexpr uint64_t kWords = 400'000;
+
+  Remainders(Job& job, uint64_t buckets) : job_(job), buckets_(buckets) {}
+
+  /// Calls `on_route` for every run that is made, of either level.
+  Runs send(const std::function<void()>& on_route) const {
+    const Words words = job_.array<uint64_t>("words", kWords);
+    job_.phase("fill", [&](Phase& phase) {
+      phase.for_each(words.chunks(), [&](Range range) {
+        const auto chunk = words.overwrite(range);
+        std::iota(chunk.begin(), chunk.end(), range.begin);
+      });
+    });
+    const auto route = [&](std::span<const std::byte> records, std::span<uint32_t> to) {
+      on_route();
+      const auto* numbers = reinterpret_cast<const uint64_t*>(records.data());
+      for (size_t i = 0; i < to.size(); ++i) to[i] = numbers[i] % buckets_;
+    };
+    const Layout layout{.lanes = 4, .machines = 2, .thread_bytes = 64 << 10};
+    return distribute(job_, "sent", words, layout, buckets_, route);
+  }
+
+  /// Drops the runs.
+  void expect_all_in(const Runs& runs) const {
+    job_.phase("look", [&](Phase& phase) {
+      phase.for_each(buckets_, [&](uint64_t bucket) {
+        std::vector<uint64_t> arrived(runs.sizes()[bucket]), expected;
+        runs.read({bucket, bucket + 1}, std::as_writable_bytes(std::span(arrived)));
+        std::ranges::sort(arrived);
+        for (uint64_t word = bucket; word < kWords; word += buckets_) expected.push_back(word);
+        EXPECT_EQ(arrived, expected);
+      });
+    });
+    runs.drop();
+    EXPECT_TRUE(job_.arrays().empty());
+  }
+
+ private:
+  Job& job_;
+  uint64_t buckets_;
+};
+
+TEST(Exchange, ReadersNeedNotScanALargeDirectory) {
+  Job job = Job::join();
+  const Remainders remainders(job, 13);
+  const Runs runs = remainders.send([] {});
+  EXPECT_TRUE(job.exists("sent.index"));
+  remainders.expect_all_in(runs);
+}
+
+/// The victim stops in a later phase of the second level, when a part of the first is discarded.
+TEST(Driven, ExchangeInTwoLevels) {
+  Job job = Job::join();
+  const Remainders remainders(job, 211);
+  std::atomic<uint64_t> first_epoch = 0;
+  remainders.expect_all_in(remainders.send([&] {
+    if (!is_victim(job) || !job.exists("sent")) return;
+    if (first_epoch == 0) first_epoch = job.epoch();
+    if (job.epoch() > first_epoch) stop_for_the_fault();
+  }));
+}
+
+/// Of every point's place in the tree, its position and its neighbours.
+int64_t digest_of(Job& job, const Tree& tree) {
+  const PassResults results = sweep(job, "digest", tree, [](const Batch& batch) {
+    uint64_t sum = 0;
+    for (uint64_t index = batch.first; const Point& point : batch.points) {
+      uint64_t hash = mix(mix(index++) + point.id) + point.neighbourhood.checksum;
+      for (const double x : point.position) hash = mix(hash + std::bit_cast<uint64_t>(x));
+      sum += hash >> 24;  // So that the total does not overflow.
+    }
+    batch.phase.sum("digest", static_cast<int64_t>(sum));
+  });
+  return results.integer("digest", Reduce::sum);
+}
+
+/// The victim stops once it has written some blocks after the load, which only the second level
+/// does before the build.
+TEST(Driven, SortInTwoLevels) {
+  Job job = Job::join();
+  const Generator generator(Distribution::clustered, 1'000'000, 1);
+  const LoadedPoints loaded =
+      load_points(job, "points", generator.count(), std::bind_front(&Generator::fill, &generator));
+  ASSERT_TRUE(loaded.contents->plan.districts);
+
+  const std::jthread watcher([&job, growth = Growth(job)](const std::stop_token& stop) {
+    if (!is_victim(job)) return;
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
+      if (growth["disk_writes"] >= 16) return stop_for_the_fault();
+    }
+  });
+  Tree tree = build_tree(job, loaded, kNeighbourTreeShape);
+  store_neighbourhoods(job, tree, 8);
+  const int64_t digest = digest_of(job, tree);
+  if (job.rank() == 0) say(fmt::format("digest {}", digest));
+}
+
+}  // namespace
+}  // namespace epocharray::test

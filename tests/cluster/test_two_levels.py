@@ -1,0 +1,33 @@
+"""A machine is lost in the second level of a sort. The programs are in programs/sorts.cc."""
+import re
+import signal
+
+from harness import settings_of
+from programs import KIB, MIB
+
+
+def lose_a_machine(store, program):
+    """For good, when one of its workers has stopped itself. Checks that this broke the second level."""
+    job = store.run(program, "--threads", 2, "--max-restarts", 0, fault=1)
+    job.wait_for_output("stopped for the fault")
+    job.signal_machine(settings_of(job.workers()[1])["machine"], signal.SIGKILL)
+    job.succeeds()
+    aborts = store.command("status", "--json").succeeds().result()["history"]["aborts"]
+    assert any(abort["phase"].startswith("refine ") for abort in aborts), aborts
+    return job
+
+
+def digest_of(job):
+    digest, = re.findall(r"digest (\d+)", job.stdout)
+    return digest
+
+
+def test_a_sort_gives_the_same_tree_and_neighbours(make_store):
+    shape = {"workers": 6, "machines": 3, "cache": 4 * MIB, "block_size": 64 * KIB}
+    clean = make_store("clean", **shape).passes("Driven.SortInTwoLevels", "--threads", 2)
+    job = lose_a_machine(make_store(**shape), "Driven.SortInTwoLevels")
+    assert digest_of(job) == digest_of(clean)
+
+
+def test_an_exchange_that_has_discarded_a_part_of_its_input_loses_no_record(make_store):
+    lose_a_machine(make_store(workers=6, machines=3), "Driven.ExchangeInTwoLevels")

@@ -21,8 +21,9 @@ constexpr uint64_t kMaxRecordBytes = 16 << 20;
 /// By their numbers, with which their names begin.
 std::map<uint64_t, fs::path> segments_in(const fs::path& folder) {
   std::map<uint64_t, fs::path> segments;
-  std::error_code missing;
-  for (const fs::path& path : fs::directory_iterator(folder, missing)) {
+  std::error_code ignored;  // The folder may be missing, or its disk may have failed.
+  for (fs::directory_iterator it(folder, ignored); it != fs::end(it); it.increment(ignored)) {
+    const fs::path& path = it->path();
     if (path.extension() == ".wal") segments[strtoull(path.stem().c_str(), nullptr, 16)] = path;
   }
   return segments;

@@ -135,21 +135,21 @@ void EtcdProcess::retire() {
 }
 
 Task<> EtcdProcess::keep_running(std::vector<std::string> first_start) {
-  for (bool announced = false;; announced = true) {
+  for (bool is_restart = false;; is_restart = true) {
     std::string ending;
     started_at_ = loop_.now();
     try {
+      // Should its data vanish from now on, it must not come back under the same id, having
+      // forgotten its votes. It stays down until the keeper replaces it.
+      if (is_restart && fs::exists(log_folder())) first_start.clear();
+      if (is_restart && hold_if_in_doubt()) co_return;
       ending = co_await run_once(first_start);
     } catch (const std::exception& error) {
       ending = fmt::format("can't start: {}", error.what());
     }
-    if (!announced) announce("this host's member of the ledger " + ending);
+    if (!is_restart) announce("this host's member of the ledger " + ending);
     short_runs_ = loop_.now() < started_at_ + kShortRun ? short_runs_ + 1 : 0;
     co_await sleep(loop_, kRestartDelay);
-    // Should its data vanish from now on, it must not come back under the same id, having
-    // forgotten its votes. It stays down until the keeper replaces it.
-    if (fs::exists(log_folder())) first_start.clear();
-    if (hold_if_in_doubt()) co_return;
   }
 }
 

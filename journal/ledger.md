@@ -106,6 +106,12 @@ end ([recovery-at-scale.md](recovery-at-scale.md)).
   ([ledger_search.h](../src/hosts/ledger_search.h)). With 400 launchers on one busy machine, all workers
   ran 18 s after the late host came (one run). Besides, a launcher used to say nothing until it gave up.
   Now it says what it waits for after 10 s, and whenever the wait has doubled.
+- **A host whose link had only been down stayed without a member.** A host on which a learner came to
+  nothing was barred for five minutes, so that commits need not wait for it again and again. After a
+  cut of 25 s from etcd's ports, three machines thus committed on two members, without a word, and the
+  next cut stopped the job. Lifting the bar when that host reaches the ledger again would miss a cut of
+  the peer port alone. Now it gets a learner *on trial* at once: commits don't wait while that is
+  silent, it is promoted as soon as it answers, and the keeper warns.
 
 ## Limits
 

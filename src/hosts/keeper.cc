@@ -51,6 +51,7 @@ Task<bool> Keeper::do_round(uint64_t ledger, std::vector<std::string> known_host
   const std::optional<Json> own = co_await status_at(hosts_.self);
   if (!own || etcd::number_at(*own, "leader") != id_in(*own)) {
     silent_since_.clear();
+    host_on_trial_.clear();
     co_return false;
   }
   // The linearizable read comes first: the list of members is then at least as new as the bulletin.
@@ -61,9 +62,9 @@ Task<bool> Keeper::do_round(uint64_t ledger, std::vector<std::string> known_host
     return health.member.id == being_removed_->id;
   };
   if (being_removed_ && std::ranges::none_of(members, is_being_removed)) announce_removal();
-  std::vector<std::string> spares;
-  if (needs_spares(members, rules_)) spares = co_await find_spares(ledger, known_hosts, members);
-  const Mending mending = plan_mending(members, spares, rules_);
+  Candidates hosts;
+  if (needs_spares(members, rules_)) hosts = co_await find_candidates(ledger, known_hosts, members);
+  const Mending mending = plan_mending(members, hosts.spares, rules_, hosts.barred);
   // Silence counts only from when there is a spare host. One that wakes from a pause answers as a
   // spare a moment before its member does, which would otherwise be removed at once.
   if (mending.wants_host) silent_since_.clear();
@@ -115,6 +116,8 @@ Task<std::vector<MemberHealth>> Keeper::examine_members() {
     members.push_back({{.id = etcd::number_at(entry, "ID"),
                         .host = Url::parse(entry.at("peerURLs").at(0)).host,
                         .learner = entry.value("isLearner", false)}});
+    MemberHealth& health = members.back();
+    health.on_trial = health.member.learner && health.member.host == host_on_trial_;
   }
   TaskGroup examining(loop_);
   for (MemberHealth& health : members) examining.spawn(examine(health));
@@ -133,26 +136,27 @@ Task<> Keeper::examine(MemberHealth& health) {
   }
 }
 
-Task<std::vector<std::string>> Keeper::find_spares(uint64_t ledger, std::vector<std::string> hosts,
-                                                   const std::vector<MemberHealth>& members) {
+Task<Keeper::Candidates> Keeper::find_candidates(uint64_t ledger, std::vector<std::string> hosts,
+                                                 const std::vector<MemberHealth>& members) {
   // A silent member's own host comes last. Its launcher answers if only the member's data is lost.
   for (const MemberHealth& health : members) {
     std::erase(hosts, health.member.host);
     if (health.silent_for) hosts.push_back(health.member.host);
   }
 
-  std::vector<std::string> spares;
-  for (auto next = hosts.begin(); next != hosts.end() && spares.size() < kSparesNeeded;) {
+  Candidates found;
+  for (auto next = hosts.begin(); next != hosts.end() && found.spares.size() < kSparesNeeded;) {
     const auto first = next;
     std::ranges::advance(next, kHostsAskedAtOnce, hosts.end());
     const std::vector<std::string> batch(first, next);
     const std::vector<Inventory> answers = co_await surveyor_.survey(batch);
     for (const Inventory& answer : answers) {
       const bool would_follow = answer.ledger == ledger || (!answer.adopted && !answer.undecided);
-      if (answer.busy && would_follow && !is_barred(answer)) spares.push_back(answer.host);
+      if (!answer.busy || !would_follow) continue;
+      (is_barred(answer) ? found.barred : found.spares).push_back(answer.host);
     }
   }
-  co_return spares;
+  co_return found;
 }
 
 bool Keeper::is_barred(const Inventory& host) const {
@@ -175,25 +179,39 @@ Task<bool> Keeper::most_have_adopted(uint64_t ledger) {
 
 Task<> Keeper::carry_out(const Mending& mending, bool quietly) {
   const EtcdMember& member = mending.member;
+  if (mending.step == Mending::Step::add) co_return co_await add_learner(mending);
+  if (mending.step == Mending::Step::remove) co_return co_await remove(member);
   Json request;
-  if (mending.step == Mending::Step::add) {
-    request["peerURLs"][0] = hosts_.etcd_peer_url(member.host).text();
-    request["isLearner"] = true;
-    co_await leader_.call_once("cluster/member/add", request);
-    co_return;
-  }
   request["ID"] = std::to_string(member.id);
-  if (mending.step == Mending::Step::promote) {
-    // Refused until it has caught up.
-    co_await leader_.call_once("cluster/member/promote", request);
-    if (!quietly) announce(fmt::format("{} now holds a member of the ledger", member.host));
-    co_return;
-  }
+  // Refused until it has caught up.
+  co_await leader_.call_once("cluster/member/promote", request);
+  barred_at_.erase(member.host);
+  if (!quietly) announce(fmt::format("{} now holds a member of the ledger", member.host));
+}
+
+Task<> Keeper::add_learner(const Mending& mending) {
+  const std::string& host = mending.member.host;
+  host_on_trial_ = mending.on_trial ? host : "";
+  Json request;
+  request["peerURLs"][0] = hosts_.etcd_peer_url(host).text();
+  request["isLearner"] = true;
+  co_await leader_.call_once("cluster/member/add", request);
+  if (!mending.on_trial) co_return;
+  announce(fmt::format(
+      "warning: {} can't run a member of the ledger (are ports {} and {} open?). Until it can, "
+      "commits go on with a ledger that would not survive the loss of another machine",
+      host, hosts_.etcd_client_url(host).port, hosts_.etcd_peer_url(host).port));
+}
+
+Task<> Keeper::remove(EtcdMember member) {
+  Json request;
+  request["ID"] = std::to_string(member.id);
   being_removed_ = member;
   co_await leader_.call_once("cluster/member/remove", request);
   announce_removal();
   silent_since_.erase(member.id);
-  if (!member.learner) co_return;
+  // One on trial only makes room for a learner that commits will wait for, perhaps on that host.
+  if (!member.learner || member.host == host_on_trial_) co_return;
   // Commits go on without slack while the only spare is barred. So bar only a host that is there
   // and still can't run a member, and not one that happened to be down.
   const std::vector<std::string> asked{member.host};

@@ -89,7 +89,11 @@ Task<> LedgerTie::wait_until_usable() {
 /// before then would make three machines commit on a ledger that can't lose one.
 Task<> LedgerTie::wait_for_keeper() {
   const Time deadline = loop_.now() + kTimeToBeNoticed;
-  while (bulletin_.wants_host && !etcd_->is_member() && loop_.now() < deadline) {
+  const auto votes_here = [this] {
+    const auto own = std::ranges::find(bulletin_.members, hosts_.self, &EtcdMember::host);
+    return etcd_->is_member() && own != bulletin_.members.end() && !own->learner;
+  };
+  while (bulletin_.wants_host && !votes_here() && loop_.now() < deadline) {
     co_await changed_.wait_for(deadline - loop_.now());
   }
 }

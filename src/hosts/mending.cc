@@ -43,18 +43,20 @@ int wanted_voters(size_t hosts) { return hosts >= kLargeCluster ? 5 : kFewestFor
 
 bool needs_spares(std::span<const MemberHealth> members, const MendingRules& rules) {
   const Census census(members);
-  return census.learner == nullptr &&
-         (census.healthy_voters < census.voters || census.voters < rules.wanted_voters);
+  if (census.learner != nullptr) return census.learner->on_trial && census.learner->silent_for;
+  return census.healthy_voters < census.voters || census.voters < rules.wanted_voters;
 }
 
 Mending plan_mending(std::span<const MemberHealth> members, std::span<const std::string> spares,
-                     const MendingRules& rules) {
+                     const MendingRules& rules, std::span<const std::string> barred) {
   using enum Mending::Step;
   const Census census(members);
   const bool slack = census.survives_a_loss();
   if (const MemberHealth* learner = census.learner) {
     if (!learner->silent_for) return {promote, learner->member, slack};
-    return {learner->silent_for >= kLearnerPatience ? remove : none, learner->member, slack};
+    if (learner->on_trial && spares.empty()) return {.slack = true, .wants_host = true};
+    const bool is_due = learner->on_trial || learner->silent_for >= kLearnerPatience;
+    return {is_due ? remove : none, learner->member, slack};
   }
   if (const MemberHealth* silent = census.longest_silent) {
     // Two voters are no safer than two of three, and the third may yet come back.
@@ -68,7 +70,13 @@ Mending plan_mending(std::span<const MemberHealth> members, std::span<const std:
   // Two voters are less safe than one.
   const bool can_grow = !spares.empty() && census.voters + std::ssize(spares) >= kFewestForSlack;
   if (census.voters < rules.wanted_voters && can_grow) return {add, {.host = spares[0]}, slack};
-  return {.slack = true, .wants_host = census.voters + 1 == kFewestForSlack};
+  const bool wants_host = census.voters + 1 == kFewestForSlack;
+  if (!wants_host || barred.empty()) return {.slack = true, .wants_host = wants_host};
+  return {.step = add,
+          .member = {.host = barred[0]},
+          .slack = true,
+          .wants_host = true,
+          .on_trial = true};
 }
 
 }  // namespace epocharray

@@ -12,6 +12,8 @@ struct MemberHealth {
   EtcdMember member;
   /// Nothing if it answered just now.
   std::optional<Duration> silent_for;
+  /// As in Mending, when it was added.
+  bool on_trial = false;
 };
 
 struct MendingRules {
@@ -28,6 +30,9 @@ struct Mending {
   /// As in Bulletin.
   bool slack = false;
   bool wants_host = false;
+  /// The learner to add is on a host where one has failed. Commits don't wait for it while it is
+  /// silent, and it keeps its place, so that it votes as soon as its host's trouble is over.
+  bool on_trial = false;
 };
 
 /// 3, or 5 where two hosts might well be lost close together.
@@ -38,7 +43,8 @@ bool needs_spares(std::span<const MemberHealth> members, const MendingRules& rul
 
 /// One member is replaced at a time, by remove, add as a learner, promote: no step raises the
 /// quorum before the new member can vote. `spares` could each take a member, the best first.
+/// `barred` are hosts that are up too, but on which a learner has lately come to nothing.
 Mending plan_mending(std::span<const MemberHealth> members, std::span<const std::string> spares,
-                     const MendingRules& rules);
+                     const MendingRules& rules, std::span<const std::string> barred = {});
 
 }  // namespace epocharray

@@ -142,6 +142,42 @@ def test_a_third_host_whose_learner_failed_gets_a_member_as_soon_as_it_is_well(m
     job.stop()
 
 
+@pytest.mark.parametrize("ports", [[14702], [14701, 14702]], ids=["peer port", "both ports"])
+def test_a_third_host_that_was_cut_off_from_etcd_gets_a_member_once_it_no_longer_is(make_job, ports):
+    job = make_job(3)
+    job.launch(0, 1, 2)
+    job.goes_on()
+    leader = job.leader()
+    victim, other = (leader + 1) % 3, (leader + 2) % 3
+    for port in ports:
+        job.hosts.block_port(victim, port)
+    job.launchers[leader].wait_for_output("is removed", times=2)
+    job.goes_on(leader)
+    time.sleep(3)
+    job.goes_on(leader)
+    job.hosts.heal()
+    job.wait_for_voters([leader, victim, other])
+    assert f"warning: {job.hosts.addresses[victim]} can't run a member" in job.launchers[leader].stderr
+    job.destroy(other)
+    job.goes_on()
+    job.stop()
+
+
+def test_a_launcher_outlives_a_member_whose_files_cannot_be_read(make_job):
+    job = make_job(3)
+    job.launch(0, 1, 2)
+    job.goes_on()
+    origin = job.hosts.member_folder(0) / "origin"
+    origin.unlink()
+    origin.mkdir()
+    os.kill(*job.hosts.pids(0, "etcd"), signal.SIGKILL)
+    wait_until(lambda: origin.is_file() or job.launchers[0].process.poll() is not None,
+               "its member to be replaced")
+    assert job.launchers[0].process.poll() is None
+    job.goes_on()
+    job.stop()
+
+
 def test_a_host_that_was_not_listed_joins_and_takes_a_member(make_job):
     job = make_job(4)
     job.launch(0, 1, 2, among=[0, 1, 2])

@@ -111,7 +111,7 @@ Task<std::optional<Refusal>> Claimant::ask_arbiter(ExtentId extent, Book& book,
   if (grant.verdict() == wire::Grant::NONE) throw Malformed("grant");
   note_grant(book, wish, grant);
   book.loan = wanted.slice({0, grant.lent_below()});
-  book.drawn = {};
+  book.drawn.clear();
   book.tentative = grant.verdict() == wire::Grant::GRANTED && !is_last;
   if (grant.verdict() != wire::Grant::REFUSED) co_return std::nullopt;
   co_return Refusal{
@@ -216,7 +216,7 @@ Task<> Claimant::answer_recall(Incoming call) {
   if (book->locked) context_.counters.add(Counter::recalls_delayed);
   while (book->locked) co_await unlocked_.wait();
   const bool was_delegated = std::exchange(book->delegated, false);
-  book->loan = {};
+  book->loan.clear();
   // If nothing was claimed, the extent goes to the other, together with the choice of its
   // placement.
   if (book->bytes.empty()) placer_.cancel(std::exchange(book->proposal, {}));

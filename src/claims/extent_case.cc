@@ -8,12 +8,12 @@ namespace epocharray {
 
 void ExtentCase::Stake::end_loan(const IntervalSet& drawn) {
   bytes.add(drawn);
-  loan = {};
+  loan.clear();
 }
 
 void ExtentCase::Stake::settle(bool keep) {
   if (keep) bytes.add(tentative);
-  tentative = {};
+  tentative.clear();
 }
 
 ExtentCase::Stake& ExtentCase::stake_of(WorkerId worker) {

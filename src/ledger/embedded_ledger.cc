@@ -79,9 +79,12 @@ class EmbeddedLedger final : public Ledger {
   }
 
   template <class Result, class Work>
-  static Result catching(Work& work) {
+  Result catching(Work& work) const {
     try {
       return work();
+    } catch (const std::system_error& error) {
+      if (error.code() == std::errc::no_space_on_device) folder_.release_reserve();
+      return {.error = error.what()};
     } catch (const std::exception& error) {
       return {.error = error.what()};
     }
@@ -90,7 +93,8 @@ class EmbeddedLedger final : public Ledger {
   void tidy() {
     try {
       folder_.tidy();
-    } catch (const std::filesystem::filesystem_error&) {
+      folder_.keep_reserve();
+    } catch (const std::system_error&) {
       // The next swap's turn covers these files too.
     }
   }

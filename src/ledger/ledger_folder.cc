@@ -19,6 +19,8 @@ constexpr std::string_view kRecord = "record";
 constexpr std::string_view kFormat = "epocharray ledger 1";
 /// A listing can miss a head that is being renamed, but not this often in a row.
 constexpr int kMaxTries = 1000;
+/// A page for the notice of each of a hundred workers, and a few records.
+constexpr size_t kReserveBytes = 512 << 10;
 
 std::string header_for(std::string_view bytes) {
   return fmt::format("{} {:08x}\n", kFormat, checksum(std::as_bytes(std::span(bytes))));
@@ -44,7 +46,7 @@ std::string file_name_for(std::string_view name) {
 }  // namespace
 
 LedgerFolder::LedgerFolder(const fs::path& folder)
-    : records_(folder / "record"), notices_(folder / "notices") {}
+    : records_(folder / "record"), notices_(folder / "notices"), reserve_(folder / "reserve") {}
 
 Ledger::Reading LedgerFolder::read(Ledger::Version known) {
   for (int tries = 0; tries < kMaxTries; ++tries) {
@@ -88,6 +90,13 @@ void LedgerFolder::tidy() {
     if (name && name->version <= head->version && name != head) unlink(entry.path().c_str());
   }
 }
+
+void LedgerFolder::keep_reserve() const {
+  if (fs::exists(reserve_) || fs::space(records_).available < 4 * kReserveBytes) return;
+  replace_file(reserve_, std::string(kReserveBytes, '\0'), Durability::cached);
+}
+
+void LedgerFolder::release_reserve() const noexcept { unlink(reserve_.c_str()); }
 
 void LedgerFolder::post(std::string_view name, std::string_view value) {
   make_private_folder(notices_);

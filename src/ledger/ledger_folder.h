@@ -3,6 +3,7 @@
 //     record/head-7-93f0     empty; its name says which record is in force
 //     record/record-7-93f0   version 7, with a checksum; the suffix is its writer's random number
 //     notices/NAME           one notice, with a checksum
+//     reserve                space to give up when the file system is full
 //
 // A swap makes its record durable, and then renames the head that it read. Of several that try, one
 // finds it still there. No head's name ever recurs, so a writer can't win after a long pause.
@@ -28,6 +29,12 @@ class LedgerFolder {
   /// Removes the records that earlier swaps, won or lost, have left behind.
   void tidy();
 
+  /// On a full file system the ledger must still record that an array is dropped. So it keeps some
+  /// space in reserve while there is plenty, and releases it after a call has failed for want of
+  /// any.
+  void keep_reserve() const;
+  void release_reserve() const noexcept;
+
   void post(std::string_view name, std::string_view value);
   std::vector<std::string> notices() const;
 
@@ -48,6 +55,7 @@ class LedgerFolder {
 
   const std::filesystem::path records_;
   const std::filesystem::path notices_;
+  const std::filesystem::path reserve_;
   mutable std::mutex mutex_;
   std::optional<Name> last_head_;
 };

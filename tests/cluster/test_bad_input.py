@@ -88,3 +88,15 @@ def test_a_full_file_system_loses_nothing_and_can_be_emptied(make_store):
     small.mkdir(parents=True)
     mount = f'mount -t tmpfs -o size={8 * MIB} small {small} && exec "$@"'
     store.passes("Driven.OutOfDisk", wrapper=["unshare", "--mount", "sh", "-c", mount, "sh"])
+
+
+def test_a_store_can_be_used_after_others_have_filled_its_file_system(start, folder):
+    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0:
+        pytest.skip("a small file system needs a mount namespace")
+    (folder / "small").mkdir()
+    script = f"""mount -t tmpfs -o size={20 * MIB} small small &&
+                 "$1" generate uniform -n 1000 --array a --dir small/store --workers 3 &&
+                 ! cat /dev/zero > small/rest && exec "$@" """
+    start("export", "a", "a.npy", "--dir", "small/store", "--unavailable-timeout", 20,
+          wrapper=["unshare", "--mount", "sh", "-c", script, "sh"]).succeeds()
+    assert (folder / "a.npy").exists()

@@ -79,6 +79,14 @@ void Catalogue::apply(const wire::Outcome& outcome) {
   }
 }
 
+uint32_t end_of_records(const Catalogue& catalogue, uint32_t block_bytes, BlockId block) {
+  const wire::Array* array = catalogue.find(array_of(block));
+  if (array == nullptr) return 0;
+  const uint64_t records = Geometry(*array, block_bytes).records_per_block;
+  const uint64_t first = std::min(index_in_array(block) * records, array->size());
+  return static_cast<uint32_t>(std::min(records, array->size() - first)) * array->record_bytes();
+}
+
 std::string describe_blocks(const Catalogue& catalogue, uint32_t block_bytes, BlockId begin,
                             BlockId end) {
   const wire::Array* array = catalogue.find(array_of(begin));

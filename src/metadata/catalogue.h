@@ -49,6 +49,9 @@ class Catalogue {
   uint32_t last_id_ = 0;
 };
 
+/// Where the last record in `block` ends. The bytes from there on are zeros.
+uint32_t end_of_records(const Catalogue& catalogue, uint32_t block_bytes, BlockId block);
+
 /// "array 'stars', records [10, 20)", for messages. The blocks need not be in any array.
 std::string describe_blocks(const Catalogue& catalogue, uint32_t block_bytes, BlockId begin,
                             BlockId end);

@@ -11,10 +11,11 @@ namespace {
 constexpr size_t kMaxParallelMerges = 32;
 }
 
-Merger::Merger(Context& context, Store& store, Fetcher& fetcher, PieceLog& log, BufferPool& merging,
-               BufferPool& bases, Scope& scope)
+Merger::Merger(Context& context, Store& store, const Catalogue& committed, Fetcher& fetcher,
+               PieceLog& log, BufferPool& merging, BufferPool& bases, Scope& scope)
     : context_(context),
       store_(store),
+      committed_(committed),
       fetcher_(fetcher),
       log_(log),
       merging_(merging),
@@ -117,7 +118,12 @@ Task<> Merger::fill_gaps(BlockId block, const IntervalSet& gaps, Buffer into) {
       std::memcpy(into.data() + gap.begin, base.data() + gap.begin, gap.size());
     }
   } catch (const DataUnavailable&) {
-    missing_base_ = std::current_exception();
+    // Beyond the array's end they are known, so that a lost last block can be written again.
+    if (gaps.begin()->begin >= end_of_records(committed_, block_bytes_, block)) {
+      for (const Interval gap : gaps) std::memset(into.data() + gap.begin, 0, gap.size());
+    } else {
+      missing_base_ = std::current_exception();
+    }
   }
 }
 

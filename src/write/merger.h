@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "fetch/fetcher.h"
+#include "metadata/catalogue.h"
 #include "write/piece_log.h"
 
 namespace epocharray {
@@ -16,8 +17,8 @@ namespace epocharray {
 class Merger {
  public:
   /// Blocks are put together in `merging`, and `bases` holds their present bytes meanwhile.
-  Merger(Context& context, Store& store, Fetcher& fetcher, PieceLog& log, BufferPool& merging,
-         BufferPool& bases, Scope& scope);
+  Merger(Context& context, Store& store, const Catalogue& committed, Fetcher& fetcher,
+         PieceLog& log, BufferPool& merging, BufferPool& bases, Scope& scope);
 
   /// Each answers the request of its name in wire/messages.proto.
   Task<> write(Incoming call);
@@ -47,6 +48,7 @@ class Merger {
 
   Context& context_;
   Store& store_;
+  const Catalogue& committed_;
   Fetcher& fetcher_;
   PieceLog& log_;
   BufferPool& merging_;

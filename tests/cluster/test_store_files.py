@@ -162,6 +162,17 @@ def test_a_block_with_no_sound_copy_can_be_written_again(store):
     store.passes(PROGRAM, expect=1, words=WORDS)
 
 
+def test_so_can_a_last_block_that_the_array_does_not_fill(make_store):
+    store, words = make_store(workers=3, machines=3), BLOCK_BYTES // 8 - 100
+    store.passes(PROGRAM, write=1, words=words)
+    for file in store.path.glob("machine-*/*/blocks"):
+        file.write_bytes(bytes(byte ^ 1 for byte in file.read_bytes()))
+    assert verify(store, ok=False)["blocks_without_a_sound_copy"] == 1
+    store.passes("Driven.WriteOneBlock", word=0, write=2)
+    verify(store, ok=True)
+    store.passes(PROGRAM, expect=2, words=words)
+
+
 def test_a_job_without_two_of_its_machines_names_what_it_lacks_and_erases_nothing(store, folder):
     for machine in "machine-0", "machine-2":
         (store.path / machine).rename(folder / machine)

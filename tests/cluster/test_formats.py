@@ -230,6 +230,7 @@ def test_csv_as_people_write_it(folder, imported):
     ("foo,\nbar,5\n", ("col1", "col2"), 2),
     ("id,2019\n,5\n7,8\n", ("id", "2019"), 2),
     ("name,kind\nAlgol,star\n", ("name", "kind"), 1),
+    (",name,kind\n0,Algol,star\n", ("col1", "name", "kind"), 1),
     ("α,δ\n1,2\n", ("__", "___2"), 1)])
 def test_the_first_line_of_a_csv_file(folder, imported, text, names, rows):
     (folder / "a.csv").write_text(text, encoding="utf-8")

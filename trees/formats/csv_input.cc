@@ -34,7 +34,7 @@ bool is_text(std::string_view field) { return !is_missing(field) && !is_number(f
 
 /// Whether the line that `lines` is at holds names rather than values. Text above a column of
 /// numbers must be a name. Failing that, the line is a row if it has a number, or a gap in such a
-/// column.
+/// column. But pandas and R leave the first name empty, above their numbers of the rows.
 bool has_names(Lines lines) {
   const std::vector<std::string_view> first = lines.fields();
   std::vector<bool> has_number(first.size()), has_text(first.size());  // Below the line.
@@ -50,7 +50,8 @@ bool has_names(Lines lines) {
     const bool heads_numbers = has_number[i] && !has_text[i];
     if (is_text(first[i]) && heads_numbers) return true;
     any_text |= is_text(first[i]);
-    any_value |= is_number(first[i]) || heads_numbers;
+    const bool heads_index = i == 0 && first[i].empty();
+    any_value |= is_number(first[i]) || (heads_numbers && !heads_index);
   }
   return any_text && !any_value;
 }

@@ -73,19 +73,20 @@ are then more interactions. The tolerance goes as the setting to the power 1.75.
 
 Positions are relative to their patch's centre, and every coefficient is divided by a power of its
 cell's radius. That holds at any depth of the tree, but not for two points that are close compared
-with their patch: a clump with a straggler, or duplicates. The loop over pairs keeps the largest
-1 / r, and points with a neighbour within 1/2048 of the patch's radius are summed again in float64.
-That is 0.02% of 60 million points, and 0.9% of 100,000.
+with their patch: a clump with a straggler, or duplicates. Such points are summed again in float64.
+The next section is how we learnt to tell which they are.
 
 ## What a check from outside found
 
 Someone who knew only `nbody --help` tried hostile catalogues against a direct sum, and got wrong forces
-without a warning in four ways. All have tests now, which failed before.
+without a warning in six ways. All have tests now, which failed before.
 
 | Catalogue | Accuracy asked | rms before | after | Cause |
 |---|---|---|---|---|
 | Two clumps, 1e10 sizes apart | 1e-3 | 0.29 | 6.5e-4 | A cell was taken whole by points on its own rim |
 | A ring of evenly spaced points | 1e-4 | 2.2e-3 | 1e-7 | Rounding of two pulls that cancel |
+| Ten places with 30 points each, softened | 1e-3 | 1.2 | 2.7e-4 | Rounding set the copies apart |
+| A tiny clump, deep within the softening | 1e-3 | 0.04 | passes | The same, for a whole cell |
 | Half of the points at the centre of a cube of the others | 0.1 | 0.35 | 0.03 | One error for all, as above; their share is now a fiftieth |
 | A stray point at 1e30; units that underflow | 1e-3 | 0.09; 1 | refused | Beyond float32. Only the solver's README had said so |
 
@@ -96,11 +97,20 @@ positive gap passes, and rounding made one. Radii now count for a thousandth mor
 outliers had passed, because a tree in memory is cut at gaps: only the top of a stored tree, which is cut at medians,
 splits a clump like that. The first guess, that float32 positions within a leaf were to blame, was wrong.
 
-**Cancellation.** A point is now also summed in float64 if the rounding of its closest neighbour's pull,
-estimated from what the loop over pairs already keeps, is large beside its total. Such points had also been exempt from the
-check for weak forces, which left single errors of 20%. Among 8 million of the job's points:
+**Rounding.** It took three rules for when a point is summed again. The counts are among 8 million of the job's points.
 
-| Summed again if the estimate exceeds the accuracy by | never | 0.5 | 2 (chosen) | 4 | 8 |
-|---|---|---|---|---|---|
-| Points summed again | 8,032 | 21,405 | 8,936 | 8,311 | 8,140 |
-| rms on a line of random points, for 1e-5 | 8e-4 | 8e-7 | 3e-6 | 6e-6 | 1.1e-5 |
+| Rule | Summed again | Fails on |
+|---|---|---|
+| A neighbour is within 1/2048 of the patch's radius | 8,032 | The ring; the copies |
+| That, or the rounding of the closest neighbour's pull is large beside the total (df6ff7e) | 8,936 | The copies: thirty errors add up |
+| The sum of m / r^3 over the close points, times the rounding of a position, is large beside the total | 3,942 | |
+
+The last is what the error really is, and the loop over pairs has m / r^3 at hand. It needs one guard, which the test of the
+rim found: a point that is rounded by more than its distance seems too far away to count. Two more things had hidden
+errors. A cell whose points coincide passed for exact at any distance, though its centre is rounded. And points that were
+summed again were exempt from the check for weak forces, which left single errors of 20%.
+
+**What remains.** Of 1,144 random mixtures of cubes, disks, lines, lattices, copies and cusps, at scales from 1e-7 to 1, 16 miss
+their accuracy. In 13 the worst point is one whose pulls cancel to 1e-5 of the median or less, such as a lattice's centre, so
+that its relative error means little. One has neighbours only 50 roundings of a float64 apart. Two miss by factors of 1.02 and 2.1,
+at an accuracy of 0.01. Three more were refused after their first step, which had moved unsoftened copies a hair apart.

@@ -23,9 +23,7 @@ void PointWalk::add(const Cell& source) {
     met_itself_ = true;
     return;
   }
-  // A bunch without a spread passes for exact at any distance, yet its centre has been rounded.
-  const bool is_rounded_point = source.bunch != nullptr && source.spread == 0;
-  if (!is_rounded_point && add_if_far(source)) return;
+  if (add_if_far(source)) return;
   if (source.bunch != nullptr) return add_bunch(source);
   const Cell* children = cells_.open(source);
   add(children[0]);

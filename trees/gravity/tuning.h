@@ -29,9 +29,8 @@ inline constexpr float kSheetWeight = 1.0f;
 /// A source is opened, rather than handed down, for targets below this share of its radius.
 inline constexpr float kOpeningRatio = 0.5f;
 
-/// A point's near field is summed in float64 if an estimate of its rounding error, which errs on
-/// the high side, is this many times the accuracy.
-inline constexpr float kRoundingShare = 2.0f;
+/// A point's near field is summed in float64 if rounding may have used this share of the accuracy.
+inline constexpr float kRoundingShare = 0.2f;
 /// A point is redone if its acceleration was overestimated by this factor.
 inline constexpr float kWeakRatio = 8.0f;
 /// Float32 moments can't resolve an acceleration below this share of the estimate.

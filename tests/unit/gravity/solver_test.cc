@@ -189,6 +189,26 @@ TEST(Solver, IdenticalPointsAmongOthers) {
   for (const double softening : {0.0, 1e-6}) expect_accurate(points, {softening});
 }
 
+/// The copies exert no force on each other, unless rounding has set them apart.
+TEST(Solver, CopiesOfPointsWithinTheSoftening) {
+  const auto sites = generated(Distribution::uniform, 1000);
+  for (const std::uint64_t places : {10, 1000}) {
+    const auto points = made(30 * places, [&](Point& point, auto uniform) {
+      point.position = sites[static_cast<std::size_t>(uniform() * places)].position;
+    });
+    for (double softening = 1e-6; softening < 1; softening *= 3) {
+      expect_accurate(points, {softening}, instruction_sets().back(), kPatchPoints / 2);
+    }
+  }
+}
+
+TEST(Solver, AClumpDeepWithinTheSofteningAndFarFromOtherPoints) {
+  const auto points = made(5000, [](Point& point, auto uniform) {
+    for (double& x : point.position) x = point.id < 70 ? uniform() / 100 : 2 + 1e-6 * uniform();
+  });
+  for (const double accuracy : {1e-3, 1e-5}) expect_accurate(points, {0.05, accuracy});
+}
+
 TEST(Solver, PointsOnALine) {
   const auto scattered = made(100'000, [](Point& point, auto uniform) {
     const double along = uniform();

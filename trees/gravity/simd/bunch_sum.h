@@ -32,9 +32,11 @@ class BunchSum {
     const Cell& source = *meeting.source;
     Lanes away[3];
     const Register squared = narrow(view_.separate(meeting, away), kSmaller);
-    const Register need = strictness_ * source.hazard * source.spread * source.radius;
+    const float blur = cell_.bunch->resolution;
+    const Register need =
+        strictness_ * (source.hazard * (source.spread + blur)) * (source.radius + blur);
     return Viewpoints::far_enough(squared, view_.softening_squared.part[0],
-                                  splat(kRimMargin * source.radius + cell_.bunch->resolution),
+                                  splat(kRimMargin * source.radius + blur),
                                   need) == first_lanes(kWidth);
   }
 
@@ -48,18 +50,11 @@ class BunchSum {
     }
   }
 
-  /// The lanes whose `near` is wrong, as a neighbour was too close for float32.
-  Mask unresolved() const {
+  /// The lanes in which float32 may have cost `near` more than the `allowed` error in acceleration:
+  /// a neighbour is too close, or the pulls of close neighbours cancel.
+  Mask unresolved(const Lanes& allowed) const {
     const Lanes size = near_[0] + rough_length(near_ + 1);
-    return (at_most(blur_, 1.0f) & at_most(size, 1e38f)) ^ kAllLanes;
-  }
-  /// An estimate of what rounding has done to the pull of each point's closest neighbour: that of
-  /// their positions, and of the square root. It matters where other pulls cancel that one.
-  template <bool kRefined>
-  Lanes rounding_error() const {
-    const Lanes closeness = blur_ * reciprocal(2 * cell_.bunch->resolution);
-    const Lanes pull = closeness * (closeness * (cell_.mass / cell_.patch_points));
-    return pull * (blur_ * (0x1p-24f / kResolution) + (kRefined ? 0x1p-23f : 0x1p-12f));
+    return (at_most(blur_ * (0x1p-24f / kResolution), allowed) & at_most(size, 1e38f)) ^ kAllLanes;
   }
   /// Whether the points' own masses were left out. If not, they are in some multipole.
   bool met_itself() const { return met_itself_; }
@@ -84,15 +79,16 @@ class BunchSum {
   [[gnu::noinline]] void add_points(int part, Meetings sources) {
     const Slice slice = view_.slice(part);
     Register sum[4] = {}, blur{};
+    Mask apart = first_lanes(kWidth);
     for (const Meeting& meeting : sources) {
-      Register at[3], closeness{};
+      Register at[3], tide{};
       slice.separate(meeting, at);
       const auto add = [&](float x, float y, float z, float mass,
                            Register softening_squared) EA_INLINE {
         const Register toward[3] = {x - at[0], y - at[1], z - at[2]};
         const Register inverse = inverse_root<kRefined>(squared_length(toward, softening_squared));
         const Register potential = mass * inverse, pull = potential * (inverse * inverse);
-        closeness = larger_magnitude(closeness, inverse);
+        tide += pull;
         sum[0] += potential;
         unroll<0, 3>([&](auto axis) EA_INLINE { sum[1 + axis] += pull * toward[axis]; });
       };
@@ -118,9 +114,12 @@ class BunchSum {
               select(1 << i >> part * kWidth, splat(1e37f), slice.softening_squared));
         }
       }
-      blur = kLarger(blur, closeness * (cell_.bunch->resolution + (bunch ? bunch->resolution : 0)));
+      const float resolution = cell_.bunch->resolution + (bunch ? bunch->resolution : 0);
+      blur += tide * resolution;
+      // Within the resolution a point may be much closer than it seems, and `tide` far too low.
+      apart &= at_most(tide * power<3>(resolution), splat(meeting.source->mass));
     }
-    blur_.part[part] = blur;
+    blur_.part[part] = select(apart, blur, splat(kInfinity));
     unroll<0, 4>([&](auto i) EA_INLINE { near_[i].part[part] += sum[i]; });
   }
 
@@ -130,7 +129,8 @@ class BunchSum {
   Viewpoints view_;
   Lanes far_[4];
   Lanes near_[4] = {0.0f, 0.0f, 0.0f, 0.0f};
-  Lanes blur_ = 0.0f;  // The resolution over the distance, for the closest neighbour.
+  /// How much the pulls of the close points would change if each were moved by the resolution.
+  Lanes blur_ = 0.0f;
   bool met_itself_ = false;
 };
 

@@ -63,6 +63,8 @@ class Expander {
       cell.children = make_children(first, last);
     }
     cell.complete(moments);
+    // Even if its points coincide, rounding has moved them: it must not pass for exact.
+    cell.spread = std::max(cell.spread, patch_.radius * kResolution);
   }
 
   EA_INLINE void away_from(const Offset& centre, int bunch, Lanes (&away)[3]) const {

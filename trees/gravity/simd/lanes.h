@@ -92,12 +92,6 @@ EA_INLINE inline Mask at_most(const Lanes& a, const Lanes& b) {
   return mask;
 }
 
-/// For numbers that are not negative. As integers they leave the multipliers' ports free.
-EA_INLINE inline Register larger_magnitude(Register a, Register b) {
-  return reinterpret_cast<Register>(
-      kLarger(reinterpret_cast<Integers>(a), reinterpret_cast<Integers>(b)));
-}
-
 /// `a` in the lanes of `mask`, and `b` in the others.
 EA_INLINE inline Register select(Mask mask, Register a, Register b) {
 #if EA_VECTOR_BITS == 512

@@ -120,8 +120,8 @@ class Pack {
 
   EA_INLINE Mask far_enough(const Meeting& meeting) const {
     const Cell& source = *meeting.source;
-    const Lanes size = radius_ + source.spread;
-    const Lanes need = strictness_ * source.hazard * size * (radius_ + source.radius);
+    const Lanes size = reach_ + source.spread;
+    const Lanes need = strictness_ * source.hazard * size * (reach_ + source.radius);
     Lanes away[3];
     return Viewpoints::far_enough(view_.separate(meeting, away), view_.softening_squared,
                                   reach_ + kRimMargin * source.radius, need);

@@ -86,9 +86,7 @@ class PatchSolver {
     Lanes strength = rough_length(total + 1);
     const Lanes allowed = strength * (evaluation_->accuracy * tuning::kRoundingShare);
     const Mask present = first_lanes(cell.patch_points);
-    const Mask unresolved =
-        present & (sum.unresolved() | ~at_most(sum.rounding_error<kRefined>(), allowed));
-    for (Mask left = unresolved; left != 0; left &= left - 1) {
+    for (Mask left = present & sum.unresolved(allowed); left != 0; left &= left - 1) {
       const int lane = __builtin_ctz(left);
       strength.set(lane, resolve(target, lane, sum));
     }

@@ -34,6 +34,7 @@ constexpr Command kCommands[] = {
     {"report", "Writes an HTML report of a run", define_report},
     {"ls", "Lists a store's arrays and attributes", define_ls},
     {"verify", "Checks every copy of every block in a store", define_verify},
+    {"drop", "Removes arrays from a store", define_drop},
     {"generate", "Makes synthetic points", define_generate},
     {"import", "Copies a file into a new array of a store", define_import},
     {"export", "Copies an array of a store into a file", define_export},

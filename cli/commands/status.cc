@@ -71,8 +71,9 @@ class Source {
     for (const fs::path& host : std::set<fs::path>(begin(entries), end(entries))) {
       if (fs::is_directory(host)) all.add_host(status_in(host));
     }
-    if (all.workers.empty())
+    if (all.workers.empty()) {
       throw UsageError(fmt::format("no job has left a status in {}", folder_));
+    }
     return all;
   }
 

@@ -1,4 +1,4 @@
-// For a command that runs as a job's program, to look at a store whose disks are on many hosts.
+// For a command that runs as a job's program, to look after a store without ending its last run.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-"""What lies on the disks after a sync; `ls` and `verify`; and disks that are damaged or foreign."""
+"""What lies on the disks after a sync; `ls`, `verify` and `drop`; and disks that are damaged or foreign."""
 
 import collections
 import hashlib
@@ -133,6 +133,31 @@ def test_compressed_blocks_take_less_disk_and_are_healed_and_rebuilt(make_store,
     assert verify(store, "--repair", ok=True)["extent_copies_rebuilt"] > 0
     assert verify(store, ok=True)["corrupt_copies"] == 0
     assert store.allocated_bytes() < 0.8 * 2 * array["bytes"]
+
+
+def test_a_run_that_filled_the_quota_goes_on_once_an_array_is_dropped(start):
+    store = ["--workers", 2, "--cache", "8MiB", "--disk", "36MiB", "--dir", "store"]
+
+    def generate(name, points, *options):
+        return start("generate", "uniform", "-n", points, "--array", name, *options, *store)
+
+    def listing():
+        return start("ls", "--json", "--dir", "store").succeeds().result()
+
+    generate("old.a", 1_000_000).succeeds()
+    generate("old.b", 10).succeeds()
+    full = generate("new", 1_000_000)
+    assert full.wait() == 1 and "quota" in full.stderr
+    before = listing()
+
+    refused = start("drop", "old.a", "absent", *store)
+    assert refused.wait() != 0 and "no array named 'absent'" in refused.stderr
+    assert listing()["arrays"] == before["arrays"]
+    assert "dropped old.a, old.b" in start("drop", "old.*", *store).succeeds().stdout
+    assert listing()["saved_phases"] == before["saved_phases"] > 0
+
+    generate("new", 1_000_000, "--resume").succeeds()
+    assert [(array["name"], array["records"]) for array in listing()["arrays"]] == [("new", 1_000_000)]
 
 
 def test_a_reader_never_sees_a_corrupt_copy(store):

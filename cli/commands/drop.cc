@@ -1,0 +1,65 @@
+// drop: removes arrays from a store, and leaves its last run fit to be resumed.
+#include <fmt/format.h>
+#include <fnmatch.h>
+
+#include <set>
+
+#include "inspection/visit.h"
+#include "launch/launcher_link.h"
+#include "worker_program.h"
+
+namespace epocharray::cli {
+namespace {
+
+using Names = std::vector<std::string>;
+
+constexpr const char* kExamples =
+    R"(All go in one commit, or none does. Unlike after any program of your own, the store's last run
+can still be resumed afterwards, provided that it has no further use for these arrays.
+
+Examples:
+  epocharray drop old_stars --dir store
+  epocharray drop '_knn.*' --dir store
+  epocharray run --hosts a,b,c --dir store --secret-file key -- epocharray drop old_stars)";
+
+/// An array's own name never counts as a pattern. Throws UsageError if one fits no array.
+std::set<std::string> arrays_named_by(const Names& patterns, const Job& job) {
+  std::set<std::string> names;
+  for (const std::string& pattern : patterns) {
+    const bool is_name = job.exists(pattern);
+    bool fits_any = false;
+    for (const ArrayInfo& array : job.arrays()) {
+      if (is_name ? array.name == pattern : fnmatch(pattern.c_str(), array.name.c_str(), 0) == 0) {
+        names.insert(array.name);
+        fits_any = true;
+      }
+    }
+    if (!fits_any) throw UsageError(fmt::format("there is no array named '{}'", pattern));
+  }
+  return names;
+}
+
+int drop(const Names& patterns) {
+  std::set<std::string> names;
+  visit_store(*settings_from_launcher(), [&](Job& job) {
+    if (names.empty()) names = arrays_named_by(patterns, job);
+    // An attempt that was interrupted on this worker may have committed all the same.
+    if (!job.exists(*names.begin())) return;
+    for (const std::string& name : names) job.open(name).drop();
+    job.sync();
+  });
+  report_result(fmt::format("dropped {}", fmt::join(names, ", ")));
+  return 0;
+}
+
+}  // namespace
+
+Action define_drop(CLI::App& app) {
+  auto patterns = std::make_shared<Names>();
+  app.add_option("arrays", *patterns, "Their names, or patterns with * and ?")->required();
+  app.footer(kExamples);
+  return worker_program(app, {.threads = 1, .needs_store = true},
+                        [patterns] { return drop(*patterns); });
+}
+
+}  // namespace epocharray::cli

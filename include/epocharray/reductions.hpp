@@ -28,6 +28,7 @@ class Reductions {
   void reduce(std::string_view name, Reduce how, std::span<const double> values) const;
 
   /// The same for one number. An integer counts as an int64_t, and anything else as a double.
+  /// Integers are reduced as int64, so `min` and `max` refuse a larger one with a UsageError.
   void sum(std::string_view name, auto value) const { scalar(name, Reduce::sum, value); }
   void min(std::string_view name, auto value) const { scalar(name, Reduce::min, value); }
   void max(std::string_view name, auto value) const { scalar(name, Reduce::max, value); }
@@ -52,6 +53,10 @@ class Reductions {
   template <class T>
   void scalar(std::string_view name, Reduce how, T value) const {
     const std::conditional_t<std::integral<T>, std::int64_t, double> wide = value;
+    if (std::unsigned_integral<T> && how != Reduce::sum && wide < 0) {
+      throw UsageError("'" + std::string(name) + "' was given " + std::to_string(value) +
+                       ", but min and max take only what fits in an int64");
+    }
     reduce(name, how, std::span(&wide, 1));
   }
 };

@@ -1,5 +1,8 @@
 """The exceptions of errors.hpp."""
+import contextlib
+import sys
 import traceback
+from typing import Optional
 
 
 class Error(Exception):
@@ -54,6 +57,20 @@ def _describe(error: BaseException) -> str:
            if not frame.filename.startswith(__file__.rpartition("/")[0])]
     text += f" ({own[-1].filename}, line {own[-1].lineno})" if own else ""
     return text.encode(errors="replace").decode()
+
+
+def _last_words(error: Optional[BaseException]) -> int:
+    """For a child that was forked in a phase: prints why it ends, and returns its exit code."""
+    error = error or UsageError("a process that was forked in a phase can't return from its body")
+    code = error.code if isinstance(error, SystemExit) else 1
+    with contextlib.suppress(Exception):
+        if not isinstance(error, SystemExit):
+            traceback.print_exception(type(error), error, error.__traceback__)
+        elif not isinstance(code, (int, type(None))):
+            print(code, file=sys.stderr)
+        sys.stderr.flush()
+        sys.stdout.flush()
+    return 0 if code is None else code % 256 if isinstance(code, int) else 1
 
 
 def _cause_of(error: BaseException) -> tuple[int, str]:

@@ -124,7 +124,8 @@ class Job(Reductions):
         return Results(self._job.sync())
 
     def recover(self) -> None:
-        """After EpochAborted or Fenced: waits until the job runs again, at its last commit."""
+        """After EpochAborted, Fenced or a sync that was refused: waits until the job runs again,
+        at its last commit. The reductions given since then are forgotten."""
         _views.let_go()
         self._job.recover()
 

@@ -10,6 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 from . import _native
 from .array import Array
 from .attributes import Attributes
+from .errors import UsageError
 
 
 class Results(Mapping[str, Any]):
@@ -44,6 +45,7 @@ class Reductions:
     """Contributions to the next sync, 4 MiB in all. Any thread may give any number of times.
 
     Arrays combine element by element. Under one name, all must give integers or all floats.
+    Integers are reduced as int64: a sum wraps, and min and max refuse a larger uint64.
     """
 
     def __init__(self, native: _native.Job) -> None:
@@ -70,6 +72,9 @@ class Reductions:
         if values.dtype.kind == "f":
             self._job.reduce_reals(name, how, values.astype(np.float64))
         elif values.dtype.kind in "biu":
+            if how != _native.Reduce.sum and values.size > 0 and int(values.max()) >= 2**63:
+                raise UsageError(f"'{name}' was given {values.max()}, but min and max take only "
+                                 "what fits in an int64")
             self._job.reduce_integers(name, how, values.astype(np.int64))
         else:
             raise TypeError(f"only integers and floats can be reduced, not {values.dtype}")

@@ -1,5 +1,7 @@
 #include "errors.h"
 
+#include <cstdlib>
+
 #include "epocharray/errors.hpp"
 
 namespace epocharray::python {
@@ -31,10 +33,18 @@ void translate_errors() {
   });
 }
 
-void pass_through_library(const py::error_already_set& raised) {
+py::object with_traceback(const py::error_already_set& raised) {
   if (raised.trace()) PyException_SetTraceback(raised.value().ptr(), raised.trace().ptr());
+  return raised.value();
+}
+
+void end_forked_child(const py::handle& error) {
+  std::_Exit(errors().attr("_last_words")(error).cast<int>());
+}
+
+void pass_through_library(const py::error_already_set& raised) {
   const auto [kind, message] =
-      errors().attr("_cause_of")(raised.value()).cast<std::pair<int, std::string>>();
+      errors().attr("_cause_of")(with_traceback(raised)).cast<std::pair<int, std::string>>();
   throw Raised(static_cast<ErrorKind>(kind), message, raised);
 }
 

@@ -3,6 +3,8 @@
 
 #include <pybind11/pybind11.h>
 
+#include "forks.h"
+
 namespace epocharray::python {
 
 namespace py = pybind11;
@@ -10,18 +12,28 @@ namespace py = pybind11;
 /// Makes an Error raise its class in epocharray.errors.
 void translate_errors();
 
+/// The exception as a Python object.
+py::object with_traceback(const py::error_already_set& raised);
+
 /// Rethrows what a Python callback raised, in a form that Job::phase can judge and quote. It
 /// reaches Python again as the same object, with its traceback.
 [[noreturn]] void pass_through_library(const py::error_already_set& raised);
 
-/// Calls Python from a thread that does not hold the GIL.
+/// Ends a process that was forked inside a callback, as `error` would have ended the interpreter.
+/// `error` is None if the callback has returned.
+[[noreturn]] void end_forked_child(const py::handle& error);
+
+/// Calls Python from a thread that does not hold the GIL. A child that the callback forks must not
+/// come back into the library, so it ends here.
 void call_back(const py::handle& function, const auto&... arguments) {
   const py::gil_scoped_acquire gil;
   try {
     function(arguments...);
   } catch (const py::error_already_set& raised) {
+    if (is_forked()) end_forked_child(with_traceback(raised));
     pass_through_library(raised);
   }
+  if (is_forked()) end_forked_child(py::none());
 }
 
 }  // namespace epocharray::python

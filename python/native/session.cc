@@ -1,17 +1,9 @@
 #include "session.h"
 
-#include <pthread.h>
-
 namespace epocharray::python {
-namespace {
-
-/// A child of a worker has the Job's memory, but none of its threads.
-bool g_is_forked = false;
-
-}  // namespace
 
 SessionPtr Session::join() {
-  if (g_is_forked) throw UsageError("a process that was forked from a worker can't join a job");
+  if (is_forked()) throw UsageError("a process that was forked from a worker can't join a job");
   const auto session = std::make_shared<Session>();
   session->main_thread_ =
       py::module_::import("threading").attr("main_thread")().attr("ident").cast<unsigned long>();
@@ -24,20 +16,19 @@ SessionPtr Session::join() {
     session->raise_interruption();
     throw;
   }
-  [[maybe_unused]] static const int once =
-      pthread_atfork(nullptr, nullptr, [] { g_is_forked = true; });
+  watch_for_forks();
   session->raise_interruption();
   return session;
 }
 
 Session::~Session() {
-  if (g_is_forked) new std::shared_ptr<Job>(job_);  // Its destructor would wait for those threads.
+  if (is_forked()) new std::shared_ptr<Job>(job_);  // Its destructor would wait for those threads.
 }
 
-bool Session::is_open() const { return job_ != nullptr && !g_is_forked; }
+bool Session::is_open() const { return job_ != nullptr && !is_forked(); }
 
 std::shared_ptr<Job> Session::job() const {
-  if (g_is_forked) throw UsageError("a process that was forked from a worker can't use its job");
+  if (is_forked()) throw UsageError("a process that was forked from a worker can't use its job");
   if (!job_) throw UsageError("this process has left the job, or the job has failed");
   return job_;
 }

@@ -30,7 +30,7 @@ def test_with_little_cache(run, program):
     run(program, options=SMALL_BLOCKS).succeeds()
 
 
-@pytest.mark.parametrize("program", ["phases", "dask"])
+@pytest.mark.parametrize("program", ["phases", "forks", "large_reductions", "dask"])
 def test_with_the_usual_blocks(run, program):
     assert "signal" not in run(program).succeeds().stderr  # A crash on the way out is survived.
 

@@ -165,6 +165,36 @@ def errors(job):
     assert os.wait()[1] == 0
 
 
+def forks(job):
+    def exit_code_of(child):
+        def body(phase):
+            if os.fork() == 0:
+                signal.alarm(60)  # A child that hangs must not outlive the test.
+                return child()
+            phase.max("code", os.waitstatus_to_exitcode(os.wait()[1]))
+        return job.phase("fork", body)["code"]
+
+    assert exit_code_of(sys.exit) == 0
+    assert exit_code_of(lambda: sys.exit(7)) == 7
+    assert exit_code_of(lambda: job.rank) == 1
+    assert exit_code_of(lambda: None) == 1
+
+
+def large_reductions(job):
+    for reduce in job.min, job.max:
+        with raises(ea.UsageError, match="fits in an int64"):
+            reduce("id", np.array([1, 2**63], "u8"))
+    job.max("id", np.uint64(2**63 - 1))
+    job.sum("hash", np.uint64(2**64 - 1))
+    assert dict(job.sync()) == {"id": 2**63 - 1, "hash": -job.size}
+
+    job.gather("large", job.rank, bytes(2 << 20))
+    with raises(ea.UsageError, match="4 MiB"):
+        job.sync()
+    job.recover()
+    assert not job.sync()
+
+
 def dask(job):
     import dask.array
     x = job.array("x", (300_000, 3))

@@ -88,6 +88,7 @@ TEST(Phases, ReductionsAndAttributesReachEveryWorker) {
     phase.sum("sum", 10);
     phase.min("min", -0.5 * rank);
     if (rank % 2 == 1) phase.max("max", -rank);
+    EXPECT_THROW(phase.max("max", uint64_t{1} << 63), UsageError);
     phase.reduce("vector", Reduce::max, std::vector<int64_t>{rank, -rank});
     phase.gather("gathered", 10 - rank, char('a' + rank));
     if (rank > 1) phase.set_attribute("colour", "blue");

@@ -16,7 +16,7 @@ from the old holders.
 
 - **32 blocks to an extent.** The map takes 4 bytes for each, 6 MB for 3 TB; 16 would double that. A
   move needs the whole extent to wait in half of the cache, so 64 would rule out caches under 8 MiB.
-  This is arithmetic; we did not time the other sizes.
+  This was arithmetic; [extent-size.md](extent-size.md) timed the other sizes later.
 - **The move is decided at the first flush,** by what was *written*. Deciding by what was claimed would
   be earlier, but a checkout can fail after its claim, and the new holders would take the unwritten
   blocks for zeros.

@@ -1,0 +1,51 @@
+# The journal
+
+One file for each decision: the problem and how we knew, the options with their numbers, what we chose,
+and what we got wrong. An entry tells what was true when it was written, and its hashes lead to the
+code that was measured, the losers included. [docs/architecture.md](../docs/architecture.md) says how things are now.
+
+| The array | The question |
+|---|---|
+| [protocol-shape.md](protocol-shape.md) | Coroutines or state machines, and who runs the loop |
+| [ownership.md](ownership.md), [extent-size.md](extent-size.md) | Who holds a block, when that changes, and in what units |
+| [claims.md](claims.md) | Refusing an overlap without a round trip for each write |
+| [piece-log.md](piece-log.md) | Many writers in one block |
+| [sync.md](sync.md) | A sync that costs what was changed, not what is stored |
+| [cache.md](cache.md), [cache-policy.md](cache-policy.md), [pressure.md](pressure.md) | Hits without locks; what to evict; caches that are mostly pinned |
+| [read-path.md](read-path.md) | What a hit and a miss cost |
+| [hot-blocks.md](hot-blocks.md) | A block that a thousand workers want at once |
+| [remote-blocks.md](remote-blocks.md) | Why other machines' blocks are not kept on the local disk |
+| [stealing.md](stealing.md) | Whose work an idle worker takes |
+| [disk-format.md](disk-format.md), [disk-io.md](disk-io.md), [compression.md](compression.md) | Surviving a power loss at any instant, at the disk's speed |
+| [transport.md](transport.md), [wake-ups.md](wake-ups.md) | Sockets, and what moving a block costs in CPU |
+
+| Failures | The question |
+|---|---|
+| [ledger.md](ledger.md) | One record on one host or many, and who looks after etcd |
+| [old-disks.md](old-disks.md) | A member of etcd whose disk was put back |
+| [rebuilding-the-ledger.md](rebuilding-the-ledger.md) | A ledger that has lost its quorum for good |
+| [launcher.md](launcher.md) | Starting, restarting and ending workers |
+| [recovery-at-scale.md](recovery-at-scale.md) | Starting and recovering with a thousand workers |
+| [partial-cuts.md](partial-cuts.md) | Whom to leave out when only some links fail |
+
+| The trees | The question |
+|---|---|
+| [baseline.md](baseline.md) | What the main job took at first, and where the time went |
+| [trees-shape.md](trees-shape.md), [trees-layout.md](trees-layout.md) | How space is cut, and where the nodes lie |
+| [first-sort.md](first-sort.md), [trees-passes.md](trees-passes.md) | Sorting out of core in the fewest passes |
+| [gravity-kernels.md](gravity-kernels.md), [gravity-errors.md](gravity-errors.md), [gravity-out-of-core.md](gravity-out-of-core.md) | The walk's speed, its error, and its waits |
+| [scaling.md](scaling.md) | What broke between 8 machines and 400 |
+
+| For users | The question |
+|---|---|
+| [python.md](python.md), [files.md](files.md) | Views that can't dangle; imports and exports that are all or nothing |
+| [observability.md](observability.md) | Seeing a job without slowing it |
+| [new-user.md](new-user.md) | What tripped someone who followed the README |
+
+| Checking | The question |
+|---|---|
+| [simulator.md](simulator.md) | Finding protocol bugs by seed |
+| [testing-the-array.md](testing-the-array.md), [running-the-tests.md](running-the-tests.md) | Tests on real processes, and keeping them quick |
+| [promise-check.md](promise-check.md), [outside-check.md](outside-check.md) | Holding records of real jobs against the promises; and the same from the documents alone |
+| [soak.md](soak.md) | What grows in two hours |
+| [review.md](review.md), [read-through.md](read-through.md) | What reading the code found, and how it was reshaped |

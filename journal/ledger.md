@@ -101,8 +101,8 @@ end ([recovery-at-scale.md](recovery-at-scale.md)).
   host adopted the same ledger from the others. Only the number was left, and since it was on every
   disk, starting them all again did not help. We had suspected the elders, who had no part in it. To
   forget a ledger after a time would bring back the first failure of this list. So it is forgotten
-  only when *every* listed host, and every host named as a member's, says that it has no data, no member, and
-  no answer from a ledger: founding is then just what empty folders would have led to
+  only when *every* listed host, and every host named as a member's, says that it has no data and no member, and
+  has found no ledger usable: founding is then just what empty folders would have led to
   ([ledger_search.h](../src/hosts/ledger_search.h)). With 400 launchers on one busy machine, all workers
   ran 18 s after the late host came (one run). Besides, a launcher used to say nothing until it gave up.
   Now it says what it waits for after 10 s, and whenever the wait has doubled.
@@ -111,13 +111,21 @@ end ([recovery-at-scale.md](recovery-at-scale.md)).
   cut of 25 s from etcd's ports, three machines thus committed on two members, without a word, and the
   next cut stopped the job. Lifting the bar when that host reaches the ledger again would miss a cut of
   the peer port alone. Now it gets a learner *on trial* at once: commits don't wait while that is
-  silent, it is promoted as soon as it answers, and the keeper warns.
+  silent, it is promoted as soon as it answers, and the keeper warns. A second fault in the moments
+  before that still finds two members. To keep that host's workers out meanwhile would make the promise
+  true in words, and the ledger no safer.
+- **A reboot everywhere in a ledger's first second could stop the next start.** The founder gave up its
+  draft for a new one, at the same address. Its keeper, in the middle of a round, went on there and wrote the old
+  number in the new bulletin, which then nobody believed. Now a keeper ends with its ledger. More rarely, the
+  others adopted the old draft just as its founder erased it. Now a draft that shows signs of life is kept, and
+  one that is erased all the same counts as vanished. With ten such jobs at a time on one core, 10 starts of 60
+  had failed in the first way, and one seemingly in the second. Without that crowding, none of 11 did.
 
 ## Limits
 
 - A launcher with an empty folder joins any job that goes on running on its hosts, with its port and
   secret: that is how a host is added. Two jobs at once need two values of `--port`.
-- A vanished ledger is not forgotten while any host is silent, by a launcher that it has answered, or
+- A vanished ledger is not forgotten while any host is silent, by a launcher that has found it usable, or
   in the site's etcd. Empty every folder then, and start all launchers again.
 - What keeps an old member from voting is in [old-disks.md](old-disks.md).
 - One of the first eight hosts must be up to found a ledger; with the site's etcd, the very first.

@@ -28,7 +28,7 @@ struct Inventory {
   bool undecided = false;
   /// Its folder holds workers' data.
   bool has_data = false;
-  /// It has at most heard of a store: it has no data and no member, and no ledger has answered it.
+  /// It has at most heard of a store: it has no data and no member, and has found no ledger usable.
   bool holds_nothing = false;
   /// Ledgers of which every host was found to hold nothing (ledger_search.h).
   std::set<uint64_t> vanished_ledgers;

@@ -31,7 +31,7 @@ class LedgerSearch {
     LedgerMemory memory;
     /// As in Inventory.
     bool holds_nothing = false;
-    /// When the ledger in `memory` last answered, if it has since this launcher was started.
+    /// When the ledger in `memory` last showed a sign of life, if it has.
     std::optional<Time> last_contact;
   };
 

@@ -6,6 +6,7 @@
 
 #include "epocharray/errors.hpp"
 #include "hosts/comeback.h"
+#include "hosts/keeper.h"
 #include "hosts/member_duty.h"
 #include "launch/announce.h"
 #include "launch/secret.h"
@@ -44,6 +45,7 @@ LedgerTie::LedgerTie(RealLoop& loop, const HostList& hosts, const Settings& sett
     : loop_(loop),
       hosts_(hosts),
       settings_(settings),
+      tls_(tls),
       surveyor_(surveyor),
       memory_file_(folder / "ledger.json"),
       had_data_at_start_(holds_worker_data(folder)),
@@ -52,7 +54,6 @@ LedgerTie::LedgerTie(RealLoop& loop, const HostList& hosts, const Settings& sett
       search_(loop, hosts, settings, std::bind_front(&Surveyor::survey, &surveyor)),
       client_(loop, tls),
       known_hosts_(loop, hosts, client_),
-      keeper_(loop, hosts, tls, surveyor, settings.failure_timeout),
       changed_(loop) {
   const bool at_site = !settings.etcd_endpoints.empty();
   if (memory_.adopted && memory_.endpoints.empty() != at_site) {
@@ -60,8 +61,10 @@ LedgerTie::LedgerTie(RealLoop& loop, const HostList& hosts, const Settings& sett
                                  folder.string(), at_site ? "without" : "with"));
   }
   if (!at_site) etcd_.emplace(loop, hosts, settings.secret, folder / "etcd");
-  background_.spawn(follow_ledger());
-  if (etcd_) background_.spawn(run_keeper());
+  // A draft that has a member here gets its chance: other hosts may be about to adopt it.
+  if (etcd_ && (etcd_->is_member() || is_held())) last_contact_ = started_;
+  start_new_keeper();
+  following_.spawn(follow_ledger());
 }
 
 Task<> LedgerTie::wait_until_usable() {
@@ -115,7 +118,7 @@ Inventory LedgerTie::inventory() const {
 
 /// A ledger in the site's etcd is there whatever the hosts hold, so it must never seem to vanish.
 bool LedgerTie::holds_nothing() const {
-  return etcd_ && !etcd_->is_member() && !is_held() && !had_data_at_start_ && !last_contact_;
+  return etcd_ && !etcd_->is_member() && !is_held() && !had_data_at_start_ && !is_usable();
 }
 
 /// A stray folder may hold a whole ledger of one member, which would seem to work.
@@ -130,7 +133,7 @@ Task<> LedgerTie::follow_ledger() {
       if (!memory_.adopted || !in_touch_ || awaits_verdict()) co_await ask_launchers();
       if (is_held() && !in_touch_) co_await come_back_in_turn();
       in_touch_ = false;
-      if (!memory_.endpoints.empty()) co_await ask_ledger();
+      if (etcd_ && !memory_.endpoints.empty()) co_await ask_ledger();
     } catch (const std::exception& error) {
       obstacle_ = error.what();
     }
@@ -151,15 +154,23 @@ Duration LedgerTie::time_to_next_round() const {
   return std::clamp(by_order, at_rest ? kPollAtRest : kPollInHaste, kSlowestPoll);
 }
 
+/// A keeper serves one ledger. The next has its member at the same address, so a round that was
+/// under way would go on there, and write the old ledger's number in the new one's bulletin.
+void LedgerTie::start_new_keeper() {
+  keeping_.clear();
+  if (etcd_) keeping_.spawn(run_keeper());
+}
+
 Task<> LedgerTie::run_keeper() {
-  while (true) {
-    bool more_to_do = false;
+  Keeper keeper(loop_, hosts_, tls_, surveyor_, settings_.failure_timeout);
+  for (bool more_to_do = true;;) {
+    co_await sleep(loop_, more_to_do || !is_usable() ? kPollInHaste : kKeeperRound);
+    more_to_do = false;
     try {
-      if (etcd_->is_member()) more_to_do = co_await keeper_.do_round(memory_.ledger, known_hosts());
+      if (etcd_->is_member()) more_to_do = co_await keeper.do_round(memory_.ledger, known_hosts());
     } catch (const std::exception&) {
       // An election, or a learner that is not ready. The next round looks again.
     }
-    co_await sleep(loop_, more_to_do || !is_usable() ? kPollInHaste : kKeeperRound);
   }
 }
 
@@ -206,6 +217,8 @@ Task<> LedgerTie::ask_ledger() {
     throw std::runtime_error(fmt::format("{} ({})", obstacle_, error.what()));
   }
   if (reading.bulletin.ledger != memory_.ledger) {
+    // A draft with no bulletin yet is alive all the same, and its keeper is about to write one.
+    if (reading.revision == 0 && etcd_->is_member()) last_contact_ = loop_.now();
     client_.try_another_endpoint();
     co_return;
   }
@@ -253,7 +266,7 @@ void LedgerTie::obey(const Bulletin& bulletin) {
 void LedgerTie::remember(const LedgerMemory& memory) {
   if (memory == memory_) return;
   write_ledger_memory(memory_file_, memory);
-  memory_ = memory;
+  if (std::exchange(memory_, memory).ledger != memory.ledger) start_new_keeper();
 }
 
 void LedgerTie::note_voters() {

@@ -10,7 +10,6 @@
 #include <set>
 
 #include "hosts/etcd_process.h"
-#include "hosts/keeper.h"
 #include "hosts/known_hosts.h"
 #include "hosts/ledger_search.h"
 
@@ -47,6 +46,7 @@ class LedgerTie {
 
   Task<> follow_ledger();
   Duration time_to_next_round() const;
+  void start_new_keeper();
   Task<> run_keeper();
 
   Task<> ask_launchers();
@@ -64,6 +64,7 @@ class LedgerTie {
   RealLoop& loop_;
   const HostList& hosts_;
   const Settings& settings_;
+  const Tls tls_;
   Surveyor& surveyor_;
   const std::filesystem::path memory_file_;
   const bool had_data_at_start_;
@@ -88,9 +89,9 @@ class LedgerTie {
   KnownHosts known_hosts_;
   /// Nothing if the ledger is in the site's etcd.
   std::optional<EtcdProcess> etcd_;
-  Keeper keeper_;
   Signal changed_;
-  Scope background_;
+  Scope keeping_;
+  Scope following_;
 };
 
 }  // namespace epocharray

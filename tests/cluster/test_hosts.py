@@ -1,4 +1,5 @@
 """`epocharray run --hosts`: starting, ending, ports, strangers, schedulers and the site's etcd."""
+import concurrent.futures
 import json
 import os
 import random
@@ -6,11 +7,12 @@ import shutil
 import socket
 import ssl
 import subprocess
+import threading
 import time
 
 import pytest
 
-from harness import BUILD, EPOCHARRAY, TEST_PROGRAMS, wait_until
+from harness import BUILD, EPOCHARRAY, TEST_PROGRAMS, children, wait_until
 
 PROBE = TEST_PROGRAMS / "ledger_probe"
 
@@ -199,6 +201,35 @@ def test_many_hosts_find_the_ledger_and_give_it_five_members(lone_host, folder):
     (folder / "stop").touch()
     for launcher in launchers:
         launcher.succeeds(60)
+
+
+@pytest.mark.alone
+def test_jobs_start_again_after_a_crash_everywhere_while_their_ledgers_were_drafts(lone_host, folder):
+    """A founder must not drop its draft just as the draft's keeper begins a round, or as others adopt
+    it. Whether those meet is chance, which many jobs on one core make likely."""
+    one_core = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
+
+    def crash_and_start_again(number):
+        hosts = [f"{lone_host.address[:-1]}{3 * number + last}" for last in (1, 2, 3)]
+
+        def run(host):
+            with one_at_a_time:
+                return lone_host("--hosts", ",".join(hosts), "--host", host, "--dir", f"store-{number}",
+                                 "--", "true", wrapper=one_core)
+        first = [run(host) for host in hosts]
+        log = wait_until(lambda: list(folder.glob(f"store-{number}/*/etcd/member/wal")), "a draft")[0]
+        for launcher in first:
+            launcher.process.kill()
+        founder = log.parents[2].name
+        second = [run(founder)]
+        wait_until(lambda: children(second[0].process.pid), "the draft's member to be started again")
+        return second + [run(host) for host in hosts if host != founder]
+
+    one_at_a_time = threading.Lock()
+    with concurrent.futures.ThreadPoolExecutor(10) as pool:
+        for launchers in list(pool.map(crash_and_start_again, range(10))):
+            for launcher in launchers:
+                launcher.succeeds(120)
 
 
 def test_hosts_come_from_slurm(lone_host):

@@ -111,8 +111,8 @@ end ([recovery-at-scale.md](recovery-at-scale.md)).
   cut of 25 s from etcd's ports, three machines thus committed on two members, without a word, and the
   next cut stopped the job. Lifting the bar when that host reaches the ledger again would miss a cut of
   the peer port alone. Now it gets a learner *on trial* at once: commits don't wait while that is
-  silent, it is promoted as soon as it answers, and the keeper warns. A second fault in the moments
-  before that still finds two members. To keep that host's workers out meanwhile would make the promise
+  silent, it is promoted as soon as it answers, and the keeper warns. It voted 0.6 to 1.7 s after
+  the cut was healed (six runs). A second fault before that still finds two members, and the independent check's next came after 0.75 s. To keep that host's workers out meanwhile would make the promise
   true in words, and the ledger no safer.
 - **A reboot everywhere in a ledger's first second could stop the next start.** The founder gave up its
   draft for a new one, at the same address. Its keeper, in the middle of a round, went on there and wrote the old

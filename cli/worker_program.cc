@@ -93,6 +93,7 @@ Action worker_program(CLI::App& app, const ClusterDefaults& defaults, Action wor
           worker_main = std::move(worker_main)] {
     if (settings_from_launcher()) return worker_main();
     if (needs_store && !holds_store(options->folder)) {
+      check_is_for_one_host(options->folder);
       throw UsageError(fmt::format("there is no store in {}", options->folder));
     }
     return run_locally(*options);

@@ -77,7 +77,9 @@ std::optional<Settings> settings_from_launcher() {
 Settings standalone_settings() {
   static std::optional<StoreFolder> folder;  // Locked until this process ends, or asks again.
   const char* chosen = getenv("EPOCHARRAY_DIR");
-  folder.emplace(chosen != nullptr && *chosen != '\0' ? chosen : "epocharray-store");
+  const char* path = chosen != nullptr && *chosen != '\0' ? chosen : "epocharray-store";
+  check_is_for_one_host(path);
+  folder.emplace(path);
   return lay_out_workers(*folder, {.workers = 1}).front();
 }
 

@@ -55,6 +55,7 @@ struct LocalCluster::State {
 
 LocalCluster::LocalCluster(const JobOptions& options) {
   check_options(options);
+  check_is_for_one_host(options.folder);
   state_ = std::make_unique<State>(options.folder);
   std::vector<Settings> workers = lay_out_workers(state_->folder, options);
   if (!options.quiet) announce_shape(workers, state_->folder);

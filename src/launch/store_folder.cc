@@ -87,6 +87,14 @@ bool lock_patiently(const Descriptor& lock, const fs::path& name) {
   return true;
 }
 
+/// On one host the workers' folders lie within their machines'.
+bool is_a_hosts_part(const fs::path& folder) {
+  std::error_code unreadable;
+  return fs::exists(folder / kShapeFile, unreadable) &&
+         (fs::exists(folder / "worker-0", unreadable) ||
+          fs::exists(folder / "ledger.json", unreadable));
+}
+
 }  // namespace
 
 StoreFolder::StoreFolder(const fs::path& path)
@@ -143,6 +151,18 @@ bool is_in_use(const fs::path& folder) {
 }
 
 bool holds_store(const fs::path& folder) { return fs::exists(folder / kShapeFile); }
+
+void check_is_for_one_host(const fs::path& folder) {
+  if (folder.empty()) return;
+  std::error_code not_there;
+  if (is_a_hosts_part(folder) ||
+      std::ranges::any_of(fs::directory_iterator(folder, not_there), is_a_hosts_part)) {
+    throw UsageError(
+        fmt::format("{} holds part of a store on several hosts. Give this command to "
+                    "`epocharray run --hosts` as its program, or choose another --dir",
+                    folder.string()));
+  }
+}
 
 std::string machine_name(int machine) { return fmt::format("machine-{}", machine); }
 

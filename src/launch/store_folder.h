@@ -43,6 +43,9 @@ class StoreFolder {
 /// Whether a launcher has the folder. It takes no lock, and so can't keep a job from starting.
 bool is_in_use(const std::filesystem::path& folder);
 bool holds_store(const std::filesystem::path& folder);
+/// Throws UsageError if the folder is, or directly holds, one host's part of a store on several. A
+/// job on one host would make a second store there, and so keep the first one's jobs out.
+void check_is_for_one_host(const std::filesystem::path& folder);
 
 std::string machine_name(int machine);
 std::filesystem::path ledger_folder_of(const std::filesystem::path& store);

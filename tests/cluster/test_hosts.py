@@ -47,6 +47,21 @@ def test_workers_get_their_places_and_ports(make_hosts):
     assert sorted(workers[0]["etcd_endpoints"]) == [f"https://{a}:9001" for a in hosts.addresses]
 
 
+def test_a_command_that_forgets_its_hosts_leaves_their_store_alone(lone_host, start, folder):
+    job = ["--hosts", lone_host.address, "--host", lone_host.address, "--dir", "store", "--", "true"]
+    lone_host(*job).succeeds(60)
+    before = set((folder / "store").rglob("*"))
+    for command in (["run", "--dir", "store", "--", "true"],
+                    ["run", "--dir", f"store/{lone_host.address}", "--", "true"],
+                    ["generate", "uniform", "-n", 10, "--array", "points", "--dir", "store"],
+                    ["export", "points", "points.npy", "--dir", "store"]):
+        refused = start(*command)
+        assert refused.wait(60) == 2 and "epocharray run --hosts" in refused.cause
+        assert set((folder / "store").rglob("*")) == before
+    lone_host(*job).succeeds(60)
+    start("run", "--dir", ".", "--", "true").succeeds(60)
+
+
 def test_a_folder_of_another_store_is_refused_and_kept(make_hosts, folder):
     hosts = make_hosts(3)
     for launcher in hosts.launch_all("--", "true", among=[2]).values():

@@ -1,7 +1,8 @@
 # Starting and recovering with a thousand workers
 
 On 100 machines, jobs on an existing store took 25 s more than their work, a list was closed without live
-workers, and a partial cut cost six aborts ([scaling.md](scaling.md)). To see why, we ran 100 launchers of
+workers, and a partial cut cost six aborts ([scaling.md](scaling.md); for the cut, see
+[partial-cuts.md](partial-cuts.md)). To see why, we ran 100 launchers of
 ten workers on one host's loopback, with five real members of etcd. That host had a load of 30 to 200 from
 other work, which differed between runs, so the counts say more than the seconds.
 
@@ -56,14 +57,6 @@ One machine can always be done without, so it gets the same 3 s as before. If wo
 closing would most likely leave data unavailable, so the window grows with the job: 18 s at 1,000 workers. We did not
 shorten it for a machine that has already been silent for 5 s. That would save 2 s, but after a false alarm it would
 drop a live machine, whose data must then be copied.
-
-## Partial cuts
-
-Counting quarrels can't tell two sides apart while they quarrel only with each other. So from the second abort on, both
-call every other machine before they register, and the one that reaches fewer goes. A latecomer does the same before it
-knocks. If it can't reach all, it is let in only when the job can't go on without it, and then goes again at its first
-quarrel. In the simulator a machine that is cut from the root and one other now costs two aborts, and none more until it is
-healed. That should also cover the healed machines whose links were still silent, but we never learned why they were.
 
 ## A slow first packet
 

@@ -44,7 +44,8 @@ most, and then costs three more aborts, so an operator should still take it out.
 
 ## Smaller things
 
-What was done about these, and about the cut above, is in [recovery-at-scale.md](recovery-at-scale.md).
+What was done about these is in [recovery-at-scale.md](recovery-at-scale.md), and about the cut above in
+[partial-cuts.md](partial-cuts.md).
 
 - Under random faults on 98 machines, two machines that had been cut off rejoined, and then were part of
   three more aborts, each after 15 s of silence on one link. One epoch took over a minute. We did not find

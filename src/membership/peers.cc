@@ -15,6 +15,7 @@ constexpr int kTimeoutsForProgress = 12;
 /// and in a large job there are so many that one of them is bound to stall now and then.
 constexpr int kTimeoutsForOneOfManyLinks = 3;
 constexpr int kFewMachines = 16;
+constexpr size_t kPaddingBytes = 16 << 10;
 
 Lane lane_of(const wire::Request& request) {
   if (request.has_write() || request.has_write_parts()) return Lane::write;
@@ -22,9 +23,14 @@ Lane lane_of(const wire::Request& request) {
   return Lane::control;
 }
 
-/// These wait for the other's program, which may take any time; and a ping has its own deadline.
+/// Their answers show that the peer is there, but not that it gets any work done.
+bool is_heartbeat(const wire::Request& request) {
+  return request.has_ping() || request.has_probe();
+}
+
+/// These wait for the other's program, which may take any time; a heartbeat has its own deadline.
 bool may_wait_for_ever(const wire::Request& request) {
-  return request.has_watch() || request.has_round() || request.has_steal() || request.has_ping();
+  return request.has_watch() || request.has_round() || request.has_steal() || is_heartbeat(request);
 }
 
 class OwnResponder : public Responder {
@@ -48,6 +54,8 @@ Payload Payload::of(Buffer bytes) {
   const uint32_t sum = bytes.size() == 0 ? 0 : epocharray::checksum(bytes.span());
   return {std::move(bytes), sum};
 }
+
+Payload Payload::padding() { return of(Buffer::of(std::string(kPaddingBytes, '\0'))); }
 
 Incoming Incoming::parse(Packet packet, std::unique_ptr<Responder> responder) {
   auto request = wire::parse<wire::Request>(packet.head);
@@ -152,7 +160,7 @@ Task<Network::Outcome> Peers::call_remote(WorkerId peer, const wire::Request& re
                                      std::move(reply_space), future.callback());
   Network::Outcome outcome = co_await future.get();
   health.silent_ticks = 0;
-  if (!request.has_ping()) health.stalled_ticks[lane_index] = 0;
+  if (!is_heartbeat(request)) health.stalled_ticks[lane_index] = 0;
   co_return outcome;
 }
 
@@ -185,6 +193,9 @@ void Peers::examine(WorkerId peer, Health& health) {
   for (size_t lane = 0; lane < health.urgent_calls.size(); ++lane) {
     int& stalled = health.stalled_ticks[lane];
     stalled = health.urgent_calls[lane] > 0 ? stalled + 1 : 0;
+    if (stalled == kTicksPerTimeout && !roster_.same_machine(self_, peer)) {
+      scope_.spawn(probe(peer));
+    }
     if (stalled > kTimeoutsForProgress * kTicksPerTimeout) {
       accuse(peer, fmt::format("answered no request for {} s", kTimeoutsForProgress * timeout_s));
     }
@@ -198,6 +209,15 @@ Task<> Peers::ping(WorkerId peer) {
   health.pinging = true;
   co_await call(peer, std::move(request));
   health.pinging = false;
+}
+
+/// Tells a link that loses large packets from a peer that is busy, which answers at once. On such a
+/// link the probe holds up the pings behind it, and the peer is accused of silence, long before
+/// those who only wait for this worker lose their patience with it.
+Task<> Peers::probe(WorkerId peer) {
+  wire::Request request;
+  request.mutable_probe();
+  return tell(peer, std::move(request), Payload::padding());
 }
 
 void Peers::accuse(WorkerId peer, const std::string& what) {

@@ -18,6 +18,8 @@ struct Payload {
   uint32_t checksum = 0;
 
   static Payload of(Buffer bytes);
+  /// For a probe: more than fits into a packet, even with jumbo frames.
+  static Payload padding();
 };
 
 struct Answer {
@@ -96,6 +98,7 @@ class Peers {
   Task<> monitor();
   void examine(WorkerId peer, Health& health);
   Task<> ping(WorkerId peer);
+  Task<> probe(WorkerId peer);
   void accuse(WorkerId peer, const std::string& what);
 
   Context& context_;

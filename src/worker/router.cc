@@ -8,7 +8,7 @@ constexpr int kTimeoutsToReadList = 2;
 }  // namespace
 
 Router::Router(Context& context, Network& network, Admission& admission)
-    : context_(context), network_(network), admission_(admission) {
+    : context_(context), network_(network), admission_(admission), probes_(context.loop, network) {
   network_.serve([this](Packet packet, std::unique_ptr<Responder> responder) {
     receive(std::move(packet), std::move(responder));
   });
@@ -30,7 +30,9 @@ void Router::disconnect() {
 }
 
 void Router::receive(Packet packet, std::unique_ptr<Responder> responder) try {
-  route(Incoming::parse(std::move(packet), std::move(responder)));
+  Incoming call = Incoming::parse(std::move(packet), std::move(responder));
+  if (call.request().has_probe()) return probes_.answer(std::move(call));
+  route(std::move(call));
 } catch (const Malformed& error) {
   context_.log(std::string("refused a request: ") + error.what());
 }

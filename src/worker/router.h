@@ -2,12 +2,14 @@
 #pragma once
 
 #include "membership/admission.h"
+#include "membership/reach.h"
 #include "worker/term.h"
 
 namespace epocharray {
 
 /// A request goes to the term of its generation. A peer may see a list closed before this worker
-/// does, so one for the generation that it has registered for is held. All others are refused.
+/// does, so one for the generation that it has registered for is held. All others are refused,
+/// but for probes, which belong to no generation.
 class Router {
  public:
   /// Serves the network until it is destroyed.
@@ -28,6 +30,7 @@ class Router {
   Context& context_;
   Network& network_;
   Admission& admission_;
+  ProbeServer probes_;
   Term* term_ = nullptr;
   Generation served_{};  // That of the latest term.
   bool holds_requests_ = true;

@@ -23,6 +23,17 @@ bool Links::reaches(MachineId from, MachineId to) const {
   return from == to || !cuts_.contains({from, to});
 }
 
+bool Links::can_connect(MachineId from, MachineId to) const {
+  const bool is_dropped = filters_.contains(to) && filters_.at(to).drops_new_connections;
+  return reaches(from, to) && reaches(to, from) && (from == to || !is_dropped);
+}
+
+bool Links::is_too_large(MachineId from, MachineId to, size_t bytes) const {
+  constexpr size_t kSmallPacketBytes = 1000;
+  return bytes > kSmallPacketBytes && from != to && filters_.contains(to) &&
+         filters_.at(to).drops_large_packets;
+}
+
 Duration Links::latency(MachineId from, MachineId to) {
   if (from == to) return world_.random().latency(typical_ / 8);
   const auto extra = extra_delay_.find(from);

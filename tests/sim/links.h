@@ -25,7 +25,16 @@ class Links {
   /// Holds up all that a machine sends to others.
   void set_extra_delay(MachineId from, Duration delay) { extra_delay_[from] = delay; }
 
+  /// Faults on the way into a machine that let heartbeats through.
+  struct Filter {
+    bool drops_new_connections = false;  ///< A firewall. The machine can still connect to others.
+    bool drops_large_packets = false;    ///< A wrong MTU.
+  };
+  Filter& filter(MachineId machine) { return filters_[machine]; }
+
   bool reaches(MachineId from, MachineId to) const;
+  bool can_connect(MachineId from, MachineId to) const;
+  bool is_too_large(MachineId from, MachineId to, size_t bytes) const;
   Duration latency(MachineId from, MachineId to);
 
  private:
@@ -34,6 +43,7 @@ class Links {
   std::multiset<std::pair<MachineId, MachineId>> cuts_;
   std::set<MachineId> without_power_;
   std::map<MachineId, Duration> extra_delay_;
+  std::map<MachineId, Filter> filters_;
 };
 
 }  // namespace epocharray::sim

@@ -70,7 +70,7 @@ void SimSocket::later(Duration delay, std::function<void(SimSocket&)> action) {
 }
 
 void SimSocket::connect(const std::string& address) {
-  if (!links_.reaches(machine_, remote_machine_) || !links_.reaches(remote_machine_, machine_)) {
+  if (!links_.can_connect(machine_, remote_machine_)) {
     later(world_.random().between(kRetransmitMin, kRetransmitMax),
           [address](SimSocket& self) { self.connect(address); });
     return;
@@ -147,6 +147,11 @@ void SimSocket::read() {
     return read_soon(world_.random().between(kRetransmitMin, kRetransmitMax));
   }
   if (incoming_.empty()) return close("connection reset by peer");
+  if (links_.is_too_large(remote_machine_, machine_, bytes_of(incoming_.front().message.packet))) {
+    // It holds up all that follows it, but for a reset.
+    if (peer_->closed()) return close("connection reset by peer");
+    return read_soon(world_.random().between(kRetransmitMin, kRetransmitMax));
+  }
   if (incoming_.front().arrival > world_.now()) {
     return read_soon(incoming_.front().arrival - world_.now());
   }

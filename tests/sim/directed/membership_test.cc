@@ -127,5 +127,61 @@ TEST(Membership, APartlyCutMachineCostsTwoAbortsAndStaysOutUntilItIsHealed) {
   });
 }
 
+/// Gives one machine a fault that its own small calls don't show. The job must be rid of that
+/// machine, and of no other, in two aborts, and must not let it in again until it is healed.
+void expect_quick_exclusion(const std::vector<int>& machines, bool Links::Filter::*fault) {
+  with_many_seeds(machines, [&](const Scenario& scenario) {
+    std::vector<Body> bodies(12, computing_for(2 * scenario.failure_timeout));
+    bodies[0] = create_and_fill;
+    bodies[1] = rewrite;
+    Script script(scenario, bodies);
+    script.run_to_epoch(1);
+    const wire::LedgerRecord& ledger = script.cluster.oracle.ledger();
+    const Machine& victim = script.machine(scenario.seed % machines.size());
+    script.faults.set(script.cluster.links.filter(victim.id).*fault, true, false,
+                      20 * script.timeout());
+    script.faults.abort_from_program(*victim.nodes[0]);  // Or the old connections would do.
+    const uint64_t before = ledger.generation() + 1;
+
+    script.cluster.world.run_for(10 * script.timeout());
+    EXPECT_EQ(ledger.commit_generation(), before + 2);
+    script.cluster.world.run_for(9 * script.timeout());
+    EXPECT_EQ(ledger.generation(), before + 2);
+    EXPECT_EQ(find_member(ledger, victim.nodes[0]->name), nullptr);
+    EXPECT_EQ(ledger.members_size(), scenario.workers() - std::ssize(victim.nodes));
+
+    script.run_until([&] { return ledger.members_size() == scenario.workers(); });
+    EXPECT_EQ(ledger.generation(), before + 3);
+    return script.finish();
+  });
+}
+
+TEST(Membership, AMachineThatAcceptsNoConnectionsIsTheOneToBeExcluded) {
+  expect_quick_exclusion({1, 1, 1}, &Links::Filter::drops_new_connections);
+}
+
+TEST(Membership, AMachineThatLosesLargePacketsIsTheOneToBeExcluded) {
+  expect_quick_exclusion({2, 2, 2}, &Links::Filter::drops_large_packets);
+}
+
+TEST(Membership, MachinesWithSlowDisksAreProbedButNotAccused) {
+  int probes = 0;
+  with_many_seeds({1, 1, 1}, [&](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, read_all, do_nothing});
+    script.run_to_epoch(1);
+    script.cluster.fabric.on_request = [&](const std::string& head, MachineId) {
+      probes += wire::parse<wire::Request>(head).has_probe();
+    };
+    for (Machine& machine : script.cluster.machines) {
+      Duration& latency = machine.nodes[0]->disk.faults.max_latency;
+      script.faults.set(latency, 4 * script.timeout(), latency, 10 * script.timeout());
+    }
+    auto counts = script.finish();
+    EXPECT_THAT(script.errors, IsEmpty());
+    return counts;
+  });
+  EXPECT_GT(probes, 0);
+}
+
 }  // namespace
 }  // namespace epocharray::sim

@@ -113,7 +113,11 @@ end ([recovery-at-scale.md](recovery-at-scale.md)).
   the peer port alone. Now it gets a learner *on trial* at once: commits don't wait while that is
   silent, it is promoted as soon as it answers, and the keeper warns. It voted 0.6 to 1.7 s after
   the cut was healed (six runs). A second fault before that still finds two members, and the independent check's next came after 0.75 s. To keep that host's workers out meanwhile would make the promise
-  true in words, and the ledger no safer.
+  true in words, and the ledger no safer. So there is now a [way to rebuild it](rebuilding-the-ledger.md).
+- **Workers that were back before their member.** Three fixes (promise-check.md) had each closed such a window
+  by telling the keeper sooner, and one was left when a third host joined. But the root *knows* how many machines are
+  committing. Now it waits whenever there are three and the ledger knows of two, for up to 20 s. Waiting for
+  ever would let one host that can't run etcd stop the job.
 - **A reboot everywhere in a ledger's first second could stop the next start.** The founder gave up its
   draft for a new one, at the same address. Its keeper, in the middle of a round, went on there and wrote the old
   number in the new bulletin, which then nobody believed. Now a keeper ends with its ledger. More rarely, the

@@ -31,6 +31,13 @@ class Ledger {
     std::vector<std::string> values;
   };
 
+  /// Whether the ledger itself would survive the loss of one more machine.
+  enum class Slack {
+    not_yet,        ///< No, but there are machines enough to mend that. Also if it is unknown.
+    wants_machine,  ///< No, and it knows of only two machines that could help.
+    enough,         ///< Yes, or not even one more machine would make it so.
+  };
+
   virtual ~Ledger() = default;
 
   virtual void read(Version known, std::function<void(Reading)> done) = 0;
@@ -43,10 +50,8 @@ class Ledger {
                     std::function<void(std::string error)> done) = 0;
   virtual void notices(std::function<void(Notices)> done) = 0;
 
-  /// False while the ledger itself would not survive the loss of one more machine, but there are
-  /// machines enough to mend that. A commit waits until it is true. The call is cheap, since it may
-  /// answer from a check of the last second or two.
-  virtual void has_slack(std::function<void(bool)> done) = 0;
+  /// The call is cheap, since it may answer from a check of the last second or two.
+  virtual void slack(std::function<void(Slack)> done) = 0;
 };
 
 }  // namespace epocharray

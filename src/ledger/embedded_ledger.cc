@@ -53,12 +53,12 @@ class EmbeddedLedger final : public Ledger {
                  std::move(done));
   }
 
-  void has_slack(std::function<void(bool)> done) override {
+  void slack(std::function<void(Slack)> done) override {
     calls_.start(outside_every_machine(), std::move(done));
   }
 
  private:
-  static Task<bool> outside_every_machine() { co_return true; }
+  static Task<Slack> outside_every_machine() { co_return Slack::enough; }
 
   /// Runs `work` on a thread. Its exception, or a timeout, becomes the result's error.
   template <class Executor, class Work, class Result = std::invoke_result_t<Work>>

@@ -67,9 +67,7 @@ class EtcdLedger final : public Ledger {
   void notices(std::function<void(Notices)> done) override {
     calls_.start(catching(notices()), std::move(done));
   }
-  void has_slack(std::function<void(bool)> done) override {
-    calls_.start(has_slack(), std::move(done));
-  }
+  void slack(std::function<void(Slack)> done) override { calls_.start(slack(), std::move(done)); }
 
  private:
   /// Whether the launchers keep this etcd, and not the site.
@@ -137,18 +135,18 @@ class EtcdLedger final : public Ledger {
     co_return notices;
   }
 
-  Task<bool> has_slack() {
+  Task<Slack> slack() {
     const Time asked = loop_.now();
-    if (!is_ours() || asked < slack_until_) co_return true;
+    if (!is_ours() || asked < slack_until_) co_return Slack::enough;
     try {
       const BulletinReading reading = co_await read_bulletin(etcd_);
-      // While a host is wanted, the keeper may begin to change the members at any moment.
-      if (reading.has_slack() && !reading.bulletin.wants_host) {
-        slack_until_ = asked + kSlackHoldsFor;
-      }
-      co_return reading.has_slack();
+      if (!reading.has_slack()) co_return Slack::not_yet;
+      // Not remembered, since the keeper may begin to change the members at any moment.
+      if (reading.bulletin.wants_host) co_return Slack::wants_machine;
+      slack_until_ = asked + kSlackHoldsFor;
+      co_return Slack::enough;
     } catch (const std::exception&) {
-      co_return false;
+      co_return Slack::not_yet;
     }
   }
 

@@ -95,9 +95,9 @@ Task<std::vector<wire::Notice>> LedgerClient::notices(uint64_t generation) {
   co_return notices;
 }
 
-Task<bool> LedgerClient::has_slack() {
-  Future<bool> future(context_.loop);
-  ledger_.has_slack(future.callback());
+Task<Ledger::Slack> LedgerClient::slack() {
+  Future<Ledger::Slack> future(context_.loop);
+  ledger_.slack(future.callback());
   co_return co_await future.get();
 }
 

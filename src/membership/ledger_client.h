@@ -37,8 +37,7 @@ class LedgerClient {
   Task<bool> try_post(const wire::Notice& notice);
   /// Those for this store and generation; none if the ledger is out of reach.
   Task<std::vector<wire::Notice>> notices(uint64_t generation);
-  /// Whether the ledger would survive the loss of another machine.
-  Task<bool> has_slack();
+  Task<Ledger::Slack> slack();
 
  private:
   Context& context_;

@@ -4,9 +4,21 @@
 #include "membership/transitions.h"
 
 namespace epocharray {
+namespace {
 
-CommitPoint::CommitPoint(Context& context, LedgerClient& ledger, Generation generation)
-    : context_(context), ledger_(ledger), generation_(generation), began_(context.loop.now()) {}
+constexpr int kMachinesForSlack = 3;
+/// For a launcher to start a member of the ledger, and for that to catch up.
+constexpr Duration kMemberPatience = std::chrono::seconds(20);
+
+}  // namespace
+
+CommitPoint::CommitPoint(Context& context, LedgerClient& ledger, Generation generation,
+                         int machines)
+    : context_(context),
+      ledger_(ledger),
+      generation_(generation),
+      machines_(machines),
+      began_(context.loop.now()) {}
 
 Task<> CommitPoint::commit(Epoch prepared, uint64_t map_digest) {
   co_await wait_for_stale_leases();
@@ -34,14 +46,27 @@ Task<> CommitPoint::wait_for_slack() {
   const Time deadline = context_.loop.now() + context_.settings.unavailable_timeout;
   const std::string problem = "the ledger would not survive the loss of another machine";
   for (bool first = true;; first = false) {
-    const bool has_slack = co_await ledger_.has_slack();
-    if (has_slack) co_return;
+    const Ledger::Slack slack = co_await ledger_.slack();
+    if (may_commit_with(slack)) co_return;
     if (context_.loop.now() >= deadline) {
       throw DataUnavailable(problem + ", so nothing is committed");
     }
     if (first) context_.log(problem + "; the commit waits for its members to be replaced");
     co_await sleep(context_.loop, Duration(context_.settings.failure_timeout) / 25);
   }
+}
+
+/// Workers can be back in the job before the ledger has found that their machine is, so a third
+/// machine in the list is waited for. But not for ever: it may be unable to run a member, and then
+/// the ledger would be no safer without it.
+bool CommitPoint::may_commit_with(Ledger::Slack slack) {
+  if (slack == Ledger::Slack::enough) wants_machine_since_.reset();
+  if (slack != Ledger::Slack::wants_machine) return slack == Ledger::Slack::enough;
+  if (machines_ < kMachinesForSlack) return true;
+  const Time now = context_.loop.now();
+  if (!wants_machine_since_) wants_machine_since_ = now;
+  const Duration unavailable_timeout = context_.settings.unavailable_timeout;
+  return now - *wants_machine_since_ >= std::min(kMemberPatience, unavailable_timeout / 2);
 }
 
 Task<> CommitPoint::end_job() {

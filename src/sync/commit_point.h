@@ -1,14 +1,16 @@
 // The root's writes to the ledger.
 #pragma once
 
+#include <optional>
+
 #include "membership/ledger_client.h"
 
 namespace epocharray {
 
 class CommitPoint {
  public:
-  /// Make it when the generation's list has been seen closed.
-  CommitPoint(Context& context, LedgerClient& ledger, Generation generation);
+  /// Make it when the generation's list, with so many `machines`, has been seen closed.
+  CommitPoint(Context& context, LedgerClient& ledger, Generation generation, int machines);
 
   /// Makes the prepared epoch the last commit. Throws EpochAborted if the generation is over by
   /// then: the ledger alone says whether the commit was made.
@@ -19,11 +21,14 @@ class CommitPoint {
  private:
   Task<> wait_for_stale_leases();
   Task<> wait_for_slack();
+  bool may_commit_with(Ledger::Slack slack);
 
   Context& context_;
   LedgerClient& ledger_;
   const Generation generation_;
+  const int machines_;
   const Time began_;
+  std::optional<Time> wants_machine_since_;
 };
 
 }  // namespace epocharray

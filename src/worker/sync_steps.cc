@@ -13,7 +13,7 @@ SyncSteps::SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Round
       absentees_(absentees),
       witness_(witness),
       run_(ledger.record().run()),
-      commit_point_(context, ledger, peers.stamp().generation) {}
+      commit_point_(context, ledger, peers.stamp().generation, peers.roster().machines()) {}
 
 Task<wire::Changes> SyncSteps::drain(Attempt& attempt, wire::Outcome contribution) {
   attempt.work().close();

@@ -84,8 +84,10 @@ void SimLedger::notices(std::function<void(Notices)> done) {
   route_.call<Notices>(serve, {kOutOfReach}, std::move(done));
 }
 
-void SimLedger::has_slack(std::function<void(bool)> done) {
-  route_.loop.post({}, [done, slack = route_.service.has_slack] { done(slack); });
+void SimLedger::slack(std::function<void(Slack)> done) {
+  Slack slack = route_.service.wants_machine ? Slack::wants_machine : Slack::enough;
+  if (!route_.service.has_slack) slack = Slack::not_yet;
+  route_.loop.post({}, [done, slack] { done(slack); });
 }
 
 }  // namespace epocharray::sim

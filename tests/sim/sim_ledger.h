@@ -18,6 +18,7 @@ struct LedgerService {
   /// Without a quorum nothing is answered, but a swap may still land when the quorum is back.
   bool has_quorum = true;
   bool has_slack = true;
+  bool wants_machine = false;
   uint64_t lost_reply_percent = 0;
   /// Swaps that fail at the caller and take effect afterwards, if they still can.
   uint64_t late_swap_percent = 0;
@@ -33,7 +34,7 @@ class SimLedger final : public Ledger {
   void swap(Version expected, std::string record, std::function<void(Swap)> done) override;
   void post(std::string name, std::string value, std::function<void(std::string)> done) override;
   void notices(std::function<void(Notices)> done) override;
-  void has_slack(std::function<void(bool)> done) override;
+  void slack(std::function<void(Slack)> done) override;
 
  private:
   struct Route {

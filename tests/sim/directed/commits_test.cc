@@ -126,6 +126,21 @@ TEST(Commits, TheCommitLandsButTheLedgersReplyIsLost) {
   });
 }
 
+TEST(Commits, ThreeMachinesWaitAWhileForALedgerThatKnowsOfOnlyTwo) {
+  for (const std::vector<int>& machines : {std::vector{1, 1}, {1, 1, 1}}) {
+    with_many_seeds(machines, [&](Scenario scenario) {
+      Script script(scenario, {create_and_fill, rewrite, rewrite, read_all});
+      script.run_to_epoch(1);
+      script.cluster.ledger.wants_machine = true;
+      script.cluster.world.run_for(10s);
+      EXPECT_EQ(script.cluster.oracle.last_commit().stamp.epoch == Epoch{1}, machines.size() == 3);
+      const auto counts = script.finish();
+      EXPECT_THAT(script.errors, IsEmpty());
+      return counts;
+    });
+  }
+}
+
 TEST(Commits, ARestartedWorkerKeepsItsPreparedEpochUntilItHasSeenARaise) {
   auto counts = with_many_seeds({1, 1, 1}, [](Scenario scenario) {
     scenario.failure_timeout = 5s;

@@ -27,7 +27,7 @@ class BlockingLedger {
     return ask<Ledger::Notices>([&](auto done) { ledger_->notices(done); });
   }
   bool has_slack() {
-    return ask<bool>([&](auto done) { ledger_->has_slack(done); });
+    return ask<Ledger::Slack>([&](auto done) { ledger_->slack(done); }) != Ledger::Slack::not_yet;
   }
 
   /// For tests of what happens on the loop.

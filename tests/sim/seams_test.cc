@@ -79,6 +79,14 @@ TEST_F(SimSeams, ADeadMachineIsSilentAndADeadProcessRefuses) {
   EXPECT_EQ(outcomes, Strings{"connection refused"});
 }
 
+TEST_F(SimSeams, ACallOfAnUnknownAddressFails) {
+  const auto pending = client.call("nowhere", Lane::control, {}, {}, [&](Network::Outcome outcome) {
+    outcomes.push_back(outcome.error);
+  });
+  world.run_for(1s);
+  EXPECT_EQ(outcomes, Strings{"connection refused"});
+}
+
 TEST_F(SimSeams, AResetFailsTheCallsOfTheOtherEnd) {
   server_loop.pause();
   call("a");

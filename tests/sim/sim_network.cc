@@ -37,7 +37,9 @@ std::unique_ptr<Pending> SimNetwork::call(const std::string& address, Lane lane,
   const uint64_t which = fabric_.world().random().below(fabric_.options().connections_per_lane);
   std::shared_ptr<SimSocket>& socket = outgoing_[{lane, which, address}];
   if (!socket || socket->closed()) {
-    socket = open_socket(lane, fabric_.machine_of_.at(address));
+    // A call of an address that nobody has ever had must fail too. This machine refuses it.
+    const auto known = fabric_.machine_of_.find(address);
+    socket = open_socket(lane, known != fabric_.machine_of_.end() ? known->second : machine_);
     socket->connect(address);
   }
   return socket->call(std::move(request), {std::move(reply_space), std::move(done)});

@@ -28,6 +28,7 @@ struct HostOptions {
   std::string self;
   std::string secret_file;
   std::optional<int> workers_per_host;
+  RebuildOptions rebuild;
 };
 
 void add_host_options(CLI::App& app, HostOptions& hosts, Settings& worker) {
@@ -47,6 +48,14 @@ void add_host_options(CLI::App& app, HostOptions& hosts, Settings& worker) {
   CLI::Option* key = app.add_option("--etcd-key", worker.etcd_key_file, "The key of --etcd-cert");
   key->needs(app.add_option("--etcd-cert", worker.etcd_cert_file, "Our certificate for that etcd")
                  ->needs(etcd, key));
+  CLI::Option* rebuild =
+      app.add_flag("--rebuild-ledger", hosts.rebuild.rebuild_ledger,
+                   "First replace a ledger that has lost its quorum; you vouch that every host "
+                   "that is not in --hosts is gone for good")
+          ->excludes(etcd);
+  app.add_flag("--drop-unsettled-commit", hosts.rebuild.drop_unsettled_commit,
+               "Even if only the lost members knew whether the last sync committed")
+      ->needs(rebuild);
   app.option_defaults()->group("Options");
 }
 
@@ -66,7 +75,7 @@ int run_among_hosts(const HostOptions& given, JobOptions options) {
   for (const std::string& url : options.worker.etcd_endpoints) Url::parse(url);
   options.worker.secret = read_secret(given.secret_file);
   options.workers = given.workers_per_host;
-  return run_on_host(list, std::move(options));
+  return run_on_host(list, std::move(options), given.rebuild);
 }
 
 }  // namespace

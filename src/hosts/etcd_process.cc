@@ -16,6 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
+constexpr const char* kOriginFile = "origin";
+constexpr const char* kLogFolder = "member/wal";
 constexpr Duration kRestartDelay = 1s;
 /// If the launcher is killed, a snapshot from so shortly before would pass for current.
 constexpr Duration kMarkPeriod = 20ms;
@@ -52,6 +54,11 @@ bool is_last_word(std::string_view line) {
          boost::contains(line, "permanently removed");
 }
 
+bool is_copy_or_put_back(const fs::path& folder, const std::string& origin, const LogEnd& end,
+                         const std::optional<LogMark::Written>& marked) {
+  return origin != identity_of(folder) || (marked && end.written < *marked);
+}
+
 }  // namespace
 
 EtcdProcess::EtcdProcess(RealLoop& loop, const HostList& hosts, const std::string& secret,
@@ -70,14 +77,31 @@ EtcdProcess::~EtcdProcess() {
   mark_log();
 }
 
+fs::path EtcdProcess::origin_file() const { return folder_ / kOriginFile; }
+fs::path EtcdProcess::log_folder() const { return folder_ / kLogFolder; }
+
+LogEnd EtcdProcess::log_end_in(const fs::path& folder) {
+  return EtcdLog(folder / kLogFolder).find_end();
+}
+
+bool EtcdProcess::is_old(const fs::path& folder) {
+  const std::optional<std::string> origin = read_file(folder / kOriginFile);
+  return origin && is_copy_or_put_back(folder, *origin, log_end_in(folder), LogMark(folder).read());
+}
+
+void EtcdProcess::vouch_for(const fs::path& folder) {
+  fs::remove(folder / kOriginFile);
+  LogMark(folder).erase();
+}
+
 bool EtcdProcess::hold_if_in_doubt() {
   const std::optional<std::string> origin = read_file(origin_file());
   if (!origin || !fs::exists(log_folder())) return false;
   log_end_ = EtcdLog(log_folder()).find_end();
   const std::optional<LogMark::Written> marked = mark_.read();
-  const bool is_old = *origin != identity_of(folder_) || (marked && log_end_.written < *marked);
-  is_held_ = is_old || !marked;
-  if (is_held_) was_old_ = is_old;
+  const bool old = is_copy_or_put_back(folder_, *origin, log_end_, marked);
+  is_held_ = old || !marked;
+  if (is_held_) was_old_ = old;
   return is_held_;
 }
 
@@ -123,6 +147,15 @@ void EtcdProcess::join(const std::vector<EtcdMember>& members) {
   }
   running_.spawn(keep_running({fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
                                "--initial-cluster-state=existing"}));
+}
+
+void EtcdProcess::run_copy_alone(const fs::path& original) {
+  retire();
+  make_private_folder(folder_);
+  fs::copy(original / "member", folder_ / "member", fs::copy_options::recursive);
+  // That flag makes etcd drop the entries that it does not know to be committed.
+  EtcdLog(log_folder()).commit_all();
+  running_.spawn(keep_running({"--force-new-cluster"}));
 }
 
 void EtcdProcess::retire() {

@@ -8,6 +8,9 @@
 
 namespace epocharray {
 
+/// Within the host's folder.
+constexpr const char* kMemberFolder = "etcd";
+
 /// Restarts the member whenever it dies, and kills it when destroyed. Use it on the loop.
 class EtcdProcess {
  public:
@@ -28,7 +31,7 @@ class EtcdProcess {
   /// Of a held member.
   LogEnd log_end() const { return log_end_; }
   /// Names the folder in which the data was written. Without it, the data is trusted.
-  std::filesystem::path origin_file() const { return folder_ / "origin"; }
+  std::filesystem::path origin_file() const;
 
   /// Stops the member that is here, if any, and erases its data.
   void retire();
@@ -36,9 +39,19 @@ class EtcdProcess {
   void found(uint64_t ledger);
   /// Retires it, and starts the one that has just been added to `members` for this host.
   void join(const std::vector<EtcdMember>& members);
+  /// Retires it, and starts a copy of the member in `original` as the only one, with all that is in
+  /// its log taken for committed.
+  void run_copy_alone(const std::filesystem::path& original);
+
+  /// These are for a member that does not run.
+  static LogEnd log_end_in(const std::filesystem::path& folder);
+  /// As `was_old`.
+  static bool is_old(const std::filesystem::path& folder);
+  /// Lets it start at once, wherever the folder is moved.
+  static void vouch_for(const std::filesystem::path& folder);
 
  private:
-  std::filesystem::path log_folder() const { return folder_ / "member/wal"; }
+  std::filesystem::path log_folder() const;
   /// Holds the member unless its data is known to be as it was left. Returns whether it did.
   bool hold_if_in_doubt();
   void mark_log();

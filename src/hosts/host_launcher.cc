@@ -7,6 +7,7 @@
 
 #include "epocharray/errors.hpp"
 #include "hosts/job_status.h"
+#include "hosts/ledger_rebuild.h"
 #include "hosts/ledger_tie.h"
 #include "https/http_server.h"
 #include "launch/announce.h"
@@ -67,23 +68,27 @@ void wait_for_ports(RealLoop& loop, const HostList& hosts, int last_port) {
 class HostLauncher {
  public:
   HostLauncher(RealLoop& loop, const HostList& hosts, const JobOptions& options,
-               const StoreFolder& folder, std::vector<Settings> workers,
-               std::promise<Outcome>& outcome)
+               RebuildOptions rebuild, const StoreFolder& folder,
+               const std::vector<Settings>& workers, std::promise<Outcome>& outcome)
       : loop_(loop),
         hosts_(hosts),
         options_(options),
+        folder_(folder.path()),
         promise_(outcome),
         tls_(tls_from_secret(options.worker.secret)),
         surveyor_(loop, hosts, tls_),
-        supervisor_(loop, options, folder.path(), std::move(workers),
+        supervisor_(loop, options, folder_, workers,
                     [this](Settings& settings) { point_at_ledger(settings); }),
         signals_(loop, [this](int number) { stop(number); }),
         server_(loop, hosts.launcher_url(hosts.self), tls_,
                 [this](std::string_view path) { return answer(path); }) {
-    if (options.worker.etcd_prefix.empty()) {
-      tie_.emplace(loop, hosts, options.worker, tls_, surveyor_, folder.path());
+    if (rebuild.rebuild_ledger) {
+      rebuild_.emplace(loop, hosts, workers, tls_, folder_);
+      scope_.spawn(rebuild_and_run(rebuild.drop_unsettled_commit));
+    } else {
+      if (options.worker.etcd_prefix.empty()) tie_to_ledger();
+      scope_.spawn(run());
     }
-    scope_.spawn(run());
   }
 
  private:
@@ -91,12 +96,23 @@ class HostLauncher {
 
   bool uses_site_etcd() const { return !options_.worker.etcd_endpoints.empty(); }
 
+  void tie_to_ledger() { tie_.emplace(loop_, hosts_, options_.worker, tls_, surveyor_, folder_); }
+
+  Task<> rebuild_and_run(bool drop_unsettled_commit) {
+    co_await rebuild_->run(drop_unsettled_commit);
+    tie_to_ledger();
+    co_await run();
+  }
+
   Task<> run() {
     if (uses_site_etcd()) co_await try_site_etcd();
     if (tie_) co_await tie_->wait_until_usable();
     stage_ = Stage::working;
     workers_started_ = loop_.now();
     outcome_ = co_await supervisor_.run();
+    if (!uses_site_etcd() && outcome_.cause.find("can't reach the ledger") != std::string::npos) {
+      announce(kRebuildAdvice);
+    }
     stage_ = Stage::lingering;
     if (!stopping_ && tie_) co_await linger();
     finish();
@@ -158,7 +174,7 @@ class HostLauncher {
   void point_at_ledger(Settings& settings) const {
     if (!tie_) return;
     const Inventory inventory = tie_->inventory();
-    settings.etcd_prefix = fmt::format("epocharray/{:016x}", inventory.ledger);
+    settings.etcd_prefix = etcd_prefix_of(inventory.ledger);
     if (uses_site_etcd()) return;
     settings.etcd_endpoints = inventory.endpoints;
     // Workers begin with the first. The way there is known to work, and this launcher keeps it
@@ -170,6 +186,7 @@ class HostLauncher {
   }
 
   HttpServer::Page answer(std::string_view path) const {
+    if (path == kRebuildPath && rebuild_) return {rebuild_->page()};
     if (path == kStatusPath || !tie_) return {to_line(supervisor_.monitor().status())};
     Inventory inventory = tie_->inventory();
     inventory.busy = stage_ <= Stage::working;
@@ -182,6 +199,7 @@ class HostLauncher {
   RealLoop& loop_;
   const HostList& hosts_;
   const JobOptions& options_;
+  const fs::path folder_;
   std::promise<Outcome>& promise_;
   const Time started_ = loop_.now();
   std::optional<Time> workers_started_;
@@ -194,6 +212,7 @@ class HostLauncher {
   Supervisor supervisor_;
   StopSignals signals_;
   HttpServer server_;
+  std::optional<LedgerRebuild> rebuild_;
   /// Not needed if the user has said where in the site's etcd the ledger is.
   std::optional<LedgerTie> tie_;
   Scope scope_{[this](std::exception_ptr error) {
@@ -204,10 +223,13 @@ class HostLauncher {
 
 }  // namespace
 
-int run_on_host(const HostList& hosts, JobOptions options) {
+int run_on_host(const HostList& hosts, JobOptions options, RebuildOptions rebuild) {
   options.default_workers = 1;
   options.machines = 1;
   check_options(options);
+  if (rebuild.rebuild_ledger && hosts.order() == hosts.hosts.size()) {
+    throw UsageError("with --rebuild-ledger, every host must be in --hosts");
+  }
   raise_descriptor_limit(hosts.hosts.size() * 2);
   if (!options.folder.empty() && holds_store(options.folder)) {
     throw UsageError(
@@ -227,7 +249,7 @@ int run_on_host(const HostList& hosts, JobOptions options) {
   std::optional<HostLauncher> launcher;
   const Finally end([&] { loop.enter([&] { launcher.reset(); }); });
   std::future<Outcome> ended = outcome.get_future();
-  loop.enter([&] { launcher.emplace(loop, hosts, options, folder, workers, outcome); });
+  loop.enter([&] { launcher.emplace(loop, hosts, options, rebuild, folder, workers, outcome); });
   return conclude(ended.get());
 }
 

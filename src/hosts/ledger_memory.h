@@ -7,6 +7,8 @@
 
 namespace epocharray {
 
+constexpr const char* kLedgerMemoryFile = "ledger.json";
+
 struct LedgerMemory {
   /// The random number of the ledger that this host follows, or 0.
   uint64_t ledger = 0;
@@ -20,6 +22,9 @@ struct LedgerMemory {
 
   bool operator==(const LedgerMemory&) const = default;
 };
+
+/// Of the keys that workers use in the ledger of that number.
+std::string etcd_prefix_of(uint64_t ledger);
 
 /// An empty memory if there is no such file. Throws UsageError if it is damaged.
 LedgerMemory read_ledger_memory(const std::filesystem::path& file);

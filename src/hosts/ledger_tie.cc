@@ -47,7 +47,7 @@ LedgerTie::LedgerTie(RealLoop& loop, const HostList& hosts, const Settings& sett
       settings_(settings),
       tls_(tls),
       surveyor_(surveyor),
-      memory_file_(folder / "ledger.json"),
+      memory_file_(folder / kLedgerMemoryFile),
       had_data_at_start_(holds_worker_data(folder)),
       started_(loop.now()),
       memory_(read_ledger_memory(memory_file_)),
@@ -60,7 +60,7 @@ LedgerTie::LedgerTie(RealLoop& loop, const HostList& hosts, const Settings& sett
     throw UsageError(fmt::format("the store in {} was made {} --etcd, and must be used so",
                                  folder.string(), at_site ? "without" : "with"));
   }
-  if (!at_site) etcd_.emplace(loop, hosts, settings.secret, folder / "etcd");
+  if (!at_site) etcd_.emplace(loop, hosts, settings.secret, folder / kMemberFolder);
   // A draft that has a member here gets its chance: other hosts may be about to adopt it.
   if (etcd_ && (etcd_->is_member() || is_held())) last_contact_ = started_;
   start_new_keeper();
@@ -249,6 +249,7 @@ std::string LedgerTie::explain_silent_ledger() const {
         "; this host has only heard of that store, so if you want a new one instead, start every "
         "host with an empty --dir";
   }
+  if (had_data_at_start_) text += fmt::format("; {}", kRebuildAdvice);
   return text;
 }
 

@@ -15,6 +15,10 @@
 
 namespace epocharray {
 
+constexpr const char* kRebuildAdvice =
+    "if too many of the ledger's members are gone for good, start every host that is left with "
+    "--rebuild-ledger";
+
 /// Works in the background from construction on. Use it on the loop.
 class LedgerTie {
  public:

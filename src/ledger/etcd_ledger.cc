@@ -37,8 +37,8 @@ class EtcdLedger final : public Ledger {
  public:
   EtcdLedger(RealLoop& loop, const Settings& settings)
       : loop_(loop),
-        tip_key_(settings.etcd_prefix + "/record"),
-        base_key_(settings.etcd_prefix + "/base"),
+        tip_key_(settings.etcd_prefix + kTipKey),
+        base_key_(settings.etcd_prefix + kBaseKey),
         notice_prefix_(settings.etcd_prefix + "/notices/"),
         launcher_url_(settings.launcher_url),
         tls_(is_ours() ? tls_from_secret(settings.secret)

@@ -6,6 +6,10 @@
 
 namespace epocharray {
 
+/// Where the two parts of the record are (record_split.h), after the store's prefix.
+constexpr const char* kTipKey = "/record";
+constexpr const char* kBaseKey = "/base";
+
 /// The ledger of a job on several hosts. The record is in two keys (record_split.h), and its
 /// version is the revision of the tip's last change. As `open_ledger`; throws UsageError for a bad
 /// URL or certificate file.

@@ -38,6 +38,7 @@ StoreInspector::~StoreInspector() = default;
 StoreId StoreInspector::id() const { return found_->id; }
 uint32_t StoreInspector::block_bytes() const { return found_->block_bytes; }
 Stamp StoreInspector::committed() const { return found_->committed; }
+std::optional<Stamp> StoreInspector::prepared() const { return found_->prepared; }
 const std::string& StoreInspector::damage() const { return found_->damage; }
 const Store::Metadata& StoreInspector::metadata() const { return found_->metadata; }
 bool StoreInspector::holds(ExtentId extent) const { return found_->held.contains(extent); }

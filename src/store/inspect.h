@@ -39,6 +39,7 @@ class StoreInspector {
   StoreId id() const;
   uint32_t block_bytes() const;
   Stamp committed() const;
+  std::optional<Stamp> prepared() const;
   const std::string& damage() const;
   const Store::Metadata& metadata() const;
   bool holds(ExtentId extent) const;

@@ -117,7 +117,8 @@ end ([recovery-at-scale.md](recovery-at-scale.md)).
 - **Workers that were back before their member.** Three fixes (promise-check.md) had each closed such a window
   by telling the keeper sooner, and one was left when a third host joined. But the root *knows* how many machines are
   committing. Now it waits whenever there are three and the ledger knows of two, for up to 20 s. Waiting for
-  ever would let one host that can't run etcd stop the job.
+  ever would let one host that can't run etcd stop the job. The first version still missed the third host that joins:
+  a ledger on two hosts has one member, and its keeper wants no host. An independent check found that.
 - **A reboot everywhere in a ledger's first second could stop the next start.** The founder gave up its
   draft for a new one, at the same address. Its keeper, in the middle of a round, went on there and wrote the old
   number in the new bulletin, which then nobody believed. Now a keeper ends with its ledger. More rarely, the

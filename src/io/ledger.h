@@ -34,8 +34,8 @@ class Ledger {
   /// Whether the ledger itself would survive the loss of one more machine.
   enum class Slack {
     not_yet,        ///< No, but there are machines enough to mend that. Also if it is unknown.
-    wants_machine,  ///< No, and it knows of only two machines that could help.
-    enough,         ///< Yes, or not even one more machine would make it so.
+    wants_machine,  ///< No, and it knows of at most two machines that could help.
+    enough,         ///< Yes, or that is somebody else's business.
   };
 
   virtual ~Ledger() = default;

@@ -137,14 +137,17 @@ class EtcdLedger final : public Ledger {
 
   Task<Slack> slack() {
     const Time asked = loop_.now();
-    if (!is_ours() || asked < slack_until_) co_return Slack::enough;
+    if (!is_ours()) co_return Slack::enough;
+    if (asked < slack_until_) co_return slack_;
     try {
       const BulletinReading reading = co_await read_bulletin(etcd_);
       if (!reading.has_slack()) co_return Slack::not_yet;
       // Not remembered, since the keeper may begin to change the members at any moment.
       if (reading.bulletin.wants_host) co_return Slack::wants_machine;
+      // On two hosts it has one member, and its keeper wants no host until it has found a third.
+      slack_ = reading.bulletin.members.size() == 1 ? Slack::wants_machine : Slack::enough;
       slack_until_ = asked + kSlackHoldsFor;
-      co_return Slack::enough;
+      co_return slack_;
     } catch (const std::exception&) {
       co_return Slack::not_yet;
     }
@@ -175,6 +178,7 @@ class EtcdLedger final : public Ledger {
   const Tls tls_;
   Signal trouble_{loop_};
   EtcdClient etcd_;
+  Slack slack_ = Slack::not_yet;  // As last read. It is believed until `slack_until_`.
   Time slack_until_;
   RecordSplit split_;
   /// The notices as of a revision, by key, so that only newer ones have to travel.

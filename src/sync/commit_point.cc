@@ -49,6 +49,7 @@ Task<> CommitPoint::wait_for_slack() {
     const Ledger::Slack slack = co_await ledger_.slack();
     if (may_commit_with(slack)) co_return;
     if (context_.loop.now() >= deadline) {
+      if (slack == Ledger::Slack::wants_machine) co_return;
       throw DataUnavailable(problem + ", so nothing is committed");
     }
     if (first) context_.log(problem + "; the commit waits for its members to be replaced");

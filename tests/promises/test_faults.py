@@ -67,6 +67,17 @@ def test_a_third_host_without_a_member_of_etcd_commits_only_once_it_has_one(fold
     assert not verdict.breaches, verdict
 
 
+def test_a_third_host_that_joins_a_job_of_two_commits_only_once_the_ledger_has_grown(folder):
+    with Job(folder, Shape(machines=2, spares=1, workers_per_host=1)) as job:
+        job.launch(*job.machines)
+        job.is_whole()
+        job.launch(*job.spares)
+        job.wait(lambda: job.progress.workers == 3, "a commit by all three")
+        assert len(job.etcd_hosts()) == 3
+        verdict = job.finish()
+    assert not verdict.breaches, verdict
+
+
 @pytest.mark.parametrize("lost", ["data", "quorum"])
 def test_two_lost_machines_give_a_precise_error_and_the_job_resumes_on_their_return(folder, lost):
     with Job(folder, Shape(style="phases", unavailable_timeout_s=6, **SHAPE)) as job:

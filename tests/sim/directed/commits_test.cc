@@ -141,6 +141,19 @@ TEST(Commits, ThreeMachinesWaitAWhileForALedgerThatKnowsOfOnlyTwo) {
   }
 }
 
+TEST(Commits, TheWaitForAThirdMachineNeverEndsInAnError) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, rewrite, read_all});
+    script.run_to_epoch(1);
+    script.cluster.ledger.has_slack = false;
+    script.cluster.world.run_for(22 * script.timeout());  // Nearly all of the unavailable timeout.
+    script.cluster.ledger.has_slack = script.cluster.ledger.wants_machine = true;
+    const auto counts = script.finish();
+    EXPECT_THAT(script.errors, IsEmpty());
+    return counts;
+  });
+}
+
 TEST(Commits, ARestartedWorkerKeepsItsPreparedEpochUntilItHasSeenARaise) {
   auto counts = with_many_seeds({1, 1, 1}, [](Scenario scenario) {
     scenario.failure_timeout = 5s;

@@ -32,13 +32,19 @@ disks are compared with the record before anything is changed:
 | A prepare of the record's generation, and half of the members are left | It never committed, since every quorum includes one of them. |
 | The same, with fewer left | Refused, unless the operator adds `--drop-unsettled-commit`. To commit it instead would be wrong if a lost worker had not prepared. |
 
+## What went wrong
+
+The first test of the log's tail passed without the appended record too: etcd's database already held the
+commit. The test now puts an earlier database back, as a crash within 100 ms would leave it.
+
 ## What remains
 
 - If two members are lost at once, and no disk that is left took part in their last commits, nothing can tell.
 - Two old members that return are a quorum of the old ledger. We tried it on four hosts: those two ran a
   job on the old ledger, and the other two on the new one, and neither pair said a word of the other. With
   another number the two never mix, and a host that is outnumbered is refused.
-- A two-host job that loses the host of its only member still loses its store.
+- A two-host job that loses the host of its only member still loses its store. A rebuilding on two hosts
+  makes just such a ledger, so list three if you can.
 - The members are counted by the bulletin, which lags behind a removal for a moment. A removed member
   that is left then counts toward a quorum, and the rebuilding is refused until its folder is removed.
 - etcd panics on a copy of a learner. That costs 20 s, and is a refusal only if its log is the longest.

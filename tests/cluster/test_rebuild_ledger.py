@@ -3,6 +3,8 @@ import os
 import shutil
 import signal
 
+import pytest
+
 from harness import wait_until
 from programs import KIB, command_line, environment
 
@@ -37,7 +39,8 @@ def freeze_members(hosts):
         os.kill(*hosts.pids(host, "etcd"), signal.SIGSTOP)
 
 
-def test_the_last_commit_survives_with_one_member_and_the_others_stay_out(make_hosts, folder):
+@pytest.mark.parametrize("among", [[0, 1, 2], [0, 1]], ids=["on three", "on two, and a third joins"])
+def test_the_last_commit_survives_with_one_member_and_the_others_stay_out(make_hosts, folder, among):
     hosts = make_hosts(3)
     passes(launch(hosts, [0, 1, 2], write=1))
     are_refused(launch(hosts, [0, 1, 2], REBUILD), "most of its members are here")
@@ -57,8 +60,10 @@ def test_the_last_commit_survives_with_one_member_and_the_others_stay_out(make_h
     assert stuck.wait(60) == 1 and REBUILD in stuck.cause
 
     # The saved phase is skipped, or it would find the wrong version.
-    resumed = passes(launch(hosts, [0, 1, 2], REBUILD, "--resume", expect=99, write=99))
+    resumed = passes(launch(hosts, among, REBUILD, "--resume", expect=99, write=99))
     assert f"rebuilt from its member on {hosts.addresses[heir]}" in resumed[lost].stderr
+    if len(among) == 2:
+        passes(launch(hosts, [0, 1, 2], expect=2, write=2))
     hosts.destroy(heir)
     passes(launch(hosts, [lost, 2], expect=2))
 

@@ -114,6 +114,10 @@ end ([recovery-at-scale.md](recovery-at-scale.md)).
   silent, it is promoted as soon as it answers, and the keeper warns. It voted 0.6 to 1.7 s after
   the cut was healed (six runs). A second fault before that still finds two members, and the independent check's next came after 0.75 s. To keep that host's workers out meanwhile would make the promise
   true in words, and the ledger no safer. So there is now a [way to rebuild it](rebuilding-the-ledger.md).
+- **A flood that had ended.** We had documented that a stranger's idle connections stall etcd "for as long as
+  they are held", without trying it. In fact a member that has once run out of descriptors never accepts on its
+  peer port again, and says nothing; its old connections keep the job going until the next fault. Each launcher
+  now tries its member's ports afresh, and restarts one that takes clients but no peers.
 - **Workers that were back before their member.** Three fixes (promise-check.md) had each closed such a window
   by telling the keeper sooner, and one was left when a third host joined. But the root *knows* how many machines are
   committing. Now it waits whenever there are three and the ledger knows of two, for up to 20 s. Waiting for

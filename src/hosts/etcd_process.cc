@@ -5,8 +5,10 @@
 #include <unistd.h>
 
 #include <boost/algorithm/string.hpp>
+#include <csignal>
 
 #include "epocharray/errors.hpp"
+#include "hosts/peer_port.h"
 #include "launch/announce.h"
 #include "launch/job_options.h"
 
@@ -66,6 +68,7 @@ EtcdProcess::EtcdProcess(RealLoop& loop, const HostList& hosts, const std::strin
     : loop_(loop),
       hosts_(hosts),
       credentials_(derive_credentials(secret, hosts.self)),
+      tls_(tls_from_secret(secret)),
       folder_(folder),
       program_(find_etcd()),
       mark_(folder) {
@@ -208,10 +211,18 @@ Task<std::string> EtcdProcess::run_once(const std::vector<std::string>& first_st
   Process process(loop_, std::move(plan));
   // Every lease hangs on it, and it shares the cores with busy workers. Most users may not do this.
   setpriority(PRIO_PGRP, process.pid(), kNiceness);
+  Scope watching;
+  watching.spawn(kill_when_deaf(process));
   const Exit exit = co_await process.wait();
   mark_log();
   log_.reset();
   co_return exit.describe() + last_word;
+}
+
+Task<> EtcdProcess::kill_when_deaf(const Process& process) {
+  co_await wait_until_deaf_to_peers(loop_, hosts_, tls_);
+  announce("this host's member of the ledger takes no connections from its peers; restarting it");
+  process.signal(SIGKILL);
 }
 
 std::vector<std::string> EtcdProcess::command() const {

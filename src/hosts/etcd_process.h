@@ -60,12 +60,14 @@ class EtcdProcess {
   Task<> keep_running(std::vector<std::string> first_start);
   /// Returns how it ended, in words.
   Task<std::string> run_once(const std::vector<std::string>& first_start);
+  Task<> kill_when_deaf(const Process& process);
   std::vector<std::string> command() const;
   void write_credentials() const;
 
   RealLoop& loop_;
   const HostList& hosts_;
   const Credentials credentials_;
+  const Tls tls_;
   const std::filesystem::path folder_;
   const std::filesystem::path program_;
   bool is_held_ = false;

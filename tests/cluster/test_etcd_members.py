@@ -1,7 +1,10 @@
 """The etcd that launchers keep, under faults, in network namespaces, with ledger_probe for load."""
 import os
+import resource
 import shutil
 import signal
+import subprocess
+import sys
 import time
 
 import pytest
@@ -159,6 +162,31 @@ def test_a_third_host_that_was_cut_off_from_etcd_gets_a_member_once_it_no_longer
     job.wait_for_voters([leader, victim, other])
     assert f"warning: {job.hosts.addresses[victim]} can't run a member" in job.launchers[leader].stderr
     job.destroy(other)
+    job.goes_on()
+    job.stop()
+
+
+def test_members_that_a_stranger_has_run_out_of_descriptors_take_a_new_peer_afterwards(make_job):
+    job = make_job(4)
+    members = [0, 1, 2]
+    job.launch(*members, among=members)
+    job.goes_on()
+    job.wait_for_voters(members)
+    for host in members:
+        resource.prlimit(*job.hosts.pids(host, "etcd"), resource.RLIMIT_NOFILE, (100, 100))
+    flood = ("import socket, sys, time\n"
+             "held = [socket.create_connection((host, 14702)) for host in sys.argv[1:] * 150]\n"
+             "time.sleep(2)")
+    subprocess.run([*job.hosts.wrapper(3), sys.executable, "-c", flood, *job.hosts.addresses[:3]],
+                   check=True)
+    for host in members:
+        job.launchers[host].wait_for_output("takes no connections from its peers")
+    job.wait_for_voters(members)
+    job.destroy(2)
+    job.launch(2, among=members)
+    job.goes_on()
+    job.wait_for_voters(members)
+    job.destroy(0)
     job.goes_on()
     job.stop()
 

@@ -79,7 +79,7 @@ The next section is how we learnt to tell which they are.
 ## What a check from outside found
 
 Someone who knew only `nbody --help` tried hostile catalogues against a direct sum, and got wrong forces
-without a warning in six ways. All have tests now, which failed before.
+without a warning in seven ways. All have tests now, which failed before.
 
 | Catalogue | Accuracy asked | rms before | after | Cause |
 |---|---|---|---|---|
@@ -87,6 +87,7 @@ without a warning in six ways. All have tests now, which failed before.
 | A ring of evenly spaced points | 1e-4 | 2.2e-3 | 1e-7 | Rounding of two pulls that cancel |
 | Ten places with 30 points each, softened | 1e-3 | 1.2 | 2.7e-4 | Rounding set the copies apart |
 | A tiny clump, deep within the softening | 1e-3 | 0.04 | passes | The same, for a whole cell |
+| A line 3e-7 long, 2,000 from the origin | 1e-3 | 0.03 | 8e-7 | Even float64 rounds the centres of its cells |
 | Half of the points at the centre of a cube of the others | 0.1 | 0.35 | 0.03 | One error for all, as above; their share is now a fiftieth |
 | A stray point at 1e30; units that underflow | 1e-3 | 0.09; 1 | refused | Beyond float32. Only the solver's README had said so |
 
@@ -110,7 +111,7 @@ rim found: a point that is rounded by more than its distance seems too far away 
 errors. A cell whose points coincide passed for exact at any distance, though its centre is rounded. And points that were
 summed again were exempt from the check for weak forces, which left single errors of 20%.
 
-**What remains.** Of 1,144 random mixtures of cubes, disks, lines, lattices, copies and cusps, at scales from 1e-7 to 1, 16 miss
+**What remains.** Of 1,144 random mixtures of cubes, disks, lines, lattices, copies and cusps, at scales from 1e-7 to 1, 15 miss
 their accuracy. In 13 the worst point is one whose pulls cancel to 1e-5 of the median or less, such as a lattice's centre, so
-that its relative error means little. One has neighbours only 50 roundings of a float64 apart. Two miss by factors of 1.02 and 2.1,
+that its relative error means little. Two miss by factors of 1.02 and 2.1,
 at an accuracy of 0.01. Three more were refused after their first step, which had moved unsoftened copies a hair apart.

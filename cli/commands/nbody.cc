@@ -91,7 +91,8 @@ Action define_nbody(CLI::App& app) {
   app.add_option("--softening", simulation.settings.softening, "Plummer's softening length")
       ->capture_default_str();
   app.add_option("--accuracy", simulation.settings.accuracy,
-                 "The rms relative error that forces may have, from 1e-5 to 0.1")
+                 "The rms relative error that forces may have, from 1e-5 to 0.1. It does not hold "
+                 "for a point whose pulls cancel almost exactly, as at the centre of a lattice")
       ->capture_default_str();
   app.add_flag("--json", options->json, "End with the first and last totals as one line of JSON");
   app.footer(

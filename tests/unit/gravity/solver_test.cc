@@ -209,6 +209,14 @@ TEST(Solver, AClumpDeepWithinTheSofteningAndFarFromOtherPoints) {
   for (const double accuracy : {1e-3, 1e-5}) expect_accurate(points, {0.05, accuracy});
 }
 
+TEST(Solver, NeighboursThatFloat64HardlyTellsApart) {
+  const auto points = made(30'000, [](Point& point, auto uniform) {
+    const double along = 3e-7 * uniform();
+    point.position = {2000 + along, 1000 + along / 2, 1500 - along};
+  });
+  expect_accurate(points, {});
+}
+
 TEST(Solver, PointsOnALine) {
   const auto scattered = made(100'000, [](Point& point, auto uniform) {
     const double along = uniform();

@@ -21,7 +21,15 @@ class Expander {
   using Offset = std::array<float, 3>;
 
   Expander(const Cell& patch, Cell* cells, Bunch* bunches)
-      : patch_(patch), next_cell_(cells), bunches_(bunches) {}
+      : patch_(patch), resolution_(resolution_of(patch)), next_cell_(cells), bunches_(bunches) {}
+
+  /// Far from the origin, the float64 centres of its cells are coarser than the float32 offsets.
+  static float resolution_of(const Cell& patch) {
+    const double farthest =
+        std::max({std::abs(patch.centre[0]), std::abs(patch.centre[1]), std::abs(patch.centre[2])});
+    return std::clamp<float>(farthest * 0x1p-29 * kResolution, patch.radius * kResolution,
+                             patch.radius);
+  }
 
   Lanes column(int which, int bunch) const { return Lanes::load(&columns_[which][bunch * kLanes]); }
 
@@ -64,7 +72,7 @@ class Expander {
     }
     cell.complete(moments);
     // Even if its points coincide, rounding has moved them: it must not pass for exact.
-    cell.spread = std::max(cell.spread, patch_.radius * kResolution);
+    cell.spread = std::max(cell.spread, resolution_);
   }
 
   EA_INLINE void away_from(const Offset& centre, int bunch, Lanes (&away)[3]) const {
@@ -92,7 +100,7 @@ class Expander {
       farthest = max(squared_length(away, Lanes(0.0f)), farthest);
     }
     // No cell claims to be smaller than what float32 could resolve about the patch's centre.
-    cell.radius = std::max(std::sqrt(fold(farthest, kLarger)), patch_.radius * kResolution);
+    cell.radius = std::max(std::sqrt(fold(farthest, kLarger)), resolution_);
     return centre;
   }
 
@@ -121,13 +129,14 @@ class Expander {
     __builtin_memcpy(bunch.position, away, sizeof away);
     __builtin_memcpy(bunch.mass, &columns_[kMass][index * kLanes], sizeof bunch.mass);
     bunch.first_place = index * kLanes;
-    bunch.resolution = patch_.radius * kResolution;
+    bunch.resolution = resolution_;
     const Lanes mass = column(kMass, index);
     bunch.unit_masses = (at_most(mass, 1.0f) & at_most(1.0f, mass)) == kAllLanes;
     return &bunch;
   }
 
   const Cell& patch_;
+  const float resolution_;
   Cell* next_cell_;
   Bunch* bunches_;
   alignas(64) float columns_[kColumns][kPatchPoints];  // Positions are from the patch's centre.

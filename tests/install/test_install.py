@@ -142,3 +142,11 @@ def test_the_examples_of_a_page(folder, shell, page):
         else:
             (folder / re.match(r"# (\S+\.py)\n", block)[1]).write_text(block)
     assert printed is not None
+
+
+def test_the_outside_check_builds_and_its_judge_can_fail(shell, folder):
+    """It shares no code with the other tests, and runs for too long to be among them."""
+    outside = ROOT / "tests" / "outside"
+    shell(f"g++ -std=c++20 -pthread {outside}/*.cc $(pkg-config --cflags --libs epocharray) -lz",
+          folder)
+    shell(f"python3 -m pytest -p no:cacheprovider {outside}/test_judge.py", folder)

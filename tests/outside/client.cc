@@ -1,0 +1,322 @@
+// The workload. It judges nothing: it does things at random, and records them.
+//
+//     client FOLDER phases|loop BYTES_OF_BIG RUN_NAME
+#include <fstream>
+#include <future>
+#include <random>
+
+#include "calls.h"
+
+namespace outside {
+namespace {
+
+namespace fs = std::filesystem;
+constexpr int64_t kMillisecond = 1'000'000;
+
+struct Settings {
+  fs::path folder;
+  uint64_t big_bytes;
+  std::string run;
+  std::vector<std::byte> pool;  // What is written. Only its second half can be compressed.
+};
+
+class Dice {
+ public:
+  explicit Dice(uint64_t seed) : engine_(seed) {}
+  uint64_t Below(uint64_t limit) { return engine_() % limit; }
+  bool OneIn(uint64_t n) { return Below(n) == 0; }
+  // From 1 to `most`, with every magnitude alike.
+  uint64_t Size(uint64_t most) {
+    return 1 + Below(std::max(1UL, most >> Below(std::bit_width(most))));
+  }
+
+ private:
+  std::mt19937_64 engine_;
+};
+
+std::string AttemptName(const ea::Job& job) {
+  return std::to_string(job.epoch()) + '-' + std::to_string(job.generation());
+}
+
+// One worker's part in one attempt at an epoch. All workers draw the same plan, and a new one for
+// each attempt, so that whatever leaks from an aborted attempt differs from what is committed.
+class Attempt {
+ public:
+  // `phase` is null in a program that keeps its own loop.
+  Attempt(ea::Job& job, ea::Phase* phase, const Settings& settings)
+      : job_(job),
+        phase_(phase),
+        settings_(settings),
+        name_(AttemptName(job)),
+        log_(settings.folder / "record" / (name_ + ".attempt")),
+        caller_(log_, settings.pool),
+        plan_(Crc(std::span(settings.pool).first(8)) + (job.epoch() << 32) + job.generation()) {}
+
+  void Run() {
+    const std::string parent = job_.attribute("last").value_or("");
+    Event begin("begin");
+    begin.Add("rank", job_.rank()).Add("size", job_.size()).Add("run", settings_.run);
+    log_.Append(begin.Add("parent", parent).Add("catalogue", job_.arrays()));
+    if (parent.empty()) {
+      Create({"big", settings_.big_bytes, 1, ""});
+      Create({"odd", 200'000, 23, ""});
+      Create({"hot", 4 * job_.block_bytes(), 1, ""});
+      Rewrite(job_.open("big"), settings_.big_bytes / job_.open("big").records_per_extent());
+    }
+    job_.set_attribute("last", name_);
+    for (int round = 0; round < 3; ++round) {
+      while (plan_.OneIn(3)) EditCatalogue();
+      Work();
+    }
+    if (!parent.ends_with('-' + std::to_string(job_.generation()))) ReadEverything();
+    if (plan_.OneIn(50)) {
+      caller_.Make({kReadBatch, job_.open("big"), {{0, 2 * job_.cache_bytes()}}});  // Too much.
+    }
+    RunOfHits();
+    if (fs::remove(settings_.folder / "throw")) throw std::runtime_error("the client's own error");
+    Contribute();
+  }
+
+ private:
+  void Create(const ea::ArrayInfo& info) {
+    job_.array(info);
+    log_.Append(Event("edit").Add("array", info.name).Add("to", info));
+  }
+
+  void EditCatalogue() {
+    ea::ArrayInfo info{"temp", plan_.Size(300'000), static_cast<uint32_t>(plan_.Size(16)), ""};
+    if (!job_.exists("temp")) return Create(info);
+    const ea::RawArray temp = job_.open("temp");
+    Event event("edit");
+    if (plan_.OneIn(4)) {
+      temp.drop();
+      shrunk_ = false;
+    } else {
+      const uint64_t size = 1 + plan_.Below(shrunk_ ? temp.size() : 300'000);
+      shrunk_ |= size < temp.size();
+      temp.resize(size);
+      event.Add("to", temp.info());
+    }
+    log_.Append(event.Add("array", "temp"));
+  }
+
+  void Work() {
+    const char* const kNames[] = {"big", "big", "big", "odd", "temp", "temp", "hot"};
+    const char* name = kNames[plan_.Below(std::size(kNames))];
+    const ea::RawArray array = job_.open(job_.exists(name) ? name : "hot");
+    // A window of a few blocks makes workers collide, and one of many makes caches spill.
+    const uint64_t size = std::min(array.size(), array.records_per_block() * plan_.Size(4096));
+    const uint64_t begin = plan_.Below(array.size() - size + 1);
+    switch (plan_.Below(5)) {
+      case 0:
+        return Rewrite(array, plan_.Size(16));
+      case 1:
+        return Interleave(array, {begin, begin + size});
+      default:
+        return Mix(array, {begin, begin + size});
+    }
+  }
+
+  // Every kind of call and of prefetch, on ranges of every size.
+  void Mix(const ea::RawArray& array, ea::Range window) {
+    ForEach(plan_.Size(128), [&](uint64_t, Dice& dice) {
+      for (int turn = 0; turn < 6; ++turn) {
+        const auto call = static_cast<Call>(dice.Below(dice.OneIn(2) ? kCalls : kWrite));
+        const bool copies = call == kGet || call == kPut || call == kDiscard;
+        const bool single = call == kRead || call == kWrite || call == kOverwrite;
+        const uint64_t longest = array.records_per_block() * (copies && dice.OneIn(4) ? 80 : 1);
+        std::vector<ea::Range> ranges;
+        for (uint64_t at = window.begin, n = copies || single ? 1 : 4; n && at < window.end; --n) {
+          if (ranges.empty() || dice.OneIn(2)) at += dice.Below(window.end - at);
+          const uint64_t limit = single ? array.block_of(at).end : array.size();
+          ranges.push_back({at, std::min(at + dice.Size(longest), limit)});
+          at = ranges.back().end;
+        }
+        if (dice.OneIn(2)) std::ranges::reverse(ranges);
+        if (dice.OneIn(4)) array.prefetch(ranges, static_cast<ea::Intent>(dice.Below(3)));
+        if (dice.OneIn(500)) ranges[0] = {array.size() - 1, array.size() + 1};
+        Make(call, array, ranges, dice);
+      }
+    });
+  }
+
+  // Whole extents, which move to their writers, or are freed.
+  void Rewrite(const ea::RawArray& array, uint64_t extents) {
+    const ea::Chunks chunks = array.chunks(array.records_per_extent());
+    const uint64_t first = plan_.Below(chunks.count());
+    ForEach(std::min(extents, chunks.count()), [&](uint64_t item, Dice& dice) {
+      const ea::Range extent = chunks[(first + item) % chunks.count()];
+      if (dice.OneIn(8)) return Make(kDiscard, array, {extent}, dice);
+      if (dice.OneIn(2)) return Make(kPut, array, {extent}, dice);
+      for (uint64_t at = extent.begin; at < extent.end; at = array.block_of(at).end) {
+        Make(dice.OneIn(8) ? kWrite : kOverwrite, array, {array.block_of(at)}, dice);
+      }
+    });
+  }
+
+  // Each rank writes every size()th cell, so that all claims touch. Now and then one strays by a
+  // record into bytes that its neighbour has written, or is about to.
+  void Interleave(const ea::RawArray& array, ea::Range window) {
+    const uint64_t cell = plan_.Size(2 * array.records_per_block());
+    const uint64_t stride = cell * job_.size();
+    const uint64_t rows = std::min(window.size() / stride, plan_.Size(100));
+    if (rows == 0) return;
+    Dice dice(plan_.Below(1 << 30) + job_.rank());
+    for (uint64_t row = 0; row < rows; ++row) {
+      const uint64_t at = window.begin + row * stride + job_.rank() * cell;
+      const uint64_t end = std::min(at + cell + dice.OneIn(40), array.size());
+      Make(static_cast<Call>(kPut + dice.Below(3)), array, {{at, end}}, dice);
+    }
+    Make(kGet, array, {{window.begin, window.begin + rows * stride}}, dice);
+  }
+
+  void ReadEverything() {
+    for (const ea::ArrayInfo& info : job_.arrays()) {
+      const ea::Chunks chunks = job_.open(info.name).chunks(1 << 19);
+      ForEach(chunks.count(),
+              [&](uint64_t item, Dice& dice) { Make(kGet, chunks.array, {chunks[item]}, dice); });
+    }
+  }
+
+  // Hits on a hot block, while another checkout is held. The worker that takes the driver's bait
+  // goes on until it is stopped by an error, and the driver pauses or cuts it meanwhile.
+  void RunOfHits() {
+    const ea::Array<std::byte> hot(job_.open("hot"));
+    const ea::Range range{plan_.Below(64), 64 + plan_.Below(64)};
+    const auto held = hot.read(range);
+    const uint64_t first = Crc(held.span());
+    const fs::path taken = settings_.folder / ("taken." + std::to_string(getpid()));
+    const bool baited = rename((settings_.folder / "bait").c_str(), taken.c_str()) == 0;
+    const int64_t deadline = Now() + (baited ? 60'000 * kMillisecond : kMillisecond / 4);
+    int64_t hits = 0, changed = 0, last = 0;
+    Event event("hits");
+    const auto record = [&] {
+      event.Add("array", "hot").Add("ranges", std::vector{range}).Add("seen", first);
+      event.Add("hits", hits).Add("changed", changed).Add("last", last).Add("baited", baited);
+      log_.Append(event.Add("held", Crc(held.span())));
+    };
+    try {
+      for (int64_t late = 0; late<100; late += last> deadline, ++hits) {
+        const int64_t now = Now();
+        changed += Crc(hot.read(range).span()) != first;
+        last = now;
+      }
+    } catch (const ea::Error& error) {
+      event.Add(error);
+      record();
+      throw;
+    }
+    record();
+  }
+
+  void Contribute() {
+    const int64_t token = Now() % 1'000'000'007;
+    job_.sum("sum", token);
+    job_.min("min", token);
+    job_.max("max", token);
+    job_.gather("tokens", job_.rank(), token);
+    if (job_.rank() == 0 && fs::exists(settings_.folder / "stop")) {
+      job_.set_attribute("finished", settings_.run);
+    }
+    usleep(plan_.Below(40'000));
+    log_.Append(Event("end").Add("token", token));
+  }
+
+  void Make(Call call, const ea::RawArray& array, std::vector<ea::Range> ranges, Dice& dice) {
+    caller_.Make({call, array, std::move(ranges), dice.Below(settings_.pool.size() * 3 / 4)});
+  }
+
+  // Phase::for_each, or else the same by hand.
+  void ForEach(uint64_t count, const std::function<void(uint64_t, Dice&)>& body) {
+    const uint64_t loop = plan_.Below(1UL << 50);
+    const auto run = [&](uint64_t item) {
+      if (phase_) log_.Append(Event("item").Add("loop", loop).Add("item", item));
+      Dice dice(loop + item);
+      body(item, dice);
+    };
+    if (phase_) {
+      log_.Append(Event("loop").Add("loop", loop).Add("count", count));
+      return phase_->for_each(count, run);
+    }
+    std::vector<std::future<void>> threads;
+    const uint64_t lanes = job_.size() * job_.threads();
+    for (uint64_t lane = job_.rank(); lane < lanes; lane += job_.size()) {
+      threads.push_back(std::async(std::launch::async, [=, &run] {
+        for (uint64_t item = lane; item < count; item += lanes) run(item);
+      }));
+    }
+    for (auto& thread : threads) thread.get();
+  }
+
+  ea::Job& job_;
+  ea::Phase* phase_;
+  const Settings& settings_;
+  std::string name_;
+  Log log_;
+  Caller caller_;
+  Dice plan_;
+  bool shrunk_ = false;  // An array that has shrunk may not grow in the same epoch.
+};
+
+// Runs one epoch, or replays it. Records its results, or the error that ended it.
+void Step(ea::Job& job, bool phases, int step, const Settings& settings, const Log& outcomes) {
+  std::string attempt;  // Stays empty in a replay.
+  const auto failed = [&](const ea::Error& error) {
+    outcomes.Append(Event("failed").Add("attempt", attempt).Add(error));
+  };
+  const auto body = [&](ea::Phase* phase) {
+    attempt = AttemptName(job);
+    Attempt(job, phase, settings).Run();
+  };
+  ea::Results results;
+  if (phases) {
+    results = job.phase("step " + std::to_string(step), [&](ea::Phase& phase) {
+      try {
+        body(&phase);
+      } catch (const ea::Error& error) {
+        failed(error);
+        throw;
+      }
+    });
+  } else {
+    try {
+      body(nullptr);
+      results = job.sync();
+    } catch (const ea::Error& error) {
+      failed(error);
+      if (error.kind() != ea::ErrorKind::epoch_aborted && error.kind() != ea::ErrorKind::fenced)
+        throw;
+      return job.recover();
+    }
+  }
+  Event event("synced");
+  event.Add("attempt", job.attribute("last").value_or("")).Add("ran", attempt);
+  event.Add("machine", std::getenv("EPOCHARRAY_MACHINE")).Add("catalogue", job.arrays());
+  for (const char* name : {"sum", "min", "max"}) event.Add(name, results.integer(name));
+  if (phases) event.Add("step", settings.run + '/' + std::to_string(step));
+  outcomes.Append(event.Add("tokens", results.gathered<int64_t>("tokens")));
+}
+
+}  // namespace
+}  // namespace outside
+
+int main(int argc, char** argv) try {
+  using namespace outside;
+  if (argc != 5) return 2;
+  Settings settings{argv[1], std::stoull(argv[3]), argv[4], {}};
+  settings.pool.resize(fs::file_size(settings.folder / "pool"));
+  std::ifstream(settings.folder / "pool")
+      .read(reinterpret_cast<char*>(settings.pool.data()), std::ssize(settings.pool));
+  const bool phases = std::string_view(argv[2]) == "phases";
+  const Log outcomes(settings.folder / "record" / "outcomes");
+
+  ea::Job job = ea::Job::join();
+  outcomes.Append(Event("joined").Add("run", settings.run));
+  if (!phases) job.recover();
+  for (int step = 0; job.attribute("finished") != settings.run; ++step) {
+    Step(job, phases, step, settings, outcomes);
+  }
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "client: %s\n", error.what());
+  return 1;
+}

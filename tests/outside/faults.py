@@ -279,7 +279,7 @@ FAULTS.update({name: cut_with(rules) for name, rules in CUTS.items()})
 @fault
 def cut_from_etcd(cluster, host, *_):
     cut_with((f"tcp dport {ETCD_PORTS} drop; tcp sport {ETCD_PORTS} drop", ""))(cluster, host)
-    time.sleep(15)  # The documents allow "a few seconds" more without a spare member.
+    time.sleep(5)  # The documents allow "a few seconds" more without a spare member.
 
 
 @fault

@@ -117,7 +117,9 @@ end ([recovery-at-scale.md](recovery-at-scale.md)).
 - **A flood that had ended.** We had documented that a stranger's idle connections stall etcd "for as long as
   they are held", without trying it. In fact a member that has once run out of descriptors never accepts on its
   peer port again, and says nothing; its old connections keep the job going until the next fault. Each launcher
-  now tries its member's ports afresh, and restarts one that takes clients but no peers.
+  now tries its member's ports afresh, and restarts one that takes clients but no peers. At first it spared one that
+  took neither, as merely starved. A review showed that a member which is flooded again before its first
+  election is just that, for good; so it is restarted too, after 24 s.
 - **Workers that were back before their member.** Three fixes (promise-check.md) had each closed such a window
   by telling the keeper sooner, and one was left when a third host joined. But the root *knows* how many machines are
   committing. Now it waits whenever there are three and the ledger knows of two, for up to 20 s. Waiting for

@@ -8,7 +8,6 @@
 #include <csignal>
 
 #include "epocharray/errors.hpp"
-#include "hosts/peer_port.h"
 #include "launch/announce.h"
 #include "launch/job_options.h"
 
@@ -68,7 +67,7 @@ EtcdProcess::EtcdProcess(RealLoop& loop, const HostList& hosts, const std::strin
     : loop_(loop),
       hosts_(hosts),
       credentials_(derive_credentials(secret, hosts.self)),
-      tls_(tls_from_secret(secret)),
+      peer_port_(loop, hosts, tls_from_secret(secret)),
       folder_(folder),
       program_(find_etcd()),
       mark_(folder) {
@@ -220,7 +219,7 @@ Task<std::string> EtcdProcess::run_once(const std::vector<std::string>& first_st
 }
 
 Task<> EtcdProcess::kill_when_deaf(const Process& process) {
-  co_await wait_until_deaf_to_peers(loop_, hosts_, tls_);
+  co_await peer_port_.wait_until_deaf();
   announce("this host's member of the ledger takes no connections from its peers; restarting it");
   process.signal(SIGKILL);
 }

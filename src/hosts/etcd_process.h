@@ -3,6 +3,7 @@
 
 #include "hosts/inventory.h"
 #include "hosts/log_mark.h"
+#include "hosts/peer_port.h"
 #include "launch/process.h"
 #include "ledger/bulletin.h"
 
@@ -67,7 +68,7 @@ class EtcdProcess {
   RealLoop& loop_;
   const HostList& hosts_;
   const Credentials credentials_;
-  const Tls tls_;
+  PeerPortWatch peer_port_;
   const std::filesystem::path folder_;
   const std::filesystem::path program_;
   bool is_held_ = false;

@@ -8,8 +8,25 @@
 
 namespace epocharray {
 
-/// Returns when this host's member keeps taking new clients but no new peers. One that takes
-/// neither is paused, starved or still being flooded, and a restart would do it no good.
-Task<> wait_until_deaf_to_peers(RealLoop& loop, const HostList& hosts, Tls tls);
+/// Tries the ports of this host's member, with a new connection each time. Use it on the loop.
+class PeerPortWatch {
+ public:
+  PeerPortWatch(RealLoop& loop, const HostList& hosts, Tls tls);
+
+  /// Returns when the member should be restarted. Call it again for the restarted one.
+  Task<> wait_until_deaf();
+
+ private:
+  enum class Hearing { takes_peers, takes_only_clients, takes_nobody };
+  Task<Hearing> examine();
+  Task<bool> answers(Url url);
+
+  RealLoop& loop_;
+  const Url peer_port_;
+  const Url client_port_;
+  HttpClient http_;
+  /// Restarts since the peer port last answered. If they don't help, it is probably a firewall.
+  int futile_restarts_ = 0;
+};
 
 }  // namespace epocharray

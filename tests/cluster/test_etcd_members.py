@@ -166,19 +166,23 @@ def test_a_third_host_that_was_cut_off_from_etcd_gets_a_member_once_it_no_longer
     job.stop()
 
 
+def flood_peer_ports(job, members, stranger):
+    for host in members:
+        resource.prlimit(*job.hosts.pids(host, "etcd"), resource.RLIMIT_NOFILE, (100, 100))
+    flood = ("import socket, sys, time\n"
+             "held = [socket.create_connection((host, 14702)) for host in sys.argv[1:] * 150]\n"
+             "time.sleep(2)")
+    targets = [job.hosts.addresses[host] for host in members]
+    subprocess.run([*job.hosts.wrapper(stranger), sys.executable, "-c", flood, *targets], check=True)
+
+
 def test_members_that_a_stranger_has_run_out_of_descriptors_take_a_new_peer_afterwards(make_job):
     job = make_job(4)
     members = [0, 1, 2]
     job.launch(*members, among=members)
     job.goes_on()
     job.wait_for_voters(members)
-    for host in members:
-        resource.prlimit(*job.hosts.pids(host, "etcd"), resource.RLIMIT_NOFILE, (100, 100))
-    flood = ("import socket, sys, time\n"
-             "held = [socket.create_connection((host, 14702)) for host in sys.argv[1:] * 150]\n"
-             "time.sleep(2)")
-    subprocess.run([*job.hosts.wrapper(3), sys.executable, "-c", flood, *job.hosts.addresses[:3]],
-                   check=True)
+    flood_peer_ports(job, members, stranger=3)
     for host in members:
         job.launchers[host].wait_for_output("takes no connections from its peers")
     job.wait_for_voters(members)
@@ -187,6 +191,28 @@ def test_members_that_a_stranger_has_run_out_of_descriptors_take_a_new_peer_afte
     job.goes_on()
     job.wait_for_voters(members)
     job.destroy(0)
+    job.goes_on()
+    job.stop()
+
+
+def test_so_do_members_that_were_flooded_again_before_their_first_election(make_job):
+    """A member that has just been started takes no clients until then."""
+    job = make_job(4)
+    members = [0, 1, 2]
+    job.launch(*members, among=members)
+    job.goes_on()
+    job.wait_for_voters(members)
+    job.hosts.cut([1, 2], [0])
+    job.hosts.cut([0, 2], [1])
+    job.hosts.cut([0, 1], [2])
+    killed = [pid for host in members for pid in job.hosts.pids(host, "etcd")]
+    for pid in killed:
+        os.kill(pid, signal.SIGKILL)
+    for host in members:
+        wait_until(lambda: set(job.hosts.pids(host, "etcd")) - set(killed), "a restart")
+    time.sleep(3)  # Until they listen.
+    flood_peer_ports(job, members, stranger=3)
+    job.hosts.heal()
     job.goes_on()
     job.stop()
 

@@ -60,6 +60,21 @@ void retire_launches(wire::LedgerRecord& record) {
   record.mutable_earlier_launches()->Assign(earlier.begin(), earlier.end());
   *record.mutable_ended_launches() = record.launches();
   record.clear_launches();
+  record.clear_resuming_launches();
+}
+
+/// The hosts of a job that is being resumed come one by one, and some may be cut off again before
+/// the rest are there. They are no remnant of the job that died, and must be let back in.
+void retire_all_but_resuming_launches(wire::LedgerRecord& record) {
+  const auto resuming = record.resuming_launches();
+  auto& launches = *record.mutable_launches();
+  launches.erase(
+      std::remove_if(launches.begin(), launches.end(),
+                     [&](uint64_t each) { return absl::c_linear_search(resuming, each); }),
+      launches.end());
+  if (!launches.empty()) retire_launches(record);
+  launches = resuming;
+  *record.mutable_resuming_launches() = resuming;
 }
 
 void add_launch(wire::LedgerRecord& record, uint64_t launch) {
@@ -82,13 +97,20 @@ void choose_run(wire::LedgerRecord& record, std::span<const wire::Notice> notice
         });
     if (!has_data && !record.launches().empty()) return;
     const bool resume = std::ranges::any_of(notices, &wire::Notice::resume);
-    if (!resume || record.run() == 0) record.set_run(random | 1);
-    if (!record.launches().empty()) retire_launches(record);  // That job died without ending.
+    if (!resume || record.run() == 0) {
+      record.set_run(random | 1);
+      record.clear_resuming_launches();
+    }
+    retire_all_but_resuming_launches(record);  // Any that are left are of a job that died.
     record.clear_accusations();
     record.clear_setbacks();
     record.clear_exclusions();
   }
-  for (const wire::Notice& notice : notices) add_launch(record, notice.launch());
+  for (const wire::Notice& notice : notices) {
+    if (absl::c_linear_search(record.launches(), notice.launch())) continue;
+    record.add_launches(notice.launch());
+    if (notice.resume()) record.add_resuming_launches(notice.launch());
+  }
 }
 
 /// Shorter names first, so that worker 9 comes before worker 10.
@@ -158,6 +180,7 @@ void commit(wire::LedgerRecord& record, uint64_t map_digest) {
   record.set_commit_epoch(record.commit_epoch() + 1);
   record.set_map_digest(map_digest);
   record.clear_lease_debt_ms();
+  record.clear_resuming_launches();
   record.clear_accusations();
   record.clear_setbacks();
   adopt_waiting_launches(record);

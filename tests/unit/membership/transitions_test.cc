@@ -80,6 +80,21 @@ TEST_F(Transitions, OnlyReplacementsAndResumesKeepTheRun) {
   EXPECT_NE(record_.run(), run);
 }
 
+TEST_F(Transitions, HostsThatResumeOneAfterTheOtherAreOneJobUntilItsFirstCommit) {
+  const auto host = [](uint64_t place) { return place << 32 | 1; };
+  launch_anew(host(1), true);
+  launch_anew(host(2), true);  // While the first is cut off.
+  EXPECT_TRUE(is_retired(record_, kLaunch));
+  EXPECT_FALSE(is_retired(record_, host(1)));
+
+  commit(record_, 0);
+  launch_anew(host(3), true);
+  EXPECT_TRUE(is_retired(record_, host(1)));
+  EXPECT_TRUE(is_retired(record_, host(2)));
+  launch_anew(host(4), false);
+  EXPECT_TRUE(is_retired(record_, host(3)));
+}
+
 TEST_F(Transitions, ALaunchStaysRetiredUntilItsPlaceHasHadAnother) {
   const uint64_t elsewhere = uint64_t{1} << 32;
   for (uint64_t job = 1; job <= 9; ++job) launch_anew(elsewhere + job, false);

@@ -13,14 +13,14 @@ ea_test(ledger_test SOURCES ledger/contract_test.cc ledger/etcd_ledger_test.cc
         ledger/ledger_folder_test.cc ledger/record_split_test.cc DEPENDS ea_hosts)
 ea_test(store_test SOURCES store/faults_test.cc store/real_files_test.cc store/space_test.cc
         store/workload.cc DEPENDS ea_store ea_sim ea_io_real)
-if(NOT EPOCHARRAY_SANITIZE STREQUAL "thread") # It is long, and has one thread.
+if(NOT EPOCHARRAY_SANITIZE STREQUAL "thread") # These are long, and have one thread.
+  ea_test(gravity_test SOURCES gravity/solver_test.cc DEPENDS ea_gravity_kernels)
   target_sources(store_test PRIVATE store/crash_test.cc)
 endif()
 ea_test(tcp_test SOURCES tcp/calls_test.cc tcp/connections_test.cc tcp/framing_test.cc
         tcp/strangers_test.cc DEPENDS ea_io_real)
 ea_test(trees_test SOURCES trees/local_tree_test.cc trees/traversal_test.cc DEPENDS ea_knn_kernels)
 ea_test(sort_plan_test SOURCES trees/sort_plan_test.cc DEPENDS ea_tree_sort)
-ea_test(gravity_test SOURCES gravity/solver_test.cc DEPENDS ea_gravity_kernels)
 ea_test(base_test SOURCES base/files_test.cc base/interval_set_test.cc base/run_list_test.cc
         DEPENDS ea_base)
 ea_test(membership_test SOURCES membership/roster_test.cc membership/transitions_test.cc

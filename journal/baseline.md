@@ -57,3 +57,16 @@ and gave that `neighbour_digest`. Par, measured after each of the newer runs, wa
 Work has moved between the rows. The load now samples and routes the points (first-sort.md), and the last
 kick stores the moved points, which the drift used to do. Blocks are now compressed, these to about 0.6
 (compression.md); par's are not. Two runs at ce69947, on a third VM, took 29.4 and 29.5 s.
+
+## Across the read-through
+
+Reshaping the code ([read-through.md](read-through.md)) and mending gravity were not to cost time. Two sets of alternating runs
+against 02d3e74, with the same `neighbour_digest`, in seconds:
+
+| Against | 02d3e74 | The newer | Which ran first in each pair |
+|---|---|---|---|
+| df6ff7e, halfway | 32.2, 28.7, 29.9 | 33.0, 29.7, 30.8 | 02d3e74 |
+| 852d995, at the end | 31.2, 29.5, 29.2, 32.1, 33.4 | 30.2, 29.3, 30.2, 30.4, 29.9 | the newer |
+
+The first set looked like a loss of 3%, and the second like a gain of 3%. In both, it was mostly the one that ran second that was
+slower, and the CPU seconds were alike (347 and 350; 357 and 344). We take it for no change.

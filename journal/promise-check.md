@@ -147,9 +147,9 @@ leases, is now caught only by its directed test, and one more, the lease from it
 `ARequestFromTheNextEpochIsHeld` gained a claim, since one seed no longer sent the request. It still fails
 when such requests are answered.
 
-## The soak
+## The first soak
 
-It ran for 105 minutes instead of the two hours planned, on tmpfs, and at 94258f2, before all of the fixes
+[soak.md](soak.md) has the full ones. This one ran for 105 minutes instead of the two hours planned, on tmpfs, and at 94258f2, before all of the fixes
 above: four hosts, 35,346 commits and 21 faults, without a breach. The mark was 10% of growth.
 
 | | Minute 20 | End |

@@ -37,6 +37,10 @@ built a place to spill to, and now share `SpillArea`; the benchmarks had two set
 
 The [check from outside](outside-check.md), which read no code at all, found more wrong answers than the reading did.
 
+An independent review of the whole change then found that two tests had been eased on the way, and put them back: one
+of exact replay had been dropped as redundant, and a new fault test had been replaced after it found a real bug. It also
+found four faults in the new fixes themselves.
+
 ## Left as it is, and why
 
 - **`View` holds loads, prefetches and what it shows to peers.** Taking the prefetcher out needs a call upward, or one
@@ -47,4 +51,6 @@ The [check from outside](outside-check.md), which read no code at all, found mor
 - **The promise client's range locks** resemble another test's. A checker should not share code with what it checks.
 - **A restart reads both manifests whole,** and with 180 MB of saved results peaks at 590 MB. Reading only one would add a rare
   path to crash recovery.
+- **A replacement worker fails the job** if the program has meanwhile removed an output file that an earlier phase wrote. That is the
+  price of not reporting, on `--resume`, a file that is gone.
 - **Asio looks names up on one thread,** so one slow name delays other dials.

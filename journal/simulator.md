@@ -84,6 +84,13 @@ first part. A seed costs about 60 ms of CPU. There were 636,712 faults, 349,228 
 | checkpoints | 1,902,683 | sim.out_of_disk_errors | 69,166 |
 | requests_held | 2,327,617 | fault.that_stays | 9,754 |
 
+### On the last code
+
+Seeds 1,000,001 to 1,200,000 at 852d995 had one failure, 1154870. After a power loss everywhere, one host resumed
+first and was then cut off from the ledger. The others resumed without it, took it for a remnant of the job that had died,
+and retired it, so that it could never rejoin. No data was at risk. Launches that have resumed since the last commit are
+now spared (20bbab0), and all 200,000 seeds passed there. The 60,000 of an earlier campaign had not shown it.
+
 ## Planted bugs
 
 Each is a patch in `tests/sim/planted`. The seed is the first of 2,000 that failed, at 68c683e.

@@ -14,11 +14,26 @@ meets both.
 | At the end of the `with`, move the view to a copy if it has one reference | `view = sliding_window_view(view, 3)` also leaves one reference, and that one has a pointer of its own. |
 | Copy always | Not zero-copy. |
 
-These were weighed, not built. What is there combines the second and third: a view owns its checkout,
-and just before a sync it is moved to a copy if *all* of its references are shown to be variables on
-the stack. Counting too few only keeps the pin, and then the sync raises an error that says to copy.
-The stack is walked only if a view is left at a sync; in a phase, locals have died by then. The cost is
-one write to NumPy's `data` and `base` fields, in `detach`.
+These were weighed, not built. The first version combined the second and third. A view owned its
+checkout, and just before a sync it was moved to a copy, by overwriting NumPy's `data` field, if
+`sys.getrefcount` showed that only variables on the stack referred to it. I had argued that a miscount
+could only keep the pin. That was wrong: an interpreter that counts one reference fewer, as Python 3.14
+does with its borrowed references, hides one slice, and that slice then shows whichever block gets the
+frame next. A test that lowers the count reproduces it.
+
+Now safety rests on the lifetime of objects alone: the pin goes when the view is destroyed, and at no
+other time. To let the plainest program through, the variables on the stack that refer to a view are
+*bound to a copy* just before a sync, as a debugger would assign to them. If the view is still alive
+after that, the sync raises an error that says to copy. On an interpreter where the assignment did
+nothing, the result would be that error, and never a wrong byte.
+
+A write can't wait for its view to die, since its bytes count as written when the `with` ends. So its
+view is an ordinary array, which is copied into the checkout then. The copy is small beside the
+checksum, the compression and the two disk writes that follow it.
+
+Two other ways were weighed for reads. A proxy in place of the ndarray needs no look at the stack, but
+`isinstance`, Numba and C extensions would refuse it. Giving the frame away to a view that outlives the
+sync would need no error at all, but the cache would have to move a dirty block to another frame for it.
 
 ## Endings
 

@@ -1,15 +1,19 @@
 """Zero-copy views, and why they can't dangle.
 
-A view owns its checkout, so the memory stays in place for as long as anything refers to it. But a
-sync needs all checkouts back, and `with x.read(...) as view:` leaves the variable `view` behind.
-So before a sync, a view that nothing but variables refer to is moved onto a copy of its bytes.
+A write gets memory of its own, which is copied into the cache when its `with` block ends.
+
+The view of a read owns its checkout, and every slice or memoryview of it keeps the view alive. So
+the cache's frame stays pinned for exactly as long as any of them exists. Nothing else releases it.
+
+A sync needs all checkouts back, but `with x.read(...) as view:` leaves the variable `view` behind.
+So before a sync, such variables are bound to copies. If the view lives on even then, something
+else is using it, and the sync is refused.
 """
 import gc
-import inspect
 import sys
 import weakref
 from types import FrameType
-from typing import Any, Callable, Optional
+from typing import Any, Callable, Mapping, Optional
 
 from numpy.typing import NDArray
 
@@ -20,8 +24,8 @@ from .errors import UsageError
 _left_behind: "weakref.WeakValueDictionary[int, NDArray[Any]]" = weakref.WeakValueDictionary()
 
 
-class Checkout:
-    """Gives its view to a `with` statement."""
+class Read:
+    """Gives a view of the cache to a `with` statement."""
 
     def __init__(self, take: Callable[[], NDArray[Any]]) -> None:
         self._take = take
@@ -33,14 +37,30 @@ class Checkout:
 
     def __exit__(self, *_: object) -> None:
         view = self._views.pop()
-        view.setflags(write=False)
         _left_behind[id(view)] = view
 
 
+class Write:
+    """Gives a private array to a `with` statement, and writes it when the block ends."""
+
+    def __init__(self, take: Callable[[], _native.OpenWrite]) -> None:
+        self._take = take
+        self._writes: list[_native.OpenWrite] = []
+
+    def __enter__(self) -> NDArray[Any]:
+        self._writes.append(self._take())
+        return self._writes[-1].view
+
+    def __exit__(self, *_: object) -> None:
+        write = self._writes.pop()
+        write.view.setflags(write=False)
+        write.release()
+
+
 def let_go() -> None:
-    """Releases the checkouts of the views that were left behind, as far as that is safe."""
+    """Ends the views that were left behind, if only variables of the callers refer to them."""
     if _left_behind:
-        _detach_those_held_by_variables(sys._getframe(1))
+        _bind_variables_to_copies(sys._getframe(1))
 
 
 def let_go_for_sync() -> None:
@@ -53,27 +73,17 @@ def let_go_for_sync() -> None:
                          "would outlive the sync; keep a .copy() of it instead")
 
 
-def _detach_those_held_by_variables(frame: FrameType) -> None:
-    for key in list(_left_behind):
-        from_variables = _count_variable_references(key, frame)
-        view = _left_behind.get(key)
-        # The other two are `view` and getrefcount's argument. A slice of the view, a memoryview or
-        # a tensor would add one, and they have pointers of their own.
-        if view is not None and sys.getrefcount(view) == from_variables + 2:
-            _native.detach(view)
-            del _left_behind[key]
-
-
-def _count_variable_references(key: int, frame: Optional[FrameType]) -> int:
-    """Never too many: to count too few only keeps a checkout."""
-    count = 0
-    dictionaries = {}
+def _bind_variables_to_copies(frame: Optional[FrameType]) -> None:
     while frame is not None:
-        code, variables = frame.f_code, frame.f_locals
-        if code.co_flags & inspect.CO_OPTIMIZED:  # Its variables are slots, and f_locals a copy.
-            own = {*code.co_varnames, *code.co_cellvars}
-            count += sum(id(variables[name]) == key for name in own if name in variables)
-        dictionaries.update({id(variables): variables, id(frame.f_globals): frame.f_globals})
+        for name, copy in _copies_of_views_in(frame.f_locals):
+            _native.set_local(frame, name, copy)
+        frame.f_globals.update(_copies_of_views_in(frame.f_globals))
         frame = frame.f_back
-    return count + sum(id(value) == key for variables in dictionaries.values()
-                       if type(variables) is dict for value in list(variables.values()))
+
+
+def _copies_of_views_in(variables: Mapping[str, Any]) -> list[tuple[str, NDArray[Any]]]:
+    copies = [(name, value.copy()) for name, value in list(variables.items())
+              if id(value) in _left_behind]
+    for _, copy in copies:
+        copy.setflags(write=False)
+    return copies

@@ -26,6 +26,8 @@ class Array:
     Indexing copies, and works as in h5py. Workers claim whole rows, so two of them can't write the
     same row in one epoch, not even different columns or fields of it. Only where a row is larger
     than a block do they claim elements.
+
+    Once the array is dropped, or replaced by another of its name, every use raises UsageError.
     """
 
     def __init__(self, native: _native.Array, row: Row) -> None:
@@ -68,7 +70,10 @@ class Array:
         return self._native.size // self._records_per_row
 
     def __repr__(self) -> str:
-        return f"<epocharray.Array {self.name!r} {self.shape} {self.dtype}>"
+        try:
+            return f"<epocharray.Array {self.name!r} {self.shape} {self.dtype}>"
+        except UsageError:
+            return f"<epocharray.Array {self.name!r}, which no longer exists>"
 
     def __iter__(self) -> Iterator[Any]:
         for rows in self.blocks():
@@ -133,15 +138,17 @@ class Array:
         No view can dangle: one that is used after the block still has its values. But what is
         kept beyond the epoch must be a copy.
         """
-        return self._check_out(start, stop, _native.Intent.read)
+        begin, end = self._records(start, stop)
+        shape = self._shape_of(end - begin)
+        return _views.Read(lambda: self._native.read(begin, end, self.dtype, shape))
 
     def write(self, start: Rows, stop: Optional[int] = None) -> ContextManager[NDArray[Any]]:
-        """As `read`, and what is assigned to the view inside the block is written."""
-        return self._check_out(start, stop, _native.Intent.write)
+        """As `read`, but the view is private, and is written when the `with` block ends."""
+        return self._write(start, stop, _native.Intent.write)
 
     def overwrite(self, start: Rows, stop: Optional[int] = None) -> ContextManager[NDArray[Any]]:
         """As `write`, but nothing is fetched: the view starts as zeros."""
-        return self._check_out(start, stop, _native.Intent.overwrite)
+        return self._write(start, stop, _native.Intent.overwrite)
 
     def prefetch(self, start: Rows, stop: Optional[int] = None) -> None:
         """Starts to fetch rows, and returns at once."""
@@ -175,11 +182,13 @@ class Array:
             raise UsageError(f"rows [{start}, {stop}) are out of bounds for {self!r}")
         return start * self._records_per_row, stop * self._records_per_row
 
-    def _check_out(self, start: Rows, stop: Optional[int],
-                   intent: _native.Intent) -> _views.Checkout:
+    def _write(self, start: Rows, stop: Optional[int], intent: _native.Intent) -> _views.Write:
         begin, end = self._records(start, stop)
-        shape = ((end - begin) // self._records_per_row, *self._row.shape)
-        return _views.Checkout(lambda: self._native.view(begin, end, intent, self.dtype, shape))
+        shape = self._shape_of(end - begin)
+        return _views.Write(lambda: self._native.write(begin, end, intent, self.dtype, shape))
+
+    def _shape_of(self, records: int) -> tuple[int, ...]:
+        return (records // self._records_per_row, *self._row.shape)
 
     def _dtype_of(self, fields: list[str]) -> np.dtype[Any]:
         if len(fields) == 1:

@@ -40,7 +40,8 @@ def knn(job: Job, points: Union[Array, Path], k: int = 8, *, output: Path = "nei
 
     The result has `ids` (row numbers) and `distances`, nearest first, in the order of `points`.
     Between sky coordinates, distances are in degrees. `output` is a file if it has an extension.
-    Otherwise it is an array, which replaces any of that name, and is returned.
+    Otherwise it is an array, which replaces any of that name, and is returned. So to keep the results
+    of two searches, give them different names; a handle of the replaced array raises UsageError.
     """
     _native.knn(job._job, _input(points, position, sky),
                 _input(reference, reference_position, reference_sky), k, kth_only, _output(output))
@@ -87,6 +88,8 @@ def _names(names: Names) -> list[str]:
 
 
 def _input(table: Union[Array, Path], position: Names, sky: Names) -> _native.PointInput:
+    if isinstance(table, Array):
+        len(table)  # Raises if it was dropped: its name may stand for another array by now.
     name = table.name if isinstance(table, Array) else os.fspath(table)
     return _native.PointInput(name, _names(position), _names(sky))
 

@@ -11,35 +11,59 @@ struct Pin {
   Checkout<const std::byte> checkout;
 };
 
-Checkout<const std::byte> check_out(const RawArray& array, Range range, Intent intent) {
-  if (intent == Intent::read) return array.read(range);
-  if (intent == Intent::write) return array.write(range).as<const std::byte>();
-  Checkout<std::byte> bytes = array.overwrite(range);
-  std::ranges::fill(bytes, std::byte{0});  // Or what is left unfilled would be another block's.
-  return std::move(bytes).as<const std::byte>();
-}
+/// A write checkout ends with its `with` block, so Python never gets a pointer to its memory. The
+/// view is a copy, which `release` copies back.
+struct OpenWrite {
+  std::shared_ptr<Job> job;
+  Checkout<std::byte> checkout;
+  py::array view;
 
-py::array view(const ArrayHandle& handle, std::uint64_t begin, std::uint64_t end, Intent intent,
-               const py::dtype& dtype, const std::vector<py::ssize_t>& shape) {
-  Pin pin{handle.session->job(), handle.call([&](const RawArray& array) {
-            return check_out(array, {begin, end}, intent);
-          })};
-  const std::span<const std::byte> bytes = pin.checkout.span();
-  py::array result(dtype, shape, bytes.data(), py::cast(std::move(pin)));
+  void release() {
+    if (checkout.empty()) return;
+    const std::span<const std::byte> bytes = bytes_of(view);
+    if (bytes.size() != checkout.size()) throw py::value_error("the view has changed its size");
+    std::ranges::copy(bytes, checkout.begin());
+    checkout.release();
+  }
+};
+
+py::array array_of(std::span<const std::byte> bytes, const py::dtype& dtype,
+                   const std::vector<py::ssize_t>& shape, const py::object& owner) {
+  py::array result(dtype, shape, bytes.data(), owner);
   if (bytes_of(result).size() != bytes.size()) throw py::value_error("that is not its shape");
-  if (intent == Intent::read) result.attr("setflags")(/*write=*/false);
   return result;
 }
 
-/// Moves a view onto a copy of its bytes, which releases the checkout. Nothing else may point at
-/// those bytes. NumPy has had no public way to do this since it deprecated assigning to `data`.
-void detach(const py::array& view) {
-  if (!view.base() || !py::isinstance<Pin>(view.base())) return;
-  const std::span<const std::byte> bytes = view.base().cast<const Pin&>().checkout.span();
-  py::array_t<char> copy(std::ssize(bytes), reinterpret_cast<const char*>(bytes.data()));
-  auto* fields = py::detail::array_proxy(view.ptr());
-  fields->data = copy.mutable_data();
-  Py_DECREF(std::exchange(fields->base, copy.release().ptr()));
+py::array read(const ArrayHandle& handle, std::uint64_t begin, std::uint64_t end,
+               const py::dtype& dtype, const std::vector<py::ssize_t>& shape) {
+  Pin pin{handle.session->job(), handle.call([&](const RawArray& array) {
+            return array.read({begin, end});
+          })};
+  const std::span<const std::byte> bytes = pin.checkout.span();
+  py::array result = array_of(bytes, dtype, shape, py::cast(std::move(pin)));
+  result.attr("setflags")(/*write=*/false);
+  return result;
+}
+
+OpenWrite write(const ArrayHandle& handle, std::uint64_t begin, std::uint64_t end, Intent intent,
+                const py::dtype& dtype, const std::vector<py::ssize_t>& shape) {
+  Checkout<std::byte> checkout = handle.call([&](const RawArray& array) {
+    return intent == Intent::write ? array.write({begin, end}) : array.overwrite({begin, end});
+  });
+  if (intent == Intent::overwrite) std::ranges::fill(checkout, std::byte{0});
+  py::array_t<char> copy(std::ssize(checkout), reinterpret_cast<const char*>(checkout.data()));
+  return {handle.session->job(), std::move(checkout), array_of(bytes_of(copy), dtype, shape, copy)};
+}
+
+/// Assigns to a variable of a running frame, as a debugger does. Before Python 3.13, `f_locals` is
+/// a snapshot that must be written back, and no other thread may run between the two steps.
+void set_local(const py::object& frame, const py::object& name, const py::object& value) {
+  if (!PyFrame_Check(frame.ptr())) throw py::type_error("that is no frame");
+  const py::object variables = frame.attr("f_locals");
+  variables[name] = value;
+#if PY_VERSION_HEX < 0x030D0000
+  PyFrame_LocalsToFast(reinterpret_cast<PyFrameObject*>(frame.ptr()), /*clear=*/0);
+#endif
 }
 
 std::vector<Range> runs_of(const RawArray& array, const Starts& starts, std::size_t bytes) {
@@ -91,20 +115,24 @@ void bind_arrays(py::module_& module) {
       .value("write", Intent::write)
       .value("overwrite", Intent::overwrite);
   const py::class_<Pin> pin(module, "Pin");
-  module.def("detach", detach);
+  py::class_<OpenWrite>(module, "OpenWrite")
+      .def_readonly("view", &OpenWrite::view)
+      .def("release", &OpenWrite::release);
+  module.def("set_local", set_local);
 
   using Handle = const ArrayHandle&;
   using Raw = const RawArray&;
   py::class_<ArrayHandle>(module, "Array")
       .def_property_readonly("name", info(&ArrayInfo::name))
-      .def_property_readonly("size", info(&ArrayInfo::size))
+      .def_property_readonly("size", [](Handle self) { return self.existing().size(); })
       .def_property_readonly("record_bytes", info(&ArrayInfo::record_bytes))
       .def_property_readonly("type", info(&ArrayInfo::type))
       .def("records_per_block", [](Handle self) { return self.array.records_per_block(); })
       .def("records_per_extent", [](Handle self) { return self.array.records_per_extent(); })
       .def("get", get)
       .def("put", put)
-      .def("view", view)
+      .def("read", read)
+      .def("write", write)
       .def("prefetch",
            [](Handle self, std::uint64_t begin, std::uint64_t end, Intent intent) {
              self.call([&](Raw array) { array.prefetch({begin, end}, intent); });

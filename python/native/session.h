@@ -64,9 +64,14 @@ struct ArrayHandle {
   SessionPtr session;
   RawArray array;
 
+  /// Throws UsageError if the array was dropped or replaced, or its creation was rolled back.
+  const RawArray& existing() const {
+    static_cast<void>(array.records_per_block());
+    return array;
+  }
   /// As Session::call, with the array.
   auto call(auto action) const {
-    return session->call([&](Job&) { return action(array); });
+    return session->call([&](Job&) { return action(existing()); });
   }
 };
 

@@ -21,7 +21,7 @@ Names import_file(Session& session, const std::string& path, const std::string& 
 
 void export_array(const ArrayHandle& handle, const std::string& path, const Names& columns) {
   handle.session->call([&](Job& job) {
-    const auto table = select_columns(table_of(handle.array), columns);
+    const auto table = select_columns(table_of(handle.existing()), columns);
     OutputTable(job, {path}, table->rows, table->columns).copy_from(*table);
   });
 }

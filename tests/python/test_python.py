@@ -25,12 +25,14 @@ def run(start):
     return run_program
 
 
-@pytest.mark.parametrize("program", ["indexing", "views", "errors"])
+@pytest.mark.parametrize("program", ["indexing", "views", "views_whatever_the_reference_counts",
+                                     "errors"])
 def test_with_little_cache(run, program):
     run(program, options=SMALL_BLOCKS).succeeds()
 
 
-@pytest.mark.parametrize("program", ["phases", "forks", "large_reductions", "dask"])
+@pytest.mark.parametrize("program", ["phases", "forks", "large_reductions", "dask",
+                                     "stale_handles"])
 def test_with_the_usual_blocks(run, program):
     assert "signal" not in run(program).succeeds().stderr  # A crash on the way out is survived.
 

@@ -74,6 +74,10 @@ def views(job):
     with x.overwrite(mine) as written:
         assert not written.any() and not written.flags.owndata
         written[:] = job.rank + 1
+        tail = written[1:]
+    tail[:] = 77  # Too late: it is no longer the cache's concern.
+    assert (x[mine] == job.rank + 1).all()
+    tail[:] = job.rank + 1
     with raises(ValueError):
         written[0] = 9
     job.sync()
@@ -102,6 +106,60 @@ def views(job):
     assert (written == mark).all() and (first == mark).all() and (last == -1).all()
     with raises(ea.UsageError, match="left"):
         x[0]
+
+
+def views_whatever_the_reference_counts(job):
+    """Python 3.14 counts fewer references than 3.11 does for the same program."""
+    x = job.array("x", 500_000, "i8")
+    count = sys.getrefcount
+    for error in range(-3, 1):
+        sys.getrefcount = lambda value: count(value) + error
+        for derive in (lambda view: view[1:], memoryview):
+            with x.read(0, 9) as view:
+                derived = derive(view)
+            with raises(ea.UsageError, match="copy"):
+                job.sync()
+            del derived
+            job.sync()
+
+    def in_a_closure():
+        with x.read(0, 9) as shared:
+            alias = shared
+        (lambda: len(shared) and job.sync())()
+        return shared, alias
+
+    global left_in_a_module
+    with x.read(0, 9) as left_in_a_module:
+        pass
+    kept = (*in_a_closure(), left_in_a_module, view)
+    if job.rank == 0:
+        x[:] = -1
+    job.sync()
+    assert (x[:] == -1).all()  # That has reused every frame of the cache.
+    assert not np.any(kept)
+
+
+def stale_handles(job):
+    points = job.array("points", (100, 3))
+    job.phase("fill", lambda phase: [points.__setitem__(rows, np.arange(100)[rows, None] ** 2)
+                                     for rows in phase.share(points)])
+    replaced = ea.knn(job, points, k=2)
+    assert len(ea.knn(job, points, k=3)) == 100
+    points.drop()
+    job.array("points", (50, 3))
+
+    def use_contents(_):
+        for stale in replaced, points:
+            for use in (lambda: stale[:], lambda: np.asarray(stale), lambda: list(stale),
+                        lambda: stale.__setitem__(slice(None), 0), lambda: list(stale.blocks()),
+                        lambda: stale.shape, lambda: len(stale)):
+                with raises(ea.UsageError, match=stale.name):
+                    use()
+    job.phase("use", use_contents)
+    for use in (lambda: ea.knn(job, points, k=1), lambda: ea.export(replaced, "empty.npy")):
+        with raises(ea.UsageError, match="dropped"):
+            use()
+    assert "no longer exists" in repr(replaced)
 
 
 def phases(job):

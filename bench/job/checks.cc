@@ -27,7 +27,8 @@ using Expected = std::unordered_map<std::uint64_t, const Point*>;
 /// The census of some of the points. It is nothing but sums, and is reduced as an array of them.
 class Tally {
  public:
-  void add(std::uint64_t index, const Point& point, const Expected& expected) {
+  void add(std::uint64_t index, const Point& point, const JobPoints& loaded,
+           const Expected& expected) {
     // Wrapping sums. The ids are the indices in some order if and only if, but for a chance of one
     // in 2^64, their hashes cancel.
     ids_ += mix(point.id + 1) - mix(index + 1);
@@ -38,7 +39,7 @@ class Tally {
                std::bit_cast<std::uint32_t>(point.velocity[axis]);
     }
     motions_ += mix(motion);
-    masses_ += std::bit_cast<std::uint32_t>(point.mass);
+    altered_ += !loaded.is_intact(point);
     if (const auto it = expected.find(point.id); it != expected.end()) {
       placed_ += point.position == it->second->position && point.velocity == it->second->velocity;
     }
@@ -56,12 +57,12 @@ class Tally {
     }
     const auto total = std::bit_cast<Tally>(sums);
     return {total.ids_ == 0, total.neighbours_, total.motions_, expected - total.placed_,
-            total.masses_};
+            total.altered_};
   }
 
  private:
   static constexpr std::size_t kSums = 5;
-  std::uint64_t ids_ = 0, neighbours_ = 0, motions_ = 0, placed_ = 0, masses_ = 0;
+  std::uint64_t ids_ = 0, neighbours_ = 0, motions_ = 0, placed_ = 0, altered_ = 0;
 };
 
 struct Scan {
@@ -71,10 +72,10 @@ struct Scan {
 
 /// Shows all points to checkers, one for each item, and takes the census on the way. A checker has
 /// add(points) and report(phase, item).
-Scan scan(Job& job, const trees::Tree& tree, std::span<const Point> expected_points,
+Scan scan(Job& job, const trees::Tree& tree, const Expectation& expectation,
           const auto& make_checker) {
   Expected expected;
-  for (const Point& point : expected_points) expected[point.id] = &point;
+  for (const Point& point : expectation.moved) expected[point.id] = &point;
   const trees::Layout& layout = tree.layout;
   trees::Pass pass = trees::pass_over(
       tree, "check", trees::Schedule::even(layout.items(), layout.lanes, 1).backwards());
@@ -89,7 +90,8 @@ Scan scan(Job& job, const trees::Tree& tree, std::span<const Point> expected_poi
       }
       points.resize(std::min(kScanPoints, range.end - first));
       tree.get(first, points);
-      for (std::size_t i = 0; i < points.size(); ++i) tally.add(first + i, points[i], expected);
+      for (std::size_t i = 0; i < points.size(); ++i)
+        tally.add(first + i, points[i], expectation.loaded, expected);
       checker.add(points);
     }
     tally.report(phase);
@@ -162,9 +164,10 @@ std::vector<std::uint64_t> choose_probes(std::uint64_t points, std::size_t count
 }
 
 NeighbourCheck check_neighbours(Job& job, const trees::Tree& tree, int k,
-                                std::span<const std::uint64_t> indices) {
+                                std::span<const std::uint64_t> indices,
+                                const Expectation& expected) {
   const std::vector<Point> probes = read_probes(job, tree, indices);
-  const Scan found = scan(job, tree, {}, [&] { return CandidateCollector{probes}; });
+  const Scan found = scan(job, tree, expected, [&] { return CandidateCollector{probes}; });
   std::vector<std::vector<trees::Neighbour>> lists(probes.size());
   for (const Candidate& candidate : found.results.gathered<Candidate>("candidates")) {
     lists[candidate.probe].push_back(candidate.neighbour);
@@ -179,7 +182,7 @@ NeighbourCheck check_neighbours(Job& job, const trees::Tree& tree, int k,
 }
 
 ForceCheck check_forces(Job& job, const trees::Tree& tree, double softening,
-                        std::span<const ForceProbe> probes, std::span<const Point> expected) {
+                        std::span<const ForceProbe> probes, const Expectation& expected) {
   std::vector<Point> points;
   std::vector<trees::gravity::Force> forces;
   for (const ForceProbe& probe : probes) {
@@ -191,7 +194,7 @@ ForceCheck check_forces(Job& job, const trees::Tree& tree, double softening,
           trees::gravity::compare(forces, summed.results.reals("forces", Reduce::sum))};
 }
 
-Census take_census(Job& job, const trees::PointSet& set, std::span<const Point> expected) {
+Census take_census(Job& job, const trees::PointSet& set, const Expectation& expected) {
   const trees::Tree without_nodes{.name = set.name, .layout = set.layout, .points = set.points};
   return scan(job, without_nodes, expected, [] { return NoChecker(); }).census;
 }

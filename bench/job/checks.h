@@ -1,6 +1,7 @@
 // The main job's checks. They scan all points, and use neither the tree's nodes nor its traversal.
 #pragma once
 
+#include "bench/job/points.h"
 #include "trees/gravity/direct.h"
 #include "trees/tree.h"
 
@@ -17,7 +18,13 @@ struct Census {
   std::uint64_t motion_digest = 0;     ///< Of each point's id with its position and velocity.
   /// Of the points that were asked for, those that are not there with that position and velocity.
   std::uint64_t misplaced = 0;
-  std::uint64_t mass_bits = 0;  ///< The masses' bit patterns, added up.
+  std::uint64_t altered = 0;  ///< Points whose mass or user's field has changed since the load.
+};
+
+/// What the census compares the points with.
+struct Expectation {
+  const JobPoints& loaded;
+  std::span<const trees::Point> moved;  ///< Some points, where the last step should have put them.
 };
 
 struct NeighbourCheck {
@@ -25,7 +32,7 @@ struct NeighbourCheck {
   std::uint64_t wrong = 0;  ///< Probes whose stored results differ from brute force.
 };
 NeighbourCheck check_neighbours(Job& job, const trees::Tree& tree, int k,
-                                std::span<const std::uint64_t> probes);
+                                std::span<const std::uint64_t> probes, const Expectation& expected);
 
 /// A point before a step, and the force that the step used for it.
 struct ForceProbe {
@@ -38,8 +45,8 @@ struct ForceCheck {
   trees::gravity::ForceErrors errors;
 };
 ForceCheck check_forces(Job& job, const trees::Tree& tree, double softening,
-                        std::span<const ForceProbe> probes, std::span<const trees::Point> expected);
+                        std::span<const ForceProbe> probes, const Expectation& expected);
 
-Census take_census(Job& job, const trees::PointSet& set, std::span<const trees::Point> expected);
+Census take_census(Job& job, const trees::PointSet& set, const Expectation& expected);
 
 }  // namespace epocharray::bench

@@ -2,13 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <bit>
 #include <cmath>
 
 #include "bench/job/checks.h"
 #include "bench/job/picture.h"
 #include "bench/job/stages.h"
-#include "trees/generate.h"
 #include "trees/gravity/tree_forces.h"
 #include "trees/knn/knn.h"
 #include "trees/motion.h"
@@ -38,17 +36,23 @@ Velocity kicked(Velocity velocity, const trees::gravity::Force& force, int step)
 class MainJob {
  public:
   MainJob(Job& job, const MainJobOptions& options)
-      : job_(job), options_(options), stages_(job, options.on_stage), points_(options.points) {
-    if (points_ == 0) points_ = stages_.first().integer("cache_bytes") / sizeof(Point) * 9 / 5;
+      : job_(job),
+        options_(options),
+        stages_(job, options.on_stage),
+        points_(options.points != 0
+                    ? options.points
+                    : stages_.first().integer("cache_bytes") / sizeof(Point) * 9 / 5),
+        source_(points_, options.seed, options.unkind),
+        known_digest_(options.neighbour_digest ? options.neighbour_digest
+                                               : source_.frozen_neighbour_digest()) {
     trees::check_k({.k = kNeighbours}, points_, "the job");
   }
 
   void run() {
     std::optional<trees::LoadedPoints> loaded;
-    const trees::Generator generator(trees::Distribution::clustered, points_, options_.seed);
     stages_.time("load", [&] {
-      loaded = trees::load_points(job_, "job", points_,
-                                  std::bind_front(&trees::Generator::fill, &generator));
+      loaded =
+          trees::load_points(job_, "job", points_, std::bind_front(&JobPoints::fill, &source_));
     });
     stages_.time("sort", [&] {
       tree_ = build_tree(job_, std::move(*loaded), trees::gravity::tree_shape());
@@ -68,7 +72,8 @@ class MainJob {
     const trees::Motion motion = gravity(options_.steps, trees::Then::settle);
     trees::PointSet set;
     stages_.time("drift", [&] { set = settle(job_, tree_, motion); });
-    stages_.check("check points", [&] { judge(take_census(job_, set, expected_), "at the end"); });
+    stages_.check("check points",
+                  [&] { judge(take_census(job_, set, expectation()), "at the end"); });
     if (!options_.picture.empty()) draw_points(job_, set.points, options_.picture);
     if (!options_.keep) set.drop();
   }
@@ -76,6 +81,8 @@ class MainJob {
   ordered_json figures() const;
 
  private:
+  Expectation expectation() const { return {source_, expected_}; }
+
   void require(bool condition, const std::string& failure) {
     if (!condition) failures_.push_back(failure);
   }
@@ -84,19 +91,23 @@ class MainJob {
     require(census.every_id_once, "points were lost or doubled " + when);
     require(census.neighbour_digest == census_.neighbour_digest, "neighbours changed " + when);
     // The direct sum takes the masses as it finds them, so it would agree with wrong ones.
-    const auto mass_bits = std::bit_cast<std::uint32_t>(static_cast<float>(1.0 / points_));
-    require(census.mass_bits == points_ * mass_bits, "masses changed " + when);
+    require(census.altered == 0, "masses or user's fields changed " + when);
     require(census.misplaced == 0,
             fmt::format("{} probes were misplaced {}", census.misplaced, when));
     census_.motion_digest = census.motion_digest;
   }
 
   void check_knn() {
-    const auto [census, wrong] =
-        check_neighbours(job_, tree_, kNeighbours, choose_probes(points_, kProbes, options_.seed));
+    const auto [census, wrong] = check_neighbours(
+        job_, tree_, kNeighbours, choose_probes(points_, kProbes, options_.seed), expectation());
     census_ = census;
     judge(census, "by the sort");
     require(wrong == 0, fmt::format("{} probes have wrong neighbours", wrong));
+    if (known_digest_) {
+      require(census.neighbour_digest == *known_digest_,
+              fmt::format("the neighbour digest is {:016x}, and should be {:016x}",
+                          census.neighbour_digest, *known_digest_));
+    }
   }
 
   trees::Motion gravity(int step, trees::Then then) {
@@ -127,7 +138,8 @@ class MainJob {
   void check_step(int step, const std::vector<ForceProbe>& probes) {
     require(probes.size() == std::min<std::uint64_t>(kProbes, points_),
             fmt::format("step {} kicked {} probes", step, probes.size()));
-    const auto [census, errors] = check_forces(job_, tree_, kGravity.softening, probes, expected_);
+    const auto [census, errors] =
+        check_forces(job_, tree_, kGravity.softening, probes, expectation());
     judge(census, fmt::format("before step {}", step));
     require(errors.rms <= kGravity.accuracy,
             fmt::format("step {} has an rms force error of {}", step, errors.rms));
@@ -151,7 +163,9 @@ class MainJob {
   Job& job_;
   const MainJobOptions options_;
   Stages stages_;
-  std::uint64_t points_;
+  const std::uint64_t points_;
+  const JobPoints source_;
+  const std::optional<std::uint64_t> known_digest_;
   trees::Tree tree_;
   std::uint64_t node_bytes_ = 0;
   Census census_;
@@ -194,6 +208,7 @@ ordered_json MainJob::figures() const {
       {"failures", failures_},
       {"seed", options_.seed},
       {"steps", options_.steps},
+      {"unkind", options_.unkind},
       {"workers", at_start("workers")},
       {"machines", at_start("machines")},
       {"threads", at_start("threads") / at_start("workers")},
@@ -213,6 +228,7 @@ ordered_json MainJob::figures() const {
       {"median_move_over_kth_distance", median_moves_},
       {"leaver_shares", leaver_shares_},
       {"neighbour_digest", fmt::format("{:016x}", census_.neighbour_digest)},
+      {"neighbour_digest_compared", known_digest_.has_value()},
       {"motion_digest", fmt::format("{:016x}", census_.motion_digest)},
       {"rss_over_cache_mib", peak("rss_over_cache_bytes") / (1 << 20)},
       {"peak_disk_over_array", peak("disk_bytes") / array_bytes},

@@ -14,8 +14,11 @@ struct MainJobOptions {
   std::uint64_t seed = 1;
   std::uint64_t points = 0;  ///< 0 is the job's own: 1.8 times what the caches hold together.
   int steps = kSteps;        ///< With 0 it ends after the neighbours.
-  bool keep = false;         ///< Leave the points in the store.
-  std::string picture;       ///< If not empty, a PNG file to draw the moved points in, untimed.
+  bool unkind = false;       ///< See JobPoints.
+  /// What the digest of the neighbours must be. By default the frozen one, if that is known.
+  std::optional<std::uint64_t> neighbour_digest;
+  bool keep = false;    ///< Leave the points in the store.
+  std::string picture;  ///< If not empty, a PNG file to draw the moved points in, untimed.
   std::function<void(const std::string& stage)> on_stage;  ///< Called as each one starts.
 };
 

@@ -19,12 +19,27 @@ struct Options {
   std::string timeline;  ///< What the driver of `bench failover` tells its workers.
 };
 
+std::string sixteen_hex_digits(const std::string& text) {
+  const bool is_digest =
+      text.size() == 16 && text.find_first_not_of("0123456789abcdef") == std::string::npos;
+  return is_digest ? "" : "it must be 16 hexadecimal digits";
+}
+
 std::shared_ptr<Options> add_main_job_options(CLI::App& app) {
   auto options = std::make_shared<Options>();
   app.add_flag("--json", options->json, "End with one line of JSON");
   app.add_option("--seed", options->job.seed, "Which points to generate")->capture_default_str();
   app.add_option("-n,--points", options->job.points, "How many; by default 1.8 times the caches")
       ->check(not_negative());
+  app.add_flag("--unkind", options->job.unkind,
+               "Unequal masses and a random user's field, which compress as real data does");
+  app.add_option_function<std::string>(
+         "--digest",
+         [options](const std::string& text) {
+           options->job.neighbour_digest = std::stoull(text, nullptr, 16);
+         },
+         "The neighbour_digest of an earlier run, which this one must match")
+      ->check(sixteen_hex_digits);
   return options;
 }
 
@@ -42,7 +57,9 @@ std::string summary(const nlohmann::ordered_json& figures) {
   for (const auto& failure : figures["failures"]) {
     text += fmt::format("WRONG: {}\n", failure.get<std::string>());
   }
-  return text + (figures["ok"] ? "Checked by brute force: the answers are right." : "FAILED");
+  if (!figures["ok"]) return text + "FAILED";
+  if (figures["neighbour_digest_compared"]) text += "The neighbours have their known digest.\n";
+  return text + "Checked by brute force: the answers are right.";
 }
 
 int run_job(const Options& options) {

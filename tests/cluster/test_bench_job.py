@@ -15,7 +15,20 @@ def test_the_demo_is_right_and_keeps_its_bounds(start):
     assert figures["fullest_disk_over_mean"] < 1.3
     assert SANITIZED or figures["rss_over_cache_mib"] <= 32 + 16
     # This pins the generator, the tie rule and the checksum, which the baseline was measured with.
-    assert figures["neighbour_digest"] == "b817d0e3d213de5f"
+    assert figures["neighbour_digest"] == "b817d0e3d213de5f" and figures["neighbour_digest_compared"]
+
+
+def test_unkind_points_have_the_same_neighbours_and_another_digest_fails_the_job(start):
+    options = (*JOB, "--points", 200_000, "--steps", 2)
+    kind = start(*options).succeeds().result()
+    assert not kind["neighbour_digest_compared"]
+    unkind = start(*options, "--unkind", "--digest", kind["neighbour_digest"]).succeeds().result()
+    assert unkind["neighbour_digest_compared"] and unkind["motion_digest"] != kind["motion_digest"]
+    assert unkind["stages"][0]["disk_bytes_written"] > 1.15 * kind["stages"][0]["disk_bytes_written"]
+
+    wrong = start(*options, "--seed", 2, "--digest", kind["neighbour_digest"])
+    assert wrong.wait(120) == 1
+    assert not wrong.result()["ok"] and "neighbour digest" in wrong.result()["failures"][0]
 
 
 def test_phases_are_as_large_as_the_disks_allow(start):

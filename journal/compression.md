@@ -85,3 +85,29 @@ slot is a run of pages, taken from the shortest spare run that fits. That wastes
 average, and takes 12 bytes of memory for a stored block, not 8. Gaps that no image fits count as spare
 space: they are given back like any other, and before a write is refused. A file system that can't punch
 holes keeps them, within the quota. Stores of format 1 are refused with a message, not converted.
+
+## A checksum from end to end
+
+A review pointed out that the checksum was taken after the codec. A fault in the codec, or in the processor
+that ran it, therefore gave two wrong copies that both passed every check. `sim_codec_test` shows this with one
+flipped bit in `pack`: the audit finds wrong bytes on both disks, and a flipped bit in `unpack` reaches the reader.
+
+| Option | What it does about a fault while packing | Verdict |
+|---|---|---|
+| Replace the image's checksum by the block's | Holders would have to expand every image to check it | Rejected without measuring |
+| Add the block's checksum to the image, and check it after expanding | The reader gets an error, but both saved copies are lost | Needed, but not enough |
+| Also expand each new image once, and keep the block uncompressed if that fails | Nothing is lost | Chosen, with the second |
+
+An image now ends with the block's checksum, the number of columns and a codec id (disk format 3). An image
+that expands to other bytes counts as corrupt, so the reader asks the other holder.
+
+The cost, from `bench/micro/compression` on the sorted points with neighbours, in three alternating runs on a busy
+host, in microseconds for 64 KiB:
+
+| | Before | After |
+|---|---|---|
+| Compress | 8.3, 9.4, 10.7 | 14.8, 16.7, 14.1 |
+| Expand | 4.6, 5.5, 5.6 | 5.3, 5.9, 5.0 |
+
+The second row hides the new checksum, because the benchmark no longer copies the image before it expands it. Blocks
+that don't compress cost nothing more. The main job compresses about 300,000 blocks, so this is about 2 s of its 220 s of CPU.

@@ -32,12 +32,10 @@ struct Codec {
 };
 
 Codec bit_planes() {
-  return {"bit planes",
-          [](const std::byte* block, const Buffer& into) { return compress(block, into).size(); },
-          [](const Buffer& image, const Buffer& into) {
-            std::memcpy(into.data(), image.data(), image.size());
-            EA_CHECK(expand(into.span(), image.size()));
-          }};
+  return {
+      "bit planes",
+      [](const std::byte* block, const Buffer& into) { return compress(block, into).size(); },
+      [](const Buffer& image, const Buffer& into) { EA_CHECK(expand(image.span(), into.span())); }};
 }
 
 Codec plain_copy() {

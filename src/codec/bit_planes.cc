@@ -112,8 +112,7 @@ struct Plan {
   Bit bits[kMaxGroups][kTileRows];
 };
 
-/// Room for a tile, so that packing or unpacking in place does not overwrite what it has yet to
-/// read.
+/// Room for a tile, so that unpacking in place does not overwrite what it has yet to read.
 using TileCopy = std::array<std::byte, kTileRows * kMaxColumns * kWordBytes>;
 
 /// The share of a row's bits that are the same in each of the block's first rows.
@@ -225,24 +224,19 @@ void unpack_tile(const std::byte* packed, const Columns& columns, const Plan& pl
 void pack(const std::byte* block, size_t tiles, const Columns& columns, std::byte* into) {
   const Plan plan(columns);
   const size_t tile_bytes = columns.tile_bytes();
-  alignas(kVectorBytes) TileCopy copy;
   for (size_t tile = 0; tile < tiles; ++tile) {
-    const std::byte* rows = block + tile * tile_bytes;
-    if (into == block && (tile + 1) * plan.packed_bytes + kVectorBytes > tile * tile_bytes) {
-      rows = static_cast<std::byte*>(std::memcpy(copy.data(), rows, tile_bytes));
-    }
-    pack_tile(rows, columns, plan, into + tile * plan.packed_bytes);
+    pack_tile(block + tile * tile_bytes, columns, plan, into + tile * plan.packed_bytes);
   }
 }
 
 /// From the last tile to the first, since each moves towards the end.
-void unpack(std::byte* block, size_t tiles, const Columns& columns) {
+void unpack(const std::byte* planes, size_t tiles, const Columns& columns, std::byte* block) {
   const Plan plan(columns);
   const size_t tile_bytes = columns.tile_bytes();
   alignas(kVectorBytes) TileCopy copy;
   for (size_t tile = tiles; tile-- > 0;) {
-    const std::byte* packed = block + tile * plan.packed_bytes;
-    if ((tile + 1) * plan.packed_bytes > tile * tile_bytes) {
+    const std::byte* packed = planes + tile * plan.packed_bytes;
+    if (planes == block && (tile + 1) * plan.packed_bytes > tile * tile_bytes) {
       packed = static_cast<std::byte*>(std::memcpy(copy.data(), packed, tile_bytes));
     }
     unpack_tile(packed, columns, plan, block + tile * tile_bytes);

@@ -35,11 +35,11 @@ struct Kernels {
   uint32_t (*guess_columns)(std::span<const std::byte> block, double least_saving);
   /// Fills in the bases and masks for `columns.count`.
   void (*measure)(const std::byte* block, size_t tiles, Columns& columns);
-  /// Writes the tiles' planes back to back. `into` has room for the whole tiles, and may be
-  /// `block`. What lies in that room after the planes is overwritten with anything.
+  /// Writes the tiles' planes back to back. `into` has room for the whole tiles, and does
+  /// not overlap `block`. What lies in that room after the planes is overwritten with anything.
   void (*pack)(const std::byte* block, size_t tiles, const Columns& columns, std::byte* into);
-  /// Undoes that in place.
-  void (*unpack)(std::byte* block, size_t tiles, const Columns& columns);
+  /// Undoes that. `planes` may be `block`. It may read up to 32 bytes beyond the last plane.
+  void (*unpack)(const std::byte* planes, size_t tiles, const Columns& columns, std::byte* block);
 };
 
 const Kernels& portable_kernels();

@@ -1,8 +1,12 @@
 // A block's *image* is the form in which it crosses the network and lies on the disks: the block
-// itself or, if it is shorter than that, the block compressed. Checksums are those of images.
-// A part of a block is sent likewise, as if it were a block of its own length.
+// itself or, if it is shorter than that, the block compressed. A part of a block is sent likewise,
+// as if it were a block of its own length.
+//
+// The checksums in messages and manifests are those of images, so they can't show a fault in the
+// codec. A compressed image therefore also holds the checksum of the block that it was made from.
+//
 // The same block always gives the same image, on any processor. Healing and `verify` rely on that,
-// so changing any choice of the codec's changes the disk format. Nothing here keeps any state.
+// so a change to any of the codec's choices needs a new codec id. All of this is thread-safe.
 #pragma once
 
 #include <cstddef>
@@ -13,13 +17,18 @@
 namespace epocharray {
 
 /// Makes the image of `block` at the start of `into`, which is one block long, and may be `block`.
+/// It expands the result once as a check. If that does not give the block back, the image is the
+/// block itself, so a fault in the codec costs space but never data.
 Buffer compress(const std::byte* block, const Buffer& into);
 
-/// Whether `expand` would accept these bytes. It looks at no more than about 1 KiB of them.
+/// Whether these bytes have the form of an image. It looks at no more than about 1 KiB of them.
 bool is_image(std::span<const std::byte> bytes, size_t block_bytes);
 
-/// Turns the image at the start of `block` into the block. Any bytes at all are safe: if they are
-/// no image, it returns false and changes nothing.
+/// Turns the image at the start of `block` into the block. Any bytes at all are safe. It returns
+/// false if they are no image, or if the result is not the block that was compressed; `block` then
+/// holds nothing of use.
 [[nodiscard]] bool expand(std::span<std::byte> block, size_t image_bytes);
+/// The same for an image that lies elsewhere, and stays as it is.
+[[nodiscard]] bool expand(std::span<const std::byte> image, std::span<std::byte> block);
 
 }  // namespace epocharray

@@ -27,9 +27,10 @@ Task<Fetched> fetch_image(Peers& peers, WorkerId peer, BlockId block, wire::Fetc
 
 Task<Fetched> fetch_block(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
                           Buffer into) {
-  const Fetched fetched = co_await fetch_image(peers, peer, block, mode, into);
-  EA_CHECK(fetched.status != wire::Fetched::DATA ||
-           expand(into.span(), fetched.image.bytes.size()));
+  Fetched fetched = co_await fetch_image(peers, peer, block, mode, into);
+  if (fetched.status == wire::Fetched::DATA && !expand(into.span(), fetched.image.bytes.size())) {
+    fetched.status = wire::Fetched::CORRUPT;
+  }
   co_return fetched;
 }
 

@@ -143,9 +143,7 @@ Task<bool> Fetcher::try_part(BlockId block, Interval bytes, std::span<std::byte>
   if (answer.head.fetched().status() != wire::Fetched::DATA) co_return false;
   const Buffer& image = answer.payload.bytes;
   if (!is_image(image.span(), into.size())) throw Malformed("part of a block");
-  std::memcpy(into.data(), image.data(), image.size());
-  const bool is_expanded = expand(into, image.size());
-  EA_CHECK(is_expanded);
+  if (!expand(image.span(), into)) co_return false;
   context_.counters.add(Counter::part_fetches);
   context_.counters.add(Counter::part_bytes_fetched, image.size());
   co_return true;

@@ -8,6 +8,16 @@
 #include "wire/convert.h"
 
 namespace epocharray {
+namespace {
+
+/// After a fault in the codec, one holder may keep a block uncompressed that the other compressed.
+uint32_t comparable_checksum(const Store::Read& read, const Buffer& block) {
+  const bool is_uncompressed =
+      read.status == Store::Read::Status::data && read.image_bytes == block.size();
+  return is_uncompressed ? checksum(compress(block.data(), block).span()) : read.checksum;
+}
+
+}  // namespace
 
 // NOLINTNEXTLINE(*-use-anonymous-namespace): found by argument-dependent lookup.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskAudit, worker, trouble, blocks_read, corrupt_blocks,
@@ -17,7 +27,7 @@ DiskAudit audit_disk(const std::filesystem::path& data_folder, WorkerId worker,
                      const LastCommit& commit) {
   StoreInspector disk(data_folder, wire::last_commit(commit.ledger));
   DiskAudit audit{.worker = worker, .trouble = why_not_current(disk, commit.ledger)};
-  std::vector<std::byte> bytes(commit.ledger.block_bytes());
+  const Buffer bytes = Buffer::of(std::string(commit.ledger.block_bytes(), '\0'));
   // One holder may store a block of zeros for which the other has no slot.
   const Buffer zeros = Buffer::of(std::string(bytes.size(), '\0'));
   const uint32_t checksum_of_zeros = checksum(compress(zeros.data(), zeros).span());
@@ -30,12 +40,11 @@ DiskAudit audit_disk(const std::filesystem::path& data_folder, WorkerId worker,
     for (uint32_t position = 0; position < kExtentBlocks; ++position) {
       const BlockId block = block_at(extent, position);
       if (!disk.place_of(block)) continue;
-      const Store::Read read = disk.read(block, bytes);
+      const Store::Read read = disk.read(block, bytes.span());
       ++audit.blocks_read;
       if (read.status == Store::Read::Status::corrupt) corrupt.add(raw(block));
-      if (read.checksum != checksum_of_zeros) {
-        digest += scramble(scramble(raw(block)) + read.checksum);
-      }
+      const uint32_t sum = comparable_checksum(read, bytes);
+      if (sum != checksum_of_zeros) digest += scramble(scramble(raw(block)) + sum);
     }
   });
   audit.corrupt_blocks = corrupt.finish();

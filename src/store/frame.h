@@ -12,7 +12,7 @@
 
 namespace epocharray::store {
 
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
 
 struct FrameLabel {
   uint32_t format_version = kFormatVersion;

@@ -226,8 +226,7 @@ void View::keep_for_peers(BlockId block, const Buffer& image) {
   if (loads_.contains(block) || writer_.may_have_written(block)) return;
   Buffer frame = cache_.try_allocate();
   if (!frame) return;
-  std::memcpy(frame.data(), image.data(), image.size());
-  if (!expand(frame.span(), image.size())) return;
+  if (!expand(image.span(), frame.span())) return;
   context_.counters.add(Counter::kept_for_peers);
   install(block, std::move(frame), Arrival::demand);
 }

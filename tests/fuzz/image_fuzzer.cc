@@ -26,7 +26,7 @@ void check_forgery(const std::string& description, size_t block_bytes) {
   for (size_t end = description.size(); end <= block_bytes; end += codec::kWordBytes) {
     description.copy(reinterpret_cast<char*>(block.data()) + end - description.size(), end);
     const bool is_accepted = is_image(block.first(end).span(), block_bytes);
-    EA_CHECK(expand(block.span(), end) == is_accepted);
+    EA_CHECK(!expand(block.span(), end) || is_accepted);
   }
 }
 

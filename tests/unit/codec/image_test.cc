@@ -40,6 +40,7 @@ double round_trip(const std::string& block) {
   EXPECT_TRUE(compress(in_place.data(), in_place).view() == image.view());
   EXPECT_TRUE(is_image(image.span(), block.size()));
   std::memset(beside.data() + image.size(), '!', block.size() - image.size());
+  EXPECT_TRUE(expand(image.span(), in_place.span()) && in_place.view() == block);
   EXPECT_TRUE(expand(beside.span(), image.size()));
   EXPECT_TRUE(beside.view() == block);
   return static_cast<double>(image.size()) / static_cast<double>(block.size());
@@ -87,8 +88,18 @@ TEST(Image, IsRefusedIfItsLengthOrDescriptionIsWrong) {
     EXPECT_FALSE(expand(block.span(), wrong)) << wrong;
   }
   EXPECT_TRUE(block.view() == before);
-  block.data()[bytes - 5] ^= std::byte{1};  // In the last mask.
-  EXPECT_FALSE(is_image(block.first(bytes).span(), kBlockBytes));
+  for (const size_t from_end : {9, 2}) {  // In the last mask, and in the codec's id.
+    block.data()[bytes - from_end] ^= std::byte{1};
+    EXPECT_FALSE(is_image(block.first(bytes).span(), kBlockBytes));
+    block.data()[bytes - from_end] ^= std::byte{1};
+  }
+}
+
+TEST(Image, IsRefusedIfItExpandsToOtherBytesThanWereCompressed) {
+  const Buffer block = Buffer::of(records(64, 32));
+  const size_t bytes = compress(block.data(), block).size();
+  block.data()[100] ^= std::byte{1};
+  EXPECT_FALSE(expand(block.span(), bytes));
 }
 
 /// Two holders on different processors must agree, or one could not heal the other's copy.
@@ -98,9 +109,10 @@ TEST(BitPlanes, AreTheSameWithEveryInstructionSet) {
     codec::Columns columns{kernels.guess_columns(block.span(), 0)};
     const size_t tiles = block.size() / columns.tile_bytes();
     kernels.measure(block.data(), tiles, columns);
-    kernels.pack(block.data(), tiles, columns, block.data());
+    const Buffer copy = Buffer::of(bytes);
+    kernels.pack(copy.data(), tiles, columns, block.data());
     const std::string planes(block.view().substr(0, tiles * columns.packed_tile_bytes()));
-    kernels.unpack(block.data(), tiles, columns);
+    kernels.unpack(block.data(), tiles, columns, block.data());
     EXPECT_TRUE(block.view() == bytes);
     return planes;
   };

@@ -156,7 +156,9 @@ TEST_F(StoreFaults, ARolledBackPrepareIsGoneBeforeItsSlotsAreReused) {
 TEST_F(StoreFaults, AnUnknownFormatIsRefusedUntouched) {
   overwrite(FileId{0}, 0, encode_frame({.format_version = kFormatVersion + 1}, {}));
   const std::string before = disk.contents("manifest.0");
-  EXPECT_THAT([&] { restart(); }, ThrowsMessage<UsageError>(HasSubstr("disk format 3")));
+  EXPECT_THAT(
+      [&] { restart(); },
+      ThrowsMessage<UsageError>(HasSubstr("disk format " + std::to_string(kFormatVersion + 1))));
   EXPECT_TRUE(disk.contents("manifest.0") == before);
 }
 

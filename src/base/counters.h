@@ -29,6 +29,8 @@ namespace epocharray {
   X(segments_read) X(frames_borrowed) X(frames_recalled) X(writers_paced)                         \
   /* The disk, and compression */                                                                 \
   X(disk_bytes_read) X(disk_bytes_written) X(blocks_compressed) X(bytes_fetched)                  \
+  /* Scrubbing */                                                                                 \
+  X(scrubbed_bytes) X(scrub_passes) X(corrupt_manifests)                                          \
   /* Sync */                                                                                      \
   X(syncs) X(tree_neighbours) X(sync_link_bytes) X(blocks_invalidated) X(requests_held)           \
   X(requests_late) X(steals) X(checkpoints)                                                       \

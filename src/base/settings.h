@@ -55,6 +55,8 @@ struct Settings {
   int threads = 1;
   /// Whether hot blocks spread through other workers' caches. Off only for measuring that.
   bool hot_relief = true;
+  /// How fast a machine's workers together check their copies in the background. 0 turns that off.
+  uint64_t scrub_bytes_per_s = 8 << 20;
 
   std::chrono::milliseconds failure_timeout{5'000};
   /// How long a starting job waits for all expected workers before it goes on without some.

@@ -71,12 +71,22 @@ Buffer encode_frame(const FrameLabel& label, const record::Record& record, uint6
 }
 
 std::optional<Frame> decode_frame(std::string_view file, uint64_t offset) {
+  return offset > file.size() ? std::nullopt : decode_frame_from(file.substr(offset), offset);
+}
+
+uint64_t stated_frame_bytes(std::string_view first_page) {
   Header header{};
-  if (offset > file.size() || file.size() - offset < sizeof header) return std::nullopt;
-  std::memcpy(&header, file.data() + offset, sizeof header);
-  const std::string_view rest = file.substr(offset + sizeof header, INT_MAX - sizeof header);
+  std::memcpy(&header, first_page.data(), sizeof header);
+  return round_up_to_page(sizeof header + std::min<uint64_t>(header.body_bytes, INT_MAX));
+}
+
+std::optional<Frame> decode_frame_from(std::string_view bytes, uint64_t offset) {
+  Header header{};
+  if (bytes.size() < sizeof header) return std::nullopt;
+  std::memcpy(&header, bytes.data(), sizeof header);
+  const std::string_view rest = bytes.substr(sizeof header, INT_MAX - sizeof header);
   if (header.magic != kMagic || header.offset != offset || header.body_bytes > rest.size() ||
-      header.checksum != checksum_of(file.data() + offset, header.body_bytes)) {
+      header.checksum != checksum_of(bytes.data(), header.body_bytes)) {
     return std::nullopt;
   }
   return Frame{.label = {header.format_version, header.store, header.salt, header.stamp, offset},

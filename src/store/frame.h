@@ -39,6 +39,10 @@ Buffer encode_frame(const FrameLabel& label, const record::Record& record,
                     uint64_t padding_bytes = 0);
 /// Empty unless an intact frame that was written for `offset` lies there.
 std::optional<Frame> decode_frame(std::string_view file, uint64_t offset);
+/// The same, given only the file's bytes from `offset` on.
+std::optional<Frame> decode_frame_from(std::string_view bytes, uint64_t offset);
+/// How long a frame is by its first page, which nothing has verified yet.
+uint64_t stated_frame_bytes(std::string_view first_page);
 
 void encode_extent(ExtentId extent, const ExtentBlocks& blocks, record::Extent& into);
 /// Adds the extents to `into`. False if one makes no sense or is there already.

@@ -42,6 +42,7 @@ class ManifestRecorder {
   /// Does not leave it to the next prepare, if the outcome has yet to be recorded.
   void record_outcome_now();
 
+  Task<Store::ManifestCheck> check_next_record() { return manifest_.check_next_record(); }
   bool wants_checkpoint() const;
   /// Works in the background. Does nothing while another checkpoint is under way.
   void checkpoint(std::string snapshot);

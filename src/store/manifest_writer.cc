@@ -76,13 +76,47 @@ Task<> ManifestWriter::append(Stamp stamp, const record::Record& record) {
   co_await disk_.sync(position_.file);
 }
 
+Task<Store::ManifestCheck> ManifestWriter::check_next_record() {
+  if (checked_.offset == 0 && checked_.salt != position_.salt) checked_ = {.salt = position_.salt};
+  Store::ManifestCheck check;
+  if (checked_.salt == position_.salt && checked_.offset < position_.end_offset) {
+    const std::optional<uint64_t> bytes = co_await read_back(position_, checked_.offset);
+    check.bytes_read = bytes.value_or(kPageBytes);
+    // A checkpoint that was finished meanwhile has made this file obsolete.
+    check.is_corrupt = !bytes && checked_.salt == position_.salt;
+    checked_.is_corrupt |= check.is_corrupt;
+    checked_.offset += check.bytes_read;
+    if (bytes) co_return check;
+  }
+  checked_.offset = 0;
+  check.is_last = true;
+  co_return check;
+}
+
+/// Returns the length of the frame at `offset`, if the disk still has it as it was written.
+Task<std::optional<uint64_t>> ManifestWriter::read_back(ManifestPosition position,
+                                                        uint64_t offset) {
+  for (uint64_t bytes = kPageBytes; bytes <= position.end_offset - offset;) {
+    const DiskRequest request{Kind::read, position.file, offset, 0, page_buffer(bytes)};
+    const std::error_code error = co_await disk_.attempt(request);
+    if (error) break;
+    const std::optional<Frame> frame = decode_frame_from(request.buffer.view(), offset);
+    if (frame && frame->label.salt == position.salt) co_return bytes;
+    const uint64_t stated_bytes = stated_frame_bytes(request.buffer.view());
+    if (stated_bytes <= bytes) break;
+    bytes = stated_bytes;
+  }
+  co_return std::nullopt;
+}
+
 /// With a log as long as the checkpoint, checkpoints at most double what is written.
 uint64_t ManifestWriter::log_allowance_bytes() const {
   return std::max(min_log_bytes_, position_.log_offset);
 }
 
 bool ManifestWriter::wants_checkpoint(size_t held_extents) const {
-  return position_.end_offset - position_.log_offset >= log_allowance_bytes() ||
+  return (checked_.is_corrupt && checked_.salt == position_.salt) ||
+         position_.end_offset - position_.log_offset >= log_allowance_bytes() ||
          missing_bytes(drop_reserve_bytes(held_extents) + kNextEpochBytes) > 0;
 }
 

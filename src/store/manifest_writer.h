@@ -36,6 +36,9 @@ class ManifestWriter {
   /// Durably. `stamp` is the commit that the store is at.
   Task<> append(Stamp stamp, const record::Record& record);
 
+  /// Unlike the other tasks, this one may run beside them, and may be cancelled.
+  Task<Store::ManifestCheck> check_next_record();
+
   bool wants_checkpoint(size_t held_extents) const;
   /// False if there is no room. The log then goes on as it was.
   Task<bool> write_checkpoint(const Checkpoint& checkpoint);
@@ -50,6 +53,7 @@ class ManifestWriter {
   Task<> fit_capacity(size_t held_extents);
   Task<> cut(FileId file, uint64_t bytes);
   Task<> remove_damage();
+  Task<std::optional<uint64_t>> read_back(ManifestPosition position, uint64_t offset);
   Task<> write_frame(ManifestPosition& position, StoreId store, Stamp stamp,
                      const record::Record& record);
 
@@ -60,6 +64,12 @@ class ManifestWriter {
   StoreId store_ = StoreId::none;
   ManifestPosition position_;
   bool is_damaged_ = false;
+  /// How far the file with this salt has been read back, and whether it was corrupt.
+  struct {
+    uint64_t salt = 0;
+    uint64_t offset = 0;
+    bool is_corrupt = false;
+  } checked_;
   uint64_t capacity_bytes_ = 0;  ///< Of each file.
   std::array<uint64_t, kManifestFiles> written_bytes_{};
 };

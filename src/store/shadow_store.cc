@@ -82,6 +82,16 @@ uint64_t ShadowStore::stored_bytes(ExtentId extent) const {
   return bytes;
 }
 
+std::optional<BlockId> ShadowStore::next_stored(BlockId block) const {
+  const ExtentId first = extent_of(block);
+  for (auto held = contents_.held.lower_bound(first); held != contents_.held.end(); ++held) {
+    const uint32_t skipped = held->first == first ? position_in_extent(block) : 0;
+    const BlockMask candidates = held->second.stored() & (kAllBlocks << skipped);
+    if (candidates != 0) return block_at(held->first, std::countr_zero(candidates));
+  }
+  return std::nullopt;
+}
+
 bool ShadowStore::is_staged(BlockId block) const {
   const auto found = contents_.changes.staged.find(extent_of(block));
   return found != contents_.changes.staged.end() &&

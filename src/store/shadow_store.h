@@ -26,6 +26,7 @@ class ShadowStore final : public Store {
   std::vector<ExtentId> held() const override { return extents_in(contents_.held); }
   BlockMask stored(ExtentId extent) const override { return stored_in(contents_.held, extent); }
   uint64_t stored_bytes(ExtentId extent) const override;
+  std::optional<BlockId> next_stored(BlockId block) const override;
   bool is_staged(BlockId block) const override;
   uint64_t allocated_bytes() const override { return quota_.used_bytes(); }
   uint64_t spare_bytes() const override { return slots_.spare_pages() * kPageBytes; }
@@ -43,6 +44,7 @@ class ShadowStore final : public Store {
   Task<> settle() override { return recorder_.settle(); }
   void commit() override;
   void rollback() override;
+  Task<ManifestCheck> check_manifest_record() override { return recorder_.check_next_record(); }
   bool wants_checkpoint() const override;
   void checkpoint(std::string snapshot) override;
   Task<> close() override;

@@ -74,6 +74,8 @@ class Store {
   /// Which committed blocks of a held extent take up space. The others are zeros.
   virtual BlockMask stored(ExtentId extent) const = 0;
   virtual uint64_t stored_bytes(ExtentId extent) const = 0;
+  /// The first committed block from `block` on that takes up space.
+  virtual std::optional<BlockId> next_stored(BlockId block) const = 0;
   virtual bool is_staged(BlockId block) const = 0;
   virtual uint64_t allocated_bytes() const = 0;
   /// The part of that which is kept for blocks to come.
@@ -128,8 +130,17 @@ class Store {
   /// Forgets what is staged or prepared. Call `settle` first.
   virtual void rollback() = 0;
 
-  /// Whether the manifest's log has grown enough to be worth replacing. If so, call `checkpoint`
-  /// straight after `commit`, with the metadata as of that commit. It works in the background.
+  struct ManifestCheck {
+    uint64_t bytes_read = 0;
+    bool is_corrupt = false;
+    bool is_last = false;  ///< The next call begins with the first record again.
+  };
+  /// Reads the manifest's next record back from the disk.
+  virtual Task<ManifestCheck> check_manifest_record() = 0;
+
+  /// Whether the manifest is corrupt, or its log has grown enough to be worth replacing. If so,
+  /// call `checkpoint` with the metadata as of the last commit. That works in the background, and
+  /// does nothing from `prepare` to the epoch's end.
   virtual bool wants_checkpoint() const = 0;
   virtual void checkpoint(std::string snapshot) = 0;
 

@@ -76,6 +76,10 @@ void Replica::commit() {
   prepared_ = {};
   ++commits_;
   context_.counters.add(Counter::syncs);
+  checkpoint_if_wanted();
+}
+
+void Replica::checkpoint_if_wanted() {
   if (!store_->wants_checkpoint()) return;
   context_.counters.add(Counter::checkpoints);
   store_->checkpoint(metadata_.snapshot());

@@ -26,6 +26,8 @@ class Replica {
   Task<> prepare(Stamp commit, wire::Delta delta, std::vector<ExtentId> gained,
                  std::vector<ExtentId> dropped);
   void commit();
+  /// Replaces the manifest's log by a checkpoint, in the background, if the store wants that.
+  void checkpoint_if_wanted();
 
   /// How often `commit` has run, and the outcome of the last time.
   uint64_t commits() const { return commits_; }

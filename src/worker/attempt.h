@@ -34,6 +34,7 @@ class Attempt {
 
   Access& access() { return access_; }
   View& view() { return view_; }
+  Fetcher& fetcher() { return fetcher_; }
   Writer& writer() { return writer_; }
   Merger& merger() { return merger_; }
   WorkQueue& work() { return work_; }

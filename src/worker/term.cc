@@ -8,11 +8,12 @@
 namespace epocharray {
 
 Term::Term(Context& context, Network& network, LedgerClient& ledger, Replica& replica,
-           Memory& memory, Absentees& absentees, Observer observer)
+           Memory& memory, Scrubber& scrubber, Absentees& absentees, Observer observer)
     : context_(context),
       ledger_(ledger),
       replica_(replica),
       memory_(memory),
+      scrubber_(scrubber),
       absentees_(absentees),
       observer_(std::move(observer)),
       roster_(ledger.record()),
@@ -130,6 +131,8 @@ void Term::begin_attempt() {
   attempt_ =
       std::make_unique<Attempt>(context_, peers_, *layout_, replica_, memory_, fetch_experience_,
                                 [this](const std::exception_ptr& error) { on_error(error); });
+  const size_t workers_here = roster_.members_on(roster_.member(self()).machine).size();
+  attempt_->spawn(scrubber_.run(attempt_->fetcher(), workers_here));
   is_syncing_ = false;
   for (Incoming& call : std::exchange(early_, {})) handle(std::move(call));
   observer_.changed();

@@ -3,6 +3,7 @@
 
 #include "membership/lease.h"
 #include "worker/catch_up.h"
+#include "worker/scrubber.h"
 #include "worker/sync_steps.h"
 
 namespace epocharray {
@@ -20,7 +21,7 @@ class Term {
 
   /// The ledger's record must list this worker.
   Term(Context& context, Network& network, LedgerClient& ledger, Replica& replica, Memory& memory,
-       Absentees& absentees, Observer observer);
+       Scrubber& scrubber, Absentees& absentees, Observer observer);
   /// `confirmed` is when a read began that showed this generation running.
   void start(Time confirmed);
 
@@ -67,6 +68,7 @@ class Term {
   LedgerClient& ledger_;
   Replica& replica_;
   Memory& memory_;
+  Scrubber& scrubber_;
   Absentees& absentees_;
   Observer observer_;
   const Roster roster_;

@@ -76,14 +76,15 @@ Task<> Worker::open() {
   memory_.emplace(context_, block_bytes);
   seams_.network.receive_writes_into(&memory_->incoming);
   replica_.emplace(context_, std::move(store), block_bytes);
+  scrubber_.emplace(context_, *replica_, memory_->bases);
 }
 
 Task<> Worker::serve_term() {
   Term::Observer observer{[this] { on_change(); },
                           [this](const std::exception_ptr& error) { stop_for(error); },
                           *hooks_.witness};
-  term_ = std::make_unique<Term>(context_, seams_.network, ledger_, *replica_, *memory_, absentees_,
-                                 observer);
+  term_ = std::make_unique<Term>(context_, seams_.network, ledger_, *replica_, *memory_, *scrubber_,
+                                 absentees_, observer);
   served_ = term_->stamp().generation;
   term_->start(admission_.confirmed_at());
   router_.connect(*term_);

@@ -109,6 +109,7 @@ class Worker {
   Absentees absentees_;
   std::optional<Replica> replica_;
   std::optional<Memory> memory_;
+  std::optional<Scrubber> scrubber_;
   std::unique_ptr<Term> term_;
   Generation served_{};  // That of the latest term.
   int operations_ = 0;

@@ -167,6 +167,14 @@ def test_a_reader_never_sees_a_corrupt_copy(store):
     assert store.passes(PROGRAM, expect=1, words=WORDS).result()["healed_blocks"] > 0
 
 
+def test_a_running_job_mends_copies_that_nobody_reads(store):
+    places = copies_by_contents(store)
+    for number in range(0, BLOCKS, 7):
+        rot(*places[block_bytes(number, 1)][number % 2])
+    store.passes("Driven.WaitForTheScrubber")
+    verify(store, ok=True)
+
+
 def test_a_block_with_no_sound_copy_is_unavailable_and_named(store):
     places = copies_by_contents(store)[block_bytes(7, 1)]
     for place in places:

@@ -1,4 +1,6 @@
 // What arrays and checkouts do, case by case.
+#include <unistd.h>
+
 #include <thread>
 #include <vector>
 
@@ -203,6 +205,13 @@ TEST(Driven, CheckAndWrite) {
 }
 
 /// Writes one block of that array, and reads nothing.
+TEST(Driven, WaitForTheScrubber) {
+  Job job = Job::join();
+  job.phase("wait", [&](Phase&) {
+    while (job.counters().at("scrub_passes") == 0) usleep(50'000);
+  });
+}
+
 TEST(Driven, WriteOneBlock) {
   Job job = Job::join();
   const Words array = job.open<uint64_t>("kept");

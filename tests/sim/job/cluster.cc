@@ -100,6 +100,7 @@ Settings Cluster::settings_of(const Node& node) const {
           .block_bytes = kBlockBytes,
           .manifest_log_bytes = scenario.manifest_log_bytes,
           .claim_bytes = scenario.claim_bytes,
+          .scrub_bytes_per_s = scenario.scrub_bytes_per_s,
           .failure_timeout = timeout,
           .start_timeout = 12 * timeout,
           .unavailable_timeout = 24 * timeout};

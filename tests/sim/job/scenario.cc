@@ -61,6 +61,8 @@ Scenario Scenario::of_seed(uint64_t seed) {
   scenario.faults = scenario.severity == Severity::none ? 0 : random.between(1, 8);
   scenario.last_fault_stays = scenario.severity == Severity::survivable && random.percent(30);
   scenario.claim_bytes = random.pick<uint64_t>({0, 4 << 10, scenario.claim_bytes});
+  scenario.scrub_bytes_per_s =
+      random.pick<uint64_t>({0, 50 * kBlockBytes, Settings().scrub_bytes_per_s});
   return scenario;
 }
 

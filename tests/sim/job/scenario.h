@@ -35,6 +35,8 @@ struct Scenario {
   uint64_t disk_bytes = 64 << 20;
   uint64_t manifest_log_bytes = Settings().manifest_log_bytes;
   uint64_t claim_bytes = Settings().claim_bytes;
+  /// Scrubbing would mend the damage that a directed test has aimed at some other path.
+  uint64_t scrub_bytes_per_s = 0;
   Duration failure_timeout = std::chrono::seconds(1);
   Duration network_latency = std::chrono::microseconds(500);
   Fabric::Options fabric;

@@ -9,6 +9,7 @@
 #include "launch/store_folder.h"
 #include "ledger/ledger_folder.h"
 #include "ledger/open_ledger.h"
+#include "membership/incarnation.h"
 #include "membership/transitions.h"
 #include "wire/convert.h"
 
@@ -51,7 +52,10 @@ std::optional<Metadata> metadata_in(const fs::path& data_folder, const wire::Led
 std::string why_not_current(const StoreInspector& disk, const wire::LedgerRecord& ledger) {
   if (disk.id() == StoreId::none) return disk.damage().empty() ? "it is empty" : disk.damage();
   if (raw(disk.id()) != ledger.store()) return "it belongs to another store";
-  if (disk.committed() == wire::last_commit(ledger)) return "";
+  const wire::Incarnation incarnation =
+      wire::parse<wire::Snapshot>(disk.metadata().snapshot).ledger().incarnation();
+  if (commit_id(incarnation, disk.committed()) == last_commit_id(ledger)) return "";
+  if (incarnation.id() != ledger.incarnation().id()) return "the store was reopened without it";
   return fmt::format("it is at epoch {}, and the store at {}", raw(disk.committed().epoch),
                      ledger.commit_epoch());
 }

@@ -29,7 +29,9 @@ Task<bool> Admission::join() {
     confirmed_at_ = context_.loop.now();
     co_await ledger_.refresh();
     const Record& record = ledger_.record();
-    const bool has_commit = check_disk_(record);
+    const uint64_t generation = record.generation();
+    const bool has_commit = co_await check_disk_(record);
+    if (record.generation() != generation) continue;  // Another task has read a newer record.
     if (job_is_over()) co_return false;
 
     const wire::Member* listed = find_member(record, name);

@@ -16,8 +16,9 @@ namespace epocharray {
 class Admission {
  public:
   /// Called with every record that is read. It settles what the worker's disk has prepared, throws
-  /// if the disk does not belong with this ledger, and says whether it is at the last commit.
-  using CheckDisk = std::function<bool(const wire::LedgerRecord&)>;
+  /// if the disk does not belong with this ledger, and says whether it has recorded the last
+  /// commit durably. It must not use the record after a wait.
+  using CheckDisk = std::function<Task<bool>(const wire::LedgerRecord&)>;
 
   Admission(Context& context, LedgerClient& ledger, Network& network, CheckDisk check_disk);
 

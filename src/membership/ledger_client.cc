@@ -18,7 +18,11 @@ Task<bool> LedgerClient::try_refresh() {
   if (trouble_.empty() && reading.version < known) trouble_ = "it has gone back to an older state";
   if (!trouble_.empty()) co_return false;
   if (reading.version > version_) {
-    record_ = parse_ledger_record(reading.record);
+    wire::LedgerRecord record = parse_ledger_record(reading.record);
+    if (exists() && record.incarnation().id() != record_.incarnation().id()) {
+      throw Fenced("the store has been reopened since worker " + context_.settings.name + " began");
+    }
+    record_ = std::move(record);
     version_ = reading.version;
   }
   co_return true;
@@ -88,7 +92,7 @@ Task<std::vector<wire::Notice>> LedgerClient::notices(uint64_t generation) {
   for (const std::string& value : board.values) {
     wire::Notice notice;
     if (notice.ParseFromString(value) && notice.store() == record_.store() &&
-        notice.generation() == generation) {
+        notice.incarnation() == record_.incarnation().id() && notice.generation() == generation) {
       notices.push_back(std::move(notice));
     }
   }

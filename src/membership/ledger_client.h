@@ -18,7 +18,8 @@ class LedgerClient {
   /// Why the ledger is out of reach; empty if the last read got through.
   const std::string& trouble() const { return trouble_; }
 
-  /// Brings `record` up to date. Throws UsageError for an unknown format.
+  /// Brings `record` up to date. Throws UsageError for an unknown format, and Fenced if the
+  /// ledger is now that of another incarnation of the store.
   Task<bool> try_refresh();
   /// The same, for as long as it takes.
   Task<> refresh();

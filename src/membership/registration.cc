@@ -59,6 +59,7 @@ wire::Notice Registration::own_notice(bool has_commit) const {
   const Settings& settings = context_.settings;
   wire::Notice notice;
   notice.set_store(ledger_.record().store());
+  notice.set_incarnation(ledger_.record().incarnation().id());
   notice.set_generation(ledger_.record().generation());
   notice.mutable_seat()->set_name(settings.name);
   notice.mutable_seat()->set_machine(settings.machine);

@@ -43,6 +43,7 @@ Metadata::Metadata(uint32_t block_bytes, std::string_view snapshot) : block_byte
   run_ = parsed.run();
   catalogue_at_run_start_ = Catalogue(parsed.catalogue_at_run_start());
   phases_ = SavedPhases(std::move(*parsed.mutable_saved_phases()));
+  ledger_ = std::move(*parsed.mutable_ledger());
 }
 
 std::string Metadata::snapshot() const {
@@ -51,6 +52,7 @@ std::string Metadata::snapshot() const {
   *snapshot.mutable_catalogue() = catalogue_.encode();
   snapshot.set_run(run_);
   *snapshot.mutable_catalogue_at_run_start() = catalogue_at_run_start_.encode();
+  *snapshot.mutable_ledger() = ledger_;
   std::string bytes = snapshot.SerializeAsString();
   // They can be far larger than all the rest, so they are not first copied into the message.
   append_field(bytes, wire::Snapshot::kSavedPhasesFieldNumber, phases_.encoded());

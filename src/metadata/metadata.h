@@ -19,6 +19,10 @@ class Metadata {
   const OwnershipMap& map() const { return map_; }
   const Catalogue& catalogue() const { return catalogue_; }
 
+  /// The copy of the ledger's record, which changes between commits and not by a delta.
+  const wire::LedgerCopy& ledger() const { return ledger_; }
+  void set_ledger(wire::LedgerCopy copy) { ledger_ = std::move(copy); }
+
   /// What a replay of `run` starts from, and skips.
   const Catalogue& catalogue_at_start_of(uint64_t run) const {
     return run == run_ ? catalogue_at_run_start_ : catalogue_;
@@ -44,6 +48,7 @@ class Metadata {
   uint64_t run_ = 0;
   Catalogue catalogue_at_run_start_;
   SavedPhases phases_;
+  wire::LedgerCopy ledger_;
 };
 
 }  // namespace epocharray

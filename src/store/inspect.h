@@ -43,6 +43,8 @@ class StoreInspector {
   const std::string& damage() const;
   const Store::Metadata& metadata() const;
   bool holds(ExtentId extent) const;
+  /// All of the above, and what a prepared epoch would change.
+  const store::Replayed& manifest() const { return *found_; }
 
   /// Empty if the block is zeros, or its extent not held.
   std::optional<Place> place_of(BlockId block) const;

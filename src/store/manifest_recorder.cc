@@ -104,6 +104,15 @@ void ManifestRecorder::record_outcome_now() {
   wake();
 }
 
+Task<> ManifestRecorder::record_outcome_and_wait() {
+  record_outcome_now();
+  disk_.throw_if_failed();
+  while (outcome_ != Outcome::recorded) {
+    co_await recorded_.wait();
+    disk_.throw_if_failed();
+  }
+}
+
 bool ManifestRecorder::wants_checkpoint() const {
   return !checkpoint_snapshot_ && manifest_.wants_checkpoint(contents_.held.size());
 }
@@ -112,6 +121,14 @@ void ManifestRecorder::checkpoint(std::string snapshot) {
   if (checkpoint_snapshot_) return;
   checkpoint_snapshot_ = std::move(snapshot);
   wake();
+}
+
+Task<> ManifestRecorder::checkpoint_and_wait(std::string snapshot) {
+  co_await settle();
+  const uint64_t snapshot_bytes = snapshot.size();
+  checkpoint(std::move(snapshot));
+  co_await settle();
+  if (!last_checkpoint_had_room_) throw quota_.refusal(manifest_.missing_bytes(snapshot_bytes));
 }
 
 Task<> ManifestRecorder::result_of(std::shared_ptr<const Job> job) {
@@ -197,7 +214,8 @@ Task<> ManifestRecorder::record_adoption(const AdoptJob& job) {
 Task<> ManifestRecorder::record_checkpoint() {
   const ManifestWriter::Checkpoint now{contents_.id, contents_.block_bytes, contents_.committed,
                                        contents_.held, *checkpoint_snapshot_};
-  if (co_await manifest_.write_checkpoint(now)) outcome_is_recorded();
+  last_checkpoint_had_room_ = co_await manifest_.write_checkpoint(now);
+  if (last_checkpoint_had_room_) outcome_is_recorded();
   checkpoint_snapshot_.reset();
 }
 
@@ -256,6 +274,7 @@ void ManifestRecorder::outcome_is_recorded() {
   outcome_ = Outcome::recorded;
   outcome_timer_.reset();
   slots_.free_retired();
+  recorded_.notify_all();
 }
 
 }  // namespace epocharray::store

@@ -41,11 +41,14 @@ class ManifestRecorder {
   void record_outcome_soon();
   /// Does not leave it to the next prepare, if the outcome has yet to be recorded.
   void record_outcome_now();
+  Task<> record_outcome_and_wait();
 
   Task<Store::ManifestCheck> check_next_record() { return manifest_.check_next_record(); }
   bool wants_checkpoint() const;
   /// Works in the background. Does nothing while another checkpoint is under way.
   void checkpoint(std::string snapshot);
+  /// Waits for any other checkpoint, and then for this one.
+  Task<> checkpoint_and_wait(std::string snapshot);
 
   /// Waits until nothing is left to record.
   Task<> settle();
@@ -96,6 +99,7 @@ class ManifestRecorder {
   Contents& contents_;
   ManifestWriter manifest_;
   bool has_unsynced_blocks_ = false;
+  bool last_checkpoint_had_room_ = true;
 
   // The work, in the order in which it is taken up.
   std::shared_ptr<AdoptJob> adopting_;

@@ -265,4 +265,9 @@ void ShadowStore::checkpoint(std::string snapshot) {
     recorder_.checkpoint(std::move(snapshot));
 }
 
+Task<> ShadowStore::replace_snapshot(std::string snapshot) {
+  EA_CHECK(contents_.id != StoreId::none && !is_epoch_ending());
+  return recorder_.checkpoint_and_wait(std::move(snapshot));
+}
+
 }  // namespace epocharray::store

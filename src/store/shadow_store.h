@@ -43,10 +43,12 @@ class ShadowStore final : public Store {
   Task<> prepare(Prepare prepare) override;
   Task<> settle() override { return recorder_.settle(); }
   void commit() override;
+  Task<> record_commit() override { return recorder_.record_outcome_and_wait(); }
   void rollback() override;
   Task<ManifestCheck> check_manifest_record() override { return recorder_.check_next_record(); }
   bool wants_checkpoint() const override;
   void checkpoint(std::string snapshot) override;
+  Task<> replace_snapshot(std::string snapshot) override;
   Task<> close() override;
 
  private:

@@ -127,6 +127,9 @@ class Store {
   /// Puts the prepared epoch in force at once. Its old slots are freed when that is recorded and
   /// no read of them is under way; a `stage` that needs them waits rather than fail or grow a file.
   virtual void commit() = 0;
+  /// Returns once the manifest durably says that the store is at `committed()`. Without this call
+  /// the next prepare says so, or a record of its own a moment later.
+  virtual Task<> record_commit() = 0;
   /// Forgets what is staged or prepared. Call `settle` first.
   virtual void rollback() = 0;
 
@@ -143,6 +146,9 @@ class Store {
   /// does nothing from `prepare` to the epoch's end.
   virtual bool wants_checkpoint() const = 0;
   virtual void checkpoint(std::string snapshot) = 0;
+  /// A checkpoint that must be made, because the metadata has changed without a commit. Returns
+  /// once it is durable. Nothing may be prepared.
+  virtual Task<> replace_snapshot(std::string snapshot) = 0;
 
   /// Finishes the work in the background, so that the files show the last commit and have given
   /// back their space. Destroying a store without this is as safe as a crash.

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "epocharray/errors.hpp"
-#include "wire/convert.h"
+#include "membership/incarnation.h"
 
 namespace epocharray {
 
@@ -25,6 +25,12 @@ void Replica::check_belongs_to(const wire::LedgerRecord& record) const {
         folder, raw(store_->id()), record.store()));
   }
   const Stamp mine = store_->committed();
+  if (incarnation().id() != record.incarnation().id()) {
+    const std::string why =
+        why_not_replaceable(incarnation(), commit_id(incarnation(), mine), record.incarnation());
+    if (why.empty()) return;
+    throw UsageError(fmt::format("{} {}; nothing was erased", folder, why));
+  }
   const Stamp theirs = wire::last_commit(record);
   if ((mine.epoch >= theirs.epoch && mine != theirs) ||
       raw(store_->prepared().value_or(mine).generation) > record.generation()) {
@@ -39,23 +45,44 @@ bool Replica::reconcile(const wire::LedgerRecord& record) {
   if (store_->id() == StoreId::none) return false;
   check_belongs_to(record);
   const std::optional<Stamp> prepared = store_->prepared();
-  if (prepared == wire::last_commit(record)) {
+  if (prepared && commit_id(incarnation(), *prepared) == last_commit_id(record)) {
     context_.counters.add(Counter::commits_learned_from_ledger);
     commit();
   } else if (!prepared) {
     store_->rollback();
-  } else if (raw(prepared->generation) < record.generation()) {
+  } else if (raw(prepared->generation) < record.generation() ||
+             incarnation().id() != record.incarnation().id()) {
     // Only now is it certain that the old root's swap will never land.
     context_.counters.add(Counter::prepares_dropped);
     store_->rollback();
   }
-  return store_->committed() == wire::last_commit(record);
+  return has_last_commit(record);
 }
 
-Task<> Replica::adopt(StoreId id, Stamp commit, std::string snapshot) {
-  // First, since the store goes on with its part even if this task is cancelled.
-  metadata_ = Metadata(metadata_.block_bytes(), snapshot);
-  co_await store_->adopt(id, metadata_.block_bytes(), commit, std::move(snapshot));
+bool Replica::has_last_commit(const wire::LedgerRecord& record) const {
+  return raw(store_->id()) == record.store() &&
+         commit_id(incarnation(), store_->committed()) == last_commit_id(record);
+}
+
+Task<> Replica::adopt(const wire::LedgerRecord& record, std::string snapshot) {
+  // After this wait the store goes on with its part even if this task is cancelled, so the metadata
+  // and the store change together.
+  co_await store_->settle();
+  metadata_ = Metadata(metadata_.block_bytes(), std::exchange(snapshot, {}));
+  metadata_.set_ledger(copy_for_disk(record, context_.settings.machine));
+  is_ledger_copy_durable_ = true;
+  co_await store_->adopt(StoreId{record.store()}, metadata_.block_bytes(),
+                         wire::last_commit(record), metadata_.snapshot());
+}
+
+Task<> Replica::copy_ledger(const wire::LedgerRecord& record) {
+  EA_CHECK(has_last_commit(record));
+  wire::LedgerCopy copy = copy_for_disk(record, context_.settings.machine);
+  if (is_ledger_copy_durable_ && !differ(copy, metadata_.ledger())) co_return;
+  is_ledger_copy_durable_ = false;
+  metadata_.set_ledger(std::move(copy));
+  co_await store_->replace_snapshot(metadata_.snapshot());
+  is_ledger_copy_durable_ = true;
 }
 
 Task<> Replica::prepare(Stamp commit, wire::Delta delta, std::vector<ExtentId> gained,
@@ -75,6 +102,7 @@ void Replica::commit() {
   last_outcome_ = std::move(*prepared_.mutable_outcome());
   prepared_ = {};
   ++commits_;
+  is_confirmed_ = false;
   context_.counters.add(Counter::syncs);
   checkpoint_if_wanted();
 }

@@ -16,10 +16,14 @@ Task<std::string> fetch_snapshot(Peers& peers, WorkerId source) {
 
 }  // namespace
 
-Task<bool> catch_up(Context& context, Peers& peers, Replica& replica, StoreId store, Stamp commit) {
-  if (replica.store().id() == store && replica.store().committed() == commit) co_return true;
+Task<bool> catch_up(Context& context, Peers& peers, Replica& replica,
+                    const wire::LedgerRecord& record) {
+  if (replica.has_last_commit(record)) {
+    co_await replica.copy_ledger(record);
+    co_return true;
+  }
   std::string snapshot;
-  if (commit != Stamp()) {
+  if (record.commit_epoch() != 0) {
     std::vector<WorkerId> sources;
     for (const Roster::Member& member : peers.roster().members()) {
       if (member.has_commit) sources.push_back(member.id);
@@ -28,7 +32,7 @@ Task<bool> catch_up(Context& context, Peers& peers, Replica& replica, StoreId st
     snapshot = co_await fetch_snapshot(peers, sources[context.loop.random() % sources.size()]);
     context.counters.add(Counter::snapshots_adopted);
   }
-  co_await replica.adopt(store, commit, std::move(snapshot));
+  co_await replica.adopt(record, std::move(snapshot));
   co_return true;
 }
 

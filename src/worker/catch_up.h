@@ -10,9 +10,10 @@ namespace epocharray {
 /// outgrow any message.
 constexpr size_t kSnapshotPieceBytes = 4 << 20;
 
-/// Brings a disk that is not at the ledger's last commit to it, as an empty one. False if no member
-/// knows that commit.
-Task<bool> catch_up(Context& context, Peers& peers, Replica& replica, StoreId store, Stamp commit);
+/// Brings a disk that is not at the ledger's last commit to it, as an empty one, and gives every
+/// disk its copy of `record`, which must outlive the task. False if no member knows that commit.
+Task<bool> catch_up(Context& context, Peers& peers, Replica& replica,
+                    const wire::LedgerRecord& record);
 
 /// The other side. Nothing commits while a member is catching up, so all pieces are of one
 /// snapshot.

@@ -29,14 +29,14 @@ Term::Term(Context& context, Network& network, LedgerClient& ledger, Replica& re
           observer_.changed, [this] { admit_latecomers_if_blocked(); }),
       rounds_(context, peers_),
       steps_(context, ledger, peers_, rounds_, replica, absentees, observer_.witness),
+      confirmation_(context, peers_, replica.store()),
       scope_([this](const std::exception_ptr& error) { on_error(error); }) {}
 
 void Term::start(Time confirmed) {
   lease_.start(confirmed);
   if (rounds_.parent()) peers_.watch(*rounds_.parent());
   for (const WorkerId child : rounds_.children()) peers_.watch(child);
-  const wire::LedgerRecord& record = ledger_.record();
-  scope_.spawn(assemble(StoreId{record.store()}, record.map_digest(), record.copies()));
+  scope_.spawn(assemble(ledger_.record()));
 }
 
 void Term::abort(Cause cause) {
@@ -70,6 +70,8 @@ void Term::handle(Incoming call) try {
     early_.push_back(std::move(call));
   } else if (request.has_round()) {
     rounds_.receive(std::move(call));
+  } else if (request.has_confirm_commit()) {
+    confirmation_.receive(std::move(call));
   } else if (request.has_get_snapshot()) {
     snapshots_.answer(std::move(call));
   } else {
@@ -79,23 +81,23 @@ void Term::handle(Incoming call) try {
   on_error(std::current_exception());
 }
 
-Task<> Term::assemble(StoreId store, uint64_t map_digest, uint32_t copies) {
-  const Stamp last = wire::last_commit(ledger_.record());
-  const bool caught_up = co_await catch_up(context_, peers_, replica_, store, last);
+Task<> Term::assemble(wire::LedgerRecord record) {
+  const bool caught_up = co_await catch_up(context_, peers_, replica_, record);
   if (!caught_up) {
     co_return block(
         fmt::format("none of the {} workers that are here has the store's last commit "
                     "(epoch {}) on its disk",
-                    roster_.size(), raw(last.epoch)));
+                    roster_.size(), record.commit_epoch()));
   }
   const Metadata& metadata = replica_.metadata();
-  EA_CHECK(metadata.map().digest() == map_digest);
+  EA_CHECK(metadata.map().digest() == record.map_digest());
 
   const wire::Muster holdings = co_await muster(rounds_, replica_, self());
-  layout_.emplace(metadata.map(), roster_, copies);
+  layout_.emplace(metadata.map(), roster_, record.copies());
   layout_->amend(holdings);
   const std::string obstacle = find_obstacle(*layout_, metadata);
   if (!obstacle.empty()) co_return block(obstacle);
+  replica_.note_confirmed();  // Each member recorded the commit before it came to the muster.
 
   Duties duties(*layout_, replica_, self());
   repairs_.strays = std::move(duties.strays);
@@ -133,7 +135,6 @@ void Term::begin_attempt() {
                                 [this](const std::exception_ptr& error) { on_error(error); });
   const size_t workers_here = roster_.members_on(roster_.member(self()).machine).size();
   attempt_->spawn(scrubber_.run(attempt_->fetcher(), workers_here));
-  is_syncing_ = false;
   for (Incoming& call : std::exchange(early_, {})) handle(std::move(call));
   observer_.changed();
 }
@@ -154,6 +155,10 @@ Task<> Term::sync(wire::Outcome contribution) {
   const uint64_t map_digest = co_await steps_.prepare(*attempt_, *layout_, repairs_, changes);
   co_await steps_.commit(map_digest);
   apply_commit(changes, map_digest);
+  co_await confirmation_.confirm();
+  replica_.note_confirmed();
+  is_syncing_ = false;
+  observer_.changed();
 }
 
 void Term::apply_commit(const wire::Changes& changes, uint64_t map_digest) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "membership/lease.h"
+#include "sync/commit_confirmation.h"
 #include "worker/catch_up.h"
 #include "worker/scrubber.h"
 #include "worker/sync_steps.h"
@@ -43,7 +44,7 @@ class Term {
   Task<> wait_if_curable(std::exception_ptr error);
 
   void handle(Incoming call);
-  /// Ends in a commit of the replica, in `job_ended`, or in an abort.
+  /// Ends in a confirmed commit of the replica, in `job_ended`, or in an abort.
   void begin_sync(wire::Outcome contribution);
   bool is_syncing() const { return is_syncing_; }
   bool is_repairing() const { return repairs_.repairer && repairs_.repairer->is_running(); }
@@ -54,7 +55,7 @@ class Term {
   const std::optional<Cause>& abort_cause() const { return abort_cause_; }
 
  private:
-  Task<> assemble(StoreId store, uint64_t map_digest, uint32_t copies);
+  Task<> assemble(wire::LedgerRecord record);
   void block(std::string obstacle);
   void admit_latecomers_if_blocked();
   void begin_attempt();
@@ -83,6 +84,7 @@ class Term {
   Lease lease_;
   Rounds rounds_;
   SyncSteps steps_;
+  CommitConfirmation confirmation_;
   SnapshotServer snapshots_{replica_};
   std::vector<Incoming> watchers_;  // Never answered: these calls fail when the term ends.
   std::vector<Incoming> early_;     // For an epoch that this worker has not begun yet.

@@ -13,6 +13,7 @@ class Verdicts {
  public:
   bool has_verdict() const { return verdict_.has_value(); }
   bool is_stopped() const { return stopped_by_ != nullptr; }
+  std::string why_stopped() const { return cause_of(stopped_by_).message; }
 
   /// It replaces the last one, unless that must not be retried and the program has yet to see it.
   void pass(Cause verdict) {

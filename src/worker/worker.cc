@@ -19,7 +19,7 @@ Worker::Worker(Context& context, Seams seams, Hooks hooks)
       changed_(context.loop),
       ledger_(context, seams.ledger),
       admission_(context, ledger_, seams.network,
-                 [this](const wire::LedgerRecord& record) { return replica_->reconcile(record); }),
+                 [this](const wire::LedgerRecord& record) { return check_disk(record); }),
       router_(context, seams.network, admission_),
       absentees_(context, ledger_),
       scope_([this](const std::exception_ptr& error) { stop_for(error); }) {
@@ -63,8 +63,8 @@ Task<> Worker::open() {
   co_await ledger_.refresh();
   if (!ledger_.exists() && store->id() != StoreId::none) {
     throw UsageError(settings.data_folder +
-                     " belongs to a store, but the ledger is empty. Without its ledger a store "
-                     "can't be opened; nothing was erased");
+                     " belongs to a store, but the ledger is empty. The store must be "
+                     "reopened from its disks first; nothing was erased");
   }
   co_await ledger_.create(settings.block_bytes != 0 ? settings.block_bytes : kDefaultBlockBytes);
 
@@ -135,6 +135,19 @@ Task<> Worker::raise_generation(Cause cause, WorkerId self) {
   if (cause.worth_retrying() && recorded && recorded->message == cause.message) {
     context_.log("rolling back to the last commit: " + cause.message);
   }
+}
+
+Task<bool> Worker::check_disk(const wire::LedgerRecord& record) {
+  const bool has_commit = replica_->reconcile(record);
+  const Stamp commit = replica_->store().committed();
+  const bool is_confirmed = shows_confirmed(record, commit, context_.settings.machine);
+  const Generation generation{record.generation()};
+  const bool is_closed = record.state() == wire::LedgerRecord::RUNNING;
+  co_await replica_->store().record_commit();
+  if (is_confirmed) replica_->note_confirmed();
+  if (is_closed) last_list_checked_ = generation;
+  changed_.notify_all();
+  co_return has_commit;
 }
 
 void Worker::end_term() {
@@ -248,7 +261,7 @@ Task<Worker::Standing> Worker::recover() {
   std::optional<Time> last_stuck;
   for (;;) {
     verdicts_.throw_unless_recoverable();
-    if (is_running() && operations_ == 0) break;
+    if (is_running() && operations_ == 0 && replica_->is_confirmed()) break;
     if (const std::optional<Cause> cause = obstacle()) {
       const Time now = context_.loop.now();
       // A new list that is stuck like the last one does not restart the wait.
@@ -287,7 +300,32 @@ Task<wire::Outcome> Worker::sync(wire::Outcome contribution) {
     verdicts_.throw_if_any();
     co_await changed_.wait();
   }
+  co_await wait_for_confirmation();
   co_return replica_->last_outcome();
+}
+
+/// The term normally confirms its commit. If it is aborted first, the next list decides.
+Task<> Worker::wait_for_confirmation() {
+  const Duration timeout = context_.settings.failure_timeout;
+  const Stamp commit = replica_->store().committed();
+  Time ledger_seen = context_.loop.now();
+  std::string problem;
+  while (!replica_->is_confirmed()) {
+    if (!problem.empty()) {
+      context_.counters.add(Counter::fenced);
+      throw Fenced(fmt::format("worker {} can't confirm that epoch {} is saved: {}",
+                               context_.settings.name, raw(commit.epoch), problem));
+    }
+    if (!verdicts_.is_stopped()) co_await changed_.wait_for(timeout / 10);
+    if (term_ || ledger_.trouble().empty()) ledger_seen = context_.loop.now();
+    if (verdicts_.is_stopped()) {
+      problem = verdicts_.why_stopped();
+    } else if (last_list_checked_ > commit.generation) {
+      problem = "no other machine that is here has recorded it";
+    } else if (context_.loop.now() - ledger_seen >= timeout) {
+      problem = "it can't reach the ledger: " + ledger_.trouble();
+    }
+  }
 }
 
 Task<> Worker::leave() {

@@ -58,6 +58,8 @@ class Worker {
   const Layout& layout() const { return term_->layout(); }
 
   /// Ends the epoch. The edits are added to the step. Throws UsageError if checkouts are held.
+  /// Returns once the commit is confirmed (sync/commit_confirmation.h). If a commit was made, but
+  /// can't be confirmed, it throws Fenced, which leaves the outcome open.
   Task<wire::Outcome> sync(wire::Outcome contribution);
   /// The last barrier.
   Task<> leave();
@@ -87,6 +89,7 @@ class Worker {
   Task<> flush_replies();
   Task<> roll_back(Cause cause);
   Task<> raise_generation(Cause cause, WorkerId self);
+  Task<bool> check_disk(const wire::LedgerRecord& record);
   void end_term();
   void pass_verdict(bool has_commit);
   void interrupt(Cause verdict);
@@ -98,6 +101,7 @@ class Worker {
   Task<> wait_for_lease();
   Task<> wait_for_verdict();
   void begin_sync(wire::Outcome contribution);
+  Task<> wait_for_confirmation();
 
   Context& context_;
   Seams seams_;
@@ -111,7 +115,8 @@ class Worker {
   std::optional<Memory> memory_;
   std::optional<Scrubber> scrubber_;
   std::unique_ptr<Term> term_;
-  Generation served_{};  // That of the latest term.
+  Generation served_{};             // That of the latest term.
+  Generation last_list_checked_{};  // Of the latest closed list that `check_disk` has dealt with.
   int operations_ = 0;
   Verdicts verdicts_;
   bool job_succeeded_ = false;

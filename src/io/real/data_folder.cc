@@ -70,6 +70,15 @@ DataFolder::DataFolder(const fs::path& path) : path_(fs::absolute(path)) {
   }
 }
 
+Descriptor DataFolder::lock_for_reading(const fs::path& path) {
+  Descriptor lock(::open((path / "lock").c_str(), O_RDWR | O_CLOEXEC));
+  if (!lock) lock = Descriptor(::open((path / "lock").c_str(), O_RDONLY | O_CLOEXEC));
+  if (lock && !lock_once_free(lock.get())) {
+    throw UsageError(fmt::format("a worker is still running in {}", path.string()));
+  }
+  return lock;
+}
+
 std::error_code DataFolder::open(const std::vector<std::string>& names, bool try_direct) {
   files_.clear();
   for (const std::string& name : names) {

@@ -21,6 +21,10 @@ class DataFolder {
   /// Creates the folder if need be. Throws UsageError if it is in use or can't be had.
   explicit DataFolder(const std::filesystem::path& path);
 
+  /// Keeps workers out of the folder for as long as the result is open, and creates nothing. Throws
+  /// UsageError if a worker is using the folder.
+  static Descriptor lock_for_reading(const std::filesystem::path& path);
+
   /// Closes the earlier files, if any. Those that are missing are created durably.
   std::error_code open(const std::vector<std::string>& names, bool try_direct);
   const std::vector<File>& files() const { return files_; }

@@ -90,14 +90,17 @@ std::shared_ptr<JobOptions> add_job_options(CLI::App& app, const ClusterDefaults
   return options;
 }
 
+void require_store(const std::string& folder) {
+  if (holds_store(folder)) return;
+  check_is_for_one_host(folder);
+  throw UsageError(fmt::format("there is no store in {}", folder));
+}
+
 Action worker_program(CLI::App& app, const ClusterDefaults& defaults, Action worker_main) {
   return [options = add_job_options(app, defaults), needs_store = defaults.needs_store,
           worker_main = std::move(worker_main)] {
     if (settings_from_launcher()) return worker_main();
-    if (needs_store && !holds_store(options->folder)) {
-      check_is_for_one_host(options->folder);
-      throw UsageError(fmt::format("there is no store in {}", options->folder));
-    }
+    if (needs_store) require_store(options->folder);
     return run_locally(*options);
   };
 }

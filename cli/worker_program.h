@@ -23,6 +23,9 @@ struct ClusterDefaults {
 /// command line, on a temporary store if there is no --dir.
 Action worker_program(CLI::App& app, const ClusterDefaults& defaults, Action worker_main);
 
+/// Throws UsageError unless the folder holds a store for one host.
+void require_store(const std::string& folder);
+
 /// The options alone, for a command that starts its own LocalCluster. They are complete, with this
 /// process's command line as the program, once parsing is over.
 std::shared_ptr<JobOptions> add_job_options(CLI::App& app, const ClusterDefaults& defaults);

@@ -1,7 +1,10 @@
 // generate, import and export: copies between files and stored arrays.
 #include <fmt/format.h>
 
+#include "inspection/offline_store.h"
 #include "launch/launcher_link.h"
+#include "launch/local_cluster.h"
+#include "launch/store_folder.h"
 #include "options.h"
 #include "trees/files/input.h"
 #include "trees/files/output.h"
@@ -50,6 +53,27 @@ class GeneratedTable : public TableReader {
   Generator generator_;
 };
 
+/// An array of a store that has no ledger.
+class OfflineTable : public TableReader {
+ public:
+  OfflineTable(const std::string& folder, const std::string& array)
+      : store_(folder), info_(store_.info(array)) {
+    origin = fmt::format("array '{}'", array);
+    columns = columns_of_record(info_.type, info_.record_bytes);
+    rows = info_.size / records_per_row();
+  }
+
+  void read(const Wanted&, uint64_t first_row, std::span<std::byte> into) const override {
+    store_.get(info_.name, first_row * records_per_row(), into);
+  }
+
+ private:
+  uint64_t records_per_row() const { return row_bytes(columns) / info_.record_bytes; }
+
+  OfflineStore store_;
+  ArrayInfo info_;
+};
+
 int to_file(Job& job, const TableReader& table, const std::string& path) {
   declare_task(job, fmt::format("a copy of {} as {} into '{}'", table.origin,
                                 record_type_of(table.columns), path));
@@ -67,6 +91,27 @@ int to_array(Job& job, const std::shared_ptr<const TableReader>& table, const Op
   }
   report_result(result);
   return 0;
+}
+
+int export_as_worker(const Options& options, const std::string& folder) {
+  Job job = Job::join();
+  const std::shared_ptr<const TableReader> table =
+      has_only_disks(folder) ? std::make_shared<OfflineTable>(folder, options.array)
+                             : table_of(job.open(options.array));
+  return to_file(job, *select_columns(table, options.columns), options.path);
+}
+
+/// A folder without a ledger can't take a job. Its files are then only read, by the workers of a
+/// job that has a temporary store.
+int launch_export(const Options& options, JobOptions cluster) {
+  if (!has_only_disks(cluster.folder)) {
+    require_store(cluster.folder);
+    return run_locally(cluster);
+  }
+  const OfflineStore store(std::exchange(cluster.folder, {}));
+  store.info(options.array);  // To refuse a wrong name before any worker starts.
+  fmt::print(stderr, "epocharray: {}\n", store.description());
+  return run_locally(cluster);
 }
 
 /// An array would vanish with a temporary store. Under `run` the launcher has the --dir.
@@ -127,12 +172,15 @@ Action define_export(CLI::App& app) {
   app.add_option("array", options->array, "The array's name")->required();
   app.add_option("file,-o,--output", options->path, kOutputHelp)->required();
   add_names_option(app, "--columns", options->columns, "Only these");
-  app.footer("Example: epocharray export stars stars.npy --dir store");
-  return worker_program(app, {.needs_store = true}, [options] {
-    Job job = Job::join();
-    return to_file(job, *select_columns(table_of(job.open(options->array)), options->columns),
-                   options->path);
-  });
+  app.footer(
+      "If only one host of a store on several is left, --dir may be that host's. Its disks are "
+      "then\n"
+      "read as they are, and not changed.\n\n"
+      "Example: epocharray export stars stars.npy --dir store");
+  return [options, cluster = add_job_options(app, {.needs_store = true})] {
+    return settings_from_launcher() ? export_as_worker(*options, cluster->folder)
+                                    : launch_export(*options, *cluster);
+  };
 }
 
 }  // namespace epocharray::cli

@@ -1,6 +1,9 @@
 // ls: a store's arrays and attributes, as of its last commit.
+#include <fmt/format.h>
+
 #include "commands.h"
 #include "inspection/listing.h"
+#include "inspection/offline_store.h"
 #include "inspection/visit.h"
 #include "launch/launcher_link.h"
 
@@ -9,7 +12,8 @@ namespace {
 
 constexpr const char* kExamples =
     R"(It starts no job and changes nothing, so a job may be running. IN USE counts every extent
-in which something is written. A store on several hosts is listed by a job of its own.
+in which something is written. A store on several hosts is listed by a job of its own. If only
+one host is left, its --dir is enough, provided that it has a copy of everything.
 
 Examples:
   epocharray ls --dir store
@@ -30,6 +34,10 @@ int list(const Options& options) {
     visit_store(*worker, [&](Job& job) {
       if (job.rank() == 0) show(last_commit_seen_by(*worker), options);
     });
+  } else if (has_only_disks(options.folder)) {
+    const OfflineStore store(options.folder);
+    fmt::print(stderr, "epocharray: {}\n", store.description());
+    show(store.commit(), options);
   } else {
     show(last_commit_in(options.folder), options);
   }

@@ -37,7 +37,13 @@ Ledger::Reading read_ledger_of(const Settings& worker) {
 
 std::optional<Metadata> metadata_in(const fs::path& data_folder, const wire::LedgerRecord& ledger) {
   if (ledger.commit_epoch() == 0) return Metadata(ledger.block_bytes());
-  const StoreInspector disk(data_folder, wire::last_commit(ledger));
+  return metadata_of(StoreInspector(data_folder, wire::last_commit(ledger)), ledger);
+}
+
+}  // namespace
+
+std::optional<Metadata> metadata_of(const StoreInspector& disk, const wire::LedgerRecord& ledger) {
+  if (ledger.commit_epoch() == 0) return Metadata(ledger.block_bytes());
   if (!why_not_current(disk, ledger).empty()) return std::nullopt;
   Metadata metadata(ledger.block_bytes(), disk.metadata().snapshot);
   for (const std::string& delta : disk.metadata().deltas) {
@@ -46,8 +52,6 @@ std::optional<Metadata> metadata_in(const fs::path& data_folder, const wire::Led
   if (metadata.map().digest() != ledger.map_digest()) return std::nullopt;
   return metadata;
 }
-
-}  // namespace
 
 std::string why_not_current(const StoreInspector& disk, const wire::LedgerRecord& ledger) {
   if (disk.id() == StoreId::none) return disk.damage().empty() ? "it is empty" : disk.damage();

@@ -23,6 +23,9 @@ LastCommit last_commit_in(const std::filesystem::path& store_folder);
 /// For a worker of a running job, from its own disk. Throws EpochAborted if the job has moved on.
 LastCommit last_commit_seen_by(const Settings& worker);
 
+/// Nothing unless the disk is at the ledger's last commit.
+std::optional<Metadata> metadata_of(const StoreInspector& disk, const wire::LedgerRecord& ledger);
+
 /// Why what is on this disk does not count; empty if it is at the ledger's last commit.
 std::string why_not_current(const StoreInspector& disk, const wire::LedgerRecord& ledger);
 

@@ -1,0 +1,87 @@
+"""`ls` and `export` on a --dir that has workers' disks, but no ledger."""
+import shutil
+import sys
+
+import numpy as np
+
+from harness import BUILD
+from test_store_files import fingerprint, rot
+
+ENVIRONMENT = {"PYTHONPATH": str(BUILD / "python"), "OPENBLAS_NUM_THREADS": "1"}
+# Rows of 24 bytes leave a gap at the end of each block. The last third is never written. The
+# program is killed in an epoch that has rewritten everything, and will never commit.
+PROGRAM = """
+import time, numpy as np, epocharray as ea
+job = ea.join()
+x = job.array("x", (300_000, 3), "u8")
+def fill(version):
+    def body(phase):
+        for rows in phase.share(x):
+            rows = slice(min(rows.start, 200_000), min(rows.stop, 200_000))
+            x[rows] = np.arange(3 * rows.start, 3 * rows.stop).reshape(-1, 3) * version
+        if version == 3:
+            print("not saved", flush=True)
+            time.sleep(600)
+    return body
+for version in 1, 2, 3:
+    job.phase("fill", fill(version))
+"""
+OPTIONS = ("--cache", "1MiB", "--block-size", "4KiB", "--", sys.executable, "-c", PROGRAM)
+SAVED = np.arange(900_000, dtype="u8").reshape(-1, 3) * 2
+SAVED[200_000:] = 0
+
+
+def test_the_survivor_of_two_hosts_exports_the_last_commit(make_hosts, start, folder):
+    hosts = make_hosts(2)
+    launchers = hosts.launch_all("--workers-per-host", 2, *OPTIONS, env=ENVIRONMENT)
+    for launcher in launchers.values():
+        launcher.wait_for_output("not saved", times=2)
+    running = start("ls", "--dir", hosts.folder(0))
+    assert running.wait() != 0 and "in use" in running.cause
+    hosts.crash(0, 1)
+
+    for host in 0, 1:  # One of them had the ledger, and the other never did.
+        before = fingerprint(hosts.folder(host))
+        listing = start("ls", "--json", "--dir", hosts.folder(host)).succeeds()
+        assert [array["name"] for array in listing.result()["arrays"]] == ["x"]
+        assert hosts.addresses[1 - host] in listing.stderr
+        start("export", "x", f"{host}.npy", "--dir", hosts.folder(host)).succeeds()
+        assert np.array_equal(np.load(folder / f"{host}.npy"), SAVED)
+        assert fingerprint(hosts.folder(host)) == before
+
+
+def stopped_store_without_ledger(start, folder, machines):
+    job = start("run", "--workers", 4, "--machines", machines, "--dir", "store", *OPTIONS,
+                env=ENVIRONMENT)
+    job.wait_for_output("not saved", times=4)
+    job.kill()
+    shutil.rmtree(folder / "store" / "ledger")
+    return folder / "store"
+
+
+def test_it_refuses_only_if_an_extent_has_no_copy(start, folder):
+    store = stopped_store_without_ledger(start, folder, machines=4)
+    shutil.rmtree(store / "machine-0")
+    start("export", "x", "whole.npy", "--dir", store).succeeds()
+    assert np.array_equal(np.load(folder / "whole.npy"), SAVED)
+
+    shutil.rmtree(store / "machine-1")
+    shutil.rmtree(store / "machine-2")
+    for command in ("ls",), ("export", "x", "part.npy"):
+        refused = start(*command, "--dir", store)
+        assert refused.wait() != 0 and "'x'" in refused.cause and "machine-1" in refused.cause
+    assert not list(folder.glob("part.npy*"))
+
+
+def test_a_corrupt_block_comes_from_its_other_copy_or_is_refused(start, folder):
+    store = stopped_store_without_ledger(start, folder, machines=2)
+    for file in store.glob("machine-0/*/blocks"):
+        for offset in range(0, file.stat().st_size, 4096):
+            rot(file, offset)
+    start("export", "x", "whole.npy", "--dir", store).succeeds()
+    assert np.array_equal(np.load(folder / "whole.npy"), SAVED)
+
+    shutil.rmtree(store / "machine-1")
+    refused = start("export", "x", "part.npy", "--dir", store)
+    assert refused.wait() != 0 and "of array 'x' have no intact copy" in refused.cause
+    assert not (folder / "part.npy").exists()

@@ -1,53 +1,47 @@
-# Rebuilding a ledger that has lost its quorum
+# Rebuilding a ledger that is lost
 
 An independent check lost a whole store to one wiped disk. One of three hosts had been cut from etcd's
 ports, so the ledger had two members, and then one of those was wiped. Every block still had a copy.
-The same happens whenever three hosts go on with one away. Nothing automatic can mend that, because a
-lost disk looks just like a cut link. So `run --rebuild-ledger` takes the operator's word for it.
+Nothing automatic can mend that, because a lost disk looks just like a cut link. So
+`run --rebuild-ledger` takes the operator's word for it. This page is about the launchers' side;
+[reopening.md](reopening.md) says how the disks decide where to go on.
 
 ## Where the record comes from
 
 | Option | Why not, or why |
 |---|---|
-| The workers' disks | It would also serve two hosts that lose their only member. But the seats, which give the map's workers their names, are only in the ledger, so the disks' format would have to change. And a commit that the disks have only as prepared could never be settled. |
-| The best member that is left, restarted with `--force-new-cluster` | It drops the entries that its log does not mark as committed, and a killed member's last entry is usually one of those. The ledger would keep its number, so that old members who returned could be mixed with it. It changes the only copy before anything is checked. |
-| A *copy* of that member, only to read the record, which then goes into a new ledger (chosen) | It needs one record appended to the copy's log, which says that all of it is committed. |
+| The best member that is left, restarted with `--force-new-cluster` | It drops the entries that its log does not mark as committed, and a killed member's last entry is usually one of those. Old members that returned could be mixed with it. Not built. |
+| A copy of that member, with a record appended to its log that marks everything as committed | Built first, and in use until 973ad02. It wrote etcd's private log. It needed a surviving member, so a job on two hosts could lose its store, and it could not help a site's etcd or one host. A commit that was only prepared needed a second option from the operator. One of its steps could not be interrupted. |
+| The workers' disks (chosen) | They had to learn to record commits and members. In return one command serves every kind of ledger, and never looks at the old one. |
 
-Only the last was built. To take the log's tail for committed is safe: it is what raft would do on
-electing that member. The copy runs with a secret of its own, so nothing else can talk to it.
+## The order of the steps
 
-## Whether it has the last commit
+The first listed host gathers a summary of every disk, and plans. Then every host durably forgets the
+old ledger, and only then is the new one made. With the opposite order, a crash in between would leave
+some hosts on each ledger, and a start without the option could run both.
 
-A commit is in the logs of most members. If only one disk was lost since, a member that is left has it,
-and so has the longest log. That is why every listed host must take part.
+The plan is made twice, before and after the hosts forget. The first lets a refusal change nothing.
+The second is the one that is used, because a host may have been restarted, and run a job, in between.
 
-We had hoped that the workers' own check would catch the other cases, as a disk refuses a ledger that is
-older than it. It does not suffice. A disk records a commit only some time after the sync has returned,
-and until then has it as prepared, which it drops without a word once the generation is raised. So all
-disks are compared with the record before anything is changed:
+All hosts used to ask all others. Now they ask only the first, and only the first reads the summaries.
 
-| A disk has | Then |
-|---|---|
-| A later commit, or a prepare of a later generation | Refused. |
-| A prepare of the record's generation, and half of the members are left | It never committed, since every quorum includes one of them. |
-| The same, with fewer left | Refused, unless the operator adds `--drop-unsettled-commit`. To commit it instead would be wrong if a lost worker had not prepared. |
+A ledger that is sound is rebuilt too, where it used to be refused. The operator can't know how far an
+interrupted command got, so running it again has to work from every state, the finished one included.
 
-## What went wrong
+## A lost ledger must not look like a new one
 
-The first test of the log's tail passed without the appended record too: etcd's database already held the
-commit. The test now puts an earlier database back, as a crash within 100 ms would leave it.
+A worker with an empty disk makes the first record if there is none. So before any worker starts:
 
-## What remains
+- On one host, the launcher refuses an empty ledger beside a disk that has data.
+- In a site's etcd, the host that makes a ledger first writes a key that says so. Every launcher reads
+  that key, also one whose disks are empty.
+- `--etcd-prefix` used to be the whole prefix. Now the ledger's random number follows it. After a site's
+  etcd is reset its revisions repeat, so a paused worker's compare-and-swap could match a new record
+  under the old prefix.
 
-- If two members are lost at once, and no disk that is left took part in their last commits, nothing can tell.
-- Two old members that return are a quorum of the old ledger. We tried it on four hosts: those two ran a
-  job on the old ledger, and the other two on the new one, and neither pair said a word of the other. With
-  another number the two never mix, and a host that is outnumbered is refused.
-- A two-host job that loses the host of its only member still loses its store. A rebuilding on two hosts
-  makes just such a ledger, so list three if you can.
-- The members are counted by the bulletin, which lags behind a removal for a moment. A removed member
-  that is left then counts toward a quorum, and the rebuilding is refused until its folder is removed.
-- etcd panics on a copy of a learner. That costs 20 s, and is a refusal only if its log is the longest.
-- The steps are ordered so that an interrupted rebuilding can be run again, but no test interrupts one.
-  Between the heir's last two renames, its old member would have to be moved back from `etcd.old` by hand.
-- All hosts ask all others, which was tried on no more than three. Only etcd 3.4 was tried.
+## How it is tested
+
+`tests/cluster/test_rebuild_ledger.py` takes the command from the launcher's own message, and runs it. A
+preloaded library kills a launcher before each of its `fsync` calls in turn; after each kill the command
+is run again, and the array is checked and rewritten. `tests/promises` has the fault `lose_every_member`,
+which also interrupts the command at a random moment.

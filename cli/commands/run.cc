@@ -28,7 +28,6 @@ struct HostOptions {
   std::string self;
   std::string secret_file;
   std::optional<int> workers_per_host;
-  RebuildOptions rebuild;
 };
 
 void add_host_options(CLI::App& app, HostOptions& hosts, Settings& worker) {
@@ -42,20 +41,12 @@ void add_host_options(CLI::App& app, HostOptions& hosts, Settings& worker) {
                                      "URLs of the site's etcd; without it, launchers start one")
                           ->delimiter(',')
                           ->allow_extra_args(false);
-  app.add_option("--etcd-prefix", worker.etcd_prefix, "For this store's keys, if it must be fixed")
+  app.add_option("--etcd-prefix", worker.etcd_prefix, "What our keys there begin with")
       ->needs(etcd);
   app.add_option("--etcd-ca", worker.etcd_ca_file, "That etcd's authority, in PEM")->needs(etcd);
   CLI::Option* key = app.add_option("--etcd-key", worker.etcd_key_file, "The key of --etcd-cert");
   key->needs(app.add_option("--etcd-cert", worker.etcd_cert_file, "Our certificate for that etcd")
                  ->needs(etcd, key));
-  CLI::Option* rebuild =
-      app.add_flag("--rebuild-ledger", hosts.rebuild.rebuild_ledger,
-                   "First replace a ledger that has lost its quorum; you vouch that every host "
-                   "that is not in --hosts is gone for good")
-          ->excludes(etcd);
-  app.add_flag("--drop-unsettled-commit", hosts.rebuild.drop_unsettled_commit,
-               "Even if only the lost members knew whether the last sync committed")
-      ->needs(rebuild);
   app.option_defaults()->group("Options");
 }
 
@@ -75,7 +66,7 @@ int run_among_hosts(const HostOptions& given, JobOptions options) {
   for (const std::string& url : options.worker.etcd_endpoints) Url::parse(url);
   options.worker.secret = read_secret(given.secret_file);
   options.workers = given.workers_per_host;
-  return run_on_host(list, std::move(options), given.rebuild);
+  return run_on_host(list, std::move(options));
 }
 
 }  // namespace
@@ -88,6 +79,10 @@ Action define_run(CLI::App& app) {
                  fmt::format("The first port to listen on. Several hosts use {} and up: three for "
                              "the launcher, and one for each worker",
                              kDefaultPort))
+      ->group("Cluster");
+  app.add_flag("--rebuild-ledger", options->rebuild_ledger,
+               "First make a new ledger from the workers' disks; you vouch that every host that "
+               "is not in --hosts is gone for good")
       ->group("Cluster");
   auto hosts = std::make_shared<HostOptions>();
   add_host_options(app, *hosts, options->worker);

@@ -16,7 +16,6 @@ namespace fs = std::filesystem;
 /// it.
 constexpr int kLengthBits = 56;
 constexpr uint64_t kPaddingMask = 7;
-constexpr uint64_t kPaddedFlag = 0x80;
 /// Far more than etcd accepts in a request.
 constexpr uint64_t kMaxRecordBytes = 16 << 20;
 
@@ -40,26 +39,6 @@ LogEnd EtcdLog::find_end() {
     read_segment(path);
   }
   return end_;
-}
-
-void EtcdLog::commit_all() {
-  const LogEnd end = find_end();
-  etcd_log::State state;
-  state.set_term(end.entry.first);
-  state.set_commit(end.entry.second);
-  etcd_log::Record record;
-  record.set_type(etcd_log::Record::STATE);
-  record.set_data(state.SerializeAsString());
-  record.set_crc(checksum(std::as_bytes(std::span(record.data())), crc_));
-  std::string bytes = record.SerializeAsString();
-  const uint64_t padding = -bytes.size() & kPaddingMask;
-  const uint64_t word = bytes.size() | (padding == 0 ? 0 : (kPaddedFlag | padding) << kLengthBits);
-  bytes.insert(0, reinterpret_cast<const char*>(&word), sizeof word).append(padding, '\0');
-
-  const fs::path segment = segments_in(folder_).at(end.written.first);
-  fs::resize_file(segment, end.written.second);
-  std::ofstream file(segment, std::ios::binary | std::ios::app);
-  if (!(file << bytes).flush()) throw_errno("write", segment);
 }
 
 void EtcdLog::read_segment(const fs::path& path) {

@@ -22,9 +22,6 @@ class EtcdLog {
 
   /// Reads what is new, up to the first record that is not whole. Zeros if there is no log.
   LogEnd find_end();
-  /// Adds a record that says that all entries are committed. A member learns that of an entry only
-  /// later, and doesn't hurry to write it down. etcd must not be running. Throws std::system_error.
-  void commit_all();
 
  private:
   void read_segment(const std::filesystem::path& path);

@@ -82,20 +82,6 @@ EtcdProcess::~EtcdProcess() {
 fs::path EtcdProcess::origin_file() const { return folder_ / kOriginFile; }
 fs::path EtcdProcess::log_folder() const { return folder_ / kLogFolder; }
 
-LogEnd EtcdProcess::log_end_in(const fs::path& folder) {
-  return EtcdLog(folder / kLogFolder).find_end();
-}
-
-bool EtcdProcess::is_old(const fs::path& folder) {
-  const std::optional<std::string> origin = read_file(folder / kOriginFile);
-  return origin && is_copy_or_put_back(folder, *origin, log_end_in(folder), LogMark(folder).read());
-}
-
-void EtcdProcess::vouch_for(const fs::path& folder) {
-  fs::remove(folder / kOriginFile);
-  LogMark(folder).erase();
-}
-
 bool EtcdProcess::hold_if_in_doubt() {
   const std::optional<std::string> origin = read_file(origin_file());
   if (!origin || !fs::exists(log_folder())) return false;
@@ -149,15 +135,6 @@ void EtcdProcess::join(const std::vector<EtcdMember>& members) {
   }
   running_.spawn(keep_running({fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
                                "--initial-cluster-state=existing"}));
-}
-
-void EtcdProcess::run_copy_alone(const fs::path& original) {
-  retire();
-  make_private_folder(folder_);
-  fs::copy(original / "member", folder_ / "member", fs::copy_options::recursive);
-  // That flag makes etcd drop the entries that it does not know to be committed.
-  EtcdLog(log_folder()).commit_all();
-  running_.spawn(keep_running({"--force-new-cluster"}));
 }
 
 void EtcdProcess::retire() {

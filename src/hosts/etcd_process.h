@@ -40,16 +40,6 @@ class EtcdProcess {
   void found(uint64_t ledger);
   /// Retires it, and starts the one that has just been added to `members` for this host.
   void join(const std::vector<EtcdMember>& members);
-  /// Retires it, and starts a copy of the member in `original` as the only one, with all that is in
-  /// its log taken for committed.
-  void run_copy_alone(const std::filesystem::path& original);
-
-  /// These are for a member that does not run.
-  static LogEnd log_end_in(const std::filesystem::path& folder);
-  /// As `was_old`.
-  static bool is_old(const std::filesystem::path& folder);
-  /// Lets it start at once, wherever the folder is moved.
-  static void vouch_for(const std::filesystem::path& folder);
 
  private:
   std::filesystem::path log_folder() const;

@@ -68,8 +68,8 @@ void wait_for_ports(RealLoop& loop, const HostList& hosts, int last_port) {
 class HostLauncher {
  public:
   HostLauncher(RealLoop& loop, const HostList& hosts, const JobOptions& options,
-               RebuildOptions rebuild, const StoreFolder& folder,
-               const std::vector<Settings>& workers, std::promise<Outcome>& outcome)
+               const StoreFolder& folder, const std::vector<Settings>& workers,
+               std::promise<Outcome>& outcome)
       : loop_(loop),
         hosts_(hosts),
         options_(options),
@@ -82,13 +82,8 @@ class HostLauncher {
         signals_(loop, [this](int number) { stop(number); }),
         server_(loop, hosts.launcher_url(hosts.self), tls_,
                 [this](std::string_view path) { return answer(path); }) {
-    if (rebuild.rebuild_ledger) {
-      rebuild_.emplace(loop, hosts, workers, tls_, folder_);
-      scope_.spawn(rebuild_and_run(rebuild.drop_unsettled_commit));
-    } else {
-      if (options.worker.etcd_prefix.empty()) tie_to_ledger();
-      scope_.spawn(run());
-    }
+    if (options.rebuild_ledger) rebuild_.emplace(loop, hosts, workers, tls_);
+    scope_.spawn(run());
   }
 
  private:
@@ -96,25 +91,36 @@ class HostLauncher {
 
   bool uses_site_etcd() const { return !options_.worker.etcd_endpoints.empty(); }
 
-  void tie_to_ledger() { tie_.emplace(loop_, hosts_, options_.worker, tls_, surveyor_, folder_); }
+  Task<> rebuild_ledger() {
+    const fs::path memory_file = folder_ / kLedgerMemoryFile;
+    std::vector<std::string> old_voters;
+    try {
+      for (const std::string& url : read_ledger_memory(memory_file).endpoints) {
+        old_voters.push_back(Url::parse(url).host);
+      }
+    } catch (const UsageError&) {
+      // The file is damaged, and is about to be replaced.
+    }
+    const LedgerRebuild::Actions actions{
+        .forget = [this] { LedgerTie::forget_ledger(folder_); },
+        .create = [this](std::string record) { return create_ledger(std::move(record)); }};
+    co_await rebuild_->run(old_voters, actions);
+  }
 
-  Task<> rebuild_and_run(bool drop_unsettled_commit) {
-    co_await rebuild_->run(drop_unsettled_commit);
-    tie_to_ledger();
-    co_await run();
+  Task<> create_ledger(std::string record) {
+    return LedgerTie::create_ledger(loop_, hosts_, options_.worker, folder_, std::move(record));
   }
 
   Task<> run() {
     if (uses_site_etcd()) co_await try_site_etcd();
-    if (tie_) co_await tie_->wait_until_usable();
+    if (rebuild_) co_await rebuild_ledger();
+    tie_.emplace(loop_, hosts_, options_, tls_, surveyor_, folder_);
+    co_await tie_->wait_until_usable();
     stage_ = Stage::working;
     workers_started_ = loop_.now();
     outcome_ = co_await supervisor_.run();
-    if (!uses_site_etcd() && outcome_.cause.find("can't reach the ledger") != std::string::npos) {
-      announce(kRebuildAdvice);
-    }
     stage_ = Stage::lingering;
-    if (!stopping_ && tie_) co_await linger();
+    if (!stopping_) co_await linger();
     finish();
   }
 
@@ -172,9 +178,8 @@ class HostLauncher {
   }
 
   void point_at_ledger(Settings& settings) const {
-    if (!tie_) return;
     const Inventory inventory = tie_->inventory();
-    settings.etcd_prefix = etcd_prefix_of(inventory.ledger);
+    settings.etcd_prefix = etcd_prefix_of(options_.worker, inventory.ledger);
     if (uses_site_etcd()) return;
     settings.etcd_endpoints = inventory.endpoints;
     // Workers begin with the first. The way there is known to work, and this launcher keeps it
@@ -186,7 +191,7 @@ class HostLauncher {
   }
 
   HttpServer::Page answer(std::string_view path) const {
-    if (path == kRebuildPath && rebuild_) return {rebuild_->page()};
+    if (path.starts_with(kRebuildPath) && rebuild_) return {rebuild_->page(path)};
     if (path == kStatusPath || !tie_) return {to_line(supervisor_.monitor().status())};
     Inventory inventory = tie_->inventory();
     inventory.busy = stage_ <= Stage::working;
@@ -213,7 +218,7 @@ class HostLauncher {
   StopSignals signals_;
   HttpServer server_;
   std::optional<LedgerRebuild> rebuild_;
-  /// Not needed if the user has said where in the site's etcd the ledger is.
+  /// Nothing while the ledger is being rebuilt.
   std::optional<LedgerTie> tie_;
   Scope scope_{[this](std::exception_ptr error) {
     stage_ = Stage::done;
@@ -223,11 +228,12 @@ class HostLauncher {
 
 }  // namespace
 
-int run_on_host(const HostList& hosts, JobOptions options, RebuildOptions rebuild) {
+int run_on_host(const HostList& hosts, JobOptions options) {
   options.default_workers = 1;
   options.machines = 1;
+  options.is_on_several_hosts = true;
   check_options(options);
-  if (rebuild.rebuild_ledger && hosts.order() == hosts.hosts.size()) {
+  if (options.rebuild_ledger && hosts.order() == hosts.hosts.size()) {
     throw UsageError("with --rebuild-ledger, every host must be in --hosts");
   }
   raise_descriptor_limit(hosts.hosts.size() * 2);
@@ -240,7 +246,7 @@ int run_on_host(const HostList& hosts, JobOptions options, RebuildOptions rebuil
   const std::vector<Settings> workers = lay_out_host(folder, hosts, options);
 
   if (hosts.hosts.size() == 2 && hosts.order() == 0 && options.worker.etcd_endpoints.empty()) {
-    announce("with two hosts the ledger has one member: it takes three to survive any host's loss");
+    announce("with two hosts the ledger has one member: its loss will take --rebuild-ledger");
   }
 
   std::promise<Outcome> outcome;
@@ -249,7 +255,7 @@ int run_on_host(const HostList& hosts, JobOptions options, RebuildOptions rebuil
   std::optional<HostLauncher> launcher;
   const Finally end([&] { loop.enter([&] { launcher.reset(); }); });
   std::future<Outcome> ended = outcome.get_future();
-  loop.enter([&] { launcher.emplace(loop, hosts, options, rebuild, folder, workers, outcome); });
+  loop.enter([&] { launcher.emplace(loop, hosts, options, folder, workers, outcome); });
   return conclude(ended.get());
 }
 

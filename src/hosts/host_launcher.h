@@ -6,18 +6,11 @@
 
 namespace epocharray {
 
-/// What the operator allows, if the ledger has lost its quorum for good (ledger_rebuild.h).
-struct RebuildOptions {
-  bool rebuild_ledger = false;
-  bool drop_unsettled_commit = false;
-};
-
 /// Starts this host's workers once the ledger is usable, and afterwards stays for as long as other
 /// hosts' workers need its member of that ledger. Prints the cause of a failure and the result, and
 /// returns the exit code. Throws UsageError.
 ///
-/// `options.workers` counts this host's alone, and `options.worker` has the secret. With etcd
-/// endpoints and no prefix there, the hosts agree on a prefix.
-int run_on_host(const HostList& hosts, JobOptions options, RebuildOptions rebuild);
+/// `options.workers` counts this host's alone, and `options.worker` has the secret.
+int run_on_host(const HostList& hosts, JobOptions options);
 
 }  // namespace epocharray

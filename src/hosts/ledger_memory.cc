@@ -11,7 +11,10 @@ namespace epocharray {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerMemory, ledger, adopted, endpoints, joined_as)
 
-std::string etcd_prefix_of(uint64_t ledger) { return fmt::format("epocharray/{:016x}", ledger); }
+std::string etcd_prefix_of(const Settings& settings, uint64_t ledger) {
+  return fmt::format("{}/{:016x}",
+                     settings.etcd_prefix.empty() ? "epocharray" : settings.etcd_prefix, ledger);
+}
 
 LedgerMemory read_ledger_memory(const std::filesystem::path& file) {
   const std::optional<std::string> text = read_file(file);

@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "base/settings.h"
+
 namespace epocharray {
 
 constexpr const char* kLedgerMemoryFile = "ledger.json";
@@ -24,7 +26,7 @@ struct LedgerMemory {
 };
 
 /// Of the keys that workers use in the ledger of that number.
-std::string etcd_prefix_of(uint64_t ledger);
+std::string etcd_prefix_of(const Settings& settings, uint64_t ledger);
 
 /// An empty memory if there is no such file. Throws UsageError if it is damaged.
 LedgerMemory read_ledger_memory(const std::filesystem::path& file);

@@ -1,68 +1,75 @@
-// `run --rebuild-ledger`: one host's part in replacing a ledger that has lost its quorum for good.
+// `run --rebuild-ledger` on several hosts: gathers the summaries of the workers' disks, and turns
+// them into the first record of a new ledger (reopen/reopen.h).
 //
-// It comes before all else that a launcher does, while no member and no worker runs. Every listed
-// host takes part, and shows the others how far it has got:
+// It comes before all else that a launcher does, while no member of etcd and no worker runs. Every
+// listed host takes part, and the first one coordinates:
 //
-// 1. Each *examines* what it has left, and all choose the same heir (rebuild_plan.h), or refuse.
-// 2. The others *step back*: they put their members aside, and forget the ledger.
-// 3. The heir founds a ledger of one member that has the old record, and all have *finished*.
+// 1. Each host *examines* its disks. The coordinator plans the reopening, or refuses.
+// 2. If the plan is good, each host durably *forgets* the old ledger, the coordinator first.
+// 3. When all have, the coordinator plans again, makes the new ledger, and has *finished*.
 //
-// The others then follow that ledger like any that they hear of, and its keeper grows it. It has a
-// new number, so a host that returns with the old one is taken for another store's.
+// The others then follow the new ledger like any that they hear of. No step writes to a worker's
+// folder, and no listed host can follow the old ledger once the new one exists. So the command may
+// be interrupted anywhere, and run again.
 #pragma once
 
-#include <map>
-
-#include "base/settings.h"
-#include "hosts/etcd_process.h"
-#include "hosts/rebuild_plan.h"
+#include "hosts/inventory.h"
+#include "launch/lost_ledger.h"
 
 namespace epocharray {
 
-constexpr const char* kRebuildPath = "/rebuild";
+constexpr std::string_view kRebuildPath = "/rebuild";
 
-/// Use it on the loop. It blocks while it reads and copies files.
+/// Use it on the loop. It blocks while it reads the disks.
 class LedgerRebuild {
  public:
-  /// `workers` are this host's, and `folder` has their data and its member's.
-  LedgerRebuild(RealLoop& loop, const HostList& hosts, const std::vector<Settings>& workers,
-                const Tls& tls, const std::filesystem::path& folder);
+  /// What the launcher does to its own ledger.
+  struct Actions {
+    /// Durably stops following it, and erases this host's member.
+    std::function<void()> forget;
+    /// Makes a new one that has this record.
+    std::function<Task<>(std::string record)> create;
+  };
 
-  /// Throws UsageError if it refuses. If it is interrupted, it may be run again.
-  Task<> run(bool drop_unsettled_commit);
-  /// What this host's launcher is to serve at kRebuildPath.
-  std::string page() const;
+  /// `workers` are this host's. Throws UsageError if their disks can't be read.
+  LedgerRebuild(RealLoop& loop, const HostList& hosts, const std::vector<Settings>& workers,
+                const Tls& tls);
+
+  /// `old_voters` are the hosts of the old ledger's members, as far as this host knows. Throws
+  /// UsageError if the rebuilding is refused.
+  Task<> run(std::vector<std::string> old_voters, Actions actions);
+  /// What this host's launcher is to serve for a path that begins with kRebuildPath.
+  std::string page(std::string_view path) const;
+
+  enum class Stage { examining, examined, forgotten, finished };
+  /// What one host shows the others.
+  struct Progress {
+    std::string host;
+    Stage stage = Stage::examining;
+    /// If not empty, why the ledger must not be rebuilt.
+    std::string refusal;
+    /// That of the new ledger, once it is known.
+    uint64_t epoch = 0;
+    /// DiskSummary messages in base64. Only the coordinator asks for them.
+    std::vector<std::string> disks;
+  };
 
  private:
-  enum class Stage { started, examined, stepped_back, finished };
-
-  Task<> examine();
-  Task<> examine_member();
-  Task<> read_copy_of_member();
-  Task<> found_successor();
-  void put_member_aside() const;
-  /// Returns their remains once they have all got that far.
-  Task<std::vector<Remains>> wait_for(std::vector<std::string> hosts, Stage stage);
-  Task<> ask(std::string host, Stage stage, std::optional<Remains>& answer);
-  /// To the member in `scratch_`, which may be still starting.
-  Task<Json> call_scratch(std::string method, Json request);
+  Task<> check_old_voters_are_gone(std::vector<std::string> old_voters);
+  Task<> coordinate(const Actions& actions);
+  Task<> follow(const Actions& actions);
+  Task<ReopenPlan> plan_once_all_reach(Stage stage);
+  /// Returns their pages once all have got that far. Throws UsageError if one of them refuses.
+  Task<std::vector<Progress>> wait_for(std::vector<std::string> hosts, Stage stage,
+                                       std::string path);
+  Task<> ask(std::string host, std::string path, std::optional<Progress>& answer);
 
   RealLoop& loop_;
   const HostList& hosts_;
-  const std::vector<Settings> workers_;
-  const std::filesystem::path folder_;
+  const Settings settings_;
   Surveyor surveyor_;
   HttpClient http_;
-
-  /// With a secret of its own, so that no old member or worker can talk to it.
-  const std::string scratch_secret_;
-  std::optional<EtcdProcess> scratch_;
-  EtcdClient scratch_client_;
-
-  Stage stage_ = Stage::started;
-  Remains remains_;
-  /// The record's keys without their prefix, and their values.
-  std::map<std::string, std::string> record_;
+  Progress progress_;
 };
 
 }  // namespace epocharray

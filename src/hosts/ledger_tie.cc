@@ -9,7 +9,9 @@
 #include "hosts/keeper.h"
 #include "hosts/member_duty.h"
 #include "launch/announce.h"
+#include "launch/lost_ledger.h"
 #include "launch/secret.h"
+#include "ledger/etcd_ledger.h"
 
 namespace epocharray {
 namespace {
@@ -31,6 +33,13 @@ constexpr Duration kPollAtRest = 700ms;
 constexpr Duration kSlowestPoll = 4s;
 constexpr Duration kKeeperRound = 200ms;
 constexpr std::string_view kComebackKey = "epocharray/comeback";
+/// In the site's etcd, after a ledger's prefix. It tells a new ledger from one that lost its keys.
+constexpr const char* kCreatedKey = "/created";
+
+Tls tls_for_etcd(const Settings& settings) {
+  if (settings.etcd_endpoints.empty()) return tls_from_secret(settings.secret);
+  return tls_from_files(settings.etcd_ca_file, settings.etcd_cert_file, settings.etcd_key_file);
+}
 
 bool holds_worker_data(const fs::path& folder) {
   return std::ranges::any_of(fs::directory_iterator(folder), [](const fs::path& entry) {
@@ -40,31 +49,67 @@ bool holds_worker_data(const fs::path& folder) {
 
 }  // namespace
 
-LedgerTie::LedgerTie(RealLoop& loop, const HostList& hosts, const Settings& settings,
+LedgerTie::LedgerTie(RealLoop& loop, const HostList& hosts, const JobOptions& options,
                      const Tls& tls, Surveyor& surveyor, const fs::path& folder)
     : loop_(loop),
       hosts_(hosts),
-      settings_(settings),
+      settings_(options.worker),
+      rebuild_advice_(rebuild_advice(options)),
       tls_(tls),
       surveyor_(surveyor),
       memory_file_(folder / kLedgerMemoryFile),
       had_data_at_start_(holds_worker_data(folder)),
       started_(loop.now()),
       memory_(read_ledger_memory(memory_file_)),
-      search_(loop, hosts, settings, std::bind_front(&Surveyor::survey, &surveyor)),
-      client_(loop, tls),
+      search_(loop, hosts, settings_, std::bind_front(&Surveyor::survey, &surveyor)),
+      client_(loop, tls_for_etcd(settings_)),
       known_hosts_(loop, hosts, client_),
       changed_(loop) {
-  const bool at_site = !settings.etcd_endpoints.empty();
+  const bool at_site = !settings_.etcd_endpoints.empty();
   if (memory_.adopted && memory_.endpoints.empty() != at_site) {
     throw UsageError(fmt::format("the store in {} was made {} --etcd, and must be used so",
                                  folder.string(), at_site ? "without" : "with"));
   }
-  if (!at_site) etcd_.emplace(loop, hosts, settings.secret, folder / kMemberFolder);
+  client_.set_endpoints(settings_.etcd_endpoints);
+  if (!at_site) etcd_.emplace(loop, hosts, settings_.secret, folder / kMemberFolder);
   // A draft that has a member here gets its chance: other hosts may be about to adopt it.
   if (etcd_ && (etcd_->is_member() || is_held())) last_contact_ = started_;
   start_new_keeper();
   following_.spawn(follow_ledger());
+}
+
+void LedgerTie::forget_ledger(const fs::path& folder) {
+  // The member leaves in one step, since a part of its files could still pass for a member.
+  const fs::path discarded = folder / "etcd.old";
+  fs::remove_all(discarded);
+  if (fs::exists(folder / kMemberFolder)) fs::rename(folder / kMemberFolder, discarded);
+  write_ledger_memory(folder / kLedgerMemoryFile, {});
+  fs::remove_all(discarded);
+}
+
+Task<> LedgerTie::create_ledger(RealLoop& loop, const HostList& hosts, const Settings& settings,
+                                fs::path folder, std::string record) {
+  LedgerMemory memory{.ledger = random_id(), .adopted = true};
+  EtcdClient client(loop, tls_for_etcd(settings));
+  client.set_endpoints(settings.etcd_endpoints);
+  std::optional<EtcdProcess> member;
+  if (settings.etcd_endpoints.empty()) {
+    member.emplace(loop, hosts, settings.secret, folder / kMemberFolder).found(memory.ledger);
+    memory.endpoints = {hosts.etcd_client_url(hosts.self).text()};
+    client.set_endpoints(memory.endpoints);
+  }
+  const std::string prefix = etcd_prefix_of(settings, memory.ledger);
+  Json request = first_record_request(prefix, record, loop.random());
+  request["success"].push_back({{"request_put", etcd::put(prefix + kCreatedKey, hosts.self)}});
+  for (const Time deadline = loop.now() + kTimeToFound;;) {
+    try {
+      co_await client.call("kv/txn", request);
+      break;
+    } catch (const std::runtime_error&) {
+      if (loop.now() >= deadline) throw;
+    }
+  }
+  write_ledger_memory(folder / kLedgerMemoryFile, memory);
 }
 
 Task<> LedgerTie::wait_until_usable() {
@@ -78,14 +123,25 @@ Task<> LedgerTie::wait_until_usable() {
     }
     if (is_usable() && !awaits_verdict()) break;
     const Time now = loop_.now();
-    if (now >= deadline) throw std::runtime_error("there is no ledger to use: " + obstacle_);
+    std::string why = obstacle_;
+    if (had_data_at_start_ || memory_.adopted) why += ". " + rebuild_advice_;
+    if (now >= deadline) throw std::runtime_error("there is no ledger to use: " + why);
     if (now >= explain_at) {
-      announce("waiting for a ledger: " + obstacle_);
+      announce("waiting for a ledger: " + why);
       explain_at = now + (now - started_);
     }
     co_await changed_.wait_for(std::min(deadline, explain_at) - now);
   }
+  if (!etcd_) co_await check_site_has_ledger();
   co_await wait_for_keeper();
+}
+
+Task<> LedgerTie::check_site_has_ledger() {
+  const std::string prefix = etcd_prefix_of(settings_, memory_.ledger);
+  const Json reply = co_await client_.call("kv/range", etcd::get(prefix + kCreatedKey));
+  if (reply.contains("kvs")) co_return;
+  throw UsageError(fmt::format("the site's etcd has lost this store's keys, under {}. {}", prefix,
+                               rebuild_advice_));
 }
 
 /// Commits wait for a new member only once the keeper knows of a host for it. Workers that started
@@ -191,7 +247,7 @@ Task<> LedgerTie::ask_launchers() {
       founding_ = decision.source == hosts_.self;
       break;
     case Step::found:
-      found_ledger();
+      co_await found_ledger();
       break;
     case Step::forget:
       announce("no host has anything left of the store that this one had heard of; starting anew");
@@ -200,8 +256,13 @@ Task<> LedgerTie::ask_launchers() {
   }
 }
 
-void LedgerTie::found_ledger() {
-  if (!etcd_) return remember({.ledger = random_id(), .adopted = true});
+Task<> LedgerTie::found_ledger() {
+  if (!etcd_) {
+    const LedgerMemory memory{.ledger = random_id(), .adopted = true};
+    const std::string key = etcd_prefix_of(settings_, memory.ledger) + kCreatedKey;
+    co_await client_.call("kv/put", etcd::put(key, hosts_.self));
+    co_return remember(memory);
+  }
   remember({.ledger = random_id(), .endpoints = {hosts_.etcd_client_url(hosts_.self).text()}});
   etcd_->found(memory_.ledger);
   founding_ = true;
@@ -241,15 +302,14 @@ std::string LedgerTie::explain_silent_ledger() const {
       fmt::format("most of its members must be up, of {}", fmt::join(memory_.endpoints, ", "));
   if (is_held()) {
     text += fmt::format(
-        "; this host's {}, and waits for the launchers on {} (remove {} if it is not old)",
+        "; this host's {}, and waits for the launchers on {}",
         etcd_->was_old() ? "is a copy or was put back" : "may have been put back during a reboot",
-        fmt::join(voters_when_held_, ", "), etcd_->origin_file().string());
+        fmt::join(voters_when_held_, ", "));
   } else if (memory_.adopted && holds_nothing()) {
     text +=
         "; this host has only heard of that store, so if you want a new one instead, start every "
         "host with an empty --dir";
   }
-  if (had_data_at_start_) text += fmt::format("; {}", kRebuildAdvice);
   return text;
 }
 

@@ -12,20 +12,22 @@
 #include "hosts/etcd_process.h"
 #include "hosts/known_hosts.h"
 #include "hosts/ledger_search.h"
+#include "launch/job_options.h"
 
 namespace epocharray {
-
-constexpr const char* kRebuildAdvice =
-    "if too many of the ledger's members are gone for good, start every host that is left with "
-    "--rebuild-ledger";
 
 /// Works in the background from construction on. Use it on the loop.
 class LedgerTie {
  public:
-  /// If `settings` has etcd endpoints, they are the site's, and the hosts only agree on a number
+  /// If `options` has etcd endpoints, they are the site's, and the hosts only agree on a number
   /// for the store's keys. Throws UsageError.
-  LedgerTie(RealLoop& loop, const HostList& hosts, const Settings& settings, const Tls& tls,
+  LedgerTie(RealLoop& loop, const HostList& hosts, const JobOptions& options, const Tls& tls,
             Surveyor& surveyor, const std::filesystem::path& folder);
+
+  /// The two steps of a rebuilding (ledger_rebuild.h), for a host that has no LedgerTie yet.
+  static void forget_ledger(const std::filesystem::path& folder);
+  static Task<> create_ledger(RealLoop& loop, const HostList& hosts, const Settings& settings,
+                              std::filesystem::path folder, std::string record);
 
   /// Returns when workers may start. If that takes long it prints why, and in the end it throws.
   Task<> wait_until_usable();
@@ -54,7 +56,8 @@ class LedgerTie {
   Task<> run_keeper();
 
   Task<> ask_launchers();
-  void found_ledger();
+  Task<> found_ledger();
+  Task<> check_site_has_ledger();
   Task<> ask_ledger();
   std::string explain_silent_ledger() const;
   void obey(const Bulletin& bulletin);
@@ -68,6 +71,7 @@ class LedgerTie {
   RealLoop& loop_;
   const HostList& hosts_;
   const Settings& settings_;
+  const std::string rebuild_advice_;
   const Tls tls_;
   Surveyor& surveyor_;
   const std::filesystem::path memory_file_;

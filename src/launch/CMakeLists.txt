@@ -4,5 +4,5 @@ ea_library(launcher_link
   DEPENDS ea_base ea_status nlohmann_json::nlohmann_json OpenSSL::Crypto)
 
 ea_library(launch
-  SOURCES announce.cc local_cluster.cc process.cc stop_signals.cc supervisor.cc
-  DEPENDS ea_launcher_link ea_io_real ea_observe)
+  SOURCES announce.cc local_cluster.cc lost_ledger.cc process.cc stop_signals.cc supervisor.cc
+  DEPENDS ea_launcher_link ea_io_real ea_ledger ea_observe ea_reopen)

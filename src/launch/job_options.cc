@@ -72,6 +72,9 @@ void check_options(const JobOptions& options) {
   if (options.worker.resume && options.folder.empty()) {
     throw UsageError("--resume needs the --dir of the run to go on with");
   }
+  if (options.rebuild_ledger && options.folder.empty()) {
+    throw UsageError("--rebuild-ledger needs the --dir of the store");
+  }
 }
 
 Settings settings_for_launch(const JobOptions& options, int workers_here) {

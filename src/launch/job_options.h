@@ -30,6 +30,10 @@ struct JobOptions {
   Settings worker;
   /// For each worker.
   int max_restarts = 3;
+  /// First replace the store's ledger by one that is made from the workers' disks.
+  bool rebuild_ledger = false;
+  /// This launcher runs only one host's part of the job.
+  bool is_on_several_hosts = false;
   /// Pass the workers' output on without their names, and show only progress while all goes well.
   bool quiet = false;
   observe::MonitorOptions monitor;

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "launch/announce.h"
+#include "launch/lost_ledger.h"
 #include "launch/stop_signals.h"
 #include "launch/store_folder.h"
 
@@ -58,6 +59,7 @@ LocalCluster::LocalCluster(const JobOptions& options) {
   check_is_for_one_host(options.folder);
   state_ = std::make_unique<State>(options.folder);
   std::vector<Settings> workers = lay_out_workers(state_->folder, options);
+  prepare_local_ledger(options, workers);
   if (!options.quiet) announce_shape(workers, state_->folder);
   state_->loop.enter([&] {
     state_->running.emplace(state_->loop, options, state_->folder, std::move(workers),

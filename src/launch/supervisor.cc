@@ -7,6 +7,7 @@
 
 #include "launch/announce.h"
 #include "launch/launcher_link.h"
+#include "launch/lost_ledger.h"
 #include "observe/console.h"
 
 namespace epocharray {
@@ -70,7 +71,7 @@ Task<Outcome> Supervisor::run() {
     const Failure unexplained{.exit_code = 1, .cause = "every worker was lost"};
     const Failure failure = failure_.value_or(first_loss_.value_or(unexplained));
     outcome.exit_code = failure.exit_code;
-    outcome.cause = failure.cause;
+    outcome.cause = with_rebuild_advice(failure.cause, options_);
   }
   monitor_.finish(outcome.exit_code, outcome.exit_code == 0 ? outcome.result : outcome.cause);
   co_return outcome;

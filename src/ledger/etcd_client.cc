@@ -95,8 +95,7 @@ std::string encode(std::string_view bytes) {
   return text;
 }
 
-std::string bytes_at(const Json& object, const char* field) {
-  const std::string text = object.value(field, "");
+std::string decode(std::string_view text) {
   std::string bytes(text.size() / 4 * 3, '\0');
   if (text.size() % 4 != 0 ||
       EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
@@ -105,6 +104,10 @@ std::string bytes_at(const Json& object, const char* field) {
   }
   bytes.resize(bytes.size() - text.ends_with("=") - text.ends_with("=="));
   return bytes;
+}
+
+std::string bytes_at(const Json& object, const char* field) {
+  return decode(object.value(field, ""));
 }
 
 uint64_t number_at(const Json& object, const char* field) {

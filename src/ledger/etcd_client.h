@@ -52,6 +52,7 @@ class EtcdClient {
 namespace etcd {
 
 std::string encode(std::string_view bytes);
+std::string decode(std::string_view text);
 std::string bytes_at(const Json& object, const char* field);
 uint64_t number_at(const Json& object, const char* field);
 

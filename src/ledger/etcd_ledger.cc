@@ -11,6 +11,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// Where the two parts of the record are (record_split.h), after the store's prefix.
+constexpr const char* kTipKey = "/record";
+constexpr const char* kBaseKey = "/base";
 constexpr Duration kSlackHoldsFor = 1s;
 constexpr Duration kPatiencePerPlace = 10ms;
 constexpr Duration kLauncherLimit = 2s;
@@ -33,10 +36,18 @@ const Json* found_by(const Json& reply, size_t index) {
   return range.contains("kvs") ? &range["kvs"].at(0) : nullptr;
 }
 
+Json swap_request(const std::string& prefix, Ledger::Version expected,
+                  const RecordSplit::Parts& parts) {
+  Json request = etcd::put_if_unchanged(prefix + kTipKey, expected, parts.tip);
+  if (parts.base) request["success"][1]["request_put"] = etcd::put(prefix + kBaseKey, *parts.base);
+  return request;
+}
+
 class EtcdLedger final : public Ledger {
  public:
   EtcdLedger(RealLoop& loop, const Settings& settings)
       : loop_(loop),
+        prefix_(settings.etcd_prefix),
         tip_key_(settings.etcd_prefix + kTipKey),
         base_key_(settings.etcd_prefix + kBaseKey),
         notice_prefix_(settings.etcd_prefix + "/notices/"),
@@ -102,8 +113,7 @@ class EtcdLedger final : public Ledger {
   }
 
   Task<Swap> swap(Version expected, RecordSplit::Parts parts) {
-    Json request = etcd::put_if_unchanged(tip_key_, expected, parts.tip);
-    if (parts.base) request["success"][1]["request_put"] = etcd::put(base_key_, *parts.base);
+    const Json request = swap_request(prefix_, expected, parts);
     const Json reply = co_await etcd_.call_once("kv/txn", request);
     Swap swap{.won = reply.value("succeeded", false)};
     if (!swap.won) co_return swap;
@@ -171,6 +181,7 @@ class EtcdLedger final : public Ledger {
   }
 
   RealLoop& loop_;
+  const std::string prefix_;
   const std::string tip_key_;
   const std::string base_key_;
   const std::string notice_prefix_;
@@ -192,6 +203,10 @@ class EtcdLedger final : public Ledger {
 
 std::unique_ptr<Ledger> open_etcd_ledger(RealLoop& loop, const Settings& settings) {
   return std::make_unique<EtcdLedger>(loop, settings);
+}
+
+Json first_record_request(const std::string& prefix, std::string_view record, uint64_t random) {
+  return swap_request(prefix, 0, RecordSplit().split(0, record, random));
 }
 
 }  // namespace epocharray

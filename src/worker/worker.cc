@@ -63,8 +63,8 @@ Task<> Worker::open() {
   co_await ledger_.refresh();
   if (!ledger_.exists() && store->id() != StoreId::none) {
     throw UsageError(settings.data_folder +
-                     " belongs to a store, but the ledger is empty. The store must be "
-                     "reopened from its disks first; nothing was erased");
+                     " belongs to a store, but the ledger is empty. Nothing was erased, and "
+                     "`epocharray run --rebuild-ledger` makes a new one");
   }
   co_await ledger_.create(settings.block_bytes != 0 ? settings.block_bytes : kDefaultBlockBytes);
 

@@ -6,6 +6,8 @@ target_link_libraries(ledger_probe PRIVATE ea_launcher_link ea_ledger)
 set_target_properties(ledger_probe PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 
-add_library(hold_calls MODULE hold_calls.cc)
-set_target_properties(hold_calls PROPERTIES
-                      LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+foreach(preloaded IN ITEMS die_at_fsync hold_calls)
+  add_library(${preloaded} MODULE ${preloaded}.cc)
+  set_target_properties(${preloaded} PROPERTIES
+                        LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+endforeach()

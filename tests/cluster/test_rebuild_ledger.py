@@ -1,22 +1,28 @@
-"""`run --rebuild-ledger`, for a store whose data has survived and whose ledger's quorum has not."""
-import os
+"""`run --rebuild-ledger`, for a store whose data has survived and whose ledger has not."""
+import contextlib
+import itertools
+import shlex
 import shutil
 import signal
+import subprocess
 
 import pytest
 
-from harness import wait_until
+from harness import SANITIZED, TEST_PROGRAMS, wait_until
 from programs import KIB, command_line, environment
 
 REBUILD = "--rebuild-ledger"
+PROGRAM, WORDS = "Driven.CheckAndWrite", 100_000
+IMPATIENT = "--unavailable-timeout", 1, "--start-timeout", 1
 
 
-def launch(hosts, among, *options, failure_timeout_s=1, **parameters):
+def launch(hosts, among, *options, env_of=None, only=None, **parameters):
     """A job that checks and rewrites an array. With `linger`, it then waits for a flag."""
-    return {host: hosts.launch(host, "--failure-timeout", failure_timeout_s, "--block-size", 4 * KIB,
-                               *options, "--", *command_line("Driven.CheckAndWrite"), among=among,
-                               env=environment(words=100_000, **parameters))
-            for host in among}
+    return {host: hosts.launch(
+                host, "--failure-timeout", 1, "--block-size", 4 * KIB, *options, "--",
+                *command_line(PROGRAM), among=among,
+                env=environment(words=WORDS, **parameters) | (env_of or {}).get(host, {}))
+            for host in only or among}
 
 
 def passes(launchers):
@@ -31,75 +37,168 @@ def are_refused(launchers, reason):
 
 
 def wait_for_commit(launchers):
-    launchers[min(launchers)].wait_for_output("done", timeout_s=90)
+    wait_until(lambda: any("done" in each.stdout for each in launchers.values()), "a commit", 90)
+    return launchers
 
 
-def freeze_members(hosts):
-    for host in 0, 1:
-        os.kill(*hosts.pids(host, "etcd"), signal.SIGSTOP)
+def advice_of(launcher):
+    """The arguments of the command that it tells the operator to run."""
+    assert launcher.wait(90) != 0 and "PASSED" not in launcher.stdout
+    arguments = shlex.split(launcher.cause.rpartition(": ")[2])[1:]
+    assert arguments[:2] == ["run", REBUILD]
+    return arguments
 
 
-@pytest.mark.parametrize("among", [[0, 1, 2], [0, 1]], ids=["on three", "on two, and a third joins"])
-def test_the_last_commit_survives_with_one_member_and_the_others_stay_out(make_hosts, folder, among):
-    hosts = make_hosts(3)
-    passes(launch(hosts, [0, 1, 2], write=1))
-    are_refused(launch(hosts, [0, 1, 2], REBUILD), "most of its members are here")
-    hosts.folder(2).rename(folder / "away")
+def die_at_fsync(count):
+    return {"LD_PRELOAD": str(TEST_PROGRAMS / "libdie_at_fsync.so"), "DIE_AT_FSYNC": str(count)}
 
-    # The commit is the last entry of the follower's log, which does not yet say that it is one.
-    # Nor is it in the follower's database, which etcd writes only every 100 ms.
-    databases = {host: hosts.member_folder(host) / "member/snap/db" for host in (0, 1)}
-    earlier = {host: file.read_bytes() for host, file in databases.items()}
-    wait_for_commit(launch(hosts, [0, 1], expect=1, write=2, linger=1))
-    lost, heir = (0, 1) if hosts.leads_etcd(0) else (1, 0)
-    freeze_members(hosts)
+
+def files_of(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*")
+            if path.is_file() and path.name != "status.json"}
+
+
+def test_two_hosts_lose_the_one_with_the_member_and_the_printed_command_goes_on(make_hosts, start):
+    hosts = make_hosts(2)
+    wait_for_commit(launch(hosts, [0, 1], write=1, linger=1))
+    with_member, = (host for host in (0, 1) if hosts.pids(host, "etcd"))
     hosts.crash(0, 1)
-    hosts.destroy(lost)
-    databases[heir].write_bytes(earlier[heir])
-    stuck = hosts.launch(heir, "--unavailable-timeout", 1, "--", "true", among=[0, 1])
-    assert stuck.wait(60) == 1 and REBUILD in stuck.cause
-
+    hosts.destroy(with_member)
+    stuck = launch(hosts, [0, 1], "--resume", *IMPATIENT)
     # The saved phase is skipped, or it would find the wrong version.
-    resumed = passes(launch(hosts, among, REBUILD, "--resume", expect=99, write=99))
-    assert f"rebuilt from its member on {hosts.addresses[heir]}" in resumed[lost].stderr
-    if len(among) == 2:
-        passes(launch(hosts, [0, 1, 2], expect=2, write=2))
-    hosts.destroy(heir)
-    passes(launch(hosts, [lost, 2], expect=2))
-
-    hosts.destroy(2)
-    (folder / "away").rename(hosts.folder(2))
-    are_refused({2: launch(hosts, [0, 1, 2])[2]}, "another store")
+    resumed = passes({host: start(*advice_of(launcher), wrapper=hosts.wrapper(host),
+                                  env=environment(words=WORDS, expect=99, write=99))
+                      for host, launcher in stuck.items()})
+    assert all("rebuilt from the workers' disks" in each.stderr for each in resumed.values())
+    passes(launch(hosts, [0, 1], expect=1))
 
 
-def test_a_member_that_missed_a_commit_is_not_built_on(make_hosts, folder):
+def test_every_member_is_lost_and_a_host_that_was_left_out_stays_out(make_hosts, folder):
+    hosts = make_hosts(4)
+    passes(launch(hosts, [0, 1, 2, 3], write=1))
+    wait_for_commit(launch(hosts, [0, 1, 2, 3], expect=1, write=2, linger=1))
+    hosts.crash(0, 1, 2, 3)
+    hosts.folder(0).rename(folder / "away")
+    for host in 1, 2, 3:
+        shutil.rmtree(hosts.member_folder(host), ignore_errors=True)
+    passes(launch(hosts, [1, 2, 3], REBUILD, expect=2, write=3))
+
+    (folder / "away").rename(hosts.folder(0))
+    launchers = launch(hosts, [0, 1, 2, 3], "--start-timeout", 2, expect=3)
+    are_refused({0: launchers.pop(0)}, "another store")
+    passes(launchers)
+
+
+@pytest.mark.parametrize("others", ["rebooted", "moved"])
+def test_a_resumed_job_whose_voter_is_gone_names_the_command(make_hosts, start, folder, others):
     hosts = make_hosts(3)
-    passes(launch(hosts, [0, 1, 2], write=1))
-    shutil.copytree(hosts.member_folder(0), folder / "lagging")
-    running = launch(hosts, [0, 1, 2], expect=1, write=2, linger=1)
-    wait_for_commit(running)
+    wait_for_commit(launch(hosts, [0, 1, 2], write=1, linger=1))
+    hosts.crash(0, 1, 2)
+    hosts.destroy(2)
+    if others == "rebooted":  # Or under Slurm, where each job has a /dev/shm of its own.
+        for host in 0, 1:
+            hosts.erase_marks(host)
+    else:
+        hosts.folder(0).rename(folder / "original")
+        shutil.copytree(folder / "original", hosts.folder(0))
+    stuck = launch(hosts, [0, 1], "--resume", *IMPATIENT)
+    passes({host: start(*advice_of(launcher), wrapper=hosts.wrapper(host),
+                        env=environment(words=WORDS, expect=99, write=99))
+            for host, launcher in stuck.items()})
+    passes(launch(hosts, [0, 1], expect=1))
+
+
+def test_a_refusal_changes_nothing(make_hosts, folder):
+    hosts = make_hosts(3)
+    running = wait_for_commit(launch(hosts, [0, 1, 2], write=1, linger=1))
     hosts.crash(0)
     are_refused(launch(hosts, [0], REBUILD), "without --rebuild-ledger")
-    hosts.destroy(1)
-    hosts.destroy(2)
-    shutil.rmtree(hosts.member_folder(0))
-    (folder / "lagging").rename(hosts.member_folder(0))
-    are_refused(launch(hosts, [0, 1], REBUILD), "is a copy")
-    (hosts.member_folder(0) / "origin").unlink()
-    are_refused(launch(hosts, [0, 1], REBUILD, "--drop-unsettled-commit"), "knows of later events")
+    hosts.crash(1, 2)
+    before = files_of(hosts.folder(0))
+    are_refused(launch(hosts, [0], REBUILD), "'kept'")
+    are_refused(launch(hosts, [0, 1, 2], REBUILD, *IMPATIENT, only=[0, 1]),
+                f"{hosts.addresses[2]} takes no part")
+    assert files_of(hosts.folder(0)) == before
+    passes(launch(hosts, list(running), expect=1))
 
 
-def test_a_commit_that_is_only_prepared_is_dropped_on_the_operators_word_alone(make_hosts, folder):
+def test_a_host_that_was_only_paused_cannot_change_the_rebuilt_store(make_hosts, folder):
     hosts = make_hosts(3)
-    for launcher in hosts.launch_all("--", "true").values():
-        launcher.succeeds(60)
-    hosts.destroy(2)
-    wait_for_commit(launch(hosts, [0, 1], failure_timeout_s=8, write=1, linger=1))
-    freeze_members(hosts)
+    old = wait_for_commit(launch(hosts, [0, 1, 2], "--unavailable-timeout", 3, write=1, linger=1))
+    hosts.signal(2, signal.SIGSTOP)
+    hosts.crash(0, 1)
+    new = wait_for_commit(launch(hosts, [0, 1], REBUILD, expect=1, write=2, linger=1))
+    hosts.signal(2, signal.SIGCONT)
     (folder / "go on.flag").touch()
-    manifests = list(hosts.launcher_folder(0).glob("worker-0/manifest*"))
-    wait_until(lambda: any(b"count" in each.read_bytes() for each in manifests), "the next prepare")
-    hosts.crash(0)
+    passes(new)
+    assert old[2].wait(60) != 0
+    passes(launch(hosts, [0, 1], expect=2))
+
+
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer must be the first library to be loaded")
+@pytest.mark.parametrize("victim", [0, 1], ids=["the coordinator", "another host"])
+def test_it_can_be_run_again_after_a_crash_at_each_durable_step(make_hosts, victim):
+    hosts = make_hosts(2)
+    passes(launch(hosts, [0, 1], write=1))
+    for step in itertools.count(1):
+        launchers = launch(hosts, [0, 1], REBUILD, env_of={victim: die_at_fsync(step)}, expect=step)
+        if launchers[victim].wait(90) != -signal.SIGKILL:
+            break
+        hosts.crash(0, 1)
+        passes(launch(hosts, [0, 1], REBUILD, expect=step, write=step + 1))
+    assert step > 3
+    passes(launchers)
+
+
+@contextlib.contextmanager
+def empty_etcd(hosts, data):
+    """A site's, on the last host. Gives the options for it."""
+    url = f"http://{hosts.addresses[-1]}:2379"
+    log = data.with_suffix(".log")
+    with subprocess.Popen([*hosts.wrapper(len(hosts.addresses) - 1), "etcd", "--data-dir", data,
+                           "--listen-client-urls", url, "--advertise-client-urls", url],
+                          stderr=log.open("w")) as etcd:
+        try:
+            wait_until(lambda: "client requests" in log.read_text(), "etcd")
+            yield "--etcd", url, "--etcd-prefix", "group/simulations"
+        finally:
+            etcd.kill()
+
+
+def test_a_sites_etcd_that_lost_its_keys(make_hosts, folder):
+    hosts = make_hosts(3)
+    with empty_etcd(hosts, folder / "first") as site:
+        passes(launch(hosts, [0, 1], *site, write=1))
     hosts.destroy(1)
-    are_refused(launch(hosts, [0, 1], REBUILD), "add --drop-unsettled-commit")
-    passes(launch(hosts, [0, 1], REBUILD, "--drop-unsettled-commit", expect=1))
+    with empty_etcd(hosts, folder / "second") as site:
+        stuck = launch(hosts, [0, 1], *site, *IMPATIENT)
+        assert advice_of(stuck[0]) and "lost this store's keys" in stuck[0].cause
+        assert stuck[1].wait(60) != 0 and "PASSED" not in stuck[1].stdout
+        passes(launch(hosts, [0, 1], *site, REBUILD, expect=1, write=2))
+        passes(launch(hosts, [0, 1], *site, expect=2))
+
+
+def test_one_host_without_its_ledger_is_not_taken_for_a_new_store(make_store, start):
+    store = make_store()
+    store.passes(PROGRAM, write=1, words=WORDS)
+    shutil.rmtree(store.path / "ledger")
+    shutil.rmtree(store.path / "machine-0")
+    assert REBUILD in advice_of(store.command("ls"))
+    arguments = advice_of(store.run(PROGRAM, words=WORDS))
+    assert not (store.path / "ledger").exists()
+    passes({0: start(*arguments, env=environment(words=WORDS, expect=1, write=2))})
+    store.passes(PROGRAM, expect=2, words=WORDS)
+
+
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer must be the first library to be loaded")
+def test_on_one_host_a_crash_at_each_durable_step_leaves_a_ledger_or_the_advice(make_store, start):
+    store = make_store()
+    options = *store.options, "--failure-timeout", 1
+    store.passes(PROGRAM, "--failure-timeout", 1, write=1, words=WORDS)
+    for step in itertools.count(1):
+        if start("run", *options, REBUILD, "--", "true", env=die_at_fsync(step)).wait(60) == 0:
+            break
+        parameters = environment(words=WORDS, expect=step, write=step + 1)
+        job = start("run", *options, "--", *command_line(PROGRAM), env=parameters)
+        passes({0: job if job.wait(60) == 0 else start(*advice_of(job), env=parameters)})
+    assert step > 3

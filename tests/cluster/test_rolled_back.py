@@ -96,21 +96,18 @@ def test_a_launcher_that_lives_restarts_its_member_though_the_mark_was_swept_awa
     job.stop()
 
 
-def test_two_rebooted_hosts_go_on_without_the_third_only_on_the_operators_word(job):
+def test_two_rebooted_hosts_do_not_go_on_without_the_third(job):
+    """test_rebuild_ledger.py goes on from here, with the command that they print."""
     job.destroy(2)
     for host in 0, 1:
         reboot(job, host)
     job.launch(0, 1, options=("--unavailable-timeout", 1))
     for host in 0, 1:
-        origin = job.hosts.member_folder(host) / "origin"
-        assert job.launchers[host].wait(60) == 1 and f"remove {origin}" in job.launchers[host].stderr
-        origin.unlink()
-    job.launch(0, 1)
-    job.goes_on()
-    job.stop()
+        assert job.launchers[host].wait(60) == 1 and "won" not in job.launchers[host].stdout
+        assert "run --rebuild-ledger" in job.launchers[host].cause
 
 
-def test_a_moved_host_makes_a_quorum_with_one_that_stayed_only_on_the_operators_word(job, folder):
+def test_a_moved_host_makes_no_quorum_with_one_that_stayed(job, folder):
     job.destroy(2)
     job.goes_on()
     job.hosts.crash(0, 1)
@@ -121,11 +118,4 @@ def test_a_moved_host_makes_a_quorum_with_one_that_stayed_only_on_the_operators_
     job.launch(0, 1, options=("--unavailable-timeout", 1))
     for launcher in job.launchers.values():
         assert launcher.wait(60) == 1 and "won" not in launcher.stdout
-    origin = job.hosts.member_folder(0) / "origin"
-    assert "is a copy" in job.launchers[0].cause and f"remove {origin}" in job.launchers[0].cause
-    assert "remove" not in job.launchers[1].cause
-
-    origin.unlink()
-    job.launch(0, 1)
-    job.goes_on()
-    job.stop()
+        assert "run --rebuild-ledger" in launcher.cause

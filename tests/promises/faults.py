@@ -7,6 +7,7 @@ of the faults here is that of KINDS, from which drive.py deals: changing it chan
 import contextlib
 import pathlib
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -389,3 +390,21 @@ class Faults(Means):
             intruder.kill()
         assert not any("begin" in path.read_text() for path in job.folder.glob("intruder/*"))
         self._job.wipe(host)
+
+    # The ledger
+
+    @fault
+    def lose_every_member(self):
+        """The power fails, every member of the ledger is lost, and perhaps one machine's data too.
+        The operator rebuilds the ledger, and the first try may be interrupted."""
+        job = self._job
+        job.crash(*job.machines)
+        for host in job.machines:
+            shutil.rmtree(self._hosts.member_folder(host), ignore_errors=True)
+        if self._random.random() < 0.5:
+            job.wipe(self._host())
+        if self._random.random() < 0.5:
+            job.launch(*job.machines, resume=True, rebuild=True)
+            self._sleep(0, 2)
+            job.crash(*job.machines)
+        job.launch(*job.machines, resume=True, rebuild=True)

@@ -82,9 +82,10 @@ class Job:
                 "--stop-file", self.folder / "stop", "--array-mib", shape.array_mib,
                 *shape.client_options]
 
-    def launch(self, *hosts, resume=False):
+    def launch(self, *hosts, resume=False, rebuild=False):
         for host in hosts:
-            options = ["--resume"] * resume + self._options(host, self.records)
+            options = ["--resume"] * resume + ["--rebuild-ledger"] * rebuild
+            options += self._options(host, self.records)
             self.launchers[host] = self.hosts.launch(host, *options, among=self.machines)
 
     def launch_without_secret(self, host, records):

@@ -39,6 +39,14 @@ def test_an_old_copy_of_a_member_of_etcd_does_not_vote_but_a_store_can_be_moved(
     assert not verdict.breaches, verdict
 
 
+@pytest.mark.parametrize("style", ["loop", "phases"])
+def test_promises_hold_when_every_member_of_the_ledger_is_lost(folder, style):
+    with Job(folder, Shape(machines=3, spares=0, workers_per_host=1, style=style)) as job:
+        torment(job, 0, ["lose_every_member"], 3, collections.Counter())
+        verdict = job.finish()
+    assert not verdict.breaches, verdict
+
+
 def test_a_third_host_without_a_member_of_etcd_commits_only_once_it_has_one(folder):
     with Job(folder, Shape(machines=3, spares=0, workers_per_host=1)) as job:
         job.launch(*job.machines)

@@ -38,12 +38,13 @@ class LoneEtcd {
  private:
   struct Parts {
     Parts(LoneEtcd& etcd, const std::filesystem::path& folder, std::promise<void>& usable)
-        : tls(tls_from_secret(etcd.settings_.secret)),
+        : options{.worker = etcd.settings_},
+          tls(tls_from_secret(etcd.settings_.secret)),
           surveyor(etcd.loop_, etcd.hosts_, tls),
           server(
               etcd.loop_, etcd.hosts_.launcher_url(etcd.hosts_.self), tls,
               [this](std::string_view) { return HttpServer::Page{Json(tie.inventory()).dump()}; }),
-          tie(etcd.loop_, etcd.hosts_, etcd.settings_, tls, surveyor, folder) {
+          tie(etcd.loop_, etcd.hosts_, options, tls, surveyor, folder) {
       scope.spawn(tell_when(usable));
     }
     Task<> tell_when(std::promise<void>& usable) {
@@ -51,6 +52,7 @@ class LoneEtcd {
       usable.set_value();
     }
 
+    JobOptions options;
     Tls tls;
     Surveyor surveyor;
     HttpServer server;

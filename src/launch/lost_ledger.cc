@@ -1,0 +1,127 @@
+#include "launch/lost_ledger.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string.hpp>
+
+#include "base/files.h"
+#include "epocharray/errors.hpp"
+#include "launch/announce.h"
+#include "launch/secret.h"
+#include "ledger/ledger_folder.h"
+#include "membership/ledger_record.h"
+
+namespace epocharray {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Parts of the workers' messages about a ledger that is out of reach, empty or older than a disk.
+constexpr std::array kLedgerTroubles = {"can't reach the ledger", "the ledger is empty",
+                                        "than the ledger"};
+
+std::string quoted_for_shell(const std::string& word) {
+  const auto is_plain = boost::is_alnum() || boost::is_any_of("-_=+./,:@%");
+  if (!word.empty() && boost::all(word, is_plain)) return word;
+  return "'" + boost::replace_all_copy(word, "'", "'\\''") + "'";
+}
+
+/// Commands such as `knn` start a launcher too, but only `run` has the option.
+std::string rebuild_command(const JobOptions& options) {
+  const std::string line = read_file("/proc/self/cmdline").value_or("");
+  std::vector<std::string> words;
+  boost::split(words, line.substr(0, line.size() - 1), boost::is_from_range('\0', '\0'));
+  if (words.size() < 2 || words[1] != "run") {
+    words = {"epocharray", "run", "--dir", options.folder, "--", "true"};
+  }
+  for (const char* flag : {"--resume", "--rebuild-ledger"}) {
+    const auto program = std::ranges::find(words, "--");
+    words.erase(std::remove(words.begin(), program, flag), program);
+  }
+  if (options.worker.resume) words.insert(words.begin() + 2, "--resume");
+  words.insert(words.begin() + 2, "--rebuild-ledger");
+  std::ranges::transform(words, words.begin(), quoted_for_shell);
+  return boost::join(words, " ");
+}
+
+bool has_record(const fs::path& ledger_folder) {
+  try {
+    return fs::exists(ledger_folder / "record") && LedgerFolder(ledger_folder).read(0).version != 0;
+  } catch (const std::runtime_error&) {
+    return true;  // It is damaged, which the workers will report.
+  }
+}
+
+/// The old folder leaves in one step, so an interruption leaves the old ledger, none or the new
+/// one.
+void replace_ledger_folder(const fs::path& folder, const std::string& record) {
+  const fs::path discarded = folder.string() + ".old";
+  fs::remove_all(discarded);
+  if (fs::exists(folder)) fs::rename(folder, discarded);
+  EA_CHECK(LedgerFolder(folder).swap(0, record, random_id()).won);
+  sync_folder(folder.parent_path());
+  fs::remove_all(discarded);
+}
+
+}  // namespace
+
+std::string rebuild_advice(const JobOptions& options) {
+  const char* const when =
+      options.is_on_several_hosts
+          ? "If what is missing is gone for good, stop every launcher, leave the lost hosts out of "
+            "--hosts, and run this on each host that is left"
+          : "To make a new ledger from the workers' disks, run";
+  return fmt::format("{}: {}", when, rebuild_command(options));
+}
+
+std::string with_rebuild_advice(std::string cause, JobOptions options) {
+  const auto is_named = [&](const char* trouble) { return boost::contains(cause, trouble); };
+  if (options.folder.empty() || std::ranges::none_of(kLedgerTroubles, is_named)) return cause;
+  options.worker.resume |= is_named(kLedgerTroubles.front());  // The job was under way.
+  return fmt::format("{}. {}", cause, rebuild_advice(options));
+}
+
+std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers) {
+  std::vector<DiskSummary> disks;
+  disks.reserve(workers.size());
+  for (const Settings& worker : workers) {
+    disks.push_back(summarize_folder(worker.data_folder,
+                                     fmt::format("{} on {}", worker.data_folder, worker.machine)));
+  }
+  return disks;
+}
+
+ReopenPlan plan_rebuild(std::span<const DiskSummary> disks, const Settings& settings) {
+  try {
+    return plan_reopening(disks, random_id(), settings.failure_timeout);
+  } catch (const std::runtime_error& error) {
+    refuse_rebuild(error.what());
+  }
+}
+
+void refuse_rebuild(std::string_view reason) {
+  throw UsageError(fmt::format("the ledger is not rebuilt, and nothing was changed: {}", reason));
+}
+
+void announce_rebuilt(uint64_t epoch) {
+  announce(fmt::format("the ledger is rebuilt from the workers' disks, at epoch {}", epoch));
+}
+
+void prepare_local_ledger(const JobOptions& options, const std::vector<Settings>& workers) {
+  const fs::path folder = workers.front().ledger_folder;
+  if (options.rebuild_ledger) {
+    const ReopenPlan plan = plan_rebuild(summarize_workers(workers), options.worker);
+    replace_ledger_folder(folder, serialize(plan.record));
+    announce_rebuilt(plan.record.commit_epoch());
+    return announce(plan.description);
+  }
+  if (has_record(folder)) return;
+  for (const DiskSummary& disk : summarize_workers(workers)) {
+    if (disk.store() == 0) continue;
+    throw UsageError(
+        fmt::format("{} belongs to a store, but the ledger is empty; nothing was erased. {}",
+                    disk.name(), rebuild_advice(options)));
+  }
+}
+
+}  // namespace epocharray

@@ -1,0 +1,29 @@
+// What a launcher does when a store's ledger is gone: it tells the operator how to go on, and with
+// --rebuild-ledger it makes a new ledger from the workers' disks (reopen/reopen.h).
+#pragma once
+
+#include "launch/job_options.h"
+#include "reopen/reopen.h"
+
+namespace epocharray {
+
+/// Tells the operator to run this launcher's own command line with --rebuild-ledger.
+std::string rebuild_advice(const JobOptions& options);
+
+/// Adds that advice to the cause of a job's failure, if the cause is a lost or outdated ledger.
+std::string with_rebuild_advice(std::string cause, JobOptions options);
+
+/// Reads these workers' folders. It blocks, and throws UsageError.
+std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers);
+
+/// As `plan_reopening`, but every refusal is a UsageError that says that nothing was changed.
+ReopenPlan plan_rebuild(std::span<const DiskSummary> disks, const Settings& settings);
+[[noreturn]] void refuse_rebuild(std::string_view reason);
+void announce_rebuilt(uint64_t epoch);
+
+/// For a store on one host, before its workers start. With `options.rebuild_ledger` it replaces the
+/// ledger's folder. Without, it throws UsageError if the workers have data and the ledger is empty,
+/// because a worker with an empty disk would otherwise begin a new store there.
+void prepare_local_ledger(const JobOptions& options, const std::vector<Settings>& workers);
+
+}  // namespace epocharray

@@ -127,13 +127,27 @@ TEST(Membership, APartlyCutMachineCostsTwoAbortsAndStaysOutUntilItIsHealed) {
   });
 }
 
+/// As `rewrite`, but a worker leaves out the last byte of its second extent. That extent therefore
+/// stays with its holders, and every machine is sure to be sent blocks by another. Extents that
+/// move get backups at random, and those may all miss one machine.
+Task<> rewrite_at_every_machine(Client& client) {
+  const auto workers = static_cast<uint64_t>(client.standing().size);
+  const uint64_t first = (client.standing().rank + 1) % workers * kExtentBytes;
+  const uint64_t second = first + workers * kExtentBytes;
+  const Range ranges[] = {{first, first + kExtentBytes}, {second, second + kExtentBytes - 1}};
+  for (const Range range : ranges) {
+    const bool granted = co_await client.put(kArray, range);
+    EXPECT_TRUE(granted);
+  }
+}
+
 /// Gives one machine a fault that its own small calls don't show. The job must be rid of that
 /// machine, and of no other, in two aborts, and must not let it in again until it is healed.
 void expect_quick_exclusion(const std::vector<int>& machines, bool Links::Filter::*fault) {
   with_many_seeds(machines, [&](const Scenario& scenario) {
     std::vector<Body> bodies(12, computing_for(2 * scenario.failure_timeout));
     bodies[0] = create_and_fill;
-    bodies[1] = rewrite;
+    bodies[1] = rewrite_at_every_machine;
     Script script(scenario, bodies);
     script.run_to_epoch(1);
     const wire::LedgerRecord& ledger = script.cluster.oracle.ledger();

@@ -32,8 +32,11 @@ static ea_status for_each_block(ea_phase* phase, const program* self, ea_intent 
     void* data;
     TRY(ea_check_out(self->squares, begin, end, intent, &checkout, &data));
     const ea_status visited = visit(self, begin, data, end - begin);
+    if (visited != EA_OK) {
+      ea_cancel(checkout);
+      return visited;
+    }
     ea_release(checkout);
-    TRY(visited);
   }
 }
 

@@ -62,15 +62,17 @@ class RawArray {
 
   // ---- Its contents
 
-  /// Checkouts, each within one block. `write` shows the present bytes. `overwrite` does not fetch
-  /// them, so the caller must fill all of it. Both throw Overlap if another worker has claimed any
-  /// of the bytes in this epoch.
+  /// Checkouts, each within one block. `write` starts with the present bytes. `overwrite` does not
+  /// fetch them, and starts with zeros. Either way all of its bytes are written at its release.
+  /// Both throw Overlap if another worker has claimed any of the bytes in this epoch. While they
+  /// are held, any other call by this worker that would write the same bytes throws UsageError.
   Checkout<const std::byte> read(Range range) const;
   Checkout<std::byte> write(Range range) const;
   Checkout<std::byte> overwrite(Range range) const;
 
   /// Batches: one checkout for each block of each range, in order, with the misses overlapped.
-  /// A batch of writes is claimed as one, so a refusal leaves no trace.
+  /// A batch of writes is claimed as one, so a refusal leaves no trace. Where its ranges overlap,
+  /// their checkouts share memory, so releasing one writes what the others have put there too.
   std::vector<Checkout<const std::byte>> read_batch(std::span<const Range> ranges) const;
   std::vector<Checkout<std::byte>> write_batch(std::span<const Range> ranges) const;
   std::vector<Checkout<std::byte>> overwrite_batch(std::span<const Range> ranges) const;

@@ -1,4 +1,4 @@
-// Checkouts: zero-copy views of the cache, released by scope.
+// Checkouts: records held in the cache's memory, and released by scope.
 #pragma once
 
 #include <cstddef>
@@ -25,7 +25,9 @@ struct Range {
 /// across an abort. It may be moved to another thread, and must not outlive its Job.
 ///
 /// A checkout sees the last commit, plus every write that this worker released before it began.
-/// A worker's threads share its writes, so they must not race on the same bytes.
+/// A write is private until its release, so a read of the same records sees the old bytes. If that
+/// read is still held at the release, it shows the new bytes from then on. A worker's threads share
+/// its writes, so one must not release a write of bytes that another is using.
 template <class T>
 class Checkout {
  public:
@@ -39,18 +41,15 @@ class Checkout {
     }
     return *this;
   }
-  ~Checkout() { release(); }
+  /// Releases it. But a write that an exception unwinds may be unfinished, and is cancelled. Call
+  /// `release` on a finished write that must outlast an exception which the program catches.
+  ~Checkout() { end_as(detail::WriteEnd::release_unless_unwinding); }
 
   /// Ends the checkout early. For a write, this is when the bytes count as written.
-  void release() noexcept {
-    if (hold_.pin == nullptr) return;
-    if (hold_.writer == nullptr) {
-      detail::unpin(hold_.pin);
-    } else {
-      detail::release_write(hold_);
-    }
-    hold_ = {};
-  }
+  void release() noexcept { end_as(detail::WriteEnd::release); }
+  /// Ends the checkout, and writes nothing: the records stay as this worker saw them before. They
+  /// also stay claimed, so no other worker can write them in this epoch.
+  void cancel() noexcept { end_as(detail::WriteEnd::cancel); }
 
   T* data() const { return reinterpret_cast<T*>(hold_.data); }
   std::size_t size() const { return hold_.bytes / sizeof(T); }
@@ -68,6 +67,15 @@ class Checkout {
   }
 
  private:
+  void end_as(detail::WriteEnd how) noexcept {
+    if (hold_.pin != nullptr) {
+      detail::unpin(hold_.pin);
+    } else if (hold_.write != nullptr) {
+      detail::end_write(hold_.write, how);
+    }
+    hold_ = {};
+  }
+
   detail::Hold hold_;
 };
 

@@ -13,6 +13,7 @@ namespace epocharray::detail {
 
 class Client;
 struct ArrayState;
+struct HeldWrite;
 struct ResultsState;
 
 /// A *pin* keeps a frame of the cache in place, and is a word that is not 0. The word either counts
@@ -33,12 +34,13 @@ inline void unpin(std::atomic<std::uint32_t>* pin) noexcept {
 struct Hold {
   std::byte* data = nullptr;
   std::uint32_t bytes = 0;
-  std::atomic<std::uint32_t>* pin = nullptr;
-  Client* writer = nullptr;  // Null for a read.
-  std::uint64_t block = 0;
-  std::uint64_t attempt = 0;
+  std::atomic<std::uint32_t>* pin = nullptr;  // Of a read.
+  HeldWrite* write = nullptr;
 };
-void release_write(Hold hold) noexcept;
+
+enum class WriteEnd { release, cancel, release_unless_unwinding };
+/// Also frees `write`.
+void end_write(HeldWrite* write, WriteEnd end) noexcept;
 
 /// Small enough to be returned in registers. Empty unless the records were ready in the cache.
 struct Hit {

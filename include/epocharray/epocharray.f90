@@ -138,6 +138,10 @@ module epocharray
       import
       type(c_ptr), value :: checkout
     end subroutine
+    subroutine ea_cancel(checkout) bind(c)
+      import
+      type(c_ptr), value :: checkout
+    end subroutine
     integer(c_int) function ea_prefetch(array, begin, end, intent) bind(c)
       import
       type(c_ptr), value :: array

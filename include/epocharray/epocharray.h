@@ -86,7 +86,9 @@ typedef enum ea_intent { EA_READ, EA_WRITE, EA_OVERWRITE } ea_intent;
 /* Within one block. `*data` is valid until the release, and after EA_READ must not be written. */
 ea_status ea_check_out(const ea_array* array, uint64_t begin, uint64_t end, ea_intent intent,
                        ea_checkout** checkout, void** data);
+/* Either one ends the checkout, and frees it. A write counts only if it is released. */
 void ea_release(ea_checkout* checkout);
+void ea_cancel(ea_checkout* checkout);
 
 ea_status ea_prefetch(const ea_array* array, uint64_t begin, uint64_t end, ea_intent intent);
 ea_status ea_discard(const ea_array* array, uint64_t begin, uint64_t end);

@@ -21,6 +21,7 @@ class Reduce:
 class OpenWrite:
     view: NDArray[Any]
     def release(self) -> None: ...
+    def cancel(self) -> None: ...
 
 class Array:
     @property

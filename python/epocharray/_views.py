@@ -41,7 +41,7 @@ class Read:
 
 
 class Write:
-    """Gives a private array to a `with` statement, and writes it when the block ends."""
+    """Gives a private array to a `with` statement, and writes it unless the block raises."""
 
     def __init__(self, take: Callable[[], _native.OpenWrite]) -> None:
         self._take = take
@@ -51,10 +51,14 @@ class Write:
         self._writes.append(self._take())
         return self._writes[-1].view
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, error_type: Optional[type[BaseException]], *_: object) -> None:
         write = self._writes.pop()
         write.view.setflags(write=False)
-        write.release()
+        try:
+            if error_type is None:
+                write.release()
+        finally:
+            write.cancel()  # It does nothing after a release.
 
 
 def let_go() -> None:

@@ -143,7 +143,9 @@ class Array:
         return _views.Read(lambda: self._native.read(begin, end, self.dtype, shape))
 
     def write(self, start: Rows, stop: Optional[int] = None) -> ContextManager[NDArray[Any]]:
-        """As `read`, but the view is private, and is written when the `with` block ends."""
+        """As `read`, but the view is private, and is written when the `with` block ends. If the
+        block raises, nothing is written. Until then, other writes of these rows raise UsageError.
+        """
         return self._write(start, stop, _native.Intent.write)
 
     def overwrite(self, start: Rows, stop: Optional[int] = None) -> ContextManager[NDArray[Any]]:

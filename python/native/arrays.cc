@@ -18,6 +18,13 @@ struct OpenWrite {
   Checkout<std::byte> checkout;
   py::array view;
 
+  OpenWrite(std::shared_ptr<Job> job, Checkout<std::byte> checkout, py::array view)
+      : job(std::move(job)), checkout(std::move(checkout)), view(std::move(view)) {}
+  OpenWrite(OpenWrite&&) = default;
+  /// A write that the garbage collector finds unreleased was never finished.
+  ~OpenWrite() { cancel(); }
+
+  void cancel() { checkout.cancel(); }
   void release() {
     if (checkout.empty()) return;
     const std::span<const std::byte> bytes = bytes_of(view);
@@ -50,7 +57,6 @@ OpenWrite write(const ArrayHandle& handle, std::uint64_t begin, std::uint64_t en
   Checkout<std::byte> checkout = handle.call([&](const RawArray& array) {
     return intent == Intent::write ? array.write({begin, end}) : array.overwrite({begin, end});
   });
-  if (intent == Intent::overwrite) std::ranges::fill(checkout, std::byte{0});
   py::array_t<char> copy(std::ssize(checkout), reinterpret_cast<const char*>(checkout.data()));
   return {handle.session->job(), std::move(checkout), array_of(bytes_of(copy), dtype, shape, copy)};
 }
@@ -117,7 +123,8 @@ void bind_arrays(py::module_& module) {
   const py::class_<Pin> pin(module, "Pin");
   py::class_<OpenWrite>(module, "OpenWrite")
       .def_readonly("view", &OpenWrite::view)
-      .def("release", &OpenWrite::release);
+      .def("release", &OpenWrite::release)
+      .def("cancel", &OpenWrite::cancel);
   module.def("set_local", set_local);
 
   using Handle = const ArrayHandle&;

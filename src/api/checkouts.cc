@@ -1,9 +1,19 @@
 // RawArray: checkouts and hints. A hit is answered here; all else goes on to Access, on the loop.
+#include "api/checkouts.h"
+
 #include <fmt/format.h>
 
 #include "api/client.h"
 
 namespace epocharray {
+
+struct detail::HeldWrite {
+  Client* client = nullptr;
+  uint64_t attempt = 0;
+  int uncaught_exceptions = std::uncaught_exceptions();  // When it began.
+  OpenWrite write;
+};
+
 namespace {
 
 using detail::ArrayState;
@@ -18,43 +28,65 @@ bool keep_if_one_cached_block(const ArrayState& array, Range range) {
          array.client->cache().keep(block_at(array.id, index));
 }
 
-template <class Byte>
-std::vector<Checkout<Byte>> check_out(const ArrayState& array, std::span<const Range> ranges,
-                                      Intent intent) {
-  const Use use = intent == Intent::read ? Use::reads : Use::writes;
-  uint64_t attempt_number = 0;
+std::vector<Checkout<const std::byte>> open_reads(const ArrayState& array,
+                                                  std::span<const Range> ranges) {
   std::vector<Piece> pieces =
-      array.client->runtime().in_attempt<std::vector<Piece>>(use, [&](Attempt& attempt) {
-        attempt_number = attempt.number();
-        return attempt.access().check_out(array.id, {ranges.begin(), ranges.end()}, intent);
+      array.client->runtime().in_attempt<std::vector<Piece>>(Use::reads, [&](Attempt& attempt) {
+        return attempt.access().read(array.id, {ranges.begin(), ranges.end()});
       });
-  std::vector<Checkout<Byte>> checkouts;
+  std::vector<Checkout<const std::byte>> checkouts;
   checkouts.reserve(pieces.size());
   for (Piece& piece : pieces) {
-    Hold hold{piece.span().data(), piece.bytes.size()};
-    hold.pin = piece.pinned.give_up().count;
-    hold.writer = intent == Intent::read ? nullptr : array.client;
-    hold.block = raw(piece.block);
-    hold.attempt = attempt_number;
-    checkouts.emplace_back(hold);
+    checkouts.emplace_back(
+        Hold{piece.span().data(), piece.bytes.size(), piece.pinned.give_up().count});
   }
   return checkouts;
 }
 
-template <class Byte>
-Checkout<Byte> check_out_one(const ArrayState& array, Range range, Intent intent) {
+/// The program must never see what a frame held before. This does not need the loop's lock.
+std::vector<Checkout<std::byte>> open_zeroed(const ArrayState& array,
+                                             std::span<const Range> ranges) {
+  std::vector<Checkout<std::byte>> checkouts = open_writes(array, ranges, Intent::overwrite);
+  for (const auto& bytes : checkouts) std::ranges::fill(bytes, std::byte{0});
+  return checkouts;
+}
+
+void check_in_one_block(const ArrayState& array, Range range) {
   array.check_bounds(range);
-  if (range.empty()) return {};
+  if (range.empty()) return;
   if (range.begin / array.records_per_block != (range.end - 1) / array.records_per_block) {
     throw UsageError(fmt::format(
         "records [{}, {}) of array '{}' are not within one block of {} records; use a batch, get "
         "or put",
         range.begin, range.end, array.info.name, array.records_per_block));
   }
-  return std::move(check_out<Byte>(array, {&range, 1}, intent).front());
+}
+
+template <class Byte>
+Checkout<Byte> only(std::vector<Checkout<Byte>> checkouts) {
+  return checkouts.empty() ? Checkout<Byte>() : std::move(checkouts.front());
 }
 
 }  // namespace
+
+std::vector<Checkout<std::byte>> detail::open_writes(const ArrayState& array,
+                                                     std::span<const Range> ranges, Intent intent) {
+  uint64_t attempt_number = 0;
+  std::vector<OpenWrite> writes = array.client->runtime().in_attempt<std::vector<OpenWrite>>(
+      Use::writes, [&](Attempt& attempt) {
+        attempt_number = attempt.number();
+        return attempt.access().write(array.id, {ranges.begin(), ranges.end()}, intent);
+      });
+  std::vector<Checkout<std::byte>> checkouts;
+  checkouts.reserve(writes.size());
+  for (OpenWrite& write : writes) {
+    Hold hold{write.span().data(), write.bytes.size()};
+    hold.write =
+        new HeldWrite{.client = array.client, .attempt = attempt_number, .write = std::move(write)};
+    checkouts.emplace_back(hold);
+  }
+  return checkouts;
+}
 
 /// The lease is checked after the pin. A sync closes the gate before it looks for pins, so either
 /// it sees this pin, or this sees the closed gate.
@@ -83,14 +115,19 @@ Checkout<Byte> check_out_one(const ArrayState& array, Range range, Intent intent
   return {};
 }
 
-/// A write that was opened in an earlier attempt has been rolled back, and has only its pin left.
-void detail::release_write(Hold hold) noexcept {
-  hold.writer->runtime().enter([&](Worker& worker) {
-    Cache::unpin(hold.pin);
+void detail::end_write(HeldWrite* write, WriteEnd end) noexcept {
+  const std::unique_ptr<HeldWrite> held(write);
+  if (end == WriteEnd::release_unless_unwinding) {
+    const bool is_unwinding = std::uncaught_exceptions() > held->uncaught_exceptions;
+    end = is_unwinding ? WriteEnd::cancel : WriteEnd::release;
+  }
+  held->client->runtime().enter([&](Worker& worker) {
+    OpenWrite open = std::move(held->write);
+    // A write that was opened in an earlier attempt has been rolled back, and has only its memory.
     Attempt* attempt = worker.attempt();
-    if (attempt != nullptr && attempt->number() == hold.attempt) {
-      attempt->access().close(BlockId{hold.block});
-    }
+    if (attempt == nullptr || attempt->number() != held->attempt) return;
+    if (end == WriteEnd::release) return attempt->access().release(std::move(open));
+    attempt->access().cancel(std::move(open));
   });
 }
 
@@ -99,27 +136,30 @@ Checkout<const std::byte> RawArray::read(Range range) const {
     const uint32_t bytes = static_cast<uint32_t>(range.size()) * state_->info.record_bytes;
     return Checkout<const std::byte>({hit.data, bytes, hit.pin});
   }
-  return check_out_one<const std::byte>(for_access(state_), range, Intent::read);
+  check_in_one_block(for_access(state_), range);
+  return only(open_reads(*state_, {&range, 1}));
 }
 
 Checkout<std::byte> RawArray::write(Range range) const {
-  return check_out_one<std::byte>(for_access(state_), range, Intent::write);
+  check_in_one_block(for_access(state_), range);
+  return only(open_writes(*state_, {&range, 1}, Intent::write));
 }
 
 Checkout<std::byte> RawArray::overwrite(Range range) const {
-  return check_out_one<std::byte>(for_access(state_), range, Intent::overwrite);
+  check_in_one_block(for_access(state_), range);
+  return only(open_zeroed(*state_, {&range, 1}));
 }
 
 std::vector<Checkout<const std::byte>> RawArray::read_batch(std::span<const Range> ranges) const {
-  return check_out<const std::byte>(for_access(state_), ranges, Intent::read);
+  return open_reads(for_access(state_), ranges);
 }
 
 std::vector<Checkout<std::byte>> RawArray::write_batch(std::span<const Range> ranges) const {
-  return check_out<std::byte>(for_access(state_), ranges, Intent::write);
+  return open_writes(for_access(state_), ranges, Intent::write);
 }
 
 std::vector<Checkout<std::byte>> RawArray::overwrite_batch(std::span<const Range> ranges) const {
-  return check_out<std::byte>(for_access(state_), ranges, Intent::overwrite);
+  return open_zeroed(for_access(state_), ranges);
 }
 
 void RawArray::prefetch(std::span<const Range> ranges, Intent intent) const {

@@ -3,6 +3,7 @@
 
 #include <cstring>
 
+#include "api/checkouts.h"
 #include "api/client.h"
 
 namespace epocharray {
@@ -64,7 +65,15 @@ void RawArray::get_scattered(std::span<const Range> ranges, std::span<std::byte>
 void RawArray::put(uint64_t first, std::span<const std::byte> from) const {
   const ArrayState& array = for_access(state_);
   const Range range = records_of(array, first, from.size());
-  const uint64_t window = window_blocks(array, kPutBlocks);
+  if (range.empty()) return;
+  if (range.size() < array.records_per_block &&
+      array.end_of_blocks(first, 1, range.end) == range.end) {
+    return array.client->runtime().in_attempt<void>(Use::writes, [&](Attempt& attempt) {
+      return attempt.access().put_in_block(array.id, first, from);
+    });
+  }
+  // At least two blocks, so that `from` may be a read checkout of the records that are replaced.
+  const uint64_t window = std::max<uint64_t>(2, window_blocks(array, kPutBlocks));
   // If it takes several batches, a refusal must come before the first.
   if (array.end_of_blocks(first, window, range.end) < range.end) {
     array.client->runtime().in_attempt<void>(
@@ -72,7 +81,7 @@ void RawArray::put(uint64_t first, std::span<const std::byte> from) const {
   }
   for (uint64_t record = first; record < range.end;) {
     const Range part{record, array.end_of_blocks(record, window, range.end)};
-    for (const auto& bytes : overwrite_batch({&part, 1})) {
+    for (const auto& bytes : open_writes(array, {&part, 1}, Intent::overwrite)) {
       std::memcpy(bytes.data(), from.data(), bytes.size());
       from = from.subspan(bytes.size());
     }

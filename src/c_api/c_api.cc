@@ -57,6 +57,13 @@ std::span<Byte> bytes_at(Void* data, const ea_array* array, uint64_t begin, uint
   return {static_cast<Byte*>(data), (end - begin) * array->raw.info().record_bytes};
 }
 
+/// Fortran passes any integer. Taking a wrong one for EA_OVERWRITE would wipe the records.
+void check_intent(int intent) {
+  if (intent < EA_READ || intent > EA_OVERWRITE) {
+    throw UsageError(std::to_string(intent) + " is not EA_READ, EA_WRITE or EA_OVERWRITE");
+  }
+}
+
 template <class T>
 void copy_out(const auto& values, T* into, size_t room, size_t* count) {
   std::copy_n(values.begin(), std::min(room, values.size()), into);
@@ -172,6 +179,7 @@ ea_status ea_check_out(const ea_array* array, uint64_t begin, uint64_t end, ea_i
                        ea_checkout** checkout, void** data) {
   return guarded([&] {
     const RawArray& raw = array->raw;
+    check_intent(intent);
     *checkout =
         new ea_checkout{intent == EA_READ    ? raw.read({begin, end})
                         : intent == EA_WRITE ? raw.write({begin, end}).as<const std::byte>()
@@ -180,10 +188,21 @@ ea_status ea_check_out(const ea_array* array, uint64_t begin, uint64_t end, ea_i
   });
 }
 
-void ea_release(ea_checkout* checkout) { delete checkout; }
+void ea_release(ea_checkout* checkout) {
+  if (checkout != nullptr) checkout->bytes.release();
+  delete checkout;
+}
+
+void ea_cancel(ea_checkout* checkout) {
+  if (checkout != nullptr) checkout->bytes.cancel();
+  delete checkout;
+}
 
 ea_status ea_prefetch(const ea_array* array, uint64_t begin, uint64_t end, ea_intent intent) {
-  return guarded([&] { array->raw.prefetch({begin, end}, static_cast<Intent>(intent)); });
+  return guarded([&] {
+    check_intent(intent);
+    array->raw.prefetch({begin, end}, static_cast<Intent>(intent));
+  });
 }
 
 ea_status ea_discard(const ea_array* array, uint64_t begin, uint64_t end) {

@@ -51,16 +51,20 @@ bool Cache::can_evict(FrameIndex frame) {
   return false;
 }
 
+/// False if the frame is pinned, and then it stays as it was.
+bool Cache::try_hide(FrameIndex frame) {
+  const BlockId tag = tags_[frame].exchange(kHidden);
+  if (!pins_.is_pinned(frame)) return true;
+  tags_[frame] = tag;
+  return false;
+}
+
 bool Cache::evict_one(bool spare_reused) {
   while (true) {
     const FrameIndex victim =
         replacement_.choose_victim([this](FrameIndex frame) { return can_evict(frame); });
     if (victim == kNoFrame || (spare_reused && replacement_.is_in_use(victim))) return false;
-    const BlockId tag = tags_[victim].exchange(kHidden);
-    if (pins_.is_pinned(victim)) {  // A reader got in between.
-      tags_[victim] = tag;
-      continue;
-    }
+    if (!try_hide(victim)) continue;  // A reader got in between.
     ++counters_.evictions;
     if (replacement_.is_unused_prefetch(victim)) ++counters_.prefetches_evicted_unused;
     remove(victim);
@@ -97,6 +101,10 @@ Buffer Cache::remove(FrameIndex frame) {
   index_.erase(entry.block, frame);
   replacement_.remove(frame, entry.block);
   return std::move(entry.frame);
+}
+
+Buffer Cache::try_take(Entry& entry) {
+  return try_hide(frame_of(entry)) ? remove(frame_of(entry)) : Buffer();
 }
 
 void Cache::erase(Entry& entry) {

@@ -73,6 +73,8 @@ class Cache {
   bool is_visible(const Entry& entry) const;
   void make_clean(Entry& entry);
 
+  /// Erases the entry and lends its frame, with its bytes. Empty if the entry is pinned.
+  Buffer try_take(Entry& entry);
   /// If the entry is pinned, its frame is freed only after that ends.
   void erase(Entry& entry);
   void erase_if(const std::function<bool(const Entry&)>& condition);
@@ -102,6 +104,7 @@ class Cache {
     return static_cast<FrameIndex>(&entry - entries_.data());
   }
   bool can_evict(FrameIndex frame);
+  bool try_hide(FrameIndex frame);
   bool evict_one(bool spare_reused);
   Buffer remove(FrameIndex frame);
 

@@ -20,7 +20,7 @@ constexpr uint64_t kExtentsPerYield = 2048;
 
 Access::Access(Context& context, const Catalogue& catalogue, const Roster& roster,
                uint32_t block_bytes, Cache& cache, Claimant& claimant, Writer& writer, View& view,
-               Scope& scope)
+               WriteBuffers& write_buffers, Scope& scope)
     : context_(context),
       catalogue_(catalogue),
       roster_(roster),
@@ -30,7 +30,8 @@ Access::Access(Context& context, const Catalogue& catalogue, const Roster& roste
       writer_(writer),
       view_(view),
       scope_(scope),
-      read_ahead_(cache.frames() / 8) {}
+      read_ahead_(cache.frames() / 8),
+      open_writes_(context.loop, cache, writer, view, write_buffers) {}
 
 /// Also checks that the ranges lie in the array.
 ArrayShape Access::shape_of(ArrayId id, std::span<const Range> ranges) const {
@@ -42,27 +43,32 @@ ArrayShape Access::shape_of(ArrayId id, std::span<const Range> ranges) const {
 
 // ---- Checkouts
 
-Task<std::vector<Piece>> Access::check_out(ArrayId array, std::vector<Range> ranges,
-                                           Intent intent) {
+Task<std::vector<Piece>> Access::read(ArrayId array, std::vector<Range> ranges) {
   const ArrayShape shape = shape_of(array, ranges);
   std::vector<Piece> pieces = pieces_of(shape, ranges);
-  if (intent != Intent::read) co_await claim_all(shape, ranges);
-
   if (pieces.size() == 1) {
-    if (intent != Intent::overwrite) read_ahead_if_missing(shape, pieces[0].block);
-    co_await pin(pieces[0], intent);
+    read_ahead_if_missing(shape, pieces[0].block);
+    co_await pin(pieces[0]);
   } else {
     TaskGroup pins(context_.loop);
     for (Piece& piece : pieces) {
-      pins.spawn(pin(piece, intent));
+      pins.spawn(pin(piece));
       co_await pins.wait(kMaxParallelMisses);
     }
     co_await pins.wait();
   }
-
-  // Only now that nothing can fail does any byte count as written.
-  if (intent != Intent::read) co_await open_all(shape, pieces);
   co_return pieces;
+}
+
+Task<std::vector<OpenWrite>> Access::write(ArrayId array, std::vector<Range> ranges,
+                                           Intent intent) {
+  const ArrayShape shape = shape_of(array, ranges);
+  const std::vector<Piece> pieces = pieces_of(shape, ranges);
+  co_await claim_all(shape, ranges);
+  if (pieces.size() == 1 && intent == Intent::write) read_ahead_if_missing(shape, pieces[0].block);
+  std::vector<OpenWrite> writes = co_await open_writes_.open(shape, pieces, intent);
+  context_.counters.add(Counter::write_checkouts, writes.size());
+  co_return writes;
 }
 
 std::vector<Piece> Access::pieces_of(const ArrayShape& shape, std::span<const Range> ranges) const {
@@ -85,31 +91,10 @@ void Access::read_ahead_if_missing(const ArrayShape& shape, BlockId block) {
   for (uint64_t ahead = 1; ahead <= blocks; ++ahead) view_.prefetch(BlockId{raw(block) + ahead});
 }
 
-Task<> Access::pin(Piece& piece, Intent intent) {
-  if (intent == Intent::overwrite) {
-    piece.pinned = co_await view_.pin_without_loading(piece.block);
-    co_return;
-  }
-  if (intent == Intent::read) {
-    context_.counters.add(cache_.is_visible(piece.block) ? Counter::read_hits_on_loop
-                                                         : Counter::read_misses);
-  }
+Task<> Access::pin(Piece& piece) {
+  context_.counters.add(cache_.is_visible(piece.block) ? Counter::read_hits_on_loop
+                                                       : Counter::read_misses);
   piece.pinned = co_await view_.pin(piece.block);
-}
-
-Task<> Access::open_all(const ArrayShape& shape, std::span<const Piece> pieces) {
-  for (const Piece& piece : pieces) {
-    const Writer::Permit permit = co_await writer_.permit(extent_of(piece.block));
-    open(shape, permit, piece);
-  }
-  context_.counters.add(Counter::write_checkouts, pieces.size());
-}
-
-/// The padding goes out with the piece, and so must not hold what the frame held before.
-void Access::open(const ArrayShape& shape, const Writer::Permit& permit, const Piece& piece) {
-  const Interval bytes = shape.with_padding(piece.bytes);
-  std::memset(piece.pinned.data() + piece.bytes.end, 0, bytes.end - piece.bytes.end);
-  writer_.open(permit, *cache_.find(piece.block), bytes);
 }
 
 // ---- Claims and discards
@@ -121,6 +106,7 @@ Task<> Access::claim(ArrayId array, Range range) {
 }
 
 Task<> Access::claim_all(const ArrayShape& shape, std::span<const Range> ranges) {
+  for (const Range range : ranges) open_writes_.check_not_open(shape, range);
   const std::vector<Claim> claims = shape.claims_for({ranges.begin(), ranges.end()});
   const Time asked = context_.loop.now();
   const std::optional<Refusal> refusal = co_await claimant_.claim(claims);
@@ -140,7 +126,7 @@ Task<> Access::discard(ArrayId array, Range range) {
     const ExtentId extent = extent_of(shape.block_of(range.begin));
     const Writer::Permit permit = co_await writer_.permit(extent);
     while (!range.empty() && extent_of(shape.block_of(range.begin)) == extent) {
-      Piece piece = shape.take_block(range);
+      const Piece piece = shape.take_block(range);
       if (!discard_whole(shape, permit, piece)) co_await write_zeros(shape, permit, piece);
     }
     if (raw(next(extent)) % kExtentsPerYield == 0)
@@ -153,22 +139,33 @@ bool Access::discard_whole(const ArrayShape& shape, const Writer::Permit& permit
                            const Piece& piece) {
   if (shape.with_padding(piece.bytes).size() != block_bytes_) return false;
   if (Cache::Entry* entry = cache_.find(piece.block)) {
-    if (cache_.is_pinned(*entry)) return false;
-    cache_.erase(*entry);
-    cache_.notify();
+    if (!cache_.try_take(*entry)) return false;
   }
   writer_.discard(permit, piece.block);
   return true;
 }
 
-Task<> Access::write_zeros(const ArrayShape& shape, const Writer::Permit& permit, Piece& piece) {
-  piece.pinned = co_await view_.pin_without_loading(piece.block);
-  open(shape, permit, piece);
-  std::memset(piece.span().data(), 0, piece.bytes.size());
-  writer_.close(piece.block);
+Task<> Access::write_zeros(const ArrayShape& shape, const Writer::Permit& permit,
+                           const Piece& piece) {
+  const Pinned pinned = co_await view_.pin_without_loading(piece.block);
+  const std::span<std::byte> zeros(pinned.data() + piece.bytes.begin, piece.bytes.size());
+  std::ranges::fill(zeros, std::byte{0});
+  writer_.write(permit, *cache_.find(piece.block), piece.bytes.begin, zeros, shape.used_bytes());
 }
 
 // ---- Copies and hints
+
+Task<> Access::put_in_block(ArrayId array, uint64_t first, std::span<const std::byte> from) {
+  const ArrayShape shape = shape_of(array, {});
+  Range range{first, first + from.size() / shape.record_bytes()};
+  co_await claim(array, range);
+  const Piece piece = shape.take_block(range);
+  EA_CHECK(piece.bytes.size() == from.size());
+  const Writer::Permit permit = co_await writer_.permit(extent_of(piece.block));
+  const Pinned pinned = co_await view_.pin_without_loading(piece.block);
+  writer_.write(permit, *cache_.find(piece.block), piece.bytes.begin, from, shape.used_bytes());
+  context_.counters.add(Counter::write_checkouts);
+}
 
 Task<> Access::get_scattered(ArrayId array, std::span<const Range> ranges,
                              std::span<std::byte> into) {

@@ -5,6 +5,7 @@
 
 #include "epocharray/array.hpp"
 #include "view/array_shape.h"
+#include "view/open_writes.h"
 #include "view/read_ahead.h"
 #include "view/view.h"
 
@@ -17,12 +18,18 @@ namespace epocharray {
 class Access {
  public:
   Access(Context& context, const Catalogue& catalogue, const Roster& roster, uint32_t block_bytes,
-         Cache& cache, Claimant& claimant, Writer& writer, View& view, Scope& scope);
+         Cache& cache, Claimant& claimant, Writer& writer, View& view, WriteBuffers& write_buffers,
+         Scope& scope);
 
-  /// One piece for each block of each range. The pieces of a write must each be closed.
-  Task<std::vector<Piece>> check_out(ArrayId array, std::vector<Range> ranges, Intent intent);
-  void close(BlockId block) { writer_.close(block); }
+  /// Checkouts: one for each block of each range. See OpenWrites for what a write holds at first.
+  Task<std::vector<Piece>> read(ArrayId array, std::vector<Range> ranges);
+  Task<std::vector<OpenWrite>> write(ArrayId array, std::vector<Range> ranges, Intent intent);
+  /// One of these two ends each write.
+  void release(OpenWrite write) { open_writes_.release(std::move(write)); }
+  void cancel(OpenWrite write) { open_writes_.cancel(std::move(write)); }
 
+  /// Writes records within one block, from record `first` on, without a checkout.
+  Task<> put_in_block(ArrayId array, uint64_t first, std::span<const std::byte> from);
   /// Copies the ranges into `into`, back to back.
   Task<> get_scattered(ArrayId array, std::span<const Range> ranges, std::span<std::byte> into);
 
@@ -36,12 +43,10 @@ class Access {
   ArrayShape shape_of(ArrayId array, std::span<const Range> ranges) const;
   std::vector<Piece> pieces_of(const ArrayShape& shape, std::span<const Range> ranges) const;
   void read_ahead_if_missing(const ArrayShape& shape, BlockId block);
-  Task<> pin(Piece& piece, Intent intent);
-  Task<> open_all(const ArrayShape& shape, std::span<const Piece> pieces);
-  void open(const ArrayShape& shape, const Writer::Permit& permit, const Piece& piece);
+  Task<> pin(Piece& piece);
   Task<> claim_all(const ArrayShape& shape, std::span<const Range> ranges);
   bool discard_whole(const ArrayShape& shape, const Writer::Permit& permit, const Piece& piece);
-  Task<> write_zeros(const ArrayShape& shape, const Writer::Permit& permit, Piece& piece);
+  Task<> write_zeros(const ArrayShape& shape, const Writer::Permit& permit, const Piece& piece);
 
   Context& context_;
   const Catalogue& catalogue_;
@@ -53,6 +58,7 @@ class Access {
   View& view_;
   Scope& scope_;
   ReadAhead read_ahead_;
+  OpenWrites open_writes_;
 };
 
 }  // namespace epocharray

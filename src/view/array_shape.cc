@@ -78,4 +78,9 @@ std::string ArrayShape::describe(ExtentId extent, Interval bytes) const {
   return text;
 }
 
+std::string ArrayShape::describe(BlockId block, Interval bytes) const {
+  const uint32_t start = position_in_extent(block) * block_bytes_;
+  return describe(extent_of(block), {start + bytes.begin, start + bytes.end});
+}
+
 }  // namespace epocharray

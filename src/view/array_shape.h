@@ -17,6 +17,9 @@ class ArrayShape {
  public:
   ArrayShape(const wire::Array& array, uint32_t block_bytes);
 
+  uint32_t record_bytes() const { return array_.record_bytes(); }
+  /// Of a block, without the padding.
+  uint32_t used_bytes() const { return used_bytes_; }
   BlockId end_block() const { return block_at(geometry_.id, geometry_.blocks); }
   BlockId block_of(uint64_t record) const {
     return block_at(geometry_.id, record / geometry_.records_per_block);
@@ -45,12 +48,13 @@ class ArrayShape {
   std::vector<Claim> claims_for(std::vector<Range> ranges) const;
   /// "bytes [80, 160) of array 'stars' (records [10, 20))", for messages.
   std::string describe(ExtentId extent, Interval bytes) const;
+  std::string describe(BlockId block, Interval bytes) const;
 
  private:
   wire::Array array_;
   Geometry geometry_;
   uint32_t block_bytes_;
-  uint32_t used_bytes_;  // Of a block, without the padding.
+  uint32_t used_bytes_;
 };
 
 }  // namespace epocharray

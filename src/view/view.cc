@@ -24,7 +24,8 @@ void copy(const IntervalSet& bytes, const Buffer& from, const Buffer& to) {
 }  // namespace
 
 View::View(Context& context, Peers& peers, Fetcher& fetcher, Writer& writer, Cache& cache,
-           BufferPool& overlays, const size_t& scratch_frames, Scope& scope)
+           BufferPool& overlays, const size_t& scratch_frames, const WriteBuffers& write_buffers,
+           Scope& scope)
     : context_(context),
       peers_(peers),
       fetcher_(fetcher),
@@ -32,6 +33,7 @@ View::View(Context& context, Peers& peers, Fetcher& fetcher, Writer& writer, Cac
       cache_(cache),
       overlays_(overlays),
       scratch_frames_(scratch_frames),
+      write_buffers_(write_buffers),
       scope_(scope),
       may_prefetch_(context.loop),
       load_ended_(context.loop) {
@@ -82,7 +84,8 @@ Task<Buffer> View::allocate() {
     // is in use. A program that writes faster than the disks would otherwise lose its working set.
     const bool is_behind = writer_.is_behind();
     if (Buffer frame = cache_.try_allocate(is_behind)) co_return frame;
-    if (!is_behind && !writer_.relieve() && cache_.lent_frames() <= scratch_frames_) {
+    if (!is_behind && !writer_.relieve() &&
+        cache_.lent_frames() <= scratch_frames_ + write_buffers_.cache_frames()) {
       throw CacheExhausted(fmt::format(
           "worker {} has pinned all {} blocks that its cache can hold; release some checkouts, or "
           "give it a larger --cache",
@@ -163,7 +166,7 @@ Cache::Entry& View::install(BlockId block, Buffer frame, Arrival arrival) {
   } else if (cache_.is_visible(*entry)) {
     return *entry;
   } else {
-    // The program may be writing the unsent bytes at this moment, so they are left untouched.
+    // The unsent bytes are in the entry already, and nowhere else.
     copy(writer_.unsent(block).gaps(static_cast<uint32_t>(frame.size())), frame, entry->frame);
   }
   cache_.make_visible(*entry);

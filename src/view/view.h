@@ -7,6 +7,7 @@
 
 #include "fetch/block_server.h"
 #include "view/piece.h"
+#include "view/write_buffers.h"
 #include "write/writer.h"
 
 namespace epocharray {
@@ -17,9 +18,11 @@ namespace epocharray {
 class View final : public CachedBlocks {
  public:
   /// Own writes that were evicted are read back into `overlays`.
-  /// `scratch_frames` counts the frames that are lent to the program, and so won't come back soon.
+  /// `scratch_frames` and `write_buffers` count the frames that are lent to the program, and so
+  /// won't come back soon.
   View(Context& context, Peers& peers, Fetcher& fetcher, Writer& writer, Cache& cache,
-       BufferPool& overlays, const size_t& scratch_frames, Scope& scope);
+       BufferPool& overlays, const size_t& scratch_frames, const WriteBuffers& write_buffers,
+       Scope& scope);
 
   /// All of the block's bytes. Concurrent misses share one load.
   Task<Pinned> pin(BlockId block);
@@ -68,6 +71,7 @@ class View final : public CachedBlocks {
   Cache& cache_;
   BufferPool& overlays_;
   const size_t& scratch_frames_;
+  const WriteBuffers& write_buffers_;
   Scope& scope_;
   absl::flat_hash_map<BlockId, std::shared_ptr<Load>> loads_;
   std::deque<BlockId> prefetch_queue_;

@@ -35,10 +35,10 @@ Attempt::Attempt(Context& context, Peers& peers, const Layout& layout, Replica& 
       merger_(context, replica.store(), replica.metadata().catalogue(), fetcher_, pieces_,
               memory.merging, memory.bases, scope_),
       view_(context, peers, fetcher_, writer_, memory.cache, memory.overlays, memory.scratch_frames,
-            scope_),
+            memory.write_buffers, scope_),
       server_(context, peers, replica.store(), fetcher_, memory.cache, memory.serving, view_),
       access_(context, catalogue_, peers.roster(), block_bytes_, memory.cache, claimant_, writer_,
-              view_, scope_),
+              view_, memory.write_buffers, scope_),
       work_(context, peers),
       cancel_tasks_([this] { scope_.clear(); }) {}
 

@@ -16,7 +16,7 @@ class Attempt {
   Attempt(Context& context, Peers& peers, const Layout& layout, Replica& replica, Memory& memory,
           Fetcher::Experience& experience, const Scope::OnError& on_error);
 
-  /// Rises with each attempt, so that a write is only ever closed in the one that opened it.
+  /// Rises with each attempt, so that a write is only ever released in the one that opened it.
   uint64_t number() const { return number_; }
 
   /// Hands a peer's request to the part that answers it.

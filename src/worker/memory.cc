@@ -53,6 +53,7 @@ Memory::Memory(Context& context, uint32_t block_bytes)
             budget_blocks(context.settings, block_bytes) - outgoing.count() - overlays.count() -
                 incoming.count() - merging.count() - segments.count() - bases.count() -
                 serving.count(),
-            block_bytes) {}
+            block_bytes),
+      write_buffers(context.loop, cache, block_bytes) {}
 
 }  // namespace epocharray

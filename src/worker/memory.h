@@ -3,6 +3,7 @@
 
 #include "cache/cache.h"
 #include "io/context.h"
+#include "view/write_buffers.h"
 
 namespace epocharray {
 
@@ -21,6 +22,7 @@ struct Memory {
   BufferPool bases;    ///< The present bytes of such blocks; blocks being rebuilt; spilled claims.
   BufferPool serving;  ///< Replies to fetches.
   Cache cache;
+  WriteBuffers write_buffers;
   size_t scratch_frames = 0;
 };
 

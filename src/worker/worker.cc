@@ -284,7 +284,8 @@ void Worker::begin_sync(wire::Outcome contribution) {
   // Hits are shut out first, so that none can slip in between the look at the pins and the sync.
   hooks_.allow_hits_until(Time());
   const bool is_leaving = contribution.step().kind() == wire::Step::LEAVE;
-  if (!is_leaving && (operations_ > 0 || memory_->cache.any_pinned())) {
+  if (!is_leaving &&
+      (operations_ > 0 || memory_->write_buffers.is_in_use() || memory_->cache.any_pinned())) {
     on_change();
     throw UsageError(
         fmt::format("worker {} came to a sync with checkouts still held", context_.settings.name));

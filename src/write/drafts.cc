@@ -13,21 +13,14 @@ constexpr size_t kBatchLooks = 2 * kExtentBlocks;
 Drafts::Drafts(Loop& loop, Cache& cache, Options options)
     : cache_(cache), options_(std::move(options)), became_due_(loop) {}
 
-void Drafts::open(Cache::Entry& entry, Interval bytes) {
+void Drafts::add(Cache::Entry& entry, Interval bytes) {
   Draft& draft = drafts_[entry.block];
   draft.block = entry.block;
-  dequeue(draft);
   heap_bytes_ -= draft.unsent.heap_bytes();
   draft.unsent.add(bytes);
   heap_bytes_ += draft.unsent.heap_bytes();
-  ++draft.open_writes;
   if (!std::exchange(entry.dirty, true)) ++dirty_frames_;
   if (!cache_.is_visible(entry) && is_whole(draft)) cache_.make_visible(entry);
-}
-
-void Drafts::close(BlockId block) {
-  Draft& draft = drafts_.at(block);
-  --draft.open_writes;
   enqueue(draft);
 }
 
@@ -120,7 +113,7 @@ void Drafts::end_flight(Draft& draft) {
 }
 
 void Drafts::enqueue(Draft& draft) {
-  if (draft.open_writes > 0 || draft.in_flight) return;
+  if (draft.in_flight) return;
   dequeue(draft);
   (is_whole(draft) && options_.is_finished(draft.block) ? gathering_ : lingering_).push_back(draft);
   // A burst ends with its extent, since the next one's blocks will probably go to other holders.

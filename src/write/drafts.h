@@ -10,9 +10,9 @@
 
 namespace epocharray {
 
-/// The program writes in place, into the cache's frames. A block with bytes that have not been sent
-/// yet is a *draft*, and can't be evicted. While the program has it checked out it is *open*, and
-/// while a flush of it is under way it is *in flight*. Otherwise it waits in one of three queues:
+/// Released writes lie in the cache's frames. A block with bytes that have not been sent yet is a
+/// *draft*, and can't be evicted. While a flush of it is under way it is *in flight*. Otherwise it
+/// waits in one of three queues:
 ///
 ///   gathering   Nothing more is expected for it. It waits for a few others to go with.
 ///   finished    Bursts of those, which are flushed at once.
@@ -26,7 +26,6 @@ class Drafts {
                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     BlockId block{};
     IntervalSet unsent;
-    int open_writes = 0;
     bool in_flight = false;
   };
   /// What one message carries: a whole block, or parts of blocks of one extent.
@@ -46,10 +45,9 @@ class Drafts {
 
   // ---- The program's side
 
-  /// Adds bytes to the draft of a pinned entry, and keeps it out of the queues until `close`. An
-  /// entry that is not visible holds nothing but its unsent bytes, until those are all of it.
-  void open(Cache::Entry& entry, Interval bytes);
-  void close(BlockId block);
+  /// Notes that these bytes of the entry have been written. An entry that is not visible holds
+  /// nothing but its unsent bytes, until those are all of it.
+  void add(Cache::Entry& entry, Interval bytes);
   /// Asks `is_finished` again of the extent's queued drafts.
   void reconsider(ExtentId extent);
   /// Drops the unsent bytes of a block whose entry has been erased.

@@ -10,7 +10,7 @@ namespace {
 /// Blocks that go out together share system calls, wake-ups and disk requests.
 constexpr size_t kBurstBlocks = 8;
 constexpr size_t kMaxParallelDiscards = 32;
-/// The flush that a permit waits for may be put off by another thread's checkout.
+/// The draft whose flush a permit waits for may be discarded or replaced by another thread.
 constexpr Duration kRetryPause = std::chrono::milliseconds(10);
 
 }  // namespace
@@ -46,20 +46,42 @@ Task<Writer::Permit> Writer::permit(ExtentId extent) {
   co_return co_await extents_.open(extent);
 }
 
-void Writer::open(const Permit& permit, Cache::Entry& entry, Interval bytes) {
-  const BlockId block = entry.block;
-  ExtentWrites& writes = *permit;
-  if ((writes.discarded & mask_of(block)) != 0) {
-    // The zeros become ordinary bytes of the draft, so that they can't overtake this write.
-    if (!cache_.is_visible(entry)) std::memset(entry.frame.data(), 0, block_bytes_);
-    writes.discarded &= ~mask_of(block);
-    bytes = {0, block_bytes_};
+void Writer::write(const Permit& permit, Cache::Entry& entry, uint32_t offset,
+                   std::span<const std::byte> bytes, uint32_t used_bytes) {
+  std::byte* const frame = entry.frame.data();
+  Interval written{offset, offset + static_cast<uint32_t>(bytes.size())};
+  if (written.end == used_bytes) {
+    std::memset(frame + used_bytes, 0, block_bytes_ - used_bytes);
+    written.end = block_bytes_;
   }
+  if ((permit->discarded & mask_of(entry.block)) != 0) {
+    // The zeros become ordinary bytes of the draft, so that they can't overtake this write.
+    if (!cache_.is_visible(entry)) std::memset(frame, 0, block_bytes_);
+    written = {0, block_bytes_};
+  }
+  std::memmove(frame + offset, bytes.data(), bytes.size());  // They may come from a read of it.
+  record(*permit, entry, written);
+}
+
+void Writer::replace(const Permit& permit, BlockId block, Buffer frame, uint32_t used_bytes,
+                     Arrival arrival) {
+  if (Cache::Entry* entry = cache_.find(block)) {
+    if (!cache_.try_take(*entry)) {
+      return write(permit, *entry, 0, frame.span().first(used_bytes), used_bytes);
+    }
+    drafts_.forget(block);
+  }
+  std::memset(frame.data() + used_bytes, 0, block_bytes_ - used_bytes);
+  record(*permit, cache_.insert(block, std::move(frame), arrival), {0, block_bytes_});
+}
+
+void Writer::record(ExtentWrites& writes, Cache::Entry& entry, Interval bytes) {
   const bool was_rewritten = is_rewritten(writes);
-  const uint32_t start = place_in_extent(block, block_bytes_).begin;
+  const uint32_t start = place_in_extent(entry.block, block_bytes_).begin;
+  writes.discarded &= ~mask_of(entry.block);
   writes.written.add({start + bytes.begin, start + bytes.end});
-  drafts_.open(entry, bytes);
-  if (!was_rewritten && is_rewritten(writes)) drafts_.reconsider(extent_of(block));
+  drafts_.add(entry, bytes);
+  if (!was_rewritten && is_rewritten(writes)) drafts_.reconsider(extent_of(entry.block));
 }
 
 void Writer::discard(const Permit& permit, BlockId block) {

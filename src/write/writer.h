@@ -20,13 +20,17 @@ class Writer {
 
   // ---- Writing
 
-  /// Keeps one extent's record in memory, so that `open` and `discard` need not wait for it.
+  /// Keeps one extent's record in memory, so that the calls below need not wait for it.
   using Permit = ExtentTable<ExtentWrites>::Handle;
   /// Waits while unfinished blocks, or the record of what was written, take too much memory.
   Task<Permit> permit(ExtentId extent);
-  /// Begins a write of claimed bytes into a pinned entry. They count as written from now on.
-  void open(const Permit& permit, Cache::Entry& entry, Interval bytes);
-  void close(BlockId block) { drafts_.close(block); }
+  /// Copies claimed bytes into the entry, from `offset` on. A block's records end at `used_bytes`.
+  /// A write up to there takes the padding too, so that it can be of the whole block.
+  void write(const Permit& permit, Cache::Entry& entry, uint32_t offset,
+             std::span<const std::byte> bytes, uint32_t used_bytes);
+  /// The same for a whole block in a lent frame, which becomes its entry if nobody is reading it.
+  void replace(const Permit& permit, BlockId block, Buffer frame, uint32_t used_bytes,
+               Arrival arrival);
   /// Writes zeros over a whole claimed block that has no entry, without using a frame.
   void discard(const Permit& permit, BlockId block);
 
@@ -80,6 +84,7 @@ class Writer {
  private:
   using Draft = Drafts::Draft;
 
+  void record(ExtentWrites& writes, Cache::Entry& entry, Interval bytes);
   bool is_rewritten(const ExtentWrites& writes) const;
   bool may_move(ExtentId extent, const ExtentWrites& writes) const;
   bool is_finished(BlockId block) const;

@@ -139,7 +139,7 @@ class Checker:
     def _replay(self, part, overtaken_ms, grants, refusals, items):
         """Follows one worker through one attempt, on top of the last commit."""
         for time_ms, word, values in part.lines():
-            if word in ("read", "write") and overtaken_ms is not None:
+            if word in ("read", "write", "cancelled") and overtaken_ms is not None:
                 self._require(time_ms <= overtaken_ms + self._skew_ms, "fenced", lambda: (
                     f"{part} began a {word} {time_ms - overtaken_ms} ms after its epoch was over"))
             if word == "read":
@@ -147,6 +147,10 @@ class Checker:
             elif word == "write":
                 grants.append(self._write(part, values))
                 self._count("writes")
+            elif word == "cancelled":
+                array, first, count = values[0], *map(int, values[1:])
+                grants.append(Claim(array, first, first + count, part.rank))
+                self._count("writes_cancelled")
             elif word == "refused":
                 array, first, count, *message = values
                 refusals.append(Claim(array, int(first), int(first) + int(count), part.rank))

@@ -11,6 +11,7 @@ taken before the call and a commit's after it, so that "began after the commit" 
     chore INDEX                                  a second for_each, with more items, called its body
     read ARRAY FIRST COUNT DIGEST [CELL:STAMP]...
     write ARRAY FIRST COUNT SERIAL               granted and released; serial 0 is a discard
+    cancelled ARRAY FIRST COUNT                  granted, and never released
     refused ARRAY FIRST COUNT [MESSAGE]
     hitting                                      a run of hits without an end has begun
     hits COUNT CHANGES LONGEST_GAP_MS            a run of hits; the time is that of the last one

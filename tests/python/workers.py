@@ -108,6 +108,23 @@ def views(job):
         x[0]
 
 
+def cancelled_writes(job):
+    x = job.array("x", 100_000, "i8")
+    mine = next(rows for index, rows in enumerate(x.blocks()) if index == job.rank)
+    x[mine] = 1
+    for rows in (mine, slice(mine.start + 1, mine.start + 9)):
+        for check_out in (x.write, x.overwrite):
+            with raises(ZeroDivisionError), check_out(rows) as view:
+                view[:] = 2
+                assert (x[mine] == 1).all()
+                with raises(ea.UsageError, match="release or cancel"):
+                    x[rows.start] = 3
+                print(1 / 0)
+            check_out(rows).__enter__()[:] = 4  # Nothing ever ends this one.
+    job.sync()
+    assert (x[mine] == 1).all()
+
+
 def views_whatever_the_reference_counts(job):
     """Python 3.14 counts fewer references than 3.11 does for the same program."""
     x = job.array("x", 500_000, "i8")

@@ -185,7 +185,17 @@ void Attempt::write_somehow(Random& random, const Cells& cells, std::uint64_t ce
   const bool small = &cells == &contested_;
   const std::uint64_t most = small ? 24 : 3 * cells.array.records_per_block();
   const ea::Range some = cells.from(cell, 1 + random() % most);
-  switch (random() % 16) {
+  switch (random() % 19) {
+    case 16:
+    case 17: {
+      const ea::Intent intent = random() % 2 == 0 ? ea::Intent::write : ea::Intent::overwrite;
+      return operations_.abandon(cells, some, intent, /*by_exception=*/random() % 2 == 0);
+    }
+    case 18: {
+      const bool is_whole = !small && random() % 2 == 0;
+      return operations_.read_beside_overwrite(
+          cells, is_whole ? cells.array.block_of(cell) : few(random, cells, cell));
+    }
     case 0:
       return operations_.overwrite(cells, small ? some : extent_of(cells, cell));
     case 1:

@@ -124,6 +124,41 @@ void Operations::overwrite_batch(const Cells& cells, ea::Range range) {
   });
 }
 
+void Operations::read_beside_overwrite(const Cells& cells, ea::Range range) {
+  change(cells, range, [&] {
+    auto checkout = cells.array.overwrite(range);
+    const Stamp stamp = replace(cells, range, {&checkout, 1});
+    const std::int64_t began_ms = now_ms();
+    Sighting seen(cells, runs_);
+    seen.add(range.begin, cells.array.read(range).span());
+    note_read(began_ms, cells, range, seen);
+    return stamp;
+  });
+}
+
+void Operations::abandon(const Cells& cells, ea::Range range, ea::Intent intent,
+                         bool by_exception) {
+  struct Abandoned {};
+  const RangeLocks::Lock lock(locks_, {cells.letter, range, true});
+  const std::int64_t began_ms = now_ms();
+  try {
+    auto checkouts = intent == ea::Intent::write ? cells.array.write_batch({&range, 1})
+                                                 : cells.array.overwrite_batch({&range, 1});
+    record_.note(began_ms, "cancelled {} {} {}", cells.letter, range.begin, range.size());
+    replace(cells, range, checkouts);
+    if (by_exception) throw Abandoned();
+    for (auto& checkout : checkouts) checkout.cancel();
+  } catch (const ea::Overlap& refusal) {
+    note_refusal(began_ms, cells, range, refusal);
+  } catch (const Abandoned&) {
+    // The read below shows what the unwinding did.
+  }
+  const std::int64_t read_ms = now_ms();
+  Sighting seen(cells, runs_);
+  take_in(seen, cells, range.begin, cells.array.read_batch({&range, 1}));
+  note_read(read_ms, cells, range, seen);
+}
+
 void Operations::put(const Cells& cells, ea::Range range) {
   change(cells, range, [&] {
     const Stamp stamp = next_stamp();

@@ -20,6 +20,8 @@ class Operations {
   /// Within one block.
   void read(const Cells& cells, ea::Range range);
   void write(const Cells& cells, ea::Range range);
+  /// Reads the cells while an overwrite of them is filled but unreleased, and then releases that.
+  void read_beside_overwrite(const Cells& cells, ea::Range range);
   /// Reads `cell` again and again, as fast as it can, for as long as `go_on` says.
   void hit(const Cells& cells, std::uint64_t cell, const std::function<bool()>& go_on);
 
@@ -28,6 +30,8 @@ class Operations {
   void write_batch(const Cells& cells, ea::Range range);
   void overwrite_batch(const Cells& cells, ea::Range range);
   void put(const Cells& cells, ea::Range range);
+  /// Fills a batch of writes, cancels them or lets an exception unwind them, and reads the cells.
+  void abandon(const Cells& cells, ea::Range range, ea::Intent intent, bool by_exception);
 
   /// Of any length.
   void scan(const Cells& cells, ea::Range range);

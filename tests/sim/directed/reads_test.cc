@@ -144,7 +144,8 @@ TEST(Reads, CheckoutsAreHeldAcrossAnAbort) {
       const std::vector<Range> own(1, Range{kFirstBlock.end * client.standing().rank,
                                             kFirstBlock.end * (client.standing().rank + 1)});
       if (client.standing().rank == 0) co_await client.read(kArray, own, 5s);
-      if (client.standing().rank > 0) co_await client.write(kArray, own, Intent::write, 5s);
+      const Client::WriteStyle held{.hold = 5s};
+      if (client.standing().rank > 0) co_await client.write(kArray, own, held);
     };
     Script script(scenario, {create_and_fill, body, read_all});
     script.run_to_epoch(1);

@@ -24,8 +24,8 @@ std::string_view noise() {
   return bytes;
 }
 
-std::string_view view_of(const Piece& piece) {
-  return {reinterpret_cast<const char*>(piece.span().data()), piece.span().size()};
+std::string_view view_of(std::span<const std::byte> bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
 }  // namespace
@@ -124,49 +124,54 @@ std::vector<Piece> Client::try_hit(ArrayId array, const std::vector<Range>& rang
   return pieces;
 }
 
-Task<std::vector<Piece>> Client::check_out(ArrayId array, const std::vector<Range>& ranges,
-                                           Intent intent) {
+bool Client::is_stale() {
   const bool is_stale = oracle_.last_commit().stamp.epoch > draft_->stamp.epoch;
   if (is_stale) ++report_.counts["sim.checkouts_by_stale_workers"];
-  std::vector<Piece> pieces =
-      intent == Intent::read ? try_hit(array, ranges) : std::vector<Piece>();
+  return is_stale;
+}
+
+Task<std::vector<Piece>> Client::check_out(ArrayId array, const std::vector<Range>& ranges) {
+  const bool was_stale = is_stale();
+  std::vector<Piece> pieces = try_hit(array, ranges);
   if (pieces.empty()) {
-    const auto call = [&](Attempt& attempt) {
-      return attempt.access().check_out(array, ranges, intent);
-    };
+    const auto call = [&](Attempt& attempt) { return attempt.access().read(array, ranges); };
     pieces = co_await in_attempt<std::vector<Piece>>(call);
   }
-  if (is_stale) report_.fail("rollback: " + draft_->worker + " answered after the job had gone on");
-  if (intent != Intent::overwrite) check_bytes(pieces, "at its checkout");
+  if (was_stale)
+    report_.fail("rollback: " + draft_->worker + " answered after the job had gone on");
+  check_bytes(pieces, "at its checkout");
   co_return pieces;
 }
 
 void Client::check_bytes(const std::vector<Piece>& pieces, const char* when) {
-  for (const Piece& piece : pieces) {
-    const std::string_view block = oracle_.expected(*draft_, piece.block);
-    check_bytes(piece, block.substr(piece.bytes.begin, piece.bytes.size()), when);
-  }
+  for (const Piece& piece : pieces) check_present(piece.block, piece.bytes, piece.span(), when);
 }
 
-void Client::check_bytes(const Piece& piece, std::string_view expected, const char* when) {
-  const std::string_view seen = view_of(piece);
+void Client::check_present(BlockId block, Interval bytes, std::span<std::byte> seen,
+                           const char* when) {
+  check_bytes(block, bytes, view_of(seen),
+              oracle_.expected(*draft_, block).substr(bytes.begin, bytes.size()), when);
+}
+
+void Client::check_bytes(BlockId block, Interval bytes, std::string_view seen,
+                         std::string_view expected, const char* when) {
   if (seen == expected) return;
   const auto [got, wanted] = std::ranges::mismatch(seen, expected);
   report_.fail(fmt::format("snapshot: in epoch {}, {} saw {} and not {} at byte {} of {}, {}",
                            raw(draft_->stamp.epoch), draft_->worker, static_cast<uint8_t>(*got),
-                           static_cast<uint8_t>(*wanted), piece.bytes.begin + (got - seen.begin()),
-                           describe(piece.block), when));
+                           static_cast<uint8_t>(*wanted), bytes.begin + (got - seen.begin()),
+                           describe(block), when));
 }
 
 Task<> Client::read(ArrayId array, std::vector<Range> ranges, Duration hold) {
-  std::vector<Piece> pieces = co_await check_out(array, ranges, Intent::read);
+  std::vector<Piece> pieces = co_await check_out(array, ranges);
   if (hold == Duration()) co_return;
   co_await sleep(loop(), hold);
   check_bytes(pieces, "while it was held");
   if (worker_.attempt() != nullptr) co_return;
   for (Piece& piece : pieces) {
-    std::string bytes(view_of(piece));
-    leftovers_.push_back({std::move(piece), false, std::move(bytes)});
+    std::string bytes(view_of(piece.span()));
+    leftovers_.push_back({std::move(piece), {}, std::move(bytes)});
   }
 }
 
@@ -197,43 +202,72 @@ Task<bool> Client::claim(ArrayId array, std::vector<Range> ranges, Task<> call) 
   co_return true;
 }
 
-Task<> Client::take(ArrayId array, const std::vector<Range>& ranges, Intent intent,
-                    std::vector<Piece>& pieces) {
-  pieces = co_await check_out(array, ranges, intent);
+Task<> Client::open_writes(ArrayId array, const std::vector<Range>& ranges, Intent intent,
+                           std::vector<OpenWrite>& writes) {
+  const bool was_stale = is_stale();
+  const auto call = [&](Attempt& attempt) { return attempt.access().write(array, ranges, intent); };
+  writes = co_await in_attempt<std::vector<OpenWrite>>(call);
+  if (was_stale)
+    report_.fail("rollback: " + draft_->worker + " answered after the job had gone on");
+  if (intent == Intent::overwrite) co_return;
+  for (const OpenWrite& write : writes) {
+    check_present(write.block(), write.bytes, write.span(), "at its checkout");
+  }
 }
 
-Task<bool> Client::write(ArrayId array, std::vector<Range> ranges, Intent intent, Duration hold) {
-  std::vector<Piece> pieces;
-  const bool granted = co_await claim(array, ranges, take(array, ranges, intent, pieces));
-  if (granted) co_await hold_and_fill(std::move(pieces), hold);
+Task<bool> Client::write(ArrayId array, std::vector<Range> ranges, WriteStyle style) {
+  std::vector<OpenWrite> writes;
+  const bool granted =
+      co_await claim(array, ranges, open_writes(array, ranges, style.intent, writes));
+  if (granted) co_await fill_and_end(array, ranges, std::move(writes), style);
   co_return granted;
 }
 
-std::string_view Client::scribble(const Piece& piece) {
-  const std::string_view bytes =
-      noise().substr(random_.below(noise().size() - kBlockBytes), piece.bytes.size());
-  std::memcpy(piece.span().data(), bytes.data(), bytes.size());
-  return bytes;
+std::string_view Client::draw_bytes(size_t count) {
+  return noise().substr(random_.below(noise().size() - kBlockBytes), count);
 }
 
-Task<> Client::hold_and_fill(std::vector<Piece> pieces, Duration hold) {
-  const auto fill = [&] {
-    for (const Piece& piece : pieces) {
-      oracle_.wrote(*draft_, piece.block, piece.bytes.begin, scribble(piece));
-    }
-  };
-  fill();
-  if (hold > Duration()) {
-    co_await sleep(loop(), hold);
-    check_bytes(pieces, "while it was being written");
-    fill();
+void Client::scribble(std::span<std::byte> bytes) {
+  std::memcpy(bytes.data(), draw_bytes(bytes.size()).data(), bytes.size());
+}
+
+Task<> Client::fill_and_end(ArrayId array, const std::vector<Range>& ranges,
+                            std::vector<OpenWrite> writes, WriteStyle style) {
+  for (const OpenWrite& write : writes) scribble(write.span());
+  std::vector<std::string> filled;
+  for (const OpenWrite& write : writes) filled.emplace_back(view_of(write.span()));
+  std::vector<Piece> beside;
+  if (style.reads_beside) {
+    beside = co_await check_out(array, ranges);
+    ++report_.counts["sim.reads_beside_writes"];
+    if (random_.percent(50)) beside.clear();
   }
-  for (Piece& piece : pieces) {
-    if (Attempt* attempt = worker_.attempt()) {
-      attempt->access().close(piece.block);
+  if (style.hold > Duration()) {
+    co_await sleep(loop(), style.hold);
+    for (size_t index = 0; index < writes.size(); ++index) {
+      const OpenWrite& write = writes[index];
+      check_bytes(write.block(), write.bytes, view_of(write.span()), filled[index],
+                  "while it was being written");
+    }
+    for (const OpenWrite& write : writes) scribble(write.span());
+    check_bytes(beside, "beside an unreleased write");
+  }
+  end_writes(std::move(writes), style.cancel_percent);
+  check_bytes(beside, "after a write had ended beside it");
+}
+
+void Client::end_writes(std::vector<OpenWrite> writes, int cancel_percent) {
+  for (OpenWrite& write : writes) {
+    Attempt* attempt = worker_.attempt();
+    std::string bytes(view_of(write.span()));
+    if (attempt == nullptr) {
+      leftovers_.push_back({{}, std::move(write), std::move(bytes)});
+    } else if (cancel_percent > 0 && random_.percent(cancel_percent)) {
+      ++report_.counts["sim.writes_cancelled"];
+      attempt->access().cancel(std::move(write));
     } else {
-      std::string bytes(view_of(piece));
-      leftovers_.push_back({std::move(piece), true, std::move(bytes)});
+      oracle_.wrote(*draft_, write.block(), write.bytes.begin, bytes);
+      attempt->access().release(std::move(write));
     }
   }
 }
@@ -241,24 +275,48 @@ Task<> Client::hold_and_fill(std::vector<Piece> pieces, Duration hold) {
 /// They are kept through the recovery and into the next attempt, and written to to the last.
 void Client::release_leftovers() {
   for (const Leftover& leftover : leftovers_) {
-    check_bytes(leftover.piece, leftover.bytes, "held across an abort");
+    const bool is_write = leftover.write.copy != nullptr;
+    check_bytes(is_write ? leftover.write.block() : leftover.read.block,
+                is_write ? leftover.write.bytes : leftover.read.bytes, view_of(leftover.span()),
+                leftover.bytes, "held across an abort");
     ++report_.counts["sim.checkouts_held_across_aborts"];
   }
   for (const Leftover& leftover : std::exchange(leftovers_, {})) {
-    if (leftover.is_write) scribble(leftover.piece);
+    if (leftover.write.copy) scribble(leftover.span());
   }
 }
 
+Task<> Client::put_in_block(ArrayId array, Range range) {
+  const bool was_stale = is_stale();
+  const wire::Array& shape = arrays().at(array);
+  const std::string_view bytes = draw_bytes(range.size() * shape.record_bytes());
+  // An abort may end the call after the bytes have been written, and other tasks may then see them.
+  const auto call = [&](Attempt& attempt) -> Task<> {
+    co_await attempt.access().put_in_block(array, range.begin, std::as_bytes(std::span(bytes)));
+    for_each_block(shape, range, [&](BlockId block, Interval place) {
+      oracle_.wrote(*draft_, block, place.begin, bytes);
+    });
+  };
+  co_await in_attempt<void>(call);
+  if (was_stale)
+    report_.fail("rollback: " + draft_->worker + " answered after the job had gone on");
+}
+
 Task<bool> Client::put(ArrayId array, Range range) {
-  const auto call = [&](Attempt& attempt) { return attempt.access().claim(array, range); };
   std::vector<Range> ranges(1, range);
+  const uint64_t per_block = kBlockBytes / arrays().at(array).record_bytes();
+  if (range.size() < per_block && range.begin / per_block == (range.end - 1) / per_block) {
+    co_return co_await claim(array, ranges, put_in_block(array, range));
+  }
+  const auto call = [&](Attempt& attempt) { return attempt.access().claim(array, range); };
   const bool granted = co_await claim(array, ranges, in_attempt<void>(call));
   if (!granted) co_return false;
-  const uint64_t per_block = kBlockBytes / arrays().at(array).record_bytes();
   for (uint64_t first = range.begin; first < range.end; first = ranges[0].end) {
     ranges[0] = {first, std::min(range.end, (first / per_block + 2) * per_block)};
-    std::vector<Piece> pieces = co_await check_out(array, ranges, Intent::overwrite);
-    co_await hold_and_fill(std::move(pieces), Duration());
+    std::vector<OpenWrite> writes;
+    co_await open_writes(array, ranges, Intent::overwrite, writes);
+    for (const OpenWrite& write : writes) scribble(write.span());
+    end_writes(std::move(writes), 0);
   }
   co_return true;
 }

@@ -31,7 +31,13 @@ class Client {
   Task<> read(ArrayId array, std::vector<Range> ranges, Duration hold = {});
   Task<> read(ArrayId array, Range range) { return read(array, std::vector<Range>(1, range)); }
   Task<> get_scattered(ArrayId array, std::vector<Range> ranges);
-  Task<bool> write(ArrayId array, std::vector<Range> ranges, Intent intent, Duration hold = {});
+  struct WriteStyle {
+    Intent intent = Intent::write;
+    Duration hold{};
+    bool reads_beside = false;  ///< Reads the same records while the write is unreleased.
+    int cancel_percent = 0;     ///< For each checkout of the batch.
+  };
+  Task<bool> write(ArrayId array, std::vector<Range> ranges, WriteStyle style);
   Task<bool> put(ArrayId array, Range range);
   Task<bool> discard(ArrayId array, Range range);
   Task<> prefetch(ArrayId array, Range range, Intent intent);
@@ -45,9 +51,11 @@ class Client {
  private:
   /// A checkout that an abort overtook. Its memory must stay its own until it is released.
   struct Leftover {
-    Piece piece;
-    bool is_write;
+    Piece read;
+    OpenWrite write;
     std::string bytes;
+
+    std::span<std::byte> span() const { return write.copy ? write.span() : read.span(); }
   };
 
   template <class T, class Operation>
@@ -56,15 +64,21 @@ class Client {
   }
   Task<> recover();
   Task<> sync();
-  Task<std::vector<Piece>> check_out(ArrayId array, const std::vector<Range>& ranges,
-                                     Intent intent);
+  bool is_stale();
+  Task<std::vector<Piece>> check_out(ArrayId array, const std::vector<Range>& ranges);
   std::vector<Piece> try_hit(ArrayId array, const std::vector<Range>& ranges);
   Task<bool> claim(ArrayId array, std::vector<Range> ranges, Task<> call);
-  Task<> take(ArrayId array, const std::vector<Range>& ranges, Intent intent,
-              std::vector<Piece>& pieces);
-  Task<> hold_and_fill(std::vector<Piece> pieces, Duration hold);
-  std::string_view scribble(const Piece& piece);
-  void check_bytes(const Piece& piece, std::string_view expected, const char* when);
+  Task<> open_writes(ArrayId array, const std::vector<Range>& ranges, Intent intent,
+                     std::vector<OpenWrite>& writes);
+  Task<> fill_and_end(ArrayId array, const std::vector<Range>& ranges,
+                      std::vector<OpenWrite> writes, WriteStyle style);
+  void end_writes(std::vector<OpenWrite> writes, int cancel_percent);
+  Task<> put_in_block(ArrayId array, Range range);
+  std::string_view draw_bytes(size_t count);
+  void scribble(std::span<std::byte> bytes);
+  void check_bytes(BlockId block, Interval bytes, std::string_view seen, std::string_view expected,
+                   const char* when);
+  void check_present(BlockId block, Interval bytes, std::span<std::byte> seen, const char* when);
   void check_bytes(const std::vector<Piece>& pieces, const char* when);
   void check_outcome(const wire::Outcome& outcome, Epoch epoch);
   void check_metadata();

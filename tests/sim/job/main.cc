@@ -12,6 +12,8 @@ namespace {
 
 /// A campaign that never got to one of these has not tested it, whatever else it reports.
 constexpr const char* kRarePaths[] = {"hedges_won",
+                                      "sim.writes_cancelled",
+                                      "sim.reads_beside_writes",
                                       "own_writes_read_back",
                                       "loads_restarted",
                                       "healed_blocks",

@@ -246,9 +246,11 @@ Task<> Workload::scan(const wire::Array& array) {
 
 Task<> Workload::write(ArrayId array, std::vector<Range> ranges) {
   const Lock lock(*this, array, ranges, true);
-  const Intent intent = random_.pick({Intent::write, Intent::overwrite});
-  const Duration hold = random_.percent(30) ? draw_hold() : Duration();
-  if (lock) co_await client_.write(array, std::move(ranges), intent, hold);
+  const Client::WriteStyle style{.intent = random_.pick({Intent::write, Intent::overwrite}),
+                                 .hold = random_.percent(30) ? draw_hold() : Duration(),
+                                 .reads_beside = ranges.size() == 1 && random_.percent(25),
+                                 .cancel_percent = random_.pick({0, 0, 0, 50})};
+  if (lock) co_await client_.write(array, std::move(ranges), style);
 }
 
 /// Long enough to get a loan. All start near one spot, so their guesses run into each other.

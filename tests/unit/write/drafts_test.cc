@@ -14,16 +14,12 @@ constexpr size_t kBurstBlocks = 2;
 
 class DraftsTest : public testing::Test {
  protected:
-  void open(uint64_t block, Interval bytes) {
+  void write(uint64_t block, Interval bytes) {
     Cache::Entry* entry = cache.find(BlockId{block});
     if (entry == nullptr) {
       entry = &cache.insert(BlockId{block}, cache.try_allocate(), Arrival::overwrite);
     }
-    drafts.open(*entry, bytes);
-  }
-  void write(uint64_t block, Interval bytes) {
-    open(block, bytes);
-    drafts.close(BlockId{block});
+    drafts.add(*entry, bytes);
   }
 
   /// Flushes all that is due, and returns the blocks of each message.
@@ -93,10 +89,10 @@ TEST_F(DraftsTest, AMissIsWokenWhenTheProgramTakesTheFinishedBlocksBack) {
   write(0, kWhole);
   write(1, kWhole);
   misses.spawn(wait_for_finished_blocks());
-  open(0, {0, 1});
+  drafts.forget(BlockId{0});
   loop.advance({});
   ASSERT_FALSE(misses.empty());
-  open(1, {0, 1});
+  drafts.forget(BlockId{1});
   loop.advance({});
   EXPECT_TRUE(misses.empty());
 }

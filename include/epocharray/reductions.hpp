@@ -42,7 +42,8 @@ class Reductions {
   }
 
   /// Sets an attribute of the store at the commit; an empty value removes it. Workers that set the
-  /// same one in one epoch must agree.
+  /// same one in one epoch must agree. An attribute named ARRAY:KEY is removed when that array is
+  /// dropped in a later epoch.
   void set_attribute(std::string_view name, std::string_view value) const;
 
  protected:

@@ -60,8 +60,17 @@ void Catalogue::put(const wire::Array& array) {
   last_id_ = std::max(last_id_, array.id());
 }
 
+void Catalogue::drop_attributes_of(const std::string& array_name) {
+  std::erase_if(attributes_, [&](const auto& entry) {
+    const std::size_t colon = entry.first.rfind(':');
+    return colon != std::string::npos && entry.first.compare(0, colon, array_name) == 0;
+  });
+}
+
 void Catalogue::apply(const wire::Edit& edit) {
   if (edit.kind() == wire::Edit::DROP) {
+    if (const wire::Array* array = find(ArrayId{edit.array().id()}))
+      drop_attributes_of(array->name());
     arrays_.erase(ArrayId{edit.array().id()});
   } else {
     put(edit.array());

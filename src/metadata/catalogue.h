@@ -42,6 +42,8 @@ class Catalogue {
   void apply(const wire::Outcome& outcome);
 
  private:
+  /// Those named ARRAY:KEY. They must not describe a later array of the same name.
+  void drop_attributes_of(const std::string& array_name);
   void put(const wire::Array& array);
 
   std::map<ArrayId, wire::Array> arrays_;

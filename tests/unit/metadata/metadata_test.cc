@@ -60,6 +60,19 @@ TEST_F(MetadataTest, AShrinkOrADropReleasesWhatIsCutOffEvenIfItWasJustWritten) {
   EXPECT_EQ(metadata_.catalogue().unused_id(), ArrayId{2});
 }
 
+TEST_F(MetadataTest, AnArraysOwnAttributesAreDroppedWithIt) {
+  wire::Delta setting = editing(wire::Edit::GROW, 11 * kExtentBytes);
+  for (const char* name : {"a", "a:unit", "ab:unit", "a:b:unit"}) {
+    wire::Attribute& attribute = *setting.mutable_outcome()->add_attributes();
+    attribute.set_name(name);
+    attribute.set_value("rad");
+  }
+  metadata_.apply(setting);
+  metadata_.apply(editing(wire::Edit::DROP, 0));
+  EXPECT_FALSE(metadata_.catalogue().attribute("a:unit"));
+  EXPECT_EQ(metadata_.catalogue().attributes().size(), 3U);
+}
+
 TEST_F(MetadataTest, ANewRunForgetsThePhasesAndStartsFromThePresentCatalogue) {
   EXPECT_EQ(metadata_.catalogue_at_start_of(1).find("a"), nullptr);
   metadata_.apply(editing(wire::Edit::GROW, 11 * kExtentBytes, 2));

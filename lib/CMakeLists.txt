@@ -12,6 +12,9 @@ target_link_libraries(epocharray_shared PRIVATE ${exported})
 target_link_options(epocharray_shared PRIVATE
                     -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_compile_features(epocharray_shared INTERFACE cxx_std_20)
+# trees/point.h guards its own rounding, but can't in a function with a `target` attribute.
+target_compile_options(epocharray_shared INTERFACE
+                       $<$<COMPILE_LANG_AND_ID:CXX,GNU,Clang>:-ffp-contract=off>)
 # Until version 1, each minor version may break programs that were built against another.
 set_target_properties(epocharray_shared PROPERTIES
   OUTPUT_NAME epocharray EXPORT_NAME epocharray

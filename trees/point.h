@@ -38,8 +38,24 @@ struct Point {
 };
 static_assert(sizeof(Point) == 64);
 
+/// A product that is rounded before anything is added to it. A compiler that may use fused
+/// multiply-adds would otherwise round once only, and a user's code would differ from the
+/// library's.
+inline double rounded_product(double a, double b) {
+  double product = a * b;
+#if defined(__x86_64__) && (defined(__FMA__) || defined(__FMA4__) || defined(__AVX512F__))
+  __asm__("" : "+x"(product));
+#elif defined(__aarch64__)
+  __asm__("" : "+w"(product));
+#elif !defined(__x86_64__)
+  __asm__("" : "+m"(product));
+#endif
+  return product;
+}
+
 inline void drift(Point& point, double dt) {
-  for (int axis = 0; axis < 3; ++axis) point.position[axis] += point.velocity[axis] * dt;
+  for (int axis = 0; axis < 3; ++axis)
+    point.position[axis] += rounded_product(point.velocity[axis], dt);
 }
 
 /// False also for a NaN.
@@ -50,7 +66,7 @@ inline bool is_usable(const Position& position) {
 
 inline double squared_distance(const Position& a, const Position& b) {
   const double x = a[0] - b[0], y = a[1] - b[1], z = a[2] - b[2];
-  return x * x + y * y + z * z;
+  return rounded_product(x, x) + rounded_product(y, y) + rounded_product(z, z);
 }
 
 /// Closed and axis-aligned. The default one is empty, and infinitely far from everything.
@@ -89,7 +105,7 @@ inline double squared_gap(const Box& a, const Box& b) {
   for (int axis = 0; axis < 3; ++axis) {
     const double gap = std::max(a.low[axis], b.low[axis]) - std::min(a.high[axis], b.high[axis]);
     const double apart = (gap + __builtin_fabs(gap)) / 2;  // max(gap, 0), without a branch.
-    sum += apart * apart;
+    sum += rounded_product(apart, apart);
   }
   return sum;
 }

@@ -115,6 +115,25 @@ def test_the_library_has_what_only_users_call(folder, shell):
     shell("g++ -std=c++20 check.cc $(pkg-config --cflags --libs epocharray) && ./a.out", folder)
 
 
+@pytest.mark.skipif(" fma " not in pathlib.Path("/proc/cpuinfo").read_text(), reason="no FMA here")
+def test_a_users_compiler_does_not_fuse_the_arithmetic_of_points(folder, shell):
+    (folder / "check.cc").write_text("""
+        #include <trees/point.h>
+        #include <random>
+        using namespace epocharray::trees;
+        int main() {
+          std::mt19937 random;
+          std::uniform_real_distribution<double> uniform;
+          for (int i = 0; i < 1000; ++i) {
+            const Position a{}, b{uniform(random), uniform(random), uniform(random)};
+            const volatile double x = b[0] * b[0], y = b[1] * b[1], z = b[2] * b[2];
+            if (squared_distance(a, b) != x + y + z || squared_gap({a, a}, {b, b}) != x + y + z) return 1;
+          }
+        }""")
+    assert "-ffp-contract=off" in shell("pkg-config --cflags epocharray", folder)
+    shell("g++ -std=c++20 -O3 -mfma check.cc $(pkg-config --cflags-only-I epocharray) && ./a.out", folder)
+
+
 def test_the_library_shows_only_its_interfaces_and_fortran_has_all_of_c(folder, shell, prefix):
     symbols = shell(f"nm -DC --defined-only -j {next(prefix.rglob('libepocharray.so'))}", folder)
     declared = set(re.findall(r"\b(ea_\w+)\(", (ROOT / "include/epocharray/epocharray.h").read_text()))

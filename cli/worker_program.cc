@@ -64,6 +64,12 @@ void add_monitor_options(CLI::App& app, observe::MonitorOptions& monitor) {
 
 }  // namespace
 
+void print_once(const Job& job, const std::string& line) {
+  if (job.rank() != 0) return;
+  fmt::print("{}\n", line);
+  std::fflush(stdout);
+}
+
 std::shared_ptr<JobOptions> add_job_options(CLI::App& app, const ClusterDefaults& defaults) {
   auto options = std::make_shared<JobOptions>();
   options->program = own_command_line();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "commands.h"
+#include "epocharray/job.hpp"
 #include "launch/job_options.h"
 
 namespace epocharray::cli {
@@ -25,6 +26,9 @@ Action worker_program(CLI::App& app, const ClusterDefaults& defaults, Action wor
 
 /// Throws UsageError unless the folder holds a store for one host.
 void require_store(const std::string& folder);
+
+/// Prints a line at once, if this is the job's first worker.
+void print_once(const Job& job, const std::string& line);
 
 /// The options alone, for a command that starts its own LocalCluster. They are complete, with this
 /// process's command line as the program, once parsing is over.

@@ -52,7 +52,7 @@ set(installed_headers
     integers.h memory/buckets.h memory/planes.h memory/sources.h passes/layout.h passes/schedule.h
     stored/node_array.h simd/instruction_set.h
     gravity/indices.h gravity/kernels.h gravity/multipole.h gravity/settings.h
-    tables/table.h files/partial_file.h files/point_decoder.h)
+    tables/table.h files/column_choice.h files/partial_file.h files/point_decoder.h)
 include(GNUInstallDirs)
 foreach(header ${installed_headers})
   get_filename_component(folder ${header} DIRECTORY)

@@ -10,6 +10,7 @@
 #include "trees/files/output.h"
 #include "trees/generate.h"
 #include "trees/passes/pass.h"
+#include "trees/tables/annotations.h"
 #include "trees/tables/combine.h"
 #include "trees/tables/dtype.h"
 #include "worker_program.h"
@@ -61,6 +62,8 @@ class OfflineTable : public TableReader {
     origin = fmt::format("array '{}'", array);
     columns = columns_of_record(info_.type, info_.record_bytes);
     rows = info_.size / records_per_row();
+    const Catalogue& catalogue = store_.commit().metadata.catalogue();
+    decode_annotations(catalogue.attribute(annotations_attribute(array)).value_or(""), *this);
   }
 
   void read(const Wanted&, uint64_t first_row, std::span<std::byte> into) const override {
@@ -77,8 +80,14 @@ class OfflineTable : public TableReader {
 int to_file(Job& job, const TableReader& table, const std::string& path) {
   declare_task(job, fmt::format("a copy of {} as {} into '{}'", table.origin,
                                 record_type_of(table.columns), path));
-  OutputTable(job, {path}, table.rows, table.columns).copy_from(table);
-  report_result(fmt::format("wrote {} rows to {}", table.rows, path));
+  OutputTable(job, {path}, table.rows, table.columns, table.header).copy_from(table);
+  std::string result = fmt::format("wrote {} rows to {}", table.rows, path);
+  if (const std::vector<std::string> lost = annotations_lost_in(path, table); !lost.empty()) {
+    result +=
+        fmt::format("; unlike .h5 and .fits, it does not record the unit or null value of: {}",
+                    fmt::join(lost, ", "));
+  }
+  report_result(result);
   return 0;
 }
 
@@ -97,7 +106,7 @@ int export_as_worker(const Options& options, const std::string& folder) {
   Job job = Job::join();
   const std::shared_ptr<const TableReader> table =
       has_only_disks(folder) ? std::make_shared<OfflineTable>(folder, options.array)
-                             : table_of(job.open(options.array));
+                             : table_of(job, job.open(options.array));
   return to_file(job, *select_columns(table, options.columns), options.path);
 }
 

@@ -12,8 +12,9 @@ namespace {
 
 using namespace trees;
 
-int run(const KnnTask& task) {
+int run(KnnTask task) {
   Job job = Job::join();
+  task.explain = [&](const std::string& line) { print_once(job, line); };
   const KnnOutcome outcome = run_knn(job, task);
   report_result(fmt::format("wrote the neighbours of {} points to {}{}", outcome.rows,
                             task.output.name,
@@ -21,11 +22,12 @@ int run(const KnnTask& task) {
   return 0;
 }
 
-void add_coordinate_options(CLI::App& app, const std::string& prefix, Coordinates& coordinates) {
-  add_names_option(app, prefix + "position", coordinates.position,
+void add_column_options(CLI::App& app, const std::string& prefix, ColumnChoice& columns) {
+  add_names_option(app, prefix + "position", columns.position,
                    "The columns with the coordinates, as in x,y,z");
-  add_names_option(app, prefix + "sky", coordinates.sky,
-                   "Or those with RA and Dec in degrees, and perhaps a distance");
+  add_names_option(app, prefix + "sky", columns.sky,
+                   "Or those with RA and Dec, and perhaps a distance or parallax");
+  add_units_option(app, prefix + "units", columns.units);
 }
 
 }  // namespace
@@ -39,20 +41,21 @@ Action define_knn(CLI::App& app) {
       ->check(CLI::Range(1, kMaxNeighbours))
       ->capture_default_str();
   app.add_option("-o,--output", task->output.name, "A .h5, .npy, .fits or .csv file")->required();
-  add_coordinate_options(app, "--", task->queries.coordinates);
+  add_column_options(app, "--", task->queries.columns);
   app.add_option("--reference", task->references.name, "Search among these points: a cross-match");
-  add_coordinate_options(app, "--reference-", task->references.coordinates);
+  add_column_options(app, "--reference-", task->references.columns);
   app.add_flag("--kth-only", task->kth_only, "Write only each point's distance to its k-th");
+  add_open_flag(app, task->open_boundaries);
   app.footer(
       "The output has `ids` and `distances`, N x k, nearest first, in the input's order. An\n"
       "id is a row's number, from 0. Of equally distant points the lower id comes first.\n"
       "Without --reference a point is not its own neighbour, but its duplicates are.\n"
       "N x 3 numbers, and columns with the usual names, are found without being named.\n"
-      "Distances on the sky are in degrees.\n\n"
+      "Angles without a unit are read as degrees. Distances on the sky are in degrees.\n\n"
       "Examples: epocharray knn stars.fits -k 8 -o out.h5\n"
       "          epocharray knn stars.csv --sky alpha,delta --reference gaia.fits -k 1 -o "
       "m.csv\n"
-      "          epocharray knn snap_099.0.hdf5:PartType1 -k 32 --kth-only -o radii.npy");
+      "          epocharray knn snap_099.0.hdf5:PartType1 --open -k 32 --kth-only -o radii.npy");
   return worker_program(app, {}, [task] { return run(*task); });
 }
 

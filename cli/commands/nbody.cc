@@ -54,13 +54,13 @@ int run(const Options& options) {
     if (totals.step == 0) first = totals;
     last = totals;
     worst_change = std::max(worst_change, std::abs(energy_change(first, last)));
-    if (job.rank() != 0) return;
-    fmt::print("{}\n", describe(first, last));
-    std::fflush(stdout);
+    print_once(job, describe(first, last));
   };
-  const uint64_t rows = run_nbody(job, task);
+  task.explain = [&](const std::string& line) { print_once(job, line); };
+  const auto [rows, constant] = run_nbody(job, task);
 
   const nlohmann::ordered_json figures{{"points", rows},
+                                       {"G", constant},
                                        {"first", json_of(first)},
                                        {"last", json_of(last)},
                                        {"worst_energy_change", worst_change}};
@@ -82,8 +82,18 @@ Action define_nbody(CLI::App& app) {
       ->required();
   app.add_option("-o,--output", options->task.output.name,
                  "A .h5, .npy, .fits or .csv file for the final points");
-  add_names_option(app, "--position", options->task.bodies.coordinates.position,
+  ColumnChoice& columns = options->task.bodies.columns;
+  add_names_option(app, "--position", columns.position,
                    "The columns with the coordinates, if they have unusual names");
+  add_names_option(app, "--velocity", columns.velocity,
+                   "Those with the velocity; or 0, for bodies at rest");
+  app.add_option("--mass", columns.mass,
+                 "The column with the mass; or a number, the mass of every body");
+  add_units_option(app, "--units", columns.units);
+  app.add_option(
+      "--G", options->task.gravitational_constant,
+      "The gravitational constant; by default from the input's units, or 1 if it has none");
+  add_open_flag(app, options->task.open_boundaries);
   app.add_option("--steps", simulation.steps, "Leapfrog steps; 0 only reports the energy")
       ->check(not_negative())
       ->capture_default_str();
@@ -96,7 +106,7 @@ Action define_nbody(CLI::App& app) {
       ->capture_default_str();
   app.add_flag("--json", options->json, "End with the first and last totals as one line of JSON");
   app.footer(
-      "The gravitational constant is 1. Energy and momentum are printed after each step.\n"
+      "It says which columns and which G it uses, and prints energy and momentum after each step.\n"
       "The output has `id`, `position`, `velocity` and `mass`, in the input's order and all at\n"
       "the final time, so it can be the input of another run. An id is a row's number, from 0,\n"
       "whatever ids the input has. Velocities and masses are float32.\n\n"

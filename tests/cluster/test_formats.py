@@ -126,7 +126,8 @@ def test_a_snapshot_in_many_files(start, folder, imported, refused):
     assert_array_equal(particles["Coordinates"], positions)
     assert_array_equal(particles["Masses"], 0.25)
     assert_array_equal(imported("snap_007.*.hdf5:PartType1/Coordinates")[0], positions)
-    start("nbody", "snap_007.0.hdf5", "--steps", 0, "-o", "bodies.npy", *CLUSTER).succeeds()
+    start("nbody", "snap_007.0.hdf5", "--steps", 0, "--G", 1, "-o", "bodies.npy",
+          *CLUSTER).succeeds()
     bodies = np.load(folder / "bodies.npy")
     assert_array_equal(bodies["velocity"], positions.astype("f4"))
     assert_array_equal(bodies["mass"], 0.25)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "trees/stored/unusable.h"
+#include "trees/tables/annotations.h"
 #include "trees/tables/dtype.h"
 
 namespace epocharray::trees {
@@ -12,11 +13,12 @@ constexpr std::uint64_t kReadAheadBlocks = 32;
 
 class ArrayReader : public TableReader {
  public:
-  explicit ArrayReader(const RawArray& array) : array_(array) {
+  ArrayReader(const Job& job, const RawArray& array) : array_(array) {
     origin = fmt::format("array '{}'", array.name());
     columns = columns_of_record(array.info().type, array.info().record_bytes);
     records_per_row_ = row_bytes(columns) / array.info().record_bytes;
     rows = array.size() / records_per_row_;
+    decode_annotations(job.attribute(annotations_attribute(array.name())).value_or(""), *this);
   }
   void read(const Wanted&, std::uint64_t first_row, std::span<std::byte> into) const override {
     // Readers come for a few blocks at a time, and mostly go on from there.
@@ -60,12 +62,18 @@ void copy_chunk(Phase& phase, const TableReader& table, const PointDecoder* deco
 
 }  // namespace
 
-std::shared_ptr<const TableReader> table_of(const RawArray& array) {
-  return std::make_shared<ArrayReader>(array);
+std::shared_ptr<const TableReader> table_of(const Job& job, const RawArray& array) {
+  return std::make_shared<ArrayReader>(job, array);
+}
+
+RawArray create_table_array(Job& job, Phase& phase, const std::string& name, std::uint64_t rows,
+                            const Columns& columns, const TableHeader& header) {
+  phase.set_attribute(annotations_attribute(name), encode_annotations(header, columns));
+  return job.array(array_for(job, name, rows, columns));
 }
 
 std::shared_ptr<const TableReader> open_table(Job& job, const std::string& name_or_path) {
-  if (job.exists(name_or_path)) return table_of(job.open(name_or_path));
+  if (job.exists(name_or_path)) return table_of(job, job.open(name_or_path));
   return open_file(job, name_or_path);
 }
 
@@ -93,7 +101,8 @@ RawArray import_table(Job& job, const std::string& name,
 
   // One phase creates the array and fills it, so that the commit is what makes it all or nothing.
   const Results results = job.phase("import " + name, [&](Phase& phase) {
-    const RawArray array = job.array(info);
+    const RawArray array =
+        create_table_array(job, phase, name, table->rows, table->columns, table->header);
     phase.for_each(phase.large_chunks(array), [&](Range chunk) {
       copy_chunk(phase, *table, decoder ? &*decoder : nullptr, array, chunk);
     });

@@ -9,6 +9,7 @@
 #include "trees/files/input.h"
 #include "trees/formats/format.h"
 #include "trees/passes/arrays.h"
+#include "trees/tables/annotations.h"
 #include "trees/tables/dtype.h"
 #include "trees/tables/file.h"
 
@@ -37,19 +38,31 @@ void check_spares_input(const Destination& output, const TableReader& input) {
   }
 }
 
+std::vector<std::string> annotations_lost_in(const std::string& path, const TableReader& table) {
+  std::vector<std::string> names;
+  if (format_of(path).has_keywords || !annotation_comment(table.header, table.columns).empty())
+    return names;
+  for (const Column& column : table.columns) {
+    if (!column.unit.empty() || column.null) names.push_back(column.name);
+  }
+  return names;
+}
+
 OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t rows,
-                         Columns columns)
+                         Columns columns, TableHeader header)
     : job_(job),
       name_(destination.name),
       format_(destination.is_array ? nullptr : &format_of(name_)),
       rows_(rows),
-      columns_(std::move(columns)) {
+      columns_(std::move(columns)),
+      header_(std::move(header)) {
   if (format_ == nullptr) return;
   if (std::error_code ignored; std::filesystem::is_directory(name_, ignored)) {
     throw UsageError(name_ + ": it is a folder");
   }
-  partial_.emplace(job, name_,
-                   [&](const std::string& path) { return format_->create(path, rows_, columns_); });
+  partial_.emplace(job, name_, [&](const std::string& path) {
+    return format_->create(path, rows_, columns_, header_);
+  });
 }
 
 void OutputTable::write(std::uint64_t first_row, std::span<std::byte> rows) const {
@@ -85,15 +98,19 @@ void OutputTable::fill(const Schedule& schedule, const Produce& produce) const {
     return partial_->publish();
   }
 
-  const RawArray array =
-      fresh_array(job_, array_for(job_, format_ ? "_output.rows" : name_, rows_, columns_));
+  const std::string name = format_ ? "_output.rows" : name_;
+  if (job_.exists(name)) job_.open(name).drop();
+  job_.phase("create " + name, [&](Phase& phase) {
+    create_table_array(job_, phase, name, rows_, columns_, header_);
+  });
+  const RawArray array = job_.open(name);
   const std::uint64_t records_per_row = row_bytes(columns_) / array.info().record_bytes;
   sink = [&](std::uint64_t first, std::span<std::byte> rows) {
     array.put(first * records_per_row, rows);
   };
   run_pass(job_, pass);
   if (format_ == nullptr) return;
-  copy_from(*table_of(array));
+  copy_from(*table_of(job_, array));
   array.drop();
 }
 

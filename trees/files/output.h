@@ -18,11 +18,15 @@ struct Destination {
 /// Throws UsageError if writing to `output` would replace a file of `input`.
 void check_spares_input(const Destination& output, const TableReader& input);
 
+/// The columns whose unit or null value a file of that name will not record.
+std::vector<std::string> annotations_lost_in(const std::string& path, const TableReader& table);
+
 /// A table that is being written. A file gets its name only when it is whole and durable.
 class OutputTable {
  public:
   /// Collective. Make it before the work, so that a path that can't be written is found out early.
-  OutputTable(Job& job, const Destination& destination, std::uint64_t rows, Columns columns);
+  OutputTable(Job& job, const Destination& destination, std::uint64_t rows, Columns columns,
+              TableHeader header = {});
 
   /// Collective. Each of these writes all rows, and then gives the file its name.
   void copy_from(const TableReader& table) const;
@@ -45,6 +49,7 @@ class OutputTable {
   const Format* format_;  // Null for an array.
   std::uint64_t rows_;
   Columns columns_;
+  TableHeader header_;
   std::optional<PartialFile> partial_;  // None for an array.
 };
 

@@ -1,20 +1,23 @@
 #include "trees/files/point_decoder.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <cmath>
 #include <numbers>
 
-#include "trees/tables/dtype.h"
 #include "trees/tables/numbers.h"
+#include "trees/tables/units.h"
 
 namespace epocharray::trees {
 namespace {
 
-using Names = std::vector<std::string>;
-
 constexpr std::uint64_t kBytesPerRead = 1 << 20;
 constexpr double kDegree = std::numbers::pi / 180;
+constexpr double kArcsecondsPerDegree = 3600;
+/// A pole in float32 radians is 2.5e-6 degrees beyond 90.
+constexpr double kAngleSlack = 1 + 1e-7;
 
 auto* converter_for(const Column& column) {
   return for_number_type(column.type, []<class Type>(Type) {
@@ -22,87 +25,59 @@ auto* converter_for(const Column& column) {
   });
 }
 
-bool is_vector(const Column& column) {
-  return column.shape == std::vector<std::uint64_t>{3} && converter_for(column) != nullptr;
+double null_of(const Column& column) {
+  if (!column.null) return NAN;
+  return column.type[1] == 'u' ? double(std::uint64_t(*column.null)) : double(*column.null);
 }
 
-/// The first of the choices whose columns are all there.
-Names first_present(const Columns& columns, std::initializer_list<Names> choices) {
-  for (const Names& names : choices) {
-    const auto is_present = [&](const auto& name) { return bool(find_column(columns, name)); };
-    if (std::ranges::all_of(names, is_present)) return names;
-  }
-  return {};
+/// The angle that ends a name such as "ra_rad" or "RA [h]", or else degrees.
+std::string angle_in_name(std::string name) {
+  if (name.ends_with(']') || name.ends_with(')')) name.pop_back();
+  const std::size_t separator = name.find_last_of("_ [(");
+  const std::string last = separator == std::string::npos ? "" : name.substr(separator + 1);
+  // "ra_h" may just as well be a position in the H band.
+  const bool is_band = last.size() == 1 && name[separator] == '_';
+  return degrees_in(last) && !is_band ? last : "deg";
 }
 
-Coordinates guess(const TableReader& table) {
-  const Columns& columns = table.columns;
-  if (columns.size() == 1 && is_vector(columns[0])) return {.position = {columns[0].name}};
-  if (const Names names = first_present(
-          columns, {{"position"}, {"coordinates"}, {"position_0", "position_1", "position_2"}});
-      !names.empty()) {
-    return {.position = names};
-  }
-  Coordinates found{first_present(columns, {{"x", "y", "z"}}),
-                    first_present(columns, {{"ra", "dec"},
-                                            {"ra_deg", "dec_deg"},
-                                            {"ra_icrs", "de_icrs"},
-                                            {"raj2000", "dej2000"},
-                                            {"raj2000", "decj2000"}})};
-  if (columns.size() == 3 && found.position.empty()) {
-    found.position = first_present(columns, {{"col1", "col2", "col3"}});
-  }
-  // In a catalogue x and y may well be pixels, and z a redshift.
-  if (!found.position.empty() && !found.sky.empty()) {
-    throw UsageError(fmt::format("{}: choose between the position {} and the sky coordinates {}",
-                                 table.origin, fmt::join(found.position, ","),
-                                 fmt::join(found.sky, ",")));
-  }
-  if (found.position.empty() && found.sky.empty()) {
-    throw UsageError(fmt::format(
-        "{}: points must have the shape N x 3, or columns such as 'position', or x, y and z, or ra "
-        "and dec, unless you name their position or sky columns; but its rows are {}",
-        table.origin, record_type_of(columns)));
-  }
-  return found;
+bool is_named_parallax(const Column& column) {
+  const std::string name = absl::AsciiStrToLower(column.name);
+  return absl::StrContains(name, "parallax") || absl::StrContains(name, "plx");
 }
 
-/// Empty if the points are at rest.
-Names guess_velocity(const TableReader& table) {
-  const Names names = first_present(table.columns, {{"velocity"},
-                                                    {"velocities"},
-                                                    {"vx", "vy", "vz"},
-                                                    {"velocity_0", "velocity_1", "velocity_2"}});
-  const Names part = first_present(
-      table.columns, {{"vx"}, {"vy"}, {"vz"}, {"velocity_0"}, {"velocity_1"}, {"velocity_2"}});
-  if (names.empty() && !part.empty()) {
-    throw UsageError(fmt::format("{}: it has '{}', but not all three parts of a velocity",
-                                 table.origin, part[0]));
-  }
-  return names;
+std::string unit_or_none(const Column& column) {
+  return column.unit.empty() ? "has no unit" : fmt::format("is in '{}'", column.unit);
 }
 
 }  // namespace
 
 bool PointDecoder::holds_points(const Columns& columns) {
+  const auto is_readable = [](const Column& column) {
+    return is_vector(column) && converter_for(column) != nullptr;
+  };
   const auto found = std::ranges::find(columns, "position", &Column::name);
-  if (found != columns.end()) return is_vector(*found);
-  return columns.size() == 1 && columns[0].name.empty() && is_vector(columns[0]);
+  if (found != columns.end()) return is_readable(*found);
+  return columns.size() == 1 && columns[0].name.empty() && is_readable(columns[0]);
 }
 
-PointDecoder::PointDecoder(std::shared_ptr<const TableReader> table, const Coordinates& chosen,
+// ---- Setting up
+
+PointDecoder::PointDecoder(std::shared_ptr<const TableReader> table, ColumnChoice chosen,
                            Dynamics dynamics)
-    : table_(std::move(table)), wanted_(table_->columns.size()) {
-  if (!chosen.position.empty() && !chosen.sky.empty()) {
-    throw UsageError("name either a position or sky coordinates, not both");
+    : table_(std::move(table)),
+      columns_(with_chosen_units(*table_, chosen)),
+      wanted_(columns_.size()) {
+  choose_coordinates(*table_, chosen);
+  if (chosen.sky.empty()) {
+    position_ = take(chosen.position, 3, "a position");
+    units_.length = unify(position_, "a position");
+    describe("positions", position_);
+  } else {
+    take_sky(chosen.sky);
   }
-  const auto [position, sky] =
-      chosen.position.empty() && chosen.sky.empty() ? guess(*table_) : chosen;
-  position_ = take(position, 3, "a position");
-  sky_ = take(sky, sky.size() > 2 ? 3 : 2, "sky coordinates");
-  if (dynamics == Dynamics::ignored) return;
-  velocity_ = take(guess_velocity(*table_), 3, "a velocity");
-  mass_ = take(first_present(table_->columns, {{"mass"}, {"masses"}}), 1, "a mass");
+  if (dynamics == Dynamics::ignored || is_on_sky()) return;
+  choose_dynamics(*table_, chosen);
+  take_dynamics(chosen);
 }
 
 PointDecoder::Fields PointDecoder::take(const Names& names, std::size_t count,
@@ -110,7 +85,7 @@ PointDecoder::Fields PointDecoder::take(const Names& names, std::size_t count,
   Fields fields;
   for (const std::string& name : names) {
     const std::size_t index = column_named(*table_, name);
-    const Column& column = table_->columns[index];
+    const Column& column = columns_[index];
     const auto convert = converter_for(column);
     if (const auto text = table_->first_text.find(column.name); text != table_->first_text.end()) {
       throw UsageError(fmt::format("{} has no number in column '{}'", text->second, column.name));
@@ -119,16 +94,129 @@ PointDecoder::Fields PointDecoder::take(const Names& names, std::size_t count,
       throw UsageError(fmt::format("{}: column '{}' holds {}, which can't be {}", table_->origin,
                                    column.name, column.type, meaning));
     }
+    if (column.unit == Column::kMixedUnits) {
+      throw UsageError(fmt::format(
+          "{0}: the files differ in the unit of '{1}'. If it is in fact the same, give it, as in "
+          "--units {1}=deg",
+          table_->origin, column.name));
+    }
     wanted_[index] = true;
     for (std::uint64_t at = 0; at < column.bytes(); at += column.element_bytes()) {
-      fields.push_back({offset_of(table_->columns, index) + at, convert});
+      fields.push_back({index, offset_of(columns_, index) + at, convert, null_of(column)});
     }
   }
-  if (!names.empty() && fields.size() != count) {
+  if (fields.size() != count) {
     throw UsageError(fmt::format("{}: {} takes {} numbers, but '{}' holds {}", table_->origin,
                                  meaning, count, fmt::join(names, ","), fields.size()));
   }
   return fields;
+}
+
+std::string PointDecoder::unify(Fields& fields, std::string_view meaning) const {
+  const Column& first = columns_[fields[0].column];
+  for (Field& field : fields) {
+    const Column& column = columns_[field.column];
+    const std::optional<double> factor = conversion_factor(column.unit, first.unit);
+    if (!factor) {
+      throw UsageError(fmt::format(
+          "{}: the parts of {} need units that convert to one another, but '{}' {} and '{}' {}. If "
+          "the file is wrong, correct it with --units COLUMN=UNIT",
+          table_->origin, meaning, first.name, unit_or_none(first), column.name,
+          unit_or_none(column)));
+    }
+    field.factor = *factor;
+  }
+  return first.unit;
+}
+
+void PointDecoder::take_sky(const Names& names) {
+  sky_ = take(names, names.size() > 2 ? 3 : 2, "sky coordinates");
+  for (Field& angle : std::span(sky_).first(2)) {
+    Column& column = columns_[angle.column];
+    if (column.unit.empty()) column.unit = angle_in_name(column.name);
+    const std::optional<double> degrees = degrees_in(column.unit);
+    if (!degrees) {
+      throw UsageError(fmt::format(
+          "{0}: '{1}' is in '{2}', which is no known unit of angle. Give one, as in --units "
+          "{1}=deg, or rad or hourangle",
+          table_->origin, column.name, column.unit));
+    }
+    angle.factor = *degrees;
+  }
+  describe("directions", std::span(sky_).first(2));
+  if (!is_on_sky()) take_distance(sky_[2]);
+}
+
+void PointDecoder::take_distance(Field& distance) {
+  const Column& column = columns_[distance.column];
+  if (const std::optional<double> degrees = degrees_in(column.unit)) {
+    has_parallax_ = true;
+    distance.factor = *degrees * kArcsecondsPerDegree;
+    units_.length = "pc";
+    return describe("distances in pc, as 1 / parallax,", {&distance, 1});
+  }
+  const std::optional<Unit> unit = parse_unit(column.unit);
+  const bool is_length = unit && unit->is_length();
+  if ((is_named_parallax(column) && !is_length) || absl::EqualsIgnoreCase(column.unit, "mag")) {
+    throw UsageError(fmt::format(
+        "{0}: '{1}' {2}, and does not seem to be a distance. Say what it is with --units: "
+        "{1}=mas for a parallax, or {1}=pc for a distance",
+        table_->origin, column.name, unit_or_none(column)));
+  }
+  units_.length = column.unit;
+  describe("distances", {&distance, 1});
+}
+
+void PointDecoder::take_dynamics(const ColumnChoice& chosen) {
+  if (chosen.velocity.size() == 1 && constant_instead_of_column(*table_, chosen.velocity[0]) == 0) {
+    description_ += "; all velocities 0";
+  } else {
+    velocity_ = take(chosen.velocity, 3, "a velocity");
+    units_.velocity = unify(velocity_, "a velocity");
+    describe("velocities", velocity_);
+  }
+  if (const std::optional<double> mass = constant_instead_of_column(*table_, chosen.mass)) {
+    common_mass_ = *mass;
+    description_ += fmt::format("; all masses {}", *mass);
+  } else {
+    mass_ = take({chosen.mass}, 1, "a mass");
+    units_.mass = columns_[mass_[0].column].unit;
+    describe("masses", mass_);
+  }
+}
+
+void PointDecoder::describe(std::string_view meaning, std::span<const Field> fields) {
+  Names parts;
+  for (const Field& field : fields) {
+    if (&field != fields.data() && (&field - 1)->column == field.column) continue;
+    const Column& column = columns_[field.column];
+    parts.push_back(column.name.empty() ? "the rows" : column.name);
+    if (!column.unit.empty()) parts.back() += fmt::format(" [{}]", column.unit);
+  }
+  description_ += fmt::format("{}{} from {}", description_.empty() ? "" : "; ", meaning,
+                              fmt::join(parts, ", "));
+}
+
+void PointDecoder::convert_lengths_to(const std::string& unit) {
+  const std::optional<double> factor = conversion_factor(units_.length, unit);
+  if (!factor) {
+    throw UsageError(
+        fmt::format("{}: its lengths are in '{}', which can't be converted to '{}'. If a file is "
+                    "wrong, correct "
+                    "it with --units or --reference-units COLUMN=UNIT",
+                    table_->origin, units_.length, unit));
+  }
+  for (Field& field : position_) field.factor *= *factor;
+  if (sky_.size() == 3) sky_[2].factor *= has_parallax_ ? 1 / *factor : *factor;
+  if (*factor != 1) description_ += fmt::format("; lengths converted to {}", unit);
+  units_.length = unit;
+}
+
+// ---- Reading
+
+double PointDecoder::Field::in(const std::byte* row) const {
+  const double number = convert(row + offset);
+  return number == null ? NAN : number * factor;
 }
 
 void PointDecoder::read(std::uint64_t first_row, std::span<Point> points) const {
@@ -167,11 +255,19 @@ PointOrigin PointDecoder::origin() const {
 Position PointDecoder::position_in(const std::byte* row) const {
   if (sky_.empty()) return {position_[0].in(row), position_[1].in(row), position_[2].in(row)};
   const double ra = sky_[0].in(row), dec = sky_[1].in(row);
-  const double distance = is_on_sky() ? 1 : sky_[2].in(row);
-  if (std::abs(ra) > 360 || std::abs(dec) > 90 || distance < 0) return {NAN, NAN, NAN};
+  const double distance = is_on_sky() ? 1 : has_parallax_ ? 1 / sky_[2].in(row) : sky_[2].in(row);
+  if (std::abs(ra) > 360 * kAngleSlack || std::abs(dec) > 90 * kAngleSlack || distance < 0) {
+    return {NAN, NAN, NAN};
+  }
   const double in_plane = distance * std::cos(dec * kDegree);
   return {in_plane * std::cos(ra * kDegree), in_plane * std::sin(ra * kDegree),
           distance * std::sin(dec * kDegree)};
+}
+
+/// A mass that float32 would round to 0, or to a few digits, must not pass for a good one.
+float PointDecoder::mass_in(const std::byte* row) const {
+  const double mass = mass_.empty() ? common_mass_ : mass_[0].in(row);
+  return mass == 0 || std::isnormal(float(mass)) ? float(mass) : NAN;
 }
 
 void PointDecoder::decode(std::uint64_t first_row, std::span<const std::byte> rows,
@@ -179,9 +275,7 @@ void PointDecoder::decode(std::uint64_t first_row, std::span<const std::byte> ro
   const std::uint64_t bytes = row_bytes(table_->columns);
   for (std::size_t i = 0; i < points.size(); ++i) {
     const std::byte* row = &rows[i * bytes];
-    points[i] = {.id = first_row + i,
-                 .position = position_in(row),
-                 .mass = mass_.empty() ? 1 : float(mass_[0].in(row))};
+    points[i] = {.id = first_row + i, .position = position_in(row), .mass = mass_in(row)};
     for (std::size_t axis = 0; axis < velocity_.size(); ++axis) {
       points[i].velocity[axis] = float(velocity_[axis].in(row));
     }
@@ -193,8 +287,8 @@ LoadedPoints load_points(Job& job, const std::string& name, const PointDecoder& 
                      std::bind_front(&PointDecoder::read, &decoder), decoder.origin());
 } catch (const UnusableRow& error) {
   if (!decoder.has_sky_coordinates()) throw;
-  throw UnusableRow(
-      fmt::format("{}; or an angle beyond 360 or 90 degrees, or a distance below 0", error.what()));
+  throw UnusableRow(fmt::format(
+      "{}; or an angle beyond 360 or 90 degrees, or a distance or parallax below 0", error.what()));
 }
 
 double degrees_of_chord(double chord) { return 2 * std::asin(std::min(1.0, chord / 2)) / kDegree; }

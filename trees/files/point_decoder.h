@@ -1,38 +1,40 @@
-// Which columns of a table hold its points, and how they become Points.
+// How the chosen columns of a table, in their units, become Points.
 #pragma once
 
+#include "trees/files/column_choice.h"
 #include "trees/load.h"
-#include "trees/tables/table.h"
 
 namespace epocharray::trees {
 
-/// Names of columns. If both lists are empty, they are guessed: see docs/files.md.
-struct Coordinates {
-  /// One column of three numbers, or three columns.
-  std::vector<std::string> position;
-  /// Right ascension and declination in degrees, and perhaps a distance.
-  std::vector<std::string> sky;
-};
-
-/// Reads rows as points. A point's id is its row. Thread-safe.
+/// Reads rows as points. A point's id is its row. Thread-safe, once it has been set up.
 class PointDecoder {
  public:
-  /// Whether to read velocities (or else 0) and masses (or else 1), if the table has them.
+  /// Whether to read velocities and masses too. Otherwise they are 0 and 1.
   enum class Dynamics { ignored, read };
+  /// Of the decoded numbers. Each is empty if the table doesn't say.
+  struct Units {
+    std::string length, velocity, mass;
+  };
 
   /// Whether the rows are N x 3 numbers, or have a `position`: points beyond doubt.
   static bool holds_points(const Columns& columns);
-  /// Throws UsageError, which says what is missing.
-  explicit PointDecoder(std::shared_ptr<const TableReader> table, const Coordinates& chosen = {},
+  /// Throws UsageError, which says what is missing or in doubt.
+  explicit PointDecoder(std::shared_ptr<const TableReader> table, ColumnChoice chosen = {},
                         Dynamics dynamics = Dynamics::ignored);
+  /// From now on, lengths are converted to that unit. Throws UsageError if they can't be.
+  void convert_lengths_to(const std::string& unit);
 
   const TableReader& table() const { return *table_; }
+  const Units& units() const { return units_; }
+  /// For the user: which columns it reads, and in which units.
+  const std::string& description() const { return description_; }
   /// Valid as long as this decoder.
   PointOrigin origin() const;
   bool has_sky_coordinates() const { return !sky_.empty(); }
   /// Whether the points are directions, and so on the unit sphere.
   bool is_on_sky() const { return sky_.size() == 2; }
 
+  /// A value that is null, or that a Point can't hold, becomes NaN.
   void read(std::uint64_t first_row, std::span<Point> points) const;
   void decode(std::uint64_t first_row, std::span<const std::byte> rows,
               std::span<Point> points) const;
@@ -41,21 +43,38 @@ class PointDecoder {
   using Names = std::vector<std::string>;
   /// One number of each row.
   struct Field {
+    std::size_t column = 0;
     std::uint64_t offset = 0;
     double (*convert)(const std::byte*) = nullptr;
+    double null = 0;  ///< NaN if the column has none.
+    double factor = 1;
 
-    double in(const std::byte* row) const { return convert(row + offset); }
+    double in(const std::byte* row) const;
   };
   using Fields = std::vector<Field>;
 
-  /// The columns must have `count` numbers between them, unless no column is named.
+  /// The columns must have `count` numbers between them.
   Fields take(const Names& names, std::size_t count, std::string_view meaning);
+  /// Converts the fields to the unit of the first, and returns that.
+  std::string unify(Fields& fields, std::string_view meaning) const;
+  void take_sky(const Names& names);
+  void take_distance(Field& distance);
+  void take_dynamics(const ColumnChoice& chosen);
+  /// Adds the fields' columns and units to the description.
+  void describe(std::string_view meaning, std::span<const Field> fields);
+
   void pick(std::span<const std::uint64_t> picked, std::span<Point> points) const;
   Position position_in(const std::byte* row) const;
+  float mass_in(const std::byte* row) const;
 
   std::shared_ptr<const TableReader> table_;
+  Columns columns_;  // The table's, with the units that the user gave.
   TableReader::Wanted wanted_;
   Fields position_, sky_, velocity_, mass_;
+  bool has_parallax_ = false;  // The third field of `sky_` is then the inverse of a distance.
+  double common_mass_ = 1;     // If `mass_` is empty.
+  Units units_;
+  std::string description_;
 };
 
 /// As load_points.

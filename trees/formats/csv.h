@@ -10,7 +10,8 @@ namespace epocharray::trees {
 std::shared_ptr<const TableReader> open_csv(Job& job, const Location& location);
 
 /// An empty file, if the columns can be written as text.
-std::vector<Placement> create_csv(const std::string& path, std::uint64_t rows, const Columns&);
+std::vector<Placement> create_csv(const std::string& path, std::uint64_t rows, const Columns&,
+                                  const TableHeader&);
 void write_csv(Job& job, const TableReader& table, const std::string& path);
 
 }  // namespace epocharray::trees

@@ -6,6 +6,7 @@
 
 #include "trees/formats/csv.h"
 #include "trees/formats/csv_text.h"
+#include "trees/tables/annotations.h"
 #include "trees/tables/combine.h"
 #include "trees/tables/recent.h"
 
@@ -26,8 +27,21 @@ constexpr std::size_t kEvidenceWords = sizeof(Evidence) / sizeof(std::int64_t);
 
 struct Head {
   std::vector<std::string> names;
+  std::string comments;     ///< The lines before the names.
   Range data;               ///< The bytes after it.
   std::uint64_t lines = 0;  ///< Before those.
+};
+
+/// What the comments at the top of one file say of the columns that it has.
+struct Comments : TableReader {
+  Comments(const std::string& path, const std::string& text,
+           const std::vector<std::string>& names) {
+    origin = path;
+    for (const std::string& name : names) columns.push_back({name});
+    read_astropy_units(text, columns);
+    decode_annotation_comment(text, *this);
+  }
+  void read(const Wanted&, std::uint64_t, std::span<std::byte>) const override {}
 };
 
 bool is_text(std::string_view field) { return !is_missing(field) && !is_number(field); }
@@ -63,12 +77,17 @@ Head read_head(const std::string& path) {
     throw UsageError(path + ": its lines end in CR alone; they must end in LF, or in CR and LF");
   }
   const std::size_t start = text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
+  std::size_t comments_end = start;
+  while (comments_end < text.size() && text[comments_end] == '#') {
+    comments_end = std::min(text.find('\n', comments_end), text.size() - 1) + 1;
+  }
   Lines lines(std::span<char>{text}.subspan(start));
   if (!lines.next() || lines.fields().empty()) {
     throw UsageError(path + ": it does not start with a line of names or of numbers");
   }
   const bool is_named = has_names(lines);
-  Head head{.data = {is_named ? text.size() - lines.bytes_left() : start, file.size()},
+  Head head{.comments = text.substr(start, comments_end - start),
+            .data = {is_named ? text.size() - lines.bytes_left() : start, file.size()},
             .lines = is_named ? lines.count() : 0};
   std::set<std::string> seen;
   for (const std::string_view field : lines.fields()) {
@@ -125,10 +144,16 @@ class CsvReader : public TableReader {
     std::vector<Head> heads;
     for (const std::string& path : paths_) {
       Head& head = heads.emplace_back(read_head(path));
-      if (names_.empty()) names_ = head.names;
+      const Comments comments(path, std::exchange(head.comments, {}), head.names);
+      if (names_.empty()) {
+        names_ = head.names;
+        columns = comments.columns;
+        header = comments.header;
+      }
       if (std::exchange(head.names, {}) != names_) {
         throw UsageError(fmt::format("{}: its columns are not those of {}", path, paths_[0]));
       }
+      merge_annotations(comments, *this);
     }
     return heads;
   }
@@ -207,7 +232,7 @@ class CsvReader : public TableReader {
       if (!pieces_.empty()) {
         std::memcpy(static_cast<void*>(&evidence), &words[index * kEvidenceWords], sizeof evidence);
       }
-      columns.push_back({names_[index], evidence.type()});
+      columns[index].type = evidence.type();
       if (evidence.has_text == 0) continue;
       const std::int64_t at = text_places[index];
       first_text[names_[index]] = place(pieces_[at >> 32], at & UINT32_MAX);

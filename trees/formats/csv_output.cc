@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "trees/formats/csv.h"
+#include "trees/tables/annotations.h"
 #include "trees/tables/file.h"
 #include "trees/tables/numbers.h"
 
@@ -52,6 +53,7 @@ struct Field {
   std::uint64_t offset;
   std::uint64_t bytes;
   Print print;
+  const Column* column;
 };
 
 Print printer_for(const Column& column, const std::string& path) {
@@ -73,15 +75,23 @@ std::vector<Field> fields_of(const Columns& columns, const std::string& path) {
       const std::string name = column.name.empty()    ? fmt::format("col{}", fields.size() + 1)
                                : column.shape.empty() ? column.name
                                                       : fmt::format("{}_{}", column.name, index);
-      fields.push_back({name, start + index * bytes, bytes, printer_for(column, path)});
+      fields.push_back({name, start + index * bytes, bytes, printer_for(column, path), &column});
     }
   }
   return fields;
 }
 
+/// A line of its own, or nothing.
+std::string comment_for(const TableHeader& header, const std::vector<Field>& fields) {
+  Columns columns;
+  for (const Field& field : fields) columns.emplace_back(*field.column).name = field.name;
+  const std::string comment = annotation_comment(header, columns);
+  return comment.empty() ? "" : comment + '\n';
+}
+
 /// The first row comes with the line of names.
 std::string text_of(const TableReader& table, const std::vector<Field>& fields, Range range) {
-  std::string text;
+  std::string text = range.begin == 0 ? comment_for(table.header, fields) : "";
   const auto end_field = [&](const Field& field) { text += &field == &fields.back() ? '\n' : ','; };
   for (const Field& field : range.begin == 0 ? fields : std::span<const Field>()) {
     print_field(field.name, text);
@@ -101,7 +111,8 @@ std::string text_of(const TableReader& table, const std::vector<Field>& fields, 
 
 }  // namespace
 
-std::vector<Placement> create_csv(const std::string& path, std::uint64_t, const Columns& columns) {
+std::vector<Placement> create_csv(const std::string& path, std::uint64_t, const Columns& columns,
+                                  const TableHeader&) {
   fields_of(columns, path);
   const File empty(path, O_WRONLY | O_CREAT | O_TRUNC);
   return {};

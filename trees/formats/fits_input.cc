@@ -7,8 +7,10 @@
 
 #include "trees/formats/fits.h"
 #include "trees/formats/fits_library.h"
+#include "trees/tables/annotations.h"
 #include "trees/tables/combine.h"
 #include "trees/tables/file.h"
+#include "trees/tables/units.h"
 
 namespace epocharray::trees {
 namespace {
@@ -16,6 +18,26 @@ namespace {
 using namespace fits;
 
 constexpr int kMaxDimensions = 8;
+/// What a missing integer of an ASCII table is read as.
+constexpr std::int64_t kAsciiNull = INT64_MIN;
+
+/// A keyword of the present extension, or nothing.
+std::optional<std::string> text_keyword(fitsfile* file, const std::string& name) {
+  int status = 0;
+  char* value = nullptr;
+  if (fits_read_key_longstr(file, name.c_str(), &value, nullptr, &status) != 0) return std::nullopt;
+  std::string text = value != nullptr ? value : "";
+  fits_free_memory(value, &status);
+  return text;
+}
+
+std::optional<std::array<double, 3>> box_keyword(fitsfile* file) {
+  int status = 0;
+  double length = 0;
+  fits_read_key_dbl(file, "BOXSIZE", &length, nullptr, &status);
+  return status == 0 && length > 0 ? std::optional(std::array{length, length, length})
+                                   : std::nullopt;
+}
 
 Handle open_for_reading(const std::string& path) {
   fitsfile* file = nullptr;
@@ -67,10 +89,17 @@ std::string type_for(int code, LONGLONG width) {
 
 /// Overwrites `value` if `field` is a plain number. CFITSIO reads all text as float64, digit by
 /// digit, which rounds a long integer and can miss the nearest float. But it also knows the rarer
-/// forms, such as a decimal point that is only implied, so those keep its value.
+/// forms, such as a decimal point that is only implied, so those keep its value. A field that is
+/// blank, or equals `null`, is missing: the library would read it as a number.
 template <class T>
-void parse_exactly(std::string field, std::span<std::byte> value) {
+void parse_exactly(std::string field, const std::string& null, std::span<std::byte> value) {
   std::erase(field, ' ');
+  if (field.empty() || field == null) {
+    const T missing =
+        std::is_floating_point_v<T> ? std::numeric_limits<T>::quiet_NaN() : T(kAsciiNull);
+    std::memcpy(value.data(), &missing, sizeof(T));
+    return;
+  }
   if (field.starts_with('+')) field.erase(0, 1);
   if constexpr (std::is_floating_point_v<T>) {
     T theirs;
@@ -85,6 +114,15 @@ void parse_exactly(std::string field, std::span<std::byte> value) {
   }
 }
 
+/// TNULL is a stored value, to which TZERO has yet to be added.
+std::optional<std::int64_t> integer_null(std::string_view keyword, const Column& column) {
+  std::int64_t stored = 0;
+  if (keyword.starts_with('+')) keyword.remove_prefix(1);
+  if (std::from_chars(keyword.begin(), keyword.end(), stored).ec != std::errc())
+    return std::nullopt;
+  return static_cast<std::int64_t>(stored + offset_of_integers(column));
+}
+
 class FitsReader : public TableReader {
  public:
   FitsReader(const std::string& path, const std::string& part) {
@@ -92,7 +130,9 @@ class FitsReader : public TableReader {
     const std::uint64_t file_bytes = File(path, O_RDONLY).size();
     const auto held = lock();
     file_ = open_for_reading(path);
+    header.box = box_keyword(file_.get());
     move_to_table(file_.get(), path, part);
+    if (const auto box = box_keyword(file_.get())) header.box = box;
     int status = 0, count = 0, kind = 0;
     LONGLONG row_count = 0, data_offset = 0;
     fits_get_hdu_type(file_.get(), &kind, &status);
@@ -104,6 +144,7 @@ class FitsReader : public TableReader {
     check(status, origin);
     for (int number = 1; number <= count; ++number) add_column(number, kind == ASCII_TBL);
     if (columns.empty()) throw UsageError(origin + ": its table has no column of fixed size");
+    decode_annotations(text_keyword(file_.get(), kHeaderKeyword).value_or(""), *this);
     rows = row_count;
     check_not_truncated(origin, file_bytes - data_offset, stored_row_bytes_, rows);
   }
@@ -130,8 +171,10 @@ class FitsReader : public TableReader {
   struct Field {
     int number;
     int code;
-    bool has_nan;  ///< Where the file says "null" in another way.
-    Range digits;  ///< Where a row has it, if it is an unscaled number in an ASCII table.
+    bool marks_nulls;  ///< The library is to replace what the file calls null: by NaN, or
+                       ///< kAsciiNull.
+    Range digits;      ///< Where a row has it, if it is an unscaled number in an ASCII table.
+    std::string null;  ///< Its TNULL, without blanks.
   };
 
   void add_column(int number, bool is_ascii) {
@@ -162,7 +205,15 @@ class FitsReader : public TableReader {
     const int code = reading_code(stored, scale, zero);
     column.type = type_for(code, width);
     if (!is_ascii) column.shape = shape_of(number, code == TSTRING ? repeat / width : repeat);
-    fields_.push_back({number, code, code == TDOUBLE && (is_ascii || stored != TDOUBLE), digits});
+    column.unit = tidy_unit(text_keyword(file_.get(), fmt::format("TUNIT{}", number)).value_or(""));
+    std::string null = text_keyword(file_.get(), fmt::format("TNULL{}", number)).value_or("");
+    std::erase(null, ' ');
+    if (column.type[1] == 'i' || column.type[1] == 'u') {
+      column.null = is_ascii ? kAsciiNull : integer_null(null, column);
+    }
+    const bool marks_nulls =
+        is_ascii ? code == TDOUBLE || code == TLONGLONG : code == TDOUBLE && stored != TDOUBLE;
+    fields_.push_back({number, code, marks_nulls, digits, null});
     columns.push_back(std::move(column));
   }
 
@@ -187,6 +238,8 @@ class FitsReader : public TableReader {
     const auto elements = static_cast<LONGLONG>(values.size() / column.element_bytes());
     int status = 0, any_null = 0;
     double nan = NAN;
+    std::int64_t ascii_null = kAsciiNull;
+    void* mark = field.code == TDOUBLE ? static_cast<void*>(&nan) : &ascii_null;
     if (field.code == TSTRING) {
       status = read_text(field.number, row, column.element_bytes(), values);
     } else if (field.code == TBIT) {  // Each row's bits are padded to whole bytes.
@@ -197,7 +250,7 @@ class FitsReader : public TableReader {
       }
     } else {
       fits_read_col(file_.get(), field.code, field.number, row, 1, elements,
-                    field.has_nan ? &nan : nullptr, values.data(), &any_null, &status);
+                    field.marks_nulls ? mark : nullptr, values.data(), &any_null, &status);
       if (status == 0 && !field.digits.empty()) status = read_digits(field, row, values);
     }
     if (status == 0) return;
@@ -215,7 +268,7 @@ class FitsReader : public TableReader {
                        reinterpret_cast<unsigned char*>(text.data()), &status);
     for (std::size_t i = 0; i < count; ++i) {
       parse(text.substr(i * stored_row_bytes_ + field.digits.begin, field.digits.size()),
-            values.subspan(i * 8, 8));
+            field.null, values.subspan(i * 8, 8));
     }
     return status;
   }

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <string>
 
-#include "epocharray/errors.hpp"
+#include "trees/tables/table.h"
 
 namespace epocharray::trees::fits {
 
@@ -34,6 +34,16 @@ struct Close {
   }
 };
 using Handle = std::unique_ptr<fitsfile, Close>;
+
+/// The keyword that holds a table's header, as encode_annotations gives it.
+inline constexpr char kHeaderKeyword[] = "EPOCHARR";
+
+/// The TZERO with which FITS stores integers of a type that it lacks, or 0. For a uint64 it wraps.
+inline std::uint64_t offset_of_integers(const Column& column) {
+  const std::uint64_t half = std::uint64_t{1} << (8 * column.element_bytes() - 1);
+  if (column.element_bytes() == 1) return column.type[1] == 'i' ? -half : 0;
+  return column.type[1] == 'u' ? half : 0;
+}
 
 struct ElementType {
   std::string_view type;  ///< As NumPy spells it, without the byte order.

@@ -5,6 +5,7 @@
 
 #include "trees/formats/fits.h"
 #include "trees/formats/fits_library.h"
+#include "trees/tables/annotations.h"
 #include "trees/tables/dtype.h"
 #include "trees/tables/file.h"
 
@@ -41,11 +42,20 @@ void add_column(fitsfile* file, int number, const Column& column, std::string na
   if (lengths.size() > 1 || column.shape == std::vector<std::uint64_t>{1}) {
     fits_write_tdimll(file, number, static_cast<int>(lengths.size()), lengths.data(), &status);
   }
+  if (!column.unit.empty()) {
+    fits_write_key_str(file, fmt::format("TUNIT{}", number).c_str(), column.unit.c_str(), nullptr,
+                       &status);
+  }
+  if (column.null && (column.type[1] == 'i' || column.type[1] == 'u')) {
+    const auto stored = static_cast<LONGLONG>(*column.null - offset_of_integers(column));
+    fits_write_key_lng(file, fmt::format("TNULL{}", number).c_str(), stored, nullptr, &status);
+  }
   check(status, fmt::format("{}: column '{}'", path, name));
 }
 
 /// Returns where the table's header starts.
-std::uint64_t create_without_rows(const std::string& path, const Columns& columns) {
+std::uint64_t create_without_rows(const std::string& path, const Columns& columns,
+                                  const TableHeader& header) {
   { const File says_why_not(path, O_WRONLY | O_CREAT); }
   std::filesystem::remove(path);
   const auto held = lock();
@@ -58,6 +68,10 @@ std::uint64_t create_without_rows(const std::string& path, const Columns& column
   for (int number = 1; const Column& column : columns) {
     const std::string fallback = columns.size() == 1 ? "data" : fmt::format("padding{}", number);
     add_column(created, number++, column, column.name.empty() ? fallback : column.name, path);
+  }
+  if (const std::string text = encode_annotations(header); !text.empty()) {
+    fits_write_key_longwarn(created, &status);
+    fits_write_key_longstr(created, kHeaderKeyword, text.c_str(), nullptr, &status);
   }
   LONGLONG header_offset = 0;
   fits_get_hduaddrll(created, &header_offset, nullptr, nullptr, &status);
@@ -87,8 +101,8 @@ void encode_column(const Column& column, std::span<std::byte> from_first, std::u
 
 /// Given the number of rows, the library would write them all as zeros, from one worker.
 std::vector<Placement> create_fits(const std::string& path, std::uint64_t rows,
-                                   const Columns& columns) {
-  const std::uint64_t header_offset = create_without_rows(path, columns);
+                                   const Columns& columns, const TableHeader& header) {
+  const std::uint64_t header_offset = create_without_rows(path, columns, header);
   const File file(path, O_WRONLY);
   const std::uint64_t data_offset = file.size();
   const std::string count = fmt::format("{:20}", rows);

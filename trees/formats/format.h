@@ -26,12 +26,15 @@ struct Format {
   /// Collective.
   std::shared_ptr<const TableReader> (*open)(Job& job, const Location& location);
   /// Makes the file at its full size, and returns the place of each column.
-  std::vector<Placement> (*create)(const std::string& path, std::uint64_t rows, const Columns&);
+  std::vector<Placement> (*create)(const std::string& path, std::uint64_t rows, const Columns&,
+                                   const TableHeader&);
   /// Optional: turns rows into the file's representation, of the same size.
   void (*encode)(const Columns& columns, std::span<std::byte> rows) = nullptr;
   /// Only for a format whose rows vary in size, and so have no places. Collective. Fills the file
   /// that `create` made, durably.
   void (*write)(Job& job, const TableReader& table, const std::string& path) = nullptr;
+  /// False for a format that has only annotation_comment to record units and null values in.
+  bool has_keywords = false;
 };
 
 /// By the path's extension. Null if that is unknown.

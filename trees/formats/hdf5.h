@@ -11,6 +11,7 @@ namespace epocharray::trees {
 std::shared_ptr<const TableReader> open_hdf5(Job& job, const Location& location);
 
 /// One contiguous dataset for each column. A column without a name becomes the dataset `data`.
-std::vector<Placement> create_hdf5(const std::string& path, std::uint64_t rows, const Columns&);
+std::vector<Placement> create_hdf5(const std::string& path, std::uint64_t rows, const Columns&,
+                                   const TableHeader&);
 
 }  // namespace epocharray::trees

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
 #include <filesystem>
+
+#include "trees/tables/units.h"
 
 namespace epocharray::trees::hdf5 {
 namespace {
@@ -88,6 +91,16 @@ Handle open_dataset(hid_t file, const std::string& name, const std::string& orig
   return Handle(H5Dopen2(file, name.c_str(), *access), origin);
 }
 
+void read_unit_and_null(hid_t dataset, Column& column) {
+  for (const char* name : {"unit", "units", "Unit", "Units", "UNIT", "UNITS"}) {
+    if (column.unit.empty()) column.unit = tidy_unit(text_attribute(dataset, ".", name));
+  }
+  const std::string text = text_attribute(dataset, ".", kNullAttribute);
+  std::int64_t null = 0;
+  if (std::from_chars(text.data(), text.data() + text.size(), null).ec == std::errc())
+    column.null = null;
+}
+
 }  // namespace
 
 Dataset::Dataset(hid_t file, const std::string& path, const std::string& name)
@@ -100,6 +113,7 @@ Dataset::Dataset(hid_t file, const std::string& path, const std::string& name)
   if (std::optional<Column> column = column_for(*type)) {
     memory_type_.emplace(memory_type(*type, *column));
     column->shape.insert(column->shape.begin(), shape_.begin() + 1, shape_.end());
+    read_unit_and_null(*dataset_, *column);
     if (column->bytes() > 0) columns_.push_back(std::move(*column));
   } else if (H5Tget_class(*type) == H5T_COMPOUND && shape_.size() == 1) {
     describe_members(*type);

@@ -4,6 +4,7 @@
 #include "trees/formats/hdf5.h"
 #include "trees/formats/hdf5_dataset.h"
 #include "trees/formats/snapshot.h"
+#include "trees/tables/annotations.h"
 #include "trees/tables/combine.h"
 #include "trees/tables/file.h"
 
@@ -13,6 +14,9 @@ namespace {
 using namespace hdf5;
 
 constexpr char kMasses[] = "Masses";
+/// astropy describes the columns of the dataset NAME in one called NAME and this.
+constexpr char kAstropySuffix[] = ".__table_column_meta__";
+constexpr std::uint64_t kMaxDescriptionBytes = 16 << 20;
 
 Handle open_for_reading(const std::string& path) {
   const File says_why_not(path, O_RDONLY);
@@ -37,22 +41,26 @@ std::vector<std::string> names_in(hid_t group) {
 
 class Hdf5Reader : public TableReader {
  public:
-  Hdf5Reader(Handle file, const std::string& path, const std::string& part, double common_mass)
+  Hdf5Reader(Handle file, const std::string& path, const std::string& part,
+             const Snapshot& snapshot)
       : file_(std::move(file)), path_(path) {
     origin = part.empty() ? path : path + ":" + part;
     const Handle object = open_object(part);
     if (H5Iget_type(*object) == H5I_GROUP) {
       add_group(*object, part);
     } else {
-      add(Dataset(*file_, path, part), "");
+      add(Dataset(*file_, path, part), part, "");
       if (columns.empty()) {
         throw UsageError(origin + ": it is a scalar, or its values have no fixed size");
       }
     }
-    if (common_mass > 0 && !find_column(columns, kMasses)) {
-      common_mass_ = common_mass;
+    if (const double mass = snapshot.common_mass(part);
+        mass > 0 && !find_column(columns, kMasses)) {
+      common_mass_ = mass;
       columns.push_back({kMasses, "<f8"});
     }
+    snapshot.annotate(part, *this);
+    decode_annotations(text_attribute(*file_, "/", kHeaderAttribute), *this);
   }
 
   void read(const Wanted& wanted, std::uint64_t first_row,
@@ -94,7 +102,8 @@ class Hdf5Reader : public TableReader {
   }
 
   void add_group(hid_t group, const std::string& part) {
-    const std::vector<std::string> names = names_in(group);
+    std::vector<std::string> names = names_in(group);
+    std::erase_if(names, [](const std::string& name) { return name.ends_with(kAstropySuffix); });
     for (const std::string& name : names) {
       const std::string full_name = part.empty() ? name : fmt::format("{}/{}", part, name);
       if (H5Iget_type(*open_object(full_name)) != H5I_DATASET) {
@@ -105,7 +114,7 @@ class Hdf5Reader : public TableReader {
       // That is how a plain array is exported, and how other programs store a table of records.
       const bool stands_alone = names.size() == 1 && !dataset.columns().empty() &&
                                 (name == "data" || !dataset.columns()[0].name.empty());
-      add(std::move(dataset), stands_alone ? "" : name);
+      add(std::move(dataset), full_name, stands_alone ? "" : name);
     }
     if (columns.empty()) {
       throw UsageError(
@@ -115,7 +124,22 @@ class Hdf5Reader : public TableReader {
     }
   }
 
-  void add(Dataset dataset, const std::string& prefix) {
+  /// The YAML with which astropy describes that dataset, or nothing.
+  std::string astropy_description(const std::string& name) const {
+    const std::string other = "/" + name + kAstropySuffix;
+    if (H5Lexists(*file_, other.c_str(), H5P_DEFAULT) <= 0) return "";
+    const Dataset lines(*file_, path_, other);
+    const std::uint64_t width = row_bytes(lines.columns());
+    if (width == 0 || lines.rows() > kMaxDescriptionBytes / width) return "";
+    std::string padded(lines.rows() * width, '\0'), text;
+    lines.read(0, std::as_writable_bytes(std::span(padded)));
+    for (std::size_t at = 0; at < padded.size(); at += width) {
+      text.append(padded.substr(at, width).c_str()) += '\n';
+    }
+    return text;
+  }
+
+  void add(Dataset dataset, const std::string& name, const std::string& prefix) {
     const auto qualified = [&](const std::string& member) {
       return prefix + (prefix.empty() || member.empty() ? "" : ".") + member;
     };
@@ -126,9 +150,9 @@ class Hdf5Reader : public TableReader {
                       columns[0].name, rows, prefix, dataset.rows(), path_));
     }
     rows = dataset.rows();
-    for (const Column& column : dataset.columns()) {
-      columns.push_back({qualified(column.name), column.type, column.shape});
-    }
+    Columns added = dataset.columns();
+    read_astropy_units(astropy_description(name), added);
+    for (const Column& column : added) columns.emplace_back(column).name = qualified(column.name);
     for (const std::string& member : dataset.left_out()) left_out.push_back(qualified(member));
     files.insert(dataset.files().begin(), dataset.files().end());
     datasets_.push_back(std::move(dataset));
@@ -145,7 +169,7 @@ std::shared_ptr<const TableReader> open_one(const std::string& part, const std::
   Handle file = open_for_reading(path);
   const Snapshot snapshot(*file);
   if (snapshot.is_elsewhere(part)) return nullptr;
-  return std::make_shared<Hdf5Reader>(std::move(file), path, part, snapshot.common_mass(part));
+  return std::make_shared<Hdf5Reader>(std::move(file), path, part, snapshot);
 }
 
 Location completed(Location location) {
@@ -168,7 +192,10 @@ Location completed(Location location) {
 
 std::shared_ptr<const TableReader> open_hdf5(Job& job, const Location& location) {
   const auto [paths, part] = completed(location);
-  return concatenate(job, paths, std::bind_front(open_one, part));
+  auto table = concatenate(job, paths, std::bind_front(open_one, part));
+  const auto held = lock();
+  Snapshot(*open_for_reading(paths[0])).check_is_whole(part, *table);
+  return table;
 }
 
 }  // namespace epocharray::trees

@@ -61,6 +61,15 @@ std::optional<Column> array_column(hid_t type) {
   return column;
 }
 
+std::optional<Handle> open_attribute(hid_t place, const std::string& name, const char* attribute) {
+  if (H5Aexists_by_name(place, name.c_str(), attribute, H5P_DEFAULT) <= 0) return std::nullopt;
+  return Handle(H5Aopen_by_name(place, name.c_str(), attribute, H5P_DEFAULT, H5P_DEFAULT));
+}
+
+hssize_t elements_of(const Handle& attribute) {
+  return H5Sget_simple_extent_npoints(*Handle(H5Aget_space(*attribute)));
+}
+
 }  // namespace
 
 std::unique_lock<std::recursive_mutex> lock() {
@@ -98,6 +107,30 @@ std::string member_name(hid_t compound, unsigned index) {
   const std::unique_ptr<char, decltype(&H5free_memory)> name(H5Tget_member_name(compound, index),
                                                              H5free_memory);
   return name ? name.get() : "";
+}
+
+std::vector<double> numbers_attribute(hid_t place, const std::string& name, const char* attribute) {
+  const std::optional<Handle> opened = open_attribute(place, name, attribute);
+  if (!opened) return {};
+  std::vector<double> values(elements_of(*opened));
+  if (H5Aread(**opened, H5T_NATIVE_DOUBLE, values.data()) < 0) values.clear();
+  return values;
+}
+
+std::string text_attribute(hid_t place, const std::string& name, const char* attribute) {
+  const std::optional<Handle> opened = open_attribute(place, name, attribute);
+  if (!opened || elements_of(*opened) != 1) return "";
+  const Handle type(H5Aget_type(**opened));
+  if (H5Tget_class(*type) != H5T_STRING) return "";
+  if (H5Tis_variable_str(*type) > 0) {
+    char* text = nullptr;
+    H5Aread(**opened, *type, &text);
+    const std::unique_ptr<char, decltype(&H5free_memory)> owned(text, H5free_memory);
+    return owned ? owned.get() : "";
+  }
+  std::string text(H5Tget_size(*type), '\0');
+  H5Aread(**opened, *type, text.data());
+  return text.substr(0, text.find('\0'));
 }
 
 Handle element_type(const Column& column) {

@@ -33,6 +33,16 @@ class Handle {
   hid_t id_;
 };
 
+/// The attribute that holds a table's header, as encode_annotations gives it.
+inline constexpr char kHeaderAttribute[] = "epocharray";
+/// The attribute in which we record a column's null value.
+inline constexpr char kNullAttribute[] = "null";
+
+/// An attribute of the object `name`, which is relative to `place`. Each is empty if the attribute
+/// is missing, or of the other kind.
+std::vector<double> numbers_attribute(hid_t place, const std::string& name, const char* attribute);
+std::string text_attribute(hid_t place, const std::string& name, const char* attribute);
+
 /// One element, as h5py would store it. What HDF5 has no type for is opaque.
 Handle element_type(const Column& column);
 /// A nameless column that holds values of `type`, if there can be one.

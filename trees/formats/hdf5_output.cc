@@ -3,12 +3,26 @@
 
 #include "trees/formats/hdf5.h"
 #include "trees/formats/hdf5_library.h"
+#include "trees/tables/annotations.h"
 #include "trees/tables/file.h"
 
 namespace epocharray::trees {
 namespace {
 
 using hdf5::Handle;
+
+/// As h5py stores a `str`. Empty text adds nothing.
+void add_text_attribute(hid_t object, const char* name, const std::string& text,
+                        const std::string& failure) {
+  if (text.empty()) return;
+  const Handle type(H5Tcreate(H5T_STRING, H5T_VARIABLE), failure);
+  H5Tset_cset(*type, H5T_CSET_UTF8);
+  const char* characters = text.c_str();
+  const Handle scalar(H5Screate(H5S_SCALAR), failure);
+  const Handle attribute(H5Acreate2(object, name, *type, *scalar, H5P_DEFAULT, H5P_DEFAULT),
+                         failure);
+  if (H5Awrite(*attribute, *type, &characters) < 0) hdf5::fail(failure);
+}
 
 Placement add_dataset(hid_t file, const std::string& path, std::uint64_t rows,
                       const Column& column) {
@@ -26,6 +40,9 @@ Placement add_dataset(hid_t file, const std::string& path, std::uint64_t rows,
   const Handle dataset(
       H5Dcreate2(file, name.c_str(), *type, *space, H5P_DEFAULT, *properties, H5P_DEFAULT),
       failure);
+  add_text_attribute(*dataset, "unit", column.unit, failure);
+  if (column.null)
+    add_text_attribute(*dataset, hdf5::kNullAttribute, std::to_string(*column.null), failure);
   const haddr_t offset = H5Dget_offset(*dataset);
   if (offset == HADDR_UNDEF && rows * column.bytes() > 0) hdf5::fail(failure);
   return {offset, column.bytes()};
@@ -34,7 +51,7 @@ Placement add_dataset(hid_t file, const std::string& path, std::uint64_t rows,
 }  // namespace
 
 std::vector<Placement> create_hdf5(const std::string& path, std::uint64_t rows,
-                                   const Columns& columns) {
+                                   const Columns& columns, const TableHeader& header) {
   const File says_why_not(path, O_WRONLY | O_CREAT);  // The library would not.
   const auto held = hdf5::lock();
   const std::string failure = path + ": HDF5 can't write this file";
@@ -46,6 +63,7 @@ std::vector<Placement> create_hdf5(const std::string& path, std::uint64_t rows,
     const bool is_stored = columns.size() == 1 || !column.is_padding();
     places.push_back(is_stored ? add_dataset(*file, path, rows, column) : Placement());
   }
+  add_text_attribute(*file, hdf5::kHeaderAttribute, encode_annotations(header), failure);
   if (H5Fflush(*file, H5F_SCOPE_GLOBAL) < 0) hdf5::fail(failure);
   return places;
 }

@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "trees/tables/annotations.h"
 #include "trees/tables/combine.h"
 #include "trees/tables/dtype.h"
 #include "trees/tables/file.h"
@@ -23,12 +24,13 @@ class NpyReader : public TableReader {
  public:
   explicit NpyReader(const std::string& path) : file_(path, O_RDONLY) {
     origin = path;
-    const std::string header = read_header();
+    const std::string text = read_header();
     try {
-      interpret(Literal::parse(header));
+      interpret(Literal::parse(text));
     } catch (const UsageError& error) {
       throw UsageError(fmt::format("{}: {}", path, error.what()));
     }
+    decode_annotation_comment(text, *this);
     check_not_truncated(path, file_.size() - data_offset_, row_bytes(columns), rows);
   }
 
@@ -62,11 +64,11 @@ class NpyReader : public TableReader {
     return read_text(kLengthOffset + length_bytes, length);
   }
 
-  void interpret(const Literal& header) {
-    columns = columns_of(header.at("descr"));
-    const std::vector<std::uint64_t> shape = header.at("shape").as_shape();
-    const bool plain = header.at("descr").kind == Literal::Kind::string;
-    by_column_ = header.at("fortran_order").text == "True" && shape.size() > 1;
+  void interpret(const Literal& dictionary) {
+    columns = columns_of(dictionary.at("descr"));
+    const std::vector<std::uint64_t> shape = dictionary.at("shape").as_shape();
+    const bool plain = dictionary.at("descr").kind == Literal::Kind::string;
+    by_column_ = dictionary.at("fortran_order").text == "True" && shape.size() > 1;
     if (shape.empty() || (!plain && shape.size() > 1) || (by_column_ && shape.size() > 2)) {
       throw UsageError(
           fmt::format("the shape {} is not supported for this array", spell_shape(shape)));
@@ -81,7 +83,7 @@ class NpyReader : public TableReader {
   bool by_column_ = false;
 };
 
-std::string header_for(std::uint64_t rows, const Columns& columns) {
+std::string header_for(std::uint64_t rows, const Columns& columns, const std::string& comment) {
   const std::string descr = descr_of(columns);
   std::vector<std::uint64_t> shape{rows};
   if (!descr.starts_with('[')) {
@@ -89,6 +91,7 @@ std::string header_for(std::uint64_t rows, const Columns& columns) {
   }
   std::string text = fmt::format("{{'descr': {}, 'fortran_order': False, 'shape': {}, }}", descr,
                                  spell_shape(shape));
+  if (!comment.empty()) text += " " + comment;
 
   const bool is_short = text.size() + kDataAlignment <= UINT16_MAX;
   std::string preamble =
@@ -108,8 +111,8 @@ std::shared_ptr<const TableReader> open_npy(Job& job, const Location& location) 
 }
 
 std::vector<Placement> create_npy(const std::string& path, std::uint64_t rows,
-                                  const Columns& columns) {
-  const std::string header = header_for(rows, columns);
+                                  const Columns& columns, const TableHeader& table_header) {
+  const std::string header = header_for(rows, columns, annotation_comment(table_header, columns));
   const File file(path, O_WRONLY | O_CREAT | O_TRUNC);
   file.write(0, std::as_bytes(std::span(header)));
   file.resize(header.size() + rows * row_bytes(columns));

@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <cmath>
 #include <filesystem>
+
+#include "trees/tables/units.h"
 
 namespace epocharray::trees::hdf5 {
 namespace {
@@ -11,13 +14,96 @@ namespace {
 constexpr std::string_view kGroupPrefix = "PartType";
 constexpr double kMaxFiles = 1e6;
 
-/// Empty if it is missing, or no numbers.
+/// A redshift that a code has computed for a scale factor of 1 is no further from 0 than this.
+constexpr double kRedshiftRounding = 1e-9;
+/// Parameter files give a parsec with as few as four digits.
+constexpr double kUnitRounding = 2e-4;
+
 std::vector<double> header_numbers(hid_t file, const char* name) {
-  if (H5Aexists_by_name(file, "Header", name, H5P_DEFAULT) <= 0) return {};
-  const Handle attribute(H5Aopen_by_name(file, "Header", name, H5P_DEFAULT, H5P_DEFAULT));
-  std::vector<double> values(H5Sget_simple_extent_npoints(*Handle(H5Aget_space(*attribute))));
-  if (H5Aread(*attribute, H5T_NATIVE_DOUBLE, values.data()) < 0) values.clear();
-  return values;
+  return numbers_attribute(file, "Header", name);
+}
+
+/// The first number under any of these names, in any group in which one of the codes keeps them.
+std::optional<double> parameter(hid_t file, std::initializer_list<const char*> names) {
+  for (const char* name : names) {
+    for (const char* group : {"Units", "Cosmology", "Parameters", "Header"}) {
+      if (const auto values = numbers_attribute(file, group, name); !values.empty())
+        return values[0];
+    }
+  }
+  return std::nullopt;
+}
+
+/// A box of size 0 is how GADGET says that there is none.
+std::optional<std::array<double, 3>> box_of(hid_t file) {
+  for (const char* group : {"Header", "Parameters", "/"}) {
+    for (const char* name : {"BoxSize", "boxsize", "box_size"}) {
+      const std::vector<double> lengths = numbers_attribute(file, group, name);
+      if (lengths.empty() || !(lengths[0] > 0)) continue;
+      const auto length = [&](std::size_t axis) {
+        return lengths[std::min(axis, lengths.size() - 1)];
+      };
+      return std::array{length(0), length(1), length(2)};
+    }
+  }
+  return std::nullopt;
+}
+
+/// SWIFT names a unit of time, and has neither h nor the scale factor in its units. GADGET and its
+/// descendants name a unit of velocity, and have both.
+std::optional<double> swift_time_unit(hid_t file) {
+  return parameter(file, {"Unit time in cgs (U_t)"});
+}
+
+std::optional<Cosmology> cosmology_of(hid_t file) {
+  const double redshift = parameter(file, {"Redshift"}).value_or(0);
+  const bool is_today = std::abs(redshift) <= kRedshiftRounding;
+  const double omega_matter = parameter(file, {"Omega_m", "Omega0", "Omega_Matter"}).value_or(0);
+  const std::optional<double> flag = parameter(file, {"Cosmological run", "ComovingIntegrationOn"});
+  if (flag ? *flag == 0 : is_today && omega_matter == 0) return std::nullopt;
+  return Cosmology{is_today ? 1 : 1 / (1 + redshift),
+                   parameter(file, {"h", "HubbleParam"}).value_or(1), omega_matter,
+                   parameter(file, {"Omega_lambda", "OmegaLambda", "Omega_Lambda"}).value_or(0),
+                   swift_time_unit(file) ? 0 : 0.5};
+}
+
+/// In cgs. Each is 0 if the file doesn't say.
+struct CodeUnits {
+  double length, velocity, mass;
+
+  explicit CodeUnits(hid_t file)
+      : length(
+            parameter(file, {"Unit length in cgs (U_L)", "UnitLength_in_cm", "UnitLength_In_CGS"})
+                .value_or(0)),
+        velocity(parameter(file, {"UnitVelocity_in_cm_per_s", "UnitVelocity_In_CGS"}).value_or(0)),
+        mass(parameter(file, {"Unit mass in cgs (U_M)", "UnitMass_in_g", "UnitMass_In_CGS"})
+                 .value_or(0)) {
+    if (const std::optional<double> time = swift_time_unit(file)) velocity = length / *time;
+  }
+};
+
+/// A run may have set its own G. Otherwise it follows from the units, in which h cancels.
+std::optional<double> gravitational_constant_of(hid_t file, const CodeUnits& units) {
+  const double own =
+      parameter(file, {"GravityConstantInternal", "Gravitational_Constant_In_Code_Inits"})
+          .value_or(0);
+  const std::vector<double> swifts = numbers_attribute(file, "PhysicalConstants/CGS", "newton_G");
+  const double in_cgs = swifts.empty() ? kGravitationalConstant.in_cgs : swifts[0];
+  const double constant =
+      own > 0 ? own : in_cgs * units.mass / (units.length * units.velocity * units.velocity);
+  return std::isnormal(constant) && constant > 0 ? std::optional(constant) : std::nullopt;
+}
+
+/// One of the `usual` units if it is that, and otherwise a multiple of the last.
+std::string spell_unit(double in_cgs, std::initializer_list<const char*> usual,
+                       const char* suffix) {
+  if (!std::isnormal(in_cgs) || in_cgs < 0) return "";
+  double multiple = 1;
+  for (const std::string name : usual) {
+    multiple = in_cgs / parse_unit(name)->in_cgs;
+    if (std::abs(multiple - 1) <= kUnitRounding) return name + suffix;
+  }
+  return fmt::format("{:.7g} {}{}", multiple, *std::rbegin(usual), suffix);
 }
 
 double value_at(const std::vector<double>& values, std::size_t index) {
@@ -40,7 +126,50 @@ Snapshot::Snapshot(hid_t file)
       total_(header_numbers(file, "NumPart_Total")),
       total_high_(header_numbers(file, "NumPart_Total_HighWord")),
       here_(header_numbers(file, "NumPart_ThisFile")),
-      masses_(header_numbers(file, "MassTable")) {}
+      masses_(header_numbers(file, "MassTable")) {
+  const CodeUnits units(file);
+  header_ = {
+      .is_snapshot = !total_.empty() || !here_.empty() || !masses_.empty() || units.length > 0,
+      .box = box_of(file),
+      .gravitational_constant = gravitational_constant_of(file, units),
+      .cosmology = cosmology_of(file)};
+  const std::optional<Cosmology>& cosmology = header_.cosmology;
+  const double hubble_parameter = parameter(file, {"HubbleParam"}).value_or(1);
+  const bool has_h = !swift_time_unit(file) && hubble_parameter > 0 && hubble_parameter != 1;
+  length_unit_ = spell_unit(units.length, {"pc", "kpc", "Mpc", "cm"}, has_h ? "/h" : "");
+  mass_unit_ = spell_unit(units.mass, {"g", "solMass"}, has_h ? "/h" : "");
+  if (!cosmology || cosmology->scale_factor == 1 || cosmology->velocity_exponent == 0) {
+    velocity_unit_ = spell_unit(units.velocity, {"km/s", "cm/s"}, "");
+  }
+}
+
+void Snapshot::annotate(std::string_view part, TableReader& table) const {
+  table.header = header_;
+  if (type_of(part) == SIZE_MAX) return;
+  table.header.is_snapshot = true;
+  for (const std::string& group : groups()) {
+    if (type_of(group) != type_of(part)) table.header.other_particles.push_back(group);
+  }
+  for (Column& column : table.columns) {
+    const std::string_view name =
+        column.name.empty() ? part.substr(part.rfind('/') + 1) : std::string_view(column.name);
+    if (!column.unit.empty()) continue;
+    if (name == "Coordinates") column.unit = length_unit_;
+    if (name == "Velocities" || name == "Velocity") column.unit = velocity_unit_;
+    if (name == "Masses" || name == "Mass") column.unit = mass_unit_;
+  }
+}
+
+void Snapshot::check_is_whole(std::string_view part, const TableReader& table) const {
+  const std::size_t type = type_of(part);
+  if (!(value_at(file_count_, 0) > 1) || type >= total_.size()) return;
+  // Some codes give the whole total, some its low 32 bits, and some of those as a signed number.
+  if (std::fmod(total_[type] - static_cast<double>(table.rows), 0x1p32) == 0) return;
+  throw UsageError(fmt::format(
+      "{}: these files have {} such particles, but the header says {:.0f} in {} files. Name one "
+      "file, without wildcards, to read the whole snapshot",
+      table.origin, table.rows, total_[type], value_at(file_count_, 0)));
+}
 
 std::vector<std::string> Snapshot::files(const std::string& path) const {
   const double count = value_at(file_count_, 0);

@@ -20,9 +20,16 @@ class Snapshot {
   bool is_elsewhere(std::string_view part) const;
   /// The mass that all particles of the group share, or 0.
   double common_mass(std::string_view group) const;
+  /// Gives the table, which is that part of this file, the box, the units and the cosmology.
+  void annotate(std::string_view part, TableReader& table) const;
+  /// Throws UsageError if the snapshot has several files, and the table lacks particles or has
+  /// more.
+  void check_is_whole(std::string_view part, const TableReader& table) const;
 
  private:
   std::vector<double> file_count_, total_, total_high_, here_, masses_;
+  TableHeader header_;
+  std::string length_unit_, velocity_unit_, mass_unit_;  // Empty if the header doesn't say.
 };
 
 }  // namespace epocharray::trees::hdf5

@@ -20,14 +20,14 @@ struct Kicks {
   double opening_dt;
 };
 
-void kick(const Batch& batch, std::span<const Force> forces, Kicks kicks,
+void kick(const Batch& batch, std::span<const Force> forces, Kicks kicks, double constant,
           std::span<Velocity> velocities) {
   std::array<double, kSumCount> sums{};
   for (std::size_t i = 0; i < forces.size(); ++i) {
     const Point& point = batch.points[i];
     std::array<double, 3> now;
     for (int axis = 0; axis < 3; ++axis) {
-      const double acceleration = forces[i].acceleration[axis];
+      const double acceleration = constant * forces[i].acceleration[axis];
       now[axis] = velocities[i][axis] + acceleration * kicks.closing_dt;
       velocities[i][axis] = static_cast<float>(now[axis] + acceleration * kicks.opening_dt);
     }
@@ -37,7 +37,7 @@ void kick(const Batch& batch, std::span<const Force> forces, Kicks kicks,
       sums[kMomentum + axis] += point.mass * now[axis];
       sums[kSpin + axis] += point.mass * (point.position[j] * now[k] - point.position[k] * now[j]);
     }
-    sums[kPotential] += point.mass * double{forces[i].potential} / 2;  // Each pair counts twice.
+    sums[kPotential] += constant * point.mass * forces[i].potential / 2;  // Each pair counts twice.
   }
   if (!std::isfinite(sums[kKinetic] + sums[kPotential])) {
     throw UsageError("a force is too large for float32: choose other units, or a softening");
@@ -61,11 +61,11 @@ Motion advance(Job& job, const Tree& tree, const Simulation& simulation, std::ui
   const bool last = step == simulation.steps;
   const Kicks kicks{step == 0 ? 0 : simulation.dt / 2, last ? 0 : simulation.dt / 2};
   TreeForces forces(job, tree, simulation.settings);
-  return kick_and_drift(job, fmt::format("gravity {}", step), tree, last ? 0 : simulation.dt,
-                        last ? Then::settle : Then::rebuild,
-                        [&](const Batch& batch, std::span<Velocity> velocities) {
-                          kick(batch, forces.of(batch), kicks, velocities);
-                        });
+  return kick_and_drift(
+      job, fmt::format("gravity {}", step), tree, last ? 0 : simulation.dt,
+      last ? Then::settle : Then::rebuild, [&](const Batch& batch, std::span<Velocity> velocities) {
+        kick(batch, forces.of(batch), kicks, simulation.gravitational_constant, velocities);
+      });
 }
 
 }  // namespace

@@ -25,6 +25,7 @@ struct Simulation {
   /// Called on every worker, between phases: at the start, and after each step. A worker that
   /// replays the program gets the same values.
   std::function<void(const Totals& totals)> report = nullptr;
+  double gravitational_constant = 1;
 };
 
 /// Whether a point has a mass and a velocity that can be worked with.

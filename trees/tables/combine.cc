@@ -6,9 +6,16 @@
 
 #include "trees/tables/dtype.h"
 #include "trees/tables/recent.h"
+#include "trees/tables/units.h"
 
 namespace epocharray::trees {
 namespace {
+
+bool have_same_layout(const Columns& some, const Columns& others) {
+  return std::ranges::equal(some, others, [](const Column& a, const Column& b) {
+    return a.name == b.name && a.type == b.type && a.shape == b.shape;
+  });
+}
 
 class Concatenation : public TableReader {
  public:
@@ -39,16 +46,19 @@ class Concatenation : public TableReader {
     if (columns.empty()) {
       origin = file.origin;
       columns = file.columns;
+      header = file.header;
       left_out = file.left_out;
-    } else if (file.columns != columns) {
+    } else if (!have_same_layout(file.columns, columns)) {
       throw UsageError(fmt::format("{}: its rows are {}, but those of {} are {}", file.origin,
                                    record_type_of(file.columns), origin, record_type_of(columns)));
     }
+    merge_annotations(file, *this);
   }
 
   std::shared_ptr<const TableReader> reopen(std::size_t piece) const {
     auto file = open_(paths_[piece]);
-    if (!file || file->columns != columns || file->rows != pieces_.rows_of(piece)) {
+    if (!file || !have_same_layout(file->columns, columns) ||
+        file->rows != pieces_.rows_of(piece)) {
       throw UsageError(paths_[piece] + ": the file changed while it was being read");
     }
     return file;
@@ -66,6 +76,7 @@ class Selection : public TableReader {
       : whole_(std::move(whole)), wanted_(whole_->columns.size()) {
     origin = whole_->origin;
     rows = whole_->rows;
+    header = whole_->header;
     first_text = whole_->first_text;
     for (const std::string& name : names) {
       const std::size_t index = column_named(*whole_, name);
@@ -113,6 +124,23 @@ void Pieces::read(std::uint64_t first_row, std::uint64_t row_bytes, std::span<st
     read_piece(piece, first_row - starts_[piece], into.first(count * row_bytes));
     into = into.subspan(count * row_bytes);
     first_row += count;
+  }
+}
+
+void merge_annotations(const TableReader& file, TableReader& whole) {
+  if (file.header != whole.header) {
+    throw UsageError(fmt::format("{}: its header has another box, time or G than that of {}",
+                                 file.origin, whole.origin));
+  }
+  for (std::size_t index = 0; index < whole.columns.size(); ++index) {
+    const Column& part = file.columns[index];
+    Column& column = whole.columns[index];
+    if (conversion_factor(part.unit, column.unit) != 1) column.unit = Column::kMixedUnits;
+    if (part.null && column.null && part.null != column.null) {
+      throw UsageError(fmt::format("{}: a missing '{}' is {} there, but {} in {}", file.origin,
+                                   part.name, *part.null, *column.null, whole.origin));
+    }
+    if (part.null) column.null = part.null;
   }
 }
 

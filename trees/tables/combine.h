@@ -22,6 +22,10 @@ class Pieces {
   std::vector<std::uint64_t> starts_{0};
 };
 
+/// Adds the units and null values of one more file to those of a table of several, which has the
+/// same columns. Throws UsageError if their headers or their null values contradict each other.
+void merge_annotations(const TableReader& file, TableReader& whole);
+
 /// May return null for a file that adds no rows.
 using OpenOne = std::function<std::shared_ptr<const TableReader>(const std::string& path)>;
 

@@ -125,12 +125,19 @@ std::string spell_shape(const std::vector<std::uint64_t>& shape) {
   return fmt::format("({}{})", fmt::join(shape, ", "), shape.size() == 1 ? "," : "");
 }
 
+std::vector<std::string> spelled_names(const Columns& columns) {
+  std::vector<std::string> names;
+  std::set<std::string> taken;
+  for (const Column& column : columns) names.push_back(spellable(column.name, taken));
+  return names;
+}
+
 std::string descr_of(const Columns& columns) {
   if (is_plain(columns)) return fmt::format("'{}'", columns[0].type);
   std::vector<std::string> fields;
-  std::set<std::string> taken;
+  const std::vector<std::string> names = spelled_names(columns);
   for (const Column& column : columns) {
-    fields.push_back(fmt::format("('{}', '{}'{})", spellable(column.name, taken), column.type,
+    fields.push_back(fmt::format("('{}', '{}'{})", names[fields.size()], column.type,
                                  column.shape.empty() ? "" : ", " + spell_shape(column.shape)));
   }
   return fmt::format("[{}]", fmt::join(fields, ", "));

@@ -23,7 +23,9 @@ struct Literal {
 bool is_plain(const Columns& columns);
 /// From "'<f8'" or "[('id', '<u8'), ...]". Nested records and Python objects are refused.
 Columns columns_of(const Literal& descr);
-/// The reverse, without the shape of a plain array.
+/// The columns' names as NumPy can have them: unique, and without quotes or bytes beyond ASCII.
+std::vector<std::string> spelled_names(const Columns& columns);
+/// The reverse of columns_of, without the shape of a plain array.
 std::string descr_of(const Columns& columns);
 /// "(3,)", "(2, 3)"
 std::string spell_shape(const std::vector<std::uint64_t>& shape);

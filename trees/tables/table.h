@@ -1,6 +1,7 @@
 // What every file format is reduced to: rows of fixed size, made of named columns.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -15,9 +16,15 @@
 namespace epocharray::trees {
 
 struct Column {
+  /// The `unit` of a column that several files give different units.
+  static constexpr char kMixedUnits[] = "mixed";
+
   std::string name;                  ///< Empty in a plain array, and for padding.
   std::string type;                  ///< Of one element, as NumPy spells it: "<f8".
   std::vector<std::uint64_t> shape;  ///< Of one row's value; empty for a scalar.
+  std::string unit;                  ///< As the file spells it; empty if it gives none.
+  /// The integer that stands for a missing value. For a uint64, these are its bits.
+  std::optional<std::int64_t> null;
 
   std::uint64_t element_bytes() const;
   std::uint64_t bytes() const;
@@ -31,6 +38,33 @@ std::uint64_t row_bytes(const Columns& columns);
 /// Copies consecutive values of `value_bytes` each to their place, `offset`, in each of `rows`.
 void interleave(std::span<const std::byte> values, std::uint64_t value_bytes, std::uint64_t offset,
                 std::span<std::byte> rows);
+
+/// The expanding universe of a snapshot whose coordinates are comoving.
+struct Cosmology {
+  double scale_factor = 1;
+  double hubble_parameter = 1;  ///< h.
+  double omega_matter = 0;
+  double omega_lambda = 0;
+  /// A stored velocity times the scale factor to this power is the peculiar velocity.
+  double velocity_exponent = 0;
+
+  friend bool operator==(const Cosmology&, const Cosmology&) = default;
+};
+
+/// What a file says of all of its rows, as far as that changes an answer. It stays with them
+/// through an import and an export.
+struct TableHeader {
+  /// The rows come from a simulation, and so are in its units, even if the file names none.
+  bool is_snapshot = false;
+  std::optional<std::array<double, 3>> box;  ///< The lengths of a box, which may be periodic.
+  /// In the units of the positions, velocities and masses.
+  std::optional<double> gravitational_constant;
+  std::optional<Cosmology> cosmology;
+  /// The snapshot's kinds of particle that are not among these rows.
+  std::vector<std::string> other_particles;
+
+  friend bool operator==(const TableHeader&, const TableHeader&) = default;
+};
 
 /// Random access to the rows of a file or an array. Thread-safe.
 class TableReader {
@@ -63,6 +97,7 @@ class TableReader {
   std::string origin;  ///< For messages.
   std::uint64_t rows = 0;
   Columns columns;
+  TableHeader header;
   /// What the file has that fits in no row of fixed size, such as lists of varying length.
   std::vector<std::string> left_out;
   /// For a column whose type was inferred to be text: where its first value is that is no number.

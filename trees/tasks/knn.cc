@@ -6,30 +6,45 @@
 
 #include "trees/files/input.h"
 #include "trees/passes/arrays.h"
-#include "trees/passes/pass.h"
-#include "trees/tasks/tasks.h"
+#include "trees/tasks/inputs.h"
 
 namespace epocharray::trees {
 namespace {
 
 SearchSettings settings_of(const KnnTask& task) { return {task.k, task.references.name.empty()}; }
 
-Columns columns_of(const KnnTask& task) {
-  if (task.kth_only) return {{"distances", "<f8"}};
-  return {{"ids", "<i8", {uint64_t(task.k)}}, {"distances", "<f8", {uint64_t(task.k)}}};
+Columns columns_of(const KnnTask& task, const std::string& unit = "") {
+  if (task.kth_only) return {{"distances", "<f8", {}, unit}};
+  return {{"ids", "<i8", {uint64_t(task.k)}}, {"distances", "<f8", {uint64_t(task.k)}, unit}};
 }
 
 /// The queries, and the references if those are others.
 std::vector<PointDecoder> open_inputs(Job& job, const KnnTask& task) {
   std::vector<PointDecoder> inputs;
-  inputs.emplace_back(open_table(job, task.queries.name), task.queries.coordinates);
+  inputs.emplace_back(open_table(job, task.queries.name), task.queries.columns);
   if (task.references.name.empty()) return inputs;
-  inputs.emplace_back(open_table(job, task.references.name), task.references.coordinates);
+  inputs.emplace_back(open_table(job, task.references.name), task.references.columns);
   if (inputs[0].is_on_sky() != inputs[1].is_on_sky()) {
     throw UsageError(fmt::format("of {} and {}, one has directions and the other positions",
                                  inputs[0].table().origin, inputs[1].table().origin));
   }
+  if (!inputs[0].units().length.empty() && !inputs[1].units().length.empty()) {
+    inputs[1].convert_lengths_to(inputs[0].units().length);
+  }
   return inputs;
+}
+
+std::vector<std::string> explanation_of(const std::vector<PointDecoder>& inputs,
+                                        const KnnTask& task) {
+  std::vector<std::string> lines;
+  for (const PointDecoder& input : inputs) {
+    lines.push_back(explain_input(input, task.open_boundaries));
+  }
+  if (inputs.front().units().length.empty() != inputs.back().units().length.empty()) {
+    lines.push_back(
+        "only one input has a unit of length, and the other is taken to be in the same");
+  }
+  return lines;
 }
 
 /// Each record is the query's id, and then its row of the output.
@@ -86,10 +101,14 @@ KnnOutcome run_knn(Job& job, const KnnTask& task) {
   check_k(settings_of(task), outcome.rows > 0 ? references.rows : UINT64_MAX, references.origin);
   for (const PointDecoder& input : inputs) check_spares_input(task.output, input.table());
 
-  declare_task(job, fmt::format("knn of {} among {} into '{}' (k {}, only the kth {})",
-                                task.queries.describe(), task.references.describe(),
-                                task.output.name, task.k, task.kth_only));
-  const OutputTable output(job, task.output, outcome.rows, columns_of(task));
+  begin_task(
+      job,
+      fmt::format("knn of '{}' among '{}' into '{}' (k {}, only the kth {})", task.queries.name,
+                  task.references.name, task.output.name, task.k, task.kth_only),
+      explanation_of(inputs, task), task.explain);
+  const OutputTable output(
+      job, task.output, outcome.rows,
+      columns_of(task, outcome.in_degrees ? "deg" : inputs.front().units().length));
   const std::vector<Tree> trees = build_trees(job, inputs, output);
   const RawArray records = search(job, trees.front(), trees.back(), task, outcome.in_degrees);
   for (const Tree& tree : trees) tree.drop();

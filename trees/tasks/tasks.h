@@ -10,15 +10,12 @@ namespace epocharray::trees {
 
 struct PointInput {
   std::string name;  ///< As for open_table.
-  Coordinates coordinates;
-
-  std::string describe() const {
-    std::string text = "'" + name + "'";
-    for (const std::string& column : coordinates.position) text += " position " + column;
-    for (const std::string& column : coordinates.sky) text += " sky " + column;
-    return text;
-  }
+  ColumnChoice columns;
 };
+
+/// Called on every worker before the work begins, with each line that tells the user how the input
+/// was understood: which columns, in which units, with which G.
+using Explain = std::function<void(const std::string& line)>;
 
 struct KnnTask {
   PointInput queries;
@@ -28,6 +25,9 @@ struct KnnTask {
   bool kth_only = false;
   /// Gets `ids` and `distances`, nearest first, in the order of the queries.
   Destination output;
+  /// Take space to be open although a header has a box. Otherwise such an input is refused.
+  bool open_boundaries = false;
+  Explain explain = nullptr;
 };
 
 struct KnnOutcome {
@@ -38,12 +38,20 @@ KnnOutcome run_knn(Job& job, const KnnTask& task);
 
 struct NbodyTask {
   PointInput bodies;
-  gravity::Simulation simulation;
+  gravity::Simulation simulation;  ///< Its own gravitational constant is not used.
   /// If it has a name, it gets the final `point_columns()`, in the order of the input.
   Destination output;
+  /// Take space to be open although a header has a box. Otherwise such an input is refused.
+  bool open_boundaries = false;
+  Explain explain = nullptr;
+  /// By default it follows from the input's units, and is 1 if that has none.
+  std::optional<double> gravitational_constant;
 };
 
-/// Returns the number of bodies.
-std::uint64_t run_nbody(Job& job, const NbodyTask& task);
+struct NbodyOutcome {
+  std::uint64_t rows = 0;
+  double gravitational_constant = 1;
+};
+NbodyOutcome run_nbody(Job& job, const NbodyTask& task);
 
 }  // namespace epocharray::trees

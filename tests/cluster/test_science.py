@@ -1,0 +1,362 @@
+"""Columns, units and headers: an input is understood as its author meant it, or it is refused."""
+import os
+import shutil
+import subprocess
+import sys
+
+import astropy.units as u
+import h5py
+import numpy as np
+import pytest
+from astropy.constants import G
+from astropy.coordinates import SkyCoord
+from astropy.io import fits
+from astropy.table import Table
+from numpy.testing import assert_allclose, assert_array_equal
+from scipy.spatial import cKDTree
+from scipy.spatial.distance import pdist
+
+from harness import BUILD
+
+CLUSTER = ("--workers", 2, "--cache", "16MiB", "--threads", 1)
+STORE = ("--dir", "store")
+COUNT = 300
+RANDOM = np.random.default_rng(1)
+POSITION, VELOCITY = RANDOM.random((COUNT, 3)), RANDOM.normal(size=(COUNT, 3)).astype("f4")
+MASS = RANDOM.uniform(1, 2, COUNT).astype("f4")
+RA, DEC = RANDOM.uniform(0, 360, COUNT), RANDOM.uniform(-80, 80, COUNT)
+GADGET_UNITS = {"UnitLength_in_cm": 3.085678e21, "UnitMass_in_g": 1.989e43,
+                "UnitVelocity_in_cm_per_s": 1e5}
+GADGET_G = G.cgs.value * 1.989e43 / 3.085678e21 / 1e10
+
+
+@pytest.fixture
+def run(start):
+    return lambda *arguments: start(*arguments, *CLUSTER).succeeds()
+
+
+@pytest.fixture
+def refused(start):
+    def check(message, *arguments):
+        command = start(*arguments, *CLUSTER)
+        assert command.wait() == 2 and message in command.stderr, arguments
+    return check
+
+
+@pytest.fixture
+def nearest(run, folder):
+    """Each point's distance to its nearest neighbour."""
+    def search(*arguments):
+        run("knn", *arguments, "-k", 1, "--kth-only", "-o", "nearest.npy")
+        return np.load(folder / "nearest.npy")["distances"]
+    return search
+
+
+@pytest.fixture
+def first_totals(run):
+    return lambda *arguments: run("nbody", *arguments, "--steps", 0, "--json").result()["first"]
+
+
+def nearest_in_space(points):
+    return cKDTree(points).query(points, 2)[0][:, 1]
+
+
+def nearest_on_sky(ra, dec):
+    stars = SkyCoord(ra, dec, unit="deg")
+    return stars.match_to_catalog_sky(stars, nthneighbor=2)[1].deg
+
+
+def potential_energy(mass=MASS):
+    first, second = np.triu_indices(COUNT, 1)
+    mass = np.broadcast_to(mass, COUNT).astype("f8")
+    return -(mass[first] * mass[second] / pdist(POSITION)).sum()
+
+
+def assert_energies(totals, constant=1, mass=MASS, velocity=VELOCITY):
+    assert totals["kinetic"] == pytest.approx((mass * (velocity**2).sum(1)).sum() / 2, rel=1e-5)
+    assert totals["potential"] == pytest.approx(constant * potential_energy(mass), rel=1e-3)
+
+
+def write_snapshot(path, header=(), **groups):
+    with h5py.File(path, "w") as file:
+        file.create_group("Header").attrs.update(
+            {"NumPart_Total": [0, COUNT, 0, 0, 0, 0], "NumPart_ThisFile": [0, COUNT, 0, 0, 0, 0],
+             "MassTable": [0.0] * 6, "NumFilesPerSnapshot": 1, "Redshift": 0.0, "BoxSize": 0.0,
+             **dict(header)})
+        for name, attributes in groups.items():
+            file.create_group(name.replace("__", "/")).attrs.update(attributes)
+        for name, values in (("Coordinates", POSITION), ("Velocities", VELOCITY), ("Masses", MASS),
+                             ("ParticleIDs", np.arange(COUNT))):
+            file[f"PartType1/{name}"] = values
+
+
+# ---- Which columns
+
+def test_velocities_under_other_usual_names_are_used_and_named(run, folder):
+    Table([POSITION, VELOCITY, MASS], names=["pos", "vel", "mass"]).write(folder / "in.fits")
+    command = run("nbody", "in.fits", "--position", "pos", "--steps", 0, "--json")
+    assert_energies(command.result()["first"])
+    assert "positions from pos; velocities from vel; masses from mass" in command.stdout
+    assert "G = 1, since the input has no units" in command.stdout
+
+
+def test_no_default_is_taken_beside_a_column_that_could_be_meant(first_totals, refused, folder):
+    Table([*POSITION.T, *VELOCITY.T, MASS], names="x y z v_x v_y v_z m".split()).write(folder / "m.csv")
+    refused("could be among: m. Name it with --mass", "nbody", "m.csv", "--steps", 0)
+    assert_energies(first_totals("m.csv", "--mass", "m"))
+    assert_energies(first_totals("m.csv", "--mass", 0.5, "--velocity", 0), mass=0.5, velocity=0 * VELOCITY)
+
+    Table([*POSITION.T, *VELOCITY.T, MASS], names="x y z U V W mass".split()).write(folder / "uvw.csv")
+    refused("could be among: U, V, W. Name it with --velocity", "nbody", "uvw.csv", "--steps", 0)
+    assert_energies(first_totals("uvw.csv", "--velocity", "U,V,W"))
+
+    Table([np.arange(COUNT), *POSITION.T], names="id x y z".split()).write(folder / "bare.csv")
+    assert_energies(first_totals("bare.csv"), mass=1, velocity=0 * VELOCITY)
+
+
+@pytest.mark.parametrize("mass", [1e-50, 1e-42, 2e43])
+def test_a_mass_that_float32_cannot_hold_is_refused(refused, folder, mass):
+    Table([POSITION, np.full(COUNT, mass)], names=["position", "mass"]).write(folder / "in.fits")
+    refused("beyond float32", "nbody", "in.fits", "--steps", 0)
+
+
+# ---- G
+
+@pytest.mark.parametrize("layout, constant", [
+    ({"header": GADGET_UNITS | {"HubbleParam": 0.7}}, GADGET_G),
+    ({"Parameters": GADGET_UNITS | {"GravityConstantInternal": 0.0}}, GADGET_G),
+    ({"Parameters": GADGET_UNITS | {"GravityConstantInternal": 2.0}}, 2),
+    ({"Units": {"Unit length in cgs (U_L)": [3.085678e24], "Unit mass in cgs (U_M)": [1.989e43],
+                "Unit time in cgs (U_t)": [3.085678e19]}}, GADGET_G / 1000),
+    ({"Units": {f"Unit {name}": [1.0] for name in ("length in cgs (U_L)", "mass in cgs (U_M)",
+                                                   "time in cgs (U_t)")},
+      "PhysicalConstants__CGS": {"newton_G": [3.0]}}, 3)],
+    ids=["AREPO", "GADGET-4", "its own G", "SWIFT", "SWIFT's own G"])
+def test_G_comes_from_a_snapshots_units(first_totals, folder, layout, constant):
+    write_snapshot(folder / "snap.hdf5", **layout)
+    assert_energies(first_totals("snap.hdf5"), constant)
+
+
+def test_G_is_asked_for_where_it_does_not_follow(first_totals, refused, folder):
+    write_snapshot(folder / "gadget2.hdf5")
+    refused("Give it with --G", "nbody", "gadget2.hdf5", "--steps", 0)
+    assert_energies(first_totals("gadget2.hdf5", "--G", 43007.1), 43007.1)
+    refused("--mass", "nbody", "gadget2.hdf5:PartType1/Coordinates", "--steps", 0, "--G", 1)
+
+    write_snapshot(folder / "early.hdf5", GADGET_UNITS | {"Redshift": 3.0, "Omega0": 0.3})
+    refused("comoving, at a scale factor of 0.25", "nbody", "early.hdf5", "--steps", 0)
+
+    with h5py.File(folder / "h.h5", "w") as file:
+        for name, values, unit in (("position", POSITION, "Mpc/h"), ("velocity", VELOCITY, "km/s"),
+                                   ("mass", MASS, "1e10 Msun")):
+            file.create_dataset(name, data=values).attrs["units"] = np.bytes_(unit)
+    refused("Give it with --G", "nbody", "h.h5", "--steps", 0)
+    assert_energies(first_totals("h.h5", "--units", "mass=1e10 Msun/h"), 43.00917)
+
+
+@pytest.mark.parametrize("extension", ["h5", "fits", "npy", "csv"])
+def test_an_orbit_in_physical_units_goes_on_from_its_output(run, first_totals, folder, extension):
+    """The Earth's, for a quarter of a year. The parts of the velocity have different units."""
+    speed = np.sqrt(G * u.M_sun / u.au).to_value("km/s")
+    Table([[0, 1] * u.au, [0, 0] * u.au, [0, 0] * u.au, [0, 0] * u.km / u.s, [0, speed * 1000] * u.m / u.s,
+           [0, 0] * u.km / u.s, [1, 1e-9] * u.M_sun], names="x y z vx vy vz mass".split()).write(folder / "in.fits")
+    options = ("--steps", 8, "--dt", np.pi / 4 / speed / 8, "--accuracy", 1e-5)
+    said = run("nbody", "in.fits", *options, "-o", f"half.{extension}").stdout
+    assert "the unit of time is 4.74047 yr" in said
+    run("nbody", f"half.{extension}", *options, "-o", "end.npy")
+    assert_allclose(np.load(folder / "end.npy")["position"][1], [0, 1, 0], atol=0.01)
+
+
+def test_the_particles_that_are_left_out_are_named(run, folder):
+    write_snapshot(folder / "snap.hdf5", GADGET_UNITS | {"NumPart_Total": [5, COUNT, 0, 0, 7, 0]})
+    said = run("nbody", "snap.hdf5:PartType1", "--steps", 0).stdout
+    assert "other particles (PartType0, PartType4) exert no force" in said
+
+
+# ---- Boxes
+
+def test_a_box_is_refused_unless_space_is_open(nearest, first_totals, refused, folder):
+    write_snapshot(folder / "snap.hdf5", GADGET_UNITS | {"BoxSize": [1.0, 1, 2]})
+    np.save(folder / "plain.npy", POSITION)
+    refused("a box of 1 x 1 x 2", "knn", "snap.hdf5", "-o", "out.h5")
+    refused("--open", "knn", "snap.hdf5:PartType1/Coordinates", "-o", "out.h5")
+    refused("--open", "knn", "plain.npy", "--reference", "snap.hdf5", "-o", "out.h5")
+    refused("--open", "nbody", "snap.hdf5", "--steps", 0)
+    assert not list(folder.glob("out.*"))
+    assert_allclose(nearest("snap.hdf5", "--open"), nearest_in_space(POSITION))
+    assert_energies(first_totals("snap.hdf5", "--open"), GADGET_G)
+
+
+@pytest.mark.parametrize("extension", ["h5", "fits", "npy", "csv"])
+def test_the_header_survives_an_import_and_an_export(run, first_totals, refused, folder, extension):
+    write_snapshot(folder / "snap.hdf5", GADGET_UNITS | {"BoxSize": 1.0, "Omega0": 0.3})
+    run("import", "snap.hdf5", "dark", "--columns", "Coordinates,Velocities,Masses", *STORE)
+    run("export", "dark", f"out.{extension}", *STORE)
+    refused("--open", "knn", "dark", "-o", "nearest.h5", *STORE)
+    refused("--open", "knn", f"out.{extension}", "-o", "nearest.h5")
+    assert_energies(first_totals(f"out.{extension}", "--open"), GADGET_G)
+    if extension == "npy":
+        assert_array_equal(np.load(folder / "out.npy")["Coordinates"], POSITION)
+    if extension == "fits":
+        fits.open(folder / "out.fits").verify("exception")
+
+
+def test_the_header_survives_an_export_without_a_ledger(run, refused, folder):
+    write_snapshot(folder / "snap.hdf5", {"BoxSize": 1.0})
+    run("import", "snap.hdf5", "dark", *STORE)
+    shutil.rmtree(folder / "store" / "ledger")
+    run("export", "dark", "out.h5", *STORE)
+    refused("--open", "knn", "out.h5", "-o", "nearest.h5")
+
+
+def test_a_wildcard_that_misses_a_part_of_a_snapshot_is_refused(refused, folder):
+    for index in (0, 2):
+        write_snapshot(folder / f"snap.{index}.hdf5",
+                       {"NumFilesPerSnapshot": 3, "NumPart_Total": [0, 3 * COUNT, 0, 0, 0, 0]})
+        write_snapshot(folder / f"time{index}.hdf5", {"Redshift": index})
+    refused("600 such particles, but the header says 900", "knn", "snap.*.hdf5", "-o", "out.h5")
+    refused("its header has another box, time or G", "knn", "time*.hdf5", "-o", "out.h5")
+
+
+# ---- Units of coordinates
+
+def write_angles(path, ra_unit, dec_unit):
+    table = Table([(RA * u.deg).to(ra_unit), (DEC * u.deg).to(dec_unit)], names=["ra", "dec"])
+    if path.name == "columns.h5":
+        with h5py.File(path, "w") as file:
+            for column in table.itercols():
+                file.create_dataset(column.name, data=column.data).attrs["unit"] = str(column.unit)
+    elif path.suffix == ".fits":
+        fits.BinTableHDU.from_columns([fits.Column(column.name, "D", str(column.unit), array=column.data)
+                                       for column in table.itercols()]).writeto(path)
+    elif path.suffix == ".csv":
+        table["ra"].description = "with a unit: deg, which is a trap " * 3
+        table.write(path, format="ascii.ecsv", delimiter=",")
+    else:
+        table.write(path, path="stars", serialize_meta=True)
+
+
+@pytest.mark.parametrize("name, ra_unit, dec_unit", [
+    ("in.fits", "rad", "rad"), ("in.fits", "hourangle", "arcmin"), ("columns.h5", "rad", "deg"),
+    ("astropy.h5", "rad", "rad"), ("ecsv.csv", "rad", "rad")])
+def test_angles_are_read_in_their_units(nearest, folder, name, ra_unit, dec_unit):
+    write_angles(folder / name, ra_unit, dec_unit)
+    assert_allclose(nearest(name), nearest_on_sky(RA, DEC), rtol=1e-9)
+
+
+def test_radians_survive_an_import_and_an_export(run, nearest, folder):
+    write_angles(folder / "in.fits", "rad", "rad")
+    run("import", "in.fits", "stars", *STORE)
+    assert_allclose(nearest("stars", *STORE), nearest_on_sky(RA, DEC), rtol=1e-9)
+    for name in ("out.h5", "out.fits", "out.npy", "out.csv"):
+        run("export", "stars", name, *STORE)
+        assert_allclose(nearest(name), nearest_on_sky(RA, DEC), rtol=1e-9)
+    assert Table.read(folder / "out.fits")["ra"].unit == u.rad
+
+
+def test_units_that_the_file_lacks_or_that_are_unknown(nearest, refused, folder):
+    Table(np.radians([RA, DEC, RA, DEC]).T, names=["a", "d", "ra_rad", "dec_rad"]).write(folder / "in.csv")
+    expected = nearest_on_sky(RA, DEC)
+    assert_allclose(nearest("in.csv", "--sky", "a,d", "--units", "a=rad,d=rad"), expected, rtol=1e-9)
+    assert_allclose(nearest("in.csv", "--sky", "ra_rad,dec_rad"), expected, rtol=1e-9)
+    write_angles(folder / "odd.fits", "cycle", "deg")
+    refused("'ra' is in 'cycle', which is no known unit", "knn", "odd.fits", "-o", "out.h5")
+    write_angles(folder / "part1.fits", "deg", "deg")
+    write_angles(folder / "part2.fits", "rad", "deg")
+    refused("the files differ in the unit of 'ra'", "knn", "part*.fits", "-o", "out.h5")
+
+
+def test_lengths_in_different_units_are_converted_or_refused(run, nearest, refused, folder):
+    x, y, z = POSITION.T
+    Table([x * u.kpc, y * 1000 * u.pc, z / 1000 * u.Mpc, RA * u.deg], names=[*"xyza"]).write(folder / "in.fits")
+    assert_allclose(nearest("in.fits"), nearest_in_space(POSITION), rtol=1e-9)
+    refused("'x' is in 'kpc' and 'a' is in 'deg'", "knn", "in.fits", "--position", "x,y,a", "-o", "out.h5")
+
+    Table([(POSITION + 1e-6) * 1000 * u.pc], names=["position"]).write(folder / "pc.fits")
+    run("knn", "in.fits", "--reference", "pc.fits", "-k", 1, "-o", "out.fits")
+    assert_allclose(Table.read(folder / "out.fits")["distances"].quantity.to_value("kpc"), 3**0.5 * 1e-6)
+    refused("can't be converted to 'kpc'", "knn", "in.fits", "--reference", "pc.fits",
+            "--reference-units", "position=kpc/h", "-o", "out.h5")
+
+
+def test_a_parallax_is_not_a_distance(nearest, refused, folder):
+    stars = Table([RA, DEC, MASS.astype("f8") * u.mas], names=["ra", "dec", "parallax"])
+    stars.write(folder / "in.fits")
+    stars.write(folder / "in.csv")
+    places = SkyCoord(RA * u.deg, DEC * u.deg, 1000 / MASS.astype("f8") * u.pc).cartesian.xyz.value.T
+    assert_allclose(nearest("in.fits", "--sky", "ra,dec,parallax"), nearest_in_space(places), rtol=1e-9)
+    refused("parallax=mas", "knn", "in.csv", "--sky", "ra,dec,parallax", "-o", "out.h5")
+
+
+# ---- Missing values
+
+@pytest.mark.parametrize("dtype", ["i4", "u2"])
+def test_a_null_integer_is_no_coordinate(run, refused, folder, dtype):
+    x, y, z = (POSITION.T * 1000).astype(dtype)
+    y[7] = 9999
+    table = fits.table_to_hdu(Table([x, y, z], names=[*"xyz"]))
+    table.header["TNULL2"] = 9999 - (2**15 if dtype == "u2" else 0)
+    table.writeto(folder / "in.fits")
+    refused("row 7 ", "knn", "in.fits", "-o", "nearest.h5")
+    run("import", "in.fits", "points", *STORE)
+    for name in ("out.fits", "out.h5"):
+        run("export", "points", name, *STORE)
+        refused("row 7 ", "knn", name, "-o", "nearest.h5")
+    assert "does not record the unit or null value of: y" in run("export", "points", "out.csv", *STORE).stdout
+
+
+@pytest.mark.parametrize("form, text", [("F12.5", ""), ("I12", ""), ("I12", "-999")])
+def test_a_missing_field_of_an_ascii_table_is_no_coordinate(refused, folder, form, text):
+    values = np.arange(COUNT) + 770_000
+    fits.TableHDU.from_columns([fits.Column(name, form, array=values + 1000 * index, null=text or None)
+                                for index, name in enumerate("xyz")]).writeto(folder / "in.fits")
+    field = b"771007.00000" if form == "F12.5" else b"771007"
+    whole = (folder / "in.fits").read_bytes()
+    assert whole.count(field) == 1
+    (folder / "in.fits").write_bytes(whole.replace(field, text.rjust(len(field)).encode()))
+    refused("row 7 ", "knn", "in.fits", "-o", "nearest.h5")
+
+
+# ---- Python
+
+PYTHON_CALLS = """
+import numpy as np, pytest, epocharray as ea
+job = ea.join()
+with pytest.raises(ea.UsageError, match="--mass"):
+    ea.nbody(job, "m.csv", steps=0, dt=0, velocity="U,V,W")
+given = ea.nbody(job, "m.csv", steps=0, dt=0, velocity="U,V,W", mass="m", G=2)[0]
+still = ea.nbody(job, "m.csv", steps=0, dt=0, velocity=0, mass=0.5, quiet=True)[0]
+print(given.kinetic, given.potential, still.kinetic, still.potential)
+
+dark = ea.import_file(job, "snap.hdf5", "dark")
+with pytest.raises(ea.UsageError, match="--open"):
+    ea.knn(job, dark)
+ea.nbody(job, dark, steps=0, dt=0, open=True, output="later")
+with pytest.raises(ea.UsageError, match="--open"):
+    ea.knn(job, job["later"])
+ea.knn(job, job["later"], open=True)
+ea.export(dark, "dark.h5")
+with pytest.raises(ea.UsageError, match="--open"):
+    ea.knn(job, "dark.h5")
+
+dark.drop()  # A new array of that name has no box.
+fresh = job.array("dark", shape=(10, 3), dtype="f8")
+ea.knn(job, fresh, k=1, output="zeros")
+ea.knn(job, "m.csv", k=1, sky="x,y", units={"x": "rad", "y": "rad"}, kth_only=True, output="sky.npy")
+"""
+
+
+@pytest.mark.skipif(not (BUILD / "python").exists(), reason="this build has no Python package")
+def test_python_has_the_same_checks_and_options(folder):
+    Table([*POSITION.T, *VELOCITY.T, MASS], names="x y z U V W m".split()).write(folder / "m.csv")
+    write_snapshot(folder / "snap.hdf5", GADGET_UNITS | {"BoxSize": 1.0})
+    done = subprocess.run([sys.executable, "-c", PYTHON_CALLS], cwd=folder, text=True,
+                          capture_output=True, timeout=120,
+                          env=os.environ | {"PYTHONPATH": str(BUILD / "python")})
+    assert done.returncode == 0, done.stderr
+    numbers = [float(word) for word in done.stdout.split()]
+    assert_energies(dict(zip(["kinetic", "potential"], numbers[:2])), 2)
+    assert_energies(dict(zip(["kinetic", "potential"], numbers[2:])), mass=0.5, velocity=0 * VELOCITY)
+    assert "velocities from U, V, W" in done.stderr and "all masses 0.5" not in done.stderr
+    assert_allclose(np.load(folder / "sky.npy")["distances"],
+                    nearest_on_sky(*np.degrees(POSITION.T[:2])), rtol=1e-9)

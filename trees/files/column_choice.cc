@@ -1,0 +1,191 @@
+#include "trees/files/column_choice.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "trees/tables/dtype.h"
+#include "trees/tables/units.h"
+
+namespace epocharray::trees {
+namespace {
+
+using Names = std::vector<std::string>;
+
+constexpr std::size_t kMaxNamesInMessage = 12;
+
+bool holds_numbers(const Column& column) {
+  return column.type[1] == 'f' || column.type[1] == 'i' || column.type[1] == 'u';
+}
+
+/// The first of the choices whose columns are all there, as the table spells them.
+Names first_present(const Columns& columns, std::initializer_list<Names> choices) {
+  for (const Names& choice : choices) {
+    Names found;
+    for (const std::string& name : choice) {
+      if (const auto index = find_column(columns, name)) found.push_back(columns[*index].name);
+    }
+    if (found.size() == choice.size()) return found;
+  }
+  return {};
+}
+
+Names usual_position(const Columns& columns) {
+  if (columns.size() == 1 && is_vector(columns[0])) return {columns[0].name};
+  return first_present(columns, {{"position"},
+                                 {"coordinates"},
+                                 {"position_0", "position_1", "position_2"},
+                                 {"coordinates_0", "coordinates_1", "coordinates_2"}});
+}
+
+Names usual_velocity(const Columns& columns) {
+  return first_present(columns, {{"velocity"},
+                                 {"velocities"},
+                                 {"vel"},
+                                 {"vx", "vy", "vz"},
+                                 {"v_x", "v_y", "v_z"},
+                                 {"velocity_0", "velocity_1", "velocity_2"},
+                                 {"velocities_0", "velocities_1", "velocities_2"}});
+}
+
+bool is_identifier(const Column& column) {
+  const std::string name = absl::AsciiStrToLower(column.name);
+  return name == "id" || name == "ids" || name == "particleids" || name.ends_with("_id");
+}
+
+/// The columns that nothing has been chosen for, and that hold numbers other than ids.
+Columns unused_numbers(const TableReader& table, const ColumnChoice& chosen) {
+  std::set<std::size_t> used;
+  for (const Names& names : {chosen.position, chosen.sky, chosen.velocity, Names{chosen.mass}}) {
+    for (const std::string& name : names) {
+      if (const auto index = find_column(table.columns, name)) used.insert(*index);
+    }
+  }
+  Columns unused;
+  for (std::size_t index = 0; index < table.columns.size(); ++index) {
+    const Column& column = table.columns[index];
+    if (!used.contains(index) && holds_numbers(column) && !is_identifier(column)) {
+      unused.push_back(column);
+    }
+  }
+  return unused;
+}
+
+bool is_scalar(const Column& column) { return column.bytes() == column.element_bytes(); }
+
+std::string list_of(const Columns& columns) {
+  Names names;
+  for (const Column& column : columns) names.push_back(column.name);
+  if (names.size() > kMaxNamesInMessage) {
+    names.resize(kMaxNamesInMessage);
+    names.back() = "...";
+  }
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+void check_may_be_at_rest(const TableReader& table, Columns unused) {
+  const Names part = first_present(
+      table.columns, {{"vx"}, {"vy"}, {"vz"}, {"v_x"}, {"v_y"}, {"v_z"}, {"velocity_0"}});
+  if (!part.empty()) {
+    throw UsageError(
+        fmt::format("{}: it has '{}', but not all three parts of a velocity: name them with "
+                    "--velocity, or give "
+                    "--velocity 0 for bodies at rest",
+                    table.origin, part[0]));
+  }
+  const bool has_three_scalars = std::ranges::count_if(unused, is_scalar) >= 3;
+  std::erase_if(unused, [&](const Column& column) {
+    return !is_vector(column) && !(has_three_scalars && is_scalar(column));
+  });
+  if (unused.empty()) return;
+  throw UsageError(fmt::format(
+      "{}: no column has a usual name for a velocity, but it could be among: {}. Name it with "
+      "--velocity, or give --velocity 0 for bodies at rest",
+      table.origin, list_of(unused)));
+}
+
+void check_may_have_unit_masses(const TableReader& table, Columns unused) {
+  std::erase_if(unused, std::not_fn(is_scalar));
+  if (unused.empty() && !table.header.is_snapshot) return;
+  throw UsageError(fmt::format(
+      "{}: no column has a usual name for a mass{}. Name it with --mass, or give every body the "
+      "same mass, as in --mass 1",
+      table.origin, unused.empty() ? "" : ", but it could be among: " + list_of(unused)));
+}
+
+}  // namespace
+
+bool is_vector(const Column& column) {
+  return column.shape == std::vector<std::uint64_t>{3} && holds_numbers(column);
+}
+
+Columns with_chosen_units(const TableReader& table, const ColumnChoice& chosen) {
+  Columns columns = table.columns;
+  for (const std::string& entry : chosen.units) {
+    const std::size_t equals = entry.rfind('=');
+    if (equals == std::string::npos) {
+      throw UsageError(fmt::format("--units takes COLUMN=UNIT, as in ra=rad, not '{}'", entry));
+    }
+    columns[column_named(table, entry.substr(0, equals))].unit =
+        tidy_unit(entry.substr(equals + 1));
+  }
+  return columns;
+}
+
+void choose_coordinates(const TableReader& table, ColumnChoice& chosen) {
+  if (!chosen.position.empty() && !chosen.sky.empty()) {
+    throw UsageError("name either a position or sky coordinates, not both");
+  }
+  if (!chosen.position.empty() || !chosen.sky.empty()) return;
+  const Columns& columns = table.columns;
+  chosen.position = usual_position(columns);
+  if (!chosen.position.empty()) return;
+  chosen.position = first_present(columns, {{"x", "y", "z"}});
+  chosen.sky = first_present(columns, {{"ra", "dec"},
+                                       {"ra_deg", "dec_deg"},
+                                       {"ra_icrs", "de_icrs"},
+                                       {"raj2000", "dej2000"},
+                                       {"raj2000", "decj2000"}});
+  if (columns.size() == 3 && chosen.position.empty()) {
+    chosen.position = first_present(columns, {{"col1", "col2", "col3"}});
+  }
+  // In a catalogue x and y may well be pixels, and z a redshift.
+  if (!chosen.position.empty() && !chosen.sky.empty()) {
+    throw UsageError(fmt::format("{}: choose between --position {} and --sky {}", table.origin,
+                                 fmt::join(chosen.position, ","), fmt::join(chosen.sky, ",")));
+  }
+  if (chosen.position.empty() && chosen.sky.empty()) {
+    throw UsageError(fmt::format(
+        "{}: points must have the shape N x 3, or columns such as 'position', or x, y and z, or ra "
+        "and dec, unless you name them with --position or --sky; but its rows are {}",
+        table.origin, record_type_of(columns)));
+  }
+}
+
+void choose_dynamics(const TableReader& table, ColumnChoice& chosen) {
+  if (chosen.velocity.empty()) chosen.velocity = usual_velocity(table.columns);
+  if (const Names usual = first_present(table.columns, {{"mass"}, {"masses"}});
+      chosen.mass.empty() && !usual.empty()) {
+    chosen.mass = usual[0];
+  }
+  const Columns unused = unused_numbers(table, chosen);
+  if (chosen.velocity.empty()) {
+    check_may_be_at_rest(table, unused);
+    chosen.velocity = {"0"};
+  }
+  if (chosen.mass.empty()) {
+    check_may_have_unit_masses(table, unused);
+    chosen.mass = "1";
+  }
+}
+
+std::optional<double> constant_instead_of_column(const TableReader& table,
+                                                 const std::string& name) {
+  double number = 0;
+  if (find_column(table.columns, name) || !absl::SimpleAtod(name, &number)) return std::nullopt;
+  return number;
+}
+
+}  // namespace epocharray::trees

@@ -1,0 +1,38 @@
+// Which columns of a table hold its points: those that the user names, or else those with the usual
+// names. Where that would be a guess, these functions throw a UsageError that names the option.
+#pragma once
+
+#include "trees/tables/table.h"
+
+namespace epocharray::trees {
+
+/// What a user says about a table's columns. What is left empty is found as docs/files.md tells.
+struct ColumnChoice {
+  /// One column of three numbers, or three columns.
+  std::vector<std::string> position;
+  /// Right ascension and declination, and perhaps a distance or a parallax.
+  std::vector<std::string> sky;
+  /// As `position`; or "0" for bodies at rest.
+  std::vector<std::string> velocity;
+  /// A column; or a number, which is then the mass of every body.
+  std::string mass;
+  /// Such as "ra=rad". Each replaces the unit that the file gives to that column, if any.
+  std::vector<std::string> units;
+};
+
+/// The table's columns, with the units that `chosen` gives them.
+Columns with_chosen_units(const TableReader& table, const ColumnChoice& chosen);
+
+/// Fills in `position` or `sky`.
+void choose_coordinates(const TableReader& table, ColumnChoice& chosen);
+/// Fills in `velocity` and `mass`, after the coordinates. Bodies are at rest, or have masses of 1,
+/// only if the table has no unused column that could say otherwise.
+void choose_dynamics(const TableReader& table, ColumnChoice& chosen);
+
+/// The number that was given in place of a column's name, if that is so.
+std::optional<double> constant_instead_of_column(const TableReader& table, const std::string& name);
+
+/// Whether each row has three numbers there.
+bool is_vector(const Column& column);
+
+}  // namespace epocharray::trees

@@ -23,6 +23,7 @@ class Ledger {
   struct Swap {
     /// Not empty if the outcome is unknown. The swap may then still take effect, even much later.
     std::string error;
+    /// It may be false for a swap that won, if another one has replaced its record since.
     bool won = false;
     Version version = 0;  ///< The new version, if it won.
   };

@@ -73,9 +73,9 @@ Ledger::Swap LedgerFolder::swap(Ledger::Version expected, std::string_view recor
   sync_folder(records_);  // The record's name must be durable before a head can point at it.
   if (rename(path_of(kHead, old_head).c_str(), path_of(kHead, head).c_str()) != 0) {
     if (errno != ENOENT) throw_errno("rename", path_of(kHead, old_head));
-    unlink(path_of(kRecord, head).c_str());
-    sync_folder(records_);  // The caller will act on having lost.
-    return {};
+    // NFS also reports this for a rename that succeeded, if it had to send the request twice. So
+    // only the head can tell who won, and the new record is left for `tidy`.
+    if (find_head() != head) return {};
   }
   sync_folder(records_);
   remember(head);

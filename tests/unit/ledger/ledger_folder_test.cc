@@ -1,5 +1,6 @@
 #include "ledger/ledger_folder.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/wait.h>
 
@@ -8,6 +9,20 @@
 
 #include "launch/secret.h"
 #include "launch/store_folder.h"
+
+namespace {
+/// If set, the next rename takes effect, runs this, and then reports that its source is missing. An
+/// NFS client does that when the server's reply is lost, and it sends the request again.
+thread_local std::function<void()> t_before_retransmission;
+}  // namespace
+
+extern "C" int rename(const char* from, const char* to) noexcept {
+  const int result = renameat(AT_FDCWD, from, AT_FDCWD, to);
+  if (result != 0 || !t_before_retransmission) return result;
+  std::exchange(t_before_retransmission, nullptr)();
+  errno = ENOENT;
+  return -1;
+}
 
 namespace epocharray {
 namespace {
@@ -73,6 +88,23 @@ TEST_F(LedgerFiles, ADamagedOrMissingRecordIsAnErrorAndNotAnEmptyLedger) {
   EXPECT_THROW(LedgerFolder(path_).read(0), std::runtime_error);
   fs::remove(path_ / "record/head-1-ab");
   EXPECT_THROW(LedgerFolder(path_).read(0), std::runtime_error);
+}
+
+TEST_F(LedgerFiles, ARenameThatSucceedsButReportsAMissingFileWins) {
+  ledger_.swap(0, "old", 0xab);
+  t_before_retransmission = [] {};
+  EXPECT_TRUE(ledger_.swap(1, "new", 0xcd).won);
+  ledger_.tidy();
+  EXPECT_EQ(LedgerFolder(path_).read(0).record, "new");
+}
+
+TEST_F(LedgerFiles, ARetransmittedRenameLeavesALaterRecordInForce) {
+  ledger_.swap(0, "old", 0xab);
+  t_before_retransmission = [&] { EXPECT_TRUE(LedgerFolder(path_).swap(2, "later", 0xef).won); };
+  ledger_.swap(1, "new", 0xcd);
+  ledger_.tidy();
+  EXPECT_EQ(LedgerFolder(path_).read(0).record, "later");
+  EXPECT_EQ(files().size(), 2);
 }
 
 TEST_F(LedgerFiles, ATornNoticeIsLeftOut) {

@@ -198,6 +198,8 @@ Task<bool> ManifestWriter::grow_to(uint64_t bytes) {
   if (bytes <= before) co_return true;
   if (quota_.slot_bytes + kManifestFiles * bytes > quota_.limit_bytes) co_return false;
   set_capacity(bytes);  // In advance, so that the slots can't take the same room meanwhile.
+  // Slots may have just given this room back. A power loss must not leave it taken by both files.
+  co_await disk_.sync(kBlocksFile);
   for (const FileId file : {FileId{0}, FileId{1}}) {
     const DiskRequest request{Kind::allocate, file, before, bytes - before};
     if (co_await disk_.take_space(request)) continue;

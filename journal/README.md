@@ -26,6 +26,7 @@ code that was measured, the losers included. [docs/architecture.md](../docs/arch
 | [rebuilding-the-ledger.md](rebuilding-the-ledger.md) | A way out when the ledger is lost |
 | [launcher.md](launcher.md) | Starting, restarting and ending workers |
 | [recovery-at-scale.md](recovery-at-scale.md) | Starting and recovering with a thousand workers |
+| [endless-retries.md](endless-retries.md) | Failures that come back in every attempt; late starters |
 | [partial-cuts.md](partial-cuts.md) | Whom to leave out when only some links fail |
 
 | The trees | The question |

@@ -146,7 +146,8 @@ class Job : public Reductions {
   /// Collective. Runs `body` and syncs; after an abort, recovers and runs it again. So `body` must
   /// carry nothing from one attempt to the next, and pass its findings on only through arrays and
   /// reductions. If it throws on one worker, the epoch is rolled back, that worker gets its
-  /// exception, and the others get JobFailed with its message.
+  /// exception, and the others get JobFailed with its message. Aborts that are not due to a crash,
+  /// a pause or a cut are retried only eleven times: all then get JobFailed.
   ///
   /// Only saved phases are replayed. So a program that catches such an error and goes on, even
   /// with the same phase, can't take in a replacement or be resumed: both end in a UsageError.

@@ -19,6 +19,8 @@ struct Settings {
   /// How many workers the whole job starts with, and this one's place among them.
   uint32_t expected_workers = 1;
   uint32_t start_order = 0;
+  /// How many machines the job was asked for. With more than one, it never commits on one alone.
+  uint32_t expected_machines = 1;
   /// Tells builds of the program apart. The worker fills it in itself.
   uint32_t build = 0;
   /// Go on with the store's last run instead of starting a new one.

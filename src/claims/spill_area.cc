@@ -1,13 +1,14 @@
 #include "claims/spill_area.h"
 
 #include "base/hash.h"
-#include "epocharray/errors.hpp"
 
 namespace epocharray {
 namespace {
 
 /// The catalogue's ids begin at 1.
 constexpr ArrayId kNoArray{0};
+/// These blocks have no other copy, and another read costs far less than another epoch.
+constexpr int kReadTries = 3;
 
 }  // namespace
 
@@ -20,10 +21,11 @@ Task<BlockId> SpillArea::write_block(Buffer bytes) {
 }
 
 Task<> SpillArea::read_block(BlockId block, Buffer into) {
-  const Store::Read read = co_await store_.read(block, Store::Version::staged, into);
-  if (read.status != Store::Read::Status::data) {
-    throw EpochAborted("the disk of worker " + context_.settings.name + " corrupted a new block");
+  for (int tries = 0; tries < kReadTries; ++tries) {
+    const Store::Read read = co_await store_.read(block, Store::Version::staged, into);
+    if (read.status == Store::Read::Status::data) co_return;
   }
+  throw StagedBlockLost("its disk could not read back claims or parts of blocks");
 }
 
 void SpillArea::free_block(BlockId block) {

@@ -8,8 +8,8 @@
 namespace epocharray {
 
 /// It stages blocks of an array that does not exist, so the store forgets them when the epoch ends.
-/// Their numbers are reused, since the store remembers each until then. Reads throw EpochAborted if
-/// the disk has damaged the bytes. It lives for one epoch, on the loop.
+/// Their numbers are reused, since the store remembers each until then. Reads throw StagedBlockLost
+/// if the disk has damaged the bytes. It lives for one epoch, on the loop.
 class SpillArea {
  public:
   /// Where a string lies.

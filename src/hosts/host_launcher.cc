@@ -37,6 +37,7 @@ std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& ho
   common.launch = folder.new_launch();
   common.machine = common.host = hosts.self;
   common.expected_workers = count * hosts.hosts.size();
+  common.expected_machines = std::max(hosts.hosts.size(), hosts.order() + 1);
 
   std::vector<Settings> workers(count, common);
   for (int index = 0; index < count; ++index) {

@@ -187,6 +187,7 @@ std::vector<Settings> lay_out_workers(const StoreFolder& folder, const JobOption
   check_range("--port", common.port, 0, UINT16_MAX + 1 - int(shape.size()));
   common.launch = folder.new_launch();
   common.expected_workers = shape.size();
+  common.expected_machines = std::ranges::max(shape) + 1;
   common.ledger_folder = ledger_folder_of(folder.path());
 
   std::vector<Settings> workers(shape.size(), common);

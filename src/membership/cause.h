@@ -11,9 +11,17 @@ namespace epocharray {
 
 /// Why a generation ends, and so what the program is told.
 struct Cause {
+  /// Only the cluster's faults are retried without a limit: see retry_limit.h.
+  enum class Origin {
+    cluster,  ///< A crash, a pause, a cut, or a change of membership.
+    worker,   ///< An error within the worker that ends the generation, such as std::bad_alloc.
+    program,  ///< The program threw EpochAborted or Fenced of its own accord.
+  };
+
   ErrorKind kind = ErrorKind::epoch_aborted;
   std::string message;
   WorkerId accused = WorkerId::none;
+  Origin origin = Origin::cluster;
 
   /// Whether another attempt at the same epoch may fare better.
   bool worth_retrying() const {
@@ -31,7 +39,7 @@ inline Cause cause_of(const std::exception_ptr& exception) {
   } catch (const Error& error) {
     return {error.kind(), error.what()};
   } catch (const std::exception& error) {
-    return {ErrorKind::epoch_aborted, error.what()};
+    return {ErrorKind::epoch_aborted, error.what(), WorkerId::none, Cause::Origin::worker};
   }
 }
 

@@ -9,6 +9,7 @@ namespace epocharray {
 namespace {
 
 constexpr int kAccusationsForExclusion = 3;
+constexpr int kErrorsForExclusion = 2;
 
 using Workers = std::set<uint32_t>;
 
@@ -20,6 +21,26 @@ const wire::Member* find(const std::vector<wire::Member>& members, uint32_t work
   const auto found = std::find_if(members.begin(), members.end(),
                                   [&](auto& member) { return member.worker() == worker; });
   return found == members.end() ? nullptr : &*found;
+}
+
+/// If an error has ended the last generation: the workers of every machine that has had several.
+/// A machine's workers share its memory and its disk. All such machines go at once, or each would
+/// rejoin at the abort that the next one causes.
+Workers machines_with_errors(const wire::LedgerRecord& record,
+                             const std::vector<wire::Member>& members) {
+  const auto& attempts = record.failed_attempts();
+  if (attempts.empty() || attempts.rbegin()->generation() != record.generation()) return {};
+  std::map<std::string, int> errors;
+  for (const wire::FailedAttempt& attempt : attempts) {
+    if (find(members, attempt.worker()) != nullptr) ++errors[machine_of(record, attempt.worker())];
+  }
+  Workers workers;
+  for (const wire::Member& member : members) {
+    if (errors[machine_of(record, member.worker())] >= kErrorsForExclusion) {
+      workers.insert(member.worker());
+    }
+  }
+  return workers;
 }
 
 /// A worker that is back as a new process after each accusation, or that its own machine accuses.
@@ -100,7 +121,7 @@ Workers cut_machine(const wire::LedgerRecord& record, const std::vector<wire::Me
   return excluded;
 }
 
-void add_strike(wire::LedgerRecord& record, uint32_t worker) {
+void add_strike(wire::LedgerRecord& record, uint32_t worker, bool is_for_cut) {
   auto& exclusions = *record.mutable_exclusions();
   const auto found = std::find_if(exclusions.begin(), exclusions.end(),
                                   [&](auto& exclusion) { return exclusion.worker() == worker; });
@@ -108,16 +129,21 @@ void add_strike(wire::LedgerRecord& record, uint32_t worker) {
   exclusion.set_worker(worker);
   exclusion.set_strikes(exclusion.strikes() + 1);
   exclusion.set_generation(record.generation());
+  if (!is_for_cut) return;
+  exclusion.set_cuts(exclusion.cut_epoch() == record.commit_epoch() ? exclusion.cuts() + 1 : 1);
+  exclusion.set_cut_epoch(record.commit_epoch());
 }
 
 }  // namespace
 
 void exclude_troublemakers(wire::LedgerRecord& record, std::vector<wire::Member>& members) {
-  Workers excluded = failing_worker(record, members);
-  if (excluded.empty()) excluded = cut_machine(record, members);
+  Workers excluded = machines_with_errors(record, members);
+  if (excluded.empty()) excluded = failing_worker(record, members);
+  const bool is_for_cut = excluded.empty();
+  if (is_for_cut) excluded = cut_machine(record, members);
   if (excluded.empty() || excluded.size() == members.size()) return;
   std::erase_if(members, [&](auto& member) { return excluded.contains(member.worker()); });
-  for (const uint32_t worker : excluded) add_strike(record, worker);
+  for (const uint32_t worker : excluded) add_strike(record, worker, is_for_cut);
   record.clear_accusations();
 }
 

@@ -8,8 +8,12 @@
 
 namespace epocharray {
 
-/// Removes from `members` a worker in a crash loop, or one side of a one-way or partial cut, if the
-/// accusations since the last commit show either. Records that, with a strike for the backoff.
+/// An excluded worker stays away for the failure timeout, doubled for each strike up to this many.
+constexpr uint32_t kMaxBackOffDoublings = 3;
+
+/// Removes from `members` the machines on which errors repeat, a worker in a crash loop, or one
+/// side of a one-way or partial cut, if the record of the failures since the last commit shows any
+/// of those. Records that, with a strike for the backoff.
 void exclude_troublemakers(wire::LedgerRecord& record, std::vector<wire::Member>& members);
 
 /// Whether this worker should say, when it registers, how many machines it can't reach. That takes

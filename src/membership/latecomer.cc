@@ -13,8 +13,6 @@ namespace {
 using namespace std::chrono_literals;
 using Record = wire::LedgerRecord;
 
-constexpr uint32_t kMaxBackOffDoublings = 3;
-
 }  // namespace
 
 Task<> Latecomer::ask_to_join() {

@@ -1,5 +1,6 @@
 #include "membership/ledger_client.h"
 
+#include "membership/retry_limit.h"
 #include "membership/transitions.h"
 
 namespace epocharray {
@@ -71,7 +72,7 @@ Task<> LedgerClient::create(uint32_t block_bytes) {
 Task<> LedgerClient::raise(Generation generation, Cause cause, WorkerId accuser) {
   const Change change = [&](wire::LedgerRecord& record) {
     if (record.generation() != raw(generation)) return false;
-    epocharray::raise(record, cause, accuser);
+    epocharray::raise(record, limit_retries(record, cause, accuser, context_.settings), accuser);
     return true;
   };
   co_await update(change);

@@ -101,6 +101,10 @@ Task<> Registration::try_closing() {
   const bool waited = now - opening_.since >= limit && now - opening_.last_arrival >= window() / 3;
   if (!waited && !all_registered(ledger_.record(), notices, settings)) co_return;
 
+  if (!continues_job(ledger_.record(), notices) && notices.size() < settings.expected_workers) {
+    context_.log(fmt::format("warning: only {} of {} workers joined within the start timeout",
+                             notices.size(), settings.expected_workers));
+  }
   const LedgerClient::Change change = [&](Record& record) {
     if (record.state() != Record::OPEN || record.generation() != generation) return false;
     close(record, notices, settings, context_.loop.random());

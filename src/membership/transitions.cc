@@ -7,6 +7,7 @@
 #include <set>
 
 #include "membership/exclusion.h"
+#include "membership/retry_limit.h"
 
 namespace epocharray {
 namespace {
@@ -19,6 +20,15 @@ constexpr size_t kMaxEarlierLaunches = 4096;
 void set_cause(wire::LedgerRecord& record, const Cause& cause) {
   record.mutable_cause()->set_kind(static_cast<uint32_t>(cause.kind));
   record.mutable_cause()->set_message(cause.message.substr(0, kMaxCauseBytes));
+}
+
+void add_failed_attempt(wire::LedgerRecord& record, WorkerId worker) {
+  if (record.failed_attempts_size() >= kMaxFailedAttempts) {
+    record.mutable_failed_attempts()->DeleteSubrange(0, 1);
+  }
+  wire::FailedAttempt& attempt = *record.add_failed_attempts();
+  attempt.set_worker(raw(worker));
+  attempt.set_generation(record.generation());
 }
 
 /// Gives each registered worker its old seat or a new one.
@@ -105,6 +115,7 @@ void choose_run(wire::LedgerRecord& record, std::span<const wire::Notice> notice
     record.clear_accusations();
     record.clear_setbacks();
     record.clear_exclusions();
+    record.clear_failed_attempts();
   }
   for (const wire::Notice& notice : notices) {
     if (absl::c_linear_search(record.launches(), notice.launch())) continue;
@@ -126,6 +137,9 @@ void raise(wire::LedgerRecord& record, const Cause& cause, WorkerId accuser) {
   record.set_generation(record.generation() + 1);
   record.set_state(wire::LedgerRecord::OPEN);
   set_cause(record, cause);
+  if (cause.origin != Cause::Origin::cluster) {
+    add_failed_attempt(record, cause.origin == Cause::Origin::worker ? accuser : WorkerId::none);
+  }
   for (const wire::Member& member : record.members()) {
     if (member.worker() != raw(cause.accused)) continue;
     if (record.accusations_size() == kMaxAccusations) {
@@ -183,6 +197,7 @@ void commit(wire::LedgerRecord& record, uint64_t map_digest) {
   record.clear_resuming_launches();
   record.clear_accusations();
   record.clear_setbacks();
+  record.clear_failed_attempts();
   adopt_waiting_launches(record);
   for (const std::string& name : record.waiting()) {
     if (absl::c_linear_search(record.unfit(), name)) continue;

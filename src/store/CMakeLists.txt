@@ -5,6 +5,7 @@ ea_library(store SOURCES
   manifest_recorder.cc
   manifest_writer.cc
   page_runs.cc
+  read_back.cc
   replay.cc
   shadow_store.cc
   slot_pool.cc

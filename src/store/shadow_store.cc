@@ -19,6 +19,9 @@ namespace {
 
 using Kind = DiskRequest::Kind;
 
+/// The pause between two tries to read something back is this part of the hang timeout.
+constexpr int kPausesPerHang = 100;
+
 Task<Buffer> read_durably(WatchedDisk& disk, FileId file, uint64_t bytes) {
   // The last process may have died before its sync. What is acted on must outlast a power loss,
   // even if it is only that the file is empty.
@@ -33,6 +36,13 @@ DiskRequest request_for(Kind kind, Slot slot, const Buffer& buffer) {
   return {kind, kBlocksFile, slot.offset(), 0, buffer.resized(round_up_to_page(slot.bytes))};
 }
 
+std::optional<Location> any_location(const BlockTable& table) {
+  for (const auto& [extent, blocks] : table) {
+    if (!blocks.locations().empty()) return blocks.locations().front();
+  }
+  return std::nullopt;
+}
+
 void sort_without_repeats(std::vector<ExtentId>& extents) {
   std::ranges::sort(extents);
   extents.erase(std::unique(extents.begin(), extents.end()), extents.end());
@@ -45,7 +55,8 @@ ShadowStore::ShadowStore(Loop& loop, Disk& disk, Options options)
       quota_{options.worker_name, options.quota_bytes},
       disk_(loop, disk, options.worker_name, options.hang_timeout),
       slots_(loop, disk_, quota_, [this] { recorder_.record_outcome_now(); }),
-      recorder_(loop, disk_, quota_, slots_, contents_, options.log_bytes) {
+      recorder_(loop, disk_, quota_, slots_, contents_, options.log_bytes),
+      read_back_(loop, disk_, slots_, options.hang_timeout / kPausesPerHang) {
   disk_.on_failure([this, tell = options.on_failure](const std::string& why) {
     recorder_.wake_waiters();
     slots_.wake_waiters();
@@ -73,6 +84,17 @@ Task<> ShadowStore::load() {
   if (quota_.used_bytes() > quota_.limit_bytes && damage_.empty()) {
     co_await slots_.release_spare(quota_.used_bytes() - quota_.limit_bytes);
   }
+  if (damage_.empty()) co_await test_disk_if_unreadable();
+}
+
+/// Keeps a worker that was restarted for an unreadable disk from joining the job again. A disk that
+/// can read a block is not written to: it may be failing, and still have the only copy of some.
+Task<> ShadowStore::test_disk_if_unreadable() {
+  std::optional<Location> sample = any_location(contents_.held);
+  if (!sample) sample = any_location(contents_.changes.staged);
+  if (!sample) co_return;
+  const bool is_readable = co_await read_back_.is_readable(sample->slot, sample->checksum);
+  if (!is_readable) co_await read_back_.test_disk();
 }
 
 uint64_t ShadowStore::stored_bytes(ExtentId extent) const {
@@ -120,6 +142,7 @@ Task<Store::Read> ShadowStore::read_image(BlockId block, Version version, Buffer
   auto unpin = slots_.pin(slot);
   const std::error_code error = co_await disk_.attempt(request, std::move(unpin));
   const bool is_intact = !error && checksum(into.span().first(slot.bytes)) == location->checksum;
+  if (!is_intact) read_back_.start_test();
   co_return Read{is_intact ? Read::Status::data : Read::Status::corrupt, location->checksum,
                  slot.bytes};
 }
@@ -182,10 +205,13 @@ Task<> ShadowStore::heal(BlockId block, Buffer bytes) {
   // In place: these are the bytes that the manifest says are there, so a torn write loses nothing.
   co_await write_image(location->slot, std::move(image));
   co_await disk_.sync(kBlocksFile);
+  if (locate(contents_.held, block) != location) co_return;
+  co_await read_back_.require_readable(location->slot, location->checksum);
 }
 
 Task<> ShadowStore::adopt(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot) {
   EA_CHECK(id != StoreId::none && block_bytes > 0 && block_bytes % kPageBytes == 0);
+  read_back_.cancel_test();
   co_await settle();
   forget_attempt();
   contents_.id = StoreId::none;
@@ -220,6 +246,7 @@ Task<> ShadowStore::prepare(Prepare prepare) {
 }
 
 Task<> ShadowStore::close() {
+  read_back_.cancel_test();
   recorder_.record_outcome_now();
   co_await settle();
   co_await slots_.finish_releasing();

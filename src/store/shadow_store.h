@@ -2,6 +2,7 @@
 #pragma once
 
 #include "store/manifest_recorder.h"
+#include "store/read_back.h"
 #include "store/slot_pool.h"
 #include "store/store.h"
 
@@ -52,6 +53,7 @@ class ShadowStore final : public Store {
   Task<> close() override;
 
  private:
+  Task<> test_disk_if_unreadable();
   Task<> write_image(Slot slot, Buffer image);
   Task<> write_block(BlockTable& table, BlockId block, Buffer image, uint32_t checksum);
   bool is_epoch_ending() const { return recorder_.is_preparing() || contents_.prepared; }
@@ -71,6 +73,7 @@ class ShadowStore final : public Store {
   WatchedDisk disk_;
   SlotPool slots_;
   ManifestRecorder recorder_;
+  ReadBack read_back_;
 };
 
 }  // namespace epocharray::store

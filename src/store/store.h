@@ -21,6 +21,13 @@ class DiskFailure : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// Bytes that were staged in this epoch can't be read back, and there is no other copy of them.
+/// The epoch has to be tried again.
+class StagedBlockLost : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 /// A store is at one commit. It *holds* some extents, each complete as of that commit, and keeps
 /// the job's metadata (the map, the catalogue, saved results) as bytes that it does not interpret:
 /// a snapshot, and a delta for each later commit. Writes of the running epoch are *staged* beside
@@ -90,7 +97,8 @@ class Store {
   };
   /// The block's extent must be held, or the block staged, according to `version`. The block is
   /// the one at the time of the call, whatever is staged or committed meanwhile. A block that the
-  /// disk can't read is corrupt.
+  /// disk can't read is corrupt. The store then tests the disk in the background, and the disk
+  /// fails if it can't read back what is newly written to it either.
   virtual Task<Read> read(BlockId block, Version version, Buffer into) = 0;
   /// Likewise, but leaves the image as it is, at the start of `into`.
   virtual Task<Read> read_image(BlockId block, Version version, Buffer into) = 0;
@@ -106,7 +114,7 @@ class Store {
   virtual Task<> restore(BlockId block, Buffer image, uint32_t checksum) = 0;
   virtual Task<> seal(ExtentId extent) = 0;
   /// Replaces a corrupt committed block by a good copy, which is expanded. Does nothing unless that
-  /// is still the committed block.
+  /// is still the committed block. The disk fails if it can't read the good copy back.
   virtual Task<> heal(BlockId block, Buffer bytes) = 0;
 
   struct Prepare {

@@ -30,6 +30,7 @@ class WatchedDisk {
     return require({DiskRequest::Kind::truncate, file, bytes});
   }
 
+  void fail(std::string_view what);
   void throw_if_failed() const;
   /// For waking tasks that wait for the disk at second hand.
   void on_failure(std::function<void(const std::string& why)> action) {
@@ -49,7 +50,6 @@ class WatchedDisk {
   Task<std::error_code> result_of(std::shared_ptr<Operation> operation);
   void watch();
   void look_for_progress(Time too_late);
-  void fail(std::string_view what);
 
   Loop& loop_;
   Disk& disk_;

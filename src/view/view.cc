@@ -138,25 +138,30 @@ Task<Buffer> View::assemble(BlockId block, Writer::Own own, Buffer frame) {
   if (own.discarded) {
     std::memset(frame.data(), 0, frame.size());
   } else if (own.sent.bytes() == frame.size()) {
-    co_await read_back(block, own.holder, frame);
+    co_await read_back(block, own.holders, frame);
   } else {
     frame = co_await fetcher_.committed(block, std::move(frame));
     if (own.sent.empty()) co_return frame;
     // The staged block has other workers' writes too, which must not be seen yet.
     const Buffer staged = co_await overlays_.acquire();
-    co_await read_back(block, own.holder, staged);
+    co_await read_back(block, own.holders, staged);
     copy(own.sent, staged, frame);
   }
   co_return frame;
 }
 
-Task<> View::read_back(BlockId block, WorkerId holder, Buffer into) {
+Task<> View::read_back(BlockId block, Placement holders, Buffer into) {
   context_.counters.add(Counter::own_writes_read_back);
-  const Fetched fetched = co_await fetch_block(peers_, holder, block, wire::Fetch::STAGED, into);
-  if (fetched.status != wire::Fetched::DATA) {
-    throw EpochAborted("the disk of " + peers_.roster().describe(holder) +
-                       " corrupted a new block");
+  const WorkerId nearer = holders.includes(peers_.self()) ? peers_.self() : holders.owner;
+  for (const WorkerId holder : {nearer, holders.other_than(nearer)}) {
+    if (holder == WorkerId::none) continue;
+    const Fetched fetched = co_await fetch_block(peers_, holder, block, wire::Fetch::STAGED, into);
+    if (fetched.status == wire::Fetched::DATA) co_return;
   }
+  throw StagedBlockLost(
+      fmt::format("the disk of {} could not read back a new block, and no other "
+                  "disk has a sound copy",
+                  peers_.roster().describe(nearer)));
 }
 
 Cache::Entry& View::install(BlockId block, Buffer frame, Arrival arrival) {

@@ -58,7 +58,7 @@ class View final : public CachedBlocks {
   std::shared_ptr<Load> start_load(BlockId block, bool is_demanded, Buffer frame);
   Task<> load(BlockId block, std::shared_ptr<Load> load, Buffer frame);
   Task<Buffer> assemble(BlockId block, Writer::Own own, Buffer frame);
-  Task<> read_back(BlockId block, WorkerId holder, Buffer into);
+  Task<> read_back(BlockId block, Placement holders, Buffer into);
   Cache::Entry& install(BlockId block, Buffer frame, Arrival arrival);
   bool is_visible(BlockId block) const;
   Task<> prefetch_for_ever();

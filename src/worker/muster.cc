@@ -60,12 +60,18 @@ Task<wire::Muster> muster(Rounds& rounds, Replica& replica, WorkerId self) {
       accept_as_it_is);
 }
 
-std::string find_obstacle(const Layout& layout, const Metadata& metadata) {
+std::string find_obstacle(const Layout& layout, const Metadata& metadata,
+                          const Settings& settings) {
   const Roster& roster = layout.roster();
   if (!layout.unavailable().empty()) return describe_unavailable(layout, metadata);
-  if (layout.copies() == 1 || roster.machines() > 1) return "";
-  return fmt::format("the store keeps two copies, but only machine {} is here",
-                     roster.machine_name(roster.members().front().id));
+  if (roster.machines() > 1) return "";
+  if (layout.copies() > 1) {
+    return fmt::format("the store keeps two copies, but only machine {} is here", settings.machine);
+  }
+  // A machine's workers have one launcher, so all members come to the same answer.
+  if (settings.expected_machines == 1) return "";
+  return fmt::format("the job was started on {} machines, but only machine {} is here",
+                     settings.expected_machines, settings.machine);
 }
 
 Duties::Duties(const Layout& layout, Replica& replica, WorkerId self) {

@@ -12,7 +12,7 @@ Task<wire::Muster> muster(Rounds& rounds, Replica& replica, WorkerId self);
 
 /// Why the job can't go on with this layout, such as the ranges that have no copy among the
 /// members. Empty if it can.
-std::string find_obstacle(const Layout& layout, const Metadata& metadata);
+std::string find_obstacle(const Layout& layout, const Metadata& metadata, const Settings& settings);
 
 /// What follows from the layout for this worker's disk.
 struct Duties {

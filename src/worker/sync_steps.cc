@@ -55,7 +55,7 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
   CommitPlan plan(replica_.metadata(), layout, delta, peers_.self(), repairs.strays);
 
   co_await attempt.close_claims();
-  co_await finish_blocks(attempt.merger(), repairs, plan);
+  co_await finish_blocks(attempt.merger(), repairs, plan, layout, delta);
 
   const Store& store = replica_.store();
   std::erase_if(plan.arriving, [&](ExtentId extent) { return store.holds(extent); });
@@ -66,10 +66,12 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
   co_return plan.map_digest;
 }
 
-Task<> SyncSteps::finish_blocks(Merger& merger, Repairs& repairs, const CommitPlan& plan) {
+Task<> SyncSteps::finish_blocks(Merger& merger, Repairs& repairs, const CommitPlan& plan,
+                                const Layout& layout, const wire::Delta& delta) {
   std::exception_ptr error;
   try {
     co_await merger.finish();
+    co_await restore_damaged_blocks(merger, plan, layout, delta);
     for (const Cut cut : plan.cuts) co_await merger.truncate(cut.block, cut.offset);
     if (repairs.repairer) co_await repairs.repairer->finish(plan.leaving);
     co_return;
@@ -78,6 +80,20 @@ Task<> SyncSteps::finish_blocks(Merger& merger, Repairs& repairs, const CommitPl
   }
   co_await absentees_.wait_if_curable(error, peers_, replica_.metadata().map());
   std::rethrow_exception(error);
+}
+
+Task<> SyncSteps::restore_damaged_blocks(Merger& merger, const CommitPlan& plan,
+                                         const Layout& layout, const wire::Delta& delta) {
+  const std::set<BlockId> damaged = merger.damaged();
+  RunReader moves(delta.moves());
+  for (const BlockId block : damaged) {
+    const ExtentId extent = extent_of(block);
+    const Placement holders =
+        moves.contains(raw(extent)) ? Placement::unpack(moves.peek()->value) : layout.at(extent);
+    if (!holders.includes(peers_.self()) || std::ranges::binary_search(plan.leaving, extent))
+      continue;
+    co_await merger.restore(block, peers_, holders.other_than(peers_.self()));
+  }
 }
 
 Task<> SyncSteps::commit(uint64_t map_digest) {

@@ -37,7 +37,10 @@ class SyncSteps {
 
  private:
   Task<> decide_on_changes(wire::Changes& changes);
-  Task<> finish_blocks(Merger& merger, Repairs& repairs, const CommitPlan& plan);
+  Task<> finish_blocks(Merger& merger, Repairs& repairs, const CommitPlan& plan,
+                       const Layout& layout, const wire::Delta& delta);
+  Task<> restore_damaged_blocks(Merger& merger, const CommitPlan& plan, const Layout& layout,
+                                const wire::Delta& delta);
 
   Peers& peers_;
   Rounds& rounds_;

@@ -41,6 +41,9 @@ void Term::start(Time confirmed) {
 
 void Term::abort(Cause cause) {
   if (abort_cause_ || job_ended_) return;
+  if (cause.origin == Cause::Origin::worker) {
+    cause.message = fmt::format("{} failed: {}", roster_.describe(self()), cause.message);
+  }
   abort_cause_ = std::move(cause);
   observer_.changed();
 }
@@ -95,7 +98,7 @@ Task<> Term::assemble(wire::LedgerRecord record) {
   const wire::Muster holdings = co_await muster(rounds_, replica_, self());
   layout_.emplace(metadata.map(), roster_, record.copies());
   layout_->amend(holdings);
-  const std::string obstacle = find_obstacle(*layout_, metadata);
+  const std::string obstacle = find_obstacle(*layout_, metadata, context_.settings);
   if (!obstacle.empty()) co_return block(obstacle);
   replica_.note_confirmed();  // Each member recorded the commit before it came to the muster.
 

@@ -342,6 +342,7 @@ Task<> Worker::leave() {
 }
 
 Task<Cause> Worker::abort(Cause cause) {
+  if (cause.worth_retrying()) cause.origin = Cause::Origin::program;
   if (is_running() && !verdicts_.has_verdict()) term_->abort(cause);
   try {
     co_await wait_for_verdict();

@@ -8,8 +8,13 @@
 
 namespace epocharray {
 namespace {
+
 constexpr size_t kMaxParallelMerges = 32;
-}
+constexpr size_t kMaxDamagedBlocks = 1024;
+constexpr const char* kNoSoundCopy =
+    "its disk could not read back a new block, and no other disk has a sound copy";
+
+}  // namespace
 
 Merger::Merger(Context& context, Store& store, const Catalogue& committed, Fetcher& fetcher,
                PieceLog& log, BufferPool& merging, BufferPool& bases, Scope& scope)
@@ -40,6 +45,7 @@ Task<> Merger::write(Incoming call) {
   if (!is_image(image.bytes.span(), block_bytes_)) throw Malformed("write");
   co_await take_turn(block);
   log_.forget(block);
+  damaged_.erase(block);
   context_.counters.add(Counter::disk_writes);
   co_await store_.stage(block, std::move(image.bytes), image.checksum);
   end_turn(block);
@@ -97,6 +103,7 @@ Task<> Merger::merge(BlockId block) {
   if (!log_.contains(block)) co_return;
   const Buffer image = co_await merging_.acquire();
   const IntervalSet gaps = (co_await log_.replay(block, image)).gaps(block_bytes_);
+  if (gaps.empty()) damaged_.erase(block);
   if (!gaps.empty()) co_await fill_gaps(block, gaps, image);
   context_.counters.add(Counter::disk_writes);
   co_await compress_and_stage(block, image);
@@ -132,11 +139,29 @@ Task<Buffer> Merger::present_bytes(BlockId block) {
   Buffer buffer = co_await bases_.acquire();
   if (!store_.is_staged(block)) co_return co_await fetcher_.committed(block, std::move(buffer));
   const Store::Read read = co_await store_.read(block, Store::Version::staged, buffer);
-  if (read.status == Store::Read::Status::corrupt) {
-    throw EpochAborted("the disk of worker " + context_.settings.name + " corrupted a new block");
-  }
-  if (read.status == Store::Read::Status::zeros) std::memset(buffer.data(), 0, block_bytes_);
+  if (read.status == Store::Read::Status::corrupt) note_damaged(block);
+  if (read.status != Store::Read::Status::data) std::memset(buffer.data(), 0, block_bytes_);
   co_return buffer;
+}
+
+void Merger::note_damaged(BlockId block) {
+  context_.counters.add(Counter::corrupt_blocks);
+  damaged_.insert(block);
+  if (damaged_.size() > kMaxDamagedBlocks) {
+    throw StagedBlockLost("its disk could not read back many of its new blocks");
+  }
+}
+
+Task<> Merger::restore(BlockId block, Peers& peers, WorkerId other_holder) {
+  const Buffer buffer = co_await merging_.acquire();
+  Fetched fetched;
+  if (other_holder != WorkerId::none) {
+    fetched = co_await fetch_image(peers, other_holder, block, wire::Fetch::STAGED, buffer);
+  }
+  if (fetched.status != wire::Fetched::DATA) throw StagedBlockLost(kNoSoundCopy);
+  co_await store_.stage(block, fetched.image.bytes, fetched.image.checksum);
+  damaged_.erase(block);
+  context_.counters.add(Counter::staged_blocks_restored);
 }
 
 Task<> Merger::zero(Incoming call) {
@@ -148,6 +173,7 @@ Task<> Merger::zero(Incoming call) {
     const BlockId block{reader.peek()->begin};
     co_await take_turn(block);
     log_.forget(block);
+    damaged_.erase(block);
     store_.stage_zeros(block);
     end_turn(block);
   }
@@ -161,8 +187,9 @@ Task<> Merger::fetch_staged(Incoming call, BufferPool& buffers) {
   // Only now: a merge may need a peer, whose merges may need one of these buffers.
   Buffer buffer = co_await buffers.acquire();
   Store::Read read{Store::Read::Status::corrupt};
-  if (store_.is_staged(block)) {
+  if (store_.is_staged(block) && !damaged_.contains(block)) {
     read = co_await store_.read_image(block, Store::Version::staged, buffer);
+    if (read.status == Store::Read::Status::corrupt) note_damaged(block);
   }
   end_turn(block);
   if (read.status != Store::Read::Status::data) {
@@ -179,6 +206,8 @@ Task<> Merger::finish() {
     co_await merges.wait(kMaxParallelMerges);
   }
   co_await merges.wait();
+  // The other holder's `restore` may have begun a merge here.
+  while (!busy_.empty()) co_await turn_ended_.wait();
   co_await log_.close();
   if (missing_base_) std::rethrow_exception(missing_base_);
 }
@@ -190,6 +219,7 @@ Task<> Merger::truncate(BlockId block, uint32_t offset) {
   }
   if (offset == 0) co_return;
   const Buffer bytes = co_await present_bytes(block);
+  if (damaged_.contains(block)) throw StagedBlockLost(kNoSoundCopy);
   std::memset(bytes.data() + offset, 0, block_bytes_ - offset);
   co_await compress_and_stage(block, bytes);
 }

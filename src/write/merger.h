@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
+#include <set>
 
 #include "fetch/fetcher.h"
 #include "metadata/catalogue.h"
@@ -30,6 +31,11 @@ class Merger {
   /// Stages all that is still in the log. Throws DataUnavailable if any merge of the epoch lacked
   /// its block's present bytes.
   Task<> finish();
+  /// The staged blocks that this disk could not read back. They must be restored before a commit.
+  const std::set<BlockId>& damaged() const { return damaged_; }
+  /// After `finish`, when both holders have all of the block's writes: stages the other holder's
+  /// copy in place of a damaged one. Throws StagedBlockLost if that is damaged too.
+  Task<> restore(BlockId block, Peers& peers, WorkerId other_holder);
   /// After `finish`: zeroes everything from byte `offset` of `block` to the end of its extent.
   Task<> truncate(BlockId block, uint32_t offset);
 
@@ -45,6 +51,7 @@ class Merger {
   Task<> fill_gaps(BlockId block, const IntervalSet& gaps, Buffer into);
   std::optional<BlockId> oldest_logged() const;
   Task<Buffer> present_bytes(BlockId block);
+  void note_damaged(BlockId block);
 
   Context& context_;
   Store& store_;
@@ -61,6 +68,7 @@ class Merger {
   /// already, does not wait for that.
   std::deque<BlockId> backlog_;
   size_t backlog_mergers_ = 0;
+  std::set<BlockId> damaged_;
   std::exception_ptr missing_base_;
 };
 

@@ -195,7 +195,7 @@ Task<Writer::Own> Writer::own_bytes(BlockId block) {
   own.discarded = (writes->discarded & mask_of(block)) != 0;
   if ((writes->flushed & mask_of(block)) != 0) {
     own.sent = writes->written.slice(place_in_extent(block, block_bytes_));
-    own.holder = writes->target.includes(peers_.self()) ? peers_.self() : writes->target.owner;
+    own.holders = writes->target;
   }
   co_return own;
 }

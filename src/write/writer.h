@@ -43,8 +43,8 @@ class Writer {
   /// What a read of the block must lay over its committed bytes.
   struct Own {
     bool discarded = false;
-    IntervalSet sent;  ///< To be had from `holder`, unless they are also `unsent`.
-    WorkerId holder{};
+    IntervalSet sent;  ///< To be had from `holders`, unless they are also `unsent`.
+    Placement holders;
   };
   /// Waits for the block's flush, if one is under way.
   Task<Own> own_bytes(BlockId block);

@@ -23,6 +23,16 @@ def test_a_store_outlives_its_job_and_may_grow(make_store):
     make_store(workers=5, machines=3).passes("Driven.CheckAndWrite", expect=1)
 
 
+def test_a_job_of_three_machines_does_not_commit_on_the_one_that_is_on_time(make_store, start):
+    store = make_store(workers=3, machines=3)
+    late = 'case "$EPOCHARRAY_SETTINGS" in *machine-0/0*) exec "$@";; *) exec sleep 60;; esac'
+    job = start("run", *store.options, "--start-timeout", 1, "--unavailable-timeout", 1, "--",
+                "sh", "-c", late, "sh", *programs.command_line("Driven.CheckAndWrite"),
+                env=programs.environment(write=1))
+    assert job.wait() != 0 and "only machine machine-0 is here" in job.cause
+    assert "warning: only 1 of 3 workers joined within the start timeout" in job.stderr
+
+
 def test_an_array_of_three_terabytes_costs_only_what_is_written(make_store):
     store = make_store(block_size=64 * KIB, cache=4 * MIB)
     totals = store.passes("Driven.ThreeTerabytes").result()

@@ -31,7 +31,10 @@ def deal(dice, kinds):
 def torment(job, seed, kinds, count, counts):
     dice = random.Random(seed)
     inflicter = faults.Faults(job, dice)
-    job.launch(*job.machines)
+    if "late_starters" in kinds:
+        inflicter.late_starters()
+    else:
+        job.launch(*job.machines)
     job.is_whole()
     with (job.folder / "faults.log").open("w", buffering=1) as log:
         for kind, _ in zip(filter(inflicter.possible, deal(dice, kinds)), range(count)):

@@ -13,10 +13,11 @@ import subprocess
 import sys
 import time
 
-from harness import send
+from harness import TEST_PROGRAMS, send
 from means import Means
 
 FEWEST_MACHINES = 3
+SHORT_START_TIMEOUT_S = 15
 NOISE = pathlib.Path(__file__).with_name("noise.py")
 KINDS = []
 
@@ -357,7 +358,42 @@ class Faults(Means):
         assert all(re.search("space|disk", each.stderr[-2000:]) for each in ended)
         self.crash_everything()
 
+    @fault
+    def fail_reads_for_good(self):
+        """The disk still accepts writes. Its workers must leave the job, and stay out of it."""
+        job, host, marker = self._job, self._host(), self._job.folder / "reads-fail"
+        job.crash(host)
+        job.launch(host, wrapper=["env", f"LD_PRELOAD={TEST_PROGRAMS}/libfailing_reads.so",
+                                  f"FAILING_READS={marker}", "EPOCHARRAY_NO_IO_URING=1",
+                                  "ASAN_OPTIONS=verify_asan_link_order=0"])
+        job.is_whole()
+        marker.touch()
+        others = (len(job.machines) - 1) * job.shape.workers_per_host
+        job.wait(lambda: job.progress.workers == others, "a commit without the unreadable disk")
+        job.goes_on()
+        assert job.progress.workers == others, "an unreadable disk is back in the job"
+        self.wipe_disk(host)
+        marker.unlink()
+
     # Who belongs to the job
+
+    @fault
+    def late_starters(self):
+        """All launchers start, but only one host's programs join within the start timeout. That
+        host must not commit alone. As a job's first fault, this strikes a new store."""
+        job, punctual, marker = self._job, self._host(), self._job.folder / "late"
+        resume = bool(job.launchers)
+        job.crash(*job.machines)
+        marker.touch()
+        epoch = job.progress.update().epoch
+        late = ["sh", "-c", 'while [ -e "$0" ]; do sleep 0.1; done; exec "$@"', marker]
+        for host in job.machines:
+            job.launch(host, resume=resume, options=["--start-timeout", SHORT_START_TIMEOUT_S],
+                       wrapper=() if host == punctual else late)
+        job.wait(lambda: job.progress.epoch > epoch
+                 or "Waiting for them" in job.launchers[punctual].stderr, "the start timeout")
+        assert job.progress.epoch == epoch, "one machine has committed alone"
+        marker.unlink()
 
     @fault
     def lose_machine(self, host=None):

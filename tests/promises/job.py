@@ -71,22 +71,23 @@ class Job:
         self._commands.append(Command(log, arguments, wrapper=wrapper, env=env))
         return self._commands[-1]
 
-    def _options(self, host, records):
+    def _options(self, host, records, wrapper=()):
         shape = self.shape
         return ["--host", self.hosts.addresses[host], "--workers-per-host", shape.workers_per_host,
                 "--threads", shape.threads, "--cache", f"{shape.cache_mib}MiB",
                 "--block-size", "16KiB", "--failure-timeout", shape.failure_timeout_s,
                 "--unavailable-timeout", shape.unavailable_timeout_s, "--max-restarts", 1000,
-                *["--tls"] * shape.tls, "--",
+                *["--tls"] * shape.tls, "--", *wrapper,
                 CLIENT, "--records", records, "--style", shape.style, "--seconds", 10**6,
                 "--stop-file", self.folder / "stop", "--array-mib", shape.array_mib,
                 *shape.client_options]
 
-    def launch(self, *hosts, resume=False, rebuild=False):
+    def launch(self, *hosts, resume=False, rebuild=False, options=(), wrapper=()):
+        """`options` are the launcher's, and `wrapper` is a command that starts the client."""
         for host in hosts:
-            options = ["--resume"] * resume + ["--rebuild-ledger"] * rebuild
-            options += self._options(host, self.records)
-            self.launchers[host] = self.hosts.launch(host, *options, among=self.machines)
+            arguments = ["--resume"] * resume + ["--rebuild-ledger"] * rebuild + [*options]
+            arguments += self._options(host, self.records, wrapper)
+            self.launchers[host] = self.hosts.launch(host, *arguments, among=self.machines)
 
     def launch_without_secret(self, host, records):
         guess = self.folder / "guess"

@@ -1,6 +1,7 @@
 """Real processes and real etcd under faults and load. drive.py is the long form."""
 import collections
 import os
+import random
 import shutil
 import signal
 import time
@@ -9,6 +10,7 @@ import pytest
 
 import namespaces
 from drive import torment
+from faults import Faults
 from harness import CORES, SANITIZED
 from job import Job, Shape
 
@@ -30,6 +32,16 @@ def test_promises_hold_under_faults(folder, style, kinds):
     assert verdict.counts["attempts"] > verdict.counts["commits"] and verdict.counts["refusals"] > 0
     assert verdict.counts["reached_blocks_compressed"] and verdict.counts["reached_claims_on_loan"]
     assert verdict.counts["hit_runs_stalled_for_1s"] > 0 or "pause_amid_hits" not in kinds
+
+
+def test_a_new_store_outlives_late_starters_and_a_disk_whose_reads_fail_for_good(folder):
+    with Job(folder, Shape(**SHAPE)) as job:
+        faults = Faults(job, random.Random(0))
+        faults.late_starters()
+        job.is_whole()
+        faults.inflict("fail_reads_for_good")
+        verdict = job.finish()
+    assert not verdict.breaches, verdict
 
 
 def test_an_old_copy_of_a_member_of_etcd_does_not_vote_but_a_store_can_be_moved(folder):

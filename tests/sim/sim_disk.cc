@@ -140,6 +140,10 @@ std::error_code SimDisk::perform(File& file, const DiskRequest& request,
   if (request.kind == Kind::read) {
     ++counts.reads;
     if (happens(faults.read_error_chance)) return std::make_error_code(std::errc::io_error);
+    if (faults.block_reads_to_fail > 0 && &file == &files_.at("blocks")) {
+      if (faults.block_reads_to_fail != kNever) --faults.block_reads_to_fail;
+      return std::make_error_code(std::errc::io_error);
+    }
     read(file.visible, request.offset, request.buffer.span());
     return {};
   }

@@ -29,6 +29,8 @@ class SimDisk {
     double read_error_chance = 0;
     double write_error_chance = 0;
     double sync_error_chance = 0;
+    /// So many of the next reads of the blocks file fail. With kNever, it is all of them for good.
+    uint64_t block_reads_to_fail = 0;
     /// Counts down as requests end. At 0 the disk hangs, until this is raised again.
     uint64_t requests_until_hang = kNever;
   };

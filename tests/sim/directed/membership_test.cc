@@ -24,6 +24,16 @@ TEST(Membership, ALatecomerThatMissesTheJobDoesNotStartAnother) {
   });
 }
 
+TEST(Membership, AJobOfSeveralMachinesWaitsForASecondOneAfterTheStartTimeout) {
+  with_many_seeds({2, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, read_all});
+    script.faults.start_late(script.machine(0), 30 * script.timeout());
+    auto counts = script.finish();
+    EXPECT_THAT(script.errors, Contains(Property(&Error::what, HasSubstr("only machine m0"))));
+    return counts;
+  });
+}
+
 TEST(Membership, ALatecomerThatCannotReachTheMembersDoesNotAbortThem) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, computing_for(30s), read_all});

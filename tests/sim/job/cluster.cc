@@ -93,6 +93,7 @@ Settings Cluster::settings_of(const Node& node) const {
           .launch = node.machine.launch,
           .expected_workers = static_cast<uint32_t>(scenario.workers()),
           .start_order = node.order,
+          .expected_machines = static_cast<uint32_t>(scenario.machines.size()),
           .resume = resume_,
           .data_folder = node.name,
           .cache_bytes = scenario.cache_blocks * kBlockBytes,
@@ -102,7 +103,8 @@ Settings Cluster::settings_of(const Node& node) const {
           .claim_bytes = scenario.claim_bytes,
           .scrub_bytes_per_s = scenario.scrub_bytes_per_s,
           .failure_timeout = timeout,
-          .start_timeout = 12 * timeout,
+          .start_timeout =
+              std::chrono::duration_cast<std::chrono::milliseconds>(scenario.start_timeout()),
           .unavailable_timeout = 24 * timeout};
 }
 
@@ -155,6 +157,9 @@ void Cluster::observe(const std::string& record) {
 
 void Cluster::audit_commit() {
   const Commit& commit = oracle.last_commit();
+  if (commit.copies < 2 && scenario.machines.size() > 1) {
+    report.fail("saved: a job of several machines has committed with one copy");
+  }
   Audit audit(commit, report);
   for (const Node& node : nodes) {
     const Machine& machine = node.machine;

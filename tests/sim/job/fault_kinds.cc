@@ -39,6 +39,8 @@ void join(const Blow& b) { b.faults.add_machine(b.random.percent(30) ? 2 : 1); }
 void wipe(const Blow& b) { b.faults.wipe(b.machine, b.duration); }
 void restore_old_disks(const Blow& b) { b.faults.restore_old_disks(b.machine, b.duration); }
 
+void start_late(const Blow& b) { b.faults.start_late(b.machine, b.duration); }
+
 void destroy(const Blow& b) {
   const auto left = std::ranges::count(b.cluster.machines, false, &Machine::is_gone);
   left > 2 ? b.faults.destroy(b.machine) : wipe(b);
@@ -85,6 +87,9 @@ void slow_disk(const Blow& b) { spoil_disk(b, &SimDisk::Faults::max_latency, tim
 void fail_reads(const Blow& b) { spoil_disk(b, &SimDisk::Faults::read_error_chance, 0.2); }
 void fail_writes(const Blow& b) { spoil_disk(b, &SimDisk::Faults::write_error_chance, 0.2); }
 void fail_syncs(const Blow& b) { spoil_disk(b, &SimDisk::Faults::sync_error_chance, 0.5); }
+void fail_block_reads(const Blow& b) {
+  spoil_disk(b, &SimDisk::Faults::block_reads_to_fail, SimDisk::kNever);
+}
 void rot_blocks(const Blow& b) { b.faults.rot_blocks(b.machine, b.random.between(1, 30)); }
 
 void fill_disk(const Blow& b) {
@@ -118,6 +123,7 @@ std::vector<FaultKind> all_fault_kinds() {
       {"machine_pause", outage, pause_machine, kMayStay},
       {"program_abort", outage, abort_from_program},
       {"join", outage, join},
+      {"late_starters", joint_outage, start_late},
       {"empty_disks", loss, wipe},
       {"old_disks", loss, restore_old_disks},
       {"machine_gone", loss, destroy},
@@ -138,6 +144,7 @@ std::vector<FaultKind> all_fault_kinds() {
       {"write_errors", outage, fail_writes, kMayStay},
       {"sync_errors", outage, fail_syncs, kMayStay},
       {"hung_disk", outage, hang_disk, kMayStay},
+      {"unreadable_disk", outage, fail_block_reads, kMayStay},
       {"read_errors", rot, fail_reads},
       {"block_rot", rot, rot_blocks},
       {"manifest_rot", rot, rot_manifest},

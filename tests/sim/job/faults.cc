@@ -57,6 +57,12 @@ void Faults::cut_all_power(Duration duration) {
   if (!cluster_.job_has_ended()) cluster_.relaunch();
 }
 
+void Faults::start_late(const Machine& punctual, Duration duration) {
+  for (Machine& machine : cluster_.machines) {
+    if (&machine != &punctual) cut_power(machine, cluster_.scenario.start_timeout() + duration);
+  }
+}
+
 void Faults::replace_disk(Node& node, const SimDisk* old) {
   node.lost_disks.push_back(node.disk);
   if (old == nullptr) return node.disk.wipe();

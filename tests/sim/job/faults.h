@@ -19,6 +19,8 @@ class Faults {
   void cut_power(Machine& machine, Duration duration);
   /// The ledger's notices may go too. The job is then launched anew, with --resume.
   void cut_all_power(Duration duration);
+  /// All machines but one are away until `duration` after the start timeout.
+  void start_late(const Machine& punctual, Duration duration);
   /// The machine comes back with empty disks, or with those that `back_up` last saw.
   void wipe(Machine& machine, Duration duration);
   void restore_old_disks(Machine& machine, Duration duration);

@@ -28,7 +28,14 @@ Nemesis::Nemesis(Cluster& cluster)
       kinds_.push_back(kind);
     }
   }
-  aim();
+  // This fault matters most before the first generation, where `aim` would seldom put it.
+  const auto late_starters = std::ranges::find_if(
+      kinds_, [](const Kind& kind) { return std::string_view(kind.name) == "late_starters"; });
+  if (late_starters != kinds_.end() && left_ > 1 && random_.percent(25)) {
+    inflict(*late_starters, any_machine());
+  } else {
+    aim();
+  }
 }
 
 void Nemesis::aim() {
@@ -88,29 +95,32 @@ void Nemesis::strike(Machine& involved) {
     victim->is_crippled = true;
     ++cluster_.report.counts["fault.that_stays"];
   }
+  inflict(*kind, *victim);
+}
 
+void Nemesis::inflict(const Kind& kind, Machine& victim) {
   const Blow blow{cluster_,
                   faults_,
                   random_,
-                  *victim,
-                  *random_.pick(victim->nodes),
+                  victim,
+                  *random_.pick(victim.nodes),
                   any_machine(),
-                  victim->is_crippled ? kForEver : draw_duration(*kind)};
-  cluster_.log("fault", fmt::format("{} at {} (other: m{}) for {:.3f} s", kind->name,
-                                    blow.node.name, static_cast<int>(blow.other.id),
+                  victim.is_crippled ? kForEver : draw_duration(kind)};
+  cluster_.log("fault", fmt::format("{} at {} (other: m{}) for {:.3f} s", kind.name, blow.node.name,
+                                    static_cast<int>(blow.other.id),
                                     std::chrono::duration<double>(blow.duration).count()));
-  ++cluster_.report.counts[fmt::format("fault.{}", kind->name)];
-  struck_.insert(victim->id);
-  has_struck_widely_ |= kind->of == Kind::joint_outage;
-  inflicted_rot_ |= kind->of == Kind::rot;
-  if (kind->of == Kind::loss) last_loss_ = Generation{cluster_.oracle.ledger().generation()};
-  kind->strike(blow);
+  ++cluster_.report.counts[fmt::format("fault.{}", kind.name)];
+  struck_.insert(victim.id);
+  has_struck_widely_ |= kind.of == Kind::joint_outage;
+  inflicted_rot_ |= kind.of == Kind::rot;
+  if (kind.of == Kind::loss) last_loss_ = Generation{cluster_.oracle.ledger().generation()};
+  kind.strike(blow);
   faults_.back_up(any_machine());
 
   --left_;
   // Two pauses back to back would be one that is no longer short.
   const bool must_wait = severity_ == Severity::slowness || random_.percent(25);
-  recovery_is_due_ = !must_wait && kind->of != Kind::slowness;
+  recovery_is_due_ = !must_wait && kind.of != Kind::slowness;
   const Duration wait = blow.duration + (severity_ == Severity::slowness ? timeout_ / 2 : 0s);
   cluster_.world.schedule(must_wait ? wait : 0s, [this] { aim(); });
 }
@@ -169,7 +179,7 @@ bool Nemesis::explains_abort(std::string_view cause) const {
   const auto says = [&](std::string_view words) { return cause.find(words) != cause.npos; };
   if (says("malformed") || says("the job is over")) return false;
   if (says("answered no request")) return inflicted("slow_disk");
-  if (says("corrupted")) return inflicted_rot_;
+  if (says("could not read back")) return inflicted_rot_ || inflicted("unreadable_disk");
   if (!says(", says ") || has_struck_widely_) return true;
   return std::ranges::any_of(struck_, [&](MachineId machine) {
     return says(fmt::format(" m{}/", static_cast<int>(machine)));

@@ -23,6 +23,7 @@ class Nemesis {
   Moment draw_moment();
   uint64_t draw_skip(Moment moment);
   void strike(Machine& involved);
+  void inflict(const Kind& kind, Machine& victim);
   bool is_allowed(const Kind& kind, const Machine& victim) const;
   bool is_fully_copied() const;
   bool can_spare_a_machine() const;

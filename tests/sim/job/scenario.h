@@ -26,6 +26,7 @@ struct Scenario {
   static Scenario of_seed(uint64_t seed);
 
   int workers() const;
+  Duration start_timeout() const { return 12 * failure_timeout; }
   std::string describe() const;
 
   uint64_t seed = 1;

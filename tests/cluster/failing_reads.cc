@@ -1,0 +1,28 @@
+// A library to preload into a job. While the file that FAILING_READS names exists, every read of a
+// worker's blocks file fails, as on a disk that still accepts writes. It needs
+// EPOCHARRAY_NO_IO_URING, since io_uring would bypass it.
+#include <dlfcn.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <string>
+
+namespace {
+
+bool must_fail(int descriptor) {
+  static const char* const marker = getenv("FAILING_READS");
+  if (marker == nullptr || access(marker, F_OK) != 0) return false;
+  std::error_code ignored;
+  const std::string link = "/proc/self/fd/" + std::to_string(descriptor);
+  return std::filesystem::read_symlink(link, ignored).filename() == "blocks";
+}
+
+}  // namespace
+
+extern "C" ssize_t preadv(int descriptor, const iovec* pieces, int count, off_t offset) {
+  static auto* const real = reinterpret_cast<decltype(preadv)*>(dlsym(RTLD_NEXT, "preadv"));
+  if (!must_fail(descriptor)) return real(descriptor, pieces, count, offset);
+  errno = EIO;
+  return -1;
+}

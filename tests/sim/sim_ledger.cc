@@ -12,10 +12,14 @@ constexpr Duration kMaxTimeout = 1500ms;
 constexpr Duration kMaxLateness = 10s;
 constexpr const char* kOutOfReach = "the ledger did not answer";
 
+bool answers_at(const LedgerService& service, uint64_t place) {
+  return service.has_quorum && !service.is_lost && service.place == place;
+}
+
 }  // namespace
 
 bool SimLedger::Route::request_gets_through() const {
-  return service.has_quorum && links.reaches(machine, kLedgerMachine);
+  return answers_at(service, place) && links.reaches(machine, kLedgerMachine);
 }
 
 template <class Answer>
@@ -37,8 +41,8 @@ void SimLedger::Route::call(std::function<Answer(LedgerService&)> serve, Answer 
 void SimLedger::Route::land_late(std::function<void(LedgerService&)> serve) const {
   const Duration lateness =
       world.random().between(0s, world.random().pick({kMaxTimeout, kMaxLateness}));
-  world.schedule(lateness, [serve, &service = service] {
-    if (service.has_quorum) serve(service);
+  world.schedule(lateness, [serve, &service = service, place = place] {
+    if (answers_at(service, place)) serve(service);
   });
 }
 

@@ -15,6 +15,11 @@ struct LedgerService {
   /// Called at the instant at which a swap takes effect, outside any process.
   std::function<void(const std::string& record)> on_swap;
 
+  /// Nothing is answered, and no swap lands, until there is a new ledger.
+  bool is_lost = false;
+  /// Each new ledger is at a new place. A client knows only the place that it was made with.
+  uint64_t place = 0;
+
   /// Without a quorum nothing is answered, but a swap may still land when the quorum is back.
   bool has_quorum = true;
   bool has_slack = true;
@@ -28,8 +33,9 @@ struct LedgerService {
 class SimLedger final : public Ledger {
  public:
   SimLedger(World& world, Links& links, LedgerService& service, SimLoop& loop, MachineId machine)
-      : route_{world, links, service, loop, machine} {}
+      : route_{world, links, service, loop, machine, service.place} {}
 
+  uint64_t place() const { return route_.place; }
   void read(Version known, std::function<void(Reading)> done) override;
   void swap(Version expected, std::string record, std::function<void(Swap)> done) override;
   void post(std::string name, std::string value, std::function<void(std::string)> done) override;
@@ -49,6 +55,7 @@ class SimLedger final : public Ledger {
     LedgerService& service;
     SimLoop& loop;
     MachineId machine;
+    uint64_t place;
   };
   Route route_;
 };

@@ -28,6 +28,7 @@ ea_test(membership_test SOURCES membership/roster_test.cc membership/transitions
 ea_test(metadata_test SOURCES metadata/metadata_test.cc DEPENDS ea_metadata)
 ea_test(ownership_test SOURCES ownership/layout_test.cc ownership/ownership_map_test.cc
         DEPENDS ea_ownership ea_sim)
+ea_test(reopen_test SOURCES reopen/reopen_plan_test.cc DEPENDS ea_reopen)
 ea_test(stealing_test SOURCES stealing/deal_test.cc DEPENDS ea_stealing)
 ea_test(sync_test SOURCES sync/changes_test.cc DEPENDS ea_sync)
 ea_test(observe_test SOURCES observe/observe_test.cc DEPENDS ea_observe ea_recorder)

@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "membership/incarnation.h"
 #include "sim/job/scenario.h"
 #include "sync/replica.h"
 
@@ -40,7 +41,8 @@ Task<> Audit::examine(Loop& loop, Disk& disk, MachineId machine, Corrupt corrupt
   Store& store = replica.store();
   if (store.id() == StoreId::none) co_return;
   if (store.prepared() == commit_.stamp) replica.commit();
-  is_at_commit = store.committed() == commit_.stamp;
+  is_at_commit = commit_id(replica.metadata().ledger().incarnation(), store.committed()) ==
+                 CommitId{commit_.incarnation, commit_.stamp};
   if (!is_at_commit) co_return;
   if (!owned_) {
     owned_.emplace();

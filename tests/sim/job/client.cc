@@ -71,7 +71,8 @@ Task<> Client::recover() {
   if (standing.stamp.epoch < standing_.stamp.epoch) report_.fail("saved: a worker went back");
   standing_ = standing;
   if (draft_ && draft_->stamp == standing_.stamp) co_return;
-  draft_ = &oracle_.begin(standing_.stamp, name());
+  const uint64_t incarnation = worker_.replica().metadata().ledger().incarnation().id();
+  draft_ = &oracle_.begin(incarnation, standing_.stamp, name());
   check_metadata();
 }
 
@@ -366,14 +367,14 @@ Task<> Client::sync() {
   contribution.add_reductions()->add_integers(*draft_->contribution);
   const wire::Outcome outcome = co_await worker_.sync(std::move(contribution));
 
-  if (!oracle_.has_committed(draft_->stamp)) {
+  if (!oracle_.has_committed(*draft_)) {
     report_.fail("saved: a sync returned to " + draft_->worker + " without a commit");
     throw JobFailed(report_.failure);
   }
   ++report_.counts["sim.syncs_returned"];
   standing_.stamp.epoch = next(standing_.stamp.epoch);
   check_outcome(outcome, standing_.stamp.epoch);
-  draft_ = &oracle_.begin(standing_.stamp, name());
+  draft_ = &oracle_.begin(draft_->incarnation, standing_.stamp, name());
 }
 
 }  // namespace epocharray::sim

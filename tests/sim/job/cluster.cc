@@ -91,7 +91,7 @@ Settings Cluster::settings_of(const Node& node) const {
   return {.name = node.name,
           .machine = fmt::format("m{}", static_cast<int>(node.machine.home)),
           .launch = node.machine.launch,
-          .expected_workers = static_cast<uint32_t>(scenario.workers()),
+          .expected_workers = static_cast<uint32_t>(expected_workers_),
           .start_order = node.order,
           .expected_machines = static_cast<uint32_t>(scenario.machines.size()),
           .resume = resume_,
@@ -132,6 +132,19 @@ void Cluster::exit(Node& node, bool succeeded) {
 void Cluster::relaunch() {
   resume_ = true;
   for (Machine& machine : machines) machine.launch = world.random().bits();
+}
+
+void Cluster::replace_ledger(const wire::LedgerRecord& record, size_t workers) {
+  EA_CHECK(ledger.is_lost);
+  ledger.is_lost = false;
+  ++ledger.place;
+  ledger.version = 1;
+  ledger.record = serialize(record);
+  ledger.notices.clear();
+  oracle.observe_reopening(record);
+  first_generation_ = record.generation();
+  expected_workers_ = workers;
+  relaunch();
 }
 
 void Cluster::observe(const std::string& record) {
@@ -186,7 +199,8 @@ void Cluster::dismiss_strangers() {
 }
 
 bool Cluster::job_has_ended() const {
-  return oracle.ledger().state() == wire::LedgerRecord::ENDED && oracle.ledger().generation() > 0;
+  return oracle.ledger().state() == wire::LedgerRecord::ENDED &&
+         oracle.ledger().generation() > first_generation_;
 }
 
 bool Cluster::is_finished() const {

@@ -29,6 +29,7 @@ class Process {
 
   /// Null until the process has first run.
   Worker* worker() { return worker_ ? &*worker_ : nullptr; }
+  uint64_t ledger_place() const { return ledger_.place(); }
   /// Runs a task beside the program.
   void spawn(Task<> task) { scope_.spawn(std::move(task)); }
 
@@ -101,6 +102,8 @@ class Cluster {
   void exit(Node& node, bool succeeded);
   /// From now on, workers start as those of a new launch with --resume.
   void relaunch();
+  /// Puts a new ledger with this record in the place of a lost one, and relaunches so many workers.
+  void replace_ledger(const wire::LedgerRecord& record, size_t workers);
 
   bool job_has_ended() const;
   bool is_finished() const;
@@ -118,6 +121,8 @@ class Cluster {
   void dismiss_strangers();
 
   bool resume_ = false;
+  size_t expected_workers_ = scenario.workers();
+  uint64_t first_generation_ = 0;  // Of the present ledger.
   uint64_t next_port_ = 10'000;
 };
 

@@ -81,6 +81,36 @@ void lose_slack(const Blow& b) { spoil_ledger(b, &LedgerService::has_slack, fals
 void lose_replies(const Blow& b) { spoil_ledger(b, &LedgerService::lost_reply_percent, 40UL); }
 void delay_swaps(const Blow& b) { spoil_ledger(b, &LedgerService::late_swap_percent, 70UL); }
 
+/// Often so short that the old job's leases are still running when the new job starts.
+Duration time_to_reopen(const Blow& b) { return b.random.percent(50) ? Duration() : b.duration; }
+
+void lose_ledger(const Blow& b) {
+  if (b.random.percent(50)) cut_all_power(b);
+  b.faults.lose_ledger(time_to_reopen(b));
+}
+
+void lose_ledger_and_machine(const Blow& b) {
+  destroy(b);
+  lose_ledger(b);
+}
+
+/// The operator takes a host for gone that is only paused, or cut off.
+void lose_ledger_and_sight_of_machine(const Blow& b) {
+  const Duration reopening = time_to_reopen(b);
+  if (b.random.percent(50)) b.faults.pause(b.machine.nodes, reopening + b.duration / 2);
+  if (b.random.percent(70)) {
+    b.faults.cut({b.machine.id}, b.faults.all_but(b.machine), reopening + b.duration);
+  }
+  b.faults.lose_ledger(reopening, &b.machine, b.duration);
+}
+
+/// The workers move their disks to the new incarnation within some round trips of their start.
+void interrupt_reopening(const Blow& b) {
+  const Duration start = std::chrono::milliseconds(15) + 20 * b.cluster.scenario.network_latency;
+  const Duration life = b.random.between({}, b.random.pick({start, start, 2 * timeout(b)}));
+  b.faults.lose_ledger_twice(time_to_reopen(b), b.machine, life, b.other);
+}
+
 // ---- Disks
 
 void slow_disk(const Blow& b) { spoil_disk(b, &SimDisk::Faults::max_latency, timeout(b) / 3); }
@@ -140,6 +170,10 @@ std::vector<FaultKind> all_fault_kinds() {
       {"ledger_without_slack", joint_outage, lose_slack},
       {"lost_ledger_replies", joint_outage, lose_replies},
       {"late_swaps", joint_outage, delay_swaps},
+      {"ledger_lost", ledger_loss, lose_ledger},
+      {"ledger_and_machine_lost", ledger_loss, lose_ledger_and_machine, !kMayStay, 1},
+      {"ledger_lost_and_host_returns", ledger_loss, lose_ledger_and_sight_of_machine, !kMayStay, 1},
+      {"reopening_interrupted", ledger_loss, interrupt_reopening, !kMayStay, 2},
       {"full_disk", outage, fill_disk},
       {"write_errors", outage, fail_writes, kMayStay},
       {"sync_errors", outage, fail_syncs, kMayStay},

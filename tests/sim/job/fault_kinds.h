@@ -21,6 +21,7 @@ struct FaultKind {
     outage,        ///< Of one machine, which comes back with its disks.
     joint_outage,  ///< Of several machines, or of the ledger.
     loss,          ///< Of one machine's disks.
+    ledger_loss,   ///< Of all its members, and of the disks of `machines_lost` machines.
     rot,           ///< Of some bytes on them.
   };
   const char* name;
@@ -28,6 +29,8 @@ struct FaultKind {
   void (*strike)(const Blow&);
   /// Whether a job must finish even if this is never undone.
   bool may_stay = false;
+  /// For a `ledger_loss`: how many machines the reopenings must do without.
+  int machines_lost = 0;
 };
 
 /// All that the nemesis can draw from. The first is a slowness, and so is always allowed.

@@ -97,6 +97,31 @@ void Faults::add_machine(int workers) {
   if (!cluster_.job_has_ended()) cluster_.add_machine(workers);
 }
 
+void Faults::lose_ledger(Duration duration, const Machine* absent, Duration absence) {
+  is_reopening_ = true;
+  operator_.lose_ledger();
+  undo_after(duration, [=, this] { reopen(absent, absence); });
+}
+
+void Faults::reopen(const Machine* absent, Duration absence) {
+  operator_.reopen_somehow(absent);
+  is_reopening_ = false;
+  undo_after(absence, [this] { operator_.restart_old_workers(); });
+}
+
+void Faults::lose_ledger_twice(Duration duration, const Machine& absent, Duration life,
+                               const Machine& absent_next) {
+  is_reopening_ = true;
+  operator_.lose_ledger();
+  undo_after(duration, [=, this, &absent, &absent_next] {
+    operator_.reopen_somehow(&absent);
+    undo_after(life, [=, this, &absent_next] {
+      if (cluster_.job_has_ended()) return operator_.restart_old_workers();
+      lose_ledger({}, &absent_next, duration);
+    });
+  });
+}
+
 void Faults::pause(std::span<Node* const> nodes, Duration duration) {
   for (Node* node : nodes) {
     if (!node->process) continue;

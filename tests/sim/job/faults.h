@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "sim/job/cluster.h"
+#include "sim/job/ledger_loss.h"
 
 namespace epocharray::sim {
 
@@ -27,6 +27,15 @@ class Faults {
   void back_up(Machine& machine);
   void destroy(Machine& machine);
   void add_machine(int workers);
+
+  /// Loses every member of the ledger. After `duration` the store is reopened from its disks, if
+  /// possible without `absent`, whose workers are restarted after `absence` more.
+  void lose_ledger(Duration duration, const Machine* absent = nullptr, Duration absence = {});
+  /// The new ledger is lost too, `life` after it was made without `absent`. The next reopening is
+  /// without `absent_next` instead.
+  void lose_ledger_twice(Duration duration, const Machine& absent, Duration life,
+                         const Machine& absent_next);
+  bool is_reopening() const { return is_reopening_; }
 
   void pause(std::span<Node* const> nodes, Duration duration);
   void abort_from_program(Node& node);
@@ -53,11 +62,14 @@ class Faults {
 
  private:
   void undo_after(Duration duration, std::function<void()> undo);
+  void reopen(const Machine* absent, Duration absence);
   void power_off(Machine& machine);
   void power_on_after(Machine& machine, Duration duration);
   static void replace_disk(Node& node, const SimDisk* old);
 
   Cluster& cluster_;
+  Operator operator_{cluster_};
+  bool is_reopening_ = false;
   int active_ = 0;
   std::map<std::string, SimDisk> backups_;
 };

@@ -13,6 +13,7 @@ std::optional<Moment> moment_of(const wire::Request& request) {
   if (request.has_fetch()) return Moment::fetch;
   if (request.has_get_snapshot()) return Moment::snapshot;
   if (request.has_list_blocks()) return Moment::repair;
+  if (request.has_confirm_commit()) return Moment::confirm;
   if (!request.has_round()) return std::nullopt;
   if (request.round().kind() == wire::Round::MUSTER) return Moment::muster;
   return request.round().kind() == wire::Round::DRAIN ? Moment::drain : Moment::prepare;
@@ -28,9 +29,9 @@ std::optional<Moment> moment_of(const wire::LedgerRecord& before, const wire::Le
 }  // namespace
 
 const char* name_of(Moment moment) {
-  constexpr const char* kNames[] = {"ping",   "claim",    "recall", "write", "fetch",
-                                    "drain",  "prepare",  "commit", "raise", "close",
-                                    "muster", "snapshot", "repair", "end"};
+  constexpr const char* kNames[] = {"ping",  "claim",   "recall",   "write",   "fetch",
+                                    "drain", "prepare", "commit",   "confirm", "raise",
+                                    "close", "muster",  "snapshot", "repair",  "end"};
   return kNames[static_cast<int>(moment)];
 }
 

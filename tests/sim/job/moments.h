@@ -15,6 +15,7 @@ enum class Moment {
   drain,
   prepare,
   commit,
+  confirm,
   raise,
   close,
   muster,

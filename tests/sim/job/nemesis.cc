@@ -67,13 +67,15 @@ Moment Nemesis::draw_moment() {
   if (recovery_is_due_ && random_.percent(75)) {
     return random_.pick({raise, close, close, muster, muster, snapshot, repair, repair, prepare});
   }
-  return random_.pick({ping, claim, recall, write, fetch, drain, prepare, prepare, commit});
+  return random_.pick(
+      {ping, claim, recall, write, fetch, drain, prepare, prepare, commit, confirm});
 }
 
 /// Few enough that the job seldom ends first.
 uint64_t Nemesis::draw_skip(Moment moment) {
   if (moment == Moment::write || moment == Moment::fetch) return random_.below(60);
-  if (moment == Moment::drain || moment == Moment::prepare || moment == Moment::muster) {
+  if (moment == Moment::drain || moment == Moment::prepare || moment == Moment::muster ||
+      moment == Moment::confirm) {
     return random_.below(cluster_.nodes.size());
   }
   return moment == Moment::end ? 0 : random_.pick({0, 0, 1});
@@ -111,9 +113,9 @@ void Nemesis::inflict(const Kind& kind, Machine& victim) {
                                     std::chrono::duration<double>(blow.duration).count()));
   ++cluster_.report.counts[fmt::format("fault.{}", kind.name)];
   struck_.insert(victim.id);
-  has_struck_widely_ |= kind.of == Kind::joint_outage;
+  has_struck_widely_ |= kind.of == Kind::joint_outage || kind.of == Kind::ledger_loss;
   inflicted_rot_ |= kind.of == Kind::rot;
-  if (kind.of == Kind::loss) last_loss_ = Generation{cluster_.oracle.ledger().generation()};
+  note_losses(kind.of == Kind::loss ? 1 : kind.machines_lost);
   kind.strike(blow);
   faults_.back_up(any_machine());
 
@@ -126,11 +128,38 @@ void Nemesis::inflict(const Kind& kind, Machine& victim) {
 }
 
 bool Nemesis::is_allowed(const Kind& kind, const Machine& victim) const {
+  if (kind.of == Kind::ledger_loss) return may_lose_ledger(kind, victim);
   if (severity_ == Severity::disaster) return true;
   if (kind.of == Kind::rot) return severity_ == Severity::rot;
   if (kind.of != Kind::loss) return true;
   if (severity_ == Severity::rot && &victim != &rotting_) return false;
+  if (faults_.is_reopening()) return false;
   return is_fully_copied();
+}
+
+/// The disks alone can stand in for the ledger if at most one machine has been lost since a sync
+/// last returned with all copies in place.
+bool Nemesis::may_lose_ledger(const Kind& kind, const Machine& victim) const {
+  if (severity_ == Severity::disaster || faults_.is_reopening() || cluster_.job_has_ended() ||
+      !cluster_.oracle.has_any_program_run()) {
+    return false;
+  }
+  if (kind.machines_lost == 0) return recent_losses() <= 1;
+  if (severity_ == Severity::rot && (&victim != &rotting_ || kind.machines_lost > 1)) return false;
+  return recent_losses() == 0 && is_fully_copied() &&
+         cluster_.oracle.last_seen_commit().copies == 2;
+}
+
+int Nemesis::recent_losses() const {
+  const bool are_mended =
+      !last_loss_ || cluster_.oracle.last_seen_commit().stamp.generation > *last_loss_;
+  return are_mended ? 0 : recent_losses_;
+}
+
+void Nemesis::note_losses(int machines) {
+  if (machines == 0) return;
+  recent_losses_ = recent_losses() + machines;
+  last_loss_ = Generation{cluster_.oracle.ledger().generation()};
 }
 
 bool Nemesis::can_spare_a_machine() const {

@@ -26,6 +26,9 @@ class Nemesis {
   void inflict(const Kind& kind, Machine& victim);
   bool is_allowed(const Kind& kind, const Machine& victim) const;
   bool is_fully_copied() const;
+  bool may_lose_ledger(const Kind& kind, const Machine& victim) const;
+  int recent_losses() const;
+  void note_losses(int machines);
   bool can_spare_a_machine() const;
   Machine& any_machine();
   Duration draw_duration(const Kind& kind);
@@ -44,6 +47,7 @@ class Nemesis {
 
   Machine& rotting_;
   std::optional<Generation> last_loss_;
+  int recent_losses_ = 0;  // As of `last_loss_`.
   std::set<MachineId> struck_;
   bool has_struck_widely_ = false;
   bool inflicted_rot_ = false;

@@ -85,11 +85,35 @@ bool Oracle::observe(const wire::LedgerRecord& record) {
     report_.fail("rollback: the ledger took a commit out of turn");
     return false;
   }
-  const Attempt& attempt = attempts_[{stamp.generation, last_commit().stamp.epoch}];
+  const Attempt& attempt =
+      attempts_[{record.incarnation().id(), {stamp.generation, last_commit().stamp.epoch}}];
   check_attempt(attempt);
   if (report_.failed()) return false;
   commits_.push_back(merge(attempt));
   return true;
+}
+
+void Oracle::observe_reopening(const wire::LedgerRecord& record) {
+  const wire::LedgerRecord before = std::exchange(ledger_, record);
+  if (record.run() != before.run()) report_.fail("the job lost its run id");
+  ++report_.counts["sim.reopenings"];
+  const auto is_base = [&](const Commit& commit) {
+    return commit.stamp == wire::last_commit(record) &&
+           commit.incarnation == record.incarnation().base().incarnation();
+  };
+  if (undone_ && is_base(*undone_)) {
+    undone_from_.erase(undone_->incarnation);
+    commits_.push_back(*std::exchange(undone_, std::nullopt));
+  } else if (!is_base(last_commit()) && last_seen_ < last_commit().stamp.epoch) {
+    ++report_.counts["sim.commits_undone"];
+    undone_ = last_commit();
+    undone_from_[undone_->incarnation] = undone_->stamp.epoch;
+    commits_.pop_back();
+  }
+  if (!is_base(last_commit())) {
+    report_.fail(fmt::format("saved: the store was reopened at epoch {}, though it was at epoch {}",
+                             record.commit_epoch(), raw(last_commit().stamp.epoch)));
+  }
 }
 
 void Oracle::check_attempt(const Attempt& attempt) {
@@ -119,6 +143,7 @@ void Oracle::check_attempt(const Attempt& attempt) {
 Commit Oracle::merge(const Attempt& attempt) const {
   Commit commit{wire::last_commit(ledger_), ledger_.copies(), attempt.drafts.front().arrays,
                 last_commit().blocks};
+  commit.incarnation = ledger_.incarnation().id();
   for (const Draft& draft : attempt.drafts) {
     commit.sum += *draft.contribution;
     for (const auto& [block, own] : draft.blocks) {
@@ -133,13 +158,23 @@ Commit Oracle::merge(const Attempt& attempt) const {
   return commit;
 }
 
-bool Oracle::has_committed(Stamp attempt) const {
-  return attempt.epoch < last_commit().stamp.epoch &&
-         commit_at(next(attempt.epoch)).stamp.generation == attempt.generation;
+bool Oracle::has_committed(const Draft& draft) const {
+  if (draft.stamp.epoch >= last_commit().stamp.epoch) return false;
+  const Commit& commit = commit_at(next(draft.stamp.epoch));
+  return commit.stamp.generation == draft.stamp.generation &&
+         commit.incarnation == draft.incarnation;
 }
 
-Draft& Oracle::begin(Stamp stamp, const std::string& worker) {
-  return attempts_[stamp].drafts.emplace_back(Draft{stamp, worker, commit_at(stamp.epoch).arrays});
+Draft& Oracle::begin(uint64_t incarnation, Stamp stamp, const std::string& worker) {
+  const auto undone = undone_from_.find(incarnation);
+  if (undone != undone_from_.end() && stamp.epoch >= undone->second) {
+    report_.fail("saved: " + worker + " has got to a commit that a reopening has undone");
+    stamp.epoch = last_commit().stamp.epoch;
+  }
+  if (incarnation == ledger_.incarnation().id()) undone_.reset();
+  last_seen_ = std::max(last_seen_, stamp.epoch);
+  return attempts_[{incarnation, stamp}].drafts.emplace_back(
+      Draft{incarnation, stamp, worker, commit_at(stamp.epoch).arrays});
 }
 
 std::string_view Oracle::expected(const Draft& draft, BlockId block) const {
@@ -156,11 +191,11 @@ void Oracle::wrote(Draft& draft, BlockId block, uint32_t offset, std::string_vie
 }
 
 ClaimRecord& Oracle::claiming(const Draft& draft, ArrayId array, std::vector<Range> ranges) {
-  return attempts_[draft.stamp].claims.emplace_back(ClaimRecord{&draft, array, std::move(ranges)});
+  return attempts_[id_of(draft)].claims.emplace_back(ClaimRecord{&draft, array, std::move(ranges)});
 }
 
 const ClaimRecord* Oracle::rival_of(const ClaimRecord& claim, ClaimRecord::State state) const {
-  for (const ClaimRecord& other : attempts_.at(claim.draft->stamp).claims) {
+  for (const ClaimRecord& other : attempts_.at(id_of(*claim.draft)).claims) {
     if (other.state == state && other.draft != claim.draft && overlap(claim, other)) return &other;
   }
   return nullptr;
@@ -183,8 +218,8 @@ void Oracle::refused(ClaimRecord& claim) {
 }
 
 void Oracle::aborted(const Draft& draft) {
-  attempts_[draft.stamp].told_aborted = draft.worker;
-  if (has_committed(draft.stamp)) {
+  attempts_[id_of(draft)].told_aborted = draft.worker;
+  if (has_committed(draft)) {
     report_.fail("rollback: " + draft.worker + " was told of an abort, but its attempt committed");
   }
 }

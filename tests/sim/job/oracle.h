@@ -23,6 +23,8 @@ struct Commit {
   std::map<BlockId, std::shared_ptr<const std::string>> blocks;
   /// Of the contributions to the sync that made it.
   int64_t sum = 0;
+  /// The id of the store's incarnation that made it.
+  uint64_t incarnation = 0;
 };
 
 /// What one worker's program has done in one attempt.
@@ -32,6 +34,7 @@ struct Draft {
     std::string bytes;  ///< The committed block, with the writes on top.
   };
 
+  uint64_t incarnation;
   Stamp stamp;
   std::string worker;
   Arrays arrays;  ///< With its edits.
@@ -57,12 +60,18 @@ class Oracle {
 
   /// Call it at each swap. True if that was a commit.
   bool observe(const wire::LedgerRecord& record);
+  /// Call it with the first record of a ledger that was made from the disks. That may undo the last
+  /// commit, if no program has been told of it.
+  void observe_reopening(const wire::LedgerRecord& record);
   const wire::LedgerRecord& ledger() const { return ledger_; }
   const Commit& last_commit() const { return commits_.back(); }
   const Commit& commit_at(Epoch epoch) const { return commits_.at(raw(epoch)); }
-  bool has_committed(Stamp attempt) const;
+  /// The last commit that some program has got to, by a sync or a recovery.
+  const Commit& last_seen_commit() const { return commit_at(last_seen_); }
+  bool has_any_program_run() const { return !attempts_.empty(); }
+  bool has_committed(const Draft& draft) const;
 
-  Draft& begin(Stamp stamp, const std::string& worker);
+  Draft& begin(uint64_t incarnation, Stamp stamp, const std::string& worker);
 
   /// Promise 2: the block as this draft's program must see it.
   std::string_view expected(const Draft& draft, BlockId block) const;
@@ -83,6 +92,10 @@ class Oracle {
     std::string told_aborted;  ///< A worker that was.
   };
 
+  /// Stamps can repeat in another incarnation.
+  using AttemptId = std::pair<uint64_t, Stamp>;
+  static AttemptId id_of(const Draft& draft) { return {draft.incarnation, draft.stamp}; }
+
   const ClaimRecord* rival_of(const ClaimRecord& claim, ClaimRecord::State state) const;
   void check_attempt(const Attempt& attempt);
   Commit merge(const Attempt& attempt) const;
@@ -90,7 +103,12 @@ class Oracle {
   Report& report_;
   wire::LedgerRecord ledger_;
   std::deque<Commit> commits_;  // By epoch.
-  std::map<Stamp, Attempt> attempts_;
+  std::map<AttemptId, Attempt> attempts_;
+  Epoch last_seen_{};
+  /// What a reopening has undone. Until a program runs, the next reopening may still choose it.
+  std::optional<Commit> undone_;
+  /// By incarnation: the first epoch that a reopening has taken from it.
+  std::map<uint64_t, Epoch> undone_from_;
 };
 
 /// Calls `visit(block, bytes)` for each block that the records touch.

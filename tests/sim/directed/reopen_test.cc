@@ -1,0 +1,220 @@
+// Stores that lose every member of their ledger, and are reopened from the workers' disks. The
+// oracle fails any reopening that undoes a commit which some program has been told of.
+#include <gmock/gmock.h>
+
+#include "membership/ledger_record.h"
+#include "sim/directed/script.h"
+
+namespace epocharray::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+uint64_t epoch_of(const Script& script) {
+  return raw(script.cluster.oracle.last_commit().stamp.epoch);
+}
+
+/// Stops the run at the instant at which the first program learns of that epoch's commit.
+void run_until_seen(Script& script, uint64_t epoch) {
+  script.run_until(
+      [&] { return raw(script.cluster.oracle.last_seen_commit().stamp.epoch) == epoch; });
+}
+
+/// So that whoever does not wait for a disk is far ahead of it.
+void slow_down_some_disks(Script& script) {
+  for (Node& node : script.cluster.nodes) {
+    if (script.cluster.world.random().percent(60)) node.disk.faults.max_latency = 60ms;
+  }
+}
+
+void lose_ledger_power_and(Script& script, Machine& victim) {
+  script.faults.destroy(victim);
+  script.faults.cut_all_power(1ms);
+  script.faults.lose_ledger({});
+}
+
+/// Machine 0, the root's, records the commit of epoch 2, and nobody else ever hears of it.
+void lose_ledger_after_a_commit_that_only_the_root_has(Script& script) {
+  script.run_to_epoch(2);
+  const Machine& root = script.machine(0);
+  script.faults.cut({root.id}, script.faults.all_but(root), 100ms);
+  script.cluster.world.run_for(50ms);
+  script.faults.pause(root.nodes, 20s);
+  Operator(script.cluster).lose_ledger();
+}
+
+TEST(Reopening, ASyncThatHasReturnedSurvivesTheLedgerAndAnyMachine) {
+  for (const size_t victim : {0, 1, 2}) {
+    with_many_seeds({2, 1, 2}, [&](const Scenario& scenario) {
+      Script script(scenario, {create_and_fill, rewrite, read_all});
+      script.run_to_epoch(2);
+      slow_down_some_disks(script);
+      run_until_seen(script, 2);
+      lose_ledger_power_and(script, script.machine(victim));
+      return script.finish();
+    });
+  }
+}
+
+TEST(Reopening, SoDoesOneWhoseCommitWasLearntFromTheLedger) {
+  for (const size_t victim : {0, 1, 2}) {
+    auto counts = with_many_seeds({1, 1, 1}, [&](const Scenario& scenario) {
+      Script script(scenario, {create_and_fill, rewrite, read_all});
+      script.moments.at(Moment::commit, 1, [&](Machine& root) {
+        slow_down_some_disks(script);
+        script.faults.crash(*root.nodes[0], 1ms);
+      });
+      run_until_seen(script, 2);
+      lose_ledger_power_and(script, script.machine(victim));
+      return script.finish();
+    });
+    EXPECT_GT(counts["commits_learned_from_ledger"], 0);
+  }
+}
+
+TEST(Reopening, ACommitThatOnlyOneMachineKnowsOfIsNotReportedAsSaved) {
+  with_many_seeds({1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, rewrite, read_all});
+    script.moments.at(Moment::commit, 1,
+                      [&](Machine&) { script.faults.cut_power(script.machine(1), 10s); });
+    script.run_until([&] { return script.was_told(ErrorKind::fenced); });
+    EXPECT_THAT(script.errors[0].what(), HasSubstr("can't confirm that epoch 2 is saved"));
+    EXPECT_EQ(script.cluster.oracle.last_seen_commit().stamp.epoch, Epoch{1});
+    auto counts = script.finish();
+    EXPECT_EQ((script.attempts[{"m0/0", 1}]), 1);
+    return counts;
+  });
+}
+
+TEST(Reopening, DisksThatOnlyPreparedTheCommitApplyIt) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, rewrite, read_all});
+    lose_ledger_after_a_commit_that_only_the_root_has(script);
+    const ReopenPlan plan = Operator(script.cluster).reopen();
+    EXPECT_EQ(plan.record.commit_epoch(), 2);
+    auto counts = script.finish();
+    EXPECT_EQ(counts["snapshots_adopted"], 0);
+    return counts;
+  });
+}
+
+// The second reopening comes before, or after, the store has made another epoch 2.
+TEST(Reopening, AHostThatWasOnlyPausedCannotBringBackItsEpoch) {
+  for (const uint64_t epoch : {1, 2}) {
+    with_many_seeds({1, 1, 1}, [&](const Scenario& scenario) {
+      Script script(scenario, {create_and_fill, rewrite, computing_for(1s), read_all});
+      Operator reopener(script.cluster);
+      lose_ledger_after_a_commit_that_only_the_root_has(script);
+      EXPECT_THAT(reopener.reopen(&script.machine(0)).absent_machines, ElementsAre("m0"));
+      EXPECT_EQ(epoch_of(script), 1);
+      script.run_until([&] { return script.attempts[{"m1/0", epoch}] == (epoch == 1 ? 2 : 1); });
+
+      reopener.lose_ledger();
+      const ReopenPlan plan = reopener.reopen();
+      EXPECT_EQ(plan.record.commit_epoch(), epoch);
+      EXPECT_THAT(plan.stale_disks, ElementsAre("m0/0"));
+      return script.finish();
+    });
+  }
+}
+
+// A new ledger starts above every generation that its disks have seen, so stamps repeat only if
+// several machines were left out. Here the new record is wound back to the same effect.
+TEST(Reopening, AnOldDiskDoesNotCountEvenIfItsStampIsTheSame) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, rewrite, computing_for(3s), read_all});
+    Operator reopener(script.cluster);
+    run_until_seen(script, 1);
+    script.faults.abort_from_program(*script.machine(0).nodes[0]);
+    lose_ledger_after_a_commit_that_only_the_root_has(script);
+    const Stamp undone = script.cluster.oracle.last_commit().stamp;
+    wire::LedgerRecord record = reopener.reopen(&script.machine(0)).record;
+    record.set_generation(raw(undone.generation) - 1);
+    script.cluster.ledger.record = serialize(record);
+    run_until_seen(script, 2);
+    EXPECT_EQ(script.cluster.oracle.last_commit().stamp, undone);
+
+    reopener.restart_old_workers();
+    script.faults.abort_from_program(*script.machine(1).nodes[0]);
+    script.cluster.world.run_for(1s);
+    script.faults.abort_from_program(*script.machine(1).nodes[0]);
+    auto counts = script.finish();
+    EXPECT_EQ(counts["snapshots_adopted"], 1);
+    return counts;
+  });
+}
+
+TEST(Reopening, TheFirstCommitWaitsForTheLeaseOfAHostThatWasLeftOut) {
+  auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    const Body hit_while_all_are_there = [](Client& client) -> Task<> {
+      for (const Range first_byte{0, 1}; client.standing().size == 3;) {
+        co_await client.read(kArray, first_byte);
+        co_await sleep(client.loop(), 10ms);
+      }
+    };
+    Script script(scenario,
+                  {create_and_fill, hit_while_all_are_there, computing_for(5s), read_all});
+    script.run_to_epoch(1);
+    script.cluster.world.run_for(500ms);
+    Machine& victim = script.machine(2);
+    script.faults.cut({victim.id}, script.faults.all_but(victim), 3s);
+    script.faults.lose_ledger({}, &victim, 3s);
+    return script.finish();
+  });
+  EXPECT_GT(counts["lease_debts_paid"], 0);
+}
+
+TEST(Reopening, IsRefusedUnlessEveryExtentHasACopy) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, computing_for(1s), read_all});
+    Operator reopener(script.cluster);
+    run_until_seen(script, 1);
+    reopener.lose_ledger();
+    script.machine(1).is_gone = true;
+    EXPECT_THAT([&] { reopener.reopen(&script.machine(2)); },
+                ThrowsMessage<DataUnavailable>(
+                    AllOf(HasSubstr("no copy of array 'bytes'"), HasSubstr("machines m1, m2"))));
+    script.machine(1).is_gone = false;
+    reopener.reopen();
+    return script.finish();
+  });
+}
+
+// The first reopening undoes the commit. The second has the root's disk in place of another, and
+// may bring the commit back only if no program has run in between.
+TEST(Reopening, MayBeInterruptedAndRepeatedWithOtherHosts) {
+  std::map<uint64_t, int> epochs;
+  for (const Duration life : {2ms, 6ms, 9ms, 12ms, 20ms}) {
+    with_many_seeds({1, 1, 1, 1}, [&](const Scenario& scenario) {
+      Script script(scenario, {create_and_fill, rewrite, computing_for(1s), read_all});
+      Operator reopener(script.cluster);
+      lose_ledger_after_a_commit_that_only_the_root_has(script);
+      reopener.reopen(&script.machine(0));
+      script.cluster.world.run_for(life);
+      script.faults.cut_all_power(1ms);
+      reopener.lose_ledger();
+      reopener.reopen_somehow(&script.machine(1));
+      ++epochs[epoch_of(script)];
+      return script.finish();
+    });
+  }
+  EXPECT_GT(epochs[1], 0);
+  EXPECT_GT(epochs[2], 0);
+}
+
+// Otherwise --resume would replay the saved phases of the run before.
+TEST(Reopening, TheDisksKnowOfARunBeforeItsFirstCommit) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, read_all});
+    script.run_until([&] { return script.cluster.oracle.has_any_program_run(); });
+    lose_ledger_power_and(script, script.machine(scenario.seed % 3));
+    return script.finish();
+  });
+}
+
+}  // namespace
+}  // namespace epocharray::sim

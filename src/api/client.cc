@@ -83,6 +83,7 @@ Results Client::phase(std::string_view name, const std::function<void(Phase&)>& 
     rules_.enter_phase();
     Phase phase(this);
     body(phase);
+    rules_.check_no_items_skipped();
     return contribution_.outcome();
   }));
 }

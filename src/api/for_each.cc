@@ -102,7 +102,16 @@ Chunks Phase::large_chunks(const RawArray& array) const {
 }
 
 void Phase::for_each(const Items& items, const std::function<void(uint64_t)>& body) {
-  ParallelLoop(share(items), body).run(client_->runtime().settings().threads);
+  ParallelLoop loop(share(items), body);
+  try {
+    loop.run(client_->runtime().settings().threads);
+  } catch (...) {
+    const bool has_items_left = client_->runtime().enter([](Worker& worker) {
+      return worker.attempt() != nullptr && worker.attempt()->work().size() > 0;
+    });
+    if (has_items_left) client_->rules().note_skipped_items();
+    throw;
+  }
 }
 
 void Phase::for_each(const Chunks& chunks, const std::function<void(Range)>& body) {
@@ -112,9 +121,13 @@ void Phase::for_each(const Chunks& chunks, const std::function<void(Range)>& bod
                       return chunks.array.home_of(chunks[task * per_task].begin);
                     }};
   for_each(tasks, [&](uint64_t task) {
-    for (uint64_t chunk = task * per_task; chunk < std::min(count, (task + 1) * per_task);
-         ++chunk) {
-      body(chunks[chunk]);
+    const uint64_t end = std::min(count, (task + 1) * per_task);
+    uint64_t next = task * per_task;
+    try {
+      while (next < end) body(chunks[next++]);
+    } catch (...) {
+      if (next < end) client_->rules().note_skipped_items();
+      throw;
     }
   });
 }

@@ -51,7 +51,8 @@ void ProgramView::update_handles() {
 void ProgramView::update(detail::ArrayState& state) const {
   const wire::Array* array = current_.find(state.id);
   state.exists = array != nullptr && array->name() == state.info.name &&
-                 array->record_bytes() == state.info.record_bytes;
+                 array->record_bytes() == state.info.record_bytes &&
+                 array->type() == state.info.type;
   state.info.size = state.exists ? array->size() : 0;
 }
 

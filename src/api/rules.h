@@ -23,6 +23,10 @@ class Rules {
   bool choose(Style style, std::string_view call);
   void enter_phase();
   void exit_phase();
+  /// Any thread may note that an exception has left items of a for_each unrun. The phase must then
+  /// not commit, even if its body catches the exception.
+  void note_skipped_items() { has_skipped_items_ = true; }
+  void check_no_items_skipped() const;
   void note_leaving() { has_left_ = true; }
 
   /// Before any use of an array's contents, but for a hit.
@@ -47,6 +51,7 @@ class Rules {
   bool has_left_ = false;
   std::atomic<bool> is_between_phases_ = false;
   std::atomic<bool> has_accessed_early_ = false;
+  std::atomic<bool> has_skipped_items_ = false;
 };
 
 }  // namespace epocharray::detail

@@ -19,6 +19,8 @@ class WorkQueue {
   /// There will be no more loops in this epoch.
   void close();
   uint64_t digest() const { return digest_; }
+  /// How many items are waiting here.
+  uint64_t size() const;
 
   struct Taken {
     uint64_t item = 0;
@@ -40,7 +42,6 @@ class WorkQueue {
   Task<> steal();
   Task<> count_at(WorkerId victim, uint64_t& count);
   Task<Answer> ask(WorkerId victim, bool only_count);
-  uint64_t size() const;
   std::string give_half();
 
   Context& context_;

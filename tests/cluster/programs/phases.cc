@@ -151,6 +151,43 @@ TEST(Phases, WhatAReplayCouldNotRepeatIsRefused) {
   EXPECT_THAT([&] { job.sync(); }, throws<UsageError>("not both"));
 }
 
+TEST(Phases, OneThatSwallowsAnExceptionAndSoSkipsItemsDoesNotCommit) {
+  Job job = Job::join();
+  const Words array = array_of_extents(job, "a", 16 * job.size());
+  const auto swallowing = [](auto loop) {
+    return [loop](Phase& phase) { EXPECT_THROW(loop(phase), std::runtime_error); };
+  };
+  const auto fail = [](auto) { throw std::runtime_error("an item failed"); };
+  const auto over_items = [&](Phase& phase) { phase.for_each(1000, fail); };
+  EXPECT_THROW(job.phase("items", swallowing(over_items)), Error);
+
+  // Only the very last task fails, so no worker's queue has anything left.
+  const uint64_t bad_record = array.size() - array.records_per_extent();
+  const auto over_chunks = [&](Phase& phase) {
+    try {
+      phase.for_each(array.chunks(), [&](Range range) {
+        if (range.begin == bad_record) fail(0);
+      });
+    } catch (const std::runtime_error&) {
+    }
+  };
+  EXPECT_THAT([&] { job.phase("chunks", over_chunks); }, throws<Error>("for_each"));
+}
+
+TEST(Phases, AHandleWhoseCreationWasRolledBackStaysDeadIfTheTypeChanges) {
+  Job job = Job::join();
+  Words words;
+  const auto create_and_fail = [&](Phase&) {
+    words = job.array<uint64_t>("a", 10);
+    throw std::runtime_error("no");
+  };
+  EXPECT_ANY_THROW(job.phase("words", create_and_fail));
+  job.phase("reals", [&](Phase&) {
+    job.array<double>("a", 10);
+    EXPECT_THAT([&] { words.get(0); }, throws<UsageError>("rolled back"));
+  });
+}
+
 /// The last worker dies between two phases, and the others then want memory.
 TEST(Driven, ScratchBetweenPhases) {
   Job job = Job::join();

@@ -87,6 +87,15 @@ bool lock_patiently(const Descriptor& lock, const fs::path& name) {
   return true;
 }
 
+/// A cleaner of old files may remove the lock file of a running job, but not its folder. Not every
+/// file system can lock a folder, so this is false only if another process holds that lock.
+bool lock_folder(Descriptor& lock, const fs::path& folder) try {
+  lock = Descriptor(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return lock_patiently(lock, folder);
+} catch (const std::system_error&) {
+  return true;
+}
+
 /// On one host the workers' folders lie within their machines'.
 bool is_a_hosts_part(const fs::path& folder) {
   std::error_code unreadable;
@@ -102,7 +111,7 @@ StoreFolder::StoreFolder(const fs::path& path)
   const fs::path lock_file = path_ / kLockFile;
   lock_ = Descriptor(open(lock_file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!lock_) throw_errno("open", lock_file);
-  if (!lock_patiently(lock_, lock_file)) {
+  if (!lock_patiently(lock_, lock_file) || !lock_folder(folder_lock_, path_)) {
     throw UsageError(fmt::format("the folder {} is in use by another job", path_.string()));
   }
   // Only as a sign for `is_in_use`: there is no way to ask about an flock without taking it.

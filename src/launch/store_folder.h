@@ -38,6 +38,7 @@ class StoreFolder {
   bool temporary_;
   std::filesystem::path path_;
   Descriptor lock_;
+  Descriptor folder_lock_;
 };
 
 /// Whether a launcher has the folder. It takes no lock, and so can't keep a job from starting.

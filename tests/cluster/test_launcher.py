@@ -99,6 +99,13 @@ def test_a_start_waits_for_the_lock_of_a_launcher_that_is_still_dying(run, folde
     job.succeeds()
 
 
+def test_a_store_stays_locked_after_a_cleaner_has_removed_its_lock_file(run, folder):
+    run("echo up; sleep 600", "--workers", 2).wait_for_output("up", 2)
+    (folder / "store/launcher.lock").unlink()
+    second = run("true")
+    assert second.wait() == 2 and "in use" in second.stderr
+
+
 def test_the_store_is_private_and_locked_and_its_secret_unseen(run, folder):
     job = run("echo up; sleep 600", "--workers", 2)
     job.wait_for_output("up", 2)

@@ -76,7 +76,7 @@ Job::~Job() {
     if (std::uncaught_exceptions() == exceptions_at_join_) {
       client_->leave();
     } else if (!client_->rules().has_left()) {
-      client_->fail_job("its program threw an exception");
+      client_->fail_job(kUnreadException);
     }
   } catch (const std::exception& error) {
     // A destructor can't throw, and the exit code must not claim success.

@@ -22,6 +22,10 @@ Settings standalone_settings();
 /// it if there is no launcher.
 void report_failure(const std::string& cause);
 
+/// The cause with which a worker fails the job while an exception unwinds its stack, and so can't
+/// be read. The others may report it before that worker has caught the exception and reported that.
+inline constexpr char kUnreadException[] = "its program threw an exception";
+
 /// Hands the launcher a text that it prints last of all on its standard output, with no prefix: a
 /// benchmark's JSON, say. A later one replaces it. Prints it if there is no launcher.
 void report_result(const std::string& text);

@@ -183,7 +183,10 @@ Supervisor::Failure Supervisor::failure_of(const Worker& worker, const Exit& exi
 void Supervisor::fail(Failure failure) {
   if (!failure_) timers_.spawn(stop_all_after(kTimeToNotice));
   // The first to fail need not be the first to exit.
-  if (!failure_ || failure.at < failure_->at) failure_ = std::move(failure);
+  const auto precedence = [](const Failure& of) {
+    return std::pair(of.cause.ends_with(kUnreadException), of.at);
+  };
+  if (!failure_ || precedence(failure) < precedence(*failure_)) failure_ = std::move(failure);
 }
 
 void Supervisor::stop(int signal) {

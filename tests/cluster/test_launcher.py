@@ -51,6 +51,13 @@ def test_the_cause_is_the_first_failure_and_not_the_first_exit(run):
     assert job.cause == "epocharray: worker machine-0/0: the cause"
 
 
+def test_the_text_of_an_exception_is_the_cause_even_if_others_report_its_effect_first(run):
+    job = run(f"if [ $me = 0 ]; then {report('failure', 'worker 1: its program threw an exception')};"
+              "touch told; exit 1; else until [ -e told ]; do sleep 0.1; done; sleep 0.3;"
+              f"{report('failure', 'give --mass')}; exit 2; fi", "--workers", 2)
+    assert job.wait(60) == 2 and job.cause.endswith("give --mass")
+
+
 @pytest.mark.parametrize("death", ["kill -KILL $$", "exit 75"])
 def test_a_lost_worker_is_restarted_and_then_done_without(run, folder, death):
     job = run(f"[ $me = 1 ] && {{ echo $EPOCHARRAY_SETTINGS >> starts; {death}; }};"

@@ -63,6 +63,8 @@ class Caller {
   }
 
  private:
+  using Writes = std::vector<ea::Checkout<std::byte>>;
+
   class Turn {
    public:
     Turn(Caller& caller, const Request& request) : caller_(caller), request_(request) {
@@ -98,7 +100,7 @@ class Caller {
     for (ea::Range range : ranges) bytes += range.size() * array.info().record_bytes;
     std::vector<std::byte> copy(call == kGet || call == kGetScattered ? bytes : 0);
     std::vector<ea::Checkout<const std::byte>> reads;
-    std::vector<ea::Checkout<std::byte>> writes;
+    Writes writes;
     switch (call) {
       case kRead:
         reads.push_back(array.read(ranges[0]));
@@ -134,14 +136,40 @@ class Caller {
 
     uint64_t seen = Crc(copy);
     for (const auto& checkout : reads) seen = Crc(checkout.span(), seen);
-    const std::byte* from = pool_.data() + source;
+    for (const auto& checkout : writes) seen = Crc(checkout.span(), seen);
+    if (call <= kWrite || call == kWriteBatch) event.Add("seen", seen);
+    if (call == kOverwrite || call == kOverwriteBatch) event.Add("shown", seen);
+    if (call >= kWrite && call != kDiscard) event.Add("source", source);
+    if (!writes.empty()) Finish(request, std::move(writes), event);
+  }
+
+  // Fills the checkouts, perhaps reads beside them, and ends them in one of three ways.
+  void Finish(const Request& request, Writes writes, Event& event) const {
+    const std::byte* from = pool_.data() + request.source;
     for (const auto& checkout : writes) {
-      seen = Crc(checkout.span(), seen);
       std::copy_n(from, checkout.size(), checkout.begin());
       from += checkout.size();
     }
-    if (call <= kWrite || call == kWriteBatch) event.Add("seen", seen);
-    if (call >= kWrite && call != kDiscard) event.Add("source", source);
+    if (request.source % 3 == 0) event.Add("beside", ReadAgain(request));
+    if (request.source % 7 == 0) {
+      for (auto& checkout : writes) checkout.cancel();
+      event.Add("dropped", "cancelled");
+    } else if (request.source % 7 == 1) {
+      try {
+        const Writes unwound = std::move(writes);
+        request.array.read({0, request.array.size() + 1});
+      } catch (const ea::UsageError&) {
+        event.Add("dropped", "unwound");
+      }
+    }
+  }
+
+  static uint64_t ReadAgain(const Request& request) {
+    uint64_t crc = 0;
+    for (const auto& checkout : request.array.read_batch(request.ranges)) {
+      crc = Crc(checkout.span(), crc);
+    }
+    return crc;
   }
 
   const Log& log_;

@@ -34,6 +34,8 @@ class Dice {
   std::mt19937_64 engine_;
 };
 
+const char* Machine() { return std::getenv("EPOCHARRAY_MACHINE"); }
+
 std::string AttemptName(const ea::Job& job) {
   return std::to_string(job.epoch()) + '-' + std::to_string(job.generation());
 }
@@ -56,6 +58,7 @@ class Attempt {
     const std::string parent = job_.attribute("last").value_or("");
     Event begin("begin");
     begin.Add("rank", job_.rank()).Add("size", job_.size()).Add("run", settings_.run);
+    begin.Add("machine", Machine());
     log_.Append(begin.Add("parent", parent).Add("catalogue", job_.arrays()));
     if (parent.empty()) {
       Create({"big", settings_.big_bytes, 1, ""});
@@ -69,6 +72,7 @@ class Attempt {
       Work();
     }
     if (!parent.ends_with('-' + std::to_string(job_.generation()))) ReadEverything();
+    if (fs::exists(settings_.folder / "read-back")) WriteAndReadBack();
     if (plan_.OneIn(50)) {
       caller_.Make({kReadBatch, job_.open("big"), {{0, 2 * job_.cache_bytes()}}});  // Too much.
     }
@@ -103,6 +107,7 @@ class Attempt {
   void Work() {
     const char* const kNames[] = {"big", "big", "big", "odd", "temp", "temp", "hot"};
     const char* name = kNames[plan_.Below(std::size(kNames))];
+    if (name == std::string_view("big") && job_.attribute("spare big") == "yes") name = "odd";
     const ea::RawArray array = job_.open(job_.exists(name) ? name : "hot");
     // A window of a few blocks makes workers collide, and one of many makes caches spill.
     const uint64_t size = std::min(array.size(), array.records_per_block() * plan_.Size(4096));
@@ -170,6 +175,20 @@ class Attempt {
     Make(kGet, array, {{window.begin, window.begin + rows * stride}}, dice);
   }
 
+  // Each worker writes more than its cache holds, and so reads its own writes from disks. This
+  // draws nothing from the plan, since the workers may disagree on whether the driver has asked for
+  // it.
+  void WriteAndReadBack() {
+    const ea::RawArray big = job_.open("big");
+    const uint64_t share = big.size() / job_.size(), piece = big.records_per_extent();
+    Dice dice(Now());
+    for (Call call : {kPut, kGet}) {
+      for (uint64_t at = share * job_.rank(), end = at + share; at < end; at += piece) {
+        Make(call, big, {{at, std::min(at + piece, end)}}, dice);
+      }
+    }
+  }
+
   void ReadEverything() {
     for (const ea::ArrayInfo& info : job_.arrays()) {
       const ea::Chunks chunks = job_.open(info.name).chunks(1 << 19);
@@ -186,7 +205,10 @@ class Attempt {
     const auto held = hot.read(range);
     const uint64_t first = Crc(held.span());
     const fs::path taken = settings_.folder / ("taken." + std::to_string(getpid()));
-    const bool baited = rename((settings_.folder / "bait").c_str(), taken.c_str()) == 0;
+    const auto take = [&](const std::string& bait) {
+      return rename((settings_.folder / bait).c_str(), taken.c_str()) == 0;
+    };
+    const bool baited = take("bait") || take(std::string("bait-") + Machine());
     const int64_t deadline = Now() + (baited ? 60'000 * kMillisecond : kMillisecond / 4);
     int64_t hits = 0, changed = 0, last = 0;
     Event event("hits");
@@ -217,6 +239,9 @@ class Attempt {
     job_.gather("tokens", job_.rank(), token);
     if (job_.rank() == 0 && fs::exists(settings_.folder / "stop")) {
       job_.set_attribute("finished", settings_.run);
+    }
+    if (job_.rank() == 0) {
+      job_.set_attribute("spare big", fs::exists(settings_.folder / "spare-big") ? "yes" : "no");
     }
     usleep(plan_.Below(40'000));
     log_.Append(Event("end").Add("token", token));
@@ -291,7 +316,7 @@ void Step(ea::Job& job, bool phases, int step, const Settings& settings, const L
   }
   Event event("synced");
   event.Add("attempt", job.attribute("last").value_or("")).Add("ran", attempt);
-  event.Add("machine", std::getenv("EPOCHARRAY_MACHINE")).Add("catalogue", job.arrays());
+  event.Add("machine", Machine()).Add("catalogue", job.arrays());
   for (const char* name : {"sum", "min", "max"}) event.Add(name, results.integer(name));
   if (phases) event.Add("step", settings.run + '/' + std::to_string(step));
   outcomes.Append(event.Add("tokens", results.gathered<int64_t>("tokens")));

@@ -51,12 +51,19 @@ class Host:
         self.cluster, self.number = cluster, number
         self.name, self.address = f"outside{number}", f"{SUBNET}.{number}"
         self.disk = cluster.folder / self.name
-        self.image, self.log, self.sleep, self.boot_id = (
-            self.disk.with_suffix(suffix) for suffix in (".img", ".log", ".sleep", ".boot"))
+        self.own_folder = self.disk / "store" / self.address
+        self.image, self.log, self.sleep, self.bad_reads, self.boot_id = (
+            self.disk.with_suffix(suffix)
+            for suffix in (".img", ".log", ".sleep", ".reads", ".boot"))
         self.launcher = None
         self.disk.mkdir()
         self.sleep.write_bytes(bytes(8))
+        self.bad_reads.write_bytes(bytes(16))
         self.wipe()
+
+    @property
+    def uses_io_uring(self):
+        return self.cluster.settings["io_uring"] and self.number % 2 == 1
 
     def wipe(self):
         self.image.unlink(missing_ok=True)
@@ -73,15 +80,19 @@ class Host:
             ip -n {name} link set eth0 up; ip -n {name} link set lo up""")
 
     def launch(self, *options, program=None, secret="secret"):
+        settings = self.cluster.settings
         command = shlex.join(map(str, [
             "unshare", "--time", f"--monotonic={self.clock_offset}",
             f"--boottime={self.clock_offset}", *self.cluster.run_command, "--host", self.address,
+            "--hosts", self.cluster.listed, "--start-timeout", settings["start_timeout"],
+            "--unavailable-timeout", settings["unavailable_timeout"],
             "--dir", self.disk / "store", "--secret-file", self.cluster.folder / secret, *options,
             "--", *(program or self.cluster.client(self.cluster.run))]))
         script = (f"mount --bind {self.boot_id} /proc/sys/kernel/random/boot_id; "
                   f"ulimit -Sn 1024; ulimit -Hn {DESCRIPTORS}; exec {command}")
-        environment = os.environ | {"OUTSIDE_SLEEP": str(self.sleep)}
-        if self.number % 2 == 0:
+        environment = os.environ | {"OUTSIDE_SLEEP": str(self.sleep),
+                                    "OUTSIDE_BAD_READS": str(self.bad_reads)}
+        if not self.uses_io_uring:
             environment["EPOCHARRAY_NO_IO_URING"] = "1"
         with self.log.open("a") as log:
             self.launcher = subprocess.Popen(
@@ -91,6 +102,9 @@ class Host:
     def start(self, *options):
         self.boot()
         self.launch(*options)
+
+    def has_ended(self):
+        return self.launcher.poll() is not None
 
     def pids(self, name=None):
         found = []
@@ -132,23 +146,41 @@ class Cluster:
         self.folder, self.shape, self.random = folder, shape, random
         self.command = prefix / "bin" / "epocharray"
         cache = max(4 << 20, 128 * shape.block)
-        big = int(2.2 * cache * shape.hosts * shape.workers)
-        self.client = lambda run: [client, folder, shape.style, big, run]
+        self.big_bytes = int(2.2 * cache * shape.hosts * shape.workers)
+        self.client = lambda run: [client, folder, shape.style, self.big_bytes, run]
         self.run = "first"
-        self.listed = ",".join(f"{SUBNET}.{n + 1}" for n in range(shape.hosts))
+        self.settings = {"start_timeout": 20, "unavailable_timeout": PATIENCE, "io_uring": True}
         self.run_command = [
-            self.command, "run", "--hosts", self.listed, "--workers-per-host", shape.workers,
+            self.command, "run", "--workers-per-host", shape.workers,
             "--threads", shape.threads, "--cache", cache, "--block-size", shape.block,
-            "--failure-timeout", TIMEOUT, "--start-timeout", 20, "--max-restarts", 1000,
-            "--unavailable-timeout", PATIENCE, "--progress", "none", *["--tls"] * shape.tls]
+            "--failure-timeout", TIMEOUT, "--max-restarts", 1000,
+            "--progress", "none", *["--tls"] * shape.tls]
         sh(f"""set -e; mount --make-rshared /; mkdir -p /run/netns; mount -t tmpfs none /run/netns
             ip link set lo up; ip link add name switch address 02:00:00:00:00:fe up type bridge
             ip address add {SWITCH}/24 dev switch""")
         self.hosts = [Host(self, n + 1) for n in range(shape.hosts)]
+        self.hosts_made = shape.hosts
+        self.list_hosts()
         self.outcomes = (folder / "record" / "outcomes").open("a+")
         if shape.site_etcd:
             self.run_command += ["--etcd", SITE_ETCD]
             self.start_site_etcd()
+
+    @contextlib.contextmanager
+    def setting(self, **changes):
+        """Launchers that are started within get these settings."""
+        usual, self.settings = self.settings, self.settings | changes
+        yield
+        self.settings = usual
+
+    def list_hosts(self):
+        """Launchers that start from now on are given the present hosts as --hosts."""
+        self.listed = ",".join(host.address for host in self.hosts)
+
+    def add_host(self):
+        self.hosts_made += 1
+        self.hosts.append(Host(self, self.hosts_made))
+        return self.hosts[-1]
 
     def start_site_etcd(self):
         self.site_etcd = subprocess.Popen(
@@ -168,7 +200,7 @@ class Cluster:
         """Waits for `condition`, which must come in time, and before a launcher of `hosts` ends."""
         began = time.monotonic()
         while not (met := bool(condition())) and time.monotonic() < began + PATIENCE:
-            if ended := [host.name for host in hosts if host.launcher.poll() is not None]:
+            if ended := [host.name for host in hosts if host.has_ended()]:
                 what += f"; but the launcher ended on {ended}"
                 break
             time.sleep(0.02)
@@ -176,9 +208,8 @@ class Cluster:
         if not met:
             raise Stuck(what)
 
-    def await_commits(self, without=()):
-        """Waits until every worker of the other hosts has passed two more syncs."""
-        hosts = [host for host in self.hosts if host not in without]
+    def watch_commits(self, hosts):
+        """Returns a test of whether every worker of `hosts` has passed two more syncs."""
         syncs = collections.defaultdict(collections.Counter)
         self.outcomes.seek(0, os.SEEK_END)
 
@@ -191,10 +222,14 @@ class Cluster:
             return all(sum(n >= 2 for n in syncs[host.address].values()) >= self.shape.workers
                        for host in hosts)
 
-        self.wait(f"commits on {[host.number for host in hosts]}", done, hosts)
+        return done
+
+    def await_commits(self, without=()):
+        hosts = [host for host in self.hosts if host not in without]
+        self.wait(f"commits on {[host.number for host in hosts]}", self.watch_commits(hosts), hosts)
 
     def await_exits(self):
-        self.wait("the end", lambda: all(host.launcher.poll() is not None for host in self.hosts))
+        self.wait("the end", lambda: all(host.has_ended() for host in self.hosts))
         return [host.launcher.returncode for host in self.hosts]
 
     @contextlib.contextmanager

@@ -5,7 +5,7 @@ import os
 import signal
 import time
 
-from cluster import TIMEOUT, Host, send, sh
+from cluster import TIMEOUT, send, sh
 from faults import FAULTS, fault, linger, paused, power_off_all, resume_all, with_etcd
 
 
@@ -102,7 +102,7 @@ def some_old_files(cluster, host, *_):
 def damage_with(damage):
     """Damages one host's files under its running workers, who are then restarted on them.
 
-    Nothing scrubs, so the disk is replaced before the next fault can take the other copies."""
+    The disk is then replaced, since the next fault may come before a scrub has mended it."""
     def corrupt(cluster, host, *_):
         for path in sorted((host.disk / "store").rglob("*")):
             if path.is_file() and cluster.random.random() < 0.5:
@@ -137,9 +137,7 @@ FAULTS["delete_files"] = damage_with(lambda file, *_: os.unlink(file.name))
 
 @fault
 def add_machine_and_lose_another(cluster, host, *hosts):
-    added = Host(cluster, 1 + max(other.number for other in cluster.hosts))
-    cluster.hosts.append(added)
-    added.start()
+    cluster.add_host().start()
     cluster.await_commits()
     host.power_off()
     host.image.unlink()

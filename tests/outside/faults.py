@@ -12,13 +12,19 @@ import time
 
 from cluster import PORT, TIMEOUT, send
 
-FAULTS = {}
+FAULTS = {}  # A random job goes through all of these.
+AIMED = {}  # These are aimed at one weakness each, and jobs.py says where they run.
 WORKER_PORTS = f"{PORT + 3}-{PORT + 30}"
 ETCD_PORTS = f"{PORT + 1}-{PORT + 2}"
 
 
 def fault(function):
     FAULTS[function.__name__] = function
+    return function
+
+
+def aimed(function):
+    AIMED[function.__name__] = function
     return function
 
 
@@ -209,9 +215,9 @@ def pause_into_the_next_job(cluster, host, *others):
     host.start()
 
 
-def amid_hits(cluster):
+def amid_hits(cluster, on=None):
     """Has some worker begin an endless run of cache hits. Returns its host and its process."""
-    (cluster.folder / "bait").touch()
+    (cluster.folder / (f"bait-{on.address}" if on else "bait")).touch()
     cluster.wait("a run of hits", lambda: list(cluster.folder.glob("taken.*")), cluster.hosts)
     taken = next(cluster.folder.glob("taken.*"))
     taken.unlink()
@@ -256,6 +262,7 @@ CUTS = {
     "cut_outgoing": ("", "drop"),
     "cut_new_connections": ("tcp flags == syn drop", ""),
     "cut_from_workers": (f"tcp dport {WORKER_PORTS} drop; tcp sport {WORKER_PORTS} drop", ""),
+    "cut_from_etcd": (f"tcp dport {ETCD_PORTS} drop; tcp sport {ETCD_PORTS} drop", ""),
     "cut_large_packets": ("meta length > 1000 drop", ""),
     "lose_packets": ("numgen random mod 100 < 10 drop", ""),
     "reset_connections": ("meta l4proto tcp numgen random mod 300 0 reject with tcp reset", ""),
@@ -274,12 +281,6 @@ def cut_with(rules):
 
 
 FAULTS.update({name: cut_with(rules) for name, rules in CUTS.items()})
-
-
-@fault
-def cut_from_etcd(cluster, host, *_):
-    cut_with((f"tcp dport {ETCD_PORTS} drop; tcp sport {ETCD_PORTS} drop", ""))(cluster, host)
-    time.sleep(5)  # The documents allow "a few seconds" more without a spare member.
 
 
 @fault

@@ -8,6 +8,7 @@ import collections
 import contextlib
 import json
 import math
+import zlib
 
 from model import Arrays
 
@@ -42,6 +43,8 @@ class Judge:
         self.model = Arrays(pool)
         self.last = ""  # The latest commit.
         outcomes, driver = load(record / "outcomes"), load(record / "driver")
+        self.last_began = 0
+        self.exports = of_kind(driver, "export")
         self.excuses = of_kind(driver, "excuse")
         self.syncs, self.failures = (collections.defaultdict(list) for _ in range(2))
         for event in outcomes:
@@ -52,6 +55,7 @@ class Judge:
         for self.attempt in attempts:
             self.judge_attempt(load(record / f"{self.attempt}.attempt"))
         self.attempt = "the job"
+        self.offer_to_exports(until=math.inf)
         self.judge_job(outcomes, driver, attempts)
 
     def hold(self, promise, what, kept, evidence, count=1):
@@ -115,6 +119,7 @@ class Judge:
                     continue
                 if "seen" in event:
                     self.hold("snapshot", "reads", event["seen"] == view.crc(event), event)
+                self.judge_unreleased(event, view)
                 if event["kind"] == "hits":
                     self.judge_hits(event, over)
                     continue
@@ -125,6 +130,17 @@ class Judge:
                     self.hold("errors", f"{due} where it is due", error == due, event)
                 elif is_grant(event):
                     view.write(event)
+
+    def judge_unreleased(self, event, view):
+        if "beside" in event:
+            self.hold("snapshot", "reads beside an unreleased write",
+                      event["beside"] == view.crc(event), event)
+        if "shown" in event:
+            zeros = zlib.crc32(bytes(sum(map(len, view.pieces(event)))))
+            self.hold("snapshot", "overwrites that showed no other block's bytes",
+                      event["shown"] in (zeros, view.crc(event)), event)
+        if "dropped" in event:  # The model ignores it, so every later read checks that.
+            self.counts["snapshot", f"writes {event['dropped']}"] += 1
 
     def judge_hits(self, run, over):
         self.hold("snapshot", "cache hits", not run["changed"], run, run["hits"])
@@ -191,7 +207,8 @@ class Judge:
     def commit(self, stages, events):
         self.hold("saved", "epochs committed once",
                   not self.last or order(self.last)[0] < order(self.attempt)[0], self.last)
-        self.last = self.attempt
+        self.offer_to_exports(until=self.over_since[order(self.attempt)[0]])
+        self.last, self.last_began = self.attempt, min(event["began"] for event in events)
         for grants, edit in stages:
             for grant in grants:
                 with contextlib.suppress(KeyError):  # Reported already.
@@ -209,6 +226,8 @@ class Judge:
                   (ranks, tokens))
         self.hold("rollback", "commits by the workers of one run",
                   len({begin["run"] for begin in begins}) == 1, begins)
+        self.hold("saved", "commits by the workers of several machines",
+                  len({begin["machine"] for begin in begins}) > 1, begins)
         due = {"tokens": tokens, "sum": sum(tokens), "min": min(tokens), "max": max(tokens)}
         for sync in self.syncs[self.attempt]:
             self.hold("one outcome", "results of syncs" if sync["ran"] else "results replayed",
@@ -237,6 +256,21 @@ class Judge:
             elif event["kind"] == "failure":
                 self.hold("errors", f"jobs that failed everywhere with {event['error']}",
                           all(event["codes"]) and event["named"], event)
+            elif event["kind"] == "export":
+                self.judge_export(event)
             elif event["kind"] == "attack":
                 self.hold("secret", f"attacks: {event['attack']}", not event["got_in"], event)
         self.hold("the job finishes", "jobs", driver and driver[-1]["kind"] == "finished", doing)
+
+    def offer_to_exports(self, until):
+        """An export may show the present state, if that was the latest at some moment of it."""
+        for export in self.exports:
+            if self.last_began < export["ended"] and export["began"] < until:
+                data, _ = self.model.arrays.get(export["array"], (b"", 1))
+                export.setdefault("due", []).append(zlib.crc32(data))
+
+    def judge_export(self, export):
+        right = export["code"] == 0 and export["crc"] in export.get("due", [])
+        refused = export["code"] != 0 and export["crc"] is None and export["may_refuse"]
+        what = "exports from a lone host" + (" that were refused" if refused else "")
+        self.hold("saved", what, right or refused, export)

@@ -46,6 +46,8 @@ class Arrays:
         return None
 
     def write(self, event):
+        if "dropped" in event:
+            return
         at = event.get("source")
         for piece in self.pieces(event):
             self.undo.append((piece, bytes(piece)))

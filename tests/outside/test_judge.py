@@ -7,6 +7,7 @@ import zlib
 import pytest
 from judge import Judge
 
+pytestmark = pytest.mark.short
 POOL = random.Random(0).randbytes(1000)
 CATALOGUE = [["a", 100, 1]]
 
@@ -22,7 +23,7 @@ def honest_record():
     def begin(attempt, parent):
         for worker in (0, 1):
             add(f"begin {attempt} {worker}", attempt, "begin", worker, rank=worker, size=2,
-                run="first", parent=parent, catalogue=CATALOGUE if parent else [])
+                run="first", machine=worker, parent=parent, catalogue=CATALOGUE if parent else [])
 
     def call(name, attempt, worker, call, first, last, **fields):
         add(name, attempt, "call", worker, call=call, array="a", ranges=[[first, last]], **fields)
@@ -43,6 +44,8 @@ def honest_record():
     call("write", "0-1", 0, "put", 0, 10, source=0)
     call("touching write", "0-1", 1, "put", 10, 20, source=10)
     call("refusal", "0-1", 1, "put", 9, 12, error="Overlap", message="array 'a'")
+    call("cancelled write", "0-1", 0, "overwrite", 0, 10, source=700, dropped="cancelled",
+         shown=zlib.crc32(bytes(10)), beside=zlib.crc32(POOL[:10]))
     call("own read", "0-1", 0, "get", 0, 20, seen=zlib.crc32(POOL[:10] + bytes(10)))
     call("misuse", "0-1", 0, "get", 99, 101, error="UsageError")
     seen = zlib.crc32(POOL[:10])
@@ -59,6 +62,8 @@ def honest_record():
     add("attack", "driver", "attack", attack="replay", got_in=False)
     add("exits", "driver", "exits", run="the job", codes=[0, 0])
     add("failure", "driver", "failure", error="JobFailed", codes=[1, 1], named=True)
+    add("export", "driver", "export", array="a", code=0, may_refuse=False,
+        crc=zlib.crc32(POOL[:20] + bytes(80)))
     add("finished", "driver", "finished")
     return record
 
@@ -79,6 +84,15 @@ def test_an_honest_record_passes(tmp_path):
 DOCTORED = {  # What is wrong: the promise, the event, and its new fields or None to remove it.
     "a commit is forgotten": ("saved", "begin 1-2 0", {"parent": ""}),
     "an epoch commits twice": ("saved", "sync 0-1", {"attempt": "1-1"}),
+    "one machine commits alone": ("saved", "begin 1-2 1", {"machine": 0}),
+    "a lone host exports wrong bytes": ("saved", "export", {"crc": 0}),
+    "a lone host exports an old commit": ("saved", "export", {"crc": zlib.crc32(bytes(100))}),
+    "a lone host can't export": ("saved", "export", {"code": 1, "crc": None}),
+    "an unreleased write is seen": (
+        "snapshot", "cancelled write", {"beside": zlib.crc32(POOL[700:710])}),
+    "a cancelled write is seen": (
+        "snapshot", "own read", {"seen": zlib.crc32(POOL[700:710] + bytes(10))}),
+    "an overwrite shows another block": ("snapshot", "cancelled write", {"shown": 1}),
     "a write is lost": ("snapshot", "later read", {"seen": zlib.crc32(POOL[:10] + bytes(10))}),
     "an aborted write is seen": ("snapshot", "later read", {"seen": zlib.crc32(POOL[500:520])}),
     "a rival's write is seen early": ("snapshot", "own read", {"seen": zlib.crc32(POOL[:20])}),

@@ -1,0 +1,68 @@
+"""The jobs of the check: which faults strike which shape of cluster."""
+
+import collections
+
+Shape = collections.namedtuple("Shape", "hosts workers threads block style tls site_etcd")
+SHAPES = {
+    "five": Shape(5, 2, 2, 16384, "phases", False, False),
+    "three": Shape(3, 2, 3, 65536, "loop", True, False),
+    "four": Shape(4, 1, 4, 4096, "loop", False, False),
+    "crowded": Shape(3, 3, 2, 4096, "phases", True, False),
+    "site": Shape(6, 3, 1, 16384, "loop", False, True),
+    "two": Shape(2, 2, 2, 16384, "phases", False, False),
+    "small": Shape(3, 1, 2, 16384, "loop", False, False),
+}
+
+# Without `faults`, a job goes through all of FAULTS in a random order.
+Job = collections.namedtuple("Job", "name seed shape faults start",
+                             defaults=[(), "blackout_at_the_start"])
+
+REOPENINGS = ["lose_every_member", "lose_every_member_and_a_host",
+              "lose_every_member_beside_an_old_disk", "reopen_a_sound_store"]
+RETURNS = ["pause_a_member_across_a_reopening", "pause_amid_hits_across_a_reopening",
+           "wake_a_member_amid_hits_after_a_reopening", "list_a_host_of_the_old_ledger"]
+GROUPS = {  # Each group is a job on each of its shapes.
+    "interrupted": (["two", "three", "five"], ["interrupt_reopening"] * 2),
+    "returns": (["two", "small", "four"], RETURNS),
+    "mistakes": (["two", "small", "site"], ["run_the_old_command_after_a_reopening",
+                                            "restore_a_disk_from_before_a_reopening"]),
+    "ledger": (["two", "three", "five", "site"], REOPENINGS),
+    "folders": (["three", "four"], ["remove_live_folder", "rename_live_folder",
+                                    "replace_live_folder", "overwrite_live_folder"]),
+    "files": (["crowded", "four"], [
+        "remove_live_blocks", "replace_live_blocks", "truncate_live_blocks",
+        "remove_live_manifests", "truncate_live_manifests", "truncate_and_regrow_live_blocks"]),
+    "stores": (["three", "four", "five"], [
+        "remove_live_store", "rename_live_store", "rename_every_live_store_and_back"]),
+    "blocks": (["three", "five"], ["return_with_empty_blocks", "return_without_blocks",
+                                   "return_with_half_the_blocks", "return_with_hollow_blocks"]),
+    "scrub": (["three", "four"], ["scribble_silently", "misplace_silently"]),
+    "reads": (["three", "five"], ["fail_reads_for_good", "fail_reads_and_lose_another",
+                                  "fail_reads_everywhere"]),
+    "export": (["two"], ["export_after_a_blackout"] * 8 + ["export_beside_the_job"] * 2),
+    "etcd": (["three", "crowded", "four"], ["cut_from_etcd_and_wipe"] * 2),
+}
+
+
+def random_jobs(first_seed):
+    shapes = list(SHAPES)[:5]
+    return [Job(f"random-{seed}", seed, shapes[seed % len(shapes)])
+            for seed in range(first_seed, first_seed + len(shapes))]
+
+
+def aimed_jobs(seed):
+    jobs = [Job(f"aimed-{group}-{shape}", 0, shape, faults)
+            for group, (shapes, faults) in GROUPS.items() for shape in shapes]
+    jobs += [Job(f"aimed-{start}-{shape}", 0, shape, ["blackout"], start)
+             for start in ("late_programs", "late_launchers") for shape in ("two", "crowded")]
+    return [job._replace(seed=seed + 100 + n) for n, job in enumerate(jobs)]
+
+
+def short_jobs(seed):
+    """These are part of `make test`."""
+    return [
+        Job("short-folder", seed, "small", ["remove_live_folder"], "late_programs"),
+        Job("short-blocks", seed, "small", ["return_with_empty_blocks", "pause_amid_hits"]),
+        Job("short-reads", seed, "small", ["fail_reads_for_good"]),
+        Job("short-ledger", seed, "two", ["lose_every_member_and_a_host"]),
+    ]

@@ -1,0 +1,40 @@
+"""How the first job on a new store begins."""
+
+import time
+
+from cluster import TIMEOUT
+from faults import FAULTS, linger
+
+LATE = 4 * TIMEOUT  # Well after the start timeout that these cases set.
+
+
+def blackout_at_the_start(cluster):
+    for host in cluster.hosts:
+        host.start()
+    linger(cluster, 1.5)
+    FAULTS["blackout"](cluster, *cluster.hosts)
+
+
+def late_programs(cluster):
+    """All launchers are there, but on every host but one the program is slow to call `join`."""
+    slow = ["sh", "-c", f'sleep {LATE}; exec "$@"', "slow", *cluster.client(cluster.run)]
+    first = cluster.random.choice(cluster.hosts)
+    with cluster.setting(start_timeout=TIMEOUT):
+        for host in cluster.hosts:
+            host.boot()
+            host.launch(program=None if host is first else slow)
+
+
+def late_launchers(cluster):
+    """One host is started long before the others. If it gives up, it is started again."""
+    first, *others = cluster.random.sample(cluster.hosts, len(cluster.hosts))
+    with cluster.setting(start_timeout=TIMEOUT):
+        first.start()
+    time.sleep(LATE)
+    if first.has_ended():
+        first.launch()
+    for host in others:
+        host.start()
+
+
+STARTS = {start.__name__: start for start in (blackout_at_the_start, late_programs, late_launchers)}

@@ -10,7 +10,9 @@ boundaries for a periodic box, and radians read as degrees.
 Looking for more of the kind found these, each now a test in `tests/cluster/test_science.py`: hour angles;
 parts of a vector in different units; a reference in pc for queries in kpc; a parallax used as a distance;
 `TNULL` used as a coordinate; blank fields of an ASCII table read as 0; masses of 1e-50 rounded to 0;
-a wildcard that missed a file of a snapshot, or matched two times of a run; and comoving coordinates.
+a wildcard that missed a file of a snapshot, or matched two times of a run; comoving coordinates; one file of a catalogue of haloes taken for all of it;
+values that astropy had masked; a redshift `z` taken for the third of `X`, `Y`, `Z`; and `ra,dec,z` read as
+x, y, z because `numpy.savetxt` had put the names in a comment.
 
 Byte order, Fortran order, `TSCAL`, `TZERO` and `MassTable` were right already. So were cgs and SI
 magnitudes: with 3,000 bodies of 2e38 in a cube of 3e21, the potential energy is within 2e-5 of a direct sum.

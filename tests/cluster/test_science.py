@@ -114,6 +114,17 @@ def test_no_default_is_taken_beside_a_column_that_could_be_meant(first_totals, r
     assert_energies(first_totals("bare.csv"), mass=1, velocity=0 * VELOCITY)
 
 
+def test_a_redshift_is_not_taken_for_the_third_of_X_Y_Z(nearest, folder):
+    Table([MASS, *POSITION.T], names=[*"zXYZ"]).write(folder / "in.csv")
+    assert_allclose(nearest("in.csv"), nearest_in_space(POSITION))
+
+
+@pytest.mark.parametrize("header", ["ra,dec,z", "made by hand\nra dec z"])
+def test_names_in_a_comment_are_names(nearest, folder, header):
+    np.savetxt(folder / "in.csv", np.transpose([RA, DEC, MASS]), delimiter=",", header=header)
+    assert_allclose(nearest("in.csv"), nearest_on_sky(RA, DEC), rtol=1e-9)
+
+
 @pytest.mark.parametrize("mass", [1e-50, 1e-42, 2e43])
 def test_a_mass_that_float32_cannot_hold_is_refused(refused, folder, mass):
     Table([POSITION, np.full(COUNT, mass)], names=["position", "mass"]).write(folder / "in.fits")
@@ -218,6 +229,14 @@ def test_a_wildcard_that_misses_a_part_of_a_snapshot_is_refused(refused, folder)
     refused("its header has another box, time or G", "knn", "time*.hdf5", "-o", "out.h5")
 
 
+def test_one_file_of_a_catalogue_of_haloes_stands_for_all(nearest, folder):
+    for index, part in enumerate(np.split(POSITION, [100, 100])):
+        with h5py.File(folder / f"groups.{index}.hdf5", "w") as file:
+            file.create_group("Header").attrs["NumFiles"] = 3
+            file.create_group("Group").update({"GroupPos": part} if len(part) else {})
+    assert_allclose(nearest("groups.0.hdf5:Group/GroupPos"), nearest_in_space(POSITION))
+
+
 # ---- Units of coordinates
 
 def write_angles(path, ra_unit, dec_unit):
@@ -303,6 +322,13 @@ def test_a_null_integer_is_no_coordinate(run, refused, folder, dtype):
         run("export", "points", name, *STORE)
         refused("row 7 ", "knn", name, "-o", "nearest.h5")
     assert "does not record the unit or null value of: y" in run("export", "points", "out.csv", *STORE).stdout
+
+
+def test_a_masked_value_is_no_coordinate(refused, folder):
+    stars = Table([RA, DEC], names=["ra", "dec"], masked=True)
+    stars["dec"].mask[7] = True
+    stars.write(folder / "in.h5", path="stars", serialize_meta=True)
+    refused("row 7 ", "knn", "in.h5:stars", "-o", "nearest.h5")
 
 
 @pytest.mark.parametrize("form, text", [("F12.5", ""), ("I12", ""), ("I12", "-999")])

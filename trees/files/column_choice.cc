@@ -1,6 +1,7 @@
 #include "trees/files/column_choice.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
@@ -20,14 +21,29 @@ bool holds_numbers(const Column& column) {
   return column.type[1] == 'f' || column.type[1] == 'i' || column.type[1] == 'u';
 }
 
-/// The first of the choices whose columns are all there, as the table spells them.
+/// The columns of those names, as the table spells them; or nothing, unless all are there. A table
+/// may have X, Y, Z beside a redshift z, so names that agree in their case come first.
+Names all_present(const Columns& columns, const Names& lower_case) {
+  const auto has = [&](const std::string& name) {
+    return std::ranges::find(columns, name, &Column::name) != columns.end();
+  };
+  if (std::ranges::all_of(lower_case, has)) return lower_case;
+  Names found = lower_case;
+  for (std::string& name : found) absl::AsciiStrToUpper(&name);
+  if (std::ranges::all_of(found, has)) return found;
+  for (std::string& name : found) {
+    const auto matches = [&](const Column& column) {
+      return absl::EqualsIgnoreCase(column.name, name);
+    };
+    if (std::ranges::count_if(columns, matches) != 1) return {};
+    name = std::ranges::find_if(columns, matches)->name;
+  }
+  return found;
+}
+
 Names first_present(const Columns& columns, std::initializer_list<Names> choices) {
   for (const Names& choice : choices) {
-    Names found;
-    for (const std::string& name : choice) {
-      if (const auto index = find_column(columns, name)) found.push_back(columns[*index].name);
-    }
-    if (found.size() == choice.size()) return found;
+    if (Names found = all_present(columns, choice); !found.empty()) return found;
   }
   return {};
 }

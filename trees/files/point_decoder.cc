@@ -101,8 +101,10 @@ PointDecoder::Fields PointDecoder::take(const Names& names, std::size_t count,
           table_->origin, column.name));
     }
     wanted_[index] = true;
+    std::optional<std::uint64_t> mask = take_mask(column);
     for (std::uint64_t at = 0; at < column.bytes(); at += column.element_bytes()) {
-      fields.push_back({index, offset_of(columns_, index) + at, convert, null_of(column)});
+      fields.push_back({index, offset_of(columns_, index) + at, convert, null_of(column), 1, mask});
+      if (mask) ++*mask;
     }
   }
   if (fields.size() != count) {
@@ -110,6 +112,14 @@ PointDecoder::Fields PointDecoder::take(const Names& names, std::size_t count,
                                  meaning, count, fmt::join(names, ","), fields.size()));
   }
   return fields;
+}
+
+std::optional<std::uint64_t> PointDecoder::take_mask(const Column& column) {
+  const std::optional<std::size_t> index = find_column(columns_, column.name + ".mask");
+  if (!index || columns_[*index].type != "|b1" || columns_[*index].shape != column.shape)
+    return std::nullopt;
+  wanted_[*index] = true;
+  return offset_of(columns_, *index);
 }
 
 std::string PointDecoder::unify(Fields& fields, std::string_view meaning) const {
@@ -131,8 +141,10 @@ std::string PointDecoder::unify(Fields& fields, std::string_view meaning) const 
 
 void PointDecoder::take_sky(const Names& names) {
   sky_ = take(names, names.size() > 2 ? 3 : 2, "sky coordinates");
+  bool lacks_unit = false;
   for (Field& angle : std::span(sky_).first(2)) {
     Column& column = columns_[angle.column];
+    lacks_unit |= column.unit.empty();
     if (column.unit.empty()) column.unit = angle_in_name(column.name);
     const std::optional<double> degrees = degrees_in(column.unit);
     if (!degrees) {
@@ -144,6 +156,7 @@ void PointDecoder::take_sky(const Names& names) {
     angle.factor = *degrees;
   }
   describe("directions", std::span(sky_).first(2));
+  if (lacks_unit) description_ += " (assumed, since the table doesn't say: see --units)";
   if (!is_on_sky()) take_distance(sky_[2]);
 }
 
@@ -216,7 +229,8 @@ void PointDecoder::convert_lengths_to(const std::string& unit) {
 
 double PointDecoder::Field::in(const std::byte* row) const {
   const double number = convert(row + offset);
-  return number == null ? NAN : number * factor;
+  const bool is_masked = mask_offset && row[*mask_offset] != std::byte{0};
+  return number == null || is_masked ? NAN : number * factor;
 }
 
 void PointDecoder::read(std::uint64_t first_row, std::span<Point> points) const {

@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 
@@ -70,6 +72,24 @@ bool has_names(Lines lines) {
   return any_text && !any_value;
 }
 
+/// The names in the last line of the comments, as numpy.savetxt writes its header; or nothing,
+/// unless that line has one word for each of `count` columns.
+std::vector<std::string> names_in_comment(const std::string& comments, std::size_t count) {
+  const std::vector<std::string> lines = absl::StrSplit(comments, '\n', absl::SkipEmpty());
+  if (lines.empty() || count < 2) return {};
+  std::string last = lines.back().substr(1);
+  std::ranges::replace(last, '\r', ' ');
+  const char separator = last.find(',') != std::string::npos ? ',' : ' ';
+  std::vector<std::string> names = absl::StrSplit(last, separator, absl::SkipWhitespace());
+  for (std::string& name : names) {
+    absl::StripAsciiWhitespace(&name);
+    const bool has_unit = name.ends_with(']') || name.ends_with(')');
+    if (!is_text(name) || (name.find(' ') != std::string::npos && !has_unit)) return {};
+  }
+  const bool are_distinct = std::set(names.begin(), names.end()).size() == names.size();
+  return names.size() == count && are_distinct ? names : std::vector<std::string>();
+}
+
 Head read_head(const std::string& path) {
   const File file(path, O_RDONLY);
   std::string text = read_lines(file, {0, std::min(kHeadBytes, file.size())});
@@ -89,6 +109,8 @@ Head read_head(const std::string& path) {
   Head head{.comments = text.substr(start, comments_end - start),
             .data = {is_named ? text.size() - lines.bytes_left() : start, file.size()},
             .lines = is_named ? lines.count() : 0};
+  if (!is_named) head.names = names_in_comment(head.comments, lines.fields().size());
+  if (!head.names.empty()) return head;
   std::set<std::string> seen;
   for (const std::string_view field : lines.fields()) {
     head.names.push_back(is_named && !field.empty() ? std::string(field)

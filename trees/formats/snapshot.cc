@@ -56,7 +56,8 @@ std::optional<double> swift_time_unit(hid_t file) {
 }
 
 std::optional<Cosmology> cosmology_of(hid_t file) {
-  const double redshift = parameter(file, {"Redshift"}).value_or(0);
+  const double scale_factor = parameter(file, {"Scale-factor", "ExpansionFactor"}).value_or(1);
+  const double redshift = parameter(file, {"Redshift"}).value_or(1 / scale_factor - 1);
   const bool is_today = std::abs(redshift) <= kRedshiftRounding;
   const double omega_matter = parameter(file, {"Omega_m", "Omega0", "Omega_Matter"}).value_or(0);
   const std::optional<double> flag = parameter(file, {"Cosmological run", "ComovingIntegrationOn"});
@@ -122,7 +123,8 @@ std::size_t type_of(std::string_view part) {
 }  // namespace
 
 Snapshot::Snapshot(hid_t file)
-    : file_count_(header_numbers(file, "NumFilesPerSnapshot")),
+    : file_(file),
+      file_count_(parameter(file, {"NumFilesPerSnapshot", "NumFiles"}).value_or(1)),
       total_(header_numbers(file, "NumPart_Total")),
       total_high_(header_numbers(file, "NumPart_Total_HighWord")),
       here_(header_numbers(file, "NumPart_ThisFile")),
@@ -162,17 +164,17 @@ void Snapshot::annotate(std::string_view part, TableReader& table) const {
 
 void Snapshot::check_is_whole(std::string_view part, const TableReader& table) const {
   const std::size_t type = type_of(part);
-  if (!(value_at(file_count_, 0) > 1) || type >= total_.size()) return;
+  if (!(file_count_ > 1) || type >= total_.size()) return;
   // Some codes give the whole total, some its low 32 bits, and some of those as a signed number.
   if (std::fmod(total_[type] - static_cast<double>(table.rows), 0x1p32) == 0) return;
   throw UsageError(fmt::format(
       "{}: these files have {} such particles, but the header says {:.0f} in {} files. Name one "
       "file, without wildcards, to read the whole snapshot",
-      table.origin, table.rows, total_[type], value_at(file_count_, 0)));
+      table.origin, table.rows, total_[type], file_count_));
 }
 
 std::vector<std::string> Snapshot::files(const std::string& path) const {
-  const double count = value_at(file_count_, 0);
+  const double count = file_count_;
   if (!(count > 1)) return {path};
   const std::string extension = std::filesystem::path(path).extension();
   const std::size_t dot = path.find_last_not_of("0123456789", path.size() - extension.size() - 1);
@@ -198,8 +200,15 @@ std::vector<std::string> Snapshot::groups() const {
 }
 
 bool Snapshot::is_elsewhere(std::string_view part) const {
-  const std::size_t type = type_of(part);
-  return value_at(file_count_, 0) > 1 && type < here_.size() && here_[type] == 0;
+  if (!(file_count_ > 1) || part.empty()) return false;
+  if (const std::size_t type = type_of(part); type != SIZE_MAX) {
+    return type < here_.size() && here_[type] == 0;
+  }
+  // A file of a catalogue that has no haloes has an empty group for them.
+  const std::string group(part.substr(0, part.find('/')));
+  H5G_info_t contents{};
+  return H5Gget_info_by_name(file_, group.c_str(), &contents, H5P_DEFAULT) >= 0 &&
+         contents.nlinks == 0;
 }
 
 double Snapshot::common_mass(std::string_view group) const {

@@ -1,5 +1,6 @@
 // The layout that GADGET, AREPO and SWIFT share: a group `Header`, and a group `PartTypeN` for each
-// kind of particle, perhaps spread over files NAME.0.hdf5, NAME.1.hdf5, ...
+// kind of particle, perhaps spread over files NAME.0.hdf5, NAME.1.hdf5, ... Their catalogues of
+// haloes have such a header too, and are spread in the same way.
 #pragma once
 
 #include "trees/formats/hdf5_library.h"
@@ -16,7 +17,8 @@ class Snapshot {
   std::vector<std::string> files(const std::string& path) const;
   /// The groups that have particles in any of those files.
   std::vector<std::string> groups() const;
-  /// Whether `part` is, or is in, a group that has particles only in the other files.
+  /// Whether `part` is, or is in, a group that has rows only in the other files. This alone needs
+  /// the file to be still open.
   bool is_elsewhere(std::string_view part) const;
   /// The mass that all particles of the group share, or 0.
   double common_mass(std::string_view group) const;
@@ -27,7 +29,9 @@ class Snapshot {
   void check_is_whole(std::string_view part, const TableReader& table) const;
 
  private:
-  std::vector<double> file_count_, total_, total_high_, here_, masses_;
+  hid_t file_;
+  double file_count_;
+  std::vector<double> total_, total_high_, here_, masses_;
   TableHeader header_;
   std::string length_unit_, velocity_unit_, mass_unit_;  // Empty if the header doesn't say.
 };

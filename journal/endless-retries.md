@@ -10,6 +10,8 @@ The directed tests of `tests/sim/directed/retries_test.cc` confirmed it. None of
 - The program throws `EpochAborted` in every attempt.
 - Two machines are all that a job has, and one loses large packets. The review had not named this one. Each
   is excluded in turn, the other can't commit alone and lets it back in, and the wait for lost data starts anew.
+- The ledger answers reads and refuses writes, as on a full disk. The root retried its swap for ever, while its
+  reads kept every lease alive. And each read that succeeded erased the error that a recovery would have reported.
 
 The simulator had missed them all, since its read errors were rare and passed.
 

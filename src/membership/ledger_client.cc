@@ -25,6 +25,7 @@ Task<bool> LedgerClient::try_refresh() {
     }
     record_ = std::move(record);
     version_ = reading.version;
+    write_trouble_.clear();
   }
   co_return true;
 }
@@ -44,6 +45,7 @@ Task<> LedgerClient::update(Change change) {
     Future<Ledger::Swap> future(context_.loop);
     ledger_.swap(version_, serialize(changed), future.callback());
     const Ledger::Swap swap = co_await future.get();
+    write_trouble_ = swap.error;
     if (swap.won) {
       if (swap.version > version_) {
         record_ = std::move(changed);
@@ -52,7 +54,6 @@ Task<> LedgerClient::update(Change change) {
       co_return;
     }
     if (!swap.error.empty()) {
-      trouble_ = swap.error;
       co_await sleep(context_.loop,
                      Duration(context_.settings.failure_timeout) / kRetriesPerTimeout);
     }
@@ -81,14 +82,15 @@ Task<> LedgerClient::raise(Generation generation, Cause cause, WorkerId accuser)
 Task<bool> LedgerClient::try_post(const wire::Notice& notice) {
   Future<std::string> future(context_.loop);
   ledger_.post(notice.seat().name(), notice.SerializeAsString(), future.callback());
-  const std::string error = co_await future.get();
-  co_return error.empty();
+  write_trouble_ = co_await future.get();
+  co_return write_trouble_.empty();
 }
 
 Task<std::vector<wire::Notice>> LedgerClient::notices(uint64_t generation) {
   Future<Ledger::Notices> future(context_.loop);
   ledger_.notices(future.callback());
   const Ledger::Notices board = co_await future.get();
+  write_trouble_ = board.error;
   std::vector<wire::Notice> notices;
   for (const std::string& value : board.values) {
     wire::Notice notice;

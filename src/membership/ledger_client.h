@@ -15,8 +15,8 @@ class LedgerClient {
   /// The newest record seen so far. It changes at any wait, so don't keep the reference.
   const wire::LedgerRecord& record() const { return record_; }
   bool exists() const { return version_ != 0; }
-  /// Why the ledger is out of reach; empty if the last read got through.
-  const std::string& trouble() const { return trouble_; }
+  /// Why the ledger is out of reach, or can be read but not changed. Empty if all is well.
+  const std::string& trouble() const { return trouble_.empty() ? write_trouble_ : trouble_; }
 
   /// Brings `record` up to date. Throws UsageError for an unknown format, and Fenced if the
   /// ledger is now that of another incarnation of the store.
@@ -45,7 +45,8 @@ class LedgerClient {
   Ledger& ledger_;
   Ledger::Version version_ = 0;
   wire::LedgerRecord record_;
-  std::string trouble_;
+  std::string trouble_;        // Of the last read.
+  std::string write_trouble_;  // Of the last swap or use of the notices, until the record changes.
 };
 
 }  // namespace epocharray

@@ -29,8 +29,21 @@ Task<> CommitPoint::commit(Epoch prepared, uint64_t map_digest) {
     epocharray::commit(record, map_digest);
     return true;
   };
-  co_await ledger_.update(change);
+  co_await update_ledger(change);
   if (!is_running(ledger_.record(), generation_)) throw EpochAborted(kGenerationEnded);
+}
+
+/// A ledger that answers reads keeps the leases alive. If it accepts no writes, nothing else would
+/// end this generation.
+Task<> CommitPoint::update_ledger(const LedgerClient::Change& change) {
+  TaskGroup updating(context_.loop);
+  updating.spawn(ledger_.update(change));
+  for (;;) {
+    const bool is_done = co_await updating.wait_for(2 * context_.settings.failure_timeout);
+    if (is_done) co_return;
+    if (ledger_.trouble().empty()) continue;
+    throw EpochAborted(context_.settings.name + " can't write to the ledger: " + ledger_.trouble());
+  }
 }
 
 /// A process that was left out of the list may be paused, and would wake to answer from its cache.
@@ -76,7 +89,7 @@ Task<> CommitPoint::end_job() {
     epocharray::end_job(record, std::nullopt);
     return true;
   };
-  co_await ledger_.update(change);
+  co_await update_ledger(change);
   const wire::LedgerRecord& record = ledger_.record();
   if (record.state() != wire::LedgerRecord::ENDED || last_cause(record)) {
     throw EpochAborted(kGenerationEnded);

@@ -19,6 +19,7 @@ class CommitPoint {
   Task<> end_job();
 
  private:
+  Task<> update_ledger(const LedgerClient::Change& change);
   Task<> wait_for_stale_leases();
   Task<> wait_for_slack();
   bool may_commit_with(Ledger::Slack slack);

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMaxTimeout = 1500ms;
 constexpr Duration kMaxLateness = 10s;
 constexpr const char* kOutOfReach = "the ledger did not answer";
+constexpr const char* kNoSpace = "the ledger has no space left";
 
 bool answers_at(const LedgerService& service, uint64_t place) {
   return service.has_quorum && !service.is_lost && service.place == place;
@@ -55,6 +56,7 @@ void SimLedger::read(Version known, std::function<void(Reading)> done) {
 
 void SimLedger::swap(Version expected, std::string record, std::function<void(Swap)> done) {
   const auto serve = [expected, record = std::move(record)](LedgerService& service) -> Swap {
+    if (service.is_read_only) return {kNoSpace};
     if (service.version != expected) return {};
     service.record = record;
     ++service.version;
@@ -73,6 +75,7 @@ void SimLedger::swap(Version expected, std::string record, std::function<void(Sw
 
 void SimLedger::post(std::string name, std::string value, std::function<void(std::string)> done) {
   const auto serve = [name = std::move(name), value = std::move(value)](LedgerService& service) {
+    if (service.is_read_only) return std::string(kNoSpace);
     service.notices[name] = value;
     return std::string();
   };

@@ -22,6 +22,8 @@ struct LedgerService {
 
   /// Without a quorum nothing is answered, but a swap may still land when the quorum is back.
   bool has_quorum = true;
+  /// As when its disk is full: reads work, but swaps and posts fail.
+  bool is_read_only = false;
   bool has_slack = true;
   bool wants_machine = false;
   uint64_t lost_reply_percent = 0;

@@ -146,6 +146,27 @@ TEST(Retries, TwoMachinesThatCannotWorkTogetherEndThePhase) {
   });
 }
 
+TEST(Retries, ALedgerThatAcceptsNoWritesEndsTheJob) {
+  for (const bool is_list_open : {false, true}) {
+    with_many_seeds({1, 1, 1}, [&](const Scenario& scenario) {
+      Script script(scenario, {create_and_fill, rewrite, read_all});
+      script.run_to_epoch(1);
+      if (is_list_open) {
+        script.faults.crash(*script.machine(1).nodes[0], 100ms);
+        script.run_until([&] { return script.cluster.oracle.ledger().generation() == 2; });
+      }
+      script.cluster.ledger.is_read_only = true;
+      // Only `recover` throws this without the cause of an abort, when it gives up.
+      const auto has_given_up = [](const Error& error) {
+        return std::string_view(error.what()).ends_with("ledger: the ledger has no space left");
+      };
+      script.run_until([&] { return std::ranges::any_of(script.errors, has_given_up); });
+      script.cluster.ledger.is_read_only = false;
+      return script.finish();
+    });
+  }
+}
+
 TEST(Retries, CrashesDoNotCountTowardTheLimit) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, computing_for(10s), read_all});

@@ -109,6 +109,8 @@ class UnitParser {
     const auto is_letter = [](char c) { return absl::ascii_isalpha(c) || c == '_'; };
     const std::string_view name(rest_.begin(), std::ranges::find_if_not(rest_, is_letter));
     rest_.remove_prefix(name.size());
+    // FITS says that these are thousandths, but careless writers mean millions.
+    if (name == "mpc" || name == "myr") return std::nullopt;
     return look_up(kUnits, name);
   }
 

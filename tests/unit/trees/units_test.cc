@@ -16,8 +16,8 @@ TEST(Units, TheSpellingsOfFitsCdsAndAstropyAgree) {
 }
 
 TEST(Units, WhatIsUnknownOrAmbiguousConvertsToNothingElse) {
-  for (const char* text : {"", "Mpc/h", "ckpc", "pix", "deg", "km/s", "log(pc)", "pc^", "pc^(1",
-                           "pc s/s s", "0 pc", "pc^999999999999", "/", "pc/"}) {
+  for (const char* text : {"", "Mpc/h", "ckpc", "mpc", "pix", "deg", "km/s", "log(pc)", "pc^",
+                           "pc^(1", "pc s/s s", "0 pc", "pc^999999999999", "/", "pc/"}) {
     EXPECT_FALSE(conversion_factor(text, "kpc")) << text;
     EXPECT_EQ(conversion_factor(text, text), 1) << text;
   }

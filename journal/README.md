@@ -9,6 +9,7 @@ code that was measured, the losers included. [docs/architecture.md](../docs/arch
 | [protocol-shape.md](protocol-shape.md) | Coroutines or state machines, and who runs the loop |
 | [ownership.md](ownership.md), [extent-size.md](extent-size.md) | Who holds a block, when that changes, and in what units |
 | [claims.md](claims.md) | Refusing an overlap without a round trip for each write |
+| [unreleased-writes.md](unreleased-writes.md) | Reads beside a write, and cancelling one |
 | [piece-log.md](piece-log.md) | Many writers in one block |
 | [sync.md](sync.md) | A sync that costs what was changed, not what is stored |
 | [cache.md](cache.md), [cache-policy.md](cache-policy.md), [pressure.md](pressure.md) | Hits without locks; what to evict; caches that are mostly pinned |

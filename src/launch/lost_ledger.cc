@@ -10,6 +10,7 @@
 #include "launch/secret.h"
 #include "ledger/ledger_folder.h"
 #include "membership/ledger_record.h"
+#include "store/files.h"
 
 namespace epocharray {
 namespace {
@@ -121,6 +122,14 @@ void prepare_local_ledger(const JobOptions& options, const std::vector<Settings>
     throw UsageError(
         fmt::format("{} belongs to a store, but the ledger is empty; nothing was erased. {}",
                     disk.name(), rebuild_advice(options)));
+  }
+  for (const Settings& worker : workers) {
+    const fs::path blocks = fs::path(worker.data_folder) / store::name_of(store::kBlocksFile);
+    if (!fs::exists(blocks) || fs::is_empty(blocks)) continue;
+    throw UsageError(fmt::format(
+        "{} has data, but the store's ledger and every manifest are missing; nothing was erased. "
+        "Put them back, or give the store up with: rm -r {}",
+        blocks.string(), quoted_for_shell(folder.parent_path())));
   }
 }
 

@@ -190,6 +190,17 @@ def test_one_host_without_its_ledger_is_not_taken_for_a_new_store(make_store, st
     store.passes(PROGRAM, expect=2, words=WORDS)
 
 
+def test_nor_is_one_that_has_only_its_block_files_left(make_store):
+    store = make_store()
+    store.passes(PROGRAM, write=1, words=WORDS)
+    shutil.rmtree(store.path / "ledger")
+    for manifest in store.path.glob("*/*/manifest.*"):
+        manifest.unlink()
+    before = files_of(store.path)
+    are_refused({0: store.run(PROGRAM, words=WORDS)}, "every manifest")
+    assert files_of(store.path) == before
+
+
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer must be the first library to be loaded")
 def test_on_one_host_a_crash_at_each_durable_step_leaves_a_ledger_or_the_advice(make_store, start):
     store = make_store()

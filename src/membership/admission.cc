@@ -54,6 +54,7 @@ Task<bool> Admission::join() {
     } else {
       cause.message = fmt::format("worker {} was restarted", name);
       cause.accused = id_of(*listed);
+      cause.was_disconnected = true;
     }
 
     if (!cause.message.empty()) {

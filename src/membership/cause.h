@@ -22,6 +22,8 @@ struct Cause {
   std::string message;
   WorkerId accused = WorkerId::none;
   Origin origin = Origin::cluster;
+  /// Whether the accused has been restarted, or its connection has failed. If not, it was silent.
+  bool was_disconnected = false;
 
   /// Whether another attempt at the same epoch may fare better.
   bool worth_retrying() const {

@@ -8,7 +8,8 @@
 namespace epocharray {
 
 /// How long a member may be silent. It is the failure timeout, until one generation after another
-/// has failed without a commit. The hosts may then be only overloaded, and recovery adds to that.
+/// has ended in silence without a commit. The hosts may then be only overloaded, and recovery adds
+/// to that.
 Duration patience(const wire::LedgerRecord& record, const Settings& settings);
 
 /// Whether an open list has nobody left to wait for.

@@ -126,7 +126,11 @@ Task<Answer> Peers::call(WorkerId peer, wire::Request request, Payload payload,
   } catch (const Malformed& error) {
     outcome.error = error.what();
   }
-  if (!outcome.error.empty()) accuse(peer, "was lost (" + outcome.error + ")");
+  if (!outcome.error.empty()) {
+    Cause cause = accusation(peer, "was lost (" + outcome.error + ")");
+    cause.was_disconnected = true;
+    abort_(std::move(cause));
+  }
   for (;;) co_await never_.wait();
 }
 
@@ -188,7 +192,7 @@ void Peers::examine(WorkerId peer, Health& health) {
   const int timeouts =
       health.is_neighbour || roster_.machines() <= kFewMachines ? 1 : kTimeoutsForOneOfManyLinks;
   if (health.silent_ticks > kTicksBeforePing + timeouts * kTicksPerTimeout) {
-    accuse(peer, fmt::format("was silent for {} s", timeouts * timeout_s));
+    abort_(accusation(peer, fmt::format("was silent for {} s", timeouts * timeout_s)));
   }
   for (size_t lane = 0; lane < health.urgent_calls.size(); ++lane) {
     int& stalled = health.stalled_ticks[lane];
@@ -197,7 +201,8 @@ void Peers::examine(WorkerId peer, Health& health) {
       scope_.spawn(probe(peer));
     }
     if (stalled > kTimeoutsForProgress * kTicksPerTimeout) {
-      accuse(peer, fmt::format("answered no request for {} s", kTimeoutsForProgress * timeout_s));
+      abort_(accusation(
+          peer, fmt::format("answered no request for {} s", kTimeoutsForProgress * timeout_s)));
     }
   }
 }
@@ -220,10 +225,10 @@ Task<> Peers::probe(WorkerId peer) {
   return tell(peer, std::move(request), Payload::padding());
 }
 
-void Peers::accuse(WorkerId peer, const std::string& what) {
-  abort_({ErrorKind::epoch_aborted,
+Cause Peers::accusation(WorkerId peer, const std::string& what) const {
+  return {ErrorKind::epoch_aborted,
           fmt::format("{} {}, says {}", roster_.describe(peer), what, context_.settings.name),
-          peer});
+          peer};
 }
 
 }  // namespace epocharray

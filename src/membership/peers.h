@@ -99,7 +99,7 @@ class Peers {
   void examine(WorkerId peer, Health& health);
   Task<> ping(WorkerId peer);
   Task<> probe(WorkerId peer);
-  void accuse(WorkerId peer, const std::string& what);
+  Cause accusation(WorkerId peer, const std::string& what) const;
 
   Context& context_;
   Network& network_;

@@ -133,7 +133,9 @@ auto natural_order(const wire::Seat& seat) {
 }  // namespace
 
 void raise(wire::LedgerRecord& record, const Cause& cause, WorkerId accuser) {
-  if (cause.accused != WorkerId::none) record.set_setbacks(record.setbacks() + 1);
+  if (cause.accused != WorkerId::none && !cause.was_disconnected) {
+    record.set_setbacks(record.setbacks() + 1);
+  }
   record.set_generation(record.generation() + 1);
   record.set_state(wire::LedgerRecord::OPEN);
   set_cause(record, cause);

@@ -107,6 +107,24 @@ TEST(Membership, AWorkerThatWakesDoesNotTakeALaterJobsEndForItsOwn) {
   });
 }
 
+// Only silence can be a false alarm, so only silence is a reason to wait longer the next time.
+TEST(Membership, CrashesDoNotLengthenTheFailureTimeout) {
+  with_many_seeds({1, 1, 1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, computing_for(5s), read_all});
+    script.run_to_epoch(1);
+    for (int crash = 0; crash < 8; ++crash) {
+      script.faults.crash(*script.machine(crash % 4).nodes[0], 50ms);
+      script.cluster.world.run_for(500ms);
+    }
+    const wire::LedgerRecord& ledger = script.cluster.oracle.ledger();
+    const uint64_t before = ledger.generation();
+    script.faults.pause(script.machine(4).nodes, 10s);
+    script.cluster.world.run_for(script.timeout() * 3 / 2);
+    EXPECT_EQ(ledger.generation(), before + 1);
+    return script.finish();
+  });
+}
+
 TEST(Membership, APermanentOneWayCutExcludesOneSide) {
   with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, rewrite, rewrite, do_nothing});

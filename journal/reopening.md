@@ -66,8 +66,18 @@ runs before all have, and the command's only write is the new ledger's first rec
 An old disk joins as empty, and is erased. That is refused if it is two or more epochs beyond the reopening:
 it then has saved epochs that the operator's list of hosts missed.
 
-The first commit waits one lease, by the same field of the ledger as after any loss. That fences a worker on an
-absent host only if the old ledger is really gone, which is what the operator vouches for.
+## Leases
+
+The first commit waits one lease, by the same field of the ledger as after any loss. **We thought that enough, and it was
+not.** Of two hosts, one has the only member of etcd. An independent check paused that host, reopened the store
+without it, and woke it. Its root renewed its lease from its own old ledger, and it served 21 million stale hits, the last
+2.2 s after the new job's sync had returned. Our simulator had missed this, because there a lost ledger answered nobody.
+
+Now a lease from the ledger counts only from when a worker of another machine last answered a ping. A reopening stops the
+workers of all listed hosts, so a single absent host loses its lease within the time that the first commit waits. The
+root also hears from another machine before it ends a muster, since the members' reports may have lain in its socket. That
+costs two pings for each renewal, and a round trip for each generation. Two absent hosts that keep a quorum of the old
+ledger can still vouch for each other, until they miss the others.
 
 ## How it was checked
 
@@ -76,7 +86,7 @@ absent host only if the old ledger is really gone, which is what the operator vo
 - The simulator has four kinds of fault that lose the ledger: alone, with a machine, with a host that returns, and
   twice in a row with different hosts. It reopens with the real `plan_reopening`. Its oracle fails a reopening that
   undoes a commit which any program was told of, or brings back one that a program found to be gone.
-- `tests/sim/directed/reopen_test.cc` strikes at the instant at which the first sync returns. Eight patches in
+- `tests/sim/directed/reopen_test.cc` strikes at the instant at which the first sync returns. Ten patches in
   `tests/sim/planted` each break one rule.
 
 **What the disks can't tell.** If two machines are missing, the rest may be complete at an older commit, because

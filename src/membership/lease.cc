@@ -3,7 +3,8 @@
 namespace epocharray {
 namespace {
 constexpr int kRenewalsPerLease = 10;
-}
+constexpr int kOtherMachinesAsked = 2;
+}  // namespace
 
 Lease::Lease(Context& context, LedgerClient& ledger, Peers& peers, Abort abort,
              std::function<void()> renewed, std::function<void()> ledger_read)
@@ -14,9 +15,16 @@ Lease::Lease(Context& context, LedgerClient& ledger, Peers& peers, Abort abort,
       renewed_(std::move(renewed)),
       ledger_read_(std::move(ledger_read)),
       length_(std::chrono::milliseconds(ledger.record().lease_ms())),
-      scope_([this](const std::exception_ptr& error) { abort_(cause_of(error)); }) {}
+      scope_([this](const std::exception_ptr& error) { abort_(cause_of(error)); }) {
+  const Roster& roster = peers.roster();
+  const int own = roster.member(peers.self()).machine;
+  for (int step = 1; step < roster.machines() && step <= kOtherMachinesAsked; ++step) {
+    other_machines_.push_back({roster.members_on((own + step) % roster.machines()).front().id});
+  }
+}
 
 void Lease::start(Time confirmed) {
+  ledger_asked_at_ = confirmed;
   extend(confirmed, length_);
   const std::optional<WorkerId> parent = peers_.roster().parent(peers_.self());
   if (parent) scope_.spawn(renew_from_parent(*parent));
@@ -29,6 +37,27 @@ void Lease::extend(Time asked, Duration granted) {
   if (until <= until_) return;
   until_ = until;
   renewed_();
+}
+
+void Lease::extend_from_ledger() {
+  if (other_machines_.empty()) return extend(ledger_asked_at_, length_);
+  if (other_machine_asked_at_)
+    extend(std::min(ledger_asked_at_, *other_machine_asked_at_), length_);
+}
+
+Task<> Lease::hear_from_another_machine() {
+  if (!other_machines_.empty()) co_await ping_other_machine(0);
+}
+
+Task<> Lease::ping_other_machine(size_t index) {
+  wire::Request request;
+  request.mutable_ping();
+  const Time asked = context_.loop.now();
+  other_machines_[index].is_asked = true;
+  co_await peers_.call(other_machines_[index].worker, std::move(request));
+  other_machines_[index].is_asked = false;
+  other_machine_asked_at_ = std::max(other_machine_asked_at_.value_or(asked), asked);
+  extend_from_ledger();
 }
 
 void Lease::answer_ping(Incoming ping) const {
@@ -69,6 +98,9 @@ Task<> Lease::renew_from_ledger(bool is_root) {
       failing_since.reset();
       continue;
     }
+    for (size_t index = 0; index < other_machines_.size(); ++index) {
+      if (!other_machines_[index].is_asked) scope_.spawn(ping_other_machine(index));
+    }
     const bool reached = co_await ledger_.try_refresh();
     if (!reached) {
       // An election in the ledger's own cluster is only slowness.
@@ -80,7 +112,8 @@ Task<> Lease::renew_from_ledger(bool is_root) {
       abort_({ErrorKind::epoch_aborted, kGenerationEnded});
     } else {
       failing_since.reset();
-      extend(asked, length_);
+      ledger_asked_at_ = asked;
+      extend_from_ledger();
       if (ledger_.record().roll_call() != 0 && !is_answering_) scope_.spawn(answer_roll_call());
       ledger_read_();
     }

@@ -11,8 +11,6 @@ namespace {
 
 constexpr size_t kRangesToName = 8;
 
-Task<> accept_as_it_is(wire::Muster& /*muster*/) { co_return; }
-
 std::string describe_unavailable(const Layout& layout, const Metadata& metadata) {
   std::vector<std::string> ranges;
   size_t count = 0;
@@ -37,7 +35,7 @@ std::string describe_unavailable(const Layout& layout, const Metadata& metadata)
 
 }  // namespace
 
-Task<wire::Muster> muster(Rounds& rounds, Replica& replica, WorkerId self) {
+Task<wire::Muster> muster(Rounds& rounds, Lease& lease, Replica& replica, WorkerId self) {
   const OwnershipMap& map = replica.metadata().map();
   RunWriter missing;
   map.for_each([&](ExtentId extent, Placement placement) {
@@ -57,7 +55,7 @@ Task<wire::Muster> muster(Rounds& rounds, Replica& replica, WorkerId self) {
   return rounds.exchange<wire::Muster>(
       wire::Round::MUSTER, std::move(mine),
       [](wire::Muster& into, const wire::Muster& other) { into.MergeFrom(other); },
-      accept_as_it_is);
+      [&lease](wire::Muster&) { return lease.hear_from_another_machine(); });
 }
 
 std::string find_obstacle(const Layout& layout, const Metadata& metadata,

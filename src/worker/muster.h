@@ -1,6 +1,7 @@
 // The start of a generation: finding out what the members' disks really hold.
 #pragma once
 
+#include "membership/lease.h"
 #include "ownership/layout.h"
 #include "sync/replica.h"
 #include "sync/rounds.h"
@@ -8,7 +9,7 @@
 namespace epocharray {
 
 /// Tells everyone how each member's disk differs from the map.
-Task<wire::Muster> muster(Rounds& rounds, Replica& replica, WorkerId self);
+Task<wire::Muster> muster(Rounds& rounds, Lease& lease, Replica& replica, WorkerId self);
 
 /// Why the job can't go on with this layout, such as the ranges that have no copy among the
 /// members. Empty if it can.

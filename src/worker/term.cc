@@ -95,7 +95,7 @@ Task<> Term::assemble(wire::LedgerRecord record) {
   const Metadata& metadata = replica_.metadata();
   EA_CHECK(metadata.map().digest() == record.map_digest());
 
-  const wire::Muster holdings = co_await muster(rounds_, replica_, self());
+  const wire::Muster holdings = co_await muster(rounds_, lease_, replica_, self());
   layout_.emplace(metadata.map(), roster_, record.copies());
   layout_->amend(holdings);
   const std::string obstacle = find_obstacle(*layout_, metadata, context_.settings);

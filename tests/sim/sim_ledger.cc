@@ -48,6 +48,10 @@ void SimLedger::Route::land_late(std::function<void(LedgerService&)> serve) cons
 }
 
 void SimLedger::read(Version known, std::function<void(Reading)> done) {
+  if (const auto& remnant = route_.service.remnant;
+      remnant && remnant->machine == route_.machine && remnant->place == route_.place) {
+    return route_.loop.post(100us, [done, reading = remnant->reading] { done(reading); });
+  }
   const auto serve = [known](LedgerService& service) {
     return Reading{"", service.version, service.version == known ? "" : service.record};
   };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "io/ledger.h"
 #include "sim/links.h"
@@ -19,6 +20,14 @@ struct LedgerService {
   bool is_lost = false;
   /// Each new ledger is at a new place. A client knows only the place that it was made with.
   uint64_t place = 0;
+  /// A lost ledger that lives on for one machine, as if its only member ran there. It answers
+  /// reads.
+  struct Remnant {
+    MachineId machine;
+    uint64_t place;
+    Ledger::Reading reading;
+  };
+  std::optional<Remnant> remnant;
 
   /// Without a quorum nothing is answered, but a swap may still land when the quorum is back.
   bool has_quorum = true;

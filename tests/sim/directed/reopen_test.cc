@@ -47,6 +47,13 @@ void lose_ledger_after_a_commit_that_only_the_root_has(Script& script) {
   Operator(script.cluster).lose_ledger();
 }
 
+Task<> hit_while_all_are_there(Client& client) {
+  for (const Range first_byte{0, 1}; client.standing().machines == 3;) {
+    co_await client.read(kArray, first_byte);
+    co_await sleep(client.loop(), 10ms);
+  }
+}
+
 TEST(Reopening, ASyncThatHasReturnedSurvivesTheLedgerAndAnyMachine) {
   for (const size_t victim : {0, 1, 2}) {
     with_many_seeds({2, 1, 2}, [&](const Scenario& scenario) {
@@ -150,12 +157,6 @@ TEST(Reopening, AnOldDiskDoesNotCountEvenIfItsStampIsTheSame) {
 
 TEST(Reopening, TheFirstCommitWaitsForTheLeaseOfAHostThatWasLeftOut) {
   auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
-    const Body hit_while_all_are_there = [](Client& client) -> Task<> {
-      for (const Range first_byte{0, 1}; client.standing().size == 3;) {
-        co_await client.read(kArray, first_byte);
-        co_await sleep(client.loop(), 10ms);
-      }
-    };
     Script script(scenario,
                   {create_and_fill, hit_while_all_are_there, computing_for(5s), read_all});
     script.run_to_epoch(1);
@@ -166,6 +167,47 @@ TEST(Reopening, TheFirstCommitWaitsForTheLeaseOfAHostThatWasLeftOut) {
     return script.finish();
   });
   EXPECT_GT(counts["lease_debts_paid"], 0);
+}
+
+// It wakes after the new job's commit, and its own ledger tells it that nothing has happened.
+TEST(Reopening, AHostThatTookTheOldLedgerWithItGivesNoStaleAnswer) {
+  for (const size_t host : {0, 2}) {
+    auto counts = with_many_seeds({2, 1, 2}, [&](const Scenario& scenario) {
+      Script script(scenario,
+                    {create_and_fill, hit_while_all_are_there, computing_for(5s), read_all});
+      Machine& victim = script.machine(host);
+      const auto take_for_gone = [&](Machine&) {
+        script.faults.pause(victim.nodes, 3s);
+        script.faults.cut({victim.id}, script.faults.all_but(victim), 6s);
+        script.faults.leave_ledger_with(victim);
+        script.faults.lose_ledger({}, &victim, 6s);
+      };
+      run_until_seen(script, 1);
+      script.moments.at(Moment::ping, scenario.seed, take_for_gone);
+      return script.finish();
+    });
+    EXPECT_GT(counts["sim.checkouts_by_stale_workers"], 0);
+  }
+}
+
+// The root sleeps through the closing of a list, and wakes to find the others' musters waiting.
+TEST(Reopening, NorDoesOneThatWakesIntoAMuster) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario,
+                  {create_and_fill, hit_while_all_are_there, computing_for(5s), read_all});
+    Machine& root = script.machine(0);
+    run_until_seen(script, 1);
+    script.faults.abort_from_program(*script.machine(1).nodes[0]);
+    script.moments.at(Moment::close, 0, [&](Machine&) {
+      script.faults.pause(root.nodes, 3s);
+      script.cluster.world.schedule(400ms, [&] {
+        script.faults.cut({root.id}, script.faults.all_but(root), 6s);
+        script.faults.leave_ledger_with(root);
+        script.faults.lose_ledger({}, &root, 6s);
+      });
+    });
+    return script.finish();
+  });
 }
 
 TEST(Reopening, IsRefusedUnlessEveryExtentHasACopy) {

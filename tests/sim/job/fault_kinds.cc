@@ -102,6 +102,7 @@ void lose_ledger_and_sight_of_machine(const Blow& b) {
   if (b.random.percent(70)) {
     b.faults.cut({b.machine.id}, b.faults.all_but(b.machine), reopening + b.duration);
   }
+  if (b.random.percent(50)) b.faults.leave_ledger_with(b.machine);
   b.faults.lose_ledger(reopening, &b.machine, b.duration);
 }
 

@@ -103,6 +103,11 @@ void Faults::lose_ledger(Duration duration, const Machine* absent, Duration abse
   undo_after(duration, [=, this] { reopen(absent, absence); });
 }
 
+void Faults::leave_ledger_with(const Machine& machine) {
+  LedgerService& ledger = cluster_.ledger;
+  ledger.remnant = {machine.id, ledger.place, {"", ledger.version, ledger.record}};
+}
+
 void Faults::reopen(const Machine* absent, Duration absence) {
   operator_.reopen_somehow(absent);
   is_reopening_ = false;

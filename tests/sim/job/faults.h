@@ -31,6 +31,8 @@ class Faults {
   /// Loses every member of the ledger. After `duration` the store is reopened from its disks, if
   /// possible without `absent`, whose workers are restarted after `absence` more.
   void lose_ledger(Duration duration, const Machine* absent = nullptr, Duration absence = {});
+  /// Call it as the ledger is lost: that machine can go on reading it, as it is now.
+  void leave_ledger_with(const Machine& machine);
   /// The new ledger is lost too, `life` after it was made without `absent`. The next reopening is
   /// without `absent_next` instead.
   void lose_ledger_twice(Duration duration, const Machine& absent, Duration life,

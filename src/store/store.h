@@ -41,7 +41,7 @@ class Store {
   struct Options {
     std::string worker_name;  ///< For messages.
     uint64_t quota_bytes = 0;
-    /// A disk on which operations are waiting, and none ends for this long, has failed.
+    /// A disk on which one operation stays the oldest under way for this long has failed.
     Duration hang_timeout{};
     /// The manifest's log may grow to this, or to its checkpoint's size, before it wants a new one.
     uint64_t log_bytes = 256 << 10;

@@ -8,8 +8,9 @@
 namespace epocharray::store {
 namespace {
 
-/// A hang is this many looks in a row, each made on time, that saw no request end. Measuring the
-/// time that has passed instead would blame the disk for a process that was paused.
+/// A hang is this many looks in a row, each made on time, that found the same oldest request.
+/// Measuring the time that has passed instead would blame the disk for a process that was paused.
+/// Younger requests prove nothing: a frozen file system still serves reads.
 constexpr int kLooksPerTimeout = 8;
 
 std::string describe(const DiskRequest& request, std::error_code error) {
@@ -70,8 +71,8 @@ std::pair<std::shared_ptr<WatchedDisk::Operation>, WatchedDisk::Callback> Watche
             if (alive.expired()) return;
             (*place)->result = error;
             (*place)->finished.notify_all();
+            if (place == under_way_.begin()) idle_looks_ = 0;
             under_way_.erase(place);
-            idle_looks_ = 0;
             if (ended) ended();
           }};
 }
@@ -94,7 +95,7 @@ void WatchedDisk::look_for_progress(Time too_late) {
   // Whatever kept this timer waiting may have kept the disk's answers waiting too.
   idle_looks_ = loop_.now() > too_late ? 0 : idle_looks_ + 1;
   if (idle_looks_ <= kLooksPerTimeout) return watch();
-  fail(fmt::format("no request has ended for {:.1f} s",
+  fail(fmt::format("no request has ended for {:.1f} s, apart from any that overtook the oldest",
                    std::chrono::duration<double>(hang_timeout_).count()));
 }
 

@@ -85,7 +85,9 @@ class SimDisk::Attachment final : public Disk {
   void finish(Position position) {
     constexpr auto kHangPoll = std::chrono::milliseconds(100);
     uint64_t& until_hang = disk_.faults.requests_until_hang;
-    if (until_hang == 0) return schedule(position, kHangPoll + latency());
+    const bool is_frozen = disk_.faults.is_frozen && position->file != nullptr &&
+                           position->request.kind != DiskRequest::Kind::read;
+    if (until_hang == 0 || is_frozen) return schedule(position, kHangPoll + latency());
     if (until_hang != kNever) --until_hang;
 
     const Operation operation = std::move(*position);

@@ -33,6 +33,8 @@ class SimDisk {
     uint64_t block_reads_to_fail = 0;
     /// Counts down as requests end. At 0 the disk hangs, until this is raised again.
     uint64_t requests_until_hang = kNever;
+    /// Reads go on, and all other requests hang, as on a frozen file system.
+    bool is_frozen = false;
   };
   static constexpr uint64_t kNever = std::numeric_limits<uint64_t>::max();
 

@@ -134,6 +134,10 @@ void hang_disk(const Blow& b) {
                2 * b.duration);
 }
 
+void freeze_disk(const Blow& b) {
+  b.faults.set(b.node.disk.faults.is_frozen, true, false, 2 * b.duration);
+}
+
 /// Only a restart reads the manifest.
 void rot_manifest(const Blow& b) {
   b.faults.rot_manifest(b.node);
@@ -182,6 +186,7 @@ std::vector<FaultKind> all_fault_kinds() {
       {"sync_errors", outage, fail_syncs, kMayStay},
       {"hung_disk", outage, hang_disk, kMayStay},
       {"unreadable_disk", outage, fail_block_reads, kMayStay},
+      {"frozen_disk", outage, freeze_disk, kMayStay},
       {"read_errors", rot, fail_reads},
       {"block_rot", rot, rot_blocks},
       {"manifest_rot", rot, rot_manifest},

@@ -193,6 +193,20 @@ TEST_F(StoreFaults, AHangFailsEveryWaiter) {
   EXPECT_EQ(failures, 3);
 }
 
+TEST_F(StoreFaults, ReadsThatGoOnDoNotHideAWriteThatHangs) {
+  write_extents(0, 1, 7);
+  disk.faults.is_frozen = true;
+  TaskGroup write(loop);
+  write.spawn(staging(0, 8));
+  const auto read_for_two_timeouts = [&] {
+    for (int times = 0; times < 40; ++times) {
+      read(1);
+      world.run_for(options.hang_timeout / 20);
+    }
+  };
+  EXPECT_THROW(read_for_two_timeouts(), DiskFailure);
+}
+
 TEST_F(StoreFaults, ASlowDiskThatMakesProgressIsNoHang) {
   disk.faults.min_latency = disk.faults.max_latency = options.hang_timeout * 3 / 4;
   stage(0, 3, 7);

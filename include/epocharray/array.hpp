@@ -77,7 +77,8 @@ class RawArray {
   std::vector<Checkout<std::byte>> write_batch(std::span<const Range> ranges) const;
   std::vector<Checkout<std::byte>> overwrite_batch(std::span<const Range> ranges) const;
 
-  /// Copies of any length, starting at record `first`. A refused put changes no byte.
+  /// Copies of any length, starting at record `first`. A put that throws Overlap or UsageError
+  /// changes no byte. After CacheExhausted, a put of many blocks may have written the first ones.
   void get(std::uint64_t first, std::span<std::byte> into) const;
   void put(std::uint64_t first, std::span<const std::byte> from) const;
   /// Copies many ranges, back to back, with their misses overlapped. Peers send only the bytes that

@@ -22,7 +22,8 @@ struct Range {
 };
 
 /// Records within one block: read-only if T is const. The memory stays valid until release, even
-/// across an abort. It may be moved to another thread, and must not outlive its Job.
+/// across an abort; but a write belongs to the attempt that opened it, and is rolled back with it.
+/// It may be moved to another thread, and must not outlive its Job.
 ///
 /// A checkout sees the last commit, plus every write that this worker released before it began.
 /// A write is private until its release, so a read of the same records sees the old bytes. If that

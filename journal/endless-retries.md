@@ -44,6 +44,9 @@ That one read at a restart also shifted the crash points of `StoreCrash.WithComp
 then found an older fault. The blocks file gave space back without a sync, the manifest grew into it, and a power
 loss left it taken twice. The manifest now syncs the blocks file before it grows.
 
+The first limit was a bare count. One seed in 12,000 then had two machines left, both with reads that failed for a few
+seconds, and used up nine attempts in 25 ms. From the third error on, workers now pause before they register.
+
 The new faults gave other seeds a new meaning, and one then failed to finish in time. Nine crashes in a row had
 quadrupled the failure timeout, so that a partial cut took over 40 timeouts to resolve. The doubling is there for
 false alarms on overloaded hosts, and a reset connection is none. Only accusations of silence now count.

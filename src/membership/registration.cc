@@ -9,6 +9,7 @@
 #include "membership/exclusion.h"
 #include "membership/patience.h"
 #include "membership/reach.h"
+#include "membership/retry_limit.h"
 #include "membership/transitions.h"
 
 namespace epocharray {
@@ -40,6 +41,8 @@ Task<> Registration::advance(bool has_commit) {
   const uint64_t generation = ledger_.record().generation();
   if (opening_.generation != generation) {
     const Time now = context_.loop.now();
+    if (std::exchange(seen_generation_, generation) != generation) first_seen_at_ = now;
+    if (now < first_seen_at_ + pause_before_retry(ledger_.record(), context_.settings)) co_return;
     wire::Notice notice = own_notice(has_commit);
     const wire::Member* listed = find_member(ledger_.record(), context_.settings.name);
     if (listed != nullptr && registered_for_ != Generation{generation} &&

@@ -7,6 +7,7 @@
 namespace epocharray {
 namespace {
 
+constexpr int kAttemptsWithoutPause = 2;
 constexpr uint32_t kLeastCutsToGiveUp = 8;
 
 /// The back-offs after so many exclusions add up to more than the unavailable timeout.
@@ -29,6 +30,14 @@ const wire::Exclusion* find_lasting_cut(const wire::LedgerRecord& record, Worker
 }
 
 }  // namespace
+
+Duration pause_before_retry(const wire::LedgerRecord& record, const Settings& settings) {
+  const auto& attempts = record.failed_attempts();
+  if (attempts.size() <= kAttemptsWithoutPause) return {};
+  const wire::FailedAttempt& last = *attempts.rbegin();
+  if (last.generation() != record.generation() || last.worker() == 0) return {};
+  return Duration(settings.failure_timeout) / 2 * (attempts.size() - kAttemptsWithoutPause);
+}
 
 Cause limit_retries(const wire::LedgerRecord& record, Cause cause, WorkerId reporter,
                     const Settings& settings) {

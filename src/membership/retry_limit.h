@@ -6,12 +6,18 @@
 #pragma once
 
 #include "base/settings.h"
+#include "io/loop.h"
 #include "membership/ledger_record.h"
 
 namespace epocharray {
 
 /// Enough for the exclusion of five machines with an error of their own.
 constexpr int kMaxFailedAttempts = 12;
+
+/// How long workers wait before they register for the record's open list. After repeated errors
+/// within workers that grows, so that a cause which passes, such as a shortage of memory, gets
+/// about twenty failure timeouts to do so.
+Duration pause_before_retry(const wire::LedgerRecord& record, const Settings& settings);
 
 /// The cause with which to end the record's generation: `cause` itself, or one that is not worth
 /// retrying if the epoch has had its last attempt. `reporter` is the worker that found the cause.

@@ -112,6 +112,23 @@ TEST(Retries, AnErrorThatRepeatsEverywhereEndsThePhase) {
   }
 }
 
+TEST(Retries, AnErrorThatPassesDoesNotUseUpTheAttempts) {
+  for (const std::vector<int>& machines : {std::vector{2}, {1, 1}}) {
+    with_many_seeds(machines, [](const Scenario& scenario) {
+      bool is_mended = false;
+      const Body fail = [&](Client& client) -> Task<> {
+        if (!is_mended) co_await fail_within_the_worker(client);
+      };
+      Script script(scenario, {create_and_fill, fail, read_all});
+      script.cluster.world.run_for(15 * script.timeout());
+      is_mended = true;
+      auto counts = script.finish();
+      EXPECT_FALSE(script.was_told(ErrorKind::job_failed));
+      return counts;
+    });
+  }
+}
+
 TEST(Retries, AProgramThatAlwaysAsksForAnotherAttemptIsStopped) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     bool is_mended = false;

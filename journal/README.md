@@ -26,6 +26,7 @@ code that was measured, the losers included. [docs/architecture.md](../docs/arch
 | [old-disks.md](old-disks.md) | A member of etcd whose disk was put back |
 | [rebuilding-the-ledger.md](rebuilding-the-ledger.md) | A way out when the ledger is lost |
 | [reopening.md](reopening.md) | Making a new ledger from the workers' disks alone |
+| [live-folders.md](live-folders.md) | Files that are removed, replaced or truncated under a worker |
 | [launcher.md](launcher.md) | Starting, restarting and ending workers |
 | [recovery-at-scale.md](recovery-at-scale.md) | Starting and recovering with a thousand workers |
 | [endless-retries.md](endless-retries.md) | Failures that come back in every attempt; late starters |

@@ -10,7 +10,7 @@ can reach 10 MB, so no sync may rewrite it.
 
 ## What is on the disk
 
-    blocks       slots of whole pages, each with one block's image and no header; free pages may be holes
+    blocks       two label pages (live-folders.md), then slots of whole pages, each with one block's image and no header; free pages may be holes
     manifest.0   head | checkpoint parts ... | log: prepare, seals, outcome, ...
     manifest.1   the same; the file whose head has the higher sequence number is in use
 

@@ -30,8 +30,8 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
   const Worker::Hooks hooks{
       .allow_hits_until = [this](Time until) { gate_.open_until(until, loop_); },
       .disk_failed =
-          [&given](const DiskFailure& failure) {
-            report_failure(fmt::format("the disk of {} failed: {}", given.name, failure.what()));
+          [](const DiskFailure& failure) {
+            report_failure(failure.what());
             _exit(kExitRestartMe);
           },
       .witness = recorder_};

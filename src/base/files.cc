@@ -83,6 +83,13 @@ void make_private_folder(const fs::path& folder) {
   sync_folder(parent);
 }
 
+bool is_open_as(const Descriptor& opened, const fs::path& path) {
+  struct stat ours {};
+  struct stat named {};
+  return fstat(opened.get(), &ours) == 0 && stat(path.c_str(), &named) == 0 &&
+         ours.st_ino == named.st_ino && ours.st_dev == named.st_dev;
+}
+
 std::string identity_of(const fs::path& path) {
   struct statx status {};
   if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {

@@ -31,6 +31,9 @@ class Descriptor {
 
 [[noreturn]] void throw_errno(std::string_view action, const std::filesystem::path& path);
 
+/// Whether the path leads to the very file or folder that is open.
+bool is_open_as(const Descriptor& opened, const std::filesystem::path& path);
+
 /// Writes all of `bytes`. False, with errno set, if it can't.
 bool write_all(int descriptor, std::string_view bytes);
 

@@ -1,5 +1,6 @@
 #include "hosts/etcd_process.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -22,6 +23,7 @@ constexpr const char* kLogFolder = "member/wal";
 constexpr Duration kRestartDelay = 1s;
 /// If the launcher is killed, a snapshot from so shortly before would pass for current.
 constexpr Duration kMarkPeriod = 20ms;
+constexpr Duration kFolderCheckPeriod = 100ms;
 constexpr Duration kShortRun = 5s;
 constexpr int kShortRunsToFail = 3;
 constexpr int kMostCores = 4;
@@ -189,6 +191,7 @@ Task<std::string> EtcdProcess::run_once(const std::vector<std::string>& first_st
   setpriority(PRIO_PGRP, process.pid(), kNiceness);
   Scope watching;
   watching.spawn(kill_when_deaf(process));
+  watching.spawn(kill_when_files_are_lost(process));
   const Exit exit = co_await process.wait();
   mark_log();
   log_.reset();
@@ -198,6 +201,16 @@ Task<std::string> EtcdProcess::run_once(const std::vector<std::string>& first_st
 Task<> EtcdProcess::kill_when_deaf(const Process& process) {
   co_await peer_port_.wait_until_deaf();
   announce("this host's member of the ledger takes no connections from its peers; restarting it");
+  process.signal(SIGKILL);
+}
+
+/// The member would go on voting with a log that no restart can find.
+Task<> EtcdProcess::kill_when_files_are_lost(const Process& process) {
+  std::error_code ignored;
+  while (!fs::exists(log_folder(), ignored)) co_await sleep(loop_, kFolderCheckPeriod);
+  const Descriptor log(open(log_folder().c_str(), O_RDONLY | O_CLOEXEC));
+  while (is_open_as(log, log_folder())) co_await sleep(loop_, kFolderCheckPeriod);
+  announce("the folder of this host's member of the ledger was removed or replaced; stopping it");
   process.signal(SIGKILL);
 }
 

@@ -52,6 +52,7 @@ class EtcdProcess {
   /// Returns how it ended, in words.
   Task<std::string> run_once(const std::vector<std::string>& first_start);
   Task<> kill_when_deaf(const Process& process);
+  Task<> kill_when_files_are_lost(const Process& process);
   std::vector<std::string> command() const;
   void write_credentials() const;
 

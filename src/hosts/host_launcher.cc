@@ -83,6 +83,10 @@ class HostLauncher {
         signals_(loop, [this](int number) { stop(number); }),
         server_(loop, hosts.launcher_url(hosts.self), tls_,
                 [this](std::string_view path) { return answer(path); }) {
+    supervisor_.watch_folder([this, &folder] {
+      folder.restore_own_files();
+      if (tie_) tie_->restore_own_file();
+    });
     if (options.rebuild_ledger) rebuild_.emplace(loop, hosts, workers, tls_);
     scope_.spawn(run());
   }

@@ -324,6 +324,14 @@ void LedgerTie::obey(const Bulletin& bulletin) {
   if (!is_held()) voters_when_held_.clear();
 }
 
+void LedgerTie::restore_own_file() const {
+  try {
+    if (read_file(memory_file_).value_or("").empty()) write_ledger_memory(memory_file_, memory_);
+  } catch (const std::system_error&) {
+    // The disk has failed, or the removal is still under way. The next call tries again.
+  }
+}
+
 void LedgerTie::remember(const LedgerMemory& memory) {
   if (memory == memory_) return;
   write_ledger_memory(memory_file_, memory);

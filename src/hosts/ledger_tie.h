@@ -42,6 +42,8 @@ class LedgerTie {
   bool is_needed_by_others() const { return etcd_ ? etcd_->is_member() : hosts_.order() == 0; }
   /// Those listed, and on a member's host also those that have joined since.
   std::vector<std::string> known_hosts() const { return known_hosts_.all(); }
+  /// Writes ledger.json again if someone has removed or emptied it.
+  void restore_own_file() const;
 
  private:
   bool is_usable() const { return etcd_ ? bulletin_.founded : memory_.adopted; }

@@ -46,6 +46,22 @@ class Disk {
     std::vector<uint64_t> file_bytes;
   };
 
+  struct FileState {
+    uint64_t bytes = 0;
+    uint64_t allocated_bytes = 0;
+    friend bool operator==(const FileState&, const FileState&) = default;
+  };
+  struct Examined {
+    std::error_code error;
+    /// If not empty, a name that no longer leads to the file that was opened under it.
+    std::string lost_name;
+    std::vector<FileState> files;
+  };
+  struct Hole {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+  };
+
   virtual ~Disk() = default;
 
   /// Opens the files, and durably creates those that are missing. Call it first. It may be called
@@ -55,6 +71,14 @@ class Disk {
   /// A full file system, or a quota of its own, is `std::errc::no_space_on_device`. The caller
   /// bounds the number of requests, by the buffers that it has.
   virtual void start(DiskRequest request, std::function<void(std::error_code)> done) = 0;
+
+  /// Looks at the names and sizes of the open files, which other programs may have changed.
+  virtual void examine(std::function<void(Examined)> done) = 0;
+  /// Lists the file's holes in ascending order. The last one begins at the file's end or before,
+  /// and has no end. Space that was never written may be listed too, and a file system may know of
+  /// no hole but the last. This takes time in proportion to the file's size.
+  virtual void find_holes(FileId file,
+                          std::function<void(std::error_code, std::vector<Hole>)> done) = 0;
 };
 
 }  // namespace epocharray

@@ -31,12 +31,18 @@ void announce_shape(const std::vector<Settings>& workers, const StoreFolder& fol
 struct Running {
   Running(RealLoop& loop, const JobOptions& options, const StoreFolder& folder,
           std::vector<Settings> workers, std::promise<Outcome>& outcome)
-      : supervisor(loop, options, folder.path(), std::move(workers)),
+      : ledger_watch(workers.front().ledger_folder),
+        supervisor(loop, options, folder.path(), std::move(workers)),
         signals(loop, [this](int number) { supervisor.stop(number); }) {
+    supervisor.watch_folder([this, &folder] {
+      ledger_watch.check();
+      folder.restore_own_files();
+    });
     scope.spawn(run(outcome));
   }
   Task<> run(std::promise<Outcome>& outcome) { outcome.set_value(co_await supervisor.run()); }
 
+  LedgerWatch ledger_watch;
   Supervisor supervisor;
   StopSignals signals;
   Scope scope;

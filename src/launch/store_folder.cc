@@ -76,24 +76,24 @@ void grow(std::vector<int>& shape, int workers, int machines) {
 
 /// A killed launcher keeps its lock until the kernel has closed its files, which a slow disk
 /// delays.
-bool lock_patiently(const Descriptor& lock, const fs::path& name) {
+std::error_code lock_patiently(const Descriptor& lock, std::chrono::seconds patience) {
   using namespace std::chrono_literals;
-  const auto deadline = std::chrono::steady_clock::now() + 5s;
+  const auto deadline = std::chrono::steady_clock::now() + patience;
   while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) throw_errno("lock", name);
-    if (std::chrono::steady_clock::now() > deadline) return false;
+    const std::error_code error(errno, std::generic_category());
+    if (errno != EWOULDBLOCK || std::chrono::steady_clock::now() >= deadline) return error;
     std::this_thread::sleep_for(20ms);
   }
-  return true;
+  return {};
 }
 
-/// A cleaner of old files may remove the lock file of a running job, but not its folder. Not every
-/// file system can lock a folder, so this is false only if another process holds that lock.
-bool lock_folder(Descriptor& lock, const fs::path& folder) try {
-  lock = Descriptor(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return lock_patiently(lock, folder);
-} catch (const std::system_error&) {
-  return true;
+/// Whether the path leads to what it led to when it was first seen, which `identity` remembers.
+bool is_unchanged(const fs::path& path, std::optional<std::string>& identity) try {
+  if (!identity) identity = identity_of(path);
+  return identity == identity_of(path);
+} catch (const std::system_error& error) {
+  // If the disk is failing, the workers will say so.
+  return !identity || error.code() != std::errc::no_such_file_or_directory;
 }
 
 /// On one host the workers' folders lie within their machines'.
@@ -108,15 +108,39 @@ bool is_a_hosts_part(const fs::path& folder) {
 
 StoreFolder::StoreFolder(const fs::path& path)
     : temporary_(path.empty()), path_(temporary_ ? make_temporary_folder() : prepare_folder(path)) {
-  const fs::path lock_file = path_ / kLockFile;
-  lock_ = Descriptor(open(lock_file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (!lock_) throw_errno("open", lock_file);
-  if (!lock_patiently(lock_, lock_file) || !lock_folder(folder_lock_, path_)) {
-    throw UsageError(fmt::format("the folder {} is in use by another job", path_.string()));
+  lock(std::chrono::seconds(5));
+}
+
+void StoreFolder::lock(std::chrono::seconds patience) const {
+  const UsageError in_use(fmt::format("the folder {} is in use by another job", path_.string()));
+  if (!is_open_as(folder_lock_, path_)) {
+    Descriptor folder(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (lock_patiently(folder, patience) == std::errc::operation_would_block) throw in_use;
+    folder_lock_ = std::move(folder);
   }
+  const fs::path lock_file = path_ / kLockFile;
+  if (is_open_as(lock_, lock_file)) return;
+  Descriptor file(open(lock_file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!file) throw_errno("open", lock_file);
+  const std::error_code error = lock_patiently(file, patience);
+  if (error == std::errc::operation_would_block) throw in_use;
+  if (error) throw std::system_error(error, "can't lock " + lock_file.string());
+  lock_ = std::move(file);
   // Only as a sign for `is_in_use`: there is no way to ask about an flock without taking it.
   struct flock sign = {.l_type = F_WRLCK};
   fcntl(lock_.get(), F_OFD_SETLK, &sign);
+}
+
+void StoreFolder::restore_own_files() const {
+  try {
+    make_private_folder(path_);
+    lock(std::chrono::seconds(0));
+    if (read_file(path_ / kShapeFile).value_or("").empty() && !shape_text_.empty()) {
+      replace_file(path_ / kShapeFile, shape_text_, Durability::synced);
+    }
+  } catch (const std::system_error&) {
+    // The disk has failed, or the removal is still under way. The next call tries again.
+  }
 }
 
 StoreFolder::~StoreFolder() {
@@ -150,7 +174,23 @@ std::vector<int> StoreFolder::settle_shape(const JobOptions& options) const {
     const nlohmann::json json{{"format", kShapeFormat}, {"machine_of_worker", shape}};
     replace_file(path_ / kShapeFile, json.dump() + "\n", Durability::synced);
   }
+  shape_text_ = read_file(path_ / kShapeFile).value_or("");
   return shape;
+}
+
+LedgerWatch::LedgerWatch(const fs::path& ledger_folder) : folder_(ledger_folder) {
+  make_private_folder(folder_);
+  check();
+}
+
+void LedgerWatch::check() {
+  if (is_unchanged(folder_, identity_) && is_unchanged(folder_ / "record", records_identity_)) {
+    return;
+  }
+  throw std::runtime_error(
+      fmt::format("{} was removed or replaced while the job ran. If the workers' folders are "
+                  "still there, go on with --rebuild-ledger --resume",
+                  folder_.string()));
 }
 
 bool is_in_use(const fs::path& folder) {

@@ -6,6 +6,7 @@
 //     machine-2/worker-5/    one worker's data
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <vector>
 
@@ -34,11 +35,34 @@ class StoreFolder {
   /// Throws UsageError if they ask for less than the store has, since that would leave data out.
   std::vector<int> settle_shape(const JobOptions& options) const;
 
+  /// Makes the folder, its lock and its shape again if someone has removed them. Throws UsageError
+  /// if another job has taken the folder meanwhile.
+  void restore_own_files() const;
+
  private:
+  void lock(std::chrono::seconds patience) const;
+
   bool temporary_;
   std::filesystem::path path_;
-  Descriptor lock_;
-  Descriptor folder_lock_;
+  /// Both the folder and a file in it are locked. Cleaning scripts remove old files, and not every
+  /// file system can lock a folder.
+  mutable Descriptor folder_lock_;
+  mutable Descriptor lock_;
+  mutable std::string shape_text_;
+};
+
+/// Notices that the ledger of a store on one host is removed or replaced under a job. The job must
+/// then end, since restarted workers would begin a new store, or go on from an old copy.
+class LedgerWatch {
+ public:
+  explicit LedgerWatch(const std::filesystem::path& ledger_folder);
+  /// Throws std::runtime_error if the ledger is not the one that an earlier call saw.
+  void check();
+
+ private:
+  std::filesystem::path folder_;
+  std::optional<std::string> identity_;
+  std::optional<std::string> records_identity_;  ///< The first worker makes that folder.
 };
 
 /// Whether a launcher has the folder. It takes no lock, and so can't keep a job from starting.

@@ -19,6 +19,7 @@ using namespace std::chrono_literals;
 constexpr Duration kTimeToNotice = 2s;
 /// From SIGTERM to SIGKILL.
 constexpr Duration kTimeToStop = 3s;
+constexpr Duration kFolderCheckPeriod = 250ms;
 constexpr Duration kRestartDelay = 100ms;
 constexpr int kMaxRestartDoublings = 5;
 constexpr uint64_t kSpareDescriptors = 64;
@@ -58,6 +59,7 @@ Supervisor::Supervisor(RealLoop& loop, const JobOptions& options,
 }
 
 Task<Outcome> Supervisor::run() {
+  timers_.spawn(keep_checking_folder());
   TaskGroup running(loop_);
   for (Worker& worker : workers_) {
     running.spawn(keep_running(worker));
@@ -97,7 +99,20 @@ Task<> Supervisor::keep_running(Worker& worker) {
   }
 }
 
+Task<> Supervisor::keep_checking_folder() {
+  while (!failure_) {
+    co_await sleep(loop_, kFolderCheckPeriod);
+    try {
+      // What a program does with its store after it has left the job is its own affair.
+      if (!job_left_) check_folder_();
+    } catch (const std::exception& error) {
+      fail({loop_.now(), 1, error.what()});
+    }
+  }
+}
+
 void Supervisor::start(Worker& worker) {
+  check_folder_();
   if (refresh_) refresh_(worker.settings);
   worker.last_error_line.clear();
   worker.reported_failure.clear();

@@ -39,6 +39,10 @@ class Supervisor {
   Supervisor(RealLoop& loop, const JobOptions& options, const std::filesystem::path& folder,
              std::vector<Settings> workers, Refresh refresh = nullptr);
 
+  /// From now on, runs `check` several times a second, and before each start of a process. What it
+  /// throws fails the job.
+  void watch_folder(std::function<void()> check) { check_folder_ = std::move(check); }
+
   /// Returns when no worker is left. Await it once.
   Task<Outcome> run();
 
@@ -72,6 +76,7 @@ class Supervisor {
 
   Task<> keep_running(Worker& worker);
   void start(Worker& worker);
+  Task<> keep_checking_folder();
   void on_report(Worker& worker, std::string_view line);
   /// Decides what an exit means. True if the worker should be started again.
   bool judge(Worker& worker, const Exit& exit);
@@ -84,6 +89,7 @@ class Supervisor {
   RealLoop& loop_;
   const JobOptions options_;
   const Refresh refresh_;
+  std::function<void()> check_folder_ = [] {};
   observe::Monitor monitor_;
   std::deque<Worker> workers_;
 

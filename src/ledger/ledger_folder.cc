@@ -153,6 +153,10 @@ LedgerFolder::Name LedgerFolder::find_head() {
     for (const fs::directory_entry& entry : fs::directory_iterator(records_)) {
       const std::optional<Name> head = parse(entry, kHead);
       if (!head) continue;
+      if (last && head->version <= last->version && head != last) {
+        throw std::runtime_error(
+            fmt::format("{} was replaced by an older copy, or by another", records_.string()));
+      }
       // Its writer may have paused before making it durable, and our caller is about to act on it.
       sync_folder(records_);
       if (head->version == 0) sync_folder(records_.parent_path());

@@ -52,7 +52,12 @@ DiskSummary summarize_manifest(store::Replayed manifest, std::string name) {
 
 DiskSummary summarize_folder(const std::filesystem::path& folder, std::string name) {
   const Descriptor lock = DataFolder::lock_for_reading(folder);
-  return summarize_manifest(StoreInspector(folder).manifest(), std::move(name));
+  StoreInspector disk(folder);
+  DiskSummary summary = summarize_manifest(disk.manifest(), name);
+  // With one copy no other disk could make up for a lost block, so that must not stop a reopening.
+  if (summary.ledger().copies() < 2) return summary;
+  disk.forget_lost_extents();
+  return summarize_manifest(disk.manifest(), std::move(name));
 }
 
 }  // namespace epocharray

@@ -1,5 +1,6 @@
 ea_library(store SOURCES
   block_table.cc
+  folder_guard.cc
   frame.cc
   inspect.cc
   manifest_recorder.cc

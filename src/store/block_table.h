@@ -31,6 +31,10 @@ struct Slot {
   friend auto operator<=>(const Slot&, const Slot&) = default;
 };
 
+/// The blocks file begins with pages that tell which manifest it belongs to (folder_guard.h).
+constexpr size_t kLabelPages = 2;
+constexpr Slot kLabelSlot{0, kLabelPages* kPageBytes};
+
 struct Location {
   Slot slot;
   uint32_t checksum = 0;

@@ -3,6 +3,7 @@
 #include "base/hash.h"
 #include "codec/image.h"
 #include "epocharray/errors.hpp"
+#include "store/folder_guard.h"
 #include "store/replay.h"
 
 namespace epocharray {
@@ -50,6 +51,42 @@ std::optional<StoreInspector::Place> StoreInspector::place_of(BlockId block) con
                location->slot.bytes, location->checksum};
 }
 
+bool StoreInspector::read_bytes(uint64_t offset, std::span<std::byte> into) {
+  blocks_.clear();
+  blocks_.seekg(static_cast<std::streamoff>(offset));
+  return !blocks_.read(reinterpret_cast<char*>(into.data()), std::ssize(into)).fail();
+}
+
+bool StoreInspector::has_suspect_blocks_file() {
+  uint64_t end = store::kLabelSlot.bytes;
+  for (const store::BlockTable* table : {&found_->held, &found_->changes.staged}) {
+    for_each_slot(*table,
+                  [&](store::Slot slot) { end = std::max(end, slot.offset() + slot.bytes); });
+  }
+  std::array<std::byte, store::kLabelSlot.bytes> bytes{};
+  return !read_bytes(end - 1, std::span(bytes).first(1)) || !read_bytes(0, bytes) ||
+         !store::has_label(bytes, found_->blocks_label);
+}
+
+void StoreInspector::forget_lost_extents() {
+  if (!has_suspect_blocks_file()) return;
+  std::vector<std::byte> bytes(block_bytes());
+  const auto is_intact = [&](store::Location location) {
+    const auto image = std::span(bytes).first(location.slot.bytes);
+    return read_bytes(location.slot.offset(), image) && checksum(image) == location.checksum;
+  };
+  std::vector<ExtentId> lost;
+  for (const store::BlockTable* table : {&found_->held, &found_->changes.staged}) {
+    for (const auto& [extent, blocks] : *table) {
+      if (!std::ranges::all_of(blocks.locations(), is_intact)) lost.push_back(extent);
+    }
+  }
+  for (const ExtentId extent : lost) {
+    found_->held.erase(extent);
+    std::erase(found_->changes.gained, extent);
+  }
+}
+
 Store::Read StoreInspector::read(BlockId block, std::span<std::byte> into) {
   using Status = Store::Read::Status;
   EA_CHECK(holds(extent_of(block)) && into.size() == block_bytes());
@@ -58,10 +95,8 @@ Store::Read StoreInspector::read(BlockId block, std::span<std::byte> into) {
     std::ranges::fill(into, std::byte{0});
     return {Status::zeros};
   }
-  blocks_.clear();
-  blocks_.seekg(static_cast<std::streamoff>(place->offset));
-  blocks_.read(reinterpret_cast<char*>(into.data()), place->bytes);
-  const bool is_intact = blocks_ && checksum(into.first(place->bytes)) == place->checksum &&
+  const std::span<std::byte> image = into.first(place->bytes);
+  const bool is_intact = read_bytes(place->offset, image) && checksum(image) == place->checksum &&
                          expand(into, place->bytes);
   return {is_intact ? Status::data : Status::corrupt, place->checksum, place->bytes};
 }

@@ -45,6 +45,9 @@ class StoreInspector {
   bool holds(ExtentId extent) const;
   /// All of the above, and what a prepared epoch would change.
   const store::Replayed& manifest() const { return *found_; }
+  /// If the blocks file is short or does not belong to the manifest, this reads all of it, and
+  /// forgets each extent of which it has lost a block.
+  void forget_lost_extents();
 
   /// Empty if the block is zeros, or its extent not held.
   std::optional<Place> place_of(BlockId block) const;
@@ -52,6 +55,9 @@ class StoreInspector {
   Store::Read read(BlockId block, std::span<std::byte> into);
 
  private:
+  bool has_suspect_blocks_file();
+  bool read_bytes(uint64_t offset, std::span<std::byte> into);
+
   std::filesystem::path folder_;
   std::unique_ptr<store::Replayed> found_;
   std::ifstream blocks_;

@@ -7,6 +7,8 @@ namespace {
 /// fdatasync an epoch. An epoch that retires many slots should not have to wait for them.
 constexpr auto kOutcomeDelay = std::chrono::milliseconds(200);
 constexpr size_t kFewRetiredSlots = 16;
+/// Stands in for the label while a record's room is being found.
+constexpr uint64_t kLongestLabel = UINT64_MAX;
 
 record::Record seals_record(const BlockTable& extents) {
   record::Record record;
@@ -50,6 +52,7 @@ ManifestRecorder::ManifestRecorder(Loop& loop, WatchedDisk& disk, Quota& quota, 
       slots_(slots),
       contents_(contents),
       manifest_(loop, disk, quota, min_log_bytes),
+      guard_(loop, disk, quota, slots, manifest_, contents),
       recorded_(loop) {}
 
 // ---- What callers ask for
@@ -200,9 +203,14 @@ Task<> ManifestRecorder::record_adoption(const AdoptJob& job) {
   co_await slots_.quiet();
   slots_.reset(job.block_bytes, 0);
   co_await disk_.truncate(kBlocksFile, 0);
+  const DiskRequest room_for_labels{DiskRequest::Kind::allocate, kBlocksFile, 0, kLabelSlot.bytes};
+  const bool has_room = co_await disk_.take_space(room_for_labels);
+  if (!has_room) throw quota_.refusal(kLabelSlot.bytes);
+  slots_.mark_taken(kLabelSlot);
+  co_await guard_.reset();
 
-  const ManifestWriter::Checkpoint empty{job.id, job.block_bytes, job.commit, contents_.held,
-                                         job.snapshot};
+  const ManifestWriter::Checkpoint empty{job.id,         job.block_bytes, job.commit,
+                                         contents_.held, job.snapshot,    guard_.label()};
   if (!co_await manifest_.write_checkpoint(empty)) {
     throw quota_.refusal(manifest_.missing_bytes(job.snapshot.size() + 2 * kPageBytes));
   }
@@ -212,34 +220,39 @@ Task<> ManifestRecorder::record_adoption(const AdoptJob& job) {
 }
 
 Task<> ManifestRecorder::record_checkpoint() {
-  const ManifestWriter::Checkpoint now{contents_.id, contents_.block_bytes, contents_.committed,
-                                       contents_.held, *checkpoint_snapshot_};
+  const ManifestWriter::Checkpoint now{contents_.id,   contents_.block_bytes, contents_.committed,
+                                       contents_.held, *checkpoint_snapshot_, guard_.label()};
   last_checkpoint_had_room_ = co_await manifest_.write_checkpoint(now);
   if (last_checkpoint_had_room_) outcome_is_recorded();
   checkpoint_snapshot_.reset();
 }
 
 Task<> ManifestRecorder::record_seals(SealJob& job) {
-  const record::Record record = seals_record(job.extents);
+  record::Record record = seals_record(job.extents);
+  record.set_blocks_label(kLongestLabel);
   const uint64_t reserve =
       ManifestWriter::drop_reserve_bytes(contents_.held.size() + job.extents.size());
   co_await make_room(frame_bytes(record), reserve, false);
   co_await sync_blocks();
   co_await append(record);
+  co_await guard_.check_label();  // Two more labels would hide a change of file.
   contents_.held.merge(job.extents);
 }
 
 Task<> ManifestRecorder::record_prepare(PrepareJob& job) {
-  const record::Record record =
+  record::Record record =
       prepare_record(job.commit, contents_.changes, contents_.held, std::move(job.delta));
+  record.set_blocks_label(kLongestLabel);
   const bool has_blocks = stores_blocks(record.prepare());
   const uint64_t reserve =
       ManifestWriter::drop_reserve_bytes(contents_.held.size() + contents_.changes.gained.size());
   // One page more, for the outcome.
   co_await make_room(frame_bytes(record) + kPageBytes, reserve,
                      !has_blocks && contents_.changes.gained.empty());
-  if (has_blocks) co_await sync_blocks();
+  if (has_blocks || has_mended_blocks_ || guard_.lacks_label()) co_await sync_blocks();
   co_await append(record);
+  // Last of all, so that the commit rests on files that were in place when all was durable.
+  co_await guard_.check();
   contents_.prepared = job.commit;
 }
 
@@ -260,10 +273,16 @@ Task<> ManifestRecorder::make_room(uint64_t bytes, uint64_t reserve_bytes, bool 
 }
 
 Task<> ManifestRecorder::sync_blocks() {
-  if (std::exchange(has_unsynced_blocks_, false)) co_await disk_.sync(kBlocksFile);
+  if (!std::exchange(has_unsynced_blocks_, false) && !guard_.lacks_label()) co_return;
+  has_mended_blocks_ = false;
+  TaskGroup both(loop_);
+  both.spawn(guard_.write_new_label());
+  both.spawn(disk_.sync(kBlocksFile));
+  co_await both.wait();
 }
 
-Task<> ManifestRecorder::append(const record::Record& record) {
+Task<> ManifestRecorder::append(record::Record& record) {
+  record.set_blocks_label(guard_.label());
   co_await manifest_.append(contents_.committed, record);
   outcome_is_recorded();
 }

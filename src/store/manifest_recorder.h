@@ -2,8 +2,7 @@
 #pragma once
 
 #include "store/contents.h"
-#include "store/manifest_writer.h"
-#include "store/slot_pool.h"
+#include "store/folder_guard.h"
 
 namespace epocharray::store {
 
@@ -18,12 +17,18 @@ class ManifestRecorder {
   ManifestRecorder(Loop& loop, WatchedDisk& disk, Quota& quota, SlotPool& slots, Contents& contents,
                    uint64_t min_log_bytes);
   /// Goes on from what the files were found to hold.
-  void resume(const Replayed& found, std::span<const uint64_t> file_bytes) {
+  void resume(const Replayed& found, std::span<const uint64_t> file_bytes,
+              const ManifestBytes& files) {
     manifest_.resume(found, file_bytes);
+    manifest_.note_loaded(files[raw(found.position.file)]);
   }
+  FolderGuard& guard() { return guard_; }
+  const FolderGuard& guard() const { return guard_; }
 
   /// The blocks file must be synced before another record names a block.
   void note_unsynced_blocks() { has_unsynced_blocks_ = true; }
+  /// It must be synced before the next prepare, even one that names no block.
+  void note_mended_block() { has_unsynced_blocks_ = has_mended_blocks_ = true; }
 
   /// Empties all files, and writes a first checkpoint.
   Task<> adopt(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot);
@@ -89,7 +94,7 @@ class ManifestRecorder {
   Task<> record_outcome();
   Task<> make_room(uint64_t bytes, uint64_t reserve_bytes, bool may_use_reserve);
   Task<> sync_blocks();
-  Task<> append(const record::Record& record);
+  Task<> append(record::Record& record);
   void outcome_is_recorded();
 
   Loop& loop_;
@@ -98,8 +103,10 @@ class ManifestRecorder {
   SlotPool& slots_;
   Contents& contents_;
   ManifestWriter manifest_;
+  FolderGuard guard_;
   bool has_unsynced_blocks_ = false;
   bool last_checkpoint_had_room_ = true;
+  bool has_mended_blocks_ = false;
 
   // The work, in the order in which it is taken up.
   std::shared_ptr<AdoptJob> adopting_;

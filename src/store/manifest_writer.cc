@@ -1,5 +1,7 @@
 #include "store/manifest_writer.h"
 
+#include "base/hash.h"
+
 namespace epocharray::store {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr size_t kPartSnapshotBytes = 256 << 10;
 /// The first write to allocated space changes the file system's own records, which makes the sync
 /// after it far dearer. So such a write is followed by zeros, and the next ones only overwrite.
 constexpr uint64_t kZeroAheadBytes = 128 << 10;
+
+constexpr uint64_t kReadBackBytes = 256 << 10;
 
 /// A prepare of ordinary size, and its outcome.
 constexpr uint64_t kNextEpochBytes = 3 * kPageBytes;
@@ -29,10 +33,12 @@ record::Record next_part(BlockTable::const_iterator& extent, BlockTable::const_i
   return record;
 }
 
-record::Record head_of(const ManifestPosition& position, uint32_t block_bytes) {
+record::Record head_of(const ManifestPosition& position,
+                       const ManifestWriter::Checkpoint& checkpoint) {
   record::Record record;
+  record.set_blocks_label(checkpoint.blocks_label);
   record.mutable_head()->set_sequence(position.sequence);
-  record.mutable_head()->set_block_bytes(block_bytes);
+  record.mutable_head()->set_block_bytes(checkpoint.block_bytes);
   record.mutable_head()->set_log_offset(position.log_offset);
   return record;
 }
@@ -136,11 +142,12 @@ Task<bool> ManifestWriter::write_checkpoint(const Checkpoint& checkpoint) {
   co_await disk_.sync(fresh.file);
 
   fresh.log_offset = std::exchange(fresh.end_offset, 0);
-  const record::Record head = head_of(fresh, checkpoint.block_bytes);
+  const record::Record head = head_of(fresh, checkpoint);
   co_await write_frame(fresh, checkpoint.store, checkpoint.commit, head);
   co_await disk_.sync(fresh.file);
   fresh.end_offset = fresh.log_offset;
   position_ = fresh;
+  read_back_from_ = 0;
   store_ = checkpoint.store;
   co_await fit_capacity(checkpoint.held.size());
   co_return true;
@@ -185,6 +192,36 @@ Task<> ManifestWriter::write_frame(ManifestPosition& position, StoreId store, St
   co_await disk_.require(request);
   written = std::max(written, end + zeros);
   position.end_offset = end;
+  note_pages(position.file, offset, request.buffer.view().substr(0, end - offset));
+}
+
+void ManifestWriter::note_loaded(std::string_view bytes) {
+  note_pages(position_.file, 0, bytes.substr(0, position_.end_offset));
+  read_back_from_ = position_.end_offset - std::min(position_.end_offset, kPageBytes);
+}
+
+void ManifestWriter::note_pages(FileId file, uint64_t offset, std::string_view pages) {
+  std::vector<uint32_t>& checksums = page_checksums_[raw(file)];
+  checksums.resize(std::max<size_t>(checksums.size(), (offset + pages.size()) / kPageBytes));
+  for (size_t at = 0; at < pages.size(); at += kPageBytes) {
+    checksums[(offset + at) / kPageBytes] =
+        checksum(std::as_bytes(std::span(pages.substr(at, kPageBytes))));
+  }
+}
+
+Task<bool> ManifestWriter::reads_back(bool is_whole) {
+  const uint64_t end = position_.end_offset;
+  const uint64_t begin = is_whole ? 0 : std::exchange(read_back_from_, end - kPageBytes);
+  for (uint64_t offset = begin; offset < end; offset += kReadBackBytes) {
+    const DiskRequest request{Kind::read, position_.file, offset, 0,
+                              page_buffer(std::min(kReadBackBytes, end - offset))};
+    const std::error_code error = co_await disk_.attempt(request);
+    for (size_t at = 0; at < request.buffer.size() && !error; at += kPageBytes) {
+      const uint32_t expected = page_checksums_[raw(position_.file)][(offset + at) / kPageBytes];
+      if (checksum(request.buffer.span().subspan(at, kPageBytes)) != expected) co_return false;
+    }
+  }
+  co_return true;
 }
 
 void ManifestWriter::set_capacity(uint64_t bytes) {

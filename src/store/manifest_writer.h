@@ -21,6 +21,7 @@ class ManifestWriter {
     /// Must not change while it is being written.
     const BlockTable& held;
     std::string_view snapshot;
+    uint64_t blocks_label;
   };
 
   ManifestWriter(Loop& loop, WatchedDisk& disk, Quota& quota, uint64_t min_log_bytes);
@@ -42,11 +43,21 @@ class ManifestWriter {
   bool wants_checkpoint(size_t held_extents) const;
   /// False if there is no room. The log then goes on as it was.
   Task<bool> write_checkpoint(const Checkpoint& checkpoint);
+
+  /// The file in use.
+  FileId file() const { return position_.file; }
+  /// Takes note of what that file held when it was opened.
+  void note_loaded(std::string_view bytes);
+  /// Whether the file still holds what was written to it: all of that, or only the last page that
+  /// the previous call saw and what has followed. Two calls may run side by side.
+  Task<bool> reads_back(bool is_whole);
+
   /// Durably makes the disk an empty one.
   Task<> erase();
 
  private:
   uint64_t log_allowance_bytes() const;
+  void note_pages(FileId file, uint64_t offset, std::string_view pages);
   void set_capacity(uint64_t bytes);
   Task<bool> grow_to(uint64_t bytes);
   Task<bool> reserve_up_to(uint64_t offset);
@@ -72,6 +83,8 @@ class ManifestWriter {
   } checked_;
   uint64_t capacity_bytes_ = 0;  ///< Of each file.
   std::array<uint64_t, kManifestFiles> written_bytes_{};
+  std::array<std::vector<uint32_t>, kManifestFiles> page_checksums_;
+  uint64_t read_back_from_ = 0;  ///< An offset in the file in use.
 };
 
 }  // namespace epocharray::store

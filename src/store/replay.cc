@@ -29,7 +29,7 @@ bool has_sound_slots(const Replayed& store) {
   for_each_slot(store.held, collect);
   for_each_slot(store.changes.staged, collect);
   std::ranges::sort(slots);
-  uint64_t end_page = 0;
+  uint64_t end_page = kLabelPages;
   for (const Slot slot : slots) {
     if (slot.bytes == 0 || slot.bytes > store.block_bytes || slot.first_page < end_page) {
       return false;
@@ -50,6 +50,7 @@ std::optional<Replayed> read_head(const Frame& frame, FileId file) {
   store.id = frame.label.store;
   store.block_bytes = block_bytes;
   store.committed = frame.label.stamp;
+  store.blocks_label = record->blocks_label();
   store.position = {file, head.sequence(), frame.label.salt, head.log_offset(), frame.end_offset};
   return store;
 }
@@ -100,10 +101,16 @@ class FileReplay {
     auto record = record_in(frame);
     const Stamp stamp = frame.label.stamp;
     if (!record || (stamp != store_.committed && stamp != store_.prepared)) return false;
-    if (record->has_prepare()) return take_prepare(stamp, *record->mutable_prepare());
-    if (record->has_seals()) return take_seals(stamp, record->seals());
-    if (record->has_outcome()) move_to(stamp);
-    return record->has_outcome();
+    if (!take_record(stamp, *record)) return false;
+    if (record->blocks_label() != 0) store_.blocks_label = record->blocks_label();
+    return true;
+  }
+
+  bool take_record(Stamp stamp, record::Record& record) {
+    if (record.has_prepare()) return take_prepare(stamp, *record.mutable_prepare());
+    if (record.has_seals()) return take_seals(stamp, record.seals());
+    if (record.has_outcome()) move_to(stamp);
+    return record.has_outcome();
   }
 
   void move_to(Stamp stamp) { resolve_prepared(store_, stamp == store_.prepared); }

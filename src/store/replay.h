@@ -27,6 +27,7 @@ struct Replayed : Contents {
   /// Empty if a crash could have left the files like this.
   std::string damage;
   ManifestPosition position;
+  uint64_t blocks_label = 0;
 };
 
 using ManifestBytes = std::array<std::string_view, kManifestFiles>;

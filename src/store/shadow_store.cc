@@ -52,6 +52,7 @@ void sort_without_repeats(std::vector<ExtentId>& extents) {
 
 ShadowStore::ShadowStore(Loop& loop, Disk& disk, Options options)
     : counters_(options.counters),
+      watch_period_(options.watch_period),
       quota_{options.worker_name, options.quota_bytes},
       disk_(loop, disk, options.worker_name, options.hang_timeout),
       slots_(loop, disk_, quota_, [this] { recorder_.record_outcome_now(); }),
@@ -68,16 +69,20 @@ Task<> ShadowStore::load() {
   const std::vector<uint64_t> file_bytes = co_await disk_.open();
   const Buffer first = co_await read_durably(disk_, FileId{0}, file_bytes[0]);
   const Buffer second = co_await read_durably(disk_, FileId{1}, file_bytes[1]);
-  Replayed found = replay({first.view(), second.view()}, "worker " + quota_.worker_name);
-  recorder_.resume(found, file_bytes);
+  const ManifestBytes manifests{first.view(), second.view()};
+  Replayed found = replay(manifests, "worker " + quota_.worker_name);
+  recorder_.resume(found, file_bytes, manifests);
   damage_ = std::move(found.damage);
   metadata_ = std::move(found.metadata);
   contents_ = std::move(static_cast<Contents&>(found));
 
   slots_.reset(std::max(contents_.block_bytes, kMinBlockBytes), file_bytes[raw(kBlocksFile)]);
   const auto mark_taken = [this](Slot slot) { slots_.mark_taken(slot); };
+  if (contents_.id != StoreId::none) mark_taken(kLabelSlot);
   for_each_slot(contents_.held, mark_taken);
   for_each_slot(contents_.changes.staged, mark_taken);
+  co_await recorder_.guard().resume(found.blocks_label);
+  if (watch_period_ > Duration::zero()) recorder_.guard().start_watching(watch_period_);
   // The account can be over the quota, which may have been lowered, and the file's holes count as
   // spare until they are released. A damaged store releases nothing, though: the slots that look
   // spare there may be all that is left of some data.
@@ -199,14 +204,24 @@ Task<> ShadowStore::heal(BlockId block, Buffer bytes) {
   if (location->slot.bytes < contents_.block_bytes) {
     image = compress(bytes.data(), page_buffer(contents_.block_bytes));
   }
-  if (image.size() != location->slot.bytes || checksum(image.span()) != location->checksum) {
-    co_return;
-  }
-  // In place: these are the bytes that the manifest says are there, so a torn write loses nothing.
-  co_await write_image(location->slot, std::move(image));
+  const bool is_written = co_await mend(block, std::move(image));
+  if (!is_written) co_return;
   co_await disk_.sync(kBlocksFile);
   if (locate(contents_.held, block) != location) co_return;
   co_await read_back_.require_readable(location->slot, location->checksum);
+}
+
+Task<bool> ShadowStore::mend(BlockId block, Buffer image) {
+  disk_.throw_if_failed();
+  const auto location = locate(contents_.held, block);
+  if (!location || image.size() != location->slot.bytes ||
+      checksum(image.span()) != location->checksum) {
+    co_return false;
+  }
+  // In place: these are the bytes that the manifest says are there, so a torn write loses nothing.
+  co_await write_image(location->slot, std::move(image));
+  recorder_.note_mended_block();
+  co_return true;
 }
 
 Task<> ShadowStore::adopt(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot) {
@@ -247,6 +262,7 @@ Task<> ShadowStore::prepare(Prepare prepare) {
 
 Task<> ShadowStore::close() {
   read_back_.cancel_test();
+  recorder_.guard().stop_watching();
   recorder_.record_outcome_now();
   co_await settle();
   co_await slots_.finish_releasing();

@@ -21,6 +21,8 @@ class ShadowStore final : public Store {
   Stamp committed() const override { return contents_.committed; }
   std::optional<Stamp> prepared() const override { return contents_.prepared; }
   std::string damage() const override { return damage_; }
+  bool is_suspect() const override { return recorder_.guard().is_suspect(); }
+  void clear_suspicion() override { recorder_.guard().clear_suspicion(); }
   Metadata take_metadata() override { return std::exchange(metadata_, {}); }
 
   bool holds(ExtentId extent) const override { return contents_.held.contains(extent); }
@@ -38,6 +40,7 @@ class ShadowStore final : public Store {
   void stage_zeros(BlockId block) override;
   Task<> restore(BlockId block, Buffer image, uint32_t checksum) override;
   Task<> heal(BlockId block, Buffer bytes) override;
+  Task<bool> mend(BlockId block, Buffer image) override;
 
   Task<> adopt(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot) override;
   Task<> seal(ExtentId extent) override;
@@ -60,6 +63,7 @@ class ShadowStore final : public Store {
   void forget_attempt();
 
   Counters* counters_;
+  Duration watch_period_;
   Contents contents_;
   std::string damage_;
   Metadata metadata_;

@@ -50,6 +50,8 @@ class Store {
     std::function<void(const DiskFailure&)> on_failure = nullptr;
     /// If given, the bytes of images that are read and written are counted here.
     Counters* counters = nullptr;
+    /// How often to look whether the files were removed or truncated. Zero leaves it to `prepare`.
+    Duration watch_period{};
   };
 
   struct Metadata {
@@ -69,6 +71,11 @@ class Store {
   virtual Stamp committed() const = 0;
   virtual std::optional<Stamp> prepared() const = 0;
   virtual std::string damage() const = 0;
+  /// Whether `open` found that the blocks file is empty, short, older than the manifest, or another
+  /// worker's. The disk must then not count as a copy before every block has been read, and mended
+  /// if need be. After that, call `clear_suspicion`.
+  virtual bool is_suspect() const = 0;
+  virtual void clear_suspicion() = 0;
   /// What `open` found. Once only.
   virtual Metadata take_metadata() = 0;
 
@@ -116,6 +123,8 @@ class Store {
   /// Replaces a corrupt committed block by a good copy, which is expanded. Does nothing unless that
   /// is still the committed block. The disk fails if it can't read the good copy back.
   virtual Task<> heal(BlockId block, Buffer bytes) = 0;
+  /// The same for an image, and says whether it was written. It is durable with the next `prepare`.
+  virtual Task<bool> mend(BlockId block, Buffer image) = 0;
 
   struct Prepare {
     Stamp commit;  ///< The commit that this would become; its parent is `committed()`.
@@ -126,7 +135,8 @@ class Store {
     std::vector<ExtentId> dropped;
     std::string delta;
   };
-  /// Makes the staged blocks and the prepare record durable. All calls of `stage` must have
+  /// Makes the staged blocks and the prepare record durable, and then fails the disk if someone has
+  /// removed, replaced or truncated one of its files. All calls of `stage` must have
   /// returned. There is always room for an epoch that only drops things. An extent whose seal is
   /// still under way counts as not held.
   virtual Task<> prepare(Prepare prepare) = 0;

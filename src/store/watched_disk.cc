@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "store/files.h"
 #include "store/store.h"
 
 namespace epocharray::store {
@@ -35,14 +34,74 @@ Task<std::vector<uint64_t>> WatchedDisk::open() {
   const std::error_code error = co_await result_of(operation);
   if (error) fail("could not open its files: " + error.message());
   throw_if_failed();
+  std::ranges::copy(*file_bytes, lengths_.begin());
   co_return std::move(*file_bytes);
 }
 
 Task<std::error_code> WatchedDisk::attempt(DiskRequest request, std::function<void()> ended) {
   throw_if_failed();
   auto [operation, done] = begin(std::move(ended));
+  done = track_length(request, std::move(done));
   disk_.start(std::move(request), std::move(done));
   return result_of(std::move(operation));
+}
+
+WatchedDisk::Callback WatchedDisk::track_length(const DiskRequest& request, Callback done) {
+  using Kind = DiskRequest::Kind;
+  uint64_t& length = lengths_.at(static_cast<size_t>(request.file));
+  const uint64_t end = request.offset + request.bytes + request.buffer.size();
+  if (request.kind == Kind::truncate) {
+    length = std::min(length, end);
+    ++truncations_;
+  }
+  const bool may_extend = request.kind == Kind::write || request.kind == Kind::allocate;
+  if (!may_extend || end <= length) return done;
+  return
+      [&length, end, alive = std::weak_ptr(alive_), done = std::move(done)](std::error_code error) {
+        if (!error && !alive.expired()) length = std::max(length, end);
+        done(error);
+      };
+}
+
+Task<std::vector<Disk::FileState>> WatchedDisk::examine() {
+  throw_if_failed();
+  const auto least_lengths = lengths_;
+  const uint64_t truncations_before = truncations_;
+  auto [operation, done] = begin(nullptr);
+  auto found = std::make_shared<Disk::Examined>();
+  disk_.examine([found, done = done](Disk::Examined examined) {
+    *found = std::move(examined);
+    done(found->error);
+  });
+  const std::error_code error = co_await result_of(operation);
+  if (error) fail("could not examine its files: " + error.message());
+  if (!found->lost_name.empty()) fail(found->lost_name + " was removed or replaced");
+  throw_if_failed();
+  for (size_t file = 0; file < lengths_.size() && truncations_ == truncations_before; ++file) {
+    if (found->files[file].bytes < least_lengths[file]) {
+      fail_for_damage(static_cast<FileId>(file), "was truncated");
+    }
+  }
+  co_return std::move(found->files);
+}
+
+Task<std::vector<Disk::Hole>> WatchedDisk::find_holes(FileId file) {
+  throw_if_failed();
+  auto [operation, done] = begin(nullptr);
+  auto holes = std::make_shared<std::vector<Disk::Hole>>();
+  disk_.find_holes(file,
+                   [holes, done = done](std::error_code error, std::vector<Disk::Hole> found) {
+                     *holes = std::move(found);
+                     done(error);
+                   });
+  const std::error_code error = co_await result_of(operation);
+  if (error) fail_for_damage(file, "could not be searched for holes: " + error.message());
+  co_return std::move(*holes);
+}
+
+void WatchedDisk::fail_for_damage(FileId file, std::string_view what) {
+  fail(fmt::format("the file '{}' {}", name_of(file), what));
+  throw_if_failed();
 }
 
 Task<bool> WatchedDisk::take_space(DiskRequest request, std::function<void()> ended) {

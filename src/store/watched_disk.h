@@ -6,6 +6,7 @@
 
 #include "io/disk.h"
 #include "io/task.h"
+#include "store/files.h"
 
 namespace epocharray::store {
 
@@ -30,6 +31,13 @@ class WatchedDisk {
     return require({DiskRequest::Kind::truncate, file, bytes});
   }
 
+  /// Fails the disk if a file was removed or replaced, or is shorter than our requests have made
+  /// it.
+  Task<std::vector<Disk::FileState>> examine();
+  Task<std::vector<Disk::Hole>> find_holes(FileId file);
+  /// Fails the disk, and throws.
+  void fail_for_damage(FileId file, std::string_view what);
+
   void fail(std::string_view what);
   void throw_if_failed() const;
   /// For waking tasks that wait for the disk at second hand.
@@ -47,6 +55,8 @@ class WatchedDisk {
 
   /// The operation, and the callback that ends it. That may outlive this object.
   std::pair<std::shared_ptr<Operation>, Callback> begin(std::function<void()> ended);
+  /// Wraps a request's callback, so that `lengths_` follows what the request does to its file.
+  Callback track_length(const DiskRequest& request, Callback done);
   Task<std::error_code> result_of(std::shared_ptr<Operation> operation);
   void watch();
   void look_for_progress(Time too_late);
@@ -57,6 +67,10 @@ class WatchedDisk {
   Duration hang_timeout_;
   std::list<std::shared_ptr<Operation>> under_way_;
   std::shared_ptr<void> alive_ = std::make_shared<char>();
+  /// The least that each file's length can be. The number of truncations tells an `examine` that
+  /// one of our own has overlapped it.
+  std::array<uint64_t, kFileNames.size()> lengths_{};
+  uint64_t truncations_ = 0;
   std::unique_ptr<Pending> watchdog_;
   int idle_looks_ = 0;
   std::string failure_;

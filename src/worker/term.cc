@@ -107,7 +107,7 @@ Task<> Term::assemble(wire::LedgerRecord record) {
   context_.counters.add(Counter::seals_reused, duties.seals_reused);
   context_.counters.add(Counter::generations_joined);
   begin_attempt();
-  if (duties.to_rebuild.empty()) co_return;
+  if (duties.to_rebuild.empty() && !replica_.store().is_suspect()) co_return;
   repairs_.repairer.emplace(
       context_, peers_, *layout_, replica_.store(), memory_.bases, [&](BlockId block) {
         return describe_blocks(metadata.catalogue(), metadata.block_bytes(), block, next(block));

@@ -10,6 +10,11 @@ namespace {
 /// A disk gets longer than a peer does, since nothing else can do its work.
 constexpr int kTimeoutsForDisk = 6;
 
+/// A lone worker has no other copy to go on with, so it gains nothing by failing before its sync.
+Duration watch_period(const Settings& settings) {
+  return settings.expected_workers > 1 ? Duration(settings.failure_timeout) / 2 : Duration::zero();
+}
+
 }  // namespace
 
 Worker::Worker(Context& context, Seams seams, Hooks hooks)
@@ -58,7 +63,8 @@ Task<> Worker::open() {
                                .hang_timeout = settings.failure_timeout * kTimeoutsForDisk,
                                .log_bytes = settings.manifest_log_bytes,
                                .on_failure = on_failure,
-                               .counters = &context_.counters};
+                               .counters = &context_.counters,
+                               .watch_period = watch_period(settings)};
   std::unique_ptr<Store> store = co_await Store::open(context_.loop, seams_.disk, options);
   co_await ledger_.refresh();
   if (!ledger_.exists() && store->id() != StoreId::none) {

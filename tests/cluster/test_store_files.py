@@ -12,6 +12,7 @@ from programs import KIB
 
 PROGRAM = "Driven.CheckAndWrite"
 BLOCK_BYTES, BLOCKS = 4 * KIB, 640
+LABEL_BYTES = 8 * KIB  # At the start of a blocks file.
 WORDS = BLOCKS * BLOCK_BYTES // 8
 
 
@@ -126,7 +127,7 @@ def test_compressed_blocks_take_less_disk_and_are_healed_and_rebuilt(make_store,
     [array] = store.command("ls", "--json").succeeds().result()["arrays"]
     assert store.allocated_bytes() < 0.8 * 2 * array["bytes"]
 
-    rot(store.worker_folders()[0] / "blocks", 0)
+    rot(store.worker_folders()[0] / "blocks", LABEL_BYTES)
     assert verify(store, ok=False)["corrupt_copies"] == 1
     assert verify(store, "--repair", ok=True)["corrupt_copies_replaced"] == 1
     shutil.rmtree(store.path / "machine-1")

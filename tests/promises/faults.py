@@ -5,6 +5,7 @@ the promises allow: no more than one machine's data is ever gone for good betwee
 of the faults here is that of KINDS, from which drive.py deals: changing it changes what a seed means.
 """
 import contextlib
+import os
 import pathlib
 import re
 import shutil
@@ -444,3 +445,46 @@ class Faults(Means):
             self._sleep(0, 2)
             job.crash(*job.machines)
         job.launch(*job.machines, resume=True, rebuild=True)
+
+    # Files that are damaged under a running host
+
+    def _then_lose_another(self, host):
+        """The commits that follow promise two real copies, so another machine's disk may go."""
+        self._job.is_whole()
+        self.wipe_disk(self._random.choice([h for h in self._job.machines
+                                            if h != host and h not in self._spared]))
+
+    @fault
+    def remove_live_folder(self):
+        """A worker's, or all that the host has: the launcher's files and its member of etcd too."""
+        host = self._host()
+        top = self._hosts.launcher_folder(host)
+        away = self._hosts.folder(host) / "away"
+        self._random.choice([top, top / "worker-0"]).rename(away)
+        shutil.rmtree(away)
+        self._then_lose_another(host)
+
+    @fault
+    def replace_live_folder(self):
+        host = self._host()
+        folder, away = self._hosts.launcher_folder(host) / "worker-0", self._hosts.folder(host) / "away"
+        with self._paused(self._hosts.pids(host)):
+            folder.rename(away)
+            subprocess.run(["cp", "--archive", away, folder], check=True)
+        shutil.rmtree(away)
+        self._then_lose_another(host)
+
+    @fault
+    def truncate_live_file(self):
+        host = self._host()
+        name = self._random.choice(["blocks", "blocks", "manifest.0", "manifest.1"])
+        path = self._hosts.launcher_folder(host) / "worker-0" / name
+        os.truncate(path, self._random.randrange(path.stat().st_size))
+        self._then_lose_another(host)
+
+    @fault
+    def empty_blocks_file(self):
+        host = self._host()
+        with self._down(host):
+            os.truncate(self._hosts.launcher_folder(host) / "worker-0" / "blocks", 0)
+        self._then_lose_another(host)

@@ -44,6 +44,14 @@ def test_a_new_store_outlives_late_starters_and_a_disk_whose_reads_fail_for_good
     assert not verdict.breaches, verdict
 
 
+def test_files_that_are_damaged_under_a_host_are_no_copy(folder):
+    kinds = ["remove_live_folder", "truncate_live_file"]
+    with Job(folder, Shape(machines=3, spares=0, workers_per_host=1)) as job:
+        torment(job, 0, kinds, len(kinds), collections.Counter())
+        verdict = job.finish()
+    assert not verdict.breaches, verdict
+
+
 def test_an_old_copy_of_a_member_of_etcd_does_not_vote_but_a_store_can_be_moved(folder):
     with Job(folder, Shape(machines=3, spares=0, workers_per_host=1)) as job:
         torment(job, 0, ["restore_a_witness", "move_every_disk"], 2, collections.Counter())

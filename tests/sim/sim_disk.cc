@@ -47,6 +47,7 @@ class SimDisk::Attachment final : public Disk {
   void open(std::vector<std::string> names, std::function<void(Opened)> done) override {
     Opened opened;
     files_.clear();
+    names_ = names;
     for (const std::string& name : names) {
       files_.push_back(&disk_.files_[name]);
       opened.file_bytes.push_back(files_.back()->visible.size() * kPageBytes);
@@ -61,7 +62,43 @@ class SimDisk::Attachment final : public Disk {
     schedule(under_way_.insert(under_way_.end(), std::move(operation)), latency());
   }
 
+  /// This is answered from memory, so it works even while the disk is slow or hangs.
+  void examine(std::function<void(Examined)> done) override {
+    answer_soon([this, done = std::move(done)] {
+      Examined found;
+      for (size_t index = 0; index < files_.size(); ++index) {
+        const Image& image = files_[index]->visible;
+        const size_t holes = std::ranges::count(image, nullptr);
+        found.files.push_back({image.size() * kPageBytes, (image.size() - holes) * kPageBytes});
+        if (disk_.successors_.contains(names_[index])) found.lost_name = names_[index];
+      }
+      done(std::move(found));
+    });
+  }
+
+  void find_holes(FileId file,
+                  std::function<void(std::error_code, std::vector<Hole>)> done) override {
+    answer_soon([this, file, done = std::move(done)] {
+      const Image& image = files_.at(static_cast<size_t>(file))->visible;
+      std::vector<Hole> holes;
+      for (size_t page = 0; page < image.size(); ++page) {
+        if (!image[page]) holes.push_back({page * kPageBytes, (page + 1) * kPageBytes});
+      }
+      holes.push_back({image.size() * kPageBytes, UINT64_MAX});
+      done({}, std::move(holes));
+    });
+  }
+
  private:
+  void answer_soon(std::function<void()> answer) {
+    const auto place = answers_.emplace(answers_.end());
+    *place = loop_.after(Faults().min_latency, [this, place, answer = std::move(answer)] {
+      const std::function<void()> kept = answer;
+      answers_.erase(place);
+      kept();
+    });
+  }
+
   struct Operation {
     File* file = nullptr;  ///< Null for `open`.
     DiskRequest request;
@@ -99,12 +136,57 @@ class SimDisk::Attachment final : public Disk {
 
   SimDisk& disk_;
   Loop& loop_;
+  std::vector<std::string> names_;
   std::vector<File*> files_;
+  std::list<std::unique_ptr<Pending>> answers_;
   std::list<Operation> under_way_;
 };
 
 std::unique_ptr<Disk> SimDisk::attach(Loop& loop) {
+  forget_unlinked_files();
   return std::make_unique<Attachment>(*this, loop);
+}
+
+void SimDisk::forget_unlinked_files() {
+  for (const auto& [name, image] : std::exchange(successors_, {})) files_[name] = {image, image};
+}
+
+std::vector<std::string> SimDisk::names() const {
+  std::vector<std::string> names;
+  for (const auto& [name, file] : files_) names.push_back(name);
+  return names;
+}
+
+SimDisk::Image SimDisk::image_of(const std::string& name) const {
+  if (const auto found = successors_.find(name); found != successors_.end()) return found->second;
+  const auto found = files_.find(name);
+  return found == files_.end() ? Image() : found->second.visible;
+}
+
+void SimDisk::replace(const std::string& name, const SimDisk* source) {
+  successors_[name] = source != nullptr ? source->image_of(name) : Image();
+}
+
+void SimDisk::overwrite(const std::string& name, const SimDisk& source) {
+  const Image image = source.image_of(name);
+  resize(name, 0);
+  change_durably(name, {Kind::write, 0, image.size(), image});
+}
+
+void SimDisk::resize(const std::string& name, uint64_t bytes) {
+  change_durably(name, {Kind::truncate, bytes / kPageBytes});
+}
+
+void SimDisk::punch_hole(const std::string& name, uint64_t offset, uint64_t bytes) {
+  change_durably(name, {Kind::release, offset / kPageBytes, bytes / kPageBytes});
+}
+
+void SimDisk::change_durably(const std::string& name, const Change& change) {
+  if (successors_.contains(name)) return apply(change, successors_[name]);
+  File& file = files_[name];
+  apply(change, file.visible);
+  file.durable = file.visible;
+  file.unsynced.clear();
 }
 
 SimDisk::Change SimDisk::change_of(const DiskRequest& request) {
@@ -187,6 +269,7 @@ void SimDisk::interrupt(File& file, const DiskRequest& request) {
 }
 
 void SimDisk::lose_power() {
+  forget_unlinked_files();
   for (auto& [name, file] : files_) lose_unsynced(file);
 }
 

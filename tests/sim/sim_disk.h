@@ -54,7 +54,21 @@ class SimDisk {
   /// Keeps, drops or tears each change that was not synced. Destroy the attached Disk first.
   void lose_power();
   /// Likewise only while nothing is attached.
-  void wipe() { files_.clear(); }
+  void wipe() {
+    files_.clear();
+    successors_.clear();
+  }
+
+  // What another program can do to a file, also while a process has it open. All of it is durable.
+  std::vector<std::string> names() const;
+  /// Gives the name to a new file, with the bytes that `source` has under that name, if any. A
+  /// process that has the old file open goes on using it.
+  void replace(const std::string& name, const SimDisk* source);
+  /// Puts those bytes into the very same file.
+  void overwrite(const std::string& name, const SimDisk& source);
+  void resize(const std::string& name, uint64_t bytes);
+  void punch_hole(const std::string& name, uint64_t offset, uint64_t bytes);
+
   /// Flips one bit in a page that is not all zeros, in a file whose name starts with `prefix`
   /// ("blocks", "manifest"). False if there is none.
   bool rot(std::string_view prefix = "");
@@ -90,6 +104,10 @@ class SimDisk {
   static void apply(const Change& change, Image& image);
   static void read(const Image& image, uint64_t offset, std::span<std::byte> into);
 
+  Image image_of(const std::string& name) const;
+  void change_durably(const std::string& name, const Change& change);
+  void forget_unlinked_files();
+
   std::error_code perform(File& file, const DiskRequest& request, uint64_t changes_at_start);
   std::error_code modify(File& file, Change change);
   std::error_code sync(File& file, uint64_t changes_at_start);
@@ -102,6 +120,8 @@ class SimDisk {
 
   std::mt19937_64 random_;
   std::map<std::string, File> files_;
+  /// What the names of replaced files lead to. They take their places once nothing is attached.
+  std::map<std::string, Image> successors_;
 };
 
 }  // namespace epocharray::sim

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <chrono>
@@ -17,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::seconds kLongestDeath{5};
+constexpr const char* kLockName = "lock";
 
 std::error_code last_error() { return {errno, std::generic_category()}; }
 
@@ -60,7 +62,7 @@ DataFolder::DataFolder(const fs::path& path) : path_(fs::absolute(path)) {
   std::error_code error;
   fs::create_directories(path_, error);
   if (!error) fs::permissions(path_, fs::perms::owner_all, error);
-  if (!error && !(lock_ = open_private(path_ / "lock"))) error = last_error();
+  if (!error && !(lock_ = open_private(path_ / kLockName))) error = last_error();
   if (error) {
     throw UsageError(
         fmt::format("can't use the data folder {}: {}", path_.string(), error.message()));
@@ -71,8 +73,8 @@ DataFolder::DataFolder(const fs::path& path) : path_(fs::absolute(path)) {
 }
 
 Descriptor DataFolder::lock_for_reading(const fs::path& path) {
-  Descriptor lock(::open((path / "lock").c_str(), O_RDWR | O_CLOEXEC));
-  if (!lock) lock = Descriptor(::open((path / "lock").c_str(), O_RDONLY | O_CLOEXEC));
+  Descriptor lock(::open((path / kLockName).c_str(), O_RDWR | O_CLOEXEC));
+  if (!lock) lock = Descriptor(::open((path / kLockName).c_str(), O_RDONLY | O_CLOEXEC));
   if (lock && !lock_once_free(lock.get())) {
     throw UsageError(fmt::format("a worker is still running in {}", path.string()));
   }
@@ -94,7 +96,7 @@ std::error_code DataFolder::open_file(const std::string& name, bool try_direct) 
   Descriptor opened = open_private(path_ / name);
   if (!opened) return last_error();
   const int descriptor = opened.get();
-  File& file = files_.emplace_back(File{std::move(opened)});
+  File& file = files_.emplace_back(File{name, std::move(opened)});
   // A killed process's io_uring writes can outlive it, and its lock on the folder. They keep their
   // file open, and with it this lock, so waiting here keeps them from landing among ours.
   lock(descriptor, LOCK_EX);
@@ -104,6 +106,45 @@ std::error_code DataFolder::open_file(const std::string& name, bool try_direct) 
   if (fstat(descriptor, &status) != 0) return last_error();
   file.bytes = status.st_size;
   return {};
+}
+
+Disk::Examined DataFolder::examine() const {
+  Disk::Examined found;
+  examine_file(kLockName, lock_.get(), found);
+  for (const File& file : files_) {
+    found.files.push_back(examine_file(file.name, file.descriptor.get(), found));
+  }
+  return found;
+}
+
+/// An inode's number is not given to another file while we hold the inode open.
+Disk::FileState DataFolder::examine_file(const std::string& name, int descriptor,
+                                         Disk::Examined& found) const {
+  constexpr uint64_t kStatBlockBytes = 512;
+  struct stat opened {};
+  struct stat named {};
+  if (fstat(descriptor, &opened) != 0 ||
+      (stat((path_ / name).c_str(), &named) != 0 && errno != ENOENT && errno != ENOTDIR)) {
+    found.error = last_error();
+  } else if (named.st_ino != opened.st_ino || named.st_dev != opened.st_dev) {
+    found.lost_name = path_ / name;
+  }
+  return {static_cast<uint64_t>(opened.st_size), opened.st_blocks * kStatBlockBytes};
+}
+
+/// All reads and writes name their offset, so it does no harm that this moves the file's own.
+std::error_code DataFolder::find_holes(FileId file, std::vector<Disk::Hole>& holes) const {
+  const int descriptor = files_.at(static_cast<size_t>(file)).descriptor.get();
+  for (off_t data = 0;;) {
+    off_t hole = lseek(descriptor, data, SEEK_HOLE);
+    if (hole < 0 && errno == EINVAL) hole = lseek(descriptor, 0, SEEK_END);
+    if (hole < 0 && errno == ENXIO) hole = data;
+    if (hole < 0) return last_error();
+    data = lseek(descriptor, hole, SEEK_DATA);
+    if (data < 0 && errno != ENXIO && errno != EINVAL) return last_error();
+    holes.push_back({static_cast<uint64_t>(hole), data < 0 ? UINT64_MAX : data});
+    if (data < 0) return {};
+  }
 }
 
 std::error_code DataFolder::sync_names() const {

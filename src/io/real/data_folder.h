@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/files.h"
+#include "io/disk.h"
 
 namespace epocharray {
 
@@ -13,6 +14,7 @@ namespace epocharray {
 class DataFolder {
  public:
   struct File {
+    std::string name;
     Descriptor descriptor;
     bool is_direct = false;
     uint64_t bytes = 0;  ///< When it was opened.
@@ -29,9 +31,15 @@ class DataFolder {
   std::error_code open(const std::vector<std::string>& names, bool try_direct);
   const std::vector<File>& files() const { return files_; }
 
+  /// As in Disk. These two may run on several threads at once.
+  Disk::Examined examine() const;
+  std::error_code find_holes(FileId file, std::vector<Disk::Hole>& holes) const;
+
  private:
   std::error_code open_file(const std::string& name, bool try_direct);
   std::error_code sync_names() const;
+  Disk::FileState examine_file(const std::string& name, int descriptor,
+                               Disk::Examined& found) const;
 
   std::filesystem::path path_;
   Descriptor lock_;  ///< Declared before the files, so that it is released after they are closed.

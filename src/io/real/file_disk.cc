@@ -64,16 +64,28 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   }
 
   void open(std::vector<std::string> names, std::function<void(Disk::Opened)> done) {
-    MergedCall& call = add_call(Kind::truncate);
-    call.other_work = [this, names = std::move(names)] {
-      return folder_->open(names, options_.direct);
-    };
-    Done report = [this, done = std::move(done)](std::error_code error) {
+    auto work = [this, names = std::move(names)] { return folder_->open(names, options_.direct); };
+    run_on_thread(std::move(work), [this, done = std::move(done)](std::error_code error) {
       Disk::Opened opened{error};
       for (const DataFolder::File& file : folder_->files()) opened.file_bytes.push_back(file.bytes);
       done(std::move(opened));
-    };
-    append(call, DiskRequest{}, std::move(report));
+    });
+  }
+
+  void examine(std::function<void(Disk::Examined)> done) {
+    const auto found = std::make_shared<Disk::Examined>();
+    run_on_thread([this, found] { return (*found = folder_->examine()).error; },
+                  [found, done = std::move(done)](std::error_code error) {
+                    found->error = error;
+                    done(std::move(*found));
+                  });
+  }
+
+  void find_holes(FileId file, std::function<void(std::error_code, std::vector<Disk::Hole>)> done) {
+    const auto holes = std::make_shared<std::vector<Disk::Hole>>();
+    run_on_thread(
+        [this, file, holes] { return folder_->find_holes(file, *holes); },
+        [holes, done = std::move(done)](std::error_code error) { done(error, std::move(*holes)); });
   }
 
   void start(DiskRequest request, Done done) {
@@ -99,6 +111,12 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   }
   const DataFolder::File& file_of(const DiskRequest& request) const {
     return folder_->files().at(static_cast<size_t>(request.file));
+  }
+
+  void run_on_thread(std::function<std::error_code()> work, Done done) {
+    MergedCall& call = add_call(Kind::truncate);
+    call.other_work = std::move(work);
+    append(call, DiskRequest{}, std::move(done));
   }
 
   MergedCall& add_call(Kind kind) {
@@ -227,6 +245,13 @@ class FileDisk final : public Disk {
   }
   void start(DiskRequest request, Done done) override {
     scheduler_->start(std::move(request), std::move(done));
+  }
+  void examine(std::function<void(Examined)> done) override {
+    scheduler_->examine(std::move(done));
+  }
+  void find_holes(FileId file,
+                  std::function<void(std::error_code, std::vector<Hole>)> done) override {
+    scheduler_->find_holes(file, std::move(done));
   }
 
  private:

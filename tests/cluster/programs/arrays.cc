@@ -212,6 +212,26 @@ TEST(Driven, WaitForTheScrubber) {
   });
 }
 
+/// Writes versions 1 and 2, and waits in a third phase while the test damages a folder. That phase
+/// then writes version WRITE, unless that is 0.
+TEST(Driven, WaitsForAnAccident) {
+  Job job = Job::join();
+  const Words array = job.array<uint64_t>("kept", parameter("WORDS"));
+  for (const uint64_t step : {1, 2, 3}) {
+    job.phase("step", [&](Phase& phase) {
+      if (step > 1) {
+        say("waiting in step " + std::to_string(step));
+        wait_for_flag("step " + std::to_string(step));
+      }
+      const uint64_t version = step < 3 ? step : parameter("WRITE");
+      if (version == 0) return;
+      phase.for_each(array.chunks(), [&](Range range) { fill(array, range, version); });
+    });
+  }
+  say("done");
+  wait_for_flag("go on");
+}
+
 TEST(Driven, WriteOneBlock) {
   Job job = Job::join();
   const Words array = job.open<uint64_t>("kept");

@@ -87,6 +87,45 @@ TEST(Disks, AWorkerExitsForAHungDiskThatNobodyWaitsFor) {
   });
 }
 
+/// After the first sync that follows the damage, the other machine loses its disk.
+void survives_a_second_loss(const std::function<void(Script&, Node&)>& damage) {
+  for (const Body& meanwhile : {Body(do_nothing), Body(rewrite)}) {
+    with_many_seeds({1, 1}, [&](const Scenario& scenario) {
+      Script script(scenario, {create_and_fill, rewrite, meanwhile, computing_for(1s), read_all});
+      script.run_to_epoch(1);
+      script.faults.back_up(script.machine(0));
+      script.run_to_epoch(2);
+      damage(script, *script.machine(0).nodes[0]);
+      script.run_to_epoch(3);
+      script.faults.wipe(script.machine(1), 10ms);
+      auto counts = script.finish();
+      EXPECT_FALSE(script.was_told(ErrorKind::data_unavailable));
+      return counts;
+    });
+  }
+}
+
+TEST(Disks, ALiveFolderThatIsRemovedIsNoCopy) {
+  survives_a_second_loss(
+      [](Script& script, Node& node) { script.faults.remove_files(node, node.disk.names()); });
+}
+
+TEST(Disks, ALiveFileThatIsTruncatedIsNoCopy) {
+  for (const char* name : {"blocks", "manifest.0"}) {
+    survives_a_second_loss(
+        [&](Script& script, Node& node) { script.faults.truncate_file(node, name); });
+  }
+}
+
+TEST(Disks, AnOldBlocksFileIsNoCopy) {
+  for (const bool is_live : {false, true}) {
+    survives_a_second_loss([&](Script& script, Node& node) {
+      if (!is_live) script.faults.crash(node, 10ms);
+      script.faults.overwrite_file(node, "blocks", *script.faults.backup_of(node));
+    });
+  }
+}
+
 /// One machine's copies rot while the machine with the other copies of some of them is away.
 void rot_while_a_machine_is_away(Script& script, Duration away) {
   script.run_to_epoch(1);

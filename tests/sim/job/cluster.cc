@@ -176,9 +176,12 @@ void Cluster::audit_commit() {
   Audit audit(commit, report);
   for (const Node& node : nodes) {
     const Machine& machine = node.machine;
-    const auto corrupt = machine.has_rot ? Audit::Corrupt::counts : Audit::Corrupt::is_a_failure;
-    if (audit.add(node.disk, machine.home, corrupt)) continue;
-    if (machine.has_rotten_manifest) audit.give_credit(machine.home);
+    const auto corrupt = machine.has_rot          ? Audit::Corrupt::counts
+                         : node.has_damaged_files ? Audit::Corrupt::is_lost
+                                                  : Audit::Corrupt::is_a_failure;
+    const bool is_at_commit = audit.add(node.disk, machine.home, corrupt);
+    if (is_at_commit && !node.has_damaged_files) continue;
+    if (!is_at_commit && machine.has_rotten_manifest) audit.give_credit(machine.home);
     for (const SimDisk& disk : node.lost_disks) audit.add(disk, machine.home, corrupt);
   }
   if (const std::optional<BlockId> block = audit.short_of(commit.copies)) {

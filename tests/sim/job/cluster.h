@@ -68,10 +68,13 @@ struct Node {
   Machine& machine;
   uint32_t order;
   SimDisk disk;
-  /// As it was just before each wipe. A commit under way may still rest on one of these.
+  /// As it was just before each wipe or other damage. A commit under way may still rest on one of
+  /// these.
   std::vector<SimDisk> lost_disks;
   std::unique_ptr<Process> process;
   bool has_finished = false;
+  /// Its manifest may name blocks that someone has taken out of its files.
+  bool has_damaged_files = false;
 };
 
 /// Except for `exit`, call it from outside any process.

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "store/block_table.h"
+#include "store/files.h"
+
 namespace epocharray::sim {
 namespace {
 
@@ -144,6 +147,45 @@ void rot_manifest(const Blow& b) {
   if (b.random.percent(70)) crash(b);
 }
 
+// ---- Files
+
+std::string any_file(const Blow& b) {
+  return b.random.percent(40) ? "blocks" : b.random.pick(store::kFileNames);
+}
+
+std::vector<std::string> some_files(const Blow& b) {
+  return b.random.percent(50) ? b.node.disk.names() : std::vector{any_file(b)};
+}
+
+void remove_live(const Blow& b) { b.faults.remove_files(b.node, some_files(b)); }
+void replace_live(const Blow& b) { b.faults.replace_files(b.node, some_files(b)); }
+void truncate_live(const Blow& b) { b.faults.truncate_file(b.node, any_file(b)); }
+void punch_live(const Blow& b) { b.faults.punch_hole(b.node, any_file(b)); }
+
+/// With an older copy, or with another worker's file. Only checksums can tell a copy of the blocks
+/// file that is younger than the last label, so that is not tried.
+void overwrite_live(const Blow& b) {
+  const std::string name = any_file(b);
+  const SimDisk* backup = b.faults.backup_of(b.node);
+  const SimDisk source = backup != nullptr && b.random.percent(70) ? *backup
+                         : name == "blocks" ? b.random.pick(b.other.nodes)->disk
+                                            : SimDisk(0);
+  const auto labels_of = [](const SimDisk& disk) {
+    return disk.contents("blocks").substr(0, store::kLabelSlot.bytes);
+  };
+  if (name == "blocks" && labels_of(source) == labels_of(b.node.disk)) return truncate_live(b);
+  b.faults.overwrite_file(b.node, name, source);
+}
+
+/// The worker comes back with its manifest, and with blocks that may not be the ones it names.
+void spoil_blocks_file(const Blow& b) {
+  crash(b);
+  if (b.random.percent(50)) return b.faults.truncate_file(b.node, "blocks");
+  const SimDisk* backup = b.faults.backup_of(b.node);
+  const bool is_old = backup != nullptr && b.random.percent(70);
+  b.faults.overwrite_file(b.node, "blocks", is_old ? *backup : b.random.pick(b.other.nodes)->disk);
+}
+
 }  // namespace
 
 std::vector<FaultKind> all_fault_kinds() {
@@ -163,6 +205,12 @@ std::vector<FaultKind> all_fault_kinds() {
       {"empty_disks", loss, wipe},
       {"old_disks", loss, restore_old_disks},
       {"machine_gone", loss, destroy},
+      {"live_files_removed", loss, remove_live},
+      {"live_files_replaced", loss, replace_live},
+      {"live_file_truncated", loss, truncate_live},
+      {"live_file_punched", loss, punch_live},
+      {"live_file_overwritten", loss, overwrite_live},
+      {"wrong_blocks_file", loss, spoil_blocks_file},
       {"reset", outage, reset},
       {"full_cut", outage, cut_off, kMayStay},
       {"mute", outage, mute, kMayStay},

@@ -82,10 +82,48 @@ void Faults::back_up(Machine& machine) {
 
 void Faults::restore_old_disks(Machine& machine, Duration duration) {
   cut_power(machine, duration);
-  for (Node* node : machine.nodes) {
-    const auto backup = backups_.find(node->name);
-    replace_disk(*node, backup == backups_.end() ? nullptr : &backup->second);
-  }
+  for (Node* node : machine.nodes) replace_disk(*node, backup_of(*node));
+}
+
+const SimDisk* Faults::backup_of(const Node& node) const {
+  const auto backup = backups_.find(node.name);
+  return backup == backups_.end() ? nullptr : &backup->second;
+}
+
+SimDisk& Faults::disk_to_damage(Node& node) {
+  node.lost_disks.push_back(node.disk);
+  node.has_damaged_files = true;
+  return node.disk;
+}
+
+void Faults::remove_files(Node& node, const std::vector<std::string>& names) {
+  SimDisk& disk = disk_to_damage(node);
+  for (const std::string& name : names) disk.replace(name, nullptr);
+}
+
+void Faults::replace_files(Node& node, const std::vector<std::string>& names) {
+  SimDisk& disk = disk_to_damage(node);
+  const SimDisk* backup = backup_of(node);
+  for (const std::string& name : names) disk.replace(name, backup != nullptr ? backup : &disk);
+}
+
+void Faults::overwrite_file(Node& node, const std::string& name, const SimDisk& source) {
+  disk_to_damage(node).overwrite(name, source);
+}
+
+void Faults::truncate_file(Node& node, const std::string& name) {
+  Random& random = cluster_.world.random();
+  SimDisk& disk = disk_to_damage(node);
+  const uint64_t bytes = disk.contents(name).size();
+  disk.resize(name, random.percent(30) ? 0 : random.below(bytes + 1));
+  if (random.percent(30)) disk.resize(name, bytes);
+}
+
+void Faults::punch_hole(Node& node, const std::string& name) {
+  Random& random = cluster_.world.random();
+  SimDisk& disk = disk_to_damage(node);
+  const uint64_t offset = random.below(disk.contents(name).size() + 1);
+  disk.punch_hole(name, offset, random.between(1, 40) * kPageBytes);
 }
 
 void Faults::destroy(Machine& machine) {

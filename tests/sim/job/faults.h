@@ -26,6 +26,18 @@ class Faults {
   void restore_old_disks(Machine& machine, Duration duration);
   void back_up(Machine& machine);
   void destroy(Machine& machine);
+
+  /// What an operator or a cleaning script does to a worker's files, whether it is running or not.
+  void remove_files(Node& node, const std::vector<std::string>& names);
+  /// By the copies that `back_up` last saw, or by copies that are made now if there are none.
+  void replace_files(Node& node, const std::vector<std::string>& names);
+  void overwrite_file(Node& node, const std::string& name, const SimDisk& source);
+  /// Keeps a random part of the file, and perhaps extends it again to its old length.
+  void truncate_file(Node& node, const std::string& name);
+  void punch_hole(Node& node, const std::string& name);
+  /// Null if `back_up` has not seen it.
+  const SimDisk* backup_of(const Node& node) const;
+
   void add_machine(int workers);
 
   /// Loses every member of the ledger. After `duration` the store is reopened from its disks, if
@@ -67,6 +79,7 @@ class Faults {
   void reopen(const Machine* absent, Duration absence);
   void power_off(Machine& machine);
   void power_on_after(Machine& machine, Duration duration);
+  static SimDisk& disk_to_damage(Node& node);
   static void replace_disk(Node& node, const SimDisk* old);
 
   Cluster& cluster_;

@@ -208,11 +208,18 @@ bool Nemesis::explains_abort(std::string_view cause) const {
   const auto says = [&](std::string_view words) { return cause.find(words) != cause.npos; };
   if (says("malformed") || says("the job is over")) return false;
   if (says("answered no request")) return inflicted("slow_disk");
-  if (says("could not read back")) return inflicted_rot_ || inflicted("unreadable_disk");
+  if (says("could not read back")) {
+    return inflicted_rot_ || inflicted("unreadable_disk") || damaged_live_file();
+  }
   if (!says(", says ") || has_struck_widely_) return true;
   return std::ranges::any_of(struck_, [&](MachineId machine) {
     return says(fmt::format(" m{}/", static_cast<int>(machine)));
   });
+}
+
+bool Nemesis::damaged_live_file() const {
+  return inflicted("live_file_truncated") || inflicted("live_file_punched") ||
+         inflicted("live_file_overwritten");
 }
 
 bool Nemesis::inflicted(const std::string& kind) const {

@@ -33,6 +33,7 @@ class Nemesis {
   Machine& any_machine();
   Duration draw_duration(const Kind& kind);
   bool explains_abort(std::string_view cause) const;
+  bool damaged_live_file() const;
   bool inflicted(const std::string& kind) const;
 
   Cluster& cluster_;

@@ -107,6 +107,15 @@ TEST_F(LedgerFiles, ARetransmittedRenameLeavesALaterRecordInForce) {
   EXPECT_EQ(files().size(), 2);
 }
 
+TEST_F(LedgerFiles, AnOlderCopyOfTheFolderIsAnErrorForWhoeverSawTheNewer) {
+  ledger_.swap(0, "old", 0xab);
+  fs::copy(path_ / "record", path_ / "copy");
+  ledger_.swap(1, "new", 0xcd);
+  fs::remove_all(path_ / "record");
+  fs::rename(path_ / "copy", path_ / "record");
+  EXPECT_THROW(ledger_.read(0), std::runtime_error);
+}
+
 TEST_F(LedgerFiles, ATornNoticeIsLeftOut) {
   ledger_.post("whole", "kept");
   ledger_.post("torn", "lost");

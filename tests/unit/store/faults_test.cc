@@ -34,7 +34,7 @@ class StoreFaults : public SimulatedStore {
 
 TEST_F(StoreFaults, ARottenBlockIsFoundAndHealed) {
   write_extents(0, 1, 7);
-  disk.flip_bit("blocks", 3 * kTestBlockBytes + 5000, 2);
+  disk.flip_bit("blocks", kLabelSlot.bytes + 3 * kTestBlockBytes + 5000, 2);
   EXPECT_EQ(read(2), 7);
   EXPECT_EQ(read(3), std::nullopt);
 
@@ -53,7 +53,7 @@ TEST_F(StoreFaults, ACompressedBlockIsHealedWithoutTouchingItsNeighbours) {
   compresses = true;
   constexpr Token kOnePage = 8;
   write_extents(0, 1, kOnePage);
-  disk.flip_bit("blocks", 3 * kPageBytes + 100, 2);
+  disk.flip_bit("blocks", kLabelSlot.bytes + 3 * kPageBytes + 100, 2);
   EXPECT_EQ(read(3), std::nullopt);
   wait(store->heal(BlockId{3}, block_of(kOnePage + 3)));
   EXPECT_EQ(read(3), std::nullopt) << "those were another version's bytes";
@@ -205,6 +205,53 @@ TEST_F(StoreFaults, ReadsThatGoOnDoNotHideAWriteThatHangs) {
     }
   };
   EXPECT_THROW(read_for_two_timeouts(), DiskFailure);
+}
+
+TEST_F(StoreFaults, ATruncationIsFoundAlthoughOurWritesExtendTheFileAgain) {
+  write_extents(0, 1, 7);
+  disk.resize("blocks", kLabelSlot.bytes + kTestBlockBytes);
+  stage(kExtentBlocks, 2 * kExtentBlocks, 8);
+  EXPECT_THAT([&] { prepare({.gained = extents(1, 2)}); },
+              ThrowsMessage<DiskFailure>(HasSubstr("'blocks' was truncated, or has new holes")));
+  restart();
+  EXPECT_TRUE(store->is_suspect());
+}
+
+TEST_F(StoreFaults, AnOldBlocksFileStaysSuspectAfterOurNextLabelWasWrittenToIt) {
+  commit_numbered(3);
+  const sim::SimDisk old = disk;
+  commit_numbered(1);
+  disk.overwrite("blocks", old);
+  stage(1, 1, 9);
+  EXPECT_THROW(prepare(), DiskFailure);
+  restart();
+  EXPECT_TRUE(store->is_suspect());
+}
+
+TEST_F(StoreFaults, ABlocksFileIsSuspectUntilItIsCleared) {
+  commit_numbered(1);
+  restart();
+  EXPECT_FALSE(store->is_suspect());
+  disk.punch_hole("blocks", kLabelSlot.bytes, kPageBytes);
+  restart();
+  EXPECT_TRUE(wait(store->mend(BlockId{0}, block_of(1))));
+  commit();
+  wait(store->close());
+  restart();
+  ASSERT_TRUE(store->is_suspect());
+  store->clear_suspicion();
+  commit();
+  restart();
+  EXPECT_FALSE(store->is_suspect());
+}
+
+TEST_F(StoreFaults, AHangIsNoticedAlthoughTheFilesCanStillBeExamined) {
+  options.watch_period = options.hang_timeout / 20;
+  write_extents(0, 1, 7);
+  wait(store->close());
+  restart();
+  disk.faults.requests_until_hang = 0;
+  EXPECT_THAT([&] { read(0); }, ThrowsMessage<DiskFailure>(HasSubstr("no request has ended")));
 }
 
 TEST_F(StoreFaults, ASlowDiskThatMakesProgressIsNoHang) {

@@ -28,6 +28,17 @@ class Workload::UnevenDisk final : public Disk {
   void open(std::vector<std::string> names, std::function<void(Opened)> done) override {
     disk_->open(std::move(names), std::move(done));
   }
+  void examine(std::function<void(Examined)> done) override {
+    disk_->examine([this, done](Examined found) {
+      if (owner_.status_ != Status::crashed) done(std::move(found));
+    });
+  }
+  void find_holes(FileId file,
+                  std::function<void(std::error_code, std::vector<Hole>)> done) override {
+    disk_->find_holes(file, [this, done](std::error_code error, std::vector<Hole> holes) {
+      if (owner_.status_ != Status::crashed) done(error, std::move(holes));
+    });
+  }
   void start(DiskRequest request, std::function<void(std::error_code)> done) override {
     if (owner_.status_ == Status::crashed) return;
     const bool is_slow = (request.buffer.size() == kTestBlockBytes ||

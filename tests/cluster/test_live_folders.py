@@ -1,0 +1,91 @@
+"""Files that someone removes, replaces or truncates, under a job on one host or between two jobs."""
+
+import json
+import shutil
+import subprocess
+
+import pytest
+
+from programs import KIB
+
+WORDS = 640 * 4 * KIB // 8
+ACCIDENTS = {
+    "removed": "rm -r $W",
+    "renamed": "mv $W away",
+    "replaced_by_a_copy": "mv $W away; cp -a away $W",
+    "manifest_removed": "rm $W/manifest.0",
+    "blocks_truncated": "truncate -s -4096 $W/blocks",
+    "blocks_regrown": "n=$(stat -c %s $W/blocks); truncate -s 16K $W/blocks; truncate -s $n $W/blocks",
+    "blocks_punched": "fallocate --punch-hole -o 16K -l 1G $W/blocks",
+    "old_blocks": "dd if=old/blocks of=$W/blocks conv=notrunc status=none",
+    "old_manifests": "cp old/manifest* $W",
+}
+
+
+def shell(folder, command):
+    subprocess.run(["sh", "-ec", f"W=store/machine-0/worker-0; {command}"], cwd=folder, check=True)
+
+
+def wait_for_accident(store, folder, write):
+    """Leaves a copy of one worker's folder, from an epoch earlier, in `old`."""
+    job = store.run("Driven.WaitsForAnAccident", words=WORDS, write=write)
+    job.wait_for_output("waiting in step 2", store.workers)
+    shell(folder, "cp -a $W old; touch 'step 2.flag'")
+    job.wait_for_output("waiting in step 3", store.workers)
+    return job
+
+
+def survives_a_second_loss(store, version):
+    shutil.rmtree(store.path / "machine-1")
+    store.passes("Driven.CheckAndWrite", "--unavailable-timeout", 2, expect=version, words=WORDS)
+
+
+@pytest.mark.parametrize("accident, write", [*((name, 0) for name in ACCIDENTS),
+                                             ("removed", 3), ("blocks_regrown", 3)])
+def test_the_next_sync_after_an_accident_has_two_real_copies(make_store, folder, accident, write):
+    store = make_store(workers=2, machines=2)
+    job = wait_for_accident(store, folder, write)
+    shell(folder, f"{ACCIDENTS[accident]}; touch 'step 3.flag'")
+    job.wait_for_output("done", store.workers)
+    assert "the disk of worker machine-0/0 failed" in job.stderr
+    job.kill()
+    survives_a_second_loss(store, write or 2)
+
+
+def test_a_removed_folder_is_rebuilt_without_waiting_for_a_sync(make_store, folder):
+    store = make_store(workers=2, machines=2)
+    job = wait_for_accident(store, folder, 0)
+    shell(folder, "rm -r $W")
+    job.wait_for_output("was removed or replaced")
+    job.wait_for_output("waiting in step 3", 2 * store.workers)
+
+
+@pytest.mark.parametrize("damage", [": > $W/blocks", "truncate -s 100K $W/blocks", "cp old/blocks $W",
+                                    "cp store/machine-1/*/blocks $W"],
+                         ids=["empty", "short", "old", "foreign"])
+def test_a_worker_that_returns_with_the_wrong_blocks_file_catches_up(make_store, folder, damage):
+    store = make_store(workers=2, machines=2)
+    wait_for_accident(store, folder, 0).kill()
+    shell(folder, f"{damage}; touch 'job 0.flag'")
+    store.passes("Driven.WaitsForItsFlag", "--scrub-rate", 0)
+    survives_a_second_loss(store, 2)
+
+
+@pytest.mark.parametrize("accident", ["mv store away", "rm -r store/ledger",
+                                      "mv store away; cp -a away store"])
+def test_a_job_ends_if_its_ledger_is_removed_or_replaced(make_store, folder, accident):
+    job = wait_for_accident(make_store(workers=2, machines=2), folder, 0)
+    shell(folder, accident)
+    assert job.wait(60) == 1 and "ledger was removed or replaced" in job.cause
+
+
+def test_the_launcher_makes_its_own_files_again_and_keeps_other_jobs_out(make_store, folder):
+    store = make_store(workers=2, machines=2)
+    job = wait_for_accident(store, folder, 0)
+    shape = (store.path / "shape.json").read_text()
+    shell(folder, "rm store/launcher.lock store/shape.json")
+    second = store.run("Driven.WaitsForItsFlag")
+    assert second.wait(60) == 2 and "in use" in second.stderr
+    shell(folder, "touch 'step 3.flag' 'go on.flag'")
+    job.succeeds()
+    assert json.loads((store.path / "shape.json").read_text()) == json.loads(shape)

@@ -2,10 +2,11 @@
 
 All of these are collective, run phases of their own, and so are called between phases.
 """
+import contextlib
 import os
 import sys
 import warnings
-from typing import Any, Callable, Mapping, NamedTuple, Optional, Sequence, Union
+from typing import Any, Callable, Iterator, Mapping, NamedTuple, Optional, Sequence, Union
 
 from . import _native
 from .array import Array
@@ -53,9 +54,10 @@ def knn(job: Job, points: Union[Array, Path], k: int = 8, *, output: Path = "nei
     An input whose header has a box is refused, unless `open` says that space is not periodic.
     Unless `quiet`, the first worker says on stderr which columns and units are used.
     """
-    _native.knn(job._job, _input(points, position, sky, units),
-                _input(reference, reference_position, reference_sky, reference_units), k, kth_only,
-                _output(output), open, _explainer(job, quiet))
+    with _ending_at_ctrl_c(job):
+        _native.knn(job._job, _input(points, position, sky, units),
+                    _input(reference, reference_position, reference_sky, reference_units), k,
+                    kth_only, _output(output), open, _explainer(job, quiet))
     return None if _is_file(output) else job.open(os.fspath(output))
 
 
@@ -95,9 +97,21 @@ def nbody(job: Job, bodies: Union[Array, Path], *, steps: int, dt: float, soften
             report(history[-1])
 
     velocity_names = str(velocity) if isinstance(velocity, (int, float)) else velocity
-    _native.nbody(job._job, _input(bodies, position, (), units, velocity_names, str(mass)), steps,
-                  dt, softening, accuracy, _output(output), note, open, _explainer(job, quiet), G)
+    with _ending_at_ctrl_c(job):
+        _native.nbody(job._job, _input(bodies, position, (), units, velocity_names, str(mass)),
+                      steps, dt, softening, accuracy, _output(output), note, open,
+                      _explainer(job, quiet), G)
     return history
+
+
+@contextlib.contextmanager
+def _ending_at_ctrl_c(job: Job) -> Iterator[None]:
+    """Ctrl-C ends the job also if it arrives while the library has called back into Python."""
+    try:
+        yield
+    except KeyboardInterrupt:
+        job.fail("KeyboardInterrupt")
+        raise
 
 
 def _names(names: Names) -> list[str]:

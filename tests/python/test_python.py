@@ -77,6 +77,11 @@ def test_a_sync_lets_other_threads_run_and_ends_at_ctrl_c(run):
     assert "KeyboardInterrupt" in job.cause and "restarting" not in job.stderr
 
 
+def test_ctrl_c_in_a_callback_of_the_library_ends_the_job_too(folder):
+    subprocess.run([sys.executable, WORKERS, "ctrl_c_in_a_report"], cwd=folder, check=True,
+                   env=os.environ | ENVIRONMENT, timeout=120)
+
+
 def test_at_a_prompt_phases_mix_with_indexing_and_ctrl_c_loses_no_commit(folder):
     lines = """
         import epocharray as ea, signal

@@ -300,6 +300,15 @@ def trees(job):
     assert_allclose(history[2].energy, history[0].energy, rtol=1e-3)
 
 
+def ctrl_c_in_a_report(job):
+    points = job.array("points", (100, 3))
+    with raises(KeyboardInterrupt):
+        ea.nbody(job, points, steps=1, dt=1, softening=1,
+                 report=lambda _: signal.raise_signal(signal.SIGINT))
+    with raises(ea.UsageError, match="the job has failed"):
+        job.rank
+
+
 def counting(job):
     x = job.array("x", 500_000, "i8")
 

@@ -69,7 +69,9 @@ Task<Outcome> Supervisor::run() {
   timers_.clear();
 
   Outcome outcome{.result = result_, .workers = status()};
-  if (failure_ || !any_succeeded_) {
+  // A job that has passed its last barrier is finished by the other hosts' workers.
+  const bool others_finish = job_left_ && workers_[0].settings.expected_workers > workers_.size();
+  if (failure_ || (!any_succeeded_ && !others_finish)) {
     const Failure unexplained{.exit_code = 1, .cause = "every worker was lost"};
     const Failure failure = failure_.value_or(first_loss_.value_or(unexplained));
     outcome.exit_code = failure.exit_code;

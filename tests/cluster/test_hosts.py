@@ -101,6 +101,16 @@ def test_members_do_not_wait_for_a_host_that_has_begun_the_next_job(make_hosts, 
         launcher.succeeds(90)
 
 
+def test_a_host_whose_only_worker_is_killed_after_the_last_barrier_succeeds(make_hosts):
+    hosts = make_hosts(2)
+    launchers = [hosts.launch(host, "--cache", "8MiB", "--", "sh", "-c",
+                              f"{BUILD}/bin/example-drift && {afterwards}")
+                 for host, afterwards in enumerate([":", "kill -9 $$"])]
+    for launcher in launchers:
+        launcher.succeeds(90)
+    assert "going on without it" in launchers[1].stderr
+
+
 def test_a_host_with_another_build_is_named(make_hosts, folder):
     hosts = make_hosts(3)
     usual, odd = BUILD / "bin" / "example-drift", folder / "odd-build"

@@ -183,7 +183,7 @@ def test_one_host_without_its_ledger_is_not_taken_for_a_new_store(make_store, st
     store.passes(PROGRAM, write=1, words=WORDS)
     shutil.rmtree(store.path / "ledger")
     shutil.rmtree(store.path / "machine-0")
-    assert REBUILD in advice_of(store.command("ls"))
+    assert REBUILD in advice_of(store.command("generate", "uniform", "-n", 10, "--array", "new"))
     arguments = advice_of(store.run(PROGRAM, words=WORDS))
     assert not (store.path / "ledger").exists()
     passes({0: start(*arguments, env=environment(words=WORDS, expect=1, write=2))})

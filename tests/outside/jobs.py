@@ -41,6 +41,8 @@ GROUPS = {  # Each group is a job on each of its shapes.
                                   "fail_reads_everywhere"]),
     "export": (["two"], ["export_after_a_blackout"] * 8 + ["export_beside_the_job"] * 2),
     "etcd": (["three", "crowded", "four"], ["cut_from_etcd_and_wipe"] * 2),
+    "moments": (["two", "small"], ["lose_every_member_and_a_host"] * 10),
+    "hangs": (["small", "four"], ["hang_disk"] * 6),
 }
 
 

@@ -193,6 +193,18 @@ def test_a_scrub_mends_what_nobody_reads(job_does):
     assert holds()
 
 
+def test_a_scrub_mends_a_manifest():
+    with Command(program(FILL + "print(flush=True); time.sleep(99)", STORE)) as job:
+        until(lambda: job.out), time.sleep(1)
+        for path in Path("store/machine-0").glob("*/manifest*"):
+            with path.open("r+b") as file:
+                for at in range(0, 1 << 16, 100):
+                    os.pwrite(file.fileno(), b"damaged!", at)
+        time.sleep(25)
+    shutil.rmtree("store/machine-1")
+    assert holds()
+
+
 @pytest.mark.parametrize("others", ["sleep 6", "sleep 60", "exit 75", "kill -9 $$"])
 def test_a_job_of_several_machines_never_commits_on_one(others):
     program("job.phase('f', lambda _: None); print('machines', job.machines)")

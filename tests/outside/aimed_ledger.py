@@ -155,6 +155,24 @@ def wake_a_member_amid_hits_after_a_reopening(cluster, *hosts):
 
 
 @aimed
+def wake_amid_hits_beside_the_old_ledger(cluster, *hosts):
+    """The ledger was sound when it was replaced, and the host can reach all that is left of it."""
+    host, _ = amid_hits(cluster, on=with_etcd(hosts))
+    others = [other for other in hosts if other is not host]
+    with cluster.excusing("JobFailed", "DataUnavailable", "UsageError"):
+        with paused(host.pids()):
+            power_off_all(others)
+            for other in others:
+                other.boot()
+            replace(cluster, host)
+            reopen(cluster, cluster.hosts)
+        time.sleep(3 * TIMEOUT)
+        cluster.await_commits()
+        host.power_off()
+    host.image.unlink()
+
+
+@aimed
 def list_a_host_of_the_old_ledger(cluster, host, *others):
     """A host missed a reopening and later commits. The next reopening lists it, folder and all."""
     host.power_off()

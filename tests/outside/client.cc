@@ -1,6 +1,7 @@
 // The workload. It judges nothing: it does things at random, and records them.
 //
 //     client FOLDER phases|loop BYTES_OF_BIG RUN_NAME
+#include <csignal>
 #include <fstream>
 #include <future>
 #include <random>
@@ -340,6 +341,10 @@ int main(int argc, char** argv) try {
   if (!phases) job.recover();
   for (int step = 0; job.attribute("finished") != settings.run; ++step) {
     Step(job, phases, step, settings, outcomes);
+  }
+  if (fs::exists(settings.folder / (std::string("die-at-the-end-") + Machine()))) {
+    job.leave();
+    raise(SIGKILL);
   }
 } catch (const std::exception& error) {
   std::fprintf(stderr, "client: %s\n", error.what());

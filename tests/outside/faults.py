@@ -62,6 +62,11 @@ def kill_worker_on_every_host(cluster, *hosts):
         linger(cluster, 0.2)
 
 
+@aimed
+def kill_a_hosts_workers_once_they_have_left(cluster, host, *_):
+    (cluster.folder / f"die-at-the-end-{host.address}").touch()
+
+
 @fault
 def kill_etcd_everywhere(cluster, *hosts):
     send([pid for host in hosts for pid in host.pids("etcd")], signal.SIGKILL)

@@ -44,6 +44,7 @@ GROUPS = {  # Each group is a job on each of its shapes.
     "etcd": (["three", "crowded", "four"], ["cut_from_etcd_and_wipe"] * 2),
     "moments": (["two", "small"], ["lose_every_member_and_a_host"] * 10),
     "hangs": (["small", "four"], ["hang_disk"] * 6),
+    "end": (["small"], ["kill_a_hosts_workers_once_they_have_left"]),
 }
 
 

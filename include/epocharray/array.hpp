@@ -109,6 +109,7 @@ class RawArray {
   detail::Hit try_hit(Range range) const { return detail::try_hit(state_.get(), range); }
 
  private:
+  friend class Accumulating;
   std::shared_ptr<detail::ArrayState> state_;
 };
 

@@ -12,6 +12,7 @@ struct Range;
 namespace epocharray::detail {
 
 class Client;
+struct AccumulatorState;
 struct ArrayState;
 struct HeldWrite;
 struct ResultsState;

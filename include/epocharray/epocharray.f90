@@ -186,6 +186,23 @@ module epocharray
       type(*), intent(in) :: bytes(*)
       integer(c_size_t), value :: count
     end function
+    integer(c_int) function ea_accumulate(job, array, how, accumulator) bind(c)
+      import
+      type(c_ptr), value :: job, array
+      integer(c_int), value :: how
+      type(c_ptr), intent(out) :: accumulator
+    end function
+    integer(c_int) function ea_add(accumulator, indices, count, values) bind(c)
+      import
+      type(c_ptr), value :: accumulator
+      integer(c_int64_t), intent(in) :: indices(*)
+      integer(c_size_t), value :: count
+      type(*), intent(in) :: values(*)
+    end function
+    subroutine ea_close_accumulator(accumulator) bind(c)
+      import
+      type(c_ptr), value :: accumulator
+    end subroutine
     integer(c_int) function ea_set_attribute(job, name, value) bind(c)
       import
       type(c_ptr), value :: job

@@ -35,6 +35,7 @@ typedef struct ea_job ea_job;
 typedef struct ea_array ea_array;
 typedef struct ea_phase ea_phase;
 typedef struct ea_checkout ea_checkout;
+typedef struct ea_accumulator ea_accumulator;
 
 /* ---- The job */
 
@@ -114,6 +115,17 @@ ea_status ea_gathered(const ea_job* job, const char* name, void* bytes, size_t r
 /* The same for an attribute's characters. No terminating zero is added. */
 ea_status ea_attribute(const ea_job* job, const char* name, char* value, size_t room,
                        size_t* count);
+
+/* ---- Sums, minima and maxima into an array: see accumulator.hpp */
+
+/* Collective. The array's type must say what its numbers are, as "<f8" or "(3,)<f4" do. */
+ea_status ea_accumulate(ea_job* job, const ea_array* array, ea_reduce how,
+                        ea_accumulator** accumulator);
+/* `values` has one record for each of the `count` indices. */
+ea_status ea_add(const ea_accumulator* accumulator, const uint64_t* indices, size_t count,
+                 const void* values);
+/* Frees the handle only. What was added still counts. */
+void ea_close_accumulator(ea_accumulator* accumulator);
 
 #ifdef __cplusplus
 }

@@ -18,6 +18,7 @@
 #include <map>
 #include <optional>
 
+#include "epocharray/accumulator.hpp"
 #include "epocharray/array.hpp"
 #include "epocharray/reductions.hpp"
 
@@ -53,7 +54,7 @@ class Share {
 };
 
 /// One attempt at a phase. Valid inside the phase's body only.
-class Phase : public Reductions {
+class Phase : public Accumulating {
  public:
   /// Collective. Runs each item once, on some thread of some worker. A worker takes its own items
   /// in ascending order, and then steals from others. It returns when it finds nothing more to do:
@@ -79,7 +80,7 @@ class Phase : public Reductions {
 
  private:
   friend class detail::Client;
-  using Reductions::Reductions;
+  using Accumulating::Accumulating;
 };
 
 /// Memory taken out of the cache's budget for the program's own use: page-aligned and zeroed.
@@ -91,7 +92,7 @@ using Scratch = std::shared_ptr<std::byte[]>;
 /// and `recover`; it can't mix them. A replacement worker runs the program from its first line and
 /// skips the phases that were saved. So what a program does between phases may depend on Results,
 /// on the catalogue and on attributes, which are replayed, but not on `rank` or `size`.
-class Job : public Reductions {
+class Job : public Accumulating {
  public:
   // ---- Joining and leaving
 

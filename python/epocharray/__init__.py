@@ -12,6 +12,7 @@
     job.phase("fill", fill)
 """
 from . import _native
+from .accumulator import Accumulator
 from .array import Array
 from .attributes import Attributes
 from .errors import (CacheExhausted, DataUnavailable, EpochAborted, Error, Fenced, JobFailed,
@@ -22,7 +23,7 @@ from .trees import Totals, export, import_file, knn, nbody
 
 __version__ = _native.version
 __all__ = [
-    "join", "Job", "Array", "Attributes", "Phase", "Results",
+    "join", "Job", "Accumulator", "Array", "Attributes", "Phase", "Results",
     "import_file", "export", "knn", "nbody", "Totals",
     "Error", "Overlap", "EpochAborted", "Fenced", "CacheExhausted", "OutOfDisk", "DataUnavailable",
     "UsageError", "JobFailed",

@@ -61,8 +61,20 @@ def _axis(key: Any, length: int) -> Axis:
         return range(0)
     if indices.ndim != 1 or indices.dtype.kind not in "iu":
         raise IndexError(f"a list of indices needs one dimension, of integers or of {length} bools")
-    _check_bounds(int(indices.min()), int(indices.max()), length)
-    return indices.astype(np.int64) % length
+    return row_indices(indices, length)
+
+
+def row_indices(rows: Any, length: int) -> NDArray[np.int64]:
+    """Integers of any shape, of which the negative ones count from the end."""
+    indices = np.asarray(rows)
+    if indices.size == 0:
+        return indices.astype(np.int64)
+    if indices.dtype.kind not in "iu":
+        raise IndexError(f"indices must be integers, not {indices.dtype}")
+    lowest = int(indices.min())
+    _check_bounds(lowest, int(indices.max()), length)
+    indices = indices.astype(np.int64, copy=False)
+    return indices % length if lowest < 0 else indices
 
 
 def _check_bounds(lowest: int, highest: int, length: int) -> None:

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from . import _native
+from .accumulator import Accumulator
 from .array import Array
 from .attributes import Attributes
 from .errors import UsageError
@@ -66,6 +67,19 @@ class Reductions:
         """Collects whatever can be pickled, in the order of the keys."""
         self._job.gather(name, key, pickle.dumps(value))
         self._note_contribution()
+
+    def accumulate(self, array: Array, operator: str = "sum") -> Accumulator:
+        """Collective, and a barrier. Until the sync, every worker may add to any row of the array,
+        and nobody may write it. The operator is "sum", "min" or "max".
+
+        It raises UsageError if any worker has written or resized the array in this epoch.
+        """
+        if operator not in ("sum", "min", "max"):
+            raise ValueError(f"the operator must be 'sum', 'min' or 'max', not {operator!r}")
+        native = self._job.accumulate(array._native, getattr(_native.Reduce, operator),
+                                      array.dtype.str)
+        self._note_contribution()
+        return Accumulator(native, array)
 
     def _reduce(self, name: str, how: _native.Reduce, value: ArrayLike) -> None:
         values = np.ravel(value)

@@ -22,6 +22,11 @@ struct ShareHandle {
   Share share;
 };
 
+struct AccumulatorHandle {
+  SessionPtr session;
+  RawAccumulator accumulator;
+};
+
 template <class T>
 py::array_t<T> to_numpy(const std::vector<T>& values) {
   return py::array_t<T>(std::ssize(values), values.data());
@@ -95,6 +100,22 @@ void bind_phase(py::module_& module) {
       });
 }
 
+void bind_accumulators(py::module_& module, py::class_<Session, SessionPtr>& job) {
+  using Indices = py::array_t<std::uint64_t, py::array::c_style | py::array::forcecast>;
+  py::class_<AccumulatorHandle>(module, "Accumulator")
+      .def("add",
+           [](const AccumulatorHandle& self, const Indices& indices, const py::array& values) {
+             const std::span where(indices.data(), indices.size());
+             const std::span<const std::byte> bytes = bytes_of(values);
+             self.session->call([&](Job&) { self.accumulator.add(where, bytes); });
+           });
+  job.def("accumulate",
+          [](const SessionPtr& self, const ArrayHandle& over, Reduce how, const std::string& type) {
+            return AccumulatorHandle{
+                self, self->call([&](Job& job) { return job.accumulate(over.array, how, type); })};
+          });
+}
+
 void bind_catalogue(py::class_<Session, SessionPtr>& job) {
   job.def("array",
           [](const SessionPtr& self, const std::string& name, std::uint64_t size,
@@ -132,6 +153,7 @@ void bind_job(py::module_& module) {
   bind_phase(module);
   py::class_<Session, SessionPtr> job(module, "Job");
   bind_catalogue(job);
+  bind_accumulators(module, job);
   job.def_static("join", Session::join)
       .def("is_open", &Session::is_open)
       .def("make_interactive", ask(&Job::make_interactive))

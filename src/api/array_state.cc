@@ -10,6 +10,19 @@ void ArrayState::check_bounds(Range range) const {
   epocharray::check_bounds(range, info.size, info.name);
 }
 
+void check_indices(const ArrayInfo& array, std::span<const uint64_t> indices, size_t record_bytes) {
+  if (record_bytes != indices.size() * array.record_bytes) {
+    throw UsageError(fmt::format("there are {} indices, but {} records of array '{}'",
+                                 indices.size(), double(record_bytes) / array.record_bytes,
+                                 array.name));
+  }
+  for (const uint64_t& index : indices) {
+    if (index < array.size) continue;
+    throw UsageError(fmt::format("index {}, at position {}, is out of bounds: array '{}' has {}",
+                                 index, &index - indices.data(), array.name, array.size));
+  }
+}
+
 const ArrayState& existing(const std::shared_ptr<ArrayState>& state) {
   if (!state) throw UsageError("this array handle is empty");
   if (!state->exists) {

@@ -24,6 +24,10 @@ struct ArrayState {
   void check_bounds(Range range) const;
 };
 
+/// For a call with one record for each index. Throws UsageError unless `record_bytes` are as many
+/// records as that, and every index lies within the array.
+void check_indices(const ArrayInfo& array, std::span<const uint64_t> indices, size_t record_bytes);
+
 /// The state of a handle. Throws UsageError if its array does not exist.
 const ArrayState& existing(const std::shared_ptr<ArrayState>& state);
 /// The same, and also if the program may not use an array's contents now.

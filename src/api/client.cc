@@ -122,6 +122,7 @@ std::optional<wire::Outcome> Client::try_phase(std::string_view name, const Body
     return commit_phase(name, body());
   } catch (...) {
     view_.roll_back();
+    accumulators_.clear();
     if (!abort_for_current_exception(name)) throw;
   }
   return std::nullopt;
@@ -151,8 +152,15 @@ wire::Outcome Client::commit_phase(std::string_view name, wire::Outcome contribu
 }
 
 wire::Outcome Client::commit(wire::Outcome contribution) {
-  wire::Outcome outcome =
-      runtime_.wait([&](Worker& worker) { return worker.sync(std::move(contribution)); });
+  wire::Outcome outcome;
+  try {
+    accumulators_.flush();
+    outcome = runtime_.wait([&](Worker& worker) { return worker.sync(std::move(contribution)); });
+  } catch (const Error&) {
+    accumulators_.reopen();
+    throw;
+  }
+  accumulators_.clear();
   view_.pass(outcome);
   standing_.stamp.epoch = next(standing_.stamp.epoch);
   runtime_.record([&](Recorder& recorder) { recorder.committed(standing_.stamp.epoch); });
@@ -228,6 +236,7 @@ void Client::recover() {
   note_attempt(kNoPhase);
   if (standing_.stamp.generation == before) return;
   contribution_.clear();
+  accumulators_.clear();
   catch_up_if_replayed();
 }
 

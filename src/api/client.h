@@ -1,6 +1,7 @@
 // What stands behind a Job: it runs the program's phases, syncs and recoveries.
 #pragma once
 
+#include "api/accumulators.h"
 #include "api/contribution.h"
 #include "api/phase_counter.h"
 #include "api/program_view.h"
@@ -23,6 +24,8 @@ class Client {
   const Worker::Standing& standing() const { return standing_; }
   uint32_t block_bytes() const { return block_bytes_; }
   Cache& cache() { return cache_; }
+  uint64_t pinnable_bytes() const { return cache_.frames() * block_bytes_; }
+  Accumulators& accumulators() { return accumulators_; }
   /// Throws UsageError between phases.
   Contribution& contribution();
 
@@ -64,9 +67,13 @@ class Client {
   Cache& cache_;
   ProgramView view_;
   Contribution contribution_;
+  Accumulators accumulators_;
   PhaseCounter phases_;
   Rules rules_;
   std::optional<Cause> failure_;  // Why the latest phase failed, if it did.
 };
+
+/// Throws UsageError if this thread is running an item of a for_each. `call` is collective.
+void check_not_in_loop(std::string_view call);
 
 }  // namespace epocharray::detail

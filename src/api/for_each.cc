@@ -61,6 +61,10 @@ class ParallelLoop {
 
 }  // namespace
 
+void detail::check_not_in_loop(std::string_view call) {
+  if (t_in_loop) throw UsageError(std::string(call) + " was called inside for_each");
+}
+
 int Phase::thread_index() { return t_thread_index; }
 
 std::optional<uint64_t> Share::next() const {
@@ -79,7 +83,7 @@ std::optional<uint64_t> Share::next() const {
 }
 
 Share Phase::share(const Items& items) {
-  if (t_in_loop) throw UsageError("for_each was called inside for_each");
+  detail::check_not_in_loop("for_each");
   client_->rules().begin_access();
   const Worker::Standing& standing = client_->standing();
   Hand hand = deal(items.count, items.home, standing.rank, standing.size);

@@ -62,7 +62,7 @@ Job Job::join(std::function<bool()> interrupted) {
 }
 
 Job::Job(std::unique_ptr<detail::Client> client)
-    : Reductions(client.get()),
+    : Accumulating(client.get()),
       owned_(std::move(client)),
       exceptions_at_join_(std::uncaught_exceptions()) {
   detail::set_client(client_);
@@ -152,7 +152,7 @@ uint64_t Job::generation() const { return raw(client_->standing().stamp.generati
 int Job::threads() const { return client_->runtime().settings().threads; }
 uint64_t Job::block_bytes() const { return client_->block_bytes(); }
 uint64_t Job::cache_bytes() const { return client_->runtime().settings().cache_bytes; }
-uint64_t Job::pinnable_bytes() const { return client_->cache().frames() * block_bytes(); }
+uint64_t Job::pinnable_bytes() const { return client_->pinnable_bytes(); }
 
 std::map<std::string, uint64_t> Job::counters() const {
   return client_->runtime().record([](Recorder& recorder) { return recorder.counters(); });

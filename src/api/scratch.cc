@@ -1,4 +1,6 @@
 // Job::scratch: memory for the program, in exchange for frames of the cache.
+#include "api/scratch.h"
+
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -44,20 +46,23 @@ class LentFrames {
 
 }  // namespace
 
-Scratch Job::scratch(uint64_t bytes) {
+Scratch Job::scratch(uint64_t bytes) { return detail::take_scratch(*client_, bytes); }
+
+Scratch detail::take_scratch(Client& client, uint64_t bytes) {
   if (bytes == 0) return nullptr;
-  if (bytes > pinnable_bytes()) {
-    throw CacheExhausted(fmt::format(
-        "{} bytes of scratch were wanted from a cache that can lend {}", bytes, pinnable_bytes()));
+  if (bytes > client.pinnable_bytes()) {
+    throw CacheExhausted(
+        fmt::format("{} bytes of scratch were wanted from a cache that can lend {}", bytes,
+                    client.pinnable_bytes()));
   }
   // The memory is declared last, and so unmapped before the cache gets its frames back.
   struct Parts {
     LentFrames frames;
     std::shared_ptr<std::byte> memory;
   };
-  const std::shared_ptr<Parts> parts(new Parts{LentFrames(client_->runtime())});
-  client_->retry_between_phases(
-      [&] { parts->frames.take((bytes + block_bytes() - 1) / block_bytes()); });
+  const std::shared_ptr<Parts> parts(new Parts{LentFrames(client.runtime())});
+  client.retry_between_phases(
+      [&] { parts->frames.take((bytes + client.block_bytes() - 1) / client.block_bytes()); });
   parts->memory = map_memory(bytes);
   madvise(parts->memory.get(), bytes, MADV_HUGEPAGE);
   return {parts, parts->memory.get()};

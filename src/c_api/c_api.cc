@@ -23,6 +23,11 @@ struct ea_checkout {
   Checkout<const std::byte> bytes;
 };
 
+struct ea_accumulator {
+  RawAccumulator raw;
+  size_t record_bytes = 0;
+};
+
 namespace {
 
 static_assert(EA_OVERLAP == int(ErrorKind::overlap) && EA_JOB_FAILED == int(ErrorKind::job_failed));
@@ -257,3 +262,20 @@ ea_status ea_attribute(const ea_job* job, const char* name, char* value, size_t 
                        size_t* count) {
   return guarded([&] { copy_out(job->job.attribute(name).value_or(""), value, room, count); });
 }
+
+ea_status ea_accumulate(ea_job* job, const ea_array* array, ea_reduce how,
+                        ea_accumulator** accumulator) {
+  return guarded([&] {
+    const RawArray& raw = array->raw;
+    *accumulator =
+        new ea_accumulator{job->job.accumulate(raw, Reduce(how)), raw.info().record_bytes};
+  });
+}
+
+ea_status ea_add(const ea_accumulator* accumulator, const uint64_t* indices, size_t count,
+                 const void* values) {
+  const std::span bytes(static_cast<const std::byte*>(values), count * accumulator->record_bytes);
+  return guarded([&] { accumulator->raw.add({indices, count}, bytes); });
+}
+
+void ea_close_accumulator(ea_accumulator* accumulator) { delete accumulator; }

@@ -18,7 +18,8 @@ constexpr int kFewMachines = 16;
 constexpr size_t kPaddingBytes = 16 << 10;
 
 Lane lane_of(const wire::Request& request) {
-  if (request.has_write() || request.has_write_parts()) return Lane::write;
+  if (request.has_write() || request.has_accumulate() || request.has_write_parts())
+    return Lane::write;
   if (request.has_fetch() || request.has_get_snapshot()) return Lane::read;
   return Lane::control;
 }

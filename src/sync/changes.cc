@@ -95,6 +95,7 @@ void combine(wire::Changes& into, wire::Changes other, const Roster& roster) {
   combine_by_name(*outcome.mutable_reductions(), *other.mutable_outcome()->mutable_reductions());
   combine_by_name(*outcome.mutable_attributes(), *other.mutable_outcome()->mutable_attributes());
   check_size(outcome);
+  into.set_writer(std::max(into.writer(), other.writer()));
   if (!other.blocks().empty()) into.set_blocks(merge_runs(into.blocks(), other.blocks()));
   if (!other.moves().empty()) into.set_moves(merge_runs(into.moves(), other.moves()));
 }
@@ -119,6 +120,7 @@ void check_room_to_save(const wire::Outcome& outcome, size_t saved_bytes) {
 }
 
 std::string describe(const wire::Step& step) {
+  if (step.kind() == wire::Step::ACCUMULATE) return step.name();
   std::string text = step.kind() == wire::Step::PHASE
                          ? fmt::format("phase {} '{}'", step.ordinal(), step.name())
                      : step.kind() == wire::Step::LEAVE ? "the end of the program"

@@ -105,7 +105,24 @@ Task<> Access::claim(ArrayId array, Range range) {
   co_await claim_all(shape, ranges);
 }
 
+void Access::forbid_writes(ArrayId array, bool is_forbidden) {
+  if (is_forbidden) {
+    forbidden_arrays_.insert(array);
+  } else {
+    forbidden_arrays_.erase(array);
+  }
+}
+
+void Access::begin_writing(const ArrayShape& shape) {
+  if (forbidden_arrays_.contains(shape.id())) {
+    throw UsageError(fmt::format(
+        "array '{}' accumulates in this epoch, and can't be written until the next", shape.name()));
+  }
+  written_arrays_.insert(shape.id());
+}
+
 Task<> Access::claim_all(const ArrayShape& shape, std::span<const Range> ranges) {
+  begin_writing(shape);
   for (const Range range : ranges) open_writes_.check_not_open(shape, range);
   const std::vector<Claim> claims = shape.claims_for({ranges.begin(), ranges.end()});
   const Time asked = context_.loop.now();

@@ -39,7 +39,14 @@ class Access {
   Task<> discard(ArrayId array, Range range);
   void prefetch(ArrayId array, std::span<const Range> ranges, Intent intent);
 
+  /// Whether the program has tried to write or discard any of the array in this epoch.
+  bool has_written(ArrayId array) const { return written_arrays_.contains(array); }
+  /// For an array that accumulates.
+  void forbid_writes(ArrayId array, bool is_forbidden);
+
  private:
+  /// Comes before every claim.
+  void begin_writing(const ArrayShape& shape);
   ArrayShape shape_of(ArrayId array, std::span<const Range> ranges) const;
   std::vector<Piece> pieces_of(const ArrayShape& shape, std::span<const Range> ranges) const;
   void read_ahead_if_missing(const ArrayShape& shape, BlockId block);
@@ -59,6 +66,8 @@ class Access {
   Scope& scope_;
   ReadAhead read_ahead_;
   OpenWrites open_writes_;
+  absl::flat_hash_set<ArrayId> written_arrays_;
+  absl::flat_hash_set<ArrayId> forbidden_arrays_;
 };
 
 }  // namespace epocharray

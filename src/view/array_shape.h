@@ -17,12 +17,19 @@ class ArrayShape {
  public:
   ArrayShape(const wire::Array& array, uint32_t block_bytes);
 
+  ArrayId id() const { return geometry_.id; }
+  const std::string& name() const { return array_.name(); }
+  uint64_t size() const { return array_.size(); }
   uint32_t record_bytes() const { return array_.record_bytes(); }
   /// Of a block, without the padding.
   uint32_t used_bytes() const { return used_bytes_; }
   BlockId end_block() const { return block_at(geometry_.id, geometry_.blocks); }
   BlockId block_of(uint64_t record) const {
     return block_at(geometry_.id, record / geometry_.records_per_block);
+  }
+  Range records_of(BlockId block) const {
+    const uint64_t first = index_in_array(block) * geometry_.records_per_block;
+    return {first, std::min(first + geometry_.records_per_block, array_.size())};
   }
   uint64_t bytes_of(std::span<const Range> ranges) const;
   /// A write of a block's last record takes the padding too, so that it can be of the whole block.

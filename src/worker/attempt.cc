@@ -8,8 +8,9 @@ constexpr size_t kClaimTables = 4;
 
 }  // namespace
 
-Attempt::Attempt(Context& context, Peers& peers, const Layout& layout, Replica& replica,
-                 Memory& memory, Fetcher::Experience& experience, const Scope::OnError& on_error)
+Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& layout,
+                 Replica& replica, Memory& memory, Fetcher::Experience& experience,
+                 const Scope::OnError& on_error)
     : number_(raw(peers.stamp().generation) + raw(peers.stamp().epoch)),
       memory_(memory),
       block_bytes_(replica.metadata().block_bytes()),
@@ -39,6 +40,7 @@ Attempt::Attempt(Context& context, Peers& peers, const Layout& layout, Replica& 
       server_(context, peers, replica.store(), fetcher_, memory.cache, memory.serving, view_),
       access_(context, catalogue_, peers.roster(), block_bytes_, memory.cache, claimant_, writer_,
               view_, memory.write_buffers, scope_),
+      accumulations_(context, peers, rounds, layout, access_, spill_, block_bytes_, scope_),
       work_(context, peers),
       cancel_tasks_([this] { scope_.clear(); }) {}
 
@@ -56,6 +58,8 @@ void Attempt::handle(Incoming call) {
       return spawn(merger_.write(std::move(call)));
     case wire::Request::kWriteParts:
       return spawn(merger_.write_parts(std::move(call)));
+    case wire::Request::kAccumulate:
+      return spawn(accumulations_.receive(std::move(call)));
     case wire::Request::kZero:
       return spawn(merger_.zero(std::move(call)));
     case wire::Request::kFetch:
@@ -78,7 +82,22 @@ Task<> Attempt::close_claims() {
   co_await writer_.close_records();
 }
 
+Task<> Attempt::accumulate(ArrayId id, Combiner combiner) {
+  const wire::Array* array = catalogue_.find(id);
+  if (array == nullptr) throw UsageError("this array has been dropped");
+  for (const wire::Edit& edit : edits_) {
+    if (edit.array().id() != raw(id) || edit.kind() == wire::Edit::CREATE) continue;
+    throw UsageError("array '" + array->name() +
+                     "' can't accumulate in this epoch, because it was resized; sync first");
+  }
+  return accumulations_.begin(*array, std::move(combiner));
+}
+
 void Attempt::edit(const wire::Edit& edit) {
+  if (accumulations_.includes(ArrayId{edit.array().id()})) {
+    throw UsageError("array '" + edit.array().name() +
+                     "' accumulates in this epoch, and can't be resized or dropped until the next");
+  }
   if (Geometry(edit.array(), block_bytes_).blocks > kMaxArrayBlocks) {
     throw UsageError("array '" + edit.array().name() + "' would have more than 2^32 blocks");
   }

@@ -1,6 +1,7 @@
 // All state of one attempt at one epoch. Commit and rollback alike end by destroying it.
 #pragma once
 
+#include "accumulate/accumulations.h"
 #include "claims/arbiter.h"
 #include "fetch/block_server.h"
 #include "stealing/work_queue.h"
@@ -13,8 +14,8 @@ namespace epocharray {
 
 class Attempt {
  public:
-  Attempt(Context& context, Peers& peers, const Layout& layout, Replica& replica, Memory& memory,
-          Fetcher::Experience& experience, const Scope::OnError& on_error);
+  Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& layout, Replica& replica,
+          Memory& memory, Fetcher::Experience& experience, const Scope::OnError& on_error);
 
   /// Rises with each attempt, so that a write is only ever released in the one that opened it.
   uint64_t number() const { return number_; }
@@ -29,10 +30,14 @@ class Attempt {
   void edit(const wire::Edit& edit);
   const std::vector<wire::Edit>& edits() const { return edits_; }
 
+  /// See Accumulations::begin. It also refuses an array that was resized in this epoch.
+  Task<> accumulate(ArrayId array, Combiner combiner);
+
   /// Once every write has reached its holders: gives back the disk space that claims took.
   Task<> close_claims();
 
   Access& access() { return access_; }
+  Accumulations& accumulations() { return accumulations_; }
   View& view() { return view_; }
   Fetcher& fetcher() { return fetcher_; }
   Writer& writer() { return writer_; }
@@ -63,6 +68,7 @@ class Attempt {
   View view_;
   BlockServer server_;
   Access access_;
+  Accumulations accumulations_;
   WorkQueue work_;
   /// The parts spawn into `scope_` as they are built, but its tasks must go before any of them.
   Finally<std::function<void()>> cancel_tasks_;

@@ -17,6 +17,9 @@ SyncSteps::SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Round
 
 Task<wire::Changes> SyncSteps::drain(Attempt& attempt, wire::Outcome contribution) {
   attempt.work().close();
+  if (contribution.step().kind() != wire::Step::LEAVE) {
+    co_await wait_if_curable(attempt.accumulations().apply());
+  }
   co_await attempt.view().close();
   wire::Changes mine;
   if (contribution.step().kind() != wire::Step::LEAVE) {
@@ -55,7 +58,7 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
   CommitPlan plan(replica_.metadata(), layout, delta, peers_.self(), repairs.strays);
 
   co_await attempt.close_claims();
-  co_await finish_blocks(attempt.merger(), repairs, plan, layout, delta);
+  co_await wait_if_curable(finish_blocks(attempt.merger(), repairs, plan, layout, delta));
 
   const Store& store = replica_.store();
   std::erase_if(plan.arriving, [&](ExtentId extent) { return store.holds(extent); });
@@ -68,12 +71,17 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
 
 Task<> SyncSteps::finish_blocks(Merger& merger, Repairs& repairs, const CommitPlan& plan,
                                 const Layout& layout, const wire::Delta& delta) {
+  co_await merger.finish();
+  co_await restore_damaged_blocks(merger, plan, layout, delta);
+  for (const Cut cut : plan.cuts) co_await merger.truncate(cut.block, cut.offset);
+  if (repairs.repairer) co_await repairs.repairer->finish(plan.leaving);
+}
+
+/// Runs the step. If that lacks a block whose other copy is away, this waits for it to come back.
+Task<> SyncSteps::wait_if_curable(Task<> step) {
   std::exception_ptr error;
   try {
-    co_await merger.finish();
-    co_await restore_damaged_blocks(merger, plan, layout, delta);
-    for (const Cut cut : plan.cuts) co_await merger.truncate(cut.block, cut.offset);
-    if (repairs.repairer) co_await repairs.repairer->finish(plan.leaving);
+    co_await step;
     co_return;
   } catch (const DataUnavailable&) {
     error = std::current_exception();

@@ -37,6 +37,7 @@ class SyncSteps {
 
  private:
   Task<> decide_on_changes(wire::Changes& changes);
+  Task<> wait_if_curable(Task<> step);
   Task<> finish_blocks(Merger& merger, Repairs& repairs, const CommitPlan& plan,
                        const Layout& layout, const wire::Delta& delta);
   Task<> restore_damaged_blocks(Merger& merger, const CommitPlan& plan, const Layout& layout,

@@ -133,9 +133,9 @@ Task<> Term::wait_if_curable(std::exception_ptr error) {
 }
 
 void Term::begin_attempt() {
-  attempt_ =
-      std::make_unique<Attempt>(context_, peers_, *layout_, replica_, memory_, fetch_experience_,
-                                [this](const std::exception_ptr& error) { on_error(error); });
+  attempt_ = std::make_unique<Attempt>(
+      context_, peers_, rounds_, *layout_, replica_, memory_, fetch_experience_,
+      [this](const std::exception_ptr& error) { on_error(error); });
   const size_t workers_here = roster_.members_on(roster_.member(self()).machine).size();
   attempt_->spawn(scrubber_.run(attempt_->fetcher(), workers_here));
   for (Incoming& call : std::exchange(early_, {})) handle(std::move(call));

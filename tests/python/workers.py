@@ -35,6 +35,36 @@ def random_key(random, shape):
     return tuple(key[:kept]) if random.random() < 0.7 else (..., *key[kept:])
 
 
+def accumulating(job):
+    """Each operator and shape gives what NumPy's `at` gives for all workers' values together."""
+    for operator, ufunc, shape, dtype in (("sum", np.add, (200_000,), "i8"),
+                                          ("min", np.minimum, (5000, 3), "f4"),
+                                          ("max", np.maximum, (9, 30, 41), "u4")):
+        x, model = job.array(operator, shape, dtype), np.zeros(shape, dtype)
+        job.sync()
+        accumulator = job.accumulate(x, operator)
+        for rank in range(job.size):
+            random = np.random.default_rng(rank)
+            rows = random.integers(-len(x), len(x), len(x) // 2)
+            values = random.integers(-1000, 1000, rows.shape + shape[1:]).astype(dtype)
+            for arguments in (rows, values), (3, 7), ([], 0), ([[1, 2], [1, 1]], 2):
+                if np.size(arguments[0]) > 0:
+                    ufunc.at(model, np.asarray(arguments[0]), arguments[1])
+                if rank == job.rank:
+                    accumulator.add(*arguments)
+        for error, rows, values in ((IndexError, [0, len(x)], 1), (IndexError, [0.5], 1),
+                                    (ValueError, [0, 1], np.ones(7, dtype)), (TypeError, [0], 1j)):
+            with raises(error):
+                accumulator.add(rows, values)
+        with raises(ea.UsageError, match="accumulates"):
+            x[0] = 1
+        assert not x[:].any()
+        job.sync()
+        assert_array_equal(x[:], model)
+    with raises(ea.UsageError, match="can't be accumulated"):
+        job.accumulate(job.array("stars", 10, STAR))
+
+
 def indexing(job):
     """All workers hold the same model. One after another writes, and then all compare."""
     random = np.random.default_rng(1)

@@ -340,6 +340,37 @@ Task<> Client::prefetch(ArrayId array, Range range, Intent intent) {
   co_await in_attempt<void>(call);
 }
 
+// ---- Accumulating
+
+Task<bool> Client::accumulate(ArrayId array, Reduce how) {
+  const Combiner combiner(how, "|u1", arrays().at(array).record_bytes());
+  const auto call = [&](Attempt& attempt) { return attempt.accumulate(array, combiner); };
+  try {
+    co_await in_attempt<void>(call);
+  } catch (const UsageError&) {
+    if (!oracle_.is_claimed(*draft_, array)) throw;
+    ++report_.counts["sim.accumulations_refused"];
+    co_return false;
+  }
+  if (oracle_.is_claimed(*draft_, array)) report_.fail("overlap: a written array accumulates");
+  co_return true;
+}
+
+Task<> Client::add(ArrayId array, Reduce how, std::vector<uint64_t> indices) {
+  const wire::Array& shape = arrays().at(array);
+  UpdateBuffer buffer(Combiner(how, "|u1", shape.record_bytes()), 0);
+  for (const uint64_t index : indices) {
+    const std::string_view value = draw_bytes(shape.record_bytes());
+    buffer.add(index, reinterpret_cast<const std::byte*>(value.data()));
+    for_each_block(shape, {index, index + 1}, [&](BlockId block, Interval bytes) {
+      draft_->updates.push_back({how, block, bytes.begin, value});
+    });
+  }
+  const Updates updates = buffer.take();
+  const auto call = [&](Attempt& attempt) { return attempt.accumulations().send(array, updates); };
+  co_await in_attempt<void>(call);
+}
+
 // ---- Loops and syncs
 
 Task<> Client::open_loop(uint64_t count, std::function<int(uint64_t)> home) {

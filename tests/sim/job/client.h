@@ -42,6 +42,10 @@ class Client {
   Task<bool> discard(ArrayId array, Range range);
   Task<> prefetch(ArrayId array, Range range, Intent intent);
 
+  /// Collective. Returns false if it was refused. The elements are bytes.
+  Task<bool> accumulate(ArrayId array, Reduce how);
+  Task<> add(ArrayId array, Reduce how, std::vector<uint64_t> indices);
+
   Task<> open_loop(uint64_t count, std::function<int(uint64_t)> home);
   Task<std::optional<uint64_t>> take_item();
 

@@ -40,6 +40,18 @@ uint64_t bytes_in_use(const Arrays& arrays, BlockId block) {
   return left >= per_block ? kBlockBytes : left * array->second.record_bytes();
 }
 
+void apply(const Draft::Update& update, Commit& commit) {
+  std::string block(block_of(commit, update.block));
+  for (size_t at = 0; at < update.bytes.size(); ++at) {
+    const auto a = static_cast<uint8_t>(block[update.offset + at]);
+    const auto b = static_cast<uint8_t>(update.bytes[at]);
+    block[update.offset + at] = static_cast<char>(update.how == Reduce::sum   ? a + b
+                                                  : update.how == Reduce::min ? std::min(a, b)
+                                                                              : std::max(a, b));
+  }
+  commit.blocks[update.block] = std::make_shared<std::string>(std::move(block));
+}
+
 void zero_beyond_ends(Commit& commit) {
   for (auto block = commit.blocks.begin(); block != commit.blocks.end();) {
     const uint64_t used = bytes_in_use(commit.arrays, block->first);
@@ -146,6 +158,7 @@ Commit Oracle::merge(const Attempt& attempt) const {
   commit.incarnation = ledger_.incarnation().id();
   for (const Draft& draft : attempt.drafts) {
     commit.sum += *draft.contribution;
+    for (const Draft::Update& update : draft.updates) apply(update, commit);
     for (const auto& [block, own] : draft.blocks) {
       std::string bytes(block_of(commit, block));
       for (const Interval part : own.written) {
@@ -215,6 +228,11 @@ void Oracle::refused(ClaimRecord& claim) {
       !rival_of(claim, ClaimRecord::State::pending)) {
     report_.fail("overlap: " + describe(claim) + " was refused, but overlaps no other");
   }
+}
+
+bool Oracle::is_claimed(const Draft& draft, ArrayId array) const {
+  return std::ranges::any_of(attempts_.at(id_of(draft)).claims,
+                             [&](const ClaimRecord& claim) { return claim.array == array; });
 }
 
 void Oracle::aborted(const Draft& draft) {

@@ -8,6 +8,7 @@
 
 #include "base/interval_set.h"
 #include "epocharray/checkout.hpp"
+#include "epocharray/reductions.hpp"
 #include "sim/job/report.h"
 #include "wire/convert.h"
 
@@ -39,6 +40,14 @@ struct Draft {
   std::string worker;
   Arrays arrays;  ///< With its edits.
   std::map<BlockId, Block> blocks;
+  /// What it has added to arrays that accumulate, whose elements are bytes.
+  struct Update {
+    Reduce how;
+    BlockId block;
+    uint32_t offset;
+    std::string_view bytes;
+  };
+  std::vector<Update> updates;
   uint64_t loop_size = 0;
   std::vector<uint64_t> items_run;
   std::optional<int64_t> contribution;  ///< Once it has called sync.
@@ -81,6 +90,9 @@ class Oracle {
   ClaimRecord& claiming(const Draft& draft, ArrayId array, std::vector<Range> ranges);
   void granted(ClaimRecord& claim);
   void refused(ClaimRecord& claim);
+
+  /// Whether any worker has tried to write the array in the draft's attempt.
+  bool is_claimed(const Draft& draft, ArrayId array) const;
 
   /// Promise 4: a program was told that its attempt will never commit.
   void aborted(const Draft& draft);

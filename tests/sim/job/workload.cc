@@ -90,18 +90,37 @@ Workload::Workload(Client& client, const Scenario& scenario)
 }
 
 Task<> Workload::run_phase() {
-  if (client_.arrays().empty() || shared_.percent(25)) co_await edit_catalogue();
+  const bool edits_first = client_.arrays().empty() || shared_.percent(25);
+  if (edits_first) co_await edit_catalogue();
   for (const auto& [id, array] : client_.arrays()) {
     // What was cached in the last epoch is the likeliest to be wrongly kept.
     used_.push_back({id, within(array, scramble(scenario_.seed) % array.size(), 8)});
   }
+  // Half of these phases write first, which may make the workers refuse to accumulate.
+  const bool accumulates = !edits_first && shared_.percent(20);
+  if (accumulates && shared_.percent(50)) co_return co_await accumulate();
   const bool has_loop = shared_.percent(client_.standing().stamp.epoch == Epoch{0} ? 80 : 30);
   if (has_loop) co_await open_loop();
   co_await perform(kRead);
   client_.release_leftovers();
   if (random_.percent(2)) co_await pin_too_much();
   co_await run_tasks(has_loop);
+  if (accumulates) co_return co_await accumulate();
   if (shared_.percent(15)) co_await edit_catalogue();
+}
+
+Task<> Workload::accumulate() {
+  const wire::Array& array = shared_.pick(client_.arrays()).second;
+  const ArrayId id{array.id()};
+  const Reduce how = shared_.pick({Reduce::sum, Reduce::sum, Reduce::min, Reduce::max});
+  client_.release_leftovers();
+  const bool is_accepted = co_await client_.accumulate(id, how);
+  for (uint64_t left = is_accepted ? random_.below(4) : 0; left > 0; --left) {
+    std::vector<uint64_t> indices(random_.between(1, scenario_.workers() > 24 ? 4 : 60));
+    for (uint64_t& index : indices) index = small_range(array).begin;
+    co_await client_.add(id, how, std::move(indices));
+    co_await perform(kRead);
+  }
 }
 
 Task<> Workload::edit_catalogue() {

@@ -41,6 +41,7 @@ class Workload {
 
   Task<> run_phase();
   Task<> edit_catalogue();
+  Task<> accumulate();
   Task<> open_loop();
   Task<> run_tasks(bool has_loop);
   Task<> run_task(bool has_loop, std::exception_ptr& error);

@@ -1,0 +1,32 @@
+"""Sums, minima and maxima into a shared array, to which all workers may contribute at once."""
+import numpy as np
+from numpy.typing import ArrayLike
+
+from . import _native
+from ._selection import row_indices
+from .array import Array
+
+
+class Accumulator:
+    """What `accumulate` returns. Any thread may use it until the epoch ends.
+
+    The sync combines each row with all values that were added to it. Until then no read sees them.
+    Integer sums are exact, and wrap around. The order of a floating-point sum may vary.
+    """
+
+    def __init__(self, native: _native.Accumulator, array: Array) -> None:
+        self._native, self._array = native, array
+
+    def add(self, rows: ArrayLike, values: ArrayLike) -> None:
+        """As `np.add.at(array, rows, values)`, for the first axis: rows may repeat, and the values
+        are broadcast. If an index or a shape is wrong, nothing is added."""
+        array = self._array
+        indices = row_indices(rows, len(array))
+        given = np.asarray(values)
+        if given.size > 0 and given.dtype.kind not in ("biuf" if array.dtype.kind == "f" else "biu"):
+            raise TypeError(f"values of {given.dtype} can't be added to {array!r}")
+        records = np.broadcast_to(given, indices.shape + array.shape[1:])
+        per_row = array._records_per_row
+        if per_row > 1:
+            indices = np.add.outer(indices * per_row, np.arange(per_row))
+        self._native.add(indices.ravel(), np.ascontiguousarray(records, array.dtype))

@@ -1,0 +1,118 @@
+#include "api/accumulators.h"
+
+#include <fmt/format.h>
+
+#include <deque>
+#include <mutex>
+
+#include "api/client.h"
+#include "api/scratch.h"
+
+namespace epocharray {
+
+struct detail::AccumulatorState {
+  /// One for each of the worker's compute threads, so that they don't wait for each other.
+  struct alignas(64) Shard {
+    Shard(const Combiner& combiner, size_t memory_bytes) : buffer(combiner, memory_bytes) {}
+    std::mutex mutex;
+    UpdateBuffer buffer;
+    bool is_open = true;
+  };
+
+  Client* client = nullptr;
+  ArrayId array{};
+  ArrayInfo info;
+  uint64_t attempt = 0;
+  std::deque<Shard> shards;
+
+  /// With the shard's mutex held.
+  void send(Shard& shard) const {
+    const Updates updates = shard.buffer.take();
+    client->runtime().in_attempt<void>(observe::Use::writes, [&](Attempt& current) -> Task<> {
+      if (current.number() != attempt) throw_ended();
+      return current.accumulations().send(array, updates);
+    });
+  }
+
+  void set_open(bool is_open) {
+    for (Shard& shard : shards) {
+      const std::lock_guard lock(shard.mutex);
+      shard.is_open = is_open;
+    }
+  }
+
+  [[noreturn]] void throw_ended() const {
+    throw UsageError(fmt::format(
+        "this accumulator of array '{}' belongs to an epoch that has ended; call accumulate again",
+        info.name));
+  }
+};
+
+RawAccumulator detail::Accumulators::begin(const ArrayState& array, Reduce how,
+                                           std::string_view element_type) {
+  Client& client = *array.client;
+  const Settings& settings = client.runtime().settings();
+  const Combiner combiner(how, element_type.empty() ? array.info.type : element_type,
+                          array.info.record_bytes);
+  const auto earlier =
+      std::ranges::find(open_, array.id, [](const Open& open) { return open.state->array; });
+  const size_t buffer_bytes = Accumulations::buffer_bytes(settings);
+  Scratch reservation = take_scratch(client, earlier == open_.end() ? 3 * buffer_bytes : 0);
+
+  uint64_t attempt_number = 0;
+  client.runtime().in_attempt<void>(observe::Use::sync, [&](Attempt& attempt) {
+    attempt_number = attempt.number();
+    return attempt.accumulate(array.id, combiner);
+  });
+  if (earlier != open_.end()) return RawAccumulator(earlier->state);
+
+  const std::shared_ptr<AccumulatorState> state(
+      new AccumulatorState{&client, array.id, array.info, attempt_number});
+  for (int thread = 0; thread < settings.threads; ++thread) {
+    state->shards.emplace_back(combiner, buffer_bytes / settings.threads);
+  }
+  open_.push_back({state, std::move(reservation)});
+  return RawAccumulator(state);
+}
+
+void detail::Accumulators::flush() {
+  for (const Open& open : open_) {
+    for (AccumulatorState::Shard& shard : open.state->shards) {
+      const std::lock_guard lock(shard.mutex);
+      shard.is_open = false;
+      if (!shard.buffer.empty()) open.state->send(shard);
+    }
+  }
+}
+
+void detail::Accumulators::reopen() {
+  for (const Open& open : open_) open.state->set_open(true);
+}
+
+void detail::Accumulators::clear() {
+  for (const Open& open : std::exchange(open_, {})) open.state->set_open(false);
+}
+
+RawAccumulator Accumulating::accumulate(const RawArray& array, Reduce how,
+                                        std::string_view element_type) const {
+  detail::check_not_in_loop("accumulate");
+  return client_->accumulators().begin(detail::for_access(array.state_), how, element_type);
+}
+
+void RawAccumulator::add(std::span<const uint64_t> indices,
+                         std::span<const std::byte> values) const {
+  if (!state_) throw UsageError("this accumulator is empty: it did not come from accumulate");
+  detail::AccumulatorState& state = *state_;
+  detail::check_indices(state.info, indices, values.size());
+  auto& shard = state.shards[Phase::thread_index() % state.shards.size()];
+  const std::lock_guard lock(shard.mutex);
+  if (!shard.is_open) state.throw_ended();
+  const std::byte* value = values.data();
+  for (const uint64_t index : indices) {
+    shard.buffer.add(index, value);
+    value += state.info.record_bytes;
+    if (shard.buffer.is_full()) state.send(shard);
+  }
+}
+
+}  // namespace epocharray

@@ -43,14 +43,14 @@ endforeach()
 # third party's headers.
 set(installed_headers
     generate.h load.h memory_tree.h motion.h node.h pair_counts.h point.h point_set.h sweep.h
-    traversal.h tree.h
+    shuffle.h traversal.h tree.h sort/plan_layout.h
     passes/arrays.h passes/pass.h passes/thread_scratch.h
     knn/knn.h knn/search.h
     gravity/direct.h gravity/simulation.h gravity/solver.h gravity/tree_forces.h
     tables/combine.h tables/dtype.h files/input.h files/output.h tasks/tasks.h
 
-    integers.h memory/buckets.h memory/planes.h memory/sources.h passes/layout.h passes/schedule.h
-    stored/node_array.h simd/instruction_set.h
+    integers.h memory/planes.h memory/sources.h passes/layout.h passes/schedule.h
+    passes/offsets.h stored/buckets.h stored/node_array.h simd/instruction_set.h
     gravity/indices.h gravity/kernels.h gravity/multipole.h gravity/settings.h
     tables/table.h files/column_choice.h files/partial_file.h files/point_decoder.h)
 include(GNUInstallDirs)

@@ -1,12 +1,13 @@
 """`epocharray knn` against SciPy."""
 import json
+import signal
 
 import h5py
 import numpy as np
 import pytest
 from scipy.spatial import cKDTree
 
-from harness import CORES
+from harness import CORES, allocated_bytes, send, wait_until
 
 MILLION = 1_000_000 if CORES >= 8 else 200_000
 SMALL_CLUSTER = ("--workers", 3, "--cache", "16MiB", "--threads", 1)
@@ -134,3 +135,17 @@ def test_npy_output_and_the_kth_distance_alone(start, folder, knn):
     lists = np.load(folder / "out.npy")
     assert_exact(lists, points.astype(float), 6)
     np.testing.assert_equal(alone, {"distances": lists["distances"][:, -1]})
+
+
+def test_caches_of_one_mib_sort_more_points_than_one_thread_could_sample(start, folder):
+    """As 45 billion points do with caches of 128 MB: two levels of planes, of runs and of the tree's
+    top. A worker is killed on the way."""
+    points = generate(start, folder, "clustered", 400_000)["position"]
+    job = start("knn", "points.npy", "-k", 2, "-o", "out.h5", "--workers", 3, "--threads", 2,
+                "--cache", "1MiB", "--block-size", "4KiB", "--dir", "store")
+    wait_until(lambda: allocated_bytes(folder.glob("store/*/*/blocks")) > 30 << 20, "the load")
+    send(job.workers()[1], signal.SIGKILL)
+    assert "restarting it" in job.succeeds().stderr
+    assert "join the districts" in start("status", "--dir", "store", "--json").succeeds().stdout
+    with h5py.File(folder / "out.h5") as out:
+        np.testing.assert_array_equal(out["ids"], by_the_tie_rule(points, points, 2, True, 3)[0])

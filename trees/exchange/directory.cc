@@ -5,7 +5,12 @@
 namespace epocharray::trees {
 namespace {
 
-constexpr char kSizes[] = "runs.sizes";
+constexpr std::uint64_t kLeastStripeBuckets = 16;
+constexpr std::uint64_t kMostStripes = 1024;
+
+constexpr char kRecords[] = "runs.records";
+constexpr char kPieces[] = "runs.pieces";
+constexpr char kLongestRow[] = "runs.longest_row";
 constexpr char kBounds[] = "runs.rows";
 
 /// Adds a range, and keeps them all ascending and apart.
@@ -23,33 +28,51 @@ void unite(std::vector<Range>& ranges, Range added) {
 Directory::Directory(Job& job, const std::string& name, const Shape& shape)
     : shape_(shape),
       rows_(fresh_array<Piece>(job, name, shape.runs * shape.row_pieces)),
-      sizes_(shape.buckets),
-      runs_of_(ceil_div(shape.buckets, kBucketsPerStripe)) {}
+      stripe_buckets_(kLeastStripeBuckets *
+                      (1 + shape.buckets / (kLeastStripeBuckets * kMostStripes))),
+      runs_of_(ceil_div(shape.buckets, stripe_buckets_)) {}
 
 void Directory::put(Phase& phase, std::uint64_t run, std::span<const Piece> row) const {
   rows_.put(run * shape_.row_pieces, row);
-  std::vector<std::int64_t> sizes(shape_.buckets);
+  std::uint64_t records = 0;
   // Each stripe's first run, negated so that one maximum serves, and the run after its last.
-  std::vector<std::int64_t> bounds(2 * stripes(), -static_cast<std::int64_t>(shape_.runs));
+  std::vector<std::int64_t> bounds(2 * runs_of_.size(), -static_cast<std::int64_t>(shape_.runs));
   for (const Piece& piece : row) {
-    sizes[piece.bucket] = piece.records;
-    const std::size_t stripe = piece.bucket / kBucketsPerStripe;
+    records += piece.records;
+    const std::size_t stripe = piece.bucket / stripe_buckets_;
     bounds[2 * stripe] = -static_cast<std::int64_t>(run);
     bounds[2 * stripe + 1] = static_cast<std::int64_t>(run) + 1;
   }
-  phase.reduce(kSizes, Reduce::sum, sizes);
+  phase.sum(kRecords, records);
+  phase.sum(kPieces, row.size());
+  phase.max(kLongestRow, row.size());
   phase.reduce(kBounds, Reduce::max, bounds);
 }
 
 void Directory::take_in(const PassResults& results) {
+  total_records_ += results.integer(kRecords, Reduce::sum);
+  total_pieces_ += results.integer(kPieces, Reduce::sum);
+  longest_row_ = std::max<std::uint64_t>(longest_row_, results.integer(kLongestRow, Reduce::max));
   for (const Results& phase : results.phases) {
-    const auto sizes = phase.integers(kSizes), bounds = phase.integers(kBounds);
-    for (std::size_t bucket = 0; bucket < sizes.size(); ++bucket) sizes_[bucket] += sizes[bucket];
+    const auto bounds = phase.integers(kBounds);
     for (std::size_t stripe = 0; 2 * stripe < bounds.size(); ++stripe) {
       const std::int64_t begin = -bounds[2 * stripe], end = bounds[2 * stripe + 1];
       if (begin < end) unite(runs_of_[stripe], {std::uint64_t(begin), std::uint64_t(end)});
     }
   }
+}
+
+/// The unused ends of rows are left out if they take whole blocks.
+void Directory::prefetch(Range runs) const {
+  const std::uint64_t width = shape_.row_pieces;
+  if (width - longest_row_ < rows_.records_per_block()) {
+    return rows_.prefetch({runs.begin * width, runs.end * width});
+  }
+  std::vector<Range> starts;
+  for (std::uint64_t run = runs.begin; run < runs.end; ++run) {
+    starts.push_back({run * width, run * width + longest_row_});
+  }
+  rows_.prefetch(starts);
 }
 
 std::uint64_t Directory::most_scan_bytes() const {
@@ -59,7 +82,8 @@ std::uint64_t Directory::most_scan_bytes() const {
     for (const Range runs : ranges) rows += runs.size();
     most_rows = std::max(most_rows, rows);
   }
-  return most_rows * shape_.row_pieces * sizeof(Piece);
+  return most_rows * std::min(shape_.row_pieces, longest_row_ + rows_.records_per_block()) *
+         sizeof(Piece);
 }
 
 }  // namespace epocharray::trees

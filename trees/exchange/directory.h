@@ -9,15 +9,12 @@ namespace epocharray::trees {
 /// An array with a row for each run, which lists the run's pieces in order.
 ///
 /// A reader has to scan rows to find a bucket's pieces. To spare it most of them, the writers
-/// report which runs have anything for each *stripe* of consecutive buckets. A report for each
-/// bucket would make the saved results too large, and one worker tends to read all of a stripe
-/// anyway.
+/// report which runs have anything for each *stripe* of consecutive buckets. There are at most a
+/// thousand stripes, so that the reports stay small however many buckets there are.
 ///
 /// Its const functions are thread-safe.
 class Directory {
  public:
-  static constexpr std::uint64_t kBucketsPerStripe = 16;
-
   /// An empty one ends its row.
   struct Piece {
     std::uint32_t bucket;
@@ -36,12 +33,13 @@ class Directory {
 
   /// Stores the run's row, and reports it through the phase's reductions.
   void put(Phase& phase, std::uint64_t run, std::span<const Piece> row) const;
-  /// Adds the reports of a pass that put rows.
+  /// Adds the reports of a pass that put rows. The functions below need them.
   void take_in(const PassResults& results);
 
-  /// The number of records for each bucket.
-  const std::vector<std::uint64_t>& sizes() const { return sizes_; }
-  std::uint64_t stripes() const { return runs_of_.size(); }
+  std::uint64_t total_records() const { return total_records_; }
+  std::uint64_t total_pieces() const { return total_pieces_; }
+  std::uint64_t longest_row() const { return longest_row_; }
+  std::uint64_t stripe_buckets() const { return stripe_buckets_; }
   /// The runs that may have pieces for the stripe's buckets, in ascending order.
   std::span<const Range> runs_of(std::uint64_t stripe) const { return runs_of_[stripe]; }
   /// The most that the reader of one stripe has to scan.
@@ -54,29 +52,28 @@ class Directory {
   void drop() const { rows_.drop(); }
 
  private:
-  static constexpr std::uint64_t kPiecesPerRead = 1 << 15;
+  void prefetch(Range runs) const;
 
   Shape shape_;
   Array<Piece> rows_;
-  std::vector<std::uint64_t> sizes_;
+  std::uint64_t stripe_buckets_;
   std::vector<std::vector<Range>> runs_of_;
+  std::uint64_t total_records_ = 0;
+  std::uint64_t total_pieces_ = 0;
+  std::uint64_t longest_row_ = 0;
 };
 
 void Directory::for_each_piece(Range runs, const auto& visit) const {
-  const std::uint64_t width = shape_.row_pieces, step = ceil_div(kPiecesPerRead, width);
-  rows_.prefetch({runs.begin * width, runs.end * width});
-  std::vector<Piece> rows;
-  for (std::uint64_t run = runs.begin; run < runs.end; run += step) {
-    const std::uint64_t count = std::min(step, runs.end - run);
-    rows.resize(count * width);
-    rows_.get(run * width, rows);
-    for (std::uint64_t row = 0; row < count; ++row) {
-      std::uint64_t start = (run + row) * shape_.run_stride;
-      for (const Piece& piece : std::span(rows).subspan(row * width, width)) {
-        if (piece.records == 0) break;
-        visit(piece.bucket, Range{start, start + piece.records});
-        start += piece.records;
-      }
+  if (longest_row_ == 0) return;
+  prefetch(runs);
+  std::vector<Piece> row(longest_row_);
+  for (std::uint64_t run = runs.begin; run < runs.end; ++run) {
+    rows_.get(run * shape_.row_pieces, row);
+    std::uint64_t start = run * shape_.run_stride;
+    for (const Piece& piece : row) {
+      if (piece.records == 0) break;
+      visit(piece.bucket, Range{start, start + piece.records});
+      start += piece.records;
     }
   }
 }

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "base/check.h"
+
 namespace epocharray::trees {
 namespace {
 
@@ -13,27 +15,28 @@ constexpr std::uint64_t kLeastTurns = 3;
 /// number. The items are the slices, lane by lane.
 class Slices {
  public:
-  Slices(const Layout& layout, const Grouping& districts, const Runs& runs)
+  Slices(const Layout& layout, const Grouping& districts, const Offsets& sizes,
+         std::uint64_t record_bytes)
       : districts_(districts),
-        sizes_(runs.sizes()),
+        sizes_(sizes),
         lanes_per_machine_(ceil_div(layout.lanes, districts.lanes)) {
-    const std::uint64_t fitting = std::max<std::uint64_t>(
-        1, RunBuffer::records_in(layout.thread_bytes, runs.records().info().record_bytes));
+    const std::uint64_t fitting =
+        std::max<std::uint64_t>(1, RunBuffer::records_in(layout.thread_bytes, record_bytes));
     const std::uint64_t rounds =
-        ceil_div(std::ranges::max(sizes_), lanes_per_machine_ * layout.threads_per_lane * fitting);
+        ceil_div(sizes_.largest(), lanes_per_machine_ * layout.threads_per_lane * fitting);
     per_lane_ = std::max<std::uint64_t>(1, rounds) * layout.threads_per_lane;
   }
 
   std::uint64_t lanes() const { return districts_.lanes * lanes_per_machine_; }
   std::uint64_t count() const { return districts_.count() * per_district(); }
-  std::uint64_t most_records() const { return ceil_div(std::ranges::max(sizes_), per_district()); }
+  std::uint64_t most_records() const { return ceil_div(sizes_.largest(), per_district()); }
 
   std::uint64_t district(std::uint64_t item) const {
     return lane(item) / lanes_per_machine_ * districts_.turns + item / per_lane_ % districts_.turns;
   }
-  /// Which of its district's records the slice has.
+  /// Which of its district's records the slice has. In a phase.
   Range part(std::uint64_t item) const {
-    const std::uint64_t size = sizes_[district(item)], slice = place(item);
+    const std::uint64_t size = sizes_[district(item)].size(), slice = place(item);
     return {size * slice / per_district(), size * (slice + 1) / per_district()};
   }
   /// A district's runs are consecutive, and so are their rows in the directory.
@@ -53,7 +56,7 @@ class Slices {
   }
 
   const Grouping& districts_;
-  const std::vector<std::uint64_t>& sizes_;
+  const Offsets& sizes_;
   std::uint64_t lanes_per_machine_;  // They share each of the machine's districts.
   std::uint64_t per_lane_;           // The slices that each of them takes of a district.
 };
@@ -80,20 +83,27 @@ Grouping choose_districts(const Layout& layout, std::uint64_t buckets) {
 
 Runs::Shape shape_by_district(const Grouping& districts, std::uint64_t runs,
                               std::uint64_t run_records) {
-  return {runs, run_records, districts.count(), districts.count(), districts.groups_by_turn()};
+  return {runs,
+          run_records,
+          districts.count(),
+          districts.count(),
+          {districts.count(), districts.lanes, districts.turns}};
 }
 
 Runs refine(Job& job, const Layout& layout, Runs by_district, const Refinement& how) {
   by_district.index(job, layout.thread_bytes);
   const ArrayInfo& info = by_district.records().info();
-  const Slices slices(layout, how.districts, by_district);
+  const Offsets sizes(job, how.name + ".district_sizes", how.districts.count(),
+                      by_district.measurer());
+  EA_CHECK(sizes.total() == by_district.total_records());
+  const Slices slices(layout, how.districts, sizes, info.record_bytes);
   const Schedule schedule = how.schedule(slices.count(), slices.lanes());
   Runs runs(job, how.name, info,
             {.runs = slices.count(),
              .run_records = slices.most_records(),
              .run_pieces = how.districts.most_buckets(),
              .buckets = how.districts.buckets,
-             .order = how.order});
+             .turns = how.turns});
 
   const RunBuffer buffer(job, slices.most_records(), info.record_bytes);
   const auto body = [&](Phase& phase, std::uint64_t item) {
@@ -111,7 +121,11 @@ Runs refine(Job& job, const Layout& layout, Runs by_district, const Refinement& 
   };
   runs.take_in(run_pass(
       job, {.name = "refine " + how.name, .schedule = schedule, .body = body, .finish = finish}));
-  by_district.drop();
+  EA_CHECK(runs.total_records() == sizes.total());
+  job.phase("drop the districts of " + how.name, [&](Phase&) {
+    by_district.drop();
+    sizes.drop();
+  });
   return runs;
 }
 

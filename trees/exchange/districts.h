@@ -8,7 +8,7 @@
 
 #include "trees/exchange/grouping.h"
 #include "trees/exchange/runs.h"
-#include "trees/passes/layout.h"
+#include "trees/shuffle.h"
 
 namespace epocharray::trees {
 
@@ -24,7 +24,7 @@ struct Refinement {
   Router route;  ///< To buckets.
   /// Collective. Cuts the pass into phases. Each phase discards the input that it has used up.
   std::function<Schedule(std::uint64_t items, std::uint64_t lanes)> schedule;
-  std::vector<std::uint32_t> order = {};  ///< As in Runs::Shape.
+  Grouping turns = {};  ///< As in Runs::Shape.
 };
 
 /// Collective. The second level: turns runs by district into runs by bucket. Consumes the former.

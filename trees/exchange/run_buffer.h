@@ -17,10 +17,6 @@ struct RunInMemory {
   }
 };
 
-/// Tells the bucket of each record. Called from many threads.
-using Router =
-    std::function<void(std::span<const std::byte> records, std::span<std::uint32_t> buckets)>;
-
 /// Room for one run for each thread, taken out of the cache. Thread-safe.
 class RunBuffer {
  public:

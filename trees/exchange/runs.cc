@@ -1,5 +1,7 @@
 #include "trees/exchange/runs.h"
 
+#include <fmt/format.h>
+
 #include <numeric>
 
 #include "base/check.h"
@@ -20,6 +22,12 @@ constexpr std::uint64_t kMemoryOverScan = 32;
 constexpr std::uint64_t kMaxIndexRunPieces = 1 << 19;
 /// With fewer runs, a few workers would have to send the index to all the others.
 constexpr std::uint64_t kLeastIndexRuns = 48;
+/// One bucket of an index serves as many of the runs' buckets as give it about so many entries. Its
+/// reader holds no more than that at a time.
+constexpr std::uint64_t kIndexEntriesPerRead = 1 << 15;
+constexpr std::uint64_t kMaxBucketsPerIndexBucket = 16;
+/// A run whose buckets lie further apart than this is sorted by comparing, and not by counting.
+constexpr std::uint32_t kMaxCountedBuckets = 1 << 16;
 constexpr std::uint64_t kExtentBlocks = 32;
 constexpr std::size_t kCopyAhead = 16;
 
@@ -51,6 +59,41 @@ std::vector<Range> whole_blocks(std::vector<Range> ranges, std::uint64_t block_r
   return blocks;
 }
 
+using Row = std::vector<Directory::Piece>;
+
+/// These two put the indices of the run's records into its workspace, in the order in which they
+/// are to be stored, and return the pieces that this gives.
+Row sort_by_counting(const RunInMemory& run, const Grouping& turns, Range buckets) {
+  // It first counts each bucket's records, and then says where its next one goes.
+  std::vector<std::uint32_t> next(buckets.size());
+  for (const std::uint32_t bucket : run.buckets) ++next[bucket - buckets.begin];
+  Row row;
+  for (std::uint32_t i = 0; i < next.size(); ++i) {
+    if (next[i] > 0) row.push_back({std::uint32_t(buckets.begin + i), next[i]});
+  }
+  std::ranges::stable_sort(row, {}, [&](const auto& piece) { return turns.turn_of(piece.bucket); });
+  for (std::uint32_t start = 0; const Directory::Piece& piece : row) {
+    next[piece.bucket - buckets.begin] = std::exchange(start, start + piece.records);
+  }
+  for (std::uint32_t i = 0; i < run.buckets.size(); ++i) {
+    run.workspace[next[run.buckets[i] - buckets.begin]++] = i;
+  }
+  return row;
+}
+
+Row sort_by_comparing(const RunInMemory& run, const Grouping& turns) {
+  std::iota(run.workspace.begin(), run.workspace.end(), 0u);
+  std::ranges::sort(run.workspace, {}, [&](std::uint32_t i) {
+    return std::tuple(turns.turn_of(run.buckets[i]), run.buckets[i], i);
+  });
+  Row row;
+  for (const std::uint32_t i : run.workspace) {
+    if (row.empty() || row.back().bucket != run.buckets[i]) row.push_back({run.buckets[i], 0});
+    ++row.back().records;
+  }
+  return row;
+}
+
 }  // namespace
 
 Runs::Runs(Job& job, const std::string& name, const ArrayInfo& like, const Shape& shape)
@@ -59,12 +102,7 @@ Runs::Runs(Job& job, const std::string& name, const ArrayInfo& like, const Shape
       records_(fresh_array(job, {name, shape.runs * run_stride_, like.record_bytes, like.type})),
       directory_(job, name + ".directory",
                  {shape.runs, run_stride_, shape.run_pieces, shape.buckets}),
-      cache_blocks_(job.pinnable_bytes() / job.block_bytes() / job.threads()) {
-  if (shape_.order.empty()) {
-    shape_.order.resize(shape.buckets);
-    std::iota(shape_.order.begin(), shape_.order.end(), 0u);
-  }
-}
+      cache_blocks_(job.pinnable_bytes() / job.block_bytes() / job.threads()) {}
 
 void Runs::expect(std::uint64_t run, std::uint64_t records) const {
   records_.prefetch({run * run_stride_, run * run_stride_ + records}, Intent::overwrite);
@@ -75,23 +113,16 @@ void Runs::write(Phase& phase, std::uint64_t run, const RunInMemory& contents) c
   EA_CHECK(fits);
 }
 
-// A counting sort: `next` first counts each bucket's records, and then says where its next one
-// goes.
 bool Runs::try_write(Phase& phase, std::uint64_t run, const RunInMemory& contents) const {
-  const auto [records, buckets, order] = contents;
-  std::vector<std::uint32_t> next(shape_.buckets);
-  for (const std::uint32_t bucket : buckets) ++next[bucket];
-  std::vector<Directory::Piece> row;
-  for (std::uint32_t start = 0; const std::uint32_t bucket : shape_.order) {
-    if (next[bucket] > 0) row.push_back({bucket, next[bucket]});
-    start += std::exchange(next[bucket], start);
-  }
-  if (buckets.size() > shape_.run_records || row.size() > shape_.run_pieces) return false;
-  if (row.empty()) return true;
+  if (contents.buckets.empty()) return true;
+  const auto [least, most] = std::ranges::minmax(contents.buckets);
+  const Row row = most - least < kMaxCountedBuckets
+                      ? sort_by_counting(contents, shape_.turns, {least, most + std::uint64_t{1}})
+                      : sort_by_comparing(contents, shape_.turns);
+  if (contents.buckets.size() > shape_.run_records || row.size() > shape_.run_pieces) return false;
 
-  expect(run, buckets.size());
-  for (std::uint32_t i = 0; i < buckets.size(); ++i) order[next[buckets[i]]++] = i;
-  write_in_order(run * run_stride_, records, order);
+  expect(run, contents.buckets.size());
+  write_in_order(run * run_stride_, contents.records, contents.workspace);
   directory_.put(phase, run, row);
   return true;
 }
@@ -119,10 +150,13 @@ void Runs::write_in_order(std::uint64_t first, std::span<const std::byte> record
 }
 
 void Runs::index(Job& job, std::uint64_t thread_bytes) {
-  if (directory_.most_scan_bytes() <= std::min(kMaxScanBytes, thread_bytes / kMemoryOverScan))
-    return;
+  const std::uint64_t most_scan_bytes = std::min(kMaxScanBytes, thread_bytes / kMemoryOverScan);
+  if (shape_.runs <= 2 || directory_.most_scan_bytes() <= most_scan_bytes) return;
+  buckets_per_index_bucket_ =
+      std::clamp<std::uint64_t>(kIndexEntriesPerRead * shape_.buckets / directory_.total_pieces(),
+                                1, kMaxBucketsPerIndexBucket);
   Runs index = write_index(job, thread_bytes);
-  index.index(job, thread_bytes);  // This ends, since each level has fewer buckets and runs.
+  index.index(job, thread_bytes);  // This ends, since each level has fewer runs.
   index_ = std::make_shared<Runs>(std::move(index));
 }
 
@@ -130,13 +164,14 @@ void Runs::index(Job& job, std::uint64_t thread_bytes) {
 Runs Runs::write_index(Job& job, std::uint64_t thread_bytes) const {
   const std::uint64_t fitting_rows =
       std::min(kMaxIndexRunPieces, RunBuffer::records_in(thread_bytes, sizeof(IndexEntry))) /
-      shape_.run_pieces;
+      directory_.longest_row();
   const std::uint64_t rows =
       std::max<std::uint64_t>(2, std::min(fitting_rows, shape_.runs / kLeastIndexRuns));
+  const std::uint64_t buckets = ceil_div(shape_.buckets, buckets_per_index_bucket_);
   const Shape shape{.runs = ceil_div(shape_.runs, rows),
-                    .run_records = rows * shape_.run_pieces,
-                    .run_pieces = directory_.stripes(),
-                    .buckets = directory_.stripes()};
+                    .run_records = rows * directory_.longest_row(),
+                    .run_pieces = std::min(buckets, rows * directory_.longest_row()),
+                    .buckets = buckets};
   Runs index(job, records_.name() + ".index", {.record_bytes = sizeof(IndexEntry)}, shape);
   const RunBuffer buffer(job, shape.run_records, sizeof(IndexEntry));
   const auto body = [&](Phase& phase, std::uint64_t run) {
@@ -144,7 +179,7 @@ Runs Runs::write_index(Job& job, std::uint64_t thread_bytes) const {
     std::size_t count = 0;
     const auto add = [&](std::uint32_t bucket, Range piece) {
       room.records_as<IndexEntry>()[count] = {piece.begin, bucket, std::uint32_t(piece.size())};
-      room.buckets[count++] = bucket / Directory::kBucketsPerStripe;
+      room.buckets[count++] = bucket / buckets_per_index_bucket_;
     };
     directory_.for_each_piece({run * rows, std::min((run + 1) * rows, shape_.runs)}, add);
     index.write(phase, run, buffer.first(count));
@@ -155,41 +190,66 @@ Runs Runs::write_index(Job& job, std::uint64_t thread_bytes) const {
   return index;
 }
 
-/// Calls `visit(bucket, range of records)` for each piece of the stripe's buckets, and perhaps for
-/// other pieces too.
-void Runs::for_each_piece_in_stripe(std::uint64_t stripe, const auto& visit) const {
-  if (!index_) {
-    for (const Range runs : directory_.runs_of(stripe)) directory_.for_each_piece(runs, visit);
-    return;
+void Runs::for_each_indexed_piece(std::uint64_t index_bucket, const auto& visit) const {
+  const std::vector<Range> places = index_->locate({index_bucket, index_bucket + 1});
+  std::vector<IndexEntry> entries;
+  for (std::span<const Range> left = places; !left.empty();) {
+    std::size_t taken = 0, count = 0;
+    while (taken < left.size() && count < kIndexEntriesPerRead) count += left[taken++].size();
+    entries.resize(count);
+    index_->records_.get_scattered(left.first(taken), std::as_writable_bytes(std::span(entries)));
+    for (const IndexEntry& entry : entries) {
+      visit(entry.bucket, Range{entry.first, entry.first + entry.records});
+    }
+    left = left.subspan(taken);
   }
-  std::vector<IndexEntry> entries(index_->sizes()[stripe]);
-  index_->read({stripe, stripe + 1}, std::as_writable_bytes(std::span(entries)));
-  for (const IndexEntry& entry : entries) {
-    visit(entry.bucket, Range{entry.first, entry.first + entry.records});
+}
+
+/// Calls `visit(bucket, range of records)` for each piece of the buckets. Those of one bucket come
+/// in the order of their runs.
+void Runs::for_each_piece(Range buckets, const auto& visit) const {
+  if (buckets.end > shape_.buckets) {
+    throw UsageError(fmt::format("'{}' has no bucket {}", records_.name(), buckets.end - 1));
+  }
+  const std::uint64_t width = index_ ? buckets_per_index_bucket_ : directory_.stripe_buckets();
+  for (std::uint64_t first = buckets.begin; first < buckets.end;) {
+    const std::uint64_t end = std::min(buckets.end, (first / width + 1) * width);
+    const auto visit_if_wanted = [&](std::uint64_t bucket, Range piece) {
+      if (first <= bucket && bucket < end) visit(bucket, piece);
+    };
+    if (index_) {
+      for_each_indexed_piece(first / width, visit_if_wanted);
+    } else {
+      for (const Range runs : directory_.runs_of(first / width)) {
+        directory_.for_each_piece(runs, visit_if_wanted);
+      }
+    }
+    first = end;
   }
 }
 
 /// The buckets' pieces, bucket after bucket.
 std::vector<Range> Runs::locate(Range buckets) const {
   std::vector<std::vector<Range>> pieces(buckets.size());
-  for (std::uint64_t first = buckets.begin; first < buckets.end;) {
-    const std::uint64_t stripe = first / Directory::kBucketsPerStripe;
-    const std::uint64_t end = std::min(buckets.end, (stripe + 1) * Directory::kBucketsPerStripe);
-    for_each_piece_in_stripe(stripe, [&](std::uint64_t bucket, Range piece) {
-      if (first <= bucket && bucket < end) pieces[bucket - buckets.begin].push_back(piece);
-    });
-    first = end;
-  }
+  for_each_piece(buckets, [&](std::uint64_t bucket, Range piece) {
+    pieces[bucket - buckets.begin].push_back(piece);
+  });
   std::vector<Range> all;
-  for (std::uint64_t bucket = buckets.begin; bucket < buckets.end; ++bucket) {
-    std::uint64_t records = 0;
-    for (const Range piece : pieces[bucket - buckets.begin]) {
-      records += all.emplace_back(piece).size();
-    }
-    // A directory that disagreed with the saved sizes would lose points silently.
-    EA_CHECK(records == sizes()[bucket]);
-  }
+  for (const std::vector<Range>& some : pieces) all.insert(all.end(), some.begin(), some.end());
   return all;
+}
+
+void Runs::measure(Range buckets, std::span<std::uint64_t> sizes) const {
+  std::ranges::fill(sizes, 0);
+  for_each_piece(buckets, [&](std::uint64_t bucket, Range piece) {
+    sizes[bucket - buckets.begin] += piece.size();
+  });
+}
+
+std::uint64_t Runs::size_of(std::uint64_t bucket) const {
+  std::uint64_t size = 0;
+  measure({bucket, bucket + 1}, {&size, 1});
+  return size;
 }
 
 void Runs::prefetch(Range buckets) const {
@@ -209,12 +269,13 @@ void Runs::read(Range buckets, std::span<std::byte> into) const {
 
 void Runs::read_part(std::uint64_t bucket, Range part, std::span<std::byte> into) const {
   std::vector<Range> wanted;
-  for (std::uint64_t passed = 0; const Range piece : locate({bucket, bucket + 1})) {
+  std::uint64_t passed = 0;
+  for_each_piece({bucket, bucket + 1}, [&](std::uint64_t, Range piece) {
     const std::uint64_t begin = std::max(part.begin, passed);
     const std::uint64_t end = std::min(part.end, passed + piece.size());
     if (begin < end) wanted.push_back({piece.begin + begin - passed, piece.begin + end - passed});
     passed += piece.size();
-  }
+  });
   records_.get_scattered(wanted, into);
 }
 

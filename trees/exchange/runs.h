@@ -6,7 +6,9 @@
 #pragma once
 
 #include "trees/exchange/directory.h"
+#include "trees/exchange/grouping.h"
 #include "trees/exchange/run_buffer.h"
+#include "trees/passes/offsets.h"
 
 namespace epocharray::trees {
 
@@ -19,8 +21,8 @@ class Runs {
     std::uint64_t run_records;  ///< The most in one run.
     std::uint64_t run_pieces;   ///< The most buckets that one run has records for.
     std::uint64_t buckets;
-    /// Of the buckets within a run. Empty for ascending.
-    std::vector<std::uint32_t> order = {};
+    /// Within a run, the buckets lie in the order of these turns, and ascend within each.
+    Grouping turns = {};
   };
 
   /// Collective. Makes the arrays, for records like those of `like`.
@@ -37,11 +39,16 @@ class Runs {
 
   /// Takes in what the pass that wrote the runs has reported.
   void take_in(const PassResults& results) { directory_.take_in(results); }
-  /// The number of records for each bucket.
-  const std::vector<std::uint64_t>& sizes() const { return directory_.sizes(); }
+  std::uint64_t total_records() const { return directory_.total_records(); }
   /// Collective. If the directory is too large for every reader to scan, this sorts its entries by
-  /// stripe. That is a small exchange of its own, which takes `thread_bytes` for each thread.
+  /// bucket. That is a small exchange of its own, which takes `thread_bytes` for each thread.
   void index(Job& job, std::uint64_t thread_bytes);
+
+  /// The number of records for each of the buckets. Like the reads below, it needs a phase.
+  void measure(Range buckets, std::span<std::uint64_t> sizes) const;
+  std::uint64_t size_of(std::uint64_t bucket) const;
+  /// The first of those as a function, for Offsets. It refers to this object.
+  Offsets::Measure measurer() const { return std::bind_front(&Runs::measure, this); }
 
   /// Fetches as much of the buckets' records as this thread's share of the cache can keep.
   void prefetch(Range buckets) const;
@@ -63,15 +70,18 @@ class Runs {
   void write_in_order(std::uint64_t first, std::span<const std::byte> records,
                       std::span<const std::uint32_t> order) const;
   Runs write_index(Job& job, std::uint64_t thread_bytes) const;
-  void for_each_piece_in_stripe(std::uint64_t stripe, const auto& visit) const;
+  void for_each_piece(Range buckets, const auto& visit) const;
+  void for_each_indexed_piece(std::uint64_t index_bucket, const auto& visit) const;
   std::vector<Range> locate(Range buckets) const;
 
   Shape shape_;
   std::uint64_t run_stride_;  // In records: room for the longest run, in whole blocks.
   RawArray records_;          // Sparse, since each run starts at a multiple of the stride.
   Directory directory_;
-  std::shared_ptr<const Runs> index_;  // If there is one. It has a bucket for each stripe.
-  std::uint64_t cache_blocks_;         // One thread's share.
+  std::shared_ptr<const Runs>
+      index_;  // If there is one. Each of its buckets serves a few of these.
+  std::uint64_t buckets_per_index_bucket_ = 1;
+  std::uint64_t cache_blocks_;  // One thread's share.
 };
 
 /// The length of runs for `records` in all: whole blocks, or extents if that is many, of at most

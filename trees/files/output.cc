@@ -5,10 +5,11 @@
 #include <filesystem>
 
 #include "base/check.h"
-#include "trees/exchange/distribute.h"
 #include "trees/files/input.h"
 #include "trees/formats/format.h"
 #include "trees/passes/arrays.h"
+#include "trees/passes/thread_scratch.h"
+#include "trees/shuffle.h"
 #include "trees/tables/annotations.h"
 #include "trees/tables/dtype.h"
 #include "trees/tables/file.h"
@@ -145,15 +146,15 @@ void OutputTable::sort_from(const RawArray& records, std::uint64_t row_offset,
       to[i] = row_of(&from[i * record_bytes]) / bucket_rows;
     }
   };
-  const Runs runs = distribute(job_, records.name() + ".by_row", records, layout, buckets, route);
+  const Shuffle runs = shuffle_array(job_, records.name() + ".by_row", records, layout,
+                                     std::max<std::uint64_t>(1, buckets), route);
 
   const ThreadScratch scratch(job_, bucket_rows * (record_bytes + bytes));
   const auto produce = [&](std::uint64_t bucket, const Sink& sink) {
     const std::uint64_t first = bucket * bucket_rows, count = std::min(bucket_rows, rows_ - first);
-    EA_CHECK(runs.sizes()[bucket] == count);
     const auto arrived = scratch.get<std::byte>(count * record_bytes);
     const auto rows = scratch.get<std::byte>(count * bytes, arrived.size());
-    runs.read({bucket, bucket + 1}, arrived);
+    runs.read(bucket, arrived);
     for (std::uint64_t i = 0; i < count; ++i) {
       const std::byte* record = &arrived[i * record_bytes];
       std::memcpy(&rows[(row_of(record) - first) * bytes], record + row_offset, bytes);

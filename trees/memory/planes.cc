@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "epocharray/checkout.hpp"
-
 namespace epocharray::trees {
 namespace {
 
@@ -48,6 +46,29 @@ std::vector<Plane> choose_planes(std::span<SamplePoint> sample, std::uint64_t bu
   std::vector<Plane> planes(buckets);
   planes[0].next.fill(cut(sample, {0, buckets}, planes));
   return planes;
+}
+
+std::uint64_t PlaneTree::middle(Range leaves) const {
+  std::uint32_t fork = root();
+  while (fork <= leaves.begin || fork >= leaves.end)
+    fork = planes_[fork].next[leaves.begin >= fork];
+  return fork;
+}
+
+void PlaneTree::clip(Box& box, std::uint64_t leaf) const {
+  for (std::uint32_t fork = root(); fork < leaves();) {
+    const Plane& plane = planes_[fork];
+    const bool above = leaf >= fork;
+    if (above) box.low[plane.axis] = std::max(box.low[plane.axis], plane.coordinate);
+    if (!above) box.high[plane.axis] = std::min(box.high[plane.axis], plane.coordinate);
+    fork = plane.next[above];
+  }
+}
+
+std::uint32_t PlaneTree::leaf_of(const Position& position, std::uint64_t id) const {
+  std::uint32_t fork = root();
+  while (fork < leaves()) fork = planes_[fork].next[planes_[fork].is_above(position, id)];
+  return fork - leaves();
 }
 
 }  // namespace epocharray::trees

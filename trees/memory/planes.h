@@ -2,8 +2,10 @@
 #pragma once
 
 #include <span>
+#include <utility>
 #include <vector>
 
+#include "epocharray/checkout.hpp"
 #include "trees/point.h"
 
 namespace epocharray::trees {
@@ -33,5 +35,61 @@ struct Plane {
 /// Planes that give every bucket an equal share of the sample, which they reorder. The boxes are
 /// as close to cubes as equal shares allow, so the tree is deeper where points are denser.
 std::vector<Plane> choose_planes(std::span<SamplePoint> sample, std::uint64_t buckets);
+
+/// A view of such planes as a k-d tree, whose leaves count from 0.
+class PlaneTree {
+ public:
+  explicit PlaneTree(std::span<const Plane> planes) : planes_(planes) {}
+
+  std::uint32_t leaves() const { return planes_.size(); }
+  /// Where the tree divides a subtree's two or more leaves: the first of its second half.
+  std::uint64_t middle(Range leaves) const;
+  /// Cuts the box down to the part of it that the leaf has.
+  void clip(Box& box, std::uint64_t leaf) const;
+
+  std::uint32_t leaf_of(const Position& position, std::uint64_t id) const;
+  /// The same for many records that have a `position` and an `id`, and faster.
+  template <class Record>
+  void route(std::span<const Record> points, std::span<std::uint32_t> leaves) const {
+    descend(
+        points, points.size(), [](std::size_t i) { return i; }, leaves);
+  }
+  /// Only for the points, and the places in `leaves`, that have these indices.
+  template <class Record>
+  void route_chosen(std::span<const Record> points, std::span<const std::uint32_t> chosen,
+                    std::span<std::uint32_t> leaves) const {
+    descend(
+        points, chosen.size(), [chosen](std::size_t i) { return chosen[i]; }, leaves);
+  }
+
+ private:
+  std::uint32_t root() const { return planes_[0].next[0]; }
+
+  /// Many points descend together, a level at a time and without branches, so that their loads
+  /// overlap. Depths differ widely, so those that have arrived drop out.
+  template <class Record>
+  void descend(std::span<const Record> points, std::size_t count, auto index_of,
+               std::span<std::uint32_t> at) const {
+    constexpr std::size_t kTogether = 128;
+    const std::uint32_t first_leaf = leaves();
+    for (std::size_t first = 0; first < count; first += kTogether) {
+      const std::size_t end = std::min(first + kTogether, count);
+      std::array<std::uint32_t, kTogether> descending;
+      for (std::size_t i = first; i < end; ++i) at[descending[i - first] = index_of(i)] = root();
+      for (std::size_t left = first_leaf > 1 ? end - first : 0; left > 0;) {
+        for (const std::uint32_t i : std::span(descending).first(std::exchange(left, 0))) {
+          const Plane& plane = planes_[at[i]];
+          const std::uint32_t next = plane.next[plane.is_above(points[i].position, points[i].id)];
+          at[i] = next;
+          descending[left] = i;
+          left += next < first_leaf;
+        }
+      }
+      for (std::size_t i = first; i < end; ++i) at[index_of(i)] -= first_leaf;
+    }
+  }
+
+  std::span<const Plane> planes_;
+};
 
 }  // namespace epocharray::trees

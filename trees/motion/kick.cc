@@ -120,14 +120,20 @@ double judge_leavers(const Layout& layout, const Pass& pass, const PassResults& 
 }
 
 /// Finds the buckets' next sizes, and gives the leavers up if one has grown too much.
-void count_buckets(const Tree& tree, const PassResults& results, SavedStep& step) {
+void count_buckets(Job& job, const Tree& tree, const PassResults& results, SavedStep& step) {
   step.leavers->take_in(results);
-  const auto departures = results.integers("motion.departures", Reduce::sum);
-  step.bucket_sizes = step.leavers->sizes();
-  for (std::uint64_t bucket = 0; bucket < departures.size(); ++bucket) {
-    step.bucket_sizes[bucket] += tree.buckets.points_of(bucket).size() - departures[bucket];
-  }
-  const std::uint64_t most = std::ranges::max(step.bucket_sizes);
+  step.leavers->index(job, tree.layout.thread_bytes);
+  auto departures = results.integers("motion.departures", Reduce::sum);
+  departures.resize(tree.buckets.count());
+  step.next_buckets =
+      tree.buckets.with_sizes(job, [&](Range buckets, std::span<std::uint64_t> sizes) {
+        step.leavers->measure(buckets, sizes);
+        for (std::uint64_t bucket = buckets.begin; bucket < buckets.end; ++bucket) {
+          sizes[bucket - buckets.begin] +=
+              tree.buckets.points_of(bucket).size() - departures[bucket];
+        }
+      });
+  const std::uint64_t most = step.next_buckets->most_points();
   if (most > tree.layout.max_bucket_points ||
       most > kMaxBucketGrowth * tree.layout.points / tree.layout.buckets) {
     step.give_up_leavers();
@@ -165,7 +171,7 @@ Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, doubl
     step.drop_side_arrays();
     if (step.settled) step.settled->drop();
   });
-  if (step.leavers) count_buckets(tree, results, step);
+  if (step.leavers) count_buckets(job, tree, results, step);
   return {std::make_shared<SavedStep>(std::move(step)), std::move(results), leaver_share};
 }
 

@@ -54,7 +54,7 @@ class Rebuild {
     expect_bucket(next_, bucket);
     const std::span<Point> points = points_of(bucket);
     const Buckets::Cell cell(old_.buckets, bucket);
-    const std::size_t arrivals = leavers_.sizes()[bucket];
+    const std::size_t arrivals = leavers_.size_of(bucket);
     std::size_t count = arrivals;
     moved_.read(old_.buckets.points_of(bucket), [&](std::uint64_t, std::span<const Point> some) {
       for (const Point& point : some) {
@@ -89,6 +89,7 @@ void drop_input(Job& job, const Tree& tree, const SavedStep& step) {
   job.phase("drop the old " + tree.name, [&](Phase&) {
     for (const RawArray& array : tree.point_arrays()) array.drop();
     step.drop_side_arrays();
+    step.next_buckets ? tree.buckets.drop_offsets() : tree.buckets.drop();
   });
 }
 
@@ -120,11 +121,8 @@ Tree rebuild(Job& job, Tree tree, Motion motion) {
   }
   SavedStep step = *motion.step;
   tree.nodes.array().drop();
-  step.leavers->index(job, tree.layout.thread_bytes);
-  Buckets buckets = tree.buckets;
-  buckets.set_sizes(step.bucket_sizes);
   Tree next =
-      new_tree(job, {tree.name, tree.layout, tree.shape, std::move(buckets)}, tree.points.name());
+      new_tree(job, {tree.name, tree.layout, tree.shape, *step.next_buckets}, tree.points.name());
   const PassResults results = Rebuild(job, tree, step, next).run();
   join_buckets(job, next, results);
   drop_input(job, tree, step);

@@ -12,6 +12,8 @@ PointSet new_moved_points(Job& job, const Tree& tree) {
 void SavedStep::give_up_leavers() {
   if (leavers) leavers->drop();
   leavers.reset();
+  if (next_buckets) next_buckets->drop_offsets();
+  next_buckets.reset();
 }
 
 void SavedStep::drop_side_arrays() const {

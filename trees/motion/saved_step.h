@@ -17,7 +17,8 @@ struct SavedStep {
   /// Copies of the points that leave their bucket, already moved, by their new buckets. Without
   /// them, a rebuild is a full sort.
   std::optional<Runs> leavers;
-  std::vector<std::uint64_t> bucket_sizes;  ///< After the step, if there are `leavers`.
+  std::optional<Buckets>
+      next_buckets;  ///< With their sizes after the step, if there are `leavers`.
 
   /// Where the points' velocities lie.
   static Range floats_of(Range points) { return {3 * points.begin, 3 * points.end}; }

@@ -21,13 +21,17 @@ struct Layout {
   /// A bucket is a box of space whose points one thread sorts in memory.
   std::uint64_t buckets = 1;
   std::uint64_t max_bucket_points = 0;
+  /// A district is a box of space with an equal share of the buckets. Each machine, or some of its
+  /// lanes, has `district_turns` consecutive ones.
+  std::uint64_t districts = 1;
+  std::uint64_t district_turns = 1;
   /// The size of an item of a sweep. A power of two, so that items are whole blocks or extents.
   std::uint64_t item_points = 1;
-  /// One point in this many is sampled to choose the buckets.
+  /// One point in this many is sampled to choose the buckets, and to choose the districts.
   std::uint64_t sample_stride = 1;
+  std::uint64_t district_sample_stride = 1;
 
   std::uint64_t threads() const { return lanes * threads_per_lane; }
-  std::uint64_t samples() const { return ceil_div(points, sample_stride); }
   std::uint64_t items() const { return ceil_div(points, item_points); }
   /// The points of an item.
   Range item(std::uint64_t index) const {

@@ -1,6 +1,7 @@
 // The second half of a first sort: from the runs of a load to a tree.
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "trees/exchange/districts.h"
 #include "trees/memory/local_tree.h"
 #include "trees/passes/thread_scratch.h"
@@ -53,6 +54,7 @@ class GroupBuilder {
   /// The group's buckets, in as few ranges as fit in memory: nearly always one.
   std::vector<Range> parts_of(std::uint64_t group) const {
     const Range all = plan_.groups.buckets_of(group);
+    if (all.empty()) return {all};
     std::vector<Range> parts{{all.begin, all.begin + 1}};
     for (std::uint64_t bucket = all.begin + 1; bucket < all.end; ++bucket) {
       if (bytes_for({parts.back().begin, bucket + 1}) > plan_.thread_bytes) {
@@ -64,11 +66,12 @@ class GroupBuilder {
   }
 
   std::uint64_t most_bytes() const {
-    std::uint64_t most = 0;
-    for (std::uint64_t group = 0; group < plan_.groups.count(); ++group) {
-      for (const Range buckets : parts_of(group)) most = std::max(most, bytes_for(buckets));
-    }
-    return most;
+    const std::uint64_t largest = tree_.buckets.most_points();
+    const auto bytes_with = [&](std::uint64_t buckets) {
+      return largest * (buckets * sizeof(Point) + LocalTree::kWorkspaceBytes);
+    };
+    return std::max(bytes_with(1),
+                    std::min(bytes_with(plan_.groups.most_buckets()), plan_.thread_bytes));
   }
 
   void collect(Range buckets) const {
@@ -111,9 +114,9 @@ Runs refine_points(Job& job, const LoadedRuns& loaded) {
     const DiskBudget budget(job, layout, {&loaded.runs.records(), 1});
     return budget.has_room_for_both() ? Schedule::even(items, lanes, 1) : budget.schedule(items);
   };
-  return refine(job, loaded.layout, loaded.runs,
-                {loaded.name + ".refined", *loaded.plan.districts, route, schedule,
-                 loaded.plan.groups.buckets_by_turn()});
+  return refine(
+      job, loaded.layout, loaded.runs,
+      {loaded.name + ".refined", *loaded.plan.districts, route, schedule, loaded.plan.groups});
 }
 
 }  // namespace
@@ -121,13 +124,15 @@ Runs refine_points(Job& job, const LoadedRuns& loaded) {
 Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape) {
   LoadedRuns loaded = *points.contents;
   if (loaded.plan.districts) loaded.runs = refine_points(job, loaded);
-  loaded.buckets.set_sizes(loaded.runs.sizes());
+  loaded.runs.index(job, loaded.layout.thread_bytes);
+  loaded.buckets = loaded.buckets.with_sizes(job, loaded.runs.measurer());
+  // A directory that disagreed with the load would lose points silently.
+  EA_CHECK(loaded.buckets.total_points() == loaded.layout.points);
   if (loaded.buckets.most_points() > loaded.layout.max_bucket_points) {
-    loaded.runs.drop();
+    loaded.drop();
     throw UsageError(fmt::format("{} points of '{}' can't be told apart: are their ids unique?",
                                  loaded.buckets.most_points(), loaded.name));
   }
-  loaded.runs.index(job, loaded.layout.thread_bytes);
   Tree tree = new_tree(job, {loaded.name, loaded.layout, shape, std::move(loaded.buckets)}, "");
   const PassResults results = GroupBuilder(job, tree, loaded.runs, loaded.plan).run();
   join_buckets(job, tree, results);

@@ -46,12 +46,17 @@ class Load {
           run.records_as<Point>().subspan(done, std::min(kPointsPerCall, rows.size() - done));
       source(rows.begin + done, some);
       if (report_unusable(phase, rows.begin + done, some)) return false;
-      buckets.route(some, run.buckets.subspan(done, some.size()));
-    }
-    if (plan.districts) {
-      for (std::uint32_t& route : run.buckets) route = plan.districts->group_of(route);
+      route(buckets, some, run.buckets.subspan(done, some.size()));
     }
     return true;
+  }
+
+  void route(const Buckets& buckets, std::span<const Point> points,
+             std::span<std::uint32_t> to) const {
+    if (plan.districts && layout.districts > 1) return buckets.top().route(points, to);
+    buckets.route(points, to);
+    if (!plan.districts) return;
+    for (std::uint32_t& bucket : to) bucket = plan.districts->group_of(bucket);
   }
 
   int count_phases() const {
@@ -66,7 +71,7 @@ class Load {
                          job.block_bytes() / sizeof(Point));
     const std::uint64_t runs = ceil_div(layout.points, points);
     if (plan.districts) return shape_by_district(*plan.districts, runs, points);
-    return {runs, points, layout.buckets, layout.buckets, plan.groups.buckets_by_turn()};
+    return {runs, points, layout.buckets, layout.buckets, plan.groups};
   }
 
   Runs write_runs(const Buckets& buckets) const {
@@ -88,7 +93,10 @@ class Load {
                        .schedule = Schedule::even(shape.runs, layout.lanes, count_phases()),
                        .body = body,
                        .finish = [&](Phase&, int) { origin.check_unchanged(); }});
-    throw_if_unusable(results, origin.name, [&] { runs.drop(); });
+    throw_if_unusable(results, origin.name, [&] {
+      runs.drop();
+      buckets.drop();
+    });
     runs.take_in(results);
     return runs;
   }
@@ -96,7 +104,7 @@ class Load {
 
 }  // namespace
 
-void LoadedPoints::drop() const { contents->runs.drop(); }
+void LoadedPoints::drop() const { contents->drop(); }
 
 LoadedPoints load_points(Job& job, const std::string& name, std::uint64_t count,
                          const PointSource& source, const PointOrigin& origin) {

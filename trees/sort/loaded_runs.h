@@ -2,8 +2,8 @@
 #pragma once
 
 #include "trees/exchange/runs.h"
-#include "trees/memory/buckets.h"
 #include "trees/sort/sort_plan.h"
+#include "trees/stored/buckets.h"
 
 namespace epocharray::trees {
 
@@ -13,6 +13,12 @@ struct LoadedRuns {
   SortPlan plan;
   Buckets buckets;  ///< Without their sizes.
   Runs runs;        ///< By bucket or, if the plan has two levels, by district.
+
+  /// Collective.
+  void drop() const {
+    runs.drop();
+    buckets.drop();
+  }
 };
 
 }  // namespace epocharray::trees

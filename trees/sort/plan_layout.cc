@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <numeric>
 
+#include "trees/exchange/districts.h"
 #include "trees/memory/local_tree.h"
 #include "trees/memory/planes.h"
 
@@ -19,10 +21,18 @@ constexpr std::uint64_t kMinBucketPoints = 1 << 14;
 /// A bucket's nodes are built outside the cache, within a thread's allowance.
 constexpr std::uint64_t kMaxBucketPoints = 1 << 21;
 constexpr std::uint64_t kMinItemPoints = 1 << 10;
-/// With 32 samples a bucket, fewer than one in 10^9 gets 2.5 times its share of the points.
-constexpr std::uint64_t kMinSamplesPerBucket = 32;
-constexpr std::uint64_t kMaxSamplesPerBucket = 128;
+/// With these, a bucket gets 2.5 times its share of the points less than once in 10^9 times.
+constexpr std::uint64_t kSamplesPerBucket = 128;
+constexpr std::uint64_t kLeastSamplesPerDistrict = 256;
+constexpr std::uint64_t kMostSamplesPerDistrict = 1024;
 constexpr double kBucketHeadroom = 2.5;
+/// A district has more than this times its share of the points just as rarely.
+constexpr double kDistrictHeadroom = 1.5;
+/// These bound what one thread does alone: it cuts no more planes than this from one sample.
+constexpr std::uint64_t kMostBucketsPerDistrict = 2048;
+constexpr std::uint64_t kMostDistricts = 8192;
+/// To give every lane equally many buckets, their number may grow by this part.
+constexpr std::uint64_t kBucketsOverRounding = 8;
 
 std::uint64_t count_buckets(const Layout& layout, std::uint64_t threads) {
   const auto fitting = static_cast<std::uint64_t>(layout.max_bucket_points / kBucketHeadroom);
@@ -34,41 +44,81 @@ std::uint64_t count_buckets(const Layout& layout, std::uint64_t threads) {
   return ceil_div(buckets, layout.lanes) * layout.lanes;
 }
 
-std::uint64_t choose_sample_stride(const Layout& layout) {
-  // One thread sorts the sample.
-  const std::uint64_t per_bucket =
-      std::min(layout.thread_bytes / (sizeof(SamplePoint) * layout.buckets), kMaxSamplesPerBucket);
-  if (per_bucket < kMinSamplesPerBucket) {
-    throw UsageError(fmt::format(
-        "{} points can't be sorted with {} bytes for each thread: give the workers a larger "
-        "--cache or fewer --threads",
-        layout.points, layout.thread_bytes));
-  }
-  return std::max<std::uint64_t>(1, ceil_div(layout.points, layout.buckets * per_bucket));
+/// How many planes can be cut from a sample that takes at most `bytes`.
+std::uint64_t planes_from(double bytes, std::uint64_t samples_per_plane) {
+  return static_cast<std::uint64_t>(bytes) / (sizeof(SamplePoint) * samples_per_plane);
+}
+
+[[noreturn]] void refuse(const Layout& layout) {
+  throw UsageError(fmt::format(
+      "{} points can't be sorted with {} bytes for each thread: give the workers a larger --cache, "
+      "fewer --threads, or a new store a larger --block-size",
+      layout.points, layout.thread_bytes));
+}
+
+/// Leaves space as one district if one thread can cut all of its planes, and they fit in a block.
+/// Otherwise this rounds the number of buckets up, so that all districts have equally many.
+void divide_into_districts(Layout& layout, const ClusterSize& cluster) {
+  const std::uint64_t in_a_block =
+      std::min(kMostBucketsPerDistrict, cluster.block_bytes / sizeof(Plane));
+  if (layout.buckets <= std::min(in_a_block, planes_from(cluster.worker_bytes, kSamplesPerBucket)))
+    return;
+  const std::uint64_t most_buckets =
+      std::min(in_a_block, planes_from(layout.thread_bytes / kDistrictHeadroom, kSamplesPerBucket));
+  const std::uint64_t most_districts =
+      std::min(kMostDistricts, planes_from(cluster.worker_bytes, kLeastSamplesPerDistrict));
+  if (layout.buckets > most_buckets * most_districts) refuse(layout);
+
+  Grouping districts = choose_districts(layout, layout.buckets);
+  districts.turns =
+      std::max(districts.turns, ceil_div(layout.buckets, districts.lanes * most_buckets));
+  if (districts.count() > most_districts) districts = {layout.buckets, 1, most_districts};
+  layout.districts = districts.count();
+  layout.district_turns = districts.turns;
+
+  const std::uint64_t each = ceil_div(layout.buckets, layout.districts);
+  const std::uint64_t multiple = layout.lanes / std::gcd(layout.lanes, layout.districts);
+  const std::uint64_t rounded = ceil_div(each, multiple) * multiple;
+  const bool may_round = rounded <= std::min(most_buckets, each + each / kBucketsOverRounding);
+  layout.buckets = layout.districts * (may_round ? rounded : each);
+}
+
+std::uint64_t stride_for(const Layout& layout, std::uint64_t samples) {
+  return std::max<std::uint64_t>(1, ceil_div(layout.points, samples));
 }
 
 }  // namespace
 
+Layout layout_for(const ClusterSize& cluster, std::uint64_t points) {
+  Layout layout{.points = points, .lanes = cluster.workers, .machines = cluster.machines};
+  layout.threads_per_lane = ceil_div(cluster.threads, layout.lanes);
+  layout.thread_bytes = std::min(cluster.thread_bytes, kMaxThreadBytes);
+  layout.max_bucket_points = layout.thread_bytes / kSortBytesPerPoint;
+  layout.buckets = count_buckets(layout, cluster.threads);
+  divide_into_districts(layout, cluster);
+  layout.item_points = std::bit_floor(
+      std::max(std::min(points / (cluster.threads * kItemsPerThread), points / layout.buckets),
+               kMinItemPoints));
+  layout.sample_stride = stride_for(layout, layout.buckets * kSamplesPerBucket);
+  layout.district_sample_stride =
+      stride_for(layout, std::min({layout.districts * kMostSamplesPerDistrict,
+                                   kMostDistricts * kLeastSamplesPerDistrict,
+                                   cluster.worker_bytes / sizeof(SamplePoint)}));
+  return layout;
+}
+
 Layout plan_layout(Job& job, const std::string& name, std::uint64_t points) {
-  const Results cluster = job.phase("plan " + name, [&](Phase& phase) {
+  const Results sizes = job.phase("plan " + name, [&](Phase& phase) {
     phase.sum("workers", 1);
     phase.max("machines", job.machines());
     phase.sum("threads", job.threads());
+    phase.min("worker_bytes", job.pinnable_bytes() / 2);
     phase.min("thread_bytes", job.pinnable_bytes() / 2 / job.threads());
   });
-  const std::uint64_t threads = cluster.integer("threads");
-
-  Layout layout{.points = points};
-  layout.lanes = cluster.integer("workers");
-  layout.machines = cluster.integer("machines");
-  layout.threads_per_lane = ceil_div(threads, layout.lanes);
-  layout.thread_bytes = std::min<std::uint64_t>(cluster.integer("thread_bytes"), kMaxThreadBytes);
-  layout.max_bucket_points = layout.thread_bytes / kSortBytesPerPoint;
-  layout.buckets = count_buckets(layout, threads);
-  layout.item_points = std::bit_floor(std::max(
-      std::min(points / (threads * kItemsPerThread), points / layout.buckets), kMinItemPoints));
-  layout.sample_stride = choose_sample_stride(layout);
-  return layout;
+  const auto saved = [&](const char* what) -> std::uint64_t { return sizes.integer(what); };
+  return layout_for({saved("workers"), saved("machines"), saved("threads"), saved("worker_bytes"),
+                     saved("thread_bytes"), job.block_bytes()},
+                    points);
 }
 
 }  // namespace epocharray::trees

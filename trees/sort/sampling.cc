@@ -2,63 +2,134 @@
 
 #include "trees/passes/arrays.h"
 #include "trees/passes/thread_scratch.h"
+#include "trees/shuffle.h"
 
 namespace epocharray::trees {
 namespace {
 
 constexpr std::uint64_t kMaxSamplesPerItem = 1 << 11;
 
-/// One of each stride's points, at random, so that no pattern in the input can fool the sample.
-std::uint64_t sampled_row(const Layout& layout, std::uint64_t slot) {
-  const std::uint64_t first = slot * layout.sample_stride;
-  return first + mix(slot) % std::min(layout.sample_stride, layout.points - first);
-}
+class Sampler {
+ public:
+  Job& job;
+  const std::string& name;
+  const Layout& layout;
+  const PointSource& source;
+  const PointOrigin& origin;
 
-std::vector<SamplePoint> read_sample(const Layout& layout, const PointSource& source,
-                                     const PointOrigin& origin, Range slots) {
-  std::vector<std::uint64_t> rows;
-  for (std::uint64_t slot = slots.begin; slot < slots.end; ++slot) {
-    rows.push_back(sampled_row(layout, slot));
+  Buckets choose_buckets() const {
+    if (layout.districts == 1) return cut_whole(take(layout.sample_stride));
+    const std::vector<Plane> top = cut_into_districts(take(layout.district_sample_stride));
+    return cut_districts(top, take(layout.sample_stride));
   }
-  std::vector<Point> points(rows.size());
-  if (origin.pick) {
-    origin.pick(rows, points);
-  } else {
-    for (std::size_t i = 0; i < rows.size(); ++i) source(rows[i], {&points[i], 1});
+
+ private:
+  using Sample = Array<SamplePoint>;
+
+  /// Takes one of each stride's points, at random, so that no pattern in the input can fool it.
+  Sample take(std::uint64_t stride) const {
+    const std::uint64_t count = ceil_div(layout.points, stride);
+    job.phase("sample " + name, [&](Phase& phase) {
+      const Sample sample = fresh_array<SamplePoint>(job, name + ".sample", count);
+      const Chunks chunks = sample.chunks(
+          std::clamp<std::uint64_t>(ceil_div(count, layout.threads()), 1, kMaxSamplesPerItem));
+      phase.for_each(chunks.count(), [&](std::uint64_t i) {
+        sample.put(chunks[i].begin, read(stride, chunks[i]));
+      });
+      origin.check_unchanged();
+    });
+    return job.open<SamplePoint>(name + ".sample");
   }
-  std::vector<SamplePoint> sample;
-  for (const Point& point : points) {
-    // A bad point is let through here, so that the pass over all points can name the first one.
-    sample.push_back({is_usable(point.position) ? point.position : Position{}, point.id});
+
+  std::vector<SamplePoint> read(std::uint64_t stride, Range slots) const {
+    std::vector<std::uint64_t> rows;
+    for (std::uint64_t slot = slots.begin; slot < slots.end; ++slot) {
+      const std::uint64_t first = slot * stride;
+      rows.push_back(first + mix(slot) % std::min(stride, layout.points - first));
+    }
+    std::vector<Point> points(rows.size());
+    if (origin.pick) {
+      origin.pick(rows, points);
+    } else {
+      for (std::size_t i = 0; i < rows.size(); ++i) source(rows[i], {&points[i], 1});
+    }
+    std::vector<SamplePoint> sample;
+    for (const Point& point : points) {
+      // A bad point is let through here, so that the pass over all points can name the first one.
+      sample.push_back({is_usable(point.position) ? point.position : Position{}, point.id});
+    }
+    return sample;
   }
-  return sample;
-}
+
+  /// In a phase, on one thread, which has all of its worker's share of the cache.
+  std::vector<Plane> planes_from(const Sample& sample, std::uint64_t leaves) const {
+    const Scratch memory = job.scratch((sample.size() + 1) * sizeof(SamplePoint));
+    const std::span points(reinterpret_cast<SamplePoint*>(memory.get()), sample.size());
+    sample.get(0, points);
+    return choose_planes(points, leaves);
+  }
+
+  RawArray new_district_planes() const {
+    const auto bytes =
+        static_cast<std::uint32_t>(layout.buckets / layout.districts * sizeof(Plane));
+    return fresh_array(job, {name + ".planes", layout.districts, bytes});
+  }
+
+  /// For space that is one district.
+  Buckets cut_whole(const Sample& sample) const {
+    job.phase("cut " + name, [&](Phase& phase) {
+      const RawArray stored = new_district_planes();
+      phase.for_each(1, [&](std::uint64_t) {
+        const std::vector<Plane> planes = planes_from(sample, layout.buckets);
+        stored.put(0, std::as_bytes(std::span(planes)));
+      });
+    });
+    sample.drop();
+    return {choose_planes({}, 1), job.open(name + ".planes")};
+  }
+
+  std::vector<Plane> cut_into_districts(const Sample& sample) const {
+    const Results results = job.phase("cut " + name, [&](Phase& phase) {
+      phase.for_each(1, [&](std::uint64_t) {
+        const std::vector<Plane> planes = planes_from(sample, layout.districts);
+        phase.gather_bytes("planes", 0, std::as_bytes(std::span(planes)));
+      });
+    });
+    sample.drop();
+    return results.gathered<Plane>("planes");
+  }
+
+  /// The sample is shuffled by district, and all threads then cut districts side by side.
+  Buckets cut_districts(const std::vector<Plane>& top, const Sample& sample) const {
+    const auto route = [&](std::span<const std::byte> records, std::span<std::uint32_t> to) {
+      PlaneTree(top).route(
+          std::span(reinterpret_cast<const SamplePoint*>(records.data()), to.size()), to);
+    };
+    const std::uint64_t most = std::min<std::uint64_t>(
+        layout.thread_bytes / sizeof(SamplePoint), 4 * ceil_div(sample.size(), layout.districts));
+    const Shuffle by_district =
+        shuffle_array(job, name + ".sample_by_district", sample, layout, layout.districts, route);
+    const ThreadScratch scratch(job, most * sizeof(SamplePoint));
+    job.phase("cut the districts of " + name, [&](Phase& phase) {
+      const RawArray stored = new_district_planes();
+      phase.for_each(layout.districts, [&](std::uint64_t district) {
+        // Only points that can't be told apart make a district so large that its sample is cut.
+        const auto points = scratch.get<SamplePoint>(std::min(most, by_district.size_of(district)));
+        by_district.read_part(district, {0, points.size()}, std::as_writable_bytes(points));
+        const std::vector<Plane> planes = choose_planes(points, layout.buckets / layout.districts);
+        stored.put(district, std::as_bytes(std::span(planes)));
+      });
+    });
+    by_district.drop();
+    return {top, job.open(name + ".planes")};
+  }
+};
 
 }  // namespace
 
 Buckets choose_buckets(Job& job, const std::string& name, const Layout& layout,
                        const PointSource& source, const PointOrigin& origin) {
-  const auto stored = fresh_array<SamplePoint>(job, name + ".sample", layout.samples());
-  const Chunks chunks = stored.chunks(
-      std::clamp<std::uint64_t>(ceil_div(stored.size(), layout.threads()), 1, kMaxSamplesPerItem));
-  job.phase("sample " + name, [&](Phase& phase) {
-    phase.for_each(chunks.count(), [&](std::uint64_t i) {
-      stored.put(chunks[i].begin, read_sample(layout, source, origin, chunks[i]));
-    });
-    origin.check_unchanged();
-  });
-
-  const ThreadScratch scratch(job, layout.samples() * sizeof(SamplePoint));
-  const Results results = job.phase("cut " + name, [&](Phase& phase) {
-    phase.for_each(1, [&](std::uint64_t) {
-      const auto sample = scratch.get<SamplePoint>(layout.samples());
-      stored.get(0, sample);
-      const std::vector<Plane> planes = choose_planes(sample, layout.buckets);
-      phase.gather_bytes("planes", 0, std::as_bytes(std::span(planes)));
-    });
-  });
-  stored.drop();
-  return Buckets(results.gathered<Plane>("planes"));
+  return Sampler{job, name, layout, source, origin}.choose_buckets();
 }
 
 }  // namespace epocharray::trees

@@ -2,12 +2,13 @@
 #pragma once
 
 #include "trees/load.h"
-#include "trees/memory/buckets.h"
+#include "trees/stored/buckets.h"
 
 namespace epocharray::trees {
 
 /// Collective. All threads read the sample into an array, and then one of them chooses the planes.
-/// The buckets don't have their sizes yet.
+/// With several districts, one thread chooses those from a small sample, and all threads then cut
+/// them from a large one. The buckets don't have their sizes yet.
 Buckets choose_buckets(Job& job, const std::string& name, const Layout& layout,
                        const PointSource& source, const PointOrigin& origin);
 

@@ -31,9 +31,10 @@ std::uint64_t memory_for_thread(const Layout& layout, std::uint64_t block_points
   return all - std::min(left, layout.thread_bytes);
 }
 
+/// Some groups are empty, if the lanes can't have equally many buckets.
 Grouping single_buckets(const Layout& layout) {
-  if (layout.buckets % layout.lanes != 0) return {layout.buckets, layout.buckets, 1};
-  return {layout.buckets, layout.lanes, layout.buckets / layout.lanes};
+  if (layout.buckets < layout.lanes) return {layout.buckets, layout.buckets, 1};
+  return {layout.buckets, layout.lanes, ceil_div(layout.buckets, layout.lanes)};
 }
 
 /// `piece_blocks` is for a single bucket.
@@ -60,7 +61,10 @@ SortPlan::SortPlan(const Layout& layout, std::uint64_t block_points)
   groups = choose_groups(layout, thread_bytes, run_blocks / layout.buckets);
 
   const double least = layout.lanes > kCrowdLanes ? kLeastPieceBlocksInCrowd : kLeastPieceBlocks;
-  const Grouping first_level = choose_districts(layout, layout.buckets);
+  const Grouping first_level =
+      layout.districts > 1 ? Grouping{layout.buckets, layout.districts / layout.district_turns,
+                                      layout.district_turns}
+                           : choose_districts(layout, layout.buckets);
   if (run_blocks / groups.count() < least && 2 * first_level.count() < groups.count()) {
     groups = single_buckets(layout);
     districts = first_level;

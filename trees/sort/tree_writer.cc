@@ -84,10 +84,7 @@ Tree new_tree(Job& job, Tree tree, const std::string& previous) {
 void join_buckets(Job& job, Tree& tree, const PassResults& results) {
   const std::uint64_t nodes = results.integer("nodes", Reduce::sum) + tree.buckets.count() - 1;
   tree.node_bytes = nodes * tree.nodes.array().info().record_bytes;
-  job.phase("join " + tree.name, [&](Phase& phase) {
-    phase.for_each(1,
-                   [&](std::uint64_t) { tree.nodes.put_top(tree.buckets, tree.shape.summarizer); });
-  });
+  tree.nodes.put_top(job, tree.buckets, tree.shape.summarizer);
 }
 
 }  // namespace epocharray::trees

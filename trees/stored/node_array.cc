@@ -51,30 +51,32 @@ std::vector<std::uint64_t> crown_first(std::span<const Node> nodes, std::size_t 
   return places;
 }
 
-/// Makes the nodes above the buckets from their roots. Every traversal needs the upper ones, so
-/// those come first, in a block or two that stay in every cache. The rest lie depth first.
+/// Makes the nodes above some buckets, or above the districts, from their roots. Every traversal
+/// needs the upper ones, so those come first, in a block or two that stay in every cache. The rest
+/// lie depth first.
 class Top {
  public:
-  Top(const Buckets& buckets, Records& roots, const Summarizer* summarizer,
+  Top(const PlaneTree& planes, Records& roots, std::uint64_t first, const Summarizer* summarizer,
       std::size_t summary_bytes)
-      : buckets_(buckets),
+      : planes_(planes),
+        first_(first),
         roots_(roots),
         summarizer_(summarizer),
-        records_(2 * buckets.count(), summary_bytes) {
-    next_lower_ += 2 * count_upper({0, buckets.count()});
-    join({0, buckets.count()}, 0);
+        records_(2 * planes.leaves(), summary_bytes) {
+    next_lower_ += 2 * count_upper({0, planes.leaves()});
+    join({0, planes.leaves()}, 0);
   }
-  std::span<const std::byte> bytes() { return records_.bytes({0, 2 * buckets_.count()}); }
+  std::span<const std::byte> bytes() { return records_.bytes({0, 2 * planes_.leaves()}); }
 
  private:
   static constexpr std::uint64_t kUpperParts = 256;
 
   bool is_upper(Range range) const {
-    return range.size() > std::max<std::uint64_t>(1, buckets_.count() / kUpperParts);
+    return range.size() > std::max<std::uint64_t>(1, planes_.leaves() / kUpperParts);
   }
   std::uint64_t count_upper(Range range) const {
     if (!is_upper(range)) return 0;
-    const std::uint64_t middle = buckets_.middle(range);
+    const std::uint64_t middle = planes_.middle(range);
     return 1 + count_upper({range.begin, middle}) + count_upper({middle, range.end});
   }
 
@@ -85,20 +87,21 @@ class Top {
   void join(Range range, std::uint64_t parent) {
     if (range.size() == 1) return copy(roots_, range.begin, parent);
     std::uint64_t& next = is_upper(range) ? next_upper_ : next_lower_;
-    const std::uint64_t children = std::exchange(next, next + 2), middle = buckets_.middle(range);
+    const std::uint64_t children = std::exchange(next, next + 2), middle = planes_.middle(range);
     join({range.begin, middle}, children);
     join({middle, range.end}, children + 1);
     const Node first = records_.node(children), second = records_.node(children + 1);
     if (first.points.empty()) return copy(records_, children + 1, parent);
     if (second.points.empty()) return copy(records_, children, parent);
-    const Node joined = join_nodes(first, second, children);
+    const Node joined = join_nodes(first, second, first_ + children);
     records_.set(parent, joined);
     if (summarizer_ == nullptr) return;
     summarizer_->of_parent(joined, {first, records_.summary(children)},
                            {second, records_.summary(children + 1)}, records_.summary(parent));
   }
 
-  const Buckets& buckets_;
+  const PlaneTree& planes_;
+  std::uint64_t first_;  // Where these nodes will lie in the array.
   Records& roots_;
   const Summarizer* summarizer_;
   Records records_;
@@ -115,8 +118,13 @@ NodeArray::NodeArray(Job& job, const std::string& name, const Buckets& buckets,
   array_ = fresh_array(job, {name, region(buckets, buckets.count()), std::uint32_t(bytes)});
 }
 
+std::uint64_t NodeArray::district_top(const Buckets& buckets, std::uint64_t district) {
+  return (buckets.districts() > 1 ? 2 * buckets.districts() : 0) +
+         2 * district * buckets.per_district();
+}
+
 std::uint64_t NodeArray::crown(const Buckets& buckets, std::uint64_t bucket) {
-  return 2 * buckets.count() + bucket * (1 + kCrownNodes);
+  return district_top(buckets, buckets.districts()) + bucket * (1 + kCrownNodes);
 }
 
 std::uint64_t NodeArray::region(const Buckets& buckets, std::uint64_t bucket) const {
@@ -177,14 +185,35 @@ void NodeArray::put_subtree(const Buckets& buckets, std::uint64_t bucket,
   array_.put(region(buckets, bucket), records.bytes({1 + kCrownNodes, count}));
 }
 
-void NodeArray::put_top(const Buckets& buckets, const Summarizer* summarizer) const {
-  std::vector<Range> places;
-  for (std::uint64_t bucket = 0; bucket < buckets.count(); ++bucket) {
-    places.push_back({crown(buckets, bucket), crown(buckets, bucket) + 1});
-  }
-  Records roots(buckets.count(), summary_bytes());
-  array_.get_scattered(places, roots.bytes({0, buckets.count()}));
-  array_.put(0, Top(buckets, roots, summarizer, summary_bytes()).bytes());
+void NodeArray::join(const PlaneTree& planes, std::span<const Range> places, std::uint64_t first,
+                     const Summarizer* summarizer) const {
+  array_.prefetch({first, first + 2 * places.size()}, Intent::overwrite);
+  Records roots(places.size(), summary_bytes());
+  array_.get_scattered(places, roots.bytes({0, places.size()}));
+  array_.put(first, Top(planes, roots, first, summarizer, summary_bytes()).bytes());
+}
+
+void NodeArray::put_top(Job& job, const Buckets& buckets, const Summarizer* summarizer) const {
+  const auto single_nodes = [](std::uint64_t count, auto index_of) {
+    std::vector<Range> places;
+    for (std::uint64_t i = 0; i < count; ++i) places.push_back({index_of(i), index_of(i) + 1});
+    return places;
+  };
+  job.phase("join the buckets of " + array_.name(), [&](Phase& phase) {
+    phase.for_each(buckets.districts(), [&](std::uint64_t district) {
+      const std::uint64_t count = buckets.per_district();
+      const auto root_of = [&](std::uint64_t i) { return crown(buckets, district * count + i); };
+      join(PlaneTree(buckets.planes_of(district).span()), single_nodes(count, root_of),
+           district_top(buckets, district), summarizer);
+    });
+  });
+  if (buckets.districts() == 1) return;
+  job.phase("join the districts of " + array_.name(), [&](Phase& phase) {
+    phase.for_each(1, [&](std::uint64_t) {
+      const auto root_of = [&](std::uint64_t district) { return district_top(buckets, district); };
+      join(buckets.top(), single_nodes(buckets.districts(), root_of), 0, summarizer);
+    });
+  });
 }
 
 }  // namespace epocharray::trees

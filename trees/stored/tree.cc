@@ -24,6 +24,7 @@ std::vector<RawArray> Tree::point_arrays() const {
 void Tree::drop() const {
   points.drop();
   nodes.array().drop();
+  buckets.drop();
   if (neighbourhoods) neighbourhoods->drop();
 }
 

@@ -8,9 +8,9 @@
 #include <thread>
 
 #include "program.h"
-#include "trees/exchange/distribute.h"
 #include "trees/generate.h"
 #include "trees/knn/knn.h"
+#include "trees/shuffle.h"
 #include "trees/sort/loaded_runs.h"
 
 namespace epocharray::test {
@@ -37,7 +37,7 @@ class Remainders {
   Remainders(Job& job, uint64_t buckets) : job_(job), buckets_(buckets) {}
 
   /// Calls `on_route` for every run that is made, of either level.
-  Runs send(const std::function<void()>& on_route) const {
+  Shuffle send(const std::function<void()>& on_route) const {
     const Words words = job_.array<uint64_t>("words", kWords);
     job_.phase("fill", [&](Phase& phase) {
       phase.for_each(words.chunks(), [&](Range range) {
@@ -51,15 +51,15 @@ class Remainders {
       for (size_t i = 0; i < to.size(); ++i) to[i] = numbers[i] % buckets_;
     };
     const Layout layout{.lanes = 4, .machines = 2, .thread_bytes = 64 << 10};
-    return distribute(job_, "sent", words, layout, buckets_, route);
+    return shuffle_array(job_, "sent", words, layout, buckets_, route);
   }
 
   /// Drops the runs.
-  void expect_all_in(const Runs& runs) const {
+  void expect_all_in(const Shuffle& runs) const {
     job_.phase("look", [&](Phase& phase) {
       phase.for_each(buckets_, [&](uint64_t bucket) {
-        std::vector<uint64_t> arrived(runs.sizes()[bucket]), expected;
-        runs.read({bucket, bucket + 1}, std::as_writable_bytes(std::span(arrived)));
+        std::vector<uint64_t> arrived(runs.size_of(bucket)), expected;
+        runs.read(bucket, std::as_writable_bytes(std::span(arrived)));
         std::ranges::sort(arrived);
         for (uint64_t word = bucket; word < kWords; word += buckets_) expected.push_back(word);
         EXPECT_EQ(arrived, expected);
@@ -77,9 +77,36 @@ class Remainders {
 TEST(Exchange, ReadersNeedNotScanALargeDirectory) {
   Job job = Job::join();
   const Remainders remainders(job, 13);
-  const Runs runs = remainders.send([] {});
+  const Shuffle runs = remainders.send([] {});
   EXPECT_TRUE(job.exists("sent.index"));
   remainders.expect_all_in(runs);
+}
+
+/// As the leavers of a step do in a very large tree.
+TEST(Exchange, ARunMayHaveAFewOfMoreBucketsThanAReductionHolds) {
+  constexpr uint64_t kBuckets = 600'000, kRuns = 40, kRecords = 600, kStep = 200'003;
+  Job job = Job::join();
+  Runs runs(job, "runs", {.record_bytes = sizeof(uint64_t)}, {kRuns, kRecords, 3, kBuckets});
+  const RunBuffer buffer(job, kRecords, sizeof(uint64_t));
+  const auto send = [&](Phase& phase, uint64_t run) {
+    const RunInMemory contents = buffer.first(kRecords);
+    for (uint64_t i = 0; i < kRecords; ++i) {
+      contents.records_as<uint64_t>()[i] = contents.buckets[i] = (run / 2 + i % 3 * kStep);
+    }
+    runs.write(phase, run, contents);
+  };
+  runs.take_in(
+      run_pass(job, {.name = "send", .schedule = Schedule::even(kRuns, 4, 2), .body = send}));
+  const Offsets offsets(job, "offsets", kBuckets, runs.measurer());
+  EXPECT_EQ(offsets.total(), kRuns * kRecords);
+  job.phase("look", [&](Phase&) {
+    for (const uint64_t bucket : {uint64_t{7}, kStep, 2 * kStep + kRuns / 2 - 1}) {
+      std::vector<uint64_t> arrived(offsets[bucket].size());
+      runs.read({bucket, bucket + 1}, std::as_writable_bytes(std::span(arrived)));
+      EXPECT_EQ(arrived, std::vector<uint64_t>(2 * kRecords / 3, bucket));
+      EXPECT_EQ(offsets.holding(offsets.start(bucket)), bucket);
+    }
+  });
 }
 
 /// The victim stops in a later phase of the second level, when a part of the first is discarded.

@@ -161,12 +161,24 @@ TEST_F(Trees, WildStepsFallBackOnAFullSort) {
 
 TEST_F(Trees, ABucketMayBecomeEmpty) {
   build();
-  EXPECT_TRUE(step([buckets = tree_.buckets](const Point& point) {
-    const bool leaves = Buckets::Cell(buckets, 0).route(point) == 0;
+  std::vector<uint32_t> buckets(model_.size());
+  job_.phase("route", [&](Phase&) { tree_.buckets.route(model_, buckets); });
+  EXPECT_TRUE(step([&](const Point& point) {
+    const bool leaves = buckets[point.id] == 0;
     return leaves ? Velocity{0.5f + point.id % 2, 0.5f * (point.id % 3), 0.5f} : Velocity{};
   }));
-  EXPECT_TRUE(tree_.buckets.points_of(0).empty());
+  job_.phase("look", [&](Phase&) { EXPECT_TRUE(tree_.buckets.points_of(0).empty()); });
   EXPECT_TRUE(step(nudge));
+}
+
+TEST_F(Trees, WithManyBucketsSpaceIsCutInTwoLevels) {
+  model_.resize(250'000);
+  build([](Point& point) { point.position[0] = point.id % 3 ? point.id / 250'000.0 : 0.5; });
+  ASSERT_GT(tree_.buckets.districts(), 1);
+  store_neighbours();
+  EXPECT_TRUE(step([](const Point& point) { return Velocity{0, point.id % 2 ? 0.002f : 0, 0}; }));
+  tree_.drop();
+  EXPECT_TRUE(job_.arrays().empty());
 }
 
 TEST_F(Trees, SubtreesOfLonePointsStillFitTheirRegions) {
@@ -187,18 +199,22 @@ TEST_F(Trees, AGroupThatAFalseSampleOverfillsIsBuiltInParts) {
   build([](Point&) {}, {.pick = pick});
   const SortPlan plan(tree_.layout, tree_.points.records_per_block());
   std::vector<uint64_t> group_points(plan.groups.count());
-  for (uint64_t bucket = 0; bucket < tree_.buckets.count(); ++bucket) {
-    group_points[plan.groups.group_of(bucket)] += tree_.buckets.points_of(bucket).size();
-  }
+  job_.phase("look", [&](Phase&) {
+    std::ranges::fill(group_points, 0);
+    for (uint64_t bucket = 0; bucket < tree_.buckets.count(); ++bucket) {
+      group_points[plan.groups.group_of(bucket)] += tree_.buckets.points_of(bucket).size();
+    }
+  });
   EXPECT_GT(std::ranges::max(group_points) * sizeof(Point), plan.thread_bytes);
 }
 
 TEST_F(Trees, AStepToNowhereIsRefusedAndChangesNothing) {
   build();
+  const size_t arrays = job_.arrays().size();
   const auto to_nan = [](const Point& point) { return Velocity{point.id == 77 ? NAN : 0, 0, 0}; };
   EXPECT_THAT([&] { move(Then::rebuild, to_nan); }, throws<UnusableRow>("row 77 "));
   expect_tree_is_model();
-  EXPECT_EQ(job_.arrays().size(), 2);
+  EXPECT_EQ(job_.arrays().size(), arrays);
 }
 
 TEST_F(Trees, ACacheThatIsSmallerThanTheLayoutGetsAdvice) {

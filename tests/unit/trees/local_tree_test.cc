@@ -6,7 +6,7 @@
 #include <set>
 
 #include "shapes.h"
-#include "trees/memory/buckets.h"
+#include "trees/memory/planes.h"
 #include "trees/memory_tree.h"
 
 namespace epocharray::trees {
@@ -48,13 +48,17 @@ TEST_P(ShapeTest, PlanesDivideASampleEvenlyAndCellsAgreeWithThem) {
   const auto points = make_shape(GetParam(), 45 * 100);
   std::vector<SamplePoint> sample;
   for (const Point& point : points) sample.push_back({point.position, point.id});
-  const Buckets buckets(choose_planes(sample, 45));
+  const std::vector<Plane> planes = choose_planes(sample, 45);
+  const PlaneTree tree(planes);
   std::vector<std::uint32_t> routes(points.size());
-  buckets.route(points, routes);
-  for (std::uint32_t bucket = 0; bucket < 45; ++bucket) {
-    EXPECT_EQ(std::ranges::count(routes, bucket), 100);
-    const Buckets::Cell cell(buckets, bucket);
-    for (std::size_t i = 0; i < points.size(); ++i) ASSERT_EQ(cell.route(points[i]), routes[i]);
+  tree.route<Point>(points, routes);
+  for (std::uint32_t leaf = 0; leaf < 45; ++leaf) EXPECT_EQ(std::ranges::count(routes, leaf), 100);
+  for (std::size_t i = 0; i < points.size(); ++i) {
+    const Position& position = points[i].position;
+    ASSERT_EQ(tree.leaf_of(position, points[i].id), routes[i]);
+    Box box{{-kInfinity, -kInfinity, -kInfinity}, {kInfinity, kInfinity, kInfinity}};
+    tree.clip(box, routes[i]);
+    ASSERT_EQ(squared_gap(box, {position, position}), 0);
   }
 }
 
@@ -69,7 +73,7 @@ TEST(Buckets, ADenseClumpIsNotSlicedIntoSheets) {
   std::vector<SamplePoint> sample;
   for (const Point& point : points) sample.push_back({point.position, point.id});
   std::vector<std::uint32_t> routes(points.size());
-  Buckets(choose_planes(sample, kBuckets)).route(points, routes);
+  PlaneTree(choose_planes(sample, kBuckets)).route<Point>(points, routes);
   std::vector<Box> boxes(kBuckets);
   for (std::size_t i = 0; i < points.size(); ++i) boxes[routes[i]].include(points[i].position);
   const auto is_thin = [](const Box& box) { return aspect_of(box) > 4; };

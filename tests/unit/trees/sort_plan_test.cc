@@ -2,7 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include <numeric>
+#include "trees/memory/planes.h"
+#include "trees/sort/plan_layout.h"
 
 namespace epocharray::trees {
 namespace {
@@ -44,17 +45,47 @@ TEST(SortPlan, LargeWorkersAndTinyInputsTakeOneLevel) {
   EXPECT_FALSE(SortPlan(tiny, kBlockPoints).districts);
 }
 
+/// A worker can lend about 85% of its cache, and a pass takes half of that.
+ClusterSize cluster_of(std::uint64_t machines, std::uint64_t workers_each, std::uint64_t threads,
+                       std::uint64_t cache_bytes) {
+  const std::uint64_t workers = machines * workers_each, lent = cache_bytes * 85 / 200;
+  return {workers, machines, workers * threads, lent, lent / threads, kBlockPoints * sizeof(Point)};
+}
+
+TEST(Layout, TheLargestJobsFitInSmallCachesAndWithManyThreads) {
+  constexpr std::uint64_t kPoints = 45'000'000'000, kLarge = 4'000'000'000;
+  const std::pair<ClusterSize, std::uint64_t> jobs[] = {
+      {cluster_of(400, 10, 1, 128'000'000), kPoints},
+      {cluster_of(1, 16, 1, 128'000'000), kPoints},
+      {cluster_of(400, 1, 32, kLarge), kPoints},
+      {cluster_of(2, 1, 64, kLarge), 10 * kPoints},
+      {cluster_of(400, 1, 64, kLarge), 10 * kPoints},
+      {cluster_of(4000, 1, 64, kLarge), 10 * kPoints}};
+  for (const auto& [cluster, points] : jobs) {
+    const Layout layout = layout_for(cluster, points);
+    EXPECT_LE(2.5 * points / layout.buckets, layout.max_bucket_points);
+    EXPECT_EQ(layout.buckets % layout.districts, 0);
+    EXPECT_LE(layout.buckets / layout.districts * sizeof(Plane), cluster.block_bytes);
+    EXPECT_LE(layout.districts * sizeof(Plane), 1 << 20);  // They are a reduction.
+    EXPECT_LE(points / layout.district_sample_stride * sizeof(SamplePoint), cluster.worker_bytes);
+    EXPECT_LE(1.5 * points / layout.sample_stride / layout.districts * sizeof(SamplePoint),
+              layout.thread_bytes);
+    const SortPlan plan(layout, kBlockPoints);
+    ASSERT_TRUE(plan.districts);
+    EXPECT_EQ(plan.districts->count(), layout.districts);
+  }
+  EXPECT_THROW(layout_for(cluster_of(1, 1, 1, 1 << 20), kPoints), UsageError);
+}
+
+TEST(Layout, AMachineHasWholeDistrictsAndItsLanesEquallyManyBuckets) {
+  const Layout layout = layout_for(cluster_of(100, 10, 1, 128'000'000), 3'600'000'000);
+  EXPECT_EQ(layout.districts, 100 * layout.district_turns);
+  EXPECT_EQ(layout.buckets % layout.lanes, 0);
+}
+
 TEST(Grouping, HasEveryBucketInOneGroupAlsoIfThereAreMoreGroups) {
   for (const Grouping groups : {Grouping{100, 7, 3}, Grouping{5, 4, 3}, Grouping{12, 4, 3}}) {
-    std::vector<std::uint32_t> order = groups.buckets_by_turn(), all(groups.buckets);
-    const auto turn_of = [&](std::uint64_t bucket) {
-      return groups.group_of(bucket) % groups.turns;
-    };
-    EXPECT_TRUE(std::ranges::is_sorted(order, {}, turn_of));
-    std::ranges::sort(order);
-    std::iota(all.begin(), all.end(), 0u);
-    EXPECT_EQ(order, all);
-    for (const std::uint64_t bucket : all) {
+    for (std::uint64_t bucket = 0; bucket < groups.buckets; ++bucket) {
       const Range range = groups.buckets_of(groups.group_of(bucket));
       EXPECT_TRUE(range.begin <= bucket && bucket < range.end);
       EXPECT_LE(range.size(), groups.most_buckets());

@@ -1,0 +1,55 @@
+#include "trees/passes/offsets.h"
+
+#include <numeric>
+
+#include "trees/integers.h"
+#include "trees/passes/arrays.h"
+
+namespace epocharray::trees {
+namespace {
+
+constexpr std::uint64_t kLeastChunkParts = 16;
+constexpr std::uint64_t kMostChunks = 4096;
+
+}  // namespace
+
+Offsets::Offsets(Job& job, const std::string& name, std::uint64_t parts, const Measure& measure)
+    : parts_(parts),
+      chunk_parts_(kLeastChunkParts * (1 + parts / (kLeastChunkParts * kMostChunks))) {
+  const Results results = job.phase("count " + name, [&](Phase& phase) {
+    const auto ends = fresh_array<std::uint64_t>(job, name, parts);
+    const Chunks chunks = ends.chunks(chunk_parts_);
+    phase.for_each(chunks.count(), [&](std::uint64_t chunk) {
+      ends.prefetch(chunks[chunk], Intent::overwrite);
+      std::vector<std::uint64_t> sizes(chunks[chunk].size());
+      measure(chunks[chunk], sizes);
+      phase.max("largest", std::ranges::max(sizes));
+      std::partial_sum(sizes.begin(), sizes.end(), sizes.begin());
+      ends.put(chunks[chunk].begin, sizes);
+      phase.gather("totals", chunk, sizes.back());
+    });
+  });
+  ends_ = job.open<std::uint64_t>(name);
+  largest_ = results.integer("largest");
+  for (const std::uint64_t size : results.gathered<std::uint64_t>("totals")) {
+    chunk_starts_.push_back(chunk_starts_.back() + size);
+  }
+}
+
+std::uint64_t Offsets::start(std::uint64_t part) const {
+  if (part == parts_) return total();
+  return chunk_starts_[part / chunk_parts_] + (part % chunk_parts_ == 0 ? 0 : ends_.get(part - 1));
+}
+
+std::uint64_t Offsets::holding(std::uint64_t index) const {
+  const std::uint64_t chunk =
+      std::ranges::upper_bound(chunk_starts_, index) - chunk_starts_.begin() - 1;
+  Range left{chunk * chunk_parts_, std::min((chunk + 1) * chunk_parts_, parts_)};
+  while (left.size() > 1) {
+    const std::uint64_t middle = left.begin + left.size() / 2;
+    (start(middle) <= index ? left.begin : left.end) = middle;
+  }
+  return left.begin;
+}
+
+}  // namespace epocharray::trees

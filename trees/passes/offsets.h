@@ -1,0 +1,42 @@
+// Running totals of many sizes, such as where each bucket's points start.
+#pragma once
+
+#include "epocharray/job.hpp"
+
+namespace epocharray::trees {
+
+/// There may be millions, so they lie in an array and are read through the cache. A worker keeps
+/// only a few thousand totals of its own. A copy refers to the same array. Thread-safe.
+class Offsets {
+ public:
+  /// Fills in the sizes of some consecutive parts. It is called in a phase, from many threads.
+  using Measure = std::function<void(Range parts, std::span<std::uint64_t> sizes)>;
+
+  Offsets() = default;
+  /// Collective: one phase, which makes the array `name`.
+  Offsets(Job& job, const std::string& name, std::uint64_t parts, const Measure& measure);
+
+  const std::string& name() const { return ends_.name(); }
+  std::uint64_t total() const { return chunk_starts_.back(); }
+  std::uint64_t largest() const { return largest_; }
+
+  /// These read the array, and so work only inside a phase. `start` of the number of parts is the
+  /// total.
+  std::uint64_t start(std::uint64_t part) const;
+  Range operator[](std::uint64_t part) const { return {start(part), start(part + 1)}; }
+  /// The part that holds that index, which is below the total.
+  std::uint64_t holding(std::uint64_t index) const;
+
+  /// Collective.
+  void drop() const { ends_.drop(); }
+
+ private:
+  /// A *chunk* is the parts that one thread measures. Each end counts from its chunk's start.
+  Array<std::uint64_t> ends_;
+  std::uint64_t parts_ = 0;
+  std::uint64_t chunk_parts_ = 1;
+  std::vector<std::uint64_t> chunk_starts_{0};
+  std::uint64_t largest_ = 0;
+};
+
+}  // namespace epocharray::trees

@@ -1,0 +1,77 @@
+// The top of a tree: planes that cut space into buckets of about equally many points.
+#pragma once
+
+#include "trees/memory/planes.h"
+#include "trees/passes/offsets.h"
+
+namespace epocharray::trees {
+
+/// Space is cut in two levels: into districts, and each of those into equally many buckets. Every
+/// worker has the planes between the districts, which are a few thousand at most. The planes within
+/// them, and the buckets' sizes, lie in arrays. So the functions that are marked read the cache,
+/// and work only inside a phase. A copy refers to the same arrays. The const functions are
+/// thread-safe.
+class Buckets {
+ public:
+  Buckets() = default;
+  /// `district_planes` has a record for each district, with a plane for each of its buckets.
+  Buckets(std::vector<Plane> top_planes, RawArray district_planes);
+
+  std::uint64_t count() const { return districts() * per_district(); }
+  std::uint64_t districts() const { return top_planes_.size(); }
+  std::uint64_t per_district() const { return per_district_; }
+  /// Its leaves are the districts.
+  PlaneTree top() const { return PlaneTree(top_planes_); }
+  /// In a phase. For a PlaneTree whose leaves are the district's buckets.
+  Checkout<const Plane> planes_of(std::uint64_t district) const;
+
+  /// In a phase. Finds the bucket in whose box each point lies.
+  void route(std::span<const Point> points, std::span<std::uint32_t> buckets) const;
+
+  /// Collective. The same buckets, with the numbers of points that `measure` gives. Those go into a
+  /// new array, so this object stays valid. The next group of functions needs them.
+  Buckets with_sizes(Job& job, const Offsets::Measure& measure) const;
+
+  std::uint64_t total_points() const { return offsets_->total(); }
+  std::uint64_t most_points() const { return offsets_->largest(); }
+  /// In a phase. Where the bucket's points start; or, for `count()`, where the last one's end.
+  std::uint64_t offset(std::uint64_t bucket) const { return offsets_->start(bucket); }
+  /// In a phase.
+  Range points_of(std::uint64_t bucket) const { return (*offsets_)[bucket]; }
+  /// In a phase. The bucket in which the point of that index is stored.
+  std::uint64_t holding(std::uint64_t point_index) const { return offsets_->holding(point_index); }
+
+  /// Collective. The first drops only the sizes, since another object may have the same planes.
+  void drop_offsets() const;
+  void drop() const;
+
+  /// One bucket's box. It answers faster than `route` for points that are mostly inside it. In a
+  /// phase.
+  class Cell {
+   public:
+    Cell(const Buckets& buckets, std::uint64_t bucket);
+    std::uint32_t route(const Point& point) const {
+      unsigned inside = 1;
+      for (int axis = 0; axis < 3; ++axis) {
+        inside &= unsigned{point.position[axis] > box_.low[axis]} &
+                  unsigned{point.position[axis] < box_.high[axis]};
+      }
+      return inside != 0 ? bucket_ : buckets_.bucket_of(point);
+    }
+
+   private:
+    const Buckets& buckets_;
+    std::uint32_t bucket_;
+    Box box_;
+  };
+
+ private:
+  std::uint32_t bucket_of(const Point& point) const;
+
+  std::vector<Plane> top_planes_;
+  RawArray district_planes_;
+  std::uint64_t per_district_ = 0;
+  std::optional<Offsets> offsets_;
+};
+
+}  // namespace epocharray::trees

@@ -45,10 +45,8 @@ def survives_a_second_loss(store, version):
 def test_the_next_sync_after_an_accident_has_two_real_copies(make_store, folder, accident, write):
     store = make_store(workers=2, machines=2)
     job = wait_for_accident(store, folder, write)
-    shell(folder, f"{ACCIDENTS[accident]}; touch 'step 3.flag'")
-    job.wait_for_output("done", store.workers)
-    assert "the disk of worker machine-0/0 failed" in job.stderr
-    job.kill()
+    shell(folder, f"{ACCIDENTS[accident]}; touch 'step 3.flag' 'go on.flag'")
+    assert "the disk of worker machine-0/0 failed" in job.succeeds().stderr
     survives_a_second_loss(store, write or 2)
 
 
@@ -57,7 +55,7 @@ def test_a_removed_folder_is_rebuilt_without_waiting_for_a_sync(make_store, fold
     job = wait_for_accident(store, folder, 0)
     shell(folder, "rm -r $W")
     job.wait_for_output("was removed or replaced")
-    job.wait_for_output("waiting in step 3", 2 * store.workers)
+    job.wait_for_output("waiting in step 3", store.workers + 1)  # By its replacement.
 
 
 @pytest.mark.parametrize("damage", [": > $W/blocks", "truncate -s 100K $W/blocks", "cp old/blocks $W",

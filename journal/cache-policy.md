@@ -62,3 +62,23 @@ loads in gravity's replay.
 **No hint.** A hint from the sweep was the other way. But a sweep does not know that it is done with a block: a
 later batch may want it as halo. And a policy serves programs that give no hints. Belady's count shows what
 knowing the future would still give: 30% in gravity.
+
+## Queues by worth, in place of a list of candidates
+
+At the end of each tick the policy used to walk all frames and list the worst as candidates, and it walked them again
+whenever that list ran out. While a fast writer keeps nearly every frame dirty, the list holds one frame or none, so each
+allocation walked the whole table, under the loop's lock. With two workers of 16 threads and 1 GiB of cache, the main job's
+load took 53 s instead of 2.
+
+Now each arrival moves a hand on by 32 frames, and the hand files each frame in one of 192 queues by its worth. A victim is the
+first frame of the lowest queue. A dirty frame leaves the queues when it is first met, and comes back when it is clean.
+
+It chooses slightly worse, because worths are rounded and up to a tick old. Misses in `bench/micro/cache_traces`, which repeats exactly:
+
+| | Zipf, 2,048 frames | Zipf, 6,144 | Pressure, ring of 4 | Window | Loop | The other four |
+|---|---|---|---|---|---|---|
+| The list | 27.7% | 17.9% | 1.0% | 5.0% | 50.2% | |
+| Queues; a block is busy during the tick of its use | 28.2% | 18.1% | 1.2% | 5.1% | 53.7% | unchanged |
+| Queues; it is busy until the hand passes (chosen) | 28.1% | 18.1% | 1.7% | 5.1% | 52.1% | unchanged |
+
+At first pinned frames shared the queue of the busy ones. With nearly all frames pinned, a choice then passed 199 of them, so they have their own.

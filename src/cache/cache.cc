@@ -44,11 +44,9 @@ Buffer Cache::try_allocate(bool spare_reused) {
   return pool_.try_acquire();
 }
 
-bool Cache::can_evict(FrameIndex frame) {
-  if (entries_[frame].dirty) return false;
-  if (!pins_.is_pinned(frame)) return true;
-  replacement_.note_use(frame);  // Or a block held for long would look forgotten when released.
-  return false;
+Replacement::Obstacle Cache::obstacle_of(FrameIndex frame) const {
+  using enum Replacement::Obstacle;
+  return entries_[frame].dirty ? dirty : pins_.is_pinned(frame) ? pinned : none;
 }
 
 /// False if the frame is pinned, and then it stays as it was.
@@ -62,7 +60,7 @@ bool Cache::try_hide(FrameIndex frame) {
 bool Cache::evict_one(bool spare_reused) {
   while (true) {
     const FrameIndex victim =
-        replacement_.choose_victim([this](FrameIndex frame) { return can_evict(frame); });
+        replacement_.choose_victim([this](FrameIndex frame) { return obstacle_of(frame); });
     if (victim == kNoFrame || (spare_reused && replacement_.is_in_use(victim))) return false;
     if (!try_hide(victim)) continue;  // A reader got in between.
     ++counters_.evictions;

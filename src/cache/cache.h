@@ -82,7 +82,7 @@ class Cache {
   size_t frames() const { return pool_.count(); }
   size_t lent_frames() const;
   /// Entries that arrived by prefetch and have not been used. May lag behind, on the high side,
-  /// but only until the next call of `recount_unused_prefetches`, which costs that many steps.
+  /// until calls of `recount_unused_prefetches` have got round to them, a few hundred each.
   size_t unused_prefetches() const { return replacement_.awaited(); }
   void recount_unused_prefetches() { replacement_.review_awaited(); }
   Counters counters() const;
@@ -103,7 +103,7 @@ class Cache {
   FrameIndex frame_of(const Entry& entry) const {
     return static_cast<FrameIndex>(&entry - entries_.data());
   }
-  bool can_evict(FrameIndex frame);
+  Replacement::Obstacle obstacle_of(FrameIndex frame) const;
   bool try_hide(FrameIndex frame);
   bool evict_one(bool spare_reused);
   Buffer remove(FrameIndex frame);

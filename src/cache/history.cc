@@ -33,9 +33,12 @@ std::optional<Past> History::recall(BlockId block) {
   return slot->past;
 }
 
-void History::count_waiting(Prospects& prospects, Ticks now) const {
+void History::count_waiting(Prospects& prospects, Ticks now, size_t step, size_t steps) const {
   constexpr size_t kStride = 8;
-  for (size_t bucket = now % kStride; bucket < buckets_.size(); bucket += kStride) {
+  const size_t samples = buckets_.size() / kStride + 1;
+  const size_t end = std::min((step + 1) * samples / steps * kStride, buckets_.size());
+  for (size_t bucket = step * samples / steps * kStride + now % kStride; bucket < end;
+       bucket += kStride) {
     for (const Slot& slot : buckets_[bucket]) {
       if (slot.fingerprint != 0) prospects.count_waiting(slot.past, now, kStride);
     }

@@ -20,7 +20,8 @@ class History {
   /// Forgets what it returns.
   std::optional<Past> recall(BlockId block);
   /// Counts a tick of waiting for all that it remembers, by a sample that differs with each tick.
-  void count_waiting(Prospects& prospects, Ticks now) const;
+  /// The work is cut into `steps` parts, of which each call does one.
+  void count_waiting(Prospects& prospects, Ticks now, size_t step, size_t steps) const;
 
  private:
   struct Slot {

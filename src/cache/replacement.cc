@@ -1,8 +1,7 @@
 #include "cache/replacement.h"
 
 #include <algorithm>
-#include <functional>
-#include <limits>
+#include <bit>
 
 namespace epocharray {
 namespace {
@@ -12,10 +11,24 @@ constexpr size_t kMinArrivalsPerTick = 4;
 constexpr Ticks kPatience = 2 * kTicksPerCache;
 constexpr size_t kMaxExpectedBlocks = 512;
 
-// Above all that Prospects can say.
-constexpr float kWorthOfBusy = 2;
-constexpr float kWorthOfExpected = 3;
-constexpr float kWorthOfAwaited = 4;
+constexpr size_t kMaxReviews = 256;
+
+// The queues above all that Prospects can say.
+constexpr uint8_t kQueueOfCertainHits = 187;
+constexpr uint8_t kQueueOfBusy = 188;
+constexpr uint8_t kQueueOfPinned = 189;  ///< When they were last looked at.
+constexpr uint8_t kQueueOfExpected = 190;
+constexpr uint8_t kQueueOfAwaited = 191;
+constexpr uint8_t kQueueOfUnusedPrefetches = 0;
+
+/// A float's upper bits are its logarithm, here in eight steps for each doubling.
+uint8_t queue_of_worth(float worth) {
+  constexpr int kDroppedBits = 20;
+  const auto steps_below_one =
+      (std::bit_cast<int32_t>(1.0F) - std::bit_cast<int32_t>(worth)) >> kDroppedBits;
+  return static_cast<uint8_t>(
+      std::clamp(kQueueOfCertainHits - steps_below_one, 1, +kQueueOfCertainHits));
+}
 
 }  // namespace
 
@@ -27,9 +40,9 @@ Replacement::Replacement(size_t frames)
       expected_(std::min(frames, kMaxExpectedBlocks)) {}
 
 void Replacement::admit(FrameIndex frame, BlockId block, Arrival arrival) {
-  if (++arrivals_ % arrivals_per_tick_ == 0) end_tick();
+  advance_hand();
   Resident& resident = residents_[frame];
-  resident.is_admitted = true;
+  resident.is_admitted = resident.is_busy = true;
   resident.is_expected = expected_.recall(block).has_value();
   resident.past = {.last_use = now_, .arrival = arrival};
   if (const std::optional<Past> past = history_.recall(block)) {
@@ -47,29 +60,37 @@ void Replacement::remove(FrameIndex frame, BlockId block) {
   Resident& resident = residents_[frame];
   if (!is_unused_prefetch(frame)) history_.remember(block, resident.past, now_);
   stop_awaiting(resident);
+  dequeue(resident);
   resident.is_admitted = false;
 }
 
-void Replacement::end_tick() {
-  review_awaited();
-  for (FrameIndex frame = 0; frame < residents_.size(); ++frame) {
-    const Resident& resident = residents_[frame];
-    if (!resident.is_admitted || is_unused_prefetch(frame)) continue;
-    collect_mark(frame);
-    prospects_.count_waiting(resident.past, now_ + 1, 1);
+void Replacement::advance_hand() {
+  const size_t step = arrivals_in_tick_++;
+  const size_t end = (step + 1) * residents_.size() / arrivals_per_tick_;
+  for (size_t frame = step * residents_.size() / arrivals_per_tick_; frame < end; ++frame) {
+    Resident& resident = residents_[frame];
+    if (!resident.is_admitted) continue;
+    review(resident);
+    resident.is_busy = false;
+    if (!is_unused_prefetch(frame_of(resident)))
+      prospects_.count_waiting(resident.past, now_ + 1, 1);
+    if (!resident.queue_link.is_linked()) continue;
+    if (const uint8_t queue = queue_for(resident); queue != resident.queue)
+      enqueue(resident, queue);
   }
+  history_.count_waiting(prospects_, now_ + 1, step, arrivals_per_tick_);
+  if (arrivals_in_tick_ < arrivals_per_tick_) return;
+  arrivals_in_tick_ = 0;
   ++now_;
-  history_.count_waiting(prospects_, now_);
   prospects_.end_tick();
-  candidates_.clear();
-  cutoff_ = -1;
 }
 
 void Replacement::collect_mark(FrameIndex frame) {
   if (mark_of(frame) != Mark::used) return;
   set_mark(frame, Mark::none);
   Resident& resident = residents_[frame];
-  if (resident.is_linked()) {
+  resident.is_busy = true;
+  if (resident.is_awaited()) {
     stop_awaiting(resident);
     resident.past.last_use = now_;  // The prefetch has already been counted as this use.
   } else if (resident.past.last_use != now_) {
@@ -79,83 +100,101 @@ void Replacement::collect_mark(FrameIndex frame) {
 }
 
 void Replacement::stop_awaiting(Resident& resident) {
-  if (resident.is_linked()) awaited_.erase(awaited_.iterator_to(resident));
+  if (resident.is_awaited()) awaited_.erase(awaited_.iterator_to(resident));
+}
+
+void Replacement::review(Resident& resident) {
+  collect_mark(frame_of(resident));
+  if (now_ - resident.past.last_use > kPatience) stop_awaiting(resident);
 }
 
 void Replacement::review_awaited() {
-  for (auto next = awaited_.begin(); next != awaited_.end();) {
-    Resident& resident = *next++;
-    collect_mark(static_cast<FrameIndex>(&resident - residents_.data()));
-    if (now_ - resident.past.last_use > kPatience) stop_awaiting(resident);
+  for (size_t left = std::min(awaited_.size(), kMaxReviews); left > 0; --left) {
+    Resident& resident = awaited_.front();
+    awaited_.splice(awaited_.end(), awaited_, awaited_.begin());
+    review(resident);
   }
 }
 
 bool Replacement::is_in_use(FrameIndex frame) const {
   const Resident& resident = residents_[frame];
   const Past& past = resident.past;
-  return resident.is_linked() || (past.interval < kHorizon && past.arrival != Arrival::overwrite &&
-                                  (now_ - past.last_use) / 2 < past.interval);
+  return resident.is_awaited() || (past.interval < kHorizon && past.arrival != Arrival::overwrite &&
+                                   (now_ - past.last_use) / 2 < past.interval);
 }
 
-Replacement::Candidate Replacement::appraise(FrameIndex frame) {
+uint8_t Replacement::queue_for(Resident& resident) {
+  const FrameIndex frame = frame_of(resident);
   collect_mark(frame);
-  Resident& resident = residents_[frame];
   const Past& past = resident.past;
   const Ticks age = now_ - past.last_use;
   if (age > kTicksPerCache || past.arrival == Arrival::none) resident.is_expected = false;
-  // The latest prefetch is the one that will be needed last.
-  if (resident.is_linked()) return {kWorthOfAwaited + static_cast<float>(age), age, frame};
-  if (is_unused_prefetch(frame)) return {0, age, frame};
-  if (resident.is_expected) return {kWorthOfExpected, age, frame};
-  if (age == 0) return {kWorthOfBusy, age, frame};
+  if (resident.is_awaited()) return kQueueOfAwaited;
+  if (is_unused_prefetch(frame)) return kQueueOfUnusedPrefetches;
+  if (resident.is_expected) return kQueueOfExpected;
+  if (resident.is_busy) return kQueueOfBusy;
   // The table is slow to credit blocks that all wait at the same time, so a regular gets this much.
   const bool is_regular =
       past.reuses == Past::kOften && past.arrival == Arrival::none && is_in_use(frame);
   const float least = is_regular ? 0.5F / past.interval : 0;
-  return {std::max(prospects_.worth(past, now_), least), age, frame};
+  return queue_of_worth(std::max(prospects_.worth(past, now_), least));
 }
 
 void Replacement::offer(FrameIndex frame) {
-  const Candidate candidate = appraise(frame);
-  if (candidate.worth > cutoff_ || candidates_.size() >= residents_.size()) return;
-  candidates_.push_back(candidate);
-  std::ranges::push_heap(candidates_, &Candidate::is_better_than);
+  enqueue(residents_[frame], queue_for(residents_[frame]));
 }
 
-void Replacement::list_candidates(CanEvict can_evict) {
-  candidates_.clear();
-  for (FrameIndex frame = 0; frame < residents_.size(); ++frame) {
-    if (residents_[frame].is_admitted && can_evict(frame)) candidates_.push_back(appraise(frame));
-  }
-  cutoff_ = std::numeric_limits<float>::infinity();
-  // Twice what a tick takes, since some will be used before their turn comes.
-  if (const size_t wanted = 2 * arrivals_per_tick_; candidates_.size() > wanted) {
-    const auto best = candidates_.end() - static_cast<std::ptrdiff_t>(wanted);
-    std::ranges::nth_element(candidates_, best, &Candidate::is_better_than);
-    cutoff_ = best->worth;
-    candidates_.erase(candidates_.begin(), best);
-  }
-  std::ranges::make_heap(candidates_, &Candidate::is_better_than);
+void Replacement::enqueue(Resident& resident, uint8_t queue) {
+  dequeue(resident);
+  resident.queue = queue;
+  // The latest prefetch is the one that will be needed last. Elsewhere the oldest goes first.
+  auto& list = queues_[queue];
+  list.insert(queue == kQueueOfAwaited ? list.begin() : list.end(), resident);
+  queues_in_use_[queue / 64] |= uint64_t{1} << queue % 64;
 }
 
-FrameIndex Replacement::worst_candidate(CanEvict can_evict) {
-  while (!candidates_.empty()) {
-    const Candidate listed = candidates_.front();
-    const bool is_there = residents_[listed.frame].is_admitted && can_evict(listed.frame);
-    if (is_there && !appraise(listed.frame).is_better_than(listed)) return listed.frame;
-    std::ranges::pop_heap(candidates_, &Candidate::is_better_than);
-    candidates_.pop_back();
-    if (is_there) offer(listed.frame);
+void Replacement::dequeue(Resident& resident) {
+  if (!resident.queue_link.is_linked()) return;
+  auto& list = queues_[resident.queue];
+  list.erase(list.iterator_to(resident));
+  if (list.empty()) queues_in_use_[resident.queue / 64] &= ~(uint64_t{1} << resident.queue % 64);
+}
+
+/// kQueues if all from that one on are empty.
+size_t Replacement::first_queue_from(size_t queue) const {
+  for (; queue < kQueues; queue = (queue / 64 + 1) * 64) {
+    const uint64_t in_use = queues_in_use_[queue / 64] >> queue % 64;
+    if (in_use != 0) return queue + std::countr_zero(in_use);
+  }
+  return kQueues;
+}
+
+/// Every frame that it passes over leaves the front of the queue, so the next call need not pass
+/// it.
+FrameIndex Replacement::victim_in(size_t queue, ObstacleOf obstacle_of) {
+  for (size_t left = queues_[queue].size(); left > 0; --left) {
+    Resident& resident = queues_[queue].front();
+    const FrameIndex frame = frame_of(resident);
+    const Obstacle obstacle = obstacle_of(frame);
+    if (obstacle == Obstacle::dirty) {
+      dequeue(resident);
+      continue;
+    }
+    // Otherwise a block that is held for long would look forgotten when it is released.
+    if (obstacle == Obstacle::pinned) note_use(frame);
+    const uint8_t present_queue = queue_for(resident);
+    if (obstacle == Obstacle::none && present_queue <= queue) return frame;
+    enqueue(resident,
+            obstacle == Obstacle::pinned ? std::max(present_queue, kQueueOfPinned) : present_queue);
   }
   return kNoFrame;
 }
 
-FrameIndex Replacement::choose_victim(CanEvict can_evict) {
-  for (;;) {
-    if (const FrameIndex victim = worst_candidate(can_evict); victim != kNoFrame) return victim;
-    list_candidates(can_evict);
-    if (candidates_.empty()) return kNoFrame;
+FrameIndex Replacement::choose_victim(ObstacleOf obstacle_of) {
+  for (size_t queue = first_queue_from(0); queue < kQueues; queue = first_queue_from(queue + 1)) {
+    if (const FrameIndex victim = victim_in(queue, obstacle_of); victim != kNoFrame) return victim;
   }
+  return kNoFrame;
 }
 
 }  // namespace epocharray

@@ -90,25 +90,35 @@ TEST_F(ReplacementTest, APrefetchOfACachedBlockKeepsIt) {
   }
 }
 
-TEST_F(ReplacementTest, WithNearlyAllHeldAChoiceLooksAtFewFrames) {
+/// How many frames a choice looks at, on average, if only the first few have no obstacle.
+uint64_t looks_per_choice(FrameIndex evictable, Replacement::Obstacle obstacle) {
   constexpr FrameIndex kMany = 10'000;
-  constexpr FrameIndex kEvictable = 50;
   constexpr uint64_t kMisses = 10'000;
   Replacement replacement(kMany);
   for (FrameIndex frame = 0; frame < kMany; ++frame) {
     replacement.admit(frame, BlockId{frame}, Arrival::demand);
   }
-  uint64_t questions = 0;
+  uint64_t looks = 0;
   for (uint64_t block = kMany; block < kMany + kMisses; ++block) {
     const FrameIndex victim = replacement.choose_victim([&](FrameIndex frame) {
-      ++questions;
-      return frame < kEvictable;
+      ++looks;
+      return frame < evictable ? Replacement::Obstacle::none : obstacle;
     });
-    ASSERT_LT(victim, kEvictable);
+    EXPECT_TRUE(evictable == 0 ? victim == kNoFrame : victim < evictable);
+    if (victim == kNoFrame) continue;
     replacement.remove(victim, BlockId{block - 1});
     replacement.admit(victim, BlockId{block}, Arrival::demand);
   }
-  EXPECT_LT(questions / kMisses, 50);
+  return looks / kMisses;
+}
+
+TEST(Replacement, WithNearlyAllPinnedAChoiceLooksAtFewFrames) {
+  EXPECT_LT(looks_per_choice(50, Replacement::Obstacle::pinned), 50);
+}
+
+TEST(Replacement, ADirtyFrameIsLookedAtOnce) {
+  EXPECT_LT(looks_per_choice(1, Replacement::Obstacle::dirty), 3);
+  EXPECT_LT(looks_per_choice(0, Replacement::Obstacle::dirty), 3);
 }
 
 TEST_F(ReplacementTest, APrefetchIsKeptForItsUseButNotForEver) {

@@ -42,8 +42,8 @@ def make_hosts(folder, start):
         pytest.skip("network namespaces need root and iproute2")
     made = []
 
-    def make(count):
-        made.append(namespaces.Hosts(count, folder, start))
+    def make(count, **options):
+        made.append(namespaces.Hosts(count, folder, start, **options))
         made[-1].create()
         return made[-1]
 

@@ -18,6 +18,10 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
+/// etcd takes a Unix socket's name only in the form of HOST:PORT, and makes it in its working
+/// folder.
+constexpr const char* kClientSocket = "client:0";
+constexpr const char* kPeerSocket = "peer:0";
 constexpr const char* kOriginFile = "origin";
 constexpr const char* kLogFolder = "member/wal";
 constexpr Duration kRestartDelay = 1s;
@@ -36,14 +40,27 @@ fs::path find_etcd() {
   boost::split(folders, std::string(path ? path : "/usr/bin"), boost::is_any_of(":"));
   folders.insert(folders.begin(), fs::read_symlink("/proc/self/exe").parent_path());
   for (const fs::path folder : folders) {
-    if (access((folder / "etcd").c_str(), X_OK) == 0) return folder / "etcd";
+    if (access((folder / "etcd").c_str(), X_OK) == 0) return fs::absolute(folder / "etcd");
   }
   throw UsageError("etcd was not found: install etcd-server, or name the site's with --etcd");
 }
 
-std::string listening_url(Url url) {
-  url.host = listening_address(url.host).to_string();
-  return url.text();
+/// Later minor versions keep the API and the options that we use. 3.4 was the first with learners.
+void check_version(const fs::path& program) {
+  const std::string text = output_of({program, "--version"});
+  int major = 0, minor = 0;
+  sscanf(text.c_str(), "etcd Version: %d.%d", &major, &minor);
+  if (major == 3 && minor >= 4 && minor <= 6) return;
+  throw UsageError(fmt::format(
+      "{} says '{}', and epocharray needs etcd 3.4 to 3.6. Install one (apt install etcd-server), "
+      "or use the site's with --etcd",
+      program.string(), text.substr(0, text.find('\n'))));
+}
+
+/// etcd can't listen where a killed one has left its socket.
+void remove_sockets(const fs::path& folder) {
+  std::error_code ignored;
+  for (const char* socket : {kClientSocket, kPeerSocket}) fs::remove(folder / socket, ignored);
 }
 
 /// By default Go lets its heap grow to twice what is live, and keeps a cache for every core.
@@ -69,16 +86,20 @@ EtcdProcess::EtcdProcess(RealLoop& loop, const HostList& hosts, const std::strin
     : loop_(loop),
       hosts_(hosts),
       credentials_(derive_credentials(secret, hosts.self)),
-      peer_port_(loop, hosts, tls_from_secret(secret)),
+      proxy_({{hosts.etcd_client_url(hosts.self), folder / kClientSocket},
+              {hosts.etcd_peer_url(hosts.self), folder / kPeerSocket}},
+             tls_from_secret(secret, hosts.self)),
       folder_(folder),
       program_(find_etcd()),
       mark_(folder) {
+  check_version(program_);
   if (fs::exists(log_folder()) && !hold_if_in_doubt()) release();
 }
 
 EtcdProcess::~EtcdProcess() {
   running_.clear();
   mark_log();
+  remove_sockets(folder_);
 }
 
 fs::path EtcdProcess::origin_file() const { return folder_ / kOriginFile; }
@@ -170,6 +191,7 @@ Task<> EtcdProcess::keep_running(std::vector<std::string> first_start) {
 Task<std::string> EtcdProcess::run_once(const std::vector<std::string>& first_start) {
   if (first_start.empty() && !fs::exists(log_folder())) co_return "has lost its data";
   write_credentials();
+  remove_sockets(folder_);
   const std::string identity = identity_of(folder_);
   if (read_file(origin_file()) != identity) {
     replace_file(origin_file(), identity, Durability::synced);
@@ -180,7 +202,8 @@ Task<std::string> EtcdProcess::run_once(const std::vector<std::string>& first_st
   };
   Process::Plan plan{.command = command(),
                      .environment = go_settings(),
-                     .outputs = {keep_last_word, keep_last_word}};
+                     .outputs = {keep_last_word, keep_last_word},
+                     .folder = folder_};
   plan.command.insert(plan.command.end(), first_start.begin(), first_start.end());
   log_.emplace(log_folder());
   log_end_ = {};
@@ -190,18 +213,11 @@ Task<std::string> EtcdProcess::run_once(const std::vector<std::string>& first_st
   // Every lease hangs on it, and it shares the cores with busy workers. Most users may not do this.
   setpriority(PRIO_PGRP, process.pid(), kNiceness);
   Scope watching;
-  watching.spawn(kill_when_deaf(process));
   watching.spawn(kill_when_files_are_lost(process));
   const Exit exit = co_await process.wait();
   mark_log();
   log_.reset();
   co_return exit.describe() + last_word;
-}
-
-Task<> EtcdProcess::kill_when_deaf(const Process& process) {
-  co_await peer_port_.wait_until_deaf();
-  announce("this host's member of the ledger takes no connections from its peers; restarting it");
-  process.signal(SIGKILL);
 }
 
 /// The member would go on voting with a log that no restart can find.
@@ -219,21 +235,18 @@ std::vector<std::string> EtcdProcess::command() const {
   const Url peer = hosts_.etcd_peer_url(hosts_.self);
   std::vector<std::string> command{
       program_, "--name=" + hosts_.self, "--data-dir=" + folder_.string(),
-      "--listen-client-urls=" + listening_url(client), "--advertise-client-urls=" + client.text(),
-      "--listen-peer-urls=" + listening_url(peer), "--initial-advertise-peer-urls=" + peer.text(),
-      // A host with several interfaces may dial from another address than the one it is known by.
-      "--experimental-peer-skip-client-san-verification",
+      fmt::format("--listen-client-urls=unix://{}", kClientSocket),
+      fmt::format("--listen-peer-urls=unix://{}", kPeerSocket),
+      "--advertise-client-urls=" + client.text(), "--initial-advertise-peer-urls=" + peer.text(),
       // A member that was cut off must not force an election when it is back.
       "--pre-vote",
       // etcd's check would hold each change of members for five seconds. mending.h makes its own.
       "--strict-reconfig-check=false",
       // The defaults would keep 100,000 old records in memory and on disk.
       "--snapshot-count=1000", "--max-snapshots=2", "--max-wals=2"};
-  for (const char* side : {"", "peer-"}) {
-    command.push_back(fmt::format("--{}client-cert-auth", side));
-    for (const char* file : {"trusted-ca", "cert", "key"}) {
-      command.push_back(fmt::format("--{0}{1}-file={2}/{1}.pem", side, file, folder_.string()));
-    }
+  // With these it dials the other members' proxies.
+  for (const char* file : {"trusted-ca", "cert", "key"}) {
+    command.push_back(fmt::format("--peer-{0}-file={0}.pem", file));
   }
   return command;
 }

@@ -3,7 +3,7 @@
 
 #include "hosts/inventory.h"
 #include "hosts/log_mark.h"
-#include "hosts/peer_port.h"
+#include "https/guarded_port.h"
 #include "launch/process.h"
 #include "ledger/bulletin.h"
 
@@ -51,7 +51,6 @@ class EtcdProcess {
   Task<> keep_running(std::vector<std::string> first_start);
   /// Returns how it ended, in words.
   Task<std::string> run_once(const std::vector<std::string>& first_start);
-  Task<> kill_when_deaf(const Process& process);
   Task<> kill_when_files_are_lost(const Process& process);
   std::vector<std::string> command() const;
   void write_credentials() const;
@@ -59,7 +58,7 @@ class EtcdProcess {
   RealLoop& loop_;
   const HostList& hosts_;
   const Credentials credentials_;
-  PeerPortWatch peer_port_;
+  GuardingProxy proxy_;
   const std::filesystem::path folder_;
   const std::filesystem::path program_;
   bool is_held_ = false;

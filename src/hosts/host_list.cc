@@ -11,6 +11,7 @@
 #include <set>
 
 #include "epocharray/errors.hpp"
+#include "io/real/tcp/address.h"
 #include "launch/job_options.h"
 
 namespace epocharray {
@@ -46,6 +47,7 @@ unsigned parse_number(std::string_view digits, std::string_view pattern) {
 
 /// A name becomes a folder, and part of a certificate and of etcd's command line.
 bool is_host_name(const std::string& name) {
+  if (name.find(':') != std::string::npos) return tcp::literal_address(name).has_value();
   return !name.empty() && std::isalnum(static_cast<unsigned char>(name[0])) &&
          boost::all(name, boost::is_alnum() || boost::is_any_of(".-_"));
 }
@@ -94,9 +96,10 @@ std::string hosts_from_pmix() {
 bool has_local_address(const std::string& host) {
   boost::asio::io_context context;
   boost::system::error_code error;
-  for (const auto& entry : ip::tcp::resolver(context).resolve(ip::tcp::v4(), host, "",
-                                                              ip::tcp::resolver::flags(), error)) {
-    ip::tcp::socket socket(context, ip::tcp::v4());
+  for (const auto& entry :
+       ip::tcp::resolver(context).resolve(host, "", ip::tcp::resolver::flags(), error)) {
+    ip::tcp::socket socket(context);
+    if (socket.open(entry.endpoint().protocol(), error)) continue;
     if (!socket.bind(entry.endpoint(), error)) return true;
   }
   return false;

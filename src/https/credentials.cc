@@ -7,12 +7,12 @@
 #include <openssl/x509v3.h>
 
 #include <array>
-#include <boost/asio/ip/address.hpp>
 #include <span>
 
 #include "base/check.h"
 #include "base/hash.h"
 #include "epocharray/errors.hpp"
+#include "io/real/tcp/address.h"
 
 namespace epocharray {
 namespace {
@@ -70,11 +70,10 @@ struct Identity {
     add_extension(authority, NID_key_usage, "critical,keyCertSign");
     sign(authority, authority, authority_key);
 
-    boost::system::error_code not_an_address;
-    boost::asio::ip::make_address(host, not_an_address);
+    const bool is_address = host != "localhost" && tcp::literal_address(host);
     certificate = draft_certificate(key, "epocharray", checksum(std::as_bytes(std::span(host))));
     add_extension(certificate, NID_ext_key_usage, "serverAuth,clientAuth");
-    add_extension(certificate, NID_subject_alt_name, (not_an_address ? "DNS:" : "IP:") + host);
+    add_extension(certificate, NID_subject_alt_name, (is_address ? "IP:" : "DNS:") + host);
     sign(certificate, authority, authority_key);
   }
 
@@ -119,8 +118,8 @@ Credentials derive_credentials(const std::string& secret, const std::string& hos
                      nullptr)};
 }
 
-Tls tls_from_secret(const std::string& secret) {
-  const Identity identity(secret, "localhost");
+Tls tls_from_secret(const std::string& secret, const std::string& host) {
+  const Identity identity(secret, host);
   Context context = strict_context();
   EA_CHECK(X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), identity.authority.get()) &&
            SSL_CTX_use_certificate(context.get(), identity.certificate.get()) &&

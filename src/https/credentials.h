@@ -25,8 +25,9 @@ struct Tls {
   bool checks_names = false;
 };
 
-/// Admits any holder of the secret, under any name, and nobody else.
-Tls tls_from_secret(const std::string& secret);
+/// Admits any holder of the secret, under any name, and nobody else. `host` is the name in our
+/// own certificate, which only etcd looks at.
+Tls tls_from_secret(const std::string& secret, const std::string& host = "localhost");
 
 /// For a client of somebody else's server. Without `authority_file` it trusts the system's
 /// authorities; the other two may be empty too. Throws UsageError.

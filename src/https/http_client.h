@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "https/credentials.h"
 #include "https/http.h"
 
 namespace epocharray {
@@ -28,10 +29,10 @@ class HttpClient {
  private:
   struct Idle {
     std::string url;
-    std::unique_ptr<Stream> stream;
+    std::shared_ptr<tcp::Socket> socket;
   };
-  std::unique_ptr<Stream> take_idle(const Url& url);
-  Task<std::unique_ptr<Stream>> connect(const Url& url);
+  std::shared_ptr<tcp::Socket> take_idle(const Url& url);
+  Task<std::shared_ptr<tcp::Socket>> connect(const Url& url);
 
   RealLoop& loop_;
   const Tls tls_;

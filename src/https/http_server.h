@@ -1,11 +1,8 @@
 #pragma once
 
-#include "https/http.h"
+#include "https/guarded_port.h"
 
 namespace epocharray {
-
-/// Throws UsageError if the port is in use. Otherwise it is free again on return.
-void probe_port(const Url& url);
 
 /// Serves pages to the clients that TLS admits, or to all if the URL is not secure. A request can
 /// only choose its page: there is no way to command it. Use it on the loop.
@@ -20,21 +17,12 @@ class HttpServer {
   /// Throws UsageError if the port is in use.
   HttpServer(RealLoop& loop, const Url& url, Tls tls, Answer answer);
 
-  static constexpr int kMaxConnections = 1024;
-
  private:
-  Task<> accept_all();
-  Task<> serve(Stream::Socket socket);
-  Task<bool> admit(Stream& stream);
-  Task<bool> answer_once(Stream& stream);
+  Task<> serve(tcp::Socket& socket);
 
   RealLoop& loop_;
-  const Tls tls_;
-  const bool secure_;
   const Answer answer_;
-  boost::asio::ip::tcp::acceptor acceptor_;
-  int connections_ = 0;
-  Scope scope_;
+  GuardedPort port_;
 };
 
 }  // namespace epocharray

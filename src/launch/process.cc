@@ -75,6 +75,7 @@ pid_t spawn(Process::Plan& plan, const std::vector<Pipe>& outputs, const Pipe& l
     posix_spawn_file_actions_adddup2(&actions, pipe.write.get(), number++);
   }
   posix_spawn_file_actions_adddup2(&actions, lifeline.read.get(), kLifelineDescriptor);
+  if (!plan.folder.empty()) posix_spawn_file_actions_addchdir_np(&actions, plan.folder.c_str());
 
   sigset_t none, all;
   sigemptyset(&none);
@@ -199,6 +200,21 @@ Exit Process::reap() {
           .signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0,
           .peak_rss_bytes = uint64_t(usage.ru_maxrss) << 10,
           .cpu_seconds = seconds(usage.ru_utime) + seconds(usage.ru_stime)};
+}
+
+std::string output_of(const std::vector<std::string>& command) {
+  std::vector<Pipe> outputs(1);
+  const Pipe lifeline;
+  Process::Plan plan{.command = command};
+  const pid_t pid = spawn(plan, outputs, lifeline);
+  outputs[0].write = Descriptor();
+  std::string text;
+  std::array<char, 512> bytes;
+  for (ssize_t count; (count = read(outputs[0].read.get(), bytes.data(), bytes.size())) > 0;) {
+    text.append(bytes.data(), count);
+  }
+  waitpid(pid, nullptr, 0);
+  return text;
 }
 
 void raise_descriptor_limit(uint64_t needed) {

@@ -35,6 +35,8 @@ class Process {
     std::vector<std::string> environment;
     /// One for each of the child's descriptors from 1 upward. Its standard input is empty.
     std::vector<OnLine> outputs;
+    /// Its working folder. If empty, the launcher's.
+    std::string folder;
   };
   /// What a worker costs its launcher.
   static constexpr int kDescriptorsEach = 5;
@@ -60,6 +62,9 @@ class Process {
   Descriptor lifeline_;
   std::vector<std::unique_ptr<LineReader>> readers_;
 };
+
+/// Runs a short command to its end, and returns its standard output. It blocks.
+std::string output_of(const std::vector<std::string>& command);
 
 /// Lifts the limit on open files as far as it goes, for children too. Throws UsageError if that is
 /// still less than `needed`.

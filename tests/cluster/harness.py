@@ -67,6 +67,11 @@ def peak_rss_bytes(pid):
     return int(status.partition("VmHWM:")[2].split()[0]) << 10
 
 
+def copy_folder(source, target):
+    """Into `target`, if that exists. Unlike shutil, cp can copy the sockets of a member of etcd."""
+    subprocess.run(["cp", "--archive", "--no-target-directory", source, target], check=True)
+
+
 def allocated_bytes(files):
     return sum(file.stat().st_blocks * 512 for file in files)
 

@@ -30,11 +30,14 @@ def available():
 class Hosts:
     """Hosts 0 to count - 1, each with an address and a folder. `start` is conftest's fixture."""
 
-    def __init__(self, count, folder, start):
+    def __init__(self, count, folder, start, ipv6=False):
         self._prefix = f"ea-{secrets.token_hex(4)}"
         self._switch = f"{self._prefix}-switch"
         self._folder, self._start = folder, start
-        self.addresses = [f"10.42.{host // 250}.{host % 250 + 1}" for host in range(count)]
+        self.addresses = [f"fd42::{host + 1:x}" if ipv6 else f"10.42.{host // 250}.{host % 250 + 1}"
+                          for host in range(count)]
+        self._subnet = "/64 nodad" if ipv6 else "/16"
+        self.descriptors = None  # A limit for each process that is launched from now on.
         self.secret_file = folder / "secret"
         self.secret_file.write_text(secrets.token_hex(32))
         self.secret_file.chmod(0o600)
@@ -49,7 +52,8 @@ class Hosts:
         _ip("-n", self._switch, "-batch", "-", script="\n".join(switch))
         for host, address in enumerate(self.addresses):
             _ip("-n", self.namespace(host), "-batch", "-",
-                script=f"address add {address}/16 dev eth0\nlink set eth0 up\nlink set lo up")
+                script=f"address add {address}{self._subnet} dev eth0\n"
+                       "link set eth0 up\nlink set lo up")
 
     def remove(self):
         for name in self._switch, *map(self.namespace, range(len(self.addresses))):
@@ -76,9 +80,10 @@ class Hosts:
     def launch(self, host, *arguments, among=None, env=None):
         """`epocharray run` on one host. `among` is its --hosts; the default is all of them."""
         listed = self.addresses if among is None else [self.addresses[other] for other in among]
+        limits = ["prlimit", f"--nofile={self.descriptors}"] if self.descriptors else []
         return self._start("run", "--hosts", ",".join(listed), "--dir", self.folder(host),
                            "--secret-file", self.secret_file, *arguments,
-                           wrapper=self.wrapper(host), env=env)
+                           wrapper=[*limits, *self.wrapper(host)], env=env)
 
     def launch_all(self, *arguments, among=None, env=None):
         """{host: its launcher}"""

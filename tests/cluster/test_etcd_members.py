@@ -1,4 +1,5 @@
 """The etcd that launchers keep, under faults, in network namespaces, with ledger_probe for load."""
+import contextlib
 import os
 import resource
 import shutil
@@ -9,7 +10,7 @@ import time
 
 import pytest
 
-from harness import wait_until
+from harness import copy_folder, wait_until
 from probed import Probed
 
 
@@ -105,7 +106,7 @@ def test_a_host_that_comes_back_with_an_empty_or_old_disk_votes_again(make_job, 
     job.launch(0, 1, 2)
     job.goes_on()
     job.hosts.signal(0, signal.SIGSTOP)
-    shutil.copytree(job.hosts.folder(0), folder / "backup")
+    copy_folder(job.hosts.folder(0), folder / "backup")
     job.hosts.signal(0, signal.SIGCONT)
     job.goes_on()
     job.destroy(0)
@@ -166,42 +167,56 @@ def test_a_third_host_that_was_cut_off_from_etcd_gets_a_member_once_it_no_longer
     job.stop()
 
 
-def flood_peer_ports(job, members, stranger):
+FLOOD = """import socket, sys
+held = [socket.create_connection((host, port))
+        for host in sys.argv[1:] for port in (14700, 14701, 14702) for _ in range(600)]
+for connection in held[::2]:
+    try: connection.send(b"\\x16")  # The first byte of a TLS handshake.
+    except OSError: pass
+print(flush=True)
+sys.stdin.read()"""
+
+
+@contextlib.contextmanager
+def flooded(job, members, stranger):
+    """Each port gets more connections than a launcher or its member has descriptors. The flood
+    is not renewed, so a member must not escape it by a restart."""
     for host in members:
         resource.prlimit(*job.hosts.pids(host, "etcd"), resource.RLIMIT_NOFILE, (100, 100))
-    flood = ("import socket, sys, time\n"
-             "held = [socket.create_connection((host, 14702)) for host in sys.argv[1:] * 150]\n"
-             "time.sleep(2)")
     targets = [job.hosts.addresses[host] for host in members]
-    subprocess.run([*job.hosts.wrapper(stranger), sys.executable, "-c", flood, *targets], check=True)
+    with subprocess.Popen([*job.hosts.wrapper(stranger), "prlimit", "--nofile=8000", sys.executable,
+                           "-c", FLOOD, *targets], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as flood:
+        assert flood.stdout.readline()
+        survivor = job.hosts.pids(members[1], "etcd")
+        yield lambda: job.hosts.pids(members[1], "etcd") == survivor
 
 
-def test_members_that_a_stranger_has_run_out_of_descriptors_take_a_new_peer_afterwards(make_job):
+@pytest.fixture
+def job_with_few_descriptors(make_job):
     job = make_job(4)
-    members = [0, 1, 2]
-    job.launch(*members, among=members)
+    job.hosts.descriptors = 512
+    job.launch(0, 1, 2, among=[0, 1, 2])
     job.goes_on()
-    job.wait_for_voters(members)
-    flood_peer_ports(job, members, stranger=3)
-    for host in members:
-        job.launchers[host].wait_for_output("takes no connections from its peers")
-    job.wait_for_voters(members)
-    job.destroy(2)
-    job.launch(2, among=members)
-    job.goes_on()
-    job.wait_for_voters(members)
-    job.destroy(0)
-    job.goes_on()
-    job.stop()
+    job.wait_for_voters([0, 1, 2])
+    return job
 
 
-def test_so_do_members_that_were_flooded_again_before_their_first_election(make_job):
-    """A member that has just been started takes no clients until then."""
-    job = make_job(4)
-    members = [0, 1, 2]
-    job.launch(*members, among=members)
-    job.goes_on()
-    job.wait_for_voters(members)
+def test_members_are_replaced_while_a_stranger_floods_every_port(job_with_few_descriptors):
+    job, members = job_with_few_descriptors, [0, 1, 2]
+    with flooded(job, members, stranger=3) as no_member_was_restarted:
+        job.destroy(2)
+        job.launch(2, among=members)
+        job.goes_on()
+        job.wait_for_voters(members)
+        job.destroy(0)
+        job.goes_on()
+        assert no_member_was_restarted()
+        job.stop()
+
+
+def test_members_elect_their_first_leader_during_a_flood(job_with_few_descriptors):
+    job, members = job_with_few_descriptors, [0, 1, 2]
     job.hosts.cut([1, 2], [0])
     job.hosts.cut([0, 2], [1])
     job.hosts.cut([0, 1], [2])
@@ -211,10 +226,11 @@ def test_so_do_members_that_were_flooded_again_before_their_first_election(make_
     for host in members:
         wait_until(lambda: set(job.hosts.pids(host, "etcd")) - set(killed), "a restart")
     time.sleep(3)  # Until they listen.
-    flood_peer_ports(job, members, stranger=3)
-    job.hosts.heal()
-    job.goes_on()
-    job.stop()
+    with flooded(job, members, stranger=3) as no_member_was_restarted:
+        job.hosts.heal()
+        job.goes_on()
+        assert no_member_was_restarted()
+        job.stop()
 
 
 def test_a_launcher_outlives_a_member_whose_files_cannot_be_read(make_job):

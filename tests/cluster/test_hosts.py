@@ -47,6 +47,29 @@ def test_workers_get_their_places_and_ports(make_hosts):
     assert sorted(workers[0]["etcd_endpoints"]) == [f"https://{a}:9001" for a in hosts.addresses]
 
 
+def test_a_job_on_hosts_that_have_only_ipv6_addresses(make_hosts, start):
+    hosts = make_hosts(3, ipv6=True)
+    launchers = hosts.launch_all("--cache", "8MiB", "--tls", "--", "sh", "-c",
+                                 f"{BUILD}/bin/example-drift && printenv EPOCHARRAY_SETTINGS && "
+                                 "until [ -e stop ]; do sleep 0.1; done")
+    for launcher in launchers.values():
+        launcher.wait_for_output('"https://[fd42::3]:14701"')
+    status = start("status", "--hosts", ",".join(hosts.addresses), "--secret-file",
+                   hosts.secret_file, "--json", wrapper=hosts.wrapper(0)).succeeds(60)
+    assert len(json.loads(status.stdout)["workers"]) == 3
+    (hosts.secret_file.parent / "stop").touch()
+    for launcher in launchers.values():
+        launcher.succeeds(60)
+
+
+def test_an_etcd_of_another_version_is_refused_at_once(lone_host, folder):
+    (folder / "etcd").write_text("#!/bin/sh\necho etcd Version: 3.3.25\n")
+    (folder / "etcd").chmod(0o700)
+    job = lone_host("--hosts", lone_host.address, "--", "true",
+                    env={"PATH": f"{folder}:{os.environ['PATH']}"})
+    assert job.wait(60) == 2 and "3.3.25" in job.cause and "needs etcd 3.4" in job.cause
+
+
 def test_a_command_that_forgets_its_hosts_leaves_their_store_alone(lone_host, start, folder):
     job = ["--hosts", lone_host.address, "--host", lone_host.address, "--dir", "store", "--", "true"]
     lone_host(*job).succeeds(60)

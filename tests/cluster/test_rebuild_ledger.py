@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 
-from harness import SANITIZED, TEST_PROGRAMS, wait_until
+from harness import SANITIZED, TEST_PROGRAMS, copy_folder, wait_until
 from programs import KIB, command_line, environment
 
 REBUILD = "--rebuild-ledger"
@@ -100,7 +100,7 @@ def test_a_resumed_job_whose_voter_is_gone_names_the_command(make_hosts, start, 
             hosts.erase_marks(host)
     else:
         hosts.folder(0).rename(folder / "original")
-        shutil.copytree(folder / "original", hosts.folder(0))
+        copy_folder(folder / "original", hosts.folder(0))
     stuck = launch(hosts, [0, 1], "--resume", *IMPATIENT)
     passes({host: start(*advice_of(launcher), wrapper=hosts.wrapper(host),
                         env=environment(words=WORDS, expect=99, write=99))

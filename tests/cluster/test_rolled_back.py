@@ -6,19 +6,20 @@ import time
 
 import pytest
 
+from harness import copy_folder
 from probed import Probed
 
 
 def take_snapshot(job, host, snapshot):
     job.hosts.signal(host, signal.SIGSTOP)
-    shutil.copytree(job.hosts.member_folder(host), snapshot)
+    copy_folder(job.hosts.member_folder(host), snapshot)
     job.hosts.signal(host, signal.SIGCONT)
 
 
 def roll_back(job, host, snapshot):
     """The member's folder stays the very same one."""
     shutil.rmtree(job.hosts.member_folder(host) / "member")
-    shutil.copytree(snapshot, job.hosts.member_folder(host), dirs_exist_ok=True)
+    copy_folder(snapshot, job.hosts.member_folder(host))
 
 
 def reboot(job, host):
@@ -111,7 +112,7 @@ def test_a_moved_host_makes_no_quorum_with_one_that_stayed(job, folder):
     job.destroy(2)
     job.goes_on()
     job.hosts.crash(0, 1)
-    shutil.copytree(job.hosts.folder(0), folder / "copy")
+    copy_folder(job.hosts.folder(0), folder / "copy")
     shutil.rmtree(job.hosts.folder(0))
     (folder / "copy").rename(job.hosts.folder(0))
 

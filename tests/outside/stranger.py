@@ -117,7 +117,7 @@ def stranger_listens_and_replays(cluster, host, *_):
             note_answer(cluster, "replay", exchange(target, replayed))
 
 
-def flood(cluster, hosts, ports, meanwhile):
+def flood(cluster, hosts, ports):
     """Holds idle connections to each port in turn, while a recovery needs new ones."""
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
@@ -130,7 +130,7 @@ def flood(cluster, hosts, ports, meanwhile):
                 connection.connect_ex((host.address, port))
             time.sleep(TIMEOUT)
             kill_worker(cluster, hosts[0])
-            meanwhile()
+            cluster.await_commits()
         cluster.await_commits()
         cluster.note("attack", attack="flood", got_in=False, detail=port)
 
@@ -138,10 +138,9 @@ def flood(cluster, hosts, ports, meanwhile):
 @fault
 def stranger_floods(cluster, *hosts):
     ports = [PORT, *range(PORT + 3, PORT + 3 + cluster.shape.workers)]
-    flood(cluster, hosts, ports, meanwhile=cluster.await_commits)
+    flood(cluster, hosts, ports)
 
 
 @fault
 def stranger_floods_etcd(cluster, *hosts):
-    """The documents allow this one to stall the job, but only while it lasts."""
-    flood(cluster, hosts, [PORT + 1, PORT + 2], meanwhile=lambda: time.sleep(5 * TIMEOUT))
+    flood(cluster, hosts, [PORT + 1, PORT + 2])

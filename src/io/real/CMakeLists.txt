@@ -8,6 +8,7 @@ ea_library(io_real SOURCES
   spare_cores.cc
   tcp_network.cc
   tcp/acceptor.cc
+  tcp/address.cc
   tcp/client.cc
   tcp/connection.cc
   tcp/dialer.cc
@@ -18,6 +19,7 @@ ea_library(io_real SOURCES
   tcp/send_queue.cc
   tcp/server.cc
   tcp/socket.cc
+  tcp/strangers.cc
   tcp/tls_session.cc
   thread_engine.cc
   uring_engine.cc

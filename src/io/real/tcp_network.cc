@@ -13,8 +13,6 @@
 namespace epocharray {
 namespace {
 
-namespace ip = boost::asio::ip;
-
 /// A connection costs the kernel about 4 KB at each end, and on loopback a thousand workers may
 /// share the kernel. Between hosts it costs two round trips to make, so it pays to keep one to all.
 constexpr size_t kLoopbackConnections = 192;
@@ -69,14 +67,6 @@ Budget share_descriptors(const TcpOptions& options, bool loopback) {
                        .challenged = challenged}};
 }
 
-std::shared_ptr<tcp::Socket> listen_everywhere(RealLoop& loop, uint16_t port) {
-  try {
-    return tcp::Socket::listen(loop, {ip::address_v6::any(), port});  // Takes IPv4 too.
-  } catch (const std::system_error&) {
-    return tcp::Socket::listen(loop, {ip::address_v4::any(), port});
-  }
-}
-
 class TcpNetwork final : public Network {
  public:
   TcpNetwork(RealLoop& loop, const TcpOptions& options, const Budget& budget,
@@ -122,8 +112,8 @@ std::unique_ptr<Network> listen_tcp(RealLoop& loop, const TcpOptions& options) {
   }
   const Budget budget = share_descriptors(options, loopback);
   try {
-    const auto listener = loopback ? tcp::Socket::listen(loop, {*literal, options.port})
-                                   : listen_everywhere(loop, options.port);
+    const auto listener =
+        tcp::Socket::listen(loop, tcp::listening_endpoint(options.host, options.port));
     return std::make_unique<TcpNetwork>(loop, options, budget, listener);
   } catch (const std::system_error& error) {
     throw UsageError(

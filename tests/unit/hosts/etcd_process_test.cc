@@ -13,7 +13,7 @@ TEST(EtcdProcess, AHostWhoseOldMemberWasErasedNoLongerCountsAsOld) {
   const std::filesystem::path folder = root.path() + "/etcd";
   std::filesystem::create_directories(folder / "member/wal");
   write_file(folder / "origin", "another folder", Durability::cached);
-  const HostList hosts{.hosts = {"a"}, .self = "a"};
+  const HostList hosts{.hosts = {"127.9.9.9"}, .self = "127.9.9.9"};
   RealLoop loop;
   loop.enter([&] {
     EtcdProcess etcd(loop, hosts, "secret", folder);

@@ -29,6 +29,8 @@ TEST(HostList, FindsThisHostOnlyIfThereIsNoDoubt) {
 }
 
 TEST(Url, NeedsASchemeAHostAndAPort) {
+  EXPECT_EQ(Url::parse("https://[fd00::1]:2379").host, "fd00::1");
+  EXPECT_EQ(Url::parse("https://[fd00::1]:2379").text(), "https://[fd00::1]:2379");
   EXPECT_EQ(Url::parse("http://a.b:2379/").text(), "http://a.b:2379");
   for (const char* text : {"a:1", "https://a", "https://:1", "https://a:", "https://a:70000"}) {
     EXPECT_THROW(Url::parse(text), UsageError) << text;

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
-#include "https/http_server.h"
+#include "https/guarded_port.h"
 
 namespace epocharray {
 namespace {

@@ -5,29 +5,6 @@
 #include "io/real/tcp/tls_session.h"
 
 namespace epocharray::tcp {
-namespace {
-
-constexpr int kAcceptsPerTurn = 16;
-constexpr Duration kPauseWithoutDescriptors = std::chrono::milliseconds(10);
-
-}  // namespace
-
-/// A socket's place among the unproven. If there are too many, the one that came first is dropped.
-class Acceptor::Place {
- public:
-  Place(Unproven& unproven, size_t limit, uint64_t arrival, Socket& socket)
-      : unproven_(unproven), arrival_(arrival) {
-    if (unproven.size() >= limit) unproven.extract(unproven.begin()).mapped()->close();
-    unproven.emplace(arrival, &socket);
-  }
-  Place(const Place&) = delete;
-  Place& operator=(const Place&) = delete;
-  ~Place() { unproven_.erase(arrival_); }
-
- private:
-  Unproven& unproven_;
-  uint64_t arrival_;
-};
 
 Acceptor::Acceptor(RealLoop& loop, std::shared_ptr<Socket> listener, const Credentials& credentials,
                    Limits limits, OnPeer on_peer)
@@ -35,25 +12,12 @@ Acceptor::Acceptor(RealLoop& loop, std::shared_ptr<Socket> listener, const Crede
       listener_(std::move(listener)),
       credentials_(credentials),
       limits_(limits),
-      on_peer_(std::move(on_peer)) {
-  scope_.spawn(accept_all());
-}
-
-Task<> Acceptor::accept_all() {
-  while (true) {
-    co_await listener_->until(Socket::Event::readable);
-    try {
-      for (int accepted = 0; accepted < kAcceptsPerTurn; ++accepted) {
-        std::shared_ptr<Socket> socket = listener_->accept();
-        if (!socket) break;
-        scope_.spawn(admit(std::move(socket)));
-      }
-      continue;
-    } catch (const std::system_error&) {
-      // Out of descriptors or memory. The callers keep their place in the kernel's backlog.
-    }
-    co_await sleep(loop_, kPauseWithoutDescriptors);
-  }
+      on_peer_(std::move(on_peer)),
+      strangers_(limits.strangers),
+      challenged_(limits.challenged) {
+  scope_.spawn(accept_forever(loop, *listener_, [this](std::shared_ptr<Socket> socket) {
+    scope_.spawn(admit(std::move(socket)));
+  }));
 }
 
 Task<> Acceptor::admit(std::shared_ptr<Socket> socket) {
@@ -70,7 +34,7 @@ Task<> Acceptor::admit(std::shared_ptr<Socket> socket) {
 }
 
 Task<bool> Acceptor::hear_greeting(Socket& socket, Handshake& handshake) {
-  const Place place(strangers_, limits_.strangers, ++arrivals_, socket);
+  const UnprovenSockets::Entry entry(strangers_, socket);
   const auto deadline = loop_.after(limits_.silence, [&socket] { socket.close(); });
   Greeting greeting{};
   co_await socket.read_all(greeting);
@@ -83,7 +47,7 @@ Task<bool> Acceptor::hear_greeting(Socket& socket, Handshake& handshake) {
 }
 
 Task<bool> Acceptor::challenge(Socket& socket, Handshake& handshake) {
-  const Place place(challenged_, limits_.challenged, ++arrivals_, socket);
+  const UnprovenSockets::Entry entry(challenged_, socket);
   Greeting greeting = handshake.say();
   co_await socket.write_all(greeting);
   co_await socket.read_all(greeting);

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <map>
-
 #include "io/real/tcp/handshake.h"
-#include "io/real/tcp/socket.h"
+#include "io/real/tcp/strangers.h"
 
 namespace epocharray::tcp {
 
@@ -28,11 +26,6 @@ class Acceptor {
            Limits limits, OnPeer on_peer);
 
  private:
-  /// By order of arrival.
-  using Unproven = std::map<uint64_t, Socket*>;
-  class Place;
-
-  Task<> accept_all();
   Task<> admit(std::shared_ptr<Socket> socket);
   Task<bool> hear_greeting(Socket& socket, Handshake& handshake);
   Task<bool> challenge(Socket& socket, Handshake& handshake);
@@ -42,9 +35,8 @@ class Acceptor {
   const Credentials& credentials_;
   const Limits limits_;
   const OnPeer on_peer_;
-  uint64_t arrivals_ = 0;
-  Unproven strangers_;
-  Unproven challenged_;
+  UnprovenSockets strangers_;
+  UnprovenSockets challenged_;
   Scope scope_;
 };
 

@@ -30,30 +30,7 @@ HostAndPort split(const std::string& address) {
   return result;
 }
 
-struct Lookup {
-  boost::system::error_code error;
-  ip::tcp::resolver::results_type results;
-};
-
-/// Asio runs getaddrinfo on a thread that it starts at the first use.
-Task<Lookup> look_up(RealLoop& loop, std::string host) {
-  Future<Lookup> lookup(loop);
-  ip::tcp::resolver resolver(loop.context());
-  resolver.async_resolve(
-      host, "", [&loop, report = lookup.callback()](auto error, auto results) mutable {
-        loop.enter([&] { std::exchange(report, nullptr)({error, std::move(results)}); });
-      });
-  co_return co_await lookup.get();
-}
-
 }  // namespace
-
-std::optional<ip::address> literal_address(const std::string& host) {
-  if (host == "localhost") return ip::address_v4::loopback();
-  boost::system::error_code error;
-  const ip::address address = ip::make_address(host, error);
-  return error ? std::nullopt : std::optional(address);
-}
 
 Task<std::shared_ptr<Socket>> Dialer::dial(std::string address, Lane lane) {
   const HostAndPort peer = split(address);
@@ -73,13 +50,8 @@ Task<Dialer::Addresses> Dialer::resolve(std::string host) {
   if (const auto literal = literal_address(host)) co_return Addresses(1, *literal);
   if (const auto known = resolved_.find(host); known != resolved_.end()) co_return known->second;
 
-  const Lookup lookup = co_await look_up(loop_, host);
-  if (lookup.error == boost::asio::error::host_not_found) throw DialError("no host has that name");
-  if (lookup.error) throw std::system_error(lookup.error);
-  Addresses addresses;
-  for (const auto& result : lookup.results) addresses.push_back(result.endpoint().address());
-  // Sites that publish IPv6 addresses don't always route them.
-  std::ranges::stable_partition(addresses, &ip::address::is_v4);
+  Addresses addresses = co_await tcp::resolve(loop_, host);
+  if (addresses.empty()) throw DialError("no host has that name");
   resolved_[host] = addresses;
   co_return addresses;
 }

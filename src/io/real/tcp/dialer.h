@@ -4,8 +4,8 @@
 
 #include <stdexcept>
 
+#include "io/real/tcp/address.h"
 #include "io/real/tcp/handshake.h"
-#include "io/real/tcp/socket.h"
 
 namespace epocharray::tcp {
 
@@ -26,7 +26,7 @@ class Dialer {
   Task<std::shared_ptr<Socket>> dial(std::string address, Lane lane);
 
  private:
-  using Addresses = std::vector<boost::asio::ip::address>;
+  using Addresses = std::vector<Address>;
 
   Task<Addresses> resolve(std::string host);
   Task<std::shared_ptr<Socket>> try_each(Addresses addresses, uint16_t port, Lane lane);
@@ -37,8 +37,5 @@ class Dialer {
   /// By host name, until a dial fails.
   absl::flat_hash_map<std::string, Addresses> resolved_;
 };
-
-/// Empty if the host is a name that must be looked up.
-std::optional<boost::asio::ip::address> literal_address(const std::string& host);
 
 }  // namespace epocharray::tcp

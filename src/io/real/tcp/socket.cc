@@ -91,6 +91,13 @@ uint16_t Socket::local_port() {
   return endpoint.port();
 }
 
+void Socket::keep_alive() {
+  constexpr int kProbePeriodSeconds = 15;
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kProbePeriodSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kProbePeriodSeconds);
+}
+
 void Socket::encrypt_with(std::unique_ptr<TlsSession> session) { tls_ = std::move(session); }
 
 bool Socket::has_backlog() const { return tls_ && tls_->has_backlog(); }
@@ -124,8 +131,21 @@ Task<> Socket::read_all(std::span<std::byte> bytes) {
   }
 }
 
+Task<std::string> Socket::read_some(size_t max_bytes) {
+  while (true) {
+    std::string bytes(max_bytes, '\0');
+    const iovec part = iovec_of(std::as_bytes(std::span(bytes)));
+    const Progress progress = read({&part, 1});
+    if (progress.error != 0) throw_socket_error(progress.error);
+    bytes.resize(progress.bytes);
+    if (!bytes.empty()) co_return bytes;
+    bytes.shrink_to_fit();
+    if (progress.blocked) co_await until(Event::readable);
+  }
+}
+
 Task<> Socket::write_all(std::span<const std::byte> bytes) {
-  while (!bytes.empty()) {
+  while (!bytes.empty() || has_backlog()) {
     const iovec part = iovec_of(bytes);
     const Progress progress = write({&part, 1});
     if (progress.error != 0) throw_socket_error(progress.error);

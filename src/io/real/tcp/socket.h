@@ -45,10 +45,14 @@ class Socket : public std::enable_shared_from_this<Socket> {
   /// Null if nobody is waiting.
   std::shared_ptr<Socket> accept();
   uint16_t local_port();
+  /// Makes an idle connection fail within a few minutes of the death of the other host.
+  void keep_alive();
 
   Progress read(std::span<const iovec> parts);
   Progress write(std::span<const iovec> parts);
   Task<> read_all(std::span<std::byte> bytes);
+  /// Waits for at least one byte. It needs no buffer while it waits.
+  Task<std::string> read_some(size_t max_bytes);
   Task<> write_all(std::span<const std::byte> bytes);
 
   void encrypt_with(std::unique_ptr<TlsSession> session);

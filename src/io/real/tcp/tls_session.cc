@@ -70,8 +70,8 @@ BIO* TlsSession::new_bio(TlsSession& session) {
   return bio;
 }
 
-TlsSession::TlsSession(Socket& socket, Role role, const Digest& key)
-    : socket_(socket), key_(key), ssl_(SSL_new(context())) {
+TlsSession::TlsSession(Socket& socket, Role role, SSL_CTX& context, const Digest& key)
+    : socket_(socket), key_(key), ssl_(SSL_new(&context)) {
   EA_CHECK(ssl_ != nullptr);
   SSL_set_app_data(ssl_, this);
   BIO* bio = new_bio(*this);
@@ -82,7 +82,18 @@ TlsSession::TlsSession(Socket& socket, Role role, const Digest& key)
 TlsSession::~TlsSession() { SSL_free(ssl_); }
 
 Task<> TlsSession::start(Socket& socket, Role role, Digest key) {
-  auto session = std::make_unique<TlsSession>(socket, role, key);
+  auto session = std::make_unique<TlsSession>(socket, role, *context(), key);
+  co_await session->shake_hands();
+  // Somebody in the middle could have offered a certificate in place of proof of the key.
+  if (SSL_session_reused(session->ssl_) != 1) {
+    throw std::system_error(EPROTO, std::generic_category());
+  }
+  socket.encrypt_with(std::move(session));
+}
+
+Task<> TlsSession::start(Socket& socket, Role role, SSL_CTX& context, std::string peer_name) {
+  auto session = std::make_unique<TlsSession>(socket, role, context, Digest());
+  if (!peer_name.empty()) SSL_set1_host(session->ssl_, peer_name.c_str());
   co_await session->shake_hands();
   socket.encrypt_with(std::move(session));
 }
@@ -92,7 +103,11 @@ Task<> TlsSession::shake_hands() {
     drained_ = false;
     ERR_clear_error();
     const int result = SSL_do_handshake(ssl_);
+    const char* const reason = ERR_reason_error_string(ERR_peek_error());
     if (result != 1 && failure(result) != 0) {
+      if (error_ == EPROTO && reason != nullptr) {
+        throw std::system_error(error_, std::generic_category(), std::string("TLS: ") + reason);
+      }
       throw std::system_error(error_, std::generic_category());
     }
     const std::string flight = std::exchange(backlog_, {});
@@ -100,8 +115,6 @@ Task<> TlsSession::shake_hands() {
     if (result == 1) break;
     co_await socket_.until(Socket::Event::readable);
   }
-  // Somebody in the middle could have offered a certificate in place of proof of the key.
-  if (SSL_session_reused(ssl_) != 1) throw std::system_error(EPROTO, std::generic_category());
 }
 
 int TlsSession::receive(BIO* bio, std::span<char> space) {

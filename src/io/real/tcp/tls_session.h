@@ -9,16 +9,19 @@
 
 namespace epocharray::tcp {
 
-/// TLS 1.3 on a socket whose ends already share a key, so there are no certificates to manage.
-/// The socket owns it, and sends its reads and writes through it.
+/// TLS on a socket. The socket owns it, and sends its reads and writes through it.
 class TlsSession {
  public:
   enum class Role { caller, listener };
 
-  /// Returns with all further traffic on the socket encrypted. Throws std::system_error.
+  /// Returns with all further traffic on the socket encrypted. Throws std::system_error. This is
+  /// TLS 1.3 for ends that already share a key, as workers do, and needs no certificates.
   static Task<> start(Socket& socket, Role role, Digest key);
+  /// The same with the certificates of `context`, for HTTP. Unless `peer_name` is empty, the other
+  /// end's certificate must bear it.
+  static Task<> start(Socket& socket, Role role, SSL_CTX& context, std::string peer_name = "");
 
-  TlsSession(Socket& socket, Role role, const Digest& key);
+  TlsSession(Socket& socket, Role role, SSL_CTX& context, const Digest& key);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession();

@@ -1,0 +1,21 @@
+// Names and addresses, in IPv4 and IPv6, for the workers' connections and for HTTP alike.
+#pragma once
+
+#include "io/real/tcp/socket.h"
+
+namespace epocharray::tcp {
+
+using Address = boost::asio::ip::address;
+
+/// Empty if the host is a name that must be looked up.
+std::optional<Address> literal_address(const std::string& host);
+
+/// The host's addresses, best first. Empty if no host has that name. Throws std::system_error if
+/// the lookup itself fails.
+Task<std::vector<Address>> resolve(RealLoop& loop, std::string host);
+
+/// Where a server that its peers know as `host` listens: on that address if it is a loopback one,
+/// and otherwise on every interface, in both families where the kernel has IPv6.
+Endpoint listening_endpoint(const std::string& host, uint16_t port);
+
+}  // namespace epocharray::tcp

@@ -81,9 +81,12 @@ class RawArray {
   /// changes no byte. After CacheExhausted, a put of many blocks may have written the first ones.
   void get(std::uint64_t first, std::span<std::byte> into) const;
   void put(std::uint64_t first, std::span<const std::byte> from) const;
-  /// Copies many ranges, back to back, with their misses overlapped. Peers send only the bytes that
-  /// are asked for, and parts of blocks are not cached: it is for small pieces that are read once.
-  /// Ranges that touch share a request, in whatever order they are given.
+  /// Copies one record for each index. Indices may come in any order, and may repeat. Peers send
+  /// only those records, unless a block is wanted so often that it is worth caching. The misses of
+  /// one call overlap, so give it thousands of indices if you have them. Throws UsageError, and
+  /// copies nothing, if an index is out of bounds or the lengths differ.
+  void gather(std::span<const std::uint64_t> indices, std::span<std::byte> into) const;
+  /// The same for ranges, whose records are copied back to back.
   void get_scattered(std::span<const Range> ranges, std::span<std::byte> into) const;
 
   /// Starts what later checkouts would wait for, and returns at once: the fetches, and for writes
@@ -181,6 +184,9 @@ class Array : public RawArray {
   }
   void put(std::uint64_t first, std::span<const T> from) const {
     RawArray::put(first, std::as_bytes(from));
+  }
+  void gather(std::span<const std::uint64_t> indices, std::span<T> into) const {
+    RawArray::gather(indices, std::as_writable_bytes(into));
   }
   void get_scattered(std::span<const Range> ranges, std::span<T> into) const {
     RawArray::get_scattered(ranges, std::as_writable_bytes(into));

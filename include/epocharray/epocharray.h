@@ -82,6 +82,9 @@ uint64_t ea_records_per_block(const ea_array* array);
 
 ea_status ea_get(const ea_array* array, uint64_t begin, uint64_t end, void* into);
 ea_status ea_put(const ea_array* array, uint64_t begin, uint64_t end, const void* from);
+/* RawArray::gather, with `count` indices. (ea_gather is the reduction.) */
+ea_status ea_gather_records(const ea_array* array, const uint64_t* indices, size_t count,
+                            void* into);
 
 typedef enum ea_intent { EA_READ, EA_WRITE, EA_OVERWRITE } ea_intent;
 /* Within one block. `*data` is valid until the release, and after EA_READ must not be written. */

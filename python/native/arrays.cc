@@ -85,6 +85,10 @@ std::vector<Range> runs_of(const RawArray& array, const Starts& starts, std::siz
 /// Fills `into` from equally long runs of records.
 void get(const ArrayHandle& handle, const Starts& starts, py::array& into) {
   const std::span bytes(static_cast<std::byte*>(into.mutable_data()), bytes_of(into).size());
+  if (starts.size() > 1 && std::ssize(bytes) == starts.size() * handle.array.info().record_bytes) {
+    const std::span indices(starts.data(), starts.size());
+    return handle.call([&](const RawArray& array) { array.gather(indices, bytes); });
+  }
   const std::vector<Range> runs = runs_of(handle.array, starts, bytes.size());
   const std::size_t run_bytes = bytes.size() / runs.size();
   handle.call([&](const RawArray& array) {

@@ -55,6 +55,36 @@ void RawArray::get(uint64_t first, std::span<std::byte> into) const {
   }
 }
 
+void RawArray::gather(std::span<const uint64_t> indices, std::span<std::byte> into) const {
+  const ArrayState& array = for_access(state_);
+  detail::check_indices(array.info, indices, into.size());
+  const uint32_t record_bytes = array.info.record_bytes;
+  const auto has_gap = [](uint64_t index, uint64_t next) { return next != index + 1; };
+  if (indices.size() > 1 && std::ranges::adjacent_find(indices, has_gap) == indices.end()) {
+    return get(indices.front(), into);
+  }
+  // Hits need no lock, so only the misses go to the loop.
+  std::vector<WantedBytes> misses;
+  const auto copy_misses = [&] {
+    array.client->runtime().in_attempt<void>(Use::reads, [&](Attempt& attempt) {
+      return attempt.scattered_reads().copy(std::exchange(misses, {}));
+    });
+  };
+  std::byte* record = into.data();
+  for (const uint64_t index : indices) {
+    if (const detail::Hit hit = try_hit({index, index + 1}); hit.pin != nullptr) {
+      std::memcpy(record, hit.data, record_bytes);
+      detail::unpin(hit.pin);
+    } else {
+      const auto offset = static_cast<uint32_t>(index % array.records_per_block) * record_bytes;
+      misses.push_back({array.block_of(index), {offset, offset + record_bytes}, record});
+      if (misses.size() == ScatteredReads::kMaxPieces) copy_misses();
+    }
+    record += record_bytes;
+  }
+  if (!misses.empty()) copy_misses();
+}
+
 void RawArray::get_scattered(std::span<const Range> ranges, std::span<std::byte> into) const {
   const ArrayState& array = for_access(state_);
   array.client->runtime().in_attempt<void>(Use::reads, [&](Attempt& attempt) {

@@ -180,6 +180,12 @@ ea_status ea_put(const ea_array* array, uint64_t begin, uint64_t end, const void
       [&] { array->raw.put(begin, bytes_at<const std::byte>(from, array, begin, end)); });
 }
 
+ea_status ea_gather_records(const ea_array* array, const uint64_t* indices, size_t count,
+                            void* into) {
+  const std::span bytes(static_cast<std::byte*>(into), count * ea_record_bytes(array));
+  return guarded([&] { array->raw.gather({indices, count}, bytes); });
+}
+
 ea_status ea_check_out(const ea_array* array, uint64_t begin, uint64_t end, ea_intent intent,
                        ea_checkout** checkout, void** data) {
   return guarded([&] {

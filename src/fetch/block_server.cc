@@ -5,12 +5,6 @@
 #include "codec/image.h"
 
 namespace epocharray {
-namespace {
-
-/// A smaller part is not worth compressing: its request costs far more than its bytes.
-constexpr size_t kLeastCompressedPartBytes = 2 << 10;
-
-}  // namespace
 
 BlockServer::BlockServer(Context& context, Peers& peers, Store& store, Fetcher& fetcher,
                          Cache& cache, BufferPool& buffers, CachedBlocks& cached)
@@ -25,8 +19,7 @@ BlockServer::BlockServer(Context& context, Peers& peers, Store& store, Fetcher& 
 Task<> BlockServer::fetch(Incoming call) {
   const BlockId block{call.request().fetch().block()};
   const wire::Fetch::Mode mode = call.request().fetch().mode();
-  const bool is_stampede =
-      !call.request().fetch().has_part() && hot_.note_request(block, context_.loop.now());
+  const bool is_stampede = hot_.note_request(block, context_.loop.now());
   if (mode == wire::Fetch::RELAY || mode == wire::Fetch::TREE) {
     co_return co_await relay(call, block);
   }
@@ -84,36 +77,19 @@ Task<> BlockServer::relay(Incoming& call, BlockId block) {
 /// False, with the call unanswered, if that copy is corrupt. What goes out is never a frame, since
 /// the program may write to that while the socket is still reading it.
 Task<bool> BlockServer::send_own_copy(Incoming& call, BlockId block) {
-  const bool wants_part = call.request().fetch().has_part();
   const Buffer buffer = co_await buffers_.acquire();
   Payload image;
   if (const std::byte* frame = cached_.committed(block)) {
-    if (wants_part) {
-      send_part(call, frame, buffer);
-      co_return true;
-    }
     image = Payload::of(compress(frame, buffer));
   } else {
     const Store::Read read = co_await store_.read_image(block, Store::Version::committed, buffer);
     context_.counters.add(Counter::disk_reads);
     if (read.status != Store::Read::Status::data) co_return false;
-    if (wants_part) {
-      if (!expand(buffer.span(), read.image_bytes)) co_return false;
-      send_part(call, buffer.data(), buffer);
-      co_return true;
-    }
     image = {buffer.first(read.image_bytes), read.checksum};
   }
   if (count_copy(block) > 1) cached_.keep_for_peers(block, image.bytes);
   reply_fetched(call, wire::Fetched::DATA, std::move(image));
   co_return true;
-}
-
-void BlockServer::send_part(Incoming& call, const std::byte* block, const Buffer& buffer) const {
-  const IntervalSet part = wire::decode(call.request().fetch().part(), store_.block_bytes());
-  Buffer bytes = pack(part, block, buffer);
-  if (bytes.size() >= kLeastCompressedPartBytes) bytes = compress(bytes.data(), bytes);
-  reply_fetched(call, wire::Fetched::DATA, Payload::of(std::move(bytes)));
 }
 
 uint32_t BlockServer::count_copy(BlockId block) {

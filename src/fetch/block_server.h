@@ -20,7 +20,8 @@ class CachedBlocks {
   /// way, or could not be passed on, or there is no room.
   virtual bool load_for_child(BlockId block) = 0;
   /// For a committed image that more than one peer has asked for. Their reads count as uses of the
-  /// block, so that the caches together hold what the job reads most.
+  /// block, so that the caches together hold what the job reads most. For a block that is
+  /// cached already, `image` may be empty.
   virtual void keep_for_peers(BlockId block, const Buffer& image) = 0;
 
  protected:
@@ -43,7 +44,6 @@ class BlockServer {
   bool send_elsewhere(Incoming& call, BlockId block, bool is_stampede);
   Task<> relay(Incoming& call, BlockId block);
   Task<bool> send_own_copy(Incoming& call, BlockId block);
-  void send_part(Incoming& call, const std::byte* block, const Buffer& buffer) const;
   uint32_t count_copy(BlockId block);
   Task<> heal(BlockId block);
 

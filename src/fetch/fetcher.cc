@@ -131,22 +131,14 @@ Task<Buffer> Fetcher::from_either_holder(BlockId block, Placement placement, Buf
   co_return winner;
 }
 
-Task<bool> Fetcher::try_part(BlockId block, Interval bytes, std::span<std::byte> into) {
+WorkerId Fetcher::remote_holder(BlockId block) {
   const Placement placement = layout_.at(extent_of(block));
-  if (!placement || placement.includes(peers_.self())) co_return false;
-  wire::Request request;
-  request.mutable_fetch()->set_block(raw(block));
-  request.mutable_fetch()->set_mode(wire::Fetch::DIRECT);
-  *request.mutable_fetch()->mutable_part() = wire::encode(IntervalSet(bytes));
-  // Into the heap: after an abort the socket may go on writing, but `into` may be gone.
-  const Answer answer = co_await peers_.call(routes_.first_choice(placement), std::move(request));
-  if (answer.head.fetched().status() != wire::Fetched::DATA) co_return false;
-  const Buffer& image = answer.payload.bytes;
-  if (!is_image(image.span(), into.size())) throw Malformed("part of a block");
-  if (!expand(image.span(), into)) co_return false;
-  context_.counters.add(Counter::part_fetches);
-  context_.counters.add(Counter::part_bytes_fetched, image.size());
-  co_return true;
+  if (!placement || placement.includes(peers_.self())) return WorkerId::none;
+  return routes_.first_choice(placement);
+}
+
+Duration Fetcher::hedge_delay(BlockId block) const {
+  return routes_.hedge_delay({block, layout_.at(extent_of(block))});
 }
 
 void Fetcher::expect_stampede(BlockId block) {

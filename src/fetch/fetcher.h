@@ -23,9 +23,10 @@ class Fetcher {
   /// Throws DataUnavailable if no copy is sound.
   Task<Buffer> committed(BlockId block, Buffer into);
 
-  /// Copies some committed bytes from a peer, without the rest of their block. False if that would
-  /// gain nothing, or did not work at the first try; the whole block is then the way to go.
-  Task<bool> try_part(BlockId block, Interval bytes, std::span<std::byte> into);
+  /// The peer to ask first. None if the block is on this worker's disk, or was never written.
+  WorkerId remote_holder(BlockId block);
+  /// How long to wait for that peer before asking the other holder too.
+  Duration hedge_delay(BlockId block) const;
 
   /// For a block that a child in the tree has asked for: this worker is to ask its own parent,
   /// whatever it would have guessed.

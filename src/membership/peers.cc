@@ -20,8 +20,14 @@ constexpr size_t kPaddingBytes = 16 << 10;
 Lane lane_of(const wire::Request& request) {
   if (request.has_write() || request.has_accumulate() || request.has_write_parts())
     return Lane::write;
-  if (request.has_fetch() || request.has_get_snapshot()) return Lane::read;
+  if (request.has_fetch() || request.has_fetch_parts() || request.has_get_snapshot())
+    return Lane::read;
   return Lane::control;
+}
+
+size_t bytes_on_wire(const Packet& packet) {
+  constexpr size_t kFrameHeaderBytes = 24;
+  return kFrameHeaderBytes + packet.head.size() + packet.payload.size();
 }
 
 /// Their answers show that the peer is there, but not that it gets any work done.
@@ -159,11 +165,13 @@ Task<Network::Outcome> Peers::call_remote(WorkerId peer, const wire::Request& re
     health.urgent_calls[lane_index] -= urgent;
   });
 
+  Packet packet{request.SerializeAsString(), std::move(payload)};
+  context_.counters.add(Counter::network_bytes, bytes_on_wire(packet));
   Future<Network::Outcome> future(context_.loop);
-  const auto pending = network_.call(roster_.member(peer).address, lane,
-                                     {request.SerializeAsString(), std::move(payload)},
+  const auto pending = network_.call(roster_.member(peer).address, lane, std::move(packet),
                                      std::move(reply_space), future.callback());
   Network::Outcome outcome = co_await future.get();
+  context_.counters.add(Counter::network_bytes, bytes_on_wire(outcome.reply));
   health.silent_ticks = 0;
   if (!is_heartbeat(request)) health.stalled_ticks[lane_index] = 0;
   co_return outcome;

@@ -5,14 +5,10 @@
 #include <algorithm>
 #include <cstring>
 
-#include "view/scattered_read.h"
-
 namespace epocharray {
 namespace {
 
 constexpr size_t kMaxParallelMisses = 64;
-constexpr size_t kMaxScatteredBytes = 4 << 20;
-constexpr size_t kMaxScatteredPieces = 1 << 15;
 /// A discard of terabytes has nothing to wait for, and must not hold up the heartbeats.
 constexpr uint64_t kExtentsPerYield = 2048;
 
@@ -20,7 +16,7 @@ constexpr uint64_t kExtentsPerYield = 2048;
 
 Access::Access(Context& context, const Catalogue& catalogue, const Roster& roster,
                uint32_t block_bytes, Cache& cache, Claimant& claimant, Writer& writer, View& view,
-               WriteBuffers& write_buffers, Scope& scope)
+               ScatteredReads& scattered, WriteBuffers& write_buffers, Scope& scope)
     : context_(context),
       catalogue_(catalogue),
       roster_(roster),
@@ -29,6 +25,7 @@ Access::Access(Context& context, const Catalogue& catalogue, const Roster& roste
       claimant_(claimant),
       writer_(writer),
       view_(view),
+      scattered_(scattered),
       scope_(scope),
       read_ahead_(cache.frames() / 8),
       open_writes_(context.loop, cache, writer, view, write_buffers) {}
@@ -46,7 +43,10 @@ ArrayShape Access::shape_of(ArrayId id, std::span<const Range> ranges) const {
 Task<std::vector<Piece>> Access::read(ArrayId array, std::vector<Range> ranges) {
   const ArrayShape shape = shape_of(array, ranges);
   std::vector<Piece> pieces = pieces_of(shape, ranges);
-  if (pieces.size() == 1) {
+  if (pieces.size() == 1 && scattered_.checkout_takes_part(pieces[0].block, pieces[0].bytes)) {
+    context_.counters.add(Counter::read_misses);
+    pieces[0].pinned = co_await scattered_.pin_part(pieces[0].block, pieces[0].bytes);
+  } else if (pieces.size() == 1) {
     read_ahead_if_missing(shape, pieces[0].block);
     co_await pin(pieces[0]);
   } else {
@@ -191,18 +191,14 @@ Task<> Access::get_scattered(ArrayId array, std::span<const Range> ranges,
     throw UsageError(
         fmt::format("the ranges have {} bytes, but there is room for {}", bytes, into.size()));
   }
-  // Each read that is under way may need a frame after all, or a block's worth of the heap.
-  const size_t window =
-      std::min({kMaxParallelMisses, cache_.frames() / 8, kMaxScatteredBytes / block_bytes_});
   std::vector<WantedBytes> wanted;
   for (Range range : ranges) {
     while (!range.empty()) {
       const Piece piece = shape.take_block(range);
       wanted.push_back({piece.block, piece.bytes, into.data()});
       into = into.subspan(piece.bytes.size());
-      if (wanted.size() < kMaxScatteredPieces && !into.empty()) continue;
-      Task<> batch =
-          read_scattered(context_.loop, view_, std::exchange(wanted, {}), block_bytes_, window);
+      if (wanted.size() < ScatteredReads::kMaxPieces && !into.empty()) continue;
+      Task<> batch = scattered_.copy(std::exchange(wanted, {}));
       co_await std::move(batch);
     }
   }

@@ -7,6 +7,7 @@
 #include "view/array_shape.h"
 #include "view/open_writes.h"
 #include "view/read_ahead.h"
+#include "view/scattered_read.h"
 #include "view/view.h"
 
 namespace epocharray {
@@ -18,8 +19,8 @@ namespace epocharray {
 class Access {
  public:
   Access(Context& context, const Catalogue& catalogue, const Roster& roster, uint32_t block_bytes,
-         Cache& cache, Claimant& claimant, Writer& writer, View& view, WriteBuffers& write_buffers,
-         Scope& scope);
+         Cache& cache, Claimant& claimant, Writer& writer, View& view, ScatteredReads& scattered,
+         WriteBuffers& write_buffers, Scope& scope);
 
   /// Checkouts: one for each block of each range. See OpenWrites for what a write holds at first.
   Task<std::vector<Piece>> read(ArrayId array, std::vector<Range> ranges);
@@ -63,6 +64,7 @@ class Access {
   Claimant& claimant_;
   Writer& writer_;
   View& view_;
+  ScatteredReads& scattered_;
   Scope& scope_;
   ReadAhead read_ahead_;
   OpenWrites open_writes_;

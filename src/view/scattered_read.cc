@@ -1,70 +1,168 @@
 #include "view/scattered_read.h"
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cstring>
 
 namespace epocharray {
 namespace {
 
-/// Pieces that together are one interval of one block.
-struct Stretch {
-  std::span<const WantedBytes> pieces;
-  Interval bytes;
+constexpr size_t kMaxParallelReads = 64;
+constexpr size_t kMaxBytesUnderWay = 4 << 20;
 
-  BlockId block() const { return pieces.front().block; }
-  /// `from` is where the stretch's first byte lies.
-  void hand_out(const std::byte* from) const {
-    for (const WantedBytes& piece : pieces) {
-      std::memcpy(piece.into, from + (piece.bytes.begin - bytes.begin), piece.bytes.size());
-    }
-  }
-};
-
-Stretch first_stretch(std::span<const WantedBytes> sorted) {
-  Interval bytes = sorted.front().bytes;
-  size_t count = 1;
-  for (; count < sorted.size() && sorted[count].block == sorted.front().block &&
-         sorted[count].bytes.begin <= bytes.end;
-       ++count) {
-    bytes.end = std::max(bytes.end, sorted[count].bytes.end);
-  }
-  return {sorted.first(count), bytes};
+IntervalSet bytes_of(std::span<const WantedBytes> pieces) {
+  IntervalSet bytes;
+  for (const WantedBytes& piece : pieces) bytes.add(piece.bytes);
+  return bytes;
 }
 
-Task<> read_stretch(View& view, Stretch stretch, uint32_t block_bytes) {
-  if (stretch.bytes.size() == block_bytes) {
-    const Pinned pinned = co_await view.pin(stretch.block());
-    stretch.hand_out(pinned.data());
-    co_return;
+/// `packed` has the bytes of all the pieces back to back, and those that several want only once.
+void hand_out(std::span<const WantedBytes> pieces, const std::byte* packed) {
+  Interval run{pieces[0].bytes.begin, pieces[0].bytes.begin};
+  for (const WantedBytes& piece : pieces) {
+    if (piece.bytes.begin > run.end) {
+      packed += run.size();
+      run = piece.bytes;
+    }
+    run.end = std::max(run.end, piece.bytes.end);
+    std::memcpy(piece.into, packed + (piece.bytes.begin - run.begin), piece.bytes.size());
   }
-  const auto copy = std::make_unique_for_overwrite<std::byte[]>(stretch.bytes.size());
-  const std::span into(copy.get(), stretch.bytes.size());
-  co_await view.copy_out(stretch.block(), stretch.bytes, into);
-  stretch.hand_out(copy.get());
 }
 
 }  // namespace
 
-Task<> read_scattered(Loop& loop, View& view, std::vector<WantedBytes> wanted, uint32_t block_bytes,
-                      size_t window) {
-  if (wanted.empty()) co_return;
+ScatteredReads::ScatteredReads(Context& context, Peers& peers, Fetcher& fetcher, View& view,
+                               Cache& cache, uint32_t block_bytes)
+    : context_(context),
+      peers_(peers),
+      fetcher_(fetcher),
+      view_(view),
+      cache_(cache),
+      block_bytes_(block_bytes),
+      policy_(cache.frames(), block_bytes) {}
+
+/// The holder to ask, or none if the block should come through the View.
+WorkerId ScatteredReads::part_source(BlockId block) {
+  return view_.must_fetch_committed(block) ? fetcher_.remote_holder(block) : WorkerId::none;
+}
+
+// ---- Copies
+
+std::vector<ScatteredReads::Pieces> ScatteredReads::sort_into_blocks(
+    std::vector<WantedBytes>& wanted) {
   // In an exchange everybody reads a little from everybody. If all went in the same order, one
   // holder after another would be swamped while the rest were idle.
-  const BlockId start = wanted[loop.random() % wanted.size()].block;
-  std::ranges::sort(wanted, {}, [start](const WantedBytes& piece) {
-    return std::pair(raw(piece.block) - raw(start), piece.bytes.begin);
-  });
-  TaskGroup reads(loop);
-  const size_t burst = std::max<size_t>(1, window / 2);
+  const BlockId start = wanted[context_.loop.random() % wanted.size()].block;
+  const auto key = [start](const WantedBytes& piece) {
+    return __uint128_t{raw(piece.block) - raw(start)} << 32 | piece.bytes.begin;
+  };
+  boost::sort::pdqsort_branchless(wanted.begin(), wanted.end(),
+                                  [&](const auto& a, const auto& b) { return key(a) < key(b); });
+  std::vector<Pieces> blocks;
+  for (auto first = wanted.begin(); first != wanted.end();) {
+    const auto end = std::find_if(first, wanted.end(),
+                                  [&](const auto& piece) { return piece.block != first->block; });
+    blocks.emplace_back(first, end);
+    first = end;
+  }
+  return blocks;
+}
+
+Task<> ScatteredReads::copy(std::vector<WantedBytes> wanted) {
+  if (wanted.empty()) co_return;
+  const std::vector<Pieces> blocks = sort_into_blocks(wanted);
+  // Each read that is under way may need a frame after all, or a block's worth of the heap.
+  const size_t window = std::clamp<size_t>(
+      std::min(cache_.frames() / 8, kMaxBytesUnderWay / block_bytes_), 1, kMaxParallelReads);
+  TaskGroup reads(context_.loop);
+  std::vector<std::optional<Batch>> batches(peers_.roster().id_limit());
   size_t started = 0;
-  for (std::span<const WantedBytes> rest = wanted; !rest.empty();) {
-    const Stretch stretch = first_stretch(rest);
-    rest = rest.subspan(stretch.pieces.size());
-    reads.spawn(read_stretch(view, stretch, block_bytes));
-    // Requests go out in bursts, so that those to one holder share a packet, and its disk's work.
-    if (++started % burst == 0) co_await reads.wait(window - std::min(window, burst));
+  // Requests go out in bursts, so that those to one holder share a packet, and its disk's work.
+  const auto start = [&](Task<> read) {
+    reads.spawn(std::move(read));
+    return ++started % ((window + 1) / 2) == 0;
+  };
+
+  for (const Pieces pieces : blocks) {
+    const BlockId block = pieces[0].block;
+    const WorkerId holder = part_source(block);
+    const IntervalSet bytes = holder == WorkerId::none ? IntervalSet() : bytes_of(pieces);
+    bool ends_burst = false;
+    if (holder == WorkerId::none || !policy_.copy_takes_part(block, bytes.bytes(), blocks.size())) {
+      ends_burst = start(copy_whole(pieces));
+    } else {
+      std::optional<Batch>& batch = batches[raw(holder)];
+      if (batch && !batch->request.has_room_for(bytes)) {
+        ends_burst = start(copy_parts(*std::exchange(batch, std::nullopt)));
+      }
+      if (!batch) batch = Batch{PartsRequest(holder, block_bytes_, false)};
+      batch->request.add(block, bytes);
+      batch->blocks.push_back(pieces);
+    }
+    if (ends_burst) co_await reads.wait(window / 2);
+  }
+  for (size_t step = 1; step <= batches.size(); ++step) {
+    std::optional<Batch>& batch = batches[(raw(peers_.self()) + step) % batches.size()];
+    const bool ends_burst = batch && start(copy_parts(std::move(*batch)));
+    if (ends_burst) co_await reads.wait(window / 2);
   }
   co_await reads.wait();
+}
+
+Task<> ScatteredReads::copy_whole(Pieces pieces) {
+  const Pinned pinned = co_await view_.pin(pieces[0].block);
+  for (const WantedBytes& piece : pieces) {
+    std::memcpy(piece.into, pinned.data() + piece.bytes.begin, piece.bytes.size());
+  }
+}
+
+Task<> ScatteredReads::copy_parts(Batch batch) {
+  co_await batch.request.send(context_, peers_);
+  for (size_t position = 0; position < batch.blocks.size(); ++position) {
+    if (const std::byte* packed = batch.request.bytes_of(position)) {
+      hand_out(batch.blocks[position], packed);
+    } else {
+      co_await copy_whole(batch.blocks[position]);
+    }
+  }
+}
+
+// ---- Checkouts
+
+bool ScatteredReads::checkout_takes_part(BlockId block, Interval bytes) {
+  return part_source(block) != WorkerId::none && policy_.checkout_takes_part(block, bytes.size());
+}
+
+Task<Pinned> ScatteredReads::pin_part(BlockId block, Interval bytes) {
+  PartsRequest request(fetcher_.remote_holder(block), block_bytes_, true);
+  request.add(block, IntervalSet(bytes));
+  bool is_in_time = false;
+  {
+    // If the holder is slow, the fetch of the whole block will go on to ask the other one.
+    TaskGroup sending(context_.loop);
+    sending.spawn(request.send(context_, peers_));
+    is_in_time = co_await sending.wait_for(fetcher_.hedge_delay(block));
+  }
+  if (is_in_time && request.bytes_of(0) != nullptr) {
+    free_oldest_part();
+    Pinned pinned = co_await view_.pin_without_loading(block);
+    // Another thread may have written or loaded the block meanwhile.
+    if (view_.must_fetch_committed(block)) {
+      std::memcpy(pinned.data() + bytes.begin, request.bytes_of(0), bytes.size());
+      part_entries_.push_back(block);
+      co_return pinned;
+    }
+  }
+  co_return co_await view_.pin(block);
+}
+
+/// Parts reuse each other's frames, and so don't push whole blocks out of the cache.
+void ScatteredReads::free_oldest_part() {
+  if (part_entries_.size() < static_cast<size_t>(context_.settings.threads)) return;
+  const BlockId block = part_entries_.front();
+  part_entries_.pop_front();
+  Cache::Entry* entry = cache_.find(block);
+  if (entry != nullptr && view_.must_fetch_committed(block)) cache_.try_take(*entry);
 }
 
 }  // namespace epocharray

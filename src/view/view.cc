@@ -59,15 +59,6 @@ Task<Pinned> View::pin(BlockId block) {
   co_return Pinned(cache_.pin(*cache_.find(block)));
 }
 
-Task<> View::copy_out(BlockId block, Interval bytes, std::span<std::byte> into) {
-  if (!is_visible(block) && !loads_.contains(block) && !writer_.may_have_written(block)) {
-    const bool copied = co_await fetcher_.try_part(block, bytes, into);
-    if (copied) co_return;
-  }
-  const Pinned pinned = co_await pin(block);
-  std::memcpy(into.data(), pinned.data() + bytes.begin, bytes.size());
-}
-
 Task<Pinned> View::pin_without_loading(BlockId block) {
   if (cache_.find(block) == nullptr) {
     Buffer frame = co_await allocate();

@@ -26,13 +26,15 @@ class View final : public CachedBlocks {
 
   /// All of the block's bytes. Concurrent misses share one load.
   Task<Pinned> pin(BlockId block);
-  /// Copies some of the block's bytes. If a peer has to be asked, it sends only those.
-  Task<> copy_out(BlockId block, Interval bytes, std::span<std::byte> into);
   /// The block's entry, whatever it holds.
   Task<Pinned> pin_without_loading(BlockId block);
   /// A free frame. Waits while one is sure to come free; otherwise throws CacheExhausted.
   Task<Buffer> allocate();
 
+  /// Whether a read must fetch the block's committed bytes, and needs nothing else.
+  bool must_fetch_committed(BlockId block) const {
+    return !is_visible(block) && !is_loading(block) && !writer_.may_have_written(block);
+  }
   bool is_loading(BlockId block) const { return loads_.contains(block); }
   /// Queues a load. False if the queue is full.
   bool prefetch(BlockId block);

@@ -38,8 +38,10 @@ Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& l
       view_(context, peers, fetcher_, writer_, memory.cache, memory.overlays, memory.scratch_frames,
             memory.write_buffers, scope_),
       server_(context, peers, replica.store(), fetcher_, memory.cache, memory.serving, view_),
+      part_server_(context, replica.store(), memory.cache.frames(), memory.serving, view_),
+      scattered_(context, peers, fetcher_, view_, memory.cache, block_bytes_),
       access_(context, catalogue_, peers.roster(), block_bytes_, memory.cache, claimant_, writer_,
-              view_, memory.write_buffers, scope_),
+              view_, scattered_, memory.write_buffers, scope_),
       accumulations_(context, peers, rounds, layout, access_, spill_, block_bytes_, scope_),
       work_(context, peers),
       cancel_tasks_([this] { scope_.clear(); }) {}
@@ -67,6 +69,8 @@ void Attempt::handle(Incoming call) {
         return spawn(merger_.fetch_staged(std::move(call), memory_.serving));
       }
       return spawn(server_.fetch(std::move(call)));
+    case wire::Request::kFetchParts:
+      return spawn(part_server_.answer(std::move(call)));
     case wire::Request::kListBlocks:
       return server_.list_blocks(std::move(call));
     case wire::Request::kSteal:

@@ -38,6 +38,7 @@ class Attempt {
 
   Access& access() { return access_; }
   Accumulations& accumulations() { return accumulations_; }
+  ScatteredReads& scattered_reads() { return scattered_; }
   View& view() { return view_; }
   Fetcher& fetcher() { return fetcher_; }
   Writer& writer() { return writer_; }
@@ -67,6 +68,8 @@ class Attempt {
   Merger merger_;
   View view_;
   BlockServer server_;
+  PartServer part_server_;
+  ScatteredReads scattered_;
   Access access_;
   Accumulations accumulations_;
   WorkQueue work_;

@@ -59,6 +59,21 @@ bool RandomCalls::can_pin(size_t array, std::span<const Range> ranges) const {
   return cut_at_blocks(arrays_[array], ranges).size() <= kMaxBatchBlocks;
 }
 
+/// Some records of the ranges, in any order and with repeats.
+void RandomCalls::gather(Dice& dice, size_t array, const std::vector<Range>& ranges) {
+  std::vector<uint64_t> indices;
+  for (int draw = 0; draw < 200; ++draw) {
+    const Range range = ranges[dice.below(ranges.size())];
+    if (!range.empty()) indices.push_back(range.begin + dice.below(range.size()));
+  }
+  const size_t record_bytes = arrays_[array].info().record_bytes;
+  std::vector<std::byte> bytes(indices.size() * record_bytes);
+  arrays_[array].gather(indices, bytes);
+  for (size_t at = 0; at < indices.size(); ++at) {
+    model_[array].compare(indices[at], std::span(bytes).subspan(at * record_bytes, record_bytes));
+  }
+}
+
 void RandomCalls::read(Dice& dice, size_t array, std::vector<Range> ranges) {
   const Turn turn(*this, array, ranges);
   const RawArray& real = arrays_[array];
@@ -81,6 +96,8 @@ void RandomCalls::read(Dice& dice, size_t array, std::vector<Range> ranges) {
       model.compare(range.begin, rest.first(model.bytes(range).size()));
       rest = rest.subspan(model.bytes(range).size());
     }
+  } else if (dice.one_in(4)) {
+    gather(dice, array, ranges);
   } else if (can_pin(array, ranges) && dice.one_in(2)) {
     const auto batch = real.read_batch(ranges);
     ASSERT_EQ(batch.size(), pieces.size());

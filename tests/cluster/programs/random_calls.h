@@ -32,6 +32,7 @@ class RandomCalls {
   const RawArray& array(size_t index) const { return arrays_[index]; }
 
   /// The ranges must not be empty.
+  void gather(Dice& dice, size_t array, const std::vector<Range>& ranges);
   void read(Dice& dice, size_t array, std::vector<Range> ranges);
   void write(Dice& dice, size_t array, std::vector<Range> ranges);
   void discard(size_t array, Range range);

@@ -221,6 +221,8 @@ Task<> Workload::perform(Operation operation) {
       return read(id, {within(array, hot_spot_ % array.size(), 1)});
     case kScan:
       return scan(array);
+    case kGather:
+      return gather(array);
     case kWrite:
       return write(id, {small_range(array)});
     case kBatch: {
@@ -250,6 +252,14 @@ Task<> Workload::read(ArrayId array, std::vector<Range> ranges) {
   const Lock lock(*this, array, ranges, false);
   const Duration hold = random_.percent(20) ? draw_hold() : Duration();
   if (lock) co_await client_.read(array, std::move(ranges), hold);
+}
+
+Task<> Workload::gather(const wire::Array& array) {
+  std::vector<Range> ranges(random_.pick<size_t>({2, 5, 40}));
+  for (Range& range : ranges)
+    range = within(array, small_range(array).begin, random_.between(1, 3));
+  const Lock lock(*this, ArrayId{array.id()}, ranges, false);
+  if (lock) co_await client_.get_scattered(ArrayId{array.id()}, std::move(ranges));
 }
 
 /// Long enough to start the read-ahead, and at times to flood the cache.

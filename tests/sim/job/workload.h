@@ -19,6 +19,7 @@ class Workload {
     kReread,
     kHotRead,
     kScan,
+    kGather,
     kWrite,
     kBatch,
     kNeighbour,
@@ -49,6 +50,7 @@ class Workload {
 
   Task<> perform(Operation operation);
   Task<> read(ArrayId array, std::vector<Range> ranges);
+  Task<> gather(const wire::Array& array);
   Task<> scan(const wire::Array& array);
   Task<> write(ArrayId array, std::vector<Range> ranges);
   Task<> write_strided(const wire::Array& array);

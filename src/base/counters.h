@@ -39,7 +39,7 @@ namespace epocharray {
   X(aborts) X(fenced) X(commits_learned_from_ledger) X(prepares_dropped) X(lease_waits)           \
   X(lease_debts_paid) X(snapshots_adopted) X(extents_repaired) X(max_repair_ms) X(seals_reused)   \
   X(exclusions) X(knocks) X(roll_calls_unanswered) X(generations_joined) X(generations_blocked)   \
-  X(machines_unreached) X(suspect_disks)
+  X(machines_unreached) X(frames_kept) X(suspect_disks)
 // clang-format on
 
 enum class Counter {

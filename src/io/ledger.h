@@ -51,6 +51,9 @@ class Ledger {
                     std::function<void(std::string error)> done) = 0;
   virtual void notices(std::function<void(Notices)> done) = 0;
 
+  /// A hint that this machine has fallen silent, so a server of the ledger there is best not asked.
+  virtual void avoid(const std::string& /*machine*/) {}
+
   /// The call is cheap, since it may answer from a check of the last second or two.
   virtual void slack(std::function<void(Slack)> done) = 0;
 };

@@ -1,6 +1,7 @@
 // The seam for the network: calls between workers.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "base/buffer.h"
@@ -65,6 +66,11 @@ class Network {
   /// Breaks all connections, in both directions, and lets go of their buffers. Open calls fail at
   /// both ends. It goes on listening.
   virtual void reset() = 0;
+  /// Breaks only the connections that may hang or hold a buffer: the outgoing ones with an open
+  /// call, and any that is in the middle of a message. Replies that are merely queued still go out.
+  virtual void reset_busy() = 0;
+  /// Breaks the outgoing connections to all addresses but these.
+  virtual void keep_only(const std::set<std::string>& addresses) = 0;
   /// Calls back once every reply so far has been handed to the operating system, or lost.
   virtual void flush(std::function<void()> done) = 0;
 };

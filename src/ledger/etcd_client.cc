@@ -33,6 +33,11 @@ std::string EtcdClient::current_endpoint() const {
   return endpoints_.empty() ? "" : endpoints_[turn_ % endpoints_.size()].text();
 }
 
+void EtcdClient::avoid(const std::string& host) {
+  if (!endpoints_.empty() && endpoints_[turn_ % endpoints_.size()].host == host)
+    move_on_from(turn_);
+}
+
 void EtcdClient::set_endpoints(const std::vector<std::string>& urls) {
   const std::string current = current_endpoint();
   endpoints_.clear();

@@ -28,6 +28,8 @@ class EtcdClient {
   void be_patient(Duration extra) { extra_patience_ = extra; }
   /// Empty if there is none.
   std::string current_endpoint() const;
+  /// Moves on to the next endpoint if the current one is on this host.
+  void avoid(const std::string& host);
 
   /// For a request that is harmless to repeat. `method` is such as "kv/range".
   Task<Json> call(std::string method, const Json& request);

@@ -78,6 +78,7 @@ class EtcdLedger final : public Ledger {
   void notices(std::function<void(Notices)> done) override {
     calls_.start(catching(notices()), std::move(done));
   }
+  void avoid(const std::string& machine) override { etcd_.avoid(machine); }
   void slack(std::function<void(Slack)> done) override { calls_.start(slack(), std::move(done)); }
 
  private:

@@ -84,8 +84,11 @@ Task<> Lease::renew_from_parent(WorkerId parent) {
 bool Lease::is_let_down_by_parent() const {
   const Time now = context_.loop.now();
   const Duration period = length_ / kRenewalsPerLease;
+  if (!parent_asked_at_) return false;
+  // A raise is now to be expected, and its announcement may not get through.
+  if (now - *parent_asked_at_ >= length_) return true;
   // Early enough for the children to be served in time.
-  return until_ - now < 3 * period && parent_asked_at_ && now - *parent_asked_at_ >= period;
+  return until_ - now < 3 * period && now - *parent_asked_at_ >= period;
 }
 
 Task<> Lease::renew_from_ledger(bool is_root) {
@@ -105,7 +108,7 @@ Task<> Lease::renew_from_ledger(bool is_root) {
     if (!reached) {
       // An election in the ledger's own cluster is only slowness.
       if (!failing_since) failing_since = context_.loop.now();
-      if (asked - *failing_since < length_ || asked < until_) continue;
+      if (asked - *failing_since < context_.settings.failure_timeout || asked < until_) continue;
       abort_({ErrorKind::epoch_aborted,
               context_.settings.name + " can't reach the ledger: " + ledger_.trouble()});
     } else if (!is_running(ledger_.record(), peers_.stamp().generation)) {

@@ -10,6 +10,13 @@ constexpr int kRetriesPerTimeout = 25;
 
 }  // namespace
 
+void LedgerClient::take(wire::LedgerRecord record, Ledger::Version version) {
+  if (record.generation() != record_.generation()) generation_seen_at_ = context_.loop.now();
+  record_ = std::move(record);
+  version_ = version;
+  write_trouble_.clear();
+}
+
 Task<bool> LedgerClient::try_refresh() {
   Future<Ledger::Reading> future(context_.loop);
   const Ledger::Version known = version_;
@@ -23,9 +30,7 @@ Task<bool> LedgerClient::try_refresh() {
     if (exists() && record.incarnation().id() != record_.incarnation().id()) {
       throw Fenced("the store has been reopened since worker " + context_.settings.name + " began");
     }
-    record_ = std::move(record);
-    version_ = reading.version;
-    write_trouble_.clear();
+    take(std::move(record), reading.version);
   }
   co_return true;
 }
@@ -47,10 +52,7 @@ Task<> LedgerClient::update(Change change) {
     const Ledger::Swap swap = co_await future.get();
     write_trouble_ = swap.error;
     if (swap.won) {
-      if (swap.version > version_) {
-        record_ = std::move(changed);
-        version_ = swap.version;
-      }
+      if (swap.version > version_) take(std::move(changed), swap.version);
       co_return;
     }
     if (!swap.error.empty()) {

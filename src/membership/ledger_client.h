@@ -14,6 +14,8 @@ class LedgerClient {
 
   /// The newest record seen so far. It changes at any wait, so don't keep the reference.
   const wire::LedgerRecord& record() const { return record_; }
+  /// When this worker first saw the record's generation, which is after that was raised.
+  Time generation_seen_at() const { return generation_seen_at_; }
   bool exists() const { return version_ != 0; }
   /// Why the ledger is out of reach, or can be read but not changed. Empty if all is well.
   const std::string& trouble() const { return trouble_.empty() ? write_trouble_ : trouble_; }
@@ -39,12 +41,16 @@ class LedgerClient {
   /// Those for this store and generation; none if the ledger is out of reach.
   Task<std::vector<wire::Notice>> notices(uint64_t generation);
   Task<Ledger::Slack> slack();
+  void avoid(const std::string& machine) { ledger_.avoid(machine); }
 
  private:
+  void take(wire::LedgerRecord record, Ledger::Version version);
+
   Context& context_;
   Ledger& ledger_;
   Ledger::Version version_ = 0;
   wire::LedgerRecord record_;
+  Time generation_seen_at_{};
   std::string trouble_;        // Of the last read.
   std::string write_trouble_;  // Of the last swap or use of the notices, until the record changes.
 };

@@ -29,6 +29,12 @@ size_t machines_with_absentees(const wire::LedgerRecord& record,
   return machines.size();
 }
 
+bool latecomers_are_in(const wire::LedgerRecord& record,
+                       const std::set<std::string_view>& present) {
+  return std::ranges::all_of(record.waiting(),
+                             [&](const std::string& name) { return present.contains(name); });
+}
+
 }  // namespace
 
 Duration patience(const wire::LedgerRecord& record, const Settings& settings) {
@@ -44,9 +50,38 @@ bool all_registered(const wire::LedgerRecord& record, std::span<const wire::Noti
                     const Settings& settings) {
   if (!continues_job(record, notices) && notices.size() < settings.expected_workers) return false;
   const std::set<std::string_view> present = names_in(notices);
-  return machines_with_absentees(record, present) == 0 &&
-         std::all_of(record.waiting().begin(), record.waiting().end(),
-                     [&](const std::string& name) { return present.contains(name); });
+  return machines_with_absentees(record, present) == 0 && latecomers_are_in(record, present);
+}
+
+const wire::Member* silent_member(const wire::LedgerRecord& record) {
+  if (record.accusations_size() != 1) return nullptr;
+  const wire::Accusation& accusation = record.accusations(0);
+  if (!accusation.was_silent() || accusation.generation() != record.generation()) return nullptr;
+  const auto found =
+      std::ranges::find(record.members(), accusation.accused(), &wire::Member::worker);
+  return found == record.members().end() ? nullptr : &*found;
+}
+
+bool all_but_silent_registered(const wire::LedgerRecord& record,
+                               std::span<const wire::Notice> notices) {
+  const wire::Member* silent = silent_member(record);
+  if (silent == nullptr || !continues_job(record, notices)) return false;
+  const std::set<std::string_view> present = names_in(notices);
+  const std::string& machine = seat_of(record, *silent).machine();
+  // If one of that machine's workers is here, the others are only slow.
+  const bool machine_is_up = std::ranges::any_of(
+      notices, [&](const wire::Notice& notice) { return notice.seat().machine() == machine; });
+  for (const wire::Member& member : record.members()) {
+    const wire::Seat& seat = seat_of(record, member);
+    const bool is_excused = &member == silent || (!machine_is_up && seat.machine() == machine);
+    if (!is_excused && !present.contains(seat.name())) return false;
+  }
+  return latecomers_are_in(record, present);
+}
+
+/// A worker that its parent has let down reads the ledger every twentieth of the timeout.
+Duration grace_for_silent(const Settings& settings) {
+  return Duration(settings.failure_timeout) / 14;
 }
 
 Duration registration_window(const wire::LedgerRecord& record,

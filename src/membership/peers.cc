@@ -177,11 +177,12 @@ Task<Network::Outcome> Peers::call_remote(WorkerId peer, const wire::Request& re
   co_return outcome;
 }
 
-void Peers::watch(WorkerId neighbour) {
+Task<WorkerId> Peers::watch(WorkerId neighbour) {
   wire::Request request;
   request.mutable_watch();
   health_[roster_.rank_of(neighbour)].is_neighbour = true;
-  scope_.spawn(tell(neighbour, std::move(request)));
+  const Answer answer = co_await call(neighbour, std::move(request));
+  co_return WorkerId{static_cast<uint16_t>(answer.head.silent_worker())};
 }
 
 Task<> Peers::monitor() {

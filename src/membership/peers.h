@@ -76,8 +76,9 @@ class Peers {
   Task<> tell(WorkerId peer, wire::Request request, Payload payload);
   Task<> tell(WorkerId peer, wire::Request request) { return tell(peer, std::move(request), {}); }
 
-  /// Watches a tree neighbour for as long as the generation lasts.
-  void watch(WorkerId neighbour);
+  /// Watches a tree neighbour. Returns when that announces the generation's end, with the worker
+  /// whose silence was the cause, if any.
+  Task<WorkerId> watch(WorkerId neighbour);
 
  private:
   /// Time is counted in ticks that this worker was awake for, so that its own pause or starvation

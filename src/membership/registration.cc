@@ -41,8 +41,8 @@ Task<> Registration::advance(bool has_commit) {
   const uint64_t generation = ledger_.record().generation();
   if (opening_.generation != generation) {
     const Time now = context_.loop.now();
-    if (std::exchange(seen_generation_, generation) != generation) first_seen_at_ = now;
-    if (now < first_seen_at_ + pause_before_retry(ledger_.record(), context_.settings)) co_return;
+    const Duration pause = pause_before_retry(ledger_.record(), context_.settings);
+    if (now < ledger_.generation_seen_at() + pause) co_return;
     wire::Notice notice = own_notice(has_commit);
     const wire::Member* listed = find_member(ledger_.record(), context_.settings.name);
     if (listed != nullptr && registered_for_ != Generation{generation} &&
@@ -102,7 +102,10 @@ Task<> Registration::try_closing() {
   const Duration limit = registration_window(ledger_.record(), notices, settings);
   // While workers are still trickling in, the hosts are slow and not dead.
   const bool waited = now - opening_.since >= limit && now - opening_.last_arrival >= window() / 3;
-  if (!waited && !all_registered(ledger_.record(), notices, settings)) co_return;
+  const bool is_complete = all_registered(ledger_.record(), notices, settings) ||
+                           (now - opening_.since >= grace_for_silent(settings) &&
+                            all_but_silent_registered(ledger_.record(), notices));
+  if (!waited && !is_complete) co_return;
 
   if (!continues_job(ledger_.record(), notices) && notices.size() < settings.expected_workers) {
     context_.log(fmt::format("warning: only {} of {} workers joined within the start timeout",
@@ -121,10 +124,15 @@ Duration Registration::window() const {
   return shortest_window(ledger_.record(), context_.settings);
 }
 
+/// By rank, but nobody waits for the turns of a machine that has fallen silent.
 size_t Registration::closing_order() const {
-  const auto& members = ledger_.record().members();
-  for (int rank = 0; rank < members.size(); ++rank) {
-    if (members[rank].process() == process_) return rank;
+  const Record& record = ledger_.record();
+  const wire::Member* silent = silent_member(record);
+  const std::string* skipped = silent != nullptr ? &seat_of(record, *silent).machine() : nullptr;
+  size_t order = 0;
+  for (const wire::Member& member : record.members()) {
+    if (member.process() == process_) return order;
+    if (skipped == nullptr || seat_of(record, member).machine() != *skipped) ++order;
   }
   return context_.settings.start_order;
 }

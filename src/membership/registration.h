@@ -41,8 +41,6 @@ class Registration {
   LedgerClient& ledger_;
   Network& network_;
   const uint64_t process_;
-  uint64_t seen_generation_ = 0;  // The latest that it has seen open,
-  Time first_seen_at_{};          // and since when.
   Generation registered_for_{};
   Opening opening_;
 };

@@ -14,6 +14,8 @@ namespace {
 
 constexpr size_t kMaxCauseBytes = 4096;
 constexpr int kMaxAccusations = 64;
+/// The first commit after a loss waits for a lease, while an expired one only holds up checkouts.
+constexpr int kLeasesPerTimeout = 2;
 /// The list grows by one for each launcher's folder that has left the store, or was emptied.
 constexpr size_t kMaxEarlierLaunches = 4096;
 
@@ -151,6 +153,8 @@ void raise(wire::LedgerRecord& record, const Cause& cause, WorkerId accuser) {
     accusation.set_accuser(raw(accuser));
     accusation.set_accused(member.worker());
     accusation.set_accused_process(member.process());
+    accusation.set_was_silent(!cause.was_disconnected);
+    accusation.set_generation(record.generation());
   }
 }
 
@@ -173,7 +177,7 @@ void close(wire::LedgerRecord& record, std::vector<wire::Notice> notices, const 
   record.clear_unfit();
   record.clear_waiting_launches();
   record.clear_roll_call();
-  record.set_lease_ms(static_cast<uint32_t>(settings.failure_timeout.count()));
+  record.set_lease_ms(std::max<uint32_t>(1, settings.failure_timeout.count() / kLeasesPerTimeout));
   record.set_state(wire::LedgerRecord::RUNNING);
 }
 

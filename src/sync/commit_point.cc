@@ -18,7 +18,7 @@ CommitPoint::CommitPoint(Context& context, LedgerClient& ledger, Generation gene
       ledger_(ledger),
       generation_(generation),
       machines_(machines),
-      began_(context.loop.now()) {}
+      raised_by_(ledger.generation_seen_at()) {}
 
 Task<> CommitPoint::commit(Epoch prepared, uint64_t map_digest) {
   co_await wait_for_stale_leases();
@@ -47,10 +47,10 @@ Task<> CommitPoint::update_ledger(const LedgerClient::Change& change) {
 }
 
 /// A process that was left out of the list may be paused, and would wake to answer from its cache.
-/// Its lease dates from before the raise, and so from before this generation began.
+/// Its lease dates from before the raise that opened this generation.
 Task<> CommitPoint::wait_for_stale_leases() {
   const Duration debt = std::chrono::milliseconds(ledger_.record().lease_debt_ms());
-  const Time safe = began_ + std::chrono::duration_cast<Duration>(debt * (1 + 2 * kClockDrift));
+  const Time safe = raised_by_ + std::chrono::duration_cast<Duration>(debt * (1 + 2 * kClockDrift));
   if (debt > Duration::zero()) context_.counters.add(Counter::lease_debts_paid);
   while (context_.loop.now() < safe) co_await sleep(context_.loop, safe - context_.loop.now());
 }

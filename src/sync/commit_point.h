@@ -28,7 +28,7 @@ class CommitPoint {
   LedgerClient& ledger_;
   const Generation generation_;
   const int machines_;
-  const Time began_;
+  const Time raised_by_;  // The generation was raised no later than this.
   std::optional<Time> wants_machine_since_;
 };
 

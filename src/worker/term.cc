@@ -34,8 +34,8 @@ Term::Term(Context& context, Network& network, LedgerClient& ledger, Replica& re
 
 void Term::start(Time confirmed) {
   lease_.start(confirmed);
-  if (rounds_.parent()) peers_.watch(*rounds_.parent());
-  for (const WorkerId child : rounds_.children()) peers_.watch(child);
+  if (rounds_.parent()) scope_.spawn(watch(*rounds_.parent()));
+  for (const WorkerId child : rounds_.children()) scope_.spawn(watch(child));
   scope_.spawn(assemble(ledger_.record()));
 }
 
@@ -44,8 +44,48 @@ void Term::abort(Cause cause) {
   if (cause.origin == Cause::Origin::worker) {
     cause.message = fmt::format("{} failed: {}", roster_.describe(self()), cause.message);
   }
+  if (!cause.was_disconnected) note_silent(cause.accused);
   abort_cause_ = std::move(cause);
   observer_.changed();
+}
+
+void Term::note_silent(WorkerId worker) {
+  if (!roster_.contains(worker)) return;
+  silent_worker_ = worker;
+  ledger_.avoid(roster_.machine_name(worker));
+}
+
+/// The news is passed on at once, so that all workers turn to the ledger at the same time.
+Task<> Term::watch(WorkerId neighbour) {
+  const WorkerId silent = co_await peers_.watch(neighbour);
+  note_silent(silent);
+  announce_end();
+  abort({ErrorKind::epoch_aborted, kGenerationEnded});
+}
+
+void Term::announce_end() {
+  is_end_announced_ = true;
+  wire::Reply reply;
+  reply.set_silent_worker(raw(silent_worker_));
+  for (Incoming& watcher : std::exchange(watchers_, {})) watcher.reply(reply);
+}
+
+void Term::keep_only_committed_frames() {
+  if (!attempt_) return;
+  Cache& cache = memory_.cache;
+  // After the drain the epoch may yet commit, and this worker hear of that only from the ledger.
+  // The changes include its own writes.
+  if (drained_) {
+    invalidate(cache, *drained_, replica_.metadata().block_bytes(), [](BlockId) { return false; });
+  }
+  cache.erase_if([&](const Cache::Entry& entry) {
+    const bool is_committed =
+        drained_ ? cache.is_visible(entry) : attempt_->view().committed(entry.block) != nullptr;
+    // A checkout that is still held must go on showing its bytes, whatever the next attempt writes.
+    const bool is_kept = is_committed && !cache.is_pinned(entry);
+    if (is_kept) context_.counters.add(Counter::frames_kept);
+    return !is_kept;
+  });
 }
 
 void Term::on_error(const std::exception_ptr& error) {
@@ -63,7 +103,10 @@ void Term::handle(Incoming call) try {
   const Epoch epoch{request.epoch()};
   if (!roster_.contains(call.from())) return call.refuse();
   if (request.has_ping()) return lease_.answer_ping(std::move(call));
-  if (request.has_watch()) return watchers_.push_back(std::move(call));
+  if (request.has_watch()) {
+    watchers_.push_back(std::move(call));
+    return is_end_announced_ ? announce_end() : void();
+  }
   if (epoch < stamp().epoch) return context_.counters.add(Counter::requests_late);
 
   const bool needs_attempt = !request.has_round() && !request.has_get_snapshot();
@@ -150,7 +193,8 @@ void Term::begin_sync(wire::Outcome contribution) {
 }
 
 Task<> Term::sync(wire::Outcome contribution) {
-  const wire::Changes changes = co_await steps_.drain(*attempt_, std::move(contribution));
+  drained_ = co_await steps_.drain(*attempt_, std::move(contribution));
+  const wire::Changes& changes = *drained_;
   if (changes.outcome().step().kind() == wire::Step::LEAVE) {
     job_ended_ = true;
     co_return observer_.changed();
@@ -158,6 +202,7 @@ Task<> Term::sync(wire::Outcome contribution) {
   const uint64_t map_digest = co_await steps_.prepare(*attempt_, *layout_, repairs_, changes);
   co_await steps_.commit(map_digest);
   apply_commit(changes, map_digest);
+  drained_.reset();
   co_await confirmation_.confirm();
   replica_.note_confirmed();
   is_syncing_ = false;

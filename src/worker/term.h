@@ -53,9 +53,16 @@ class Term {
   /// The first cause counts.
   void abort(Cause cause);
   const std::optional<Cause>& abort_cause() const { return abort_cause_; }
+  /// Tells the neighbours in the tree that the generation has been raised.
+  void announce_end();
+  /// For a term that is about to be destroyed. Leaves in the cache only what is right both at the
+  /// last commit, and at the next one if this worker has prepared that.
+  void keep_only_committed_frames();
 
  private:
   Task<> assemble(wire::LedgerRecord record);
+  Task<> watch(WorkerId neighbour);
+  void note_silent(WorkerId worker);
   void block(std::string obstacle);
   void admit_latecomers_if_blocked();
   void begin_attempt();
@@ -75,6 +82,9 @@ class Term {
   const Roster roster_;
   const uint64_t run_;
   std::optional<Cause> abort_cause_;
+  WorkerId silent_worker_ = WorkerId::none;  // If its silence is the cause.
+  bool is_end_announced_ = false;
+  std::optional<wire::Changes> drained_;  // All workers' changes, until the commit is applied.
   std::string obstacle_;
   bool is_syncing_ = false;
   bool job_ended_ = false;
@@ -86,7 +96,7 @@ class Term {
   SyncSteps steps_;
   CommitConfirmation confirmation_;
   SnapshotServer snapshots_{replica_};
-  std::vector<Incoming> watchers_;  // Never answered: these calls fail when the term ends.
+  std::vector<Incoming> watchers_;  // Answered by `announce_end`.
   std::vector<Incoming> early_;     // For an epoch that this worker has not begun yet.
   std::optional<Layout> layout_;
   SyncSteps::Repairs repairs_;

@@ -89,6 +89,11 @@ Task<> Worker::serve_term() {
   Term::Observer observer{[this] { on_change(); },
                           [this](const std::exception_ptr& error) { stop_for(error); },
                           *hooks_.witness};
+  // A disk at the last commit has prepared every commit so far, and each has purged the cache.
+  if (!replica_->has_last_commit(ledger_.record())) {
+    memory_->cache.erase_if([](const Cache::Entry&) { return true; });
+  }
+  drop_connections_to_leavers();
   term_ = std::make_unique<Term>(context_, seams_.network, ledger_, *replica_, *memory_, *scrubber_,
                                  absentees_, observer);
   served_ = term_->stamp().generation;
@@ -106,6 +111,18 @@ Task<> Worker::serve_term() {
   }
 }
 
+/// A new process may listen at an old address, on a machine that never closed our connections.
+void Worker::drop_connections_to_leavers() {
+  std::set<uint64_t> processes;
+  std::set<std::string> staying;
+  for (const wire::Member& member : ledger_.record().members()) {
+    processes.insert(member.process());
+    if (peer_processes_.contains(member.process())) staying.insert(member.address());
+  }
+  seams_.network.keep_only(staying);
+  peer_processes_ = std::move(processes);
+}
+
 /// Ends the term, settles its last epoch by the ledger, and has the program told.
 Task<> Worker::roll_back(Cause cause) {
   // The raise comes before the connections are broken, or the peers would race it with a cause of
@@ -113,7 +130,11 @@ Task<> Worker::roll_back(Cause cause) {
   TaskGroup raising(context_.loop);
   raising.spawn(raise_generation(cause, term_->self()));
   const bool raised = co_await raising.wait_for(context_.settings.failure_timeout);
-  end_term();
+  if (raised) term_->announce_end();
+  term_->keep_only_committed_frames();
+  // Repeated silence suggests a cut. Telling which side has it takes new connections.
+  end_term(raised && ledger_.record().setbacks() < 2 ? Connections::keep_idle
+                                                     : Connections::break_all);
   if (!raised) {
     // A request that is still under way has left no error.
     const std::string why = ledger_.trouble().empty() ? "no answer in time" : ledger_.trouble();
@@ -156,11 +177,10 @@ Task<bool> Worker::check_disk(const wire::LedgerRecord& record) {
   co_return has_commit;
 }
 
-void Worker::end_term() {
-  seams_.network.reset();
+void Worker::end_term(Connections connections) {
+  connections == Connections::keep_idle ? seams_.network.reset_busy() : seams_.network.reset();
   router_.disconnect();
   term_.reset();
-  if (memory_) memory_->cache.erase_if([](const Cache::Entry&) { return true; });
   on_change();
 }
 

@@ -83,6 +83,8 @@ class Worker {
   const Term* term() const { return term_.get(); }
 
  private:
+  enum class Connections { keep_idle, break_all };
+
   Task<> live();
   Task<> open();
   Task<> serve_term();
@@ -90,7 +92,8 @@ class Worker {
   Task<> roll_back(Cause cause);
   Task<> raise_generation(Cause cause, WorkerId self);
   Task<bool> check_disk(const wire::LedgerRecord& record);
-  void end_term();
+  void drop_connections_to_leavers();
+  void end_term(Connections connections = Connections::break_all);
   void pass_verdict(bool has_commit);
   void interrupt(Cause verdict);
   [[noreturn]] void throw_end_of_job();
@@ -117,6 +120,7 @@ class Worker {
   std::unique_ptr<Term> term_;
   Generation served_{};             // That of the latest term.
   Generation last_list_checked_{};  // Of the latest closed list that `check_disk` has dealt with.
+  std::set<uint64_t> peer_processes_;  // The members of the latest term.
   int operations_ = 0;
   Verdicts verdicts_;
   bool job_succeeded_ = false;

@@ -41,12 +41,25 @@ std::unique_ptr<Pending> SimNetwork::call(const std::string& address, Lane lane,
     const auto known = fabric_.machine_of_.find(address);
     socket = open_socket(lane, known != fabric_.machine_of_.end() ? known->second : machine_);
     socket->connect(address);
+    ++fabric_.connections_made;
   }
   return socket->call(std::move(request), {std::move(reply_space), std::move(done)});
 }
 
 void SimNetwork::reset() {
   while (!sockets_.empty()) sockets_.back()->close("connection closed");
+}
+
+void SimNetwork::reset_busy() {
+  for (const auto& socket : std::vector(sockets_)) {
+    if (socket->is_busy()) socket->close("connection closed");
+  }
+}
+
+void SimNetwork::keep_only(const std::set<std::string>& addresses) {
+  for (const auto& [key, socket] : outgoing_) {
+    if (!addresses.contains(std::get<std::string>(key))) socket->close("connection closed");
+  }
 }
 
 void SimNetwork::flush(std::function<void()> done) {

@@ -29,6 +29,7 @@ class Fabric {
   const Options& options() const { return options_; }
   SimNetwork* listener_at(const std::string& address) const;
 
+  uint64_t connections_made = 0;
   /// A wiretap. It is called inside the sender's process, as a request leaves.
   std::function<void(const std::string& head, MachineId sender)> on_request;
 
@@ -56,6 +57,8 @@ class SimNetwork final : public Network {
   std::unique_ptr<Pending> call(const std::string& address, Lane lane, Packet request,
                                 Buffer reply_space, std::function<void(Outcome)> done) override;
   void reset() override;
+  void reset_busy() override;
+  void keep_only(const std::set<std::string>& addresses) override;
   void flush(std::function<void()> done) override;
 
   /// A fault: breaks one connection, as a firewall might.

@@ -102,6 +102,11 @@ bool SimSocket::has_unsent_reply() const {
   return std::ranges::any_of(unsent_, [](auto& m) { return m.kind != Message::Kind::request; });
 }
 
+bool SimSocket::is_busy() const {
+  const bool is_blocked = !unsent_.empty() && !write_due_;
+  return !calls_.empty() || is_blocked || landing_ || !landing_wait_.empty();
+}
+
 void SimSocket::write_soon() {
   if (closed() || std::exchange(write_due_, true)) return;
   later(world_.random().latency(10us), [](SimSocket& self) {

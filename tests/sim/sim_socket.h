@@ -39,6 +39,8 @@ class SimSocket : public std::enable_shared_from_this<SimSocket> {
 
   bool closed() const { return network_ == nullptr; }
   bool has_unsent_reply() const;
+  /// As in Network::reset_busy.
+  bool is_busy() const;
 
  private:
   struct InFlight {

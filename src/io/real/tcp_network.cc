@@ -92,6 +92,16 @@ class TcpNetwork final : public Network {
     server_.reset();
   }
 
+  void reset_busy() override {
+    client_.close_if([](const tcp::Outgoing& each) { return each.is_busy() || each.is_midway(); });
+    server_.reset_busy();
+  }
+
+  void keep_only(const std::set<std::string>& addresses) override {
+    client_.close_if(
+        [&](const tcp::Outgoing& each) { return !addresses.contains(each.address()); });
+  }
+
  private:
   const std::string address_;
   const tcp::Credentials credentials_;

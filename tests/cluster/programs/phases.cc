@@ -177,14 +177,16 @@ TEST(Phases, OneThatSwallowsAnExceptionAndSoSkipsItemsDoesNotCommit) {
 TEST(Phases, AHandleWhoseCreationWasRolledBackStaysDeadIfTheTypeChanges) {
   Job job = Job::join();
   Words words;
+  bool has_handle = false;  // Another worker's failure may come before this one has made its own.
   const auto create_and_fail = [&](Phase&) {
     words = job.array<uint64_t>("a", 10);
+    has_handle = true;
     throw std::runtime_error("no");
   };
   EXPECT_ANY_THROW(job.phase("words", create_and_fail));
   job.phase("reals", [&](Phase&) {
     job.array<double>("a", 10);
-    EXPECT_THAT([&] { words.get(0); }, throws<UsageError>("rolled back"));
+    EXPECT_THAT([&] { words.get(0); }, throws<UsageError>(has_handle ? "rolled back" : "empty"));
   });
 }
 

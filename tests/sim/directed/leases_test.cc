@@ -53,6 +53,28 @@ TEST(Leases, ACommitWaitsForTheLeaseOfAWorkerThatWasLeftOut) {
   });
 }
 
+// Only its link to a writer is cut at first, so it renews its lease until the very raise. The list
+// is then closed without it, long before that lease has run out.
+TEST(Leases, ACommitWaitsForTheLeaseOfAWorkerThatWasAccusedOfSilence) {
+  auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    const Body write_or_hit = [](Client& client) -> Task<> {
+      if (client.standing().size < 3) co_return;
+      if (client.name() != "m1/0") co_return co_await hit_while_all_are_there(client);
+      co_await sleep(client.loop(), 1s);
+      co_await client.put(kArray, whole_array(client));
+    };
+    Script script(scenario, {create_and_fill, write_or_hit, computing_for(5s), read_all});
+    script.run_to_epoch(1);
+    script.cluster.world.run_for(500ms);
+    script.faults.cut({MachineId{2}}, {MachineId{1}}, 5s);
+    script.moments.at(Moment::raise, 0, [&](Machine&) {
+      script.faults.cut({MachineId{2}}, {MachineId{0}, kLedgerMachine}, 4s);
+    });
+    return script.finish();
+  });
+  EXPECT_GT(counts["lease_debts_paid"], 0);
+}
+
 TEST(Leases, StarvedCpusAreNotTakenForFailures) {
   auto counts = with_many_seeds({3, 3, 3}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, rewrite, rewrite, computing_for(30s), read_all});

@@ -182,7 +182,14 @@ void expect_quick_exclusion(const std::vector<int>& machines, bool Links::Filter
     const Machine& victim = script.machine(scenario.seed % machines.size());
     script.faults.set(script.cluster.links.filter(victim.id).*fault, true, false,
                       20 * script.timeout());
-    script.faults.abort_from_program(*victim.nodes[0]);  // Or the old connections would do.
+    // An abort that breaks every connection, since the old ones would do.
+    script.faults.abort_from_program(*victim.nodes[0]);
+    script.moments.at(Moment::raise, 0, [&](Machine&) {
+      for (Node& node : script.cluster.nodes) {
+        Process* process = node.process.get();
+        process->loop.post({}, [process] { process->network.reset(); });
+      }
+    });
     const uint64_t before = ledger.generation() + 1;
 
     script.cluster.world.run_for(10 * script.timeout());

@@ -159,6 +159,47 @@ TEST_P(CallsTest, AResetAtEitherEndFailsOpenCallsAndLaterOnesWork) {
   }
 }
 
+TEST_P(CallsTest, AResetOfBusyConnectionsKeepsTheIdleOnesAndTheRepliesThatAreQueued) {
+  client.call(server.address, Lane::read);
+  const auto& answered = client.start(server.address, Lane::control, "hold");
+  wait_until_held(1);
+  const size_t descriptors = open_descriptors();
+  server.loop.enter([&] {
+    server.held[0].responder->reply({.head = "farewell"});
+    server.network->reset_busy();
+  });
+  EXPECT_EQ(client.result_of(answered).head, "farewell");
+  EXPECT_EQ(open_descriptors(), descriptors);
+
+  const auto& open = client.start(server.address, Lane::control, "hold");
+  wait_until_held(2);
+  client.loop.enter([&] { client.network->reset_busy(); });
+  EXPECT_NE(client.result_of(open).error, "");
+  EXPECT_TRUE(eventually([&] { return open_descriptors() == descriptors - 2; }));
+
+  client.loop.enter([&] { client.network->keep_only({server.address}); });
+  EXPECT_EQ(open_descriptors(), descriptors - 2);
+  client.loop.enter([&] { client.network->keep_only({}); });
+  EXPECT_TRUE(eventually([&] { return open_descriptors() == descriptors - 4; }));
+}
+
+TEST_P(CallsTest, AResetOfBusyConnectionsFreesTheBufferOfAWriteThatHasStalled) {
+  server.use_pool(1, kHugeBytes);
+  client.call(server.address, Lane::write);
+  RealLoop::EndOfTurn reset_once_begun(client.loop, [&] {  // The client can't send the rest.
+    EXPECT_TRUE(server.sees([&] { return server.pool->available() == 0; }));
+    server.loop.enter([&] { server.network->reset_busy(); });
+    EXPECT_TRUE(server.sees([&] { return server.pool->available() == 1; }));
+  });
+  const auto& call = client.loop.enter([&]() -> TestWorker::Call& {
+    auto& started =
+        client.start_on_loop(server.address, Lane::write, {"", Buffer::of(pattern(kHugeBytes))});
+    reset_once_begun.schedule();
+    return started;
+  });
+  EXPECT_NE(client.result_of(call).error, "");
+}
+
 TEST_P(CallsTest, ACallbackMayDestroyItsOwnNetwork) {
   std::unique_ptr<Pending> last;
   const auto& open = client.start(server.address, Lane::control, "hold");

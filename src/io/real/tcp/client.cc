@@ -21,12 +21,19 @@ Outgoing& Client::connection_to(const std::string& address, Lane lane) {
 }
 
 void Client::reset() {
-  waiting_.clear();
-  for (auto& lane : connections_) {
-    for (const auto& [address, connection] : std::exchange(lane, {})) {
-      connection->close("this worker broke its connections");
+  close_if([](const Outgoing&) { return true; });
+}
+
+void Client::close_if(const std::function<bool(const Outgoing&)>& condition) {
+  std::vector<std::shared_ptr<Outgoing>> chosen;
+  for (const auto& lane : connections_) {
+    for (const auto& [address, connection] : lane) {
+      if (condition(*connection)) chosen.push_back(connection);
     }
   }
+  // Otherwise closing one would have another dialed, which is about to be closed too.
+  for (const auto& connection : chosen) connection->unlink();
+  for (const auto& connection : chosen) connection->close("this worker broke its connections");
 }
 
 void Client::on_busy(Outgoing& connection) {

@@ -18,6 +18,7 @@ class Client final : Outgoing::Owner {
   /// The result is good until the caller returns to the loop, and must be given a call.
   Outgoing& connection_to(const std::string& address, Lane lane);
   void reset();
+  void close_if(const std::function<bool(const Outgoing&)>& condition);
 
  private:
   using List = boost::intrusive::list<Outgoing, boost::intrusive::constant_time_size<false>>;

@@ -22,6 +22,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   SendQueue::Ticket last_ticket() const { return unsent_.last_ticket(); }
   /// Whether the frames up to this one are all with the operating system, or lost.
   bool is_done_through(SendQueue::Ticket ticket) const;
+  /// Whether a frame has arrived only in part, or the socket has stopped taking bytes.
+  bool is_midway() const { return write_blocked_ || reader_.header().kind != FrameKind{}; }
 
   /// To be called once at the start, and once after each pause.
   void resume_reading();

@@ -37,6 +37,7 @@ class Outgoing final : public Connection,
                                 std::function<void(Network::Outcome)> done);
 
   const std::string& address() const { return address_; }
+  bool is_busy() const { return busy_; }
   Lane lane() const { return lane_; }
   Time creation_time() const { return creation_time_; }
 

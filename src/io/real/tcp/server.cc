@@ -36,6 +36,14 @@ void Server::reset() {
   for (const auto& [key, connection] : std::exchange(connections_, {})) connection->close("reset");
 }
 
+void Server::reset_busy() {
+  std::vector<std::shared_ptr<Incoming>> busy;
+  for (const auto& [key, connection] : connections_) {
+    if (connection->is_midway()) busy.push_back(connection);
+  }
+  for (const auto& connection : busy) connection->close("reset");
+}
+
 void Server::flush(std::function<void()> done) {
   Flush flush{.done = std::move(done)};
   for (const auto& [key, connection] : connections_) {

@@ -20,6 +20,7 @@ class Server {
   void serve(Network::Handler handler);
   void receive_writes_into(BufferPool* pool);
   void reset();
+  void reset_busy();
   void flush(std::function<void()> done);
 
  private:

@@ -71,6 +71,10 @@ std::shared_ptr<Socket> Socket::connect(RealLoop& loop, const Endpoint& endpoint
 std::shared_ptr<Socket> Socket::listen(RealLoop& loop, const Endpoint& endpoint) {
   auto socket = open(loop, endpoint);
   if (endpoint.address().is_v6()) socket->set_option(IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  // Accepted sockets inherit these. A machine that is gone never closes its idle connections.
+  constexpr int kIdleSecondsBeforeProbes = 600;
+  socket->set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  socket->set_option(IPPROTO_TCP, TCP_KEEPIDLE, kIdleSecondsBeforeProbes);
   if (::bind(socket->descriptor(), endpoint.data(), endpoint.size()) != 0) throw_socket_error();
   constexpr int kLongestBacklog = std::numeric_limits<int>::max();  // The kernel lowers it.
   if (::listen(socket->descriptor(), kLongestBacklog) != 0) throw_socket_error();

@@ -43,7 +43,7 @@ endforeach()
 # third party's headers.
 set(installed_headers
     generate.h load.h memory_tree.h motion.h node.h pair_counts.h point.h point_set.h sweep.h
-    shuffle.h traversal.h tree.h sort/plan_layout.h
+    point_results.h shuffle.h traversal.h tree.h sort/plan_layout.h
     passes/arrays.h passes/pass.h passes/thread_scratch.h
     knn/knn.h knn/search.h
     gravity/direct.h gravity/simulation.h gravity/solver.h gravity/tree_forces.h
@@ -52,7 +52,8 @@ set(installed_headers
     integers.h memory/planes.h memory/sources.h passes/layout.h passes/schedule.h
     passes/offsets.h stored/buckets.h stored/node_array.h simd/instruction_set.h
     gravity/indices.h gravity/kernels.h gravity/multipole.h gravity/settings.h
-    tables/table.h files/column_choice.h files/partial_file.h files/point_decoder.h)
+    tables/table.h files/column_choice.h files/partial_file.h files/point_decoder.h
+    files/row_shuffle.h)
 include(GNUInstallDirs)
 foreach(header ${installed_headers})
   get_filename_component(folder ${header} DIRECTORY)

@@ -5,6 +5,7 @@ import signal
 import h5py
 import numpy as np
 import pytest
+from astropy.io import fits
 from scipy.spatial import cKDTree
 
 from harness import CORES, allocated_bytes, send, wait_until
@@ -94,7 +95,7 @@ def test_so_many_buckets_that_the_sort_takes_two_levels_or_an_index(knn, folder,
     history = json.loads(next(folder.glob("store/**/status.json")).read_text())["history"]
     phases = {phase["phase"] for phase in history["phases"]}
     assert detour in phases or (order != "random" and block_size == "4KiB")
-    assert "refine _knn.results.by_row" in phases or block_size == "4KiB"
+    assert "refine _knn.results" in phases or block_size == "4KiB"
 
 
 def test_ties_go_to_the_lower_id(knn):
@@ -149,3 +150,16 @@ def test_caches_of_one_mib_sort_more_points_than_one_thread_could_sample(start, 
     assert "join the districts" in start("status", "--dir", "store", "--json").succeeds().stdout
     with h5py.File(folder / "out.h5") as out:
         np.testing.assert_array_equal(out["ids"], by_the_tie_rule(points, points, 2, True, 3)[0])
+
+
+@pytest.mark.parametrize("name", ["out.h5", "out.npy", "out.fits"])
+def test_a_large_output_is_the_same_in_every_format(start, folder, name):
+    """From 64 MiB on, whole pages are written with direct I/O. Here points lie on a line."""
+    count, k = 530_001, 8
+    places = np.random.default_rng(1).permutation(count)
+    np.save(folder / "in.npy", np.outer(places, [1.0, 0, 0]))
+    start("knn", "in.npy", "-k", k, "-o", name, "--workers", 2, "--threads", 2, "--cache", "64MiB").succeeds()
+    out = {"out.h5": h5py.File, "out.npy": np.load, "out.fits": fits.getdata}[name](folder / name)
+    ids, distances = np.asarray(out["ids"]), np.asarray(out["distances"])
+    np.testing.assert_array_equal(np.abs(places[ids] - places[:, None]), distances)
+    assert (distances[(places >= 4) & (places < count - 4)] == [1, 1, 2, 2, 3, 3, 4, 4]).all()

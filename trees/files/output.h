@@ -3,7 +3,7 @@
 #pragma once
 
 #include "trees/files/partial_file.h"
-#include "trees/passes/schedule.h"
+#include "trees/files/row_shuffle.h"
 #include "trees/point_set.h"
 
 namespace epocharray::trees {
@@ -33,16 +33,20 @@ class OutputTable {
   /// `records` are in any order, and start with their row's number, as a uint64. The row itself is
   /// at `row_offset` in each. They are consumed.
   void sort_from(const RawArray& records, std::uint64_t row_offset, const Layout& layout) const;
+  /// `by_row` is finished, and is consumed.
+  void write_rows(RowShuffle& by_row, const RowShuffle::Decode& decode) const;
   /// Collective. Removes the partial file.
   void abandon() const;
 
  private:
-  /// May change the rows.
-  using Sink = std::function<void(std::uint64_t first_row, std::span<std::byte> rows)>;
+  using Sink = RowShuffle::Sink;
   using Produce = std::function<void(std::uint64_t item, const Sink& sink)>;
 
-  void fill(const Schedule& schedule, const Produce& produce) const;
-  void write(std::uint64_t first_row, std::span<std::byte> rows) const;
+  /// `is_direct` as for FileWriter.
+  void fill(const Schedule& schedule, const Produce& produce, bool is_direct) const;
+  void fill_file(const Schedule& schedule, const Produce& produce, bool is_direct) const;
+  RawArray fill_array(const std::string& name, const Schedule& schedule,
+                      const Produce& produce) const;
 
   Job& job_;
   std::string name_;

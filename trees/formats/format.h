@@ -11,6 +11,11 @@ struct Location {
   std::string part;  ///< Which of a file's tables. Empty leaves the choice to the format.
 };
 
+/// An output of at least this size has its data on a boundary of pages, if its format allows that.
+/// It can then be written with direct I/O.
+inline constexpr std::uint64_t kLargeFileBytes = 64 << 20;
+inline constexpr std::uint64_t kPageBytes = 4096;
+
 /// For a file that has whole rows, one after another, from `offset` on.
 std::vector<Placement> places_in_rows(std::uint64_t offset, const Columns& columns);
 

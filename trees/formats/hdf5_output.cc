@@ -57,7 +57,10 @@ std::vector<Placement> create_hdf5(const std::string& path, std::uint64_t rows,
   const std::string failure = path + ": HDF5 can't write this file";
   const Handle properties(H5Pcreate(H5P_FILE_CREATE), failure);
   H5Pset_link_creation_order(*properties, H5P_CRT_ORDER_TRACKED | H5P_CRT_ORDER_INDEXED);
-  const Handle file(H5Fcreate(path.c_str(), H5F_ACC_TRUNC, *properties, H5P_DEFAULT), failure);
+  const Handle access(H5Pcreate(H5P_FILE_ACCESS), failure);
+  if (rows * row_bytes(columns) >= kLargeFileBytes)
+    H5Pset_alignment(*access, /*threshold=*/rows, kPageBytes);
+  const Handle file(H5Fcreate(path.c_str(), H5F_ACC_TRUNC, *properties, *access), failure);
   std::vector<Placement> places;
   for (const Column& column : columns) {
     const bool is_stored = columns.size() == 1 || !column.is_padding();

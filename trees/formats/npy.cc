@@ -93,10 +93,12 @@ std::string header_for(std::uint64_t rows, const Columns& columns, const std::st
                                  spell_shape(shape));
   if (!comment.empty()) text += " " + comment;
 
-  const bool is_short = text.size() + kDataAlignment <= UINT16_MAX;
+  const std::size_t alignment =
+      rows * row_bytes(columns) >= kLargeFileBytes ? kPageBytes : kDataAlignment;
+  const bool is_short = text.size() + alignment <= UINT16_MAX;
   std::string preamble =
       std::string(kMagic) + char(is_short ? 1 : 2) + std::string(is_short ? 3 : 5, '\0');
-  text.append(kDataAlignment - 1 - (preamble.size() + text.size()) % kDataAlignment, ' ') += '\n';
+  text.append(alignment - 1 - (preamble.size() + text.size()) % alignment, ' ') += '\n';
   const auto length = static_cast<std::uint32_t>(text.size());
   std::memcpy(&preamble[kLengthOffset], &length, preamble.size() - kLengthOffset);
   return preamble + text;

@@ -52,6 +52,14 @@ void File::write(std::uint64_t offset, std::span<const std::byte> from) const {
   }
 }
 
+bool File::try_write(std::uint64_t offset, std::span<const std::byte> from) const {
+  return ::pwrite(descriptor_, from.data(), from.size(), offset) == std::ssize(from);
+}
+
+void File::allocate() const {
+  check(::fallocate(descriptor_, 0, 0, size()) == 0 || (errno != ENOSPC && errno != EDQUOT));
+}
+
 void File::sync() const { check(::fsync(descriptor_) == 0); }
 
 }  // namespace epocharray::trees

@@ -25,6 +25,11 @@ class File {
   void resize(std::uint64_t bytes) const;
   void read(std::uint64_t offset, std::span<std::byte> into) const;
   void write(std::uint64_t offset, std::span<const std::byte> from) const;
+  /// For direct I/O, whose alignment the file system may refuse. False if not all was written.
+  bool try_write(std::uint64_t offset, std::span<const std::byte> from) const;
+  /// Gives the file all of its blocks now, where the file system can. Throws if the disk is too
+  /// small.
+  void allocate() const;
   void sync() const;
 
  private:

@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "trees/files/input.h"
-#include "trees/passes/arrays.h"
 #include "trees/tasks/inputs.h"
 
 namespace epocharray::trees {
@@ -47,31 +46,75 @@ std::vector<std::string> explanation_of(const std::vector<PointDecoder>& inputs,
   return lines;
 }
 
-/// Each record is the query's id, and then its row of the output.
-RawArray search(Job& job, const Tree& queries, const Tree& references, const KnnTask& task,
-                bool in_degrees) {
-  const uint64_t words = 1 + row_bytes(columns_of(task)) / sizeof(uint64_t);
-  const RawArray records =
-      fresh_array(job, {"_knn.results", queries.points.size(), uint32_t(words * sizeof(uint64_t))});
-  find_neighbours(
-      job, queries, references, settings_of(task), [&](const Batch& batch, NeighbourSearch& found) {
-        std::vector<uint64_t> rows;
-        rows.reserve(batch.points.size() * words);
-        for (size_t i = 0; i < batch.points.size(); ++i) {
-          const auto neighbours = found.neighbours(i).last(task.kth_only ? 1 : task.k);
-          rows.push_back(batch.points[i].id);
-          for (const Neighbour& neighbour : neighbours) {
-            if (!task.kth_only) rows.push_back(neighbour.id);
-          }
-          for (const Neighbour& neighbour : neighbours) {
-            const double distance = std::sqrt(neighbour.squared_distance);
-            rows.push_back(
-                std::bit_cast<uint64_t>(in_degrees ? degrees_of_chord(distance) : distance));
-          }
-        }
-        records.put(batch.first, std::as_bytes(std::span(rows)));
-      });
-  return records;
+/// A query's result on its way to the output: its distances, and then its neighbours' ids. Those
+/// take four bytes each if they fit, which saves a quarter of the traffic.
+class ResultCodec {
+ public:
+  ResultCodec(const KnnTask& task, uint64_t references, bool in_degrees)
+      : distances_(task.kth_only ? 1 : task.k),
+        ids_(task.kth_only ? 0 : task.k),
+        has_short_ids_(references <= UINT32_MAX),
+        in_degrees_(in_degrees) {}
+
+  uint32_t bytes() const {
+    return distances_ * sizeof(double) +
+           ids_ * (has_short_ids_ ? sizeof(uint32_t) : sizeof(uint64_t));
+  }
+
+  void encode(std::span<const Neighbour> neighbours, std::byte* result) const {
+    for (const Neighbour& neighbour : neighbours.last(distances_)) {
+      const double distance = std::sqrt(neighbour.squared_distance);
+      put(result, in_degrees_ ? degrees_of_chord(distance) : distance);
+    }
+    for (const Neighbour& neighbour : neighbours.first(ids_)) {
+      has_short_ids_ ? put(result, uint32_t(neighbour.id)) : put(result, neighbour.id);
+    }
+  }
+
+  /// A row has its ids first.
+  void decode(const std::byte* result, std::byte* row) const {
+    const std::byte* ids = result + distances_ * sizeof(double);
+    for (size_t i = 0; i < ids_; ++i)
+      put(row, has_short_ids_ ? take<uint32_t>(ids) : take<uint64_t>(ids));
+    std::memcpy(row, result, distances_ * sizeof(double));
+  }
+
+ private:
+  static void put(std::byte*& to, auto value) {
+    std::memcpy(std::exchange(to, to + sizeof(value)), &value, sizeof(value));
+  }
+  template <class T>
+  static T take(const std::byte*& from) {
+    T value;
+    std::memcpy(&value, std::exchange(from, from + sizeof(T)), sizeof(T));
+    return value;
+  }
+
+  size_t distances_, ids_;
+  bool has_short_ids_, in_degrees_;
+};
+
+/// Drops the trees as soon as it can, and then writes the output.
+void search(Job& job, const std::vector<Tree>& trees, const KnnTask& task, const ResultCodec& codec,
+            const OutputTable& output) {
+  const size_t bytes = codec.bytes();
+  RowShuffle by_row(job, "_knn.results", trees.front(), bytes);
+  std::vector<std::vector<std::byte>> buffers(job.threads());
+  const auto send = [&](const Batch& batch, NeighbourSearch& found) {
+    std::vector<std::byte>& results = buffers[Phase::thread_index()];
+    results.resize(batch.points.size() * bytes);
+    for (size_t i = 0; i < batch.points.size(); ++i)
+      codec.encode(found.neighbours(i), &results[i * bytes]);
+    by_row.add(batch, results);
+  };
+  const PassResults results =
+      find_neighbours(job, trees.front(), trees.back(), settings_of(task), send);
+  buffers.clear();
+  job.phase("drop the trees", [&](Phase&) { std::ranges::for_each(trees, &Tree::drop); });
+  by_row.finish(results);
+  output.write_rows(by_row, [&](const std::byte* record, std::byte* row) {
+    codec.decode(record + sizeof(Point::id), row);
+  });
 }
 
 /// Loads all inputs before it sorts any, and leaves nothing behind if one has a bad row.
@@ -109,10 +152,8 @@ KnnOutcome run_knn(Job& job, const KnnTask& task) {
   const OutputTable output(
       job, task.output, outcome.rows,
       columns_of(task, outcome.in_degrees ? "deg" : inputs.front().units().length));
-  const std::vector<Tree> trees = build_trees(job, inputs, output);
-  const RawArray records = search(job, trees.front(), trees.back(), task, outcome.in_degrees);
-  for (const Tree& tree : trees) tree.drop();
-  output.sort_from(records, sizeof(uint64_t), trees.front().layout);
+  search(job, build_trees(job, inputs, output), task,
+         ResultCodec(task, references.rows, outcome.in_degrees), output);
   return outcome;
 }
 

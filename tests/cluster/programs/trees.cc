@@ -10,6 +10,7 @@
 #include "trees/motion/saved_step.h"
 #include "trees/pair_counts.h"
 #include "trees/passes/thread_scratch.h"
+#include "trees/point_results.h"
 #include "trees/sort/sort_plan.h"
 
 namespace epocharray::test {
@@ -221,6 +222,26 @@ TEST_F(Trees, ACacheThatIsSmallerThanTheLayoutGetsAdvice) {
   const ThreadScratch scratch(job_, job_.pinnable_bytes());
   EXPECT_THAT([&] { scratch.get<std::byte>(1); },
               throws<CacheExhausted>("same --cache and --threads"));
+}
+
+TEST_F(Trees, ASweepsResultsComeOutInTheOrderOfTheIds) {
+  build();
+  PointResults<double> heights(job_, tree_, {"heights", true});
+  heights.write(sweep(
+      job_, "heights", tree_,
+      [&](const Batch& batch) {
+        std::vector<double> found;
+        for (const Point& point : batch.points) found.push_back(point.position[2]);
+        heights.set(batch, found);
+      },
+      /*batch_points=*/300));
+  tree_.drop();
+  job_.phase("look", [&](Phase&) {
+    std::vector<double> stored(model_.size());
+    job_.open<double>("heights").get(0, stored);
+    for (const Point& point : model_) ASSERT_EQ(stored[point.id], point.position[2]);
+  });
+  EXPECT_EQ(job_.arrays().size(), 1);
 }
 
 TEST_F(Trees, ARuleOfTheUsersRunsInASweep) {

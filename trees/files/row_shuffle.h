@@ -1,0 +1,58 @@
+// Records on their way back into the order of the input's rows.
+#pragma once
+
+#include "trees/passes/thread_scratch.h"
+#include "trees/shuffle.h"
+#include "trees/sweep.h"
+
+namespace epocharray::trees {
+
+/// A shuffle whose buckets are ranges of rows. Each record starts with its row's number, as a
+/// uint64, and there must be exactly one for each row.
+class RowShuffle {
+ public:
+  /// Makes a row of the output from a record.
+  using Decode = std::function<void(const std::byte* record, std::byte* row)>;
+  /// Gets consecutive rows, and may change them.
+  using Sink = std::function<void(std::uint64_t first_row, std::span<std::byte> rows)>;
+
+  /// Collective. For one sweep over the tree, which gives each point a result of that size. A
+  /// point's row is its id.
+  RowShuffle(Job& job, const std::string& name, const Tree& tree, std::uint32_t result_bytes);
+  /// In the sweep, once for each batch: the results of its points, back to back. They are stored at
+  /// once by their rows, so no array in the tree's order comes between.
+  void add(const Batch& batch, std::span<const std::byte> results) const;
+  /// Collective, with what the sweep returned.
+  void finish(const PassResults& results);
+
+  /// Collective. From an array of records in any order, which is consumed. It is finished.
+  RowShuffle(Job& job, const RawArray& records, const Layout& layout);
+
+  /// Of the pass that reads the buckets.
+  Schedule schedule() const;
+  /// In that pass. Gives the bucket's rows to `sink`, in order and a few megabytes at a time.
+  /// Throws UsageError if a row has no record, or several.
+  void read(std::uint64_t bucket, std::uint64_t row_bytes, const Decode& decode,
+            const Sink& sink) const;
+  /// Collective.
+  void drop();
+
+ private:
+  struct OpenItem {
+    std::optional<Shuffle::Writer> writer;
+    std::uint64_t next_point = 0;
+  };
+
+  std::uint64_t buckets() const;
+  Router router() const;
+
+  Job& job_;
+  Layout layout_;
+  std::uint64_t record_bytes_;
+  std::uint64_t bucket_rows_;
+  Shuffle shuffle_;
+  mutable std::vector<OpenItem> open_items_;  // One for each thread.
+  std::optional<ThreadScratch> scratch_;
+};
+
+}  // namespace epocharray::trees

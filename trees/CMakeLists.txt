@@ -50,7 +50,8 @@ set(installed_headers
     tables/combine.h tables/dtype.h files/input.h files/output.h tasks/tasks.h
 
     integers.h memory/planes.h memory/sources.h passes/layout.h passes/schedule.h
-    passes/offsets.h stored/buckets.h stored/node_array.h simd/instruction_set.h
+    passes/offsets.h stored/buckets.h stored/node_array.h stored/point_columns.h
+    simd/instruction_set.h
     gravity/indices.h gravity/kernels.h gravity/multipole.h gravity/settings.h
     tables/table.h files/column_choice.h files/partial_file.h files/point_decoder.h
     files/row_shuffle.h)

@@ -20,12 +20,14 @@ class MemoryTree : public TreeReader {
 
   std::size_t summary_bytes() const override { return summary_bytes_; }
   void read_nodes(std::uint64_t first, std::span<Node> nodes, std::byte* summaries) override;
+  std::span<const SourcePoint> read_sources(const Node& leaf) override;
   std::span<const Point> read_points(const Node& leaf) override;
   bool has_contents(const Node&) override { return true; }
   bool request_contents(const Node& node) override { return has_contents(node); }
 
  private:
   std::vector<Point> points_;
+  std::vector<SourcePoint> sources_;
   std::vector<Node> nodes_;
   std::vector<std::byte> summaries_;
   std::size_t summary_bytes_;

@@ -1,4 +1,4 @@
-// Moving a tree's points, and sorting them again at the cost of little more than one rewrite.
+// Moving a tree's points, and sorting them again in the same pass that computes their forces.
 #pragma once
 
 #include "trees/sweep.h"
@@ -7,29 +7,46 @@ namespace epocharray::trees {
 
 struct SavedStep;
 
-/// A step that has been computed and saved, but not yet applied to the tree's points.
+/// A step that has been computed and saved. `rebuild` or `settle` completes it.
 struct Motion {
   std::shared_ptr<const SavedStep> step;  ///< Opaque.
   PassResults results;                    ///< With the kick's own reductions.
-  /// The share of the points that leave their bucket, if a rebuild is to follow. If there are too
+  /// The share of the points that change their bucket, if a rebuild is to follow. If there are too
   /// many, the counting stops early, and this is an estimate.
   double leaver_share = 0;
 };
 
-/// Gives the batch's points their new velocities. These start as the present ones.
-using Kick = std::function<void(const Batch& batch, std::span<Velocity> velocities)>;
+/// A point of a batch that is to be kicked.
+struct ActivePoint {
+  std::uint32_t place;  ///< In the batch's `points`.
+  PointState state;     ///< It starts as the present one.
+};
+
+/// Gives the active points their new velocities, and any results. Every point of the tree is active
+/// in exactly one batch. It may also be in one more, where it must be ignored.
+using Kick = std::function<void(const Batch& batch, std::span<ActivePoint> active)>;
 
 /// What will be done with a Motion.
 enum class Then { rebuild, settle };
 
-/// A sweep in which every point gets a new velocity, with which it is to drift for `dt`. The tree
-/// does not change. Throws UnusableRow if a point would get a coordinate that is not usable.
-Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, double dt, Then then,
+struct Step {
+  double dt = 0;  ///< How long the points drift.
+  Then then = Then::rebuild;
+  /// The `dt` of the following step, if a rebuild will follow that too. See `build_tree`.
+  std::optional<double> next_dt = std::nullopt;
+  /// How many bytes of each point the kick fills for the first time. The disks need room for them.
+  std::uint32_t filled_bytes = 0;
+};
+
+/// A pass in which every point gets a new velocity, and drifts with it. It consumes the tree: from
+/// its start only the nodes and the SourcePoints can be read, and those until the Motion is used.
+/// If a point would get a coordinate that is not usable, it drops the tree and throws UnusableRow.
+Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, const Step& step,
                       const Kick& kick);
 
-/// Applies the motion, and makes the tree of the moved points. Both arguments are consumed.
-Tree rebuild(Job& job, Tree tree, Motion motion);
-/// Applies the motion, and leaves the points in their old order. Both arguments are consumed.
-PointSet settle(Job& job, Tree tree, Motion motion);
+/// Completes the tree of the moved points.
+Tree rebuild(Job& job, const Motion& motion);
+/// Returns the moved points, in their old order. The step must have been made for that.
+PointSet settle(Job& job, const Motion& motion);
 
 }  // namespace epocharray::trees

@@ -62,7 +62,8 @@ class TreeReader {
   virtual std::size_t summary_bytes() const = 0;
   /// Copies consecutive nodes and their summaries.
   virtual void read_nodes(std::uint64_t first, std::span<Node> nodes, std::byte* summaries) = 0;
-  /// Valid until the next call.
+  /// Both are valid until the next call of either. The first moves half as many bytes.
+  virtual std::span<const SourcePoint> read_sources(const Node& leaf) = 0;
   virtual std::span<const Point> read_points(const Node& leaf) = 0;
   /// Whether the node's children, or a leaf's points, can be read without waiting.
   virtual bool has_contents(const Node& node) = 0;

@@ -53,6 +53,41 @@ inline double rounded_product(double a, double b) {
   return product;
 }
 
+/// The part of a point that a search or a force needs of other points. It is packed, so `position`
+/// can be indexed, but no reference may be bound to it.
+struct [[gnu::packed]] alignas(4) SourcePoint {
+  static constexpr char kRecordType[] =
+      "[('id', '<u8'), ('position', '<f8', (3,)), ('mass', '<f4')]";
+
+  std::uint64_t id;
+  double position[3];
+  float mass;
+
+  Position where() const { return {position[0], position[1], position[2]}; }
+};
+
+/// The rest of a point, which is what a kick may change.
+struct PointState {
+  static constexpr char kRecordType[] =
+      "[('velocity', '<f4', (3,)), ('kth_distance', '<f4'), ('neighbour_checksum', '<u4'), "
+      "('user', '<u8')]";
+
+  Velocity velocity;
+  Neighbourhood neighbourhood;
+  [[gnu::packed]] std::uint64_t user;
+};
+static_assert(sizeof(SourcePoint) + sizeof(PointState) == sizeof(Point));
+
+inline SourcePoint source_of(const Point& point) {
+  return {point.id, {point.position[0], point.position[1], point.position[2]}, point.mass};
+}
+inline PointState state_of(const Point& point) {
+  return {point.velocity, point.neighbourhood, point.user};
+}
+inline Point join(const SourcePoint& source, const PointState& state) {
+  return {source.id, source.where(), state.velocity, source.mass, state.neighbourhood, state.user};
+}
+
 inline void drift(Point& point, double dt) {
   for (int axis = 0; axis < 3; ++axis)
     point.position[axis] += rounded_product(point.velocity[axis], dt);

@@ -10,14 +10,18 @@ namespace epocharray::trees {
 struct Batch {
   static constexpr std::uint64_t kMaxPoints = 1 << 14;
 
-  Phase& phase;         ///< For reductions.
-  std::uint64_t first;  ///< The index of points[0] in the tree's array.
+  Phase& phase;  ///< For reductions.
+  std::uint64_t first =
+      0;  ///< The index of points[0] in the tree's array, if they are consecutive.
   std::span<const Point> points;
   /// The tree, cut down to these points: the queries of a Traversal. Ranges index `points`. The
   /// first and the last leaf may have lost points, and then have loose groups.
   std::span<const Node> nodes;
   /// The points of the next few batches that this thread expects: in this item, and in the next.
   std::array<Range, 2> upcoming{};
+  /// Only in a step can a batch have points that are not consecutive. Then this has the index of
+  /// each.
+  std::span<const std::uint64_t> indices = {};
 };
 
 /// Called from many threads, and again after an abort. Phase::thread_index() tells them apart.
@@ -27,11 +31,6 @@ using BatchBody = std::function<void(const Batch& batch)>;
 PassResults sweep(Job& job, const std::string& name, const Tree& tree, const BatchBody& body,
                   std::uint64_t batch_points = Batch::kMaxPoints);
 
-/// For work that needs the points but no nodes: a pass over the items of the tree's layout, which
-/// runs each near its data and fetches the start of the next. It lacks only its body, and refers to
-/// `tree`.
-Pass pass_over(const Tree& tree, std::string name, Schedule schedule);
-
 /// Reads a tree through the cache, for one thread. It holds a checkout of the last leaf that it
 /// read, so destroy it, or call `release`, at the end of each batch.
 class StoredTreeReader : public TreeReader {
@@ -40,18 +39,22 @@ class StoredTreeReader : public TreeReader {
 
   std::size_t summary_bytes() const override { return summary_bytes_; }
   void read_nodes(std::uint64_t first, std::span<Node> nodes, std::byte* summaries) override;
+  std::span<const SourcePoint> read_sources(const Node& leaf) override;
   std::span<const Point> read_points(const Node& leaf) override;
   bool has_contents(const Node& node) override;
   bool request_contents(const Node& node) override;
   void release() { leaf_.release(); }
 
  private:
-  std::pair<const RawArray&, Range> contents_of(const Node& node) const;
+  /// Calls `test(array, range)` for each part of the contents. True if all calls are.
+  bool all_contents(const Node& node, auto test) const;
 
   const Tree& tree_;
   std::size_t summary_bytes_;
-  Checkout<const Point> leaf_;
-  std::vector<Point> straddling_leaf_;
+  bool reads_states_ = false;  // Once it has, it fetches those of the leaves too.
+  Checkout<const SourcePoint> leaf_;
+  std::vector<SourcePoint> straddling_leaf_;
+  std::vector<Point> whole_points_;
 };
 
 }  // namespace epocharray::trees

@@ -15,19 +15,24 @@ enum class Verdict {
   open_query,   ///< Go on with the query's children. For a query leaf it means open_source.
 };
 
+template <class R, class P>
+concept Meets = requires(R rule, std::uint32_t query, const Source& source,
+                         std::span<const P> points) { rule.meet(query, source, points); };
+
 /// Every pair of a query point and a source point is covered by exactly one `done` or one `meet`.
 /// `query` is an index into the query tree's nodes. The pairs come in no promised order: one whose
 /// blocks are still in flight is put off, and then judged again, so only `done` may have effects.
+///
+/// `meet` takes a span of Points, or of SourcePoints if those will do: they are half as many bytes
+/// to fetch, and they can be read during a step.
 ///
 /// A rule may also have:
 ///   double urgency(query, source)  at a query leaf, sources with lower values go first;
 ///   bool can_wait(query)           false keeps the query's pairs from being put off.
 template <class R>
-concept Rule =
-    requires(R rule, std::uint32_t query, const Source& source, std::span<const Point> points) {
-      { rule.judge(query, source) } -> std::same_as<Verdict>;
-      rule.meet(query, source, points);
-    };
+concept Rule = requires(R rule, std::uint32_t query, const Source& source) {
+  { rule.judge(query, source) } -> std::same_as<Verdict>;
+} && (Meets<R, Point> || Meets<R, SourcePoint>);
 
 template <class R>
 concept Searches =
@@ -102,7 +107,7 @@ class Traversal {
       if (!can_wait(query, rule)) return lists_.push_back(&source);
       if (put_off(query, source)) return request(waiting_.back());
     }
-    if (source.node.is_leaf()) return rule.meet(query, source, sources_.points(source));
+    if (source.node.is_leaf()) return meet(query, source, rule);
     Source* children = sources_.children(source);
     sift(query, children[0], rule);
     sift(query, children[1], rule);
@@ -160,7 +165,7 @@ class Traversal {
   template <class R>
   void open(std::uint32_t query, Source& source, R& rule) {
     if (!sources_.is_ready(source) && can_wait(query, rule) && put_off(query, source)) return;
-    if (source.node.is_leaf()) return rule.meet(query, source, sources_.points(source));
+    if (source.node.is_leaf()) return meet(query, source, rule);
     const bool borrowed = !source.children && sources_.full();
     Source* children = sources_.children(source);
     bool second_first = false;
@@ -170,6 +175,15 @@ class Traversal {
     descend(query, children[second_first], rule);
     descend(query, children[!second_first], rule);
     if (borrowed) sources_.close(source);
+  }
+
+  template <class R>
+  void meet(std::uint32_t query, const Source& leaf, R& rule) {
+    if constexpr (Meets<R, SourcePoint>) {
+      rule.meet(query, leaf, sources_.source_points(leaf));
+    } else {
+      rule.meet(query, leaf, sources_.points(leaf));
+    }
   }
 
   template <class R>

@@ -4,8 +4,11 @@
 #include "trees/load.h"
 #include "trees/passes/layout.h"
 #include "trees/stored/node_array.h"
+#include "trees/stored/point_columns.h"
 
 namespace epocharray::trees {
+
+class Migration;
 
 /// A handle: a copy refers to the same arrays. Inside a phase, any thread may read through it.
 struct Tree {
@@ -13,23 +16,29 @@ struct Tree {
   Layout layout;
   TreeShape shape;
   Buckets buckets;
-  Array<Point> points;  ///< In the order of the leaves.
+  PointColumns points;  ///< In the order of the leaves.
   NodeArray nodes;
   std::uint64_t node_bytes = 0;  ///< Of the nodes and summaries that are in use.
   /// Results that supersede those in `points`. Writing them apart saves a rewrite of the points;
   /// the next rewrite that is due anyway takes them in.
   std::optional<Array<Neighbourhood>> neighbourhoods;
+  /// Lets the next step take one pass. The tree is complete without it.
+  std::shared_ptr<const Migration> migration;
 
   /// A copy of points, with their latest results.
   void get(std::uint64_t first, std::span<Point> into) const;
   void prefetch(Range range) const;
-  /// Those that `get` reads.
-  std::vector<RawArray> point_arrays() const;
   /// Collective. Drops all of its arrays.
   void drop() const;
+  /// The same but for the planes between the buckets, which the next tree takes over.
+  void drop_all_but_planes() const;
 };
 
 /// Sorts the points and builds their tree. Their arrays are consumed.
-Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape = {});
+///
+/// If a step with a rebuild is to follow (motion.h), give its `dt` as `next_dt`. The points that
+/// are heading for other buckets are then sent there in advance, which saves that step a pass.
+Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape = {},
+                std::optional<double> next_dt = std::nullopt);
 
 }  // namespace epocharray::trees

@@ -8,7 +8,7 @@
 
 #include "trees/integers.h"
 #include "trees/knn/search.h"
-#include "trees/sweep.h"
+#include "trees/passes/pass.h"
 
 namespace epocharray::bench {
 namespace {
@@ -65,40 +65,72 @@ class Tally {
   std::uint64_t ids_ = 0, neighbours_ = 0, motions_ = 0, placed_ = 0, altered_ = 0;
 };
 
-struct Scan {
-  Census census;
-  trees::PassResults results;
+/// Where a scan finds the points.
+struct Input {
+  const trees::Layout& layout;
+  const RawArray& homes;
+  std::function<void(Range range)> prefetch;
+  std::function<void(std::uint64_t first, std::span<Point> into)> get;
 };
 
-/// Shows all points to checkers, one for each item, and takes the census on the way. A checker has
-/// add(points) and report(phase, item).
-Scan scan(Job& job, const trees::Tree& tree, const Expectation& expectation,
-          const auto& make_checker) {
-  Expected expected;
-  for (const Point& point : expectation.moved) expected[point.id] = &point;
-  const trees::Layout& layout = tree.layout;
-  trees::Pass pass = trees::pass_over(
-      tree, "check", trees::Schedule::even(layout.items(), layout.lanes, 1).backwards());
-  pass.body = [&](Phase& phase, std::uint64_t item) {
+/// Their states are zeros.
+Input sources_of(const trees::Tree& tree) {
+  const Array<trees::SourcePoint>& array = tree.points.sources();
+  const auto get = [&array](std::uint64_t first, std::span<Point> into) {
+    std::vector<trees::SourcePoint> sources(into.size());
+    array.get(first, sources);
+    for (std::size_t i = 0; i < into.size(); ++i) into[i] = join(sources[i], {});
+  };
+  return {tree.layout, array, [&array](Range range) { array.prefetch(range); }, get};
+}
+
+/// Shows all points to checkers, one for each item. A checker has add(first, points) and
+/// report(phase, item).
+trees::PassResults scan(Job& job, const Input& input, const auto& make_checker) {
+  const trees::Layout& layout = input.layout;
+  const auto home = [&](std::uint64_t item) {
+    return input.homes.home_of(layout.item(item).begin);
+  };
+  const auto body = [&](Phase& phase, std::uint64_t item) {
     const Range range = layout.item(item);
     auto checker = make_checker();
-    Tally tally;
     std::vector<Point> points;
     for (std::uint64_t first = range.begin; first < range.end; first += points.size()) {
       if (first % (kReadAheadPoints / 4) == 0) {
-        tree.prefetch({first, std::min(first + kReadAheadPoints, range.end)});
+        input.prefetch({first, std::min(first + kReadAheadPoints, range.end)});
       }
       points.resize(std::min(kScanPoints, range.end - first));
-      tree.get(first, points);
-      for (std::size_t i = 0; i < points.size(); ++i)
-        tally.add(first + i, points[i], expectation.loaded, expected);
-      checker.add(points);
+      input.get(first, points);
+      checker.add(first, points);
     }
-    tally.report(phase);
     checker.report(phase, item);
   };
-  trees::PassResults results = run_pass(job, pass);
-  return {Tally::census(results, expected.size()), std::move(results)};
+  return trees::run_pass(
+      job, {.name = "check",
+            .schedule = trees::Schedule::even(layout.items(), layout.lanes, 1).backwards(),
+            .home = home,
+            .body = body});
+}
+
+struct CensusTaker {
+  const JobPoints& loaded;
+  const Expected& expected;
+  Tally tally;
+
+  void add(std::uint64_t first, std::span<const Point> points) {
+    for (const Point& point : points) tally.add(first++, point, loaded, expected);
+  }
+  void report(Phase& phase, std::uint64_t) const { tally.report(phase); }
+};
+
+Census take_census(Job& job, const Input& input, const Expectation& expectation) {
+  Expected expected;
+  for (const Point& point : expectation.moved) expected[point.id] = &point;
+  return Tally::census(scan(job, input,
+                            [&] {
+                              return CensusTaker{expectation.loaded, expected};
+                            }),
+                       expected.size());
 }
 
 struct Candidate {
@@ -111,7 +143,7 @@ struct CandidateCollector {
   std::span<const Point> probes;
   std::vector<Candidate> candidates;
 
-  void add(std::span<const Point> points) {
+  void add(std::uint64_t, std::span<const Point> points) {
     const trees::Box box = trees::box_of(points);
     for (std::size_t i = 0; i < probes.size(); ++i) {
       const trees::Position& centre = probes[i].position;
@@ -133,13 +165,11 @@ struct CandidateCollector {
 
 struct ForceSummer : trees::gravity::DirectSum {
   using DirectSum::DirectSum;
+  void add(std::uint64_t, std::span<const Point> points) { DirectSum::add(points); }
   void report(Phase& phase, std::uint64_t) const { phase.reduce("forces", Reduce::sum, sums()); }
 };
 
-struct NoChecker {
-  void add(std::span<const Point>) {}
-  void report(Phase&, std::uint64_t) const {}
-};
+}  // namespace
 
 std::vector<Point> read_probes(Job& job, const trees::Tree& tree,
                                std::span<const std::uint64_t> probes) {
@@ -153,8 +183,6 @@ std::vector<Point> read_probes(Job& job, const trees::Tree& tree,
   return results.gathered<Point>("probes");
 }
 
-}  // namespace
-
 std::vector<std::uint64_t> choose_probes(std::uint64_t points, std::size_t count,
                                          std::uint64_t seed) {
   std::mt19937_64 random(seed);
@@ -163,40 +191,48 @@ std::vector<std::uint64_t> choose_probes(std::uint64_t points, std::size_t count
   return {chosen.begin(), chosen.end()};
 }
 
-NeighbourCheck check_neighbours(Job& job, const trees::Tree& tree, int k,
-                                std::span<const std::uint64_t> indices,
-                                const Expectation& expected) {
-  const std::vector<Point> probes = read_probes(job, tree, indices);
-  const Scan found = scan(job, tree, expected, [&] { return CandidateCollector{probes}; });
-  std::vector<std::vector<trees::Neighbour>> lists(probes.size());
-  for (const Candidate& candidate : found.results.gathered<Candidate>("candidates")) {
-    lists[candidate.probe].push_back(candidate.neighbour);
-  }
-  NeighbourCheck check{found.census};
-  for (std::size_t i = 0; i < probes.size(); ++i) {
-    std::ranges::sort(lists[i]);
-    check.wrong += std::ssize(lists[i]) < k ||
-                   trees::neighbourhood_of(std::span(lists[i]).first(k)) != probes[i].neighbourhood;
-  }
-  return check;
+Census take_census(Job& job, const trees::Tree& tree, const Expectation& expected) {
+  const Input input{tree.layout, tree.points.sources(),
+                    std::bind_front(&trees::Tree::prefetch, &tree),
+                    std::bind_front(&trees::Tree::get, &tree)};
+  return take_census(job, input, expected);
 }
 
-ForceCheck check_forces(Job& job, const trees::Tree& tree, double softening,
-                        std::span<const ForceProbe> probes, const Expectation& expected) {
+Census take_census(Job& job, const trees::PointSet& set, const Expectation& expected) {
+  const Input input{
+      set.layout, set.points, [&](Range range) { set.points.prefetch(range); },
+      [&](std::uint64_t first, std::span<Point> into) { set.points.get(first, into); }};
+  return take_census(job, input, expected);
+}
+
+std::uint64_t count_wrong_neighbours(Job& job, const trees::Tree& tree, int k,
+                                     std::span<const Point> probes) {
+  const trees::PassResults found =
+      scan(job, sources_of(tree), [&] { return CandidateCollector{probes}; });
+  std::vector<std::vector<trees::Neighbour>> lists(probes.size());
+  for (const Candidate& candidate : found.gathered<Candidate>("candidates")) {
+    lists[candidate.probe].push_back(candidate.neighbour);
+  }
+  std::uint64_t wrong = 0;
+  for (std::size_t i = 0; i < probes.size(); ++i) {
+    std::ranges::sort(lists[i]);
+    wrong += std::ssize(lists[i]) < k ||
+             trees::neighbourhood_of(std::span(lists[i]).first(k)) != probes[i].neighbourhood;
+  }
+  return wrong;
+}
+
+trees::gravity::ForceErrors check_forces(Job& job, const trees::Tree& tree, double softening,
+                                         std::span<const ForceProbe> probes) {
   std::vector<Point> points;
   std::vector<trees::gravity::Force> forces;
   for (const ForceProbe& probe : probes) {
     points.push_back(probe.point);
     forces.push_back(probe.force);
   }
-  const Scan summed = scan(job, tree, expected, [&] { return ForceSummer(points, softening); });
-  return {summed.census,
-          trees::gravity::compare(forces, summed.results.reals("forces", Reduce::sum))};
-}
-
-Census take_census(Job& job, const trees::PointSet& set, const Expectation& expected) {
-  const trees::Tree without_nodes{.name = set.name, .layout = set.layout, .points = set.points};
-  return scan(job, without_nodes, expected, [] { return NoChecker(); }).census;
+  const trees::PassResults summed =
+      scan(job, sources_of(tree), [&] { return ForceSummer(points, softening); });
+  return trees::gravity::compare(forces, summed.reals("forces", Reduce::sum));
 }
 
 }  // namespace epocharray::bench

@@ -27,26 +27,25 @@ struct Expectation {
   std::span<const trees::Point> moved;  ///< Some points, where the last step should have put them.
 };
 
-struct NeighbourCheck {
-  Census census;
-  std::uint64_t wrong = 0;  ///< Probes whose stored results differ from brute force.
-};
-NeighbourCheck check_neighbours(Job& job, const trees::Tree& tree, int k,
-                                std::span<const std::uint64_t> probes, const Expectation& expected);
+Census take_census(Job& job, const trees::Tree& tree, const Expectation& expected);
+Census take_census(Job& job, const trees::PointSet& set, const Expectation& expected);
+
+/// Copies of the points with those indices.
+std::vector<trees::Point> read_probes(Job& job, const trees::Tree& tree,
+                                      std::span<const std::uint64_t> indices);
+
+// These two read only the tree's SourcePoints, and so can follow its kick.
+
+/// How many of the probes have results that differ from brute force.
+std::uint64_t count_wrong_neighbours(Job& job, const trees::Tree& tree, int k,
+                                     std::span<const trees::Point> probes);
 
 /// A point before a step, and the force that the step used for it.
 struct ForceProbe {
   trees::Point point;
   trees::gravity::Force force;
 };
-
-struct ForceCheck {
-  Census census;
-  trees::gravity::ForceErrors errors;
-};
-ForceCheck check_forces(Job& job, const trees::Tree& tree, double softening,
-                        std::span<const ForceProbe> probes, const Expectation& expected);
-
-Census take_census(Job& job, const trees::PointSet& set, const Expectation& expected);
+trees::gravity::ForceErrors check_forces(Job& job, const trees::Tree& tree, double softening,
+                                         std::span<const ForceProbe> probes);
 
 }  // namespace epocharray::bench

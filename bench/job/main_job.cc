@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <bitset>
 #include <cmath>
 
 #include "bench/job/checks.h"
 #include "bench/job/picture.h"
 #include "bench/job/stages.h"
+#include "bench/measure/stopwatch.h"
 #include "trees/gravity/tree_forces.h"
 #include "trees/knn/knn.h"
 #include "trees/motion.h"
@@ -33,6 +35,21 @@ Velocity kicked(Velocity velocity, const trees::gravity::Force& force, int step)
   return velocity;
 }
 
+/// Some ids, which every point is tested against.
+class ProbeIds {
+ public:
+  explicit ProbeIds(std::vector<std::uint64_t> ascending) : ids_(std::move(ascending)) {
+    for (const std::uint64_t id : ids_) filter_.set(id % filter_.size());
+  }
+  bool contains(std::uint64_t id) const {
+    return filter_[id % filter_.size()] && std::ranges::binary_search(ids_, id);
+  }
+
+ private:
+  std::vector<std::uint64_t> ids_;
+  std::bitset<1 << 16> filter_;
+};
+
 class MainJob {
  public:
   MainJob(Job& job, const MainJobOptions& options)
@@ -55,23 +72,21 @@ class MainJob {
           trees::load_points(job_, "job", points_, std::bind_front(&JobPoints::fill, &source_));
     });
     stages_.time("sort", [&] {
-      tree_ = build_tree(job_, std::move(*loaded), trees::gravity::tree_shape());
+      tree_ = build_tree(job_, std::move(*loaded), trees::gravity::tree_shape(), drift_of(1));
     });
     node_bytes_ = tree_.node_bytes;
-    stages_.time("knn", [&] { store_neighbourhoods(job_, tree_, kNeighbours); });
-    stages_.check("check knn", [&] { check_knn(); });
-    if (options_.steps == 0) {
-      if (!options_.keep) tree_.drop();
-      return;
-    }
+    if (options_.steps == 0) return search_only();
 
     for (int step = 1; step < options_.steps; ++step) {
-      const trees::Motion motion = gravity(step, trees::Then::rebuild);
-      stages_.time(fmt::format("sort {}", step + 1), [&] { tree_ = rebuild(job_, tree_, motion); });
+      const trees::Motion motion = take_step(step);
+      const std::string name = fmt::format("sort {}", step + 1);
+      stages_.time(name, [&] { tree_ = rebuild(job_, motion); });
+      stages_.check("check " + name,
+                    [&] { judge(take_census(job_, tree_, expectation()), "in " + name); });
     }
-    const trees::Motion motion = gravity(options_.steps, trees::Then::settle);
+    const trees::Motion motion = take_step(options_.steps);
     trees::PointSet set;
-    stages_.time("drift", [&] { set = settle(job_, tree_, motion); });
+    stages_.time("drift", [&] { set = settle(job_, motion); });
     stages_.check("check points",
                   [&] { judge(take_census(job_, set, expectation()), "at the end"); });
     if (!options_.picture.empty()) draw_points(job_, set.points, options_.picture);
@@ -87,60 +102,95 @@ class MainJob {
     if (!condition) failures_.push_back(failure);
   }
 
+  /// The first census finds the neighbours' digest, and the later ones must find the same.
   void judge(const Census& census, const std::string& when) {
     require(census.every_id_once, "points were lost or doubled " + when);
-    require(census.neighbour_digest == census_.neighbour_digest, "neighbours changed " + when);
-    // The direct sum takes the masses as it finds them, so it would agree with wrong ones.
-    require(census.altered == 0, "masses or user's fields changed " + when);
-    require(census.misplaced == 0,
-            fmt::format("{} probes were misplaced {}", census.misplaced, when));
-    census_.motion_digest = census.motion_digest;
-  }
-
-  void check_knn() {
-    const auto [census, wrong] = check_neighbours(
-        job_, tree_, kNeighbours, choose_probes(points_, kProbes, options_.seed), expectation());
-    census_ = census;
-    judge(census, "by the sort");
-    require(wrong == 0, fmt::format("{} probes have wrong neighbours", wrong));
-    if (known_digest_) {
+    if (!census_ && known_digest_) {
       require(census.neighbour_digest == *known_digest_,
               fmt::format("the neighbour digest is {:016x}, and should be {:016x}",
                           census.neighbour_digest, *known_digest_));
     }
+    require(!census_ || census.neighbour_digest == census_->neighbour_digest,
+            "neighbours changed " + when);
+    // The direct sum takes the masses as it finds them, so it would agree with wrong ones.
+    require(census.altered == 0, "masses or user's fields changed " + when);
+    require(census.misplaced == 0,
+            fmt::format("{} probes were misplaced {}", census.misplaced, when));
+    census_ = census;
   }
 
-  trees::Motion gravity(int step, trees::Then then) {
-    const std::string name = fmt::format("gravity {}", step);
-    const auto probes = choose_probes(points_, kProbes, options_.seed + step);
+  void check_neighbours(std::span<const Point> probes) {
+    const std::uint64_t wrong = count_wrong_neighbours(job_, tree_, kNeighbours, probes);
+    require(wrong == 0, fmt::format("{} probes have wrong neighbours", wrong));
+  }
+
+  void search_only() {
+    stages_.time("knn", [&] { store_neighbourhoods(job_, tree_, kNeighbours); });
+    search_seconds_ = stages_.total("knn").seconds;
+    stages_.check("check knn", [&] {
+      check_neighbours(read_probes(job_, tree_, choose_probes(points_, kProbes, options_.seed)));
+      judge(take_census(job_, tree_, expectation()), "by the sort");
+    });
+    if (!options_.keep) tree_.drop();
+  }
+
+  /// The drift of a step, if the points are sorted again after it.
+  std::optional<double> drift_of(int step) const {
+    return step < options_.steps ? std::optional(kTimeStep) : std::nullopt;
+  }
+
+  /// The first step also finds the neighbours, since both read the same points around each batch.
+  trees::Motion take_step(int step) {
+    const std::string name = fmt::format("{}gravity {}", step == 1 ? "knn and " : "", step);
+    const ProbeIds probes(choose_probes(points_, kProbes, options_.seed + step));
+    const trees::Step plan{
+        .dt = kTimeStep,
+        .then = drift_of(step) ? trees::Then::rebuild : trees::Then::settle,
+        .next_dt = drift_of(step + 1),
+        .filled_bytes = step == 1 ? std::uint32_t{sizeof(trees::Neighbourhood)} : 0};
     trees::Motion motion;
     stages_.time(name, [&] {
+      trees::TreeNeighbours search(job_, tree_, {.k = kNeighbours});
       trees::gravity::TreeForces solver(job_, tree_, kGravity);
-      const auto kick = [&](const trees::Batch& batch, std::span<Velocity> velocities) {
+      const auto kick = [&](const trees::Batch& batch, std::span<trees::ActivePoint> active) {
         const auto forces = solver.of(batch);
-        for (std::size_t i = 0; i < forces.size(); ++i) {
-          velocities[i] = kicked(velocities[i], forces[i], step);
-        }
-        for (auto it = std::ranges::lower_bound(probes, batch.first);
-             it != probes.end() && *it < batch.first + forces.size(); ++it) {
-          const std::size_t i = *it - batch.first;
-          batch.phase.gather("probes", *it, ForceProbe{batch.points[i], forces[i]});
+        if (step == 1) add_neighbourhoods(search, batch, active);
+        for (auto& [i, state] : active) {
+          if (probes.contains(batch.points[i].id)) {
+            const Point point = join(source_of(batch.points[i]), state);
+            batch.phase.gather("probes", point.id, ForceProbe{point, forces[i]});
+          }
+          state.velocity = kicked(state.velocity, forces[i], step);
         }
       };
-      motion = kick_and_drift(job_, name, tree_, kTimeStep, then, kick);
+      motion = kick_and_drift(job_, name, tree_, plan, kick);
     });
-    if (then == trees::Then::rebuild) leaver_shares_.push_back(motion.leaver_share);
+    if (drift_of(step)) leaver_shares_.push_back(motion.leaver_share);
+    search_seconds_ +=
+        motion.results.real("search seconds", Reduce::sum) / stages_.first().integer("threads");
     stages_.check("check " + name,
                   [&] { check_step(step, motion.results.gathered<ForceProbe>("probes")); });
     return motion;
   }
 
+  static void add_neighbourhoods(trees::TreeNeighbours& search, const trees::Batch& batch,
+                                 std::span<trees::ActivePoint> active) {
+    const Stopwatch watch;
+    trees::NeighbourSearch& found = search.of(batch);
+    for (auto& [i, state] : active) state.neighbourhood = neighbourhood_of(found.neighbours(i));
+    batch.phase.sum("search seconds", watch.seconds());
+  }
+
   void check_step(int step, const std::vector<ForceProbe>& probes) {
     require(probes.size() == std::min<std::uint64_t>(kProbes, points_),
             fmt::format("step {} kicked {} probes", step, probes.size()));
-    const auto [census, errors] =
-        check_forces(job_, tree_, kGravity.softening, probes, expectation());
-    judge(census, fmt::format("before step {}", step));
+    if (step == 1) {
+      std::vector<Point> points(probes.size());
+      std::ranges::transform(probes, points.begin(), &ForceProbe::point);
+      check_neighbours(points);
+    }
+    const trees::gravity::ForceErrors errors =
+        check_forces(job_, tree_, kGravity.softening, probes);
     require(errors.rms <= kGravity.accuracy,
             fmt::format("step {} has an rms force error of {}", step, errors.rms));
     force_errors_.push_back(errors);
@@ -168,7 +218,9 @@ class MainJob {
   const std::optional<std::uint64_t> known_digest_;
   trees::Tree tree_;
   std::uint64_t node_bytes_ = 0;
-  Census census_;
+  /// Of the job's wall time. Within a step it is the threads' mean time in the search.
+  double search_seconds_ = 0;
+  std::optional<Census> census_;
   std::vector<Point> expected_;  // The last step's probes, where it should have put them.
   std::vector<trees::gravity::ForceErrors> force_errors_;
   std::vector<double> median_moves_;
@@ -190,9 +242,12 @@ ordered_json details_of(const Stage& stage) {
 ordered_json MainJob::figures() const {
   const auto at_start = [&](const char* name) { return stages_.first().integer(name); };
   const auto peak = [&](const char* name) { return double(stages_.latest().integer(name)); };
-  const auto per_core_s = [&](const char* prefix, int times) {
-    return times == 0 ? 0 : times * points_ / stages_.total(prefix).seconds / at_start("threads");
+  const auto per_core_s = [&](double seconds, int times) {
+    return times == 0 ? 0 : times * points_ / seconds / at_start("threads");
   };
+  // With the sorting and the writing that the same passes do.
+  const double gravity_seconds =
+      stages_.total("knn and").seconds + stages_.total("gravity").seconds - search_seconds_;
   const auto worst = [&](double trees::gravity::ForceErrors::*which) {
     return force_errors_.empty() ? 0 : std::ranges::max(force_errors_, {}, which).*which;
   };
@@ -221,15 +276,15 @@ ordered_json MainJob::figures() const {
       {"phases", phases},
       {"array_over_cache", array_bytes / at_start("cache_bytes")},
       {"checkouts_per_s", total.checkouts / total.seconds},
-      {"knn_points_per_core_s", per_core_s("knn", 1)},
-      {"gravity_points_per_core_s", per_core_s("gravity", options_.steps)},
+      {"knn_points_per_core_s", per_core_s(search_seconds_, 1)},
+      {"gravity_points_per_core_s", per_core_s(gravity_seconds, options_.steps)},
       {"force_rms_error", worst(&trees::gravity::ForceErrors::rms)},
       {"force_p99_error", worst(&trees::gravity::ForceErrors::p99)},
       {"median_move_over_kth_distance", median_moves_},
       {"leaver_shares", leaver_shares_},
-      {"neighbour_digest", fmt::format("{:016x}", census_.neighbour_digest)},
+      {"neighbour_digest", fmt::format("{:016x}", census_->neighbour_digest)},
       {"neighbour_digest_compared", known_digest_.has_value()},
-      {"motion_digest", fmt::format("{:016x}", census_.motion_digest)},
+      {"motion_digest", fmt::format("{:016x}", census_->motion_digest)},
       {"rss_over_cache_mib", peak("rss_over_cache_bytes") / (1 << 20)},
       {"peak_disk_over_array", peak("disk_bytes") / array_bytes},
       {"fullest_disk_over_mean", peak("worker_disk_bytes") * peak("workers") / peak("disk_bytes")},

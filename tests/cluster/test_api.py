@@ -18,6 +18,13 @@ def test_program(make_store, name):
     make_store().passes(name, "--threads", 2, "--max-restarts", 0)
 
 
+@pytest.mark.sanitize
+@pytest.mark.parametrize("name", [name for name in programs.self_contained()
+                                  if re.match("Trees.*(Step|Kick|Empty)", name)])
+def test_steps_with_blocks_that_compress(make_store, name):
+    make_store(block_size=64 * KIB, cache=3 * MIB).passes(name, "--threads", 2, "--max-restarts", 0)
+
+
 def test_a_store_outlives_its_job_and_may_grow(make_store):
     make_store(workers=2).passes("Driven.CheckAndWrite", write=1)
     make_store(workers=5, machines=3).passes("Driven.CheckAndWrite", expect=1)

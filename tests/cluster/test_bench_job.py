@@ -48,7 +48,7 @@ def test_killed_machines_change_no_bit_of_the_result(start):
     options = (*JOB, "--points", 1_500_000, "--max-restarts", 10)
     clean = start(*options).succeeds().result()
     job = start(*options)
-    stages = ("sort", "knn", "gravity 1", "sort 2", "gravity 3", "drift")
+    stages = ("sort", "knn and gravity 1", "sort 2", "gravity 2", "gravity 3", "drift")
     for turn, stage in enumerate(stages):
         job.wait_for_output(f"{stage}: started", timeout_s=200)
         job.signal_machine(f"machine-{turn % 2}", signal.SIGKILL)

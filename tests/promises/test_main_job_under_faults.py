@@ -6,7 +6,7 @@ from harness import CORES, EPOCHARRAY, wait_until
 
 POINTS = 1_500_000 if CORES >= 8 else 500_000
 FAILURE_TIMEOUT_S = 2
-JOB = ("bench", "job", "--json", "--points", POINTS)
+JOB = ("bench", "job", "--json", "--points", POINTS, "--steps", 6)
 WORKER = ("--cache", "16MiB", "--threads", 1)
 
 
@@ -24,17 +24,17 @@ def test_the_main_job_survives_a_fault_in_each_stage(start, make_hosts):
 
     reach("sort")
     launchers[0].signal_machine(hosts.addresses[0], signal.SIGKILL)
-    reach("knn")
+    reach("knn and gravity 1")
     hosts.signal(1, signal.SIGSTOP)
-    reach("gravity 1")
-    hosts.signal(1, signal.SIGCONT)
-    reach("sort 2")
-    hosts.isolate(2)
     reach("gravity 2")
-    hosts.heal()
-    reach("sort 3")
-    hosts.destroy(3)
+    hosts.signal(1, signal.SIGCONT)
     reach("gravity 3")
+    hosts.isolate(2)
+    reach("gravity 4")
+    hosts.heal()
+    reach("gravity 5")
+    hosts.destroy(3)
+    reach("gravity 6")
     for host in range(3):
         launchers[host].kill()
     launchers = hosts.launch_all("--resume", *options, among=range(3))

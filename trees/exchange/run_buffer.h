@@ -26,6 +26,10 @@ class RunBuffer {
     return thread_bytes / (record_bytes + kExtraBytes);
   }
 
+  static constexpr std::uint64_t bytes_for(std::uint64_t records, std::uint64_t record_bytes) {
+    return records * (record_bytes + kExtraBytes);
+  }
+
   RunBuffer(Job& job, std::uint64_t run_records, std::uint64_t record_bytes)
       : record_bytes_(record_bytes),
         records_offset_(ceil_div(run_records * kExtraBytes, kAlignment) * kAlignment),

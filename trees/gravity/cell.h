@@ -4,6 +4,7 @@
 // vector's worth, with a small tree of cells above them.
 #pragma once
 
+#include "trees/gravity/kernels.h"
 #include "trees/gravity/multipole.h"
 
 namespace epocharray::trees::gravity {
@@ -69,7 +70,7 @@ constexpr int bunches_for(int points) { return std::max(2, (points + kLanes - 1)
 
 /// Makes the cells below `patch` from its points: 2 x bunches_for() - 2 of them, of which the first
 /// two are its children.
-using PatchExpander = void (*)(const Cell& patch, std::span<const Point> points, const Units& units,
-                               Cell* cells, Bunch* bunches);
+using PatchExpander = void (*)(const Cell& patch, std::span<const SourcePoint> points,
+                               const Units& units, Cell* cells, Bunch* bunches);
 
 }  // namespace epocharray::trees::gravity

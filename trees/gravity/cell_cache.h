@@ -27,7 +27,9 @@ class CellCache {
   /// The two children of a cell that is not a bunch.
   const Cell* open(const Cell& cell) { return cell.children ? cell.children : load_children(cell); }
   /// The points of the patch that `cell` is or lies in, until the next call on this cache.
-  std::span<const Point> patch_points(const Cell& cell) { return reader_.read_points(*cell.node); }
+  std::span<const SourcePoint> patch_points(const Cell& cell) {
+    return reader_.read_sources(*cell.node);
+  }
   /// The children of a cell above the patches; or null, and then they are being fetched.
   const Cell* open_if_resident(const Cell& cell) {
     return cell.children || reader_.request_contents(*cell.node) ? open(cell) : nullptr;

@@ -8,12 +8,21 @@
 
 namespace epocharray::trees::gravity {
 
+/// Copies of some points of the solver's tree, which need not be consecutive in it.
+struct Targets {
+  std::span<const Point> points;
+  std::span<const std::uint64_t> indices;  ///< Of each point in the solver's tree.
+  /// A tree over `points`, with tight boxes and leaves of at most kPatchPoints.
+  std::span<const Node> nodes;
+};
+
 /// See Solver, which chooses one of these.
 class Kernels {
  public:
   virtual ~Kernels() = default;
   virtual void expect(Range points) = 0;
   virtual void evaluate(Range points, std::span<Force> forces, Work& work) = 0;
+  virtual void evaluate(const Targets& targets, std::span<Force> forces, Work& work) = 0;
 };
 
 /// Defined for 128 bits everywhere, and for 256 (AVX2) and 512 (AVX-512) on x86-64.

@@ -7,19 +7,18 @@
 
 namespace epocharray::trees::gravity {
 
-PointWalk::PointWalk(CellCache& cells, const Cell& cell, int place, double softening,
-                     double tolerance)
+PointWalk::PointWalk(CellCache& cells, std::uint64_t index, const Position& position,
+                     double softening, double tolerance)
     : cells_(cells),
-      patch_(cell.node),
-      place_(place),
+      index_(index),
       softening_squared_(softening * softening),
       strictness_(1 / std::sqrt(tolerance + 1e-30)),
-      position_(cells.patch_points(cell)[place].position) {
+      position_(position) {
   for (double& coordinate : position_) coordinate *= cells.units().length;
 }
 
 void PointWalk::add(const Cell& source) {
-  if (source.node == patch_ && patch_->points.size() == 1) {
+  if (source.node->points == Range{index_, index_ + 1}) {
     met_itself_ = true;
     return;
   }
@@ -57,15 +56,15 @@ bool PointWalk::add_if_far(const Cell& source) {
 }
 
 void PointWalk::add_bunch(const Cell& source) {
-  const std::span<const Point> points = cells_.patch_points(source);
+  const std::span<const SourcePoint> points = cells_.patch_points(source);
   const Units& units = cells_.units();
   const int first = source.bunch->first_place;
   for (int place = first; place < first + source.patch_points; ++place) {
-    if (source.node == patch_ && place == place_) {
+    if (source.node->points.begin + place == index_) {
       met_itself_ = true;
       continue;
     }
-    Position other = points[place].position;
+    Position other = points[place].where();
     for (double& coordinate : other) coordinate *= units.length;
     const double squared = squared_distance(position_, other) + softening_squared_;
     if (squared == 0) continue;

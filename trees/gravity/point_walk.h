@@ -11,9 +11,10 @@ using Field = std::array<double, 4>;
 /// Sums the field at one point in float64, cell by cell, reading close points from the tree itself.
 class PointWalk {
  public:
-  /// The point is the one at `place` in the patch of `cell`. `softening` and `tolerance`, which is
-  /// the error in acceleration that one interaction may have, are in the solver's units.
-  PointWalk(CellCache& cells, const Cell& cell, int place, double softening, double tolerance);
+  /// The point is the one of that `index` in the tree. `softening` and `tolerance`, which is the
+  /// error in acceleration that one interaction may have, are in the solver's units.
+  PointWalk(CellCache& cells, std::uint64_t index, const Position& position, double softening,
+            double tolerance);
 
   void add(const Cell& source);
   /// The same for a stored cell. This one keeps the cache trimmed, as CellCache::trim describes.
@@ -28,8 +29,7 @@ class PointWalk {
   void add_bunch(const Cell& source);
 
   CellCache& cells_;
-  const Node* patch_;
-  int place_;
+  std::uint64_t index_;
   double softening_squared_;
   double strictness_;  // 1 / sqrt(tolerance)
   Position position_;

@@ -21,15 +21,15 @@ struct Kicks {
 };
 
 void kick(const Batch& batch, std::span<const Force> forces, Kicks kicks, double constant,
-          std::span<Velocity> velocities) {
+          std::span<ActivePoint> active) {
   std::array<double, kSumCount> sums{};
-  for (std::size_t i = 0; i < forces.size(); ++i) {
+  for (auto& [i, state] : active) {
     const Point& point = batch.points[i];
     std::array<double, 3> now;
     for (int axis = 0; axis < 3; ++axis) {
       const double acceleration = constant * forces[i].acceleration[axis];
-      now[axis] = velocities[i][axis] + acceleration * kicks.closing_dt;
-      velocities[i][axis] = static_cast<float>(now[axis] + acceleration * kicks.opening_dt);
+      now[axis] = state.velocity[axis] + acceleration * kicks.closing_dt;
+      state.velocity[axis] = static_cast<float>(now[axis] + acceleration * kicks.opening_dt);
     }
     for (int axis = 0; axis < 3; ++axis) {
       const int j = (axis + 1) % 3, k = (axis + 2) % 3;
@@ -56,15 +56,22 @@ Totals totals_of(const Motion& motion, std::uint64_t step, double dt) {
           {sums[kSpin], sums[kSpin + 1], sums[kSpin + 2]}};
 }
 
+/// The drift after step `step`, if the points will be sorted again after it. The last pass only
+/// closes its step.
+std::optional<double> drift_after(const Simulation& simulation, std::uint64_t step) {
+  return step < simulation.steps ? std::optional(simulation.dt) : std::nullopt;
+}
+
 /// The pass that closes step `step`, unless that is 0, and opens the next, if there is one.
 Motion advance(Job& job, const Tree& tree, const Simulation& simulation, std::uint64_t step) {
-  const bool last = step == simulation.steps;
-  const Kicks kicks{step == 0 ? 0 : simulation.dt / 2, last ? 0 : simulation.dt / 2};
+  const std::optional<double> dt = drift_after(simulation, step);
+  const Kicks kicks{step == 0 ? 0 : simulation.dt / 2, dt.value_or(0) / 2};
   TreeForces forces(job, tree, simulation.settings);
   return kick_and_drift(
-      job, fmt::format("gravity {}", step), tree, last ? 0 : simulation.dt,
-      last ? Then::settle : Then::rebuild, [&](const Batch& batch, std::span<Velocity> velocities) {
-        kick(batch, forces.of(batch), kicks, simulation.gravitational_constant, velocities);
+      job, fmt::format("gravity {}", step), tree,
+      {dt.value_or(0), dt ? Then::rebuild : Then::settle, drift_after(simulation, step + 1)},
+      [&](const Batch& batch, std::span<ActivePoint> active) {
+        kick(batch, forces.of(batch), kicks, simulation.gravitational_constant, active);
       });
 }
 
@@ -76,12 +83,12 @@ bool is_physical(const Point& point) {
 }
 
 PointSet simulate(Job& job, LoadedPoints points, const Simulation& simulation) {
-  Tree tree = build_tree(job, std::move(points), tree_shape());
+  Tree tree = build_tree(job, std::move(points), tree_shape(), drift_after(simulation, 0));
   for (std::uint64_t step = 0;; ++step) {
-    Motion motion = advance(job, tree, simulation, step);
+    const Motion motion = advance(job, tree, simulation, step);
     if (simulation.report) simulation.report(totals_of(motion, step, simulation.dt));
-    if (step == simulation.steps) return settle(job, std::move(tree), std::move(motion));
-    tree = rebuild(job, std::move(tree), std::move(motion));
+    if (step == simulation.steps) return settle(job, motion);
+    tree = rebuild(job, motion);
   }
 }
 

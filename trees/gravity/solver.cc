@@ -42,4 +42,9 @@ void Solver::evaluate(Range points, std::span<Force> forces) {
   if (!points.empty()) kernels_->evaluate(points, forces, work_);
 }
 
+void Solver::evaluate_scattered(const Targets& targets, std::span<Force> forces) {
+  EA_CHECK(targets.points.size() == forces.size() && targets.indices.size() == forces.size());
+  if (!forces.empty()) kernels_->evaluate(targets, forces, work_);
+}
+
 }  // namespace epocharray::trees::gravity

@@ -30,6 +30,8 @@ class Solver {
   /// and when each one continues where the last one ended. If the reader throws, the solver can
   /// still be used.
   void evaluate(Range points, std::span<Force> forces);
+  /// The same for points that are scattered. It is cheapest if they are close together.
+  void evaluate_scattered(const Targets& targets, std::span<Force> forces);
 
   /// A hint that these points will be evaluated soon: starts to fetch what lies around them. Each
   /// call gets as far as the nodes that have arrived allow, so repeat it between evaluations.

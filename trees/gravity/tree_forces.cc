@@ -41,7 +41,11 @@ std::span<const Force> TreeForces::of(const Batch& batch) {
   const absl::Cleanup release = [&] { mine->reader.release(); };
   mine->forces.resize(batch.points.size());
   for (const Range upcoming : batch.upcoming) mine->solver.expect(upcoming);
-  mine->solver.evaluate({batch.first, batch.first + batch.points.size()}, mine->forces);
+  if (batch.indices.empty()) {
+    mine->solver.evaluate({batch.first, batch.first + batch.points.size()}, mine->forces);
+  } else {
+    mine->solver.evaluate_scattered({batch.points, batch.indices, batch.nodes}, mine->forces);
+  }
   return mine->forces;
 }
 

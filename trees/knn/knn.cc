@@ -24,17 +24,23 @@ void check_k(const SearchSettings& settings, std::uint64_t references, const std
   }
 }
 
+TreeNeighbours::TreeNeighbours(Job& job, const Tree& references, const SearchSettings& settings)
+    : references_(references), searches_(job.threads()) {
+  for (auto& search : searches_) search = NeighbourSearch::make(settings);
+}
+
+NeighbourSearch& TreeNeighbours::of(const Batch& batch) {
+  NeighbourSearch& search = *searches_[Phase::thread_index()];
+  StoredTreeReader sources(references_, /*with_summaries=*/false);
+  search.run(batch.nodes, batch.points, sources);
+  return search;
+}
+
 PassResults find_neighbours(Job& job, const Tree& queries, const Tree& references,
                             const SearchSettings& settings, const NeighbourSink& sink) {
   if (queries.points.size() > 0) check_k(settings, references.points.size(), references.name);
-  std::vector<std::unique_ptr<NeighbourSearch>> searches(job.threads());
-  for (auto& search : searches) search = NeighbourSearch::make(settings);
-  const auto body = [&](const Batch& batch) {
-    NeighbourSearch& search = *searches[Phase::thread_index()];
-    StoredTreeReader sources(references, /*with_summaries=*/false);
-    search.run(batch.nodes, batch.points, sources);
-    sink(batch, search);
-  };
+  TreeNeighbours search(job, references, settings);
+  const auto body = [&](const Batch& batch) { sink(batch, search.of(batch)); };
   return sweep(job, "neighbours " + queries.name, queries, body,
                std::min(Batch::kMaxPoints, std::bit_floor(kNeighboursPerBatch / settings.k)));
 }

@@ -6,6 +6,20 @@
 
 namespace epocharray::trees {
 
+/// A search for each of the worker's threads, for the batches of a sweep or a step of one's own.
+class TreeNeighbours {
+ public:
+  /// `references` must outlive it, and have enough points: see `check_k`.
+  TreeNeighbours(Job& job, const Tree& references, const SearchSettings& settings);
+
+  /// Has the neighbours of each of the batch's points, until this thread's next call.
+  NeighbourSearch& of(const Batch& batch);
+
+ private:
+  const Tree& references_;
+  std::vector<std::unique_ptr<NeighbourSearch>> searches_;
+};
+
 /// A shape that suits the search, for trees that serve nothing else.
 inline constexpr TreeShape kNeighbourTreeShape{.leaf_points = 256};
 

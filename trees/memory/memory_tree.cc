@@ -14,6 +14,8 @@ MemoryTree::MemoryTree(std::span<const Point> points, const TreeShape& shape,
     points_.insert(points_.end(), leaf.begin(), leaf.end());
   };
   tree.build(points, workspace, shape, append, min_leaf_points);
+  sources_.resize(points_.size());
+  std::ranges::transform(points_, sources_.begin(), source_of);
   nodes_.assign(tree.nodes().begin(), tree.nodes().end());
   summaries_.assign(tree.summaries().begin(), tree.summaries().end());
 }
@@ -23,6 +25,10 @@ void MemoryTree::read_nodes(std::uint64_t first, std::span<Node> nodes, std::byt
   std::ranges::copy(
       std::span(summaries_).subspan(first * summary_bytes_, nodes.size() * summary_bytes_),
       summaries);
+}
+
+std::span<const SourcePoint> MemoryTree::read_sources(const Node& leaf) {
+  return std::span(sources_).subspan(leaf.points.begin, leaf.points.size());
 }
 
 std::span<const Point> MemoryTree::read_points(const Node& leaf) {

@@ -34,6 +34,9 @@ class Sources {
     return parent.children;
   }
   std::span<const Point> points(const Source& leaf) { return reader_->read_points(leaf.node); }
+  std::span<const SourcePoint> source_points(const Source& leaf) {
+    return reader_->read_sources(leaf.node);
+  }
   /// Whether `children` or `points` would return without waiting.
   bool is_ready(Source& source) {
     if (!source.resident) source.resident = source.children || reader_->has_contents(source.node);

@@ -1,3 +1,3 @@
 ea_trees_library(tree_motion
-  SOURCES kick.cc moved_points.cc rebuild.cc saved_step.cc
+  SOURCES motion.cc step_passes.cc
   DEPENDS ea_tree_sort)

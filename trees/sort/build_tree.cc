@@ -16,28 +16,35 @@ namespace {
 /// Collects the buckets of a first sort from their runs, a group at a time, and writes them.
 class GroupBuilder {
  public:
-  GroupBuilder(Job& job, const Tree& tree, const Runs& runs, const SortPlan& plan)
-      : job_(job), tree_(tree), runs_(runs), plan_(plan), scratch_(job, most_bytes()) {}
+  GroupBuilder(Job& job, TreeWriter& writer, const Runs& runs, const SortPlan& plan)
+      : job_(job),
+        writer_(writer),
+        tree_(writer.tree()),
+        runs_(runs),
+        plan_(plan),
+        scratch_(job, most_bytes()) {}
 
   PassResults run() const {
-    const Schedule schedule =
-        DiskBudget(job_, tree_.layout, {&runs_.records(), 1}).schedule(plan_.groups.count());
+    const DiskBudget budget(job_, tree_.layout,
+                            {.consumed = {runs_.records()}, .added_bytes = writer_.added_bytes()});
+    const Schedule schedule = budget.schedule(plan_.groups.count());
     const auto finish = [&](Phase& phase, int index) {
       if (index + 1 == schedule.phases()) return;  // The runs are about to be dropped.
       runs_.discard_read(phase, index, [&](std::uint64_t bucket) {
         return schedule.phase_of(plan_.groups.group_of(bucket));
       });
     };
-    return run_pass(job_,
-                    {.name = "build " + tree_.name,
-                     .schedule = schedule,
-                     .ahead = [&](std::uint64_t group) { runs_.prefetch(parts_of(group)[0]); },
-                     .gather = [&](std::uint64_t group) { collect(parts_of(group)[0]); },
-                     .body = [&](Phase& phase, std::uint64_t group) { build(phase, group); },
-                     .finish = finish});
+    return writer_.run({.name = "build " + tree_.name,
+                        .schedule = schedule,
+                        .ahead = [&](std::uint64_t group) { runs_.prefetch(parts_of(group)[0]); },
+                        .gather = [&](std::uint64_t group) { collect(parts_of(group)[0]); },
+                        .body = [&](Phase& phase, std::uint64_t group) { build(phase, group); },
+                        .finish = finish});
   }
 
  private:
+  std::uint64_t thread_bytes() const { return plan_.thread_bytes - writer_.thread_bytes(); }
+
   Range points_of(Range buckets) const {
     return {tree_.buckets.offset(buckets.begin), tree_.buckets.offset(buckets.end)};
   }
@@ -57,7 +64,7 @@ class GroupBuilder {
     if (all.empty()) return {all};
     std::vector<Range> parts{{all.begin, all.begin + 1}};
     for (std::uint64_t bucket = all.begin + 1; bucket < all.end; ++bucket) {
-      if (bytes_for({parts.back().begin, bucket + 1}) > plan_.thread_bytes) {
+      if (bytes_for({parts.back().begin, bucket + 1}) > thread_bytes()) {
         parts.push_back({bucket, bucket});
       }
       ++parts.back().end;
@@ -71,7 +78,7 @@ class GroupBuilder {
       return largest * (buckets * sizeof(Point) + LocalTree::kWorkspaceBytes);
     };
     return std::max(bytes_with(1),
-                    std::min(bytes_with(plan_.groups.most_buckets()), plan_.thread_bytes));
+                    std::min(bytes_with(plan_.groups.most_buckets()), thread_bytes()));
   }
 
   void collect(Range buckets) const {
@@ -88,8 +95,8 @@ class GroupBuilder {
       const std::uint64_t workspace_offset = points.size_bytes();
       for (std::uint64_t bucket = buckets.begin; bucket < buckets.end; ++bucket) {
         const std::uint64_t count = tree_.buckets.points_of(bucket).size();
-        sort_and_write(
-            phase, tree_, bucket, points.first(count),
+        writer_.write(
+            phase, bucket, points.first(count),
             scratch_.get<std::uint64_t>(count * LocalTree::kWorkspaceWords, workspace_offset));
         points = points.subspan(count);
       }
@@ -97,6 +104,7 @@ class GroupBuilder {
   }
 
   Job& job_;
+  TreeWriter& writer_;
   const Tree& tree_;
   const Runs& runs_;
   const SortPlan& plan_;
@@ -111,7 +119,7 @@ Runs refine_points(Job& job, const LoadedRuns& loaded) {
   const auto schedule = [&](std::uint64_t items, std::uint64_t lanes) {
     Layout layout = loaded.layout;
     layout.lanes = lanes;
-    const DiskBudget budget(job, layout, {&loaded.runs.records(), 1});
+    const DiskBudget budget(job, layout, {.consumed = {loaded.runs.records()}});
     return budget.has_room_for_both() ? Schedule::even(items, lanes, 1) : budget.schedule(items);
   };
   return refine(
@@ -121,7 +129,8 @@ Runs refine_points(Job& job, const LoadedRuns& loaded) {
 
 }  // namespace
 
-Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape) {
+Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape,
+                std::optional<double> next_dt) {
   LoadedRuns loaded = *points.contents;
   if (loaded.plan.districts) loaded.runs = refine_points(job, loaded);
   loaded.runs.index(job, loaded.layout.thread_bytes);
@@ -133,11 +142,12 @@ Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape) {
     throw UsageError(fmt::format("{} points of '{}' can't be told apart: are their ids unique?",
                                  loaded.buckets.most_points(), loaded.name));
   }
-  Tree tree = new_tree(job, {loaded.name, loaded.layout, shape, std::move(loaded.buckets)}, "");
-  const PassResults results = GroupBuilder(job, tree, loaded.runs, loaded.plan).run();
-  join_buckets(job, tree, results);
+  TreeWriter writer(job, {loaded.name, loaded.layout, shape, std::move(loaded.buckets)}, "",
+                    next_dt);
+  GroupBuilder(job, writer, loaded.runs, loaded.plan).run();
+  writer.tree().nodes.put_top(job, writer.tree().buckets, shape.summarizer);
   loaded.runs.drop();
-  return tree;
+  return writer.tree();
 }
 
 }  // namespace epocharray::trees

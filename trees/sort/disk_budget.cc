@@ -15,31 +15,39 @@ constexpr double kBudget = 1.4;
 constexpr double kGrowth = 1.05;
 /// When the input alone fills the budget, the pass must still get on.
 constexpr double kSmallestPhase = 0.05;
+constexpr double kSmallestLastPhase = 0.1;
 
 }  // namespace
 
-DiskBudget::DiskBudget(Job& job, const Layout& layout, std::span<const RawArray> input,
-                       std::span<const RawArray> kept)
+DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
     : lanes_(layout.lanes) {
   const Results results = job.phase("measure the disks", [&](Phase& phase) {
-    for (const RawArray& array : input) phase.sum("input", array.owned_disk_bytes());
-    for (const RawArray& array : kept) phase.sum("kept", array.owned_disk_bytes());
+    for (const RawArray& array : rewrite.consumed) phase.sum("consumed", array.owned_disk_bytes());
+    for (const RawArray& array : rewrite.kept) phase.sum("kept", array.owned_disk_bytes());
+    for (const RawArray& array : rewrite.beside) phase.sum("beside", array.owned_disk_bytes());
   });
-  const auto points_bytes = static_cast<double>((layout.points + 1) * sizeof(Point));
-  input_ = results.integer("input") / points_bytes;
-  kept_ = results.integer("kept") / points_bytes;
+  const auto share = [&](const char* name) {
+    return results.integer(name) / static_cast<double>((layout.points + 1) * sizeof(Point));
+  };
+  input_ = share("consumed");
+  kept_ = share("kept") + share("beside");
+  output_ = std::clamp((input_ + share("kept")) * kGrowth, kSmallestPhase, 1.0) +
+            rewrite.added_bytes / sizeof(Point);
 }
 
-double DiskBudget::output() const { return std::clamp(input_ * kGrowth, kSmallestPhase, 1.0); }
+bool DiskBudget::has_room_for_both() const { return input_ + kept_ + output_ <= kBudget; }
 
-bool DiskBudget::has_room_for_both() const { return input_ + kept_ + output() <= kBudget; }
+/// The peak is at the end, when only the last phase's part of the input is left.
+bool DiskBudget::is_possible() const {
+  return kept_ + output_ + kSmallestLastPhase * input_ <= kBudget;
+}
 
 Schedule DiskBudget::schedule(std::uint64_t items) const {
   const auto longest = static_cast<double>(std::max<std::uint64_t>(1, ceil_div(items, lanes_)));
   std::vector<double> ends;
   for (double done = 0; done < longest;) {
-    const double held = kept_ + input_ + (output() - input_) * done / longest;
-    const double share = std::max((kBudget - held) / output(), kSmallestPhase);
+    const double held = kept_ + input_ + (output_ - input_) * done / longest;
+    const double share = std::max((kBudget - held) / output_, kSmallestPhase);
     done += std::clamp(std::floor(longest * share), 1.0, std::ceil(longest / 2));
     ends.push_back(done / longest);
   }

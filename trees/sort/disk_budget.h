@@ -12,23 +12,31 @@ namespace epocharray::trees {
 /// expected to take about what the input does.
 class DiskBudget {
  public:
-  /// Collective: a small phase. The pass makes the points from `input`; `kept` outlasts it.
-  DiskBudget(Job& job, const Layout& layout, std::span<const RawArray> input,
-             std::span<const RawArray> kept = {});
+  /// What a pass finds on the disks, and what it adds.
+  struct Rewrite {
+    std::vector<RawArray> consumed;     ///< It writes these anew, and discards them as it goes.
+    std::vector<RawArray> kept = {};    ///< It writes these anew too, but they stay to its end.
+    std::vector<RawArray> beside = {};  ///< These only stay.
+    double added_bytes = 0;             ///< For each point.
+  };
+
+  /// Collective: a small phase.
+  DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite);
 
   /// Whether the input may stay until all of the output is written.
   bool has_room_for_both() const;
+  /// Whether a moderate number of phases keeps the pass within the budget.
+  bool is_possible() const;
   /// For a pass that discards its input as it goes: as few phases as will do, but at least two, so
   /// that a failure costs no more than half of it.
   Schedule schedule(std::uint64_t items) const;
 
  private:
-  double output() const;
-
   std::uint64_t lanes_;
   // One copy of each, as a share of the points before compression.
   double input_;
   double kept_;
+  double output_;
 };
 
 }  // namespace epocharray::trees

@@ -7,84 +7,101 @@ namespace epocharray::trees {
 namespace {
 
 /// Checking out blocks costs less in batches. One takes at most this part of a thread's memory.
-constexpr std::uint64_t kMaxBatchBlocks = 16;
-constexpr std::uint64_t kMemoryOverBatch = 16;
+constexpr std::uint64_t kMaxBatchBlocks = 8;
+constexpr std::uint64_t kMemoryOverBatch = 32;
 
-/// Fills a range of the tree's points, from its start to its end.
-class Filler {
- public:
-  Filler(const Tree& tree, Range range)
-      : array_(tree.points),
-        left_(range),
-        batch_blocks_(std::clamp<std::uint64_t>(tree.layout.thread_bytes / kMemoryOverBatch /
-                                                    sizeof(Point) / array_.records_per_block(),
-                                                1, kMaxBatchBlocks)) {}
-
-  void append(std::span<const Point> points) {
-    while (!points.empty()) {
-      if (room_.empty()) next_block();
-      const std::size_t count = std::min(points.size(), room_.size());
-      std::ranges::copy(points.first(count), room_.begin());
-      points = points.subspan(count);
-      room_ = room_.subspan(count);
-    }
-  }
-
- private:
-  void next_block() {
-    if (used_ == blocks_.size()) {
-      const std::uint64_t end =
-          array_.block_of(left_.begin).begin + batch_blocks_ * array_.records_per_block();
-      const Range batch{left_.begin, std::min(left_.end, end)};
-      blocks_.clear();
-      blocks_ = array_.overwrite_batch({&batch, 1});
-      used_ = 0;
-      left_.begin = batch.end;
-    }
-    room_ = blocks_[used_++].span();
-  }
-
-  const Array<Point>& array_;
-  Range left_;  // Not checked out yet.
-  const std::uint64_t batch_blocks_;
-  std::vector<Checkout<Point>> blocks_;
-  std::size_t used_ = 0;
-  std::span<Point> room_;
-};
-
-}  // namespace
-
-void expect_bucket(const Tree& tree, std::uint64_t bucket) {
-  tree.points.prefetch(tree.buckets.points_of(bucket), Intent::overwrite);
-  tree.nodes.expect_subtree(tree.buckets, bucket);
+std::uint64_t batch_blocks(const Tree& tree) {
+  const std::uint64_t block_bytes = tree.points.sources().records_per_block() * sizeof(SourcePoint);
+  return std::clamp<std::uint64_t>(tree.layout.thread_bytes / kMemoryOverBatch / block_bytes, 1,
+                                   kMaxBatchBlocks);
 }
 
-void sort_and_write(Phase& phase, const Tree& tree, std::uint64_t bucket,
-                    std::span<const Point> points, std::span<std::uint64_t> workspace) {
-  expect_bucket(tree, bucket);
-  LocalTree local;
-  const auto build = [&](std::uint32_t min_leaf_points) {
-    Filler filler(tree, tree.buckets.points_of(bucket));
-    local.build(points, workspace, tree.shape, std::bind_front(&Filler::append, &filler),
-                min_leaf_points);
-  };
-  build(1);
-  if (!tree.nodes.fits(tree.buckets, bucket, local)) build(tree.nodes.safe_leaf_points());
-  tree.nodes.put_subtree(tree.buckets, bucket, local);
-  phase.sum("nodes", local.nodes().size());
-}
-
-Tree new_tree(Job& job, Tree tree, const std::string& previous) {
+Tree with_new_arrays(Job& job, Tree tree, const std::string& previous) {
   const std::string name = tree.name + (previous == tree.name + ".tree0" ? ".tree1" : ".tree0");
-  tree.points = fresh_array<Point>(job, name, tree.layout.points);
+  tree.points = PointColumns(job, name, tree.layout.points);
   tree.nodes = NodeArray(job, name + ".nodes", tree.buckets, tree.shape);
   return tree;
 }
 
-void join_buckets(Job& job, Tree& tree, const PassResults& results) {
-  const std::uint64_t nodes = results.integer("nodes", Reduce::sum) + tree.buckets.count() - 1;
-  tree.node_bytes = nodes * tree.nodes.array().info().record_bytes;
-  tree.nodes.put_top(job, tree.buckets, tree.shape.summarizer);
+}  // namespace
+
+MigrationPass::MigrationPass(Job& job, const Tree& tree, std::optional<double> dt)
+    : job_(job), tree_(tree) {
+  if (!dt) return;
+  migration_ = std::make_shared<Migration>(job, tree, *dt);
+  buffer_.emplace(job, Migration::run_records(tree), sizeof(Migration::Migrant));
+}
+
+std::uint64_t MigrationPass::thread_bytes() const {
+  return buffer_ ? RunBuffer::bytes_for(Migration::run_records(tree_), sizeof(Migration::Migrant))
+                 : 0;
+}
+
+std::optional<Migration::Writer> MigrationPass::writer(Phase& phase, std::uint64_t bucket,
+                                                       bool may_store_early) const {
+  if (!migration_) return std::nullopt;
+  return Migration::Writer(*migration_, tree_, *buffer_, phase, bucket, may_store_early);
+}
+
+PassResults MigrationPass::run(Pass pass) {
+  pass.saved = [&](const PassResults& results) {
+    if (!migration_) return;
+    const double done = static_cast<double>(results.phases.size()) / pass.schedule.phases();
+    const bool is_too_large = migration_->is_too_large(results, done);
+    share_ = migration_->share();
+    if (is_too_large) give_up();
+  };
+  PassResults results = run_pass(job_, pass);
+  buffer_.reset();
+  if (migration_) migration_->finish(job_, tree_, results);
+  return results;
+}
+
+void MigrationPass::give_up() { std::exchange(migration_, nullptr)->drop(); }
+
+TreeWriter::TreeWriter(Job& job, Tree tree, const std::string& previous,
+                       std::optional<double> next_dt)
+    : tree_(with_new_arrays(job, std::move(tree), previous)), migration_(job, tree_, next_dt) {}
+
+void TreeWriter::expect(std::uint64_t bucket) const {
+  tree_.points.prefetch(tree_.buckets.points_of(bucket), Intent::overwrite);
+  tree_.nodes.expect_subtree(tree_.buckets, bucket);
+}
+
+/// The first try nearly always succeeds. Its nodes may not fit their region, though, and so it
+/// stores no migrants before that is known.
+void TreeWriter::write(Phase& phase, std::uint64_t bucket, std::span<const Point> points,
+                       std::span<std::uint64_t> workspace) const {
+  expect(bucket);
+  LocalTree local;
+  std::uint32_t min_leaf_points = 1;
+  for (const bool is_last_try : {false, true}) {
+    std::optional<Migration::Writer> migrants = migration_.writer(phase, bucket, is_last_try);
+    Appender sources(tree_.points.sources(), tree_.buckets.points_of(bucket), batch_blocks(tree_));
+    Appender states(tree_.points.states(), tree_.buckets.points_of(bucket), batch_blocks(tree_));
+    const auto append = [&](std::span<const Point> leaf) {
+      sources.append(leaf, [](const Point& point) { return source_of(point); });
+      states.append(leaf, [](const Point& point) { return state_of(point); });
+      if (migrants) migrants->add(leaf);
+    };
+    local.build(points, workspace, tree_.shape, append, min_leaf_points);
+    if (!tree_.nodes.fits(tree_.buckets, bucket, local)) {
+      min_leaf_points = tree_.nodes.safe_leaf_points();
+    } else if (!migrants || !migrants->has_overflowed()) {
+      if (migrants) migrants->finish();
+      break;
+    }
+  }
+  tree_.nodes.put_subtree(tree_.buckets, bucket, local);
+  phase.sum("nodes", local.nodes().size());
+}
+
+PassResults TreeWriter::run(Pass pass) {
+  PassResults results = migration_.run(std::move(pass));
+  tree_.migration = migration_.result();
+  const std::uint64_t nodes = results.integer("nodes", Reduce::sum) + tree_.buckets.count() - 1;
+  tree_.node_bytes = nodes * tree_.nodes.array().info().record_bytes;
+  return results;
 }
 
 }  // namespace epocharray::trees

@@ -1,22 +1,65 @@
-// The second half of a sort: each bucket is collected, sorted in memory, and written with its
-// subtree. Shared by the first build and by the rebuild after a step.
+// The second half of a sort: each bucket is sorted in memory, and written with its subtree. Shared
+// by the first build and by the steps.
 #pragma once
 
 #include "trees/passes/pass.h"
-#include "trees/tree.h"
+#include "trees/stored/migration.h"
 
 namespace epocharray::trees {
 
-/// Collective. Gives a tree that has no arrays yet its empty ones. Their names differ from those of
-/// the tree whose points are in the array `previous`, so that both can exist at once.
-Tree new_tree(Job& job, Tree tree, const std::string& previous);
+/// Writes a tree's Migration during one pass over its buckets, unless it turns out to be too large.
+class MigrationPass {
+ public:
+  /// Collective. `tree` must outlive it. Without a `dt` it does nothing.
+  MigrationPass(Job& job, const Tree& tree, std::optional<double> dt);
 
-/// Starts the round trips that writing the bucket will need.
-void expect_bucket(const Tree& tree, std::uint64_t bucket);
-/// Sorts one bucket's points, and writes them with their subtree. `workspace` as for LocalTree.
-void sort_and_write(Phase& phase, const Tree& tree, std::uint64_t bucket,
-                    std::span<const Point> points, std::span<std::uint64_t> workspace);
-/// Collective. Writes the top of the tree, after the pass that wrote all of its buckets.
-void join_buckets(Job& job, Tree& tree, const PassResults& results);
+  /// What it takes out of the cache for each thread.
+  std::uint64_t thread_bytes() const;
+  /// Empty if there is nothing to write. Called from many threads.
+  std::optional<Migration::Writer> writer(Phase& phase, std::uint64_t bucket,
+                                          bool may_store_early) const;
+  /// Collective. Runs the pass, whose body uses `writer`.
+  PassResults run(Pass pass);
+  /// Null if there was no `dt`, or if a full sort will be needed.
+  std::shared_ptr<const Migration> result() const { return migration_; }
+  /// Of the points, those that migrate; or an estimate, if there were too many.
+  double share() const { return share_; }
+
+ private:
+  void give_up();
+
+  Job& job_;
+  const Tree& tree_;
+  std::shared_ptr<Migration> migration_;
+  std::optional<RunBuffer> buffer_;
+  double share_ = 0;
+};
+
+class TreeWriter {
+ public:
+  /// Collective. Makes the arrays for a tree that has none yet. Their names differ from those of
+  /// the tree whose points are called `previous`, so that both can exist at once. `next_dt` is as
+  /// for `build_tree`.
+  TreeWriter(Job& job, Tree tree, const std::string& previous, std::optional<double> next_dt);
+  TreeWriter(const TreeWriter&) = delete;
+
+  const Tree& tree() const { return tree_; }
+  /// What it takes out of the cache for each thread, and adds to the disks for each point.
+  std::uint64_t thread_bytes() const { return migration_.thread_bytes(); }
+  double added_bytes() const { return migration_.result() ? Migration::kUsualBytesPerPoint : 0; }
+
+  /// Starts the round trips that writing the bucket will need.
+  void expect(std::uint64_t bucket) const;
+  /// Sorts one bucket's points, and writes them with their subtree. `workspace` as for LocalTree.
+  /// Called from many threads.
+  void write(Phase& phase, std::uint64_t bucket, std::span<const Point> points,
+             std::span<std::uint64_t> workspace) const;
+  /// Collective. Runs a pass that writes all buckets. Then the tree lacks only NodeArray::put_top.
+  PassResults run(Pass pass);
+
+ private:
+  Tree tree_;
+  MigrationPass migration_;
+};
 
 }  // namespace epocharray::trees

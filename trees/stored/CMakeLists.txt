@@ -1,3 +1,4 @@
 ea_trees_library(tree_stored
-  SOURCES buckets.cc node_array.cc reader.cc sweep.cc tree.cc unusable.cc
-  DEPENDS ea_tree_memory ea_tree_passes fmt::fmt)
+  SOURCES buckets.cc migration.cc node_array.cc point_columns.cc reader.cc sweep.cc tree.cc
+          unusable.cc
+  DEPENDS ea_tree_exchange ea_tree_memory fmt::fmt)

@@ -5,22 +5,25 @@
 
 namespace epocharray::trees {
 
-/// A pass over the items of a tree's layout, whose threads go through each item batch by batch.
+/// A pass whose items are ranges of a tree's points, which its threads go through batch by batch.
 class BatchPass {
  public:
+  /// The points of an item. Called inside phases, from many threads.
+  using Cut = std::function<Range(std::uint64_t item)>;
   /// Does an item's work, and calls `for_each_batch` once as a part of it.
   using ItemBody = std::function<void(Phase& phase, std::uint64_t item)>;
 
   /// `tree` must outlive it.
-  BatchPass(Job& job, const Tree& tree, std::uint64_t batch_points = Batch::kMaxPoints);
+  BatchPass(Job& job, const Tree& tree, Cut cut, std::uint64_t batch_points = Batch::kMaxPoints);
 
   /// For run_pass. It refers to this object.
-  Pass pass(std::string name, ItemBody body);
+  Pass pass(std::string name, Schedule schedule, ItemBody body);
   /// Called from many threads.
   void for_each_batch(Phase& phase, std::uint64_t item, const BatchBody& body);
 
  private:
   const Tree& tree_;
+  Cut cut_;
   std::uint64_t batch_points_;
   std::vector<Range> expected_;  // For each thread, the points of its next item, if it knows that.
 };

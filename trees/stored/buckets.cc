@@ -57,7 +57,7 @@ void Buckets::drop_offsets() const {
 
 void Buckets::drop() const {
   drop_offsets();
-  district_planes_.drop();
+  drop_planes();
 }
 
 Buckets::Cell::Cell(const Buckets& buckets, std::uint64_t bucket)

@@ -43,6 +43,7 @@ class Buckets {
 
   /// Collective. The first drops only the sizes, since another object may have the same planes.
   void drop_offsets() const;
+  void drop_planes() const { district_planes_.drop(); }
   void drop() const;
 
   /// One bucket's box. It answers faster than `route` for points that are mostly inside it. In a

@@ -2,6 +2,13 @@
 #include "trees/sweep.h"
 
 namespace epocharray::trees {
+namespace {
+
+bool is_cached(const RawArray& array, Range range) {
+  return array.cached(range.begin) && array.cached(range.end - 1);
+}
+
+}  // namespace
 
 StoredTreeReader::StoredTreeReader(const Tree& tree, bool with_summaries)
     : tree_(tree), summary_bytes_(with_summaries ? tree.nodes.summary_bytes() : 0) {}
@@ -11,36 +18,43 @@ void StoredTreeReader::read_nodes(std::uint64_t first, std::span<Node> nodes,
   tree_.nodes.get(first, nodes, summary_bytes_ > 0 ? summaries : nullptr);
 }
 
-std::span<const Point> StoredTreeReader::read_points(const Node& leaf) {
-  if (leaf.points.end <= tree_.points.block_of(leaf.points.begin).end) {
-    leaf_ = tree_.points.read(leaf.points);
+std::span<const SourcePoint> StoredTreeReader::read_sources(const Node& leaf) {
+  const Array<SourcePoint>& sources = tree_.points.sources();
+  if (leaf.points.end <= sources.block_of(leaf.points.begin).end) {
+    leaf_ = sources.read(leaf.points);
     return leaf_.span();
   }
   straddling_leaf_.resize(leaf.points.size());
-  tree_.points.get(leaf.points.begin, straddling_leaf_);
+  sources.get(leaf.points.begin, straddling_leaf_);
   return straddling_leaf_;
 }
 
-std::pair<const RawArray&, Range> StoredTreeReader::contents_of(const Node& node) const {
-  if (node.is_leaf()) return {tree_.points, node.points};
-  return {tree_.nodes.array(), {node.children, node.children + 2}};
+std::span<const Point> StoredTreeReader::read_points(const Node& leaf) {
+  reads_states_ = true;
+  whole_points_.resize(leaf.points.size());
+  tree_.points.get(leaf.points.begin, whole_points_);
+  return whole_points_;
 }
 
-bool StoredTreeReader::has_contents(const Node& node) {
-  const auto [array, range] = contents_of(node);
-  return array.cached(range.begin) && array.cached(range.end - 1);
+bool StoredTreeReader::all_contents(const Node& node, auto test) const {
+  if (!node.is_leaf()) return test(tree_.nodes.array(), {node.children, node.children + 2});
+  const bool has_sources = test(tree_.points.sources(), node.points);
+  return (!reads_states_ || test(tree_.points.states(), node.points)) && has_sources;
 }
+
+bool StoredTreeReader::has_contents(const Node& node) { return all_contents(node, is_cached); }
 
 bool StoredTreeReader::request_contents(const Node& node) {
-  const auto [array, range] = contents_of(node);
-  if (has_contents(node)) {
+  return all_contents(node, [](const RawArray& array, Range range) {
+    if (!is_cached(array, range)) {
+      array.prefetch(range);
+      return false;
+    }
     // A use, so that they are still there when they are wanted.
     array.read({range.begin, range.begin + 1});
     array.read({range.end - 1, range.end});
     return true;
-  }
-  array.prefetch(range);
-  return false;
+  });
 }
 
 }  // namespace epocharray::trees

@@ -56,57 +56,50 @@ std::array<Range, 2> upcoming(Range rest_of_item, Range next_item) {
           Range{next_item.begin, next_item.begin + there}};
 }
 
-void read_ahead(const Tree& tree, Range range) {
-  tree.prefetch({range.begin, std::min(range.end, range.begin + kReadAheadPoints)});
-}
-
 }  // namespace
 
 PassResults sweep(Job& job, const std::string& name, const Tree& tree, const BatchBody& body,
                   std::uint64_t batch_points) {
-  BatchPass batches(job, tree, batch_points);
-  return run_pass(job, batches.pass(name, [&](Phase& phase, std::uint64_t item) {
+  const Layout& layout = tree.layout;
+  BatchPass batches(job, tree, std::bind_front(&Layout::item, &layout), batch_points);
+  const Schedule schedule = Schedule::even(layout.items(), layout.lanes, kPhases).backwards();
+  return run_pass(job, batches.pass(name, schedule, [&](Phase& phase, std::uint64_t item) {
     batches.for_each_batch(phase, item, body);
   }));
 }
 
-Pass pass_over(const Tree& tree, std::string name, Schedule schedule) {
-  const auto home = [&tree](std::uint64_t item) {
-    return tree.points.home_of(tree.layout.item(item).begin);
-  };
-  const auto ahead = [&tree](std::uint64_t item) { read_ahead(tree, tree.layout.item(item)); };
-  return {.name = std::move(name), .schedule = std::move(schedule), .home = home, .ahead = ahead};
-}
+BatchPass::BatchPass(Job& job, const Tree& tree, Cut cut, std::uint64_t batch_points)
+    : tree_(tree), cut_(std::move(cut)), batch_points_(batch_points), expected_(job.threads()) {}
 
-BatchPass::BatchPass(Job& job, const Tree& tree, std::uint64_t batch_points)
-    : tree_(tree), batch_points_(batch_points), expected_(job.threads()) {}
-
-Pass BatchPass::pass(std::string name, ItemBody body) {
-  const Layout& layout = tree_.layout;
-  Pass pass = pass_over(tree_, std::move(name),
-                        Schedule::even(layout.items(), layout.lanes, kPhases).backwards());
-  pass.ahead = [this, fetch = std::move(pass.ahead)](std::uint64_t item) {
-    expected_[Phase::thread_index()] = tree_.layout.item(item);
-    fetch(item);
+Pass BatchPass::pass(std::string name, Schedule schedule, ItemBody body) {
+  const auto home = [this](std::uint64_t item) {
+    const Range range = cut_(item);
+    return range.empty() ? -1 : tree_.points.home_of(range.begin + range.size() / 2);
   };
-  pass.body = std::move(body);
-  return pass;
+  const auto ahead = [this](std::uint64_t item) { expected_[Phase::thread_index()] = cut_(item); };
+  return {.name = std::move(name),
+          .schedule = std::move(schedule),
+          .home = home,
+          .ahead = ahead,
+          .body = std::move(body)};
 }
 
 void BatchPass::for_each_batch(Phase& phase, std::uint64_t item, const BatchBody& body) {
-  const Range range = tree_.layout.item(item);
+  const Range range = cut_(item);
   const Range next_item = std::exchange(expected_[Phase::thread_index()], {});
   std::vector<Point> points;
   std::vector<Node> nodes;
   for (std::uint64_t first = range.begin; first < range.end; first += points.size()) {
     const std::uint64_t end = std::min(first + batch_points_, range.end);
-    read_ahead(tree_, {first, range.end});
+    const std::array<Range, 2> later = upcoming({end, range.end}, next_item);
+    tree_.prefetch({first, later[0].end});
+    tree_.prefetch(later[1]);
     points.resize(end - first);
     tree_.get(first, points);
     nodes.assign(1, Node{});
     const Node root = Clipper{tree_, {first, end}, points, nodes}.clip(tree_.nodes.get(0));
     nodes[0] = root;
-    body({phase, first, points, nodes, upcoming({end, range.end}, next_item)});
+    body({phase, first, points, nodes, later});
   }
 }
 

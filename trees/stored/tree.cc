@@ -1,5 +1,7 @@
 #include "trees/tree.h"
 
+#include "trees/stored/migration.h"
+
 namespace epocharray::trees {
 
 void Tree::get(std::uint64_t first, std::span<Point> into) const {
@@ -16,16 +18,17 @@ void Tree::prefetch(Range range) const {
   if (neighbourhoods) neighbourhoods->prefetch(range);
 }
 
-std::vector<RawArray> Tree::point_arrays() const {
-  if (neighbourhoods) return {points, *neighbourhoods};
-  return {points};
+void Tree::drop() const {
+  drop_all_but_planes();
+  buckets.drop_planes();
 }
 
-void Tree::drop() const {
+void Tree::drop_all_but_planes() const {
   points.drop();
   nodes.array().drop();
-  buckets.drop();
+  buckets.drop_offsets();
   if (neighbourhoods) neighbourhoods->drop();
+  if (migration) migration->drop();
 }
 
 }  // namespace epocharray::trees

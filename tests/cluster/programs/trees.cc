@@ -53,29 +53,49 @@ class Trees : public testing::Test {
       std::copy_n(&model_[first], into.size(), into.begin());
     };
     tree_ = build_tree(job_, load_points(job_, "points", model_.size(), source, origin),
-                       {64, &id_sums_});
+                       {64, &id_sums_}, next_dt_);
     ASSERT_GT(tree_.buckets.count(), 10);
     expect_tree_is_model();
   }
 
+  /// Every step has a `dt` of 1. It also counts its kicks in each point's `user`.
   Motion move(Then then, const Steer& steer) {
-    const Motion motion = kick_and_drift(
-        job_, "move", tree_, 1, then, [&](const Batch& batch, std::span<Velocity> velocities) {
-          std::ranges::transform(batch.points, velocities.begin(), steer);
-        });
+    const auto kick = [&](const Batch& batch, std::span<ActivePoint> active) {
+      for (auto& [i, state] : active) {
+        state.velocity = steer(batch.points[i]);
+        state.user += 1;
+      }
+      batch.phase.sum("kicked", active.size());
+    };
+    const Motion motion = kick_and_drift(job_, "move", tree_, {1, then, next_dt_}, kick);
+    EXPECT_EQ(motion.results.integer("kicked", Reduce::sum), model_.size());
     for (Point& point : model_) {
       point.velocity = steer(point);
+      point.user += 1;
       drift(point, 1);
     }
     return motion;
   }
 
-  /// Returns whether the leavers sufficed, so that no full sort was needed.
-  bool step(const Steer& steer) {
+  enum Way { kOnePass, kTwoPasses, kFullSort };
+
+  /// Blocks of one page can't be compressed, so the disks then have no room for one pass.
+  Way predicted() const { return job_.block_bytes() > 4096 ? kOnePass : kTwoPasses; }
+
+  Way step(const Steer& steer) {
+    const Buckets before = tree_.buckets;
     const Motion motion = move(Then::rebuild, steer);
-    tree_ = rebuild(job_, tree_, motion);
+    tree_ = rebuild(job_, motion);
     expect_tree_is_model();
-    return motion.step->leavers.has_value();
+    bool has_same_planes = false;
+    job_.phase("compare the planes", [&](Phase&) {
+      try {
+        has_same_planes = !before.planes_of(0).empty();
+      } catch (const UsageError&) {  // They were dropped.
+      }
+    });
+    if (!has_same_planes) return kFullSort;
+    return motion.step->next ? kOnePass : kTwoPasses;
   }
 
   void store_neighbours() {
@@ -124,20 +144,29 @@ class Trees : public testing::Test {
   }
 
   Job job_ = Job::join();
+  std::optional<double> next_dt_;
   IdSums id_sums_;
   std::vector<Point> model_ = std::vector<Point>(kPoints);
   Tree tree_;
 };
 
 Velocity nudge(const Point& point) { return {point.id % 2 ? 0.01f : -0.01f, 0.005f, 0}; }
+Velocity scatter(const Point& point) { return {0, point.id % 2 ? 5.f : -5.f, 0}; }
 
 TEST_F(Trees, SmallStepsMoveOnlyTheLeaversAndKeepResults) {
   build();
   store_neighbours();
-  EXPECT_TRUE(step(nudge));
-  EXPECT_TRUE(step(nudge));
+  EXPECT_EQ(step(nudge), kTwoPasses);
+  next_dt_ = 1;
+  EXPECT_EQ(step(nudge), kTwoPasses);
+  EXPECT_EQ(step(nudge), predicted());
   store_neighbours();
-  const PointSet set = settle(job_, tree_, move(Then::settle, nudge));
+  EXPECT_EQ(step(nudge), kTwoPasses);
+  next_dt_ = 0.5;
+  EXPECT_EQ(step(nudge), predicted());
+  EXPECT_EQ(step(nudge), kTwoPasses);  // Its migration was for another dt.
+  store_neighbours();
+  const PointSet set = settle(job_, move(Then::settle, nudge));
   job_.phase("look", [&](Phase&) {
     std::vector<Point> points(model_.size());
     set.points.get(0, points);
@@ -150,26 +179,61 @@ TEST_F(Trees, SmallStepsMoveOnlyTheLeaversAndKeepResults) {
 TEST_F(Trees, WildStepsFallBackOnAFullSort) {
   build();
   store_neighbours();
-  EXPECT_FALSE(step([](const Point& point) { return Velocity{0, point.id % 2 ? 5.f : -5.f, 0}; }));
+  EXPECT_EQ(step(scatter), kFullSort);
   // Few points leave, but they overfill one bucket.
-  EXPECT_FALSE(step([](const Point& point) {
-    return point.id % 8 ? Velocity{} : Velocity{20, 20, 20};
-  }));
-  EXPECT_TRUE(step([](const Point&) { return Velocity{}; }));
+  EXPECT_EQ(step([](const Point& point) {
+              return point.id % 8 ? Velocity{} : Velocity{20, 20, 20};
+            }),
+            kFullSort);
+  EXPECT_EQ(step([](const Point&) { return Velocity{}; }), kTwoPasses);
+  tree_.drop();
+  EXPECT_TRUE(job_.arrays().empty());
+}
+
+TEST_F(Trees, PointsThatAKickTakesElsewhereThanPredictedArriveAStepLater) {
+  next_dt_ = 1;
+  build([](Point& point) { point.velocity = nudge(point); });
+  const auto turn = [](const Point& point) { return Velocity{-point.velocity[0], 0.005f, 0}; };
+  const Motion motion = move(Then::rebuild, turn);
+  EXPECT_EQ(motion.step->stray_share > 0.01, predicted() == kOnePass);
+  tree_ = rebuild(job_, motion);
+  expect_tree_is_model();
+  const Motion steady = move(Then::rebuild, &Point::velocity);
+  EXPECT_EQ(steady.step->stray_share, 0);
+  tree_ = rebuild(job_, steady);
+
+  EXPECT_EQ(step(scatter), kFullSort);  // Too many strays.
   tree_.drop();
   EXPECT_TRUE(job_.arrays().empty());
 }
 
 TEST_F(Trees, ABucketMayBecomeEmpty) {
+  next_dt_ = 1;
   build();
   std::vector<uint32_t> buckets(model_.size());
   job_.phase("route", [&](Phase&) { tree_.buckets.route(model_, buckets); });
-  EXPECT_TRUE(step([&](const Point& point) {
+  const auto leave = [&](const Point& point) {
     const bool leaves = buckets[point.id] == 0;
     return leaves ? Velocity{0.5f + point.id % 2, 0.5f * (point.id % 3), 0.5f} : Velocity{};
-  }));
+  };
+  EXPECT_EQ(step(leave), predicted());
+  EXPECT_EQ(step(&Point::velocity), predicted());
   job_.phase("look", [&](Phase&) { EXPECT_TRUE(tree_.buckets.points_of(0).empty()); });
-  EXPECT_TRUE(step(nudge));
+  EXPECT_NE(step(nudge), kFullSort);
+}
+
+TEST_F(Trees, AKickCanReadTheSourcesOfOtherPointsButNotTheirStates) {
+  next_dt_ = 1;
+  build();
+  const auto kick = [&](const Batch&, std::span<ActivePoint>) {
+    Node leaf = tree_.nodes.get(0);
+    while (!leaf.is_leaf()) leaf = tree_.nodes.get(leaf.children);
+    StoredTreeReader reader(tree_);
+    const SourcePoint source = reader.read_sources(leaf)[0];
+    EXPECT_EQ(source.where(), model_[source.id].position);
+    EXPECT_THAT([&] { reader.read_points(leaf); }, throws<UsageError>("a step is changing"));
+  };
+  kick_and_drift(job_, "move", tree_, {1}, kick);
 }
 
 TEST_F(Trees, WithManyBucketsSpaceIsCutInTwoLevels) {
@@ -177,7 +241,10 @@ TEST_F(Trees, WithManyBucketsSpaceIsCutInTwoLevels) {
   build([](Point& point) { point.position[0] = point.id % 3 ? point.id / 250'000.0 : 0.5; });
   ASSERT_GT(tree_.buckets.districts(), 1);
   store_neighbours();
-  EXPECT_TRUE(step([](const Point& point) { return Velocity{0, point.id % 2 ? 0.002f : 0, 0}; }));
+  EXPECT_EQ(step([](const Point& point) {
+              return Velocity{0, point.id % 2 ? 0.002f : 0, 0};
+            }),
+            kTwoPasses);
   tree_.drop();
   EXPECT_TRUE(job_.arrays().empty());
 }
@@ -198,7 +265,7 @@ TEST_F(Trees, AGroupThatAFalseSampleOverfillsIsBuiltInParts) {
   };
   model_.resize(200'000);
   build([](Point&) {}, {.pick = pick});
-  const SortPlan plan(tree_.layout, tree_.points.records_per_block());
+  const SortPlan plan(tree_.layout, job_.block_bytes() / sizeof(Point));
   std::vector<uint64_t> group_points(plan.groups.count());
   job_.phase("look", [&](Phase&) {
     std::ranges::fill(group_points, 0);
@@ -209,13 +276,12 @@ TEST_F(Trees, AGroupThatAFalseSampleOverfillsIsBuiltInParts) {
   EXPECT_GT(std::ranges::max(group_points) * sizeof(Point), plan.thread_bytes);
 }
 
-TEST_F(Trees, AStepToNowhereIsRefusedAndChangesNothing) {
+TEST_F(Trees, AStepToNowhereIsRefusedAndLeavesNothingBehind) {
+  next_dt_ = 1;
   build();
-  const size_t arrays = job_.arrays().size();
   const auto to_nan = [](const Point& point) { return Velocity{point.id == 77 ? NAN : 0, 0, 0}; };
   EXPECT_THAT([&] { move(Then::rebuild, to_nan); }, throws<UnusableRow>("row 77 "));
-  expect_tree_is_model();
-  EXPECT_EQ(job_.arrays().size(), arrays);
+  EXPECT_TRUE(job_.arrays().empty());
 }
 
 TEST_F(Trees, ACacheThatIsSmallerThanTheLayoutGetsAdvice) {

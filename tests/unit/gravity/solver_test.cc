@@ -40,9 +40,23 @@ struct Outcome {
   Work work;
 };
 
+/// Solves again for the points with even ids, as targets that have a tree of their own.
+void solve_scattered(Solver& solver, std::span<const Point> points, std::span<Force> forces) {
+  std::vector<Point> chosen;
+  for (std::uint64_t index = 0; index < points.size(); ++index) {
+    if (points[index].id % 2 == 0) chosen.emplace_back(points[index]).user = index;
+  }
+  MemoryTree targets(chosen, {.leaf_points = kPatchPoints});
+  std::vector<std::uint64_t> indices;
+  for (const Point& point : targets.points()) indices.push_back(point.user);
+  std::vector<Force> found(indices.size(), Force{{NAN, NAN, NAN}, NAN});
+  solver.evaluate_scattered({targets.points(), indices, targets.nodes()}, found);
+  for (std::size_t i = 0; i < found.size(); ++i) forces[indices[i]] = found[i];
+}
+
 /// Solves for all points, in calls that cut through leaves, and checks about 2,000 of them.
 Outcome solve(std::span<const Point> input, const Settings& settings, InstructionSet instructions,
-              std::uint32_t min_leaf_points) {
+              std::uint32_t min_leaf_points, bool scattered) {
   MemoryTree tree(input, tree_shape(), min_leaf_points);
   const std::span<const Point> points = tree.points();
   std::vector<Force> forces(points.size(), Force{{NAN, NAN, NAN}, NAN});
@@ -51,6 +65,8 @@ Outcome solve(std::span<const Point> input, const Settings& settings, Instructio
     const Range range{first, std::min<std::uint64_t>(first + 10'007, points.size())};
     solver.evaluate(range, std::span(forces).subspan(first, range.size()));
   }
+
+  if (scattered) solve_scattered(solver, points, forces);
 
   std::vector<Point> probes;
   std::vector<Force> found;
@@ -77,13 +93,18 @@ Outcome solve(std::span<const Point> input, const Settings& settings, Instructio
 Outcome expect_accurate(std::span<const Point> points, const Settings& settings,
                         InstructionSet instructions = instruction_sets().back(),
                         std::uint32_t min_leaf_points = 1) {
-  const Outcome outcome = solve(points, settings, instructions, min_leaf_points);
-  std::printf("%zu points, softening %g, accuracy %g: rms %.2e, 99th percentile %.2e, worst %.2e\n",
-              points.size(), settings.softening, settings.accuracy, outcome.errors.rms,
-              outcome.errors.p99, outcome.errors.worst);
-  EXPECT_LE(outcome.errors.rms, settings.accuracy);
-  EXPECT_LE(outcome.errors.p99, 4 * settings.accuracy);
-  EXPECT_LE(outcome.worst_potential_error, 3 * settings.accuracy);
+  Outcome outcome;
+  for (const bool scattered : {true, false}) {
+    SCOPED_TRACE(scattered ? "scattered" : "consecutive");
+    outcome = solve(points, settings, instructions, min_leaf_points, scattered);
+    std::printf(
+        "%zu points, softening %g, accuracy %g: rms %.2e, 99th percentile %.2e, worst %.2e\n",
+        points.size(), settings.softening, settings.accuracy, outcome.errors.rms,
+        outcome.errors.p99, outcome.errors.worst);
+    EXPECT_LE(outcome.errors.rms, settings.accuracy);
+    EXPECT_LE(outcome.errors.p99, 4 * settings.accuracy);
+    EXPECT_LE(outcome.worst_potential_error, 3 * settings.accuracy);
+  }
   return outcome;
 }
 
@@ -299,9 +320,9 @@ TEST(Solver, PointsInARow) {
 TEST(Solver, CanGoOnAfterItsReaderThrew) {
   struct FailingTree : MemoryTree {
     using MemoryTree::MemoryTree;
-    std::span<const Point> read_points(const Node& leaf) override {
+    std::span<const SourcePoint> read_sources(const Node& leaf) override {
       if (--reads_left == 0) throw EpochAborted("on purpose");
-      return MemoryTree::read_points(leaf);
+      return MemoryTree::read_sources(leaf);
     }
     int reads_left = 0;
   };
@@ -324,9 +345,9 @@ class SlowTree : public MemoryTree {
     waits += here_.insert(node_block(first)).second;
     MemoryTree::read_nodes(first, nodes, summaries);
   }
-  std::span<const Point> read_points(const Node& leaf) override {
+  std::span<const SourcePoint> read_sources(const Node& leaf) override {
     waits += here_.insert(block_of(leaf)).second;
-    return MemoryTree::read_points(leaf);
+    return MemoryTree::read_sources(leaf);
   }
   bool request_contents(const Node& node) override {
     requested_.insert(block_of(node));

@@ -23,6 +23,10 @@ class SlowTree : public MemoryTree {
   bool request_contents(const Node& node) override {
     return !requested.insert({node.points.begin, node.points.end}).second;
   }
+  std::span<const SourcePoint> read_sources(const Node& leaf) override {
+    leaves_read += 1;
+    return MemoryTree::read_sources(leaf);
+  }
   std::span<const Point> read_points(const Node& leaf) override {
     leaves_read += 1;
     return MemoryTree::read_points(leaf);

@@ -9,9 +9,13 @@ namespace {
 class BunchSum {
  public:
   /// Starts with the field of the sources that `target` has dealt with. `patch` holds the bunch.
-  BunchSum(const Target& target, const Cell& patch, float softening, float tolerance)
+  /// `indices` are those of its points in the tree, or empty if it is one of the tree's own
+  /// bunches.
+  BunchSum(const Target& target, const Cell& patch, std::span<const std::uint64_t> indices,
+           float softening, float tolerance)
       : cell_(*target.cell),
         patch_(patch),
+        indices_(indices),
         strictness_(inverse_root(splat(tolerance + kLeastTolerance))) {
     view_.softening_squared = softening * softening;
     const Meeting own = Meeting::of(cell_, patch, kAllLanes);
@@ -56,13 +60,33 @@ class BunchSum {
     const Lanes size = near_[0] + rough_length(near_ + 1);
     return (at_most(blur_ * (0x1p-24f / kResolution), allowed) & at_most(size, 1e38f)) ^ kAllLanes;
   }
-  /// Whether the points' own masses were left out. If not, they are in some multipole.
-  bool met_itself() const { return met_itself_; }
+  /// The lanes whose own masses were left out. Those of the others are in some multipole.
+  Mask met_itself() const { return met_itself_; }
   /// The potential and the acceleration: from the local expansion, and from what was added here.
   const Lanes* far() const { return far_; }
   const Lanes* near() const { return near_; }
 
  private:
+  static std::uint64_t first_index(const Cell& bunch) {
+    return bunch.node->points.begin + bunch.bunch->first_place;
+  }
+
+  EA_INLINE bool shares_points(const Cell& source) const {
+    if (indices_.empty()) return &source == &cell_;
+    const std::uint64_t first = first_index(source);
+    bool shares = false;
+    for (const std::uint64_t index : indices_) shares |= index - first < source.patch_points;
+    return shares;
+  }
+
+  /// The lane that holds a source bunch's point, if any does.
+  EA_INLINE Mask lane_of(const Cell& source, int point) const {
+    if (indices_.empty()) return 1 << point;
+    const std::size_t lane =
+        std::ranges::find(indices_, first_index(source) + point) - indices_.begin();
+    return lane < indices_.size() ? 1 << lane : 0;
+  }
+
   template <bool kRefined>
   [[gnu::noinline]] void add_cells(int part, Meetings sources) {
     const Slice slice = view_.slice(part);
@@ -95,23 +119,24 @@ class BunchSum {
       const Bunch* bunch = meeting.source->bunch;
       if (bunch == nullptr) {
         add(0, 0, 0, meeting.source->mass, slice.softening_squared);
-      } else if (bunch != cell_.bunch && bunch->unit_masses) {
+      } else if (shares_points(*meeting.source)) {
+        for (int i = 0; i < meeting.source->patch_points; ++i) {  // A point is put far from itself.
+          const Mask same = lane_of(*meeting.source, i);
+          met_itself_ |= same;
+          add(bunch->position[0][i], bunch->position[1][i], bunch->position[2][i], bunch->mass[i],
+              select(same >> part * kWidth, splat(1e37f), slice.softening_squared));
+        }
+      } else if (bunch->unit_masses) {
 #pragma GCC unroll 4
         for (int i = 0; i < kLanes; ++i) {
           add(bunch->position[0][i], bunch->position[1][i], bunch->position[2][i], 1.0f,
               slice.softening_squared);
         }
-      } else if (bunch != cell_.bunch) {
+      } else {
 #pragma GCC unroll 4
         for (int i = 0; i < kLanes; ++i) {
           add(bunch->position[0][i], bunch->position[1][i], bunch->position[2][i], bunch->mass[i],
               slice.softening_squared);
-        }
-      } else {
-        met_itself_ = true;
-        for (int i = 0; i < cell_.patch_points; ++i) {  // Each point is put far from itself.
-          add(bunch->position[0][i], bunch->position[1][i], bunch->position[2][i], bunch->mass[i],
-              select(1 << i >> part * kWidth, splat(1e37f), slice.softening_squared));
         }
       }
       const float resolution = cell_.bunch->resolution + (bunch ? bunch->resolution : 0);
@@ -125,13 +150,14 @@ class BunchSum {
 
   const Cell& cell_;
   const Cell& patch_;
+  std::span<const std::uint64_t> indices_;
   Register strictness_;
   Viewpoints view_;
   Lanes far_[4];
   Lanes near_[4] = {0.0f, 0.0f, 0.0f, 0.0f};
   /// How much the pulls of the close points would change if each were moved by the resolution.
   Lanes blur_ = 0.0f;
-  bool met_itself_ = false;
+  Mask met_itself_ = 0;
 };
 
 }  // namespace

@@ -22,16 +22,27 @@ class Descent final : public Kernels {
         cells_(tree, settings.softening, &Expander::expand, memory),
         softening_(settings.softening * cells_.units().length) {}
 
-  void expect(Range points) override { scout_.explore(cells_.start(), points); }
+  void expect(Range points) override {
+    const Cell& root = cells_.start();
+    scout_.explore(root, root, points);
+  }
 
   void evaluate(Range points, std::span<Force> forces, Work& work) override {
-    const double overestimate =
-        run({cells_, cells_.start(), points, forces, softening_, accuracy_, tolerance_, work});
-    if (overestimate <= tuning::kOverestimate) return;
-    // Most pulls cancel here, as they do on a line, or well within the softening length.
-    const float tighter = tolerance_ / power<3>(overestimate);
-    run({cells_, cells_.start(), points, forces, softening_, accuracy_, tighter, work});
-    work.repeated_points += points.size();
+    const Cell& root = cells_.start();
+    solve({cells_, root, root, nullptr, points, forces, softening_, accuracy_, tolerance_, work});
+  }
+
+  void evaluate(const Targets& targets, std::span<Force> forces, Work& work) override {
+    solve({cells_,
+           cells_.start(),
+           target_cells_.build(targets, cells_.units()),
+           &targets,
+           {0, forces.size()},
+           forces,
+           softening_,
+           accuracy_,
+           tolerance_,
+           work});
   }
 
  private:
@@ -39,6 +50,15 @@ class Descent final : public Kernels {
     Target target;
     Range sources;  // In patch_sources_.
   };
+
+  void solve(Evaluation evaluation) {
+    const double overestimate = run(evaluation);
+    if (overestimate <= tuning::kOverestimate) return;
+    // Most pulls cancel here, as they do on a line, or well within the softening length.
+    evaluation.tolerance /= power<3>(overestimate);
+    run(evaluation);
+    evaluation.work.repeated_points += evaluation.wanted.size();
+  }
 
   /// Returns by what factor the accelerations were overestimated, as an rms.
   double run(Evaluation evaluation) {
@@ -49,10 +69,11 @@ class Descent final : public Kernels {
       descend(evaluation, region, sources, 0, tuning::kPatchShare,
               [&](const Target& patch, Meetings closer) { plan(patch, closer); });
     };
-    descend(evaluation, Target{&evaluation.root}, {&everything, 1}, kRegionPoints,
+    descend(evaluation, Target{&evaluation.target_root}, {&everything, 1}, kRegionPoints,
             tuning::kRegionShare, plan_region);
 
-    scout_.explore(evaluation.root, evaluation.wanted);  // Unless it has been there already.
+    // Unless it has been there already.
+    scout_.explore(evaluation.root, evaluation.target_root, evaluation.wanted);
     std::uint64_t solved = 0;
     for (const auto& [target, sources] : patches_) {
       patch_solver_.solve(evaluation, target,
@@ -110,6 +131,7 @@ class Descent final : public Kernels {
   const float tolerance_;
   CellCache cells_;
   const double softening_;  // In the solver's units.
+  TargetCells target_cells_{&Expander::expand};
   Scout scout_{cells_};
   Sifter sifter_{cells_};
   PatchSolver<kRefined> patch_solver_{cells_};

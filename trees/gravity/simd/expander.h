@@ -9,7 +9,7 @@ namespace {
 class Expander {
  public:
   /// A PatchExpander.
-  static void expand(const Cell& patch, std::span<const Point> points, const Units& units,
+  static void expand(const Cell& patch, std::span<const SourcePoint> points, const Units& units,
                      Cell* cells, Bunch* bunches) {
     Expander expander(patch, cells, bunches);
     expander.load(points, units);
@@ -33,7 +33,7 @@ class Expander {
 
   Lanes column(int which, int bunch) const { return Lanes::load(&columns_[which][bunch * kLanes]); }
 
-  void load(std::span<const Point> points, const Units& units) {
+  void load(std::span<const SourcePoint> points, const Units& units) {
     const double length = units.length, mass = units.mass;
     const double centre[3] = {patch_.centre[0], patch_.centre[1], patch_.centre[2]};
     const int count = points.size();

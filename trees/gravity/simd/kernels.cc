@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "trees/gravity/point_walk.h"
+#include "trees/gravity/target_cells.h"
 #include "trees/gravity/tuning.h"
 
 #include "trees/simd/target_begin.h"

@@ -10,7 +10,10 @@ namespace {
 struct Evaluation {
   CellCache& cells;
   const Cell& root;
-  Range wanted;
+  /// Either `root` and null, or the targets have cells of their own.
+  const Cell& target_root;
+  const Targets* scattered;
+  Range wanted;  ///< Of the points of `target_root`.
   std::span<Force> forces;
   double softening;  ///< In the solver's units.
   float accuracy;    ///< The setting.
@@ -67,10 +70,28 @@ class PatchSolver {
     }
   }
 
+  /// Where a bunch's points lie in the tree, if the bunch is not one of the tree's own.
+  std::span<const std::uint64_t> scattered_indices(const Cell& bunch) const {
+    if (evaluation_->scattered == nullptr) return {};
+    return evaluation_->scattered->indices.subspan(
+        patch_->node->points.begin + bunch.bunch->first_place, bunch.patch_points);
+  }
+
+  PointWalk start_walk(int place, double tolerance) const {
+    CellCache& cells = evaluation_->cells;
+    const std::uint64_t at = patch_->node->points.begin + place;
+    if (const Targets* targets = evaluation_->scattered) {
+      return {cells, targets->indices[at], targets->points[at].position, evaluation_->softening,
+              tolerance};
+    }
+    return {cells, at, cells.patch_points(*patch_)[place].where(), evaluation_->softening,
+            tolerance};
+  }
+
   [[gnu::noinline]] void solve_bunch(const Target& target) {
     const Cell& cell = *target.cell;
     const float tolerance = target.strength * evaluation_->tolerance * tuning::kPointShare;
-    BunchSum sum(target, *patch_, evaluation_->softening, tolerance);
+    BunchSum sum(target, *patch_, scattered_indices(cell), evaluation_->softening, tolerance);
     point_sifter_.sift(sum, sources_.all());
     sum.add<kRefined>(point_sifter_.far(), point_sifter_.close());
     evaluation_->work.point_interactions += point_sifter_.far().size();
@@ -81,7 +102,7 @@ class PatchSolver {
     for (int lane = 0; lane < cell.patch_points; ++lane) {
       store(cell.bunch->first_place + lane,
             {total[0][lane], total[1][lane], total[2][lane], total[3][lane]},
-            sum.met_itself() ? 0 : cell.bunch->mass[lane]);
+            sum.met_itself() >> lane & 1 ? 0 : cell.bunch->mass[lane]);
     }
     Lanes strength = rough_length(total + 1);
     const Lanes allowed = strength * (evaluation_->accuracy * tuning::kRoundingShare);
@@ -93,9 +114,13 @@ class PatchSolver {
     check_strength(target, strength, present);
     // A point that is alone in its patch takes that for a multipole, and has its own potential
     // subtracted later. If that is most of the sum, rounding has spoiled the rest.
-    if (patch_->patch_points == 1 && !sum.met_itself() &&
-        cell.mass > 0.9 * total[0][0] * evaluation_->softening) {
-      weak_.push_back({0, cell.bunch->mass[0], target.strength, target.strength});
+    if (patch_->patch_points > 1 && evaluation_->scattered == nullptr) return;
+    for (Mask left = present & ~sum.met_itself(); left != 0; left &= left - 1) {
+      const int lane = __builtin_ctz(left);
+      const float mass = cell.bunch->mass[lane];
+      if (mass > 0.9 * total[0][lane] * evaluation_->softening) {
+        weak_.push_back({cell.bunch->first_place + lane, mass, target.strength, target.strength});
+      }
     }
   }
 
@@ -104,7 +129,7 @@ class PatchSolver {
     const Cell& bunch = *target.cell;
     const float tolerance = target.strength * evaluation_->tolerance * tuning::kLonePointShare;
     const int place = bunch.bunch->first_place + lane;
-    PointWalk walk(evaluation_->cells, bunch, place, evaluation_->softening, tolerance);
+    PointWalk walk = start_walk(place, tolerance);
     for (const Meeting& meeting : sources_.all()) walk.add(*meeting.source);
     Field field = walk.field();
     for (int i = 0; i < 4; ++i) field[i] += sum.far()[i][lane];
@@ -134,7 +159,7 @@ class PatchSolver {
     for (double strength = point.strength;;) {
       const double tolerance = std::max(strength, point.least_strength) * evaluation_->tolerance *
                                tuning::kLonePointShare;
-      PointWalk walk(evaluation_->cells, *patch_, point.place, evaluation_->softening, tolerance);
+      PointWalk walk = start_walk(point.place, tolerance);
       walk.add_trimming(evaluation_->root);
       const Field& field = walk.field();
       store(point.place, field, walk.met_itself() ? 0 : point.mass);

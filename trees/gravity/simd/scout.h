@@ -12,10 +12,11 @@ class Scout {
  public:
   explicit Scout(CellCache& cells) : cells_(cells) {}
 
-  void explore(const Cell& root, Range points) {
+  /// `points` are among those of `targets`, which is `root` unless they have cells of their own.
+  void explore(const Cell& root, const Cell& targets, Range points) {
     root_ = &root;
     points_ = points;
-    if (!points.empty()) explore_regions(root);
+    if (!points.empty()) explore_regions(targets);
   }
 
  private:

@@ -13,7 +13,8 @@ constexpr std::size_t kMaxGroups = kMaxLeafPoints / kGroupPoints;
 using GroupSet = std::uint64_t;
 static_assert(kMaxGroups <= 64);
 
-inline std::span<const Point> group_of(std::span<const Point> leaf, std::size_t group) {
+template <class P>
+std::span<const P> group_of(std::span<const P> leaf, std::size_t group) {
   const std::size_t first = group * kGroupPoints;
   return leaf.subspan(first, std::min<std::size_t>(kGroupPoints, leaf.size() - first));
 }
@@ -21,7 +22,8 @@ inline std::span<const Point> group_of(std::span<const Point> leaf, std::size_t 
 /// The boxes of a leaf's groups, side by side in the lanes of vectors.
 class GroupBoxes {
  public:
-  void assign(std::span<const Point> leaf) {
+  template <class P>
+  void assign(std::span<const P> leaf) {
     count_ = (leaf.size() + kGroupPoints - 1) / kGroupPoints;
     rows_.resize((count_ + kLanes - 1) / kLanes);
     for (std::size_t group = 0; group < count_; ++group) set(group, group_of(leaf, group));
@@ -59,11 +61,12 @@ class GroupBoxes {
     Reals low[3], high[3];
   };
 
-  void set(std::size_t group, std::span<const Point> points) {
+  template <class P>
+  void set(std::size_t group, std::span<const P> points) {
     // (x, y) and (y, z), each in one load.
     using Pair = double __attribute__((vector_size(16)));
     Pair low[2] = {{kInfinity, kInfinity}, {kInfinity, kInfinity}}, high[2] = {-low[0], -low[0]};
-    for (const Point& point : points) {
+    for (const P& point : points) {
 #pragma GCC unroll 2
       for (int i = 0; i < 2; ++i) {
         const Pair at{point.position[i], point.position[i + 1]};
@@ -92,7 +95,7 @@ class LeafGroups {
   }
 
   /// Valid until the next call.
-  const GroupBoxes& boxes(const Source& leaf, std::span<const Point> points) {
+  const GroupBoxes& boxes(const Source& leaf, std::span<const SourcePoint> points) {
     Entry& entry = entries_[leaf.slot % entries_.size()];
     if (entry.index != leaf.index) {
       entry.index = leaf.index;

@@ -39,12 +39,12 @@ class Pack {
   }
 
   /// At most kGroupPoints. Marking the useful ones first costs one misprediction, not one for each.
-  void offer(std::span<const Point> candidates) {
+  void offer(std::span<const SourcePoint> candidates) {
     Reals distances[kGroupPoints];
     const Reals bound = places_.back().squared_distance;
     Words marks{};
     const auto measure = [&](std::size_t i) __attribute__((always_inline)) {
-      const Position& position = candidates[i].position;
+      const Position position = candidates[i].where();
       const Reals x = position_[0] - position[0], y = position_[1] - position[1];
       const Reals z = position_[2] - position[2];
       distances[i] = x * x + y * y + z * z;

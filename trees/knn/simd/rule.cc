@@ -50,7 +50,7 @@ class NeighbourRule final : public NeighbourSearch {
     return Verdict::done;
   }
 
-  void meet(std::uint32_t query, const Source& source, std::span<const Point> points) {
+  void meet(std::uint32_t query, const Source& source, std::span<const SourcePoint> points) {
     const GroupBoxes& boxes = leaf_groups_.boxes(source, points);
     Leaf& leaf = leaves_[query];
     for (GroupSet near = groups_near(leaf, source.node); near != 0; near &= near - 1) {
@@ -137,7 +137,7 @@ class NeighbourRule final : public NeighbourSearch {
 
   /// Takes the source's groups nearest first, since each one spares insertions from the next.
   void search_leaf(const Leaf& leaf, std::size_t group, const Node& source,
-                   std::span<const Point> points, const GroupBoxes& boxes) {
+                   std::span<const SourcePoint> points, const GroupBoxes& boxes) {
     double& bound = group_bounds_[leaf.first_group + group];
     const Range packs = packs_of(leaf, group);
     double gaps[kMaxGroups];

@@ -1,0 +1,29 @@
+// Cells for some of a tree's points that are not consecutive in it.
+#pragma once
+
+#include <vector>
+
+#include "trees/gravity/cell.h"
+
+namespace epocharray::trees::gravity {
+
+/// A tree of cells over Targets, all opened. It serves only as targets, so its upper cells have no
+/// moments. Not thread-safe; reuses its memory.
+class TargetCells {
+ public:
+  explicit TargetCells(PatchExpander expander) : expander_(expander) {}
+
+  /// Returns the root, which is valid until the next call and for as long as `targets` is.
+  const Cell& build(const Targets& targets, const Units& units);
+
+ private:
+  void make(std::uint64_t index, const Targets& targets, const Units& units);
+
+  PatchExpander expander_;
+  std::vector<Cell> cells_;  // First one for each node, then those inside the patches.
+  std::vector<Bunch> bunches_;
+  std::size_t used_cells_ = 0;
+  std::size_t used_bunches_ = 0;
+};
+
+}  // namespace epocharray::trees::gravity

@@ -1,0 +1,100 @@
+// Chooses the passes of a step. One is enough if the tree was written with a migration for this
+// step, and the disks have room for the old sources beside the new points. Otherwise the kick comes
+// first, and a second pass moves the points.
+#include "trees/motion.h"
+
+#include "trees/motion/step_passes.h"
+#include "trees/stored/migration.h"
+#include "trees/stored/unusable.h"
+
+namespace epocharray::trees {
+namespace {
+
+/// Strays make the buckets overlap. With this share of them, the next forces would take longer by
+/// as much as a full sort does.
+constexpr double kMaxStrayShare = 0.1;
+
+void forget_migration(Tree& tree) {
+  if (tree.migration) std::exchange(tree.migration, nullptr)->drop();
+}
+
+/// Stores the points of `saved.old`, drifted, unless its kick has done so. Drops the tree.
+PointSet drift_into_set(Job& job, SavedStep saved) {
+  if (!saved.settled) {
+    forget_migration(saved.old);
+    const StepPasses passes{job, "settle " + saved.old.name, saved};
+    passes.move_into_set(passes.budget());
+  }
+  job.phase("drop " + saved.old.name, [&](Phase&) { saved.old.drop(); });  // All in one sync.
+  return *saved.settled;
+}
+
+std::optional<PassResults> try_one_pass(const StepPasses& passes) {
+  const Tree& old = passes.saved.old;
+  const bool settles = passes.saved.step.then == Then::settle;
+  if (!settles && !old.migration) return std::nullopt;
+  const DiskBudget budget = passes.budget();
+  if (!budget.is_possible()) return std::nullopt;
+  if (settles) return passes.move_into_set(budget);
+  const std::optional<Buckets> buckets = old.migration->next_buckets(passes.job, old);
+  if (!buckets) return std::nullopt;
+  return passes.move_into_tree(budget, *buckets);
+}
+
+Tree sort_fully(Job& job, const SavedStep& saved) {
+  return build_tree(job, load_points(job, drift_into_set(job, saved)), saved.old.shape,
+                    saved.step.next_dt);
+}
+
+}  // namespace
+
+Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, const Step& step,
+                      const Kick& kick) {
+  const auto saved = std::make_shared<SavedStep>(SavedStep{step, tree});
+  Tree& old = saved->old;
+  old.points = tree.points.lock_states();
+  // Results that were stored after the migration are missing from its copies.
+  if (step.then == Then::settle || old.neighbourhoods ||
+      (old.migration && old.migration->dt() != step.dt)) {
+    forget_migration(old);
+  }
+
+  const StepPasses passes{job, name, *saved, kick};
+  Motion motion{saved};
+  if (std::optional<PassResults> results = try_one_pass(passes)) {
+    motion.results = std::move(*results);
+    if (old.migration) motion.leaver_share = old.migration->share();
+  } else {
+    forget_migration(old);
+    motion.results = passes.kick_in_place(motion.leaver_share);
+  }
+
+  throw_if_unusable(motion.results, "after " + name, [&] {
+    old.drop();
+    if (saved->next) saved->next->drop_all_but_planes();
+    if (saved->settled) saved->settled->drop();
+  });
+  return motion;
+}
+
+Tree rebuild(Job& job, const Motion& motion) {
+  SavedStep saved = *motion.step;
+  if (!saved.next) {
+    const Tree& old = saved.old;
+    const auto buckets = old.migration ? old.migration->next_buckets(job, old) : std::nullopt;
+    if (!buckets) return sort_fully(job, saved);
+    const StepPasses passes{job, "build " + old.name, saved};
+    passes.move_into_tree(passes.budget(), *buckets);
+  }
+  saved.next->nodes.put_top(job, saved.next->buckets, saved.next->shape.summarizer);
+  job.phase("drop the old " + saved.old.name, [&](Phase&) { saved.old.drop_all_but_planes(); });
+  if (saved.stray_share <= kMaxStrayShare) return *saved.next;
+  return sort_fully(job, {{.dt = 0, .next_dt = saved.step.next_dt}, *saved.next});
+}
+
+PointSet settle(Job& job, const Motion& motion) {
+  if (motion.step->next) throw UsageError("this step was made for a rebuild, and can't be settled");
+  return drift_into_set(job, *motion.step);
+}
+
+}  // namespace epocharray::trees

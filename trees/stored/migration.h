@@ -1,0 +1,100 @@
+// The points that the next drift will take out of their buckets.
+//
+// Where a point is after a step follows mostly from the velocity that it has before. So when a tree
+// is written, copies of the points that are heading for another bucket are sent there at once. The
+// next step then finds, in one place, all points that a bucket will hold, and can kick, drift and
+// sort them in one go. A point that its kick takes elsewhere is a *stray*: it stays in the bucket
+// that was predicted, whose box then overlaps its neighbour's a little, until the following step.
+#pragma once
+
+#include "trees/exchange/runs.h"
+#include "trees/tree.h"
+
+namespace epocharray::trees {
+
+/// One pass writes it, by a Writer for each bucket. After `finish`, later passes read it. The const
+/// functions are thread-safe.
+class Migration {
+ public:
+  struct Migrant {
+    Point point;          ///< Before the drift.
+    std::uint64_t index;  ///< Of the original, in the tree.
+  };
+  class Writer;
+
+  /// About what the disks need for a migrant, and for each point of a tree whose share is unknown.
+  static constexpr double kStoredBytes = 56;
+  static constexpr double kUsualBytesPerPoint = kStoredBytes / 10;
+
+  /// Collective. Makes the arrays, for a drift of `dt` of the points in `tree`.
+  Migration(Job& job, const Tree& tree, double dt);
+
+  double dt() const { return dt_; }
+  const RawArray& records() const { return runs_.records(); }
+  /// The bucket that a point is heading for. `cell` is that of the bucket that holds it.
+  std::uint32_t destination(const Buckets::Cell& cell, Point point) const {
+    drift(point, dt_);
+    return cell.route(point);
+  }
+
+  /// How many Migrants the buffer of a Writer must hold.
+  static std::uint64_t run_records(const Tree& tree);
+  /// Whether the phases so far, which are the share `done` of the pass, have found too many
+  /// migrants. A full sort is then cheaper, and takes less disk.
+  bool is_too_large(const PassResults& results, double done);
+  /// Collective.
+  void finish(Job& job, const Tree& tree, const PassResults& results);
+  /// Of the tree's points.
+  double share() const { return share_; }
+
+  /// Collective. The tree's buckets, with the sizes that they have after the drift; or nothing, if
+  /// one would grow too much. The caller must drop their offsets.
+  std::optional<Buckets> next_buckets(Job& job, const Tree& tree) const;
+  std::uint64_t arrivals(std::uint64_t bucket) const { return runs_.size_of(bucket); }
+  void prefetch(std::uint64_t bucket) const { runs_.prefetch({bucket, bucket + 1}); }
+  /// Copies the bucket's arrivals from the `first` on. Their order is the same in every attempt.
+  void read(std::uint64_t bucket, std::uint64_t first, std::span<Migrant> into) const;
+
+  /// Collective.
+  void drop() const;
+
+ private:
+  double dt_;
+  std::uint64_t points_;
+  Runs runs_;
+  Array<std::uint64_t> departures_;  // From each bucket.
+  double share_ = 0;
+};
+
+/// Collects and stores the migrants of one bucket.
+class Migration::Writer {
+ public:
+  /// The arguments must outlive it. Unless it `may_store_early`, it stores nothing before `finish`,
+  /// and so can be abandoned; but then it can overflow.
+  Writer(const Migration& migration, const Tree& tree, const RunBuffer& buffer, Phase& phase,
+         std::uint64_t bucket, bool may_store_early);
+
+  /// Is shown all of the bucket's points, in the tree's order.
+  void add(std::span<const Point> points);
+  bool has_overflowed() const { return has_overflowed_; }
+  void finish();
+
+ private:
+  void store_run();
+
+  const Migration& migration_;
+  const RunBuffer& buffer_;
+  Phase& phase_;
+  const Buckets::Cell cell_;
+  const std::uint64_t bucket_;
+  const std::uint64_t buckets_;
+  const bool may_store_early_;
+  const RunInMemory room_;
+  std::uint64_t index_;         // Of the next point.
+  std::uint64_t buffered_ = 0;  // Migrants in `room_`.
+  std::uint64_t stored_ = 0;
+  std::uint64_t runs_ = 0;
+  bool has_overflowed_ = false;
+};
+
+}  // namespace epocharray::trees

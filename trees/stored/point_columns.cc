@@ -1,0 +1,47 @@
+#include "trees/stored/point_columns.h"
+
+#include "trees/passes/arrays.h"
+
+namespace epocharray::trees {
+
+PointColumns::PointColumns(Job& job, const std::string& name, std::uint64_t points)
+    : sources_(fresh_array<SourcePoint>(job, name, points)),
+      states_(fresh_array<PointState>(job, name + ".states", points)) {}
+
+const Array<PointState>& PointColumns::states() const {
+  if (*locked_) {
+    throw UsageError("a step is changing the velocities and results in '" + name() +
+                     "', so only ids, positions and masses can be read: let the rule meet "
+                     "SourcePoints, or read the rest in a sweep before the step");
+  }
+  return states_;
+}
+
+void PointColumns::get(std::uint64_t first, std::span<Point> into) const {
+  const Array<PointState>& all_states = states();
+  for (std::uint64_t at = first, end = first + into.size(); at < end;) {
+    const Range part{at, std::min({end, sources_.block_of(at).end, all_states.block_of(at).end})};
+    const Checkout<const SourcePoint> sources = sources_.read(part);
+    const Checkout<const PointState> states = all_states.read(part);
+    for (std::size_t i = 0; i < part.size(); ++i) into[at++ - first] = join(sources[i], states[i]);
+  }
+}
+
+void PointColumns::prefetch(Range range, Intent intent) const {
+  if (range.begin >= range.end) return;
+  sources_.prefetch(range, intent);
+  states().prefetch(range, intent);
+}
+
+void PointColumns::drop() const {
+  sources_.drop();
+  states_.drop();
+}
+
+PointColumns PointColumns::lock_states() const {
+  PointColumns key = *this;
+  key.locked_ = std::make_shared<bool>(std::exchange(*locked_, true));
+  return key;
+}
+
+}  // namespace epocharray::trees

@@ -1,0 +1,84 @@
+// How a tree's points lie in the store: each is split over two arrays.
+//
+// Traversals read many points that are not their own, but only to see where those are. So what they
+// need lies apart from the rest, and a block of it reaches 1.8 times as many points. A step can
+// also give back the disk of the rest while other workers still read the old positions.
+#pragma once
+
+#include "epocharray/job.hpp"
+#include "trees/point.h"
+
+namespace epocharray::trees {
+
+/// A cheap handle that may be copied. Any thread may use it. Ranges count points.
+class PointColumns {
+ public:
+  PointColumns() = default;
+  /// Collective. Makes the arrays NAME and NAME.states.
+  PointColumns(Job& job, const std::string& name, std::uint64_t points);
+
+  const Array<SourcePoint>& sources() const { return sources_; }
+  /// Throws UsageError after `lock_states`.
+  const Array<PointState>& states() const;
+
+  const std::string& name() const { return sources_.name(); }
+  std::uint64_t size() const { return sources_.size(); }
+  int home_of(std::uint64_t point) const { return sources_.home_of(point); }
+
+  void get(std::uint64_t first, std::span<Point> into) const;
+  void prefetch(Range range, Intent intent = Intent::read) const;
+  /// Collective.
+  void drop() const;
+
+  /// Between phases, for a step that is about to change or discard the states. From now on this
+  /// handle and all its copies refuse to read them, and only the one that is returned can.
+  PointColumns lock_states() const;
+
+ private:
+  Array<SourcePoint> sources_;
+  Array<PointState> states_;
+  std::shared_ptr<bool> locked_ = std::make_shared<bool>(false);
+};
+
+/// Fills a range of an array from its start to its end, with checkouts of a few blocks at a time.
+template <class T>
+class Appender {
+ public:
+  /// `array` must outlive it.
+  Appender(const Array<T>& array, Range range, std::uint64_t batch_blocks)
+      : array_(array), left_(range), batch_blocks_(batch_blocks) {}
+
+  /// Appends `convert(point)` for each of the points.
+  void append(std::span<const Point> points, auto convert) {
+    while (!points.empty()) {
+      if (room_.empty()) next_block();
+      const std::size_t count = std::min(points.size(), room_.size());
+      std::ranges::transform(points.first(count), room_.begin(), convert);
+      points = points.subspan(count);
+      room_ = room_.subspan(count);
+    }
+  }
+
+ private:
+  void next_block() {
+    if (used_ == blocks_.size()) {
+      const std::uint64_t end =
+          array_.block_of(left_.begin).begin + batch_blocks_ * array_.records_per_block();
+      const Range batch{left_.begin, std::min(left_.end, end)};
+      blocks_.clear();
+      blocks_ = array_.overwrite_batch({&batch, 1});
+      used_ = 0;
+      left_.begin = batch.end;
+    }
+    room_ = blocks_[used_++].span();
+  }
+
+  const Array<T>& array_;
+  Range left_;  // Not checked out yet.
+  const std::uint64_t batch_blocks_;
+  std::vector<Checkout<T>> blocks_;
+  std::size_t used_ = 0;
+  std::span<T> room_;
+};
+
+}  // namespace epocharray::trees

@@ -236,6 +236,7 @@ ordered_json details_of(const Stage& stage) {
                           {"peak_disk_bytes", stage.peak_disk_bytes},
                           {"rss_over_cache_bytes", stage.rss_over_cache_bytes}};
   details.update(ordered_json(stage.counters));
+  details.update(stage.cores.to_json());
   return details;
 }
 
@@ -271,6 +272,7 @@ ordered_json MainJob::figures() const {
       {"points", points_},
       {"seconds", total.seconds},
       {"cpu_seconds", total.cpu_seconds},
+      {"hosts", total.cores.to_json()},
       {"recoveries", stages_.latest().integer("generation") - at_start("generation")},
       {"check_seconds", stages_.check_seconds()},
       {"phases", phases},

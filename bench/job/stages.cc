@@ -53,6 +53,7 @@ Results Stages::report(const std::string& name) {
     cpu_seconds_now = cpu_seconds();
     reported_counters_.contribute(phase, kCounters);
     reported_counters_.contribute(phase, kCheckoutCounters);
+    contribute_core_usage(phase, job_, reported_counters_);
     phase.sum("cpu_seconds", cpu_seconds_now - reported_cpu_seconds_);
     phase.max("unix_s", unix_seconds());
     contribute_standing(phase, job_);
@@ -77,6 +78,7 @@ void Stages::run(const std::string& name, bool is_check, const std::function<voi
   stage.checkouts = latest_.integer("read_hits") + latest_.integer("read_misses") +
                     latest_.integer("write_checkouts");
   for (const char* counter : kCounters) stage.counters[counter] = latest_.integer(counter);
+  stage.cores = CoreReport(latest_);
   stage.peak_disk_bytes = latest_.integer("disk_bytes");
   stage.rss_over_cache_bytes = latest_.integer("rss_over_cache_bytes");
   print(fmt::format("{:.2f} s{}", stage.seconds, is_check ? " (not counted)" : ""));
@@ -89,6 +91,7 @@ Stage Stages::total(std::string_view prefix) const {
     total.seconds += stage.seconds;
     total.cpu_seconds += stage.cpu_seconds;
     total.checkouts += stage.checkouts;
+    total.cores += stage.cores;
   }
   return total;
 }

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/job/core_report.h"
 #include "bench/measure/usage.h"
 #include "epocharray/job.hpp"
 
@@ -18,6 +19,7 @@ struct Stage {
   double cpu_seconds = 0;
   std::int64_t checkouts = 0;
   std::map<std::string, std::int64_t> counters;  ///< Those that tell where the time went.
+  CoreReport cores;
   // The peaks so far.
   std::int64_t peak_disk_bytes = 0;
   std::int64_t rss_over_cache_bytes = 0;

@@ -9,6 +9,12 @@ uint64_t CounterWatch::rise(const std::string& name) const {
   return job_->counters().at(name) - start_.at(name);
 }
 
+std::map<std::string, uint64_t> CounterWatch::rises() const {
+  std::map<std::string, uint64_t> counters = job_->counters();
+  for (auto& [name, value] : counters) value -= start_.at(name);
+  return counters;
+}
+
 void CounterWatch::contribute(const Phase& phase, Names counters) const {
   const std::map<std::string, uint64_t> now = job_->counters();
   for (const char* name : counters) phase.sum(name, now.at(name) - start_.at(name));

@@ -18,6 +18,8 @@ class CounterWatch {
   explicit CounterWatch(const Job& job) : job_(&job), start_(job.counters()) {}
 
   uint64_t rise(const std::string& name) const;
+  /// Of all counters at one instant.
+  std::map<std::string, uint64_t> rises() const;
   /// Adds each counter's rise to the phase's sum of the same name.
   void contribute(const Phase& phase, Names counters) const;
 

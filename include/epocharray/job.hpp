@@ -168,6 +168,8 @@ class Job : public Accumulating {
   int rank() const;
   int size() const;
   int machines() const;
+  /// This worker's, from 0 to `machines() - 1`. The workers of a machine have consecutive ranks.
+  int machine() const;
   /// How many syncs the store has committed.
   std::uint64_t epoch() const;
   /// Rises with each rollback and each change of the job's workers.

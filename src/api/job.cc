@@ -145,6 +145,7 @@ void Job::recover() { client_->recover(); }
 
 int Job::rank() const { return client_->standing().rank; }
 int Job::size() const { return client_->standing().size; }
+int Job::machine() const { return client_->standing().machine; }
 int Job::machines() const { return client_->standing().machines; }
 uint64_t Job::epoch() const { return raw(client_->standing().stamp.epoch); }
 uint64_t Job::generation() const { return raw(client_->standing().stamp.generation); }

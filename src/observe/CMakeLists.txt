@@ -1,6 +1,6 @@
 # What is known about a job. Workers link this part alone.
 ea_library(status
-  SOURCES checkout_times.cc history.cc status.cc status_json.cc ticker.cc
+  SOURCES checkout_times.cc history.cc host_usage.cc status.cc status_json.cc ticker.cc
   DEPENDS ea_base nlohmann_json::nlohmann_json)
 
 # The ways to show it.

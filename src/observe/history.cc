@@ -44,6 +44,19 @@ void keep_greatest(std::vector<Row>& rows, size_t count, auto Row::*measure) {
   if (rows.size() > count) rows.resize(count);
 }
 
+void add_delay(std::vector<Straggler>& rows, const Straggler& straggler,
+               std::string Straggler::*key) {
+  auto row = std::ranges::find(rows, straggler.*key, key);
+  if (row == rows.end()) {
+    // The newcomer always gets a place, or many small delays could never add up.
+    if (rows.size() >= History::kMaxStragglers) rows.pop_back();
+    row = rows.emplace(rows.end());
+  }
+  *row = {straggler.worker, row->epochs + straggler.epochs, row->delay_s + straggler.delay_s,
+          straggler.machine};
+  keep_greatest(rows, History::kMaxStragglers, &Straggler::delay_s);
+}
+
 }  // namespace
 
 Traffic& Traffic::operator+=(const Traffic& other) {
@@ -66,6 +79,7 @@ Account& Account::operator+=(const Account& other) {
   epochs += other.epochs;
   for (size_t use = 0; use < kUses; ++use) seconds[use] += other.seconds[use];
   traffic += other.traffic;
+  usage += other.usage;
   return *this;
 }
 
@@ -75,15 +89,8 @@ void History::add(const Account& account) {
 }
 
 void History::add(const Straggler& straggler) {
-  auto row = std::ranges::find(stragglers, straggler.worker, &Straggler::worker);
-  if (row == stragglers.end()) {
-    // The newcomer always gets a place, or many small delays could never add up.
-    if (stragglers.size() >= kMaxStragglers) stragglers.pop_back();
-    row = stragglers.insert(stragglers.end(), Straggler{straggler.worker});
-  }
-  row->epochs += straggler.epochs;
-  row->delay_s += straggler.delay_s;
-  keep_greatest(stragglers, kMaxStragglers, &Straggler::delay_s);
+  add_delay(stragglers, straggler, &Straggler::worker);
+  add_delay(slow_machines, straggler, &Straggler::machine);
 }
 
 void History::add(const HotBlock& block) {
@@ -112,7 +119,9 @@ void History::add(const Abort& abort) {
 void History::add(const History& later) {
   for (const Account& span : later.timeline) add_span(timeline, span);
   for (const Account& phase : later.phases) add_to_phase(phases, phase);
-  for (const Straggler& straggler : later.stragglers) add(straggler);
+  for (const Straggler& row : later.stragglers) add_delay(stragglers, row, &Straggler::worker);
+  for (const Straggler& row : later.slow_machines)
+    add_delay(slow_machines, row, &Straggler::machine);
   for (const HotBlock& block : later.hot_blocks) add(block);
   for (const Abort& abort : later.aborts) add(abort);
   checkouts.add(later.checkouts);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "observe/checkout_times.h"
+#include "observe/host_usage.h"
 
 namespace epocharray::observe {
 
@@ -42,6 +43,7 @@ struct Account {
   /// By Use, of the average thread. So they add up to the wall time.
   std::array<double, kUses> seconds{};
   Traffic traffic;
+  HostUsage usage;
 
   double& operator[](Use use) { return seconds[static_cast<size_t>(use)]; }
   double operator[](Use use) const { return seconds[static_cast<size_t>(use)]; }
@@ -54,6 +56,7 @@ struct Straggler {
   std::string worker;
   uint64_t epochs = 0;  ///< In which it was the last to be ready.
   double delay_s = 0;   ///< By how much, against the average worker.
+  std::string machine;
 };
 
 struct HotBlock {
@@ -85,8 +88,10 @@ struct History {
   /// By name, in order of appearance. When it is full, new names share the last row.
   std::vector<Account> phases;
   std::vector<Straggler> stragglers;  ///< Worst first.
-  std::vector<HotBlock> hot_blocks;   ///< Hottest first.
-  std::vector<Abort> aborts;          ///< The latest.
+  /// The same, added up by machine. Their `worker` is the one that was last most recently.
+  std::vector<Straggler> slow_machines;
+  std::vector<HotBlock> hot_blocks;  ///< Hottest first.
+  std::vector<Abort> aborts;         ///< The latest.
   uint64_t earlier_aborts = 0;
   CheckoutTimes checkouts;
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <span>
 
 #include "observe/report_style.h"
 #include "observe/units.h"
@@ -15,6 +17,9 @@ namespace {
 constexpr std::array<const char*, kUses> kUseLabels{
     "computing",          "waiting for reads", "waiting for claims", "waiting to write",
     "waiting for others", "in the sync",       "lost to aborts"};
+constexpr std::array<const char*, kCoreUses> kCoreUseLabels{
+    "in the workers",     "in the kernel for them",  "in interrupts (the network)",
+    "in other processes", "taken by the hypervisor", "idle"};
 /// Phases with a smaller share of the run are put into one row.
 constexpr double kLeastShareForRow = 0.005;
 /// How much of the timeline's width one letter of a label takes.
@@ -108,7 +113,8 @@ std::string timeline(const History& history, const Account& total) {
       fmt::format("<div class=timeline>{}</div><div class=legend>{}</div>", columns, legend));
 }
 
-std::string phase_table(const History& history, const Account& total) {
+/// The brief ones come last, as one.
+std::vector<Account> phases_to_show(const History& history, const Account& total) {
   std::vector<Account> phases;
   Account brief;
   for (const Account& phase : history.phases) {
@@ -120,6 +126,10 @@ std::string phase_table(const History& history, const Account& total) {
   }
   brief.phase = fmt::format("({})", count_text(history.phases.size() - phases.size(), "brief one"));
   if (brief.epochs != 0) phases.push_back(brief);
+  return phases;
+}
+
+std::string phase_table(const std::vector<Account>& phases) {
   const double longest_s = std::ranges::max(phases, {}, &Account::total_s).total_s();
   std::string rows;
   for (const Account& phase : phases) {
@@ -134,6 +144,55 @@ std::string phase_table(const History& history, const Account& total) {
   return section(
       "Phases", "Those of one name are added up. Point at a colour for its time.",
       table("phases", {"Phase", "", "Time", "Epochs", "Hits", "Read", "Written", "Fetched"}, rows));
+}
+
+double sum_of(const std::array<double, kCoreUses>& seconds) {
+  return std::accumulate(seconds.begin(), seconds.end(), 0.0);
+}
+
+/// The wait in which the compute threads spent most of their time.
+const char* main_wait(const Account& account) {
+  const auto waits = std::span(account.seconds).subspan(1);
+  return kUseLabels[1 + (std::ranges::max_element(waits) - waits.begin())];
+}
+
+std::string core_table(const std::vector<Account>& phases, const Account& total) {
+  const auto all = total.usage.core_seconds();
+  if (sum_of(all) == 0) return "";
+  std::string legend;
+  for (size_t use = 0; use < kCoreUses; ++use) {
+    legend += fmt::format("<span><i class={}></i>{} <b>{}</b></span>", kCoreUseNames[use],
+                          kCoreUseLabels[use], percent_text(all[use] / sum_of(all)));
+  }
+  std::string rows;
+  for (const Account& phase : phases) {
+    const auto seconds = phase.usage.core_seconds();
+    if (sum_of(seconds) == 0) continue;
+    std::string parts;
+    for (size_t use = 0; use < kCoreUses; ++use) {
+      parts += fmt::format(R"(<i class={} style="flex:{:.1f}" title="{} {}"></i>)",
+                           kCoreUseNames[use], seconds[use] / sum_of(seconds) * 100,
+                           time_text(seconds[use]), kCoreUseLabels[use]);
+    }
+    rows += row(escaped(phase.phase), fmt::format("<div class=bar>{}</div>", parts),
+                time_text(sum_of(seconds)), percent_text(seconds.back() / sum_of(seconds)),
+                main_wait(phase), bytes_text(phase.usage.values[HostUsage::host_bytes_sent]));
+  }
+  return section(
+      "Where the cores went",
+      "Every core of every host, by the kernel's books, and what the network interfaces sent.",
+      table("phases", {"Phase", "", "Core time", "Idle", "Longest wait", "Sent"}, rows) +
+          fmt::format("<div class=legend>{}</div>", legend));
+}
+
+std::string slow_machine_table(const History& history) {
+  std::string rows;
+  for (size_t i = 0; i < std::min(history.slow_machines.size(), kMaxStragglerRows); ++i) {
+    const Straggler& slow = history.slow_machines[i];
+    rows += row(escaped(slow.machine), slow.epochs, time_text(slow.delay_s));
+  }
+  return section("Slowest machines", "Where the last worker to come to a sync was.",
+                 table("plain", {"Machine", "Times last", "Delay in all"}, rows));
 }
 
 std::string straggler_table(const History& history) {
@@ -188,9 +247,11 @@ std::string html_report(const Status& status, std::string_view picture_png) {
   const History& history = status.history;
   std::string body = heading(status, Summary(status), picture_png);
   if (const Account total = history.total(); total.total_s() > 0) {
-    body += timeline(history, total) + phase_table(history, total);
+    const std::vector<Account> phases = phases_to_show(history, total);
+    body += timeline(history, total) + phase_table(phases) + core_table(phases, total);
   }
-  body += "<div class=pair>" + straggler_table(history) + hot_block_table(history) + "</div>";
+  body += "<div class=pair>" + slow_machine_table(history) + straggler_table(history) + "</div>";
+  body += hot_block_table(history);
   body += abort_table(status);
   return fmt::format(
       "<!doctype html>\n<html lang=en><meta charset=utf-8>"

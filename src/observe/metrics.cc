@@ -24,7 +24,8 @@ bool is_gauge(const std::string& counter) {
 /// Prometheus wants times in seconds.
 struct Metric {
   explicit Metric(const std::string& counter) : name(counter) {
-    for (const auto& [unit, seconds] : {std::pair("_ms", 1e-3), std::pair("_ns", 1e-9)}) {
+    for (const auto& [unit, seconds] :
+         {std::pair("_ms", 1e-3), std::pair("_us", 1e-6), std::pair("_ns", 1e-9)}) {
       if (!counter.ends_with(unit)) continue;
       boost::replace_last(name, unit, "_seconds");
       scale = seconds;

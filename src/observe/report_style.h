@@ -48,6 +48,12 @@ i.writes { background: #f0e442 }
 i.others { background: #aab2bf }
 i.sync { background: #009e73 }
 i.lost { background: #d55e00 }
+i.user { background: #0072b2 }
+i.kernel { background: #56b4e9 }
+i.interrupts { background: #e69f00 }
+i.foreign { background: #cc79a7 }
+i.stolen { background: #d55e00 }
+i.idle { background: #aab2bf }
 .scroll { overflow-x: auto }
 table { width: 100%; border-collapse: collapse; font-variant-numeric: tabular-nums }
 th { color: var(--faint); font-weight: normal }

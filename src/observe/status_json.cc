@@ -26,6 +26,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, hits, misses, disk_read_bytes, disk_
 void to_json(json& to, const Account& account) {
   to = {{"phase", account.phase}, {"epochs", account.epochs}, {"traffic", account.traffic}};
   for (size_t use = 0; use < kUses; ++use) to["seconds"][kUseNames[use]] = account.seconds[use];
+  to["usage"] = account.usage.values;
 }
 
 void from_json(const json& from, Account& account) {
@@ -33,6 +34,7 @@ void from_json(const json& from, Account& account) {
   for (size_t use = 0; use < kUses; ++use) {
     account.seconds[use] = from.at("seconds").at(kUseNames[use]);
   }
+  from.at("usage").get_to(account.usage.values);
 }
 
 void to_json(json& to, const CheckoutTimes& times) {
@@ -58,11 +60,11 @@ void from_json(const json& from, CheckoutTimes& times) {
   }
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Straggler, worker, epochs, delay_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Straggler, worker, epochs, delay_s, machine)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotBlock, block, phase, requests)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Abort, generation, unix_s, phase, cause, lost_s, recovery_s)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, timeline, phases, stragglers, hot_blocks, aborts,
-                                   earlier_aborts, checkouts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, timeline, phases, stragglers, slow_machines, hot_blocks,
+                                   aborts, earlier_aborts, checkouts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerState, name, stage, silent_s, rank, members, machines,
                                    copies, generation, epoch, phase, phase_s, trouble, repairing,
                                    items_done, items, disk_quota_bytes, traffic, counters)

@@ -61,6 +61,17 @@ void set_checkouts(wire::Account& account, const observe::CheckoutTimes& times) 
   }
 }
 
+observe::HostUsage usage_in(const wire::Account& account) {
+  observe::HostUsage usage;
+  std::copy_n(account.usage().begin(), std::min<size_t>(account.usage_size(), usage.values.size()),
+              usage.values.begin());
+  return usage;
+}
+
+void set_usage(wire::Account& account, const observe::HostUsage& usage) {
+  account.mutable_usage()->Assign(usage.values.begin(), usage.values.end());
+}
+
 void add_account(wire::Account& into, const wire::Account& other) {
   into.set_workers(into.workers() + other.workers());
   into.set_working_us(into.working_us() + other.working_us());
@@ -78,6 +89,7 @@ void add_account(wire::Account& into, const wire::Account& other) {
     into.set_slowest_ready_us(other.slowest_ready_us());
     into.set_slowest(other.slowest());
   }
+  if (other.usage_size() != 0) set_usage(into, usage_in(into) += usage_in(other));
   add_hot_blocks(into, other);
   observe::CheckoutTimes times = checkouts_in(into);
   times.add(checkouts_in(other));
@@ -91,7 +103,8 @@ double delay_s(const wire::Account& all) {
 observe::Account split_time(const wire::Account& all, double seconds) {
   observe::Account account{.epochs = 1,
                            .traffic = {all.hits(), all.misses(), all.disk_read_bytes(),
-                                       all.disk_written_bytes(), all.fetched_bytes()}};
+                                       all.disk_written_bytes(), all.fetched_bytes()},
+                           .usage = usage_in(all)};
   // Workers don't begin an epoch at the same instant, and a program may have more threads than it
   // has declared. So each use gets at most what is left.
   double left_s = seconds;

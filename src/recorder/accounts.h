@@ -16,6 +16,9 @@ observe::Account split_time(const wire::Account& all, double seconds);
 /// How long after the average worker the slowest was ready.
 double delay_s(const wire::Account& all);
 
+observe::HostUsage usage_in(const wire::Account& account);
+void set_usage(wire::Account& account, const observe::HostUsage& usage);
+
 /// Between an account's checkouts and their form in memory.
 observe::CheckoutTimes checkouts_in(const wire::Account& account);
 void set_checkouts(wire::Account& account, const observe::CheckoutTimes& times);

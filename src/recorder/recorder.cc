@@ -13,6 +13,8 @@ constexpr size_t kMaxNameBytes = 100;
 constexpr size_t kMaxCauseBytes = 500;
 /// A block that was asked for once is not hot.
 constexpr uint32_t kLeastHotRequests = 2;
+/// The kernel counts in ticks of 10 ms, so quick syncs leave their usage to a later one.
+constexpr Duration kLeastUsagePeriod = 50ms;
 
 }  // namespace
 
@@ -41,8 +43,31 @@ void Recorder::sample_checkouts() {
   if (worker_->is_open()) checkouts_.sample(worker_->memory().cache.counters().hits);
 }
 
-std::map<std::string, uint64_t> Recorder::counters() const {
+void Recorder::sample_usage() {
+  usage_sampled_at_ = context_.loop.now();
+  const Term* term = worker_->term();
+  if (term != nullptr ? speaks_for_host(*term) : last_host_reading_.has_value()) {
+    const observe::HostUsage reading = observe::HostUsage::of_host();
+    host_usage_ += reading - last_host_reading_.value_or(reading);
+    last_host_reading_ = reading;
+  } else {
+    last_host_reading_.reset();
+  }
+  usage_ = observe::HostUsage::of_process();
+  usage_ += host_usage_;
+}
+
+std::map<std::string, uint64_t> Recorder::counters() {
   std::map<std::string, uint64_t> counters = context_.counters.by_name();
+  sample_usage();
+  for (size_t field = 0; field < observe::HostUsage::kFields; ++field) {
+    counters[observe::HostUsage::kFieldNames[field]] = usage_.values[field];
+  }
+  for (const Use use : {Use::reads, Use::writes, Use::others, Use::sync}) {
+    const auto index = static_cast<size_t>(use);
+    counters[std::string("waited_for_") + observe::kUseNames[index] + "_us"] =
+        waited_ns_[index] / 1000;
+  }
   const bool is_open = worker_->is_open();
   const Cache::Counters cache = is_open ? worker_->memory().cache.counters() : Cache::Counters();
   counters["read_hits"] = cache.hits + counters.extract("read_hits_on_loop").mapped();
@@ -62,6 +87,10 @@ void Recorder::begin(std::string_view phase) {
   note_standing(*worker_->term());
   // Otherwise the epoch's time has been running since the last commit.
   const bool starts_afresh = !has_begun_ || recovery_;
+  if (!has_begun_) {
+    sample_usage();
+    committed_usage_ = usage_;
+  }
   has_begun_ = true;
   if (recovery_) end_recovery();
   if (starts_afresh) epoch_began_ = read();
@@ -100,6 +129,7 @@ void Recorder::committed(Epoch epoch) {
     news_.checkouts.add(checkouts_in(*sync_.job_account));
   }
   state_.epoch = raw(epoch);
+  committed_usage_ = sync_.usage;
   sync_.job_account.reset();
   checkouts_.clear();
   lost_s_ = 0;
@@ -153,6 +183,9 @@ wire::Account Recorder::own_account() {
   account.set_disk_read_bytes(traffic.disk_read_bytes);
   account.set_disk_written_bytes(traffic.disk_written_bytes);
   account.set_fetched_bytes(traffic.fetched_bytes);
+  if (now.at - usage_sampled_at_ >= kLeastUsagePeriod) sample_usage();
+  sync_.usage = usage_;
+  if (usage_.values != committed_usage_.values) set_usage(account, usage_ - committed_usage_);
   sample_checkouts();
   set_checkouts(account, checkouts_.times());
   const HotBlocks::Hottest hottest = worker_->term()->attempt()->hottest_block();
@@ -186,8 +219,8 @@ void Recorder::all_prepared(const wire::Account& all) {
   sync_.stragglers_and_hot_blocks = {};
   const WorkerId slowest{static_cast<uint16_t>(all.slowest())};
   if (all.workers() > 1 && term.roster().contains(slowest)) {
-    sync_.stragglers_and_hot_blocks.add(
-        observe::Straggler{term.roster().name(slowest), 1, delay_s(all)});
+    sync_.stragglers_and_hot_blocks.add(observe::Straggler{
+        term.roster().name(slowest), 1, delay_s(all), term.roster().machine_name(slowest)});
   }
   const Metadata& metadata = worker_->replica().metadata();
   for (const wire::Account::HotBlock& hot : all.hot_blocks()) {

@@ -32,8 +32,8 @@ class Recorder final : public Witness {
 
   /// The worker's present state, and what has happened since the last call.
   observe::Update take_update();
-  /// Those of the Context, and the cache's and the disk's.
-  std::map<std::string, uint64_t> counters() const;
+  /// Those of the Context, the cache's and the disk's, the threads' waits, and the kernel's.
+  std::map<std::string, uint64_t> counters();
 
   void sync_called() override;
   void drained() override;
@@ -59,6 +59,8 @@ class Recorder final : public Witness {
     /// these.
     std::optional<wire::Account> job_account;
     observe::History stragglers_and_hot_blocks;
+    /// Up to where this worker's account counts its usage.
+    observe::HostUsage usage;
   };
   /// It lasts from an abort until the program goes on, through any further aborts.
   struct Recovery {
@@ -69,6 +71,7 @@ class Recorder final : public Witness {
   Reading read() const;
   observe::Traffic traffic() const;
   void sample_checkouts();
+  void sample_usage();
   observe::Stage stage() const;
   void note_phase(std::string name);
   void end_recovery();
@@ -79,6 +82,13 @@ class Recorder final : public Witness {
   Worker* worker_ = nullptr;
   std::array<std::atomic<uint64_t>, observe::kUses> waited_ns_{};
   CheckoutMeter checkouts_;  // Since the last commit.
+
+  /// Of the host, only the time in which this worker spoke for it.
+  observe::HostUsage host_usage_;
+  std::optional<observe::HostUsage> last_host_reading_;
+  observe::HostUsage usage_;            // With this process's.
+  observe::HostUsage committed_usage_;  // As of the last commit.
+  Time usage_sampled_at_;
 
   observe::WorkerState state_;
   observe::History news_;  // What the launcher has not been told yet.

@@ -302,8 +302,12 @@ Task<Worker::Standing> Worker::recover() {
   verdicts_.recovered();
   on_change();
   const Roster& roster = term_->roster();
-  co_return Standing{roster.rank_of(term_->self()), roster.size(), roster.machines(),
-                     term_->stamp(), term_->run()};
+  co_return Standing{roster.rank_of(term_->self()),
+                     roster.size(),
+                     roster.machines(),
+                     term_->stamp(),
+                     term_->run(),
+                     roster.member(term_->self()).machine};
 }
 
 void Worker::begin_sync(wire::Outcome contribution) {

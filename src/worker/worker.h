@@ -40,6 +40,7 @@ class Worker {
     int machines = 0;
     Stamp stamp;
     uint64_t run = 0;
+    int machine = 0;
   };
 
   Worker(Context& context, Seams seams, Hooks hooks);

@@ -93,11 +93,15 @@ def test_status_names_the_worker_that_a_sync_waits_for(make_store, folder):
     dawdle = phases["dawdle"]["seconds"]
     assert dawdle["others"] > 2 * dawdle["computing"] > 1
     assert history["stragglers"][0]["worker"] == holder
+    assert history["slow_machines"][0]["machine"] == history["stragglers"][0]["machine"] != ""
+    # Every core of the host is accounted for, once.
+    core_seconds = sum(phases["dawdle"]["usage"][2:6]) / 1e6
+    assert 0.6 < core_seconds / os.cpu_count() / sum(dawdle.values()) < 1.6
     hottest = "array '<words>', records [2560, 3072)"
     assert history["hot_blocks"][0]["block"] == hottest
 
     page = Page(folder / "run.html")
-    assert {"succeeded", "dawdle", holder, hottest} <= set(page.texts)
+    assert {"succeeded", "Where the cores went", "dawdle", holder, hottest} <= set(page.texts)
     assert not page.sources and not page.tags & {"script", "link", "words"}
 
 

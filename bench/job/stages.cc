@@ -7,10 +7,20 @@
 namespace epocharray::bench {
 namespace {
 
-constexpr std::array kCounters{"disk_reads",   "disk_writes",     "peer_fetches",
-                               "hedges",       "read_misses",     "prefetches_evicted_unused",
-                               "steals",       "disk_bytes_read", "disk_bytes_written",
-                               "bytes_fetched"};
+constexpr std::array kCounters{"disk_reads",
+                               "disk_writes",
+                               "peer_fetches",
+                               "hedges",
+                               "read_misses",
+                               "prefetches_evicted_unused",
+                               "steals",
+                               "disk_bytes_read",
+                               "disk_bytes_written",
+                               "bytes_fetched",
+                               "part_bytes_fetched",
+                               "neighbour_copies",
+                               "neighbour_file_reads",
+                               "neighbour_fetches_awaited"};
 /// With `read_misses`, these make up all checkouts.
 constexpr std::array kCheckoutCounters{"read_hits", "write_checkouts"};
 

@@ -5,10 +5,12 @@
 
 #include "base/build_id.h"
 #include "io/real/file_disk.h"
+#include "io/real/process_memory.h"
 #include "io/real/tcp_network.h"
 #include "launch/launcher_link.h"
 #include "ledger/open_ledger.h"
 #include "observe/ticker.h"
+#include "store/files.h"
 
 namespace epocharray {
 namespace {
@@ -38,14 +40,16 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
   try {
     loop_.enter([&] {
       disk_ = open_file_disk(loop_, given.data_folder);
+      shared_memory_ = open_process_memory(
+          *disk_, std::filesystem::path(given.data_folder) / store::name_of(store::kBlocksFile));
       network_ = listen_tcp(loop_, {.host = given.host,
                                     .port = given.port,
                                     .secret = given.secret,
                                     .tls = given.tls,
                                     .workers = given.expected_workers});
       ledger_ = open_ledger(loop_, given);
-      worker_ =
-          std::make_unique<Worker>(context_, Worker::Seams{*network_, *disk_, *ledger_}, hooks);
+      worker_ = std::make_unique<Worker>(
+          context_, Worker::Seams{*network_, *disk_, *ledger_, *shared_memory_}, hooks);
       recorder_->watch(*worker_);
     });
     updater_ = observe::start_ticker(observe::update_period(given.expected_workers), [this] {
@@ -119,6 +123,7 @@ void Runtime::tear_down() {
     worker_.reset();
     ledger_.reset();
     network_.reset();
+    shared_memory_.reset();
     disk_.reset();
   });
 }

@@ -102,6 +102,7 @@ class Runtime {
   HitGate gate_;
   const std::shared_ptr<Recorder> recorder_ = std::make_shared<Recorder>(context_);
   std::unique_ptr<Disk> disk_;
+  std::unique_ptr<SharedMemory> shared_memory_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Ledger> ledger_;
   std::unique_ptr<Worker> worker_;

@@ -16,6 +16,9 @@ namespace epocharray {
   X(part_bytes_fetched) X(prefetches) X(hedges) X(hedges_won) X(owners_avoided)                   \
   X(own_writes_read_back) X(loads_restarted) X(corrupt_blocks) X(healed_blocks)                   \
   X(fetches_not_here) X(spares_asked) X(staged_blocks_restored)                                   \
+  /* Sharing within a machine */                                                                  \
+  X(max_neighbours) X(neighbour_copies) X(neighbour_file_reads) X(neighbour_fetches_awaited)      \
+  X(neighbour_reads_in_vain)                                                                      \
   /* Serving */                                                                                   \
   X(blocks_sent) X(max_copies_sent) X(redirects) X(relay_misses) X(kept_for_peers) X(stampedes)   \
   X(tree_fetches) X(tree_misses) X(loads_for_children)                                            \

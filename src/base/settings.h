@@ -23,6 +23,8 @@ struct Settings {
   uint32_t expected_machines = 1;
   /// Tells builds of the program apart. The worker fills it in itself.
   uint32_t build = 0;
+  /// How the machine's other workers find this one's directory. The worker fills it in itself.
+  uint64_t shared_memory = 0;
   /// Go on with the store's last run instead of starting a new one.
   bool resume = false;
 
@@ -57,6 +59,8 @@ struct Settings {
   int threads = 1;
   /// Whether hot blocks spread through other workers' caches. Off only for measuring that.
   bool hot_relief = true;
+  /// Whether a machine's workers read each other's caches and files directly.
+  bool machine_sharing = true;
   /// How fast a machine's workers together check their copies in the background. 0 turns that off.
   uint64_t scrub_bytes_per_s = 8 << 20;
 

@@ -94,6 +94,7 @@ void Cache::make_clean(Entry& entry) {
 }
 
 Buffer Cache::remove(FrameIndex frame) {
+  before_write(entries_[frame]);
   Entry entry = std::exchange(entries_[frame], {});
   --entry_count_;
   index_.erase(entry.block, frame);

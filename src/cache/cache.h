@@ -73,6 +73,13 @@ class Cache {
   bool is_visible(const Entry& entry) const;
   void make_clean(Entry& entry);
 
+  /// `watcher` is told of each entry before it is evicted or erased, and of each `before_write`.
+  void watch_changes(std::function<void(BlockId)> watcher) { watcher_ = std::move(watcher); }
+  /// Call it before changing the bytes of an entry: other workers may be copying them.
+  void before_write(const Entry& entry) const {
+    if (watcher_) watcher_(entry.block);
+  }
+
   /// Erases the entry and lends its frame, with its bytes. Empty if the entry is pinned.
   Buffer try_take(Entry& entry);
   /// If the entry is pinned, its frame is freed only after that ends.
@@ -120,6 +127,7 @@ class Cache {
   /// The frames of erased entries, which were pinned when last seen.
   std::vector<Buffer> erased_but_pinned_;
   Counters counters_;
+  std::function<void(BlockId)> watcher_;
   Signal exhausted_;
 };
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <string>
 #include <system_error>
 #include <vector>
@@ -21,6 +22,9 @@ constexpr uint64_t round_up_to_page(uint64_t bytes) {
 /// A file's place in the list that was given to `Disk::open`.
 enum class FileId : uint8_t {};
 
+/// Another worker's file, open for reading. Only the real disk has these (real/process_memory.h).
+struct ForeignFile;
+
 struct DiskRequest {
   enum class Kind {
     read,      ///< Fills `buffer` from `offset`. Holes, and what lies past the end, are zeros.
@@ -35,6 +39,8 @@ struct DiskRequest {
   uint64_t offset = 0;
   uint64_t bytes = 0;
   Buffer buffer;
+  /// If set, a read is of this file, and not of `file`.
+  std::shared_ptr<const ForeignFile> foreign_file;
 };
 
 /// Requests run side by side and end in any order, or never. A power loss keeps any part of the

@@ -69,6 +69,7 @@ wire::Notice Registration::own_notice(bool has_commit) const {
   notice.mutable_member()->set_address(network_.address());
   notice.mutable_member()->set_process(process_);
   notice.mutable_member()->set_has_commit(has_commit);
+  notice.mutable_member()->set_shared_memory(settings.shared_memory);
   notice.set_launch(settings.launch);
   notice.set_resume(settings.resume);
   notice.set_build(settings.build);

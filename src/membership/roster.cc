@@ -37,7 +37,7 @@ Roster::Roster(const wire::LedgerRecord& record)
     }
     ranks_[raw(id)] = size();
     members_.push_back({id, static_cast<int>(machine_starts_.size()) - 1, member.address(),
-                        member.process(), member.has_commit()});
+                        member.process(), member.has_commit(), member.shared_memory()});
   }
   machine_starts_.push_back(size());
 }

@@ -20,6 +20,7 @@ class Roster {
     std::string address;
     uint64_t process = 0;
     bool has_commit = false;
+    uint64_t shared_memory = 0;
   };
 
   /// From a closed list, in which a machine's workers stand together. Throws Malformed.

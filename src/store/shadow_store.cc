@@ -119,6 +119,20 @@ std::optional<BlockId> ShadowStore::next_stored(BlockId block) const {
   return std::nullopt;
 }
 
+Store::Place ShadowStore::place_of(BlockId block) const {
+  const auto location = locate(contents_.held, block);
+  if (!location) return {};
+  return {location->slot.offset(), location->slot.bytes, location->checksum};
+}
+
+std::vector<ExtentId> ShadowStore::prepared_extents() const {
+  const Changes& changes = contents_.changes;
+  std::vector<ExtentId> extents = extents_in(changes.staged);
+  extents.insert(extents.end(), changes.gained.begin(), changes.gained.end());
+  extents.insert(extents.end(), changes.dropped.begin(), changes.dropped.end());
+  return extents;
+}
+
 bool ShadowStore::is_staged(BlockId block) const {
   const auto found = contents_.changes.staged.find(extent_of(block));
   return found != contents_.changes.staged.end() &&

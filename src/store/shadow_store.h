@@ -30,6 +30,8 @@ class ShadowStore final : public Store {
   BlockMask stored(ExtentId extent) const override { return stored_in(contents_.held, extent); }
   uint64_t stored_bytes(ExtentId extent) const override;
   std::optional<BlockId> next_stored(BlockId block) const override;
+  Place place_of(BlockId block) const override;
+  std::vector<ExtentId> prepared_extents() const override;
   bool is_staged(BlockId block) const override;
   uint64_t allocated_bytes() const override { return quota_.used_bytes(); }
   uint64_t spare_bytes() const override { return slots_.spare_pages() * kPageBytes; }

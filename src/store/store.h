@@ -90,6 +90,15 @@ class Store {
   virtual uint64_t stored_bytes(ExtentId extent) const = 0;
   /// The first committed block from `block` on that takes up space.
   virtual std::optional<BlockId> next_stored(BlockId block) const = 0;
+  /// Where a committed block's image lies in the file of blocks. It has no bytes if it is zeros.
+  struct Place {
+    uint64_t offset = 0;
+    uint32_t image_bytes = 0;
+    uint32_t checksum = 0;
+  };
+  virtual Place place_of(BlockId block) const = 0;
+  /// The extents that the prepared epoch gains, drops or changes, in no order and with repeats.
+  virtual std::vector<ExtentId> prepared_extents() const = 0;
   virtual bool is_staged(BlockId block) const = 0;
   virtual uint64_t allocated_bytes() const = 0;
   /// The part of that which is kept for blocks to come.

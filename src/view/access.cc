@@ -166,6 +166,7 @@ Task<> Access::write_zeros(const ArrayShape& shape, const Writer::Permit& permit
                            const Piece& piece) {
   const Pinned pinned = co_await view_.pin_without_loading(piece.block);
   const std::span<std::byte> zeros(pinned.data() + piece.bytes.begin, piece.bytes.size());
+  cache_.before_write(*cache_.find(piece.block));
   std::ranges::fill(zeros, std::byte{0});
   writer_.write(permit, *cache_.find(piece.block), piece.bytes.begin, zeros, shape.used_bytes());
 }

@@ -43,7 +43,8 @@ ScatteredReads::ScatteredReads(Context& context, Peers& peers, Fetcher& fetcher,
 
 /// The holder to ask, or none if the block should come through the View.
 WorkerId ScatteredReads::part_source(BlockId block) {
-  return view_.must_fetch_committed(block) ? fetcher_.remote_holder(block) : WorkerId::none;
+  const bool needs_message = view_.must_fetch_committed(block) && !view_.is_near(block);
+  return needs_message ? fetcher_.remote_holder(block) : WorkerId::none;
 }
 
 // ---- Copies

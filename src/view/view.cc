@@ -23,11 +23,12 @@ void copy(const IntervalSet& bytes, const Buffer& from, const Buffer& to) {
 
 }  // namespace
 
-View::View(Context& context, Peers& peers, Fetcher& fetcher, Writer& writer, Cache& cache,
-           BufferPool& overlays, const size_t& scratch_frames, const WriteBuffers& write_buffers,
-           Scope& scope)
+View::View(Context& context, Peers& peers, MachineSharing& sharing, Fetcher& fetcher,
+           Writer& writer, Cache& cache, BufferPool& overlays, const size_t& scratch_frames,
+           const WriteBuffers& write_buffers, Scope& scope)
     : context_(context),
       peers_(peers),
+      sharing_(sharing),
       fetcher_(fetcher),
       writer_(writer),
       cache_(cache),
@@ -131,7 +132,7 @@ Task<Buffer> View::assemble(BlockId block, Writer::Own own, Buffer frame) {
   } else if (own.sent.bytes() == frame.size()) {
     co_await read_back(block, own.holders, frame);
   } else {
-    frame = co_await fetcher_.committed(block, std::move(frame));
+    frame = co_await sharing_.committed(block, std::move(frame), fetcher_);
     if (own.sent.empty()) co_return frame;
     // The staged block has other workers' writes too, which must not be seen yet.
     const Buffer staged = co_await overlays_.acquire();
@@ -159,6 +160,7 @@ Cache::Entry& View::install(BlockId block, Buffer frame, Arrival arrival) {
   Cache::Entry* entry = cache_.find(block);
   if (entry == nullptr) {
     entry = &cache_.insert(block, std::move(frame), arrival);
+    if (!writer_.may_have_written(block)) sharing_.offer(*entry);
   } else if (cache_.is_visible(*entry)) {
     return *entry;
   } else {
@@ -250,6 +252,7 @@ Task<> View::arrival(BlockId block) {
   // A load of own writes can't be passed on, and may be waiting for the asker's merge.
   if (running == loads_.end() || writer_.may_have_written(block)) co_return;
   const std::shared_ptr<Load> load = running->second;
+  sharing_.stop_awaiting(block);
   // Bounded, since the two holders' trees of relays could together form a circle.
   co_await load->finished.wait_for(context_.settings.failure_timeout);
 }

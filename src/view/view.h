@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "fetch/block_server.h"
+#include "sharing/machine_sharing.h"
 #include "view/piece.h"
 #include "view/write_buffers.h"
 #include "write/writer.h"
@@ -13,16 +14,16 @@
 namespace epocharray {
 
 /// Brings blocks into the cache: on demand, ahead of it, and for peers. A *load* gets the committed
-/// bytes from the Fetcher, and lays over them what the Writer says that this worker has written. It
-/// lives for one epoch, on the loop.
+/// bytes from a neighbour or the Fetcher, and lays over them what the Writer says that this worker
+/// has written. It lives for one epoch, on the loop.
 class View final : public CachedBlocks {
  public:
   /// Own writes that were evicted are read back into `overlays`.
   /// `scratch_frames` and `write_buffers` count the frames that are lent to the program, and so
   /// won't come back soon.
-  View(Context& context, Peers& peers, Fetcher& fetcher, Writer& writer, Cache& cache,
-       BufferPool& overlays, const size_t& scratch_frames, const WriteBuffers& write_buffers,
-       Scope& scope);
+  View(Context& context, Peers& peers, MachineSharing& sharing, Fetcher& fetcher, Writer& writer,
+       Cache& cache, BufferPool& overlays, const size_t& scratch_frames,
+       const WriteBuffers& write_buffers, Scope& scope);
 
   /// All of the block's bytes. Concurrent misses share one load.
   Task<Pinned> pin(BlockId block);
@@ -35,6 +36,8 @@ class View final : public CachedBlocks {
   bool must_fetch_committed(BlockId block) const {
     return !is_visible(block) && !is_loading(block) && !writer_.may_have_written(block);
   }
+  /// Whether another worker of this machine has the block in its file.
+  bool is_near(BlockId block) const { return sharing_.is_near(block); }
   bool is_loading(BlockId block) const { return loads_.contains(block); }
   /// Queues a load. False if the queue is full.
   bool prefetch(BlockId block);
@@ -68,6 +71,7 @@ class View final : public CachedBlocks {
 
   Context& context_;
   Peers& peers_;
+  MachineSharing& sharing_;
   Fetcher& fetcher_;
   Writer& writer_;
   Cache& cache_;

@@ -9,8 +9,8 @@ constexpr size_t kClaimTables = 4;
 }  // namespace
 
 Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& layout,
-                 Replica& replica, Memory& memory, Fetcher::Experience& experience,
-                 const Scope::OnError& on_error)
+                 Replica& replica, Memory& memory, MachineSharing& sharing,
+                 Fetcher::Experience& experience, const Scope::OnError& on_error)
     : number_(raw(peers.stamp().generation) + raw(peers.stamp().epoch)),
       memory_(memory),
       block_bytes_(replica.metadata().block_bytes()),
@@ -35,8 +35,8 @@ Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& l
       pieces_(context, spill_, memory.segments, memory.cache, scope_),
       merger_(context, replica.store(), replica.metadata().catalogue(), fetcher_, pieces_,
               memory.merging, memory.bases, scope_),
-      view_(context, peers, fetcher_, writer_, memory.cache, memory.overlays, memory.scratch_frames,
-            memory.write_buffers, scope_),
+      view_(context, peers, sharing, fetcher_, writer_, memory.cache, memory.overlays,
+            memory.scratch_frames, memory.write_buffers, scope_),
       server_(context, peers, replica.store(), fetcher_, memory.cache, memory.serving, view_),
       part_server_(context, replica.store(), memory.cache.frames(), memory.serving, view_),
       scattered_(context, peers, fetcher_, view_, memory.cache, block_bytes_),

@@ -20,6 +20,23 @@ uint64_t claims_share(const Settings& settings) {
   return settings.cache_bytes < kLargeCacheBytes ? 0 : settings.cache_bytes / 64;
 }
 
+/// Each row of the directory describes one extent in 512 bytes.
+constexpr uint64_t kCacheBytesPerDirectoryRow = 64 << 10;
+constexpr uint64_t kLeastDirectoryRows = 256;
+
+std::optional<DirectoryShape> directory_shape(const Settings& settings, uint32_t block_bytes) {
+  if (!settings.machine_sharing || settings.expected_workers <= settings.expected_machines)
+    return {};
+  return DirectoryShape::for_room(
+      settings.cache_bytes / block_bytes,
+      std::max(settings.cache_bytes / kCacheBytesPerDirectoryRow, kLeastDirectoryRows));
+}
+
+uint64_t directory_share(const Settings& settings, uint32_t block_bytes) {
+  const std::optional<DirectoryShape> shape = directory_shape(settings, block_bytes);
+  return shape && settings.cache_bytes >= kLargeCacheBytes ? shape->words() * sizeof(uint64_t) : 0;
+}
+
 size_t budget_blocks(const Settings& settings, uint32_t block_bytes) {
   if (settings.cache_bytes / block_bytes < kMinCacheBlocks) {
     throw UsageError(fmt::format("a cache of {} bytes is too small: it must hold {} blocks of {}",
@@ -28,7 +45,7 @@ size_t budget_blocks(const Settings& settings, uint32_t block_bytes) {
   // With small blocks the cache's own tables would outgrow what a worker may use beside it.
   const uint64_t tables = settings.cache_bytes / block_bytes * Cache::kBookkeepingBytesPerFrame;
   const uint64_t others = tables - std::min(tables, kFreeBookkeepingBytes) +
-                          claims_share(settings) +
+                          claims_share(settings) + directory_share(settings, block_bytes) +
                           (settings.cache_bytes < kLargeCacheBytes ? 0 : kDiskTransferBytes);
   return (settings.cache_bytes - others) / block_bytes;
 }
@@ -40,7 +57,7 @@ size_t share(const Settings& settings, uint32_t block_bytes, size_t divisor, siz
 
 }  // namespace
 
-Memory::Memory(Context& context, uint32_t block_bytes)
+Memory::Memory(Context& context, uint32_t block_bytes, SharedMemory& shared, uint64_t process)
     : claim_bytes(context.settings.claim_bytes + claims_share(context.settings)),
       outgoing(context.loop, share(context.settings, block_bytes, 32, 256), block_bytes),
       overlays(context.loop, share(context.settings, block_bytes, 512, 16), block_bytes),
@@ -54,6 +71,13 @@ Memory::Memory(Context& context, uint32_t block_bytes)
                 incoming.count() - merging.count() - segments.count() - bases.count() -
                 serving.count(),
             block_bytes),
-      write_buffers(context.loop, cache, block_bytes) {}
+      write_buffers(context.loop, cache, block_bytes),
+      shared(shared) {
+  const std::optional<DirectoryShape> shape = directory_shape(context.settings, block_bytes);
+  const std::span<uint64_t> table = shape ? shared.create(shape->words()) : std::span<uint64_t>();
+  if (table.empty()) return;
+  directory.emplace(table, *shape, process);
+  cache.watch_changes([this](BlockId block) { directory->remove_frame(block); });
+}
 
 }  // namespace epocharray

@@ -3,6 +3,7 @@
 
 #include "cache/cache.h"
 #include "io/context.h"
+#include "sharing/directory.h"
 #include "view/write_buffers.h"
 
 namespace epocharray {
@@ -10,8 +11,8 @@ namespace epocharray {
 /// The program can pin only the cache's frames. Each kind of transfer has a reserve of its own, and
 /// waits only for reserves further down this list, so full caches never wait on each other.
 struct Memory {
-  /// Throws UsageError if the budget is too small.
-  Memory(Context& context, uint32_t block_bytes);
+  /// Throws UsageError if the budget is too small. `process` is this worker's id in the ledger.
+  Memory(Context& context, uint32_t block_bytes, SharedMemory& shared, uint64_t process);
 
   const size_t claim_bytes;  ///< On the heap. What does not fit goes to the disk.
   BufferPool outgoing;       ///< Flushes, until both holders have answered.
@@ -24,6 +25,9 @@ struct Memory {
   Cache cache;
   WriteBuffers write_buffers;
   size_t scratch_frames = 0;
+  SharedMemory& shared;
+  /// What the machine's other workers may read. Empty if there are none, or sharing is off.
+  std::optional<DirectoryWriter> directory;
 };
 
 }  // namespace epocharray

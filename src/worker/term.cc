@@ -24,6 +24,8 @@ Term::Term(Context& context, Network& network, LedgerClient& ledger, Replica& re
           patience(ledger.record(), context.settings),
           [this](Cause cause) { abort(std::move(cause)); },
           [this](Incoming call) { handle(std::move(call)); }),
+      sharing_(context, memory.shared, memory.directory ? &*memory.directory : nullptr, peers_,
+               replica.store(), memory.cache),
       lease_(
           context, ledger, peers_, [this](Cause cause) { abort(std::move(cause)); },
           observer_.changed, [this] { admit_latecomers_if_blocked(); }),
@@ -176,8 +178,9 @@ Task<> Term::wait_if_curable(std::exception_ptr error) {
 }
 
 void Term::begin_attempt() {
+  sharing_.open(*layout_);
   attempt_ = std::make_unique<Attempt>(
-      context_, peers_, rounds_, *layout_, replica_, memory_, fetch_experience_,
+      context_, peers_, rounds_, *layout_, replica_, memory_, sharing_, fetch_experience_,
       [this](const std::exception_ptr& error) { on_error(error); });
   const size_t workers_here = roster_.members_on(roster_.member(self()).machine).size();
   attempt_->spawn(scrubber_.run(attempt_->fetcher(), workers_here));
@@ -215,6 +218,7 @@ void Term::apply_commit(const wire::Changes& changes, uint64_t map_digest) {
                  [&](BlockId block) { return attempt_->writer().is_sole_writer(block); });
   context_.counters.add(Counter::blocks_invalidated, dropped);
   attempt_.reset();
+  sharing_.close();
   repairs_.repairer.reset();
   repairs_.strays.clear();
   replica_.commit();

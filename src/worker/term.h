@@ -91,6 +91,7 @@ class Term {
   Fetcher::Experience fetch_experience_{FetchTimes(roster_)};
 
   Peers peers_;
+  MachineSharing sharing_;
   Lease lease_;
   Rounds rounds_;
   SyncSteps steps_;

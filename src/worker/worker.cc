@@ -79,7 +79,8 @@ Task<> Worker::open() {
     throw UsageError(
         fmt::format("the store has blocks of {} bytes, not {}", block_bytes, settings.block_bytes));
   }
-  memory_.emplace(context_, block_bytes);
+  memory_.emplace(context_, block_bytes, seams_.shared_memory, admission_.process());
+  context_.settings.shared_memory = seams_.shared_memory.handle();
   seams_.network.receive_writes_into(&memory_->incoming);
   replica_.emplace(context_, std::move(store), block_bytes);
   scrubber_.emplace(context_, *replica_, memory_->bases);

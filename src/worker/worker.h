@@ -24,6 +24,7 @@ class Worker {
     Network& network;
     Disk& disk;
     Ledger& ledger;
+    SharedMemory& shared_memory;
   };
   struct Hooks {
     /// Until when, by the loop's clock, a hit in `cache()` may be used without asking the worker.

@@ -48,6 +48,7 @@ Task<Writer::Permit> Writer::permit(ExtentId extent) {
 
 void Writer::write(const Permit& permit, Cache::Entry& entry, uint32_t offset,
                    std::span<const std::byte> bytes, uint32_t used_bytes) {
+  cache_.before_write(entry);
   std::byte* const frame = entry.frame.data();
   Interval written{offset, offset + static_cast<uint32_t>(bytes.size())};
   if (written.end == used_bytes) {

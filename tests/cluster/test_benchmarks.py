@@ -41,7 +41,8 @@ def test_a_hot_block_spreads_through_the_caches(start):
     def most_copies(*options):
         return start("bench", "hot", "--workers", 40, "--machines", 10, "--epochs", 2, *options,
                      "--json").succeeds().result()["max_copies_sent"]
-    assert most_copies() <= 16 < most_copies("--no-hot-relief")
+    assert max(most_copies(), most_copies("--no-machine-sharing")) <= 16
+    assert 16 < most_copies("--no-hot-relief", "--no-machine-sharing")
 
 
 def test_the_main_job_gives_the_same_answer_without_one_of_its_machines(start):

@@ -29,7 +29,8 @@ def kernel_figures():
 def run_crowd(store, folder, peers, timeout_s):
     began = time.monotonic()
     before = kernel_figures()
-    job = store.run("Driven.Crowd", "--max-restarts", 0, peers=peers,
+    # This is about the memory that connections take, and so every read must use one.
+    job = store.run("Driven.Crowd", "--max-restarts", 0, "--no-machine-sharing", peers=peers,
                     wrapper=["prlimit", "--nofile=20000"])
     growth = dict.fromkeys(before, 0)
     while "saved 'check'" not in job.stdout:

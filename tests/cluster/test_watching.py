@@ -66,7 +66,8 @@ class Page(html.parser.HTMLParser):
 def test_status_names_the_worker_that_a_sync_waits_for(make_store, folder):
     store = make_store()
     assert store.command("status").wait() == 2
-    job = store.run("Driven.Watched", "--report", "run.html")
+    # With sharing, a machine asks for the hot block only once.
+    job = store.run("Driven.Watched", "--report", "run.html", "--no-machine-sharing")
     job.wait_for_output("holding")
     holder = re.search(HOLDER, job.stdout)[1]
     held = wait_for_status(is_held, "--dir", store.path)

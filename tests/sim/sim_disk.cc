@@ -357,6 +357,12 @@ std::string SimDisk::contents(const std::string& name) const {
   return bytes;
 }
 
+void SimDisk::peek(const std::string& name, uint64_t offset, std::span<std::byte> into) const {
+  const auto found = files_.find(name);
+  if (found == files_.end()) return read({}, offset, into);
+  read(found->second.visible, offset, into);
+}
+
 uint64_t SimDisk::allocated_bytes() const {
   uint64_t pages = 0;
   for (const auto& [name, file] : files_) {

@@ -76,6 +76,8 @@ class SimDisk {
 
   /// A file as a process would read it now. Empty if it is missing.
   std::string contents(const std::string& name) const;
+  /// A part of that, in whole pages. Beyond its end are zeros.
+  void peek(const std::string& name, uint64_t offset, std::span<std::byte> into) const;
   uint64_t allocated_bytes() const;
 
   Faults faults;

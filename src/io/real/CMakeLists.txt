@@ -4,6 +4,7 @@ ea_library(io_real SOURCES
   disk_call.cc
   file_disk.cc
   loop_lock.cc
+  process_memory.cc
   real_loop.cc
   spare_cores.cc
   tcp_network.cc

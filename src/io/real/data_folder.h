@@ -46,4 +46,6 @@ class DataFolder {
   std::vector<File> files_;
 };
 
+struct ForeignFile : DataFolder::File {};
+
 }  // namespace epocharray

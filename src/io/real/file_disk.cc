@@ -110,6 +110,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     return queues_[kind == Kind::read ? 0 : kind == Kind::write ? 1 : 2];
   }
   const DataFolder::File& file_of(const DiskRequest& request) const {
+    if (request.foreign_file) return *request.foreign_file;
     return folder_->files().at(static_cast<size_t>(request.file));
   }
 

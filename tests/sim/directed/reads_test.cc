@@ -76,7 +76,8 @@ TEST(Reads, PiecesThatTravelTogetherCrossAnAbort) {
 }
 
 TEST(Reads, ARelaysCopyCrossesASync) {
-  auto counts = with_many_seeds(std::vector(8, 3), [](const Scenario& scenario) {
+  auto counts = with_many_seeds(std::vector(8, 3), [](Scenario scenario) {
+    scenario.machine_sharing = false;  // Or too few would ask for the block.
     // The writer is among the first to ask, and so is named as a relay for a block that it has
     // changed.
     const Body body = [](Client& client) -> Task<> {
@@ -109,6 +110,7 @@ Task<> read_hot_blocks(Client& client) {
 
 TEST(Reads, AStampedeIsNotToldBlockByBlock) {
   with_many_seeds(std::vector(8, 5), [](Scenario scenario) {
+    scenario.machine_sharing = false;  // Or too few would ask for the block.
     scenario.cache_blocks = 256;
     Script script(scenario, {create_one_extent, read_hot_blocks, read_hot_blocks, read_hot_blocks});
     auto counts = script.finish();
@@ -121,7 +123,8 @@ TEST(Reads, AStampedeIsNotToldBlockByBlock) {
 
 // Some write to the blocks that they are to pass on, and some have gone into the sync already.
 TEST(Reads, ATreesRelayWritesOrSyncsWhileItsChildrenAsk) {
-  auto counts = with_many_seeds(std::vector(6, 4), [](const Scenario& scenario) {
+  auto counts = with_many_seeds(std::vector(6, 4), [](Scenario scenario) {
+    scenario.machine_sharing = false;  // Or too few would ask for the block.
     const Body body = [](Client& client) -> Task<> {
       const uint64_t rank = client.standing().rank;
       const uint64_t first = raw(client.standing().stamp.epoch) * kHotBlocks;

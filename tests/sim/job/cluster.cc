@@ -19,7 +19,8 @@ Process::Process(Cluster& cluster, Node& node, Settings settings, uint64_t port)
       cluster_(cluster),
       node_(node),
       ledger_(cluster.world, cluster.links, cluster.ledger, loop, node.machine.id),
-      disk_(node.disk.attach(loop)) {
+      disk_(node.disk.attach(loop)),
+      shared_memory_(cluster.shared_tables, loop, node.disk) {
   loop.post({}, [this] { start(); });
 }
 
@@ -36,7 +37,7 @@ void Process::start() {
     ++cluster_.report.counts["sim.exits_for_disk"];
     cluster_.exit(node_, false);
   };
-  worker_.emplace(context, Worker::Seams{network, *disk_, ledger_},
+  worker_.emplace(context, Worker::Seams{network, *disk_, ledger_, shared_memory_},
                   Worker::Hooks{[this](Time until) { hits_until_ = until; }, exit_for_disk});
   client_.emplace(context, *worker_, hits_until_, cluster_.oracle, cluster_.report);
   scope_.spawn(run_program());
@@ -101,6 +102,7 @@ Settings Cluster::settings_of(const Node& node) const {
           .block_bytes = kBlockBytes,
           .manifest_log_bytes = scenario.manifest_log_bytes,
           .claim_bytes = scenario.claim_bytes,
+          .machine_sharing = scenario.machine_sharing,
           .scrub_bytes_per_s = scenario.scrub_bytes_per_s,
           .failure_timeout = timeout,
           .start_timeout =

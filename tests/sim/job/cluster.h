@@ -7,6 +7,7 @@
 #include "sim/job/scenario.h"
 #include "sim/sim_disk.h"
 #include "sim/sim_ledger.h"
+#include "sim/sim_shared_memory.h"
 
 namespace epocharray::sim {
 
@@ -41,6 +42,7 @@ class Process {
   Node& node_;
   SimLedger ledger_;
   std::unique_ptr<Disk> disk_;
+  SimSharedMemory shared_memory_;
   Time hits_until_{};
   std::optional<Worker> worker_;
   std::optional<Client> client_;
@@ -89,6 +91,7 @@ class Cluster {
   Links links;
   Fabric fabric;
   LedgerService ledger;
+  SharedTables shared_tables;
   Oracle oracle;
   const Program program;
   std::deque<Machine> machines;

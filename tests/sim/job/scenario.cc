@@ -63,6 +63,7 @@ Scenario Scenario::of_seed(uint64_t seed) {
   scenario.claim_bytes = random.pick<uint64_t>({0, 4 << 10, scenario.claim_bytes});
   scenario.scrub_bytes_per_s =
       random.pick<uint64_t>({0, 50 * kBlockBytes, Settings().scrub_bytes_per_s});
+  scenario.machine_sharing = random.percent(80);
   return scenario;
 }
 

@@ -43,6 +43,7 @@ struct Scenario {
   Fabric::Options fabric;
   /// Whether a restarted worker listens where its predecessor did.
   bool fixed_ports = false;
+  bool machine_sharing = true;
 
   uint64_t phases = 4;
   uint64_t array_extents = 4;

@@ -50,9 +50,60 @@ A check that follows the documents gets easier whenever they promise less. An in
 their authors made after failures found three of them, or parts of them, to be corrections: replays against the check's own open etcd, a snapshot
 without its header, and a status asked for before its first second. These are not:
 
-- The flood of etcd now requires recovery only once it ends.
-- After a cut from etcd, the check waits before its next fault. That was 15 s, and is now 5.
+- The flood of etcd required recovery only once it ended. Since 2f6e97e the job must commit during it again.
+- After a cut from etcd, the check waited before its next fault: 15 s, and then 5. That wait is gone again (see below).
 - An HDF5 file with the lzf filter is now expected to be refused, where "any filter" had been promised.
 
 One failure stays unexplained. `test_a_leader_that_returns_after_it_was_replaced_gives_up_its_member[pause]` failed once, at a load of
 about 100, and its message was not kept. 176 repeats passed, most of them on crowded cores.
+
+## The second round: aimed faults
+
+**Problem.** The random jobs were clean, and yet a few faults by hand lost saved data and showed wrong bytes. The check had
+three blind spots. Its damage to files was always followed by a wipe of *that* host, so it never asked whether the damaged disk
+still counted as a copy. Its client filled and released every write. And no fault went beyond what the documents then promised.
+
+So the new faults are aimed, each at one weakness, and most are followed by the loss of a second machine. They run in short
+jobs of their own, because a job that is stuck hides every later fault. The random jobs keep their seeds and their order of faults.
+
+### That the new checks can fail
+
+They were run on 973ad02, with a client that makes none of the new calls, and with 45 s of patience in place of 150.
+
+| On 973ad02 | Result |
+|---|---|
+| 12 accidents to live folders, 4 returns without blocks, 2 kinds of silent damage, 2 with one host's reads failing | Each lost data or left the job stuck |
+| 8 faults that need a reopening; an export from a lone host | Each was refused. The later faults around a reopening were not run, since they would stop at the same place. |
+| Late programs | 108 breaches, among them commits on one machine |
+| The client with reads beside writes, and cancelled and unwound writes | 1,661 breaches in one job of 12 s |
+| 286 new cases in `tools/`, of which 285 were run | 229 failed. Some of those only lack a new option. |
+| Late launchers; reads that fail everywhere; every `--dir` renamed and put back; a wipe as a cut from etcd heals | **No breach.** They only guard against regressions. The last took `--rebuild-ledger` in two jobs of three. |
+
+### What else it found
+
+| What it did | What happened | Mended in |
+|---|---|---|
+| Reopened a two-host store without its paused host, which had the only member of etcd, and woke that | **Stale answers.** The host renewed its lease from its own old ledger, and served cache hits until 2.2 s after the new sync had returned. | b8ec2b8 |
+| Froze one host's file system, as the random jobs always did | **The job stood still** for all 150 s, in three jobs of five. The new scrubber's reads kept the disk's watchdog quiet. | 7662393 |
+| Deleted a live store's lock files, and started a second job on it | The second job was not refused, and hung for over two minutes. No data was lost, so the case passes on 973ad02 too. | 34d7b2a |
+| Killed a host's only worker after the last barrier | Its launcher exited with 137, although the job had succeeded. | 398e106 |
+| Removed a store's ledger and manifests | It was taken for new, and its block file was overwritten. | 3f1ff9b |
+| Gave lengths in `mpc` | They were read as Mpc, so G was off by 10^9. | 4996977 |
+| Pressed Ctrl-C while `ea.nbody` had called back into Python | The job did not end. | b3745e7 |
+
+At dd49715, `tests/outside/check` then found no breach in 44 jobs with 491 faults and 14,394 commits, and all 405 cases of `tools/`
+passed. [docs/guarantees.md](../docs/guarantees.md#how-each-promise-was-checked) has the other figures. It took 19 minutes on 16 shared cores.
+The short form in `make test` took 34 s on 32 shared cores, and 121 s on two.
+
+One weakness remains, and is documented. If one of three hosts is cut off from etcd, and another loses its disk as that cut heals,
+the job stops until an operator runs `--rebuild-ledger`. That happened in all four tries, and no data was lost. The check accepts the operator's help
+there, and after the loss of a live `--dir` on three hosts, where it was never needed.
+
+### Wrong guesses
+
+- **That a fault tests the scrubber if it damages blocks and waits.** The first version passed on 973ad02, which has no scrubber: in 20 s
+  the workload had read or rewritten every block. The client now leaves its large array alone meanwhile. Damage to manifests passed there
+  too, even then, so that case moved to an idle job in `tools/`.
+- **That the old random faults had nothing more to tell.** They found the regression with hung disks, which no aimed fault was looking for.
+- **That a bait which any host may take is aim enough.** The stale answers showed in one job by luck. With the bait for the host of etcd's
+  member, and a cut, they showed at the first try.

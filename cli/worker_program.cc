@@ -1,7 +1,6 @@
 #include "worker_program.h"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -13,14 +12,6 @@
 
 namespace epocharray::cli {
 namespace {
-
-constexpr int kLaptopWorkers = 4;
-
-/// A quarter of the host's memory between all workers, up to 1 GiB each.
-uint64_t laptop_cache_bytes(int workers) {
-  const uint64_t memory_mib = (uint64_t(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE)) >> 20;
-  return std::clamp<uint64_t>(memory_mib / 4 / workers, 32, 1024) << 20;
-}
 
 void add_worker_settings(CLI::App& app, Settings& worker) {
   add_size_option(app, "--cache", worker.cache_bytes, "Memory for each worker's cache");
@@ -76,22 +67,27 @@ std::shared_ptr<JobOptions> add_job_options(CLI::App& app, const ClusterDefaults
   auto options = std::make_shared<JobOptions>();
   options->program = own_command_line();
   options->quiet = true;
-  options->default_workers = defaults.workers ? defaults.workers : kLaptopWorkers;
+  options->announces_resources = defaults.takes_whole_host;
+  if (defaults.workers) options->default_workers = defaults.workers;
   if (defaults.machines) options->default_machines = defaults.machines;
-  options->worker.cache_bytes =
-      defaults.cache_bytes ? defaults.cache_bytes : laptop_cache_bytes(options->default_workers);
+  if (defaults.cache_bytes) options->worker.cache_bytes = defaults.cache_bytes;
+  options->fits_cache_to_host = defaults.cache_bytes == 0;
   options->worker.threads = defaults.threads;
   options->worker.block_bytes = defaults.block_bytes;
 
   app.option_defaults()->group("Cluster");
   app.add_option("--workers", options->workers, "Workers on this host; a store remembers its own")
-      ->default_str(std::to_string(options->default_workers));
+      ->default_str(defaults.takes_whole_host ? "to fit the host"
+                                              : std::to_string(options->default_workers));
   app.add_option("--machines", options->machines, "Pretend machines to group them into");
   app.add_option("--dir", options->folder, "The store's folder; without it, a temporary one")
       ->required(defaults.needs_store && !settings_from_launcher());
   app.add_option("--max-restarts", options->max_restarts, "How often a killed worker is restarted")
       ->capture_default_str();
   add_worker_settings(app, options->worker);
+  app.get_option("--cache")->each(
+      [options = options.get()](const std::string&) { options->fits_cache_to_host = false; });
+  if (options->fits_cache_to_host) app.get_option("--cache")->default_str("to fit the host");
   app.get_option("--threads")->check(CLI::Range(1, kMaxThreads).description(""));
   add_monitor_options(app, options->monitor);
   app.option_defaults()->group("Options");
@@ -105,12 +101,17 @@ void require_store(const std::string& folder) {
 }
 
 Action worker_program(CLI::App& app, const ClusterDefaults& defaults, Action worker_main) {
-  return [options = add_job_options(app, defaults), needs_store = defaults.needs_store,
-          worker_main = std::move(worker_main)] {
-    if (settings_from_launcher()) return worker_main();
-    if (needs_store) require_store(options->folder);
-    return run_locally(*options);
-  };
+  return
+      [options = add_job_options(app, defaults), defaults, worker_main = std::move(worker_main)] {
+        if (settings_from_launcher()) return worker_main();
+        if (defaults.needs_store) require_store(options->folder);
+        if (defaults.takes_whole_host) {
+          const Settings& chosen = options->worker;
+          options->default_workers = HostShare{usable_cores(), usable_memory_bytes()}.workers(
+              chosen.threads, options->fits_cache_to_host ? 0 : chosen.cache_bytes);
+        }
+        return run_locally(*options);
+      };
 }
 
 }  // namespace epocharray::cli

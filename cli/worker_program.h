@@ -17,6 +17,8 @@ struct ClusterDefaults {
   uint32_t block_bytes = 0;  ///< 0 is the store's own.
   /// The command looks at a store that exists, so --dir must name one.
   bool needs_store = false;
+  /// The command is a long computation: it gets workers for all cores, and says what it has got.
+  bool takes_whole_host = false;
 };
 
 /// Adds --workers, --machines, --cache, --dir and the like. The action calls `worker_main` if this

@@ -56,7 +56,7 @@ Action define_knn(CLI::App& app) {
       "          epocharray knn stars.csv --sky alpha,delta --reference gaia.fits -k 1 -o "
       "m.csv\n"
       "          epocharray knn snap_099.0.hdf5:PartType1 --open -k 32 --kth-only -o radii.npy");
-  return worker_program(app, {}, [task] { return run(*task); });
+  return worker_program(app, {.takes_whole_host = true}, [task] { return run(*task); });
 }
 
 }  // namespace epocharray::cli

@@ -112,7 +112,7 @@ Action define_nbody(CLI::App& app) {
       "whatever ids the input has. Velocities and masses are float32.\n\n"
       "Example: epocharray generate plummer -n 100000 -o sphere.npy\n"
       "         epocharray nbody sphere.npy --steps 200 --dt 0.015625 --softening 0.02 -o end.npy");
-  return worker_program(app, {}, [options] { return run(*options); });
+  return worker_program(app, {.takes_whole_host = true}, [options] { return run(*options); });
 }
 
 }  // namespace epocharray::cli

@@ -1,6 +1,6 @@
 # What every worker links.
 ea_library(launcher_link
-  SOURCES job_options.cc launcher_link.cc secret.cc store_folder.cc
+  SOURCES host_resources.cc job_options.cc launcher_link.cc secret.cc store_folder.cc
   DEPENDS ea_base ea_status nlohmann_json::nlohmann_json OpenSSL::Crypto)
 
 ea_library(launch

@@ -1,7 +1,6 @@
 #include "launch/job_options.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <bit>
@@ -47,11 +46,6 @@ void check_sizes(const Settings& worker) {
 
 }  // namespace
 
-int usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
-
 void check_range(const char* option, int value, int least, int most) {
   if (value >= least && value <= most) return;
   throw UsageError(fmt::format("{} must be from {} to {}, not {}", option, least, most, value));
@@ -80,7 +74,12 @@ void check_options(const JobOptions& options) {
 Settings settings_for_launch(const JobOptions& options, int workers_here) {
   Settings settings = options.worker;
   if (settings.secret.empty()) settings.secret = generate_secret();
-  if (settings.threads == 0) settings.threads = std::max(1, usable_cores() / workers_here);
+  const HostShare host{usable_cores(), usable_memory_bytes()};
+  if (settings.threads == 0) settings.threads = host.threads(workers_here);
+  if (options.fits_cache_to_host) {
+    settings.cache_bytes = std::max(host.cache_bytes(workers_here, settings.threads),
+                                    uint64_t{kMinCacheBlocks} * settings.block_bytes);
+  }
   return settings;
 }
 

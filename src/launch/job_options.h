@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/settings.h"
+#include "launch/host_resources.h"
 #include "observe/monitor_options.h"
 
 namespace epocharray {
@@ -28,6 +29,8 @@ struct JobOptions {
 
   /// What all workers have in common. No threads means an equal share of the host's cores.
   Settings worker;
+  /// Replace `worker.cache_bytes` by an equal share of what HostShare allows.
+  bool fits_cache_to_host = false;
   /// For each worker.
   int max_restarts = 3;
   /// First replace the store's ledger by one that is made from the workers' disks.
@@ -36,6 +39,8 @@ struct JobOptions {
   bool is_on_several_hosts = false;
   /// Pass the workers' output on without their names, and show only progress while all goes well.
   bool quiet = false;
+  /// Say how many workers, threads and bytes of cache there are, even if quiet.
+  bool announces_resources = false;
   observe::MonitorOptions monitor;
 };
 
@@ -47,9 +52,6 @@ void check_range(const char* option, int value, int least, int most);
 
 /// `options.worker`, made ready for one launch of `workers_here` workers on this host.
 Settings settings_for_launch(const JobOptions& options, int workers_here);
-
-/// How many cores this process may run on.
-int usable_cores();
 
 /// Reads "128MiB", "4 GB", "1.5G" (a bare letter is binary) or "4096". Throws UsageError.
 uint64_t parse_size(std::string_view text);

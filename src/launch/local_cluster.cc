@@ -27,6 +27,15 @@ void announce_shape(const std::vector<Settings>& workers, const StoreFolder& fol
                              workers.size(), machines.size(), folder.path().string()));
 }
 
+void announce_resources(const std::vector<Settings>& workers, const StoreFolder& folder) {
+  const Settings& each = workers.front();
+  announce(fmt::format(
+      "using {} workers, each with {} thread(s) and {} of cache, and the disk of {} (see "
+      "--workers, "
+      "--threads, --cache and --dir)",
+      workers.size(), each.threads, format_size(each.cache_bytes), folder.path().string()));
+}
+
 /// The part that lives on the loop.
 struct Running {
   Running(RealLoop& loop, const JobOptions& options, const StoreFolder& folder,
@@ -67,6 +76,7 @@ LocalCluster::LocalCluster(const JobOptions& options) {
   std::vector<Settings> workers = lay_out_workers(state_->folder, options);
   prepare_local_ledger(options, workers);
   if (!options.quiet) announce_shape(workers, state_->folder);
+  if (options.announces_resources) announce_resources(workers, state_->folder);
   state_->loop.enter([&] {
     state_->running.emplace(state_->loop, options, state_->folder, std::move(workers),
                             state_->promise);

@@ -1,5 +1,7 @@
 """`epocharray knn` against SciPy."""
 import json
+import os
+import re
 import signal
 
 import h5py
@@ -163,3 +165,12 @@ def test_a_large_output_is_the_same_in_every_format(start, folder, name):
     ids, distances = np.asarray(out["ids"]), np.asarray(out["distances"])
     np.testing.assert_array_equal(np.abs(places[ids] - places[:, None]), distances)
     assert (distances[(places >= 4) & (places < count - 4)] == [1, 1, 2, 2, 3, 3, 4, 4]).all()
+
+
+def test_without_options_it_fits_the_cores_that_it_may_use_and_says_so(start, folder):
+    np.save(folder / "in.npy", np.random.default_rng(1).random((1000, 3)))
+    cores = sorted(os.sched_getaffinity(0))[:6]
+    job = start("knn", "in.npy", "-o", "out.h5", wrapper=("taskset", "-c", ",".join(map(str, cores))))
+    workers, threads = re.search(r"using (\d+) workers, each with (\d+) thread.* of cache",
+                                 job.succeeds().stderr).groups()
+    assert abs(int(workers) * int(threads) - len(cores)) <= 1

@@ -1,0 +1,38 @@
+// How much of this host a process may use, and how a job that is left to choose fits into that.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+namespace epocharray {
+
+struct CgroupLimits {
+  std::optional<double> cores;
+  std::optional<uint64_t> memory_bytes;
+};
+/// The tightest limits of this process's cgroups and their ancestors, of version 1 or 2. Tests
+/// give another `root`.
+CgroupLimits cgroup_limits(const std::filesystem::path& root = "/");
+
+/// The cores that this process may run on, or as many as its cgroup's quota pays for.
+int usable_cores();
+/// The host's memory, or its cgroup's limit. It does not depend on what is free just now, so a run
+/// that is resumed chooses the same caches again.
+uint64_t usable_memory_bytes();
+
+struct HostShare {
+  int cores;
+  uint64_t memory_bytes;
+
+  /// How many workers a new store gets for a job that wants the whole host. The arguments are what
+  /// the user has chosen for each worker, or 0.
+  int workers(int threads = 0, uint64_t cache_bytes = 0) const;
+  /// For each of that many workers: an equal share of the cores, unless memory is too short.
+  int threads(int workers) const;
+  /// For each of that many workers: an equal share of a quarter of the memory, or less if their
+  /// threads would gain nothing from so much.
+  uint64_t cache_bytes(int workers, int threads) const;
+};
+
+}  // namespace epocharray

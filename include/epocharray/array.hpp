@@ -89,6 +89,12 @@ class RawArray {
   /// The same for ranges, whose records are copied back to back.
   void get_scattered(std::span<const Range> ranges, std::span<std::byte> into) const;
 
+  /// Writes the nth of `records` at the nth of `indices`, which may come in any order. Of repeated
+  /// indices the last wins, as in NumPy. All records are claimed as one, in one round trip, so a
+  /// scatter that throws Overlap or UsageError changes no byte. While it runs it takes 2 MiB of
+  /// memory, or one byte for each record if that is more. Batches of thousands are fastest.
+  void scatter(std::span<const std::uint64_t> indices, std::span<const std::byte> records) const;
+
   /// Starts what later checkouts would wait for, and returns at once: the fetches, and for writes
   /// the messages that make claims quick. It claims no byte. It is only a hint, and what exceeds
   /// half the cache is queued or dropped.
@@ -190,6 +196,9 @@ class Array : public RawArray {
   }
   void get_scattered(std::span<const Range> ranges, std::span<T> into) const {
     RawArray::get_scattered(ranges, std::as_writable_bytes(into));
+  }
+  void scatter(std::span<const std::uint64_t> indices, std::span<const T> records) const {
+    RawArray::scatter(indices, std::as_bytes(records));
   }
   /// One record. Each is a whole checkout, so prefer ranges in a loop.
   T get(std::uint64_t index) const { return read({index, index + 1})[0]; }

@@ -134,6 +134,13 @@ module epocharray
       integer(c_size_t), value :: count
       type(*), intent(inout) :: into(*)
     end function
+    integer(c_int) function ea_scatter(array, indices, count, records) bind(c)
+      import
+      type(c_ptr), value :: array
+      integer(c_int64_t), intent(in) :: indices(*)
+      integer(c_size_t), value :: count
+      type(*), intent(in) :: records(*)
+    end function
     integer(c_int) function ea_check_out(array, begin, end, intent, checkout, data) bind(c)
       import
       type(c_ptr), value :: array

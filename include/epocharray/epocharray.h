@@ -85,6 +85,9 @@ ea_status ea_put(const ea_array* array, uint64_t begin, uint64_t end, const void
 /* RawArray::gather, with `count` indices. (ea_gather is the reduction.) */
 ea_status ea_gather_records(const ea_array* array, const uint64_t* indices, size_t count,
                             void* into);
+/* `records` holds one record for each of the `count` indices. */
+ea_status ea_scatter(const ea_array* array, const uint64_t* indices, size_t count,
+                     const void* records);
 
 typedef enum ea_intent { EA_READ, EA_WRITE, EA_OVERWRITE } ea_intent;
 /* Within one block. `*data` is valid until the release, and after EA_READ must not be written. */

@@ -16,6 +16,8 @@ Rows = Union[int, slice]
 
 # What is converted or picked from at a time: little enough to stay in the processor's cache.
 _PIECE_BYTES = 2 << 20
+# A scatter is claimed as one, so its pieces are larger.
+_SCATTER_BYTES = 64 << 20
 # With gaps up to this, reading everything and skipping in memory is faster than asking for each.
 _MAX_GAP_BYTES = 4096
 
@@ -100,8 +102,12 @@ class Array:
         return result.reshape(chosen.shape + dtype.shape)[()]
 
     def __setitem__(self, key: Any, value: Any) -> None:
-        """If it raises Overlap, a part may have been written, unless `value` is a C-contiguous
-        array of this dtype that fills consecutive whole rows."""
+        """`x[indices] = values` is a scatter: of repeated indices the last wins, as in NumPy.
+
+        Overlap changes nothing if `value` is a C-contiguous array of this dtype that fills whole
+        rows, or if a list or a mask chooses up to 64 MiB of rows. Otherwise a part may have been
+        written. Rows that are larger than a block are written one by one, unless they are consecutive.
+        """
         chosen = select(key, self.shape)
         dtype = self._dtype_of(chosen.fields)
         values = value if isinstance(value, np.ndarray) else np.asarray(value, dtype.base)
@@ -113,7 +119,10 @@ class Array:
             return self._native.put([chosen.axes[0][0] * self._records_per_row], values)
         outer = self._record_axes
         replaces_records = not chosen.fields and are_whole(chosen.axes[outer:], self.shape[outer:])
-        for place, axes in self._pieces(chosen):
+        if replaces_records and outer == 1 and values.dtype == dtype and values.flags.c_contiguous:
+            return self._native.put(run_starts(chosen.axes[:1], self.shape), values)
+        is_scatter = not isinstance(chosen.axes[0], range)
+        for place, axes in self._pieces(chosen, _SCATTER_BYTES if is_scatter else _PIECE_BYTES):
             records = self._blank_records(axes) if replaces_records else self._get_records(axes)
             _fields_of(records, chosen.fields)[self._within_records(chosen)] = values[place]
             self._native.put(run_starts(axes, self.shape), records)
@@ -201,9 +210,10 @@ class Array:
         return (not chosen.fields and is_run(chosen.axes[0])
                 and are_whole(chosen.axes[1:], self._row.shape))
 
-    def _pieces(self, chosen: Selection) -> Iterator[tuple[slice, list[Axis]]]:
+    def _pieces(self, chosen: Selection,
+                piece_bytes: int = _PIECE_BYTES) -> Iterator[tuple[slice, list[Axis]]]:
         axes = chosen.axes[:self._record_axes]
-        return pieces(axes, _PIECE_BYTES // self._native.record_bytes // self._dense_step(axes[-1]))
+        return pieces(axes, piece_bytes // self._native.record_bytes // self._dense_step(axes[-1]))
 
     def _within_records(self, chosen: Selection) -> tuple[Any, ...]:
         inner = map(numpy_index, chosen.axes[self._record_axes:])

@@ -101,11 +101,28 @@ void get(const ArrayHandle& handle, const Starts& starts, py::array& into) {
   });
 }
 
+std::vector<std::uint64_t> indices_in(std::span<const Range> runs) {
+  std::vector<std::uint64_t> indices;
+  indices.reserve(runs.size() * runs[0].size());
+  for (const Range run : runs) {
+    for (std::uint64_t index = run.begin; index < run.end; ++index) indices.push_back(index);
+  }
+  return indices;
+}
+
+/// Writes `from` to equally long runs of records. Runs within a block's length are claimed as one.
 void put(const ArrayHandle& handle, const Starts& starts, const py::array& from) {
   const std::span<const std::byte> bytes = bytes_of(from);
+  const std::span<const std::uint64_t> firsts(starts.data(), starts.size());
+  if (bytes.size() == firsts.size() * handle.array.info().record_bytes) {
+    return handle.call([&](const RawArray& array) { array.scatter(firsts, bytes); });
+  }
   const std::vector<Range> runs = runs_of(handle.array, starts, bytes.size());
   const std::size_t run_bytes = bytes.size() / runs.size();
   handle.call([&](const RawArray& array) {
+    if (runs.size() > 1 && runs[0].size() < array.records_per_block()) {
+      return array.scatter(indices_in(runs), bytes);
+    }
     for (std::size_t i = 0; i < runs.size(); ++i) {
       array.put(runs[i].begin, bytes.subspan(i * run_bytes, run_bytes));
     }

@@ -32,6 +32,28 @@ uint64_t window_blocks(const ArrayState& array, uint64_t wanted) {
   return std::clamp<uint64_t>(array.client->cache().frames() / 16 / threads, 1, wanted);
 }
 
+/// Most small writes find their block in the cache and need no message, and so need no task either.
+void put_in_block(const ArrayState& array, uint64_t first, std::span<const std::byte> from) {
+  Runtime& runtime = array.client->runtime();
+  const auto bytes_of = [&](uint64_t records) {
+    return static_cast<uint32_t>(records) * array.info.record_bytes;
+  };
+  const bool is_done = runtime.try_in_attempt([&](Attempt& attempt) {
+    return attempt.access().try_put(array.block_of(first),
+                                    bytes_of(first % array.records_per_block), from,
+                                    bytes_of(array.records_per_block));
+  });
+  if (is_done) return;
+  runtime.in_attempt<void>(Use::writes, [&](Attempt& attempt) {
+    return attempt.access().put_in_block(array.id, first, from);
+  });
+}
+
+bool are_consecutive(std::span<const uint64_t> indices) {
+  const auto skips = [](uint64_t index, uint64_t next) { return next != index + 1; };
+  return std::ranges::adjacent_find(indices, skips) == indices.end();
+}
+
 }  // namespace
 
 void RawArray::get(uint64_t first, std::span<std::byte> into) const {
@@ -92,15 +114,25 @@ void RawArray::get_scattered(std::span<const Range> ranges, std::span<std::byte>
   });
 }
 
+void RawArray::scatter(std::span<const uint64_t> indices,
+                       std::span<const std::byte> records) const {
+  const ArrayState& array = for_access(state_);
+  detail::check_indices(array.info, indices, records.size());
+  if (indices.empty()) return;
+  if (are_consecutive(indices)) return put(indices.front(), records);
+  ScatterOrder order(indices);
+  array.client->runtime().in_attempt<void>(Use::writes, [&](Attempt& attempt) {
+    return attempt.access().scatter(array.id, order, records);
+  });
+}
+
 void RawArray::put(uint64_t first, std::span<const std::byte> from) const {
   const ArrayState& array = for_access(state_);
   const Range range = records_of(array, first, from.size());
   if (range.empty()) return;
   if (range.size() < array.records_per_block &&
-      array.end_of_blocks(first, 1, range.end) == range.end) {
-    return array.client->runtime().in_attempt<void>(Use::writes, [&](Attempt& attempt) {
-      return attempt.access().put_in_block(array.id, first, from);
-    });
+      first % array.records_per_block + range.size() <= array.records_per_block) {
+    return put_in_block(array, first, from);
   }
   // At least two blocks, so that `from` may be a read checkout of the records that are replaced.
   const uint64_t window = std::max<uint64_t>(2, window_blocks(array, kPutBlocks));

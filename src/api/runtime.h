@@ -43,6 +43,19 @@ class Runtime {
     return wait_for_task(worker_->in_attempt<T>(std::move(operation)), use);
   }
 
+  /// For a checkout that may need no wait. Runs `action(attempt)` on the loop, and returns whether
+  /// it succeeded. Returns false at once unless there is an attempt and a valid lease.
+  template <class Action>
+  bool try_in_attempt(Action&& action) {
+    if (interrupted_) heed_interruption();
+    return loop_.enter([&] {
+      Attempt* const attempt = worker_->attempt();
+      const bool has_succeeded = attempt != nullptr && gate_.is_open() && action(*attempt);
+      if (has_succeeded) recorder_->checkouts().add_prompt();
+      return has_succeeded;
+    });
+  }
+
   /// Runs `action(recorder)` on the loop.
   template <class Action>
   decltype(auto) record(Action&& action) {

@@ -4,6 +4,12 @@
 #include <cstring>
 
 namespace epocharray {
+namespace {
+
+/// About how many steps of a pass over two sets cost as much as one search or insertion.
+constexpr size_t kMergedIntervals = 8;
+
+}  // namespace
 
 const Interval* IntervalSet::first_ending_after(uint32_t offset) const {
   return std::partition_point(begin(), end(), [&](Interval held) { return held.end <= offset; });
@@ -12,6 +18,10 @@ const Interval* IntervalSet::first_ending_after(uint32_t offset) const {
 void IntervalSet::add(Interval interval) {
   if (interval.size() == 0) return;
   if (empty() || intervals_.back().end < interval.begin) return intervals_.push_back(interval);
+  if (intervals_.back().end == interval.begin) {
+    intervals_.back().end = interval.end;
+    return;
+  }
   const auto* first = std::partition_point(
       begin(), end(), [&](Interval held) { return held.end < interval.begin; });
   const auto* last = first;
@@ -27,7 +37,19 @@ void IntervalSet::add(Interval interval) {
 }
 
 void IntervalSet::add(const IntervalSet& other) {
-  for (const Interval interval : other) add(interval);
+  if (other.count() < kMergedIntervals || empty() ||
+      intervals_.back().end <= other.begin()->begin) {
+    for (const Interval interval : other) add(interval);
+    return;
+  }
+  IntervalSet merged;
+  const Interval* own = begin();
+  for (const Interval interval : other) {
+    for (; own != end() && own->begin < interval.begin; ++own) merged.add(*own);
+    merged.add(interval);
+  }
+  for (; own != end(); ++own) merged.add(*own);
+  *this = std::move(merged);
 }
 
 bool IntervalSet::covers(Interval interval) const {
@@ -45,8 +67,12 @@ bool IntervalSet::intersects(Interval interval) const {
 }
 
 std::optional<Interval> IntervalSet::first_overlap(const IntervalSet& other) const {
+  if (other.count() > count()) return other.first_overlap(*this);
+  const bool is_linear = other.count() * kMergedIntervals >= count();
+  const Interval* held = begin();
   for (const Interval wanted : other) {
-    const Interval* held = first_ending_after(wanted.begin);
+    if (!is_linear) held = first_ending_after(wanted.begin);
+    while (held != end() && held->end <= wanted.begin) ++held;
     if (held != end() && held->begin < wanted.end) {
       return Interval{std::max(held->begin, wanted.begin), std::min(held->end, wanted.end)};
     }
@@ -79,6 +105,12 @@ uint32_t IntervalSet::bytes() const {
   uint32_t total = 0;
   for (const Interval held : *this) total += held.size();
   return total;
+}
+
+void copy(const IntervalSet& bytes, const Buffer& from, const Buffer& to) {
+  for (const Interval interval : bytes) {
+    std::memcpy(to.data() + interval.begin, from.data() + interval.begin, interval.size());
+  }
 }
 
 Buffer pack(const IntervalSet& bytes, const std::byte* block, const Buffer& into) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/buffer.h"
+#include "base/ids.h"
 
 namespace epocharray {
 
@@ -18,6 +19,12 @@ struct Interval {
   friend bool operator==(const Interval&, const Interval&) = default;
 };
 
+/// Where a block lies among the bytes of its extent.
+inline Interval place_in_extent(BlockId block, uint32_t block_bytes) {
+  const uint32_t start = position_in_extent(block) * block_bytes;
+  return {start, start + block_bytes};
+}
+
 /// A set of bytes, as ascending intervals that neither overlap nor touch.
 class IntervalSet {
  public:
@@ -26,7 +33,10 @@ class IntervalSet {
 
   void add(Interval interval);
   void add(const IntervalSet& other);
+  void reserve(size_t count) { intervals_.reserve(count); }
   void clear() { intervals_.clear(); }
+  /// Unlike `clear`, this keeps its memory.
+  void erase_all() { intervals_.erase(intervals_.begin(), intervals_.end()); }
 
   bool covers(Interval interval) const;
   bool covers(const IntervalSet& other) const;
@@ -57,6 +67,8 @@ class IntervalSet {
   absl::InlinedVector<Interval, kInlineIntervals> intervals_;
 };
 
+/// Copies `bytes` of one block to the same places in another.
+void copy(const IntervalSet& bytes, const Buffer& from, const Buffer& to);
 /// Copies `bytes` of a block to the start of `into`, back to back, and returns that part of it.
 /// `into` may be the block itself.
 Buffer pack(const IntervalSet& bytes, const std::byte* block, const Buffer& into);

@@ -186,6 +186,14 @@ ea_status ea_gather_records(const ea_array* array, const uint64_t* indices, size
   return guarded([&] { array->raw.gather({indices, count}, bytes); });
 }
 
+ea_status ea_scatter(const ea_array* array, const uint64_t* indices, size_t count,
+                     const void* records) {
+  return guarded([&] {
+    array->raw.scatter({indices, count}, {static_cast<const std::byte*>(records),
+                                          count * array->raw.info().record_bytes});
+  });
+}
+
 ea_status ea_check_out(const ea_array* array, uint64_t begin, uint64_t end, ea_intent intent,
                        ea_checkout** checkout, void** data) {
   return guarded([&] {

@@ -40,7 +40,6 @@ Buffer Cache::try_allocate(bool spare_reused) {
   }
   // An eviction frees nothing yet if a disk or socket operation shares the entry's buffer.
   while (pool_.available() == 0 && evict_one(spare_reused)) continue;
-  if (pool_.available() == 0 && !spare_reused) exhausted_.notify_all();
   return pool_.try_acquire();
 }
 

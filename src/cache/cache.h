@@ -96,7 +96,7 @@ class Cache {
 
   /// Notified when a lent frame comes back or becomes an entry, and by `notify`.
   Signal& changed() { return pool_.released(); }
-  /// Notified when an allocation finds every frame pinned, dirty or lent.
+  /// Notified by whoever needs a frame while all are pinned or lent, so that borrowers repay.
   Signal& exhausted() { return exhausted_; }
   void notify() { changed().notify_all(); }
 

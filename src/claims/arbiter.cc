@@ -1,5 +1,7 @@
 #include "claims/arbiter.h"
 
+#include <list>
+
 #include "base/hash.h"
 
 namespace epocharray {
@@ -7,6 +9,8 @@ namespace {
 
 /// Neighbouring new extents share an arbiter, so that one request covers several.
 constexpr uint64_t kExtentsPerHash = 8;
+/// A worker has one ordinary claim at a time in an extent. The ids of batches begin at 1.
+constexpr uint32_t kOrdinaryClaim = 0;
 
 }  // namespace
 
@@ -16,10 +20,12 @@ WorkerId arbiter_of(ExtentId extent, const Layout& layout) {
   return members[scramble(raw(extent) / kExtentsPerHash) % members.size()].id;
 }
 
-Arbiter::Arbiter(Context& context, Peers& peers, const Layout& layout, const TableSpace& space)
+Arbiter::Arbiter(Context& context, Peers& peers, const Layout& layout, Placer& placer,
+                 const TableSpace& space)
     : context_(context),
       peers_(peers),
       layout_(layout),
+      placer_(placer),
       scope_(space.scope),
       extent_bytes_(static_cast<uint32_t>(space.block_bytes) * kExtentBlocks),
       cases_(space),
@@ -27,7 +33,9 @@ Arbiter::Arbiter(Context& context, Peers& peers, const Layout& layout, const Tab
 
 wire::Grant Arbiter::grant_delegation(ExtentCase& extent, const wire::Wish& wish,
                                       WorkerId claimant) const {
-  if (!layout_.at(ExtentId{wish.extent()})) extent.proposal = Placement::unpack(wish.proposal());
+  if (extent.is_free() && !layout_.at(ExtentId{wish.extent()})) {
+    extent.proposal = Placement::unpack(wish.proposal());
+  }
   extent.delegate = claimant;
   wire::Grant grant;
   grant.set_verdict(wire::Grant::DELEGATED);
@@ -40,7 +48,8 @@ Task<> Arbiter::delegate(Incoming call) {
   for (const wire::Wish& wish : call.request().delegate().wishes()) {
     wire::Grant& grant = *reply.mutable_grants()->add_grants();
     const auto extent = co_await cases_.open(ExtentId{wish.extent()});
-    if (extent->is_free()) grant = grant_delegation(*extent, wish, call.from());
+    if (extent->may_be_delegated_to(call.from()))
+      grant = grant_delegation(*extent, wish, call.from());
   }
   call.reply(std::move(reply));
 }
@@ -53,19 +62,18 @@ Task<> Arbiter::claim(Incoming call) {
   ExtentCase& extent = *open_case;
   // Before any wait: a recall of this loan can't be answered until this claim has been.
   if (claim.has_drawn()) {
-    extent.stake_of(call.from()).end_loan(wire::decode(claim.drawn(), extent_bytes_));
+    extent.end_loan(call.from(), wire::decode(claim.drawn(), extent_bytes_), false);
     changed_.notify_all();
   }
 
+  const auto tentative_id = claim.tentative() ? std::optional(kOrdinaryClaim) : std::nullopt;
   std::optional<wire::Grant> grant;
   while (!grant) {
-    if (extent.is_free()) {
-      grant = grant_delegation(extent, claim.wish(), call.from());
-    } else if (extent.delegate != WorkerId::none && !extent.recalling) {
-      co_await recall(id, extent);
-    } else if (extent.recalling || recall_loans(id, extent, call.from(), bytes)) {
+    if (!clear_the_way(id, extent, call.from(), bytes)) {
       co_await changed_.wait();
-    } else if (grant = extent.judge(call.from(), bytes, claim.tentative()); !grant) {
+    } else if (extent.may_be_delegated_to(call.from())) {
+      grant = grant_delegation(extent, claim.wish(), call.from());
+    } else if (grant = extent.judge(call.from(), bytes, tentative_id); !grant) {
       context_.counters.add(Counter::tentative_waits);
       co_await changed_.wait();
     }
@@ -80,18 +88,23 @@ Task<> Arbiter::claim(Incoming call) {
   call.reply(std::move(reply));
 }
 
-/// Leaves the extent contested, or free if the delegate has claimed nothing in it.
-Task<> Arbiter::recall(ExtentId id, ExtentCase& extent) {
-  context_.counters.add(Counter::recalls);
-  extent.recalling = true;
-  IntervalSet taken = co_await ask_what_was_claimed(id, extent.delegate);
-  if (taken.empty()) {
-    context_.counters.add(Counter::redelegations);
-  } else {
-    extent.stake_of(extent.delegate).bytes = std::move(taken);
+/// Starts the recalls that a claim needs, and says whether it can be judged now.
+bool Arbiter::clear_the_way(ExtentId id, ExtentCase& extent, WorkerId claimant,
+                            const IntervalSet& bytes) {
+  if (extent.delegate != WorkerId::none && extent.delegate != claimant && !extent.recalling) {
+    scope_.spawn(recall(id));
   }
-  extent.delegate = WorkerId::none;
-  extent.recalling = false;
+  return !extent.recalling && !recall_loans(id, extent, claimant, bytes);
+}
+
+/// The record must be open. Leaves the extent contested, or free if nothing was claimed in it.
+Task<> Arbiter::recall(ExtentId id) {
+  context_.counters.add(Counter::recalls);
+  const auto extent = *cases_.try_open(id);
+  extent->recalling = true;
+  const IntervalSet claimed = co_await ask_what_was_claimed(id, extent->delegate);
+  extent->end_delegation(claimed);
+  if (extent->is_free()) context_.counters.add(Counter::redelegations);
   changed_.notify_all();
 }
 
@@ -100,23 +113,26 @@ Task<> Arbiter::recall(ExtentId id, ExtentCase& extent) {
 /// which has ended its loan and waits here for this claimant's.
 bool Arbiter::recall_loans(ExtentId id, ExtentCase& extent, WorkerId claimant,
                            const IntervalSet& bytes) {
+  const auto is_met = [&](const ExtentCase::Loan& loan) {
+    return loan.worker != claimant && loan.bytes.first_overlap(bytes);
+  };
+  std::vector<WorkerId> borrowers;
   bool meets_loan = false;
-  for (ExtentCase::Stake& rival : extent.stakes) {
-    if (rival.worker == claimant || !rival.loan.first_overlap(bytes)) continue;
-    if (!std::exchange(rival.recalling, true)) scope_.spawn(recall_loan(id, rival.worker));
-    // If the borrower is this worker itself, the recall may have ended already.
-    meets_loan = meets_loan || !rival.loan.empty();
+  for (ExtentCase::Loan& loan : extent.loans) {
+    if (!is_met(loan)) continue;
+    meets_loan = true;
+    if (!std::exchange(loan.recalling, true)) borrowers.push_back(loan.worker);
   }
-  return meets_loan;
+  for (const WorkerId borrower : borrowers) scope_.spawn(recall_loan(id, borrower));
+  // If the borrower is this worker itself, the recall may have ended already.
+  return meets_loan && std::ranges::any_of(extent.loans, is_met);
 }
 
 Task<> Arbiter::recall_loan(ExtentId id, WorkerId borrower) {
   context_.counters.add(Counter::loans_recalled);
   const auto extent = co_await cases_.open(id);
   const IntervalSet drawn = co_await ask_what_was_claimed(id, borrower);
-  ExtentCase::Stake& stake = extent->stake_of(borrower);
-  stake.end_loan(drawn);
-  stake.recalling = false;
+  extent->end_loan(borrower, drawn, true);
   changed_.notify_all();
 }
 
@@ -124,15 +140,87 @@ Task<IntervalSet> Arbiter::ask_what_was_claimed(ExtentId id, WorkerId worker) {
   wire::Request request;
   request.mutable_recall()->set_extent(raw(id));
   const Answer answer = co_await peers_.call(worker, std::move(request));
-  co_return wire::decode(answer.head.recalled(), extent_bytes_);
+  co_return wire::decode(answer.head.claimed(), extent_bytes_);
 }
 
 Task<> Arbiter::settle(Incoming call) {
   const wire::Settle& settle = call.request().settle();
   const auto extent = co_await cases_.open(ExtentId{settle.extent()});
-  extent->stake_of(call.from()).settle(settle.keep());
+  extent->settle(call.from(), kOrdinaryClaim, settle.keep());
   changed_.notify_all();
   call.reply();
+}
+
+// ---- Batches
+
+/// Parts that are not granted stay without a verdict, unless one is refused.
+Task<> Arbiter::claim_batch(Incoming call) {
+  const wire::ClaimBatch& batch = call.request().claim_batch();
+  if (batch.id() == kOrdinaryClaim) throw Malformed("batch of claims");
+  wire::Reply reply;
+  std::list<BatchPart> waiting;
+  bool is_refused = false;
+  const auto is_judged = [&](BatchPart& part) {
+    if (!is_refused && !try_judge(part, call.from(), batch.id())) return false;
+    is_refused = is_refused || part.grant.verdict() == wire::Grant::REFUSED;
+    return true;
+  };
+  for (const wire::ClaimBatch::Part& wanted : batch.parts()) {
+    const ExtentId id{wanted.extent()};
+    auto extent = co_await cases_.open(id);
+    BatchPart part{id, std::move(extent), wire::decode(wanted.bytes(), extent_bytes_),
+                   *reply.mutable_grants()->add_grants()};
+    if (!is_judged(part)) waiting.push_back(std::move(part));
+  }
+  const Time deadline = context_.loop.now() + std::chrono::microseconds(batch.patience_us());
+  for (waiting.remove_if(is_judged); !waiting.empty() && context_.loop.now() < deadline;
+       waiting.remove_if(is_judged)) {
+    co_await changed_.wait_for(deadline - context_.loop.now());
+  }
+  call.reply(std::move(reply));
+}
+
+/// This worker chooses the place of a new extent, since no one writer has a claim to it.
+bool Arbiter::try_judge(BatchPart& part, WorkerId claimant, uint32_t batch_id) {
+  ExtentCase& extent = *part.extent;
+  if (!clear_the_way(part.id, extent, claimant, part.bytes)) return false;
+  if (extent.is_free() && !layout_.at(part.id)) extent.proposal = placer_.choose();
+  std::optional<wire::Grant> grant = extent.judge(claimant, part.bytes, batch_id);
+  if (grant) part.grant = std::move(*grant);
+  return grant.has_value();
+}
+
+Task<> Arbiter::settle_batch(Incoming call) {
+  const wire::SettleBatch& batch = call.request().settle_batch();
+  for (const uint64_t id : batch.extents()) {
+    const auto extent = co_await cases_.open(ExtentId{id});
+    extent->settle(call.from(), batch.id(), batch.keep());
+    changed_.notify_all();
+  }
+  call.reply();
+}
+
+// ---- For those who read their writes back
+
+Task<IntervalSet> ask_for_claims(Peers& peers, const Layout& layout, BlockId block, WorkerId worker,
+                                 uint32_t block_bytes) {
+  wire::Request request;
+  request.mutable_list_claims()->set_block(raw(block));
+  request.mutable_list_claims()->set_worker(raw(worker));
+  const Answer answer =
+      co_await peers.call(arbiter_of(extent_of(block), layout), std::move(request));
+  co_return wire::decode(answer.head.claimed(), block_bytes);
+}
+
+Task<> Arbiter::list_claims(Incoming call) {
+  const wire::ListClaims& asked = call.request().list_claims();
+  const BlockId block{asked.block()};
+  const auto extent = co_await cases_.open(extent_of(block));
+  const Interval window = place_in_extent(block, extent_bytes_ / kExtentBlocks);
+  wire::Reply reply;
+  *reply.mutable_claimed() =
+      wire::encode(extent->writable_by(static_cast<WorkerId>(asked.worker()), window));
+  call.reply(std::move(reply));
 }
 
 }  // namespace epocharray

@@ -4,12 +4,16 @@
 #include "claims/extent_case.h"
 #include "claims/extent_table.h"
 #include "membership/peers.h"
-#include "ownership/layout.h"
+#include "ownership/placer.h"
 
 namespace epocharray {
 
 /// The owner; or, for an extent that nobody owns, a member chosen by hash.
 WorkerId arbiter_of(ExtentId extent, const Layout& layout);
+
+/// Asks the arbiter for bytes of the block that include all of a worker's claims, and no others'.
+Task<IntervalSet> ask_for_claims(Peers& peers, const Layout& layout, BlockId block, WorkerId worker,
+                                 uint32_t block_bytes);
 
 /// An extent is *free*, then *delegated* to its first claimant, who keeps its own books. A second
 /// claimant makes the arbiter recall those books, and the extent is *contested* from then on:
@@ -19,22 +23,38 @@ WorkerId arbiter_of(ExtentId extent, const Layout& layout);
 /// that nobody else has or was lent. It draws on them without a message. A loan refuses nobody: a
 /// claim that meets it waits until the borrower has said what it drew.
 ///
+/// A BatchClaim is always recorded here, even in an extent that is delegated to its sender.
+///
 /// It lives for one epoch, on the loop.
 class Arbiter {
  public:
-  Arbiter(Context& context, Peers& peers, const Layout& layout, const TableSpace& space);
+  Arbiter(Context& context, Peers& peers, const Layout& layout, Placer& placer,
+          const TableSpace& space);
 
   /// Each answers the request of its name in wire/messages.proto.
   Task<> delegate(Incoming call);
   Task<> claim(Incoming call);
   Task<> settle(Incoming call);
+  Task<> claim_batch(Incoming call);
+  Task<> settle_batch(Incoming call);
+  Task<> list_claims(Incoming call);
 
   /// See ExtentTable::close.
   Task<> close() { return cases_.close(); }
 
  private:
+  /// One extent of a batch, until it is judged.
+  struct BatchPart {
+    ExtentId id{};
+    ExtentTable<ExtentCase>::Handle extent;
+    IntervalSet bytes;
+    wire::Grant& grant;
+  };
+
   wire::Grant grant_delegation(ExtentCase& extent, const wire::Wish& wish, WorkerId claimant) const;
-  Task<> recall(ExtentId id, ExtentCase& extent);
+  bool clear_the_way(ExtentId id, ExtentCase& extent, WorkerId claimant, const IntervalSet& bytes);
+  bool try_judge(BatchPart& part, WorkerId claimant, uint32_t batch_id);
+  Task<> recall(ExtentId id);
   bool recall_loans(ExtentId id, ExtentCase& extent, WorkerId claimant, const IntervalSet& bytes);
   Task<> recall_loan(ExtentId id, WorkerId borrower);
   Task<IntervalSet> ask_what_was_claimed(ExtentId id, WorkerId worker);
@@ -42,6 +62,7 @@ class Arbiter {
   Context& context_;
   Peers& peers_;
   const Layout& layout_;
+  Placer& placer_;
   Scope& scope_;
   const uint32_t extent_bytes_;
   ExtentTable<ExtentCase> cases_;

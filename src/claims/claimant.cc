@@ -3,6 +3,7 @@
 #include <map>
 
 #include "claims/arbiter.h"
+#include "claims/batch_claim.h"
 #include "claims/packing.h"
 
 namespace epocharray {
@@ -10,6 +11,9 @@ namespace {
 
 constexpr size_t kMaxWishesAtOnce = 4096;
 constexpr size_t kMaxParallelRequests = 32;
+/// A book's ClaimMap has only one claimant.
+constexpr ClaimMap::Claimant kSelf = 1;
+constexpr size_t kMaxPackedHintBytes = 1 << 10;
 
 ExtentId extent_at(const Claim& claim, uint64_t index) {
   return ExtentId{raw(claim.first) + index};
@@ -17,19 +21,29 @@ ExtentId extent_at(const Claim& claim, uint64_t index) {
 
 }  // namespace
 
+bool Claimant::Book::allows(Interval wanted) const {
+  return delegated || loan.covers(wanted) || bytes.covers(wanted, kSelf);
+}
+
 std::string Claimant::Book::pack() const {
   Packer packer;
-  packer.number(delegated).number(asked).number(locked).number(tentative);
-  return packer.set(bytes).number(proposal.packed()).set(loan).set(drawn).finish();
+  packer.number(delegated).number(asked).number(has_claimed).number(locked).number(tentative);
+  if (delegated || bytes.heap_bytes() <= kMaxPackedHintBytes) {
+    bytes.pack(packer);
+  } else {
+    ClaimMap().pack(packer);
+  }
+  return packer.number(proposal.packed()).set(loan).set(drawn).finish();
 }
 
 Claimant::Book Claimant::Book::unpack(std::string_view bytes) {
   Unpacker packed(bytes);
   Book book;
-  for (bool* flag : {&book.delegated, &book.asked, &book.locked, &book.tentative}) {
+  for (bool* flag :
+       {&book.delegated, &book.asked, &book.has_claimed, &book.locked, &book.tentative}) {
     *flag = packed.flag();
   }
-  book.bytes = packed.set();
+  book.bytes = ClaimMap::unpack(packed);
   book.proposal = Placement::unpack(packed.number());
   book.loan = packed.set();
   book.drawn = packed.set();
@@ -79,13 +93,32 @@ Task<std::optional<Refusal>> Claimant::claim(std::span<const Claim> claims) {
   co_return std::nullopt;
 }
 
+bool Claimant::try_claim(ExtentId extent, Interval bytes) {
+  const std::optional<OpenBook> book = books_.try_open(extent);
+  if (!book || (*book)->locked || !(*book)->allows(bytes)) return false;
+  if (!(*book)->delegated) strides_.note(extent, bytes);
+  enter(**book, bytes);
+  return true;
+}
+
+BatchClaim Claimant::begin_batch(int tries) {
+  return {context_, peers_, layout_, *this, batches_++ % UINT32_MAX + 1, tries};
+}
+
+Task<> Claimant::note_placement(ExtentId extent, Placement placement) {
+  const OpenBook book = co_await books_.open(extent);
+  book->proposal = placement;
+  book->has_claimed = true;
+}
+
 /// Leaves the book locked, whatever the answer.
 Task<std::optional<Refusal>> Claimant::lock(ExtentId extent, const IntervalSet& bytes, bool is_last,
                                             Strides::Guess guess) {
   const OpenBook book = co_await books_.open(extent);
   while (book->locked) co_await unlocked_.wait();
   book->locked = true;
-  if (book->allows(bytes)) co_return std::nullopt;
+  const auto is_allowed = [&](Interval wanted) { return book->allows(wanted); };
+  if (std::ranges::all_of(bytes, is_allowed)) co_return std::nullopt;
   co_return co_await ask_arbiter(extent, *book, bytes, is_last, guess);
 }
 
@@ -114,8 +147,7 @@ Task<std::optional<Refusal>> Claimant::ask_arbiter(ExtentId extent, Book& book,
   book.drawn.clear();
   book.tentative = grant.verdict() == wire::Grant::GRANTED && !is_last;
   if (grant.verdict() != wire::Grant::REFUSED) co_return std::nullopt;
-  co_return Refusal{
-      extent, {grant.overlap_begin(), grant.overlap_end()}, static_cast<WorkerId>(grant.rival())};
+  co_return Refusal::of(extent, grant);
 }
 
 /// Enters or withdraws the claim, and unlocks its books.
@@ -126,7 +158,9 @@ Task<> Claimant::conclude(std::span<const Claim> claims, std::optional<ExtentId>
       const ExtentId extent = extent_at(claim, index);
       if (refused_at && extent > *refused_at) break;
       OpenBook book = co_await books_.open(extent);
-      if (!refused_at) enter(*book, claim.bytes);
+      for (const Interval bytes : claim.bytes) {
+        if (!refused_at) enter(*book, bytes);
+      }
       if (std::exchange(book->tentative, false)) {
         calls.spawn(settle(extent, std::move(book), !refused_at));
         co_await calls.wait(kMaxParallelRequests);
@@ -138,8 +172,9 @@ Task<> Claimant::conclude(std::span<const Claim> claims, std::optional<ExtentId>
   co_await calls.wait();
 }
 
-void Claimant::enter(Book& book, const IntervalSet& bytes) {
-  book.bytes.add(bytes);
+void Claimant::enter(Book& book, Interval bytes) {
+  book.bytes.add(bytes, kSelf);
+  book.has_claimed = true;
   if (!book.loan.covers(bytes)) return;
   book.drawn.add(bytes);
   context_.counters.add(Counter::claims_on_loan);
@@ -219,9 +254,10 @@ Task<> Claimant::answer_recall(Incoming call) {
   book->loan.clear();
   // If nothing was claimed, the extent goes to the other, together with the choice of its
   // placement.
-  if (book->bytes.empty()) placer_.cancel(std::exchange(book->proposal, {}));
+  if (!book->has_claimed) placer_.cancel(std::exchange(book->proposal, {}));
   wire::Reply reply;
-  *reply.mutable_recalled() = wire::encode(was_delegated ? book->bytes : book->drawn);
+  *reply.mutable_claimed() =
+      wire::encode(was_delegated ? book->bytes.bytes_of(kSelf, {0, UINT32_MAX}) : book->drawn);
   call.reply(std::move(reply));
 }
 

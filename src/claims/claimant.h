@@ -3,12 +3,15 @@
 
 #include <span>
 
+#include "claims/claim_map.h"
 #include "claims/extent_table.h"
 #include "claims/strides.h"
 #include "membership/peers.h"
 #include "ownership/placer.h"
 
 namespace epocharray {
+
+class BatchClaim;
 
 /// The same bytes of each of `extents` consecutive extents.
 struct Claim {
@@ -22,6 +25,11 @@ struct Refusal {
   ExtentId extent{};
   Interval bytes;
   WorkerId rival{};
+
+  static Refusal of(ExtentId extent, const wire::Grant& grant) {
+    return {
+        extent, {grant.overlap_begin(), grant.overlap_end()}, static_cast<WorkerId>(grant.rival())};
+  }
 };
 
 /// It keeps a *book* for each extent. A claim is settled in that book alone if the extent is
@@ -34,7 +42,9 @@ struct Refusal {
 /// It lives for one epoch, on the loop.
 class Claimant {
   struct Book {
-    IntervalSet bytes;  // All that this worker has claimed.
+    /// What this worker has claimed, batches aside. Unless the extent is delegated, the arbiter
+    /// knows that too. Then it only saves messages, and is not packed if it is large.
+    ClaimMap bytes;
     IntervalSet loan;
     /// What it has claimed of its last loan. That outlasts a recall, since the next claim may
     /// overtake the recall's reply, and so has to say it again.
@@ -42,13 +52,12 @@ class Claimant {
     Placement proposal;  // The one that was accepted, if nobody owns the extent.
     bool delegated = false;
     bool asked = false;  // The arbiter has answered before, so asking for the delegation is futile.
+    bool has_claimed = false;  // So `proposal` can no longer change.
     bool locked = false;
     bool tentative = false;  // The arbiter waits to hear whether the claim under way succeeds.
 
     /// Whether these bytes can be claimed without a message.
-    bool allows(const IntervalSet& wanted) const {
-      return delegated || bytes.covers(wanted) || loan.covers(wanted);
-    }
+    bool allows(Interval wanted) const;
     size_t heap_bytes() const {
       return bytes.heap_bytes() + loan.heap_bytes() + drawn.heap_bytes();
     }
@@ -64,11 +73,18 @@ class Claimant {
 
   /// All or nothing. The extents must ascend. Cancel it only together with the epoch.
   Task<std::optional<Refusal>> claim(std::span<const Claim> claims);
+  /// The same, if it needs no wait. Otherwise false, and nothing has happened.
+  bool try_claim(ExtentId extent, Interval bytes);
   /// Asks for those delegations that are free, with one request to each arbiter.
   Task<> ask_for_delegations(std::vector<ExtentId> extents);
   Task<> answer_recall(Incoming call);
   /// See ExtentTable::close.
   Task<> close() { return books_.close(); }
+
+  /// `tries` is how often the same batch has been withdrawn before.
+  BatchClaim begin_batch(int tries);
+  /// A batch was granted bytes in an extent that nobody owns yet, and that will lie there.
+  Task<> note_placement(ExtentId extent, Placement placement);
 
   /// Keeps the extent's book in memory, for the two calls below.
   Task<OpenBook> open(ExtentId extent) { return books_.open(extent); }
@@ -86,7 +102,7 @@ class Claimant {
                                            bool is_last, Strides::Guess guess);
   Task<> conclude(std::span<const Claim> claims, std::optional<ExtentId> refused_at);
   Task<> settle(ExtentId extent, OpenBook book, bool keep);
-  void enter(Book& book, const IntervalSet& bytes);
+  void enter(Book& book, Interval bytes);
   void unlock(Book& book);
   wire::Wish wish_for(ExtentId extent, const Book& book);
   void note_grant(Book& book, const wire::Wish& wish, const wire::Grant& grant);
@@ -99,6 +115,7 @@ class Claimant {
   Strides strides_;
   ExtentTable<Book> books_;
   Signal unlocked_;
+  uint32_t batches_ = 0;
 };
 
 }  // namespace epocharray

@@ -2,86 +2,158 @@
 
 #include <algorithm>
 
-#include "claims/packing.h"
-
 namespace epocharray {
 
-void ExtentCase::Stake::end_loan(const IntervalSet& drawn) {
-  bytes.add(drawn);
-  loan.clear();
+ClaimMap::Claimant ExtentCase::number_of(WorkerId worker) const {
+  return static_cast<ClaimMap::Claimant>(std::ranges::find(claimants_, worker) -
+                                         claimants_.begin() + 1);
 }
 
-void ExtentCase::Stake::settle(bool keep) {
-  if (keep) bytes.add(tentative);
-  tentative.clear();
+ClaimMap::Claimant ExtentCase::enrol(WorkerId worker) {
+  const ClaimMap::Claimant number = number_of(worker);
+  if (number > claimants_.size()) claimants_.push_back(worker);
+  return number;
 }
 
-ExtentCase::Stake& ExtentCase::stake_of(WorkerId worker) {
-  const auto found = std::ranges::find(stakes, worker, &Stake::worker);
-  return found != stakes.end() ? *found : stakes.emplace_back(Stake{worker});
+bool ExtentCase::may_be_delegated_to(WorkerId worker) const {
+  const bool is_alone = claimants_.size() == 1 && claimants_[0] == worker && !was_recalled_;
+  return is_free() || (delegate == WorkerId::none && is_alone);
 }
+
+void ExtentCase::end_delegation(const IntervalSet& claimed) {
+  if (!claimed.empty()) claimed_.add(claimed, enrol(delegate));
+  was_recalled_ = !claimants_.empty();
+  delegate = WorkerId::none;
+  recalling = false;
+}
+
+// ---- Claims
 
 std::optional<wire::Grant> ExtentCase::judge(WorkerId claimant, const IntervalSet& bytes,
-                                             bool tentative) {
+                                             std::optional<uint32_t> tentative_id) {
   wire::Grant grant;
-  bool must_wait = false;
-  for (const Stake& rival : stakes) {
-    if (rival.worker == claimant) continue;
-    if (const std::optional<Interval> overlap = rival.bytes.first_overlap(bytes)) {
-      grant.set_verdict(wire::Grant::REFUSED);
-      grant.set_rival(raw(rival.worker));
-      grant.set_overlap_begin(overlap->begin);
-      grant.set_overlap_end(overlap->end);
-      return grant;
-    }
-    must_wait = must_wait || rival.tentative.first_overlap(bytes);
+  if (const auto conflict = claimed_.first_conflict(bytes, number_of(claimant))) {
+    grant.set_verdict(wire::Grant::REFUSED);
+    grant.set_rival(raw(claimants_[conflict->claimant - 1]));
+    grant.set_overlap_begin(conflict->bytes.begin);
+    grant.set_overlap_end(conflict->bytes.end);
+    return grant;
   }
-  if (must_wait) return std::nullopt;
-  Stake& stake = stake_of(claimant);
-  (tentative ? stake.tentative : stake.bytes).add(bytes);
+  if (meets_tentative(claimant, bytes)) return std::nullopt;
+  const ClaimMap::Claimant number = enrol(claimant);
+  if (!tentative_id) {
+    claimed_.add(bytes, number);
+  } else if (const auto own = find_tentative(claimant, *tentative_id); own != tentative_.end()) {
+    own->bytes.add(bytes);
+  } else {
+    tentative_.push_back({claimant, *tentative_id, bytes});
+  }
   grant.set_verdict(wire::Grant::GRANTED);
   grant.set_placement(proposal.packed());
   return grant;
 }
 
-uint32_t ExtentCase::lend(WorkerId borrower, const IntervalSet& wanted, uint32_t extent_bytes) {
-  Stake& stake = stake_of(borrower);
-  if (stake.recalling) return 0;
-  uint32_t limit = extent_bytes;
-  for (const Stake& rival : stakes) {
-    if (rival.worker == borrower) continue;
-    for (const IntervalSet* held : {&rival.bytes, &rival.tentative, &rival.loan}) {
-      if (const auto overlap = held->first_overlap(wanted)) limit = std::min(limit, overlap->begin);
-    }
+bool ExtentCase::meets_tentative(WorkerId claimant, const IntervalSet& bytes) const {
+  return std::ranges::any_of(tentative_, [&](const Tentative& rival) {
+    return rival.worker != claimant && rival.bytes.first_overlap(bytes);
+  });
+}
+
+std::vector<ExtentCase::Tentative>::iterator ExtentCase::find_tentative(WorkerId worker,
+                                                                        uint32_t id) {
+  return std::ranges::find_if(
+      tentative_, [&](const Tentative& one) { return one.worker == worker && one.id == id; });
+}
+
+void ExtentCase::settle(WorkerId claimant, uint32_t tentative_id, bool keep) {
+  const auto settled = find_tentative(claimant, tentative_id);
+  if (settled == tentative_.end()) return;
+  if (keep) claimed_.add(settled->bytes, enrol(claimant));
+  tentative_.erase(settled);
+}
+
+IntervalSet ExtentCase::writable_by(WorkerId worker, Interval window) const {
+  if (delegate == worker) return IntervalSet({0, window.size()});
+  IntervalSet bytes = claimed_.bytes_of(number_of(worker), window).slice(window);
+  for (const Tentative& own : tentative_) {
+    if (own.worker == worker) bytes.add(own.bytes.slice(window));
   }
-  stake.loan = wanted.slice({0, limit});
+  for (const Loan& own : loans) {
+    if (own.worker == worker) bytes.add(own.bytes.slice(window));
+  }
+  return bytes;
+}
+
+// ---- Loans
+
+uint32_t ExtentCase::lend(WorkerId borrower, const IntervalSet& wanted, uint32_t extent_bytes) {
+  auto loan = std::ranges::find(loans, borrower, &Loan::worker);
+  if (loan == loans.end()) loan = loans.insert(loans.end(), {borrower});
+  if (loan->recalling) return 0;
+  const auto conflict = claimed_.first_conflict(wanted, number_of(borrower));
+  uint32_t limit = conflict ? conflict->bytes.begin : extent_bytes;
+  const auto stop_at = [&](const auto& rival) {
+    if (rival.worker == borrower) return;
+    if (const auto overlap = rival.bytes.first_overlap(wanted)) {
+      limit = std::min(limit, overlap->begin);
+    }
+  };
+  std::ranges::for_each(tentative_, stop_at);
+  std::ranges::for_each(loans, stop_at);
+  loan->bytes = wanted.slice({0, limit});
   return limit;
 }
 
-size_t ExtentCase::heap_bytes() const {
-  size_t bytes = stakes.capacity() * sizeof(Stake);
-  for (const Stake& one : stakes) {
-    bytes += one.bytes.heap_bytes() + one.tentative.heap_bytes() + one.loan.heap_bytes();
+void ExtentCase::end_loan(WorkerId borrower, const IntervalSet& drawn, bool ends_recall) {
+  if (claimed_.first_conflict(drawn, number_of(borrower)) || meets_tentative(borrower, drawn)) {
+    throw Malformed("loan");
   }
+  claimed_.add(drawn, enrol(borrower));
+  const auto loan = std::ranges::find(loans, borrower, &Loan::worker);
+  if (loan == loans.end()) return;
+  loan->bytes = {};
+  if (ends_recall || !loan->recalling) loans.erase(loan);
+}
+
+// ---- Its memory
+
+size_t ExtentCase::heap_bytes() const {
+  size_t bytes = claimed_.heap_bytes() + claimants_.capacity() * sizeof(WorkerId) +
+                 tentative_.capacity() * sizeof(Tentative) + loans.capacity() * sizeof(Loan);
+  for (const Tentative& one : tentative_) bytes += one.bytes.heap_bytes();
+  for (const Loan& one : loans) bytes += one.bytes.heap_bytes();
   return bytes;
 }
 
 std::string ExtentCase::pack() const {
   Packer packer;
-  packer.number(proposal.packed()).number(raw(delegate)).number(stakes.size());
-  for (const Stake& one : stakes) {
-    packer.number(raw(one.worker)).set(one.bytes).set(one.tentative).set(one.loan);
+  packer.number(proposal.packed()).number(raw(delegate)).number(was_recalled_);
+  packer.number(claimants_.size());
+  for (const WorkerId worker : claimants_) packer.number(raw(worker));
+  claimed_.pack(packer);
+  packer.number(tentative_.size());
+  for (const Tentative& one : tentative_) {
+    packer.number(raw(one.worker)).number(one.id).set(one.bytes);
   }
+  packer.number(loans.size());
+  for (const Loan& one : loans) packer.number(raw(one.worker)).set(one.bytes);
   return packer.finish();
 }
 
 ExtentCase ExtentCase::unpack(std::string_view bytes) {
   Unpacker packed(bytes);
-  ExtentCase extent{Placement::unpack(packed.number()), static_cast<WorkerId>(packed.number())};
-  extent.stakes.resize(packed.number());
-  for (Stake& one : extent.stakes) {
-    one = {static_cast<WorkerId>(packed.number()), packed.set(), packed.set(), packed.set()};
-  }
+  const auto worker = [&] { return static_cast<WorkerId>(packed.number()); };
+  ExtentCase extent;
+  extent.proposal = Placement::unpack(packed.number());
+  extent.delegate = worker();
+  extent.was_recalled_ = packed.flag();
+  extent.claimants_.resize(packed.number());
+  std::ranges::generate(extent.claimants_, worker);
+  extent.claimed_ = ClaimMap::unpack(packed);
+  extent.tentative_.resize(packed.number());
+  for (Tentative& one : extent.tentative_) one = {worker(), packed.number(), packed.set()};
+  extent.loans.resize(packed.number());
+  for (Loan& one : extent.loans) one = {worker(), packed.set()};
   return extent;
 }
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/interval_set.h"
+#include "claims/claim_map.h"
 #include "ownership/layout.h"
 #include "wire/messages.pb.h"
 
@@ -12,40 +12,67 @@ namespace epocharray {
 
 /// A record of the Arbiter's ExtentTable. The `recalling` flags are not packed, since whoever sets
 /// one keeps the record open until it has cleared it.
-struct ExtentCase {
-  /// One worker's bytes in a contested extent.
-  struct Stake {
+class ExtentCase {
+ public:
+  struct Loan {
     WorkerId worker{};
-    IntervalSet bytes;      ///< Claimed for good.
-    IntervalSet tentative;  ///< Claimed as part of something that may yet be refused elsewhere.
-    IntervalSet loan;
-    /// Its loan is being recalled. Meanwhile it gets no new one, which the reply would not cover.
+    IntervalSet bytes;
+    /// While a recall is unanswered the worker gets no new loan, which the reply would not cover.
     bool recalling = false;
-
-    void end_loan(const IntervalSet& drawn);
-    /// Keeps or withdraws the tentative bytes.
-    void settle(bool keep);
   };
 
-  Placement proposal;  ///< The delegate's, if nobody owns the extent.
+  Placement proposal;  ///< Where the extent will lie, if nobody owns it yet.
   WorkerId delegate = WorkerId::none;
-  bool recalling = false;     ///< The delegation is being recalled.
-  std::vector<Stake> stakes;  ///< Not empty once it is contested.
+  bool recalling = false;  ///< The delegation is being recalled.
+  std::vector<Loan> loans;
 
-  bool is_free() const { return delegate == WorkerId::none && stakes.empty(); }
-  /// Makes it if there is none, which may move the others.
-  Stake& stake_of(WorkerId worker);
+  /// Whether nobody has claimed anything here, or has the delegation.
+  bool is_free() const { return delegate == WorkerId::none && claimants_.empty(); }
+  /// Also true if only this worker's batches have been here.
+  bool may_be_delegated_to(WorkerId worker) const;
+  /// Enters what the delegate has claimed.
+  void end_delegation(const IntervalSet& claimed);
 
   /// Grants or refuses a claim that meets nobody else's loan. Nothing if the claim has to wait,
-  /// because all that it meets are tentative bytes.
-  std::optional<wire::Grant> judge(WorkerId claimant, const IntervalSet& bytes, bool tentative);
+  /// because all that it meets are tentative bytes. With a `tentative_id`, which is the claimant's
+  /// own choice, the grant stays tentative until `settle`.
+  std::optional<wire::Grant> judge(WorkerId claimant, const IntervalSet& bytes,
+                                   std::optional<uint32_t> tentative_id);
+  /// Keeps or withdraws the tentative bytes, if there are any.
+  void settle(WorkerId claimant, uint32_t tentative_id, bool keep);
+
   /// Lends `wanted` up to the first byte of it that another has or was lent, and returns that
   /// limit.
   uint32_t lend(WorkerId borrower, const IntervalSet& wanted, uint32_t extent_bytes);
+  /// Enters what the borrower has drawn.
+  void end_loan(WorkerId borrower, const IntervalSet& drawn, bool ends_recall);
+
+  /// Bytes of the window, counted from its start, that include all which the worker has claimed,
+  /// and none that another has.
+  IntervalSet writable_by(WorkerId worker, Interval window) const;
 
   size_t heap_bytes() const;
   std::string pack() const;
   static ExtentCase unpack(std::string_view bytes);
+
+ private:
+  /// Claimed as part of something that may yet be refused elsewhere.
+  struct Tentative {
+    WorkerId worker{};
+    uint32_t id = 0;
+    IntervalSet bytes;
+  };
+
+  /// Its place in `claimants_`, from 1 on, or the place that it would get.
+  ClaimMap::Claimant number_of(WorkerId worker) const;
+  ClaimMap::Claimant enrol(WorkerId worker);
+  bool meets_tentative(WorkerId claimant, const IntervalSet& bytes) const;
+  std::vector<Tentative>::iterator find_tentative(WorkerId worker, uint32_t id);
+
+  std::vector<WorkerId> claimants_;
+  ClaimMap claimed_;
+  std::vector<Tentative> tentative_;
+  bool was_recalled_ = false;  // A delegation was recalled, and had been used.
 };
 
 }  // namespace epocharray

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "claims/heap_allowance.h"
 #include "claims/packed_records.h"
 
 namespace epocharray {
@@ -16,11 +17,15 @@ struct TableSpace {
   Scope& scope;
   size_t memory_bytes = 0;  ///< For each table.
   size_t block_bytes = 0;
+  HeapAllowance& allowance;
 };
 
 /// Claims can't be refused for want of memory, and can't be forgotten before the sync. So when the
 /// *open* records outgrow their half of the memory, a sweep packs those that were used least
 /// lately. A record stays open, and at its address, while there is a Handle of it.
+///
+/// A table that has had to unpack records is too small for the way in which it is used. Before its
+/// next sweep it asks for twice that much more memory. One that is used in order never asks.
 ///
 /// A Record has `size_t heap_bytes() const`, `std::string pack() const`, which is empty for a new
 /// one, and `static Record unpack(std::string_view)`.
@@ -53,6 +58,8 @@ class ExtentTable {
 
   explicit ExtentTable(const TableSpace& space)
       : context_(space.context),
+        allowance_(space.allowance),
+        allowed_bytes_(space.allowance.open_account()),
         packed_(space.spill, space.memory_bytes / 2,
                 std::min(space.block_bytes, space.memory_bytes / 8 + 1)),
         kept_bytes_(space.memory_bytes / 4),
@@ -64,15 +71,27 @@ class ExtentTable {
 
   /// Makes the record if there is none. It waits for nothing but this worker's disk.
   Task<Handle> open(ExtentId extent) {
-    while (!open_.contains(extent) && (is_busy_ || is_overfull())) co_await changed_.wait();
+    while (!open_.contains(extent) && (is_busy_ || is_overfull())) {
+      overfull_.notify_all();  // The allowance may have ended, and that wakes no sweep.
+      co_await changed_.wait();
+    }
     auto found = open_.find(extent);
     if (found == open_.end()) {
       std::optional<PackedRecords::Record> packed;
       if (packed_.may_contain(extent)) packed = co_await search(extent);
       found = open_.emplace(extent, Slot()).first;
-      if (packed && packed->extent == extent) found->second.record = Record::unpack(packed->bytes);
+      if (packed && packed->extent == extent) {
+        found->second.record = Record::unpack(packed->bytes);
+        unpacked_bytes_ += kSlotBytes + found->second.record.heap_bytes();
+      }
     }
     co_return Handle(*this, found->second);
+  }
+  /// Nothing unless the record is open already.
+  std::optional<Handle> try_open(ExtentId extent) {
+    const auto found = open_.find(extent);
+    if (found == open_.end()) return std::nullopt;
+    return Handle(*this, found->second);
   }
 
   /// The first extent from this one on that has a record.
@@ -107,7 +126,9 @@ class ExtentTable {
   /// The map's node, and what malloc adds to it.
   static constexpr size_t kSlotBytes = sizeof(Slot) + 56;
 
-  bool is_overfull() const { return open_bytes_ > limit_bytes_; }
+  bool is_overfull() const { return open_bytes_ > limit_bytes_ + allowed_bytes_; }
+  /// What a sweep leaves open on top of `kept_bytes_`.
+  size_t kept_of_allowance() const { return allowed_bytes_ / 8 * 7; }
 
   void release(Slot& slot) {
     const bool was_overfull = is_overfull();
@@ -139,6 +160,11 @@ class ExtentTable {
     for (;;) {
       while (!is_overfull()) co_await overfull_.wait();
       while (is_busy_) co_await changed_.wait();
+      allowance_.raise(allowed_bytes_, 2 * std::exchange(unpacked_bytes_, 0));
+      if (!is_overfull()) {
+        changed_.notify_all();
+        continue;
+      }
       is_busy_ = true;
       was_swept_ = true;
       context_.counters.add(Counter::claim_sweeps);
@@ -157,7 +183,7 @@ class ExtentTable {
     std::ranges::sort(uses, std::greater());
     size_t newer_bytes = 0;
     for (const auto& [use, bytes] : uses) {
-      if (newer_bytes >= kept_bytes_) return use;
+      if (newer_bytes >= kept_bytes_ + kept_of_allowance()) return use;
       newer_bytes += bytes;
     }
     return 0;
@@ -174,16 +200,19 @@ class ExtentTable {
       return true;
     });
     // Whatever had to stay, there is room now.
-    limit_bytes_ = open_bytes_ + kept_bytes_;
+    limit_bytes_ = open_bytes_ - std::min(open_bytes_, kept_of_allowance()) + kept_bytes_;
     return records;
   }
 
   Context& context_;
+  HeapAllowance& allowance_;
+  size_t& allowed_bytes_;
   std::map<ExtentId, Slot> open_;
   PackedRecords packed_;     // Of a record that is open too, this has an older form.
   const size_t kept_bytes_;  // What a sweep leaves open.
-  size_t limit_bytes_;       // The next sweep begins beyond this.
+  size_t limit_bytes_;       // The next sweep begins beyond this and the allowance.
   size_t open_bytes_ = 0;
+  size_t unpacked_bytes_ = 0;  // Since the last sweep.
   uint64_t uses_ = 0;
   bool is_busy_ = false;  // Somebody is using `packed_`.
   bool was_swept_ = false;

@@ -21,6 +21,10 @@ class Packer {
     }
     return *this;
   }
+  Packer& bytes(std::span<const std::byte> bytes) {
+    bytes_.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    return *this;
+  }
   /// Without the zeros at its end, so a record that has nothing else is empty.
   std::string finish() {
     bytes_.erase(bytes_.find_last_not_of('\0') + 1);
@@ -37,6 +41,10 @@ class Unpacker {
 
   uint32_t number() { return rest_.empty() ? 0 : static_cast<uint32_t>(take_varint(rest_)); }
   bool flag() { return number() != 0; }
+  /// `into` must be zeros, since those at the record's end were left out.
+  void bytes(std::span<std::byte> into) {
+    rest_.remove_prefix(rest_.copy(reinterpret_cast<char*>(into.data()), into.size()));
+  }
   IntervalSet set() {
     IntervalSet intervals;
     for (uint32_t count = number(), end = 0; count > 0; --count) {

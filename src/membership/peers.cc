@@ -20,7 +20,8 @@ constexpr size_t kPaddingBytes = 16 << 10;
 Lane lane_of(const wire::Request& request) {
   if (request.has_write() || request.has_accumulate() || request.has_write_parts())
     return Lane::write;
-  if (request.has_fetch() || request.has_fetch_parts() || request.has_get_snapshot())
+  if (request.has_fetch() || request.has_read_back() || request.has_fetch_parts() ||
+      request.has_get_snapshot())
     return Lane::read;
   return Lane::control;
 }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "view/scatter.h"
+
 namespace epocharray {
 namespace {
 
@@ -64,8 +66,11 @@ Task<std::vector<OpenWrite>> Access::write(ArrayId array, std::vector<Range> ran
                                            Intent intent) {
   const ArrayShape shape = shape_of(array, ranges);
   const std::vector<Piece> pieces = pieces_of(shape, ranges);
+  if (pieces.size() == 1 && intent == Intent::write) {
+    read_ahead_if_missing(shape, pieces[0].block);
+    view_.start_loading(pieces[0].block);  // While the claim is on its way.
+  }
   co_await claim_all(shape, ranges);
-  if (pieces.size() == 1 && intent == Intent::write) read_ahead_if_missing(shape, pieces[0].block);
   std::vector<OpenWrite> writes = co_await open_writes_.open(shape, pieces, intent);
   context_.counters.add(Counter::write_checkouts, writes.size());
   co_return writes;
@@ -127,8 +132,12 @@ Task<> Access::claim_all(const ArrayShape& shape, std::span<const Range> ranges)
   const std::vector<Claim> claims = shape.claims_for({ranges.begin(), ranges.end()});
   const Time asked = context_.loop.now();
   const std::optional<Refusal> refusal = co_await claimant_.claim(claims);
+  end_claim(shape, asked, refusal);
+}
+
+void Access::end_claim(const ArrayShape& shape, Time asked, const std::optional<Refusal>& refusal) {
   context_.counters.add(Counter::claim_wait_ns, (context_.loop.now() - asked).count());
-  if (!refusal) co_return;
+  if (!refusal) return;
   context_.counters.add(Counter::overlaps);
   throw Overlap(fmt::format("{} were claimed in this epoch by {} (rank {})",
                             shape.describe(refusal->extent, refusal->bytes),
@@ -183,6 +192,35 @@ Task<> Access::put_in_block(ArrayId array, uint64_t first, std::span<const std::
   const Pinned pinned = co_await view_.pin_without_loading(piece.block);
   writer_.write(permit, *cache_.find(piece.block), piece.bytes.begin, from, shape.used_bytes());
   context_.counters.add(Counter::write_checkouts);
+}
+
+bool Access::try_put(BlockId block, uint32_t offset, std::span<const std::byte> from,
+                     uint32_t used_bytes) {
+  Cache::Entry* const entry = cache_.find(block);
+  // An array that has been written in this epoch can't accumulate in it.
+  if (entry == nullptr || !has_written(array_of(block))) return false;
+  const uint32_t end = offset + static_cast<uint32_t>(from.size());
+  if (open_writes_.is_open(block, {offset, end})) return false;
+  const std::optional<Writer::Permit> permit = writer_.try_permit(extent_of(block));
+  const Interval place = place_in_extent(block, block_bytes_);
+  const Interval claimed{place.begin + offset, end == used_bytes ? place.end : place.begin + end};
+  if (!permit || !claimant_.try_claim(extent_of(block), claimed)) return false;
+  cache_.note_reuse(*entry);
+  writer_.write(*permit, *entry, offset, from, used_bytes);
+  context_.counters.add(Counter::write_checkouts);
+  return true;
+}
+
+Task<> Access::scatter(ArrayId array, ScatterOrder& order, std::span<const std::byte> records) {
+  const Range highest{order.highest_index(), order.highest_index() + 1};
+  const ArrayShape shape = shape_of(array, {&highest, 1});
+  begin_writing(shape);
+  Scatter scatter({context_, claimant_, writer_, open_writes_, scope_}, shape, order, records);
+  const Time asked = context_.loop.now();
+  const std::optional<Refusal> refusal = co_await scatter.claim();
+  end_claim(shape, asked, refusal);
+  co_await scatter.write();
+  context_.counters.add(Counter::records_scattered, records.size() / shape.record_bytes());
 }
 
 Task<> Access::get_scattered(ArrayId array, std::span<const Range> ranges,

@@ -7,6 +7,7 @@
 #include "view/array_shape.h"
 #include "view/open_writes.h"
 #include "view/read_ahead.h"
+#include "view/scatter_order.h"
 #include "view/scattered_read.h"
 #include "view/view.h"
 
@@ -31,6 +32,12 @@ class Access {
 
   /// Writes records within one block, from record `first` on, without a checkout.
   Task<> put_in_block(ArrayId array, uint64_t first, std::span<const std::byte> from);
+  /// The same, if that needs no wait and no message. Otherwise false, and nothing has happened. The
+  /// caller has checked that the bytes are records of the array, which end at `used_bytes`.
+  bool try_put(BlockId block, uint32_t offset, std::span<const std::byte> from,
+               uint32_t used_bytes);
+  /// As in RawArray. `order` has the indices.
+  Task<> scatter(ArrayId array, ScatterOrder& order, std::span<const std::byte> records);
   /// Copies the ranges into `into`, back to back.
   Task<> get_scattered(ArrayId array, std::span<const Range> ranges, std::span<std::byte> into);
 
@@ -53,6 +60,7 @@ class Access {
   void read_ahead_if_missing(const ArrayShape& shape, BlockId block);
   Task<> pin(Piece& piece);
   Task<> claim_all(const ArrayShape& shape, std::span<const Range> ranges);
+  void end_claim(const ArrayShape& shape, Time asked, const std::optional<Refusal>& refusal);
   bool discard_whole(const ArrayShape& shape, const Writer::Permit& permit, const Piece& piece);
   Task<> write_zeros(const ArrayShape& shape, const Writer::Permit& permit, const Piece& piece);
 

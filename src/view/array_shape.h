@@ -21,6 +21,7 @@ class ArrayShape {
   const std::string& name() const { return array_.name(); }
   uint64_t size() const { return array_.size(); }
   uint32_t record_bytes() const { return array_.record_bytes(); }
+  uint32_t block_bytes() const { return block_bytes_; }
   /// Of a block, without the padding.
   uint32_t used_bytes() const { return used_bytes_; }
   BlockId end_block() const { return block_at(geometry_.id, geometry_.blocks); }

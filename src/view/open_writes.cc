@@ -16,19 +16,25 @@ constexpr size_t kMaxParallelMisses = 64;
 OpenWrites::OpenWrites(Loop& loop, Cache& cache, Writer& writer, View& view, WriteBuffers& buffers)
     : loop_(loop), cache_(cache), writer_(writer), view_(view), buffers_(buffers) {}
 
-void OpenWrites::check_not_open(const ArrayShape& shape, Range range) const {
-  if (open_.empty() || range.empty()) return;
+void OpenWrites::check_places_not_open(const ArrayShape& shape, Range range) const {
   Range last_record{range.end - 1, range.end};
   const Piece first = shape.take_block(range);
   const Piece last = shape.take_block(last_record);
   check_not_open(shape, {first.block, first.bytes.begin}, {last.block, last.bytes.end});
 }
 
-void OpenWrites::check_not_open(const ArrayShape& shape, Place begin, Place end) const {
+auto OpenWrites::find_open(Place begin, Place end) const
+    -> const std::pair<const Place, Reservation>* {
   const auto after = open_.lower_bound(end);
-  if (after == open_.begin()) return;
-  const auto& [place, reservation] = *std::prev(after);
-  if (Place(place.first, reservation.end) <= begin) return;
+  if (after == open_.begin()) return nullptr;
+  const auto& last = *std::prev(after);
+  return Place(last.first.first, last.second.end) > begin ? &last : nullptr;
+}
+
+void OpenWrites::check_not_open(const ArrayShape& shape, Place begin, Place end) const {
+  const auto* found = find_open(begin, end);
+  if (found == nullptr) return;
+  const auto& [place, reservation] = *found;
   throw UsageError(fmt::format(
       "{} are in a write checkout of this worker; release or cancel it before writing them again",
       shape.describe(place.first, {place.second, reservation.end})));

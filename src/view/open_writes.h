@@ -50,7 +50,12 @@ class OpenWrites {
 
   /// Throws UsageError if any of the records are in an open write. Two copies of the same bytes
   /// would hide each other's changes, and the later release would undo the earlier one.
-  void check_not_open(const ArrayShape& shape, Range range) const;
+  void check_not_open(const ArrayShape& shape, Range range) const {
+    if (!open_.empty() && !range.empty()) check_places_not_open(shape, range);
+  }
+  bool is_open(BlockId block, Interval bytes) const {
+    return !open_.empty() && find_open({block, bytes.begin}, {block, bytes.end}) != nullptr;
+  }
 
  private:
   using Copy = OpenWrite::Copy;
@@ -61,6 +66,8 @@ class OpenWrites {
     std::optional<Writer::Permit> permit;
   };
 
+  const std::pair<const Place, Reservation>* find_open(Place begin, Place end) const;
+  void check_places_not_open(const ArrayShape& shape, Range range) const;
   void check_not_open(const ArrayShape& shape, Place begin, Place end) const;
   std::vector<OpenWrite> reserve(const ArrayShape& shape, std::span<const Piece> pieces);
   Task<> prepare_all(std::span<const OpenWrite> writes, uint32_t record_bytes, Intent intent);

@@ -15,16 +15,10 @@ constexpr size_t kBurstPrefetches = 16;
 /// Hits are not announced to the loop, so a prefetcher that is too far ahead has to look again.
 constexpr Duration kPrefetchPause = std::chrono::milliseconds(2);
 
-void copy(const IntervalSet& bytes, const Buffer& from, const Buffer& to) {
-  for (const Interval interval : bytes) {
-    std::memcpy(to.data() + interval.begin, from.data() + interval.begin, interval.size());
-  }
-}
-
 }  // namespace
 
 View::View(Context& context, Peers& peers, MachineSharing& sharing, Fetcher& fetcher,
-           Writer& writer, Cache& cache, BufferPool& overlays, const size_t& scratch_frames,
+           Writer& writer, Cache& cache, const size_t& scratch_frames,
            const WriteBuffers& write_buffers, Scope& scope)
     : context_(context),
       peers_(peers),
@@ -32,7 +26,6 @@ View::View(Context& context, Peers& peers, MachineSharing& sharing, Fetcher& fet
       fetcher_(fetcher),
       writer_(writer),
       cache_(cache),
-      overlays_(overlays),
       scratch_frames_(scratch_frames),
       write_buffers_(write_buffers),
       scope_(scope),
@@ -76,18 +69,31 @@ Task<Buffer> View::allocate() {
     // is in use. A program that writes faster than the disks would otherwise lose its working set.
     const bool is_behind = writer_.is_behind();
     if (Buffer frame = cache_.try_allocate(is_behind)) co_return frame;
-    if (!is_behind && !writer_.relieve() &&
-        cache_.lent_frames() <= scratch_frames_ + write_buffers_.cache_frames()) {
-      throw CacheExhausted(fmt::format(
-          "worker {} has pinned all {} blocks that its cache can hold; release some checkouts, or "
-          "give it a larger --cache",
-          context_.settings.name, cache_.frames()));
-    }
+    if (!is_behind && !writer_.relieve()) recall_frames();
     co_await cache_.changed().wait();
   }
 }
 
+/// Every frame is pinned or lent. Those that the claims and the piece log have borrowed come back
+/// when they are asked for, and those of loads by themselves.
+void View::recall_frames() {
+  if (cache_.lent_frames() <= scratch_frames_ + write_buffers_.cache_frames()) {
+    throw CacheExhausted(fmt::format(
+        "worker {} has pinned all {} blocks that its cache can hold; release some checkouts, or "
+        "give it a larger --cache",
+        context_.settings.name, cache_.frames()));
+  }
+  cache_.exhausted().notify_all();
+}
+
 // ---- Loads
+
+void View::start_loading(BlockId block) {
+  if (is_visible(block) || loads_.contains(block)) return;
+  if (Buffer frame = cache_.try_allocate(writer_.is_behind())) {
+    start_load(block, false, std::move(frame));
+  }
+}
 
 /// If `frame` is empty, the load waits for one.
 std::shared_ptr<View::Load> View::start_load(BlockId block, bool is_demanded, Buffer frame) {
@@ -129,26 +135,35 @@ Task<> View::load(BlockId block, std::shared_ptr<Load> load, Buffer frame) {
 Task<Buffer> View::assemble(BlockId block, Writer::Own own, Buffer frame) {
   if (own.discarded) {
     std::memset(frame.data(), 0, frame.size());
-  } else if (own.sent.bytes() == frame.size()) {
-    co_await read_back(block, own.holders, frame);
+  } else if (own.holders) {
+    co_await read_back(block, own, frame);
+    apply_pieces(own.pieces_in_outbox, frame.span());
   } else {
     frame = co_await sharing_.committed(block, std::move(frame), fetcher_);
-    if (own.sent.empty()) co_return frame;
-    // The staged block has other workers' writes too, which must not be seen yet.
-    const Buffer staged = co_await overlays_.acquire();
-    co_await read_back(block, own.holders, staged);
-    copy(own.sent, staged, frame);
   }
   co_return frame;
 }
 
-Task<> View::read_back(BlockId block, Placement holders, Buffer into) {
+Task<> View::read_back(BlockId block, const Writer::Own& own, Buffer into) {
   context_.counters.add(Counter::own_writes_read_back);
-  const WorkerId nearer = holders.includes(peers_.self()) ? peers_.self() : holders.owner;
-  for (const WorkerId holder : {nearer, holders.other_than(nearer)}) {
+  wire::Request request;
+  request.mutable_read_back()->set_block(raw(block));
+  if (own.written) *request.mutable_read_back()->mutable_written() = wire::encode(*own.written);
+  const Payload none;
+  const WorkerId nearer = own.holders.includes(peers_.self()) ? peers_.self() : own.holders.owner;
+  for (const WorkerId holder : {nearer, own.holders.other_than(nearer)}) {
     if (holder == WorkerId::none) continue;
-    const Fetched fetched = co_await fetch_block(peers_, holder, block, wire::Fetch::STAGED, into);
-    if (fetched.status == wire::Fetched::DATA) co_return;
+    const Answer answer = co_await peers_.call(holder, request, none, into);
+    const Buffer& bytes = answer.payload.bytes;
+    if (answer.head.fetched().status() == wire::Fetched::DATA) {
+      if (bytes.size() != into.size()) throw Malformed("block");
+      if (bytes.data() != into.data()) std::memcpy(into.data(), bytes.data(), bytes.size());
+      co_return;
+    }
+    // If the committed block is what was missing, this throws the error that names it.
+    if (answer.head.fetched().status() == wire::Fetched::NOT_HERE) {
+      co_await fetcher_.committed(block, into);
+    }
   }
   throw StagedBlockLost(
       fmt::format("the disk of {} could not read back a new block, and no other "

@@ -18,12 +18,10 @@ namespace epocharray {
 /// has written. It lives for one epoch, on the loop.
 class View final : public CachedBlocks {
  public:
-  /// Own writes that were evicted are read back into `overlays`.
   /// `scratch_frames` and `write_buffers` count the frames that are lent to the program, and so
   /// won't come back soon.
   View(Context& context, Peers& peers, MachineSharing& sharing, Fetcher& fetcher, Writer& writer,
-       Cache& cache, BufferPool& overlays, const size_t& scratch_frames,
-       const WriteBuffers& write_buffers, Scope& scope);
+       Cache& cache, const size_t& scratch_frames, const WriteBuffers& write_buffers, Scope& scope);
 
   /// All of the block's bytes. Concurrent misses share one load.
   Task<Pinned> pin(BlockId block);
@@ -39,6 +37,8 @@ class View final : public CachedBlocks {
   /// Whether another worker of this machine has the block in its file.
   bool is_near(BlockId block) const { return sharing_.is_near(block); }
   bool is_loading(BlockId block) const { return loads_.contains(block); }
+  /// Starts a load that somebody is about to wait for, if a frame can be had at once.
+  void start_loading(BlockId block);
   /// Queues a load. False if the queue is full.
   bool prefetch(BlockId block);
   /// Ends prefetching for this epoch, and waits for the loads that are under way.
@@ -60,10 +60,11 @@ class View final : public CachedBlocks {
     Pinned guard;  // Keeps the entry until those who waited for it have run.
   };
 
+  void recall_frames();
   std::shared_ptr<Load> start_load(BlockId block, bool is_demanded, Buffer frame);
   Task<> load(BlockId block, std::shared_ptr<Load> load, Buffer frame);
   Task<Buffer> assemble(BlockId block, Writer::Own own, Buffer frame);
-  Task<> read_back(BlockId block, Placement holders, Buffer into);
+  Task<> read_back(BlockId block, const Writer::Own& own, Buffer into);
   Cache::Entry& install(BlockId block, Buffer frame, Arrival arrival);
   bool is_visible(BlockId block) const;
   Task<> prefetch_for_ever();
@@ -75,7 +76,6 @@ class View final : public CachedBlocks {
   Fetcher& fetcher_;
   Writer& writer_;
   Cache& cache_;
-  BufferPool& overlays_;
   const size_t& scratch_frames_;
   const WriteBuffers& write_buffers_;
   Scope& scope_;

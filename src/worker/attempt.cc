@@ -5,6 +5,9 @@ namespace {
 
 /// The arbiter's, the claimant's and the writer's, and the drafts' lists of unsent bytes.
 constexpr size_t kClaimTables = 4;
+/// With frames borrowed from the cache, the tables may grow to this many times their own memory.
+constexpr size_t kMaxClaimGrowth = 16;
+constexpr size_t kMinLogIndexBytes = 2 << 20;
 
 }  // namespace
 
@@ -12,19 +15,23 @@ Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& l
                  Replica& replica, Memory& memory, MachineSharing& sharing,
                  Fetcher::Experience& experience, const Scope::OnError& on_error)
     : number_(raw(peers.stamp().generation) + raw(peers.stamp().epoch)),
+      peers_(peers),
+      layout_(layout),
       memory_(memory),
       block_bytes_(replica.metadata().block_bytes()),
       catalogue_(replica.metadata().catalogue()),
       scope_(on_error),
       spill_(context, replica.store(), memory.bases),
-      table_space_{context, spill_, scope_, memory.claim_bytes / kClaimTables, block_bytes_},
+      allowance_(context, memory.cache, block_bytes_, kMaxClaimGrowth * memory.claim_bytes, scope_),
+      table_space_{context,      spill_,    scope_, memory.claim_bytes / kClaimTables,
+                   block_bytes_, allowance_},
       placer_(context.loop, layout, peers.self(),
               {.declared_extents = [this] { return declared_extents(); },
                .disk_is_filling =
                    [&store = replica.store(), quota = context.settings.disk_bytes] {
                      return store.allocated_bytes() > quota / 10 * 9;
                    }}),
-      arbiter_(context, peers, layout, table_space_),
+      arbiter_(context, peers, layout, placer_, table_space_),
       claimant_(context, peers, layout, placer_, table_space_),
       fetcher_(context, peers, layout, replica.store(), memory.cache, experience,
                [this](BlockId block) {
@@ -32,11 +39,12 @@ Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& l
                }),
       writer_(context, peers, layout, placer_, claimant_, memory.cache, memory.outgoing,
               table_space_),
-      pieces_(context, spill_, memory.segments, memory.cache, scope_),
+      pieces_(context, spill_, memory.log_pages, memory.cache,
+              std::max(kMinLogIndexBytes, memory.claim_bytes / 2), scope_),
       merger_(context, replica.store(), replica.metadata().catalogue(), fetcher_, pieces_,
               memory.merging, memory.bases, scope_),
-      view_(context, peers, sharing, fetcher_, writer_, memory.cache, memory.overlays,
-            memory.scratch_frames, memory.write_buffers, scope_),
+      view_(context, peers, sharing, fetcher_, writer_, memory.cache, memory.scratch_frames,
+            memory.write_buffers, scope_),
       server_(context, peers, replica.store(), fetcher_, memory.cache, memory.serving, view_),
       part_server_(context, replica.store(), memory.cache.frames(), memory.serving, view_),
       scattered_(context, peers, fetcher_, view_, memory.cache, block_bytes_),
@@ -54,6 +62,12 @@ void Attempt::handle(Incoming call) {
       return spawn(arbiter_.claim(std::move(call)));
     case wire::Request::kSettle:
       return spawn(arbiter_.settle(std::move(call)));
+    case wire::Request::kClaimBatch:
+      return spawn(arbiter_.claim_batch(std::move(call)));
+    case wire::Request::kSettleBatch:
+      return spawn(arbiter_.settle_batch(std::move(call)));
+    case wire::Request::kListClaims:
+      return spawn(arbiter_.list_claims(std::move(call)));
     case wire::Request::kRecall:
       return spawn(claimant_.answer_recall(std::move(call)));
     case wire::Request::kWrite:
@@ -62,6 +76,8 @@ void Attempt::handle(Incoming call) {
       return spawn(merger_.write_parts(std::move(call)));
     case wire::Request::kAccumulate:
       return spawn(accumulations_.receive(std::move(call)));
+    case wire::Request::kReadBack:
+      return spawn(merger_.read_back(std::move(call), peers_, layout_));
     case wire::Request::kZero:
       return spawn(merger_.zero(std::move(call)));
     case wire::Request::kFetch:

@@ -53,12 +53,15 @@ class Attempt {
   uint64_t declared_extents() const;
 
   const uint64_t number_;
+  Peers& peers_;
+  const Layout& layout_;
   Memory& memory_;
   const uint32_t block_bytes_;
   Catalogue catalogue_;
   std::vector<wire::Edit> edits_;
   Scope scope_;
   SpillArea spill_;
+  HeapAllowance allowance_;
   const TableSpace table_space_;
   Placer placer_;
   Arbiter arbiter_;

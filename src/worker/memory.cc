@@ -60,16 +60,14 @@ size_t share(const Settings& settings, uint32_t block_bytes, size_t divisor, siz
 Memory::Memory(Context& context, uint32_t block_bytes, SharedMemory& shared, uint64_t process)
     : claim_bytes(context.settings.claim_bytes + claims_share(context.settings)),
       outgoing(context.loop, share(context.settings, block_bytes, 32, 256), block_bytes),
-      overlays(context.loop, share(context.settings, block_bytes, 512, 16), block_bytes),
       incoming(context.loop, share(context.settings, block_bytes, 48, 128), block_bytes),
       merging(context.loop, share(context.settings, block_bytes, 64, 256), block_bytes),
-      segments(context.loop, 1 + share(context.settings, block_bytes, 96, 128), block_bytes),
+      log_pages(context.loop, 1 + share(context.settings, block_bytes, 96, 128), block_bytes),
       bases(context.loop, share(context.settings, block_bytes, 96, 128), block_bytes),
       serving(context.loop, share(context.settings, block_bytes, 48, 256), block_bytes),
       cache(context.loop,
-            budget_blocks(context.settings, block_bytes) - outgoing.count() - overlays.count() -
-                incoming.count() - merging.count() - segments.count() - bases.count() -
-                serving.count(),
+            budget_blocks(context.settings, block_bytes) - outgoing.count() - incoming.count() -
+                merging.count() - log_pages.count() - bases.count() - serving.count(),
             block_bytes),
       write_buffers(context.loop, cache, block_bytes),
       shared(shared) {

@@ -15,11 +15,10 @@ struct Memory {
   Memory(Context& context, uint32_t block_bytes, SharedMemory& shared, uint64_t process);
 
   const size_t claim_bytes;  ///< On the heap. What does not fit goes to the disk.
-  BufferPool outgoing;       ///< Flushes, until both holders have answered.
-  BufferPool overlays;       ///< Own writes that are being read back.
+  BufferPool outgoing;       ///< Flushes of whole blocks, until both holders have answered.
   BufferPool incoming;       ///< Others' flushes, until they are staged or logged.
-  BufferPool merging;        ///< Blocks that are being put together from parts.
-  BufferPool segments;       ///< The log of such parts.
+  BufferPool merging;        ///< Blocks that are being put together from parts, or read back.
+  BufferPool log_pages;      ///< The log of such parts.
   BufferPool bases;    ///< The present bytes of such blocks; blocks being rebuilt; spilled claims.
   BufferPool serving;  ///< Replies to fetches.
   Cache cache;

@@ -5,15 +5,13 @@ namespace {
 
 /// How many lingering drafts go out each time that the cache is found full.
 constexpr size_t kReliefFrames = 8;
-/// How many of the oldest lingering drafts may share a message.
-constexpr size_t kBatchLooks = 2 * kExtentBlocks;
 
 }  // namespace
 
 Drafts::Drafts(Loop& loop, Cache& cache, Options options)
     : cache_(cache), options_(std::move(options)), became_due_(loop) {}
 
-void Drafts::add(Cache::Entry& entry, Interval bytes) {
+bool Drafts::add(Cache::Entry& entry, Interval bytes) {
   Draft& draft = drafts_[entry.block];
   draft.block = entry.block;
   heap_bytes_ -= draft.unsent.heap_bytes();
@@ -22,6 +20,7 @@ void Drafts::add(Cache::Entry& entry, Interval bytes) {
   if (!std::exchange(entry.dirty, true)) ++dirty_frames_;
   if (!cache_.is_visible(entry) && is_whole(draft)) cache_.make_visible(entry);
   enqueue(draft);
+  return is_whole(draft);
 }
 
 void Drafts::reconsider(ExtentId extent) {
@@ -74,22 +73,6 @@ Drafts::Draft* Drafts::next_due() {
                           heap_bytes_ > options_.max_heap_bytes / 2;
   Queue& next = gathering_.empty() ? lingering_ : gathering_;
   return is_pressed && !next.empty() ? &next.front() : nullptr;
-}
-
-/// Only drafts that are about to go anyway join the first: a younger one may yet be finished.
-Drafts::Batch Drafts::batch_from(Draft& first) {
-  Batch batch = {&first};
-  uint32_t room = options_.block_bytes - first.unsent.bytes();
-  size_t looks = 0;
-  for (Draft& draft : lingering_) {
-    if (room == 0 || ++looks > kBatchLooks) break;
-    if (&draft == &first || extent_of(draft.block) != extent_of(first.block)) continue;
-    const uint32_t bytes = draft.unsent.bytes();
-    if (bytes > room) continue;
-    room -= bytes;
-    batch.push_back(&draft);
-  }
-  return batch;
 }
 
 IntervalSet Drafts::begin_flight(Draft& draft) {

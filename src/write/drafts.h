@@ -28,8 +28,6 @@ class Drafts {
     IntervalSet unsent;
     bool in_flight = false;
   };
-  /// What one message carries: a whole block, or parts of blocks of one extent.
-  using Batch = absl::InlinedVector<Draft*, 8>;
 
   struct Options {
     uint32_t block_bytes = 0;
@@ -46,8 +44,8 @@ class Drafts {
   // ---- The program's side
 
   /// Notes that these bytes of the entry have been written. An entry that is not visible holds
-  /// nothing but its unsent bytes, until those are all of it.
-  void add(Cache::Entry& entry, Interval bytes);
+  /// nothing but its unsent bytes, until those are all of it. Returns whether they are.
+  bool add(Cache::Entry& entry, Interval bytes);
   /// Asks `is_finished` again of the extent's queued drafts.
   void reconsider(ExtentId extent);
   /// Drops the unsent bytes of a block whose entry has been erased.
@@ -75,17 +73,16 @@ class Drafts {
   Draft* next_due();
   /// Notified when a draft may have become due.
   Signal& became_due() { return became_due_; }
-  /// `first`, and the drafts that can share its message.
-  Batch batch_from(Draft& first);
+  bool is_whole(const Draft& draft) const { return draft.unsent.covers({0, options_.block_bytes}); }
   /// Call it once the unsent bytes have been copied out of the frame. Returns which they were.
   IntervalSet begin_flight(Draft& draft);
-  /// Call it once the holders have them. The draft is destroyed unless it has been written again.
+  /// Call it once the holders, or the Outbox, have them. The draft is destroyed unless it has been
+  /// written again.
   void end_flight(Draft& draft);
 
  private:
   using Queue = boost::intrusive::list<Draft, boost::intrusive::constant_time_size<false>>;
 
-  bool is_whole(const Draft& draft) const { return draft.unsent.covers({0, options_.block_bytes}); }
   void enqueue(Draft& draft);
   void dequeue(Draft& draft);
   IntervalSet take_unsent(Draft& draft);

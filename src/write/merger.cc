@@ -4,12 +4,15 @@
 #include <cstring>
 
 #include "base/run_list.h"
+#include "claims/arbiter.h"
 #include "codec/image.h"
 
 namespace epocharray {
 namespace {
 
 constexpr size_t kMaxParallelMerges = 32;
+/// The log also shrinks when its own disk writes end, and nothing signals that here.
+constexpr Duration kRetryPause = std::chrono::milliseconds(10);
 constexpr size_t kMaxDamagedBlocks = 1024;
 constexpr const char* kNoSoundCopy =
     "its disk could not read back a new block, and no other disk has a sound copy";
@@ -53,32 +56,47 @@ Task<> Merger::write(Incoming call) {
 }
 
 Task<> Merger::write_parts(Incoming call) {
-  const auto& parts = call.request().write_parts().parts();
-  if (parts.empty()) throw Malformed("write of parts");
-  Buffer rest = call.take_payload().bytes;
+  Buffer payload = call.take_payload().bytes;
   TaskGroup merges(context_.loop);
-  for (const wire::WriteParts::Part& part : parts) {
-    const BlockId block{part.block()};
-    const IntervalSet bytes = wire::decode(part.bytes(), block_bytes_);
-    if (bytes.bytes() > rest.size()) throw Malformed("write of parts");
-    co_await log_.append(block, bytes, rest.span());
-    rest = rest.after(bytes.bytes());
-    if (log_.is_ripe(block) && log_.is_in_memory(block)) {
-      merges.spawn(merge_in_turn(block));
-    } else if (log_.is_ripe(block)) {
-      backlog_.push_back(block);
-      if (backlog_mergers_ < merging_.count()) scope_.spawn(merge_backlog());
+  for (std::string_view rest = payload.view(); !rest.empty();) {
+    const Fragment fragment = take_fragment(rest, block_bytes_);
+    PieceLog::Appended outcome = log_.try_append(fragment);
+    for (; outcome == PieceLog::Appended::no_room; outcome = log_.try_append(fragment)) {
+      // The merges that are under way will free memory, and their blocks need not be spilled.
+      Task<> room = merges_from_memory_ > 0 ? turn_ended_.wait_for(kRetryPause) : log_.make_room();
+      co_await room;
     }
-    while (log_.is_overfull() && oldest_logged()) co_await merge_in_turn(*oldest_logged());
+    if (outcome == PieceLog::Appended::ripe_in_memory) {
+      merges.spawn(merge_from_memory(fragment.block));
+    } else if (outcome == PieceLog::Appended::ripe_on_disk) {
+      merge_in_background({&fragment.block, 1});
+    }
   }
-  rest = {};  // The buffer is needed for other messages while this one waits.
+  co_await wait_for_room_in_log();
+  payload = {};  // The buffer is needed for other messages while this one waits.
   co_await merges.wait();
-  co_await log_.keep_pace(BlockId{parts[0].block()});
   call.reply();
 }
 
-std::optional<BlockId> Merger::oldest_logged() const {
-  return log_.oldest([this](BlockId block) { return !busy_.contains(block); });
+Task<> Merger::wait_for_room_in_log() {
+  for (;;) {
+    if (backlog_mergers_ == 0 && log_.wants_merging()) merge_in_background(log_.blocks());
+    if (!log_.is_full()) co_return;
+    co_await turn_ended_.wait_for(kRetryPause);
+  }
+}
+
+Task<> Merger::merge_from_memory(BlockId block) {
+  ++merges_from_memory_;
+  co_await merge_in_turn(block);
+  --merges_from_memory_;
+}
+
+void Merger::merge_in_background(std::span<const BlockId> blocks) {
+  backlog_.insert(backlog_.end(), blocks.begin(), blocks.end());
+  while (!backlog_.empty() && backlog_mergers_ < std::min(merging_.count(), kMaxParallelMerges)) {
+    scope_.spawn(merge_backlog());
+  }
 }
 
 Task<> Merger::merge_backlog() {
@@ -102,7 +120,7 @@ Task<> Merger::merge_in_turn(BlockId block) {
 Task<> Merger::merge(BlockId block) {
   if (!log_.contains(block)) co_return;
   const Buffer image = co_await merging_.acquire();
-  const IntervalSet gaps = (co_await log_.replay(block, image)).gaps(block_bytes_);
+  const IntervalSet gaps = co_await log_.replay(block, image);
   if (gaps.empty()) damaged_.erase(block);
   if (!gaps.empty()) co_await fill_gaps(block, gaps, image);
   context_.counters.add(Counter::disk_writes);
@@ -115,20 +133,17 @@ Task<> Merger::compress_and_stage(BlockId block, const Buffer& bytes) {
 }
 
 /// If the present bytes can't be had, the epoch must not commit. But only the prepare can wait for
-/// a copy that is away: here a writer is waiting, and would accuse this worker. So the gaps keep
-/// what they hold, which no writer reads back, and `finish` reports the error.
+/// a copy that is away: here a writer is waiting, and would accuse this worker. So the gaps become
+/// zeros, and `finish` reports the error.
 Task<> Merger::fill_gaps(BlockId block, const IntervalSet& gaps, Buffer into) {
   context_.counters.add(Counter::merges_with_base);
   try {
     const Buffer base = co_await present_bytes(block);
-    for (const Interval gap : gaps) {
-      std::memcpy(into.data() + gap.begin, base.data() + gap.begin, gap.size());
-    }
+    copy(gaps, base, into);
   } catch (const DataUnavailable&) {
-    // Beyond the array's end they are known, so that a lost last block can be written again.
-    if (gaps.begin()->begin >= end_of_records(committed_, block_bytes_, block)) {
-      for (const Interval gap : gaps) std::memset(into.data() + gap.begin, 0, gap.size());
-    } else {
+    for (const Interval gap : gaps) std::memset(into.data() + gap.begin, 0, gap.size());
+    // Beyond the array's end that is right, so that a lost last block can be written again.
+    if (gaps.begin()->begin < end_of_records(committed_, block_bytes_, block)) {
       missing_base_ = std::current_exception();
     }
   }
@@ -180,6 +195,49 @@ Task<> Merger::zero(Incoming call) {
   call.reply();
 }
 
+Task<> Merger::read_back(Incoming call, Peers& peers, const Layout& layout) {
+  const wire::ReadBack& asked = call.request().read_back();
+  const BlockId block{asked.block()};
+  IntervalSet own = wire::decode(asked.written(), block_bytes_);
+  co_await take_turn(block);
+  co_await merge(block);
+  if (!store_.is_staged(block)) {
+    own = {};
+  } else if (!asked.has_written()) {
+    // While this has the turn, no later claim's bytes can get into the staged block.
+    context_.counters.add(Counter::claim_lists_asked);
+    own = co_await ask_for_claims(peers, layout, block, call.from(), block_bytes_);
+  }
+  const Buffer staged = co_await merging_.acquire();
+  bool is_sound = true;
+  if (!own.empty()) is_sound = co_await read_staged(block, staged);
+  end_turn(block);
+  if (!is_sound) co_return reply_fetched(call, wire::Fetched::CORRUPT);
+  co_await reply_with_own_bytes(call, std::move(own), staged);
+}
+
+Task<bool> Merger::read_staged(BlockId block, Buffer into) {
+  if (damaged_.contains(block)) co_return false;
+  const Store::Read read = co_await store_.read(block, Store::Version::staged, into);
+  if (read.status == Store::Read::Status::corrupt) note_damaged(block);
+  co_return read.status == Store::Read::Status::data;
+}
+
+/// The staged block has other workers' writes too, which must not be seen yet.
+Task<> Merger::reply_with_own_bytes(Incoming& call, IntervalSet own, Buffer staged) {
+  const IntervalSet gaps = own.gaps(block_bytes_);
+  try {
+    if (!gaps.empty()) {
+      Buffer base = co_await bases_.acquire();
+      base = co_await fetcher_.committed(BlockId{call.request().read_back().block()}, base);
+      copy(gaps, base, staged);
+    }
+    reply_fetched(call, wire::Fetched::DATA, Payload::of(staged));
+  } catch (const DataUnavailable&) {
+    reply_fetched(call, wire::Fetched::NOT_HERE);
+  }
+}
+
 Task<> Merger::fetch_staged(Incoming call, BufferPool& buffers) {
   const BlockId block{call.request().fetch().block()};
   co_await take_turn(block);
@@ -199,13 +257,8 @@ Task<> Merger::fetch_staged(Incoming call, BufferPool& buffers) {
 }
 
 Task<> Merger::finish() {
+  merge_in_background(log_.blocks());
   while (backlog_mergers_ > 0) co_await turn_ended_.wait();
-  TaskGroup merges(context_.loop);
-  while (oldest_logged()) {
-    merges.spawn(merge_in_turn(*oldest_logged()));
-    co_await merges.wait(kMaxParallelMerges);
-  }
-  co_await merges.wait();
   // The other holder's `restore` may have begun a merge here.
   while (!busy_.empty()) co_await turn_ended_.wait();
   co_await log_.close();

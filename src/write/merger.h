@@ -25,7 +25,8 @@ class Merger {
   Task<> write(Incoming call);
   Task<> write_parts(Incoming call);
   Task<> zero(Incoming call);
-  /// Answers a writer that reads its own evicted bytes back, in one of `buffers`.
+  Task<> read_back(Incoming call, Peers& peers, const Layout& layout);
+  /// Answers the other holder's `restore`, in one of `buffers`.
   Task<> fetch_staged(Incoming call, BufferPool& buffers);
 
   /// Stages all that is still in the log. Throws DataUnavailable if any merge of the epoch lacked
@@ -44,12 +45,16 @@ class Merger {
   Task<> take_turn(BlockId block);
   void end_turn(BlockId block);
 
+  Task<> wait_for_room_in_log();
+  Task<> merge_from_memory(BlockId block);
+  void merge_in_background(std::span<const BlockId> blocks);
   Task<> merge_backlog();
+  Task<bool> read_staged(BlockId block, Buffer into);
+  Task<> reply_with_own_bytes(Incoming& call, IntervalSet own, Buffer staged);
   Task<> merge_in_turn(BlockId block);
   Task<> merge(BlockId block);
   Task<> compress_and_stage(BlockId block, const Buffer& bytes);
   Task<> fill_gaps(BlockId block, const IntervalSet& gaps, Buffer into);
-  std::optional<BlockId> oldest_logged() const;
   Task<Buffer> present_bytes(BlockId block);
   void note_damaged(BlockId block);
 
@@ -64,8 +69,8 @@ class Merger {
   const uint32_t block_bytes_;
   absl::flat_hash_set<BlockId> busy_;
   Signal turn_ended_;
-  /// Ripe blocks that have to be read from the disk. Their last writer, who is behind the others
-  /// already, does not wait for that.
+  size_t merges_from_memory_ = 0;
+  /// Blocks whose pieces have to be read from the disk. No writer waits for that.
   std::deque<BlockId> backlog_;
   size_t backlog_mergers_ = 0;
   std::set<BlockId> damaged_;

@@ -3,70 +3,95 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <list>
+#include <map>
 
-#include "base/interval_set.h"
-#include "write/segments.h"
+#include "write/fragments.h"
+#include "write/log_pages.h"
 
 namespace epocharray {
 
-/// When many workers write into the same blocks, but not at the same time, merging each part into
-/// its block would rewrite the block once for every part. Instead the parts are packed into
-/// Segments, and a block is put together once. A *piece* is one interval of a part, or as much of
-/// it as fitted into its segment. It lives for one epoch, on the loop.
+/// Merging each part into its block as it arrives would rewrite the block once for every part.
+/// Instead the parts are logged, and a block is put together once.
+///
+/// It works like an external sort. Fragments are packed into fresh pages as they come. When memory
+/// is used up, all of them are *spilled* to the disk as one *run*, in the order of their blocks. So
+/// merging the blocks in ascending order reads each run once, whatever the order of the writes was.
+/// An append may wait for this worker's disk, but never for another writer.
+///
+/// It lives for one epoch, on the loop.
 class PieceLog {
  public:
-  PieceLog(Context& context, SpillArea& spill, BufferPool& reserve, Cache& cache, Scope& scope);
+  PieceLog(Context& context, SpillArea& spill, BufferPool& reserve, Cache& cache,
+           size_t index_bytes, Scope& scope);
 
-  /// Logs `bytes` of the block, which lie back to back in `packed`, on top of what it has of it.
-  Task<> append(BlockId block, const IntervalSet& bytes, std::span<const std::byte> packed);
-  /// Copies what it has of the block now into `image`, forgets that, and says which bytes they
-  /// were.
+  enum class Appended {
+    no_room,  ///< Nothing has happened. Call `make_room`, and try again.
+    logged,
+    /// The block now has a block's worth of pieces. Unless bytes were written twice, it is
+    /// complete.
+    ripe_in_memory,
+    /// The same, and its spilled pieces are large enough to be worth reading for this block alone.
+    ripe_on_disk,
+  };
+  /// Logs the fragment on top of what it has of the block. Throws Malformed.
+  Appended try_append(Fragment fragment);
+  Task<> make_room();
+
+  /// Copies what it has of the block into `image`, forgets that, and says which bytes it lacked.
   Task<IntervalSet> replay(BlockId block, Buffer image);
   void forget(BlockId block);
-  /// Holds back a writer that has sent a part of the block, and may be far ahead of the others. If
-  /// memory is getting short, it waits for the block to be finished; but only as long as blocks do
-  /// get finished, since the other parts may never come.
-  Task<> keep_pace(BlockId block);
   /// Once it is empty, and before the store prepares.
-  Task<> close() { return segments_.close(); }
+  Task<> close();
 
   bool contains(BlockId block) const { return index_.contains(block); }
-  /// Whether it has a block's worth of pieces. Unless bytes were written twice, that is all of it.
-  bool is_ripe(BlockId block) const;
-  /// Whether `replay` would not have to wait for the disk. It must contain the block.
-  bool is_in_memory(BlockId block) const;
-  /// The block to merge next. They go in the order of their first pieces, which is the order that
-  /// reads each segment least often.
-  std::optional<BlockId> oldest(const std::function<bool(BlockId)>& is_eligible) const;
-  /// Whether it takes more memory or disk than it should, so that some block must be merged.
-  bool is_overfull() const;
+  /// In ascending order.
+  std::vector<BlockId> blocks() const;
+  /// Whether all of its blocks should be merged now, before it becomes full or slow to read.
+  bool wants_merging() const;
+  /// Whether it takes more memory or disk than it may, so that appends must wait for merges.
+  bool is_full() const { return load() >= 1; }
 
  private:
-  struct Piece {
-    Segments::Run run;
-    Interval bytes;
+  /// Pieces of one block, back to back in a page. It holds a reference of that page.
+  struct Chunk {
+    LogPages::Id page = 0;
+    uint32_t offset = 0;
+    uint32_t size = 0;  // 0 if there is no such chunk.
   };
-  using Pieces = absl::InlinedVector<Piece, 1>;  // Oldest first.
+  /// In a fresh page each chunk is followed by the block's next Chunk, so that the index does not
+  /// grow with the number of fragments.
   struct Logged {
-    Logged(BlockId block, Loop& loop) : block(block), taken(loop) {}
-    BlockId block;
-    Signal taken;  // For the writers that are held back.
-    uint32_t bytes = 0;
-    Pieces pieces;
+    std::vector<Chunk> spilled;  // Oldest first, and older than all fresh ones.
+    Chunk first_fresh;
+    Chunk last_fresh;
+    uint64_t data_bytes = 0;
+  };
+  struct Filling {
+    LogPages::Id page = 0;
+    uint32_t used_bytes = 0;
   };
 
-  void add(BlockId block, Piece piece);
-  Pieces take(BlockId block);
+  Logged take(BlockId block);
+  std::string_view pieces_of(Chunk chunk);
+  Chunk next_fresh(Chunk chunk);
+  void stop_filling();
+  Task<> spill();
+  bool move_fresh_chunks(Logged& logged, Filling& out);
+  Task<> repay_on_demand();
+  /// The larger of its shares of the memory and the disk that it may use.
+  double load() const;
 
   Context& context_;
+  Cache& cache_;
   const uint32_t block_bytes_;
-  Segments segments_;
-  std::list<Logged> order_;
-  absl::flat_hash_map<BlockId, std::list<Logged>::iterator> index_;
-  size_t pieces_ = 0;
-  /// Writers are held back until then. Each block that gets finished puts it off.
-  std::optional<Time> patient_until_;
+  const size_t max_index_bytes_;
+  LogPages pages_;
+  absl::flat_hash_map<BlockId, Logged> index_;
+  size_t spilled_chunks_ = 0;
+  std::optional<Filling> filling_;
+  bool is_spilling_ = false;
+  /// The most fresh pages that it has had, which is about as many spill pages as it can cache.
+  size_t most_fresh_pages_ = 0;
 };
 
 }  // namespace epocharray

@@ -32,6 +32,8 @@ Writer::Writer(Context& context, Peers& peers, const Layout& layout, Placer& pla
                .burst_blocks = std::min(kBurstBlocks, buffers.count() / 2),
                .max_heap_bytes = space.memory_bytes,
                .is_finished = [this](BlockId block) { return is_finished(block); }}),
+      outbox_(context, peers, block_bytes_, std::max<size_t>(space.memory_bytes, 2 * block_bytes_),
+              scope_),
       flushed_(context.loop) {
   scope_.spawn(flush_for_ever());
 }
@@ -44,6 +46,11 @@ Task<Writer::Permit> Writer::permit(ExtentId extent) {
     co_await flushed_.wait_for(kRetryPause);
   }
   co_return co_await extents_.open(extent);
+}
+
+std::optional<Writer::Permit> Writer::try_permit(ExtentId extent) {
+  if (drafts_.is_overfull()) return std::nullopt;
+  return extents_.try_open(extent);
 }
 
 void Writer::write(const Permit& permit, Cache::Entry& entry, uint32_t offset,
@@ -78,25 +85,69 @@ void Writer::replace(const Permit& permit, BlockId block, Buffer frame, uint32_t
 
 void Writer::record(ExtentWrites& writes, Cache::Entry& entry, Interval bytes) {
   const bool was_rewritten = is_rewritten(writes);
-  const uint32_t start = place_in_extent(entry.block, block_bytes_).begin;
   writes.discarded &= ~mask_of(entry.block);
-  writes.written.add({start + bytes.begin, start + bytes.end});
-  drafts_.add(entry, bytes);
+  writes.add(entry.block, drafts_.add(entry, bytes) ? Interval{0, block_bytes_} : bytes,
+             block_bytes_);
   if (!was_rewritten && is_rewritten(writes)) drafts_.reconsider(extent_of(entry.block));
 }
 
 void Writer::discard(const Permit& permit, BlockId block) {
-  permit->written.add(place_in_extent(block, block_bytes_));
+  permit->add(block, {0, block_bytes_}, block_bytes_);
   permit->discarded |= mask_of(block);
   disturb(block);
   drafts_.forget(block);
 }
 
+// ---- Writing straight into the Outbox
+
+Task<Writer::Permit> Writer::permit_to_post(ExtentId extent) {
+  Permit writes = co_await extents_.open(extent);
+  if (!writes->target) {
+    const Claimant::OpenBook book = co_await claimant_.open(extent);
+    target_of(extent, *writes);
+  }
+  co_return std::move(writes);
+}
+
+Task<> Writer::wait_to_post(BlockId block) {
+  Signal& progress = drafts_.is_in_flight(block) ? flushed_ : outbox_.changed();
+  co_await progress.wait();
+}
+
+/// A block that is cached is kept up to date, but does not become a draft.
+std::byte* Writer::begin_post(const Permit& permit, BlockId block) {
+  Cache::Entry* entry = cache_.find(block);
+  if (entry != nullptr) {
+    cache_.before_write(*entry);
+  } else {
+    scratch_image_.resize(block_bytes_);
+  }
+  std::byte* const image = entry != nullptr ? entry->frame.data() : scratch_image_.data();
+  if ((permit->discarded & mask_of(block)) != 0 && (!entry || !cache_.is_visible(*entry))) {
+    std::memset(image, 0, block_bytes_);
+  }
+  return image;
+}
+
+void Writer::post(const Permit& permit, BlockId block, const IntervalSet& bytes,
+                  const std::byte* image) {
+  if ((permit->discarded & mask_of(block)) != 0) {
+    permit->discarded &= ~mask_of(block);
+    return post(permit, block, IntervalSet({0, block_bytes_}), image);
+  }
+  for (const Interval interval : bytes) {
+    permit->add(block, interval, block_bytes_);
+    if (!permit->written) break;
+  }
+  permit->flushed |= mask_of(block);
+  disturb(block);
+  context_.counters.add(Counter::bytes_flushed, bytes.bytes());
+  outbox_.add(block, permit->target, bytes, image);
+}
+
 // ---- When and where to flush
 
-bool Writer::is_rewritten(const ExtentWrites& writes) const {
-  return writes.written.covers({0, block_bytes_ * kExtentBlocks});
-}
+bool Writer::is_rewritten(const ExtentWrites& writes) const { return writes.whole == kAllBlocks; }
 
 /// Whether this worker could still make itself the owner, were it to rewrite the whole extent.
 bool Writer::may_move(ExtentId extent, const ExtentWrites& writes) const {
@@ -126,7 +177,17 @@ Placement Writer::target_of(ExtentId extent, ExtentWrites& writes) {
 Task<> Writer::flush_for_ever() {
   for (;;) {
     while (drafts_.next_due() == nullptr) co_await drafts_.became_due().wait();
-    Buffer buffer = co_await buffers_.acquire();
+    Buffer buffer;
+    if (const Draft& next = *drafts_.next_due(); !drafts_.is_whole(next)) {
+      while (outbox_.is_full()) co_await outbox_.changed().wait();
+    } else if (outbox_.contains(next.block)) {
+      // A whole block must not overtake its own earlier parts.
+      outbox_.hurry();
+      co_await outbox_.changed().wait();
+      continue;
+    } else {
+      buffer = co_await buffers_.acquire();
+    }
     // The program goes on writing during each of these waits, so the draft is chosen after them.
     if (drafts_.next_due() == nullptr) continue;
     const ExtentId extent = extent_of(drafts_.next_due()->block);
@@ -134,27 +195,28 @@ Task<> Writer::flush_for_ever() {
     const Claimant::OpenBook book = co_await claimant_.open(extent);
     Draft* draft = drafts_.next_due();
     if (draft == nullptr || extent_of(draft->block) != extent) continue;
+    const bool is_whole = drafts_.is_whole(*draft);
+    if (is_whole ? !buffer || outbox_.contains(draft->block) : outbox_.is_full()) continue;
 
     const Placement target = target_of(extent, *writes);
-    Drafts::Batch batch = drafts_.batch_from(*draft);
-    for (const Draft* member : batch) writes->flushed |= mask_of(member->block);
-    scope_.spawn(flush(std::move(batch), target, std::move(buffer)));
+    writes->flushed |= mask_of(draft->block);
+    if (is_whole) {
+      scope_.spawn(flush_whole(*draft, target, std::move(buffer)));
+    } else {
+      flush_part(*draft, target);
+    }
   }
 }
 
-Task<> Writer::flush(Drafts::Batch batch, Placement target, Buffer buffer) {
+Task<> Writer::flush_whole(Draft& draft, Placement target, Buffer buffer) {
   wire::Request request;
-  const Payload payload = batch[0]->unsent.covers({0, block_bytes_})
-                              ? take_whole(*batch[0], buffer, *request.mutable_write())
-                              : take_parts(batch, buffer, *request.mutable_write_parts());
+  const Payload payload = take_whole(draft, buffer, *request.mutable_write());
   TaskGroup sends(context_.loop);
   for (const WorkerId holder : {target.backup, target.owner}) {
     if (holder != WorkerId::none) sends.spawn(peers_.tell(holder, request, payload));
   }
   co_await sends.wait();
-  for (Draft* draft : batch) drafts_.end_flight(*draft);
-  flushed_.notify_all();
-  cache_.notify();
+  end_flight(draft);
 }
 
 Payload Writer::take_whole(Draft& draft, const Buffer& buffer, wire::Write& write) {
@@ -165,18 +227,16 @@ Payload Writer::take_whole(Draft& draft, const Buffer& buffer, wire::Write& writ
   return Payload::of(image);
 }
 
-Payload Writer::take_parts(const Drafts::Batch& batch, const Buffer& buffer,
-                           wire::WriteParts& parts) {
-  size_t packed = 0;
-  for (Draft* draft : batch) {
-    const std::byte* frame = cache_.find(draft->block)->frame.data();
-    packed += pack(draft->unsent, frame, buffer.after(packed)).size();
-    wire::WriteParts::Part& part = *parts.add_parts();
-    part.set_block(raw(draft->block));
-    *part.mutable_bytes() = wire::encode(begin_flight(*draft));
-  }
-  context_.counters.add(Counter::parts_batched, batch.size() - 1);
-  return Payload::of(buffer.first(packed));
+void Writer::flush_part(Draft& draft, Placement target) {
+  outbox_.add(draft.block, target, draft.unsent, cache_.find(draft.block)->frame.data());
+  begin_flight(draft);
+  end_flight(draft);
+}
+
+void Writer::end_flight(Draft& draft) {
+  drafts_.end_flight(draft);
+  flushed_.notify_all();
+  cache_.notify();
 }
 
 IntervalSet Writer::begin_flight(Draft& draft) {
@@ -194,9 +254,13 @@ Task<Writer::Own> Writer::own_bytes(BlockId block) {
   const Permit writes = co_await extents_.open(extent_of(block));
   while (drafts_.is_in_flight(block)) co_await flushed_.wait();
   own.discarded = (writes->discarded & mask_of(block)) != 0;
-  if ((writes->flushed & mask_of(block)) != 0) {
-    own.sent = writes->written.slice(place_in_extent(block, block_bytes_));
-    own.holders = writes->target;
+  if (own.discarded || (writes->flushed & mask_of(block)) == 0) co_return own;
+  own.holders = writes->target;
+  own.pieces_in_outbox = outbox_.pieces_of(block);
+  if ((writes->whole & mask_of(block)) != 0) {
+    own.written = IntervalSet({0, block_bytes_});
+  } else if (writes->written) {
+    own.written = writes->written->slice(place_in_extent(block, block_bytes_));
   }
   co_return own;
 }
@@ -204,7 +268,7 @@ Task<Writer::Own> Writer::own_bytes(BlockId block) {
 bool Writer::may_have_written(BlockId block) const {
   const ExtentWrites* writes = extents_.peek(extent_of(block));
   if (writes == nullptr) return extents_.may_contain(extent_of(block));
-  return writes->written.intersects(place_in_extent(block, block_bytes_));
+  return (writes->touched & mask_of(block)) != 0;
 }
 
 Writer::Watch::Watch(Writer& writer, BlockId block) : writer_(writer), block_(block) {
@@ -220,12 +284,14 @@ void Writer::disturb(BlockId block) {
 Task<Writer::Report> Writer::drain() {
   drafts_.drain();
   while (!drafts_.empty()) co_await flushed_.wait();
+  outbox_.hurry();
+  while (!outbox_.empty()) co_await outbox_.changed().wait();
 
   WriteSummary summary;
   std::optional<ExtentId> extent = co_await extents_.first_from(ExtentId{});
   while (extent) {
     const Permit writes = co_await extents_.open(*extent);
-    summary.add(*extent, *writes, layout_.at(*extent), block_bytes_);
+    summary.add(*extent, *writes, layout_.at(*extent));
     extent = co_await extents_.first_from(next(*extent));
   }
   context_.counters.add(Counter::extents_released, summary.extents_released);
@@ -248,7 +314,7 @@ Task<> Writer::send_discards(std::map<WorkerId, RunWriter>& by_holder) {
 bool Writer::is_sole_writer(BlockId block) const {
   if (claimant_.is_delegated(extent_of(block))) return true;
   const ExtentWrites* writes = extents_.peek(extent_of(block));
-  return writes != nullptr && writes->written.covers(place_in_extent(block, block_bytes_));
+  return writes != nullptr && (writes->whole & mask_of(block)) != 0;
 }
 
 }  // namespace epocharray

@@ -6,15 +6,17 @@
 #include "claims/claimant.h"
 #include "write/drafts.h"
 #include "write/extent_writes.h"
+#include "write/outbox.h"
 
 namespace epocharray {
 
 /// Records each write, and *flushes* the Drafts as they come due: it copies their unsent bytes out
-/// of the cache, and sends them to the extent's owner and backup. It also decides who those are, if
-/// this worker rewrites the whole extent. It lives for one epoch, on the loop.
+/// of the cache, and sends them to the extent's owner and backup. Whole blocks go at once, and
+/// parts through the Outbox. It also decides who the holders are, if this worker rewrites the whole
+/// extent. It lives for one epoch, on the loop.
 class Writer {
  public:
-  /// Flushes take their copies in `buffers`.
+  /// Flushes of whole blocks take their copies in `buffers`.
   Writer(Context& context, Peers& peers, const Layout& layout, Placer& placer, Claimant& claimant,
          Cache& cache, BufferPool& buffers, const TableSpace& space);
 
@@ -24,6 +26,8 @@ class Writer {
   using Permit = ExtentTable<ExtentWrites>::Handle;
   /// Waits while unfinished blocks, or the record of what was written, take too much memory.
   Task<Permit> permit(ExtentId extent);
+  /// Nothing if that might have to wait.
+  std::optional<Permit> try_permit(ExtentId extent);
   /// Copies claimed bytes into the entry, from `offset` on. A block's records end at `used_bytes`.
   /// A write up to there takes the padding too, so that it can be of the whole block.
   void write(const Permit& permit, Cache::Entry& entry, uint32_t offset,
@@ -34,6 +38,17 @@ class Writer {
   /// Writes zeros over a whole claimed block that has no entry, without using a frame.
   void discard(const Permit& permit, BlockId block);
 
+  // ---- Writing straight into the Outbox, without a frame
+
+  /// This ties the extent to its present holders.
+  Task<Permit> permit_to_post(ExtentId extent);
+  bool can_post(BlockId block) const { return !outbox_.is_full() && !drafts_.is_in_flight(block); }
+  Task<> wait_to_post(BlockId block);
+  /// Returns an image of the block, into which the caller puts claimed bytes. Without any wait, it
+  /// must then call `post` with them.
+  std::byte* begin_post(const Permit& permit, BlockId block);
+  void post(const Permit& permit, BlockId block, const IntervalSet& bytes, const std::byte* image);
+
   /// For those who wait for a frame. See Drafts.
   bool is_behind() const { return drafts_.is_behind(); }
   bool relieve() { return drafts_.relieve(); }
@@ -43,8 +58,10 @@ class Writer {
   /// What a read of the block must lay over its committed bytes.
   struct Own {
     bool discarded = false;
-    IntervalSet sent;  ///< To be had from `holders`, unless they are also `unsent`.
-    Placement holders;
+    Placement holders;  ///< Empty if nothing has left the cache.
+    /// The bytes to take from the holders. If this worker has forgotten them, the arbiter knows.
+    std::optional<IntervalSet> written;
+    std::string pieces_in_outbox;  ///< They go on top of that.
   };
   /// Waits for the block's flush, if one is under way.
   Task<Own> own_bytes(BlockId block);
@@ -92,9 +109,10 @@ class Writer {
   void disturb(BlockId block);
 
   Task<> flush_for_ever();
-  Task<> flush(Drafts::Batch batch, Placement target, Buffer buffer);
+  Task<> flush_whole(Draft& draft, Placement target, Buffer buffer);
   Payload take_whole(Draft& draft, const Buffer& buffer, wire::Write& write);
-  Payload take_parts(const Drafts::Batch& batch, const Buffer& buffer, wire::WriteParts& parts);
+  void flush_part(Draft& draft, Placement target);
+  void end_flight(Draft& draft);
   IntervalSet begin_flight(Draft& draft);
   Task<> send_discards(std::map<WorkerId, RunWriter>& by_holder);
 
@@ -110,6 +128,8 @@ class Writer {
 
   ExtentTable<ExtentWrites> extents_;
   Drafts drafts_;
+  Outbox outbox_;
+  std::vector<std::byte> scratch_image_;        // For posts to blocks that have no entry.
   absl::flat_hash_map<BlockId, bool> watches_;  // Whether each has been disturbed.
   Signal flushed_;
 };

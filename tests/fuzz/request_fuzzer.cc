@@ -78,21 +78,24 @@ class Victim {
   Scope scope_;
 };
 
-/// Some kind of request with any bytes as its fields, or a write of ranges that make sense.
+/// Some kind of request with any bytes as its fields.
 std::string any_head(FuzzedDataProvider& input) {
-  const int field = input.ConsumeIntegralInRange<int>(wire::Request::kPingFieldNumber - 1,
-                                                      wire::Request::kWritePartsFieldNumber);
-  if (field >= wire::Request::kPingFieldNumber) {
-    const std::string body = input.ConsumeRandomLengthString(127);
-    return std::string{char(field << 3 | 0x82), char(field >> 4), char(body.size())} + body;
-  }
-  wire::Request request;
-  wire::WriteParts::Part& part = *request.mutable_write_parts()->add_parts();
-  part.set_block(input.ConsumeIntegral<uint8_t>());
+  const int field = input.ConsumeIntegralInRange<int>(wire::Request::kPingFieldNumber,
+                                                      wire::Request::kReadBackFieldNumber);
+  const std::string body = input.ConsumeRandomLengthString(127);
+  return std::string{char(field << 3 | 0x82), char(field >> 4), char(body.size())} + body;
+}
+
+/// Any bytes, or a part of a block that makes sense.
+std::string any_fragments(FuzzedDataProvider& input) {
+  if (input.ConsumeBool()) return input.ConsumeRandomLengthString(127);
   const auto begin = input.ConsumeIntegralInRange<uint32_t>(0, kMinBlockBytes - 1);
   const auto end = input.ConsumeIntegralInRange<uint32_t>(begin + 1, kMinBlockBytes);
-  *part.mutable_bytes() = wire::encode(IntervalSet({begin, end}));
-  return request.SerializeAsString();
+  const std::vector<std::byte> image(kMinBlockBytes);
+  std::string fragments;
+  append_fragments(fragments, BlockId{input.ConsumeIntegral<uint8_t>()}, IntervalSet({begin, end}),
+                   image);
+  return fragments;
 }
 
 /// By chance alone, few would get past the fence and the checksum, or bring the right payload.
@@ -102,13 +105,9 @@ Packet forge(FuzzedDataProvider& input, const wire::LedgerRecord& record, Lane& 
   if (!request.ParseFromString(head)) return {head, {}};
   // A round's part would stand in for a member's own. metadata_fuzzer covers what they carry.
   if (request.has_round()) request.clear_round();
-  uint32_t bytes = request.has_write() ? kMinBlockBytes : 0;
-  for (const wire::WriteParts::Part& part : request.write_parts().parts()) {
-    for (int step = 1; step < part.bytes().steps_size(); step += 2) {
-      bytes += part.bytes().steps(step);
-    }
-  }
-  const Payload payload = Payload::of(Buffer::of(std::string(bytes % (kMinBlockBytes + 1), 'x')));
+  std::string bytes(request.has_write() ? kMinBlockBytes : 0, 'x');
+  if (request.has_write_parts()) bytes = any_fragments(input).substr(0, kMinBlockBytes);
+  const Payload payload = Payload::of(Buffer::of(std::move(bytes)));
   request.set_generation(record.generation());
   request.set_epoch(record.commit_epoch());
   request.set_to(record.members(0).process());

@@ -81,16 +81,17 @@ def test_pkg_config_builds_an_example_as_its_comment_says(folder, shell, example
     shell(command[0].replace("\n!", "\n") + f" && ./{command[2]}", folder)
 
 
-def test_fortran_cancels_a_write(folder, shell):
+def test_fortran_scatters_and_cancels_a_write(folder, shell):
     (folder / "check.f90").write_text("""
         use epocharray
         type(c_ptr) :: job, array, checkout, data
         integer(c_int64_t), parameter :: first = 0, count = 3
         integer(c_int), pointer :: view(:)
         integer(c_int) :: values(count) = [1, 2, 3]
+        integer(c_int64_t) :: indices(count) = [2, 0, 1]
         if (ea_join(job) /= ea_ok) error stop
         if (ea_create(job, ea_text("a"), count, 4, ea_text("<i4"), array) /= ea_ok) error stop
-        if (ea_put(array, first, count, values) /= ea_ok) error stop
+        if (ea_scatter(array, indices, 3_c_size_t, values) /= ea_ok) error stop
         if (ea_check_out(array, first, count, ea_overwrite, checkout, data) /= ea_ok) error stop
         call c_f_pointer(data, view, [count])
         view = 7
@@ -101,7 +102,7 @@ def test_fortran_cancels_a_write(folder, shell):
         if (ea_leave(job) /= ea_ok) error stop
         end
     """)
-    assert " 1 2 3" in shell("gfortran $(pkg-config --variable=fortran_module epocharray) check.f90 "
+    assert " 2 3 1" in shell("gfortran $(pkg-config --variable=fortran_module epocharray) check.f90 "
                              "$(pkg-config --libs epocharray) && ./a.out", folder)
 
 

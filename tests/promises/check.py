@@ -21,8 +21,8 @@ ITEMS_PER_THREAD = {"item": 1, "chore": 4}
 # Counters that show which paths a run has taken. They are reported, and judge nothing.
 PATHS = ["blocks_compressed", "claims_on_loan", "extents_moved", "extents_repaired",
          "frames_recalled", "healed_blocks", "hedges_won", "loads_for_children", "loans_recalled",
-         "merges_with_base", "own_writes_read_back", "part_fetches", "parts_batched", "prefetches",
-         "redirects", "segments_read", "steals", "tree_fetches", "writers_paced"]
+         "merges_with_base", "own_writes_read_back", "part_fetches", "part_messages", "prefetches",
+         "redirects", "log_pages_read", "steals", "tree_fetches", "records_scattered"]
 Claim = collections.namedtuple("Claim", "array begin end rank")
 
 
@@ -153,9 +153,12 @@ class Checker:
                 self._count("writes_cancelled")
             elif word == "refused":
                 array, first, count, *message = values
-                refusals.append(Claim(array, int(first), int(first) + int(count), part.rank))
+                refusals.append([Claim(array, int(first), int(first) + int(count), part.rank)])
                 self._require(not message or f"'{ARRAY_NAMES[array]}'" in message, "errors",
                               lambda: f"{part}: a refusal does not name its array: {message}")
+            elif word == "scatter_refused":
+                refusals.append([Claim(values[0], cell, cell + 1, part.rank)
+                                 for cell in map(int, values[1:])])
             elif word == "hits":
                 self._count("hits", int(values[0]))
                 self._count("hit_runs_stalled_for_1s", int(values[2]) >= 1000)
@@ -208,13 +211,17 @@ class Checker:
                           lambda: f"in {attempt}: both {last} and {grant} were granted")
             self._count("grants_that_touch", bool(last) and last.end == grant.begin)
             merged.append(grant)
-        for refusal in refusals:
-            self._count("refusals")
-            before_its_end = bisect.bisect_left(merged, (refusal.array, refusal.end))
+
+        def has_rival(claim):
+            before_its_end = bisect.bisect_left(merged, (claim.array, claim.end))
             rivals = itertools.takewhile(
-                lambda grant: grant.array == refusal.array and grant.end > refusal.begin,
+                lambda grant: grant.array == claim.array and grant.end > claim.begin,
                 (merged[index] for index in reversed(range(before_its_end))))
-            self._require(any(grant.rank != refusal.rank for grant in rivals), "refusal",
+            return any(grant.rank != claim.rank for grant in rivals)
+
+        for refusal in refusals:  # Each is the claims of one call.
+            self._count("refusals")
+            self._require(any(map(has_rival, refusal)), "refusal",
                           lambda: f"in {attempt}: {refusal} was refused, but nobody else held it")
 
     def _check_items(self, attempt, word, items, committed):

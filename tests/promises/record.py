@@ -13,6 +13,7 @@ taken before the call and a commit's after it, so that "began after the commit" 
     write ARRAY FIRST COUNT SERIAL               granted and released; serial 0 is a discard
     cancelled ARRAY FIRST COUNT                  granted, and never released
     refused ARRAY FIRST COUNT [MESSAGE]
+    scatter_refused ARRAY CELL...                one that is granted is a write for each cell
     hitting                                      a run of hits without an end has begun
     hits COUNT CHANGES LONGEST_GAP_MS            a run of hits; the time is that of the last one
     sync                                         it has done all its work

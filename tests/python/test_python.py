@@ -26,7 +26,7 @@ def run(start):
 
 
 @pytest.mark.parametrize("program", ["indexing", "views", "views_whatever_the_reference_counts",
-                                     "cancelled_writes", "accumulating", "errors"])
+                                     "cancelled_writes", "scatters", "accumulating", "errors"])
 def test_with_little_cache(run, program):
     run(program, options=SMALL_BLOCKS).succeeds()
 

@@ -138,6 +138,37 @@ def views(job):
         x[0]
 
 
+def scatters(job):
+    x = job.array("x", 300_000, "i8")
+    wide = job.array("wide", (3000, 3), "f4")
+    model, wide_model = np.zeros(x.shape, x.dtype), np.zeros(wide.shape, wide.dtype)
+    for rank in range(job.size):
+        random = np.random.default_rng(rank)
+        ids = random.integers(0, 100_000, 150_000) * job.size + rank  # Many are repeated.
+        rows = ids[:2000] % len(wide)
+        for target, other in [(model, wide_model)] + [(x, wide)] * (rank == job.rank):
+            target[ids] = np.arange(len(ids))
+            target[ids[:1000] - len(x)] = -1
+            target[list(ids[:3])] = [1.5, 2.5, 3.5]
+            other[rows] = np.arange(3 * len(rows), dtype="f4").reshape(-1, 3)
+            other[rows[:50], 1] = -2
+    with raises(IndexError):
+        x[[job.rank, len(x)]] = 5
+    with raises(ValueError):
+        x[[job.rank, job.rank + job.size]] = [5, 6, 7]
+    job.sync()
+    assert (x[:] == model).all() and (wide[:] == wide_model).all()
+
+    everything = np.random.default_rng(0).permutation(len(x))
+    try:
+        x[everything] = job.rank + 1
+        job.sum("winner", job.rank + 1)
+    except ea.Overlap:
+        assert (x[:] == model).all()
+    winner = job.sync()["winner"]
+    assert (x[:] == winner).all()
+
+
 def cancelled_writes(job):
     x = job.array("x", 100_000, "i8")
     mine = next(rows for index, rows in enumerate(x.blocks()) if index == job.rank)

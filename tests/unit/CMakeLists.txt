@@ -1,6 +1,7 @@
 # One test program for each folder of src/.
 ea_test(cache_test SOURCES cache/cache_test.cc cache/replacement_test.cc DEPENDS ea_cache)
-ea_test(claims_test SOURCES claims/extent_table_test.cc claims/strides_test.cc DEPENDS ea_claims ea_sim)
+ea_test(claims_test SOURCES claims/claim_map_test.cc claims/extent_table_test.cc
+        claims/strides_test.cc DEPENDS ea_claims ea_sim)
 ea_test(codec_test SOURCES codec/image_test.cc DEPENDS ea_codec)
 ea_test(file_disk_test SOURCES io/file_disk_test.cc DEPENDS ea_io_real)
 ea_test(io_test SOURCES io/buffer_pool_test.cc io/real_loop_test.cc io/task_test.cc
@@ -34,4 +35,5 @@ ea_test(stealing_test SOURCES stealing/deal_test.cc DEPENDS ea_stealing)
 ea_test(sync_test SOURCES sync/changes_test.cc DEPENDS ea_sync)
 ea_test(observe_test SOURCES observe/observe_test.cc DEPENDS ea_observe ea_recorder)
 ea_test(fetch_test SOURCES fetch/hot_blocks_test.cc fetch/relay_tree_test.cc DEPENDS ea_fetch)
+ea_test(view_test SOURCES view/scatter_order_test.cc DEPENDS ea_view)
 ea_test(write_test SOURCES write/drafts_test.cc DEPENDS ea_write)

@@ -185,7 +185,14 @@ void Attempt::write_somehow(Random& random, const Cells& cells, std::uint64_t ce
   const bool small = &cells == &contested_;
   const std::uint64_t most = small ? 24 : 3 * cells.array.records_per_block();
   const ea::Range some = cells.from(cell, 1 + random() % most);
-  switch (random() % 19) {
+  switch (random() % 21) {
+    case 19:
+    case 20: {
+      const ea::Range window = random() % 2 == 0 ? some : ea::Range{0, cells.array.size()};
+      std::vector<std::uint64_t> indices(2 + random() % 10);
+      for (std::uint64_t& index : indices) index = window.begin + random() % window.size();
+      return operations_.scatter(cells, indices);
+    }
     case 16:
     case 17: {
       const ea::Intent intent = random() % 2 == 0 ? ea::Intent::write : ea::Intent::overwrite;

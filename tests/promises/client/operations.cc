@@ -1,5 +1,6 @@
 #include "operations.h"
 
+#include <algorithm>
 #include <vector>
 
 namespace promises {
@@ -167,6 +168,24 @@ void Operations::put(const Cells& cells, ea::Range range) {
     cells.array.put(range.begin, bytes);
     return stamp;
   });
+}
+
+void Operations::scatter(const Cells& cells, std::span<const std::uint64_t> indices) {
+  const auto [lowest, highest] = std::ranges::minmax(indices);
+  const RangeLocks::Lock lock(locks_, {cells.letter, {lowest, highest + 1}, true});
+  const Stamp stamp = next_stamp();
+  std::vector<std::byte> bytes(indices.size() * cells.cell_bytes);
+  for (std::size_t at = 0; at < indices.size(); ++at) {
+    cells.fill(indices[at], std::span(bytes).subspan(at * cells.cell_bytes, cells.cell_bytes),
+               stamp);
+  }
+  const std::int64_t began_ms = now_ms();
+  try {
+    cells.array.scatter(indices, bytes);
+  } catch (const ea::Overlap&) {
+    return record_.note(began_ms, "scatter_refused {} {}", cells.letter, fmt::join(indices, " "));
+  }
+  for (const std::uint64_t cell : indices) note_write(began_ms, cells, {cell, cell + 1}, stamp);
 }
 
 void Operations::discard(const Cells& cells, ea::Range range) {

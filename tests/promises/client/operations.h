@@ -36,6 +36,8 @@ class Operations {
   /// Of any length.
   void scan(const Cells& cells, ea::Range range);
   void get_scattered(const Cells& cells, std::span<const ea::Range> ranges);
+  /// Writes the cells, which may repeat, with one stamp.
+  void scatter(const Cells& cells, std::span<const std::uint64_t> indices);
   void discard(const Cells& cells, ea::Range range);
   /// Block by block, as a program fills an array. It ends at the first refusal.
   void overwrite(const Cells& cells, ea::Range range);

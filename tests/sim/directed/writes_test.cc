@@ -29,7 +29,7 @@ TEST(Writes, InterleavedWritersNeedFewMessages) {
   with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
     auto counts = Script(scenario, {create_and_fill, interleave, read_all}).finish();
     EXPECT_LT(counts["claim_round_trips"], kWorkers * kBlocks / 8);
-    EXPECT_GT(counts["parts_batched"], kWorkers * kBlocks / 2);
+    EXPECT_LT(counts["part_messages"], kWorkers * kBlocks);  // Each part goes to two holders.
     EXPECT_EQ(counts["loans_recalled"], 0);
     EXPECT_EQ(counts["merges_with_base"], 0);
     return counts;

@@ -291,12 +291,16 @@ Task<> Client::put_in_block(ArrayId array, Range range) {
   const bool was_stale = is_stale();
   const wire::Array& shape = arrays().at(array);
   const std::string_view bytes = draw_bytes(range.size() * shape.record_bytes());
+  const auto from = std::as_bytes(std::span(bytes));
+  const uint32_t used_bytes = kBlockBytes / shape.record_bytes() * shape.record_bytes();
+  Piece piece;
+  for_each_block(shape, range, [&](BlockId block, Interval place) { piece = {block, place}; });
   // An abort may end the call after the bytes have been written, and other tasks may then see them.
   const auto call = [&](Attempt& attempt) -> Task<> {
-    co_await attempt.access().put_in_block(array, range.begin, std::as_bytes(std::span(bytes)));
-    for_each_block(shape, range, [&](BlockId block, Interval place) {
-      oracle_.wrote(*draft_, block, place.begin, bytes);
-    });
+    if (!attempt.access().try_put(piece.block, piece.bytes.begin, from, used_bytes)) {
+      co_await attempt.access().put_in_block(array, range.begin, from);
+    }
+    oracle_.wrote(*draft_, piece.block, piece.bytes.begin, bytes);
   };
   co_await in_attempt<void>(call);
   if (was_stale)
@@ -318,6 +322,32 @@ Task<bool> Client::put(ArrayId array, Range range) {
     co_await open_writes(array, ranges, Intent::overwrite, writes);
     for (const OpenWrite& write : writes) scribble(write.span());
     end_writes(std::move(writes), 0);
+  }
+  co_return true;
+}
+
+Task<bool> Client::scatter(ArrayId array, std::vector<uint64_t> indices) {
+  const bool was_stale = is_stale();
+  const wire::Array& shape = arrays().at(array);
+  std::string records;
+  std::vector<Range> ranges;
+  for (const uint64_t index : indices) {
+    records += draw_bytes(shape.record_bytes());
+    ranges.push_back({index, index + 1});
+  }
+  ScatterOrder order(indices);
+  const auto call = [&](Attempt& attempt) {
+    return attempt.access().scatter(array, order, std::as_bytes(std::span(records)));
+  };
+  const bool granted = co_await claim(array, ranges, in_attempt<void>(call));
+  if (!granted) co_return false;
+  if (was_stale)
+    report_.fail("rollback: " + draft_->worker + " answered after the job had gone on");
+  for (std::string_view rest = records; const Range range : ranges) {
+    for_each_block(shape, range, [&](BlockId block, Interval bytes) {
+      oracle_.wrote(*draft_, block, bytes.begin, rest.substr(0, bytes.size()));
+      rest.remove_prefix(bytes.size());
+    });
   }
   co_return true;
 }

@@ -39,6 +39,7 @@ class Client {
   };
   Task<bool> write(ArrayId array, std::vector<Range> ranges, WriteStyle style);
   Task<bool> put(ArrayId array, Range range);
+  Task<bool> scatter(ArrayId array, std::vector<uint64_t> indices);
   Task<bool> discard(ArrayId array, Range range);
   Task<> prefetch(ArrayId array, Range range, Intent intent);
 

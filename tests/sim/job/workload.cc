@@ -234,6 +234,8 @@ Task<> Workload::perform(Operation operation) {
       return write(id, {neighbours_range(array)});
     case kStrided:
       return write_strided(array);
+    case kScatter:
+      return scatter(array);
     case kAcrossExtents:
       return put(id, range_across_extents(array));
     case kRewrite:
@@ -291,6 +293,28 @@ Task<> Workload::write_strided(const wire::Array& array) {
        --left, first += stride) {
     co_await put(ArrayId{array.id()}, within(array, first, size));
   }
+}
+
+/// Mostly the workers' own records, dealt round-robin, so that large ones are granted too.
+Task<> Workload::scatter(const wire::Array& array) {
+  const Range window =
+      random_.pick({small_range(array), large_range(array), Range{0, array.size()}});
+  const bool is_dealt = random_.percent(70);
+  const auto workers = static_cast<uint64_t>(client_.standing().size);
+  std::vector<uint64_t> indices(array.record_bytes() > 100 ? random_.between(2, 12)
+                                                           : random_.pick<size_t>({2, 20, 400}));
+  for (uint64_t& index : indices) {
+    index = window.begin + random_.below(window.size());
+    if (is_dealt)
+      index = std::min(index - index % workers + client_.standing().rank, array.size() - 1);
+  }
+  const auto [lowest, highest] = std::ranges::minmax(indices);
+  const std::vector<Range> hull(1, {lowest, highest + 1});
+  const ArrayId id{array.id()};
+  const Lock lock(*this, id, hull, true);
+  if (!lock) co_return;
+  used_.push_back({id, {indices[0], indices[0] + 1}});
+  co_await client_.scatter(id, std::move(indices));
 }
 
 Task<> Workload::put(ArrayId array, Range range) {

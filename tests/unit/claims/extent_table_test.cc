@@ -18,9 +18,11 @@ struct Text {
 
 class ExtentTableTest : public store::SimulatedStore {
  protected:
-  void make_table(size_t memory_bytes) {
+  void make_table(size_t memory_bytes, size_t allowed_bytes = 0) {
     spill.emplace(context, *store, buffers);
-    table.emplace(TableSpace{context, *spill, scope, memory_bytes, store::kTestBlockBytes});
+    allowance.emplace(context, cache, store::kTestBlockBytes, allowed_bytes, scope);
+    table.emplace(
+        TableSpace{context, *spill, scope, memory_bytes, store::kTestBlockBytes, *allowance});
   }
 
   Task<> exchange(ExtentId extent, std::string& bytes) {
@@ -34,7 +36,9 @@ class ExtentTableTest : public store::SimulatedStore {
 
   Context context{loop};
   BufferPool buffers{loop, 1, store::kTestBlockBytes};
+  Cache cache{loop, 256, store::kTestBlockBytes};
   std::optional<SpillArea> spill;
+  std::optional<HeapAllowance> allowance;
   std::optional<ExtentTable<Text>> table;
   Scope scope;
 };
@@ -67,6 +71,26 @@ TEST_F(ExtentTableTest, EqualNeighboursTakeTwoBytesEach) {
   for (uint64_t extent = 0; extent < 20'000; ++extent) put(ExtentId{extent}, "the whole extent");
   EXPECT_GT(context.counters[Counter::claim_sweeps], 0U);
   EXPECT_EQ(context.counters[Counter::claim_blocks_spilled], 0U);
+}
+
+TEST_F(ExtentTableTest, OnlyATableThatComesBackToItsRecordsBorrowsFromTheCache) {
+  make_table(16 << 10, 1 << 20);
+  const auto visit_all = [&] {
+    for (uint64_t extent = 0; extent < 100; ++extent) put(ExtentId{extent}, std::string(1000, 'a'));
+  };
+  visit_all();
+  EXPECT_EQ(cache.lent_frames(), 0U);
+  visit_all();
+  visit_all();
+  const uint64_t sweeps = context.counters[Counter::claim_sweeps];
+  visit_all();
+  EXPECT_EQ(context.counters[Counter::claim_sweeps], sweeps);
+
+  cache.exhausted().notify_all();
+  wait(sleep(loop, std::chrono::milliseconds(1)));
+  EXPECT_EQ(cache.lent_frames(), 0U);
+  EXPECT_EQ(put(ExtentId{100}, "new"), "");
+  EXPECT_GT(context.counters[Counter::claim_sweeps], sweeps);
 }
 
 // A record shrinks when its loan ends.

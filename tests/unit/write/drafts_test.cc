@@ -22,18 +22,15 @@ class DraftsTest : public testing::Test {
     drafts.add(*entry, bytes);
   }
 
-  /// Flushes all that is due, and returns the blocks of each message.
-  std::vector<std::vector<uint64_t>> flush() {
-    std::vector<std::vector<uint64_t>> messages;
-    while (Drafts::Draft* first = drafts.next_due()) {
-      messages.emplace_back();
-      for (Drafts::Draft* draft : drafts.batch_from(*first)) {
-        messages.back().push_back(raw(draft->block));
-        drafts.begin_flight(*draft);
-        drafts.end_flight(*draft);
-      }
+  /// Flushes all that is due, and returns those blocks.
+  std::vector<uint64_t> flush() {
+    std::vector<uint64_t> blocks;
+    while (Drafts::Draft* draft = drafts.next_due()) {
+      blocks.push_back(raw(draft->block));
+      drafts.begin_flight(*draft);
+      drafts.end_flight(*draft);
     }
-    return messages;
+    return blocks;
   }
 
   /// As a miss does that finds no frame to spare.
@@ -53,23 +50,23 @@ class DraftsTest : public testing::Test {
   Scope misses;
 };
 
-using Messages = std::vector<std::vector<uint64_t>>;
+using Blocks = std::vector<uint64_t>;
 
 TEST_F(DraftsTest, FinishedBlocksGoInBurstsThatEndWithTheirExtent) {
   write(0, kWhole);
-  EXPECT_EQ(flush(), Messages());
+  EXPECT_EQ(flush(), Blocks());
   write(1, kWhole);
-  EXPECT_EQ(flush(), (Messages{{0}, {1}}));
+  EXPECT_EQ(flush(), (Blocks{0, 1}));
   write(kExtentBlocks - 1, kWhole);
-  EXPECT_EQ(flush(), (Messages{{kExtentBlocks - 1}}));
+  EXPECT_EQ(flush(), (Blocks{kExtentBlocks - 1}));
   EXPECT_TRUE(drafts.empty());
 }
 
-TEST_F(DraftsTest, PartsLingerAndThenShareAMessageWithinTheirExtent) {
+TEST_F(DraftsTest, PartsLingerUntilTheirFramesAreNeeded) {
   for (const uint64_t block : {0U, kExtentBlocks, 1U, 2U}) write(block, {0, kBlockBytes / 2});
-  EXPECT_EQ(flush(), Messages());
+  EXPECT_EQ(flush(), Blocks());
   EXPECT_TRUE(drafts.relieve());
-  EXPECT_EQ(flush(), (Messages{{0, 1}, {kExtentBlocks}, {2}}));
+  EXPECT_EQ(flush(), (Blocks{0, kExtentBlocks, 1, 2}));
   EXPECT_FALSE(drafts.relieve());
 }
 

@@ -118,6 +118,14 @@ void Cache::erase_if(const std::function<bool(const Entry&)>& condition) {
   }
 }
 
+std::vector<BlockId> Cache::blocks() const {
+  std::vector<BlockId> blocks;
+  for (const Entry& entry : entries_) {
+    if (entry.frame) blocks.push_back(entry.block);
+  }
+  return blocks;
+}
+
 size_t Cache::lent_frames() const {
   return frames() - pool_.available() - entry_count_ - erased_but_pinned_.size();
 }

@@ -86,6 +86,8 @@ class Cache {
   void erase(Entry& entry);
   void erase_if(const std::function<bool(const Entry&)>& condition);
 
+  /// Those that have an entry, in no order.
+  std::vector<BlockId> blocks() const;
   size_t frames() const { return pool_.count(); }
   size_t lent_frames() const;
   /// Entries that arrived by prefetch and have not been used. May lag behind, on the high side,

@@ -22,16 +22,31 @@ using Workers = absl::InlinedVector<WorkerId, 4>;
 class Layout::Holdings {
  public:
   Holdings(const wire::Muster& muster, const Roster& roster, const OwnershipMap& map)
-      : roster_(roster), missing_(roster.size(), RunReader({})) {
+      : roster_(roster),
+        missing_(roster.size(), RunReader({})),
+        machine_if_complete_(size_t{UINT16_MAX} + 1, kIncomplete) {
+    for (const Roster::Member& member : roster.members()) {
+      machine_if_complete_[raw(member.id)] = member.machine;
+    }
     for (const wire::Muster::Holding& holding : muster.holdings()) {
       const WorkerId worker{static_cast<uint16_t>(holding.worker())};
       if (!roster.contains(worker)) throw Malformed("muster");
       missing_[roster.rank_of(worker)] = RunReader(holding.missing());
+      if (!holding.missing().empty()) machine_if_complete_[raw(worker)] = kIncomplete;
       for (RunReader runs(holding.extra()); runs.peek(); runs.skip_to(runs.peek()->end)) {
         map.for_each([&](ExtentId extent, Placement) { extra_[extent].push_back(worker); },
                      ExtentId{runs.peek()->begin}, ExtentId{runs.peek()->end});
       }
     }
+  }
+
+  /// A quick test that most extents pass: both holders are members on different machines, their
+  /// disks lack nothing, and nobody else has a copy.
+  bool is_plainly_sound(ExtentId extent, Placement placement) const {
+    const int owner = machine_if_complete_[raw(placement.owner)];
+    const int backup = machine_if_complete_[raw(placement.backup)];
+    return owner != kIncomplete && backup != kIncomplete && owner != backup &&
+           (extra_.empty() || !extra_.contains(extent));
   }
 
   /// The members that hold the extent: its owner and its backup first, if they do.
@@ -49,8 +64,11 @@ class Layout::Holdings {
   }
 
  private:
+  static constexpr int kIncomplete = -1;
+
   const Roster& roster_;
-  std::vector<RunReader> missing_;  // By rank.
+  std::vector<RunReader> missing_;        // By rank.
+  std::vector<int> machine_if_complete_;  // By id.
   absl::flat_hash_map<ExtentId, Workers> extra_;
 };
 
@@ -83,7 +101,8 @@ void Layout::amend(const wire::Muster& muster) {
 
   Holdings holdings(muster, roster_, committed_);
   RunWriter unavailable;
-  committed_.for_each([&](ExtentId extent, Placement placement) {
+  committed_.scan([&](ExtentId extent, Placement placement) {
+    if (!rebalance && copies_ == 2 && holdings.is_plainly_sound(extent, placement)) return;
     const Workers sources = holdings.sources(extent, placement);
     if (sources.empty()) {
       unavailable.add(raw(extent));

@@ -54,8 +54,7 @@ uint64_t OwnershipMap::digest_of(ExtentId extent, Placement placement) {
 
 std::string OwnershipMap::encode() const {
   RunWriter runs;
-  for_each(
-      [&](ExtentId extent, Placement placement) { runs.add(raw(extent), placement.packed()); });
+  scan([&](ExtentId extent, Placement placement) { runs.add(raw(extent), placement.packed()); });
   return runs.finish();
 }
 

@@ -64,6 +64,17 @@ class OwnershipMap {
     }
   }
 
+  /// The same for all of them, and many times faster, but `visit` must not change the map.
+  template <class Visit>
+  void scan(Visit visit) const {
+    for (const auto& [number, page] : pages_) {
+      for (uint64_t index = 0; index < kPageExtents; ++index) {
+        const Placement placement = page->placements[index];
+        if (placement) visit(ExtentId{number * kPageExtents + index}, placement);
+      }
+    }
+  }
+
   bool empty() const { return pages_.empty(); }
   const Tally& tally() const { return tally_; }
 

@@ -29,6 +29,33 @@ std::map<ExtentId, Cut> cuts_of(const wire::Step& step, uint32_t block_bytes) {
   return cuts;
 }
 
+bool has_more_than(std::string_view list, uint64_t limit) {
+  uint64_t count = 0;
+  for (RunReader runs(list); runs.peek() && count <= limit; runs.skip_to(runs.peek()->end)) {
+    count += runs.peek()->end - runs.peek()->begin;
+  }
+  return count > limit;
+}
+
+/// Those of a run list's blocks that are in the cache. Whichever is shorter is walked: the list,
+/// which may cover terabytes, or the cache.
+std::vector<BlockId> cached_among(Cache& cache, std::string_view blocks) {
+  std::vector<BlockId> found;
+  if (!has_more_than(blocks, cache.frames())) {
+    for_each_in(blocks, [&](uint64_t block, uint32_t) {
+      if (cache.find(BlockId{block}) != nullptr) found.push_back(BlockId{block});
+    });
+    return found;
+  }
+  std::vector<BlockId> cached = cache.blocks();
+  std::ranges::sort(cached);
+  RunReader runs(blocks);
+  for (const BlockId block : cached) {
+    if (runs.contains(raw(block))) found.push_back(block);
+  }
+  return found;
+}
+
 }  // namespace
 
 CommitPlan::CommitPlan(const Metadata& metadata, const Layout& layout, const wire::Delta& delta,
@@ -60,25 +87,10 @@ CommitPlan::CommitPlan(const Metadata& metadata, const Layout& layout, const wir
 uint64_t invalidate(Cache& cache, const wire::Changes& changes, uint32_t block_bytes,
                     const std::function<bool(BlockId)>& is_current) {
   uint64_t count = 0;
-  const auto is_stale = [&](const Cache::Entry& entry) {
-    const bool stale = !is_current(entry.block);
-    count += stale ? 1 : 0;
-    return stale;
-  };
-  for (RunReader runs(changes.blocks()); runs.peek(); runs.skip_to(runs.peek()->end)) {
-    const BlockId begin{runs.peek()->begin};
-    const BlockId end{runs.peek()->end};
-    // Whichever is shorter is walked: the run, which may be terabytes, or the cache.
-    if (raw(end) - raw(begin) > cache.frames()) {
-      cache.erase_if([&](const Cache::Entry& entry) {
-        return begin <= entry.block && entry.block < end && is_stale(entry);
-      });
-      continue;
-    }
-    for (BlockId block = begin; block < end; block = next(block)) {
-      Cache::Entry* entry = cache.find(block);
-      if (entry != nullptr && is_stale(*entry)) cache.erase(*entry);
-    }
+  for (const BlockId block : cached_among(cache, changes.blocks())) {
+    if (is_current(block)) continue;
+    cache.erase(*cache.find(block));
+    ++count;
   }
   for (const wire::Edit& edit : changes.outcome().step().edits()) {
     if (edit.kind() != wire::Edit::SHRINK && edit.kind() != wire::Edit::DROP) continue;

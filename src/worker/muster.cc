@@ -33,14 +33,25 @@ std::string describe_unavailable(const Layout& layout, const Metadata& metadata)
                      fmt::join(ranges, "; "), fmt::join(machines, ", "));
 }
 
+/// A run list of the extents that the map gives this worker and its disk lacks. The map is walked
+/// only if a count shows that there are some.
+std::string missing_extents(Replica& replica, WorkerId self) {
+  const OwnershipMap& map = replica.metadata().map();
+  const Store& store = replica.store();
+  const int64_t present = std::ranges::count_if(
+      store.held(), [&](ExtentId extent) { return map.at(extent).includes(self); });
+  if (present == map.tally().held(self)) return "";
+  RunWriter missing;
+  map.scan([&](ExtentId extent, Placement placement) {
+    if (placement.includes(self) && !store.holds(extent)) missing.add(raw(extent));
+  });
+  return missing.finish();
+}
+
 }  // namespace
 
 Task<wire::Muster> muster(Rounds& rounds, Lease& lease, Replica& replica, WorkerId self) {
   const OwnershipMap& map = replica.metadata().map();
-  RunWriter missing;
-  map.for_each([&](ExtentId extent, Placement placement) {
-    if (placement.includes(self) && !replica.store().holds(extent)) missing.add(raw(extent));
-  });
   RunWriter extra;
   for (const ExtentId extent : replica.store().held()) {
     if (!map.at(extent).includes(self)) extra.add(raw(extent));
@@ -49,7 +60,7 @@ Task<wire::Muster> muster(Rounds& rounds, Lease& lease, Replica& replica, Worker
   wire::Muster mine;
   wire::Muster::Holding& holding = *mine.add_holdings();
   holding.set_worker(raw(self));
-  holding.set_missing(missing.finish());
+  holding.set_missing(missing_extents(replica, self));
   holding.set_extra(extra.finish());
   if (holding.missing().empty() && holding.extra().empty()) mine.Clear();
   return rounds.exchange<wire::Muster>(
@@ -73,11 +84,15 @@ std::string find_obstacle(const Layout& layout, const Metadata& metadata,
 }
 
 Duties::Duties(const Layout& layout, Replica& replica, WorkerId self) {
-  replica.metadata().map().for_each([&](ExtentId extent, Placement committed) {
+  // All other extents that the layout gives this worker are where the map says.
+  const std::string candidates =
+      merge_runs(missing_extents(replica, self), layout.amendments().encode());
+  for_each_in(candidates, [&](uint64_t number, uint32_t) {
+    const ExtentId extent{number};
     if (!layout.at(extent).includes(self)) return;
     if (!replica.store().holds(extent)) {
       to_rebuild.push_back(extent);
-    } else if (!committed.includes(self)) {
+    } else if (!replica.metadata().map().at(extent).includes(self)) {
       ++seals_reused;
     }
   });

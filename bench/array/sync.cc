@@ -12,6 +12,9 @@ constexpr uint64_t kExtentsPerPhase = 4096;
 /// A writer asks for its claims this far ahead, each time that it has used up half of them.
 constexpr uint64_t kExtentsAhead = 64;
 
+constexpr std::array kSteps{"sync_drain_us", "sync_prepare_us", "sync_commit_us", "sync_ledger_us",
+                            "sync_confirm_us"};
+
 /// Writes the first block of every extent, so that the whole map is in use.
 void own_every_extent(Job& job, const Words& array, uint64_t key) {
   const uint64_t stride = blocks_per_extent(array);
@@ -46,6 +49,7 @@ Figures sync(Job& job, const SyncOptions& options) {
   };
   Latencies latencies;
   uint64_t link_bytes = 0;
+  const CounterWatch all_syncs(job);
   for (int sync = 1; sync <= options.syncs; ++sync) {
     const CounterWatch counters(job);
     const Stopwatch watch;
@@ -60,6 +64,7 @@ Figures sync(Job& job, const SyncOptions& options) {
   }
 
   const Results results = job.phase("verify", [&](Phase& phase) {
+    if (job.rank() == 0) all_syncs.contribute(phase, kSteps);
     const Range own = share_of(job, options.changed);
     for (uint64_t index = own.begin; index < own.end; ++index) {
       const Range range = block_range(array, changed_block(options.syncs, index));
@@ -71,11 +76,15 @@ Figures sync(Job& job, const SyncOptions& options) {
   });
   array.drop();
   const Latencies all(results, "latencies");
+  Figures root_mean;
+  for (const char* step : kSteps)
+    root_mean[step] = results.integer(step) / std::max(options.syncs, 1);
   return {{"blocks", options.blocks},
           {"changed", options.changed},
           {"syncs", options.syncs},
           {"p50_ms", all.quantile_seconds(0.5) * 1e3},
           {"p99_ms", all.quantile_seconds(0.99) * 1e3},
+          {"root_mean", root_mean},
           {"max_bytes_per_link", results.integer("link_bytes")},
           {"peak_rss_mib", static_cast<double>(results.integer("rss")) / (1 << 20)}};
 }

@@ -22,6 +22,7 @@ CommitPoint::CommitPoint(Context& context, LedgerClient& ledger, Generation gene
 
 Task<> CommitPoint::commit(Epoch prepared, uint64_t map_digest) {
   co_await wait_for_stale_leases();
+  const Time began = context_.loop.now();
   co_await wait_for_slack();
   const LedgerClient::Change change = [&](wire::LedgerRecord& record) {
     if (!is_running(record, generation_) || record.commit_epoch() == raw(prepared)) return false;
@@ -30,6 +31,8 @@ Task<> CommitPoint::commit(Epoch prepared, uint64_t map_digest) {
     return true;
   };
   co_await update_ledger(change);
+  context_.counters.add(Counter::sync_ledger_us,
+                        (context_.loop.now() - began) / std::chrono::microseconds(1));
   if (!is_running(ledger_.record(), generation_)) throw EpochAborted(kGenerationEnded);
 }
 

@@ -196,17 +196,26 @@ void Term::begin_sync(wire::Outcome contribution) {
 }
 
 Task<> Term::sync(wire::Outcome contribution) {
+  auto end_step = [this, began = context_.loop.now()](Counter counter) mutable {
+    const Time now = context_.loop.now();
+    context_.counters.add(counter,
+                          (now - std::exchange(began, now)) / std::chrono::microseconds(1));
+  };
   drained_ = co_await steps_.drain(*attempt_, std::move(contribution));
+  end_step(Counter::sync_drain_us);
   const wire::Changes& changes = *drained_;
   if (changes.outcome().step().kind() == wire::Step::LEAVE) {
     job_ended_ = true;
     co_return observer_.changed();
   }
   const uint64_t map_digest = co_await steps_.prepare(*attempt_, *layout_, repairs_, changes);
+  end_step(Counter::sync_prepare_us);
   co_await steps_.commit(map_digest);
+  end_step(Counter::sync_commit_us);
   apply_commit(changes, map_digest);
   drained_.reset();
   co_await confirmation_.confirm();
+  end_step(Counter::sync_confirm_us);
   replica_.note_confirmed();
   is_syncing_ = false;
   observer_.changed();

@@ -137,6 +137,8 @@ Task<std::optional<Refusal>> Claimant::ask_arbiter(ExtentId extent, Book& book,
   if (!book.loan.empty() || !book.drawn.empty()) *claim.mutable_drawn() = wire::encode(book.drawn);
   if (!wanted.empty()) *claim.mutable_wanted() = wire::encode(wanted);
 
+  const Placement holders = layout_.at(extent);
+  for (const WorkerId holder : {holders.owner, holders.backup}) peers_.connect_for_writes(holder);
   const WorkerId arbiter = arbiter_of(extent, layout_);
   count_round_trip(arbiter);
   const Answer answer = co_await peers_.call(arbiter, std::move(request));

@@ -18,6 +18,7 @@ constexpr int kFewMachines = 16;
 constexpr size_t kPaddingBytes = 16 << 10;
 
 Lane lane_of(const wire::Request& request) {
+  if (request.ping().on_write_lane()) return Lane::write;
   if (request.has_write() || request.has_accumulate() || request.has_write_parts())
     return Lane::write;
   if (request.has_fetch() || request.has_read_back() || request.has_fetch_parts() ||
@@ -176,6 +177,14 @@ Task<Network::Outcome> Peers::call_remote(WorkerId peer, const wire::Request& re
   health.silent_ticks = 0;
   if (!is_heartbeat(request)) health.stalled_ticks[lane_index] = 0;
   co_return outcome;
+}
+
+void Peers::connect_for_writes(WorkerId holder) {
+  if (holder == self_ || !roster_.contains(holder)) return;
+  if (std::exchange(health_[roster_.rank_of(holder)].is_connected_for_writes, true)) return;
+  wire::Request request;
+  request.mutable_ping()->set_on_write_lane(true);
+  scope_.spawn(tell(holder, std::move(request)));
 }
 
 Task<WorkerId> Peers::watch(WorkerId neighbour) {

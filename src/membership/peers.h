@@ -76,6 +76,10 @@ class Peers {
   Task<> tell(WorkerId peer, wire::Request request, Payload payload);
   Task<> tell(WorkerId peer, wire::Request request) { return tell(peer, std::move(request), {}); }
 
+  /// Has the connection for writes made now, once in a generation. That takes two round trips,
+  /// which can then overlap with those of the claim.
+  void connect_for_writes(WorkerId holder);
+
   /// Watches a tree neighbour. Returns when that announces the generation's end, with the worker
   /// whose silence was the cause, if any.
   Task<WorkerId> watch(WorkerId neighbour);
@@ -88,6 +92,7 @@ class Peers {
     int silent_ticks = 0;
     bool pinging = false;
     bool is_neighbour = false;
+    bool is_connected_for_writes = false;
     /// By lane: the calls that must make progress, and for how long none has.
     std::array<int, 3> urgent_calls{};
     std::array<int, 3> stalled_ticks{};

@@ -9,10 +9,26 @@ namespace {
 
 // With its parent, a machine's first worker has 1 + 15 + 16 neighbours.
 constexpr int kFanOutWithinMachine = 15;
-constexpr int kFanOutAcrossMachines = 16;
+constexpr int kMaxFanOutAcrossMachines = 16;
 
 constexpr int kPartners = 24;
 constexpr int kMaxPartners = 32;
+
+int depth_of_tree(int nodes, int fan_out) {
+  int depth = 0;
+  for (int last = nodes - 1; last > 0; last = (last - 1) / fan_out) ++depth;
+  return depth;
+}
+
+/// The narrowest tree that is no deeper than the widest one. A parent sends to its children one
+/// after another, so at the same depth a narrower tree is faster.
+int fan_out_across(int machines) {
+  int fan_out = 1;
+  while (depth_of_tree(machines, fan_out) > depth_of_tree(machines, kMaxFanOutAcrossMachines)) {
+    ++fan_out;
+  }
+  return fan_out;
+}
 
 }  // namespace
 
@@ -40,6 +56,7 @@ Roster::Roster(const wire::LedgerRecord& record)
                         member.process(), member.has_commit(), member.shared_memory()});
   }
   machine_starts_.push_back(size());
+  fan_out_across_machines_ = fan_out_across(machines());
 }
 
 std::string Roster::describe(WorkerId id) const {
@@ -52,7 +69,7 @@ std::optional<WorkerId> Roster::parent(WorkerId id) const {
   const int first = machine_starts_[machine];
   const int place = rank_of(id) - first;
   if (place > 0) return members_[first + (place - 1) / kFanOutWithinMachine].id;
-  if (machine > 0) return members_[machine_starts_[(machine - 1) / kFanOutAcrossMachines]].id;
+  if (machine > 0) return members_[machine_starts_[(machine - 1) / fan_out_across_machines_]].id;
   return std::nullopt;
 }
 

@@ -65,6 +65,7 @@ class Roster {
   std::vector<Member> members_;
   std::vector<int> ranks_;
   std::vector<int> machine_starts_;  // The first rank of each machine, and then the size.
+  int fan_out_across_machines_ = 1;
 };
 
 }  // namespace epocharray

@@ -38,8 +38,16 @@ Task<Payload> Rounds::ask_parent(wire::Round::Kind kind, Payload part) {
   co_return std::move(answer.payload);
 }
 
+/// Other machines come first, as their replies have further to go. And a worker of this machine
+/// that is woken may take this one's core.
 void Rounds::answer_children(wire::Round::Kind kind, const Payload& verdict) {
-  for (Incoming& call : std::exchange(arrived_[kind], {})) call.reply({}, verdict);
+  std::vector<Incoming> calls = std::exchange(arrived_[kind], {});
+  for (const bool is_local : {false, true}) {
+    for (Incoming& call : calls) {
+      if (peers_.roster().same_machine(call.from(), peers_.self()) == is_local)
+        call.reply({}, verdict);
+    }
+  }
 }
 
 }  // namespace epocharray

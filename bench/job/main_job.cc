@@ -55,7 +55,7 @@ class MainJob {
   MainJob(Job& job, const MainJobOptions& options)
       : job_(job),
         options_(options),
-        stages_(job, options.on_stage),
+        stages_(job, options.on_stage, options.probe_disk),
         points_(options.points != 0
                     ? options.points
                     : stages_.first().integer("cache_bytes") / sizeof(Point) * 9 / 5),
@@ -264,6 +264,7 @@ ordered_json MainJob::figures() const {
       {"failures", failures_},
       {"seed", options_.seed},
       {"steps", options_.steps},
+      {"disk_probes_mb_per_s", stages_.disk_probes()},
       {"unkind", options_.unkind},
       {"workers", at_start("workers")},
       {"machines", at_start("machines")},

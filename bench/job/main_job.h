@@ -20,6 +20,9 @@ struct MainJobOptions {
   bool keep = false;    ///< Leave the points in the store.
   std::string picture;  ///< If not empty, a PNG file to draw the moved points in, untimed.
   std::function<void(const std::string& stage)> on_stage;  ///< Called as each one starts.
+  /// If set, one worker calls it before the first stage and after each, untimed, for the disk's
+  /// rate in MB/s. That tells a disk that slows down under long writing from a job that does.
+  std::function<double()> probe_disk;
 };
 
 /// Collective. Returns its figures, and in `ok` and `failures` what its checks found.

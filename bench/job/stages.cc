@@ -45,9 +45,11 @@ void contribute_standing(const Phase& phase, const Job& job) {
 
 }  // namespace
 
-Stages::Stages(Job& job, std::function<void(const std::string&)> on_start)
+Stages::Stages(Job& job, std::function<void(const std::string&)> on_start,
+               std::function<double()> probe_disk)
     : job_(job),
       on_start_(std::move(on_start)),
+      probe_disk_(std::move(probe_disk)),
       reported_counters_(job),
       first_(report("start")),
       latest_(first_) {}
@@ -71,6 +73,22 @@ Results Stages::report(const std::string& name) {
   reported_counters_ = std::move(counters_now);
   reported_cpu_seconds_ = cpu_seconds_now;
   return results;
+}
+
+void Stages::time(const std::string& name, const std::function<void()>& work) {
+  if (disk_probes_.empty()) probe();
+  run(name, false, work);
+  probe();
+}
+
+void Stages::probe() {
+  if (!probe_disk_) return;
+  check("probe the disk", [&] {
+    const Results results = job_.phase("probe the disk", [&](Phase& phase) {
+      if (job_.rank() == 0) phase.max("mb_per_s", probe_disk_());
+    });
+    disk_probes_.push_back(results.real("mb_per_s"));
+  });
 }
 
 void Stages::run(const std::string& name, bool is_check, const std::function<void()>& work) {

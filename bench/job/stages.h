@@ -30,13 +30,16 @@ struct Stage {
 class Stages {
  public:
   /// Collective. The first stage starts now.
-  Stages(Job& job, std::function<void(const std::string& stage)> on_start);
+  Stages(Job& job, std::function<void(const std::string& stage)> on_start,
+         std::function<double()> probe_disk = nullptr);
 
   /// Collective. Both run `work` and print the progress. A check is not part of the job's time.
-  void time(const std::string& name, const std::function<void()>& work) { run(name, false, work); }
+  void time(const std::string& name, const std::function<void()>& work);
   void check(const std::string& name, const std::function<void()>& work) { run(name, true, work); }
 
   const std::vector<Stage>& all() const { return stages_; }
+  /// What `probe_disk` gave before the first timed stage, and after each.
+  const std::vector<double>& disk_probes() const { return disk_probes_; }
   /// The sum of the stages, checks aside, whose names start so.
   Stage total(std::string_view prefix = {}) const;
   double check_seconds() const;
@@ -48,10 +51,13 @@ class Stages {
 
  private:
   void run(const std::string& name, bool is_check, const std::function<void()>& work);
+  void probe();
   Results report(const std::string& name);
 
   Job& job_;
   std::function<void(const std::string&)> on_start_;
+  std::function<double()> probe_disk_;
+  std::vector<double> disk_probes_;
   bool is_replaying_ = false;  // As of the last report.
   // What this process had done at its last report.
   CounterWatch reported_counters_;

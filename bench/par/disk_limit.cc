@@ -85,4 +85,8 @@ DiskLimit measure_disk(const std::filesystem::path& folder, uint64_t bytes) {
           median_of_rounds([&] { return probe.read_mb_per_s(); })};
 }
 
+double probe_disk(const std::filesystem::path& folder, uint64_t bytes) {
+  return Probe(folder, bytes).write_mb_per_s();
+}
+
 }  // namespace epocharray::bench

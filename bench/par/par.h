@@ -32,5 +32,7 @@ struct DiskLimit {
 };
 /// For hosts without fio. It uses a nameless file of `bytes` in `folder`.
 DiskLimit measure_disk(const std::filesystem::path& folder, uint64_t bytes);
+/// How fast the disk takes a new file of that size just now, in MB/s: one round, and no warm-up.
+double probe_disk(const std::filesystem::path& folder, uint64_t bytes);
 
 }  // namespace epocharray::bench

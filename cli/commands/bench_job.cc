@@ -3,6 +3,7 @@
 
 #include "bench/failover/failover.h"
 #include "bench/job/main_job.h"
+#include "bench/par/par.h"
 #include "launch/launcher_link.h"
 #include "options.h"
 #include "worker_program.h"
@@ -12,6 +13,8 @@ namespace {
 
 constexpr ClusterDefaults kMainJobCluster{
     .workers = 16, .machines = 4, .cache_bytes = 128 << 20, .threads = 1};
+
+constexpr uint64_t kProbeBytes = 1 << 30;
 
 struct Options {
   bench::MainJobOptions job;
@@ -98,6 +101,13 @@ Action define_bench_job(CLI::App& app) {
       ->check(CLI::Range(0, 100))
       ->capture_default_str();
   app.add_flag("--keep", options->job.keep, "Leave the arrays, named job.*, in the store of --dir");
+  const auto probe_disk = [options] {
+    options->job.probe_disk = [] {
+      return bench::probe_disk(settings_from_launcher()->data_folder, kProbeBytes);
+    };
+  };
+  app.add_flag_callback("--probe-disk", probe_disk,
+                        "Between the stages, time a plain write of 1 GiB");
   app.add_option("--picture", options->job.picture, "Draw the points after the last step, as PNG")
       ->type_name("FILE");
   app.footer("Example: epocharray bench job --workers 4 --cache 32MiB");

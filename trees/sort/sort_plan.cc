@@ -9,7 +9,7 @@ namespace {
 /// Runs are no longer than it takes for a bucket's pieces to have this many blocks.
 constexpr std::uint64_t kAmplePieceBlocks = 4;
 /// If the longest runs leave them smaller, groups grow until a group's pieces have this many.
-constexpr double kFairPieceBlocks = 2;
+constexpr double kFairPieceBlocks = 4;
 /// A group that turns out larger than this over the mean may have to be collected in two parts.
 constexpr double kGroupHeadroom = 1.1;
 /// The build's phases can't be cut finer than its groups.

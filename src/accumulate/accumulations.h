@@ -20,8 +20,8 @@ namespace epocharray {
 /// It lives for one epoch, on the loop.
 class Accumulations {
  public:
-  /// How much memory one array's updates take in each of three places: where they are sent, where
-  /// they are collected, and where they are merged.
+  /// How much memory one array's updates take at a worker that sends them. Its UpdateLog takes
+  /// three times as much again.
   static size_t buffer_bytes(const Settings& settings);
 
   Accumulations(Context& context, Peers& peers, Rounds& rounds, const Layout& layout,

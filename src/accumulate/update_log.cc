@@ -8,41 +8,46 @@ namespace {
 
 constexpr size_t kMaxFanIn = 64;
 
-Buffer block_buffer(uint32_t block_bytes) { return {map_memory(block_bytes), block_bytes}; }
-
 }  // namespace
 
-/// Writes one run.
+/// Writes one run, with several blocks under way at a time.
 class UpdateLog::Appender {
  public:
-  Appender(UpdateLog& log, int level) : log_(log), run_{.level = level} {}
+  Appender(UpdateLog& log, int level)
+      : log_(log), run_{.level = level}, writes_(log.context_.loop) {}
 
   Task<> append(const Updates& updates) {
     for (std::span<const std::byte> rest = updates.bytes(); !rest.empty();) {
-      const size_t used = run_.bytes % block_.size();
+      const size_t used = run_.bytes % log_.block_bytes_;
+      if (used == 0) block_ = co_await log_.write_buffers_.acquire();
       const size_t count = std::min(rest.size(), block_.size() - used);
       std::memcpy(block_.data() + used, rest.data(), count);
       rest = rest.subspan(count);
       run_.bytes += count;
-      if (used + count == block_.size()) co_await write_block();
+      if (used + count == block_.size()) start_write();
     }
   }
 
   Task<> finish() {
-    if (run_.bytes % block_.size() != 0) co_await write_block();
+    if (block_) start_write();
+    co_await writes_.wait();
     log_.runs_.push_back(std::move(run_));
   }
 
  private:
-  Task<> write_block() {
-    const BlockId block = co_await log_.spill_.write_block(block_);
-    run_.blocks.push_back(block);
+  void start_write() {
+    writes_.spawn(write(std::exchange(block_, {}), run_.blocks.emplace_back()));
+  }
+
+  Task<> write(Buffer bytes, BlockId& place) {
+    place = co_await log_.spill_.write_block(std::move(bytes));
     log_.context_.counters.add(Counter::update_blocks_spilled);
   }
 
   UpdateLog& log_;
   Run run_;
-  const Buffer block_ = block_buffer(log_.block_bytes_);
+  Buffer block_;  // The one that is being filled.
+  TaskGroup writes_;
 };
 
 /// Reads several runs as one, and frees their blocks as it goes.
@@ -50,14 +55,19 @@ class UpdateLog::Merge {
  public:
   /// `in_memory` counts as one more run.
   Merge(UpdateLog& log, std::vector<Run> runs, Updates in_memory) : log_(log) {
-    sources_.push_back({{}, std::move(in_memory)});
-    for (Run& run : runs) sources_.push_back({std::move(run), Updates(record_bytes())});
+    sources_.emplace_back(log.context_.loop, Run(), std::move(in_memory));
+    for (Run& run : runs) {
+      Source& source =
+          sources_.emplace_back(log.context_.loop, std::move(run), Updates(record_bytes()));
+      source.next_block = Buffer(map_memory(log.block_bytes_), log.block_bytes_);
+      start_reading_ahead(source);
+    }
   }
 
   Task<> start() {
-    for (Source& source : sources_) {
-      co_await refill(source);
-      enqueue(source);
+    for (size_t number = 0; number < sources_.size(); ++number) {
+      co_await refill(sources_[number]);
+      enqueue(number);
     }
   }
 
@@ -65,35 +75,42 @@ class UpdateLog::Merge {
     Updates merged(record_bytes());
     uint64_t last = 0;
     while (!heap_.empty()) {
-      const auto [index, source] = heap_.front();
+      const auto [index, number] = heap_.front();
+      Source& source = sources_[number];
       if (!merged.empty() && index == last) {
-        log_.combiner_(merged.last_value(), source->window.value(source->next));
+        log_.combiner_(merged.last_value(), source.window.value(source.next));
       } else if (merged.bytes().size() < log_.block_bytes_) {
-        merged.append(index, source->window.value(source->next));
+        merged.append(index, source.window.value(source.next));
         last = index;
       } else {
         break;
       }
       std::ranges::pop_heap(heap_, std::greater());
       heap_.pop_back();
-      if (++source->next == source->window.size()) co_await refill(*source);
-      enqueue(*source);
+      if (++source.next == source.window.size()) co_await refill(source);
+      enqueue(number);
     }
     co_return merged;
   }
 
  private:
   struct Source {
+    Source(Loop& loop, Run run, Updates first)
+        : unread(std::move(run)), window(std::move(first)), reading(loop) {}
+
     Run unread;
     Updates window;
-    size_t next = 0;  // In the window.
+    size_t next = 0;    // In the window.
+    Buffer next_block;  // The first of `unread`, once `reading` has ended.
+    TaskGroup reading;
   };
 
   uint32_t record_bytes() const { return log_.combiner_.record_bytes(); }
 
-  void enqueue(Source& source) {
+  void enqueue(size_t number) {
+    const Source& source = sources_[number];
     if (source.next == source.window.size()) return;
-    heap_.emplace_back(source.window.index(source.next), &source);
+    heap_.emplace_back(source.window.index(source.next), number);
     std::ranges::push_heap(heap_, std::greater());
   }
 
@@ -102,19 +119,25 @@ class UpdateLog::Merge {
     source.window.erase_first(std::exchange(source.next, 0));
     Run& run = source.unread;
     while (source.window.empty() && !run.blocks.empty()) {
-      co_await log_.spill_.read_block(run.blocks.front(), block_);
+      co_await source.reading.wait();
       log_.spill_.free_block(run.blocks.front());
       run.blocks.pop_front();
-      const size_t bytes = std::min<uint64_t>(run.bytes, block_.size());
-      source.window.append_bytes(block_.span().first(bytes));
+      const size_t bytes = std::min<uint64_t>(run.bytes, log_.block_bytes_);
+      source.window.append_bytes(source.next_block.span().first(bytes));
       run.bytes -= bytes;
+      start_reading_ahead(source);
     }
   }
 
+  void start_reading_ahead(Source& source) {
+    if (source.unread.blocks.empty()) return;
+    source.reading.spawn(log_.spill_.read_block(source.unread.blocks.front(), source.next_block));
+  }
+
   UpdateLog& log_;
-  std::vector<Source> sources_;
-  std::vector<std::pair<uint64_t, Source*>> heap_;  // Each source's next index, the least on top.
-  const Buffer block_ = block_buffer(log_.block_bytes_);
+  std::deque<Source> sources_;
+  /// Each source's next index, with the source's number. The least is on top.
+  std::vector<std::pair<uint64_t, size_t>> heap_;
 };
 
 UpdateLog::UpdateLog(Context& context, SpillArea& spill, Scope& scope, const Combiner& combiner,
@@ -125,6 +148,7 @@ UpdateLog::UpdateLog(Context& context, SpillArea& spill, Scope& scope, const Com
       combiner_(combiner),
       block_bytes_(block_bytes),
       fan_in_(std::clamp<size_t>(memory_bytes / block_bytes / 2, 2, kMaxFanIn)),
+      write_buffers_(context.loop, fan_in_, block_bytes),
       buffer_(combiner, memory_bytes),
       changed_(context.loop) {}
 
@@ -132,21 +156,19 @@ UpdateLog::~UpdateLog() = default;
 
 // The flags need no guards: whatever makes a task here fail or be cancelled ends the epoch.
 Task<> UpdateLog::make_room() {
-  while (is_full()) {
-    if (is_spilling_) {
-      co_await changed_.wait();
-      continue;
-    }
-    is_spilling_ = true;
-    const Updates updates = buffer_.take();
-    Appender run(*this, 0);
-    co_await run.append(updates);
-    co_await run.finish();
-    is_spilling_ = false;
-    changed_.notify_all();
-    // A merge can take seconds, and the worker that sent these updates must not wait for it.
-    if (!is_merging_) scope_.spawn(merge_in_background());
-  }
+  while (is_full() && is_spilling_) co_await changed_.wait();
+  if (is_full()) scope_.spawn(spill(buffer_.take()));
+}
+
+Task<> UpdateLog::spill(Updates updates) {
+  is_spilling_ = true;
+  Appender run(*this, 0);
+  co_await run.append(updates);
+  co_await run.finish();
+  is_spilling_ = false;
+  changed_.notify_all();
+  // A merge can take seconds, and the workers that send updates must not wait for it.
+  if (!is_merging_) scope_.spawn(merge_in_background());
 }
 
 Task<> UpdateLog::merge_in_background() {

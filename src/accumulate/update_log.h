@@ -13,7 +13,7 @@ namespace epocharray {
 /// therefore does not depend on the order in which they come. It lives for one epoch, on the loop.
 class UpdateLog {
  public:
-  /// It needs twice `memory_bytes`: once to collect updates, and once to merge runs.
+  /// It needs three times `memory_bytes`: to collect updates, to write runs, and to read them.
   UpdateLog(Context& context, SpillArea& spill, Scope& scope, const Combiner& combiner,
             uint32_t block_bytes, size_t memory_bytes);
   ~UpdateLog();
@@ -36,6 +36,7 @@ class UpdateLog {
   class Appender;
   class Merge;
 
+  Task<> spill(Updates updates);
   Task<> merge_in_background();
   std::optional<int> crowded_level() const;
   Task<> merge_runs(int lowest_level);
@@ -47,6 +48,7 @@ class UpdateLog {
   const Combiner combiner_;
   const uint32_t block_bytes_;
   const size_t fan_in_;
+  BufferPool write_buffers_;  // At least two, since a spill and a merge each hold one.
   UpdateBuffer buffer_;
   std::vector<Run> runs_;
   bool is_spilling_ = false;

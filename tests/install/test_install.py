@@ -81,6 +81,30 @@ def test_pkg_config_builds_an_example_as_its_comment_says(folder, shell, example
     shell(command[0].replace("\n!", "\n") + f" && ./{command[2]}", folder)
 
 
+def test_fortran_accumulates_and_gathers(folder, shell):
+    (folder / "check.f90").write_text("""
+        use epocharray
+        type(c_ptr) :: job, array, sums
+        integer(c_int64_t) :: indices(3) = [4, 0, 4]
+        integer(c_size_t), parameter :: count = 3
+        real(c_double) :: values(count) = [1, 2, 4]
+        if (ea_join(job) /= ea_ok) error stop
+        if (ea_create(job, ea_text("a"), 5_c_int64_t, 8, ea_text("<f8"), array) /= ea_ok) error stop
+        if (ea_accumulate(job, array, ea_sum, sums) /= ea_ok) error stop
+        if (ea_add(sums, indices, count, values) /= ea_ok) error stop
+        if (ea_sync(job) /= ea_ok) error stop
+        if (ea_add(sums, indices, count, values) /= ea_usage_error) error stop
+        call ea_close_accumulator(sums)
+        if (ea_gather_records(array, indices, count, values) /= ea_ok) error stop
+        if (any(values /= [5, 2, 5])) error stop
+        call ea_close(array)
+        if (ea_leave(job) /= ea_ok) error stop
+        end
+        """)
+    shell("gfortran $(pkg-config --variable=fortran_module epocharray) check.f90 "
+          "$(pkg-config --libs epocharray) && ./a.out", folder)
+
+
 def test_fortran_scatters_and_cancels_a_write(folder, shell):
     (folder / "check.f90").write_text("""
         use epocharray

@@ -11,6 +11,8 @@ code that was measured, the losers included. [docs/architecture.md](../docs/arch
 | [claims.md](claims.md) | Refusing an overlap without a round trip for each write |
 | [unreleased-writes.md](unreleased-writes.md) | Reads beside a write, and cancelling one |
 | [piece-log.md](piece-log.md) | Many writers in one block |
+| [accumulate.md](accumulate.md) | Many workers adding to the same elements |
+| [small-reads.md](small-reads.md) | When to fetch a part of a block, and when all of it |
 | [sync.md](sync.md) | A sync that costs what was changed, not what is stored |
 | [cache.md](cache.md), [cache-policy.md](cache-policy.md), [pressure.md](pressure.md) | Hits without locks; what to evict; caches that are mostly pinned |
 | [read-path.md](read-path.md) | What a hit and a miss cost |
@@ -27,6 +29,7 @@ code that was measured, the losers included. [docs/architecture.md](../docs/arch
 | [rebuilding-the-ledger.md](rebuilding-the-ledger.md) | A way out when the ledger is lost |
 | [reopening.md](reopening.md) | Making a new ledger from the workers' disks alone |
 | [live-folders.md](live-folders.md) | Files that are removed, replaced or truncated under a worker |
+| [scrubbing.md](scrubbing.md) | Finding damage before the other copy is needed |
 | [launcher.md](launcher.md) | Starting, restarting and ending workers |
 | [recovery-at-scale.md](recovery-at-scale.md) | Starting and recovering with a thousand workers |
 | [endless-retries.md](endless-retries.md) | Failures that come back in every attempt; late starters |

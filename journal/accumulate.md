@@ -1,0 +1,36 @@
+# Sums into a shared array
+
+## The problem
+
+Histograms and density meshes need many workers to add to the same elements. Claims refuse exactly that. Users had
+to keep a private mesh on every worker and reduce it, which ends at 4 MiB, or sort their contributions by hand.
+
+## What we built
+
+`accumulate` declares that an array takes only updates in this epoch. A sender combines the updates of one index
+in a hash table. When that is full it sorts them, and sends them to one worker for each extent: the owner. That
+worker keeps them in an `UpdateLog`, and at the sync it applies them to the committed blocks and **writes those as
+a program would.** So accumulating adds nothing to the commit, the backup gets the owner's bytes, and an abort has
+nothing to undo.
+
+## The options
+
+We did not build the rivals in this table. The reasons are arithmetic, and the figures are for 64 KiB blocks.
+
+| Where updates wait | For | Against |
+|---|---|---|
+| In cached blocks of partial sums | No sorting; the fastest while the owner's part fits its cache | Beyond that, each random update reads and writes a whole block: 8,000 times its own size for 8 bytes. That is the kind of cliff that we set out to remove. |
+| In the log of partial writes, at both holders | Little new code | Both holders would sum, in different orders, and their floating-point results would differ. |
+| **In an external merge sort at the owner** | The cost of an update does not depend on the order or on the array's size. Memory is fixed. | Dense updates go through the disk although they would have fitted the cache. |
+
+**The barrier** is a round of the same kind as a sync's first one. A separate kind would be tidier, but then a worker
+that forgot to call `accumulate` would wait in one round while the others waited in another, for ever. As it is they
+meet, and the check that workers are in step names both calls.
+
+A second barrier at the sync tells an owner that all updates have arrived. Only epochs that accumulate pay for it.
+
+## Wrong guesses
+
+- The first version wrote a run to the disk one block after another, while the sender waited. With the workers all
+  adding to the same few extents at the same time, one owner's disk latency then set everybody's pace. Runs are now
+  written in the background with several blocks under way, and read one block ahead.

@@ -1,0 +1,45 @@
+# Small reads, and gathers
+
+## The problem
+
+A checkout of 64 bytes that missed moved 64 KiB, also when the block was never used again, and it pushed a useful
+block out of the cache. `get_scattered` moved only the bytes, but made one request for each stretch of a block, and
+the holder read the whole block from its disk for each. Where calls shared blocks it was 40 times slower than
+fetching the blocks once. Each call was right for one pattern and a cliff for the other.
+
+## What we built
+
+Nobody knows whether a block will be wanted again, so this is the problem of renting or buying, and its usual rule
+needs no knowledge of the pattern: **fetch parts of a block until they have cost as much as the whole.** A table with
+one slot for each frame of the cache remembers what has been spent (`view/part_policy.h`). A block that returns only
+after the table has forgotten it would have been evicted too.
+
+- A call's round trip is priced as one block, shared among the blocks that the call misses. So the second small
+  checkout of a block takes all of it, and a gather of thousands of records goes on taking parts.
+- One request carries parts of up to 32 blocks. The holder verifies each whole block, and caches one that is asked for
+  twice.
+- A holder sends parts of one block to at most eight checkouts. The others fetch it whole, by the ways that spread a hot
+  block.
+
+**The rule alone makes a program that always comes back pay two round trips for a block.** Tree codes are such programs.
+So the worker counts how often a part is followed by a second miss. Above three in ten, first misses take the whole block.
+Hits are not visible to it, so one block in eight goes on as a sample.
+
+## Where a part lies
+
+We first meant to give parts a small pool of their own. But a read that is held must show the worker's later writes of the
+same bytes, and every write would have had to search that pool. A part is instead a cache entry that is not visible, like
+a block that has only been partly written. Writes find it as they find any entry, and the next part reuses its frame.
+
+## Measured
+
+`bench patterns`, 8 workers of 32 MiB, an array of 15 times one cache. Bytes are those of requests and replies.
+
+| Case | Bytes for each record | Mark |
+|---|---|---|
+| Single reads of 64 B at random | 3,545 | 8,192 |
+| `gather` of 8 B at random | 15 | 48 |
+| `gather` of 64 B at random | 57 | 160 |
+
+A quarter of the records are on the reader's own disk and cost nothing. Nearly all bytes of the single reads are the one
+block in fifteen that comes back by chance and is then fetched whole.

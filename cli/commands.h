@@ -40,6 +40,7 @@ Action define_bench_write(CLI::App& app);
 Action define_bench_mixed(CLI::App& app);
 Action define_bench_sync(CLI::App& app);
 Action define_bench_hot(CLI::App& app);
+Action define_bench_patterns(CLI::App& app);
 Action define_bench_pressure(CLI::App& app);
 
 /// The arguments of this process, with the program's absolute path in front.

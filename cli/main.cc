@@ -52,6 +52,7 @@ constexpr Command kBenchmarks[] = {
     {"mixed", "Local and skewed reads, and some writes", define_bench_mixed},
     {"sync", "The cost of a sync that changes little", define_bench_sync},
     {"hot", "Everyone reads the same new blocks", define_bench_hot},
+    {"patterns", "Small writes and reads in any order", define_bench_patterns},
     {"pressure", "Pins, scans and rewrites in small caches", define_bench_pressure},
 };
 

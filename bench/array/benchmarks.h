@@ -60,6 +60,14 @@ struct HotOptions {
 };
 Figures hot(Job& job, const HotOptions& options);
 
+/// Records of several sizes are written and read in several orders, singly and in batches.
+struct PatternsOptions {
+  uint64_t seed = 1;
+  std::string only;  ///< Run the cases that have this in their name.
+  double scale = 1;  ///< Multiplies the number of records in every case.
+};
+Figures patterns(Job& job, const PatternsOptions& options);
+
 /// Pins, prefetched scans and rewrites compete with a reused set of blocks for a small cache.
 struct PressureOptions {
   uint64_t seed = 1;

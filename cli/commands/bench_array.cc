@@ -1,4 +1,5 @@
-// The benchmarks of the array itself: bench hit, read, write, mixed, sync, hot and pressure.
+// The benchmarks of the array itself: bench hit, read, write, mixed, sync, hot, patterns and
+// pressure.
 #include <fmt/format.h>
 
 #include "bench/array/benchmarks.h"
@@ -12,12 +13,29 @@ namespace {
 
 constexpr uint64_t kMiB = 1 << 20;
 
+std::string shown(const bench::Figures& value) {
+  if (value.is_string()) return value.get<std::string>();
+  return value.is_number_float() ? fmt::format("{:.5g}", value.get<double>()) : value.dump();
+}
+
+/// Rows that all have the same keys, of which the first is their name.
+std::string as_table(const bench::Figures& rows) {
+  std::string text;
+  for (size_t line = 0; line <= rows.size(); ++line) {
+    size_t width = 32;
+    text += "\n  ";
+    for (const auto& [key, value] : rows[line == 0 ? 0 : line - 1].items()) {
+      text += fmt::format("{:<{}}", line == 0 ? key : shown(value), std::exchange(width, 15));
+    }
+  }
+  return text;
+}
+
 std::string as_lines(const bench::Figures& figures) {
   std::string text;
   for (const auto& [key, value] : figures.items()) {
-    const std::string shown =
-        value.is_number_float() ? fmt::format("{:.5g}", value.get<double>()) : value.dump();
-    text += fmt::format("{}{:<28}{}", text.empty() ? "" : "\n", key, shown);
+    text += fmt::format("{}{:<28}{}", text.empty() ? "" : "\n", key,
+                        key == "cases" ? as_table(value) : shown(value));
   }
   return text;
 }
@@ -109,6 +127,15 @@ Action define_bench_hot(CLI::App& app) {
   app.footer("Example: epocharray bench hot --workers 40 --machines 8");
   return benchmark(app, {.workers = 400, .machines = 40, .cache_bytes = 16 * kMiB}, options,
                    bench::hot);
+}
+
+Action define_bench_patterns(CLI::App& app) {
+  auto options = std::make_shared<bench::PatternsOptions>();
+  app.add_option("--only", options->only, "Run the cases that have this in their name");
+  add_positive_option(app, "--scale", options->scale, "Multiplies the records of every case");
+  app.footer("Example: epocharray bench patterns --only 'scatter 8 B' --scale 10");
+  return benchmark(app, {.workers = 8, .machines = 4, .cache_bytes = 32 * kMiB}, options,
+                   bench::patterns);
 }
 
 Action define_bench_pressure(CLI::App& app) {

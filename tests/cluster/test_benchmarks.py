@@ -15,6 +15,7 @@ WRITE_KEYS = "mb_per_s claim_round_trips_per_1000"
     ("write --bytes 64MiB --pattern interleaved", WRITE_KEYS),
     ("mixed --seconds 1", "checkouts_per_s hit_rate p99_us peer_fetches_per_s disk_reads_per_s"),
     ("sync --blocks 5000 --syncs 20", "p50_ms p99_ms max_bytes_per_link"),
+    ("patterns --scale 0.02", "cases worst_write_over_bound worst_read_over_bound"),
     ("pressure --epochs 12", "reused_hit_rate wasted_prefetch disk_growth peak_disk_over_array"),
 ])
 def test_a_benchmark_checks_its_answers_and_reports(start, arguments, keys):

@@ -18,12 +18,14 @@ struct HitOptions {
 };
 Figures hit(Job& job, const HitOptions& options);
 
-/// Every worker checks out whole blocks, and verifies 64 bytes of each.
+/// Every thread checks out whole blocks, and verifies 64 bytes of each.
 struct ReadOptions {
   uint64_t seed = 1;
   uint64_t bytes = uint64_t{2} << 30;
-  std::string pattern = "zipf";  ///< Or "uniform", or "scan".
-  uint32_t prefetch = 0;         ///< How many reads ahead.
+  /// Or "uniform", or "scan". With "own" a worker reads only blocks that it owns. With "peer" only
+  /// the first machine reads, and only blocks that it must fetch from the second.
+  std::string pattern = "zipf";
+  uint32_t prefetch = 0;  ///< How many reads ahead.
   double seconds = 4;
 };
 Figures read(Job& job, const ReadOptions& options);

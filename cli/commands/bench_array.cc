@@ -79,7 +79,7 @@ Action define_bench_read(CLI::App& app) {
   auto options = std::make_shared<bench::ReadOptions>();
   app.add_option("--pattern", options->pattern, "Which blocks")
       ->capture_default_str()
-      ->check(CLI::IsMember({"zipf", "uniform", "scan"}));
+      ->check(CLI::IsMember({"zipf", "uniform", "scan", "own", "peer"}));
   app.add_option("--prefetch", options->prefetch, "How many reads ahead to prefetch");
   add_size_option(app, "--bytes", options->bytes, "The array's size");
   add_positive_option(app, "--seconds", options->seconds, "How long to measure");

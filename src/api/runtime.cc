@@ -26,7 +26,9 @@ void log_line(const std::string& message) {
 }  // namespace
 
 Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
-    : interrupted_(std::move(interrupted)), context_{loop_, std::move(settings), log_line} {
+    : interrupted_(std::move(interrupted)),
+      loop_(io_threads_for(settings)),
+      context_{loop_, std::move(settings), log_line} {
   context_.settings.build = build_id();
   const Settings& given = context_.settings;
   const Worker::Hooks hooks{
@@ -39,7 +41,7 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
       .witness = recorder_};
   try {
     loop_.enter([&] {
-      disk_ = open_file_disk(loop_, given.data_folder);
+      disk_ = open_file_disk(loop_, given.data_folder, {.bounce_areas = bounce_areas_for(given)});
       shared_memory_ = open_process_memory(
           *disk_, std::filesystem::path(given.data_folder) / store::name_of(store::kBlocksFile));
       network_ = listen_tcp(loop_, {.host = given.host,
@@ -74,11 +76,12 @@ void Runtime::run(Task<> task, Call& call, observe::Use use) {
     calls_.spawn(std::move(task));
     if (!call.has_ended) {
       blocked_at = loop_.now();
+      call.waits_on = &loop_;
     } else if (is_checkout && !call.error) {
       recorder_->checkouts().add_prompt();
     }
   });
-  block_on(call);
+  if (blocked_at) block_on(call);
   const Duration waited = blocked_at ? loop_.now() - *blocked_at : Duration::zero();
   if (blocked_at) recorder_->add_wait(use, waited);
   if (call.error) {
@@ -91,6 +94,16 @@ void Runtime::run(Task<> task, Call& call, observe::Use use) {
     std::rethrow_exception(call.error);
   }
   if (is_checkout && blocked_at) recorder_->checkouts().add_wait(waited);
+}
+
+void Runtime::end(Call& call) {
+  if (call.waits_on == nullptr) return call.has_ended.store(true, std::memory_order_relaxed);
+  // Waking a thread is a system call, and the thread's first act may be to ask for the lock.
+  call.waits_on->after_unlock([&call] {
+    const std::lock_guard lock(call.mutex);
+    call.has_ended = true;
+    call.ended.notify_one();
+  });
 }
 
 /// It takes the mutex even if the call has ended, since the task may still be notifying it.

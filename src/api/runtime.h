@@ -77,6 +77,8 @@ class Runtime {
     std::condition_variable ended;
     std::atomic<bool> has_ended = false;
     std::exception_ptr error;
+    /// Set on the loop, once the task has had to wait.
+    RealLoop* waits_on = nullptr;
   };
 
   template <class T>
@@ -90,10 +92,9 @@ class Runtime {
     } catch (...) {
       call.error = std::current_exception();
     }
-    const std::lock_guard lock(call.mutex);
-    call.has_ended = true;
-    call.ended.notify_one();
+    end(call);
   }
+  static void end(Call& call);
 
   template <class T>
   T wait_for_task(Task<T> task, observe::Use use) {

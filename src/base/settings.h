@@ -1,6 +1,7 @@
 // What the launcher tells each worker, through its environment.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <optional>
@@ -74,6 +75,16 @@ struct Settings {
 /// A launch's lower half is random, and its upper half stands for the folder that its launcher has
 /// locked. So of the launches of one place, only the latest can still have workers.
 constexpr uint32_t place_of(uint64_t launch) { return static_cast<uint32_t>(launch >> 32); }
+
+/// How many threads serve a worker's sockets and disk.
+constexpr size_t io_threads_for(const Settings& settings) {
+  return std::clamp(settings.threads / 2, 1, 16);
+}
+
+/// How many pairs of huge pages the blocks pass through on their way to and from the disk.
+constexpr size_t bounce_areas_for(const Settings& settings) {
+  return std::clamp<size_t>(settings.cache_bytes / (128 << 20), 1, io_threads_for(settings));
+}
 
 constexpr uint32_t kDefaultBlockBytes = 64 << 10;
 constexpr uint32_t kMinBlockBytes = 4 << 10;

@@ -92,6 +92,17 @@ void Cache::make_clean(Entry& entry) {
   notify();
 }
 
+void Cache::read_off_loop(Entry& entry, const std::shared_ptr<OffLoopWork>& work) {
+  // Only one is remembered. Whoever asks for the block again so soon does the earlier one's work.
+  if (!work) return;
+  if (const auto earlier = std::exchange(entry.reader, work).lock()) earlier->run();
+}
+
+void Cache::before_write(const Entry& entry) const {
+  if (const auto work = entry.reader.lock()) work->run();
+  if (watcher_) watcher_(entry.block);
+}
+
 Buffer Cache::remove(FrameIndex frame) {
   before_write(entries_[frame]);
   Entry entry = std::exchange(entries_[frame], {});

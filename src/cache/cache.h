@@ -10,6 +10,7 @@
 #include "cache/replacement.h"
 #include "cache/set_index.h"
 #include "io/buffer_pool.h"
+#include "io/off_loop.h"
 
 namespace epocharray {
 
@@ -29,6 +30,7 @@ class Cache {
     Buffer frame;
     /// It holds bytes that exist nowhere else, so it can't be evicted until `make_clean`.
     bool dirty = false;
+    std::weak_ptr<OffLoopWork> reader;  ///< See `read_off_loop`.
   };
 
   struct Counters {
@@ -38,7 +40,7 @@ class Cache {
   };
 
   /// About what a frame costs beside its block, with 16 threads. It matters for small blocks.
-  static constexpr size_t kBookkeepingBytesPerFrame = 368;
+  static constexpr size_t kBookkeepingBytesPerFrame = 448;
 
   Cache(Loop& loop, size_t frames, size_t block_bytes);
 
@@ -72,13 +74,14 @@ class Cache {
   void make_visible(Entry& entry);
   bool is_visible(const Entry& entry) const;
   void make_clean(Entry& entry);
+  /// `work`, if not null, reads the entry's bytes outside the loop. Should they be about to change
+  /// first, the cache has the work done at once.
+  static void read_off_loop(Entry& entry, const std::shared_ptr<OffLoopWork>& work);
 
   /// `watcher` is told of each entry before it is evicted or erased, and of each `before_write`.
   void watch_changes(std::function<void(BlockId)> watcher) { watcher_ = std::move(watcher); }
-  /// Call it before changing the bytes of an entry: other workers may be copying them.
-  void before_write(const Entry& entry) const {
-    if (watcher_) watcher_(entry.block);
-  }
+  /// Call it before changing the bytes of an entry: others may be reading them.
+  void before_write(const Entry& entry) const;
 
   /// Erases the entry and lends its frame, with its bytes. Empty if the entry is pinned.
   Buffer try_take(Entry& entry);

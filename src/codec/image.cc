@@ -134,12 +134,10 @@ std::optional<size_t> try_to_compress(std::span<const std::byte> block, std::spa
 
 }  // namespace
 
-Buffer compress(const std::byte* block, const Buffer& into) {
-  if (const auto bytes = try_to_compress({block, into.size()}, into.span())) {
-    return into.first(*bytes);
-  }
+size_t compress(const std::byte* block, std::span<std::byte> into) {
+  if (const auto bytes = try_to_compress({block, into.size()}, into)) return *bytes;
   if (block != into.data()) std::memcpy(into.data(), block, into.size());
-  return into;
+  return into.size();
 }
 
 bool is_image(std::span<const std::byte> bytes, size_t block_bytes) {

@@ -19,7 +19,11 @@ namespace epocharray {
 /// Makes the image of `block` at the start of `into`, which is one block long, and may be `block`.
 /// It expands the result once as a check. If that does not give the block back, the image is the
 /// block itself, so a fault in the codec costs space but never data.
-Buffer compress(const std::byte* block, const Buffer& into);
+/// Returns the image's length.
+size_t compress(const std::byte* block, std::span<std::byte> into);
+inline Buffer compress(const std::byte* block, const Buffer& into) {
+  return into.first(compress(block, into.span()));
+}
 
 /// Whether these bytes have the form of an image. It looks at no more than about 1 KiB of them.
 bool is_image(std::span<const std::byte> bytes, size_t block_bytes);

@@ -65,13 +65,13 @@ Task<> BlockServer::relay(Incoming& call, BlockId block) {
   }
   co_await cached_.arrival(block);
   const Buffer buffer = co_await buffers_.acquire();
-  const std::byte* frame = cached_.committed(block);
-  if (frame == nullptr) co_return reply_fetched(call, wire::Fetched::NOT_HERE);
+  if (cached_.committed(block) == nullptr) co_return reply_fetched(call, wire::Fetched::NOT_HERE);
+  Payload image = co_await make_image(context_.loop, *cache_.find(block), buffer);
   count_copy(block);
   wire::Reply reply;
   reply.mutable_fetched()->set_status(wire::Fetched::DATA);
   reply.mutable_fetched()->set_was_wanted(!is_first_asker || fetcher_.had_company(block));
-  call.reply(std::move(reply), Payload::of(compress(frame, buffer)));
+  call.reply(std::move(reply), std::move(image));
 }
 
 /// False, with the call unanswered, if that copy is corrupt. What goes out is never a frame, since
@@ -80,7 +80,7 @@ Task<bool> BlockServer::send_own_copy(Incoming& call, BlockId block) {
   const Buffer buffer = co_await buffers_.acquire();
   Payload image;
   if (const std::byte* frame = cached_.committed(block)) {
-    image = Payload::of(compress(frame, buffer));
+    image = co_await make_image(context_.loop, *cache_.find(block), buffer);
   } else {
     const Store::Read read = co_await store_.read_image(block, Store::Version::committed, buffer);
     context_.counters.add(Counter::disk_reads);

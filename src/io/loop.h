@@ -5,6 +5,7 @@
 #include <chrono>
 #include <coroutine>
 #include <cstdint>
+#include <cstdlib>
 #include <functional>
 #include <memory>
 
@@ -27,6 +28,8 @@ struct Waiter
 };
 using WaiterList = boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>>;
 
+class OffLoopWork;
+
 /// All of a worker's protocol code runs "on the loop": one piece at a time, and never blocking.
 /// Every seam calls back on the loop, and never from inside the call that started the operation.
 class Loop {
@@ -36,6 +39,11 @@ class Loop {
   virtual Time now() const = 0;
   virtual uint64_t random() = 0;
   [[nodiscard]] virtual std::unique_ptr<Pending> after(Duration, std::function<void()>) = 0;
+
+  /// Has some thread run the work soon, outside the loop. Tasks use this through OffLoop, and do
+  /// the work themselves if it is too small to be worth that.
+  virtual bool is_worth_offloading(size_t /*bytes*/) { return false; }
+  virtual void offload(std::shared_ptr<OffLoopWork> /*work*/) { std::abort(); }
 
   /// Moves the waiters to the queue of coroutines that are ready to go on.
   void wake(WaiterList& waiters) { ready_.splice(ready_.end(), waiters); }

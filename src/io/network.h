@@ -1,6 +1,7 @@
 // The seam for the network: calls between workers.
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 
@@ -21,6 +22,8 @@ enum class Lane : uint8_t {
 struct Packet {
   std::string head;
   Buffer payload;
+  /// Of the payload as it arrived, if the network has worked that out on the way.
+  std::optional<uint32_t> received_checksum;
 };
 
 constexpr size_t kMaxHeadBytes = 16 << 20;

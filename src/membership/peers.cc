@@ -51,8 +51,10 @@ class OwnResponder : public Responder {
   std::function<void(Network::Outcome)> done_;
 };
 
-Payload verified(Buffer bytes, uint32_t expected) {
-  Payload payload = Payload::of(std::move(bytes));
+Payload verified(Packet& packet, uint32_t expected) {
+  Payload payload = packet.received_checksum
+                        ? Payload{std::move(packet.payload), *packet.received_checksum}
+                        : Payload::of(std::move(packet.payload));
   if (payload.checksum != expected) throw Malformed("payload: its checksum is wrong");
   return payload;
 }
@@ -68,7 +70,7 @@ Payload Payload::padding() { return of(Buffer::of(std::string(kPaddingBytes, '\0
 
 Incoming Incoming::parse(Packet packet, std::unique_ptr<Responder> responder) {
   auto request = wire::parse<wire::Request>(packet.head);
-  Payload payload = verified(std::move(packet.payload), request.payload_checksum());
+  Payload payload = verified(packet, request.payload_checksum());
   return {std::move(request), std::move(payload), std::move(responder)};
 }
 
@@ -128,7 +130,7 @@ Task<Answer> Peers::call(WorkerId peer, wire::Request request, Payload payload,
       if (Stamp{Generation{head.generation()}, Epoch{head.epoch()}} != stamp) {
         throw Malformed("reply: it belongs to another epoch");
       }
-      Payload bytes = verified(std::move(outcome.reply.payload), head.payload_checksum());
+      Payload bytes = verified(outcome.reply, head.payload_checksum());
       // After a late reply the commit is on its way here, and will cancel the caller.
       if (!head.late()) co_return Answer{std::move(head), std::move(bytes)};
     }

@@ -63,6 +63,7 @@ class Peers {
   Peers(Context& context, Network& network, const Roster& roster, WorkerId self, Stamp stamp,
         Duration patience, Abort abort, Handler handle_own);
 
+  Loop& loop() const { return context_.loop; }
   const Roster& roster() const { return roster_; }
   WorkerId self() const { return self_; }
   Stamp stamp() const { return stamp_; }

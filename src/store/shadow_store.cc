@@ -3,6 +3,7 @@
 #include "base/hash.h"
 #include "base/settings.h"
 #include "codec/image.h"
+#include "io/off_loop.h"
 
 namespace epocharray {
 
@@ -51,7 +52,8 @@ void sort_without_repeats(std::vector<ExtentId>& extents) {
 }  // namespace
 
 ShadowStore::ShadowStore(Loop& loop, Disk& disk, Options options)
-    : counters_(options.counters),
+    : loop_(loop),
+      counters_(options.counters),
       watch_period_(options.watch_period),
       quota_{options.worker_name, options.quota_bytes},
       disk_(loop, disk, options.worker_name, options.hang_timeout),
@@ -140,14 +142,15 @@ bool ShadowStore::is_staged(BlockId block) const {
 }
 
 Task<Store::Read> ShadowStore::read(BlockId block, Version version, Buffer into) {
-  Read read = co_await read_image(block, version, into);
-  if (read.status == Read::Status::data && !expand(into.span(), read.image_bytes)) {
-    read.status = Read::Status::corrupt;
-  }
-  co_return read;
+  return read_and_verify(block, version, std::move(into), Form::expanded);
 }
 
 Task<Store::Read> ShadowStore::read_image(BlockId block, Version version, Buffer into) {
+  return read_and_verify(block, version, std::move(into), Form::image);
+}
+
+Task<Store::Read> ShadowStore::read_and_verify(BlockId block, Version version, Buffer into,
+                                               Form form) {
   disk_.throw_if_failed();
   const bool is_committed = version == Version::committed;
   EA_CHECK(is_committed ? holds(extent_of(block)) : is_staged(block));
@@ -160,7 +163,12 @@ Task<Store::Read> ShadowStore::read_image(BlockId block, Version version, Buffer
   if (counters_ != nullptr) counters_->add(Counter::disk_bytes_read, request.buffer.size());
   auto unpin = slots_.pin(slot);
   const std::error_code error = co_await disk_.attempt(request, std::move(unpin));
-  const bool is_intact = !error && checksum(into.span().first(slot.bytes)) == location->checksum;
+  bool is_intact = false;
+  OffLoop verifying(loop_, slot.bytes, [&] {
+    is_intact = !error && checksum(into.span().first(slot.bytes)) == location->checksum &&
+                (form == Form::image || expand(into.span(), slot.bytes));
+  });
+  co_await verifying.done();
   if (!is_intact) read_back_.start_test();
   co_return Read{is_intact ? Read::Status::data : Read::Status::corrupt, location->checksum,
                  slot.bytes};

@@ -59,11 +59,14 @@ class ShadowStore final : public Store {
 
  private:
   Task<> test_disk_if_unreadable();
+  enum class Form { image, expanded };
+  Task<Read> read_and_verify(BlockId block, Version version, Buffer into, Form form);
   Task<> write_image(Slot slot, Buffer image);
   Task<> write_block(BlockTable& table, BlockId block, Buffer image, uint32_t checksum);
   bool is_epoch_ending() const { return recorder_.is_preparing() || contents_.prepared; }
   void forget_attempt();
 
+  Loop& loop_;
   Counters* counters_;
   Duration watch_period_;
   Contents contents_;

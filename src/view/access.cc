@@ -29,7 +29,7 @@ Access::Access(Context& context, const Catalogue& catalogue, const Roster& roste
       view_(view),
       scattered_(scattered),
       scope_(scope),
-      read_ahead_(cache.frames() / 8),
+      read_ahead_(cache.frames() / 8, context.settings.threads),
       open_writes_(context.loop, cache, writer, view, write_buffers) {}
 
 /// Also checks that the ranges lie in the array.

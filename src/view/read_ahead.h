@@ -1,8 +1,8 @@
 // Guesses a worker's next misses from its last ones.
 #pragma once
 
-#include <array>
 #include <cstddef>
+#include <vector>
 
 #include "base/ids.h"
 
@@ -12,7 +12,7 @@ namespace epocharray {
 /// blocks to prefetch, and twice as many with each further one, up to an extent's worth.
 class ReadAhead {
  public:
-  explicit ReadAhead(uint64_t max_blocks) : max_blocks_(max_blocks) {}
+  ReadAhead(uint64_t max_blocks, int threads);
 
   /// Returns how many of the blocks after `missed` to prefetch. `end` is the end of its array.
   uint64_t note_miss(BlockId missed, BlockId end);
@@ -24,7 +24,7 @@ class ReadAhead {
   };
 
   const uint64_t max_blocks_;
-  std::array<Stream, 8> streams_{};
+  std::vector<Stream> streams_;
   size_t oldest_ = 0;
 };
 

@@ -9,7 +9,7 @@
 namespace epocharray {
 namespace {
 
-/// Enough to cover a round trip of 2 ms at 2 GB/s.
+/// Enough to cover a round trip of 2 ms at 2 GB/s, which is about what one I/O thread moves.
 constexpr size_t kMaxLoadsForPrefetch = 64;
 constexpr size_t kBurstPrefetches = 16;
 /// Hits are not announced to the loop, so a prefetcher that is too far ahead has to look again.
@@ -180,6 +180,7 @@ Cache::Entry& View::install(BlockId block, Buffer frame, Arrival arrival) {
     return *entry;
   } else {
     // The unsent bytes are in the entry already, and nowhere else.
+    cache_.before_write(*entry);
     copy(writer_.unsent(block).gaps(static_cast<uint32_t>(frame.size())), frame, entry->frame);
   }
   cache_.make_visible(*entry);
@@ -206,7 +207,8 @@ bool View::prefetches_fill_cache() {
 }
 
 Task<> View::prefetch_for_ever() {
-  const size_t max_loads = std::min(kMaxLoadsForPrefetch, cache_.frames() / 4);
+  const size_t max_loads =
+      std::min(kMaxLoadsForPrefetch * io_threads_for(context_.settings), cache_.frames() / 4);
   for (;;) {
     if (prefetch_queue_.empty()) {
       co_await may_prefetch_.wait();

@@ -46,7 +46,7 @@ size_t budget_blocks(const Settings& settings, uint32_t block_bytes) {
   const uint64_t tables = settings.cache_bytes / block_bytes * Cache::kBookkeepingBytesPerFrame;
   const uint64_t others = tables - std::min(tables, kFreeBookkeepingBytes) +
                           claims_share(settings) + directory_share(settings, block_bytes) +
-                          (settings.cache_bytes < kLargeCacheBytes ? 0 : kDiskTransferBytes);
+                          (settings.cache_bytes < kLargeCacheBytes ? 0 : kDiskTransferBytes * bounce_areas_for(settings));
   return (settings.cache_bytes - others) / block_bytes;
 }
 

@@ -128,8 +128,8 @@ Task<> Merger::merge(BlockId block) {
 }
 
 Task<> Merger::compress_and_stage(BlockId block, const Buffer& bytes) {
-  const Payload image = Payload::of(compress(bytes.data(), bytes));
-  return store_.stage(block, image.bytes, image.checksum);
+  const Payload image = co_await make_image(context_.loop, bytes.data(), bytes);
+  co_await store_.stage(block, image.bytes, image.checksum);
 }
 
 /// If the present bytes can't be had, the epoch must not commit. But only the prepare can wait for

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "codec/image.h"
+#include "fetch/fetch_call.h"
 
 namespace epocharray {
 namespace {
@@ -210,7 +210,7 @@ Task<> Writer::flush_for_ever() {
 
 Task<> Writer::flush_whole(Draft& draft, Placement target, Buffer buffer) {
   wire::Request request;
-  const Payload payload = take_whole(draft, buffer, *request.mutable_write());
+  const Payload payload = co_await take_whole(draft, buffer, *request.mutable_write());
   TaskGroup sends(context_.loop);
   for (const WorkerId holder : {target.backup, target.owner}) {
     if (holder != WorkerId::none) sends.spawn(peers_.tell(holder, request, payload));
@@ -219,12 +219,12 @@ Task<> Writer::flush_whole(Draft& draft, Placement target, Buffer buffer) {
   end_flight(draft);
 }
 
-Payload Writer::take_whole(Draft& draft, const Buffer& buffer, wire::Write& write) {
+Task<Payload> Writer::take_whole(Draft& draft, const Buffer& buffer, wire::Write& write) {
   write.set_block(raw(draft.block));
-  const Buffer image = compress(cache_.find(draft.block)->frame.data(), buffer);
-  if (image.size() < block_bytes_) context_.counters.add(Counter::blocks_compressed);
   begin_flight(draft);
-  return Payload::of(image);
+  Payload image = co_await make_image(context_.loop, *cache_.find(draft.block), buffer);
+  if (image.bytes.size() < block_bytes_) context_.counters.add(Counter::blocks_compressed);
+  co_return image;
 }
 
 void Writer::flush_part(Draft& draft, Placement target) {

@@ -110,7 +110,7 @@ class Writer {
 
   Task<> flush_for_ever();
   Task<> flush_whole(Draft& draft, Placement target, Buffer buffer);
-  Payload take_whole(Draft& draft, const Buffer& buffer, wire::Write& write);
+  Task<Payload> take_whole(Draft& draft, const Buffer& buffer, wire::Write& write);
   void flush_part(Draft& draft, Placement target);
   void end_flight(Draft& draft);
   IntervalSet begin_flight(Draft& draft);

@@ -1,5 +1,7 @@
 #include "sim/world.h"
 
+#include "io/off_loop.h"
+
 #include <algorithm>
 #include <utility>
 
@@ -36,6 +38,13 @@ std::unique_ptr<Pending> SimLoop::after(Duration delay, std::function<void()> ac
   const Duration bounded = std::clamp<Duration>(delay, 0ns, 10'000h);
   const Duration true_delay = scale(bounded, kMillion, kMillion + drift_ppm_);
   return world_.enqueue(true_delay + random_.between(2ns, kTimerSlack), this, std::move(action));
+}
+
+void SimLoop::offload(std::shared_ptr<OffLoopWork> work) {
+  post(offloading_.latency(std::chrono::microseconds(20)), [work = std::move(work)] {
+    work->run();
+    work->finish();
+  });
 }
 
 void SimLoop::post(Duration delay, std::function<void()> action) {

@@ -33,6 +33,9 @@ class SimLoop final : public Loop {
   Time now() const override;
   uint64_t random() override { return random_.bits(); }
   std::unique_ptr<Pending> after(Duration delay, std::function<void()> action) override;
+  /// Both at random, and the work runs as late as it can: just before its callback.
+  bool is_worth_offloading(size_t /*bytes*/) override { return offloading_.percent(50); }
+  void offload(std::shared_ptr<OffLoopWork> work) override;
 
   /// Runs `action` on this loop after `delay` of true time, unless the process is dead by then.
   void post(Duration delay, std::function<void()> action);
@@ -48,6 +51,7 @@ class SimLoop final : public Loop {
   World& world_;
   uint64_t number_;
   Random random_;
+  Random offloading_{number_};
   Duration clock_offset_;
   int64_t drift_ppm_;
   bool paused_ = false;

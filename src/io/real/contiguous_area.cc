@@ -28,13 +28,17 @@ ContiguousArea::Units ContiguousArea::units_of(size_t offset, size_t bytes) {
 }
 
 std::span<std::byte> ContiguousArea::take(size_t bytes) {
-  for (size_t offset = 0; offset + bytes <= kBytes; offset += kUnitBytes) {
-    const Units run = units_of(offset, bytes);
-    if ((taken_ & run).any()) continue;
-    taken_ |= run;
-    return {start_ + offset, bytes};
+  // Doubling steps leave a bit for each unit that begins a free run of the whole length.
+  const size_t count = (bytes + kUnitBytes - 1) / kUnitBytes;
+  Units starts = ~taken_;
+  for (size_t length = 1; length < count; length += std::min(length, count - length)) {
+    starts &= starts >> std::min(length, count - length);
   }
-  return {};
+  if (starts.none()) return {};
+  size_t unit = 0;
+  while (!starts[unit]) ++unit;
+  taken_ |= units_of(unit * kUnitBytes, bytes);
+  return {start_ + unit * kUnitBytes, bytes};
 }
 
 void ContiguousArea::give_back(std::span<std::byte> run) {

@@ -15,6 +15,7 @@
 namespace epocharray {
 namespace {
 
+using namespace std::chrono_literals;
 using Kind = DiskRequest::Kind;
 using Done = std::function<void(std::error_code)>;
 
@@ -28,15 +29,26 @@ constexpr size_t kMergeWindow = 8;
 struct MergedCall : DiskCall {
   std::vector<std::pair<DiskRequest, Done>> requests;
   std::list<MergedCall>::iterator place;
+  ContiguousArea* area = nullptr;  ///< Of its bounce buffer.
 };
 
 /// Reads don't wait behind writes, nor a sync behind either.
+constexpr size_t kQueues = 3;
 struct Queue {
   size_t depth;
-  size_t under_way = 0;
   std::deque<MergedCall*> waiting;
-  std::optional<ContiguousArea> area;
+  std::vector<ContiguousArea> areas;
 };
+
+/// One I/O thread's share of the calls. That thread starts them, copies their bytes, and is told of
+/// their end.
+struct Channel {
+  std::shared_ptr<DiskEngine> threads;
+  std::shared_ptr<DiskEngine> uring;
+  std::array<size_t, kQueues> under_way{};
+};
+
+size_t queue_number(Kind kind) { return kind == Kind::read ? 0 : kind == Kind::write ? 1 : 2; }
 
 /// Queues the requests, merges neighbours, and hands the resulting calls to an engine. Handlers on
 /// the context share it, so it outlives the FileDisk, and those that come late find it closed.
@@ -46,20 +58,24 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
       : loop_(loop),
         options_(options),
         folder_(std::make_unique<DataFolder>(folder)),
+        channels_(loop.io_threads()),
         queues_{{{options.depth}, {options.depth}, {kOtherDepth}}} {
     if (!options.contiguous || !ContiguousArea::is_available()) return;
-    queue_of(Kind::read).area.emplace();
-    queue_of(Kind::write).area.emplace();
+    queue_of(Kind::read).areas.resize(options.bounce_areas);
+    queue_of(Kind::write).areas.resize(options.bounce_areas);
   }
 
   void start_engines() {
-    const auto finished = [weak = weak_from_this()](std::span<DiskCall* const> calls) {
-      if (const auto self = weak.lock()) self->turn(calls);
-    };
     const size_t depth = 2 * options_.depth + kOtherDepth;
-    threads_ = make_thread_engine(loop_.context(), finished, depth);
-    if (options_.io_uring && std::getenv("EPOCHARRAY_NO_IO_URING") == nullptr) {
-      uring_ = make_uring_engine(loop_.context(), finished, depth);
+    const bool may_use_uring =
+        options_.io_uring && std::getenv("EPOCHARRAY_NO_IO_URING") == nullptr;
+    for (size_t index = 0; index < channels_.size(); ++index) {
+      const auto finished = [weak = weak_from_this(), index](std::span<DiskCall* const> calls) {
+        if (const auto self = weak.lock()) self->turn(self->channels_[index], calls);
+      };
+      Channel& channel = channels_[index];
+      channel.threads = make_thread_engine(loop_.context(index), finished, depth);
+      if (may_use_uring) channel.uring = make_uring_engine(loop_.context(index), finished, depth);
     }
   }
 
@@ -95,8 +111,13 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
 
   void close() {
     is_closed_ = true;
-    const bool uring_stopped = !uring_ || uring_->stop(kStopLimit);
-    if (threads_->stop(kStopLimit) && uring_stopped) {
+    bool have_stopped = true;
+    for (const Channel& channel : channels_) {
+      for (DiskEngine* engine : {channel.uring.get(), channel.threads.get()}) {
+        if (engine != nullptr) have_stopped &= engine->stop(have_stopped ? kStopLimit : 0s);
+      }
+    }
+    if (have_stopped) {
       calls_.clear();
       folder_.reset();
       return;
@@ -106,9 +127,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   }
 
  private:
-  Queue& queue_of(Kind kind) {
-    return queues_[kind == Kind::read ? 0 : kind == Kind::write ? 1 : 2];
-  }
+  Queue& queue_of(Kind kind) { return queues_[queue_number(kind)]; }
   const DataFolder::File& file_of(const DiskRequest& request) const {
     if (request.foreign_file) return *request.foreign_file;
     return folder_->files().at(static_cast<size_t>(request.file));
@@ -124,13 +143,26 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     MergedCall& call = calls_.emplace_back();
     call.place = std::prev(calls_.end());
     call.kind = kind;
-    Queue& queue = queue_of(kind);
-    queue.waiting.push_back(&call);
-    // Left for the loop's own thread, by which time the call's neighbours may have joined it.
-    if (queue.under_way < queue.depth && !std::exchange(is_turn_coming_, true)) {
-      boost::asio::post(loop_.context(), [self = shared_from_this()] { self->turn({}); });
-    }
+    queue_of(kind).waiting.push_back(&call);
+    ask_for_turn(queue_number(kind));
     return call;
+  }
+
+  /// Calls wait for a turn of an I/O thread, by which time their neighbours may have joined them.
+  /// The calling thread is best, since it need not be woken.
+  void ask_for_turn(size_t queue) {
+    if (is_turn_coming_) return;
+    const std::optional<size_t> own = loop_.own_io_thread();
+    const size_t first = own ? *own : loop_.next_io_thread();
+    for (size_t tried = 0; tried < channels_.size(); ++tried) {
+      const size_t index = (first + tried) % channels_.size();
+      if (channels_[index].under_way[queue] >= queues_[queue].depth) continue;
+      is_turn_coming_ = true;
+      return loop_.after_unlock([self = shared_from_this(), index] {
+        boost::asio::post(self->loop_.context(index),
+                          [self, index] { self->turn(self->channels_[index], {}); });
+      });
+    }
   }
 
   MergedCall& add_call(const DiskRequest& request) {
@@ -161,47 +193,64 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     call.requests.emplace_back(std::move(request), std::move(done));
   }
 
-  /// On the context's thread: reports what has finished, and starts what can be started. The system
-  /// calls are made outside the loop's lock.
-  void turn(std::span<DiskCall* const> finished) {
-    std::vector<DiskCall*> for_uring;
-    std::vector<DiskCall*> for_threads;
+  /// On the channel's thread: reports what has finished, and starts what can be started.
+  void turn(Channel& channel, std::span<DiskCall* const> finished) {
     loop_.enter([&] {
       is_turn_coming_ = true;  // This turn also starts whatever the callbacks ask for.
       for (DiskCall* ended : finished) {
-        if (!is_closed_) finish(static_cast<MergedCall&>(*ended));
+        if (!is_closed_) finish(channel, static_cast<MergedCall&>(*ended));
       }
       loop_.run_ready();
       is_turn_coming_ = false;
-      if (!is_closed_) take_startable(for_uring, for_threads);
+      if (!is_closed_) start_waiting(channel);
     });
-    if (!for_uring.empty()) uring_->start(for_uring);
-    if (!for_threads.empty()) threads_->start(for_threads);
   }
 
-  void take_startable(std::vector<DiskCall*>& for_uring, std::vector<DiskCall*>& for_threads) {
-    for (Queue& queue : queues_) {
-      for (; queue.under_way < queue.depth && !queue.waiting.empty(); queue.waiting.pop_front()) {
+  void start_waiting(Channel& channel) {
+    std::vector<DiskCall*> for_uring;
+    std::vector<DiskCall*> for_threads;
+    for (size_t number = 0; number < kQueues; ++number) {
+      Queue& queue = queues_[number];
+      size_t& under_way = channel.under_way[number];
+      while (under_way < queue.depth && !queue.waiting.empty() && give_bounce_buffer(queue)) {
         MergedCall* call = queue.waiting.front();
-        if (queue.area && call->is_direct && ContiguousArea::suits(call->bytes)) {
-          const std::span<std::byte> run = queue.area->take(call->bytes);
-          if (run.empty()) break;
-          call->bounce_buffer = {run.data(), run.size()};
-        }
+        queue.waiting.pop_front();
         const bool suits_uring =
             call->is_direct && (!call->pieces.empty() || call->kind == Kind::sync);
         const bool is_second_try = static_cast<bool>(call->error);
-        (uring_ && suits_uring && !is_second_try ? for_uring : for_threads).push_back(call);
-        ++queue.under_way;
+        (channel.uring && suits_uring && !is_second_try ? for_uring : for_threads).push_back(call);
+        ++under_way;
       }
+      if (under_way == queue.depth && !queue.waiting.empty()) ask_for_turn(number);
     }
+    start_after_unlock(channel.uring, std::move(for_uring));
+    start_after_unlock(channel.threads, std::move(for_threads));
   }
 
-  void finish(MergedCall& call) {
+  void start_after_unlock(const std::shared_ptr<DiskEngine>& engine, std::vector<DiskCall*> calls) {
+    if (calls.empty()) return;
+    loop_.after_unlock([engine, calls = std::move(calls)] { engine->start(calls); });
+  }
+
+  /// To the first call in the queue. False if that has to wait for one.
+  static bool give_bounce_buffer(Queue& queue) {
+    MergedCall& call = *queue.waiting.front();
+    if (queue.areas.empty() || !call.is_direct || !ContiguousArea::suits(call.bytes)) return true;
+    for (ContiguousArea& area : queue.areas) {
+      const std::span<std::byte> run = area.take(call.bytes);
+      if (run.empty()) continue;
+      call.area = &area;
+      call.bounce_buffer = {run.data(), run.size()};
+      return true;
+    }
+    return false;
+  }
+
+  void finish(Channel& channel, MergedCall& call) {
     Queue& queue = queue_of(call.kind);
-    --queue.under_way;
+    --channel.under_way[queue_number(call.kind)];
     if (const iovec run = std::exchange(call.bounce_buffer, {}); run.iov_len > 0) {
-      queue.area->give_back({static_cast<std::byte*>(run.iov_base), run.iov_len});
+      call.area->give_back({static_cast<std::byte*>(run.iov_base), run.iov_len});
     }
     // io_uring has done only a part of it. A thread does it again, and to its end.
     if (call.error == std::errc::interrupted) return queue.waiting.push_front(&call);
@@ -225,10 +274,9 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   RealLoop& loop_;
   const FileDiskOptions options_;
   std::unique_ptr<DataFolder> folder_;
-  std::shared_ptr<DiskEngine> threads_;
-  std::shared_ptr<DiskEngine> uring_;
+  std::vector<Channel> channels_;
   std::list<MergedCall> calls_;
-  std::array<Queue, 3> queues_;
+  std::array<Queue, kQueues> queues_;
   bool is_turn_coming_ = false;
   bool is_closed_ = false;
   std::shared_ptr<Scheduler> never_freed_;

@@ -13,8 +13,10 @@ struct FileDiskOptions {
   /// Each is used only where it works. EPOCHARRAY_NO_IO_URING in the environment forbids io_uring.
   bool direct = true;
   bool io_uring = true;
-  bool contiguous = true;  ///< Whether bytes go through a ContiguousArea.
-  /// Reads under way at once, and likewise writes. Further ones wait, and merge while they do.
+  bool contiguous = true;   ///< Whether bytes go through a ContiguousArea.
+  size_t bounce_areas = 1;  ///< How many of those there are for reads, and for writes.
+  /// Reads under way at once on each I/O thread, and likewise writes. Further ones wait, and merge
+  /// while they do.
   size_t depth = 16;
   /// Requests for neighbouring bytes become one system call, up to this size.
   uint64_t merge_bytes = 1 << 20;

@@ -4,6 +4,7 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/intrusive/set.hpp>
 #include <csignal>
@@ -25,6 +26,19 @@ constexpr Duration kSpinLimit = std::chrono::microseconds(250);
 /// The loop's thread spins only for this long after the program has last waited for it. A program
 /// that computes while its reads go on would gain nothing.
 constexpr Duration kSpinAfterWait = std::chrono::milliseconds(1);
+
+/// Offloading costs about a microsecond, and so does a checksum of this many bytes.
+constexpr size_t kLeastOffloadedBytes = 16 << 10;
+/// What one thread takes at a time. Waking a helper costs about as much as one piece.
+constexpr size_t kBulkWorkPerRound = 8;
+/// A callback may offload more. After so many rounds a thread leaves that to an I/O thread, and
+/// returns to its program or to its other events.
+constexpr int kRoundsOfIoThread = 10;
+constexpr int kRoundsOfOtherThread = 3;
+
+/// Which loop's I/O thread this is.
+thread_local const RealLoop* t_loop = nullptr;
+thread_local size_t t_io_thread = 0;
 
 struct Timer final : Pending,
                      intrusive::set_base_hook<intrusive::link_mode<intrusive::auto_unlink>> {
@@ -95,40 +109,52 @@ std::thread start_without_signals(std::function<void()> body) {
 }  // namespace
 
 struct RealLoop::State {
-  explicit State(RealLoop& loop) : timers(loop, context) {}
+  struct IoThread {
+    /// The hint says that one thread runs it. Asio still locks against the others that use it.
+    asio::io_context context{1};
+    asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
+    std::thread thread;
+    bool is_asked_for_help = false;
+  };
 
-  /// The hint says that one thread runs it. Asio still locks against the others that use it.
-  asio::io_context context{1};
-  asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
+  State(RealLoop& loop, size_t count) : io_threads(count), timers(loop, io_threads[0].context) {}
+
+  std::vector<IoThread> io_threads;
   Timers timers;
   uint64_t random_counter = fresh_seed();
-  std::thread thread;
 };
 
-RealLoop::RealLoop() : state_(std::make_unique<State>(*this)) {
-  state_->thread = start_without_signals([this] {
-    pthread_setname_np(pthread_self(), "ea-loop");
-    run();
-  });
+RealLoop::RealLoop(size_t io_threads) : state_(std::make_unique<State>(*this, io_threads)) {
+  for (size_t index = 0; index < io_threads; ++index) {
+    state_->io_threads[index].thread = start_without_signals([this, index] {
+      pthread_setname_np(pthread_self(), "ea-loop");
+      run(index);
+    });
+  }
 }
 
 RealLoop::~RealLoop() {
-  state_->context.stop();
-  state_->thread.join();
+  for (State::IoThread& each : state_->io_threads) each.context.stop();
+  for (State::IoThread& each : state_->io_threads) each.thread.join();
 }
 
-void RealLoop::run() {
-  asio::io_context& context = state_->context;
-  while (context.run_one() > 0) {
+void RealLoop::run(size_t io_thread) {
+  t_loop = this;
+  t_io_thread = io_thread;
+  asio::io_context& own = context(io_thread);
+  while (own.run_one() > 0) {
     Time last_event = now();
-    while (now() < last_event + kSpinLimit && is_worth_spinning(last_event)) {
-      if (context.poll_one() > 0) last_event = now();
+    while (now() < last_event + kSpinLimit && is_worth_spinning(last_event, io_thread)) {
+      if (own.poll_one() > 0) last_event = now();
     }
   }
 }
 
-bool RealLoop::is_worth_spinning(Time now) {
-  if (now > last_wait_.load(std::memory_order_relaxed) + kSpinAfterWait) return false;
+/// With many threads there is other work to do while one of them wakes.
+bool RealLoop::is_worth_spinning(Time now, size_t io_thread) {
+  if (io_thread > 0 || now > last_wait_.load(std::memory_order_relaxed) + kSpinAfterWait) {
+    return false;
+  }
   spare_cores_.update(now);
   return spare_cores_.exist();
 }
@@ -159,7 +185,63 @@ std::unique_ptr<Pending> RealLoop::after(Duration delay, std::function<void()> c
   return timer;
 }
 
-asio::io_context& RealLoop::context() { return state_->context; }
+size_t RealLoop::io_threads() const { return state_->io_threads.size(); }
+
+asio::io_context& RealLoop::context(size_t io_thread) {
+  return state_->io_threads[io_thread].context;
+}
+
+std::optional<size_t> RealLoop::own_io_thread() const {
+  return t_loop == this ? std::optional(t_io_thread) : std::nullopt;
+}
+
+bool RealLoop::is_worth_offloading(size_t bytes) { return bytes >= kLeastOffloadedBytes; }
+
+/// Ends a turn, and releases the lock.
+void RealLoop::leave() {
+  WorkList work;
+  std::vector<std::function<void()>> actions;
+  const int rounds = own_io_thread() ? kRoundsOfIoThread : kRoundsOfOtherThread;
+  for (int round = 0;; ++round) {
+    finish_turn();
+    if (round < rounds) take_work(work);
+    if (!calls_.empty() || !bulk_work_.empty()) ask_for_help();
+    if (!after_unlock_.empty()) actions.swap(after_unlock_);
+    lock_.unlock();
+
+    for (const auto& action : actions) action();
+    actions.clear();
+    if (work.empty()) return;
+    for (const auto& piece : work) piece->run();
+
+    lock_.lock();
+    for (const auto& piece : work) piece->finish();
+    work.clear();
+  }
+}
+
+void RealLoop::take_work(WorkList& into) {
+  if (!calls_.empty()) into.swap(calls_);
+  for (size_t taken = 0; taken < kBulkWorkPerRound && !bulk_work_.empty(); ++taken) {
+    into.push_back(std::move(bulk_work_.front()));
+    bulk_work_.pop_front();
+  }
+}
+
+/// The helper takes a turn, at the end of which it finds the work, and perhaps asks another.
+void RealLoop::ask_for_help() {
+  if (own_io_thread() == next_helper_) next_helper_ = (next_helper_ + 1) % io_threads();
+  State::IoThread& helper = state_->io_threads[next_helper_];
+  if (std::exchange(helper.is_asked_for_help, true)) return;
+  after_unlock([this, &helper] {
+    asio::post(helper.context, [this, &helper] {
+      enter([&] {
+        helper.is_asked_for_help = false;
+        next_helper_ = (next_helper_ + 1) % io_threads();
+      });
+    });
+  });
+}
 
 void RealLoop::finish_turn() {
   run_ready();

@@ -67,13 +67,19 @@ Budget share_descriptors(const TcpOptions& options, bool loopback) {
                        .challenged = challenged}};
 }
 
+/// Enough that the connections to all peers together can keep every I/O thread busy.
+size_t stripes_for(const RealLoop& loop, const TcpOptions& options) {
+  const size_t peers = std::max<size_t>(options.workers, 2) - 1;
+  return (loop.io_threads() + peers - 1) / peers;
+}
+
 class TcpNetwork final : public Network {
  public:
   TcpNetwork(RealLoop& loop, const TcpOptions& options, const Budget& budget,
              const std::shared_ptr<tcp::Socket>& listener)
       : address_(fmt::format("{}:{}", options.host, listener->local_port())),
         credentials_{.secret = options.secret, .tls = options.tls},
-        client_(loop, credentials_, budget.outgoing),
+        client_(loop, credentials_, budget.outgoing, stripes_for(loop, options)),
         server_(loop, listener, credentials_, budget.unproven) {}
 
   std::string address() const override { return address_; }

@@ -100,6 +100,54 @@ TEST_F(RealLoopTest, ItsThreadTakesNoSignals) {
   EXPECT_TRUE(sigismember(&blocked, SIGINT));
 }
 
+Task<> run_off_loop(Loop& loop, std::function<void()> work, std::function<void()> then) {
+  OffLoop running(loop, 1 << 20, std::move(work));
+  co_await running.done();
+  then();
+}
+
+TEST_F(RealLoopTest, OffloadedWorkLeavesTheLockFreeAndAllOfItIsDone) {
+  constexpr int kPieces = 200;
+  int done = 0;
+  Scope tasks;
+  const auto take_lock = [&] { std::thread([&] { loop_.enter([] {}); }).join(); };
+  loop_.enter([&] { tasks.spawn(run_off_loop(loop_, take_lock, [] {})); });
+  loop_.enter([&] {
+    for (int piece = 0; piece < kPieces; ++piece) {
+      tasks.spawn(run_off_loop(
+          loop_, [] {},
+          [&] {
+            if (++done == kPieces) finish();
+          }));
+    }
+  });
+  EXPECT_TRUE(finishes());
+  loop_.enter([&] { tasks.clear(); });
+}
+
+TEST_F(RealLoopTest, CancellingATaskWaitsForItsWorkOrKeepsItFromBeginning) {
+  Scope tasks;
+  const auto never = [] { FAIL(); };
+  loop_.enter([&] {
+    tasks.spawn(run_off_loop(loop_, never, never));
+    tasks.clear();
+  });
+
+  bool has_ended = false;
+  const auto slow_work = [&] {
+    finish();
+    std::this_thread::sleep_for(20ms);
+    has_ended = true;
+  };
+  const std::jthread worker(
+      [&] { loop_.enter([&] { tasks.spawn(run_off_loop(loop_, slow_work, [] {})); }); });
+  ASSERT_TRUE(finishes());
+  loop_.enter([&] {
+    tasks.clear();
+    EXPECT_TRUE(has_ended);
+  });
+}
+
 TEST_F(RealLoopTest, TimersFireWhileOtherThreadsHogTheLock) {
   int ticks = 0;
   std::function<void()> tick = [&] { ++ticks < 200 ? after(0ms, tick) : finish(); };

@@ -127,24 +127,61 @@ TEST_P(CallsTest, ARequestCancelledHalfwayStillLeavesTheStreamInOrder) {
   EXPECT_EQ(server.loop.enter([&] { return server.served; }), 3);
 }
 
+/// Scheduled after a send, it runs `action` straight after the first system call of that, and so
+/// keeps the rest from being sent meanwhile.
+RealLoop::EndOfTurn after_first_write(RealLoop& loop, const std::function<void()>& action) {
+  return {loop,
+          [&loop, action] { loop.offload_call(std::make_shared<OffLoopWork>(action, [] {})); }};
+}
+
+/// The socket may be writing to it at this moment.
+[[gnu::no_sanitize("thread"), gnu::noinline]] std::byte peek(const volatile std::byte* byte) {
+  return *byte;
+}
+
 TEST_P(CallsTest, AReplyCancelledHalfwayLetsGoOfItsSpace) {
   auto& call = client.loop.enter([&]() -> TestWorker::Call& {
     client.pool = std::make_unique<BufferPool>(client.loop, 1, kHugeBytes);
     return client.start_on_loop(server.address, Lane::read, {"hold"}, client.pool->try_acquire());
   });
   wait_until_held(1);
-  RealLoop::EndOfTurn cancel_once_begun(server.loop, [&] {  // The server can't send the rest.
-    EXPECT_TRUE(client.sees([&] { return *client.pool->address_of(0) == std::byte{'x'}; }));
+  const auto cancel = [&] {
+    EXPECT_TRUE(client.sees([&] { return peek(client.pool->address_of(0)) == std::byte{'x'}; }));
     client.loop.enter([&] {
       call.pending.reset();
       EXPECT_EQ(client.pool->available(), 1);
     });
-  });
+  };
+  RealLoop::EndOfTurn cancel_once_begun = after_first_write(server.loop, cancel);
   server.loop.enter([&] {
     server.held[0].responder->reply({"", Buffer::of(std::string(kHugeBytes, 'x'))});
     cancel_once_begun.schedule();
   });
   EXPECT_EQ(client.call(server.address, Lane::read).head, "hello");
+}
+
+TEST_P(CallsTest, ManyThreadsCallAndCancelOverSeveralConnections) {
+  constexpr size_t kThreads = 4;
+  TestWorker big_server(options(), kThreads);
+  TestWorker big_client(options(), kThreads);
+  big_server.serve();
+  big_server.use_pool(3, kBlockBytes);
+  const size_t descriptors_before = open_descriptors();
+  const auto call_and_cancel = [&](size_t seed) {
+    for (size_t round = 0; round < 100; ++round) {
+      const Lane lane = round % 2 == 0 ? Lane::read : Lane::write;
+      const std::string payload = pattern(kBlockBytes, seed + round);
+      TestWorker::Call& unwanted = big_client.start(big_server.address, lane, "", payload);
+      const TestWorker::Call& wanted = big_client.start(big_server.address, lane, "", payload);
+      big_client.loop.enter([&] { unwanted.pending.reset(); });
+      EXPECT_TRUE(big_client.result_of(wanted).payload == payload);
+    }
+  };
+  std::vector<std::jthread> callers;
+  for (size_t thread = 0; thread < kThreads; ++thread)
+    callers.emplace_back(call_and_cancel, thread);
+  callers.clear();
+  EXPECT_GT(open_descriptors(), descriptors_before + 2 * kThreads);
 }
 
 TEST_P(CallsTest, AResetAtEitherEndFailsOpenCallsAndLaterOnesWork) {
@@ -186,11 +223,12 @@ TEST_P(CallsTest, AResetOfBusyConnectionsKeepsTheIdleOnesAndTheRepliesThatAreQue
 TEST_P(CallsTest, AResetOfBusyConnectionsFreesTheBufferOfAWriteThatHasStalled) {
   server.use_pool(1, kHugeBytes);
   client.call(server.address, Lane::write);
-  RealLoop::EndOfTurn reset_once_begun(client.loop, [&] {  // The client can't send the rest.
+  const auto reset = [&] {
     EXPECT_TRUE(server.sees([&] { return server.pool->available() == 0; }));
     server.loop.enter([&] { server.network->reset_busy(); });
     EXPECT_TRUE(server.sees([&] { return server.pool->available() == 1; }));
-  });
+  };
+  RealLoop::EndOfTurn reset_once_begun = after_first_write(client.loop, reset);
   const auto& call = client.loop.enter([&]() -> TestWorker::Call& {
     auto& started =
         client.start_on_loop(server.address, Lane::write, {"", Buffer::of(pattern(kHugeBytes))});

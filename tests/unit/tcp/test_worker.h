@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "base/hash.h"
 #include "io/real/tcp_network.h"
 
 namespace epocharray {
@@ -50,7 +51,8 @@ struct TestWorker {
     std::unique_ptr<Responder> responder;
   };
 
-  explicit TestWorker(const TcpOptions& options = kTestOptions) {
+  explicit TestWorker(const TcpOptions& options = kTestOptions, size_t io_threads = 1)
+      : loop(io_threads) {
     loop.enter([&] {
       network = listen_tcp(loop, options);
       address = network->address();
@@ -93,12 +95,15 @@ struct TestWorker {
 
   Call& start_on_loop(const std::string& to, Lane lane, Packet request, Buffer reply_space = {}) {
     Call& call = calls.emplace_back();
-    call.pending = network->call(to, lane, std::move(request), std::move(reply_space),
-                                 [&call](Network::Outcome outcome) {
-                                   call.pending.reset();
-                                   call.result = {outcome.error, outcome.reply.head,
-                                                  std::string(outcome.reply.payload.view())};
-                                 });
+    call.pending = network->call(
+        to, lane, std::move(request), std::move(reply_space), [&call](Network::Outcome outcome) {
+          call.pending.reset();
+          if (const Buffer& payload = outcome.reply.payload) {
+            EXPECT_EQ(outcome.reply.received_checksum, checksum(payload.span()));
+          }
+          call.result = {outcome.error, outcome.reply.head,
+                         std::string(outcome.reply.payload.view())};
+        });
     EXPECT_FALSE(call.result) << "called back from inside the call";
     return call;
   }

@@ -8,16 +8,35 @@ namespace {
 /// a deadlock.
 constexpr Duration kLongestWait = std::chrono::seconds(1);
 
+constexpr size_t kMaxCallsOnStripe = 16;
+
 }  // namespace
 
-Client::Client(RealLoop& loop, const Credentials& credentials, size_t max_connections)
-    : loop_(loop), dialer_(loop, credentials), max_connections_(max_connections) {}
+Client::Client(RealLoop& loop, const Credentials& credentials, size_t max_connections,
+               size_t stripes)
+    : loop_(loop),
+      dialer_(loop, credentials),
+      max_connections_(max_connections),
+      connections_(stripes * kLanes),
+      change_stripe_(loop, [this] { next_stripe(); }) {}
 
 Outgoing& Client::connection_to(const std::string& address, Lane lane) {
-  std::shared_ptr<Outgoing>& connection = connections_[static_cast<size_t>(lane)][address];
+  size_t stripe = 0;
+  if (lane != Lane::control && connections_.size() > kLanes) {
+    if (calls_on_stripe_ == kMaxCallsOnStripe) next_stripe();
+    ++calls_on_stripe_;
+    stripe = stripe_;
+    change_stripe_.schedule();
+  }
+  auto& connection = connections_[stripe * kLanes + static_cast<size_t>(lane)][address];
   Outgoing::Owner& owner = *this;
-  if (!connection) connection = std::make_shared<Outgoing>(loop_, owner, address, lane);
+  if (!connection) connection = std::make_shared<Outgoing>(loop_, owner, address, lane, stripe);
   return *connection;
+}
+
+void Client::next_stripe() {
+  stripe_ = (stripe_ + 1) % (connections_.size() / kLanes);
+  calls_on_stripe_ = 0;
 }
 
 void Client::reset() {
@@ -58,7 +77,8 @@ void Client::on_idle(Outgoing& connection) {
 void Client::on_closed(Outgoing& connection) {
   connection.unlink();
   dialed_.erase(&connection);
-  connections_[static_cast<size_t>(connection.lane())].erase(connection.address());
+  connections_[connection.stripe() * kLanes + static_cast<size_t>(connection.lane())].erase(
+      connection.address());
   if (moving_blocks_.erase(&connection) > 0) dial_waiting();
 }
 

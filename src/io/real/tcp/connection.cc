@@ -1,39 +1,55 @@
 #include "io/real/tcp/connection.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <system_error>
 
 namespace epocharray::tcp {
 namespace {
 
-// A read goes straight into the part under way, and then on into a buffer on the stack, from which
-// it must be copied. Among small messages, a long look ahead gets many in one system call. Among
-// blocks it need only reach the next one's head, so that each costs one call and is not copied.
+// A read goes straight into the part under way, and then on into a buffer from which it must be
+// copied. Among small messages, a long look ahead gets many in one system call. Among blocks it
+// need only reach the next one's head, so that each costs one call and is not copied.
 constexpr size_t kLongLookaheadBytes = 16 << 10;
 constexpr size_t kShortLookaheadBytes = 1 << 10;
 
-/// After this many reads, a connection lets other connections and other threads have the loop.
-constexpr int kReadsPerTurn = 8;
-constexpr size_t kPartsPerWrite = 192;
+constexpr size_t kPartsPerFrame = 3;
+constexpr size_t kPartsPerWrite = 64 * kPartsPerFrame;
 
 }  // namespace
 
-Connection::Connection(RealLoop& loop, bool expects_blocks)
+/// One system call's arguments and result.
+struct Connection::Transfer {
+  absl::InlinedVector<iovec, kPartsPerFrame> parts;
+  std::unique_ptr<std::byte[]> lookahead;
+  Progress progress;
+  bool has_backlog = false;
+};
+
+Connection::Connection(RealLoop& loop, Lane lane)
     : loop_(loop),
-      lookahead_bytes_(expects_blocks ? kShortLookaheadBytes : kLongLookaheadBytes),
+      moves_blocks_(lane != Lane::control),
       write_at_end_of_turn_(loop, [this] { write(); }) {}
 
 void Connection::attach(std::shared_ptr<Socket> socket) {
   socket_ = std::move(socket);
+  if (moves_blocks_) socket_->move_to_next_io_thread();
   write_at_end_of_turn_.schedule();
 }
 
 void Connection::close(const std::string& reason) {
   if (std::exchange(closed_, true)) return;
   const auto keep_alive = shared_from_this();
-  socket_.reset();
+  let_go_of_socket();
   unsent_.clear();
   reader_ = {};
   on_closed(reason);
+}
+
+void Connection::let_go_of_socket() {
+  if (reading_) std::exchange(reading_, nullptr)->cancel();
+  if (writing_) std::exchange(writing_, nullptr)->cancel();
+  if (socket_) std::exchange(socket_, nullptr)->forget_waiters();
 }
 
 SendQueue::Ticket Connection::send(FrameKind kind, uint64_t call, Packet packet) {
@@ -43,52 +59,78 @@ SendQueue::Ticket Connection::send(FrameKind kind, uint64_t call, Packet packet)
 }
 
 bool Connection::is_done_through(SendQueue::Ticket ticket) const {
-  return unsent_.is_done_through(ticket) && !(is_open() && socket_->has_backlog());
+  return unsent_.is_done_through(ticket) && !(is_open() && has_backlog_);
 }
 
 void Connection::write() {
-  if (!is_open() || write_blocked_) return;
-  while (!unsent_.empty() || socket_->has_backlog()) {
-    std::array<iovec, kPartsPerWrite> parts;
-    const Progress progress = socket_->write(unsent_.gather(parts));
-    if (progress.error != 0) {
-      // The peer may have replied before it went. The reader will close, once it has had that.
-      socket_->shut_down();
-      return unsent_.clear();
-    }
-    unsent_.mark_sent(progress.bytes);
-    if (progress.blocked) {
-      write_blocked_ = true;
-      return socket_->when(Socket::Event::writable, [this] {
-        write_blocked_ = false;
-        write();
-      });
-    }
+  if (!is_open() || writing_ || write_blocked_ || (unsent_.empty() && !has_backlog_)) return;
+  const auto transfer = std::make_shared<Transfer>();
+  transfer->parts.resize(std::min(kPartsPerWrite, unsent_.size() * kPartsPerFrame));
+  transfer->parts.resize(unsent_.gather(transfer->parts).size());
+  const auto call = [socket = socket_.get(), transfer = transfer.get()] {
+    transfer->progress = socket->write(transfer->parts);
+    transfer->has_backlog = socket->has_backlog();
+  };
+  writing_ = std::make_shared<OffLoopWork>(call, [this, transfer] { after_write(*transfer); });
+  loop_.offload_call(writing_);
+}
+
+void Connection::after_write(const Transfer& transfer) {
+  writing_.reset();
+  has_backlog_ = transfer.has_backlog && transfer.progress.error == 0;
+  if (transfer.progress.error != 0) {
+    // The peer may have replied before it went. The reader will close, once it has had that.
+    socket_->shut_down();
+    return unsent_.clear();
   }
+  unsent_.mark_sent(transfer.progress.bytes);
+  if (!transfer.progress.blocked) return write_at_end_of_turn_.schedule();
+  write_blocked_ = true;
+  socket_->when_after_turn(Socket::Event::writable, [this] {
+    write_blocked_ = false;
+    write();
+  });
 }
 
 void Connection::resume_reading() {
-  socket_->soon(Socket::Event::readable, [this] { read(); });
+  socket_->soon(Socket::Event::readable, [this] {
+    const auto keep_alive = shared_from_this();
+    if (parse(std::exchange(read_ahead_, {}))) read();
+  });
 }
 
+/// Until the call has ended, the loop may look at the reader, but not change it.
 void Connection::read() {
+  const std::span<std::byte> space = reader_.space();
+  const size_t lookahead_bytes =
+      expects_blocks_ && !space.empty() ? kShortLookaheadBytes : kLongLookaheadBytes;
+  const auto transfer = std::make_shared<Transfer>();
+  transfer->lookahead = std::make_unique_for_overwrite<std::byte[]>(lookahead_bytes);
+  transfer->parts = {iovec_of(space), iovec_of({transfer->lookahead.get(), lookahead_bytes})};
+  const auto call = [this, transfer = transfer.get()] {
+    transfer->progress = socket_->read(transfer->parts);
+    reader_.checksum_payload(std::min(transfer->progress.bytes, transfer->parts[0].iov_len));
+  };
+  reading_ = std::make_shared<OffLoopWork>(call, [this, transfer] { after_read(*transfer); });
+  loop_.offload_call(reading_);
+}
+
+void Connection::after_read(const Transfer& transfer) {
   const auto keep_alive = shared_from_this();
-  if (!parse(std::exchange(read_ahead_, {}))) return;
+  reading_.reset();
+  const Progress& progress = transfer.progress;
+  if (progress.error != 0) return close(std::generic_category().message(progress.error));
 
-  std::array<std::byte, kLongLookaheadBytes> stack;
-  const auto lookahead = std::span(stack).first(lookahead_bytes_);
-  for (int reads = 0; reads < kReadsPerTurn; ++reads) {
-    const std::span<std::byte> space = reader_.space();
-    const std::array parts = {iovec_of(space), iovec_of(space.empty() ? stack : lookahead)};
-    const Progress progress = socket_->read(parts);
-    if (progress.error != 0) return close(std::generic_category().message(progress.error));
+  const size_t placed_bytes = std::min(progress.bytes, transfer.parts[0].iov_len);
+  reader_.advance(placed_bytes);
+  if (!parse({transfer.lookahead.get(), progress.bytes - placed_bytes})) return;
+  if (!progress.blocked) return read();
+  socket_->when_after_turn(Socket::Event::readable, [this] { read(); });
+}
 
-    const size_t placed_bytes = std::min(progress.bytes, space.size());
-    reader_.advance(placed_bytes);
-    if (!parse(std::span(stack).first(progress.bytes - placed_bytes))) return;
-    if (progress.blocked) return socket_->when(Socket::Event::readable, [this] { read(); });
-  }
-  resume_reading();
+void Connection::skip_payload() {
+  if (reading_) reading_->run();
+  reader_.skip_payload();
 }
 
 /// Feeds the reader, and delivers each frame that it completes. False if the connection has closed,
@@ -107,6 +149,7 @@ bool Connection::parse(std::span<const std::byte> bytes) {
         read_ahead_.assign(bytes.begin(), bytes.end());
         return false;
       case State::complete:
+        expects_blocks_ = header.payload_bytes >= kLongLookaheadBytes;
         on_frame(header, reader_.take());
         loop_.run_ready();
         break;

@@ -9,10 +9,11 @@
 namespace epocharray::tcp {
 
 /// Moves frames both ways over an authenticated socket: what the two ends of a call have in common.
-/// Its owner holds it by shared_ptr, as any callback may close it.
+/// Its owner holds it by shared_ptr, as any callback may close it. Its system calls, with TLS and
+/// the payloads' checksums, are offloaded from the loop, one read and one write at a time.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  virtual ~Connection() = default;
+  virtual ~Connection() { let_go_of_socket(); }
 
   /// Lets go of the socket and of all buffers. Open calls fail later, not from inside this one.
   void close(const std::string& reason);
@@ -29,15 +30,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void resume_reading();
 
  protected:
-  /// `expects_blocks` says whether large payloads will come this way.
-  Connection(RealLoop& loop, bool expects_blocks);
+  Connection(RealLoop& loop, Lane lane);
 
   /// Frames that were sent before there was a socket go out now.
   void attach(std::shared_ptr<Socket> socket);
   bool is_open() const { return socket_ != nullptr; }
   bool is_closed() const { return closed_; }
   void withdraw(SendQueue::Ticket ticket) { unsent_.withdraw(ticket); }
-  FrameReader& reader() { return reader_; }
+  const FrameHeader& header_under_way() const { return reader_.header(); }
+  /// As in FrameReader. Once `skip_payload` has returned, no more bytes reach the payload's buffer.
+  void receive_payload_into(const Buffer& buffer) { reader_.receive_payload_into(buffer); }
+  void skip_payload();
   void receive_payload_on_heap();
 
   /// Tells the reader where its frame's payload goes. If it doesn't, reading pauses.
@@ -46,20 +49,29 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual void on_closed(const std::string& reason) = 0;
 
  private:
+  struct Transfer;
+
+  void let_go_of_socket();
   void write();
+  void after_write(const Transfer& transfer);
   void read();
+  void after_read(const Transfer& transfer);
   bool parse(std::span<const std::byte> bytes);
 
   RealLoop& loop_;
-  const size_t lookahead_bytes_;
+  const bool moves_blocks_;
   std::shared_ptr<Socket> socket_;
   bool closed_ = false;
 
   SendQueue unsent_;
   RealLoop::EndOfTurn write_at_end_of_turn_;
+  std::shared_ptr<OffLoopWork> writing_;
   bool write_blocked_ = false;
+  bool has_backlog_ = false;
 
   FrameReader reader_;
+  std::shared_ptr<OffLoopWork> reading_;
+  bool expects_blocks_ = false;
   /// What had been read ahead when reading paused.
   std::vector<std::byte> read_ahead_;
 };

@@ -69,6 +69,14 @@ void FrameReader::advance(size_t bytes) {
   while (state_ == State::reading && filled_bytes_ == part_bytes()) finish_part();
 }
 
+void FrameReader::checksum_payload(size_t more_bytes) {
+  if (!packet_.payload) return;
+  const size_t end = state_ == State::complete ? header_.payload_bytes : filled_bytes_ + more_bytes;
+  const size_t begin = std::exchange(checksummed_bytes_, end);
+  payload_checksum_ =
+      checksum(packet_.payload.span().subspan(begin, end - begin), payload_checksum_);
+}
+
 void FrameReader::finish_part() {
   filled_bytes_ = 0;
   switch (part_) {
@@ -119,6 +127,10 @@ void FrameReader::skip_payload() {
 
 Packet FrameReader::take() {
   EA_CHECK(state_ == State::complete);
+  checksum_payload(0);
+  if (packet_.payload) packet_.received_checksum = payload_checksum_;
+  payload_checksum_ = 0;
+  checksummed_bytes_ = 0;
   state_ = State::reading;
   part_ = Part::header;
   header_ = {};

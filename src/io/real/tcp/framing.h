@@ -23,7 +23,7 @@ struct FrameHeader {
 };
 
 /// A header on the wire. It carries a checksum of itself, so that no damaged length is believed,
-/// and one of the head. Payloads have theirs from end to end, in the layer above.
+/// and one of the head. Payloads have theirs from end to end, and the layer above compares them.
 using EncodedHeader = std::array<std::byte, 28>;
 EncodedHeader encode_header(FrameKind kind, uint64_t call, const Packet& packet);
 
@@ -47,6 +47,9 @@ class FrameReader {
   /// Where the next bytes belong, for a caller that can put them there. Empty while skipping.
   std::span<std::byte> space();
   void advance(size_t bytes);
+  /// Brings the payload's checksum up to date, with so many bytes that lie in `space` but have not
+  /// been passed to `advance` yet. `take` does whatever is left.
+  void checksum_payload(size_t more_bytes);
 
   /// The buffer must be large enough.
   void receive_payload_into(const Buffer& buffer);
@@ -67,6 +70,8 @@ class FrameReader {
   size_t filled_bytes_ = 0;
   EncodedHeader encoded_{};
   uint32_t head_checksum_ = 0;
+  uint32_t payload_checksum_ = 0;
+  size_t checksummed_bytes_ = 0;
   FrameHeader header_;
   Packet packet_;
   const char* error_ = "";

@@ -28,21 +28,21 @@ class TcpResponder final : public Responder {
 
 Incoming::Incoming(RealLoop& loop, const Service& service, std::shared_ptr<Socket> socket,
                    Lane lane)
-    : Connection(loop, lane == Lane::write), service_(service), lane_(lane) {
+    : Connection(loop, lane), service_(service), lane_(lane) {
   attach(std::move(socket));
 }
 
 void Incoming::place_payload(const FrameHeader& header) {
   if (lane_ != Lane::write) return receive_payload_on_heap();
   BufferPool* pool = service_.write_pool;
-  if (!pool || header.payload_bytes > pool->buffer_bytes()) return reader().skip_payload();
-  if (const Buffer buffer = pool->try_acquire()) return reader().receive_payload_into(buffer);
+  if (!pool || header.payload_bytes > pool->buffer_bytes()) return skip_payload();
+  if (const Buffer buffer = pool->try_acquire()) return receive_payload_into(buffer);
   waiting_.spawn(wait_for_buffer(*pool));
 }
 
 Task<> Incoming::wait_for_buffer(BufferPool& pool) {
   const Buffer buffer = co_await pool.acquire();
-  reader().receive_payload_into(buffer);
+  receive_payload_into(buffer);
   resume_reading();
 }
 

@@ -24,12 +24,13 @@ struct Outgoing::Call final : Pending {
   std::unique_ptr<Pending> failure;
 };
 
-Outgoing::Outgoing(RealLoop& loop, Owner& owner, std::string address, Lane lane)
-    : Connection(loop, lane == Lane::read),
+Outgoing::Outgoing(RealLoop& loop, Owner& owner, std::string address, Lane lane, size_t stripe)
+    : Connection(loop, lane),
       loop_(loop),
       owner_(owner),
       address_(std::move(address)),
       lane_(lane),
+      stripe_(stripe),
       creation_time_(loop.now()) {}
 
 Task<> Outgoing::connect(Dialer& dialer) {
@@ -68,7 +69,7 @@ void Outgoing::detach(Call& call) {
 
 void Outgoing::cancel(Call& call) {
   withdraw(call.ticket);
-  if (reader().header().call == call.id) reader().skip_payload();
+  if (header_under_way().call == call.id) skip_payload();
   detach(call);
   rest_if_idle();
 }
@@ -92,13 +93,13 @@ void Outgoing::rest_if_idle() {
 
 void Outgoing::place_payload(const FrameHeader& header) {
   Call* call = find_call(header.call);
-  if (!call) return reader().skip_payload();
+  if (!call) return skip_payload();
   if (!call->reply_space) return receive_payload_on_heap();
   if (header.payload_bytes <= call->reply_space.size()) {
-    return reader().receive_payload_into(call->reply_space);
+    return receive_payload_into(call->reply_space);
   }
   fail(*call, "its reply is larger than the space for it");
-  reader().skip_payload();
+  skip_payload();
 }
 
 void Outgoing::on_frame(const FrameHeader& header, Packet packet) {

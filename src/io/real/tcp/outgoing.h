@@ -28,7 +28,7 @@ class Outgoing final : public Connection,
   };
 
   /// The owner must close it before it goes itself.
-  Outgoing(RealLoop& loop, Owner& owner, std::string address, Lane lane);
+  Outgoing(RealLoop& loop, Owner& owner, std::string address, Lane lane, size_t stripe);
 
   /// Calls made before this wait for it.
   void dial(Dialer& dialer) { dialing_.spawn(connect(dialer)); }
@@ -39,6 +39,7 @@ class Outgoing final : public Connection,
   const std::string& address() const { return address_; }
   bool is_busy() const { return busy_; }
   Lane lane() const { return lane_; }
+  size_t stripe() const { return stripe_; }
   Time creation_time() const { return creation_time_; }
 
  private:
@@ -59,6 +60,7 @@ class Outgoing final : public Connection,
   Owner& owner_;
   const std::string address_;
   const Lane lane_;
+  const size_t stripe_;
   const Time creation_time_;
   bool busy_ = false;
   uint64_t last_call_ = 0;

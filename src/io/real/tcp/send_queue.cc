@@ -16,7 +16,7 @@ SendQueue::Ticket SendQueue::push(FrameKind kind, uint64_t call, Packet packet) 
 
 void SendQueue::withdraw(Ticket ticket) {
   const bool begun = sent_bytes_ > 0 && frames_.begin()->first == ticket;
-  if (!begun) frames_.erase(ticket);
+  if (!begun && ticket > last_gathered_) frames_.erase(ticket);
 }
 
 void SendQueue::clear() {
@@ -24,10 +24,11 @@ void SendQueue::clear() {
   sent_bytes_ = 0;
 }
 
-std::span<iovec> SendQueue::gather(std::span<iovec> parts) const {
+std::span<iovec> SendQueue::gather(std::span<iovec> parts) {
   size_t used = 0;
   size_t skip_bytes = sent_bytes_;
   for (const auto& [ticket, frame] : frames_) {
+    last_gathered_ = ticket;
     for (const auto piece : frame.pieces()) {
       if (used == parts.size()) return parts;
       const size_t skipped = std::min(skip_bytes, piece.size());
@@ -39,6 +40,7 @@ std::span<iovec> SendQueue::gather(std::span<iovec> parts) const {
 }
 
 void SendQueue::mark_sent(size_t bytes) {
+  last_gathered_ = 0;
   sent_bytes_ += bytes;
   while (!frames_.empty()) {
     size_t frame_bytes = 0;

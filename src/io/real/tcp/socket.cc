@@ -33,9 +33,10 @@ Progress progress_of(ssize_t result, std::span<const iovec> parts) {
 
 }  // namespace
 
-Socket::Socket(RealLoop& loop, int descriptor) : loop_(loop), watched_(loop.context()) {
+Socket::Socket(RealLoop& loop, int descriptor)
+    : loop_(loop), watched_(std::in_place, loop.context()) {
   boost::system::error_code error;
-  watched_.assign(descriptor, error);
+  watched_->assign(descriptor, error);
   if (!error) return;
   ::close(descriptor);
   throw_socket_error(error.value());
@@ -104,14 +105,22 @@ void Socket::keep_alive() {
 
 void Socket::encrypt_with(std::unique_ptr<TlsSession> session) { tls_ = std::move(session); }
 
-bool Socket::has_backlog() const { return tls_ && tls_->has_backlog(); }
+bool Socket::has_backlog() const {
+  if (!tls_) return false;
+  const std::lock_guard lock(tls_mutex_);
+  return tls_->has_backlog();
+}
 
 Progress Socket::read(std::span<const iovec> parts) {
-  return tls_ ? tls_->read(parts) : read_raw(parts);
+  if (!tls_) return read_raw(parts);
+  const std::lock_guard lock(tls_mutex_);
+  return tls_->read(parts);
 }
 
 Progress Socket::write(std::span<const iovec> parts) {
-  return tls_ ? tls_->write(parts) : write_raw(parts);
+  if (!tls_) return write_raw(parts);
+  const std::lock_guard lock(tls_mutex_);
+  return tls_->write(parts);
 }
 
 Progress Socket::read_raw(std::span<const iovec> parts) {
@@ -173,12 +182,28 @@ auto Socket::make_handler(Event event, std::function<void()> callback) {
 }
 
 void Socket::when(Event event, std::function<void()> callback) {
-  watched_.async_wait(event == Event::readable ? watched_.wait_read : watched_.wait_write,
-                      make_handler(event, std::move(callback)));
+  watched_->async_wait(event == Event::readable ? watched_->wait_read : watched_->wait_write,
+                       make_handler(event, std::move(callback)));
+}
+
+void Socket::when_after_turn(Event event, std::function<void()> callback) {
+  const auto type = event == Event::readable ? watched_->wait_read : watched_->wait_write;
+  loop_.after_unlock(
+      [self = shared_from_this(), type, handler = make_handler(event, std::move(callback))] {
+        self->watched_->async_wait(type, handler);
+      });
+}
+
+void Socket::move_to_next_io_thread() {
+  if (loop_.io_threads() == 1) return;
+  const int moved = watched_->release();
+  boost::system::error_code error;
+  watched_.emplace(loop_.context(loop_.next_io_thread())).assign(moved, error);
+  if (error) ::close(moved);  // Every later call then fails, which closes the connection.
 }
 
 void Socket::soon(Event event, std::function<void()> callback) {
-  boost::asio::post(loop_.context(), make_handler(event, std::move(callback)));
+  boost::asio::post(watched_->get_executor(), make_handler(event, std::move(callback)));
 }
 
 Task<> Socket::until(Event event) {
@@ -191,7 +216,7 @@ void Socket::shut_down() { ::shutdown(descriptor(), SHUT_RDWR); }
 
 void Socket::close() {
   boost::system::error_code ignored;
-  watched_.close(ignored);
+  watched_->close(ignored);
 }
 
 }  // namespace epocharray::tcp

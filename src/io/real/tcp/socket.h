@@ -28,8 +28,9 @@ inline iovec iovec_of(std::span<const std::byte> bytes) {
   return {const_cast<std::byte*>(bytes.data()), bytes.size()};
 }
 
-/// A non-blocking TCP socket. Asio only tells when it is ready; the system calls are made here,
-/// under the loop's lock, so no buffer is ever in use off the loop and an idle socket needs none.
+/// A non-blocking TCP socket. Asio only tells when it is ready; the system calls are made here, so
+/// an idle socket needs no buffer. Use it on the loop, except that one `read` and one `write` at a
+/// time may run on any thread.
 /// `read` and `write` return their errors. Everything else that can fail throws std::system_error.
 class Socket : public std::enable_shared_from_this<Socket> {
  public:
@@ -64,6 +65,11 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   /// One waiter for each event. It is not called after the socket's destruction.
   void when(Event event, std::function<void()> callback);
+  /// Like `when`, but makes its system call after the turn. `close` must not be used after this.
+  void when_after_turn(Event event, std::function<void()> callback);
+  void forget_waiters() { waiters_ = {}; }
+  /// Has the next I/O thread in turn watch this socket. Nobody may be waiting.
+  void move_to_next_io_thread();
   /// Like `when`, but assumes that the event has happened: it calls back once the other sockets
   /// have had their turn.
   void soon(Event event, std::function<void()> callback);
@@ -79,11 +85,14 @@ class Socket : public std::enable_shared_from_this<Socket> {
   template <class T>
   void set_option(int level, int name, T value);
   auto make_handler(Event event, std::function<void()> callback);
-  int descriptor() { return watched_.native_handle(); }
+  int descriptor() { return watched_->native_handle(); }
 
   RealLoop& loop_;
-  boost::asio::posix::basic_stream_descriptor<boost::asio::io_context::executor_type> watched_;
+  /// Never empty. Asio can give a descriptor another context only by making it anew.
+  std::optional<boost::asio::posix::basic_stream_descriptor<boost::asio::io_context::executor_type>>
+      watched_;
   std::array<std::function<void()>, 2> waiters_;
+  mutable std::mutex tls_mutex_;
   std::unique_ptr<TlsSession> tls_;
 };
 

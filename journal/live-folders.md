@@ -35,6 +35,8 @@ mends the bad ones in place from the other holder, and holds the next commit unt
 - At first a label page held only its label. The simulator put a foreign file under a live worker, which wrote its
   next label into that file, recorded it, and only then failed its check. After the restart the label matched, and
   the disk counted. Each label now names the one before it, and both pages must agree.
+- A read of the check that failed was at first let pass, since it says nothing about the file. The simulator then followed an old
+  copy with read errors, and a commit had one copy. Such a read is now tried eight times, and then fails the disk.
 - The periodic check is answered from the kernel's memory even when the disk hangs. Its answers must therefore not
   count as progress for the hang detector.
 

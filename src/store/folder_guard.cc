@@ -114,12 +114,11 @@ Task<> FolderGuard::check() {
   co_await checks.wait();
 }
 
-/// Here and below, a read that fails says nothing about whose file it is.
 Task<> FolderGuard::check_label() {
   const DiskRequest request = read_of_labels();
-  const std::error_code error = co_await disk_.attempt(request);
+  co_await disk_.read_or_fail(request);
   const LabelPages found = label_pages_in(request.buffer.span());
-  for (size_t page = 0; page < kLabelPages && !error; ++page) {
+  for (size_t page = 0; page < kLabelPages; ++page) {
     if (pages_[page] && pages_[page] != found[page]) {
       disk_.fail_for_damage(kBlocksFile, "was overwritten or truncated");
     }

@@ -215,8 +215,8 @@ Task<bool> ManifestWriter::reads_back(bool is_whole) {
   for (uint64_t offset = begin; offset < end; offset += kReadBackBytes) {
     const DiskRequest request{Kind::read, position_.file, offset, 0,
                               page_buffer(std::min(kReadBackBytes, end - offset))};
-    const std::error_code error = co_await disk_.attempt(request);
-    for (size_t at = 0; at < request.buffer.size() && !error; at += kPageBytes) {
+    co_await disk_.read_or_fail(request);
+    for (size_t at = 0; at < request.buffer.size(); at += kPageBytes) {
       const uint32_t expected = page_checksums_[raw(position_.file)][(offset + at) / kPageBytes];
       if (checksum(request.buffer.span().subspan(at, kPageBytes)) != expected) co_return false;
     }

@@ -117,6 +117,15 @@ Task<> WatchedDisk::require(DiskRequest request, std::function<void()> ended) {
   throw_if_failed();
 }
 
+Task<> WatchedDisk::read_or_fail(DiskRequest request) {
+  constexpr int kTries = 8;
+  for (int tries = 1; tries < kTries; ++tries) {
+    const std::error_code error = co_await attempt(request);
+    if (!error) co_return;
+  }
+  co_await require(request);
+}
+
 void WatchedDisk::throw_if_failed() const {
   if (!failure_.empty()) throw DiskFailure(failure_);
 }

@@ -228,6 +228,15 @@ TEST_F(StoreFaults, AnOldBlocksFileStaysSuspectAfterOurNextLabelWasWrittenToIt) 
   EXPECT_TRUE(store->is_suspect());
 }
 
+TEST_F(StoreFaults, ReadErrorsDoNotHideAnOldBlocksFile) {
+  commit_numbered(3);
+  const sim::SimDisk old = disk;
+  commit_numbered(1);
+  disk.overwrite("blocks", old);
+  disk.faults.read_error_chance = 1;
+  EXPECT_THROW(prepare(), DiskFailure);
+}
+
 TEST_F(StoreFaults, ABlocksFileIsSuspectUntilItIsCleared) {
   commit_numbered(1);
   restart();

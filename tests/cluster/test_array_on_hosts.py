@@ -6,6 +6,7 @@ import signal
 from harness import EPOCHARRAY
 from programs import KIB, command_line, environment
 
+LABEL_BYTES = 8 << 10  # At the start of a blocks file.
 WORKERS_PER_HOST, CACHE = 2, 512 * KIB
 
 
@@ -32,7 +33,8 @@ def test_the_model_holds_and_the_store_can_be_listed_verified_and_repaired(make_
     assert listing["saved_phases"] == listing["epoch"]
 
     blocks = next(hosts.folder(1).glob("*/worker-0/blocks"))
-    blocks.write_bytes(b"?" * blocks.stat().st_size)
+    # A file without its labels would be mended as the job starts, and leave nothing to be found.
+    blocks.write_bytes(blocks.read_bytes()[:LABEL_BYTES].ljust(blocks.stat().st_size, b"?"))
     damaged = run_everywhere(hosts, EPOCHARRAY, "verify", "--json", exit_code=1)
     assert damaged["corrupt_copies"] > 0 == damaged["blocks_without_a_sound_copy"]
     repaired = run_everywhere(hosts, EPOCHARRAY, "verify", "--json", "--repair")

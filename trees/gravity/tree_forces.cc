@@ -5,8 +5,11 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-/// Up to this, the solvers' memory comes out of the cache, and so is within what the user allowed.
-constexpr double kMostCacheShare = 0.125;
+/// The solvers' memory comes out of the cache, and so is within what the user allowed, unless that
+/// would leave too little for blocks. A single solver fits in what a worker may use beside its
+/// cache.
+constexpr double kMostCacheShareOfOne = 0.125;
+constexpr double kMostCacheShareOfSeveral = 0.5;
 
 }  // namespace
 
@@ -22,7 +25,8 @@ struct TreeForces::PerThread {
 TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
     : tree_(tree), settings_(settings), threads_(job.threads()) {
   validate(settings);
-  if (job.threads() * Solver::memory_bytes() <= kMostCacheShare * job.pinnable_bytes()) {
+  const double most_share = job.threads() == 1 ? kMostCacheShareOfOne : kMostCacheShareOfSeveral;
+  if (job.threads() * Solver::memory_bytes() <= most_share * job.pinnable_bytes()) {
     scratch_.emplace(job, Solver::memory_bytes());
   }
 }

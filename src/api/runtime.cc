@@ -43,7 +43,8 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
     loop_.enter([&] {
       disk_ = open_file_disk(loop_, given.data_folder, {.bounce_areas = bounce_areas_for(given)});
       shared_memory_ = open_process_memory(
-          *disk_, std::filesystem::path(given.data_folder) / store::name_of(store::kBlocksFile));
+          loop_, *disk_,
+          std::filesystem::path(given.data_folder) / store::name_of(store::kBlocksFile));
       network_ = listen_tcp(loop_, {.host = given.host,
                                     .port = given.port,
                                     .secret = given.secret,

@@ -4,6 +4,7 @@
 
 #include "codec/image.h"
 #include "io/disk.h"
+#include "io/off_loop.h"
 
 namespace epocharray {
 namespace {
@@ -155,8 +156,14 @@ Task<bool> MachineSharing::read_file(Member& member, DirectoryReader::Stored sto
       co_return false;
     }
   }
-  co_return !*read->result && member.directory.is_valid(stored, into.span().first(image_bytes)) &&
-      expand(into.span(), image_bytes);
+  bool is_sound = false;
+  OffLoop verifying(context_.loop, image_bytes, [&] {
+    is_sound = !*read->result &&
+               member.directory.is_valid(stored, into.span().first(image_bytes)) &&
+               expand(into.span(), image_bytes);
+  });
+  co_await verifying.done();
+  co_return is_sound;
 }
 
 // ---- The neighbours' fetches

@@ -10,6 +10,7 @@
 
 #include <cstring>
 
+#include "io/off_loop.h"
 #include "io/real/data_folder.h"
 
 namespace epocharray {
@@ -38,8 +39,10 @@ std::shared_ptr<const ForeignFile> open_for_reading(const std::string& path) {
 
 class Process final : public Neighbour {
  public:
-  Process(Disk& disk, pid_t pid, Descriptor memfd, std::shared_ptr<char> mapping, size_t bytes)
-      : disk_(disk),
+  Process(Loop& loop, Disk& disk, pid_t pid, Descriptor memfd, std::shared_ptr<char> mapping,
+          size_t bytes)
+      : loop_(loop),
+        disk_(disk),
         pid_(pid),
         memfd_(std::move(memfd)),
         mapping_(std::move(mapping)),
@@ -58,7 +61,11 @@ class Process final : public Neighbour {
   Task<bool> read_memory(uint64_t address, std::span<std::byte> into) override {
     const iovec local{into.data(), into.size()};
     const iovec remote{reinterpret_cast<void*>(address), into.size()};  // NOLINT
-    co_return process_vm_readv(pid_, &local, 1, &remote, 1, 0) == std::ssize(into);
+    ssize_t bytes = 0;
+    OffLoop copying(loop_, into.size(),
+                    [&] { bytes = process_vm_readv(pid_, &local, 1, &remote, 1, 0); });
+    co_await copying.done();
+    co_return bytes == std::ssize(into);
   }
 
   void read_blocks_file(uint64_t offset, Buffer into,
@@ -73,6 +80,7 @@ class Process final : public Neighbour {
   }
 
  private:
+  Loop& loop_;
   Disk& disk_;
   const pid_t pid_;
   const Descriptor memfd_;
@@ -83,8 +91,8 @@ class Process final : public Neighbour {
 
 class ProcessMemory final : public SharedMemory {
  public:
-  ProcessMemory(Disk& disk, std::string blocks_file)
-      : disk_(disk), blocks_file_(std::move(blocks_file)) {}
+  ProcessMemory(Loop& loop, Disk& disk, std::string blocks_file)
+      : loop_(loop), disk_(disk), blocks_file_(std::move(blocks_file)) {}
 
   std::span<uint64_t> create(size_t words) override {
     const size_t bytes = kPathBytes + words * sizeof(uint64_t);
@@ -121,11 +129,12 @@ class ProcessMemory final : public SharedMemory {
     }
     std::shared_ptr<char> mapping = map_file(memfd.get(), status.st_size, PROT_READ);
     if (!mapping) return nullptr;
-    return std::make_unique<Process>(disk_, pid, std::move(memfd), std::move(mapping),
+    return std::make_unique<Process>(loop_, disk_, pid, std::move(memfd), std::move(mapping),
                                      status.st_size);
   }
 
  private:
+  Loop& loop_;
   Disk& disk_;
   const std::string blocks_file_;
   Descriptor memfd_;
@@ -134,9 +143,9 @@ class ProcessMemory final : public SharedMemory {
 
 }  // namespace
 
-std::unique_ptr<SharedMemory> open_process_memory(Disk& disk,
+std::unique_ptr<SharedMemory> open_process_memory(Loop& loop, Disk& disk,
                                                   const std::filesystem::path& blocks_file) {
-  return std::make_unique<ProcessMemory>(disk, std::filesystem::absolute(blocks_file));
+  return std::make_unique<ProcessMemory>(loop, disk, std::filesystem::absolute(blocks_file));
 }
 
 }  // namespace epocharray

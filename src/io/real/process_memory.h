@@ -11,7 +11,7 @@ namespace epocharray {
 
 /// `blocks_file` is this worker's. Reads of the neighbours' files share the queue of `disk`, which
 /// must be a file disk, and must outlive the result and its neighbours.
-std::unique_ptr<SharedMemory> open_process_memory(Disk& disk,
+std::unique_ptr<SharedMemory> open_process_memory(Loop& loop, Disk& disk,
                                                   const std::filesystem::path& blocks_file);
 
 }  // namespace epocharray

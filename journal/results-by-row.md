@@ -1,0 +1,41 @@
+# From a sweep's results to a file in the input's order
+
+## The problem
+
+`knn -k 8` of the main job's 60 million points took 41 to 62 s from file to file, where the job's load, sort and
+search take 8. The output has 7.7 GB. The results were stored in the tree's order, read, stored again as runs by row,
+read, and written to the file: with both copies, five writes of that size and two reads.
+
+Users had it worse. `out.set(point.id, value)` in a sweep writes 8 bytes at a time all over an array, and our own
+way round that was private.
+
+## What changed
+
+One mechanism serves both (50e3a99): `Shuffle` is the public exchange, `RowShuffle` sends records to ranges of
+rows, and `PointResults` is that for a user's sweep.
+
+- **The sweep writes the runs.** Each item's results are one run, so the array in the tree's order is gone, and
+  the writing overlaps the search. A run for each thread would have larger pieces, but would have to be flushed at the
+  end of every phase, by one thread for all. That was not built.
+- **Ids take four bytes** if they fit. A record of k = 8 has 104 bytes, and not 136. That matters twice: the
+  codec finds columns only in rows of up to 128 words, and 136-byte records make rows of 136.
+- **Buckets are as large as a first sort's groups,** since they hold only their records and an index. The rows are made
+  a few megabytes at a time. Fewer buckets have larger pieces, so fewer blocks are read twice.
+- **The file is written with direct I/O,** into space that is allocated first. 2.7 GB on a busy host:
+
+  | | seconds | CPU seconds |
+  |---|---|---|
+  | one writer through the page cache, with fsync (first use of those pages) | 6.0 | 5.5 |
+  | 16 writers through the page cache, straight afterwards | 1.4 | 4.9 |
+  | 16 direct writers, sparse file | 1.7 | 0.5 |
+  | 16 direct writers, allocated file | 1.5 | 0.5 |
+
+  So direct I/O is no faster at its best, but it takes a tenth of the CPU and does not depend on free pages. It needs
+  aligned data, which HDF5 and .npy allow. FITS goes through the page cache, and so does `export`, whose file is mostly read next.
+
+## The search itself
+
+Three changes to the kernel were tried in memory, on 200,000 clustered points, taking each batch's best of 50 runs.
+The lists of k = 8 kept in registers gave 224 ns a point to 216. Testing all of a leaf's groups against a pack
+before offering any gave 210. A shorter comparison of ties gave nothing more. That is under 1% of the main job, so
+none was kept. For 8 queries the kernel offers 15 groups of candidates and inserts 57 of them.

@@ -33,6 +33,11 @@ rows, and `PointResults` is that for a user's sweep.
   So direct I/O is no faster at its best, but it takes a tenth of the CPU and does not depend on free pages. It needs
   aligned data, which HDF5 and .npy allow. FITS goes through the page cache, and so does `export`, whose file is mostly read next.
 
+## What it takes
+
+Saving 8 bytes for each of 15 million points, from an otherwise empty sweep into a .npy file, took 0.98 to 0.99 s on 8 workers
+of 64 MiB. In the same three rounds the sweep alone took 0.22 to 0.29 s, and a sweep that rewrites the points 0.66 to 0.78 s.
+
 ## The search itself
 
 Three changes to the kernel were tried in memory, on 200,000 clustered points, taking each batch's best of 50 runs.

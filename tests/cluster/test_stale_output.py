@@ -77,3 +77,13 @@ def test_a_worker_of_an_earlier_job_that_wakes_during_the_next(start, folder, ca
     new.succeeds()
     assert [file.name for file in folder.glob("out.*")] == ["out.npy"]
     assert_array_equal(np.load(folder / "out.npy"), rows)
+
+
+def test_a_worker_that_is_lost_while_it_writes_neighbours_changes_no_byte(start, folder):
+    np.save(folder / "in.npy", np.random.default_rng(1).random((600_000, 3)))  # For direct I/O.
+    start("knn", "in.npy", "-o", "clean.npy", *CLUSTER).succeeds()
+    write = Hold(folder, "write")
+    job = start("knn", "in.npy", "-o", "out.npy", *CLUSTER, "--max-restarts", 0, env=HOLDING)
+    os.kill(write.wait_for_pid(), signal.SIGKILL)
+    assert "going on without it" in job.succeeds().stderr
+    assert (folder / "out.npy").read_bytes() == (folder / "clean.npy").read_bytes()

@@ -10,6 +10,7 @@
 #include "program.h"
 #include "trees/generate.h"
 #include "trees/knn/knn.h"
+#include "trees/point_results.h"
 #include "trees/shuffle.h"
 #include "trees/sort/loaded_runs.h"
 
@@ -154,6 +155,27 @@ TEST(Driven, SortInTwoLevels) {
   store_neighbourhoods(job, tree, 8);
   const int64_t digest = digest_of(job, tree);
   if (job.rank() == 0) say(fmt::format("digest {}", digest));
+}
+
+/// The victim stops in the middle of an item, so the abort leaves every thread a run half filled.
+TEST(Driven, ResultsOfASweep) {
+  Job job = Job::join();
+  const Generator generator(Distribution::uniform, 200'000, 1);
+  const Tree tree = build_tree(job, load_points(job, "points", generator.count(),
+                                                std::bind_front(&Generator::fill, &generator)));
+  PointResults<uint64_t> hashes(job, tree, {"hashes", true});
+  const auto body = [&](const Batch& batch) {
+    if (is_victim(job) && batch.first % tree.layout.item_points != 0) stop_for_the_fault();
+    std::vector<uint64_t> found;
+    for (const Point& point : batch.points) found.push_back(mix(point.id));
+    hashes.set(batch, found);
+  };
+  hashes.write(sweep(job, "hash", tree, body, /*batch_points=*/256));
+  job.phase("look", [&](Phase&) {
+    std::vector<uint64_t> stored(generator.count());
+    job.open<uint64_t>("hashes").get(0, stored);
+    for (uint64_t row = 0; row < stored.size(); ++row) ASSERT_EQ(stored[row], mix(row));
+  });
 }
 
 }  // namespace

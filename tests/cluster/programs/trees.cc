@@ -310,6 +310,19 @@ TEST_F(Trees, ASweepsResultsComeOutInTheOrderOfTheIds) {
   EXPECT_EQ(job_.arrays().size(), 1);
 }
 
+TEST_F(Trees, ResultsOfPointsWhoseIdsAreNotTheirRowsAreRefused) {
+  const auto source = [](uint64_t first, std::span<Point> points) {
+    Generator(Distribution::uniform, 1000, 1).fill(first, points);
+    for (Point& point : points) point.id += point.id == 7;
+  };
+  tree_ = build_tree(job_, load_points(job_, "points", 1000, source));
+  PointResults<double> results(job_, tree_, {"results", true});
+  const PassResults swept = sweep(job_, "results", tree_, [&](const Batch& batch) {
+    results.set(batch, std::vector<double>(batch.points.size()));
+  });
+  EXPECT_THAT([&] { results.write(swept); }, throws<Error>("row 7 has no result"));
+}
+
 TEST_F(Trees, ARuleOfTheUsersRunsInASweep) {
   build();
   const std::vector<double> radii = {0.01, 0.03};

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "api/client.h"
+#include "api/small_call.h"
 
 namespace epocharray {
 
@@ -137,16 +138,19 @@ Checkout<const std::byte> RawArray::read(Range range) const {
     return Checkout<const std::byte>({hit.data, bytes, hit.pin});
   }
   check_in_one_block(for_access(state_), range);
+  const detail::SmallCall timed(*state_, range.size(), observe::SmallCalls::reads);
   return only(open_reads(*state_, {&range, 1}));
 }
 
 Checkout<std::byte> RawArray::write(Range range) const {
   check_in_one_block(for_access(state_), range);
+  const detail::SmallCall timed(*state_, range.size(), observe::SmallCalls::writes);
   return only(open_writes(*state_, {&range, 1}, Intent::write));
 }
 
 Checkout<std::byte> RawArray::overwrite(Range range) const {
   check_in_one_block(for_access(state_), range);
+  const detail::SmallCall timed(*state_, range.size(), observe::SmallCalls::writes);
   return only(open_zeroed(*state_, {&range, 1}));
 }
 

@@ -5,6 +5,7 @@
 
 #include "api/checkouts.h"
 #include "api/client.h"
+#include "api/small_call.h"
 
 namespace epocharray {
 namespace {
@@ -44,6 +45,8 @@ void put_in_block(const ArrayState& array, uint64_t first, std::span<const std::
                                     bytes_of(array.records_per_block));
   });
   if (is_done) return;
+  const detail::SmallCall timed(array, from.size() / array.info.record_bytes,
+                                observe::SmallCalls::writes);
   runtime.in_attempt<void>(Use::writes, [&](Attempt& attempt) {
     return attempt.access().put_in_block(array.id, first, from);
   });

@@ -61,6 +61,10 @@ class Runtime {
   decltype(auto) record(Action&& action) {
     return loop_.enter([&]() -> decltype(auto) { return action(*recorder_); });
   }
+  /// Needs no lock.
+  void add_small_call(observe::SmallCalls::Kind kind, Duration time) {
+    recorder_->add_small_call(kind, time);
+  }
   /// Tells the launcher now what it would otherwise hear within an update period.
   void send_update();
   /// Ends the thread that does so unasked.

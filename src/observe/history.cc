@@ -80,6 +80,10 @@ Account& Account::operator+=(const Account& other) {
   for (size_t use = 0; use < kUses; ++use) seconds[use] += other.seconds[use];
   traffic += other.traffic;
   usage += other.usage;
+  for (size_t kind = 0; kind < small_calls.size(); ++kind) {
+    small_calls[kind].count += other.small_calls[kind].count;
+    small_calls[kind].seconds += other.small_calls[kind].seconds;
+  }
   return *this;
 }
 

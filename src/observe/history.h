@@ -36,6 +36,13 @@ struct Traffic {
   Traffic operator-(const Traffic& earlier) const;
 };
 
+/// Single reads or writes of a few records, hits aside.
+struct SmallCalls {
+  enum Kind { reads, writes };
+  uint64_t count = 0;
+  double seconds = 0;  ///< Of the average thread.
+};
+
 /// One or more epochs, over all workers of the job.
 struct Account {
   std::string phase;
@@ -44,6 +51,7 @@ struct Account {
   std::array<double, kUses> seconds{};
   Traffic traffic;
   HostUsage usage;
+  std::array<SmallCalls, 2> small_calls;  ///< By their Kind.
 
   double& operator[](Use use) { return seconds[static_cast<size_t>(use)]; }
   double operator[](Use use) const { return seconds[static_cast<size_t>(use)]; }

@@ -24,6 +24,9 @@ constexpr std::array<const char*, kCoreUses> kCoreUseLabels{
 constexpr double kLeastShareForRow = 0.005;
 /// How much of the timeline's width one letter of a label takes.
 constexpr double kShareOfLetter = 0.0065;
+/// A phase gets advice if it spent this much of its time in at least so many small calls.
+constexpr double kLeastShareForAdvice = 0.25;
+constexpr uint64_t kLeastCallsForAdvice = 100;
 constexpr size_t kMaxStragglerRows = 8;
 
 std::string escaped(std::string_view text) {
@@ -146,6 +149,30 @@ std::string phase_table(const std::vector<Account>& phases) {
       table("phases", {"Phase", "", "Time", "Epochs", "Hits", "Read", "Written", "Fetched"}, rows));
 }
 
+/// Nothing if no phase was slow through single small calls.
+std::string advice_table(const std::vector<Account>& phases) {
+  constexpr std::array kCalls{"read", "write"};
+  constexpr std::array kAdvice{
+      "Collect the indices and call gather (in Python, a[ids]), or read whole ranges.",
+      "Collect the records and call scatter (in Python, a[ids] = values). For sums, use "
+      "accumulate."};
+  std::string rows;
+  for (const Account& phase : phases) {
+    for (const SmallCalls::Kind kind : {SmallCalls::reads, SmallCalls::writes}) {
+      const SmallCalls& calls = phase.small_calls[kind];
+      const double share = calls.seconds / phase.total_s();
+      if (share < kLeastShareForAdvice || calls.count < kLeastCallsForAdvice) continue;
+      rows +=
+          row(escaped(phase.phase), count_text(calls.count, std::string("small ") + kCalls[kind]),
+              percent_text(share), kAdvice[kind]);
+    }
+  }
+  if (rows.empty()) return "";
+  return section("Phases that are slow through single small calls",
+                 "Each such call waits for a disk or a peer by itself. A batch waits once.",
+                 table("plain", {"Phase", "Calls", "Of its time", "What to use instead"}, rows));
+}
+
 double sum_of(const std::array<double, kCoreUses>& seconds) {
   return std::accumulate(seconds.begin(), seconds.end(), 0.0);
 }
@@ -248,7 +275,8 @@ std::string html_report(const Status& status, std::string_view picture_png) {
   std::string body = heading(status, Summary(status), picture_png);
   if (const Account total = history.total(); total.total_s() > 0) {
     const std::vector<Account> phases = phases_to_show(history, total);
-    body += timeline(history, total) + phase_table(phases) + core_table(phases, total);
+    body += advice_table(phases) + timeline(history, total) + phase_table(phases) +
+            core_table(phases, total);
   }
   body += "<div class=pair>" + slow_machine_table(history) + straggler_table(history) + "</div>";
   body += hot_block_table(history);

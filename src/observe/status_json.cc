@@ -20,6 +20,7 @@ void from_json(const json& from, Stage& stage) {
   stage = name == kStageNames.end() ? Stage::starting : Stage(name - kStageNames.begin());
 }
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SmallCalls, count, seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, hits, misses, disk_read_bytes, disk_written_bytes,
                                    fetched_bytes)
 
@@ -27,6 +28,7 @@ void to_json(json& to, const Account& account) {
   to = {{"phase", account.phase}, {"epochs", account.epochs}, {"traffic", account.traffic}};
   for (size_t use = 0; use < kUses; ++use) to["seconds"][kUseNames[use]] = account.seconds[use];
   to["usage"] = account.usage.values;
+  to["small_calls"] = account.small_calls;
 }
 
 void from_json(const json& from, Account& account) {
@@ -35,6 +37,7 @@ void from_json(const json& from, Account& account) {
     account.seconds[use] = from.at("seconds").at(kUseNames[use]);
   }
   from.at("usage").get_to(account.usage.values);
+  from.at("small_calls").get_to(account.small_calls);
 }
 
 void to_json(json& to, const CheckoutTimes& times) {

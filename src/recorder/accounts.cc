@@ -90,6 +90,12 @@ void add_account(wire::Account& into, const wire::Account& other) {
     into.set_slowest(other.slowest());
   }
   if (other.usage_size() != 0) set_usage(into, usage_in(into) += usage_in(other));
+  for (int kind = 0; kind < other.small_calls_size(); ++kind) {
+    if (kind == into.small_calls_size()) into.add_small_calls();
+    wire::Account::SmallCalls& calls = *into.mutable_small_calls(kind);
+    calls.set_count(calls.count() + other.small_calls(kind).count());
+    calls.set_us(calls.us() + other.small_calls(kind).us());
+  }
   add_hot_blocks(into, other);
   observe::CheckoutTimes times = checkouts_in(into);
   times.add(checkouts_in(other));
@@ -120,6 +126,11 @@ observe::Account split_time(const wire::Account& all, double seconds) {
   give(Use::computing, mean_s(all, all.working_us()) - (seconds - left_s));
   give(Use::others, delay_s(all));
   give(Use::sync, left_s);
+  for (int kind = 0; kind < std::min<int>(all.small_calls_size(), account.small_calls.size());
+       ++kind) {
+    const wire::Account::SmallCalls& calls = all.small_calls(kind);
+    account.small_calls[kind] = {calls.count(), std::min(seconds, mean_s(all, calls.us()))};
+  }
   return account;
 }
 

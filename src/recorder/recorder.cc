@@ -35,6 +35,8 @@ observe::Traffic Recorder::traffic() const {
 Recorder::Reading Recorder::read() const {
   Reading reading{context_.loop.now(), {}, traffic()};
   std::ranges::copy(waited_ns_, reading.waited_ns.begin());
+  std::ranges::copy(small_calls_, reading.small_calls.begin());
+  std::ranges::copy(small_call_ns_, reading.small_call_ns.begin());
   reading.waited_ns[static_cast<size_t>(Use::claims)] = context_.counters[Counter::claim_wait_ns];
   return reading;
 }
@@ -183,6 +185,12 @@ wire::Account Recorder::own_account() {
   account.set_disk_read_bytes(traffic.disk_read_bytes);
   account.set_disk_written_bytes(traffic.disk_written_bytes);
   account.set_fetched_bytes(traffic.fetched_bytes);
+  for (size_t kind = 0; kind < 2 && now.small_calls != epoch_began_.small_calls; ++kind) {
+    wire::Account::SmallCalls& calls = *account.add_small_calls();
+    calls.set_count(now.small_calls[kind] - epoch_began_.small_calls[kind]);
+    calls.set_us((now.small_call_ns[kind] - epoch_began_.small_call_ns[kind]) / 1000 /
+                 context_.settings.threads);
+  }
   if (now.at - usage_sampled_at_ >= kLeastUsagePeriod) sample_usage();
   sync_.usage = usage_;
   if (usage_.values != committed_usage_.values) set_usage(account, usage_ - committed_usage_);

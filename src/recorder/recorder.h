@@ -22,6 +22,12 @@ class Recorder final : public Witness {
     waited_ns_[static_cast<size_t>(use)].fetch_add(time.count(), std::memory_order_relaxed);
   }
 
+  /// Likewise.
+  void add_small_call(observe::SmallCalls::Kind kind, Duration time) {
+    small_calls_[kind].fetch_add(1, std::memory_order_relaxed);
+    small_call_ns_[kind].fetch_add(time.count(), std::memory_order_relaxed);
+  }
+
   CheckoutMeter& checkouts() { return checkouts_; }
 
   /// The program begins an attempt, or goes on after a recovery.
@@ -49,6 +55,8 @@ class Recorder final : public Witness {
     Time at;
     std::array<uint64_t, observe::kUses> waited_ns{};
     observe::Traffic traffic;
+    std::array<uint64_t, 2> small_calls{};
+    std::array<uint64_t, 2> small_call_ns{};
   };
   /// The sync under way.
   struct Sync {
@@ -81,6 +89,8 @@ class Recorder final : public Witness {
   Context& context_;
   Worker* worker_ = nullptr;
   std::array<std::atomic<uint64_t>, observe::kUses> waited_ns_{};
+  std::array<std::atomic<uint64_t>, 2> small_calls_{};
+  std::array<std::atomic<uint64_t>, 2> small_call_ns_{};
   CheckoutMeter checkouts_;  // Since the last commit.
 
   /// Of the host, only the time in which this worker spoke for it.

@@ -25,6 +25,14 @@ def test_steps_with_blocks_that_compress(make_store, name):
     make_store(block_size=64 * KIB, cache=3 * MIB).passes(name, "--threads", 2, "--max-restarts", 0)
 
 
+@pytest.mark.sanitize
+@pytest.mark.parametrize("name", ["RandomReadsAndGathersMoveLittleMoreThanTheirBytes",
+                                  "BlocksThatAreWantedAgainAndAgainAreCached",
+                                  "AHeldPartShowsALaterWriteAndIsNeverTakenForItsBlock"])
+def test_small_reads_from_other_machines(make_store, name):
+    make_store(workers=4, machines=4).passes(f"Driven.{name}", "--threads", 2, "--max-restarts", 0)
+
+
 def test_a_store_outlives_its_job_and_may_grow(make_store):
     make_store(workers=2).passes("Driven.CheckAndWrite", write=1)
     make_store(workers=5, machines=3).passes("Driven.CheckAndWrite", expect=1)

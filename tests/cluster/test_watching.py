@@ -126,6 +126,14 @@ def test_a_pause_a_crash_and_a_killed_launcher_all_show(make_store, folder):
     assert {"failed", abort["cause"]} <= set(Page(folder / "run.html").texts)
 
 
+def test_the_report_names_phases_that_are_slow_through_small_calls(make_store, folder):
+    make_store(workers=4, machines=4).passes("Driven.SmallCalls", "--report", "run.html")
+    texts = Page(folder / "run.html").texts
+    advice = {texts[at - 3]: text for at, text in enumerate(texts) if text.startswith("Collect the")}
+    assert set(advice) == {"get singly", "write singly"}
+    assert "gather" in advice["get singly"] and "scatter" in advice["write singly"]
+
+
 def test_status_of_several_hosts_needs_the_secret(make_hosts, folder):
     hosts = make_hosts(3)
     launchers = hosts.launch_all("--workers-per-host", 2, "--cache", "1MiB", "--block-size", "4KiB",
@@ -230,7 +238,7 @@ def test_the_main_job_draws_its_points_for_the_report(start, folder):
     picture = (folder / "points.png").read_bytes()
     assert fetch(source) == picture and picture.startswith(b"\x89PNG")
     assert len(picture) > 20_000  # A blank one compresses to a tenth of that.
-    assert "gravity 1" in page.texts
+    assert "knn and gravity 1" in page.texts
 
 
 def test_the_history_has_the_checkouts_of_all_workers_and_the_recovery_apart(make_store):

@@ -35,7 +35,7 @@ TEST(Scatter, EachWorkerSeesItsOwnRecordsAtOnceAndAllAfterTheSync) {
   std::vector<bool> is_own(array.size());
   for (const uint64_t index : own) is_own[index] = true;
   const Growth growth(job);
-  for (const auto [version, batch] : {std::pair<uint64_t, size_t>{1, 3000}, {2, SIZE_MAX}}) {
+  for (const auto& [version, batch] : {std::pair<uint64_t, size_t>{1, 3000}, {2, SIZE_MAX}}) {
     scatter(array, own, version, batch);
     for (uint64_t index = 0; index < array.size(); index += 997) {
       ASSERT_EQ(array.get(index), word_at(index, is_own[index] ? version : version - 1));

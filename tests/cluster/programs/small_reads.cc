@@ -13,7 +13,7 @@ Words large_array(Job& job) {
   return array;
 }
 
-TEST(SmallReads, RandomReadsAndGathersMoveLittleMoreThanTheirBytes) {
+TEST(Driven, RandomReadsAndGathersMoveLittleMoreThanTheirBytes) {
   constexpr uint64_t kReads = 3000;
   Job job = Job::join();
   const Words array = large_array(job);
@@ -37,7 +37,7 @@ TEST(SmallReads, RandomReadsAndGathersMoveLittleMoreThanTheirBytes) {
   });
 }
 
-TEST(SmallReads, BlocksThatAreWantedAgainAndAgainAreCached) {
+TEST(Driven, BlocksThatAreWantedAgainAndAgainAreCached) {
   Job job = Job::join();
   const Words array = large_array(job);
   job.phase("read", [&](Phase&) {
@@ -57,7 +57,7 @@ TEST(SmallReads, BlocksThatAreWantedAgainAndAgainAreCached) {
   });
 }
 
-TEST(SmallReads, AHeldPartShowsALaterWriteAndIsNeverTakenForItsBlock) {
+TEST(Driven, AHeldPartShowsALaterWriteAndIsNeverTakenForItsBlock) {
   Job job = Job::join();
   const Words array = large_array(job);
   const Results results = job.phase("read and write", [&](Phase& phase) {

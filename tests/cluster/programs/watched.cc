@@ -31,6 +31,25 @@ TEST(Driven, Watched) {
   });
 }
 
+TEST(Driven, SmallCalls) {
+  Job job = Job::join();
+  const Words words = job.array<uint64_t>("words", 20 * job.cache_bytes() / sizeof(uint64_t));
+  job.phase("fill", [&](Phase&) { fill(words, part_of(words, job.rank(), job.size()), 1); });
+  std::vector<uint64_t> indices(3000);
+  for (uint64_t at = 0; at < indices.size(); ++at) {
+    indices[at] = word_at(at, 1) % (words.size() / job.size()) * job.size() + job.rank();
+  }
+  std::vector<uint64_t> values(indices.size());
+  job.phase("get singly", [&](Phase&) {
+    for (const uint64_t index : indices) words.get(index);
+  });
+  job.phase("gather", [&](Phase&) { words.gather(indices, values); });
+  job.phase("write singly", [&](Phase&) {
+    for (const uint64_t index : indices) words.write({index, index + 1})[0] += 1;
+  });
+  job.phase("scatter", [&](Phase&) { words.scatter(indices, values); });
+}
+
 TEST(Driven, ReadsThroughAFailure) {
   Job job = Job::join();
   const Words words = array_of_extents(job, "words", 8);

@@ -40,6 +40,10 @@ class Shuffle {
   /// cache.
   Shuffle(Job& job, const Layout& layout, const Shape& shape);
 
+  /// With more buckets than this, items of that many bytes would make it take two levels.
+  static std::uint64_t most_buckets_in_one_level(const Job& job, const Layout& layout,
+                                                 std::uint64_t item_bytes);
+
  private:
   struct State;
 

@@ -25,9 +25,13 @@ void unite(std::vector<Range>& ranges, Range added) {
 
 }  // namespace
 
+void Directory::create(Job& job, const std::string& name, const Shape& shape) {
+  fresh_array<Piece>(job, name, shape.runs * shape.row_pieces);
+}
+
 Directory::Directory(Job& job, const std::string& name, const Shape& shape)
     : shape_(shape),
-      rows_(fresh_array<Piece>(job, name, shape.runs * shape.row_pieces)),
+      rows_(job.open<Piece>(name)),
       stripe_buckets_(kLeastStripeBuckets *
                       (1 + shape.buckets / (kLeastStripeBuckets * kMostStripes))),
       runs_of_(ceil_div(shape.buckets, stripe_buckets_)) {}

@@ -28,7 +28,8 @@ class Directory {
     std::uint64_t buckets;
   };
 
-  /// Collective. Makes the array.
+  /// Collective. Makes the array, which the constructor then opens.
+  static void create(Job& job, const std::string& name, const Shape& shape);
   Directory(Job& job, const std::string& name, const Shape& shape);
 
   /// Stores the run's row, and reports it through the phase's reductions.

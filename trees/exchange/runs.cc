@@ -44,6 +44,22 @@ std::uint64_t round_up_to_blocks(const Job& job, std::uint64_t records,
   return ceil_div(records, block) * block;
 }
 
+std::string directory_name(const std::string& name) { return name + ".directory"; }
+
+Directory::Shape directory_shape(const Runs::Shape& shape, std::uint64_t run_stride) {
+  return {shape.runs, run_stride, shape.run_pieces, shape.buckets};
+}
+
+/// Makes both in one phase, and returns that of the records.
+RawArray create_arrays(Job& job, const std::string& name, const ArrayInfo& like,
+                       const Runs::Shape& shape, std::uint64_t run_stride) {
+  job.phase("create " + name, [&](Phase&) {
+    fresh_array(job, {name, shape.runs * run_stride, like.record_bytes, like.type});
+    Directory::create(job, directory_name(name), directory_shape(shape, run_stride));
+  });
+  return job.open(name);
+}
+
 /// The whole blocks within the ranges, which may touch.
 std::vector<Range> whole_blocks(std::vector<Range> ranges, std::uint64_t block_records) {
   std::ranges::sort(ranges, {}, &Range::begin);
@@ -99,9 +115,8 @@ Row sort_by_comparing(const RunInMemory& run, const Grouping& turns) {
 Runs::Runs(Job& job, const std::string& name, const ArrayInfo& like, const Shape& shape)
     : shape_(shape),
       run_stride_(round_up_to_blocks(job, shape.run_records, like.record_bytes)),
-      records_(fresh_array(job, {name, shape.runs * run_stride_, like.record_bytes, like.type})),
-      directory_(job, name + ".directory",
-                 {shape.runs, run_stride_, shape.run_pieces, shape.buckets}),
+      records_(create_arrays(job, name, like, shape, run_stride_)),
+      directory_(job, directory_name(name), directory_shape(shape, run_stride_)),
       cache_blocks_(job.pinnable_bytes() / job.block_bytes() / job.threads()) {}
 
 void Runs::expect(std::uint64_t run, std::uint64_t records) const {

@@ -23,9 +23,10 @@ std::uint64_t run_records_for(const Layout& layout, const Shuffle::Shape& shape)
 
 std::optional<Grouping> districts_for(const Job& job, const Layout& layout,
                                       const Shuffle::Shape& shape, std::uint64_t run_records) {
-  const std::uint64_t run_blocks = ceil_div(run_records * shape.record_bytes, job.block_bytes());
+  const std::uint64_t most =
+      Shuffle::most_buckets_in_one_level(job, layout, run_records * shape.record_bytes);
   const Grouping districts = choose_districts(layout, shape.buckets);
-  if (shape.buckets <= std::max(kMaxPiecesPerBlock * run_blocks, 2 * districts.count())) {
+  if (shape.buckets <= std::max(most, 2 * districts.count())) {
     return std::nullopt;
   }
   return districts;
@@ -80,6 +81,12 @@ Shuffle::Shuffle(Job& job, const Layout& layout, const Shape& shape) {
                                  shape.buckets, shape.record_bytes));
   }
   state_ = std::make_shared<State>(job, layout, shape);
+}
+
+std::uint64_t Shuffle::most_buckets_in_one_level(const Job& job, const Layout& layout,
+                                                 std::uint64_t item_bytes) {
+  return kMaxPiecesPerBlock *
+         ceil_div(std::min(item_bytes, layout.thread_bytes), job.block_bytes());
 }
 
 Shuffle::Writer::Writer(const Shuffle& shuffle, Phase& phase, std::uint64_t item)

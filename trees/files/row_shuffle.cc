@@ -11,7 +11,7 @@ namespace {
 constexpr std::uint64_t kNumberBytes = sizeof(std::uint64_t);
 constexpr std::uint64_t kPlaceBytes = sizeof(std::uint32_t);
 /// Large buckets have large pieces, but with fewer the threads could not share the work evenly.
-constexpr std::uint64_t kLeastBucketsPerThread = 3;
+constexpr std::uint64_t kBucketsPerThread = 3;
 /// Everybody waits at the end of a phase, so a short output has only one.
 constexpr std::uint64_t kBucketsPerThreadAndPhase = 4;
 constexpr std::uint64_t kMaxPhases = 4;
@@ -24,17 +24,24 @@ std::uint64_t row_of(const std::byte* record) {
   return row;
 }
 
-/// A bucket takes its records and the place of each, in as much memory as a first sort has.
+/// A bucket takes its records and the place of each, in as much memory as a first sort has. Where
+/// that allows, there are so few buckets that the shuffle takes one level.
 std::uint64_t bucket_rows_for(const Job& job, const Layout& layout, std::uint64_t record_bytes) {
   const std::uint64_t bytes = SortPlan(layout, job.block_bytes() / sizeof(Point)).thread_bytes;
   const std::uint64_t fitting = std::max<std::uint64_t>(1, bytes / (record_bytes + kPlaceBytes));
-  const std::uint64_t share = std::max<std::uint64_t>(1, ceil_div(layout.points, layout.threads()));
-  const bool is_long =
-      std::min(fitting, share / kLeastBucketsPerThread) >= 8 * FileWriter::kAlignment;
+  const std::uint64_t rows = std::max<std::uint64_t>(1, layout.points), threads = layout.threads();
+  const std::uint64_t wanted =
+      std::min(kBucketsPerThread * threads,
+               Shuffle::most_buckets_in_one_level(job, layout, layout.item_points * record_bytes));
+  const bool is_long = std::min(fitting, rows / wanted) >= 8 * FileWriter::kAlignment;
   const std::uint64_t unit = is_long ? FileWriter::kAlignment : 1;
-  const std::uint64_t rounds =
-      std::max(kLeastBucketsPerThread, ceil_div(share, fitting / unit * unit));
-  return ceil_div(ceil_div(share, rounds), unit) * unit;
+  const std::uint64_t needed = ceil_div(rows, fitting / unit * unit);
+  // Every thread gets equally many, if there are enough for that.
+  const std::uint64_t buckets =
+      std::max(wanted, needed) <= threads
+          ? std::max(wanted, needed)
+          : threads * std::max(wanted / threads, ceil_div(needed, threads));
+  return ceil_div(ceil_div(rows, buckets), unit) * unit;
 }
 
 /// The sweep needs the cache too.
@@ -158,7 +165,7 @@ void RowShuffle::read(std::uint64_t bucket, std::uint64_t row_bytes, const Decod
 
 void RowShuffle::drop() {
   scratch_.reset();
-  shuffle_.drop();
+  job_.phase("drop the results", [&](Phase&) { shuffle_.drop(); });
 }
 
 }  // namespace epocharray::trees

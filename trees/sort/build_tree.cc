@@ -146,7 +146,7 @@ Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape,
                     next_dt);
   GroupBuilder(job, writer, loaded.runs, loaded.plan).run();
   writer.tree().nodes.put_top(job, writer.tree().buckets, shape.summarizer);
-  loaded.runs.drop();
+  job.phase("drop the runs of " + loaded.name, [&](Phase&) { loaded.runs.drop(); });
   return writer.tree();
 }
 

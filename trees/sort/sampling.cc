@@ -120,7 +120,7 @@ class Sampler {
         stored.put(district, std::as_bytes(std::span(planes)));
       });
     });
-    by_district.drop();
+    job.phase("drop the sample of " + name, [&](Phase&) { by_district.drop(); });
     return {top, job.open(name + ".planes")};
   }
 };

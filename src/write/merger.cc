@@ -11,6 +11,8 @@ namespace epocharray {
 namespace {
 
 constexpr size_t kMaxParallelMerges = 32;
+/// A merge of all blocks can take many seconds.
+constexpr size_t kMaxAwaitedMerges = 256;
 /// The log also shrinks when its own disk writes end, and nothing signals that here.
 constexpr Duration kRetryPause = std::chrono::milliseconds(10);
 constexpr size_t kMaxDamagedBlocks = 1024;
@@ -57,7 +59,7 @@ Task<> Merger::write(Incoming call) {
 
 Task<> Merger::write_parts(Incoming call) {
   Buffer payload = call.take_payload().bytes;
-  TaskGroup merges(context_.loop);
+  bool has_begun_blocks = false;
   for (std::string_view rest = payload.view(); !rest.empty();) {
     const Fragment fragment = take_fragment(rest, block_bytes_);
     PieceLog::Appended outcome = log_.try_append(fragment);
@@ -66,16 +68,27 @@ Task<> Merger::write_parts(Incoming call) {
       Task<> room = merges_from_memory_ > 0 ? turn_ended_.wait_for(kRetryPause) : log_.make_room();
       co_await room;
     }
+    has_begun_blocks = has_begun_blocks || outcome == PieceLog::Appended::first;
     if (outcome == PieceLog::Appended::ripe_in_memory) {
-      merges.spawn(merge_from_memory(fragment.block));
+      scope_.spawn(merge_from_memory(fragment.block));
     } else if (outcome == PieceLog::Appended::ripe_on_disk) {
       merge_in_background({&fragment.block, 1});
     }
   }
   co_await wait_for_room_in_log();
   payload = {};  // The buffer is needed for other messages while this one waits.
-  co_await merges.wait();
+  if (has_begun_blocks) co_await wait_for_queued_disk_work();
   call.reply();
+}
+
+/// A writer that begins blocks is ahead of the others, and is what makes the log grow. So it, and
+/// not the writer that completes a block, waits for this disk. That keeps writers of the same blocks
+/// close together. It never waits for another writer, or for work that is queued after it.
+Task<> Merger::wait_for_queued_disk_work() {
+  const size_t queued = merges_from_memory_ + backlog_mergers_ + backlog_.size();
+  const uint64_t due = merges_ended_ + std::min(queued, kMaxAwaitedMerges);
+  while (merges_ended_ < due) co_await turn_ended_.wait();
+  co_await log_.wait_for_spill();
 }
 
 Task<> Merger::wait_for_room_in_log() {
@@ -113,6 +126,7 @@ Task<> Merger::merge_backlog() {
 Task<> Merger::merge_in_turn(BlockId block) {
   co_await take_turn(block);
   co_await merge(block);
+  ++merges_ended_;
   end_turn(block);
 }
 
@@ -258,7 +272,7 @@ Task<> Merger::fetch_staged(Incoming call, BufferPool& buffers) {
 
 Task<> Merger::finish() {
   merge_in_background(log_.blocks());
-  while (backlog_mergers_ > 0) co_await turn_ended_.wait();
+  while (backlog_mergers_ + merges_from_memory_ > 0) co_await turn_ended_.wait();
   // The other holder's `restore` may have begun a merge here.
   while (!busy_.empty()) co_await turn_ended_.wait();
   co_await log_.close();

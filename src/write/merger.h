@@ -46,6 +46,7 @@ class Merger {
   void end_turn(BlockId block);
 
   Task<> wait_for_room_in_log();
+  Task<> wait_for_queued_disk_work();
   Task<> merge_from_memory(BlockId block);
   void merge_in_background(std::span<const BlockId> blocks);
   Task<> merge_backlog();
@@ -70,7 +71,8 @@ class Merger {
   absl::flat_hash_set<BlockId> busy_;
   Signal turn_ended_;
   size_t merges_from_memory_ = 0;
-  /// Blocks whose pieces have to be read from the disk. No writer waits for that.
+  uint64_t merges_ended_ = 0;
+  /// Blocks whose pieces have to be read from the disk.
   std::deque<BlockId> backlog_;
   size_t backlog_mergers_ = 0;
   std::set<BlockId> damaged_;

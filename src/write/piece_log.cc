@@ -51,6 +51,7 @@ PieceLog::PieceLog(Context& context, SpillArea& spill, BufferPool& reserve, Cach
                    size_t index_bytes, Scope& scope)
     : context_(context),
       cache_(cache),
+      scope_(scope),
       block_bytes_(static_cast<uint32_t>(reserve.buffer_bytes())),
       max_index_bytes_(index_bytes),
       pages_(context, spill, reserve, cache, scope) {
@@ -60,7 +61,6 @@ PieceLog::PieceLog(Context& context, SpillArea& spill, BufferPool& reserve, Cach
 // ---- Appending
 
 PieceLog::Appended PieceLog::try_append(Fragment fragment) {
-  if (is_spilling_) return Appended::no_room;
   const auto size = static_cast<uint32_t>(fragment.pieces.size());
   if (filling_ && filling_->used_bytes + size + sizeof(Chunk) > block_bytes_) stop_filling();
   if (!filling_) {
@@ -90,9 +90,10 @@ PieceLog::Appended PieceLog::try_append(Fragment fragment) {
   } else {
     std::memcpy(pages_.find(last.page) + last.offset + last.size, &chunk, sizeof chunk);
   }
-  const bool was_ripe = logged.data_bytes >= block_bytes_;
-  logged.data_bytes += data_bytes;
-  if (was_ripe || logged.data_bytes < block_bytes_) return Appended::logged;
+  const uint64_t before = std::exchange(logged.data_bytes, logged.data_bytes + data_bytes);
+  if (before >= block_bytes_ || logged.data_bytes < block_bytes_) {
+    return before == 0 ? Appended::first : Appended::logged;
+  }
   if (logged.spilled.empty()) return Appended::ripe_in_memory;
   const auto is_large = [&](Chunk one) { return one.size >= block_bytes_ / kLargeChunkDivisor; };
   return logged.spilled.size() <= kFewRuns && std::ranges::all_of(logged.spilled, is_large)
@@ -105,18 +106,21 @@ void PieceLog::stop_filling() {
 }
 
 Task<> PieceLog::make_room() {
-  if (!is_spilling_) {
-    const size_t fresh_pages = pages_.fresh_pages();
-    co_await spill();
-    if (pages_.fresh_pages() < fresh_pages) co_return;
-  }
-  co_await pages_.wait_for_change();
+  const size_t fresh_pages = pages_.fresh_pages();
+  if (!is_spilling_) scope_.spawn(spill());
+  if (pages_.fresh_pages() >= fresh_pages) co_await pages_.wait_for_change();
+}
+
+Task<> PieceLog::wait_for_spill() {
+  const uint64_t spill = spills_begun_;
+  while (is_spilling_ && spills_begun_ == spill) co_await pages_.wait_for_change();
 }
 
 // ---- Spilling
 
 Task<> PieceLog::spill() {
   is_spilling_ = true;
+  ++spills_begun_;
   stop_filling();
   std::optional<Filling> out;
   const std::vector<BlockId> ascending = blocks();

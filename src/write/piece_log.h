@@ -26,6 +26,7 @@ class PieceLog {
 
   enum class Appended {
     no_room,  ///< Nothing has happened. Call `make_room`, and try again.
+    first,  ///< It had nothing of the block.
     logged,
     /// The block now has a block's worth of pieces. Unless bytes were written twice, it is
     /// complete.
@@ -36,6 +37,8 @@ class PieceLog {
   /// Logs the fragment on top of what it has of the block. Throws Malformed.
   Appended try_append(Fragment fragment);
   Task<> make_room();
+  /// Returns once the spill that is under way, if any, has ended.
+  Task<> wait_for_spill();
 
   /// Copies what it has of the block into `image`, forgets that, and says which bytes it lacked.
   Task<IntervalSet> replay(BlockId block, Buffer image);
@@ -83,6 +86,7 @@ class PieceLog {
 
   Context& context_;
   Cache& cache_;
+  Scope& scope_;
   const uint32_t block_bytes_;
   const size_t max_index_bytes_;
   LogPages pages_;
@@ -90,6 +94,7 @@ class PieceLog {
   size_t spilled_chunks_ = 0;
   std::optional<Filling> filling_;
   bool is_spilling_ = false;
+  uint64_t spills_begun_ = 0;
   /// The most fresh pages that it has had, which is about as many spill pages as it can cache.
   size_t most_fresh_pages_ = 0;
 };

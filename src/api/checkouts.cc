@@ -45,12 +45,7 @@ std::vector<Checkout<const std::byte>> open_reads(const ArrayState& array,
 }
 
 /// The program must never see what a frame held before. This does not need the loop's lock.
-std::vector<Checkout<std::byte>> open_zeroed(const ArrayState& array,
-                                             std::span<const Range> ranges) {
-  std::vector<Checkout<std::byte>> checkouts = open_writes(array, ranges, Intent::overwrite);
-  for (const auto& bytes : checkouts) std::ranges::fill(bytes, std::byte{0});
-  return checkouts;
-}
+void fill_with_zeros(const Checkout<std::byte>& bytes) { std::ranges::fill(bytes, std::byte{0}); }
 
 void check_in_one_block(const ArrayState& array, Range range) {
   array.check_bounds(range);
@@ -63,9 +58,31 @@ void check_in_one_block(const ArrayState& array, Range range) {
   }
 }
 
+Checkout<std::byte> hold(const ArrayState& array, uint64_t attempt, OpenWrite write) {
+  Hold hold{write.span().data(), write.bytes.size()};
+  hold.write =
+      new detail::HeldWrite{.client = array.client, .attempt = attempt, .write = std::move(write)};
+  return Checkout<std::byte>(hold);
+}
+
 template <class Byte>
 Checkout<Byte> only(std::vector<Checkout<Byte>> checkouts) {
   return checkouts.empty() ? Checkout<Byte>() : std::move(checkouts.front());
+}
+
+/// Most small writes find their block in the cache and need no message, and so need no task either.
+Checkout<std::byte> open_write(const ArrayState& array, Range range, Intent intent) {
+  check_in_one_block(array, range);
+  const detail::SmallCall timed(array, range.size(), observe::SmallCalls::writes);
+  const std::optional<BlockPart> part = as_block_part(array, range);
+  Checkout<std::byte> checkout;
+  const auto try_write = [&](Attempt& attempt) {
+    std::optional<OpenWrite> write = attempt.access().try_write(*part, intent);
+    if (write) checkout = hold(array, attempt.number(), std::move(*write));
+    return !checkout.empty();
+  };
+  if (part && array.client->runtime().try_in_attempt(try_write)) return checkout;
+  return only(open_writes(array, {&range, 1}, intent));
 }
 
 }  // namespace
@@ -80,12 +97,8 @@ std::vector<Checkout<std::byte>> detail::open_writes(const ArrayState& array,
       });
   std::vector<Checkout<std::byte>> checkouts;
   checkouts.reserve(writes.size());
-  for (OpenWrite& write : writes) {
-    Hold hold{write.span().data(), write.bytes.size()};
-    hold.write =
-        new HeldWrite{.client = array.client, .attempt = attempt_number, .write = std::move(write)};
-    checkouts.emplace_back(hold);
-  }
+  for (OpenWrite& write : writes)
+    checkouts.push_back(hold(array, attempt_number, std::move(write)));
   return checkouts;
 }
 
@@ -143,15 +156,13 @@ Checkout<const std::byte> RawArray::read(Range range) const {
 }
 
 Checkout<std::byte> RawArray::write(Range range) const {
-  check_in_one_block(for_access(state_), range);
-  const detail::SmallCall timed(*state_, range.size(), observe::SmallCalls::writes);
-  return only(open_writes(*state_, {&range, 1}, Intent::write));
+  return open_write(for_access(state_), range, Intent::write);
 }
 
 Checkout<std::byte> RawArray::overwrite(Range range) const {
-  check_in_one_block(for_access(state_), range);
-  const detail::SmallCall timed(*state_, range.size(), observe::SmallCalls::writes);
-  return only(open_zeroed(*state_, {&range, 1}));
+  Checkout<std::byte> checkout = open_write(for_access(state_), range, Intent::overwrite);
+  fill_with_zeros(checkout);
+  return checkout;
 }
 
 std::vector<Checkout<const std::byte>> RawArray::read_batch(std::span<const Range> ranges) const {
@@ -163,7 +174,9 @@ std::vector<Checkout<std::byte>> RawArray::write_batch(std::span<const Range> ra
 }
 
 std::vector<Checkout<std::byte>> RawArray::overwrite_batch(std::span<const Range> ranges) const {
-  return open_zeroed(for_access(state_), ranges);
+  auto checkouts = open_writes(for_access(state_), ranges, Intent::overwrite);
+  std::ranges::for_each(checkouts, fill_with_zeros);
+  return checkouts;
 }
 
 void RawArray::prefetch(std::span<const Range> ranges, Intent intent) const {

@@ -2,8 +2,26 @@
 #pragma once
 
 #include "api/array_state.h"
+#include "view/open_writes.h"
 
 namespace epocharray::detail {
+
+/// Nothing unless the records, which are in bounds, are some of one block but not all of it.
+inline std::optional<BlockPart> as_block_part(const ArrayState& array, Range range) {
+  const uint64_t index = range.begin / array.records_per_block;
+  const uint64_t place = range.begin - index * array.records_per_block;
+  if (range.empty() || range.size() >= array.records_per_block ||
+      place + range.size() > array.records_per_block) {
+    return std::nullopt;
+  }
+  const auto bytes_of = [&](uint64_t records) {
+    return static_cast<uint32_t>(records) * array.info.record_bytes;
+  };
+  return BlockPart{block_at(array.id, index),
+                   {bytes_of(place), bytes_of(place + range.size())},
+                   array.info.record_bytes,
+                   bytes_of(array.records_per_block)};
+}
 
 /// As RawArray::write_batch or `overwrite_batch`, except that the latter's memory is not zeroed.
 /// The caller must fill all of it.

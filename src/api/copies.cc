@@ -34,16 +34,11 @@ uint64_t window_blocks(const ArrayState& array, uint64_t wanted) {
 }
 
 /// Most small writes find their block in the cache and need no message, and so need no task either.
-void put_in_block(const ArrayState& array, uint64_t first, std::span<const std::byte> from) {
+void put_in_block(const ArrayState& array, uint64_t first, const BlockPart& part,
+                  std::span<const std::byte> from) {
   Runtime& runtime = array.client->runtime();
-  const auto bytes_of = [&](uint64_t records) {
-    return static_cast<uint32_t>(records) * array.info.record_bytes;
-  };
-  const bool is_done = runtime.try_in_attempt([&](Attempt& attempt) {
-    return attempt.access().try_put(array.block_of(first),
-                                    bytes_of(first % array.records_per_block), from,
-                                    bytes_of(array.records_per_block));
-  });
+  const bool is_done = runtime.try_in_attempt(
+      [&](Attempt& attempt) { return attempt.access().try_put(part, from); });
   if (is_done) return;
   const detail::SmallCall timed(array, from.size() / array.info.record_bytes,
                                 observe::SmallCalls::writes);
@@ -133,10 +128,7 @@ void RawArray::put(uint64_t first, std::span<const std::byte> from) const {
   const ArrayState& array = for_access(state_);
   const Range range = records_of(array, first, from.size());
   if (range.empty()) return;
-  if (range.size() < array.records_per_block &&
-      first % array.records_per_block + range.size() <= array.records_per_block) {
-    return put_in_block(array, first, from);
-  }
+  if (const auto part = as_block_part(array, range)) return put_in_block(array, first, *part, from);
   // At least two blocks, so that `from` may be a read checkout of the records that are replaced.
   const uint64_t window = std::max<uint64_t>(2, window_blocks(array, kPutBlocks));
   // If it takes several batches, a refusal must come before the first.

@@ -49,6 +49,8 @@ class IntervalSet {
   /// What this set lacks of [0, limit).
   IntervalSet gaps(uint32_t limit) const;
 
+  /// From its first byte to its last.
+  Interval span() const { return empty() ? Interval() : Interval{begin()->begin, end()[-1].end}; }
   bool empty() const { return intervals_.empty(); }
   size_t count() const { return intervals_.size(); }
   uint32_t bytes() const;

@@ -78,14 +78,25 @@ Task<> Arbiter::claim(Incoming call) {
       co_await changed_.wait();
     }
   }
-  if (grant->verdict() == wire::Grant::GRANTED && claim.has_wanted()) {
-    const IntervalSet wanted = wire::decode(claim.wanted(), extent_bytes_);
-    grant->set_lent_below(extent.lend(call.from(), wanted, extent_bytes_));
-    if (wanted.intersects({0, grant->lent_below()})) context_.counters.add(Counter::loans);
-  }
+  if (grant->verdict() == wire::Grant::GRANTED) lend(extent, call, bytes, *grant);
   wire::Reply reply;
   *reply.mutable_grant() = std::move(*grant);
   call.reply(std::move(reply));
+}
+
+void Arbiter::lend(ExtentCase& extent, const Incoming& call, const IntervalSet& claimed,
+                   wire::Grant& grant) {
+  const wire::Claim& claim = call.request().claim();
+  if (claim.has_wanted()) {
+    const IntervalSet wanted = wire::decode(claim.wanted(), extent_bytes_);
+    grant.set_lent_below(extent.lend(call.from(), wanted, extent_bytes_));
+    if (wanted.intersects({0, grant.lent_below()})) context_.counters.add(Counter::loans);
+  } else if (claimed.count() == 1 && !claim.tentative()) {
+    const Interval lent = extent.lend_neighbourhood(call.from(), *claimed.begin(), extent_bytes_);
+    grant.set_lent_from(lent.begin);
+    grant.set_lent_below(lent.end);
+    if (lent.size() > 0) context_.counters.add(Counter::neighbourhood_loans);
+  }
 }
 
 /// Starts the recalls that a claim needs, and says whether it can be judged now.

@@ -19,9 +19,10 @@ Task<IntervalSet> ask_for_claims(Peers& peers, const Layout& layout, BlockId blo
 /// claimant makes the arbiter recall those books, and the extent is *contested* from then on:
 /// every claim is judged here. If the books come back empty, it is simply free again.
 ///
-/// In a contested extent a claimant may get a *loan* of bytes that it expects to claim next, and
-/// that nobody else has or was lent. It draws on them without a message. A loan refuses nobody: a
-/// claim that meets it waits until the borrower has said what it drew.
+/// In a contested extent a claimant may get a *loan* of bytes that nobody else has or was lent:
+/// those that it expects to claim next, or a stretch in which only it has claimed so far. It draws
+/// on them without a message. A loan refuses nobody: a claim that meets it waits until the borrower
+/// has said what it drew.
 ///
 /// A BatchClaim is always recorded here, even in an extent that is delegated to its sender.
 ///
@@ -52,6 +53,8 @@ class Arbiter {
   };
 
   wire::Grant grant_delegation(ExtentCase& extent, const wire::Wish& wish, WorkerId claimant) const;
+  void lend(ExtentCase& extent, const Incoming& call, const IntervalSet& claimed,
+            wire::Grant& grant);
   bool clear_the_way(ExtentId id, ExtentCase& extent, WorkerId claimant, const IntervalSet& bytes);
   bool try_judge(BatchPart& part, WorkerId claimant, uint32_t batch_id);
   Task<> recall(ExtentId id);

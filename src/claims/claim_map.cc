@@ -226,6 +226,32 @@ IntervalSet ClaimMap::bytes_of(Claimant claimant, Interval window) const {
   return bytes;
 }
 
+/// It looks through ever wider windows, so its time is in proportion to what it finds.
+ClaimMap::Neighbourhood ClaimMap::neighbourhood_of(Interval bytes, Claimant claimant,
+                                                   uint32_t extent_bytes) const {
+  Interval known{0, extent_bytes};
+  for (uint32_t reach = 4 * bytes.size();; reach *= 8) {
+    reach = std::min(reach, extent_bytes);
+    const Interval window =
+        clip({bytes.begin - std::min(bytes.begin, reach), bytes.end + reach}, known);
+    Neighbourhood found{known, bytes};
+    visit(window, [&](const Run& run) {
+      if (run.claimant == claimant) {
+        found.own_span = {std::min(found.own_span.begin, run.bytes.begin), run.bytes.end};
+        found.own_bytes += run.bytes.size();
+      } else if (run.bytes.begin < bytes.begin) {
+        found = {{run.bytes.end, known.end}, bytes};
+      } else {
+        found.free_of_others.end = run.bytes.begin;
+        return false;
+      }
+      return true;
+    });
+    known = found.free_of_others;
+    if (window.begin <= known.begin && known.end <= window.end) return found;
+  }
+}
+
 size_t ClaimMap::heap_bytes() const {
   return heap_bytes_of(list_) + pages_.capacity() * sizeof(Page) + pages_heap_bytes_;
 }

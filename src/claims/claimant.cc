@@ -25,15 +25,20 @@ bool Claimant::Book::allows(Interval wanted) const {
   return delegated || loan.covers(wanted) || bytes.covers(wanted, kSelf);
 }
 
+IntervalSet Claimant::Book::drawn() const { return bytes.bytes_of(kSelf, loan_span); }
+
 std::string Claimant::Book::pack() const {
   Packer packer;
   packer.number(delegated).number(asked).number(has_claimed).number(locked).number(tentative);
   if (delegated || bytes.heap_bytes() <= kMaxPackedHintBytes) {
     bytes.pack(packer);
   } else {
-    ClaimMap().pack(packer);
+    ClaimMap unreported;
+    unreported.add(drawn(), kSelf);
+    unreported.pack(packer);
   }
-  return packer.number(proposal.packed()).set(loan).set(drawn).finish();
+  packer.number(proposal.packed()).set(loan);
+  return packer.number(loan_span.begin).number(loan_span.end).finish();
 }
 
 Claimant::Book Claimant::Book::unpack(std::string_view bytes) {
@@ -46,7 +51,7 @@ Claimant::Book Claimant::Book::unpack(std::string_view bytes) {
   book.bytes = ClaimMap::unpack(packed);
   book.proposal = Placement::unpack(packed.number());
   book.loan = packed.set();
-  book.drawn = packed.set();
+  book.loan_span = {packed.number(), packed.number()};
   return book;
 }
 
@@ -134,7 +139,7 @@ Task<std::optional<Refusal>> Claimant::ask_arbiter(ExtentId extent, Book& book,
   *claim.mutable_wish() = wish;
   *claim.mutable_bytes() = wire::encode(bytes);
   claim.set_tentative(!is_last);
-  if (!book.loan.empty() || !book.drawn.empty()) *claim.mutable_drawn() = wire::encode(book.drawn);
+  if (book.loan_span.size() > 0) *claim.mutable_drawn() = wire::encode(book.drawn());
   if (!wanted.empty()) *claim.mutable_wanted() = wire::encode(wanted);
 
   const Placement holders = layout_.at(extent);
@@ -145,8 +150,10 @@ Task<std::optional<Refusal>> Claimant::ask_arbiter(ExtentId extent, Book& book,
   const wire::Grant& grant = answer.head.grant();
   if (grant.verdict() == wire::Grant::NONE) throw Malformed("grant");
   note_grant(book, wish, grant);
-  book.loan = wanted.slice({0, grant.lent_below()});
-  book.drawn.clear();
+  if (grant.lent_from() > grant.lent_below()) throw Malformed("loan");
+  book.loan = wanted.empty() ? IntervalSet({grant.lent_from(), grant.lent_below()})
+                             : wanted.slice({0, grant.lent_below()});
+  book.loan_span = book.loan.span();
   book.tentative = grant.verdict() == wire::Grant::GRANTED && !is_last;
   if (grant.verdict() != wire::Grant::REFUSED) co_return std::nullopt;
   co_return Refusal::of(extent, grant);
@@ -177,9 +184,7 @@ Task<> Claimant::conclude(std::span<const Claim> claims, std::optional<ExtentId>
 void Claimant::enter(Book& book, Interval bytes) {
   book.bytes.add(bytes, kSelf);
   book.has_claimed = true;
-  if (!book.loan.covers(bytes)) return;
-  book.drawn.add(bytes);
-  context_.counters.add(Counter::claims_on_loan);
+  if (book.loan.covers(bytes)) context_.counters.add(Counter::claims_on_loan);
 }
 
 Task<> Claimant::settle(ExtentId extent, OpenBook book, bool keep) {
@@ -259,7 +264,7 @@ Task<> Claimant::answer_recall(Incoming call) {
   if (!book->has_claimed) placer_.cancel(std::exchange(book->proposal, {}));
   wire::Reply reply;
   *reply.mutable_claimed() =
-      wire::encode(was_delegated ? book->bytes.bytes_of(kSelf, {0, UINT32_MAX}) : book->drawn);
+      wire::encode(was_delegated ? book->bytes.bytes_of(kSelf, {0, UINT32_MAX}) : book->drawn());
   call.reply(std::move(reply));
 }
 

@@ -42,13 +42,13 @@ struct Refusal {
 /// It lives for one epoch, on the loop.
 class Claimant {
   struct Book {
-    /// What this worker has claimed, batches aside. Unless the extent is delegated, the arbiter
-    /// knows that too. Then it only saves messages, and is not packed if it is large.
+    /// What this worker has claimed, batches aside. What the arbiter knows too only saves
+    /// messages, and is not packed if it is much.
     ClaimMap bytes;
     IntervalSet loan;
-    /// What it has claimed of its last loan. That outlasts a recall, since the next claim may
-    /// overtake the recall's reply, and so has to say it again.
-    IntervalSet drawn;
+    /// The arbiter has yet to hear of the claims in here. That outlasts a recall, since the next
+    /// claim may overtake the recall's reply, and so has to say it again.
+    Interval loan_span;
     Placement proposal;  // The one that was accepted, if nobody owns the extent.
     bool delegated = false;
     bool asked = false;  // The arbiter has answered before, so asking for the delegation is futile.
@@ -58,9 +58,8 @@ class Claimant {
 
     /// Whether these bytes can be claimed without a message.
     bool allows(Interval wanted) const;
-    size_t heap_bytes() const {
-      return bytes.heap_bytes() + loan.heap_bytes() + drawn.heap_bytes();
-    }
+    IntervalSet drawn() const;
+    size_t heap_bytes() const { return bytes.heap_bytes() + loan.heap_bytes(); }
     std::string pack() const;
     static Book unpack(std::string_view bytes);
   };

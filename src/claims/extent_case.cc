@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace epocharray {
+namespace {
+
+/// Among workers that write at random, so many neighbours are seldom all of one worker.
+constexpr uint32_t kClaimsForNeighbourhood = 6;
+
+}  // namespace
 
 ClaimMap::Claimant ExtentCase::number_of(WorkerId worker) const {
   return static_cast<ClaimMap::Claimant>(std::ranges::find(claimants_, worker) -
@@ -86,10 +92,39 @@ IntervalSet ExtentCase::writable_by(WorkerId worker, Interval window) const {
 
 // ---- Loans
 
-uint32_t ExtentCase::lend(WorkerId borrower, const IntervalSet& wanted, uint32_t extent_bytes) {
+ExtentCase::Loan* ExtentCase::new_loan(WorkerId borrower) {
   auto loan = std::ranges::find(loans, borrower, &Loan::worker);
   if (loan == loans.end()) loan = loans.insert(loans.end(), {borrower});
-  if (loan->recalling) return 0;
+  if (loan->recalling) return nullptr;
+  return &*loan;
+}
+
+Interval ExtentCase::lend_neighbourhood(WorkerId borrower, Interval claimed,
+                                        uint32_t extent_bytes) {
+  const auto [room, own, own_bytes] =
+      claimed_.neighbourhood_of(claimed, number_of(borrower), extent_bytes);
+  if (own_bytes / kClaimsForNeighbourhood < claimed.size()) return {};
+  // The neighbours may be coming this way, and get half of each gap.
+  Interval lent{own.begin - std::min(own.size(), (own.begin - room.begin + 1) / 2),
+                own.end + std::min(own.size(), (room.end - own.end + 1) / 2)};
+  const auto leave_out = [&](const auto& rival) {
+    if (rival.worker == borrower) return;
+    for (const Interval held : rival.bytes) {
+      if (held.begin < claimed.begin) lent.begin = std::max(lent.begin, held.end);
+      if (held.begin >= claimed.begin) lent.end = std::min(lent.end, held.begin);
+    }
+  };
+  std::ranges::for_each(tentative_, leave_out);
+  std::ranges::for_each(loans, leave_out);
+  Loan* const loan = new_loan(borrower);
+  if (loan == nullptr) return {};
+  loan->bytes = IntervalSet(lent);
+  return lent;
+}
+
+uint32_t ExtentCase::lend(WorkerId borrower, const IntervalSet& wanted, uint32_t extent_bytes) {
+  Loan* const loan = new_loan(borrower);
+  if (loan == nullptr) return 0;
   const auto conflict = claimed_.first_conflict(wanted, number_of(borrower));
   uint32_t limit = conflict ? conflict->bytes.begin : extent_bytes;
   const auto stop_at = [&](const auto& rival) {

@@ -44,6 +44,9 @@ class ExtentCase {
   /// Lends `wanted` up to the first byte of it that another has or was lent, and returns that
   /// limit.
   uint32_t lend(WorkerId borrower, const IntervalSet& wanted, uint32_t extent_bytes);
+  /// For a claim that was just granted. If the borrower has several times as much nearby, with
+  /// nobody else in between, it is lent that stretch and some more on both sides. Else it is empty.
+  Interval lend_neighbourhood(WorkerId borrower, Interval claimed, uint32_t extent_bytes);
   /// Enters what the borrower has drawn.
   void end_loan(WorkerId borrower, const IntervalSet& drawn, bool ends_recall);
 
@@ -66,6 +69,8 @@ class ExtentCase {
   /// Its place in `claimants_`, from 1 on, or the place that it would get.
   ClaimMap::Claimant number_of(WorkerId worker) const;
   ClaimMap::Claimant enrol(WorkerId worker);
+  /// Null while the borrower may get no loan.
+  Loan* new_loan(WorkerId borrower);
   bool meets_tentative(WorkerId claimant, const IntervalSet& bytes) const;
   std::vector<Tentative>::iterator find_tentative(WorkerId worker, uint32_t id);
 

@@ -37,7 +37,7 @@ void HeapAllowance::raise(size_t& account, size_t bytes) {
     if (frame.size() >= static_cast<size_t>(getpagesize())) {
       madvise(frame.data(), frame.size(), MADV_DONTNEED);
     }
-    account += frame.size();
+    account += frame.size() / 4 * 3;  // The rest is for the holes that growing lists leave.
     bytes_ever_allowed_ += frame.size();
     frames_.push_back(std::move(frame));
     context_.counters.add(Counter::frames_borrowed);

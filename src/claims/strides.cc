@@ -6,7 +6,7 @@ namespace epocharray {
 namespace {
 
 /// A guess reaches twice as far as its stream has come, up to twice this.
-constexpr uint32_t kMaxRepeats = 256;
+constexpr uint32_t kMaxRepeats = 1024;
 
 }  // namespace
 

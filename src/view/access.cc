@@ -194,21 +194,41 @@ Task<> Access::put_in_block(ArrayId array, uint64_t first, std::span<const std::
   context_.counters.add(Counter::write_checkouts);
 }
 
-bool Access::try_put(BlockId block, uint32_t offset, std::span<const std::byte> from,
-                     uint32_t used_bytes) {
-  Cache::Entry* const entry = cache_.find(block);
+std::optional<Writer::Permit> Access::try_claim(const BlockPart& part) {
   // An array that has been written in this epoch can't accumulate in it.
-  if (entry == nullptr || !has_written(array_of(block))) return false;
-  const uint32_t end = offset + static_cast<uint32_t>(from.size());
-  if (open_writes_.is_open(block, {offset, end})) return false;
-  const std::optional<Writer::Permit> permit = writer_.try_permit(extent_of(block));
-  const Interval place = place_in_extent(block, block_bytes_);
-  const Interval claimed{place.begin + offset, end == used_bytes ? place.end : place.begin + end};
-  if (!permit || !claimant_.try_claim(extent_of(block), claimed)) return false;
+  if (!has_written(array_of(part.block)) || open_writes_.is_open(part.block, part.bytes)) {
+    return std::nullopt;
+  }
+  const Interval place = place_in_extent(part.block, block_bytes_);
+  const Interval claimed{place.begin + part.bytes.begin, part.bytes.end == part.used_bytes
+                                                             ? place.end
+                                                             : place.begin + part.bytes.end};
+  std::optional<Writer::Permit> permit = writer_.try_permit(extent_of(part.block));
+  if (!permit || !claimant_.try_claim(extent_of(part.block), claimed)) return std::nullopt;
+  return permit;
+}
+
+bool Access::try_put(const BlockPart& part, std::span<const std::byte> from) {
+  Cache::Entry* const entry = cache_.find(part.block);
+  if (entry == nullptr) return false;
+  const std::optional<Writer::Permit> permit = try_claim(part);
+  if (!permit) return false;
   cache_.note_reuse(*entry);
-  writer_.write(*permit, *entry, offset, from, used_bytes);
+  writer_.write(*permit, *entry, part.bytes.begin, from, part.used_bytes);
   context_.counters.add(Counter::write_checkouts);
   return true;
+}
+
+std::optional<OpenWrite> Access::try_write(const BlockPart& part, Intent intent) {
+  Cache::Entry* const entry = cache_.find(part.block);
+  if (entry == nullptr || (intent == Intent::write && !cache_.is_visible(*entry))) {
+    return std::nullopt;
+  }
+  std::optional<Writer::Permit> permit = try_claim(part);
+  if (!permit) return std::nullopt;
+  std::optional<OpenWrite> write = open_writes_.try_open(*entry, part, intent, std::move(*permit));
+  if (write) context_.counters.add(Counter::write_checkouts);
+  return write;
 }
 
 Task<> Access::scatter(ArrayId array, ScatterOrder& order, std::span<const std::byte> records) {

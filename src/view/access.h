@@ -32,10 +32,10 @@ class Access {
 
   /// Writes records within one block, from record `first` on, without a checkout.
   Task<> put_in_block(ArrayId array, uint64_t first, std::span<const std::byte> from);
-  /// The same, if that needs no wait and no message. Otherwise false, and nothing has happened. The
-  /// caller has checked that the bytes are records of the array, which end at `used_bytes`.
-  bool try_put(BlockId block, uint32_t offset, std::span<const std::byte> from,
-               uint32_t used_bytes);
+  /// `put_in_block` and `write` for records that the caller has checked, if that needs no wait and
+  /// no message. Otherwise they fail, and the caller takes the usual way.
+  bool try_put(const BlockPart& part, std::span<const std::byte> from);
+  std::optional<OpenWrite> try_write(const BlockPart& part, Intent intent);
   /// As in RawArray. `order` has the indices.
   Task<> scatter(ArrayId array, ScatterOrder& order, std::span<const std::byte> records);
   /// Copies the ranges into `into`, back to back.
@@ -60,6 +60,7 @@ class Access {
   void read_ahead_if_missing(const ArrayShape& shape, BlockId block);
   Task<> pin(Piece& piece);
   Task<> claim_all(const ArrayShape& shape, std::span<const Range> ranges);
+  std::optional<Writer::Permit> try_claim(const BlockPart& part);
   void end_claim(const ArrayShape& shape, Time asked, const std::optional<Refusal>& refusal);
   bool discard_whole(const ArrayShape& shape, const Writer::Permit& permit, const Piece& piece);
   Task<> write_zeros(const ArrayShape& shape, const Writer::Permit& permit, const Piece& piece);

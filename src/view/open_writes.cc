@@ -52,6 +52,20 @@ Task<std::vector<OpenWrite>> OpenWrites::open(const ArrayShape& shape,
   co_return writes;
 }
 
+std::optional<OpenWrite> OpenWrites::try_open(Cache::Entry& entry, const BlockPart& part,
+                                              Intent intent, Writer::Permit permit) {
+  WriteBuffers::Slice memory = buffers_.try_part(part.bytes, part.record_bytes);
+  if (!memory.frame) return std::nullopt;
+  if (intent == Intent::write) {
+    std::memcpy(memory.data, entry.frame.data() + part.bytes.begin, part.bytes.size());
+  }
+  open_.emplace(Place(part.block, part.bytes.begin),
+                Reservation{part.bytes.end, 1, std::move(permit)});
+  return OpenWrite{std::make_shared<Copy>(Copy{part.block, part.bytes, part.used_bytes,
+                                               std::move(memory), Pinned(cache_.pin(entry))}),
+                   part.bytes};
+}
+
 /// Gives each piece its Copy, as yet without memory.
 std::vector<OpenWrite> OpenWrites::reserve(const ArrayShape& shape, std::span<const Piece> pieces) {
   for (const Piece& piece : pieces) {

@@ -10,6 +10,14 @@
 
 namespace epocharray {
 
+/// Some records of a block, but not all, described without the catalogue.
+struct BlockPart {
+  BlockId block{};
+  Interval bytes;
+  uint32_t record_bytes = 0;
+  uint32_t used_bytes = 0;  ///< Of the block, without its padding.
+};
+
 /// The loop's side of one write checkout. Destroy it on the loop.
 struct OpenWrite {
   /// The private copy of some bytes of a block. Overlapping checkouts of one batch share one.
@@ -44,6 +52,10 @@ class OpenWrites {
   /// Intent::overwrite they hold leftovers of other blocks, which the program must never see.
   Task<std::vector<OpenWrite>> open(const ArrayShape& shape, std::span<const Piece> pieces,
                                     Intent intent);
+  /// The same for a claimed part of a block that is not open, if it needs no wait. The entry must
+  /// be visible if the intent is to write.
+  std::optional<OpenWrite> try_open(Cache::Entry& entry, const BlockPart& part, Intent intent,
+                                    Writer::Permit permit);
   /// One of these two ends each write.
   void release(OpenWrite write);
   void cancel(OpenWrite write);

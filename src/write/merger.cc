@@ -82,8 +82,8 @@ Task<> Merger::write_parts(Incoming call) {
 }
 
 /// A writer that begins blocks is ahead of the others, and is what makes the log grow. So it, and
-/// not the writer that completes a block, waits for this disk. That keeps writers of the same blocks
-/// close together. It never waits for another writer, or for work that is queued after it.
+/// not the writer that completes a block, waits for this disk. That keeps writers of the same
+/// blocks close together. It never waits for another writer, or for work that is queued after it.
 Task<> Merger::wait_for_queued_disk_work() {
   const size_t queued = merges_from_memory_ + backlog_mergers_ + backlog_.size();
   const uint64_t due = merges_ended_ + std::min(queued, kMaxAwaitedMerges);

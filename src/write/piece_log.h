@@ -26,7 +26,7 @@ class PieceLog {
 
   enum class Appended {
     no_room,  ///< Nothing has happened. Call `make_room`, and try again.
-    first,  ///< It had nothing of the block.
+    first,    ///< It had nothing of the block.
     logged,
     /// The block now has a block's worth of pieces. Unless bytes were written twice, it is
     /// complete.

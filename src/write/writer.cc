@@ -32,8 +32,8 @@ Writer::Writer(Context& context, Peers& peers, const Layout& layout, Placer& pla
                .burst_blocks = std::min(kBurstBlocks, buffers.count() / 2),
                .max_heap_bytes = space.memory_bytes,
                .is_finished = [this](BlockId block) { return is_finished(block); }}),
-      outbox_(context, peers, block_bytes_, std::max<size_t>(space.memory_bytes, 2 * block_bytes_),
-              scope_),
+      outbox_(context, peers, block_bytes_,
+              std::max<size_t>(space.memory_bytes / 2, 2 * block_bytes_), scope_),
       flushed_(context.loop) {
   scope_.spawn(flush_for_ever());
 }

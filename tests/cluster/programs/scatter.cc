@@ -184,5 +184,22 @@ TEST(SingleWrites, InRandomOrderEachCostsAtMostOneRoundTripAndNoSweepOfTheClaims
   EXPECT_TRUE(holds(array, all_of(array), 1));
 }
 
+TEST(SingleWrites, InAStretchOfOnesOwnTheyNeedFewRoundTripsInAnyOrder) {
+  Job job = Job::join();
+  const Words array = job.array<uint64_t>("a", 3000 * job.size());
+  const Range mine = part_of(array, job.rank(), job.size());
+  std::vector<uint64_t> own(mine.size());
+  std::iota(own.rbegin(), own.rend(), mine.begin);
+  for (const uint64_t version : {1, 2}) {
+    job.sync();
+    const Growth growth(job);
+    for (const uint64_t index : own) array.write({index, index + 1})[0] = word_at(index, version);
+    EXPECT_LT(growth["claim_round_trips"], own.size() / 10);
+    job.sync();
+    EXPECT_TRUE(holds(array, all_of(array), version));
+    std::ranges::shuffle(own, std::mt19937_64(job.rank()));
+  }
+}
+
 }  // namespace
 }  // namespace epocharray::test

@@ -28,6 +28,17 @@ std::string_view view_of(std::span<const std::byte> bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
+/// Nothing unless the records are some of one block, but not all of it.
+std::optional<BlockPart> as_block_part(const wire::Array& array, Range range) {
+  const uint32_t used_bytes = kBlockBytes / array.record_bytes() * array.record_bytes();
+  std::vector<BlockPart> parts;
+  for_each_block(array, range, [&](BlockId block, Interval bytes) {
+    parts.push_back({block, bytes, array.record_bytes(), used_bytes});
+  });
+  if (parts.size() != 1 || parts[0].bytes.size() == used_bytes) return std::nullopt;
+  return parts[0];
+}
+
 }  // namespace
 
 Client::Client(Context& context, Worker& worker, const Time& hits_until, Oracle& oracle,
@@ -206,7 +217,14 @@ Task<bool> Client::claim(ArrayId array, std::vector<Range> ranges, Task<> call) 
 Task<> Client::open_writes(ArrayId array, const std::vector<Range>& ranges, Intent intent,
                            std::vector<OpenWrite>& writes) {
   const bool was_stale = is_stale();
-  const auto call = [&](Attempt& attempt) { return attempt.access().write(array, ranges, intent); };
+  const auto part =
+      ranges.size() == 1 ? as_block_part(arrays().at(array), ranges[0]) : std::nullopt;
+  const auto call = [&](Attempt& attempt) -> Task<std::vector<OpenWrite>> {
+    std::optional<OpenWrite> prompt;
+    if (part) prompt = attempt.access().try_write(*part, intent);
+    if (prompt) co_return std::vector<OpenWrite>(1, *prompt);
+    co_return co_await attempt.access().write(array, ranges, intent);
+  };
   writes = co_await in_attempt<std::vector<OpenWrite>>(call);
   if (was_stale)
     report_.fail("rollback: " + draft_->worker + " answered after the job had gone on");
@@ -292,15 +310,13 @@ Task<> Client::put_in_block(ArrayId array, Range range) {
   const wire::Array& shape = arrays().at(array);
   const std::string_view bytes = draw_bytes(range.size() * shape.record_bytes());
   const auto from = std::as_bytes(std::span(bytes));
-  const uint32_t used_bytes = kBlockBytes / shape.record_bytes() * shape.record_bytes();
-  Piece piece;
-  for_each_block(shape, range, [&](BlockId block, Interval place) { piece = {block, place}; });
+  const BlockPart part = as_block_part(shape, range).value();
   // An abort may end the call after the bytes have been written, and other tasks may then see them.
   const auto call = [&](Attempt& attempt) -> Task<> {
-    if (!attempt.access().try_put(piece.block, piece.bytes.begin, from, used_bytes)) {
+    if (!attempt.access().try_put(part, from)) {
       co_await attempt.access().put_in_block(array, range.begin, from);
     }
-    oracle_.wrote(*draft_, piece.block, piece.bytes.begin, bytes);
+    oracle_.wrote(*draft_, part.block, part.bytes.begin, bytes);
   };
   co_await in_attempt<void>(call);
   if (was_stale)
@@ -310,7 +326,7 @@ Task<> Client::put_in_block(ArrayId array, Range range) {
 Task<bool> Client::put(ArrayId array, Range range) {
   std::vector<Range> ranges(1, range);
   const uint64_t per_block = kBlockBytes / arrays().at(array).record_bytes();
-  if (range.size() < per_block && range.begin / per_block == (range.end - 1) / per_block) {
+  if (as_block_part(arrays().at(array), range)) {
     co_return co_await claim(array, ranges, put_in_block(array, range));
   }
   const auto call = [&](Attempt& attempt) { return attempt.access().claim(array, range); };

@@ -105,6 +105,8 @@ Task<> Workload::run_phase() {
   client_.release_leftovers();
   if (random_.percent(2)) co_await pin_too_much();
   co_await run_tasks(has_loop);
+  // By now the claims and the piece log may have borrowed frames.
+  if (random_.percent(3)) co_await pin_too_much();
   if (accumulates) co_return co_await accumulate();
   if (shared_.percent(15)) co_await edit_catalogue();
 }
@@ -234,6 +236,8 @@ Task<> Workload::perform(Operation operation) {
       return write(id, {neighbours_range(array)});
     case kStrided:
       return write_strided(array);
+    case kClustered:
+      return write_clustered(array);
     case kScatter:
       return scatter(array);
     case kAcrossExtents:
@@ -292,6 +296,15 @@ Task<> Workload::write_strided(const wire::Array& array) {
   for (uint64_t left = random_.between(3, 9); left > 0 && first < array.size();
        --left, first += stride) {
     co_await put(ArrayId{array.id()}, within(array, first, size));
+  }
+}
+
+/// Single records at random in a stretch, so that it is lent. The workers' stretches may overlap.
+Task<> Workload::write_clustered(const wire::Array& array) {
+  constexpr uint64_t kStretch = 24;
+  const uint64_t first = scramble(hot_spot_) % array.size() + random_.below(12) * kStretch / 2;
+  for (uint64_t left = random_.between(6, 14); left > 0; --left) {
+    co_await put(ArrayId{array.id()}, within(array, first + random_.below(kStretch), 1));
   }
 }
 

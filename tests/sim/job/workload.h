@@ -24,6 +24,7 @@ class Workload {
     kBatch,
     kNeighbour,
     kStrided,
+    kClustered,
     kScatter,
     kAcrossExtents,
     kRewrite,
@@ -55,6 +56,7 @@ class Workload {
   Task<> scan(const wire::Array& array);
   Task<> write(ArrayId array, std::vector<Range> ranges);
   Task<> write_strided(const wire::Array& array);
+  Task<> write_clustered(const wire::Array& array);
   Task<> scatter(const wire::Array& array);
   Task<> put(ArrayId array, Range range);
   Task<> discard(ArrayId array, Range range);

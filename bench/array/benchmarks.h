@@ -26,6 +26,7 @@ struct ReadOptions {
   /// the first machine reads, and only blocks that it must fetch from the second.
   std::string pattern = "zipf";
   uint32_t prefetch = 0;  ///< How many reads ahead.
+  bool is_small = false;  ///< Check out only the 64 bytes that are verified.
   double seconds = 4;
 };
 Figures read(Job& job, const ReadOptions& options);

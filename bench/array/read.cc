@@ -11,7 +11,7 @@ namespace epocharray::bench {
 namespace {
 
 constexpr uint64_t kWordsVerified = 8;
-constexpr std::array kCounters{"loads", "disk_reads", "peer_fetches"};
+constexpr std::array kCounters{"loads", "part_fetches", "disk_reads", "peer_fetches"};
 
 using BlockSource = std::function<uint64_t(Random&)>;
 
@@ -85,8 +85,10 @@ class Reader {
     const Range range = block_range(array_, coming_.front());
     coming_.pop_front();
     const uint64_t place = random_() % (range.size() / kWordsVerified) * kWordsVerified;
-    verify(array_.read(range).span().subspan(place, kWordsVerified), options_.seed,
-           range.begin + place);
+    const Range verified{range.begin + place, range.begin + place + kWordsVerified};
+    const Range wanted = options_.is_small ? verified : range;
+    verify(array_.read(wanted).span().subspan(verified.begin - wanted.begin, kWordsVerified),
+           options_.seed, verified.begin);
   }
 
   const Words& array_;
@@ -169,7 +171,7 @@ Figures read(Job& job, const ReadOptions& options) {
           {"p50_us", latencies.quantile_seconds(0.5) * 1e6},
           {"p99_us", latencies.quantile_seconds(0.99) * 1e6},
           // A block that had to be prefetched was no hit.
-          {"hit_rate", std::max(0.0, 1 - per_operation("loads"))},
+          {"hit_rate", std::max(0.0, 1 - per_operation("loads") - per_operation("part_fetches"))},
           {"cold_mb_per_s", rate * per_operation("loads") * block_mb},
           {"disk_mb_per_s", rate * per_operation("disk_reads") * block_mb},
           {"peer_fetches_per_s", rate * per_operation("peer_fetches")}};

@@ -80,6 +80,7 @@ Action define_bench_read(CLI::App& app) {
   app.add_option("--pattern", options->pattern, "Which blocks")
       ->capture_default_str()
       ->check(CLI::IsMember({"zipf", "uniform", "scan", "own", "peer"}));
+  app.add_flag("--small", options->is_small, "Check out 64 bytes, and not their whole block");
   app.add_option("--prefetch", options->prefetch, "How many reads ahead to prefetch");
   add_size_option(app, "--bytes", options->bytes, "The array's size");
   add_positive_option(app, "--seconds", options->seconds, "How long to measure");

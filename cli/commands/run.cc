@@ -30,13 +30,17 @@ struct HostOptions {
   std::optional<int> workers_per_host;
 };
 
-void add_host_options(CLI::App& app, HostOptions& hosts, Settings& worker) {
+void add_host_options(CLI::App& app, HostOptions& hosts, JobOptions& options) {
+  Settings& worker = options.worker;
   app.option_defaults()->group(kSeveralHosts);
   app.add_option("--hosts", hosts.hosts, "Such as a,b,node[01-16]; srun and mpirun know them");
   app.add_option("--host", hosts.self, "This host; one that is not listed joins the running job");
   app.add_option("--workers-per-host", hosts.workers_per_host, "1 if not given")
       ->check(CLI::Range(1, kMaxWorkers).description(""));
   app.add_option("--secret-file", hosts.secret_file, "Only holders of these bytes get in");
+  app.add_flag("--new", options.may_be_new,
+               "Make a new store once most hosts have said that they are empty, and not all; you "
+               "vouch for the others");
   CLI::Option* etcd = app.add_option("--etcd", worker.etcd_endpoints,
                                      "URLs of the site's etcd; without it, launchers start one")
                           ->delimiter(',')
@@ -85,7 +89,7 @@ Action define_run(CLI::App& app) {
                "is not in --hosts is gone for good")
       ->group("Cluster");
   auto hosts = std::make_shared<HostOptions>();
-  add_host_options(app, *hosts, options->worker);
+  add_host_options(app, *hosts, *options);
   app.add_option("PROGRAM", options->program, "After --: what each worker runs")->required();
   app.footer(kExamples);
   return [&app, options, hosts] {

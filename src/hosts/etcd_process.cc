@@ -3,14 +3,17 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <boost/algorithm/string.hpp>
 #include <csignal>
 
+#include "base/hash.h"
 #include "epocharray/errors.hpp"
 #include "launch/announce.h"
 #include "launch/job_options.h"
+#include "launch/secret.h"
 
 namespace epocharray {
 namespace {
@@ -18,18 +21,15 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-/// etcd takes a Unix socket's name only in the form of HOST:PORT, and makes it in its working
-/// folder.
+/// Our own files in the member's folder. etcd takes the name of a Unix socket only in the form of
+/// HOST:PORT, and makes it in its working folder.
 constexpr const char* kClientSocket = "client:0";
 constexpr const char* kPeerSocket = "peer:0";
-constexpr const char* kOriginFile = "origin";
-constexpr const char* kLogFolder = "member/wal";
+constexpr const char* kProgressFile = "progress";
+constexpr const char* kTokenFile = "stop-token";
+
 constexpr Duration kRestartDelay = 1s;
-/// If the launcher is killed, a snapshot from so shortly before would pass for current.
-constexpr Duration kMarkPeriod = 20ms;
 constexpr Duration kFolderCheckPeriod = 100ms;
-constexpr Duration kShortRun = 5s;
-constexpr int kShortRunsToFail = 3;
 constexpr int kMostCores = 4;
 constexpr int kNiceness = -5;
 
@@ -74,128 +74,144 @@ bool is_last_word(std::string_view line) {
          boost::contains(line, "permanently removed");
 }
 
-bool is_copy_or_put_back(const fs::path& folder, const std::string& origin, const LogEnd& end,
-                         const std::optional<LogMark::Written>& marked) {
-  return origin != identity_of(folder) || (marked && end.written < *marked);
+// Nothing on a disk can show that the disk was put back to a snapshot. So a launcher that stops its
+// member writes a random token both to the member's folder and to the host's memory, and the next
+// launcher compares and removes them. A crash or a reboot leaves no token, which is always safe.
+
+/// Empty if there is no safe place. Another user who made that folder first could forge tokens.
+fs::path token_in_memory(const fs::path& folder) {
+  const fs::path tokens = fmt::format("/dev/shm/epocharray-{}", geteuid());
+  mkdir(tokens.c_str(), S_IRWXU);
+  struct stat status {};
+  const bool is_ours = lstat(tokens.c_str(), &status) == 0 &&
+                       status.st_mode == (S_IFDIR | S_IRWXU) && status.st_uid == geteuid();
+  if (!is_ours) return {};
+  return tokens / fmt::format("{:08x}", checksum(std::as_bytes(std::span(folder.native()))));
+}
+
+bool take_stop_token(const fs::path& folder) try {
+  const fs::path in_memory = token_in_memory(folder);
+  const std::optional<std::string> token = read_file(in_memory);
+  return token && fs::remove(in_memory) && token == read_file(folder / kTokenFile);
+} catch (const std::system_error&) {
+  return false;
+}
+
+/// Also removes the tokens of folders that are gone.
+void leave_stop_token(const fs::path& folder) try {
+  const fs::path in_memory = token_in_memory(folder);
+  const std::string token = fmt::format("{}\n{}\n", folder.string(), random_id());
+  write_file(folder / kTokenFile, token, Durability::cached);
+  write_file(in_memory, token, Durability::cached);
+  for (const fs::directory_entry& other : fs::directory_iterator(in_memory.parent_path())) {
+    // A younger one may be of a folder that is only unmounted, or in another container.
+    if (other.last_write_time() > fs::file_time_type::clock::now() - 24h) continue;
+    const std::string text = read_file(other).value_or("");
+    if (!fs::exists(text.substr(0, text.find('\n')))) fs::remove(other);
+  }
+} catch (const std::system_error&) {
+  // The next launcher will hold the member back.
 }
 
 }  // namespace
 
 EtcdProcess::EtcdProcess(RealLoop& loop, const HostList& hosts, const std::string& secret,
-                         const fs::path& folder)
+                         fs::path folder)
     : loop_(loop),
       hosts_(hosts),
       credentials_(derive_credentials(secret, hosts.self)),
-      proxy_({{hosts.etcd_client_url(hosts.self), folder / kClientSocket},
-              {hosts.etcd_peer_url(hosts.self), folder / kPeerSocket}},
-             tls_from_secret(secret, hosts.self)),
-      folder_(folder),
+      folder_(std::move(folder)),
       program_(find_etcd()),
-      mark_(folder) {
+      proxy_({{hosts.etcd_client_url(hosts.self), folder_ / kClientSocket},
+              {hosts.etcd_peer_url(hosts.self), folder_ / kPeerSocket}},
+             tls_from_secret(secret, hosts.self)) {
   check_version(program_);
-  if (fs::exists(log_folder()) && !hold_if_in_doubt()) release();
+  has_member_ = fs::exists(folder_);
+  is_intact_ = take_stop_token(folder_);
 }
 
 EtcdProcess::~EtcdProcess() {
   running_.clear();
-  mark_log();
   remove_sockets(folder_);
+  if (is_intact_) leave_stop_token(folder_);
 }
 
-fs::path EtcdProcess::origin_file() const { return folder_ / kOriginFile; }
-fs::path EtcdProcess::log_folder() const { return folder_ / kLogFolder; }
-
-bool EtcdProcess::hold_if_in_doubt() {
-  const std::optional<std::string> origin = read_file(origin_file());
-  if (!origin || !fs::exists(log_folder())) return false;
-  log_end_ = EtcdLog(log_folder()).find_end();
-  const std::optional<LogMark::Written> marked = mark_.read();
-  const bool old = is_copy_or_put_back(folder_, *origin, log_end_, marked);
-  is_held_ = old || !marked;
-  if (is_held_) was_old_ = old;
-  return is_held_;
+uint64_t EtcdProcess::read_progress() const try {
+  return strtoull(read_file(folder_ / kProgressFile).value_or("").c_str(), nullptr, 10);
+} catch (const std::system_error&) {
+  return 0;
 }
 
-void EtcdProcess::release() {
-  is_held_ = false;
-  running_.spawn(keep_running({}));
+void EtcdProcess::save_progress(uint64_t index) const {
+  replace_file(folder_ / kProgressFile, std::to_string(index), Durability::cached);
 }
 
 MemberState EtcdProcess::state() const {
-  if (is_held_) return MemberState::held;
-  const bool keeps_failing =
-      short_runs_ >= kShortRunsToFail && loop_.now() < started_at_ + kShortRun;
-  return is_member() && !keeps_failing ? MemberState::running : MemberState::none;
+  if (!has_member_) return MemberState::none;
+  if (running_.empty()) return MemberState::held;
+  return is_failing_ ? MemberState::failing : MemberState::started;
 }
 
-void EtcdProcess::mark_log() {
-  if (!log_) return;
-  const LogEnd end = log_->find_end();
-  if (std::exchange(log_end_, end).written != end.written) mark_.write(end.written);
+/// From here on the member may be given a vote, so it must never again start without its data. With
+/// nobody to join, etcd would rather exit.
+void EtcdProcess::note_healthy() {
+  cluster_flags_ = flags_to_join({{.host = hosts_.self}});
+  is_failing_ = false;
+  is_intact_ = true;
 }
 
-Task<> EtcdProcess::keep_marking_log() {
-  for (;;) {
-    mark_log();
-    co_await sleep(loop_, kMarkPeriod);
-  }
+void EtcdProcess::start() { run_with(flags_to_join({{.host = hosts_.self}})); }
+
+void EtcdProcess::start_new_cluster(uint64_t token) {
+  erase();
+  std::vector<std::string> flags = flags_to_join({{.host = hosts_.self}});
+  flags.back() = fmt::format("--initial-cluster-token={:x}", token);
+  run_with(std::move(flags));
 }
 
-void EtcdProcess::found(uint64_t ledger) {
-  retire();
-  running_.spawn(keep_running({fmt::format("--initial-cluster={}={}", hosts_.self,
-                                           hosts_.etcd_peer_url(hosts_.self).text()),
-                               fmt::format("--initial-cluster-token={:x}", ledger),
-                               "--initial-cluster-state=new"}));
+void EtcdProcess::start_learner(const std::vector<EtcdMember>& members) {
+  erase();
+  run_with(flags_to_join(members));
 }
 
-void EtcdProcess::join(const std::vector<EtcdMember>& members) {
-  retire();
-  std::vector<std::string> peers;
-  peers.reserve(members.size());
-  for (const EtcdMember& member : members) {
-    peers.push_back(member.host + "=" + hosts_.etcd_peer_url(member.host).text());
-  }
-  running_.spawn(keep_running({fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-                               "--initial-cluster-state=existing"}));
-}
-
-void EtcdProcess::retire() {
+/// The folder leaves in one step, because a part of its files could still pass for a member.
+void EtcdProcess::erase() {
   running_.clear();
-  is_held_ = was_old_ = false;
-  log_.reset();
-  mark_.erase();
-  short_runs_ = 0;
-  fs::remove_all(folder_);
+  has_member_ = is_intact_ = is_failing_ = false;
+  const fs::path discarded = folder_.string() + ".old";
+  fs::remove_all(discarded);
+  if (!fs::exists(folder_)) return;
+  fs::rename(folder_, discarded);
+  sync_folder(folder_.parent_path());
+  fs::remove_all(discarded);
 }
 
-Task<> EtcdProcess::keep_running(std::vector<std::string> first_start) {
-  for (bool is_restart = false;; is_restart = true) {
-    std::string ending;
-    started_at_ = loop_.now();
+void EtcdProcess::run_with(std::vector<std::string> cluster_flags) {
+  running_.clear();
+  has_member_ = true;
+  cluster_flags_ = std::move(cluster_flags);
+  running_.spawn(keep_running());
+}
+
+Task<> EtcdProcess::keep_running() {
+  for (is_folder_lost_ = false; !is_folder_lost_;) {
     try {
-      // Should its data vanish from now on, it must not come back under the same id, having
-      // forgotten its votes. It stays down until the keeper replaces it.
-      if (is_restart && fs::exists(log_folder())) first_start.clear();
-      if (is_restart && hold_if_in_doubt()) co_return;
-      ending = co_await run_once(first_start);
+      co_await run_once();
     } catch (const std::exception& error) {
-      ending = fmt::format("can't start: {}", error.what());
+      if (!std::exchange(is_failing_, true)) {
+        announce(fmt::format("this host's member of the ledger can't start: {}", error.what()));
+      }
     }
-    if (!is_restart) announce("this host's member of the ledger " + ending);
-    short_runs_ = loop_.now() < started_at_ + kShortRun ? short_runs_ + 1 : 0;
     co_await sleep(loop_, kRestartDelay);
   }
 }
 
-Task<std::string> EtcdProcess::run_once(const std::vector<std::string>& first_start) {
-  if (first_start.empty() && !fs::exists(log_folder())) co_return "has lost its data";
-  write_credentials();
+Task<> EtcdProcess::run_once() {
+  make_private_folder(folder_);
+  write_file(folder_ / "trusted-ca.pem", credentials_.authority, Durability::cached);
+  write_file(folder_ / "cert.pem", credentials_.certificate, Durability::cached);
+  write_file(folder_ / "key.pem", credentials_.key, Durability::cached);
   remove_sockets(folder_);
-  const std::string identity = identity_of(folder_);
-  if (read_file(origin_file()) != identity) {
-    replace_file(origin_file(), identity, Durability::synced);
-  }
   std::string last_word;
   const Process::OnLine keep_last_word = [&](std::string_view line) {
     if (is_last_word(line)) last_word = fmt::format(": {}", line);
@@ -204,30 +220,36 @@ Task<std::string> EtcdProcess::run_once(const std::vector<std::string>& first_st
                      .environment = go_settings(),
                      .outputs = {keep_last_word, keep_last_word},
                      .folder = folder_};
-  plan.command.insert(plan.command.end(), first_start.begin(), first_start.end());
-  log_.emplace(log_folder());
-  log_end_ = {};
-  Scope marking;
-  marking.spawn(keep_marking_log());
   Process process(loop_, std::move(plan));
   // Every lease hangs on it, and it shares the cores with busy workers. Most users may not do this.
   setpriority(PRIO_PGRP, process.pid(), kNiceness);
   Scope watching;
-  watching.spawn(kill_when_files_are_lost(process));
+  watching.spawn(kill_when_folder_is_lost(process));
   const Exit exit = co_await process.wait();
-  mark_log();
-  log_.reset();
-  co_return exit.describe() + last_word;
+  if (!is_failing_) announce("this host's member of the ledger " + exit.describe() + last_word);
+  if (exit.signal != SIGKILL) is_failing_ = true;
 }
 
-/// The member would go on voting with a log that no restart can find.
-Task<> EtcdProcess::kill_when_files_are_lost(const Process& process) {
-  std::error_code ignored;
-  while (!fs::exists(log_folder(), ignored)) co_await sleep(loop_, kFolderCheckPeriod);
-  const Descriptor log(open(log_folder().c_str(), O_RDONLY | O_CLOEXEC));
-  while (is_open_as(log, log_folder())) co_await sleep(loop_, kFolderCheckPeriod);
+/// The member would go on voting with files that no restart can find.
+Task<> EtcdProcess::kill_when_folder_is_lost(const Process& process) {
+  const fs::path key_file = folder_ / "key.pem";
+  const Descriptor key(open(key_file.c_str(), O_RDONLY | O_CLOEXEC));
+  while (is_open_as(key, key_file)) co_await sleep(loop_, kFolderCheckPeriod);
   announce("the folder of this host's member of the ledger was removed or replaced; stopping it");
   process.signal(SIGKILL);
+  // What is in that place now may be an old copy, so the member is held like one found at a start.
+  is_intact_ = false;
+  is_folder_lost_ = true;
+}
+
+std::vector<std::string> EtcdProcess::flags_to_join(const std::vector<EtcdMember>& members) const {
+  std::vector<std::string> peers;
+  peers.reserve(members.size());
+  for (const EtcdMember& member : members) {
+    peers.push_back(member.host + "=" + hosts_.etcd_peer_url(member.host).text());
+  }
+  return {fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+          "--initial-cluster-state=existing"};
 }
 
 std::vector<std::string> EtcdProcess::command() const {
@@ -240,7 +262,8 @@ std::vector<std::string> EtcdProcess::command() const {
       "--advertise-client-urls=" + client.text(), "--initial-advertise-peer-urls=" + peer.text(),
       // A member that was cut off must not force an election when it is back.
       "--pre-vote",
-      // etcd's check would hold each change of members for five seconds. mending.h makes its own.
+      // That check adds a member only after all have been connected for five seconds, so it would
+      // refuse a learner beside a dead voter. The controller makes its own.
       "--strict-reconfig-check=false",
       // The defaults would keep 100,000 old records in memory and on disk.
       "--snapshot-count=1000", "--max-snapshots=2", "--max-wals=2"};
@@ -248,14 +271,8 @@ std::vector<std::string> EtcdProcess::command() const {
   for (const char* file : {"trusted-ca", "cert", "key"}) {
     command.push_back(fmt::format("--peer-{0}-file={0}.pem", file));
   }
+  command.insert(command.end(), cluster_flags_.begin(), cluster_flags_.end());
   return command;
-}
-
-void EtcdProcess::write_credentials() const {
-  make_private_folder(folder_);
-  write_file(folder_ / "trusted-ca.pem", credentials_.authority, Durability::cached);
-  write_file(folder_ / "cert.pem", credentials_.certificate, Durability::cached);
-  write_file(folder_ / "key.pem", credentials_.key, Durability::cached);
 }
 
 }  // namespace epocharray

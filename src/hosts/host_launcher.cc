@@ -7,13 +7,15 @@
 
 #include "epocharray/errors.hpp"
 #include "hosts/job_status.h"
-#include "hosts/ledger_rebuild.h"
-#include "hosts/ledger_tie.h"
+#include "hosts/ledger_agent.h"
+#include "hosts/real_ledger_env.h"
 #include "https/http_server.h"
 #include "launch/announce.h"
+#include "launch/lost_ledger.h"
 #include "launch/stop_signals.h"
 #include "launch/store_folder.h"
 #include "launch/supervisor.h"
+#include "ledger/etcd_ledger.h"
 
 namespace epocharray {
 namespace {
@@ -65,6 +67,19 @@ void wait_for_ports(RealLoop& loop, const HostList& hosts, int last_port) {
   }
 }
 
+LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& options) {
+  return {.hosts = hosts.hosts,
+          .self = hosts.self,
+          .at_site = !options.worker.etcd_endpoints.empty(),
+          .may_be_new = options.may_be_new,
+          .rebuild = options.rebuild_ledger,
+          .failure_timeout = options.worker.failure_timeout,
+          .start_timeout = options.worker.start_timeout,
+          .unavailable_timeout = options.worker.unavailable_timeout,
+          .new_advice = new_store_advice(options),
+          .rebuild_advice = rebuild_advice(options)};
+}
+
 /// Lives on the loop.
 class HostLauncher {
  public:
@@ -72,55 +87,28 @@ class HostLauncher {
                const StoreFolder& folder, const std::vector<Settings>& workers,
                std::promise<Outcome>& outcome)
       : loop_(loop),
-        hosts_(hosts),
         options_(options),
-        folder_(folder.path()),
         promise_(outcome),
-        tls_(tls_from_secret(options.worker.secret)),
-        surveyor_(loop, hosts, tls_),
-        supervisor_(loop, options, folder_, workers,
-                    [this](Settings& settings) { point_at_ledger(settings); }),
+        env_(loop, hosts, workers, folder.path(), options.rebuild_ledger),
+        supervisor_(loop, options, folder.path(), workers,
+                    [this](Settings& settings) { env_.point_at(agent_.binding(), settings); }),
         signals_(loop, [this](int number) { stop(number); }),
-        server_(loop, hosts.launcher_url(hosts.self), tls_,
-                [this](std::string_view path) { return answer(path); }) {
+        server_(loop, hosts.launcher_url(hosts.self), tls_from_secret(options.worker.secret),
+                [this](std::string_view path) { return answer(path); }),
+        agent_(loop, env_, agent_options(hosts, options)) {
     supervisor_.watch_folder([this, &folder] {
       folder.restore_own_files();
-      if (tie_) tie_->restore_own_file();
+      env_.restore(agent_.binding());
     });
-    if (options.rebuild_ledger) rebuild_.emplace(loop, hosts, workers, tls_);
     scope_.spawn(run());
   }
 
  private:
   enum class Stage { finding_ledger, working, lingering, done };
 
-  bool uses_site_etcd() const { return !options_.worker.etcd_endpoints.empty(); }
-
-  Task<> rebuild_ledger() {
-    const fs::path memory_file = folder_ / kLedgerMemoryFile;
-    std::vector<std::string> old_voters;
-    try {
-      for (const std::string& url : read_ledger_memory(memory_file).endpoints) {
-        old_voters.push_back(Url::parse(url).host);
-      }
-    } catch (const UsageError&) {
-      // The file is damaged, and is about to be replaced.
-    }
-    const LedgerRebuild::Actions actions{
-        .forget = [this] { LedgerTie::forget_ledger(folder_); },
-        .create = [this](std::string record) { return create_ledger(std::move(record)); }};
-    co_await rebuild_->run(old_voters, actions);
-  }
-
-  Task<> create_ledger(std::string record) {
-    return LedgerTie::create_ledger(loop_, hosts_, options_.worker, folder_, std::move(record));
-  }
-
   Task<> run() {
-    if (uses_site_etcd()) co_await try_site_etcd();
-    if (rebuild_) co_await rebuild_ledger();
-    tie_.emplace(loop_, hosts_, options_, tls_, surveyor_, folder_);
-    co_await tie_->wait_until_usable();
+    if (!options_.worker.etcd_endpoints.empty()) co_await try_site_etcd();
+    co_await agent_.wait_until_ready();
     stage_ = Stage::working;
     workers_started_ = loop_.now();
     outcome_ = co_await supervisor_.run();
@@ -150,17 +138,18 @@ class HostLauncher {
     // Another host's workers may exit, and its next job start, well before this host's have gone.
     const Time next_job_from =
         supervisor_.job_is_over() ? supervisor_.last_seen_running().value_or(since) : since;
-    std::vector<std::string> unchecked = tie_->known_hosts();
-    while (!unchecked.empty() && tie_->is_needed_by_others() && loop_.now() < deadline) {
+    std::vector<std::string> unchecked = agent_.known_hosts();
+    while (!unchecked.empty() && agent_.is_needed_by_others() && loop_.now() < deadline) {
       const auto batch = unchecked.end() - std::min(std::ssize(unchecked), kLingerBatch);
       const std::vector<std::string> asked(batch, unchecked.end());
       unchecked.erase(batch, unchecked.end());
       const Time asked_at = loop_.now();
-      const std::vector<Inventory> answers = co_await surveyor_.survey(asked);
+      const LedgerEnv::PollOptions options;
+      const std::vector<LauncherStatus> answers = co_await env_.poll(asked, options);
       const size_t before = unchecked.size();
-      for (const Inventory& answer : answers) {
+      for (const LauncherStatus& answer : answers) {
         // A younger launcher is of the next job, and is itself waiting for this host.
-        const bool shares_ledger = answer.ledger == tie_->inventory().ledger;
+        const bool shares_ledger = answer.binding.ledger == agent_.binding().ledger;
         const Time too_young = shares_ledger ? next_job_from : *workers_started_;
         if (answer.busy && asked_at - answer.age_ms * 1ms < too_young) {
           unchecked.push_back(answer.host);
@@ -182,49 +171,33 @@ class HostLauncher {
     if (std::exchange(stage_, Stage::done) != Stage::done) promise_.set_value(outcome_);
   }
 
-  void point_at_ledger(Settings& settings) const {
-    const Inventory inventory = tie_->inventory();
-    settings.etcd_prefix = etcd_prefix_of(options_.worker, inventory.ledger);
-    if (uses_site_etcd()) return;
-    settings.etcd_endpoints = inventory.endpoints;
-    // Workers begin with the first. The way there is known to work, and this launcher keeps it
-    // warm.
-    std::ranges::rotate(settings.etcd_endpoints,
-                        std::ranges::find(settings.etcd_endpoints, tie_->endpoint_in_use()));
-    settings.etcd_cluster_id = tie_->cluster_id();
-    settings.launcher_url = hosts_.launcher_url(hosts_.self).text();
-  }
-
   HttpServer::Page answer(std::string_view path) const {
-    if (path.starts_with(kRebuildPath) && rebuild_) return {rebuild_->page(path)};
-    if (path == kStatusPath || !tie_) return {to_line(supervisor_.monitor().status())};
-    Inventory inventory = tie_->inventory();
-    inventory.busy = stage_ <= Stage::working;
-    inventory.job_is_over = supervisor_.job_is_over();
-    inventory.age_ms = (loop_.now() - started_) / 1ms;
-    if (workers_started_) inventory.workers_age_ms = 1 + (loop_.now() - *workers_started_) / 1ms;
-    return {Json(inventory).dump()};
+    if (path == kStatusPath) return {to_line(supervisor_.monitor().status())};
+    if (path == kEndpointsPath) {
+      Settings settings;
+      env_.point_at(agent_.binding(), settings);
+      return {Json(settings.etcd_endpoints).dump()};
+    }
+    LauncherStatus status = agent_.status(path == kLauncherWithDisksPath);
+    status.busy = stage_ <= Stage::working;
+    status.job_is_over = supervisor_.job_is_over();
+    if (workers_started_) status.workers_age_ms = 1 + (loop_.now() - *workers_started_) / 1ms;
+    return {encode_status(status)};
   }
 
   RealLoop& loop_;
-  const HostList& hosts_;
   const JobOptions& options_;
-  const fs::path folder_;
   std::promise<Outcome>& promise_;
-  const Time started_ = loop_.now();
   std::optional<Time> workers_started_;
   Stage stage_ = Stage::finding_ledger;
   bool stopping_ = false;
   Outcome outcome_;
 
-  const Tls tls_;
-  Surveyor surveyor_;
+  RealLedgerEnv env_;
   Supervisor supervisor_;
   StopSignals signals_;
   HttpServer server_;
-  std::optional<LedgerRebuild> rebuild_;
-  /// Nothing while the ledger is being rebuilt.
-  std::optional<LedgerTie> tie_;
+  LedgerAgent agent_;
   Scope scope_{[this](std::exception_ptr error) {
     stage_ = Stage::done;
     promise_.set_exception(std::move(error));

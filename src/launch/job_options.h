@@ -35,6 +35,8 @@ struct JobOptions {
   int max_restarts = 3;
   /// First replace the store's ledger by one that is made from the workers' disks.
   bool rebuild_ledger = false;
+  /// On several hosts: make a new store even if some hosts have not said that they are empty.
+  bool may_be_new = false;
   /// This launcher runs only one host's part of the job.
   bool is_on_several_hosts = false;
   /// Pass the workers' output on without their names, and show only progress while all goes well.

@@ -28,19 +28,19 @@ std::string quoted_for_shell(const std::string& word) {
 }
 
 /// Commands such as `knn` start a launcher too, but only `run` has the option.
-std::string rebuild_command(const JobOptions& options) {
+std::string own_command_with(const char* option, const JobOptions& options) {
   const std::string line = read_file("/proc/self/cmdline").value_or("");
   std::vector<std::string> words;
   boost::split(words, line.substr(0, line.size() - 1), boost::is_from_range('\0', '\0'));
   if (words.size() < 2 || words[1] != "run") {
     words = {"epocharray", "run", "--dir", options.folder, "--", "true"};
   }
-  for (const char* flag : {"--resume", "--rebuild-ledger"}) {
+  for (const char* flag : {"--resume", option}) {
     const auto program = std::ranges::find(words, "--");
     words.erase(std::remove(words.begin(), program, flag), program);
   }
   if (options.worker.resume) words.insert(words.begin() + 2, "--resume");
-  words.insert(words.begin() + 2, "--rebuild-ledger");
+  words.insert(words.begin() + 2, option);
   std::ranges::transform(words, words.begin(), quoted_for_shell);
   return boost::join(words, " ");
 }
@@ -72,7 +72,12 @@ std::string rebuild_advice(const JobOptions& options) {
           ? "If what is missing is gone for good, stop every launcher, leave the lost hosts out of "
             "--hosts, and run this on each host that is left"
           : "To make a new ledger from the workers' disks, run";
-  return fmt::format("{}: {}", when, rebuild_command(options));
+  return fmt::format("{}: {}", when, own_command_with("--rebuild-ledger", options));
+}
+
+std::string new_store_advice(const JobOptions& options) {
+  return "If you are sure that it does not, run this on each host: " +
+         own_command_with("--new", options);
 }
 
 std::string with_rebuild_advice(std::string cause, JobOptions options) {
@@ -96,16 +101,17 @@ ReopenPlan plan_rebuild(std::span<const DiskSummary> disks, const Settings& sett
   try {
     return plan_reopening(disks, random_id(), settings.failure_timeout);
   } catch (const std::runtime_error& error) {
-    refuse_rebuild(error.what());
+    throw UsageError(
+        fmt::format("the ledger is not rebuilt, and nothing was changed: {}", error.what()));
   }
 }
 
-void refuse_rebuild(std::string_view reason) {
-  throw UsageError(fmt::format("the ledger is not rebuilt, and nothing was changed: {}", reason));
-}
-
-void announce_rebuilt(uint64_t epoch) {
-  announce(fmt::format("the ledger is rebuilt from the workers' disks, at epoch {}", epoch));
+bool has_written_files(const fs::path& data_folder) {
+  return std::ranges::any_of(store::kFileNames, [&](const char* name) {
+    std::error_code error;
+    const uintmax_t bytes = fs::file_size(data_folder / name, error);
+    return error ? error != std::errc::no_such_file_or_directory : bytes > 0;
+  });
 }
 
 void prepare_local_ledger(const JobOptions& options, const std::vector<Settings>& workers) {
@@ -113,7 +119,8 @@ void prepare_local_ledger(const JobOptions& options, const std::vector<Settings>
   if (options.rebuild_ledger) {
     const ReopenPlan plan = plan_rebuild(summarize_workers(workers), options.worker);
     replace_ledger_folder(folder, serialize(plan.record));
-    announce_rebuilt(plan.record.commit_epoch());
+    announce(fmt::format("the ledger is rebuilt from the workers' disks, at epoch {}",
+                         plan.record.commit_epoch()));
     return announce(plan.description);
   }
   if (has_record(folder)) return;

@@ -2,6 +2,8 @@
 // --rebuild-ledger it makes a new ledger from the workers' disks (reopen/reopen.h).
 #pragma once
 
+#include <filesystem>
+
 #include "launch/job_options.h"
 #include "reopen/reopen.h"
 
@@ -10,7 +12,11 @@ namespace epocharray {
 /// Tells the operator to run this launcher's own command line with --rebuild-ledger.
 std::string rebuild_advice(const JobOptions& options);
 
-/// Adds that advice to the cause of a job's failure, if the cause is a lost or outdated ledger.
+/// The same with --new, for hosts that are all empty but for some that don't answer.
+std::string new_store_advice(const JobOptions& options);
+
+/// Adds `rebuild_advice` to the cause of a job's failure, if the cause is a lost or outdated
+/// ledger.
 std::string with_rebuild_advice(std::string cause, JobOptions options);
 
 /// Reads these workers' folders. It blocks, and throws UsageError.
@@ -18,8 +24,9 @@ std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers)
 
 /// As `plan_reopening`, but every refusal is a UsageError that says that nothing was changed.
 ReopenPlan plan_rebuild(std::span<const DiskSummary> disks, const Settings& settings);
-[[noreturn]] void refuse_rebuild(std::string_view reason);
-void announce_rebuilt(uint64_t epoch);
+
+/// Whether a worker has written anything in its folder, be it readable or not.
+bool has_written_files(const std::filesystem::path& data_folder);
 
 /// For a store on one host, before its workers start. With `options.rebuild_ledger` it replaces the
 /// ledger's folder. Without, it throws UsageError if the workers have data and the ledger is empty,

@@ -1,4 +1,4 @@
 ea_library(ledger
-  SOURCES bulletin.cc embedded_ledger.cc etcd_client.cc etcd_ledger.cc ledger_folder.cc
+  SOURCES embedded_ledger.cc etcd_client.cc etcd_ledger.cc ledger_folder.cc
           open_ledger.cc record_split.cc
   DEPENDS ea_https ea_io_real nlohmann_json::nlohmann_json)

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "ledger/bulletin.h"
 #include "ledger/calls.h"
 #include "ledger/record_split.h"
 
@@ -149,16 +148,11 @@ class EtcdLedger final : public Ledger {
   Task<Slack> slack() {
     const Time asked = loop_.now();
     if (!is_ours()) co_return Slack::enough;
-    if (asked < slack_until_) co_return slack_;
+    if (asked < enough_slack_until_) co_return Slack::enough;
     try {
-      const BulletinReading reading = co_await read_bulletin(etcd_);
-      if (!reading.has_slack()) co_return Slack::not_yet;
-      // Not remembered, since the keeper may begin to change the members at any moment.
-      if (reading.bulletin.wants_host) co_return Slack::wants_machine;
-      // On two hosts it has one member, and its keeper wants no host until it has found a third.
-      slack_ = reading.bulletin.members.size() == 1 ? Slack::wants_machine : Slack::enough;
-      slack_until_ = asked + kSlackHoldsFor;
-      co_return slack_;
+      const StatusReading reading = co_await read_cluster_status(etcd_, prefix_);
+      if (reading.slack() == Slack::enough) enough_slack_until_ = asked + kSlackHoldsFor;
+      co_return reading.slack();
     } catch (const std::exception&) {
       co_return Slack::not_yet;
     }
@@ -172,8 +166,8 @@ class EtcdLedger final : public Ledger {
     while (true) {
       co_await trouble_.wait();
       try {
-        const HttpResponse response = co_await http.post(launcher, "/", "{}", limits);
-        etcd_.set_endpoints(Json::parse(response.body).at("endpoints"));
+        const HttpResponse response = co_await http.post(launcher, kEndpointsPath, "{}", limits);
+        etcd_.set_endpoints(Json::parse(response.body));
       } catch (const std::exception&) {
         // The endpoints that we have must do until the next trouble.
       }
@@ -190,8 +184,7 @@ class EtcdLedger final : public Ledger {
   const Tls tls_;
   Signal trouble_{loop_};
   EtcdClient etcd_;
-  Slack slack_ = Slack::not_yet;  // As last read. It is believed until `slack_until_`.
-  Time slack_until_;
+  Time enough_slack_until_;
   RecordSplit split_;
   /// The notices as of a revision, by key, so that only newer ones have to travel.
   std::map<std::string, std::string> board_;
@@ -206,8 +199,37 @@ std::unique_ptr<Ledger> open_etcd_ledger(RealLoop& loop, const Settings& setting
   return std::make_unique<EtcdLedger>(loop, settings);
 }
 
-Json first_record_request(const std::string& prefix, std::string_view record, uint64_t random) {
-  return swap_request(prefix, 0, RecordSplit().split(0, record, random));
+Task<StatusReading> read_cluster_status(EtcdClient& client, std::string prefix) {
+  const Json reply = co_await client.call("kv/range", etcd::get(prefix + kStatusKey));
+  StatusReading reading{.latest_revision = etcd::number_at(reply.at("header"), "revision"),
+                        .term = etcd::number_at(reply.at("header"), "raft_term")};
+  if (reply.contains("kvs")) {
+    const Json& entry = reply["kvs"].at(0);
+    reading.status = Json::parse(etcd::bytes_at(entry, "value")).get<ClusterStatus>();
+    reading.revision = etcd::number_at(entry, "mod_revision");
+  }
+  co_return reading;
+}
+
+Task<std::string> read_etcd_record(EtcdClient& client, std::string prefix) {
+  Json request;
+  request["success"][0]["request_range"] = etcd::get(prefix + kTipKey);
+  request["success"][1]["request_range"] = etcd::get(prefix + kBaseKey);
+  const Json reply = co_await client.call("kv/txn", request);
+  const Json* tip = found_by(reply, 0);
+  if (tip == nullptr) co_return "";
+  RecordSplit::Parts parts{etcd::bytes_at(*tip, "value")};
+  if (const Json* base = found_by(reply, 1)) parts.base = etcd::bytes_at(*base, "value");
+  co_return RecordSplit().join(etcd::number_at(*tip, "mod_revision"), parts).value();
+}
+
+Json create_ledger_request(const std::string& prefix, const ClusterStatus& status,
+                           std::string_view record, uint64_t random) {
+  Json request = etcd::put_if_unchanged(prefix + kStatusKey, 0, Json(status).dump());
+  if (record.empty()) return request;
+  const Json swap = swap_request(prefix, 0, RecordSplit().split(0, record, random));
+  for (const Json& put : swap.at("success")) request["success"].push_back(put);
+  return request;
 }
 
 }  // namespace epocharray

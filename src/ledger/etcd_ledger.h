@@ -2,6 +2,7 @@
 
 #include "base/settings.h"
 #include "io/ledger.h"
+#include "ledger/cluster_status.h"
 #include "ledger/etcd_client.h"
 
 namespace epocharray {
@@ -11,7 +12,21 @@ namespace epocharray {
 /// URL or certificate file.
 std::unique_ptr<Ledger> open_etcd_ledger(RealLoop& loop, const Settings& settings);
 
-/// The request for "kv/txn" that gives a new `prefix` its first record. It is harmless to repeat.
-Json first_record_request(const std::string& prefix, std::string_view record, uint64_t random);
+// For the launchers. `prefix` is that of one ledger's keys.
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, id, host, learner, launcher)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, members, tolerance, reconfiguring, tentative,
+                                   outdated, term)
+constexpr const char* kStatusKey = "/status";
+/// Where a worker asks its launcher for the client URLs of etcd's voters.
+constexpr const char* kEndpointsPath = "/endpoints";
+
+Task<StatusReading> read_cluster_status(EtcdClient& client, std::string prefix);
+/// Empty if there is none.
+Task<std::string> read_etcd_record(EtcdClient& client, std::string prefix);
+/// The request for "kv/txn" that gives a new prefix its status, and its record unless that is
+/// empty. It is harmless to repeat.
+Json create_ledger_request(const std::string& prefix, const ClusterStatus& status,
+                           std::string_view record, uint64_t random);
 
 }  // namespace epocharray

@@ -121,6 +121,12 @@ class Hosts:
              f"https://{self.addresses[host]}:{ETCD_CLIENT_PORT}", *arguments], capture_output=True)
         return json.loads(done.stdout) if done.returncode == 0 else None
 
+    def voters(self, host):
+        """The hosts of etcd's voters, as the launcher on that host last heard."""
+        binding = json.loads((self.launcher_folder(host) / "ledger.json").read_text())
+        return {self.addresses.index(member["host"])
+                for member in binding["members"] if not member["learner"]}
+
     def leads_etcd(self, host):
         answer = self.etcdctl(host, "endpoint", "status")
         status = answer and answer[0]["Status"]

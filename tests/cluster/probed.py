@@ -1,5 +1,4 @@
 """A job whose only load is on the ledger, for tests of the launchers that keep it."""
-import json
 import re
 
 from harness import TEST_PROGRAMS, wait_until
@@ -34,9 +33,7 @@ class Probed:
                        f"host {host} to swap", timeout_s=90)
 
     def voters(self, seen_from):
-        memory = json.loads((self.hosts.launcher_folder(seen_from) / "ledger.json").read_text())
-        return {self.hosts.addresses.index(url.split("/")[2].split(":")[0])
-                for url in memory["endpoints"]}
+        return self.hosts.voters(seen_from)
 
     def leader(self):
         def leads(host):
@@ -44,12 +41,12 @@ class Probed:
         return wait_until(lambda: [host for host in self.launchers if leads(host)], "a leader")[0]
 
     def wait_for_voters(self, among):
-        """Until three voters are up, all on these hosts."""
+        """Until as many voters are up as these hosts allow, and there are no others."""
         def are_up():
             voters = self.voters(among[0])
-            return len(voters) == 3 and voters <= set(among) and all(
+            return len(voters) >= (5 if len(among) >= 5 else 3) and voters <= set(among) and all(
                 self.hosts.etcdctl(host, "get", "any") for host in voters)
-        wait_until(are_up, f"three voters among {among}", timeout_s=90)
+        wait_until(are_up, f"the voters among {among}", timeout_s=90)
 
     def stop(self):
         """Every launcher must succeed, and no count may have been won twice."""

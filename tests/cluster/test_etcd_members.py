@@ -31,6 +31,19 @@ def test_leaders_are_lost_one_after_another_with_their_disks(make_job):
     job.stop()
 
 
+@pytest.mark.parametrize("count, ending", [(3, "a clean stop"), (5, "a crash")])
+def test_the_next_job_starts_without_a_voter_that_is_gone(make_job, count, ending):
+    job = make_job(count)
+    job.launch(*range(count))
+    job.goes_on()
+    job.wait_for_voters(list(range(count)))
+    job.stop() if ending == "a clean stop" else job.hosts.crash(*range(count))
+    job.destroy(0)
+    job.launch(*range(1, count))
+    job.goes_on()
+    job.stop()
+
+
 def test_the_member_of_a_third_host_that_wakes_is_not_removed(make_job):
     job = make_job(3)
     job.launch(0, 1, 2, failure_timeout_s=8)
@@ -129,6 +142,8 @@ def test_a_third_host_whose_learner_failed_gets_a_member_as_soon_as_it_is_well(m
     leader = job.leader()
     victim = (leader + 1) % 3
     job.hosts.block_port(victim, 14702)
+    job.destroy(victim)
+    job.launch(victim)
     wait_until(lambda: any(member.get("isLearner") for member in
                            (job.hosts.etcdctl(leader, "member", "list") or {"members": []})["members"]),
                "its member to be replaced by a learner")
@@ -147,7 +162,7 @@ def test_a_third_host_whose_learner_failed_gets_a_member_as_soon_as_it_is_well(m
 
 
 @pytest.mark.parametrize("ports", [[14702], [14701, 14702]], ids=["peer port", "both ports"])
-def test_a_third_host_that_was_cut_off_from_etcd_gets_a_member_once_it_no_longer_is(make_job, ports):
+def test_a_third_host_that_was_cut_off_from_etcd_votes_the_moment_it_no_longer_is(make_job, ports):
     job = make_job(3)
     job.launch(0, 1, 2)
     job.goes_on()
@@ -155,14 +170,30 @@ def test_a_third_host_that_was_cut_off_from_etcd_gets_a_member_once_it_no_longer
     victim, other = (leader + 1) % 3, (leader + 2) % 3
     for port in ports:
         job.hosts.block_port(victim, port)
-    job.launchers[leader].wait_for_output("is removed", times=2)
+    job.launchers[leader].wait_for_output(f"warning: {job.hosts.addresses[victim]} can't run a member")
     job.goes_on(leader)
     time.sleep(3)
     job.goes_on(leader)
-    job.hosts.heal()
-    job.wait_for_voters([leader, victim, other])
-    assert f"warning: {job.hosts.addresses[victim]} can't run a member" in job.launchers[leader].stderr
     job.destroy(other)
+    job.hosts.heal()
+    job.goes_on()
+    job.stop()
+
+
+def test_a_voter_that_was_only_paused_saves_the_ledger_when_another_is_lost(make_job):
+    """The spare host can't run a member, which holds the replacement at its most dangerous step."""
+    job = make_job(4)
+    job.launch(*range(4))
+    job.goes_on()
+    leader = job.leader()
+    paused, lost = job.voters(leader) - {leader}
+    spare, = set(range(4)) - job.voters(leader)
+    job.hosts.block_port(spare, 14702)
+    job.hosts.signal(paused, signal.SIGSTOP)
+    wait_until(lambda: job.hosts.member_folder(spare).exists(), "a learner")
+    job.destroy(lost)
+    job.hosts.signal(paused, signal.SIGCONT)
+    job.hosts.heal()
     job.goes_on()
     job.stop()
 
@@ -237,11 +268,11 @@ def test_a_launcher_outlives_a_member_whose_files_cannot_be_read(make_job):
     job = make_job(3)
     job.launch(0, 1, 2)
     job.goes_on()
-    origin = job.hosts.member_folder(0) / "origin"
-    origin.unlink()
-    origin.mkdir()
+    certificate = job.hosts.member_folder(0) / "cert.pem"
+    certificate.unlink()
+    certificate.mkdir()
     os.kill(*job.hosts.pids(0, "etcd"), signal.SIGKILL)
-    wait_until(lambda: origin.is_file() or job.launchers[0].process.poll() is not None,
+    wait_until(lambda: certificate.is_file() or job.launchers[0].process.poll() is not None,
                "its member to be replaced")
     assert job.launchers[0].process.poll() is None
     job.goes_on()
@@ -288,23 +319,31 @@ def test_no_new_ledger_is_made_by_a_minority_or_beside_a_store(make_job):
     assert not list(job.hosts.folder(0).glob("*/etcd"))
 
 
-def test_wiped_hosts_that_have_heard_of_the_store_do_not_forget_it(make_job):
+@pytest.mark.parametrize("third_host", ["was heard", "is late"])
+def test_wiped_hosts_make_no_new_store_beside_one_that_is_silent(make_job, third_host):
+    """With --new they would, unless they have heard of its store."""
     job = make_job(3)
     job.launch(0, 1, 2)
     job.goes_on()
     job.destroy(0)
     job.destroy(1)
-    job.launch(0, 1, options=("--start-timeout", 1))
-    wait_until(lambda: all(list(job.hosts.folder(host).glob("*/ledger.json")) for host in (0, 1)),
-               "the wiped hosts to hear of the ledger")
-    job.hosts.isolate(2)
+    options = "--start-timeout", 5, "--unavailable-timeout", 5
+    if third_host == "was heard":
+        job.launch(0, 1, options=(*options, "--new"))
+        for host in 0, 1:
+            job.launchers[host].wait_for_output("not part of that store")
+        job.hosts.isolate(2)
+    else:
+        job.hosts.isolate(2)
+        job.launch(0, 1, options=options)
     assert job.launchers[0].wait(60) == 1 and job.launchers[0].stdout == ""
+    assert ("run --new" in job.launchers[0].cause) == (third_host == "is late")
     assert not list(job.hosts.folder(0).glob("*/etcd"))
 
 
-def test_a_ledger_founded_without_the_first_host_grows_when_it_arrives(make_job):
+def test_a_ledger_made_without_the_first_host_grows_when_it_arrives(make_job):
     job = make_job(3)
-    job.launch(1, 2, options=("--start-timeout", 2))
+    job.launch(1, 2, options=("--new",))
     job.goes_on()
     assert job.voters(2) == {1}
     job.launch(0)

@@ -245,7 +245,7 @@ def test_many_hosts_find_the_ledger_and_give_it_five_members(lone_host, folder):
         launcher.wait_for_output("etcd_prefix")
     assert len({settings_printed(launcher)[0]["etcd_prefix"] for launcher in launchers}) == 1
     memory = folder / "store" / f"{stem}24" / "ledger.json"
-    wait_until(lambda: len(json.loads(memory.read_text())["endpoints"]) == 5, "five voters")
+    wait_until(lambda: len(json.loads(memory.read_text())["members"]) == 5, "five voters")
     (folder / "stop").touch()
     for launcher in launchers:
         launcher.succeeds(60)

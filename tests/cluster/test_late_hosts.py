@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from harness import BUILD, wait_until
+from harness import BUILD
 
 JOB = "--cache", "8MiB", "--start-timeout", 30, "--", BUILD / "bin" / "example-drift"
 
@@ -15,15 +15,17 @@ def ledgers(hosts, *which):
 
 
 def leave_the_store_on_one_host(hosts, stray):
-    """Returns the launchers of a second job, once all have heard of the first one's ledger."""
-    everyone = range(len(hosts.addresses))
+    """Returns the launchers of a second job, once the emptied hosts have heard of the first one's
+    ledger, and have said how to get a new store."""
     for launcher in hosts.launch_all(*JOB).values():
         launcher.succeeds(90)
-    for host in set(everyone) - {stray}:
+    emptied = set(range(len(hosts.addresses))) - {stray}
+    for host in emptied:
         hosts.destroy(host)
     launchers = hosts.launch_all(*JOB)
-    wait_until(lambda: ledgers(hosts, *everyone) == ledgers(hosts, stray) * len(everyone),
-               "the emptied hosts to hear of the old ledger")
+    for host in emptied:
+        launchers[host].wait_for_output("every host with an empty --dir")
+        assert launchers[host].process.poll() is None, "it must say so before it gives up"
     return launchers
 
 
@@ -40,15 +42,14 @@ def test_a_new_store_is_made_once_the_last_host_has_emptied_its_folder_too(make_
     assert new != old
 
 
-def test_while_that_host_is_away_the_others_say_so_and_can_be_started_again(make_hosts):
+def test_while_that_host_is_away_the_others_make_none_and_can_be_started_again(make_hosts):
     hosts = make_hosts(3)
     launchers = leave_the_store_on_one_host(hosts, 2)
-    old = ledgers(hosts, 0, 1)
     launchers[2].kill()
     for host in 0, 1:
-        launchers[host].wait_for_output("every host with an empty --dir")
-        assert launchers[host].process.poll() is None, "it must say so before it gives up"
-    assert ledgers(hosts, 0, 1) == old
+        launchers[host].wait_for_output("every host with an empty --dir", times=2)
+        assert launchers[host].process.poll() is None
+    assert ledgers(hosts, 0, 1) == []
 
     for host in 0, 1:
         launchers[host].kill()

@@ -2,6 +2,7 @@
 import collections
 import os
 import random
+import random
 import shutil
 import signal
 import time
@@ -10,6 +11,7 @@ import pytest
 
 import namespaces
 from drive import torment
+from faults import Faults
 from faults import Faults
 from harness import CORES, SANITIZED
 from job import Job, Shape
@@ -48,6 +50,21 @@ def test_files_that_are_damaged_under_a_host_are_no_copy(folder):
     kinds = ["remove_live_folder", "truncate_live_file"]
     with Job(folder, Shape(machines=3, spares=0, workers_per_host=1)) as job:
         torment(job, 0, kinds, len(kinds), collections.Counter())
+        verdict = job.finish()
+    assert not verdict.breaches, verdict
+
+
+def test_machines_are_lost_one_after_another_from_eight_down_to_three(folder):
+    """Each is the one of etcd's leader, and goes as soon as the last loss is followed by a commit."""
+    with Job(folder, Shape(machines=8, spares=0, workers_per_host=1, cache_mib=4)) as job:
+        faults = Faults(job, random.Random(0))
+        job.launch(*job.machines)
+        job.is_whole()
+        job.wait(lambda: len(job.hosts.voters(0)) == 5, "five voters")
+        faults.inflict("lose_etcd_leader")
+        assert not any("the commit waits" in each.stderr for each in job.launchers.values())
+        while len(job.machines) > 3:
+            faults.inflict("lose_etcd_leader")
         verdict = job.finish()
     assert not verdict.breaches, verdict
 

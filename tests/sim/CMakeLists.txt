@@ -5,6 +5,7 @@ target_include_directories(ea_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 ea_test(sim_seams_test SOURCES seams_test.cc DEPENDS ea_sim)
 if(NOT EPOCHARRAY_SANITIZE STREQUAL "thread") # A simulated job has only one thread to watch.
   add_subdirectory(job)
+  add_subdirectory(launchers)
 endif()
 if(NOT EPOCHARRAY_SANITIZE) # They would take too long.
   add_subdirectory(directed)

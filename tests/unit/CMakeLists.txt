@@ -6,9 +6,7 @@ ea_test(codec_test SOURCES codec/image_test.cc DEPENDS ea_codec)
 ea_test(file_disk_test SOURCES io/file_disk_test.cc DEPENDS ea_io_real)
 ea_test(io_test SOURCES io/buffer_pool_test.cc io/real_loop_test.cc io/task_test.cc
         DEPENDS ea_io_real)
-ea_test(hosts_test SOURCES hosts/comeback_test.cc hosts/elders_test.cc hosts/etcd_process_test.cc
-        hosts/host_list_test.cc hosts/ledger_search_test.cc hosts/log_mark_test.cc
-        hosts/member_duty_test.cc hosts/mending_test.cc hosts/ports_test.cc DEPENDS ea_hosts)
+ea_test(hosts_test SOURCES hosts/host_list_test.cc hosts/ports_test.cc DEPENDS ea_hosts)
 ea_test(ledger_test SOURCES ledger/contract_test.cc ledger/etcd_ledger_test.cc
         ledger/ledger_folder_test.cc ledger/record_split_test.cc DEPENDS ea_hosts)
 ea_test(store_test SOURCES store/faults_test.cc store/real_files_test.cc store/space_test.cc

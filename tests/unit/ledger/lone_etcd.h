@@ -5,9 +5,11 @@
 
 #include <future>
 
-#include "hosts/ledger_tie.h"
+#include "hosts/ledger_agent.h"
+#include "hosts/real_ledger_env.h"
 #include "https/http_server.h"
 #include "launch/secret.h"
+#include "ledger/etcd_ledger.h"
 
 namespace epocharray {
 
@@ -19,6 +21,7 @@ class LoneEtcd {
         fmt::format("127.{}.{}.{}", bits % 250 + 1, (bits >> 8) % 250, (bits >> 16) % 250);
     hosts_.hosts = {hosts_.self};
     settings_.secret = generate_secret();
+    settings_.data_folder = folder / "worker-0";
     std::promise<void> usable;
     loop_.enter([&] { parts_.emplace(*this, folder, usable); });
     usable.get_future().wait();
@@ -27,36 +30,36 @@ class LoneEtcd {
     loop_.enter([&] { parts_.reset(); });
   }
 
-  Settings worker_settings() const {
-    Settings settings = settings_;
-    settings.etcd_endpoints = {hosts_.etcd_client_url(hosts_.self).text()};
-    settings.etcd_prefix = "test";
-    settings.launcher_url = hosts_.launcher_url(hosts_.self).text();
-    return settings;
-  }
+  Settings worker_settings() const { return settings_; }
 
  private:
   struct Parts {
     Parts(LoneEtcd& etcd, const std::filesystem::path& folder, std::promise<void>& usable)
-        : options{.worker = etcd.settings_},
-          tls(tls_from_secret(etcd.settings_.secret)),
-          surveyor(etcd.loop_, etcd.hosts_, tls),
-          server(
-              etcd.loop_, etcd.hosts_.launcher_url(etcd.hosts_.self), tls,
-              [this](std::string_view) { return HttpServer::Page{Json(tie.inventory()).dump()}; }),
-          tie(etcd.loop_, etcd.hosts_, options, tls, surveyor, folder) {
-      scope.spawn(tell_when(usable));
+        : workers{etcd.settings_},
+          env(etcd.loop_, etcd.hosts_, workers, folder, false),
+          server(etcd.loop_, etcd.hosts_.launcher_url(etcd.hosts_.self),
+                 tls_from_secret(etcd.settings_.secret),
+                 [this, &etcd](std::string_view path) -> HttpServer::Page {
+                   if (path == kEndpointsPath) return {Json(etcd.settings_.etcd_endpoints).dump()};
+                   return {encode_status(agent.status())};
+                 }),
+          agent(etcd.loop_, env,
+                {.hosts = etcd.hosts_.hosts,
+                 .self = etcd.hosts_.self,
+                 .start_timeout = etcd.settings_.start_timeout,
+                 .unavailable_timeout = etcd.settings_.unavailable_timeout}) {
+      scope.spawn(tell_when(etcd.settings_, usable));
     }
-    Task<> tell_when(std::promise<void>& usable) {
-      co_await tie.wait_until_usable();
+    Task<> tell_when(Settings& settings, std::promise<void>& usable) {
+      co_await agent.wait_until_ready();
+      env.point_at(agent.binding(), settings);
       usable.set_value();
     }
 
-    JobOptions options;
-    Tls tls;
-    Surveyor surveyor;
+    std::vector<Settings> workers;
+    RealLedgerEnv env;
     HttpServer server;
-    LedgerTie tie;
+    LedgerAgent agent;
     Scope scope;
   };
 

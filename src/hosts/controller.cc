@@ -1,0 +1,258 @@
+#include "hosts/controller.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "hosts/peer_table.h"
+
+namespace epocharray {
+namespace {
+
+using namespace std::chrono_literals;
+using Step = Reconfiguration::Step;
+
+constexpr Duration kRoundAtRest = 200ms;
+constexpr Duration kRoundInHaste = 20ms;
+/// After an election, for the voters to find the new leader. Reporting them down any sooner would
+/// make commits wait for nothing.
+constexpr Duration kTimeToFollow = 1s;
+/// For a new member to start and answer. Commits may wait meanwhile, so this also bounds the
+/// patience with a voter, however long the failure timeout is.
+constexpr Duration kTimeToStart = 10s;
+constexpr int kMostVoters = 5;
+constexpr int kFewestForTolerance = 3;
+constexpr int kHostsAskedAtOnce = 16;
+constexpr uint64_t kRevisionsKept = 100;
+
+/// An even number would survive no more losses than the odd one below it.
+int wanted_voters(size_t hosts) { return std::min(int(hosts - 1) | 1, kMostVoters); }
+
+bool is_worse(const MemberHealth& a, const MemberHealth& b) {
+  return std::tie(a.is_gone, a.down_for) > std::tie(b.is_gone, b.down_for);
+}
+
+}  // namespace
+
+Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
+                                     std::span<const Spare> spares, Duration patience) {
+  int voters = 0, healthy = 0;
+  const MemberHealth* learner = nullptr;
+  const MemberHealth* down = nullptr;
+  for (const MemberHealth& health : members) {
+    if (health.member.learner) learner = &health;
+    if (health.member.learner) continue;
+    ++voters;
+    healthy += !health.down_for;
+    if (health.down_for && (down == nullptr || is_worse(health, *down))) down = &health;
+  }
+  const int tolerance = healthy - (voters / 2 + 1);
+  // The ledger has a quorum, or there would be no controller. So it is this view that is wrong.
+  if (tolerance < 0) return {.tolerance = tolerance};
+  const int wanted = wanted_voters(healthy + (learner != nullptr) + spares.size());
+
+  if (learner != nullptr) {
+    const bool is_useless =
+        learner->is_gone || learner->down_for >= kTimeToStart || healthy >= wanted;
+    const Step step = is_useless ? Step::remove : learner->down_for ? Step::wait : Step::promote;
+    return {step, learner->member, tolerance};
+  }
+  const Spare spare = spares.empty() ? Spare() : spares.front();
+  Reconfiguration next{Step::add, {.host = spare.host, .launcher = spare.launcher}, tolerance};
+  if (down == nullptr) return voters < wanted ? next : Reconfiguration{.tolerance = tolerance};
+
+  // Of three voters, one that may yet come back is kept until its replacement votes.
+  const bool is_surplus = voters > kFewestForTolerance && (voters % 2 == 0 || voters > wanted);
+  if (down->is_gone || down->is_failing || is_surplus) {
+    next = {Step::remove, down->member, tolerance};
+  } else if (spares.empty()) {
+    return {.tolerance = tolerance};
+  }
+  if (!down->is_gone && down->down_for < patience * (tolerance > 0 ? 3 : 1)) next.step = Step::wait;
+  return next;
+}
+
+Controller::Controller(Loop& loop, LedgerEnv& env, const Setup& setup)
+    : loop_(loop), env_(env), etcd_(env.local_etcd(setup.ledger)), setup_(setup) {
+  scope_.spawn(survey_forever());
+  scope_.spawn(reconcile_forever());
+}
+
+Task<> Controller::reconcile_forever() {
+  while (true) {
+    bool is_changing = true;
+    try {
+      is_changing = co_await reconcile();
+    } catch (const std::exception&) {
+      // An election, or a learner that has not caught up. The next round looks again.
+    }
+    co_await sleep(loop_, is_changing ? kRoundInHaste : kRoundAtRest);
+  }
+}
+
+Task<bool> Controller::reconcile() {
+  // The linearizable read comes first, so the list of members is at least as new as the status.
+  const StatusReading last = co_await etcd_.read_status();
+  if (last.term != setup_.term) co_return false;
+  const std::vector<EtcdMember> members = co_await etcd_.list_members();
+  const bool is_early = loop_.now() < began_ + kTimeToFollow;
+  co_await refresh(hosts_of(members));
+  const auto has_yet_to_follow = [this](const EtcdMember& member) {
+    return !member.learner && hosts_.contains(member.host) &&
+           hosts_.at(member.host).member == MemberState::started;
+  };
+  if (is_early && std::ranges::any_of(members, has_yet_to_follow)) co_return true;
+  const bool outdated = co_await is_outdated();
+
+  status_ = {.tentative = last.status.tentative && !most_hosts_have_joined(),
+             .outdated = last.status.outdated || outdated,
+             .term = setup_.term};
+  std::vector<MemberHealth> health;
+  for (const EtcdMember& member : members) {
+    health.push_back(judge(member, last.status));
+    status_.members.push_back(health.back().member);
+  }
+  warn_of_broken_hosts(health);
+  const Duration patience = std::min(setup_.failure_timeout, kTimeToStart);
+  const Reconfiguration change = plan_reconfiguration(health, find_spares(members), patience);
+  const bool is_hopeful = change.step == Step::promote || !has_failed_before(change.member);
+  status_.tolerance = change.tolerance;
+  status_.reconfiguring = !has_surveyed_ || (change.step != Step::none && is_hopeful);
+  if (status_ != last.status) co_await etcd_.write_status(last.revision, status_);
+
+  if (last.latest_revision >= compacted_at_ + kRevisionsKept) {
+    compacted_at_ = last.latest_revision;
+    co_await etcd_.compact(compacted_at_);
+  }
+  if (has_surveyed_) co_await carry_out(change);
+  co_return status_.tentative || status_.reconfiguring || status_.tolerance < 0;
+}
+
+/// Looking for spares has a task of its own, so hosts that are long gone don't delay the news that
+/// a voter is down.
+Task<> Controller::survey_forever() {
+  while (true) {
+    const std::vector<std::string> hosts = setup_.known_hosts;
+    for (auto next = hosts.begin(); next != hosts.end();) {
+      const auto first = next;
+      std::ranges::advance(next, kHostsAskedAtOnce, hosts.end());
+      const std::vector<std::string> batch(first, next);
+      co_await refresh(batch);
+      if (!status_.tentative && std::ssize(find_spares(status_.members)) >= kMostVoters) break;
+    }
+    has_surveyed_ = true;
+    co_await sleep(loop_, kRoundAtRest);
+  }
+}
+
+Task<> Controller::refresh(std::vector<std::string> hosts) {
+  const LedgerEnv::PollOptions options;
+  const std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
+  for (const std::string& host : hosts) hosts_.erase(host);
+  for (const LauncherStatus& answer : answers) {
+    const bool belongs =
+        answer.state >= LauncherState::waiting && answer.binding.ledger == setup_.ledger;
+    if (belongs) merge_into(saved_epochs_, answer.saved_epochs);
+    if (belongs || answer.binding.ledger == 0) hosts_[answer.host] = answer;
+  }
+}
+
+MemberHealth Controller::judge(EtcdMember member, const ClusterStatus& last) {
+  const auto listed = std::ranges::find(last.members, member.id, &EtcdMember::id);
+  if (member.learner && listed != last.members.end()) member.launcher = listed->launcher;
+  if (member.learner && listed == last.members.end() && latest_added_.host == member.host) {
+    member.launcher = latest_added_.launcher;
+  }
+  MemberHealth health{member};
+  if (const auto found = hosts_.find(member.host); found != hosts_.end()) {
+    const LauncherStatus& host = found->second;
+    const bool is_there = host.binding.member_id == member.id && host.member != MemberState::none;
+    if (is_there && host.member == MemberState::healthy) {
+      down_since_.erase(member.id);
+      return health;
+    }
+    health.is_gone = !is_there && host.launcher != member.launcher;
+    health.is_failing = is_there && host.member == MemberState::failing;
+  }
+  // Not from when it was asked, because it may be this launcher that was paused in between.
+  const Time now = loop_.now();
+  health.down_for = now - down_since_.emplace(member.id, now).first->second;
+  return health;
+}
+
+std::vector<Spare> Controller::find_spares(const std::vector<EtcdMember>& members) const {
+  std::vector<Spare> spares;
+  for (const std::string& name : setup_.known_hosts) {
+    const auto host = hosts_.find(name);
+    if (host == hosts_.end() || !host->second.busy || host->second.job_is_over) continue;
+    if (std::ranges::count(members, name, &EtcdMember::host) != 0) continue;
+    spares.push_back({name, host->second.launcher});
+  }
+  std::ranges::stable_partition(
+      spares, [this](const Spare& spare) { return !has_failed_before({.host = spare.host}); });
+  return spares;
+}
+
+/// A launcher that was started since then gets a fair try of its own.
+bool Controller::has_failed_before(const EtcdMember& member) const {
+  const auto failed = failed_launchers_.find(member.host);
+  const auto host = hosts_.find(member.host);
+  return failed != failed_launchers_.end() && host != hosts_.end() &&
+         failed->second == host->second.launcher;
+}
+
+void Controller::warn_of_broken_hosts(std::span<const MemberHealth> members) {
+  for (const MemberHealth& health : members) {
+    const std::string& host = health.member.host;
+    if (!health.down_for) failed_launchers_.erase(host);
+    // A host that does not answer is down, not broken. One that has just come back needs a moment.
+    if (!hosts_.contains(host)) continue;
+    const bool is_new = hosts_.at(host).age_ms * 1ms < kTimeToStart;
+    if (health.down_for < kTimeToStart || is_new || has_failed_before(health.member)) continue;
+    failed_launchers_[host] = hosts_.at(host).launcher;
+    env_.log(fmt::format(
+        "warning: {} can't run a member of the ledger. Open the two ports after --port there. "
+        "Meanwhile commits go on, even if the ledger would not survive another loss",
+        host));
+  }
+}
+
+/// Two ledgers that were made at the same time can't both get this far.
+bool Controller::most_hosts_have_joined() const {
+  const size_t joined = std::ranges::count_if(setup_.listed_hosts, [this](const std::string& host) {
+    return hosts_.contains(host) && hosts_.at(host).binding.ledger == setup_.ledger;
+  });
+  return 2 * joined > setup_.listed_hosts.size();
+}
+
+/// The last defence against members that had forgotten commits. The disks were read before the
+/// ledger is, so a commit in between can't raise a false alarm.
+Task<bool> Controller::is_outdated() {
+  if (saved_epochs_ == checked_epochs_) co_return false;
+  SavedEpochs on_disks = saved_epochs_;
+  const SavedEpochs in_ledger = co_await etcd_.last_commit();
+  for (const auto& [history, epoch] : in_ledger) {
+    if (on_disks.contains(history) && on_disks.at(history) > epoch) co_return true;
+  }
+  checked_epochs_ = std::move(on_disks);
+  co_return false;
+}
+
+Task<> Controller::carry_out(Reconfiguration change) {
+  const EtcdMember& member = change.member;
+  if (change.step == Step::add) {
+    latest_added_ = {member.host, member.launcher};
+    co_await etcd_.add_learner(member.host);
+  } else if (change.step == Step::promote) {
+    // The round may have waited a second for a silent voter, and a promotion can raise the quorum.
+    const std::vector<std::string> asked{member.host};
+    co_await refresh(asked);
+    if (!judge(member, status_).down_for) co_await etcd_.promote(member.id);
+  } else if (change.step == Step::remove) {
+    co_await etcd_.remove(member.id);
+    if (down_since_.erase(member.id) == 0) co_return;
+    env_.log(fmt::format("the ledger's member on {} does not answer, and is removed", member.host));
+  }
+}
+
+}  // namespace epocharray

@@ -1,0 +1,55 @@
+// The key through which the controller of the launchers' own etcd (hosts/controller.h) tells
+// launchers and workers how that etcd stands. A site's etcd has the key too, and it never changes.
+#pragma once
+
+#include "io/ledger.h"
+
+namespace epocharray {
+
+struct EtcdMember {
+  uint64_t id = 0;
+  std::string host;
+  /// It is catching up, and has no vote yet.
+  bool learner = false;
+  /// For a learner: the one launcher process that may start it with an empty folder.
+  uint64_t launcher = 0;
+  bool operator==(const EtcdMember&) const = default;
+};
+
+struct ClusterStatus {
+  std::vector<EtcdMember> members;
+  /// How many more voters could be lost without losing the quorum.
+  int tolerance = 0;
+  /// The controller is changing the members, or is about to, and expects that to succeed.
+  bool reconfiguring = false;
+  /// The ledger was made without an answer from every host, and most have yet to join it.
+  bool tentative = false;
+  /// A worker's disk records a later commit than the ledger does. Only a rebuilding mends that.
+  bool outdated = false;
+  /// The Raft term of the controller that wrote this.
+  uint64_t term = 0;
+  bool operator==(const ClusterStatus&) const = default;
+};
+
+/// The result of a linearizable read.
+struct StatusReading {
+  ClusterStatus status;
+  /// Of the key's last change; 0 if there is no such key.
+  uint64_t revision = 0;
+  /// Of etcd as a whole.
+  uint64_t latest_revision = 0;
+  uint64_t term = 0;
+
+  /// Whether a controller of the present term wrote it.
+  bool is_current() const { return status.term == term; }
+
+  Ledger::Slack slack() const {
+    if (status.outdated) return Ledger::Slack::not_yet;
+    // A new term suggests that the leader was lost, and the controller with it.
+    if (status.tolerance - (is_current() ? 0 : 1) > 0) return Ledger::Slack::enough;
+    const bool is_settled = is_current() && !status.reconfiguring;
+    return is_settled ? Ledger::Slack::wants_machine : Ledger::Slack::not_yet;
+  }
+};
+
+}  // namespace epocharray

@@ -1,0 +1,445 @@
+#include "sim/launchers/faults.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "sim/launchers/sim_hosts.h"
+
+namespace epocharray::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using Names = std::vector<std::string>;
+
+constexpr int kFaultsPerRun = 6;
+/// For the job to be whole again after a fault.
+constexpr Duration kPatience = 90s;
+
+/// Each fault begins with a whole job, and undoes its harm. The job must then become whole again
+/// with no help but what the fault itself gives.
+class Faults {
+ public:
+  Faults(World& world, bool verbose)
+      : world_(world),
+        random_(world.random()),
+        hosts_(world, random_.pick({2, 3, 3, 3, 4, 4, 5, 5, 6, 8, 12}), verbose) {
+    options_.listed = machines_ = hosts_.names();
+  }
+
+  LaunchersOutcome run() {
+    LaunchersOutcome outcome;
+    for (int count = 0; count <= kFaultsPerRun && hosts_.breach().empty();) {
+      const Kind kind = count == 0 ? random_.pick(kStarts) : random_.pick(kKinds);
+      if (machines_.size() < kind.fewest_machines) continue;
+      hosts_.log("fault", kind.name);
+      (this->*kind.inflict)();
+      become_whole();
+      ++outcome.counts[kind.name];
+      ++count;
+      if (!hosts_.breach().empty())
+        outcome.breach = fmt::format("{}: {}", kind.name, hosts_.breach());
+    }
+    outcome.counts["commits"] = hosts_.store(0).epoch + hosts_.store(1).epoch;
+    return outcome;
+  }
+
+ private:
+  // ---- How a store begins
+
+  void start_with_late_hosts() { launch(machines_, random_.pick<Duration>({0s, 1s, 40s})); }
+
+  void start_with_a_power_failure() {
+    launch(machines_, 100ms);
+    wait(5s);
+    crash(machines_);
+  }
+
+  /// Two hosts may each hear most hosts, and not each other. Only one ledger may be used, and the
+  /// hosts of the other are told to start again with empty folders.
+  void start_with_new_and_two_creators() {
+    options_.may_be_new = true;
+    hosts_.cut(machines_[0], machines_[1]);
+    launch(machines_, 100ms);
+    world_.run_for(random_.between(20s, 30s));
+    hosts_.heal();
+    world_.run_for(10s);
+    options_.may_be_new = false;
+    const bool is_tie = hosts_.store(0).epoch == 0;
+    for (const std::string& host : machines_) {
+      if (is_tie || !hosts_.is_working(host)) wipe(host);
+    }
+  }
+
+  // ---- Faults that need nobody's help
+
+  void crash_some() {
+    crash(some(random_.between(1, machines_.size())));
+    wait(20s);
+  }
+
+  void crash_one_for_long() {
+    crash(some(1));
+    goes_on();
+    wait(30s);
+  }
+
+  void pause_some() {
+    for (const std::string& host : some(random_.between(1, machines_.size()))) hosts_.pause(host);
+    wait(30s);
+  }
+
+  void pause_briefly() {
+    const Names before = sorted(voters());
+    hosts_.pause(random_.pick(before));
+    wait(Hosts::kFailureTimeout / 2);
+    become_whole();
+    if (sorted(voters()) != before) hosts_.report("a short pause has changed the members");
+  }
+
+  void cut_one_off() {
+    const std::string host = random_.pick(voters());
+    random_.percent(50) ? isolate(host) : void(hosts_.at(host).is_cut_from_etcd = true);
+    goes_on();
+    wait(30s);
+  }
+
+  void storm() {
+    for (int blow = 0; blow < 10; ++blow) {
+      const Names two = some(2);
+      switch (random_.below(6)) {
+        case 0:
+          hosts_.crash(two[0]);
+          break;
+        case 1:
+          hosts_.pause(two[0]);
+          break;
+        case 2:
+          hosts_.cut(two[0], two[1]);
+          break;
+        case 3:
+          hosts_.etcd().kill(two[0]);
+          break;
+        case 4:
+          hosts_.heal();
+          break;
+        default:
+          launch(machines_, 0s);
+      }
+      wait(4s);
+    }
+  }
+
+  void wipe_a_disk() {
+    const std::string host = random_.pick(voters());
+    if (random_.percent(30)) crash(machines_);
+    wipe(host);
+    wait(10s);
+  }
+
+  /// The next blow falls while the first host's new member is being made.
+  void wipe_a_disk_twice() {
+    const std::string host = random_.pick(voters());
+    wipe(host);
+    hosts_.launch(host, options_);
+    world_.run_until([&] { return folder(host).member.id != 0; }, 30s);
+    wait(300ms);
+    wipe(host);
+  }
+
+  void restore_an_old_disk() {
+    const std::string host = random_.pick(voters());
+    const Folder snapshot = folder(host);
+    if (random_.percent(50)) stop_and_start_again();
+    become_whole();
+    crash(random_.percent(30) ? machines_ : Names{host});
+    folder(host) = snapshot;
+  }
+
+  /// Some members miss commits, and one forgets them. Together they are a majority, and must not go
+  /// on without the members that remember, which are away.
+  void leave_only_absent_witnesses() {
+    Names witnesses = shuffled(voters());
+    const std::string forgetful = witnesses.back();
+    const Names lagging(witnesses.begin(), witnesses.begin() + (std::ssize(witnesses) - 1) / 2);
+    witnesses = Names(witnesses.begin() + std::ssize(lagging), witnesses.end() - 1);
+    if (random_.percent(50)) hosts_.stop_cleanly(forgetful);
+    const Folder snapshot = random_.percent(80) ? folder(forgetful) : Folder();
+    become_whole();
+    for (const std::string& host : lagging) isolate(host);
+    // Otherwise spare hosts would be given members, and would be witnesses too.
+    for (const std::string& host : machines_)
+      hosts_.at(host).is_cut_from_etcd = !folder(host).has_member;
+    goes_on();
+    world_.run_for(1s);
+    hosts_.crash(forgetful);
+    folder(forgetful) = snapshot;
+    for (const std::string& host : witnesses)
+      random_.percent(50) ? hosts_.pause(host) : hosts_.crash(host);
+    if (random_.percent(50)) crash(lagging);
+    hosts_.heal_cuts();
+    launch(lagging, 0s);
+    hosts_.launch(forgetful, options_);
+    wait(30s);
+  }
+
+  /// Each loss follows the first commit after the last.
+  void lose_machines_for_good() {
+    const size_t left = random_.between(3, machines_.size() - 1);
+    for (bool is_first = true; machines_.size() > left && !voters().empty(); is_first = false) {
+      const bool may_wait = !is_first || machines_.size() < 5;
+      const uint64_t waits = store().waits;
+      const Names victims = voters();
+      lose(random_.percent(50) ? victims.front() : random_.pick(victims));
+      goes_on();
+      if (!may_wait && store().waits != waits) hosts_.report("a first loss has made a commit wait");
+    }
+  }
+
+  /// The paused voter is being replaced when another is lost. Once it wakes there is a quorum.
+  void pause_a_voter_and_lose_another() {
+    const Names victims = shuffled(voters());
+    for (const std::string& host : machines_)
+      hosts_.at(host).is_cut_from_etcd = !folder(host).has_member;
+    hosts_.pause(victims[0]);
+    wait(victims.size() == 3 ? 20s : 5s);
+    lose(victims[1]);
+  }
+
+  void stop_and_start_again() {
+    for (const std::string& host : shuffled(machines_)) {
+      hosts_.end_job(host);
+      hosts_.stop_cleanly(host);
+      if (random_.percent(50)) hosts_.launch(host, options_);
+      wait(500ms);
+    }
+  }
+
+  /// With three voters that takes a clean stop, and with five it doesn't.
+  void start_again_without_a_voter() {
+    const Names before = voters();
+    Names others = machines_;
+    std::erase(others, random_.pick(before));
+    for (const std::string& host : machines_) {
+      before.size() >= 5 ? hosts_.crash(host) : hosts_.stop_cleanly(host);
+    }
+    launch(others, 1s);
+    goes_on();
+  }
+
+  /// One host starts the next job, on the other store, before the others hear that this one is
+  /// over.
+  void run_another_job() {
+    const Names order = shuffled(machines_);
+    options_.store = 1 - options_.store;
+    options_.listed = machines_;
+    // The other store may have had its members on machines that are gone by now.
+    if (store().epoch != 0 && machines_ != hosts_.names()) return rebuild_after_a_blackout();
+    hosts_.stop_cleanly(order[0]);
+    hosts_.launch(order[0], options_);
+    wait(800ms);
+    for (size_t i = 1; i < order.size(); ++i) hosts_.end_job(order[i]);
+    for (size_t i = 1; i < order.size(); ++i) {
+      wait(3s);
+      hosts_.stop_cleanly(order[i]);
+      hosts_.launch(order[i], options_);
+    }
+  }
+
+  /// Most hosts have their disks unmounted, and the others are late.
+  void start_with_most_folders_empty() {
+    crash(machines_);
+    std::map<std::string, Folder> unmounted;
+    for (const std::string& host : some(machines_.size() / 2 + 1)) {
+      unmounted[host] = std::exchange(folder(host), {});
+      hosts_.launch(host, options_);
+    }
+    world_.run_for(60s);
+    crash(machines_);
+    for (const auto& [host, real] : unmounted) folder(host) = real;
+  }
+
+  // ---- Faults that need the operator
+
+  void lose_every_member() {
+    crash(machines_);
+    for (const std::string& host : machines_) {
+      folder(host).has_member = false;
+      folder(host).member = {};
+    }
+    expect_advice();
+    rebuild_after_a_blackout();
+  }
+
+  /// More than Raft can bear. The workers' disks are all that shows it.
+  void restore_every_member() {
+    std::map<std::string, Folder> snapshots;
+    for (const std::string& host : machines_) snapshots[host] = folder(host);
+    for (int commit = 0; commit < 3; ++commit) goes_on();
+    crash(machines_);
+    for (auto& [host, snapshot] : snapshots) {
+      snapshot.commit = folder(host).commit;
+      folder(host) = snapshot;
+    }
+    expect_advice();
+    rebuild_after_a_blackout();
+  }
+
+  /// Between the tries the hosts may be started without the option.
+  void interrupt_a_rebuilding() {
+    for (int tries = 0; tries < 3; ++tries) {
+      crash(machines_);
+      launch_to_rebuild();
+      wait(random_.pick<Duration>({200ms, 3s}));
+      crash(some(random_.between(1, machines_.size())));
+      wait(1s);
+      crash(machines_);
+      if (random_.percent(50)) continue;
+      launch(machines_, 1s);
+      world_.run_for(20s);
+    }
+    rebuild_after_a_blackout();
+  }
+
+  void expect_advice() {
+    const uint64_t epoch = store().epoch;
+    launch(machines_, 1s);
+    const auto is_advised = [this](const std::string& host) {
+      return hosts_.at(host).error.ends_with("--rebuild-ledger");
+    };
+    const bool advised =
+        world_.run_until([&] { return std::ranges::all_of(machines_, is_advised); }, 200s);
+    if (!advised || store().epoch != epoch)
+      hosts_.report("the launchers don't stop and name the command");
+  }
+
+  void rebuild_after_a_blackout() {
+    crash(machines_);
+    launch_to_rebuild();
+  }
+
+  void launch_to_rebuild() {
+    options_.listed = machines_;
+    options_.rebuild = true;
+    launch(machines_, 100ms);
+    options_.rebuild = false;
+  }
+
+  // ---- Means
+
+  const Hosts::Store& store() const { return hosts_.store(options_.store); }
+  Folder& folder(const std::string& host) { return hosts_.at(host).folders.at(options_.store); }
+  Names voters() { return hosts_.voters(options_.store); }
+  void wait(Duration at_most) { world_.run_for(random_.between(0s, at_most)); }
+
+  static Names sorted(Names names) {
+    std::ranges::sort(names);
+    return names;
+  }
+  Names shuffled(Names names) {
+    for (size_t i = names.size(); i > 1; --i) std::swap(names[i - 1], names[random_.below(i)]);
+    return names;
+  }
+  Names some(size_t count) {
+    Names names = shuffled(machines_);
+    names.resize(count);
+    return names;
+  }
+
+  void launch(const Names& names, Duration spread) {
+    for (const std::string& host : shuffled(names)) {
+      hosts_.launch(host, options_);
+      wait(spread / names.size());
+    }
+  }
+  void crash(const Names& names) {
+    for (const std::string& host : names) hosts_.crash(host);
+  }
+  void wipe(const std::string& host) {
+    hosts_.crash(host);
+    folder(host) = {};
+  }
+  void lose(const std::string& host) {
+    wipe(host);
+    std::erase(machines_, host);
+  }
+  void isolate(const std::string& host) {
+    for (const std::string& other : machines_) hosts_.cut(host, other);
+  }
+
+  void goes_on() {
+    const Duration since = world_.now();
+    if (!world_.run_until([&] { return store().commit_began > since; }, kPatience)) {
+      hosts_.report("the job does not go on");
+    }
+  }
+
+  /// Every machine works, and the ledger has as many healthy voters as they allow, and no others.
+  void become_whole() {
+    hosts_.heal();
+    launch(machines_, 1s);
+    const size_t wanted = machines_.size() >= 5 ? 5 : machines_.size() >= 3 ? 3 : 1;
+    const auto is_whole = [&] {
+      const size_t healthy = hosts_.healthy_voters(options_.store);
+      return healthy >= wanted && healthy == voters().size() &&
+             std::ranges::all_of(
+                 machines_, [this](const std::string& host) { return hosts_.is_working(host); });
+    };
+    for (const Duration limit = world_.now() + kPatience; world_.now() < limit;) {
+      goes_on();
+      // Long enough for every launcher to hear of the last change.
+      world_.run_for(1s);
+      if (!is_whole()) continue;
+      world_.run_for(1s);
+      if (is_whole()) return;
+    }
+    hosts_.report("the job does not become whole");
+  }
+
+  struct Kind {
+    const char* name;
+    void (Faults::*inflict)();
+    size_t fewest_machines;
+  };
+#define EA_FAULT(name, fewest_machines) \
+  Kind { #name, &Faults::name, fewest_machines }
+  static constexpr std::array kStarts = {EA_FAULT(start_with_late_hosts, 2),
+                                         EA_FAULT(start_with_a_power_failure, 2),
+                                         EA_FAULT(start_with_new_and_two_creators, 3)};
+  static constexpr std::array kKinds = {EA_FAULT(crash_some, 2),
+                                        EA_FAULT(crash_one_for_long, 3),
+                                        EA_FAULT(pause_some, 2),
+                                        EA_FAULT(pause_briefly, 2),
+                                        EA_FAULT(cut_one_off, 3),
+                                        EA_FAULT(storm, 2),
+                                        EA_FAULT(wipe_a_disk, 3),
+                                        EA_FAULT(wipe_a_disk_twice, 3),
+                                        EA_FAULT(restore_an_old_disk, 3),
+                                        EA_FAULT(leave_only_absent_witnesses, 3),
+                                        EA_FAULT(lose_machines_for_good, 4),
+                                        EA_FAULT(pause_a_voter_and_lose_another, 4),
+                                        EA_FAULT(stop_and_start_again, 2),
+                                        EA_FAULT(start_again_without_a_voter, 3),
+                                        EA_FAULT(run_another_job, 2),
+                                        EA_FAULT(start_with_most_folders_empty, 3),
+                                        EA_FAULT(lose_every_member, 2),
+                                        EA_FAULT(restore_every_member, 2),
+                                        EA_FAULT(interrupt_a_rebuilding, 2)};
+#undef EA_FAULT
+
+  World& world_;
+  Random& random_;
+  Hosts hosts_;
+  /// Those that have not been lost for good.
+  Names machines_;
+  LaunchOptions options_;
+};
+
+}  // namespace
+
+LaunchersOutcome simulate_launchers(uint64_t seed, bool verbose) {
+  World world(seed);
+  return Faults(world, verbose).run();
+}
+
+}  // namespace epocharray::sim

@@ -1,0 +1,509 @@
+#include "sim/launchers/sim_hosts.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace epocharray::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using Member = EtcdModel::Member;
+
+constexpr Duration kLatency = 2ms;
+constexpr Duration kCallLimit = 4s;
+/// As in sync/commit_point.cc.
+constexpr Duration kMemberPatience = 20s;
+
+/// A client of the model, as EtcdClient is of etcd.
+class Api final : public EtcdApi {
+ public:
+  Api(Loop& loop, Hosts& hosts, std::string self)
+      : loop_(loop), hosts_(hosts), self_(std::move(self)) {}
+
+  Api& aim(uint64_t ledger, std::vector<std::string> endpoints) {
+    ledger_ = ledger;
+    endpoints_ = std::move(endpoints);
+    return *this;
+  }
+
+  /// The state at some moment during the call, and the term then.
+  Task<std::pair<const Entry*, uint64_t>> read() {
+    const Member* leader = co_await find(true, kCallLimit);
+    const std::pair result(leader->files->applied, leader->files->term);
+    co_await delay();
+    co_return result;
+  }
+  /// After an exception the change may or may not take effect.
+  Task<> write(std::function<bool(Entry&)> change) {
+    Member* leader = co_await find(true, kCallLimit);
+    const std::string host = leader->host;
+    const Entry* entry = hosts_.etcd().propose(*leader, change);
+    for (const Time limit = loop_.now() + 1500ms; loop_.now() < limit;) {
+      co_await delay();
+      if (entry == nullptr) throw std::runtime_error("refused");
+      leader = hosts_.etcd().serving(host, host, 0);
+      if (leader != nullptr && EtcdModel::has_applied(*leader, entry)) co_return;
+      co_await sleep(loop_, 50ms);
+    }
+    throw std::runtime_error("no answer in time");
+  }
+
+  Task<StatusReading> read_status() override {
+    const auto [entry, term] = co_await read();
+    const StatusReading reading{entry->status, entry->status_revision, entry->revision, term};
+    co_return reading;
+  }
+  Task<> write_status(uint64_t revision, ClusterStatus status) override {
+    return write([revision, status](Entry& entry) {
+      entry.status = status;
+      return std::exchange(entry.status_revision, ++entry.revision) == revision;
+    });
+  }
+  Task<> register_host() override {
+    return write([this](Entry& entry) {
+      entry.hosts.insert(self_);
+      return true;
+    });
+  }
+  Task<std::vector<std::string>> registered_hosts() override {
+    const auto [entry, term] = co_await read();
+    co_return std::vector<std::string>(entry->hosts.begin(), entry->hosts.end());
+  }
+  Task<SavedEpochs> last_commit() override {
+    const auto [entry, term] = co_await read();
+    SavedEpochs commit;
+    if (entry->history != 0) commit[entry->history] = entry->epoch;
+    co_return commit;
+  }
+  Task<Probe> probe() override {
+    const Member* member = co_await find(false, 1s);
+    const MemberFiles& files = *member->files;
+    const Probe probe{files.cluster, files.id, member->leader_id, files.term, files.applied->index};
+    co_await delay();
+    co_return probe;
+  }
+  Task<std::vector<EtcdMember>> list_members() override {
+    const Member* member = co_await find(false, kCallLimit);
+    const Member* leader = hosts_.etcd().leader_for(*member);
+    const Entry* state = (leader != nullptr ? leader : member)->files->applied;
+    co_await delay();
+    co_return state->members;
+  }
+  Task<> add_learner(std::string host) override {
+    return write([host, id = loop_.random()](Entry& entry) {
+      const auto is_in_the_way = [&](const EtcdMember& member) {
+        return member.learner || member.host == host;
+      };
+      if (std::ranges::any_of(entry.members, is_in_the_way)) return false;
+      entry.members.push_back({id, host, true});
+      return true;
+    });
+  }
+  Task<> promote(uint64_t id) override {
+    return write([id](Entry& entry) {
+      const auto member = std::ranges::find(entry.members, id, &EtcdMember::id);
+      return member != entry.members.end() && std::exchange(member->learner, false);
+    });
+  }
+  Task<> remove(uint64_t id) override {
+    return write([id](Entry& entry) {
+      entry.removed.insert(id);
+      return std::erase_if(entry.members,
+                           [id](const EtcdMember& member) { return member.id == id; }) != 0;
+    });
+  }
+  Task<> compact(uint64_t) override { return delay(); }
+
+ private:
+  Task<> delay() { return sleep(loop_, hosts_.world().random().latency(kLatency)); }
+
+  /// Use the result before the next wait.
+  Task<Member*> find(bool wants_leader, Duration patience) {
+    for (const Time limit = loop_.now() + patience; loop_.now() < limit; ++turn_) {
+      co_await delay();
+      Member* member = hosts_.etcd().serving(self_, endpoints_[turn_ % endpoints_.size()], ledger_);
+      if (member != nullptr && wants_leader) member = hosts_.etcd().leader_for(*member);
+      if (member != nullptr) co_return member;
+      const Duration refused_or_timed_out = hosts_.world().random().percent(50) ? 50ms : 650ms;
+      co_await sleep(loop_, refused_or_timed_out);
+    }
+    throw std::runtime_error("no answer in time");
+  }
+
+  Loop& loop_;
+  Hosts& hosts_;
+  const std::string self_;
+  uint64_t ledger_ = 0;
+  std::vector<std::string> endpoints_;
+  size_t turn_ = 0;
+};
+
+}  // namespace
+
+/// One launcher process: the simulated LedgerEnv, the agent on it, and the stand-in for workers.
+class Launcher final : public LedgerEnv {
+ public:
+  Launcher(Hosts& hosts, Host& host, const LaunchOptions& options)
+      : hosts_(hosts),
+        host_(host),
+        loop_(*host.loop),
+        store_(options.store),
+        folder_(host.folders.at(options.store)),
+        any_voter_(loop_, hosts, host.name),
+        own_member_(loop_, hosts, host.name) {
+    const uint64_t token = std::exchange(host.tokens_in_memory.at(store_), 0);
+    is_intact_ = token != 0 && token == folder_.stop_token;
+    agent_.emplace(loop_, *this,
+                   LedgerAgent::Options{.hosts = options.listed,
+                                        .self = host.name,
+                                        .may_be_new = options.may_be_new,
+                                        .rebuild = options.rebuild,
+                                        .failure_timeout = Hosts::kFailureTimeout,
+                                        .start_timeout = 60s,
+                                        .unavailable_timeout = 120s,
+                                        .new_advice = "--new",
+                                        .rebuild_advice = "--rebuild-ledger"});
+    scope_.spawn(work());
+  }
+  ~Launcher() override { hosts_.etcd().stop(host_.name); }
+
+  bool is_working() const { return workers_started_ && !job_is_over_; }
+  void end_job() { job_is_over_ = true; }
+  void leave_stop_token() {
+    if (is_intact_) host_.tokens_in_memory.at(store_) = folder_.stop_token = loop_.random() | 1;
+  }
+
+  void log(std::string_view message) override { hosts_.log(host_.name, message); }
+
+  Task<std::vector<LauncherStatus>> poll(std::vector<std::string> names,
+                                         PollOptions options) override {
+    Random& random = hosts_.world().random();
+    co_await sleep(loop_, random.latency(kLatency));
+    std::vector<LauncherStatus> answers;
+    for (const std::string& name : names) {
+      const Launcher* other = hosts_.at(name).launcher.get();
+      if (other != nullptr && hosts_.reaches(host_.name, name))
+        answers.push_back(other->status(options.with_disks));
+    }
+    const bool times_out = answers.size() < names.size() && random.percent(50);
+    const Duration wait = times_out ? options.patience : random.latency(kLatency);
+    co_await sleep(loop_, wait);
+    co_return answers;
+  }
+
+  Found examine_folder() override {
+    return {folder_.binding, !folder_.commit.empty(), folder_.commit, folder_.progress, is_intact_};
+  }
+  void save(const LedgerBinding& binding) override {
+    if (hosts_.stores_.at(1 - store_).ledgers.contains(binding.ledger)) {
+      hosts_.report(host_.name + " has joined the ledger of the other job's store");
+    }
+    if (binding.members != folder_.binding.members)
+      log(fmt::format("{:04x} has members {}", uint16_t(binding.ledger), describe(binding)));
+    folder_.binding = binding;
+  }
+  void save_progress(uint64_t index) override { folder_.progress = index; }
+
+  MemberState member_state() const override {
+    if (!folder_.has_member) return MemberState::none;
+    const Member* member = hosts_.etcd().member_on(host_.name);
+    if (member == nullptr) return MemberState::held;
+    return member->is_failing ? MemberState::failing : MemberState::started;
+  }
+  void note_healthy() override {
+    if (Member* member = hosts_.etcd().member_on(host_.name))
+      member->is_failing = member->may_join = false;
+    is_intact_ = true;
+  }
+  void start_member() override {
+    log("starts its member");
+    hosts_.etcd().start(host_.name, folder_.member, false);
+  }
+  void start_learner(const std::vector<EtcdMember>&) override {
+    erase_member();
+    folder_.has_member = true;
+    folder_.member.cluster = folder_.binding.ledger;
+    hosts_.etcd().start(host_.name, folder_.member, true);
+  }
+  void erase_member() override {
+    hosts_.etcd().stop(host_.name);
+    folder_.has_member = is_intact_ = false;
+    folder_.member = {};
+    folder_.progress = 0;
+  }
+
+  Task<LedgerBinding> create_ledger(ClusterStatus status, std::string record) override {
+    erase_member();
+    folder_.has_member = true;
+    hosts_.etcd().start_new_cluster(host_.name, folder_.member);
+    const MemberFiles files = folder_.member;
+    hosts_.stores_.at(store_).ledgers.insert(files.cluster);
+    status.members = files.applied->members;
+    const uint64_t history = record.empty() ? 0 : loop_.random() | 1;
+    const std::function<bool(Entry&)> first_write = [&](Entry& entry) {
+      entry.status = status;
+      entry.status_revision = ++entry.revision;
+      entry.history = history;
+      entry.epoch = record.empty() ? 0 : std::stoull(record);
+      return true;
+    };
+    co_await aim_at_own_member(files.cluster).write(first_write);
+    const LedgerBinding binding{
+        .ledger = files.cluster, .members = status.members, .member_id = files.id};
+    co_return binding;
+  }
+  Api& etcd(const LedgerBinding& binding) override {
+    std::vector<EtcdMember> voters = binding.members;
+    std::erase_if(voters, [](const EtcdMember& member) { return member.learner; });
+    return any_voter_.aim(binding.ledger, hosts_of(voters));
+  }
+  EtcdApi& local_etcd(uint64_t ledger) override { return aim_at_own_member(ledger); }
+
+  std::vector<std::string> summarize_disks() override {
+    return {std::to_string(folder_.commit.empty() ? 0 : folder_.commit.begin()->second)};
+  }
+  Rebuilt plan_rebuild(const std::vector<std::string>& disks) override {
+    const auto epoch_of = [](const std::string& disk) { return std::stoull(disk); };
+    return {*std::ranges::max_element(disks, {}, epoch_of), "rebuilt"};
+  }
+
+ private:
+  Api& aim_at_own_member(uint64_t ledger) { return own_member_.aim(ledger, {host_.name}); }
+
+  static std::string describe(const LedgerBinding& binding) {
+    std::string text;
+    for (const EtcdMember& member : binding.members)
+      text += member.host + (member.learner ? "(learner) " : " ");
+    return text;
+  }
+
+  LauncherStatus status(bool with_disks) const {
+    LauncherStatus status = agent_->status(with_disks);
+    status.job_is_over = job_is_over_;
+    if (workers_started_) status.workers_age_ms = 1 + (loop_.now() - *workers_started_) / 1ms;
+    return status;
+  }
+
+  Task<> work() {
+    try {
+      co_await agent_->wait_until_ready();
+    } catch (const std::exception& error) {
+      log(host_.error = error.what());
+      hosts_.world().schedule(0s, [&hosts = hosts_, name = host_.name] {
+        if (!hosts.at(name).error.empty()) hosts.stop_cleanly(name);
+      });
+      co_return;
+    }
+    log("is ready");
+    workers_started_ = loop_.now();
+    while (!job_is_over_) {
+      co_await sleep(loop_, hosts_.world().random().between(20ms, 300ms));
+      try {
+        if (is_root()) co_await commit();
+      } catch (const std::runtime_error&) {
+        // The ledger was out of reach, or another commit came first.
+      }
+    }
+  }
+
+  /// The hosts whose workers could take part in a commit of this one's.
+  std::vector<Launcher*> fellows() const {
+    std::vector<Launcher*> found;
+    for (auto& [name, host] : hosts_.hosts_) {
+      Launcher* other = host.launcher.get();
+      if (other == nullptr || !other->is_working() || !hosts_.reaches(host_.name, name)) continue;
+      if (other->agent_->binding().ledger == agent_->binding().ledger) found.push_back(other);
+    }
+    return found;
+  }
+
+  bool is_root() const {
+    std::vector<Launcher*> job = fellows();
+    std::erase_if(job, [](const Launcher* other) { return other->host_.is_cut_from_etcd; });
+    return job.size() >= 2 && job.front() == this &&
+           hosts_.world().now() >= hosts_.recovering_until_;
+  }
+
+  /// As CommitPoint does it.
+  bool may_commit(Ledger::Slack slack) {
+    if (slack == Ledger::Slack::enough) wants_machine_since_.reset();
+    if (slack != Ledger::Slack::wants_machine) return slack == Ledger::Slack::enough;
+    if (!wants_machine_since_ || waited_in_ != hosts_.recovering_until_)
+      wants_machine_since_ = loop_.now();
+    waited_in_ = hosts_.recovering_until_;
+    return fellows().size() < 3 || loop_.now() - *wants_machine_since_ >= kMemberPatience;
+  }
+
+  /// Unlike real workers, it does not compare the ledger with its own disk first.
+  Task<> commit() {
+    Hosts::Store& store = hosts_.stores_.at(store_);
+    const uint64_t saved_before = store.epoch;
+    const Duration began = hosts_.world().now();
+    Api& api = etcd(agent_->binding());
+    const auto [state, term] = co_await api.read();
+    const StatusReading reading{.status = state->status, .term = term};
+    if (!may_commit(reading.slack())) {
+      ++store.waits;
+      log(fmt::format("a commit waits in term {}: tolerance {} in term {}", term,
+                      state->status.tolerance, state->status.term));
+      co_return;
+    }
+    const uint64_t history = state->history != 0 ? state->history : loop_.random() | 1;
+    const uint64_t epoch = state->epoch + 1;
+    const std::function<bool(Entry&)> swap = [&](Entry& entry) {
+      entry.history = history;
+      return ++entry.epoch == epoch;
+    };
+    co_await api.write(swap);
+    const std::vector<Launcher*> job = fellows();
+    if (job.size() < 2 || !is_root()) co_return;  // The sync would not return.
+    if (saved_before != 0 && state->history == 0)
+      hosts_.report("a second store was begun beside the first");
+    if (epoch <= saved_before || !store.epochs.insert(epoch).second)
+      hosts_.report(
+          fmt::format("{} has committed epoch {} after epoch {}", host_.name, epoch, store.epoch));
+    store.epoch = std::max(store.epoch, epoch);
+    store.commit_began = began;
+    if (epoch < store.epoch) co_return;  // A later sync has returned first.
+    for (Launcher* other : job) other->folder_.commit = {{history, epoch}};
+  }
+
+  Hosts& hosts_;
+  Host& host_;
+  Loop& loop_;
+  const int store_;
+  Folder& folder_;
+  Api any_voter_;
+  Api own_member_;
+  bool is_intact_ = false;
+  bool job_is_over_ = false;
+  std::optional<Time> workers_started_;
+  std::optional<Time> wants_machine_since_;
+  Duration waited_in_{};
+  std::optional<LedgerAgent> agent_;
+  Scope scope_;
+};
+
+Hosts::Hosts(World& world, int count, bool verbose)
+    : world_(world),
+      verbose_(verbose),
+      etcd_(world, [this](const std::string& from, const std::string& to) {
+        return reaches(from, to) &&
+               (from == to || !(at(from).is_cut_from_etcd || at(to).is_cut_from_etcd));
+      }) {
+  for (int number = 0; number < count; ++number) {
+    const std::string name(1, char('a' + number));
+    hosts_[name].name = name;
+  }
+}
+
+Hosts::~Hosts() {
+  for (const std::string& name : names()) crash(name);
+}
+
+std::vector<std::string> Hosts::names() const {
+  std::vector<std::string> names;
+  names.reserve(hosts_.size());
+  for (const auto& [name, host] : hosts_) names.push_back(name);
+  return names;
+}
+
+void Hosts::launch(const std::string& name, const LaunchOptions& options) {
+  Host& host = at(name);
+  if (host.launcher) return;
+  log(name, fmt::format("is launched on store {}{}", options.store,
+                        options.rebuild ? " to rebuild it" : ""));
+  host.error.clear();
+  host.loop = &world_.new_loop();
+  host.launcher = std::make_unique<Launcher>(*this, host, options);
+}
+
+void Hosts::end_job(const std::string& name) {
+  if (at(name).launcher) at(name).launcher->end_job();
+}
+
+void Hosts::stop_cleanly(const std::string& name) {
+  if (at(name).launcher) at(name).launcher->leave_stop_token();
+  crash(name);
+}
+
+void Hosts::crash(const std::string& name) {
+  Host& host = at(name);
+  if (!host.launcher) return;
+  log(name, "ends");
+  host.loop->kill();
+  host.launcher.reset();
+  host.is_paused = false;
+  note_loss();
+}
+
+void Hosts::pause(const std::string& name) {
+  Host& host = at(name);
+  if (!host.launcher) return;
+  log(name, "is paused");
+  host.is_paused = true;
+  host.loop->pause();
+  note_loss();
+}
+
+void Hosts::cut(const std::string& one, const std::string& other) {
+  if (one != other) cuts_.insert(std::minmax(one, other));
+  note_loss();
+}
+
+void Hosts::heal_cuts() {
+  cuts_.clear();
+  for (auto& [name, host] : hosts_) host.is_cut_from_etcd = false;
+}
+
+void Hosts::heal() {
+  log("all", "are healed");
+  heal_cuts();
+  for (auto& [name, host] : hosts_) {
+    if (std::exchange(host.is_paused, false)) host.loop->resume();
+  }
+}
+
+void Hosts::note_loss() { recovering_until_ = world_.now() + kFailureTimeout * 3 / 2; }
+
+bool Hosts::reaches(const std::string& from, const std::string& to) const {
+  return !hosts_.at(from).is_paused && !hosts_.at(to).is_paused &&
+         !cuts_.contains(std::minmax(from, to));
+}
+
+bool Hosts::is_working(const std::string& name) {
+  return at(name).launcher && at(name).launcher->is_working();
+}
+
+std::vector<std::string> Hosts::voters(int store) {
+  for (const auto& [name, host] : hosts_) {
+    const Member* member = etcd_.serving(name, name, 0);
+    if (member == nullptr || member->files != &host.folders.at(store).member) continue;
+    if (etcd_.leader_for(*member) != member) continue;
+    std::vector<std::string> found{name};
+    for (const EtcdMember& listed : member->files->applied->members) {
+      if (!listed.learner && listed.host != name) found.push_back(listed.host);
+    }
+    return found;
+  }
+  return {};
+}
+
+size_t Hosts::healthy_voters(int store) {
+  return std::ranges::count_if(voters(store), [this](const std::string& name) {
+    const Member* member = etcd_.serving(name, name, 0);
+    return member != nullptr && etcd_.leader_for(*member) != nullptr;
+  });
+}
+
+void Hosts::report(std::string breach) {
+  log("BREACH", breach);
+  if (breach_.empty()) breach_ = std::move(breach);
+}
+
+void Hosts::log(std::string_view who, std::string_view message) const {
+  if (verbose_) fmt::print("{:8.3f} {}: {}\n", world_.now() / 1.0s, who, message);
+}
+
+}  // namespace epocharray::sim

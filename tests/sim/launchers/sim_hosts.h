@@ -1,0 +1,105 @@
+// Simulated hosts. Each runs a real LedgerAgent on the model of etcd, and in place of workers a
+// task that commits epoch after epoch. Every commit is checked: a store has one history, and its
+// epochs never repeat.
+#pragma once
+
+#include "hosts/ledger_agent.h"
+#include "sim/launchers/etcd_model.h"
+
+namespace epocharray::sim {
+
+/// One host's part of one store.
+struct Folder {
+  LedgerBinding binding;
+  bool has_member = false;
+  MemberFiles member;
+  uint64_t progress = 0;
+  uint64_t stop_token = 0;
+  /// What its workers' disks record.
+  SavedEpochs commit;
+};
+
+class Launcher;
+
+struct Host {
+  std::string name;
+  /// By store. A host can take turns between two.
+  std::array<Folder, 2> folders;
+  std::array<uint64_t, 2> tokens_in_memory{};
+  std::unique_ptr<Launcher> launcher;
+  SimLoop* loop = nullptr;
+  bool is_paused = false;
+  /// Only its launcher's port and its workers' are open.
+  bool is_cut_from_etcd = false;
+  /// Why its last launcher gave up, if it did.
+  std::string error;
+};
+
+struct LaunchOptions {
+  std::vector<std::string> listed;
+  int store = 0;
+  bool may_be_new = false;
+  bool rebuild = false;
+};
+
+class Hosts {
+ public:
+  static constexpr Duration kFailureTimeout = std::chrono::seconds(2);
+
+  Hosts(World& world, int count, bool verbose);
+  ~Hosts();
+
+  World& world() { return world_; }
+  EtcdModel& etcd() { return etcd_; }
+  Host& at(const std::string& name) { return hosts_.at(name); }
+  std::vector<std::string> names() const;
+
+  void launch(const std::string& host, const LaunchOptions& options);
+  /// Its workers leave the job, and its launcher says so, but stays.
+  void end_job(const std::string& host);
+  void stop_cleanly(const std::string& host);
+  void crash(const std::string& host);
+  void pause(const std::string& host);
+  void cut(const std::string& one, const std::string& other);
+  /// Ends every pause and every cut.
+  void heal();
+  void heal_cuts();
+
+  bool is_working(const std::string& host);
+  /// As etcd's leader has them, if there is one: the voters, the leader first.
+  std::vector<std::string> voters(int store);
+  /// Those of them that run, and follow that leader.
+  size_t healthy_voters(int store);
+
+  struct Store {
+    /// Of the syncs that have returned: all epochs, and the highest.
+    std::set<uint64_t> epochs;
+    uint64_t epoch = 0;
+    /// When the latest commit was begun, and how often one has waited for the ledger's members.
+    Duration commit_began{};
+    uint64_t waits = 0;
+    std::set<uint64_t> ledgers;
+  };
+  const Store& store(int number) const { return stores_.at(number); }
+  /// The first promise that was broken, or empty.
+  const std::string& breach() const { return breach_; }
+  void report(std::string breach);
+  void log(std::string_view who, std::string_view message) const;
+
+ private:
+  friend class Launcher;
+  bool reaches(const std::string& from, const std::string& to) const;
+  void note_loss();
+
+  World& world_;
+  const bool verbose_;
+  std::map<std::string, Host> hosts_;
+  std::set<std::pair<std::string, std::string>> cuts_;
+  EtcdModel etcd_;
+  std::array<Store, 2> stores_;
+  /// Workers take this long to notice a loss, and to wait for its leases.
+  Duration recovering_until_{};
+  std::string breach_;
+};
+
+}  // namespace epocharray::sim

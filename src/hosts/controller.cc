@@ -57,19 +57,22 @@ Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
     const Step step = is_useless ? Step::remove : learner->down_for ? Step::wait : Step::promote;
     return {step, learner->member, tolerance};
   }
-  const Spare spare = spares.empty() ? Spare() : spares.front();
-  Reconfiguration next{Step::add, {.host = spare.host, .launcher = spare.launcher}, tolerance};
-  if (down == nullptr) return voters < wanted ? next : Reconfiguration{.tolerance = tolerance};
-
-  // Of three voters, one that may yet come back is kept until its replacement votes.
-  const bool is_surplus = voters > kFewestForTolerance && (voters % 2 == 0 || voters > wanted);
-  if (down->is_gone || down->is_failing || is_surplus) {
-    next = {Step::remove, down->member, tolerance};
-  } else if (spares.empty()) {
-    return {.tolerance = tolerance};
+  if (down == nullptr && voters < wanted) {
+    return {Step::add, {.host = spares[0].host, .launcher = spares[0].launcher}, tolerance};
   }
-  if (!down->is_gone && down->down_for < patience * (tolerance > 0 ? 3 : 1)) next.step = Step::wait;
-  return next;
+  if (down == nullptr) return {.tolerance = tolerance};
+  // Two voters are no safer than two of three, and the third may yet come back. So it is removed
+  // only for a spare that has reached the ledger since, and is not cut off with it.
+  const auto is_in_touch = [down](const Spare& spare) {
+    return spare.out_of_touch_for < down->down_for;
+  };
+  if (voters <= kFewestForTolerance && !down->is_gone && !down->is_failing &&
+      std::ranges::none_of(spares, is_in_touch)) {
+    const bool has_hope = !spares.empty() && down->down_for < kTimeToStart;
+    return {has_hope ? Step::wait : Step::none, down->member, tolerance};
+  }
+  const bool is_due = down->is_gone || down->down_for >= patience * (tolerance > 0 ? 3 : 1);
+  return {is_due ? Step::remove : Step::wait, down->member, tolerance};
 }
 
 Controller::Controller(Loop& loop, LedgerEnv& env, const Setup& setup)
@@ -107,14 +110,9 @@ Task<bool> Controller::reconcile() {
   status_ = {.tentative = last.status.tentative && !most_hosts_have_joined(),
              .outdated = last.status.outdated || outdated,
              .term = setup_.term};
-  std::vector<MemberHealth> health;
-  for (const EtcdMember& member : members) {
-    health.push_back(judge(member, last.status));
-    status_.members.push_back(health.back().member);
-  }
-  warn_of_broken_hosts(health);
-  const Duration patience = std::min(setup_.failure_timeout, kTimeToStart);
-  const Reconfiguration change = plan_reconfiguration(health, find_spares(members), patience);
+  status_.members = members;
+  for (EtcdMember& member : status_.members) member.launcher = launcher_of(member, last.status);
+  const Reconfiguration change = plan();
   const bool is_hopeful = change.step == Step::promote || !has_failed_before(change.member);
   status_.tolerance = change.tolerance;
   status_.reconfiguring = !has_surveyed_ || (change.step != Step::none && is_hopeful);
@@ -138,7 +136,7 @@ Task<> Controller::survey_forever() {
       std::ranges::advance(next, kHostsAskedAtOnce, hosts.end());
       const std::vector<std::string> batch(first, next);
       co_await refresh(batch);
-      if (!status_.tentative && std::ssize(find_spares(status_.members)) >= kMostVoters) break;
+      if (!status_.tentative && std::ssize(find_spares()) >= kMostVoters) break;
     }
     has_surveyed_ = true;
     co_await sleep(loop_, kRoundAtRest);
@@ -147,22 +145,37 @@ Task<> Controller::survey_forever() {
 
 Task<> Controller::refresh(std::vector<std::string> hosts) {
   const LedgerEnv::PollOptions options;
+  const Time asked_at = loop_.now();
   const std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
   for (const std::string& host : hosts) hosts_.erase(host);
   for (const LauncherStatus& answer : answers) {
     const bool belongs =
         answer.state >= LauncherState::waiting && answer.binding.ledger == setup_.ledger;
     if (belongs) merge_into(saved_epochs_, answer.saved_epochs);
+    in_touch_at_[answer.host] = asked_at - answer.out_of_touch_ms * 1ms;
     if (belongs || answer.binding.ledger == 0) hosts_[answer.host] = answer;
   }
 }
 
-MemberHealth Controller::judge(EtcdMember member, const ClusterStatus& last) {
+/// 0 for a voter, and for a learner that another controller added and did not get to announce.
+uint64_t Controller::launcher_of(const EtcdMember& member, const ClusterStatus& last) const {
+  if (!member.learner) return 0;
   const auto listed = std::ranges::find(last.members, member.id, &EtcdMember::id);
-  if (member.learner && listed != last.members.end()) member.launcher = listed->launcher;
-  if (member.learner && listed == last.members.end() && latest_added_.host == member.host) {
-    member.launcher = latest_added_.launcher;
-  }
+  if (listed != last.members.end()) return listed->launcher;
+  return latest_added_.host == member.host ? latest_added_.launcher : 0;
+}
+
+Reconfiguration Controller::plan() {
+  std::vector<MemberHealth> members;
+  for (const EtcdMember& member : status_.members) members.push_back(judge(member));
+  warn_of_broken_hosts(members);
+  const Duration patience = std::min(setup_.failure_timeout, kTimeToStart);
+  const Reconfiguration change = plan_reconfiguration(members, find_spares(), patience);
+  if (change.step == Step::none && change.tolerance > 0) failed_launchers_.clear();
+  return change;
+}
+
+MemberHealth Controller::judge(const EtcdMember& member) {
   MemberHealth health{member};
   if (const auto found = hosts_.find(member.host); found != hosts_.end()) {
     const LauncherStatus& host = found->second;
@@ -180,13 +193,13 @@ MemberHealth Controller::judge(EtcdMember member, const ClusterStatus& last) {
   return health;
 }
 
-std::vector<Spare> Controller::find_spares(const std::vector<EtcdMember>& members) const {
+std::vector<Spare> Controller::find_spares() const {
   std::vector<Spare> spares;
   for (const std::string& name : setup_.known_hosts) {
     const auto host = hosts_.find(name);
     if (host == hosts_.end() || !host->second.busy || host->second.job_is_over) continue;
-    if (std::ranges::count(members, name, &EtcdMember::host) != 0) continue;
-    spares.push_back({name, host->second.launcher});
+    if (std::ranges::count(status_.members, name, &EtcdMember::host) != 0) continue;
+    spares.push_back({name, host->second.launcher, loop_.now() - in_touch_at_.at(name)});
   }
   std::ranges::stable_partition(
       spares, [this](const Spare& spare) { return !has_failed_before({.host = spare.host}); });
@@ -239,16 +252,21 @@ Task<bool> Controller::is_outdated() {
 }
 
 Task<> Controller::carry_out(Reconfiguration change) {
+  if (change.step == Step::none || change.step == Step::wait) co_return;
+  // This round may have waited for a silent host, or have been paused. A change that counted on a
+  // member which was lost meanwhile could cost the quorum, so those that answered are asked again.
+  std::vector<std::string> asked = hosts_of(status_.members);
+  std::erase_if(asked, [this](const std::string& host) { return !hosts_.contains(host); });
+  co_await refresh(asked);
+  if (plan() != change) co_return;
+
   const EtcdMember& member = change.member;
   if (change.step == Step::add) {
     latest_added_ = {member.host, member.launcher};
     co_await etcd_.add_learner(member.host);
   } else if (change.step == Step::promote) {
-    // The round may have waited a second for a silent voter, and a promotion can raise the quorum.
-    const std::vector<std::string> asked{member.host};
-    co_await refresh(asked);
-    if (!judge(member, status_).down_for) co_await etcd_.promote(member.id);
-  } else if (change.step == Step::remove) {
+    co_await etcd_.promote(member.id);
+  } else {
     co_await etcd_.remove(member.id);
     if (down_since_.erase(member.id) == 0) co_return;
     env_.log(fmt::format("the ledger's member on {} does not answer, and is removed", member.host));

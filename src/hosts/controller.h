@@ -22,6 +22,8 @@ struct MemberHealth {
 struct Spare {
   std::string host;
   uint64_t launcher = 0;
+  /// Since the ledger last answered its launcher.
+  Duration out_of_touch_for{};
 };
 
 struct Reconfiguration {
@@ -31,12 +33,13 @@ struct Reconfiguration {
   EtcdMember member;
   /// As in ClusterStatus.
   int tolerance = 0;
+  bool operator==(const Reconfiguration&) const = default;
 };
 
 /// The next change to the members, which aims at five voters from five hosts up, and at three from
-/// three. A voter may be down for `patience`, or three times that while the ledger can spare it.
-/// Its replacement catches up and is promoted before it is removed, so a voter that was only paused
-/// can restore the quorum for as long as possible. `spares` has the best first. Does no I/O.
+/// three. A voter may be down for `patience`, or three times that while the ledger can spare it. It
+/// is replaced by remove, add as a learner, promote, so no step raises the quorum before the new
+/// member can vote. `spares` has the best first. Does no I/O.
 Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
                                      std::span<const Spare> spares, Duration patience);
 
@@ -62,8 +65,11 @@ class Controller {
   Task<> survey_forever();
   Task<> refresh(std::vector<std::string> hosts);
 
-  MemberHealth judge(EtcdMember member, const ClusterStatus& last);
-  std::vector<Spare> find_spares(const std::vector<EtcdMember>& members) const;
+  uint64_t launcher_of(const EtcdMember& member, const ClusterStatus& last) const;
+  /// For the members in `status_`, by the latest answers.
+  Reconfiguration plan();
+  MemberHealth judge(const EtcdMember& member);
+  std::vector<Spare> find_spares() const;
   bool has_failed_before(const EtcdMember& member) const;
   void warn_of_broken_hosts(std::span<const MemberHealth> members);
   bool most_hosts_have_joined() const;
@@ -78,6 +84,7 @@ class Controller {
 
   /// The latest answer of each host that is of this store, or of none yet. Silence erases it.
   std::map<std::string, LauncherStatus> hosts_;
+  std::map<std::string, Time> in_touch_at_;
   bool has_surveyed_ = false;
   ClusterStatus status_{.tentative = true};
   /// By member id.

@@ -63,9 +63,11 @@ void remove_sockets(const fs::path& folder) {
   for (const char* socket : {kClientSocket, kPeerSocket}) fs::remove(folder / socket, ignored);
 }
 
-/// By default Go lets its heap grow to twice what is live, and keeps a cache for every core.
+/// By default Go lets its heap grow to twice what is live, and keeps a cache for every core. It
+/// would also dial the other members through a web proxy that the user has set.
 std::vector<std::string> go_settings() {
-  return {"GOGC=25", fmt::format("GOMAXPROCS={}", std::min(usable_cores(), kMostCores))};
+  return {"NO_PROXY=*", "GOGC=25",
+          fmt::format("GOMAXPROCS={}", std::min(usable_cores(), kMostCores))};
 }
 
 /// The lines in which etcd says why it stops.
@@ -262,8 +264,8 @@ std::vector<std::string> EtcdProcess::command() const {
       "--advertise-client-urls=" + client.text(), "--initial-advertise-peer-urls=" + peer.text(),
       // A member that was cut off must not force an election when it is back.
       "--pre-vote",
-      // That check adds a member only after all have been connected for five seconds, so it would
-      // refuse a learner beside a dead voter. The controller makes its own.
+      // That check would hold each new member back for five seconds, and so a new store for twenty.
+      // The controller makes its own.
       "--strict-reconfig-check=false",
       // The defaults would keep 100,000 old records in memory and on disk.
       "--snapshot-count=1000", "--max-snapshots=2", "--max-wals=2"};

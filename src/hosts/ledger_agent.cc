@@ -84,6 +84,7 @@ LauncherStatus LedgerAgent::status(bool with_disks) const {
   if (status.member == MemberState::started && member_is_healthy_)
     status.member = MemberState::healthy;
   status.age_ms = age() / 1ms;
+  status.out_of_touch_ms = (loop_.now() - read_at_) / 1ms;
   if (!with_disks) status.disks.clear();
   return status;
 }
@@ -348,6 +349,7 @@ Task<> LedgerAgent::follow_ledger() {
   if (reading.revision == 0)
     co_return fail("etcd has lost this store's keys. " + options_.rebuild_advice);
   reading_ = reading;
+  read_at_ = loop_.now();
   obey(reading);
   if (is_held && env_.member_state() == MemberState::held) env_.start_member();
   if (self_.binding.member_id != 0) co_await read_known_hosts(etcd);
@@ -437,7 +439,8 @@ void LedgerAgent::note_probe(const std::optional<EtcdApi::Probe>& probe) {
     env_.save_progress(self_.progress);
   }
   // Without a quorum a member may well be silent. With one, it hangs.
-  if (probe || !reading_ || env_.member_state() != MemberState::started) member_answered_at_ = loop_.now();
+  if (probe || !reading_ || env_.member_state() != MemberState::started)
+    member_answered_at_ = loop_.now();
   if (loop_.now() - member_answered_at_ < 2 * kGrace) return;
   member_answered_at_ = loop_.now();
   env_.log("this host's member of the ledger does not answer; restarting it");

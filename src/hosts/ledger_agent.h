@@ -100,6 +100,7 @@ class LedgerAgent {
   uint64_t registered_with_ = 0;
   /// From the ledger's latest answer; nothing if the latest call failed.
   std::optional<StatusReading> reading_;
+  Time read_at_ = started_;
   std::vector<std::string> known_hosts_;
   Time known_hosts_due_{};
 

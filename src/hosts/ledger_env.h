@@ -54,6 +54,8 @@ struct LauncherStatus {
   MemberState member = MemberState::none;
   /// The Raft index that its member was last seen to have committed.
   uint64_t progress = 0;
+  /// Since the ledger last answered it, or else since it was started.
+  int64_t out_of_touch_ms = 0;
   bool has_data = false;
   /// Of its own disks when it started, and of the disks of the hosts that it has asked.
   SavedEpochs saved_epochs;

@@ -14,8 +14,8 @@ namespace epocharray {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerBinding, ledger, members, revision, member_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, state, binding, member, progress,
-                                   has_data, saved_epochs, obstacle, has_failed, disks, busy,
-                                   job_is_over, age_ms, workers_age_ms)
+                                   out_of_touch_ms, has_data, saved_epochs, obstacle, has_failed,
+                                   disks, busy, job_is_over, age_ms, workers_age_ms)
 
 namespace {
 

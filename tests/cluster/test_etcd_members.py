@@ -180,20 +180,18 @@ def test_a_third_host_that_was_cut_off_from_etcd_votes_the_moment_it_no_longer_i
     job.stop()
 
 
-def test_a_voter_that_was_only_paused_saves_the_ledger_when_another_is_lost(make_job):
-    """The spare host can't run a member, which holds the replacement at its most dangerous step."""
-    job = make_job(4)
-    job.launch(*range(4))
+def test_five_hosts_go_on_with_one_voter_paused_and_another_lost(make_job):
+    job = make_job(5)
+    job.launch(*range(5))
     job.goes_on()
+    job.wait_for_voters(list(range(5)))
     leader = job.leader()
-    paused, lost = job.voters(leader) - {leader}
-    spare, = set(range(4)) - job.voters(leader)
-    job.hosts.block_port(spare, 14702)
+    paused, lost, *rest = job.voters(leader) - {leader}
     job.hosts.signal(paused, signal.SIGSTOP)
-    wait_until(lambda: job.hosts.member_folder(spare).exists(), "a learner")
+    job.launchers[leader].wait_for_output("is removed")
     job.destroy(lost)
+    job.goes_on(leader, *rest)
     job.hosts.signal(paused, signal.SIGCONT)
-    job.hosts.heal()
     job.goes_on()
     job.stop()
 

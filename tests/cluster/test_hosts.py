@@ -252,9 +252,9 @@ def test_many_hosts_find_the_ledger_and_give_it_five_members(lone_host, folder):
 
 
 @pytest.mark.alone
-def test_jobs_start_again_after_a_crash_everywhere_while_their_ledgers_were_drafts(lone_host, folder):
-    """A founder must not drop its draft just as the draft's keeper begins a round, or as others adopt
-    it. Whether those meet is chance, which many jobs on one core make likely."""
+def test_jobs_start_again_after_a_crash_everywhere_while_their_ledgers_were_being_made(lone_host, folder):
+    """The crash comes as the first member starts, or as the second does. Where exactly is chance, which
+    many jobs on one core make the most of."""
     one_core = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
 
     def crash_and_start_again(number):
@@ -265,13 +265,13 @@ def test_jobs_start_again_after_a_crash_everywhere_while_their_ledgers_were_draf
                 return lone_host("--hosts", ",".join(hosts), "--host", host, "--dir", f"store-{number}",
                                  "--", "true", wrapper=one_core)
         first = [run(host) for host in hosts]
-        log = wait_until(lambda: list(folder.glob(f"store-{number}/*/etcd/member/wal")), "a draft")[0]
+        wait_until(lambda: len(list(folder.glob(f"store-{number}/*/etcd/member/wal"))) > number % 2,
+                   "a member")
         for launcher in first:
             launcher.process.kill()
-        founder = log.parents[2].name
-        second = [run(founder)]
-        wait_until(lambda: children(second[0].process.pid), "the draft's member to be started again")
-        return second + [run(host) for host in hosts if host != founder]
+        second = [run(hosts[0])]
+        time.sleep(2)  # Its member, if it starts, does so before the other hosts are back.
+        return second + [run(host) for host in hosts[1:]]
 
     one_at_a_time = threading.Lock()
     with concurrent.futures.ThreadPoolExecutor(10) as pool:

@@ -196,14 +196,13 @@ class Faults {
     }
   }
 
-  /// The paused voter is being replaced when another is lost. Once it wakes there is a quorum.
+  /// With five voters the second blow may fall at any step of replacing the first.
   void pause_a_voter_and_lose_another() {
     const Names victims = shuffled(voters());
-    for (const std::string& host : machines_)
-      hosts_.at(host).is_cut_from_etcd = !folder(host).has_member;
     hosts_.pause(victims[0]);
-    wait(victims.size() == 3 ? 20s : 5s);
+    wait(12s);
     lose(victims[1]);
+    goes_on();
   }
 
   void stop_and_start_again() {
@@ -417,7 +416,7 @@ class Faults {
                                         EA_FAULT(restore_an_old_disk, 3),
                                         EA_FAULT(leave_only_absent_witnesses, 3),
                                         EA_FAULT(lose_machines_for_good, 4),
-                                        EA_FAULT(pause_a_voter_and_lose_another, 4),
+                                        EA_FAULT(pause_a_voter_and_lose_another, 5),
                                         EA_FAULT(stop_and_start_again, 2),
                                         EA_FAULT(start_again_without_a_voter, 3),
                                         EA_FAULT(run_another_job, 2),

@@ -19,17 +19,27 @@ failing_directed_tests() {
       "$bin/sim_directed_test" 2>/dev/null | sort
 }
 
+build() {
+  ninja -C "$scratch/build" -j "$jobs" "$@" >"$scratch/log" || { cat "$scratch/log"; exit 1; }
+}
+
 missed=0
 for bug in "$@"; do
   echo "$(basename "$bug" .patch): $(head -1 "$bug")"
   patch -s -p1 -d "$scratch" <"$bug"
-  ninja -C "$scratch/build" -j "$jobs" simulate sim_directed_test >"$scratch/log" ||
-    { cat "$scratch/log"; exit 1; }
-  seeds=$("$bin/simulate" --seeds 2000 --processes "$jobs" --max-failures 1 --quiet 2>/dev/null |
-    grep '^seed ' | sort -k2 -n | sed -n '1s/ \[[^[]*$//p' || true)
-  directed=$(failing_directed_tests)
-  echo "  seeds:    ${seeds:-not caught}"
-  echo "  directed: $(echo "${directed:-not caught}" | xargs)"
+  if [[ $(basename "$bug") == launcher-* ]]; then
+    build simulate_launchers
+    seeds=$("$bin/simulate_launchers" --seeds 2000 --max-failures 1 | grep '^seed ' || true)
+    directed=
+    echo "  seeds:    ${seeds:-not caught}"
+  else
+    build simulate sim_directed_test
+    seeds=$("$bin/simulate" --seeds 2000 --processes "$jobs" --max-failures 1 --quiet 2>/dev/null |
+      grep '^seed ' | sort -k2 -n | sed -n '1s/ \[[^[]*$//p' || true)
+    directed=$(failing_directed_tests)
+    echo "  seeds:    ${seeds:-not caught}"
+    echo "  directed: $(echo "${directed:-not caught}" | xargs)"
+  fi
   [[ -n $seeds$directed ]] || missed=1
   patch -s -R -p1 -d "$scratch" <"$bug"
 done

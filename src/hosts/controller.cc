@@ -58,7 +58,7 @@ Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
     return {step, learner->member, tolerance};
   }
   if (down == nullptr && voters < wanted) {
-    return {Step::add, {.host = spares[0].host, .launcher = spares[0].launcher}, tolerance};
+    return {Step::add, {.host = spares[0].host}, tolerance};
   }
   if (down == nullptr) return {.tolerance = tolerance};
   // Two voters are no safer than two of three, and the third may yet come back. So it is removed
@@ -107,13 +107,12 @@ Task<bool> Controller::reconcile() {
   if (is_early && std::ranges::any_of(members, has_yet_to_follow)) co_return true;
   const bool outdated = co_await is_outdated();
 
-  status_ = {.tentative = last.status.tentative && !most_hosts_have_joined(),
+  status_ = {.members = members,
+             .tentative = last.status.tentative && !most_hosts_have_joined(),
              .outdated = last.status.outdated || outdated,
              .term = setup_.term};
-  status_.members = members;
-  for (EtcdMember& member : status_.members) member.launcher = launcher_of(member, last.status);
   const Reconfiguration change = plan();
-  const bool is_hopeful = change.step == Step::promote || !has_failed_before(change.member);
+  const bool is_hopeful = change.step == Step::promote || !has_failed_before(change.member.host);
   status_.tolerance = change.tolerance;
   status_.reconfiguring = !has_surveyed_ || (change.step != Step::none && is_hopeful);
   if (status_ != last.status) co_await etcd_.write_status(last.revision, status_);
@@ -157,14 +156,6 @@ Task<> Controller::refresh(std::vector<std::string> hosts) {
   }
 }
 
-/// 0 for a voter, and for a learner that another controller added and did not get to announce.
-uint64_t Controller::launcher_of(const EtcdMember& member, const ClusterStatus& last) const {
-  if (!member.learner) return 0;
-  const auto listed = std::ranges::find(last.members, member.id, &EtcdMember::id);
-  if (listed != last.members.end()) return listed->launcher;
-  return latest_added_.host == member.host ? latest_added_.launcher : 0;
-}
-
 Reconfiguration Controller::plan() {
   std::vector<MemberHealth> members;
   for (const EtcdMember& member : status_.members) members.push_back(judge(member));
@@ -184,7 +175,8 @@ MemberHealth Controller::judge(const EtcdMember& member) {
       down_since_.erase(member.id);
       return health;
     }
-    health.is_gone = !is_there && host.launcher != member.launcher;
+    // A new learner's launcher may simply not have heard of it yet.
+    health.is_gone = !is_there && (!member.learner || host.binding.member_id == member.id);
     health.is_failing = is_there && host.member == MemberState::failing;
   }
   // Not from when it was asked, because it may be this launcher that was paused in between.
@@ -199,17 +191,17 @@ std::vector<Spare> Controller::find_spares() const {
     const auto host = hosts_.find(name);
     if (host == hosts_.end() || !host->second.busy || host->second.job_is_over) continue;
     if (std::ranges::count(status_.members, name, &EtcdMember::host) != 0) continue;
-    spares.push_back({name, host->second.launcher, loop_.now() - in_touch_at_.at(name)});
+    spares.push_back({name, loop_.now() - in_touch_at_.at(name)});
   }
   std::ranges::stable_partition(
-      spares, [this](const Spare& spare) { return !has_failed_before({.host = spare.host}); });
+      spares, [this](const Spare& spare) { return !has_failed_before(spare.host); });
   return spares;
 }
 
 /// A launcher that was started since then gets a fair try of its own.
-bool Controller::has_failed_before(const EtcdMember& member) const {
-  const auto failed = failed_launchers_.find(member.host);
-  const auto host = hosts_.find(member.host);
+bool Controller::has_failed_before(const std::string& name) const {
+  const auto failed = failed_launchers_.find(name);
+  const auto host = hosts_.find(name);
   return failed != failed_launchers_.end() && host != hosts_.end() &&
          failed->second == host->second.launcher;
 }
@@ -221,7 +213,7 @@ void Controller::warn_of_broken_hosts(std::span<const MemberHealth> members) {
     // A host that does not answer is down, not broken. One that has just come back needs a moment.
     if (!hosts_.contains(host)) continue;
     const bool is_new = hosts_.at(host).age_ms * 1ms < kTimeToStart;
-    if (health.down_for < kTimeToStart || is_new || has_failed_before(health.member)) continue;
+    if (health.down_for < kTimeToStart || is_new || has_failed_before(host)) continue;
     failed_launchers_[host] = hosts_.at(host).launcher;
     env_.log(fmt::format(
         "warning: {} can't run a member of the ledger. Open the two ports after --port there. "
@@ -262,7 +254,6 @@ Task<> Controller::carry_out(Reconfiguration change) {
 
   const EtcdMember& member = change.member;
   if (change.step == Step::add) {
-    latest_added_ = {member.host, member.launcher};
     co_await etcd_.add_learner(member.host);
   } else if (change.step == Step::promote) {
     co_await etcd_.promote(member.id);

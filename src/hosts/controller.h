@@ -21,7 +21,6 @@ struct MemberHealth {
 /// A host that has no member, and could take one.
 struct Spare {
   std::string host;
-  uint64_t launcher = 0;
   /// Since the ledger last answered its launcher.
   Duration out_of_touch_for{};
 };
@@ -65,12 +64,11 @@ class Controller {
   Task<> survey_forever();
   Task<> refresh(std::vector<std::string> hosts);
 
-  uint64_t launcher_of(const EtcdMember& member, const ClusterStatus& last) const;
   /// For the members in `status_`, by the latest answers.
   Reconfiguration plan();
   MemberHealth judge(const EtcdMember& member);
   std::vector<Spare> find_spares() const;
-  bool has_failed_before(const EtcdMember& member) const;
+  bool has_failed_before(const std::string& name) const;
   void warn_of_broken_hosts(std::span<const MemberHealth> members);
   bool most_hosts_have_joined() const;
   Task<bool> is_outdated();
@@ -91,7 +89,6 @@ class Controller {
   std::map<uint64_t, Time> down_since_;
   /// By host, the launcher that could not get a member going. Commits don't wait for its next try.
   std::map<std::string, uint64_t> failed_launchers_;
-  Spare latest_added_;
   /// What the hosts' disks record, and how much of that the ledger has been checked against.
   SavedEpochs saved_epochs_;
   SavedEpochs checked_epochs_;

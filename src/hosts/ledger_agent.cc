@@ -384,10 +384,8 @@ void LedgerAgent::obey(const StatusReading& reading) {
     if (env_.member_state() != MemberState::none) env_.erase_member();
     binding.member_id = self_.progress = 0;
   }
-  // A member starts with an empty folder only once, and only as a learner. Another launcher on this
-  // host may have run it already, and it may have become a voter since this status was written.
-  const bool is_new_learner =
-      own != members.end() && own->launcher == self_.launcher && binding.member_id == 0;
+  // A voter whose files are lost stays down, and the controller replaces it.
+  const bool is_new_learner = own != members.end() && own->learner && binding.member_id == 0;
   if (is_new_learner) binding.member_id = own->id;
   bind(binding);
   if (is_new_learner) env_.start_learner(members);

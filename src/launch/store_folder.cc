@@ -51,7 +51,10 @@ std::vector<int> read_shape(const fs::path& file) {
     const std::vector<uint16_t> shape = json.at("machine_of_worker");
     return {shape.begin(), shape.end()};
   } catch (const nlohmann::json::exception& error) {
-    throw UsageError(fmt::format("{} is damaged: {}", file.string(), error.what()));
+    throw UsageError(
+        fmt::format("{0} is damaged ({1}). Run `rm {0}`, and start a job with the numbers of "
+                    "workers and machines that the store was made with",
+                    file.string(), error.what()));
   }
 }
 

@@ -11,8 +11,6 @@ struct EtcdMember {
   std::string host;
   /// It is catching up, and has no vote yet.
   bool learner = false;
-  /// For a learner: the one launcher process that may start it with an empty folder.
-  uint64_t launcher = 0;
   bool operator==(const EtcdMember&) const = default;
 };
 
@@ -45,8 +43,8 @@ struct StatusReading {
 
   Ledger::Slack slack() const {
     if (status.outdated) return Ledger::Slack::not_yet;
-    // A new term suggests that the leader was lost, and the controller with it.
-    if (status.tolerance - (is_current() ? 0 : 1) > 0) return Ledger::Slack::enough;
+    // Each new term may mean that a leader was lost, before its controller could say so.
+    if (status.tolerance > int64_t(term - status.term)) return Ledger::Slack::enough;
     const bool is_settled = is_current() && !status.reconfiguring;
     return is_settled ? Ledger::Slack::wants_machine : Ledger::Slack::not_yet;
   }

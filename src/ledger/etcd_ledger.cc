@@ -51,6 +51,7 @@ class EtcdLedger final : public Ledger {
         base_key_(settings.etcd_prefix + kBaseKey),
         notice_prefix_(settings.etcd_prefix + "/notices/"),
         launcher_url_(settings.launcher_url),
+        slack_holds_for_(std::min<Duration>(kSlackHoldsFor, settings.failure_timeout / 5)),
         tls_(is_ours() ? tls_from_secret(settings.secret)
                        : tls_from_files(settings.etcd_ca_file, settings.etcd_cert_file,
                                         settings.etcd_key_file)),
@@ -151,7 +152,7 @@ class EtcdLedger final : public Ledger {
     if (asked < enough_slack_until_) co_return Slack::enough;
     try {
       const StatusReading reading = co_await read_cluster_status(etcd_, prefix_);
-      if (reading.slack() == Slack::enough) enough_slack_until_ = asked + kSlackHoldsFor;
+      if (reading.slack() == Slack::enough) enough_slack_until_ = asked + slack_holds_for_;
       co_return reading.slack();
     } catch (const std::exception&) {
       co_return Slack::not_yet;
@@ -181,6 +182,8 @@ class EtcdLedger final : public Ledger {
   const std::string base_key_;
   const std::string notice_prefix_;
   const std::string launcher_url_;
+  /// Much less than it takes a job to commit again after a loss.
+  const Duration slack_holds_for_;
   const Tls tls_;
   Signal trouble_{loop_};
   EtcdClient etcd_;

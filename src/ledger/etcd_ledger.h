@@ -14,7 +14,7 @@ std::unique_ptr<Ledger> open_etcd_ledger(RealLoop& loop, const Settings& setting
 
 // For the launchers. `prefix` is that of one ledger's keys.
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, id, host, learner, launcher)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, id, host, learner)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, members, tolerance, reconfiguring, tentative,
                                    outdated, term)
 constexpr const char* kStatusKey = "/status";

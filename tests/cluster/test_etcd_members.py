@@ -61,7 +61,7 @@ def test_the_member_of_a_third_host_that_wakes_is_not_removed(make_job):
     job.stop()
 
 
-def test_a_keeper_that_wakes_does_not_count_on_a_voter_that_was_lost_meanwhile(make_job):
+def test_a_controller_that_wakes_does_not_count_on_a_voter_that_was_lost_meanwhile(make_job):
     job = make_job(3)
     job.launch(0, 1, 2, failure_timeout_s=5)
     job.goes_on()
@@ -69,15 +69,15 @@ def test_a_keeper_that_wakes_does_not_count_on_a_voter_that_was_lost_meanwhile(m
     leader = job.leader()
     slow, lost = {0, 1, 2} - {leader}
     slow_member, = job.hosts.pids(slow, "etcd")
-    keeper = job.launchers[leader].process
+    controller = job.launchers[leader].process
     os.kill(slow_member, signal.SIGSTOP)
-    time.sleep(3)  # The keeper now spends most of each round waiting for it, having heard the others.
-    keeper.send_signal(signal.SIGSTOP)
+    time.sleep(3)  # The controller now spends most of each round waiting for it, having heard the others.
+    controller.send_signal(signal.SIGSTOP)
     os.kill(slow_member, signal.SIGKILL)
     wait_until(lambda: job.hosts.etcdctl(slow, "get", "any"), "the slow member to be back")
     job.destroy(lost)
     time.sleep(5)
-    keeper.send_signal(signal.SIGCONT)
+    controller.send_signal(signal.SIGCONT)
     time.sleep(2)
     job.goes_on()
     job.stop()

@@ -94,13 +94,13 @@ def test_a_third_host_without_a_member_of_etcd_commits_only_once_it_has_one(fold
         shutil.rmtree(job.hosts.member_folder(third))
         job.goes_on()
 
-        keeper = job.launchers[leader].process
-        keeper.send_signal(signal.SIGSTOP)  # So that it is slow to notice the third host.
+        controller = job.launchers[leader].process
+        controller.send_signal(signal.SIGSTOP)  # So that it is slow to notice the third host.
         job.launch(third)
         deadline = time.monotonic() + 8
         job.wait(lambda: job.progress.workers == 3 or time.monotonic() > deadline, "a while")
         assert job.progress.workers == 2 or len(job.etcd_hosts()) == 3
-        keeper.send_signal(signal.SIGCONT)
+        controller.send_signal(signal.SIGCONT)
 
         job.wait(lambda: job.progress.workers == 3, "a commit by all three")
         job.crash(second)

@@ -288,11 +288,15 @@ class Faults {
   void interrupt_a_rebuilding() {
     for (int tries = 0; tries < 3; ++tries) {
       crash(machines_);
+      // These forget the old ledger, but never get to join the new one.
+      for (const std::string& host : some(random_.below(machines_.size())))
+        hosts_.at(host).is_cut_from_etcd = true;
       launch_to_rebuild();
       wait(random_.pick<Duration>({200ms, 3s}));
       crash(some(random_.between(1, machines_.size())));
       wait(1s);
       crash(machines_);
+      hosts_.heal();
       if (random_.percent(50)) continue;
       launch(machines_, 1s);
       world_.run_for(20s);

@@ -52,7 +52,7 @@ Task<std::vector<Address>> resolve(RealLoop& loop, std::string host) {
 
 Endpoint listening_endpoint(const std::string& host, uint16_t port) {
   const std::optional<Address> literal = literal_address(host);
-  if (literal && literal->is_loopback()) return {*literal, port};
+  if (literal && (literal->is_loopback() || literal->is_unspecified())) return {*literal, port};
   return {kernel_has_ipv6() ? ip::tcp::v6() : ip::tcp::v4(), port};
 }
 

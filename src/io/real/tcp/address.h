@@ -14,7 +14,7 @@ std::optional<Address> literal_address(const std::string& host);
 /// the lookup itself fails.
 Task<std::vector<Address>> resolve(RealLoop& loop, std::string host);
 
-/// Where a server that its peers know as `host` listens: on that address if it is a loopback one,
+/// Where a server that its peers know as `host` listens: on that address if it is a loopback or wildcard one,
 /// and otherwise on every interface, in both families where the kernel has IPv6.
 Endpoint listening_endpoint(const std::string& host, uint16_t port);
 

@@ -3,6 +3,8 @@
 # Distances, drifts and generated points must round alike on every machine and instruction set.
 set(exact_arithmetic -ffp-contract=off -fno-math-errno)
 set(fast_arithmetic -ffp-contract=fast -fno-math-errno)
+# Loops over the three axes are everywhere. Unless they are unrolled, points pass through memory.
+set(unrolled $<$<CXX_COMPILER_ID:GNU>:-fpeel-loops>)
 
 # ea_trees_library(NAME [FAST] SOURCES ... [KERNELS ... [KERNEL_OPTIONS ...]] DEPENDS ...) is ea_library
 # with exact or FAST arithmetic. KERNELS are compiled once for each instruction set. lib/ puts all of
@@ -15,7 +17,7 @@ function(ea_trees_library name)
   endif()
   ea_library(${name} SOURCES ${ARG_SOURCES} DEPENDS ${ARG_DEPENDS})
   target_include_directories(ea_${name} PUBLIC ${PROJECT_SOURCE_DIR})
-  target_compile_options(ea_${name} PRIVATE ${arithmetic})
+  target_compile_options(ea_${name} PRIVATE ${arithmetic} ${unrolled})
   set_property(GLOBAL APPEND PROPERTY EA_TREES_LIBRARIES ea_${name})
   if(NOT ARG_KERNELS)
     return()

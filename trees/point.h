@@ -95,8 +95,9 @@ inline void drift(Point& point, double dt) {
 
 /// False also for a NaN.
 inline bool is_usable(const Position& position) {
-  return std::ranges::all_of(position,
-                             [](double x) { return __builtin_fabs(x) <= kMaxCoordinate; });
+  unsigned usable = 1;
+  for (const double x : position) usable &= unsigned{__builtin_fabs(x) <= kMaxCoordinate};
+  return usable != 0;
 }
 
 inline double squared_distance(const Position& a, const Position& b) {

@@ -11,10 +11,13 @@ namespace epocharray::trees {
 namespace {
 
 constexpr char kStrays[] = "motion.strays";
-/// A bucket's arrivals come from all around it, and are kicked in batches of their own.
+/// Arrivals are read so many at a time, and kicked in batches of at most so many.
+constexpr std::uint64_t kArrivalsPerRead = 1 << 15;
 constexpr std::uint64_t kArrivalsPerBatch = 1 << 13;
 /// They form thin sheets, in which a leaf of the usual count would be much wider than usual.
 constexpr std::uint32_t kArrivalLeafPoints = 256;
+/// The boxes of nodes of this size leave few gaps between them, and overlap little.
+constexpr std::uint64_t kLandingPoints = 1 << 12;
 
 /// Kicks a batch's points, or those of them that are chosen. For one thread.
 class Kicker {
@@ -43,15 +46,14 @@ class Kicker {
 
 /// A point that would get an unusable coordinate is reported, and stays where it was: the pass must
 /// be able to sort it.
-inline Point moved(const Batch& batch, const ActivePoint& active, double dt) {
+[[gnu::always_inline]] inline void move_point(const Batch& batch, const ActivePoint& active, double dt, Point& into) {
   const Point& before = batch.points[active.place];
-  Point point = join(source_of(before), active.state);
-  drift(point, dt);
-  if (is_usable(point.position)) [[likely]] {
-    return point;
-  }
-  report_unusable(batch.phase, point.id, std::vector{point});
-  return before;
+  const PointState& state = active.state;
+  into = {before.id, before.position, state.velocity, before.mass, state.neighbourhood, state.user};
+  drift(into, dt);
+  if (is_usable(into.position)) [[likely]] return;
+  report_unusable(batch.phase, into.id, {&into, 1});
+  into = before;
 }
 
 /// The arrays that a pass discards as it goes.
@@ -71,11 +73,25 @@ void discard_input(const StepPasses& passes, const Schedule& schedule, std::uint
   for (const RawArray& array : consumed_by(passes)) discard_whole_blocks(array, points);
 }
 
+bool lies_among(const Position& position, std::span<const Node> nodes, const Node& node) {
+  bool inside = true;
+  for (int axis = 0; axis < 3; ++axis) {
+    inside &= (position[axis] >= node.box.low[axis]) & (position[axis] <= node.box.high[axis]);
+  }
+  if (!inside || node.is_leaf() || node.points.size() <= kLandingPoints) return inside;
+  return lies_among(position, nodes, nodes[node.children]) ||
+         lies_among(position, nodes, nodes[node.children + 1]);
+}
+
 /// Collects the points that one bucket of the next tree holds, kicked and moved.
+///
+/// The arrivals come from all around the bucket. Each is kicked right after the batch of own points
+/// among which it will land, because it needs the same sources, and those are then at hand.
 class BucketMover {
  public:
-  /// `points` has room for exactly those.
-  BucketMover(const StepPasses& passes, Phase& phase, std::uint64_t bucket, std::span<Point> points)
+  /// `points` has room for exactly those points, and `workspace` has two words for each.
+  BucketMover(const StepPasses& passes, Phase& phase, std::uint64_t bucket, std::span<Point> points,
+              std::span<std::uint64_t> workspace)
       : tree_(passes.saved.old),
         migration_(*tree_.migration),
         phase_(phase),
@@ -83,63 +99,91 @@ class BucketMover {
         cell_(tree_.buckets, bucket),
         kicker_(passes.kick),
         is_kicking_(passes.kick != nullptr),
-        points_(points) {}
+        arrivals_(points.last(migration_.arrivals(bucket))),
+        room_(points.first(points.size() - arrivals_.size())),
+        indices_(workspace.first(arrivals_.size())),
+        waiting_(workspace.last(arrivals_.size())) {
+    read_arrivals();
+  }
 
-  /// Those that are heading for another bucket are kicked by that one.
-  void add_own(const Batch& batch) {
+  /// Those of its points that are heading for another bucket are kicked by that one.
+  void add(const Batch& batch) {
     const auto stays = [&](const Point& point) {
       return migration_.destination(cell_, point) == bucket_;
     };
-    add(batch, kicker_.run(batch, stays));
+    const std::span<const ActivePoint> active = kicker_.run(batch, stays);
+    EA_CHECK(active.size() <= room_.size());
+    for (std::size_t i = 0; i < active.size(); ++i) move(batch, active[i], room_[i]);
+    room_ = room_.subspan(active.size());
+
+    const auto landing = std::ranges::partition(waiting_, [&](std::uint64_t arrival) {
+      Point point = arrivals_[arrival];
+      drift(point, migration_.dt());
+      return !lies_among(point.position, batch.nodes, batch.nodes[0]);
+    });
+    kick_arrivals(landing.size());
   }
 
-  void add_arrivals() {
-    const std::uint64_t arrivals = migration_.arrivals(bucket_);
-    const std::uint64_t batches = ceil_div(arrivals, kArrivalsPerBatch);
-    std::vector<Migration::Migrant> migrants;
-    for (std::uint64_t batch = 0, first = 0; batch < batches; ++batch, first += migrants.size()) {
-      migrants.resize(arrivals * (batch + 1) / batches - first);
-      migration_.read(bucket_, first, migrants);
-      add_arrivals(migrants);
-    }
-    EA_CHECK(count_ == points_.size());
+  void finish() {
+    kick_arrivals(waiting_.size());
+    EA_CHECK(room_.empty());
     phase_.sum(kStrays, strays_);
   }
 
  private:
-  /// A kick needs a tree over its batch.
-  void add_arrivals(std::span<const Migration::Migrant> migrants) {
-    std::vector<Point> unsorted, points;
-    std::vector<std::uint64_t> indices;
-    for (const Migration::Migrant& migrant : migrants) {
-      unsorted.push_back(migrant.point);
-      unsorted.back().user = unsorted.size() - 1;  // To find the migrant again after the sort.
-    }
-    const auto take = [&](std::span<const Point> leaf) {
-      for (const Point& point : leaf) {
-        points.push_back(migrants[point.user].point);
-        indices.push_back(migrants[point.user].index);
+  void read_arrivals() {
+    std::vector<Migration::Migrant> migrants;
+    for (std::uint64_t next = 0; next < arrivals_.size();) {
+      migrants.resize(std::min(kArrivalsPerRead, arrivals_.size() - next));
+      migration_.read(bucket_, next, migrants);
+      for (const Migration::Migrant& migrant : migrants) {
+        arrivals_[next] = migrant.point;
+        indices_[next] = migrant.index;
+        waiting_[next] = next;
+        ++next;
       }
-    };
-    LocalTree local;
-    std::vector<std::uint64_t> workspace(unsorted.size() * LocalTree::kWorkspaceWords);
-    if (is_kicking_) {
-      local.build(unsorted, workspace, {std::min(kArrivalLeafPoints, tree_.shape.leaf_points)},
-                  take);
-    } else {
-      take(unsorted);
     }
-    const Batch batch{
-        .phase = phase_, .points = points, .nodes = local.nodes(), .indices = indices};
-    add(batch, kicker_.run(batch));
   }
 
-  void add(const Batch& batch, std::span<const ActivePoint> active) {
-    EA_CHECK(count_ + active.size() <= points_.size());
-    for (const ActivePoint& one : active) {
-      const Point& point = points_[count_++] = moved(batch, one, migration_.dt());
-      strays_ += cell_.route(point) != bucket_;
+  /// The last `count` of those that are waiting.
+  void kick_arrivals(std::size_t count) {
+    for (std::uint64_t batches = ceil_div(count, kArrivalsPerBatch); batches > 0; --batches) {
+      const std::size_t some = count / batches;
+      kick_batch_of(waiting_.last(some));
+      waiting_ = waiting_.first(waiting_.size() - some);
+      count -= some;
     }
+  }
+
+  /// A kick needs a tree over its batch, so `chosen` is sorted for that.
+  void kick_batch_of(std::span<std::uint64_t> chosen) {
+    std::vector<Point> points(chosen.size());
+    LocalTree local;
+    if (is_kicking_) {
+      for (std::size_t i = 0; i < chosen.size(); ++i) {
+        points[i] = arrivals_[chosen[i]];
+        points[i].user = chosen[i];
+      }
+      std::vector<std::uint64_t> workspace(points.size() * LocalTree::kWorkspaceWords);
+      const TreeShape shape{std::min(kArrivalLeafPoints, tree_.shape.leaf_points)};
+      local.build(points, workspace, shape, [next = chosen.begin()](std::span<const Point> leaf) mutable {
+        next = std::ranges::transform(leaf, next, &Point::user).out;
+      });
+    }
+    std::vector<std::uint64_t> indices(chosen.size());
+    for (std::size_t i = 0; i < chosen.size(); ++i) {
+      points[i] = arrivals_[chosen[i]];
+      indices[i] = indices_[chosen[i]];
+    }
+    const Batch batch{.phase = phase_, .points = points, .nodes = local.nodes(), .indices = indices};
+    for (const ActivePoint& active : kicker_.run(batch)) {
+      move(batch, active, arrivals_[chosen[active.place]]);
+    }
+  }
+
+  void move(const Batch& batch, const ActivePoint& active, Point& into) {
+    move_point(batch, active, migration_.dt(), into);
+    strays_ += cell_.route(into) != bucket_;
   }
 
   const Tree& tree_;
@@ -149,8 +193,10 @@ class BucketMover {
   const Buckets::Cell cell_;
   Kicker kicker_;
   const bool is_kicking_;
-  const std::span<Point> points_;
-  std::size_t count_ = 0;
+  const std::span<Point> arrivals_;  // Each is moved in its place.
+  std::span<Point> room_;            // What is left for the points that stay.
+  const std::span<std::uint64_t> indices_;  // Of each arrival in the old tree.
+  std::span<std::uint64_t> waiting_;        // The arrivals that have not been kicked.
   std::uint64_t strays_ = 0;
 };
 
@@ -186,15 +232,14 @@ PassResults StepPasses::move_into_tree(const DiskBudget& budget, const Buckets& 
   BatchPass batches(job, old, by_buckets(old));
   const auto body = [&](Phase& phase, std::uint64_t bucket) {
     const std::span points = scratch.get<Point>(buckets.points_of(bucket).size());
+    const std::span workspace = scratch.get<std::uint64_t>(points.size() * LocalTree::kWorkspaceWords, points.size_bytes());
     writer.expect(bucket);
-    old.migration->prefetch(bucket);
-    BucketMover mover(*this, phase, bucket, points);
-    batches.for_each_batch(phase, bucket, [&](const Batch& batch) { mover.add_own(batch); });
-    mover.add_arrivals();
+    BucketMover mover(*this, phase, bucket, points, workspace);
+    batches.for_each_batch(phase, bucket, [&](const Batch& batch) { mover.add(batch); });
+    mover.finish();
     discard_input(*this, schedule, bucket, old.buckets.points_of(bucket));
-    writer.write(phase, bucket, points,
-                 scratch.get<std::uint64_t>(points.size() * LocalTree::kWorkspaceWords,
-                                            points.size_bytes()));
+    if (const auto next = batches.next_item()) old.migration->prefetch(*next);
+    writer.write(phase, bucket, points, workspace);
   };
   PassResults results = writer.run(batches.pass(name, schedule, body));
   saved.next = writer.tree();
@@ -218,7 +263,7 @@ PassResults StepPasses::move_into_set(const DiskBudget& budget) const {
         const std::uint64_t end =
             std::min(batch.first + active.size(), output.block_of(batch.first + i).end);
         for (Point& point : output.overwrite({batch.first + i, end})) {
-          point = moved(batch, active[i++], saved.step.dt);
+          move_point(batch, active[i++], saved.step.dt, point);
         }
       }
     });
@@ -245,7 +290,8 @@ PassResults StepPasses::kick_in_place(double& migrant_share) const {
     batches.for_each_batch(phase, bucket, [&](const Batch& batch) {
       kicked.clear();
       for (const ActivePoint& active : kicker.run(batch)) {
-        moved(batch, active, saved.step.dt);  // To report it now if it is unusable.
+        Point moved;
+        move_point(batch, active, saved.step.dt, moved);  // To report it now if it is unusable.
         kicked.push_back(active.state);
         const Point point = join(source_of(batch.points[active.place]), active.state);
         if (migrants) migrants->add({&point, 1});

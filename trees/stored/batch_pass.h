@@ -20,12 +20,14 @@ class BatchPass {
   Pass pass(std::string name, Schedule schedule, ItemBody body);
   /// Called from many threads.
   void for_each_batch(Phase& phase, std::uint64_t item, const BatchBody& body);
+  /// Within an item: the one that the calling thread expects after it.
+  std::optional<std::uint64_t> next_item() const { return expected_[Phase::thread_index()]; }
 
  private:
   const Tree& tree_;
   Cut cut_;
   std::uint64_t batch_points_;
-  std::vector<Range> expected_;  // For each thread, the points of its next item, if it knows that.
+  std::vector<std::optional<std::uint64_t>> expected_;  // For each thread.
 };
 
 }  // namespace epocharray::trees

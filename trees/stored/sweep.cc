@@ -76,22 +76,25 @@ Pass BatchPass::pass(std::string name, Schedule schedule, ItemBody body) {
     const Range range = cut_(item);
     return range.empty() ? -1 : tree_.points.home_of(range.begin + range.size() / 2);
   };
-  const auto ahead = [this](std::uint64_t item) { expected_[Phase::thread_index()] = cut_(item); };
+  const auto ahead = [this](std::uint64_t item) { expected_[Phase::thread_index()] = item; };
   return {.name = std::move(name),
           .schedule = std::move(schedule),
           .home = home,
           .ahead = ahead,
-          .body = std::move(body)};
+          .body = [this, body = std::move(body)](Phase& phase, std::uint64_t item) {
+            body(phase, item);
+            expected_[Phase::thread_index()].reset();
+          }};
 }
 
 void BatchPass::for_each_batch(Phase& phase, std::uint64_t item, const BatchBody& body) {
   const Range range = cut_(item);
-  const Range next_item = std::exchange(expected_[Phase::thread_index()], {});
+  const Range next = next_item() ? cut_(*next_item()) : Range{};
   std::vector<Point> points;
   std::vector<Node> nodes;
   for (std::uint64_t first = range.begin; first < range.end; first += points.size()) {
     const std::uint64_t end = std::min(first + batch_points_, range.end);
-    const std::array<Range, 2> later = upcoming({end, range.end}, next_item);
+    const std::array<Range, 2> later = upcoming({end, range.end}, next);
     tree_.prefetch({first, later[0].end});
     tree_.prefetch(later[1]);
     points.resize(end - first);

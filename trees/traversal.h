@@ -179,7 +179,7 @@ class Traversal {
 
   template <class R>
   void meet(std::uint32_t query, const Source& leaf, R& rule) {
-    if constexpr (Meets<R, SourcePoint>) {
+    if constexpr (!Meets<R, Point>) {
       rule.meet(query, leaf, sources_.source_points(leaf));
     } else {
       rule.meet(query, leaf, sources_.points(leaf));

@@ -12,10 +12,10 @@ namespace {
 
 constexpr char kStrays[] = "motion.strays";
 /// Arrivals are read so many at a time, and kicked in batches of at most so many.
-constexpr std::uint64_t kArrivalsPerRead = 1 << 15;
-constexpr std::uint64_t kArrivalsPerBatch = 1 << 13;
+constexpr std::uint64_t kArrivalsPerRead = 1 << 14;
+constexpr std::uint64_t kArrivalsPerBatch = 1 << 12;
 /// They form thin sheets, in which a leaf of the usual count would be much wider than usual.
-constexpr std::uint32_t kArrivalLeafPoints = 256;
+constexpr std::uint32_t kArrivalLeafPoints = 128;
 /// The boxes of nodes of this size leave few gaps between them, and overlap little.
 constexpr std::uint64_t kLandingPoints = 1 << 12;
 

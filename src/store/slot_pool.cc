@@ -15,6 +15,10 @@ constexpr uint64_t kStepDivisor = 8;
 /// short runs go back slowly while the file is in use. Most are taken again before their turn.
 constexpr uint64_t kLongRunPages = (1 << 20) / kPageBytes;
 constexpr auto kReleasePause = std::chrono::milliseconds(100);
+/// A program that drops a large array often goes on to write another. So a large release starts
+/// only after this long, and what is taken again by then is spared both steps.
+constexpr uint64_t kLargeReleasePages = (32 << 20) / kPageBytes;
+constexpr auto kLargeReleaseDelay = std::chrono::seconds(5);
 
 /// For each block's worth of slots, this much of the quota is left to the manifest that names them.
 constexpr uint64_t kManifestBytesPerBlock = 64;
@@ -189,6 +193,8 @@ void SlotPool::after_commit(uint64_t written_pages, uint64_t freed_pages) {
   const uint64_t spare = spare_pages();
   const SparePolicy::Commit commit{written_pages, freed_pages, allocated_pages() - spare, spare};
   const uint64_t excess = policy_.pages_to_release(commit, whole_blocks(kMinStepPages));
+  if (!pages_to_keep_ && excess >= kLargeReleasePages)
+    release_from_ = loop_.now() + kLargeReleaseDelay;
   pages_to_keep_ = excess > 0 ? std::optional(allocated_pages() - excess) : std::nullopt;
   grown_this_epoch_ = 0;
   if (excess == 0) return;
@@ -215,7 +221,9 @@ Task<> SlotPool::finish_releasing() {
 }
 
 void SlotPool::start_releasing() {
-  if (!resizing_ && next_to_release().pages > 0) background_.spawn(release());
+  if (resizing_ || next_to_release().pages == 0) return;
+  if (impatient_ > 0 || loop_.now() >= release_from_) return background_.spawn(release());
+  pause_ = loop_.after(release_from_ - loop_.now(), [this] { start_releasing(); });
 }
 
 /// The end of the longest spare run.

@@ -96,6 +96,7 @@ class SlotPool {
   std::optional<uint64_t> pages_to_keep_;  ///< In all. Set while some are to be given back.
   uint64_t impatient_ = 0;                 ///< Tasks that are waiting for that.
   uint64_t requests_ = 0;                  ///< Counts reads and writes of slots.
+  Time release_from_{};
   std::unique_ptr<Pending> pause_;
   bool can_release_ = true;
   SparePolicy policy_;

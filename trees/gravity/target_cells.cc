@@ -6,30 +6,6 @@
 
 namespace epocharray::trees::gravity {
 
-const Cell& TargetCells::outline(const Targets& targets, const Units& units) {
-  cells_.resize(std::max(cells_.size(), targets.nodes.size()));
-  for (std::size_t index = 0; const Node& node : targets.nodes) {
-    const Position centre = node.box.centre();
-    Cell& cell = cells_[index++];
-    cell = {.stored = true, .node = &node};
-    double farthest = 0;
-    if (node.is_leaf()) {
-      EA_CHECK(!node.points.empty() && node.points.size() <= kPatchPoints);
-      cell.patch_points = static_cast<std::uint16_t>(node.points.size());
-      for (const Point& point : targets.points.subspan(node.points.begin, node.points.size())) {
-        farthest = std::max(farthest, squared_distance(centre, point.position));
-      }
-    } else {
-      cell.children = &cells_[node.children];
-      farthest =
-          std::max(squared_distance(centre, node.box.low), squared_distance(centre, node.box.high));
-    }
-    cell.radius = static_cast<float>(std::sqrt(farthest) * units.length);
-    for (int axis = 0; axis < 3; ++axis) cell.centre[axis] = centre[axis] * units.length;
-  }
-  return cells_[0];
-}
-
 const Cell& TargetCells::build(const Targets& targets, const Units& units) {
   std::size_t bunches = 0;
   for (const Node& node : targets.nodes) {
@@ -37,21 +13,44 @@ const Cell& TargetCells::build(const Targets& targets, const Units& units) {
   }
   cells_.resize(std::max(cells_.size(), targets.nodes.size() + 2 * bunches));
   bunches_.resize(std::max(bunches_.size(), bunches));
-  outline(targets, units);
-
-  Cell* free_cells = &cells_[targets.nodes.size()];
-  Bunch* free_bunches = bunches_.data();
-  for (Cell& patch : std::span(cells_).first(targets.nodes.size())) {
-    if (!patch.is_patch()) continue;
-    SourcePoint points[kPatchPoints];
-    std::ranges::transform(targets.points.subspan(patch.node->points.begin, patch.patch_points),
-                           points, source_of);
-    expander_(patch, {points, patch.patch_points}, units, free_cells, free_bunches);
-    patch.children = free_cells;
-    free_cells += 2 * bunches_for(patch.patch_points) - 2;
-    free_bunches += bunches_for(patch.patch_points);
-  }
+  used_cells_ = targets.nodes.size();
+  used_bunches_ = 0;
+  make(0, targets, units);
   return cells_[0];
+}
+
+void TargetCells::make(std::uint64_t index, const Targets& targets, const Units& units) {
+  const Node& node = targets.nodes[index];
+  const Position centre = node.box.centre();
+  Cell& cell = cells_[index];
+  cell = {.stored = true, .node = &node};
+  for (int axis = 0; axis < 3; ++axis) cell.centre[axis] = centre[axis] * units.length;
+  if (!node.is_leaf()) {
+    const double squared =
+        std::max(squared_distance(centre, node.box.low), squared_distance(centre, node.box.high));
+    cell.radius = static_cast<float>(std::sqrt(squared) * units.length);
+    cell.children = &cells_[node.children];
+    make(node.children, targets, units);
+    make(node.children + 1, targets, units);
+    return;
+  }
+
+  EA_CHECK(!node.points.empty() && node.points.size() <= kPatchPoints);
+  SourcePoint points[kPatchPoints];
+  double farthest = 0;
+  for (std::size_t i = 0; i < node.points.size(); ++i) {
+    const Point& point = targets.points[node.points.begin + i];
+    farthest = std::max(farthest, squared_distance(centre, point.position));
+    points[i] = source_of(point);
+  }
+  cell.radius = static_cast<float>(std::sqrt(farthest) * units.length);
+  cell.patch_points = static_cast<std::uint16_t>(node.points.size());
+  const int bunches = bunches_for(cell.patch_points);
+  cell.children = &cells_[used_cells_];
+  expander_(cell, {points, node.points.size()}, units, &cells_[used_cells_],
+            &bunches_[used_bunches_]);
+  used_cells_ += 2 * bunches - 2;
+  used_bunches_ += bunches;
 }
 
 }  // namespace epocharray::trees::gravity

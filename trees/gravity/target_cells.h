@@ -15,13 +15,15 @@ class TargetCells {
 
   /// Returns the root, which is valid until the next call and for as long as `targets` is.
   const Cell& build(const Targets& targets, const Units& units);
-  /// The same, but the patches stay closed.
-  const Cell& outline(const Targets& targets, const Units& units);
 
  private:
+  void make(std::uint64_t index, const Targets& targets, const Units& units);
+
   PatchExpander expander_;
   std::vector<Cell> cells_;  // First one for each node, then those inside the patches.
   std::vector<Bunch> bunches_;
+  std::size_t used_cells_ = 0;
+  std::size_t used_bunches_ = 0;
 };
 
 }  // namespace epocharray::trees::gravity

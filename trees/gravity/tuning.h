@@ -43,9 +43,6 @@ inline constexpr float kOverestimate = 1.4f;
 inline constexpr float kScoutOwnReach = 0.6f;
 inline constexpr float kScoutReach = 1.7f;
 inline constexpr float kScoutSmallest = 0.25f;
-/// Scattered targets lie in thin sheets: their patches are wide, and have points all over the rim.
-inline constexpr float kScoutScatteredOwnReach = 0.8f;
-inline constexpr float kScoutScatteredSmallest = 0.2f;
 /// From this size on, the reach is kScoutLargeReach, or kScoutFarReach in one walk of a period.
 inline constexpr float kScoutLarge = 5.0f;
 inline constexpr float kScoutLargeReach = 1.1f;

@@ -17,7 +17,7 @@ constexpr std::uint64_t kArrivalsPerBatch = 1 << 12;
 /// They form thin sheets, in which a leaf of the usual count would be much wider than usual.
 constexpr std::uint32_t kArrivalLeafPoints = 128;
 /// The boxes of nodes of this size leave few gaps between them, and overlap little.
-constexpr std::uint64_t kLandingPoints = 1 << 13;
+constexpr std::uint64_t kLandingPoints = 1 << 12;
 
 /// Kicks a batch's points, or those of them that are chosen. For one thread.
 class Kicker {
@@ -46,14 +46,12 @@ class Kicker {
 
 /// A point that would get an unusable coordinate is reported, and stays where it was: the pass must
 /// be able to sort it.
-[[gnu::always_inline]] inline void move_point(const Batch& batch, const ActivePoint& active,
-                                              double dt, Point& into) {
+[[gnu::always_inline]] inline void move_point(const Batch& batch, const ActivePoint& active, double dt, Point& into) {
   const Point& before = batch.points[active.place];
   const PointState& state = active.state;
   into = {before.id, before.position, state.velocity, before.mass, state.neighbourhood, state.user};
   drift(into, dt);
-  if (is_usable(into.position)) [[likely]]
-    return;
+  if (is_usable(into.position)) [[likely]] return;
   report_unusable(batch.phase, into.id, {&into, 1});
   into = before;
 }
@@ -85,51 +83,10 @@ bool lies_among(const Position& position, std::span<const Node> nodes, const Nod
          lies_among(position, nodes, nodes[node.children + 1]);
 }
 
-/// Some of a bucket's arrivals, with the tree over them that a kick needs.
-class ArrivalBatch {
- public:
-  /// `chosen` are places in `arrivals` and in `indices`. Without a `shape` it gets no tree.
-  ArrivalBatch(Phase& phase, std::span<const Point> arrivals,
-               std::span<const std::uint64_t> indices, std::span<const std::uint64_t> chosen,
-               const std::optional<TreeShape>& shape)
-      : places_(chosen.begin(), chosen.end()), batch_{phase} {
-    if (shape) sort(arrivals, *shape);
-    for (const std::uint64_t place : places_) {
-      points_.push_back(arrivals[place]);
-      indices_.push_back(indices[place]);
-    }
-    batch_.points = points_;
-    batch_.indices = indices_;
-    batch_.nodes = tree_.nodes();
-  }
-  ArrivalBatch(const ArrivalBatch&) = delete;
-
-  const Batch& batch() const { return batch_; }
-  std::uint64_t place_of(const ActivePoint& active) const { return places_[active.place]; }
-
- private:
-  void sort(std::span<const Point> arrivals, const TreeShape& shape) {
-    std::vector<Point> tagged;
-    for (const std::uint64_t place : places_) tagged.emplace_back(arrivals[place]).user = place;
-    std::vector<std::uint64_t> workspace(tagged.size() * LocalTree::kWorkspaceWords);
-    places_.clear();
-    tree_.build(tagged, workspace, shape, [&](std::span<const Point> leaf) {
-      for (const Point& point : leaf) places_.push_back(point.user);
-    });
-  }
-
-  std::vector<std::uint64_t> places_;
-  std::vector<Point> points_;
-  std::vector<std::uint64_t> indices_;
-  LocalTree tree_;
-  Batch batch_;
-};
-
 /// Collects the points that one bucket of the next tree holds, kicked and moved.
 ///
-/// The arrivals come from all around the bucket. Each is kicked soon after the batch of own points
-/// among which it will land, because it needs mostly the same sources, and those are then at hand.
-/// It waits for one more batch, while the other sources are fetched.
+/// The arrivals come from all around the bucket. Each is kicked right after the batch of own points
+/// among which it will land, because it needs the same sources, and those are then at hand.
 class BucketMover {
  public:
   /// `points` has room for exactly those points, and `workspace` has two words for each.
@@ -150,8 +107,7 @@ class BucketMover {
   }
 
   /// Those of its points that are heading for another bucket are kicked by that one.
-  void add(Batch batch) {
-    batch.upcoming_scattered = due_ ? &due_->batch() : nullptr;
+  void add(const Batch& batch) {
     const auto stays = [&](const Point& point) {
       return migration_.destination(cell_, point) == bucket_;
     };
@@ -165,12 +121,11 @@ class BucketMover {
       drift(point, migration_.dt());
       return !lies_among(point.position, batch.nodes, batch.nodes[0]);
     });
-    queue_arrivals(landing.size());
+    kick_arrivals(landing.size());
   }
 
   void finish() {
-    queue_arrivals(waiting_.size());
-    kick_due_before(nullptr);
+    kick_arrivals(waiting_.size());
     EA_CHECK(room_.empty());
     phase_.sum(kStrays, strays_);
   }
@@ -191,26 +146,39 @@ class BucketMover {
   }
 
   /// The last `count` of those that are waiting.
-  void queue_arrivals(std::size_t count) {
-    std::optional<TreeShape> shape;
-    if (is_kicking_) shape = {std::min(kArrivalLeafPoints, tree_.shape.leaf_points)};
+  void kick_arrivals(std::size_t count) {
     for (std::uint64_t batches = ceil_div(count, kArrivalsPerBatch); batches > 0; --batches) {
       const std::size_t some = count / batches;
-      kick_due_before(
-          std::make_unique<ArrivalBatch>(phase_, arrivals_, indices_, waiting_.last(some), shape));
+      kick_batch_of(waiting_.last(some));
       waiting_ = waiting_.first(waiting_.size() - some);
       count -= some;
     }
   }
 
-  void kick_due_before(std::unique_ptr<ArrivalBatch> next) {
-    if (due_) {
-      Batch batch = due_->batch();
-      batch.upcoming_scattered = next ? &next->batch() : nullptr;
-      for (const ActivePoint& active : kicker_.run(batch))
-        move(batch, active, arrivals_[due_->place_of(active)]);
+  /// A kick needs a tree over its batch, so `chosen` is sorted for that.
+  void kick_batch_of(std::span<std::uint64_t> chosen) {
+    std::vector<Point> points(chosen.size());
+    LocalTree local;
+    if (is_kicking_) {
+      for (std::size_t i = 0; i < chosen.size(); ++i) {
+        points[i] = arrivals_[chosen[i]];
+        points[i].user = chosen[i];
+      }
+      std::vector<std::uint64_t> workspace(points.size() * LocalTree::kWorkspaceWords);
+      const TreeShape shape{std::min(kArrivalLeafPoints, tree_.shape.leaf_points)};
+      local.build(points, workspace, shape, [next = chosen.begin()](std::span<const Point> leaf) mutable {
+        next = std::ranges::transform(leaf, next, &Point::user).out;
+      });
     }
-    due_ = std::move(next);
+    std::vector<std::uint64_t> indices(chosen.size());
+    for (std::size_t i = 0; i < chosen.size(); ++i) {
+      points[i] = arrivals_[chosen[i]];
+      indices[i] = indices_[chosen[i]];
+    }
+    const Batch batch{.phase = phase_, .points = points, .nodes = local.nodes(), .indices = indices};
+    for (const ActivePoint& active : kicker_.run(batch)) {
+      move(batch, active, arrivals_[chosen[active.place]]);
+    }
   }
 
   void move(const Batch& batch, const ActivePoint& active, Point& into) {
@@ -225,11 +193,10 @@ class BucketMover {
   const Buckets::Cell cell_;
   Kicker kicker_;
   const bool is_kicking_;
-  const std::span<Point> arrivals_;         // Each is moved in its place.
-  std::span<Point> room_;                   // What is left for the points that stay.
+  const std::span<Point> arrivals_;  // Each is moved in its place.
+  std::span<Point> room_;            // What is left for the points that stay.
   const std::span<std::uint64_t> indices_;  // Of each arrival in the old tree.
-  std::span<std::uint64_t> waiting_;        // The arrivals that are in no batch yet.
-  std::unique_ptr<ArrivalBatch> due_;
+  std::span<std::uint64_t> waiting_;        // The arrivals that have not been kicked.
   std::uint64_t strays_ = 0;
 };
 
@@ -265,8 +232,7 @@ PassResults StepPasses::move_into_tree(const DiskBudget& budget, const Buckets& 
   BatchPass batches(job, old, by_buckets(old));
   const auto body = [&](Phase& phase, std::uint64_t bucket) {
     const std::span points = scratch.get<Point>(buckets.points_of(bucket).size());
-    const std::span workspace =
-        scratch.get<std::uint64_t>(points.size() * LocalTree::kWorkspaceWords, points.size_bytes());
+    const std::span workspace = scratch.get<std::uint64_t>(points.size() * LocalTree::kWorkspaceWords, points.size_bytes());
     writer.expect(bucket);
     BucketMover mover(*this, phase, bucket, points, workspace);
     batches.for_each_batch(phase, bucket, [&](const Batch& batch) { mover.add(batch); });

@@ -27,12 +27,6 @@ class Descent final : public Kernels {
     scout_.explore(root, root, points);
   }
 
-  void expect(const Targets& targets) override {
-    if (targets.points.empty()) return;
-    scout_.explore(cells_.start(), target_cells_.outline(targets, cells_.units()),
-                   {0, targets.points.size()});
-  }
-
   void evaluate(Range points, std::span<Force> forces, Work& work) override {
     const Cell& root = cells_.start();
     solve({cells_, root, root, nullptr, points, forces, softening_, accuracy_, tolerance_, work});

@@ -16,8 +16,6 @@ class Scout {
   void explore(const Cell& root, const Cell& targets, Range points) {
     root_ = &root;
     points_ = points;
-    own_reach_ = &targets == &root ? tuning::kScoutOwnReach : tuning::kScoutScatteredOwnReach;
-    smallest_ = &targets == &root ? tuning::kScoutSmallest : tuning::kScoutScatteredSmallest;
     if (!points.empty()) explore_regions(targets);
   }
 
@@ -95,16 +93,14 @@ class Scout {
     const Lanes squared = view_.separate(Meeting::of(source, *origin_, kAllLanes), away);
     const Lanes radius = source.radius;
     const Mask large = at_most(radius_ * tuning::kScoutLarge, radius);
-    const Lanes reach =
-        radius_ * own_reach_ + radius * select(large, large_reach_, tuning::kScoutReach);
-    return at_most(squared, reach * reach) & at_most(radius_ * smallest_, radius);
+    const Lanes reach = radius_ * tuning::kScoutOwnReach +
+                        radius * select(large, large_reach_, tuning::kScoutReach);
+    return at_most(squared, reach * reach) & at_most(radius_ * tuning::kScoutSmallest, radius);
   }
 
   CellCache& cells_;
   const Cell* root_ = nullptr;
   Range points_;
-  float own_reach_ = 0;
-  float smallest_ = 0;
   std::uint64_t walks_ = 0;
   std::vector<const Cell*> patches_, generation_, children_;
   std::vector<Mask> likely_;

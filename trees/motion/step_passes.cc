@@ -18,6 +18,7 @@ constexpr std::uint64_t kArrivalsPerBatch = 1 << 12;
 constexpr std::uint32_t kArrivalLeafPoints = 128;
 /// The boxes of nodes of this size leave few gaps between them, and overlap little.
 constexpr std::uint64_t kLandingPoints = 1 << 12;
+constexpr double kLandingSteps = 2;
 
 /// Kicks a batch's points, or those of them that are chosen. For one thread.
 class Kicker {
@@ -46,12 +47,14 @@ class Kicker {
 
 /// A point that would get an unusable coordinate is reported, and stays where it was: the pass must
 /// be able to sort it.
-[[gnu::always_inline]] inline void move_point(const Batch& batch, const ActivePoint& active, double dt, Point& into) {
+[[gnu::always_inline]] inline void move_point(const Batch& batch, const ActivePoint& active,
+                                              double dt, Point& into) {
   const Point& before = batch.points[active.place];
   const PointState& state = active.state;
   into = {before.id, before.position, state.velocity, before.mass, state.neighbourhood, state.user};
   drift(into, dt);
-  if (is_usable(into.position)) [[likely]] return;
+  if (is_usable(into.position)) [[likely]]
+    return;
   report_unusable(batch.phase, into.id, {&into, 1});
   into = before;
 }
@@ -73,14 +76,24 @@ void discard_input(const StepPasses& passes, const Schedule& schedule, std::uint
   for (const RawArray& array : consumed_by(passes)) discard_whole_blocks(array, points);
 }
 
-bool lies_among(const Position& position, std::span<const Node> nodes, const Node& node) {
-  bool inside = true;
+bool reaches(const Box& path, std::span<const Node> nodes, const Node& node) {
+  unsigned meets = 1;
   for (int axis = 0; axis < 3; ++axis) {
-    inside &= (position[axis] >= node.box.low[axis]) & (position[axis] <= node.box.high[axis]);
+    meets &= unsigned{path.high[axis] >= node.box.low[axis]} &
+             unsigned{path.low[axis] <= node.box.high[axis]};
   }
-  if (!inside || node.is_leaf() || node.points.size() <= kLandingPoints) return inside;
-  return lies_among(position, nodes, nodes[node.children]) ||
-         lies_among(position, nodes, nodes[node.children + 1]);
+  if (meets == 0 || node.is_leaf() || node.points.size() <= kLandingPoints) return meets != 0;
+  return reaches(path, nodes, nodes[node.children]) ||
+         reaches(path, nodes, nodes[node.children + 1]);
+}
+
+/// Whether a drift of a few times `dt` would take the point among the batch's. Its own drift may
+/// end just short of them, since the boxes of nodes are tight.
+bool lands_among(const Batch& batch, Point point, double dt) {
+  Box path{point.position, point.position};
+  drift(point, kLandingSteps * dt);
+  path.include(point.position);
+  return reaches(path, batch.nodes, batch.nodes[0]);
 }
 
 /// Collects the points that one bucket of the next tree holds, kicked and moved.
@@ -117,9 +130,7 @@ class BucketMover {
     room_ = room_.subspan(active.size());
 
     const auto landing = std::ranges::partition(waiting_, [&](std::uint64_t arrival) {
-      Point point = arrivals_[arrival];
-      drift(point, migration_.dt());
-      return !lies_among(point.position, batch.nodes, batch.nodes[0]);
+      return !lands_among(batch, arrivals_[arrival], migration_.dt());
     });
     kick_arrivals(landing.size());
   }
@@ -166,16 +177,18 @@ class BucketMover {
       }
       std::vector<std::uint64_t> workspace(points.size() * LocalTree::kWorkspaceWords);
       const TreeShape shape{std::min(kArrivalLeafPoints, tree_.shape.leaf_points)};
-      local.build(points, workspace, shape, [next = chosen.begin()](std::span<const Point> leaf) mutable {
-        next = std::ranges::transform(leaf, next, &Point::user).out;
-      });
+      local.build(points, workspace, shape,
+                  [next = chosen.begin()](std::span<const Point> leaf) mutable {
+                    next = std::ranges::transform(leaf, next, &Point::user).out;
+                  });
     }
     std::vector<std::uint64_t> indices(chosen.size());
     for (std::size_t i = 0; i < chosen.size(); ++i) {
       points[i] = arrivals_[chosen[i]];
       indices[i] = indices_[chosen[i]];
     }
-    const Batch batch{.phase = phase_, .points = points, .nodes = local.nodes(), .indices = indices};
+    const Batch batch{
+        .phase = phase_, .points = points, .nodes = local.nodes(), .indices = indices};
     for (const ActivePoint& active : kicker_.run(batch)) {
       move(batch, active, arrivals_[chosen[active.place]]);
     }
@@ -193,8 +206,8 @@ class BucketMover {
   const Buckets::Cell cell_;
   Kicker kicker_;
   const bool is_kicking_;
-  const std::span<Point> arrivals_;  // Each is moved in its place.
-  std::span<Point> room_;            // What is left for the points that stay.
+  const std::span<Point> arrivals_;         // Each is moved in its place.
+  std::span<Point> room_;                   // What is left for the points that stay.
   const std::span<std::uint64_t> indices_;  // Of each arrival in the old tree.
   std::span<std::uint64_t> waiting_;        // The arrivals that have not been kicked.
   std::uint64_t strays_ = 0;
@@ -232,7 +245,8 @@ PassResults StepPasses::move_into_tree(const DiskBudget& budget, const Buckets& 
   BatchPass batches(job, old, by_buckets(old));
   const auto body = [&](Phase& phase, std::uint64_t bucket) {
     const std::span points = scratch.get<Point>(buckets.points_of(bucket).size());
-    const std::span workspace = scratch.get<std::uint64_t>(points.size() * LocalTree::kWorkspaceWords, points.size_bytes());
+    const std::span workspace =
+        scratch.get<std::uint64_t>(points.size() * LocalTree::kWorkspaceWords, points.size_bytes());
     writer.expect(bucket);
     BucketMover mover(*this, phase, bucket, points, workspace);
     batches.for_each_batch(phase, bucket, [&](const Batch& batch) { mover.add(batch); });

@@ -83,6 +83,8 @@ leaf is gathered once, and its halves are selected by dealing it into 32 bins (c
 subtree fell from about 165 ns a point to 111, of which the selection is 20.
 
 ## Not built: the re-sort inside the kick
+(It was built later, in another way: [one-pass.md](one-pass.md).)
+
 With room for two sets, a kick could write each bucket sorted, and hide that behind its computing as the
 last one does. But a bucket's arrivals are known only when all of its neighbours have been kicked. Given
 subtrees of their own, they would form thin shells, and slivers are what makes gravity slow. Kicking the

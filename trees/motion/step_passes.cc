@@ -11,6 +11,8 @@ namespace epocharray::trees {
 namespace {
 
 constexpr char kStrays[] = "motion.strays";
+/// For each point, as with gravity. It only decides how many phases a pass has.
+constexpr double kKickCoreSeconds = 1.5e-6;
 /// Arrivals are read so many at a time, and kicked in batches of at most so many.
 constexpr std::uint64_t kArrivalsPerRead = 1 << 14;
 constexpr std::uint64_t kArrivalsPerBatch = 1 << 12;
@@ -225,6 +227,7 @@ DiskBudget StepPasses::budget() const {
   if (kick) {
     rewrite.kept = {tree.points.sources()};
     rewrite.added_bytes = saved.step.filled_bytes;
+    rewrite.core_seconds = kKickCoreSeconds;
   }
   if (tree.migration) {
     rewrite.beside = {tree.migration->records()};
@@ -289,11 +292,11 @@ PassResults StepPasses::move_into_set(const DiskBudget& budget) const {
 PassResults StepPasses::kick_in_place(double& migrant_share) const {
   Tree& tree = saved.old;
   const Array<PointState>& states = tree.points.states();
-  const DiskBudget budget(
-      job, tree.layout,
-      {.consumed = consumed_by(*this),
-       .beside = {tree.points.sources()},
-       .added_bytes = saved.step.filled_bytes + Migration::kUsualBytesPerPoint});
+  const DiskBudget budget(job, tree.layout,
+                          {.consumed = consumed_by(*this),
+                           .beside = {tree.points.sources()},
+                           .added_bytes = saved.step.filled_bytes + Migration::kUsualBytesPerPoint,
+                           .core_seconds = kKickCoreSeconds});
   MigrationPass migration(
       job, tree, saved.step.then == Then::rebuild ? std::optional(saved.step.dt) : std::nullopt);
   BatchPass batches(job, tree, by_buckets(tree));

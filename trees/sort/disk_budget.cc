@@ -1,6 +1,7 @@
 #include "trees/sort/disk_budget.h"
 
 #include <cmath>
+#include <thread>
 
 #include "trees/point.h"
 
@@ -16,16 +17,24 @@ constexpr double kGrowth = 1.05;
 /// When the input alone fills the budget, the pass must still get on.
 constexpr double kSmallestPhase = 0.05;
 constexpr double kSmallestLastPhase = 0.1;
+/// A long pass is cut into phases of about this length. But threads idle for half an item at the
+/// end of each, so they get at least so many items in it.
+constexpr double kPhaseSeconds = 6;
+constexpr double kLeastItemsPerPhase = 3;
 
 }  // namespace
 
 DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
-    : lanes_(layout.lanes) {
+    : lanes_(layout.lanes), threads_(layout.threads()) {
   const Results results = job.phase("measure the disks", [&](Phase& phase) {
     for (const RawArray& array : rewrite.consumed) phase.sum("consumed", array.owned_disk_bytes());
     for (const RawArray& array : rewrite.kept) phase.sum("kept", array.owned_disk_bytes());
     for (const RawArray& array : rewrite.beside) phase.sum("beside", array.owned_disk_bytes());
+    const double machine_threads = 1.0 * job.size() * job.threads() / job.machines();
+    phase.max("threads per core",
+              std::max(1.0, machine_threads / std::max(1u, std::thread::hardware_concurrency())));
   });
+  seconds_ = rewrite.core_seconds * layout.points / threads_ * results.real("threads per core");
   const auto share = [&](const char* name) {
     return results.integer(name) / static_cast<double>((layout.points + 1) * sizeof(Point));
   };
@@ -44,11 +53,14 @@ bool DiskBudget::is_possible() const {
 
 Schedule DiskBudget::schedule(std::uint64_t items) const {
   const auto longest = static_cast<double>(std::max<std::uint64_t>(1, ceil_div(items, lanes_)));
+  const double least_phases =
+      std::max(2.0, std::min(std::round(seconds_ / kPhaseSeconds),
+                             std::floor(1.0 * items / threads_ / kLeastItemsPerPhase)));
   std::vector<double> ends;
   for (double done = 0; done < longest;) {
     const double held = kept_ + input_ + (output_ - input_) * done / longest;
     const double share = std::max((kBudget - held) / output_, kSmallestPhase);
-    done += std::clamp(std::floor(longest * share), 1.0, std::ceil(longest / 2));
+    done += std::clamp(std::floor(longest * share), 1.0, std::ceil(longest / least_phases));
     ends.push_back(done / longest);
   }
   return {items, lanes_, ends};

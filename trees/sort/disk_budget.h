@@ -18,6 +18,8 @@ class DiskBudget {
     std::vector<RawArray> kept = {};    ///< It writes these anew too, but they stay to its end.
     std::vector<RawArray> beside = {};  ///< These only stay.
     double added_bytes = 0;             ///< For each point.
+    /// About how long one core works for each point, if the pass does more than sort.
+    double core_seconds = 0;
   };
 
   /// Collective: a small phase.
@@ -27,12 +29,14 @@ class DiskBudget {
   bool has_room_for_both() const;
   /// Whether a moderate number of phases keeps the pass within the budget.
   bool is_possible() const;
-  /// For a pass that discards its input as it goes: as few phases as will do, but at least two, so
-  /// that a failure costs no more than half of it.
+  /// For a pass that discards its input as it goes: as few phases as will do, but at least two, and
+  /// more if it is long, to bound what a failure costs.
   Schedule schedule(std::uint64_t items) const;
 
  private:
   std::uint64_t lanes_;
+  std::uint64_t threads_;
+  double seconds_;  // That the pass is expected to take.
   // One copy of each, as a share of the points before compression.
   double input_;
   double kept_;

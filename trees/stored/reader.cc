@@ -4,8 +4,14 @@
 namespace epocharray::trees {
 namespace {
 
+bool is_in_one_block(const RawArray& array, Range range) {
+  const std::uint64_t block = array.records_per_block();
+  return range.begin % block + range.size() <= block;
+}
+
 bool is_cached(const RawArray& array, Range range) {
-  return array.cached(range.begin) && array.cached(range.end - 1);
+  return array.cached(range.begin) &&
+         (is_in_one_block(array, range) || array.cached(range.end - 1));
 }
 
 }  // namespace
@@ -20,7 +26,7 @@ void StoredTreeReader::read_nodes(std::uint64_t first, std::span<Node> nodes,
 
 std::span<const SourcePoint> StoredTreeReader::read_sources(const Node& leaf) {
   const Array<SourcePoint>& sources = tree_.points.sources();
-  if (leaf.points.end <= sources.block_of(leaf.points.begin).end) {
+  if (is_in_one_block(sources, leaf.points)) {
     leaf_ = sources.read(leaf.points);
     return leaf_.span();
   }
@@ -52,7 +58,7 @@ bool StoredTreeReader::request_contents(const Node& node) {
     }
     // A use, so that they are still there when they are wanted.
     array.read({range.begin, range.begin + 1});
-    array.read({range.end - 1, range.end});
+    if (!is_in_one_block(array, range)) array.read({range.end - 1, range.end});
     return true;
   });
 }

@@ -1,0 +1,111 @@
+# A step in one pass
+
+Figures are bytes for each point, with both copies, at the main job's default size unless another is
+named. Times marked "quiet" are from an idle 32-core virtual machine with AVX2. The others are CPU
+times from a crowded machine with AVX-512, on which wall times said nothing.
+
+## The problem
+
+At 973ad02 a step was two passes. Gravity kept the cores busy and the disk half idle. The re-sort then
+kept the disk busy, while the threads waited for more than half of its time. Together they read 129
+bytes and wrote 115. [trees-passes.md](trees-passes.md) had given up on joining them, because a bucket
+can't be sorted before its neighbours have been kicked and have sent it their points.
+
+## Three ways round that
+
+1. **Don't send them.** Each bucket keeps its points, wherever they drift, and is sorted by itself. The
+   buckets' boxes then overlap, and a real exchange follows every few steps.
+2. **Give the migrants subtrees of their own,** either in the bucket that they leave or in the one that
+   they reach.
+3. **Send them a step early.** The velocity before the kick nearly tells where a point will be. So the pass
+   that writes a tree also sends copies of its migrants ahead, and the receiving bucket kicks them itself.
+
+The first two need no change in the solver, so I measured them first: 15 million points in 48 buckets,
+in memory, with the real solver. Counts of interactions for each point are exact; times scatter by 10%.
+
+| The tree | Points out of place | ns a point | Pairs of bunches | Multipoles at points | Multipoles to series |
+|---|---|---|---|---|---|
+| Sorted exactly, after 1, 2 and 4 steps | 0 | 385, 418, 370 | 2.3, 2.1, 1.9 | 3.5, 3.6, 3.4 | 1.4 |
+| 1, after one step | 4% | 472 | 2.8 | 3.9 | 1.8 |
+| 1, after two | 8% | 555 | 3.2 | 4.3 | 2.1 |
+| 1, after four | 15% | 838 | 3.9 | 5.0 | 2.8 |
+| 2, in the bucket that they leave | 4% | 487 | 2.8 | 3.9 | 2.0 |
+| 2, in the one that they reach | 4% | 520 | 2.7 | 3.9 | 1.8 |
+
+I had guessed that overlap would cost 10% after one step. It costs over 20%, because every neighbour of
+an overlapping cell pays for it too. The first way would also have flattered a job of three steps, which
+ends before the exchange falls due. So the third was built (c9a48b9). Its trees are as clean as before,
+and it costs the same at every step.
+
+Its price is that a bucket's arrivals are thin sheets of *targets*. With AVX2 such a target costs 1,700 ns
+against 575, and its neighbours 1,000 ns against 400. They are 5.5% of the points. Their errors are those
+of other targets: an rms of 3.9e-4 against 4.1e-4, over 187,000 of them. Leaves of 256, 128, 64 and 32
+targets cost 2,820, 2,720, 2,840 and 3,090 ns for both together.
+
+A point that its kick takes elsewhere than predicted stays where it was sent, and the table's second row
+says what that costs. With a time step that resolves the orbits there are next to none. At a tenth of the
+points, the step ends with a full sort.
+
+## Two arrays for the points
+
+One pass needs the old positions until its end, since any traversal may ask for them. Two whole sets of
+points fit in the bound on disk only while they compress to 0.7, and the unkind ones take 0.81. So id,
+position and mass now lie apart from the rest, which is discarded as the pass goes. The unkind job peaks
+at 2.85 times the array, in one pass. Data that does not compress at all takes two passes, as before.
+
+| Record | Sent | Stored |
+|---|---|---|
+| 64 bytes | 31.5 | 33.5 |
+| id, position, mass: 36 | 21.5 | 22.7 |
+| velocity and results: 28 | 11.0 | 12.3 |
+
+The split costs 1.5 bytes in each copy, because the codec's tiles don't divide a block of such records. In
+return a halo needs only the first array: the last step reads 60 bytes and not 79, and fetches 28 and not 44.
+A copy of 16 bytes for sources, in float32, was weighed and not built. It would be written beside the
+others, for 24 bytes a step, and would save about 5 of the halo.
+
+A user's own columns would be a third array that is handled like the second. A tree is complete without its
+migrants, so a saved tree needs only its arrays, and its first step then takes two passes.
+
+## The neighbours with the first forces
+
+Both read the same points around each batch, so the job's first step finds the neighbours too, and they
+are written with the moved points. That saves a sweep that read 51 bytes and wrote 16.
+
+## When to kick the arrivals
+
+| | Result |
+|---|---|
+| All at the end of their bucket (c9a48b9) | The solver has closed their sources by then, and opens them again: 2.8 CPU seconds a step went to opening patches, against 1.7 in a step without arrivals. |
+| Each after the batch in whose boxes it lands | Tight boxes leave gaps, so some were left over, scattered over the whole bucket. One leaf of those opened thousands of patches, and a worker went 48 to 54 MiB beyond its cache. |
+| **Each after the first batch that twice its drift reaches** | At most 6 of about 12,000 are left over, and the memory is 32 MiB beyond the cache. |
+
+The arrivals still cause most of the reads that a thread waits for: 350 of about 500 for each worker and step.
+I let the scout look for their sources one batch ahead (2236e35). With its usual reach it found nothing new.
+With more, it traded waits for bytes, and a cluster is short of bytes. It was removed.
+
+| The scout's reach | Waits for each worker | Bytes read | Bytes fetched |
+|---|---|---|---|
+| as for other targets | 465 | 71 | 13 |
+| a third more | 407 | 77 | 15 |
+| two thirds more, and smaller sources too | 312 | 94 | 23 |
+
+## How many phases
+
+One pass is longer than either of the two, so half of it would be too much to redo after a failure: over
+20 s on crowded machines. A step now has a phase for about every 6 s of estimated work, but at least three
+items for each thread in each, since threads idle for half an item at the end of a phase. The estimate comes
+from the points and the cores and not from a clock, so that the order of sums never depends on timing.
+This was reasoned, and has not been timed on a cluster.
+
+## Smaller things
+
+- **Giving space back.** Each step ends by dropping 0.6 of the points' size. The disks punched those holes
+  at once, which held up the next sync for 0.2 to 1.2 s (quiet), and the next step then took the same space
+  again. A large release now waits five seconds. In `bench job` some of it falls into the untimed checks.
+- **Unrolling.** GCC's `-O2` keeps loops over the three axes, so points passed through memory in every small
+  function. The tree libraries now have `-fpeel-loops`. The benchmark must not: with it, its check found every
+  probe misplaced. It rounds a velocity to float32 and widens it again at once, and I take it that GCC 12's
+  vectorizer dropped that rounding.
+- **Mutual interactions** were not built. Pairs of points are a seventh of a step's time, and only those within a
+  batch could be shared, so the most to gain is about 4%.

@@ -31,6 +31,9 @@ A second barrier at the sync tells an owner that all updates have arrived. Only 
 
 ## Wrong guesses
 
+- The buffers were a thirty-second of the cache, whatever that was. With a cache of 2 MiB a run was shorter than a block, and
+  runs were merged two at a time. An independent check found that ten times the updates took more than 15 times as long there.
+  Each buffer now has 1 MiB more, beside the cache, as claims have.
 - The first version wrote a run to the disk one block after another, while the sender waited. With the workers all
   adding to the same few extents at the same time, one owner's disk latency then set everybody's pace. Runs are now
   written in the background with several blocks under way, and read one block ahead.

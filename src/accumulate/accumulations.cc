@@ -14,8 +14,13 @@ constexpr size_t kMaxParallelSends = 64;
 
 }  // namespace
 
-size_t Accumulations::buffer_bytes(const Settings& settings) {
+size_t Accumulations::cache_share_bytes(const Settings& settings) {
   return std::min<size_t>(settings.cache_bytes / 32, kMaxBufferBytes);
+}
+
+/// The share of a tiny cache would make runs shorter than a block, and merge them two at a time.
+size_t Accumulations::buffer_bytes(const Settings& settings) {
+  return cache_share_bytes(settings) + settings.claim_bytes / 4;
 }
 
 Accumulations::Accumulations(Context& context, Peers& peers, Rounds& rounds, const Layout& layout,

@@ -23,6 +23,8 @@ class Accumulations {
   /// How much memory one array's updates take at a worker that sends them. Its UpdateLog takes
   /// three times as much again.
   static size_t buffer_bytes(const Settings& settings);
+  /// The part of that which comes out of the cache. The rest, 1 MiB by default, is beside it.
+  static size_t cache_share_bytes(const Settings& settings);
 
   Accumulations(Context& context, Peers& peers, Rounds& rounds, const Layout& layout,
                 Access& access, SpillArea& spill, uint32_t block_bytes, Scope& scope);

@@ -362,6 +362,7 @@ def trees(job):
 
 
 def ctrl_c_in_a_report(job):
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell's background job ignores it.
     points = job.array("points", (100, 3))
     with raises(KeyboardInterrupt):
         ea.nbody(job, points, steps=1, dt=1, softening=1,

@@ -22,7 +22,7 @@ std::vector<uint64_t> indices_of(uint64_t item, uint64_t count, uint64_t array_s
 TEST(Accumulate, IntegerSumsAreExactFarBeyondTheMemoryForThem) {
   Job job = Job::join();
   const Words array = array_of_extents(job, "sums", 12);
-  const uint64_t per_item = job.cache_bytes() / 64;
+  const uint64_t per_item = 150'000;
   const Range written{0, array.size() / 2};  // The other extents have no owner yet.
   job.phase("fill", [&](Phase&) {
     if (job.rank() == 0) fill(array, written, 1);

@@ -78,7 +78,8 @@ class Accumulating : public Reductions {
   ///
   /// It throws UsageError on every worker if any has written, discarded or resized the array in
   /// this epoch; the epoch goes on. If the workers name different arrays or operators, the epoch is
-  /// rolled back with a UsageError. Each such array takes an eighth of the cache, up to 64 MiB, and 4 MiB beside it.
+  /// rolled back with a UsageError. Each such array takes an eighth of the cache, up to 64 MiB, and
+  /// 4 MiB beside it.
   ///
   /// A record must be a number, or several of one type. `element_type` says which, as in "<f8", if
   /// the array's own type does not.

@@ -57,7 +57,8 @@ RawAccumulator detail::Accumulators::begin(const ArrayState& array, Reduce how,
   const auto earlier =
       std::ranges::find(open_, array.id, [](const Open& open) { return open.state->array; });
   const size_t buffer_bytes = Accumulations::buffer_bytes(settings);
-  Scratch reservation = take_scratch(client, earlier == open_.end() ? 4 * Accumulations::cache_share_bytes(settings) : 0);
+  Scratch reservation = take_scratch(
+      client, earlier == open_.end() ? 4 * Accumulations::cache_share_bytes(settings) : 0);
 
   uint64_t attempt_number = 0;
   client.runtime().in_attempt<void>(observe::Use::sync, [&](Attempt& attempt) {

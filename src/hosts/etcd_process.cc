@@ -3,17 +3,14 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <boost/algorithm/string.hpp>
 #include <csignal>
 
-#include "base/hash.h"
 #include "epocharray/errors.hpp"
 #include "launch/announce.h"
 #include "launch/job_options.h"
-#include "launch/secret.h"
 
 namespace epocharray {
 namespace {
@@ -26,10 +23,10 @@ using namespace std::chrono_literals;
 constexpr const char* kClientSocket = "client:0";
 constexpr const char* kPeerSocket = "peer:0";
 constexpr const char* kProgressFile = "progress";
-constexpr const char* kTokenFile = "stop-token";
 
 constexpr Duration kRestartDelay = 1s;
-constexpr Duration kFolderCheckPeriod = 100ms;
+/// If the launcher is killed, a snapshot from so shortly before would pass for current.
+constexpr Duration kFolderCheckPeriod = 20ms;
 constexpr int kMostCores = 4;
 constexpr int kNiceness = -5;
 
@@ -76,45 +73,6 @@ bool is_last_word(std::string_view line) {
          boost::contains(line, "permanently removed");
 }
 
-// Nothing on a disk can show that the disk was put back to a snapshot. So a launcher that stops its
-// member writes a random token both to the member's folder and to the host's memory, and the next
-// launcher compares and removes them. A crash or a reboot leaves no token, which is always safe.
-
-/// Empty if there is no safe place. Another user who made that folder first could forge tokens.
-fs::path token_in_memory(const fs::path& folder) {
-  const fs::path tokens = fmt::format("/dev/shm/epocharray-{}", geteuid());
-  mkdir(tokens.c_str(), S_IRWXU);
-  struct stat status {};
-  const bool is_ours = lstat(tokens.c_str(), &status) == 0 &&
-                       status.st_mode == (S_IFDIR | S_IRWXU) && status.st_uid == geteuid();
-  if (!is_ours) return {};
-  return tokens / fmt::format("{:08x}", checksum(std::as_bytes(std::span(folder.native()))));
-}
-
-bool take_stop_token(const fs::path& folder) try {
-  const fs::path in_memory = token_in_memory(folder);
-  const std::optional<std::string> token = read_file(in_memory);
-  return token && fs::remove(in_memory) && token == read_file(folder / kTokenFile);
-} catch (const std::system_error&) {
-  return false;
-}
-
-/// Also removes the tokens of folders that are gone.
-void leave_stop_token(const fs::path& folder) try {
-  const fs::path in_memory = token_in_memory(folder);
-  const std::string token = fmt::format("{}\n{}\n", folder.string(), random_id());
-  write_file(folder / kTokenFile, token, Durability::cached);
-  write_file(in_memory, token, Durability::cached);
-  for (const fs::directory_entry& other : fs::directory_iterator(in_memory.parent_path())) {
-    // A younger one may be of a folder that is only unmounted, or in another container.
-    if (other.last_write_time() > fs::file_time_type::clock::now() - 24h) continue;
-    const std::string text = read_file(other).value_or("");
-    if (!fs::exists(text.substr(0, text.find('\n')))) fs::remove(other);
-  }
-} catch (const std::system_error&) {
-  // The next launcher will hold the member back.
-}
-
 }  // namespace
 
 EtcdProcess::EtcdProcess(RealLoop& loop, const HostList& hosts, const std::string& secret,
@@ -124,18 +82,20 @@ EtcdProcess::EtcdProcess(RealLoop& loop, const HostList& hosts, const std::strin
       credentials_(derive_credentials(secret, hosts.self)),
       folder_(std::move(folder)),
       program_(find_etcd()),
+      mark_(folder_),
       proxy_({{hosts.etcd_client_url(hosts.self), folder_ / kClientSocket},
               {hosts.etcd_peer_url(hosts.self), folder_ / kPeerSocket}},
              tls_from_secret(secret, hosts.self)) {
   check_version(program_);
   has_member_ = fs::exists(folder_);
-  is_intact_ = take_stop_token(folder_);
+  is_intact_ = mark_.matches();
 }
 
 EtcdProcess::~EtcdProcess() {
+  if (running_.empty()) return;
   running_.clear();
   remove_sockets(folder_);
-  if (is_intact_) leave_stop_token(folder_);
+  if (is_intact_) mark_.advance();
 }
 
 uint64_t EtcdProcess::read_progress() const try {
@@ -180,6 +140,7 @@ void EtcdProcess::start_learner(const std::vector<EtcdMember>& members) {
 void EtcdProcess::erase() {
   running_.clear();
   has_member_ = is_intact_ = is_failing_ = false;
+  mark_.erase();
   const fs::path discarded = folder_.string() + ".old";
   fs::remove_all(discarded);
   if (!fs::exists(folder_)) return;
@@ -226,22 +187,27 @@ Task<> EtcdProcess::run_once() {
   // Every lease hangs on it, and it shares the cores with busy workers. Most users may not do this.
   setpriority(PRIO_PGRP, process.pid(), kNiceness);
   Scope watching;
-  watching.spawn(kill_when_folder_is_lost(process));
+  watching.spawn(watch_folder(process));
   const Exit exit = co_await process.wait();
   if (!is_failing_) announce("this host's member of the ledger " + exit.describe() + last_word);
   if (exit.signal != SIGKILL) is_failing_ = true;
 }
 
-/// The member would go on voting with files that no restart can find.
-Task<> EtcdProcess::kill_when_folder_is_lost(const Process& process) {
+/// Keeps the mark fresh. If the folder is lost, it kills the member, which would otherwise go on
+/// voting with files that no restart can find.
+Task<> EtcdProcess::watch_folder(const Process& process) {
   const fs::path key_file = folder_ / "key.pem";
   const Descriptor key(open(key_file.c_str(), O_RDONLY | O_CLOEXEC));
-  while (is_open_as(key, key_file)) co_await sleep(loop_, kFolderCheckPeriod);
+  while (is_open_as(key, key_file)) {
+    if (is_intact_) mark_.advance();
+    co_await sleep(loop_, kFolderCheckPeriod);
+  }
   announce("the folder of this host's member of the ledger was removed or replaced; stopping it");
   process.signal(SIGKILL);
   // What is in that place now may be an old copy, so the member is held like one found at a start.
   is_intact_ = false;
   is_folder_lost_ = true;
+  mark_.erase();
 }
 
 std::vector<std::string> EtcdProcess::flags_to_join(const std::vector<EtcdMember>& members) const {

@@ -4,6 +4,7 @@
 
 #include "hosts/host_list.h"
 #include "hosts/ledger_env.h"
+#include "hosts/rollback_mark.h"
 #include "https/guarded_port.h"
 #include "launch/process.h"
 
@@ -19,7 +20,7 @@ class EtcdProcess {
               std::filesystem::path folder);
   ~EtcdProcess();
 
-  /// Whether the last launcher stopped the member cleanly, and the folder is as it was then.
+  /// Whether the member's folder is known to be as the last launcher left it.
   bool is_intact() const { return is_intact_; }
   uint64_t read_progress() const;
   void save_progress(uint64_t index) const;
@@ -36,7 +37,7 @@ class EtcdProcess {
   void run_with(std::vector<std::string> cluster_flags);
   Task<> keep_running();
   Task<> run_once();
-  Task<> kill_when_folder_is_lost(const Process& process);
+  Task<> watch_folder(const Process& process);
   std::vector<std::string> flags_to_join(const std::vector<EtcdMember>& members) const;
   std::vector<std::string> command() const;
 
@@ -45,6 +46,7 @@ class EtcdProcess {
   const Credentials credentials_;
   const std::filesystem::path folder_;
   const std::filesystem::path program_;
+  RollbackMark mark_;
   GuardingProxy proxy_;
   bool has_member_ = false;
   bool is_intact_ = false;

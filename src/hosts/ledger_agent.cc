@@ -60,7 +60,7 @@ Task<> LedgerAgent::wait_until_ready() {
     const Duration limit =
         kGrace + (expects_store ? options_.unavailable_timeout : options_.start_timeout);
     std::string why = self_.obstacle;
-    if (expects_store) why += ". " + options_.rebuild_advice;
+    if (expects_store && (!reading_ || age() >= limit)) why += ". " + options_.rebuild_advice;
     if (age() >= limit && !self_.has_failed) {
       if (self_.state >= State::searching)
         throw std::runtime_error("there is no ledger to use: " + why);
@@ -234,7 +234,7 @@ std::string LedgerAgent::silent_ledger_obstacle(const std::vector<LauncherStatus
                 [&](const std::string& host) { return find_host(answers, host) != nullptr; });
   if (env_.member_state() != MemberState::held || hosts.empty()) return text;
   return fmt::format(
-      "{}. This host's member was not stopped cleanly since the last boot, so it waits for the "
+      "{}. This host's member may have an old disk, as after any reboot, so it waits for the "
       "launchers on {}",
       text, fmt::join(hosts, ", "));
 }

@@ -133,7 +133,7 @@ class Hosts:
         return status and status["header"]["member_id"] == status.get("leader")
 
     def erase_marks(self, host):
-        """As a reboot would: forgets that the launcher stopped its member of etcd cleanly."""
+        """As a reboot would: forgets what the launcher keeps in memory about its member of etcd."""
         for mark in pathlib.Path(f"/dev/shm/epocharray-{os.getuid()}").glob("*"):
             with contextlib.suppress(FileNotFoundError):
                 if f"{self.folder(host)}/" in mark.read_text():

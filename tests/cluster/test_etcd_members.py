@@ -31,13 +31,15 @@ def test_leaders_are_lost_one_after_another_with_their_disks(make_job):
     job.stop()
 
 
-@pytest.mark.parametrize("count, ending", [(3, "a clean stop"), (5, "a crash")])
+@pytest.mark.parametrize("count, ending", [(3, "a clean stop"), (3, "SIGKILL"), (5, "a reboot")])
 def test_the_next_job_starts_without_a_voter_that_is_gone(make_job, count, ending):
     job = make_job(count)
     job.launch(*range(count))
     job.goes_on()
     job.wait_for_voters(list(range(count)))
     job.stop() if ending == "a clean stop" else job.hosts.crash(*range(count))
+    for host in range(count if ending == "a reboot" else 0):
+        job.hosts.erase_marks(host)
     job.destroy(0)
     job.launch(*range(1, count))
     job.goes_on()

@@ -69,4 +69,4 @@ def test_a_cancelled_job_resumes_and_needs_neither_root_nor_io_uring(cluster, ri
     second = submit(cluster)
     assert cluster.wait_for_end(second) == "COMPLETED"
     assert [result_of(cluster, second)[key] for key in ANSWERS] == right_answers
-    assert "knn: started" in cluster.output(first) and "knn: started" not in cluster.output(second)
+    assert "sort: started" in cluster.output(first) and "sort: started" not in cluster.output(second)

@@ -79,7 +79,11 @@ class Faults {
   }
 
   void crash_one_for_long() {
-    crash(some(1));
+    const Names two = some(2);
+    hosts_.crash(two[0]);
+    goes_on();
+    hosts_.stop_launcher(two[1]);
+    hosts_.launch(two[1], options_);
     goes_on();
     wait(30s);
   }
@@ -163,7 +167,7 @@ class Faults {
     const std::string forgetful = witnesses.back();
     const Names lagging(witnesses.begin(), witnesses.begin() + (std::ssize(witnesses) - 1) / 2);
     witnesses = Names(witnesses.begin() + std::ssize(lagging), witnesses.end() - 1);
-    if (random_.percent(50)) hosts_.stop_cleanly(forgetful);
+    if (random_.percent(50)) hosts_.stop_launcher(forgetful);
     const Folder snapshot = random_.percent(80) ? folder(forgetful) : Folder();
     become_whole();
     for (const std::string& host : lagging) isolate(host);
@@ -208,19 +212,19 @@ class Faults {
   void stop_and_start_again() {
     for (const std::string& host : shuffled(machines_)) {
       hosts_.end_job(host);
-      hosts_.stop_cleanly(host);
+      hosts_.stop_launcher(host);
       if (random_.percent(50)) hosts_.launch(host, options_);
       wait(500ms);
     }
   }
 
-  /// With three voters that takes a clean stop, and with five it doesn't.
+  /// With five voters the hosts may also have been rebooted.
   void start_again_without_a_voter() {
     const Names before = voters();
     Names others = machines_;
     std::erase(others, random_.pick(before));
     for (const std::string& host : machines_) {
-      before.size() >= 5 ? hosts_.crash(host) : hosts_.stop_cleanly(host);
+      before.size() >= 5 ? hosts_.crash(host) : hosts_.stop_launcher(host);
     }
     launch(others, 1s);
     goes_on();
@@ -234,13 +238,13 @@ class Faults {
     options_.listed = machines_;
     // The other store may have had its members on machines that are gone by now.
     if (store().epoch != 0 && machines_ != hosts_.names()) return rebuild_after_a_blackout();
-    hosts_.stop_cleanly(order[0]);
+    hosts_.stop_launcher(order[0]);
     hosts_.launch(order[0], options_);
     wait(800ms);
     for (size_t i = 1; i < order.size(); ++i) hosts_.end_job(order[i]);
     for (size_t i = 1; i < order.size(); ++i) {
       wait(3s);
-      hosts_.stop_cleanly(order[i]);
+      hosts_.stop_launcher(order[i]);
       hosts_.launch(order[i], options_);
     }
   }

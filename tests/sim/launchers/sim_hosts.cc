@@ -152,8 +152,8 @@ class Launcher final : public LedgerEnv {
         folder_(host.folders.at(options.store)),
         any_voter_(loop_, hosts, host.name),
         own_member_(loop_, hosts, host.name) {
-    const uint64_t token = std::exchange(host.tokens_in_memory.at(store_), 0);
-    is_intact_ = token != 0 && token == folder_.stop_token;
+    const uint64_t mark = std::exchange(host.marks_in_memory.at(store_), 0);
+    is_intact_ = mark != 0 && mark == folder_.mark;
     agent_.emplace(loop_, *this,
                    LedgerAgent::Options{.hosts = options.listed,
                                         .self = host.name,
@@ -170,8 +170,9 @@ class Launcher final : public LedgerEnv {
 
   bool is_working() const { return workers_started_ && !job_is_over_; }
   void end_job() { job_is_over_ = true; }
-  void leave_stop_token() {
-    if (is_intact_) host_.tokens_in_memory.at(store_) = folder_.stop_token = loop_.random() | 1;
+  /// The real one is renewed all the time. No snapshot here is as young as one of its steps.
+  void leave_mark() {
+    if (is_intact_) host_.marks_in_memory.at(store_) = folder_.mark = loop_.random() | 1;
   }
 
   void log(std::string_view message) override { hosts_.log(host_.name, message); }
@@ -291,7 +292,7 @@ class Launcher final : public LedgerEnv {
     } catch (const std::exception& error) {
       log(host_.error = error.what());
       hosts_.world().schedule(0s, [&hosts = hosts_, name = host_.name] {
-        if (!hosts.at(name).error.empty()) hosts.stop_cleanly(name);
+        if (!hosts.at(name).error.empty()) hosts.stop_launcher(name);
       });
       co_return;
     }
@@ -423,8 +424,8 @@ void Hosts::end_job(const std::string& name) {
   if (at(name).launcher) at(name).launcher->end_job();
 }
 
-void Hosts::stop_cleanly(const std::string& name) {
-  if (at(name).launcher) at(name).launcher->leave_stop_token();
+void Hosts::stop_launcher(const std::string& name) {
+  if (at(name).launcher) at(name).launcher->leave_mark();
   crash(name);
 }
 

@@ -14,7 +14,7 @@ struct Folder {
   bool has_member = false;
   MemberFiles member;
   uint64_t progress = 0;
-  uint64_t stop_token = 0;
+  uint64_t mark = 0;
   /// What its workers' disks record.
   SavedEpochs commit;
 };
@@ -25,7 +25,7 @@ struct Host {
   std::string name;
   /// By store. A host can take turns between two.
   std::array<Folder, 2> folders;
-  std::array<uint64_t, 2> tokens_in_memory{};
+  std::array<uint64_t, 2> marks_in_memory{};
   std::unique_ptr<Launcher> launcher;
   SimLoop* loop = nullptr;
   bool is_paused = false;
@@ -57,7 +57,8 @@ class Hosts {
   void launch(const std::string& host, const LaunchOptions& options);
   /// Its workers leave the job, and its launcher says so, but stays.
   void end_job(const std::string& host);
-  void stop_cleanly(const std::string& host);
+  /// The first ends the launcher, by any signal. The second takes the host's memory too.
+  void stop_launcher(const std::string& host);
   void crash(const std::string& host);
   void pause(const std::string& host);
   void cut(const std::string& one, const std::string& other);

@@ -1,0 +1,29 @@
+// Tells whether the folder of a member of etcd was put back to a snapshot.
+//
+// Nothing on a disk can show that. So while the member runs, its launcher keeps raising a counter,
+// both in that folder and in the host's memory, and the next launcher compares the two. After a
+// reboot there is nothing to compare, which is always safe: the member is then held.
+#pragma once
+
+#include <filesystem>
+
+namespace epocharray {
+
+/// It blocks, and never throws.
+class RollbackMark {
+ public:
+  explicit RollbackMark(const std::filesystem::path& folder);
+
+  /// Whether the folder is as it was at the last `advance`, by this process or an earlier one.
+  bool matches() const;
+  void advance();
+  void erase() const;
+
+ private:
+  const std::filesystem::path folder_;
+  /// Empty if there is no safe place for it.
+  const std::filesystem::path in_memory_;
+  uint64_t counter_;
+};
+
+}  // namespace epocharray

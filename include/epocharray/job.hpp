@@ -33,6 +33,9 @@ struct Items {
   /// Called just before an item runs, with the one that this worker expects to run next, so that
   /// it can prefetch. That item may yet be stolen.
   std::function<void(std::uint64_t item)> ahead = nullptr;
+  /// For items that read the same blocks as their neighbours do. Those without a home are dealt
+  /// out in a run to each machine, whose workers take turns, and so are at work side by side.
+  bool by_machine = false;
 };
 
 /// This worker's part of a parallel loop, for a caller that asks for items instead of being called

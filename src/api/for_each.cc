@@ -86,7 +86,9 @@ Share Phase::share(const Items& items) {
   detail::check_not_in_loop("for_each");
   client_->rules().begin_access();
   const Worker::Standing& standing = client_->standing();
-  Hand hand = deal(items.count, items.home, standing.rank, standing.size);
+  Hand hand = items.by_machine
+                  ? deal_by_machine(items.count, items.home, standing.rank, standing.machine_starts)
+                  : deal(items.count, items.home, standing.rank, standing.size);
   const auto open = [&](Attempt& attempt) -> Task<uint64_t> {
     attempt.work().open(std::move(hand));
     co_return attempt.work().loop();

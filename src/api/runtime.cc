@@ -1,6 +1,7 @@
 #include "api/runtime.h"
 
 #include <fmt/format.h>
+#include <sched.h>
 #include <unistd.h>
 
 #include "base/build_id.h"
@@ -30,6 +31,9 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
       loop_(io_threads_for(settings)),
       context_{loop_, std::move(settings), log_line} {
   context_.settings.build = build_id();
+  if (cpu_set_t cores; sched_getaffinity(0, sizeof cores, &cores) == 0) {
+    context_.settings.cores = CPU_COUNT(&cores);
+  }
   const Settings& given = context_.settings;
   const Worker::Hooks hooks{
       .allow_hits_until = [this](Time until) { gate_.open_until(until, loop_); },

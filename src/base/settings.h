@@ -58,6 +58,8 @@ struct Settings {
   /// Memory for claims, beside the share that they get of a large cache.
   uint64_t claim_bytes = 4 << 20;
   int threads = 1;
+  /// How many cores this process may run on. The worker fills it in itself.
+  int cores = 1;
   /// Whether hot blocks spread through other workers' caches. Off only for measuring that.
   bool hot_relief = true;
   /// Whether a machine's workers read each other's caches and files directly.

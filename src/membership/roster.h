@@ -41,6 +41,8 @@ class Roster {
     return {members_.begin() + machine_starts_[machine],
             members_.begin() + machine_starts_[machine + 1]};
   }
+  /// The first rank of each machine, and then the size.
+  const std::vector<int>& machine_starts() const { return machine_starts_; }
   int place_on_machine(WorkerId id) const {
     return rank_of(id) - machine_starts_[member(id).machine];
   }
@@ -64,7 +66,7 @@ class Roster {
   std::vector<wire::Seat> seats_;
   std::vector<Member> members_;
   std::vector<int> ranks_;
-  std::vector<int> machine_starts_;  // The first rank of each machine, and then the size.
+  std::vector<int> machine_starts_;
   int fan_out_across_machines_ = 1;
 };
 

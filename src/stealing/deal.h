@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <span>
 
 #include "epocharray/checkout.hpp"
 
@@ -19,5 +20,10 @@ struct Hand {
 /// home unless that has far more than its share; the rest fill up the others, in consecutive runs.
 /// `home` may be empty, and gives -1 for an item without one.
 Hand deal(uint64_t count, const std::function<int(uint64_t)>& home, int rank, int size);
+
+/// The same, but the items without a home go in runs to the machines, and within each run to that
+/// machine's workers in turn. `machine_starts` has each machine's first rank, and then the size.
+Hand deal_by_machine(uint64_t count, const std::function<int(uint64_t)>& home, int rank,
+                     std::span<const int> machine_starts);
 
 }  // namespace epocharray

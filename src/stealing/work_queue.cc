@@ -26,6 +26,41 @@ std::vector<WorkerId> victims_of(const Roster& roster, WorkerId thief) {
   return victims;
 }
 
+/// Two threads keep a core busy, since each also waits for blocks.
+constexpr int kThreadsToFillCore = 2;
+
+/// The others of `size` places in a ring: all in a small ring, and in a large one those at
+/// distances of 1, 2, 4, ... That takes few connections, and work still spreads everywhere in a few
+/// steals.
+std::vector<int> places_to_ask(int own, int size) {
+  std::vector<int> places;
+  for (int distance = 1; 2 * distance <= size;
+       distance = size <= kMaxSizeForAskingAll ? distance + 1 : distance * 2) {
+    places.push_back((own + distance) % size);
+    if (2 * distance < size) places.push_back((own + size - distance) % size);
+  }
+  return places;
+}
+
+std::vector<WorkerId> neighbours_of(const Roster& roster, WorkerId thief) {
+  const auto members = roster.members_on(roster.member(thief).machine);
+  std::vector<WorkerId> victims;
+  for (const int place : places_to_ask(roster.place_on_machine(thief), std::ssize(members))) {
+    victims.push_back(members[place].id);
+  }
+  return victims;
+}
+
+/// The workers that have the thief's place on other machines.
+std::vector<WorkerId> counterparts_of(const Roster& roster, WorkerId thief) {
+  std::vector<WorkerId> victims;
+  for (const int machine : places_to_ask(roster.member(thief).machine, roster.machines())) {
+    const auto members = roster.members_on(machine);
+    victims.push_back(members[roster.place_on_machine(thief) % members.size()].id);
+  }
+  return victims;
+}
+
 }  // namespace
 
 WorkQueue::WorkQueue(Context& context, Peers& peers)
@@ -67,28 +102,51 @@ Task<std::optional<WorkQueue::Taken>> WorkQueue::take() {
 }
 
 Task<> WorkQueue::steal() {
-  const std::vector<WorkerId> victims = victims_of(peers_.roster(), peers_.self());
-  std::vector<uint64_t> counts(victims.size());
-  TaskGroup questions(context_.loop);
-  for (size_t index = 0; index < victims.size(); ++index) {
-    questions.spawn(count_at(victims[index], counts[index]));
+  static const int mode = std::getenv("EA_STEAL") ? std::atoi(std::getenv("EA_STEAL")) : 0;
+  const Roster& roster = peers_.roster();
+  std::vector<WorkerId> victims =
+      mode == 0 ? victims_of(roster, peers_.self()) : neighbours_of(roster, peers_.self());
+  Survey found = co_await survey(std::move(victims));
+  if (found.most_items == 0 && mode > 0) {
+    const uint64_t least_items = mode >= 2 && is_crowded(found) ? mode : 1;
+    found = co_await survey(counterparts_of(roster, peers_.self()));
+    if (found.most_items < least_items) found = {};
   }
-  co_await questions.wait();
-  const auto richest = std::max_element(counts.begin(), counts.end());
-  exhausted_ = richest == counts.end() || *richest == 0;
+  exhausted_ = found.most_items == 0;
   if (exhausted_) co_return;
 
-  const Answer answer = co_await ask(victims[richest - counts.begin()], false);
+  const Answer answer = co_await ask(found.richest, false);
   const std::string& loot = answer.head.stolen().items();
   for (RunReader reader(loot); reader.peek(); reader.skip_to(reader.peek()->end)) {
     items_.push_back({reader.peek()->begin, reader.peek()->end});
   }
   if (!items_.empty()) context_.counters.add(Counter::steals);
+  if (!roster.same_machine(found.richest, peers_.self())) {
+    context_.counters.add(Counter::items_from_other_machines, size());
+  }
 }
 
-Task<> WorkQueue::count_at(WorkerId victim, uint64_t& count) {
+/// Whether the machine's cores would be busy without this worker.
+bool WorkQueue::is_crowded(const Survey& own_machine) const {
+  const Settings& settings = context_.settings;
+  return own_machine.at_work * settings.threads >= kThreadsToFillCore * settings.cores;
+}
+
+Task<WorkQueue::Survey> WorkQueue::survey(std::vector<WorkerId> victims) {
+  Survey survey;
+  TaskGroup questions(context_.loop);
+  for (const WorkerId victim : victims) questions.spawn(add_to(survey, victim));
+  co_await questions.wait();
+  co_return survey;
+}
+
+Task<> WorkQueue::add_to(Survey& survey, WorkerId victim) {
   const Answer answer = co_await ask(victim, true);
-  count = answer.head.stolen().count();
+  const wire::Stolen& state = answer.head.stolen();
+  if (!state.is_done()) ++survey.at_work;
+  if (state.count() <= survey.most_items) co_return;
+  survey.richest = victim;
+  survey.most_items = state.count();
 }
 
 Task<Answer> WorkQueue::ask(WorkerId victim, bool only_count) {
@@ -103,6 +161,7 @@ Task<> WorkQueue::answer(Incoming call) {
   // A worker that has not reached the loop yet has all of its items left.
   while (loop_ < steal.loop() && !closed_) co_await changed_.wait();
   wire::Reply reply;
+  reply.mutable_stolen()->set_is_done(loop_ != steal.loop() || exhausted_ || closed_);
   if (loop_ == steal.loop()) {
     reply.mutable_stolen()->set_count(size());
     if (!steal.only_count()) reply.mutable_stolen()->set_items(give_half());

@@ -39,8 +39,17 @@ class WorkQueue {
   Progress progress() const;
 
  private:
+  /// What some workers have left.
+  struct Survey {
+    WorkerId richest = WorkerId::none;
+    uint64_t most_items = 0;
+    int at_work = 0;
+  };
+
   Task<> steal();
-  Task<> count_at(WorkerId victim, uint64_t& count);
+  Task<Survey> survey(std::vector<WorkerId> victims);
+  Task<> add_to(Survey& survey, WorkerId victim);
+  bool is_crowded(const Survey& own_machine) const;
   Task<Answer> ask(WorkerId victim, bool only_count);
   std::string give_half();
 

@@ -308,7 +308,8 @@ Task<Worker::Standing> Worker::recover() {
                      roster.machines(),
                      term_->stamp(),
                      term_->run(),
-                     roster.member(term_->self()).machine};
+                     roster.member(term_->self()).machine,
+                     roster.machine_starts()};
 }
 
 void Worker::begin_sync(wire::Outcome contribution) {

@@ -42,6 +42,7 @@ class Worker {
     Stamp stamp;
     uint64_t run = 0;
     int machine = 0;
+    std::vector<int> machine_starts;  ///< As in Roster.
   };
 
   Worker(Context& context, Seams seams, Hooks hooks);

@@ -21,6 +21,7 @@ void run_items(Job& job, Phase& phase, const Pass& pass, int index) {
   std::vector<std::optional<std::uint64_t>> expected(job.threads());
   Items items{.count = chosen.size(),
               .ahead = [&](std::uint64_t i) { expected[Phase::thread_index()] = chosen[i]; }};
+  items.by_machine = pass.schedule.lanes() < static_cast<std::uint64_t>(job.size());
   if (pass.home) items.home = [&](std::uint64_t i) { return pass.home(chosen[i]); };
   phase.for_each(items, [&](std::uint64_t i) {
     std::optional<std::uint64_t> next = std::exchange(expected[Phase::thread_index()], {});

@@ -20,6 +20,7 @@ class Schedule {
   /// the others backwards, so that each begins with what the last one left in the caches.
   Schedule backwards() const;
 
+  std::uint64_t lanes() const { return lanes_; }
   /// At least one, and none is empty unless all are.
   int phases() const { return static_cast<int>(ends_.size()); }
   int phase_of(std::uint64_t item) const;

@@ -90,7 +90,9 @@ std::uint64_t stride_for(const Layout& layout, std::uint64_t samples) {
 }  // namespace
 
 Layout layout_for(const ClusterSize& cluster, std::uint64_t points) {
-  Layout layout{.points = points, .lanes = cluster.workers, .machines = cluster.machines};
+  Layout layout{.points = points,
+                .lanes = std::getenv("EA_LANES") ? cluster.machines : cluster.workers,
+                .machines = cluster.machines};
   layout.threads_per_lane = ceil_div(cluster.threads, layout.lanes);
   layout.thread_bytes = std::min(cluster.thread_bytes, kMaxThreadBytes);
   layout.max_bucket_points = layout.thread_bytes / kSortBytesPerPoint;

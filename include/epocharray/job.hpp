@@ -60,10 +60,10 @@ class Share {
 class Phase : public Accumulating {
  public:
   /// Collective. Runs each item once, on some thread of some worker. A worker takes its own items
-  /// in ascending order, and then steals from others. It returns when it finds nothing more to do:
-  /// this is not a barrier. If `body` throws, this worker takes no more items, and the exception
-  /// comes out here. If that leaves items unrun, the phase fails even if it catches the exception.
-  /// To go on after one, catch it inside `body`.
+  /// in ascending order, and then steals from others, first on its own machine. It returns when it
+  /// finds nothing more to do: this is not a barrier. If `body` throws, this worker takes no more
+  /// items, and the exception comes out here. If that leaves items unrun, the phase fails even if
+  /// it catches the exception. To go on after one, catch it inside `body`.
   void for_each(const Items& items, const std::function<void(std::uint64_t item)>& body);
   void for_each(std::uint64_t count, const std::function<void(std::uint64_t item)>& body) {
     for_each(Items{count}, body);

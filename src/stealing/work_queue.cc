@@ -10,22 +10,6 @@ namespace {
 
 constexpr int kMaxSizeForAskingAll = 33;
 
-/// Everyone in a small job. In a large one, the ranks at distances of 1, 2, 4, ...: always the
-/// same few connections, and work still spreads everywhere in a few steals.
-std::vector<WorkerId> victims_of(const Roster& roster, WorkerId thief) {
-  const int size = roster.size();
-  const int rank = roster.rank_of(thief);
-  std::vector<WorkerId> victims;
-  for (int distance = 1; 2 * distance <= size;
-       distance = size <= kMaxSizeForAskingAll ? distance + 1 : distance * 2) {
-    victims.push_back(roster.members()[(rank + distance) % size].id);
-    if (2 * distance < size) {
-      victims.push_back(roster.members()[(rank + size - distance) % size].id);
-    }
-  }
-  return victims;
-}
-
 /// Two threads keep a core busy, since each also waits for blocks.
 constexpr int kThreadsToFillCore = 2;
 
@@ -101,14 +85,14 @@ Task<std::optional<WorkQueue::Taken>> WorkQueue::take() {
   co_return taken;
 }
 
+/// An item from another machine brings its blocks over the network, and its output is an island in
+/// every later pass. So a thief asks its own machine first, and while that machine's cores are busy
+/// anyway, it leaves other workers their last item.
 Task<> WorkQueue::steal() {
-  static const int mode = std::getenv("EA_STEAL") ? std::atoi(std::getenv("EA_STEAL")) : 0;
   const Roster& roster = peers_.roster();
-  std::vector<WorkerId> victims =
-      mode == 0 ? victims_of(roster, peers_.self()) : neighbours_of(roster, peers_.self());
-  Survey found = co_await survey(std::move(victims));
-  if (found.most_items == 0 && mode > 0) {
-    const uint64_t least_items = mode >= 2 && is_crowded(found) ? mode : 1;
+  Survey found = co_await survey(neighbours_of(roster, peers_.self()));
+  if (found.most_items == 0) {
+    const uint64_t least_items = is_crowded(found) ? 2 : 1;
     found = co_await survey(counterparts_of(roster, peers_.self()));
     if (found.most_items < least_items) found = {};
   }

@@ -19,7 +19,8 @@ from model import Model, chain, fold, stamp_of
 ARRAY_NAMES = {"b": "bulk", "c": "contested", "p": "passing", "z": "packed"}
 ITEMS_PER_THREAD = {"item": 1, "chore": 4}
 # Counters that show which paths a run has taken. They are reported, and judge nothing.
-PATHS = ["blocks_compressed", "claims_on_loan", "extents_moved", "extents_repaired",
+PATHS = ["blocks_compressed", "claims_on_loan", "neighbour_copies", "neighbour_file_reads",
+         "extents_moved", "extents_repaired",
          "frames_recalled", "healed_blocks", "hedges_won", "loads_for_children", "loans_recalled",
          "merges_with_base", "own_writes_read_back", "part_fetches", "part_messages", "prefetches",
          "redirects", "log_pages_read", "steals", "tree_fetches", "records_scattered"]

@@ -51,6 +51,17 @@ class Faults(Means):
             pass
         send(pid, signal.SIGKILL)
 
+    def stutter_and_kill_a_neighbour(self):
+        """Stops one worker at thousands of random instructions while the others of its host read its
+        cache and its file, and kills it at the last."""
+        pid = self._worker()
+        deadline = time.monotonic() + 4
+        while time.monotonic() < deadline:
+            for each in (signal.SIGCONT, signal.SIGSTOP):
+                send(pid, each)
+                self._sleep(0, 0.002)
+        send(pid, signal.SIGKILL)
+
     # Crashes
 
     @fault

@@ -46,6 +46,14 @@ def test_a_new_store_outlives_late_starters_and_a_disk_whose_reads_fail_for_good
     assert not verdict.breaches, verdict
 
 
+def test_workers_that_share_a_host_may_stop_and_die_at_any_instruction(folder):
+    with Job(folder, Shape(machines=3, spares=0, workers_per_host=2)) as job:
+        torment(job, 0, ["stutter_and_kill_a_neighbour"], 2, collections.Counter())
+        verdict = job.finish()
+    assert not verdict.breaches, verdict
+    assert verdict.counts["reached_neighbour_copies"] and verdict.counts["reached_neighbour_file_reads"]
+
+
 def test_files_that_are_damaged_under_a_host_are_no_copy(folder):
     kinds = ["remove_live_folder", "truncate_live_file"]
     with Job(folder, Shape(machines=3, spares=0, workers_per_host=1)) as job:

@@ -35,3 +35,6 @@ ea_test(observe_test SOURCES observe/observe_test.cc DEPENDS ea_observe ea_recor
 ea_test(fetch_test SOURCES fetch/hot_blocks_test.cc fetch/relay_tree_test.cc DEPENDS ea_fetch)
 ea_test(view_test SOURCES view/scatter_order_test.cc DEPENDS ea_view)
 ea_test(write_test SOURCES write/drafts_test.cc DEPENDS ea_write)
+if(NOT EPOCHARRAY_SANITIZE) # It steps through every instruction of a process.
+  ea_test(sharing_test SOURCES sharing/directory_test.cc DEPENDS ea_io_real ea_sharing ea_sim)
+endif()

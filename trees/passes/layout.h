@@ -12,9 +12,11 @@ namespace epocharray::trees {
 /// them, however many workers are left to run those.
 struct Layout {
   std::uint64_t points = 0;
-  /// One for each worker that there was at the load. Schedule tells what a lane is.
+  /// One for each machine that there was at the load, or for each worker if a machine's workers
+  /// don't share their blocks. Schedule tells what a lane is.
   std::uint64_t lanes = 1;
   std::uint64_t machines = 1;
+  std::uint64_t workers = 1;
   std::uint64_t threads_per_lane = 1;
   /// The memory that each thread may take out of the cache to sort in.
   std::uint64_t thread_bytes = 0;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 namespace epocharray::trees {
 namespace {
 
@@ -21,11 +23,13 @@ void run_items(Job& job, Phase& phase, const Pass& pass, int index) {
   std::vector<std::optional<std::uint64_t>> expected(job.threads());
   Items items{.count = chosen.size(),
               .ahead = [&](std::uint64_t i) { expected[Phase::thread_index()] = chosen[i]; }};
-  items.by_machine = pass.schedule.lanes() < static_cast<std::uint64_t>(job.size());
+  const std::uint64_t workers_per_lane =
+      std::max<std::uint64_t>(1, std::llround(1.0 * job.size() / pass.schedule.lanes()));
+  items.by_machine = workers_per_lane > 1;
   if (pass.home) items.home = [&](std::uint64_t i) { return pass.home(chosen[i]); };
   phase.for_each(items, [&](std::uint64_t i) {
     std::optional<std::uint64_t> next = std::exchange(expected[Phase::thread_index()], {});
-    if (const auto after = pass.schedule.after(chosen[i]);
+    if (const auto after = pass.schedule.after(chosen[i], workers_per_lane);
         !next && after && pass.schedule.phase_of(*after) > index) {
       next = after;
     }

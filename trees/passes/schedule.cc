@@ -46,10 +46,10 @@ std::vector<std::uint64_t> Schedule::items_of(int phase) const {
   return items;
 }
 
-std::optional<std::uint64_t> Schedule::after(std::uint64_t item) const {
+std::optional<std::uint64_t> Schedule::after(std::uint64_t item, std::uint64_t turns) const {
   const std::uint64_t lane = item * lanes_ / items_;
-  const std::uint64_t turn = mirrored(lane, item - lane_start(lane)) + 1;
-  if (lane_start(lane) + turn == lane_start(lane + 1)) return std::nullopt;
+  const std::uint64_t turn = mirrored(lane, item - lane_start(lane)) + turns;
+  if (lane_start(lane) + turn >= lane_start(lane + 1)) return std::nullopt;
   return lane_start(lane) + mirrored(lane, turn);
 }
 

@@ -7,9 +7,11 @@
 
 namespace epocharray::trees {
 
-/// The items are divided into *lanes* of consecutive ones, a lane for each worker, and each phase
-/// takes the same stretch of every lane. So every phase has work for every worker, and a worker
-/// keeps one compact region of space from pass to pass, wherever their phases are cut.
+/// The items are divided into *lanes* of consecutive ones, a lane for each machine, and each phase
+/// takes the same stretch of every lane. So every phase has work for every machine, and a machine
+/// keeps one compact region of space from pass to pass, wherever their phases are cut. Its workers
+/// take turns along the lane, and so need the same blocks at the same time. Workers that don't
+/// share their blocks have a lane each.
 class Schedule {
  public:
   /// `ends` rise to 1: the share of each lane that is done after each phase.
@@ -25,8 +27,8 @@ class Schedule {
   int phases() const { return static_cast<int>(ends_.size()); }
   int phase_of(std::uint64_t item) const;
   std::vector<std::uint64_t> items_of(int phase) const;
-  /// The item that follows it in its lane, in this phase or in the next.
-  std::optional<std::uint64_t> after(std::uint64_t item) const;
+  /// The item that comes so many `turns` after it in its lane, in this phase or in a later one.
+  std::optional<std::uint64_t> after(std::uint64_t item, std::uint64_t turns = 1) const;
 
  private:
   std::uint64_t lane_start(std::uint64_t lane) const;

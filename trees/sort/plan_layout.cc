@@ -91,8 +91,9 @@ std::uint64_t stride_for(const Layout& layout, std::uint64_t samples) {
 
 Layout layout_for(const ClusterSize& cluster, std::uint64_t points) {
   Layout layout{.points = points,
-                .lanes = std::getenv("EA_LANES") ? cluster.machines : cluster.workers,
-                .machines = cluster.machines};
+                .lanes = cluster.machines_act_as_one ? cluster.machines : cluster.workers,
+                .machines = cluster.machines,
+                .workers = cluster.workers};
   layout.threads_per_lane = ceil_div(cluster.threads, layout.lanes);
   layout.thread_bytes = std::min(cluster.thread_bytes, kMaxThreadBytes);
   layout.max_bucket_points = layout.thread_bytes / kSortBytesPerPoint;
@@ -114,12 +115,14 @@ Layout plan_layout(Job& job, const std::string& name, std::uint64_t points) {
     phase.sum("workers", 1);
     phase.max("machines", job.machines());
     phase.sum("threads", job.threads());
+    phase.min("neighbours", job.counters().at("max_neighbours"));
     phase.min("worker_bytes", job.pinnable_bytes() / 2);
     phase.min("thread_bytes", job.pinnable_bytes() / 2 / job.threads());
   });
   const auto saved = [&](const char* what) -> std::uint64_t { return sizes.integer(what); };
   return layout_for({saved("workers"), saved("machines"), saved("threads"), saved("worker_bytes"),
-                     saved("thread_bytes"), job.block_bytes()},
+                     saved("thread_bytes"), job.block_bytes(),
+                     (saved("neighbours") + 1) * saved("machines") == saved("workers")},
                     points);
 }
 

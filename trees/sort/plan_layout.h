@@ -14,6 +14,8 @@ struct ClusterSize {
   std::uint64_t worker_bytes = 0;
   std::uint64_t thread_bytes = 0;
   std::uint64_t block_bytes = 0;
+  /// Whether every machine has equally many workers, and they can read each other's blocks.
+  bool machines_act_as_one = false;
 };
 
 /// Throws UsageError if the caches are too small to sort so many points.

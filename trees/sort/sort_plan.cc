@@ -19,7 +19,7 @@ constexpr std::uint64_t kLeastGroupsPerThread = 3;
 constexpr double kLeastPieceBlocks = 0.2;
 /// Among more workers than this, each small piece also has a connection of its own, and every
 /// reader waits for the slowest machine. So a second level pays sooner.
-constexpr std::uint64_t kCrowdLanes = 256;
+constexpr std::uint64_t kCrowdWorkers = 256;
 constexpr double kLeastPieceBlocksInCrowd = 0.8;
 
 /// Other passes take half of the cache. A first sort reads nothing twice, so it can have nearly
@@ -60,7 +60,8 @@ SortPlan::SortPlan(const Layout& layout, std::uint64_t block_points)
   const double run_blocks = run_points / block_points;
   groups = choose_groups(layout, thread_bytes, run_blocks / layout.buckets);
 
-  const double least = layout.lanes > kCrowdLanes ? kLeastPieceBlocksInCrowd : kLeastPieceBlocks;
+  const double least =
+      layout.workers > kCrowdWorkers ? kLeastPieceBlocksInCrowd : kLeastPieceBlocks;
   const Grouping first_level =
       layout.districts > 1 ? Grouping{layout.buckets, layout.districts / layout.district_turns,
                                       layout.district_turns}

@@ -1,7 +1,7 @@
 # Simulated jobs whose phases and faults are written out by hand. See script.h.
 ea_test(sim_directed_test SOURCES commits_test.cc disks_test.cc leases_test.cc membership_test.cc
         reads_test.cc reopen_test.cc repair_test.cc replay_test.cc retries_test.cc recovery_test.cc script.cc
-        scrub_test.cc
+        scrub_test.cc sharing_test.cc
         writes_test.cc DEPENDS ea_sim_job)
 
 ea_test(sim_codec_test SOURCES codec_test.cc script.cc DEPENDS ea_sim_job)

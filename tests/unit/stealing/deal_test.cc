@@ -58,6 +58,40 @@ TEST(Deal, EachItemGoesToOneWorkerAndNoneGetsFarMoreThanItsShare) {
   }
 }
 
+std::vector<int> ranks_by_machine(uint64_t count, const Home& home,
+                                  const std::vector<int>& starts) {
+  std::vector<int> ranks(count, -1);
+  for (int rank = 0; rank < starts.back(); ++rank) {
+    for (const Range range : deal_by_machine(count, home, rank, starts).items) {
+      for (uint64_t item = range.begin; item < range.end; ++item) {
+        EXPECT_EQ(std::exchange(ranks.at(item), rank), -1);
+      }
+    }
+  }
+  EXPECT_EQ(std::ranges::count(ranks, -1), 0);
+  return ranks;
+}
+
+TEST(Deal, AMachinesWorkersTakeTurnsWithinItsRun) {
+  EXPECT_THAT(ranks_by_machine(10, nullptr, {0, 3, 5}), ElementsAre(0, 1, 2, 0, 1, 2, 3, 4, 3, 4));
+  EXPECT_THAT(ranks_by_machine(6, nullptr, {0, 2, 4}), ElementsAre(0, 1, 1, 2, 3, 3));
+  EXPECT_NE(deal_by_machine(6, nullptr, 0, std::array{0, 2}).digest, deal(6, nullptr, 0, 2).digest);
+}
+
+TEST(Deal, ByMachineTooEachItemGoesToOneWorker) {
+  std::mt19937 random(2);
+  for (int round = 0; round < 300; ++round) {
+    std::vector<int> starts{0};
+    for (int more = 1 + random() % 4; more > 0; --more)
+      starts.push_back(starts.back() + 1 + random() % 4);
+    std::vector<int> homes(random() % 100);
+    for (int& home : homes) home = int(random() % 5) - 1;
+    ranks_by_machine(
+        homes.size(), [&](uint64_t item) { return homes[item]; }, starts);
+    ranks_by_machine(homes.size(), nullptr, starts);
+  }
+}
+
 TEST(Deal, TheDigestShowsWorkersThatDescribeTheItemsDifferently) {
   const auto all_at = [](int rank) { return [rank](uint64_t) { return rank; }; };
   EXPECT_NE(deal(5, nullptr, 0, 2).digest, deal(6, nullptr, 0, 2).digest);

@@ -1,6 +1,8 @@
 # Stealing: by counts, or by pace
 
-**As it is.** A worker without items asks the ranks at distances of 1, 2, 4, ... how many they have, and
+[machine-sharing.md](machine-sharing.md) has what replaced this.
+
+**As it was.** A worker without items asks the ranks at distances of 1, 2, 4, ... how many they have, and
 takes the far half from the one with the most.
 
 **Problem.** We recorded each worker's times in each phase on 16 machines of 10 workers and 2 cores. In

@@ -16,7 +16,7 @@ struct Layout {
   /// don't share their blocks. Schedule tells what a lane is.
   std::uint64_t lanes = 1;
   std::uint64_t machines = 1;
-  std::uint64_t workers = 1;
+  std::uint64_t workers = lanes;
   std::uint64_t threads_per_lane = 1;
   /// The memory that each thread may take out of the cache to sort in.
   std::uint64_t thread_bytes = 0;

@@ -25,7 +25,7 @@ constexpr double kLeastItemsPerPhase = 3;
 }  // namespace
 
 DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
-    : lanes_(layout.lanes), threads_(layout.threads()) {
+    : lanes_(layout.lanes), workers_(layout.workers), threads_(layout.threads()) {
   const Results results = job.phase("measure the disks", [&](Phase& phase) {
     for (const RawArray& array : rewrite.consumed) phase.sum("consumed", array.owned_disk_bytes());
     for (const RawArray& array : rewrite.kept) phase.sum("kept", array.owned_disk_bytes());
@@ -52,7 +52,8 @@ bool DiskBudget::is_possible() const {
 }
 
 Schedule DiskBudget::schedule(std::uint64_t items) const {
-  const auto longest = static_cast<double>(std::max<std::uint64_t>(1, ceil_div(items, lanes_)));
+  // A phase has a whole number of items for each worker.
+  const auto longest = static_cast<double>(std::max<std::uint64_t>(1, ceil_div(items, workers_)));
   const double least_phases =
       std::max(2.0, std::min(std::round(seconds_ / kPhaseSeconds),
                              std::floor(1.0 * items / threads_ / kLeastItemsPerPhase)));

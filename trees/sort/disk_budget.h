@@ -35,6 +35,7 @@ class DiskBudget {
 
  private:
   std::uint64_t lanes_;
+  std::uint64_t workers_;
   std::uint64_t threads_;
   double seconds_;  // That the pass is expected to take.
   // One copy of each, as a share of the points before compression.

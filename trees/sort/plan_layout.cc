@@ -31,7 +31,7 @@ constexpr double kDistrictHeadroom = 1.5;
 /// These bound what one thread does alone: it cuts no more planes than this from one sample.
 constexpr std::uint64_t kMostBucketsPerDistrict = 2048;
 constexpr std::uint64_t kMostDistricts = 8192;
-/// To give every lane equally many buckets, their number may grow by this part.
+/// To give every worker equally many buckets, their number may grow by this part.
 constexpr std::uint64_t kBucketsOverRounding = 8;
 
 std::uint64_t count_buckets(const Layout& layout, std::uint64_t threads) {
@@ -40,8 +40,8 @@ std::uint64_t count_buckets(const Layout& layout, std::uint64_t threads) {
       std::max(layout.points / (threads * kBucketsPerThread), kMinBucketPoints);
   const std::uint64_t buckets = ceil_div(
       layout.points, std::max<std::uint64_t>(1, std::min({fitting, balanced, kMaxBucketPoints})));
-  if (buckets <= layout.lanes) return std::max<std::uint64_t>(buckets, 1);
-  return ceil_div(buckets, layout.lanes) * layout.lanes;
+  if (buckets <= layout.workers) return std::max<std::uint64_t>(buckets, 1);
+  return ceil_div(buckets, layout.workers) * layout.workers;
 }
 
 /// How many planes can be cut from a sample that takes at most `bytes`.
@@ -77,7 +77,7 @@ void divide_into_districts(Layout& layout, const ClusterSize& cluster) {
   layout.district_turns = districts.turns;
 
   const std::uint64_t each = ceil_div(layout.buckets, layout.districts);
-  const std::uint64_t multiple = layout.lanes / std::gcd(layout.lanes, layout.districts);
+  const std::uint64_t multiple = layout.workers / std::gcd(layout.workers, layout.districts);
   const std::uint64_t rounded = ceil_div(each, multiple) * multiple;
   const bool may_round = rounded <= std::min(most_buckets, each + each / kBucketsOverRounding);
   layout.buckets = layout.districts * (may_round ? rounded : each);

@@ -45,8 +45,11 @@ Grouping choose_groups(const Layout& layout, std::uint64_t thread_bytes, double 
   const auto group_buckets = static_cast<std::uint64_t>(
       std::max(1.0, std::min(kFairPieceBlocks / piece_blocks + 0.5, fitting)));
   Grouping groups = single_buckets(layout);
-  groups.turns = std::max(ceil_div(groups.turns, group_buckets),
-                          std::min(groups.turns, kLeastGroupsPerThread * layout.threads_per_lane));
+  const std::uint64_t workers_per_lane = ceil_div(layout.workers, layout.lanes);
+  const std::uint64_t wanted =
+      ceil_div(groups.turns, group_buckets * workers_per_lane) * workers_per_lane;
+  groups.turns =
+      std::min(groups.turns, std::max(wanted, kLeastGroupsPerThread * layout.threads_per_lane));
   return groups;
 }
 

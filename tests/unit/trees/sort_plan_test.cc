@@ -83,6 +83,17 @@ TEST(Layout, AMachineHasWholeDistrictsAndItsLanesEquallyManyBuckets) {
   EXPECT_EQ(layout.buckets % layout.lanes, 0);
 }
 
+TEST(Layout, MachinesThatActAsOneHaveALaneEachAndTheSameBuckets) {
+  ClusterSize cluster = cluster_of(100, 10, 1, 128'000'000);
+  const Layout apart = layout_for(cluster, 3'600'000'000);
+  cluster.machines_act_as_one = true;
+  const Layout layout = layout_for(cluster, 3'600'000'000);
+  EXPECT_EQ(layout.lanes, 100);
+  EXPECT_EQ(layout.threads(), apart.threads());
+  EXPECT_EQ(layout.buckets, apart.buckets);
+  EXPECT_TRUE(SortPlan(layout, kBlockPoints).districts);
+}
+
 TEST(Grouping, HasEveryBucketInOneGroupAlsoIfThereAreMoreGroups) {
   for (const Grouping groups : {Grouping{100, 7, 3}, Grouping{5, 4, 3}, Grouping{12, 4, 3}}) {
     for (std::uint64_t bucket = 0; bucket < groups.buckets; ++bucket) {

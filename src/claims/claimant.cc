@@ -61,7 +61,7 @@ Claimant::Claimant(Context& context, Peers& peers, const Layout& layout, Placer&
       peers_(peers),
       layout_(layout),
       placer_(placer),
-      strides_(static_cast<uint32_t>(space.block_bytes) * kExtentBlocks),
+      strides_(static_cast<uint32_t>(space.block_bytes)),
       books_(space),
       unlocked_(context.loop) {}
 
@@ -76,14 +76,14 @@ bool Claimant::is_delegated(ExtentId extent) const {
   return book != nullptr && book->delegated;
 }
 
-Task<std::optional<Refusal>> Claimant::claim(std::span<const Claim> claims) {
+Task<std::optional<Refusal>> Claimant::claim(std::span<const Claim> claims, uint32_t used_bytes) {
   // A claim over several extents first asks for all their delegations at once, to save round trips.
   // A claim of one interval may be the next of a stride, and then asks for a loan.
   Strides::Guess guess;
   if (claims.size() > 1 || (!claims.empty() && claims.front().extents > 1)) {
     co_await ask_for_delegations(claims);
   } else if (!claims.empty() && claims.front().bytes.count() == 1) {
-    guess = strides_.note(claims.front().first, *claims.front().bytes.begin());
+    guess = strides_.note(claims.front().first, *claims.front().bytes.begin(), used_bytes);
   }
   for (const Claim& claim : claims) {
     for (uint64_t index = 0; index < claim.extents; ++index) {
@@ -98,10 +98,10 @@ Task<std::optional<Refusal>> Claimant::claim(std::span<const Claim> claims) {
   co_return std::nullopt;
 }
 
-bool Claimant::try_claim(ExtentId extent, Interval bytes) {
+bool Claimant::try_claim(ExtentId extent, Interval bytes, uint32_t used_bytes) {
   const std::optional<OpenBook> book = books_.try_open(extent);
   if (!book || (*book)->locked || !(*book)->allows(bytes)) return false;
-  if (!(*book)->delegated) strides_.note(extent, bytes);
+  if (!(*book)->delegated) strides_.note(extent, bytes, used_bytes);
   enter(**book, bytes);
   return true;
 }

@@ -70,10 +70,11 @@ class Claimant {
   Claimant(Context& context, Peers& peers, const Layout& layout, Placer& placer,
            const TableSpace& space);
 
-  /// All or nothing. The extents must ascend. Cancel it only together with the epoch.
-  Task<std::optional<Refusal>> claim(std::span<const Claim> claims);
+  /// All or nothing. The extents must ascend. Cancel it only together with the epoch. The array's
+  /// records end at `used_bytes` of each block.
+  Task<std::optional<Refusal>> claim(std::span<const Claim> claims, uint32_t used_bytes);
   /// The same, if it needs no wait. Otherwise false, and nothing has happened.
-  bool try_claim(ExtentId extent, Interval bytes);
+  bool try_claim(ExtentId extent, Interval bytes, uint32_t used_bytes);
   /// Asks for those delegations that are free, with one request to each arbiter.
   Task<> ask_for_delegations(std::vector<ExtentId> extents);
   Task<> answer_recall(Incoming call);

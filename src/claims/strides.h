@@ -10,16 +10,20 @@ namespace epocharray {
 
 /// Follows a few *streams*: claims of equal size at equal, ascending distances. A wrong guess costs
 /// a recall, and nothing else.
+///
+/// The records of a block end at `used_bytes`. Sizes and distances leave out the padding after
+/// that, or a stream would end at every block.
 class Strides {
  public:
-  explicit Strides(uint32_t extent_bytes) : extent_bytes_(extent_bytes) {}
+  explicit Strides(uint32_t block_bytes) : block_bytes_(block_bytes) {}
 
   /// The claims that are likely to follow one: `count` of the same size, `stride` bytes apart.
   struct Guess {
     uint32_t stride = 0;
     uint32_t count = 0;
+    uint32_t used_bytes = 0;
   };
-  Guess note(ExtentId extent, Interval claimed);
+  Guess note(ExtentId extent, Interval claimed, uint32_t used_bytes);
   /// Their bytes, as far as they lie in the same extent.
   IntervalSet bytes_of(Guess guess, Interval claimed) const;
 
@@ -31,7 +35,9 @@ class Strides {
     uint32_t repeats = 0;
   };
 
-  const uint32_t extent_bytes_;
+  Interval without_padding(Interval bytes, uint32_t used_bytes) const;
+
+  const uint32_t block_bytes_;
   std::array<Stream, 8> streams_{};
   size_t oldest_ = 0;
 };

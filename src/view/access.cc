@@ -131,7 +131,7 @@ Task<> Access::claim_all(const ArrayShape& shape, std::span<const Range> ranges)
   for (const Range range : ranges) open_writes_.check_not_open(shape, range);
   const std::vector<Claim> claims = shape.claims_for({ranges.begin(), ranges.end()});
   const Time asked = context_.loop.now();
-  const std::optional<Refusal> refusal = co_await claimant_.claim(claims);
+  const std::optional<Refusal> refusal = co_await claimant_.claim(claims, shape.used_bytes());
   end_claim(shape, asked, refusal);
 }
 
@@ -204,7 +204,8 @@ std::optional<Writer::Permit> Access::try_claim(const BlockPart& part) {
                                                              ? place.end
                                                              : place.begin + part.bytes.end};
   std::optional<Writer::Permit> permit = writer_.try_permit(extent_of(part.block));
-  if (!permit || !claimant_.try_claim(extent_of(part.block), claimed)) return std::nullopt;
+  if (!permit || !claimant_.try_claim(extent_of(part.block), claimed, part.used_bytes))
+    return std::nullopt;
   return permit;
 }
 

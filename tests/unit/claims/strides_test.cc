@@ -5,16 +5,19 @@
 namespace epocharray {
 namespace {
 
-constexpr uint32_t kExtentBytes = 1000;
+constexpr uint32_t kBlockBytes = 100;
+constexpr uint32_t kExtentBytes = kBlockBytes * kExtentBlocks;
 
 struct StridesTest : testing::Test {
   IntervalSet claim(uint64_t position, uint32_t size) {
     const auto begin = static_cast<uint32_t>(position % kExtentBytes);
     const Interval bytes{begin, begin + size};
-    return strides.bytes_of(strides.note(ExtentId{position / kExtentBytes}, bytes), bytes);
+    return strides.bytes_of(strides.note(ExtentId{position / kExtentBytes}, bytes, used_bytes),
+                            bytes);
   }
 
-  Strides strides{kExtentBytes};
+  Strides strides{kBlockBytes};
+  uint32_t used_bytes = kBlockBytes;
 };
 
 TEST_F(StridesTest, AGuessNeedsTwoEqualSteps) {
@@ -29,6 +32,16 @@ TEST_F(StridesTest, AGuessNeedsTwoEqualSteps) {
 TEST_F(StridesTest, AStreamGoesOnInTheNextExtentButAGuessEndsWithIt) {
   for (uint64_t position = 0; position < kExtentBytes; position += 100) claim(position, 100);
   EXPECT_EQ(claim(kExtentBytes, 100), IntervalSet({100, kExtentBytes}));
+}
+
+// Every other record of 30 bytes, of which a block holds three.
+TEST_F(StridesTest, AStreamGoesOnAcrossThePaddingOfBlocks) {
+  used_bytes = 90;
+  claim(0, 30);
+  claim(60, 40);
+  IntervalSet expected({200, 230});
+  expected.add({260, 300});
+  EXPECT_EQ(claim(130, 30), expected);
 }
 
 TEST_F(StridesTest, StreamsMayTakeTurns) {

@@ -106,6 +106,94 @@ TEST(Writes, ClaimsRaceRecalls) {
   EXPECT_GT(counts["redelegations"], 0);
 }
 
+/// Slices are dealt at random, so that blocks keep being completed but never in step.
+TEST(Writes, AWriteAtRandomTakesAboutOneRoundTrip) {
+  with_many_seeds({1, 1, 1, 1}, [](Scenario scenario) {
+    scenario.network_latency = 1ms;
+    scenario.cache_blocks = 96;
+    Duration writing{};
+    const Body write_at_random = [&](Client& client) -> Task<> {
+      const Time began = client.loop().now();
+      for (uint64_t step = 0; step < kBlocks; ++step) {
+        const uint64_t rank = client.standing().rank;
+        const uint64_t block = (step * (2 * rank + 37) + 11 * rank) % kBlocks;
+        const uint64_t shuffled = (block ^ (block >> 3) ^ (block >> 5)) * 77 % kBlocks;
+        const bool granted = co_await client.put(kArray, slice(shuffled, rank));
+        EXPECT_TRUE(granted);
+      }
+      writing += client.loop().now() - began;
+    };
+    auto counts = Script(scenario, {create_and_fill, write_at_random, read_all}).finish();
+    const double round_trip_ns =
+        double(counts["claim_wait_ns"]) / double(counts["claim_round_trips"]);
+    EXPECT_LT(double(writing.count()) / (kWorkers * kBlocks), 1.5 * round_trip_ns);
+    return counts;
+  });
+}
+
+/// This worker's byte in each of the first blocks of every extent.
+std::vector<uint64_t> spread_over_all_extents(uint64_t offset) {
+  std::vector<uint64_t> indices;
+  for (uint64_t block = 0; block < kBlocks; block += 8)
+    indices.push_back(block * kBlockBytes + offset);
+  return indices;
+}
+
+/// Each worker has the delegations of some extents, and wants bytes in all the others' too.
+Task<> scatter_among_delegates(Client& client) {
+  const uint64_t rank = client.standing().rank;
+  const Range two_extents{2 * rank * kExtentBytes + kExtentBytes - 1,
+                          2 * rank * kExtentBytes + kExtentBytes + 1};
+  co_await client.put(kArray, two_extents);
+  const bool got_own = co_await client.scatter(kArray, spread_over_all_extents(10 + rank));
+  EXPECT_TRUE(got_own);
+  co_await client.scatter(kArray, spread_over_all_extents(100));
+}
+
+TEST(Writes, BatchesThatWaitForEachOtherGiveWayUntilOneWins) {
+  auto counts = with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
+    auto one = Script(scenario, {create_and_fill, scatter_among_delegates, read_all}).finish();
+    EXPECT_EQ(one["overlaps"], kWorkers - 1);
+    EXPECT_EQ(one["aborts"], 0);
+    return one;
+  });
+  EXPECT_GT(counts["batches_withdrawn"], counts["overlaps"]);
+}
+
+/// Every worker's bytes are dealt round-robin, over so many blocks that the holders' logs spill.
+Task<> scatter_densely(Client& client) {
+  constexpr uint64_t kStep = 8 * kWorkers;
+  for (uint64_t first = 0; first < 6 * kStep; first += kStep) {
+    std::vector<uint64_t> indices;
+    for (uint64_t index = first + client.standing().rank; index < kBlocks / 2 * kBlockBytes;
+         index += 6 * kStep) {
+      indices.push_back(index);
+    }
+    co_await client.scatter(kArray, std::move(indices));
+  }
+}
+
+Task<> scatter_pin_all_and_read_back(Client& client) {
+  co_await scatter_densely(client);
+  co_await sleep(client.loop(), 200ms);
+  std::vector<Range> unwritten;
+  while (unwritten.size() < client.worker().memory().cache.frames()) {
+    unwritten.push_back(slice(kBlocks / 2 + unwritten.size(), 0));
+  }
+  co_await client.read(kArray, std::move(unwritten));
+  co_await read_all(client);
+}
+
+TEST(Writes, BorrowedFramesComeBackAndOwnBytesAreReadFromSpilledParts) {
+  Script script({.machines = {1, 1, 1, 1}, .claim_bytes = 32 << 10},
+                {create_and_fill, scatter_pin_all_and_read_back, read_all});
+  auto counts = script.finish();
+  EXPECT_TRUE(script.errors.empty());
+  for (const char* path : {"log_pages_read", "claim_lists_asked", "frames_recalled"}) {
+    EXPECT_GT(counts[path], 0) << path;
+  }
+}
+
 TEST(Writes, ABrokenConnectionAbortsAndNothingIsSentAgain) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, fight_over_borders, read_all});

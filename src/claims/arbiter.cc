@@ -9,8 +9,6 @@ namespace {
 
 /// Neighbouring new extents share an arbiter, so that one request covers several.
 constexpr uint64_t kExtentsPerHash = 8;
-/// A worker has one ordinary claim at a time in an extent. The ids of batches begin at 1.
-constexpr uint32_t kOrdinaryClaim = 0;
 
 }  // namespace
 
@@ -57,16 +55,20 @@ Task<> Arbiter::delegate(Incoming call) {
 Task<> Arbiter::claim(Incoming call) {
   const wire::Claim& claim = call.request().claim();
   const ExtentId id{claim.wish().extent()};
-  const IntervalSet bytes = wire::decode(claim.bytes(), extent_bytes_);
-  const auto open_case = co_await cases_.open(id);
-  ExtentCase& extent = *open_case;
+  auto open_case = co_await cases_.open(id);
+  Waiting waiting(id, std::move(open_case), call.from(),
+                  wire::decode(claim.bytes(), extent_bytes_));
+  waiting_.push_back(waiting);
+  ExtentCase& extent = *waiting.extent;
+  const IntervalSet& bytes = waiting.bytes;
   // Before any wait: a recall of this loan can't be answered until this claim has been.
   if (claim.has_drawn()) {
     extent.end_loan(call.from(), wire::decode(claim.drawn(), extent_bytes_), false);
     changed_.notify_all();
   }
 
-  const auto tentative_id = claim.tentative() ? std::optional(kOrdinaryClaim) : std::nullopt;
+  const auto tentative_id =
+      claim.tentative() ? std::optional(ExtentCase::kOrdinaryClaim) : std::nullopt;
   std::optional<wire::Grant> grant;
   while (!grant) {
     if (!clear_the_way(id, extent, call.from(), bytes)) {
@@ -157,48 +159,66 @@ Task<IntervalSet> Arbiter::ask_what_was_claimed(ExtentId id, WorkerId worker) {
 Task<> Arbiter::settle(Incoming call) {
   const wire::Settle& settle = call.request().settle();
   const auto extent = co_await cases_.open(ExtentId{settle.extent()});
-  extent->settle(call.from(), kOrdinaryClaim, settle.keep());
+  extent->settle(call.from(), ExtentCase::kOrdinaryClaim, settle.keep());
   changed_.notify_all();
   call.reply();
 }
 
 // ---- Batches
 
-/// Parts that are not granted stay without a verdict, unless one is refused.
+/// A part that is neither granted nor refused stays without a verdict.
 Task<> Arbiter::claim_batch(Incoming call) {
   const wire::ClaimBatch& batch = call.request().claim_batch();
-  if (batch.id() == kOrdinaryClaim) throw Malformed("batch of claims");
+  if (batch.id() == ExtentCase::kOrdinaryClaim) throw Malformed("batch of claims");
   wire::Reply reply;
-  std::list<BatchPart> waiting;
-  bool is_refused = false;
-  const auto is_judged = [&](BatchPart& part) {
-    if (!is_refused && !try_judge(part, call.from(), batch.id())) return false;
-    is_refused = is_refused || part.grant.verdict() == wire::Grant::REFUSED;
-    return true;
+  std::list<Waiting> parts;
+  bool has_failed = false;
+  const auto is_over = [&](Waiting& part) {
+    const Progress progress = has_failed ? Progress::batch_fails : try_judge(part, batch.id());
+    has_failed = progress == Progress::batch_fails;
+    return progress != Progress::must_wait;
   };
   for (const wire::ClaimBatch::Part& wanted : batch.parts()) {
+    wire::Grant* const grant = reply.mutable_grants()->add_grants();
+    if (has_failed) continue;
     const ExtentId id{wanted.extent()};
     auto extent = co_await cases_.open(id);
-    BatchPart part{id, std::move(extent), wire::decode(wanted.bytes(), extent_bytes_),
-                   *reply.mutable_grants()->add_grants()};
-    if (!is_judged(part)) waiting.push_back(std::move(part));
+    Waiting& part = parts.emplace_back(id, std::move(extent), call.from(),
+                                       wire::decode(wanted.bytes(), extent_bytes_));
+    part.batch_grant = grant;
+    waiting_.push_back(part);
+    if (is_over(part)) parts.pop_back();
   }
   const Time deadline = context_.loop.now() + std::chrono::microseconds(batch.patience_us());
-  for (waiting.remove_if(is_judged); !waiting.empty() && context_.loop.now() < deadline;
-       waiting.remove_if(is_judged)) {
+  for (parts.remove_if(is_over); !parts.empty() && !has_failed && context_.loop.now() < deadline;
+       parts.remove_if(is_over)) {
     co_await changed_.wait_for(deadline - context_.loop.now());
   }
   call.reply(std::move(reply));
 }
 
 /// This worker chooses the place of a new extent, since no one writer has a claim to it.
-bool Arbiter::try_judge(BatchPart& part, WorkerId claimant, uint32_t batch_id) {
+Arbiter::Progress Arbiter::try_judge(Waiting& part, uint32_t batch_id) {
   ExtentCase& extent = *part.extent;
-  if (!clear_the_way(part.id, extent, claimant, part.bytes)) return false;
+  if (must_give_way(part)) return Progress::batch_fails;
+  if (!clear_the_way(part.id, extent, part.claimant, part.bytes)) return Progress::must_wait;
   if (extent.is_free() && !layout_.at(part.id)) extent.proposal = placer_.choose();
-  std::optional<wire::Grant> grant = extent.judge(claimant, part.bytes, batch_id);
-  if (grant) part.grant = std::move(*grant);
-  return grant.has_value();
+  std::optional<wire::Grant> grant = extent.judge(part.claimant, part.bytes, batch_id);
+  if (!grant) {
+    return extent.meets_batch_of_lower_id(part.claimant, part.bytes) ? Progress::batch_fails
+                                                                     : Progress::must_wait;
+  }
+  *part.batch_grant = std::move(*grant);
+  return part.batch_grant->verdict() == wire::Grant::GRANTED ? Progress::granted
+                                                             : Progress::batch_fails;
+}
+
+bool Arbiter::must_give_way(const Waiting& part) const {
+  return std::ranges::any_of(waiting_, [&](const Waiting& other) {
+    const bool goes_first = other.batch_grant == nullptr || other.claimant < part.claimant;
+    return other.id == part.id && other.claimant != part.claimant && goes_first &&
+           other.bytes.first_overlap(part.bytes);
+  });
 }
 
 Task<> Arbiter::settle_batch(Incoming call) {

@@ -1,6 +1,8 @@
 // The arbiter's side of claims: who may write which bytes of an extent in this epoch.
 #pragma once
 
+#include <boost/intrusive/list.hpp>
+
 #include "claims/extent_case.h"
 #include "claims/extent_table.h"
 #include "membership/peers.h"
@@ -24,7 +26,10 @@ Task<IntervalSet> ask_for_claims(Peers& peers, const Layout& layout, BlockId blo
 /// on them without a message. A loan refuses nobody: a claim that meets it waits until the borrower
 /// has said what it drew.
 ///
-/// A BatchClaim is always recorded here, even in an extent that is delegated to its sender.
+/// A BatchClaim is always recorded here, even in an extent that is delegated to its sender. Batches
+/// take their extents in no order, so they could keep each other or an ordinary claim from ever
+/// finishing. Therefore a batch gives way at once to an ordinary claim that is waiting for any of
+/// its bytes, and to a batch of a worker with a lower id.
 ///
 /// It lives for one epoch, on the loop.
 class Arbiter {
@@ -44,19 +49,27 @@ class Arbiter {
   Task<> close() { return cases_.close(); }
 
  private:
-  /// One extent of a batch, until it is judged.
-  struct BatchPart {
-    ExtentId id{};
+  /// A claim of one extent that is not judged yet. It leaves `waiting_` when it is destroyed.
+  struct Waiting : boost::intrusive::list_base_hook<
+                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    Waiting(ExtentId id, ExtentTable<ExtentCase>::Handle extent, WorkerId claimant,
+            IntervalSet bytes)
+        : id(id), extent(std::move(extent)), claimant(claimant), bytes(std::move(bytes)) {}
+
+    ExtentId id;
     ExtentTable<ExtentCase>::Handle extent;
+    WorkerId claimant;
     IntervalSet bytes;
-    wire::Grant& grant;
+    wire::Grant* batch_grant = nullptr;  // Where the verdict goes, if it is part of a batch.
   };
+  enum class Progress { granted, must_wait, batch_fails };
 
   wire::Grant grant_delegation(ExtentCase& extent, const wire::Wish& wish, WorkerId claimant) const;
   void lend(ExtentCase& extent, const Incoming& call, const IntervalSet& claimed,
             wire::Grant& grant);
   bool clear_the_way(ExtentId id, ExtentCase& extent, WorkerId claimant, const IntervalSet& bytes);
-  bool try_judge(BatchPart& part, WorkerId claimant, uint32_t batch_id);
+  Progress try_judge(Waiting& part, uint32_t batch_id);
+  bool must_give_way(const Waiting& part) const;
   Task<> recall(ExtentId id);
   bool recall_loans(ExtentId id, ExtentCase& extent, WorkerId claimant, const IntervalSet& bytes);
   Task<> recall_loan(ExtentId id, WorkerId borrower);
@@ -69,6 +82,7 @@ class Arbiter {
   Scope& scope_;
   const uint32_t extent_bytes_;
   ExtentTable<ExtentCase> cases_;
+  boost::intrusive::list<Waiting, boost::intrusive::constant_time_size<false>> waiting_;
   Signal changed_;
 };
 

@@ -10,7 +10,7 @@ constexpr size_t kMaxParallelRequests = 256;
 constexpr uint32_t kFirstPatienceUs = 8'000;
 constexpr int kMaxDoublings = 6;
 
-/// Random, so that of two batches that wait for each other, one gives way first.
+/// Random, so that batches which have failed together don't come back together.
 uint32_t draw_patience_us(Loop& loop, int tries) {
   const uint32_t least_us = kFirstPatienceUs << std::min(tries, kMaxDoublings);
   return least_us + static_cast<uint32_t>(loop.random() % least_us);

@@ -10,9 +10,9 @@ namespace epocharray {
 
 /// An ordinary claim visits its extents one after another, so that claims can wait for each other
 /// without deadlock. A batch asks all of its arbiters at once. They grant it tentatively, and let
-/// it wait for others only for a short while. If that runs out, the batch is withdrawn, and its
-/// owner tries again with more patience. Only batches that really overlap, or that meet a recall,
-/// ever wait.
+/// it wait for others only for a short while. If that runs out, or if it has to give way to another
+/// claim, the batch is withdrawn. Its owner pauses, and tries again with more patience. Only
+/// batches that really overlap, or that meet a recall, ever wait.
 ///
 /// It needs no delegation and locks no book: the arbiters record all of it. Use it on the loop.
 class BatchClaim {
@@ -24,12 +24,14 @@ class BatchClaim {
   /// Adds tentative claims of one extent each. After a failure, the batch can only be withdrawn.
   Task<> add(std::span<const Claim> claims);
   bool has_failed() const { return has_failed_; }
-  /// Empty if it has failed only because an arbiter ran out of patience.
+  /// Empty if it has failed only for now.
   const std::optional<Refusal>& refusal() const { return refusal_; }
 
   /// Keeps or withdraws all of it. Nobody needs to wait for the task, which does not use this
   /// object: a claim that meets these bytes meanwhile waits at the arbiter.
   Task<> settle(bool keep);
+  /// How long to wait before the next try.
+  Duration pause() const { return std::chrono::microseconds(patience_us_) / 8; }
 
  private:
   using ExtentsByArbiter = std::map<WorkerId, std::set<ExtentId>>;

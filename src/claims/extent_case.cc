@@ -59,6 +59,13 @@ std::optional<wire::Grant> ExtentCase::judge(WorkerId claimant, const IntervalSe
   return grant;
 }
 
+bool ExtentCase::meets_batch_of_lower_id(WorkerId claimant, const IntervalSet& bytes) const {
+  return std::ranges::any_of(tentative_, [&](const Tentative& rival) {
+    return rival.id != kOrdinaryClaim && rival.worker < claimant &&
+           rival.bytes.first_overlap(bytes);
+  });
+}
+
 bool ExtentCase::meets_tentative(WorkerId claimant, const IntervalSet& bytes) const {
   return std::ranges::any_of(tentative_, [&](const Tentative& rival) {
     return rival.worker != claimant && rival.bytes.first_overlap(bytes);

@@ -14,6 +14,9 @@ namespace epocharray {
 /// one keeps the record open until it has cleared it.
 class ExtentCase {
  public:
+  /// The id of tentative bytes that are no batch's. A worker has one such claim at a time here.
+  static constexpr uint32_t kOrdinaryClaim = 0;
+
   struct Loan {
     WorkerId worker{};
     IntervalSet bytes;
@@ -38,6 +41,7 @@ class ExtentCase {
   /// own choice, the grant stays tentative until `settle`.
   std::optional<wire::Grant> judge(WorkerId claimant, const IntervalSet& bytes,
                                    std::optional<uint32_t> tentative_id);
+  bool meets_batch_of_lower_id(WorkerId claimant, const IntervalSet& bytes) const;
   /// Keeps or withdraws the tentative bytes, if there are any.
   void settle(WorkerId claimant, uint32_t tentative_id, bool keep);
 

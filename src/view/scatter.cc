@@ -45,8 +45,8 @@ Task<std::optional<Refusal>> Scatter::claim() {
       parts_.scope.spawn(std::move(settlement));
       co_return batch.refusal();
     }
-    // The batch that this one met must find the way clear before this one comes back.
     co_await settlement;
+    co_await sleep(parts_.context.loop, batch.pause());
   }
 }
 

@@ -16,23 +16,25 @@ enum Call {
   kGet,
   kReadBatch,
   kGetScattered,
+  kGather,
   kWrite,
   kOverwrite,
   kPut,
   kWriteBatch,
   kOverwriteBatch,
   kDiscard,
+  kScatter,
   kCalls,
 };
 inline constexpr const char* kCallNames[] = {
-    "read",      "get", "read_batch",  "get_scattered",   "write",
-    "overwrite", "put", "write_batch", "overwrite_batch", "discard"};
+    "read",      "get", "read_batch",  "get_scattered",   "gather",  "write",
+    "overwrite", "put", "write_batch", "overwrite_batch", "discard", "scatter"};
 
 struct Request {
   Call call;
   ea::RawArray array;
-  std::vector<ea::Range> ranges;
-  uint64_t source = 0;  // Where in the pool a write's bytes start.
+  std::vector<ea::Range> ranges;  // Of one record each, for gather and scatter.
+  uint64_t source = 0;            // Where in the pool a write's bytes start.
 };
 
 inline uint64_t Crc(std::span<const std::byte> bytes, uint64_t crc = 0) {
@@ -98,7 +100,10 @@ class Caller {
     const auto& [call, array, ranges, source] = request;
     uint64_t bytes = 0;
     for (ea::Range range : ranges) bytes += range.size() * array.info().record_bytes;
-    std::vector<std::byte> copy(call == kGet || call == kGetScattered ? bytes : 0);
+    std::vector<std::byte> copy(call == kGet || call == kGetScattered || call == kGather ? bytes
+                                                                                         : 0);
+    std::vector<uint64_t> indices;
+    for (ea::Range range : ranges) indices.push_back(range.begin);
     std::vector<ea::Checkout<const std::byte>> reads;
     Writes writes;
     switch (call) {
@@ -113,6 +118,12 @@ class Caller {
         break;
       case kGetScattered:
         array.get_scattered(ranges, copy);
+        break;
+      case kGather:
+        array.gather(indices, copy);
+        break;
+      case kScatter:
+        array.scatter(indices, pool_.subspan(source, bytes));
         break;
       case kWrite:
         writes.push_back(array.write(ranges[0]));

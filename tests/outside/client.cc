@@ -2,6 +2,8 @@
 //
 //     client FOLDER phases|loop BYTES_OF_BIG RUN_NAME
 #include <csignal>
+#include <cstring>
+#include <deque>
 #include <fstream>
 #include <future>
 #include <random>
@@ -13,6 +15,10 @@ namespace {
 
 namespace fs = std::filesystem;
 constexpr int64_t kMillisecond = 1'000'000;
+// Counters that show whether a job took the paths that the workload aims at.
+constexpr std::string_view kPaths[] = {
+    "neighbour_copies", "neighbour_file_reads",  "neighbour_reads_in_vain", "frames_kept",
+    "part_fetches",     "update_blocks_spilled", "batches_withdrawn",       "log_runs_spilled"};
 
 struct Settings {
   fs::path folder;
@@ -34,6 +40,21 @@ class Dice {
  private:
   std::mt19937_64 engine_;
 };
+
+// What this process touched last, which its cache is likely to hold. It outlives attempts.
+class Recent {
+ public:
+  void Add(const std::string& array, uint64_t record) {
+    const std::lock_guard lock(mutex_);
+    records_.emplace_back(array, record);
+    if (records_.size() > 48) records_.pop_front();
+  }
+  auto Records() const { return records_; }
+
+ private:
+  std::mutex mutex_;
+  std::deque<std::pair<std::string, uint64_t>> records_;
+} recent;
 
 const char* Machine() { return std::getenv("EPOCHARRAY_MACHINE"); }
 
@@ -65,9 +86,12 @@ class Attempt {
       Create({"big", settings_.big_bytes, 1, ""});
       Create({"odd", 200'000, 23, ""});
       Create({"hot", 4 * job_.block_bytes(), 1, ""});
+      Create({"sums", 500'000, 8, "<i8"});
       Rewrite(job_.open("big"), settings_.big_bytes / job_.open("big").records_per_extent());
     }
     job_.set_attribute("last", name_);
+    ReadRecentBlocks();
+    if (plan_.OneIn(2)) Accumulate(job_.open("sums"));
     for (int round = 0; round < 3; ++round) {
       while (plan_.OneIn(3)) EditCatalogue();
       Work();
@@ -106,18 +130,22 @@ class Attempt {
   }
 
   void Work() {
-    const char* const kNames[] = {"big", "big", "big", "odd", "temp", "temp", "hot"};
+    const char* const kNames[] = {"big", "big", "big", "odd", "temp", "temp", "hot", "sums"};
     const char* name = kNames[plan_.Below(std::size(kNames))];
     if (name == std::string_view("big") && job_.attribute("spare big") == "yes") name = "odd";
     const ea::RawArray array = job_.open(job_.exists(name) ? name : "hot");
     // A window of a few blocks makes workers collide, and one of many makes caches spill.
     const uint64_t size = std::min(array.size(), array.records_per_block() * plan_.Size(4096));
     const uint64_t begin = plan_.Below(array.size() - size + 1);
-    switch (plan_.Below(5)) {
+    switch (plan_.Below(8)) {
       case 0:
         return Rewrite(array, plan_.Size(16));
       case 1:
         return Interleave(array, {begin, begin + size});
+      case 2:
+        return Sprinkle(array, {begin, begin + size});
+      case 3:
+        return ReadTogether(array, {begin, begin + size});
       default:
         return Mix(array, {begin, begin + size});
     }
@@ -130,6 +158,10 @@ class Attempt {
         const auto call = static_cast<Call>(dice.Below(dice.OneIn(2) ? kCalls : kWrite));
         const bool copies = call == kGet || call == kPut || call == kDiscard;
         const bool single = call == kRead || call == kWrite || call == kOverwrite;
+        if (call == kGather || call == kScatter) {
+          Make(call, array, Records(array, window, dice.Size(40), dice), dice);
+          continue;
+        }
         const uint64_t longest = array.records_per_block() * (copies && dice.OneIn(4) ? 80 : 1);
         std::vector<ea::Range> ranges;
         for (uint64_t at = window.begin, n = copies || single ? 1 : 4; n && at < window.end; --n) {
@@ -143,6 +175,96 @@ class Attempt {
         if (dice.OneIn(500)) ranges[0] = {array.size() - 1, array.size() + 1};
         Make(call, array, ranges, dice);
       }
+    });
+  }
+
+  // Single records in any order, of which some repeat. Now and then one is out of bounds.
+  static std::vector<ea::Range> Records(const ea::RawArray& array, ea::Range window, uint64_t count,
+                                        Dice& dice, uint64_t stride = 1) {
+    std::vector<ea::Range> records;
+    const uint64_t places = (window.size() + stride - 1) / stride;
+    for (uint64_t n = 0; n < count; ++n) {
+      uint64_t at = window.begin + dice.Below(places) * stride;
+      if (n && dice.OneIn(16)) at = records[dice.Below(n)].begin;
+      if (n && dice.OneIn(8)) at = std::min(records.back().begin + stride, window.end - 1);
+      records.push_back({at, at + 1});
+    }
+    if (dice.OneIn(100)) records[dice.Below(count)] = {array.size(), array.size() + 1};
+    return records;
+  }
+
+  // Each rank scatters and sets records of its own among those of all others, and gathers
+  // anybody's. Some batches also have one of a few records that all ranks want, and must fail as a
+  // whole.
+  void Sprinkle(const ea::RawArray& array, ea::Range window) {
+    Dice dice(plan_.Below(1 << 30) + job_.rank());
+    const uint64_t batches = plan_.Size(12), ranks = job_.size();
+    if (window.size() < 2 * ranks) return;
+    const ea::Range own{window.begin + job_.rank(), window.end};
+    for (uint64_t batch = 0; batch < batches; ++batch) {
+      auto records = Records(array, own, dice.Size(600), dice, ranks);
+      for (int n = dice.OneIn(4) ? 2 : 0; n > 0; --n) {
+        const uint64_t wanted = window.begin + (window.size() - 1) * dice.Below(4) / 3;
+        records.insert(records.begin() + dice.Below(records.size()), {wanted, wanted + 1});
+      }
+      Make(kScatter, array, records, dice);
+      if (dice.OneIn(2)) Make(kGather, array, records, dice);
+      for (ea::Range record : Records(array, own, dice.Size(16), dice, ranks)) {
+        Make(dice.OneIn(2) ? kPut : kRead, array, {record}, dice);
+      }
+      Make(kGather, array, Records(array, window, dice.Size(600), dice), dice);
+    }
+  }
+
+  // All workers read the same blocks at once, and so find them in their neighbours' caches. Each
+  // also writes into some of them, which its neighbours must not see.
+  void ReadTogether(const ea::RawArray& array, ea::Range window) {
+    Dice own(plan_.Below(1 << 30) + job_.rank());
+    for (uint64_t n = plan_.Size(64); n > 0; --n) {
+      const ea::Range block = array.block_of(window.begin + plan_.Below(window.size()));
+      const uint64_t at = block.begin + own.Below(block.size());
+      if (own.OneIn(3)) Make(own.OneIn(2) ? kPut : kScatter, array, {{at, at + 1}}, own);
+      Make(kRead, array, {own.OneIn(4) ? ea::Range{at, at + 1} : block}, own);
+    }
+  }
+
+  // A cache outlives commits, aborts and a worker's absence, and must then hold nothing stale.
+  void ReadRecentBlocks() {
+    for (const auto& [name, record] : recent.Records()) {
+      if (!job_.exists(name) || record >= job_.open(name).size()) continue;
+      caller_.Make({kRead, job_.open(name), {job_.open(name).block_of(record)}});
+    }
+  }
+
+  // Everybody adds to the same records. Indices and values are both taken from the pool. For the
+  // rest of the epoch, reads must show the last commit, and writes are due a UsageError.
+  void Accumulate(const ea::RawArray& array) {
+    const char* const kNames[] = {"sum", "sum", "min", "max"};
+    const ea::Reduce kOperators[] = {ea::sum, ea::sum, ea::min, ea::max};
+    const uint64_t how = plan_.Below(4), size = plan_.Size(array.size());
+    const uint64_t first = plan_.Below(array.size() - size + 1);
+    const ea::RawAccumulator sums = job_.accumulate(array, kOperators[how]);
+    log_.Append(Event("accumulate").Add("array", array.name()));
+    ForEach(plan_.Size(32), [&](uint64_t, Dice& dice) {
+      const uint64_t count = dice.Size(30'000), source = dice.Below(settings_.pool.size() * 3 / 4);
+      const auto values = std::span(settings_.pool).subspan(source, 8 * count);
+      std::vector<uint64_t> indices(count);
+      std::memcpy(indices.data(), values.data() + 1, values.size());
+      for (uint64_t& index : indices) index = first + index % size;
+      Event event("add");
+      event.Add("array", array.name())
+          .Add("how", kNames[how])
+          .Add("first", first)
+          .Add("size", size);
+      const bool spoilt = dice.OneIn(30);
+      if (spoilt) indices.back() = array.size();
+      try {
+        sums.add(indices, values);
+      } catch (const ea::UsageError& error) {
+        event.Add(error);
+      }
+      log_.Append(event.Add("source", source).Add("count", count).Add("spoilt", spoilt));
+      Make(kGather, array, Records(array, {first, first + size}, dice.Size(16), dice), dice);
     });
   }
 
@@ -245,10 +367,15 @@ class Attempt {
       job_.set_attribute("spare big", fs::exists(settings_.folder / "spare-big") ? "yes" : "no");
     }
     usleep(plan_.Below(40'000));
-    log_.Append(Event("end").Add("token", token));
+    Event end("end");
+    for (const auto& [name, value] : job_.counters()) {
+      if (std::ranges::count(kPaths, name)) end.Add("counter " + name, value);
+    }
+    log_.Append(end.Add("token", token));
   }
 
   void Make(Call call, const ea::RawArray& array, std::vector<ea::Range> ranges, Dice& dice) {
+    recent.Add(array.name(), ranges[0].begin);
     caller_.Make({call, array, std::move(ranges), dice.Below(settings_.pool.size() * 3 / 4)});
   }
 

@@ -168,6 +168,43 @@ def storm(cluster, *hosts):
 
 
 @fault
+def stutter(cluster, *hosts):
+    """Single workers stop for moments, at any instruction, while their neighbours read them."""
+    pids, deadline = [pid for host in hosts for pid in host.pids("client")], time.time() + 4 * TIMEOUT
+    while time.time() < deadline:
+        with paused(cluster.random.sample(pids, min(2, len(pids)))):
+            linger(cluster, cluster.random.choice([0.001, 0.01, 0.2]))
+        linger(cluster, 0.005)
+
+
+@fault
+def pause_one_worker(cluster, host, *_):
+    """Its cache and its files stay readable, and grow stale, while the others commit."""
+    with paused(cluster.random.sample(host.pids("client"), 1)):
+        cluster.await_commits(without=[host])
+        cluster.await_commits(without=[host])
+
+
+@fault
+def kill_beside_a_paused_worker(cluster, host, *_):
+    """A worker is restarted next to one that will never hear of the abort in time."""
+    first, *others = cluster.random.sample(pids := host.pids("client"), len(pids))
+    with paused([first]):
+        send(others[:1], signal.SIGKILL)
+        cluster.await_commits(without=[host])
+
+
+@aimed
+def kill_workers_in_turn(cluster, *hosts):
+    """Many aborts and joins, which the survivors' caches and connections outlive."""
+    for _ in range(10):
+        host = cluster.random.choice(hosts)
+        send(cluster.random.sample(host.pids("client"), 1), signal.SIGKILL)
+        cluster.await_commits()
+        linger(cluster, 0.3)
+
+
+@fault
 def pause_briefly(cluster, host, *_):
     with paused(host.pids()):
         time.sleep(TIMEOUT / 4)

@@ -11,6 +11,9 @@ SHAPES = {
     "site": Shape(6, 3, 1, 16384, "loop", False, True),
     "two": Shape(2, 2, 2, 16384, "phases", False, False),
     "small": Shape(3, 1, 2, 16384, "loop", False, False),
+    "threads": Shape(3, 2, 12, 4096, "phases", False, False),
+    "threads_tls": Shape(2, 2, 12, 16384, "loop", True, False),
+    "eight": Shape(8, 1, 1, 16384, "phases", False, False),
 }
 
 # Without `faults`, a job goes through all of FAULTS in a random order.
@@ -44,6 +47,9 @@ GROUPS = {  # Each group is a job on each of its shapes.
     "etcd": (["three", "crowded", "four"], ["cut_from_etcd_and_wipe"] * 2),
     "moments": (["two", "small"], ["lose_every_member_and_a_host"] * 10),
     "hangs": (["small", "four"], ["hang_disk"] * 6),
+    "neighbours": (["crowded", "threads", "threads_tls"], [
+        "stutter", "pause_one_worker", "kill_workers_in_turn", "kill_beside_a_paused_worker",
+        "stutter", "pause_about_the_timeout"]),
     "end": (["small"], ["kill_a_hosts_workers_once_they_have_left"]),
 }
 

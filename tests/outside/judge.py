@@ -10,9 +10,9 @@ import json
 import math
 import zlib
 
-from model import Arrays
+import numpy as np
+from model import READS, Arrays
 
-READS = {"read", "get", "read_batch", "get_scattered"}
 RECOVERABLE = {"EpochAborted", "Fenced"}
 
 
@@ -36,10 +36,19 @@ def is_grant(event):
     return event["kind"] == "call" and event["call"] not in READS and "error" not in event
 
 
+def overlaps_a_rival(refusal, table):
+    """`table` has a row for each range granted: its begin, its end, the worker and the time."""
+    rivals = table[(table[:, 2] != refusal["worker"]) & (table[:, 3] < refusal["ended"])]
+    begins, ends = np.sort(np.array(refusal["ranges"]), axis=0).T
+    begun, over = begins.searchsorted(rivals[:, 1]), ends.searchsorted(rivals[:, 0], "right")
+    return bool((begun > over).any())
+
+
 class Judge:
     def __init__(self, record, pool):
         self.counts = collections.Counter()
         self.breaches = []
+        self.counters = {}  # The latest of each worker.
         self.model = Arrays(pool)
         self.last = ""  # The latest commit.
         outcomes, driver = load(record / "outcomes"), load(record / "driver")
@@ -55,6 +64,8 @@ class Judge:
         for self.attempt in attempts:
             self.judge_attempt(load(record / f"{self.attempt}.attempt"))
         self.attempt = "the job"
+        for (_, name), value in self.counters.items():
+            self.counts["paths taken", name] += value
         self.offer_to_exports(until=math.inf)
         self.judge_job(outcomes, driver, attempts)
 
@@ -105,6 +116,8 @@ class Judge:
             self.commit(stages, events)
         else:
             self.counts["rollback", "attempts rolled back"] += 1
+            self.counts["accumulate", "values rolled back"] += sum(
+                add["count"] for add in of_kind(events, "add"))
 
     def replay_worker(self, events):
         over = self.over_since.get(order(self.attempt)[0], math.inf)
@@ -112,13 +125,22 @@ class Judge:
             for event in events:
                 if event["kind"] == "edit":
                     view.edit(event)
+                elif event["kind"] == "accumulate":
+                    view.accumulating.add(event["array"])
+                elif event["kind"] == "add":
+                    self.hold("errors", "batches of values that were refused only if spoilt",
+                              ("error" in event) == bool(event["spoilt"]), event)
+                elif event["kind"] == "end":
+                    self.counters |= {(event["worker"], key): value for key, value in event.items()
+                                      if key.startswith("counter ")}
                 if "ranges" not in event:
                     continue
                 if event["array"] not in view.arrays:
                     self.hold("snapshot", "arrays that exist", False, event)
                     continue
                 if "seen" in event:
-                    self.hold("snapshot", "reads", event["seen"] == view.crc(event), event)
+                    what = "gathers" if event.get("call") == "gather" else "reads"
+                    self.hold("snapshot", what, event["seen"] == view.crc(event), event)
                 self.judge_unreleased(event, view)
                 if event["kind"] == "hits":
                     self.judge_hits(event, over)
@@ -130,6 +152,8 @@ class Judge:
                     self.hold("errors", f"{due} where it is due", error == due, event)
                 elif is_grant(event):
                     view.write(event)
+                    if event["call"] == "scatter":
+                        self.counts["snapshot", "records scattered"] += len(event["ranges"])
 
     def judge_unreleased(self, event, view):
         if "beside" in event:
@@ -176,14 +200,13 @@ class Judge:
         for array, spans in claims.items():
             self.judge_disjoint(array, spans, count=1)
         # Where an attempt was cut short, a claim may have been granted and never recorded.
-        grants = [grant for grants, _ in stages for grant in grants]
+        rows = collections.defaultdict(list)
+        for grant in (grant for grants, _ in stages for grant in grants):
+            rows[grant["array"]] += [(*span, grant["worker"], grant["began"])
+                                     for span in grant["ranges"]]
+        tables = {array: np.array(table) for array, table in rows.items()}
         for refusal in (e for e in events if committed and e.get("error") == "Overlap"):
-            owed = any(
-                begin < other_end and other_begin < end
-                for grant in grants
-                if grant["began"] < refusal["ended"] and grant["worker"] != refusal["worker"]
-                and grant["array"] == refusal["array"]
-                for other_begin, other_end in grant["ranges"] for begin, end in refusal["ranges"])
+            owed = refusal["array"] in tables and overlaps_a_rival(refusal, tables[refusal["array"]])
             self.hold("no silent overlap", "refusals owed to a grant, and naming the array",
                       owed and refusal["array"] in refusal["message"], refusal)
 
@@ -216,6 +239,9 @@ class Judge:
             if edit:
                 self.model.edit(edit)
         self.model.undo.clear()
+        for add in (add for add in of_kind(events, "add") if "error" not in add):
+            self.model.add(add)
+            self.counts["accumulate", "values committed"] += add["count"]
 
         begins = sorted(of_kind(events, "begin"), key=lambda begin: begin["rank"])
         ends = {end["worker"]: end["token"] for end in of_kind(events, "end")}

@@ -3,6 +3,10 @@
 import contextlib
 import zlib
 
+import numpy as np
+
+READS = {"read", "get", "read_batch", "get_scattered", "gather"}
+OPERATORS = {"sum": np.add, "min": np.minimum, "max": np.maximum}
 TWO_CACHES = 8 << 20  # At the least.
 
 
@@ -13,6 +17,7 @@ class Arrays:
         self.pool = memoryview(pool)
         self.arrays = dict(arrays)  # name: (bytes, bytes per record)
         self.undo = []
+        self.accumulating = set()
 
     @contextlib.contextmanager
     def private_view(self):
@@ -30,7 +35,8 @@ class Arrays:
 
     def pieces(self, event):
         data, width = self.arrays[event["array"]]
-        return [memoryview(data)[begin * width:end * width] for begin, end in event["ranges"]]
+        data = memoryview(data)
+        return [data[begin * width:end * width] for begin, end in event["ranges"]]
 
     def crc(self, event):
         crc = 0
@@ -40,6 +46,8 @@ class Arrays:
 
     def error_due(self, call):
         if max(end for _, end in call["ranges"]) > self.size(call["array"]):
+            return "UsageError"
+        if call["call"] not in READS and call["array"] in self.accumulating:
             return "UsageError"
         if call["call"] == "read_batch" and sum(map(len, self.pieces(call))) >= TWO_CACHES:
             return "CacheExhausted"
@@ -56,6 +64,12 @@ class Arrays:
             else:
                 piece[:] = self.pool[at:at + len(piece)]
                 at += len(piece)
+
+    def add(self, event):
+        indices = np.frombuffer(self.pool, "<u8", event["count"], event["source"] + 1)
+        values = np.frombuffer(self.pool, "<i8", event["count"], event["source"])
+        records = np.frombuffer(self.arrays[event["array"]][0], "<i8")[event["first"]:]
+        OPERATORS[event["how"]].at(records, indices % np.uint64(event["size"]), values)
 
     def edit(self, event):
         old, _ = self.arrays.pop(event["array"], (bytearray(), 0))

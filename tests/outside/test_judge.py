@@ -4,12 +4,14 @@ import json
 import random
 import zlib
 
+import numpy as np
 import pytest
 from judge import Judge
 
 pytestmark = pytest.mark.short
 POOL = random.Random(0).randbytes(1000)
-CATALOGUE = [["a", 100, 1]]
+CATALOGUE = [["a", 100, 1], ["sums", 1, 8]]
+SUM = np.frombuffer(POOL, "<i8", 4).sum().tobytes()
 
 
 def honest_record():
@@ -25,8 +27,12 @@ def honest_record():
             add(f"begin {attempt} {worker}", attempt, "begin", worker, rank=worker, size=2,
                 run="first", machine=worker, parent=parent, catalogue=CATALOGUE if parent else [])
 
-    def call(name, attempt, worker, call, first, last, **fields):
-        add(name, attempt, "call", worker, call=call, array="a", ranges=[[first, last]], **fields)
+    def call(name, attempt, worker, call, first, last, array="a", **fields):
+        add(name, attempt, "call", worker, call=call, array=array, ranges=[[first, last]], **fields)
+
+    def add_values(name, attempt, worker, source, spoilt=0, **fields):
+        add(name, attempt, "add", worker, array="sums", how="sum", first=0, size=1, source=source,
+            count=2, spoilt=spoilt, **fields)
 
     def sync(attempt, step):
         for worker in (0, 1):
@@ -38,6 +44,12 @@ def honest_record():
     begin("0-1", "")
     for worker in (0, 1):
         add(f"create {worker}", "0-1", "edit", worker, array="a", to=CATALOGUE[0])
+        add(f"create sums {worker}", "0-1", "edit", worker, array="sums", to=CATALOGUE[1])
+        add(f"accumulate {worker}", "0-1", "accumulate", worker, array="sums")
+        add_values(f"add {worker}", "0-1", worker, source=16 * worker)
+    add_values("spoilt add", "0-1", 0, source=100, spoilt=1, error="UsageError")
+    call("early gather", "0-1", 0, "gather", 0, 1, "sums", seen=zlib.crc32(bytes(8)))
+    call("write to sums", "0-1", 0, "scatter", 0, 1, "sums", source=0, error="UsageError")
     add("loop", "0-1", "loop", loop=7, count=2)
     for item in (0, 1):
         add(f"item {item}", "0-1", "item", item, loop=7, item=item)
@@ -54,9 +66,11 @@ def honest_record():
     sync("0-1", "first/0")
     begin("1-1", "0-1")
     call("aborted write", "1-1", 0, "put", 0, 20, source=500)
+    add_values("aborted add", "1-1", 0, source=200)
     add("abort", "outcomes", "failed", attempt="1-1", error="EpochAborted", message="silent")
     begin("1-2", "0-1")
     call("later read", "1-2", 1, "get", 0, 20, seen=zlib.crc32(POOL[:20]))
+    call("later gather", "1-2", 1, "gather", 0, 1, "sums", seen=zlib.crc32(SUM))
     sync("1-2", "first/1")
     add("wait", "driver", "wait", met=True)
     add("attack", "driver", "attack", attack="replay", got_in=False)
@@ -97,6 +111,13 @@ DOCTORED = {  # What is wrong: the promise, the event, and its new fields or Non
     "an aborted write is seen": ("snapshot", "later read", {"seen": zlib.crc32(POOL[500:520])}),
     "a rival's write is seen early": ("snapshot", "own read", {"seen": zlib.crc32(POOL[:20])}),
     "an own write is not seen": ("snapshot", "own read", {"seen": zlib.crc32(bytes(20))}),
+    "a sum is seen before the sync": ("snapshot", "early gather", {"seen": zlib.crc32(SUM)}),
+    "a value that nobody added is summed": ("snapshot", "add 1", None),
+    "an added value is lost": ("snapshot", "aborted add", {"file": "0-1"}),
+    "a sum is written to": ("errors", "write to sums", {"error": None}),
+    "a bad index is let through": ("errors", "add 0", {"spoilt": 1}),
+    "a scatter is refused for the gaps in it": (
+        "no silent overlap", "refusal", {"ranges": [[50, 51], [10, 11], [15, 16]]}),
     "a hit shows other bytes": ("snapshot", "hits", {"changed": 1}),
     "one byte is granted twice": ("no silent overlap", "touching write", {"ranges": [[9, 20]]}),
     "a touch is refused": ("no silent overlap", "refusal", {"ranges": [[10, 12]]}),

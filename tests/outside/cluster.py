@@ -49,7 +49,8 @@ def send(pids, number):
 class Host:
     def __init__(self, cluster, number):
         self.cluster, self.number = cluster, number
-        self.name, self.address = f"outside{number}", f"{SUBNET}.{number}"
+        self.name = f"outside{number}"
+        self.address = f"fd00:83::{number}" if cluster.shape.ipv6 else f"{SUBNET}.{number}"
         self.disk = cluster.folder / self.name
         self.own_folder = self.disk / "store" / self.address
         self.image, self.log, self.sleep, self.bad_reads, self.boot_id = (
@@ -72,11 +73,11 @@ class Host:
     def boot(self):
         self.boot_id.write_text(f"{uuid.uuid4()}\n")
         self.clock_offset = self.cluster.random.randrange(100, 10**6) - int(time.monotonic())
-        name = self.name
+        name, mask = self.name, "64 nodad" if self.cluster.shape.ipv6 else "24"
         sh(f"""set -e; mount -o loop,discard {self.image} {self.disk}; ip netns add {name}
             ip link add name {name} master switch up type veth \
                 peer name eth0 address 02:00:00:00:00:{self.number:02x} netns {name}
-            ip -n {name} address add {self.address}/24 dev eth0
+            ip -n {name} address add {self.address}/{mask} dev eth0
             ip -n {name} link set eth0 up; ip -n {name} link set lo up""")
 
     def launch(self, *options, program=None, secret="secret"):
@@ -136,9 +137,9 @@ class Host:
         chains = "".join(
             f"chain {hook} {{ type filter hook {hook} priority 0; {side} lo accept; {rules}\n}}\n"
             for hook, side, rules in [("input", "iif", incoming), ("output", "oif", outgoing)])
-        sh(f"ip netns exec {self.name} nft -f -", f"table ip fault {{\n{chains}}}\n")
+        sh(f"ip netns exec {self.name} nft -f -", f"table inet fault {{\n{chains}}}\n")
         yield
-        sh(f"ip netns exec {self.name} nft delete table ip fault")
+        sh(f"ip netns exec {self.name} nft delete table inet fault")
 
 
 class Cluster:

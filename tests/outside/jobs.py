@@ -2,7 +2,8 @@
 
 import collections
 
-Shape = collections.namedtuple("Shape", "hosts workers threads block style tls site_etcd")
+Shape = collections.namedtuple("Shape", "hosts workers threads block style tls site_etcd ipv6",
+                               defaults=[False])
 SHAPES = {
     "five": Shape(5, 2, 2, 16384, "phases", False, False),
     "three": Shape(3, 2, 3, 65536, "loop", True, False),
@@ -13,6 +14,7 @@ SHAPES = {
     "small": Shape(3, 1, 2, 16384, "loop", False, False),
     "threads": Shape(3, 2, 12, 4096, "phases", False, False),
     "threads_tls": Shape(2, 2, 12, 16384, "loop", True, False),
+    "ipv6": Shape(3, 2, 2, 16384, "phases", True, False, True),
     "eight": Shape(8, 1, 1, 16384, "phases", False, False),
 }
 
@@ -50,6 +52,14 @@ GROUPS = {  # Each group is a job on each of its shapes.
     "neighbours": (["crowded", "threads", "threads_tls"], [
         "stutter", "pause_one_worker", "kill_workers_in_turn", "kill_beside_a_paused_worker",
         "stutter", "pause_about_the_timeout"]),
+    "losses": (["eight"], ["pause_two_members", "lose_members_down_to_three", "wipe", "blackout"]),
+    "members": (["five"], ["pause_two_members", "blackout_and_a_member_stays_away",
+                           "kill_a_launcher_while_a_member_is_away", "kill_every_launcher"]),
+    "empty": (["small", "five"], [
+        "start_most_hosts_without_their_disks", "leave_new_in_the_script", "kill_every_launcher"]),
+    "restarts": (["small"], ["kill_etcd_while_a_member_is_away",
+                             "kill_a_launcher_while_a_member_is_away"]),
+    "addresses": (["ipv6"], ["crash", "cut", "wipe", "kill_launcher", "lose_every_member"]),
     "end": (["small"], ["kill_a_hosts_workers_once_they_have_left"]),
 }
 
@@ -65,6 +75,8 @@ def aimed_jobs(seed):
             for group, (shapes, faults) in GROUPS.items() for shape in shapes]
     jobs += [Job(f"aimed-{start}-{shape}", 0, shape, ["blackout"], start)
              for start in ("late_programs", "late_launchers") for shape in ("two", "crowded")]
+    jobs += [Job(f"aimed-new-{shape}", 0, shape, ["wipe", "blackout"], "new_without_the_first_host")
+             for shape in ("small", "five")]
     return [job._replace(seed=seed + 100 + n) for n, job in enumerate(jobs)]
 
 

@@ -15,6 +15,7 @@ import time
 from pathlib import Path
 
 import aimed_disks  # noqa: F401, adds to AIMED
+import aimed_launchers  # noqa: F401, adds to AIMED
 import stranger  # noqa: F401, adds to FAULTS
 from aimed_ledger import export_alone
 from cluster import Cluster, Stuck, sh

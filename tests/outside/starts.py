@@ -37,4 +37,14 @@ def late_launchers(cluster):
         host.start()
 
 
-STARTS = {start.__name__: start for start in (blackout_at_the_start, late_programs, late_launchers)}
+def new_without_the_first_host(cluster):
+    """The operator vouches for the host that is listed first. It comes later, with --new too."""
+    first, *others = cluster.hosts
+    for host in others:
+        host.start("--new")
+    cluster.await_commits(without=[first])
+    first.start("--new")
+
+
+STARTS = {start.__name__: start for start in (
+    blackout_at_the_start, late_programs, late_launchers, new_without_the_first_host)}

@@ -1,0 +1,108 @@
+"""Faults for the launchers' care of the ledger. None of them may need an operator."""
+
+import signal
+import time
+
+from cluster import TIMEOUT, send, sh
+from faults import aimed, linger, paused, power_off_all, with_etcd
+
+NEW_STORE_WAIT = 14  # Seconds: more than --new waits for hosts that are silent.
+
+
+def lose_for_good(cluster, host):
+    """The operator does not notice, so the host stays in --hosts."""
+    host.power_off()
+    host.image.unlink()
+    cluster.hosts.remove(host)
+
+
+@aimed
+def lose_members_down_to_three(cluster, *hosts):
+    while len(cluster.hosts) > 3:
+        lose_for_good(cluster, with_etcd([host for host in hosts if host in cluster.hosts]))
+        cluster.await_commits()
+
+
+@aimed
+def pause_two_members(cluster, *hosts):
+    """From five hosts up, the ledger survives two losses at once."""
+    with paused([pid for host in hosts for pid in host.pids("etcd")][:2]):
+        time.sleep(2 * TIMEOUT)
+        cluster.await_commits()
+
+
+@aimed
+def kill_every_launcher(cluster, *hosts):
+    send([host.launcher.pid for host in hosts], signal.SIGKILL)
+    for host in hosts:
+        host.launcher.wait()
+    for host in hosts:
+        host.launch("--resume")
+        linger(cluster, 1)
+
+
+@aimed
+def blackout_and_a_member_stays_away(cluster, *hosts):
+    """For five hosts or more."""
+    away = with_etcd(hosts)
+    power_off_all(hosts)
+    with cluster.setting(start_timeout=2 * TIMEOUT):
+        for host in (host for host in hosts if host is not away):
+            host.start("--resume")
+    cluster.await_commits(without=[away])
+    away.start("--resume")
+
+
+def restart_while_a_member_is_away(cluster, hosts, restart):
+    away = with_etcd(hosts)
+    host = with_etcd([other for other in hosts if other is not away])
+    away.power_off()
+    cluster.await_commits(without=[away])
+    restart(host)
+    cluster.await_commits(without=[away])
+    away.start()
+
+
+@aimed
+def kill_etcd_while_a_member_is_away(cluster, *hosts):
+    restart_while_a_member_is_away(cluster, hosts,
+                                   lambda host: send(host.pids("etcd"), signal.SIGKILL))
+
+
+@aimed
+def kill_a_launcher_while_a_member_is_away(cluster, *hosts):
+    """Most of the members, and a copy of all data, are left. Nothing is rebooted."""
+    def restart(host):
+        host.launcher.kill()
+        host.launcher.wait()
+        host.launch()
+    restart_while_a_member_is_away(cluster, hosts, restart)
+
+
+@aimed
+def start_most_hosts_without_their_disks(cluster, _, *most):
+    """They look empty, and the one host that would know better is silent. No store may be made."""
+    power_off_all(cluster.hosts)
+    for host in most:
+        sh(f"mv {host.image} {host.image}.real")
+        host.wipe()
+        with cluster.setting(start_timeout=TIMEOUT):
+            host.start("--resume")
+    time.sleep(NEW_STORE_WAIT)
+    power_off_all(most)
+    for host in most:
+        sh(f"mv {host.image}.real {host.image}")
+    for host in cluster.hosts:
+        host.start("--resume")
+
+
+@aimed
+def leave_new_in_the_script(cluster, empty, *others):
+    """A host with a wiped disk is started long before the others."""
+    power_off_all(cluster.hosts)
+    empty.wipe()
+    with cluster.setting(start_timeout=3 * NEW_STORE_WAIT):
+        empty.start("--new", "--resume")
+    time.sleep(NEW_STORE_WAIT)
+    for host in others:
+        host.start("--new", "--resume")

@@ -182,6 +182,37 @@ def body(phase):
             assert x[[55, 49, 3, 90_000]].tolist() == [0, 1, 0, 0]
 job.phase("scatter", body)
 holds(x, np.isin(np.arange(100_000), range(49, 61)))""",
+    "scatters before a discard or a change of the catalogue": """
+rows = np.random.default_rng(0).permutation(100_000)[:30_000]
+def body(phase):
+    own = rows[rows % job.size == job.rank]
+    x[own] = own
+    x.resize(60_001)
+    y = job.array("y", 100_000, "i8")
+    y[own] = 1
+    y.drop()
+    y, z = job.array("y", 100_000, "i8"), job.array("z", 100_000, "i8")
+    y[own[own < 500]] = 2
+    if job.rank == 0:
+        z[rows] = 3
+        z.discard(100, 90_000)
+        z[rows[:50]] = 4
+job.phase("scatter", body)
+x.resize(100_000)
+every = np.arange(100_000)
+holds(x, every * np.isin(every, rows[rows < 60_001]))
+holds(job["y"], 2 * np.isin(every, rows[rows < 500]))
+holds(job["z"], np.where(np.isin(every, rows[:50]), 4,
+                         3 * np.isin(every, rows[(rows < 100) | (rows >= 90_000)])))""",
+    "one call far beyond the cache": """
+a, rows = job.array("a", 600_000, "i8"), np.random.default_rng(0).permutation(600_000)
+def scatter(phase):
+    for _ in phase.share(1):
+        a[rows] = rows
+        assert (a[rows[::-1]] == rows[::-1]).all()
+job.phase("scatter", scatter)
+job.phase("add", lambda phase: phase.accumulate(a).add(rows, job.rank < 2))
+holds(a, np.arange(600_000) + 2)""",
     "of rival scatters exactly one wins whole": """
 a = job.array("a", 4_000_000, "i8")
 def rows_of(turn, rank):
@@ -206,6 +237,53 @@ holds(a, due)""",
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case.replace(" ", "_"))
 def test_records_in_any_order(case):
     run(program(PRELUDE + CASES[case], TINY))
+
+
+MIXTURE = """
+dice, size, width = np.random.default_rng(0), SIZE, WIDTH
+a = job.array("a", (size, width), "u1")
+places = np.unique(np.r_[0, size - 1, dice.integers(0, size, 100),
+                         size - 1 - dice.integers(0, min(size, 3000), 200)])
+due = np.zeros((len(places), width), "u1")
+count = min(500, 2_000_000 // width)
+for turn in range(9):
+    picks = dice.integers(0, len(places), (3, count))
+    values = dice.integers(0, 256, (3, count, width), "u1")
+    def body(phase):
+        assert (a[places] == due).all()
+        sums = phase.accumulate(a) if turn % 3 == 1 else None
+        for item in phase.share(3):
+            own = picks[item] % 3 == item
+            if sums:
+                sums.add(places[picks[item]], values[item])
+            else:
+                a[places[picks[item, own]]] = values[item, own]
+                assert (a[places[picks[item, own][-1:]]] == values[item, own][-1:]).all()
+    job.phase(f"turn {turn}", body)
+    for item in range(3):
+        own = picks[item] % 3 == item
+        if turn % 3 == 1:
+            np.add.at(due, picks[item], values[item])
+        else:
+            due[picks[item, own]] = values[item, own]
+"""
+
+
+@pytest.mark.parametrize("size, width, options", [
+    (1, 1, TINY), (9_000_000_000, 1, TINY), (50_000_000, 1, "--workers 3 --block-size 4MiB"),
+    (3000, 4096, "--workers 3 --block-size 4KiB --cache 128KiB"), (2000, 60_001, TINY),
+    (10**7, 3, "--workers 4 --machines 2 --block-size 4KiB --cache 128KiB"),
+    (10**6, 7, "--workers 1 --cache 2MiB")])
+def test_records_of_extreme_shapes(size, width, options):
+    run(program(MIXTURE.replace("SIZE", str(size)).replace("WIDTH", str(width)), options))
+
+
+@pytest.mark.parametrize("wrapper", ["unshare --user --pid --fork --mount-proc --map-root-user",
+                                     "unshare --user --pid --fork", "unshare --user"])
+def test_neighbours_in_containers_do_not_read_the_wrong_process(wrapper):
+    """Each is process 1, and all have their caches at the same address."""
+    run(f"run --workers 6 --machines 2 --cache 4MiB -- {wrapper} setarch -R {sys.executable} "
+        f"{PROGRAMS}/transpose.py 1000 1501")
 
 
 @pytest.mark.parametrize("call", [

@@ -80,6 +80,20 @@ def kill_a_launcher_while_a_member_is_away(cluster, *hosts):
 
 
 @aimed
+def stop_and_resume_while_a_member_is_away(cluster, *hosts):
+    """As at a batch job's time limit, when one node is not given again."""
+    def restart(_):
+        running = [host for host in hosts if host.launcher]
+        for host in running:
+            host.launcher.terminate()
+        cluster.wait("the end", lambda: all(host.has_ended() for host in running))
+        with cluster.setting(start_timeout=2 * TIMEOUT):
+            for host in running:
+                host.launch("--resume")
+    restart_while_a_member_is_away(cluster, hosts, restart)
+
+
+@aimed
 def start_most_hosts_without_their_disks(cluster, _, *most):
     """They look empty, and the one host that would know better is silent. No store may be made."""
     power_off_all(cluster.hosts)

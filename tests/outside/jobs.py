@@ -58,6 +58,7 @@ GROUPS = {  # Each group is a job on each of its shapes.
     "empty": (["small", "five"], [
         "start_most_hosts_without_their_disks", "leave_new_in_the_script", "kill_every_launcher"]),
     "restarts": (["small"], ["kill_etcd_while_a_member_is_away",
+                             "stop_and_resume_while_a_member_is_away",
                              "kill_a_launcher_while_a_member_is_away"]),
     "addresses": (["ipv6"], ["crash", "cut", "wipe", "kill_launcher", "lose_every_member"]),
     "end": (["small"], ["kill_a_hosts_workers_once_they_have_left"]),

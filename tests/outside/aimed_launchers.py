@@ -24,6 +24,18 @@ def lose_members_down_to_three(cluster, *hosts):
 
 
 @aimed
+def return_after_the_members_were_lost(cluster, *hosts):
+    """A member's host is away while most of the members that it knew are replaced."""
+    away = with_etcd(hosts)
+    away.power_off()
+    cluster.hosts.remove(away)
+    cluster.await_commits()
+    lose_members_down_to_three(cluster, *hosts)
+    cluster.hosts.append(away)
+    away.start()
+
+
+@aimed
 def pause_two_members(cluster, *hosts):
     """From five hosts up, the ledger survives two losses at once."""
     with paused([pid for host in hosts for pid in host.pids("etcd")][:2]):

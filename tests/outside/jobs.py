@@ -53,6 +53,7 @@ GROUPS = {  # Each group is a job on each of its shapes.
         "stutter", "pause_one_worker", "kill_workers_in_turn", "kill_beside_a_paused_worker",
         "stutter", "pause_about_the_timeout"]),
     "losses": (["eight"], ["pause_two_members", "lose_members_down_to_three", "wipe", "blackout"]),
+    "away": (["eight"], ["return_after_the_members_were_lost", "lose_members_down_to_three"]),
     "members": (["five"], ["pause_two_members", "blackout_and_a_member_stays_away",
                            "kill_a_launcher_while_a_member_is_away", "kill_every_launcher"]),
     "empty": (["small", "five"], [

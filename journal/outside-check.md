@@ -107,3 +107,35 @@ there, and after the loss of a live `--dir` on three hosts, where it was never n
 - **That the old random faults had nothing more to tell.** They found the regression with hung disks, which no aimed fault was looking for.
 - **That a bait which any host may take is aim enough.** The stale answers showed in one job by luck. With the bait for the host of etcd's
   member, and a cut, they showed at the first try.
+
+## The third round: records in any order, shared caches, and the new launchers
+
+A third person, again with the documents alone, extended the client and the judge by `scatter`, `gather` and `accumulate`, and aimed new faults at
+what had just been built. The judge's table now also shows the workers' counters, since a check of shared caches is worth nothing if no worker reads another's.
+
+| What it did | What happened | Now |
+|---|---|---|
+| Linked a program that accumulates against the installed library | It did not link: the two classes were not exported. The first round had found the same of `Array<T>::read`. | Mended in 5ce11ec |
+| Killed and restarted one launcher of three, while a second host was down | **The job stood still** for all 150 s. The new state machine held that member back, as it does after a reboot. The old launchers passed. | Open |
+
+Nothing gave a wrong answer: not misuse of the new calls, not records of 1 to 60,001 bytes in arrays of up to 9 billion, not workers that are each
+process 1 of a container, and not any row of `knn` or `nbody` after a lost machine.
+
+### Three programs of other kinds
+
+They are in [tools/programs](../tests/outside/tools/programs), were written from the Python page, and were right at the first try. These are single
+runs of e1d980f, with 4 workers and stores in memory, on a machine that was busy with other work. So they show cliffs, and not speeds.
+
+| Program | Size | Caches of 8 MiB | Caches of 256 MiB |
+|---|---|---|---|
+| Connected components: `gather`, and a minimum | 0.5 and 5 million nodes | 9 and 116 CPU s | 60 CPU s for the larger |
+| Cloud in cell: a sum, and `gather` | 0.4 and 4 million particles | 1.2 and 19 s | 6.5 s for the larger |
+| Transposition by `scatter` | 10 and 36 million numbers | 0.4 and 8.2 s | 0.8 s for the smaller |
+| The same by `gather` | | 1.9 and **53 s** | 0.5 s for the smaller |
+
+The transposition meets a cliff. `phase.share(x)` deals out one block at a time, here one row, so each call wants one or two records of every block of an
+array that is far beyond the caches. We guessed that larger calls would mend it. With 256 rows a call the scatter took 2.4 s, but the gather still 46 s:
+a large gather was cut into slices in the order given, and each slice read every block again. One call took 52,009 reads, and 2,281 with its indices sorted.
+
+A sum is also slow beyond the caches: five workers that each added to 4 million records in random order took over 30 s with caches of
+2 MiB, and 2.2 s for a tenth of the records.

@@ -48,7 +48,7 @@ would otherwise each fetch them.
 ## Dealing and stealing
 
 The bytes between machines came from stealing. A thief took from the richest of its victims, wherever that was, and every
-stolen item fetched its input and its surroundings. The rivals are all in EXPERIMENT. These runs have two steps, on four
+stolen item fetched its input and its surroundings. The rivals are all in 3a9eeea. These runs have two steps, on four
 sets of 8 VMs; a column is one set.
 
 | Seconds; GB between machines | A | B | C | D | GB read from disks |

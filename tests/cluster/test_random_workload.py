@@ -24,20 +24,23 @@ def array_bytes(store):
 
 @pytest.mark.sanitize
 @pytest.mark.parametrize("seed", SEEDS)
-@pytest.mark.parametrize("workers, machines, threads, block_size, cache_blocks", [
-    (6, 3, 3, 4 * KIB, 128),
-    (3, 3, 4, 4 * KIB, 64),
-    (3, 2, 2, 64 * KIB, 48),
+@pytest.mark.parametrize("workers, machines, threads, block_size, cache_blocks, options", [
+    (6, 3, 3, 4 * KIB, 128, []),
+    (3, 3, 4, 4 * KIB, 64, []),
+    # Each of two machines holds everything, so with sharing nothing would be fetched.
+    (3, 2, 2, 64 * KIB, 48, ["--no-machine-sharing"]),
 ])
 def test_random_calls_agree_with_the_model(make_store, workers, machines, threads, block_size,
-                                           cache_blocks, seed):
+                                           cache_blocks, options, seed):
     store = make_store(workers=workers, machines=machines, block_size=block_size,
                        cache=cache_blocks * block_size)
-    totals = store.passes(PROGRAM, "--threads", threads, "--max-restarts", 0, seed=seed,
+    totals = store.passes(PROGRAM, "--threads", threads, "--max-restarts", 0, *options, seed=seed,
                           array_bytes=array_bytes(store),
                           epochs=4 if SANITIZED or CORES < 8 else 6).result()
     assert totals["aborts"] == 0
     assert [name for name in REACHED if totals[name] == 0] == []
+    shares = workers > machines and not options
+    assert (totals["neighbour_copies"] > 0 and totals["neighbour_file_reads"] > 0) == shares
     # An extent moves only if all 32 of its blocks can wait in half of the cache, or are discarded.
     assert totals["extents_moved"] > 0 or cache_blocks < 128
 

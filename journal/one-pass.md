@@ -80,15 +80,23 @@ are written with the moved points. That saves a sweep that read 51 bytes and wro
 | Each after the batch in whose boxes it lands | Tight boxes leave gaps, so some were left over, scattered over the whole bucket. One leaf of those opened thousands of patches, and a worker went 48 to 54 MiB beyond its cache. |
 | **Each after the first batch that twice its drift reaches** | At most 6 of about 12,000 are left over, and the memory is 32 MiB beyond the cache. |
 
-The arrivals still cause most of the reads that a thread waits for: 350 of about 500 for each worker and step.
-I let the scout look for their sources one batch ahead (2236e35). With its usual reach it found nothing new.
-With more, it traded waits for bytes, and a cluster is short of bytes. It was removed.
+The arrivals then caused most of the reads that a thread waits for. So each batch of them is now made one
+batch early, and the scout looks for its sources meanwhile. The first form scouted around their leaves, as
+for other targets (2236e35). That found nothing new, and with a longer reach it traded waits for bytes. A leaf
+of arrivals is a wide sheet, and its centre and radius say little about what its points are near. The second
+form scouts around each bunch of 16. Single runs of the first step, with 4 workers and 15 million points:
 
-| The scout's reach | Waits for each worker | Bytes read | Bytes fetched |
-|---|---|---|---|
-| as for other targets | 465 | 71 | 13 |
-| a third more | 407 | 77 | 15 |
-| two thirds more, and smaller sources too | 312 | 94 | 23 |
+| The scout for arrivals | Waits for each worker | Bytes fetched from peers |
+|---|---|---|
+| none | 400 to 530 | 13 to 17 |
+| around leaves | 465 | 13 |
+| ... reaching a third further | 407 | 15 |
+| ... two thirds further, and for smaller sources too | 312 | 23 |
+| **around bunches** | **295** | **14** |
+| a step without arrivals | 170 | 12 |
+
+For a while I also compared the bytes read from the disks, and was misled: they include the scrubber's, which
+grow with the time that a run takes on a crowded machine.
 
 ## How many phases
 
@@ -107,5 +115,7 @@ This was reasoned, and has not been timed on a cluster.
   function. The tree libraries now have `-fpeel-loops`. The benchmark must not: with it, its check found every
   probe misplaced. It rounds a velocity to float32 and widens it again at once, and I take it that GCC 12's
   vectorizer dropped that rounding.
-- **Mutual interactions** were not built. Pairs of points are a seventh of a step's time, and only those within a
-  batch could be shared, so the most to gain is about 4%.
+- **Mutual interactions** were not built. With AVX2, pairs of points are under two fifths of the solver's time. About
+  a quarter of them lie within one leaf, and a mutual pair needs its sums rotated across the lanes, so I estimate 2%.
+- **No gain** came from summing a leaf's moments from columns, from unrolling in the vector kernels, or from asking all
+  of a group's packs in the search before branching.

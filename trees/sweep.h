@@ -22,6 +22,8 @@ struct Batch {
   /// Only in a step can a batch have points that are not consecutive. Then this has the index of
   /// each.
   std::span<const std::uint64_t> indices = {};
+  /// Such a batch that this thread will be given soon, if there is one.
+  const Batch* upcoming_scattered = nullptr;
 };
 
 /// Called from many threads, and again after an abort. Phase::thread_index() tells them apart.

@@ -21,6 +21,7 @@ class Kernels {
  public:
   virtual ~Kernels() = default;
   virtual void expect(Range points) = 0;
+  virtual void expect(const Targets& targets) = 0;
   virtual void evaluate(Range points, std::span<Force> forces, Work& work) = 0;
   virtual void evaluate(const Targets& targets, std::span<Force> forces, Work& work) = 0;
 };

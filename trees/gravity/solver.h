@@ -36,6 +36,7 @@ class Solver {
   /// A hint that these points will be evaluated soon: starts to fetch what lies around them. Each
   /// call gets as far as the nodes that have arrived allow, so repeat it between evaluations.
   void expect(Range points) { kernels_->expect(points); }
+  void expect_scattered(const Targets& targets) { kernels_->expect(targets); }
 
   const Work& work() const { return work_; }
 

@@ -19,6 +19,21 @@ const Cell& TargetCells::build(const Targets& targets, const Units& units) {
   return cells_[0];
 }
 
+std::span<const Cell> TargetCells::outline(const Targets& targets, const Units& units) {
+  outline_.clear();
+  for (const Node& node : targets.nodes) {
+    if (!node.is_leaf()) continue;
+    for (std::uint64_t first = node.points.begin; first < node.points.end; first += kLanes) {
+      const Box box = box_of(
+          targets.points.subspan(first, std::min<std::uint64_t>(kLanes, node.points.end - first)));
+      Cell& cell = outline_.emplace_back();
+      cell.radius = static_cast<float>(std::sqrt(box.squared_diagonal()) / 2 * units.length);
+      for (int axis = 0; axis < 3; ++axis) cell.centre[axis] = box.centre()[axis] * units.length;
+    }
+  }
+  return outline_;
+}
+
 void TargetCells::make(std::uint64_t index, const Targets& targets, const Units& units) {
   const Node& node = targets.nodes[index];
   const Position centre = node.box.centre();

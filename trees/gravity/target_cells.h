@@ -15,6 +15,9 @@ class TargetCells {
 
   /// Returns the root, which is valid until the next call and for as long as `targets` is.
   const Cell& build(const Targets& targets, const Units& units);
+  /// Only a centre and a radius for each bunch, which is enough to scout for. Valid until the next
+  /// call of this function.
+  std::span<const Cell> outline(const Targets& targets, const Units& units);
 
  private:
   void make(std::uint64_t index, const Targets& targets, const Units& units);
@@ -22,6 +25,7 @@ class TargetCells {
   PatchExpander expander_;
   std::vector<Cell> cells_;  // First one for each node, then those inside the patches.
   std::vector<Bunch> bunches_;
+  std::vector<Cell> outline_;
   std::size_t used_cells_ = 0;
   std::size_t used_bunches_ = 0;
 };

@@ -9,6 +9,8 @@ namespace {
 /// would leave too little for blocks. A single solver fits in what a worker may use beside its
 /// cache.
 constexpr double kMostCacheShareOfOne = 0.125;
+
+Targets targets_of(const Batch& batch) { return {batch.points, batch.indices, batch.nodes}; }
 constexpr double kMostCacheShareOfSeveral = 0.5;
 
 }  // namespace
@@ -45,10 +47,12 @@ std::span<const Force> TreeForces::of(const Batch& batch) {
   const absl::Cleanup release = [&] { mine->reader.release(); };
   mine->forces.resize(batch.points.size());
   for (const Range upcoming : batch.upcoming) mine->solver.expect(upcoming);
+  if (const Batch* next = batch.upcoming_scattered)
+    mine->solver.expect_scattered(targets_of(*next));
   if (batch.indices.empty()) {
     mine->solver.evaluate({batch.first, batch.first + batch.points.size()}, mine->forces);
   } else {
-    mine->solver.evaluate_scattered({batch.points, batch.indices, batch.nodes}, mine->forces);
+    mine->solver.evaluate_scattered(targets_of(batch), mine->forces);
   }
   return mine->forces;
 }

@@ -98,10 +98,51 @@ bool lands_among(const Batch& batch, Point point, double dt) {
   return reaches(path, batch.nodes, batch.nodes[0]);
 }
 
+/// Some of a bucket's arrivals, with the tree over them that a kick needs.
+class ArrivalBatch {
+ public:
+  /// `chosen` are places in `arrivals` and in `indices`. Without a `shape` it gets no tree.
+  ArrivalBatch(Phase& phase, std::span<const Point> arrivals,
+               std::span<const std::uint64_t> indices, std::span<const std::uint64_t> chosen,
+               const std::optional<TreeShape>& shape)
+      : places_(chosen.begin(), chosen.end()), batch_{phase} {
+    if (shape) sort(arrivals, *shape);
+    for (const std::uint64_t place : places_) {
+      points_.push_back(arrivals[place]);
+      indices_.push_back(indices[place]);
+    }
+    batch_.points = points_;
+    batch_.indices = indices_;
+    batch_.nodes = tree_.nodes();
+  }
+  ArrivalBatch(const ArrivalBatch&) = delete;
+
+  const Batch& batch() const { return batch_; }
+  std::uint64_t place_of(const ActivePoint& active) const { return places_[active.place]; }
+
+ private:
+  void sort(std::span<const Point> arrivals, const TreeShape& shape) {
+    std::vector<Point> tagged;
+    for (const std::uint64_t place : places_) tagged.emplace_back(arrivals[place]).user = place;
+    std::vector<std::uint64_t> workspace(tagged.size() * LocalTree::kWorkspaceWords);
+    places_.clear();
+    tree_.build(tagged, workspace, shape, [&](std::span<const Point> leaf) {
+      for (const Point& point : leaf) places_.push_back(point.user);
+    });
+  }
+
+  std::vector<std::uint64_t> places_;
+  std::vector<Point> points_;
+  std::vector<std::uint64_t> indices_;
+  LocalTree tree_;
+  Batch batch_;
+};
+
 /// Collects the points that one bucket of the next tree holds, kicked and moved.
 ///
-/// The arrivals come from all around the bucket. Each is kicked right after the batch of own points
-/// among which it will land, because it needs the same sources, and those are then at hand.
+/// The arrivals come from all around the bucket. Each is kicked soon after the batch of own points
+/// among which it will land, because it needs mostly the same sources, and those are then at hand.
+/// It waits for one more batch, while the other sources are fetched.
 class BucketMover {
  public:
   /// `points` has room for exactly those points, and `workspace` has two words for each.
@@ -122,7 +163,8 @@ class BucketMover {
   }
 
   /// Those of its points that are heading for another bucket are kicked by that one.
-  void add(const Batch& batch) {
+  void add(Batch batch) {
+    batch.upcoming_scattered = due_ ? &due_->batch() : nullptr;
     const auto stays = [&](const Point& point) {
       return migration_.destination(cell_, point) == bucket_;
     };
@@ -134,11 +176,12 @@ class BucketMover {
     const auto landing = std::ranges::partition(waiting_, [&](std::uint64_t arrival) {
       return !lands_among(batch, arrivals_[arrival], migration_.dt());
     });
-    kick_arrivals(landing.size());
+    queue_arrivals(landing.size());
   }
 
   void finish() {
-    kick_arrivals(waiting_.size());
+    queue_arrivals(waiting_.size());
+    kick_due_before(nullptr);
     EA_CHECK(room_.empty());
     phase_.sum(kStrays, strays_);
   }
@@ -159,41 +202,26 @@ class BucketMover {
   }
 
   /// The last `count` of those that are waiting.
-  void kick_arrivals(std::size_t count) {
+  void queue_arrivals(std::size_t count) {
+    std::optional<TreeShape> shape;
+    if (is_kicking_) shape = {std::min(kArrivalLeafPoints, tree_.shape.leaf_points)};
     for (std::uint64_t batches = ceil_div(count, kArrivalsPerBatch); batches > 0; --batches) {
       const std::size_t some = count / batches;
-      kick_batch_of(waiting_.last(some));
+      kick_due_before(
+          std::make_unique<ArrivalBatch>(phase_, arrivals_, indices_, waiting_.last(some), shape));
       waiting_ = waiting_.first(waiting_.size() - some);
       count -= some;
     }
   }
 
-  /// A kick needs a tree over its batch, so `chosen` is sorted for that.
-  void kick_batch_of(std::span<std::uint64_t> chosen) {
-    std::vector<Point> points(chosen.size());
-    LocalTree local;
-    if (is_kicking_) {
-      for (std::size_t i = 0; i < chosen.size(); ++i) {
-        points[i] = arrivals_[chosen[i]];
-        points[i].user = chosen[i];
-      }
-      std::vector<std::uint64_t> workspace(points.size() * LocalTree::kWorkspaceWords);
-      const TreeShape shape{std::min(kArrivalLeafPoints, tree_.shape.leaf_points)};
-      local.build(points, workspace, shape,
-                  [next = chosen.begin()](std::span<const Point> leaf) mutable {
-                    next = std::ranges::transform(leaf, next, &Point::user).out;
-                  });
+  void kick_due_before(std::unique_ptr<ArrivalBatch> next) {
+    if (due_) {
+      Batch batch = due_->batch();
+      batch.upcoming_scattered = next ? &next->batch() : nullptr;
+      for (const ActivePoint& active : kicker_.run(batch))
+        move(batch, active, arrivals_[due_->place_of(active)]);
     }
-    std::vector<std::uint64_t> indices(chosen.size());
-    for (std::size_t i = 0; i < chosen.size(); ++i) {
-      points[i] = arrivals_[chosen[i]];
-      indices[i] = indices_[chosen[i]];
-    }
-    const Batch batch{
-        .phase = phase_, .points = points, .nodes = local.nodes(), .indices = indices};
-    for (const ActivePoint& active : kicker_.run(batch)) {
-      move(batch, active, arrivals_[chosen[active.place]]);
-    }
+    due_ = std::move(next);
   }
 
   void move(const Batch& batch, const ActivePoint& active, Point& into) {
@@ -211,7 +239,8 @@ class BucketMover {
   const std::span<Point> arrivals_;         // Each is moved in its place.
   std::span<Point> room_;                   // What is left for the points that stay.
   const std::span<std::uint64_t> indices_;  // Of each arrival in the old tree.
-  std::span<std::uint64_t> waiting_;        // The arrivals that have not been kicked.
+  std::span<std::uint64_t> waiting_;        // The arrivals that are in no batch yet.
+  std::unique_ptr<ArrivalBatch> due_;
   std::uint64_t strays_ = 0;
 };
 

@@ -22,9 +22,9 @@ class Descent final : public Kernels {
         cells_(tree, settings.softening, &Expander::expand, memory),
         softening_(settings.softening * cells_.units().length) {}
 
-  void expect(Range points) override {
-    const Cell& root = cells_.start();
-    scout_.explore(root, root, points);
+  void expect(Range points) override { scout_.explore(cells_.start(), points); }
+  void expect(const Targets& targets) override {
+    scout_.explore(cells_.start(), target_cells_.outline(targets, cells_.units()));
   }
 
   void evaluate(Range points, std::span<Force> forces, Work& work) override {
@@ -33,6 +33,7 @@ class Descent final : public Kernels {
   }
 
   void evaluate(const Targets& targets, std::span<Force> forces, Work& work) override {
+    expect(targets);
     solve({cells_,
            cells_.start(),
            target_cells_.build(targets, cells_.units()),
@@ -73,7 +74,7 @@ class Descent final : public Kernels {
             tuning::kRegionShare, plan_region);
 
     // Unless it has been there already.
-    scout_.explore(evaluation.root, evaluation.target_root, evaluation.wanted);
+    if (evaluation.scattered == nullptr) scout_.explore(evaluation.root, evaluation.wanted);
     std::uint64_t solved = 0;
     for (const auto& [target, sources] : patches_) {
       patch_solver_.solve(evaluation, target,

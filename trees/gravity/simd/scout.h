@@ -12,11 +12,18 @@ class Scout {
  public:
   explicit Scout(CellCache& cells) : cells_(cells) {}
 
-  /// `points` are among those of `targets`, which is `root` unless they have cells of their own.
-  void explore(const Cell& root, const Cell& targets, Range points) {
+  void explore(const Cell& root, Range points) {
     root_ = &root;
     points_ = points;
-    if (!points.empty()) explore_regions(targets);
+    if (!points.empty()) explore_regions(root);
+  }
+
+  /// For the bunches of scattered targets. Their patches are too thin and wide to go by.
+  void explore(const Cell& root, std::span<const Cell> bunches) {
+    root_ = &root;
+    patches_.clear();
+    for (const Cell& bunch : bunches) patches_.push_back(&bunch);
+    explore_around_patches();
   }
 
  private:

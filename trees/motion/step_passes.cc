@@ -218,8 +218,9 @@ class BucketMover {
     if (due_) {
       Batch batch = due_->batch();
       batch.upcoming_scattered = next ? &next->batch() : nullptr;
-      for (const ActivePoint& active : kicker_.run(batch))
+      for (const ActivePoint& active : kicker_.run(batch)) {
         move(batch, active, arrivals_[due_->place_of(active)]);
+      }
     }
     due_ = std::move(next);
   }

@@ -83,6 +83,19 @@ TEST_F(StoreSpace, WhileTheFileIsInUseLongRunsGoBackAtOnceAndShortOnesLater) {
   EXPECT_EQ(store->spare_bytes(), 0);
 }
 
+TEST_F(StoreSpace, MuchSpaceGoesBackOnlyAfterAWhile) {
+  const uint64_t count = (40 << 20) / kExtentBytes;
+  const auto read_for = [&](Duration time) {
+    for (const Time end = loop.now() + time; loop.now() < end;) ASSERT_EQ(read(1), 1);
+  };
+  write_extents(0, 1 + count, 1);
+  commit({.dropped = extents(1, count)});
+  read_for(2s);
+  EXPECT_GE(store->allocated_bytes(), count * kExtentBytes);
+  read_for(4s);
+  EXPECT_LE(store->allocated_bytes(), kExtentBytes + kOverheadBytes);
+}
+
 TEST_F(StoreSpace, ASteadyJobNeitherGrowsNorThrashes) {
   write_extents(0, 40, 1);
   const auto run_epoch = [&](uint64_t epoch) {

@@ -31,6 +31,42 @@ all of it, or still holds the extent's delegation.
 took 6.4, 6.8 and 7.1 ms, the slowest 1% up to 11.5 ms, and no link carried more than 138 bytes of
 messages. docs/benchmarks.md and docs/scaling.md have larger sizes.
 
+## The critical path
+
+`bench sync` times a phase in which one worker rewrites one block. With two levels of machines in the tree, as from 18 to 273 machines:
+
+| Step | Round trips between machines | Writes, and fsyncs, one after another |
+|---|---|---|
+| The claim | 1, and 2 to connect | |
+| The flush to both holders | 1, and 2 to connect | 1, 0 |
+| Drain, up and down | 2 | |
+| Prepare: blocks at the holders, then the manifest and the check of the folder | | 2, 2 |
+| Up, and the commit down | 2 | |
+| The ledger, if the root's member leads | 1 | 1, 1 |
+| Confirmation | 1 | at the same time: 1, 1 |
+
+So 12 round trips, and a third of them were handshakes: among many workers a writer has seldom met its holders. We had expected the rounds to dominate.
+The connections for writes are now made during the claim, which leaves 10. A parent also answers other machines before its own workers, and
+the tree is no wider than its depth needs: 10 children for 100 machines, and not 16.
+
+On 16 two-core VMs with ten workers each and round trips of 2 ms, over 200,000 blocks, two alternating runs of 300 syncs:
+
+| ms | Median | Slowest 1% | At the root: drain | prepare | commit | of which the ledger | confirm |
+|---|---|---|---|---|---|---|---|
+| 973ad02 | 30.4, 29.1 | 64, 66 | | | | | |
+| With confirmation and the check of the folder | 32.5, 31.1 | 62, 53 | 13.9, 13.1 | 2.9, 2.3 | 12.0, 11.6 | 5.1, 4.9 | 4.3, 4.2 |
+| And the three changes, as in ad32d18 | 25.6, 24.0 | 42, 43 | 9.1, 9.4 | 2.6, 2.1 | 9.7, 9.5 | 4.7, 4.5 | 3.7, 3.6 |
+| And a manifest log of 4 MiB; one run | 26.7 | 57 | 9.8 | 2.5 | 10.8 | 4.8 | 4.3 |
+
+We had guessed that the checkpoints, at every 64th sync, made the slowest 1%. The last row does not bear that out, so the log stays at 256 KiB.
+Sixteen machines have one level, so the narrower tree played no part, and is not measured. The mark of 30 and 75 ms is for 100 machines, where
+973ad02 took 38 and 107. The same gain there would give about 32, so it is probably still missed.
+
+Not built: asking for the confirmation along with the prepare round, which would save half a round trip, and a sync whose tail overlaps the next phase.
+
+A commit drops the changed blocks from the cache by walking the list or the cache, whichever is shorter. That was decided for each run, so many short
+runs meant a lookup for every changed block of the job. It is now decided once, by their total.
+
 ## Joining
 
 A latecomer notes its name in the ledger, which costs a running job nothing until the root's next

@@ -128,6 +128,8 @@ ordered_json failover(JobOptions options) {
   std::vector<double> commits = times_of(timeline, kCommit);
   std::erase_if(commits, [&](double time) { return time > lost_s; });
   const auto same = [&](const char* key) { return clean[key] == faulty[key]; };
+  const double extra_s = faulty["seconds"].get<double>() - clean["seconds"].get<double>();
+  const double share_s = seconds_after_loss(clean) / (machines - 1);
   return {{"ok", clean["ok"] == true && faulty["ok"] == true && same("neighbour_digest")},
           {"same_motion", same("motion_digest")},
           {"seed", clean["seed"]},
@@ -139,7 +141,8 @@ ordered_json failover(JobOptions options) {
            std::chrono::duration<double>(options.worker.failure_timeout).count()},
           {"clean_seconds", clean["seconds"]},
           {"remaining_seconds", seconds_after_loss(clean)},
-          {"extra_seconds", faulty["seconds"].get<double>() - clean["seconds"].get<double>()},
+          {"extra_seconds", extra_s},
+          {"extra_beyond_share_seconds", extra_s - share_s},
           {"redone_seconds", lost_s - commits.back()},
           {"resume_seconds", times_of(timeline, kResumption).back() - lost_s},
           {"repair_seconds", faulty["repair_seconds"]},

@@ -61,4 +61,14 @@ void CheckoutTimes::add(const CheckoutTimes& other) {
   for (const CheckoutSlice& slice : other.slices) add(slice);
 }
 
+CheckoutSlice CheckoutTimes::waits_between(double from_unix_s, double to_unix_s) const {
+  CheckoutSlice sum;
+  for (const CheckoutSlice& slice : slices) {
+    const double middle = double(slice.unix_s) + double(slice.seconds) / 2;
+    if (middle < from_unix_s || middle >= to_unix_s) continue;
+    for (const auto& [bin, count] : slice.waits) sum.waits[bin] += count;
+  }
+  return sum;
+}
+
 }  // namespace epocharray::observe

@@ -40,6 +40,8 @@ struct CheckoutTimes {
   /// Its length must be the shortest, doubled any number of times. Its start is rounded down.
   void add(const CheckoutSlice& slice);
   void add(const CheckoutTimes& other);
+  /// The waits of all slices whose middle lies in this span of time, as one slice.
+  CheckoutSlice waits_between(double from_unix_s, double to_unix_s) const;
 };
 
 }  // namespace epocharray::observe

@@ -87,6 +87,18 @@ json or_null(const std::optional<T>& value) {
   return value ? json(*value) : json();
 }
 
+/// The slowest 1% of the checkouts that waited, in the time before an abort and in that after it.
+json waits_around(const Abort& abort, const CheckoutTimes& checkouts) {
+  constexpr double kSpanSeconds = 20;
+  json waits = json::object();
+  for (const auto& [name, from] : {std::pair("p99_of_waits_before_ms", abort.unix_s - kSpanSeconds),
+                                   std::pair("p99_of_waits_after_ms", abort.unix_s)}) {
+    const CheckoutSlice span = checkouts.waits_between(from, from + kSpanSeconds);
+    if (span.waited() > 0) waits[name] = 1e3 * span.wait_s_exceeded_by(span.waited() / 100);
+  }
+  return waits;
+}
+
 }  // namespace
 
 std::string name_of(Stage stage) { return json(stage); }
@@ -99,6 +111,10 @@ std::string to_line(const Status& status) {
   json waiting_for = json::array();
   for (const size_t index : summary.waiting_for) waiting_for.push_back(status.workers[index].name);
   json all = status;
+  for (size_t index = 0; index < status.history.aborts.size(); ++index) {
+    all["history"]["aborts"][index].update(
+        waits_around(status.history.aborts[index], status.history.checkouts));
+  }
   all.update({{"state", summary.state},
               {"exit_code", or_null(status.exit_code)},
               {"phase", job.phase},

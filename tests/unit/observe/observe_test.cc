@@ -10,6 +10,22 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+TEST(History, GivesTheSlowestWaitsBeforeAndAfterEachAbort) {
+  Status status;
+  const auto add_waits = [&](int64_t unix_s, uint64_t count, double wait_s) {
+    status.history.checkouts.add({unix_s, 4, count, {{CheckoutSlice::bin_of(wait_s), count}}});
+  };
+  add_waits(960, 100, 9);  // Too long before.
+  add_waits(992, 990, 0.000256);
+  add_waits(996, 10, 1);  // These are the slowest 1%.
+  add_waits(1008, 100, 0.004096);
+  status.history.add(Abort{1, 1000, "a phase", "a cause"});
+  status.history.add(Abort{2, 2000, "a phase", "a cause"});
+  const std::string line = to_line(status);
+  EXPECT_THAT(line, testing::HasSubstr(R"(_after_ms":4.096,"p99_of_waits_before_ms":0.256)"));
+  EXPECT_EQ(line.find("_after_ms"), line.rfind("_after_ms")) << "nobody waited around the second";
+}
+
 TEST(History, StaysSmallAndLosesNoTimeOverManyEpochsAndWorkers) {
   constexpr int kEpochs = 20'000;
   Status status;

@@ -137,7 +137,7 @@ class Attempt {
     // A window of a few blocks makes workers collide, and one of many makes caches spill.
     const uint64_t size = std::min(array.size(), array.records_per_block() * plan_.Size(4096));
     const uint64_t begin = plan_.Below(array.size() - size + 1);
-    switch (plan_.Below(8)) {
+    switch (plan_.Below(9)) {
       case 0:
         return Rewrite(array, plan_.Size(16));
       case 1:
@@ -146,6 +146,8 @@ class Attempt {
         return Sprinkle(array, {begin, begin + size});
       case 3:
         return ReadTogether(array, {begin, begin + size});
+      case 4:
+        return FillStretches(array, {begin, begin + size});
       default:
         return Mix(array, {begin, begin + size});
     }
@@ -214,6 +216,22 @@ class Attempt {
       }
       Make(kGather, array, Records(array, window, dice.Size(600), dice), dice);
     }
+  }
+
+  // Each item writes single records of a stretch of its own, in any order. Now and then one strays
+  // into another's stretch, where it is refused only if that very record is taken.
+  void FillStretches(const ea::RawArray& array, ea::Range window) {
+    const uint64_t items = job_.size() * plan_.Size(job_.threads()), writes = plan_.Size(200);
+    const uint64_t length = std::min(window.size() / items, plan_.Size(100'000));
+    if (length == 0) return;
+    ForEach(items, [&](uint64_t item, Dice& dice) {
+      constexpr Call kSingles[] = {kPut, kPut, kWrite, kOverwrite, kScatter, kRead};
+      for (uint64_t n = 0; n < writes; ++n) {
+        const uint64_t stretch = dice.OneIn(25) ? dice.Below(items) : item;
+        const uint64_t at = window.begin + stretch * length + dice.Below(length);
+        Make(kSingles[dice.Below(std::size(kSingles))], array, {{at, at + 1}}, dice);
+      }
+    });
   }
 
   // All workers read the same blocks at once, and so find them in their neighbours' caches. Each

@@ -137,7 +137,7 @@ class Attempt {
     // A window of a few blocks makes workers collide, and one of many makes caches spill.
     const uint64_t size = std::min(array.size(), array.records_per_block() * plan_.Size(4096));
     const uint64_t begin = plan_.Below(array.size() - size + 1);
-    switch (plan_.Below(9)) {
+    switch (plan_.Below(10)) {
       case 0:
         return Rewrite(array, plan_.Size(16));
       case 1:
@@ -148,6 +148,8 @@ class Attempt {
         return ReadTogether(array, {begin, begin + size});
       case 4:
         return FillStretches(array, {begin, begin + size});
+      case 5:
+        return LeaveBlocksUnfinished(array);
       default:
         return Mix(array, {begin, begin + size});
     }
@@ -232,6 +234,21 @@ class Attempt {
         Make(kSingles[dice.Below(std::size(kSingles))], array, {{at, at + 1}}, dice);
       }
     });
+  }
+
+  // Parts of so many blocks that their holders must keep them on disk. Some are then read back.
+  void LeaveBlocksUnfinished(const ea::RawArray& array) {
+    const uint64_t block = array.records_per_block(), part = block / (job_.size() + 1);
+    const uint64_t blocks = array.size() / block, count = std::min(blocks, 200 + plan_.Below(1300));
+    const uint64_t first = plan_.Below(blocks - count + 1);
+    Dice dice(plan_.Below(1 << 30) + job_.rank());
+    if (part == 0 || !plan_.OneIn(2)) return;
+    for (uint64_t n = 0; n < count; ++n) {
+      const uint64_t at = (first + n) * block + job_.rank() * part;
+      Make(kPut, array, {{at, at + part}}, dice);
+      if (dice.OneIn(30))
+        Make(kRead, array, {array.block_of(at - dice.Below(n + 1) * block)}, dice);
+    }
   }
 
   // All workers read the same blocks at once, and so find them in their neighbours' caches. Each

@@ -116,10 +116,13 @@ what had just been built. The judge's table now also shows the workers' counters
 | What it did | What happened | Now |
 |---|---|---|
 | Linked a program that accumulates against the installed library | It did not link: the two classes were not exported. The first round had found the same of `Array<T>::read`. | Mended in 5ce11ec |
-| Killed and restarted one launcher of three, while a second host was down | **The job stood still** for all 150 s. The new state machine held that member back, as it does after a reboot. The old launchers passed. | Open |
+| Killed and restarted one launcher of three, while a second host was down | **The job stood still** for all 150 s. The new state machine held that member back, as it does after a reboot. The old launchers passed. | Mended in 2dbf36a |
 
 Nothing gave a wrong answer: not misuse of the new calls, not records of 1 to 60,001 bytes in arrays of up to 9 billion, not workers that are each
 process 1 of a container, and not any row of `knn` or `nbody` after a lost machine.
+
+One older case was wrong, and was replaced. It expected a reopening to be refused without two machines of three. But backups are placed at random, and in
+3 stores of 48 the third machine had a copy of everything, so that the reopening rightly succeeded, with the right data. The case now makes sure that this machine lacks a part.
 
 ### Three programs of other kinds
 

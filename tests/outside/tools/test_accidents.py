@@ -237,11 +237,21 @@ def test_a_store_without_its_ledger_says_what_to_do_and_reopens(also):
     assert holds()
 
 
+def make_store_that_the_last_machine_lacks_a_part_of():
+    """Backups are placed at random, and in one store of 16 that machine has a copy of everything."""
+    while True:
+        make_store()
+        *others, last = (path.stat().st_blocks for path in sorted(Path("store").glob("*/*/blocks")))
+        if last < 0.9 * sum(others):
+            return
+        shutil.rmtree("store")
+
+
 @pytest.mark.parametrize("lack", [
     "mv store/machine-[01] away",
     "mv store/machine-0 away; cp -a store/machine-1 away; : > store/machine-1/worker-1/blocks"])
 def test_a_reopening_without_some_blocks_spoils_nothing(lack):
-    make_store()
+    make_store_that_the_last_machine_lacks_a_part_of()
     shell(f"rm -r store/ledger; mkdir away; {lack}")
     job = ends(program("job.phase('idle', lambda _: None)",
                        f"{STORE} --rebuild-ledger --unavailable-timeout 3"))

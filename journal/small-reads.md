@@ -43,3 +43,10 @@ a block that has only been partly written. Writes find it as they find any entry
 
 A quarter of the records are on the reader's own disk and cost nothing. Nearly all bytes of the single reads are the one
 block in fifteen that comes back by chance and is then fetched whole.
+
+## What an independent check found
+
+A transposition in Python gathered 1.5 million indices in one call, and made 52,000 disk reads where the same indices in order
+made 2,300. The call was cut into slices of 65,536 in the caller's order, and every slice read every block. Our benchmark had
+missed it, because its calls have 10,000 records. The misses of up to two million indices are now grouped by their place in the
+array first.

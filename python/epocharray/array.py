@@ -16,8 +16,8 @@ Rows = Union[int, slice]
 
 # What is converted or picked from at a time: little enough to stay in the processor's cache.
 _PIECE_BYTES = 2 << 20
-# A scatter is claimed as one, so its pieces are larger.
-_SCATTER_BYTES = 64 << 20
+# Rows from a list go in larger pieces: each is claimed as one, and may touch every block.
+_LISTED_BYTES = 64 << 20
 # With gaps up to this, reading everything and skipping in memory is faster than asking for each.
 _MAX_GAP_BYTES = 4096
 
@@ -121,8 +121,7 @@ class Array:
         replaces_records = not chosen.fields and are_whole(chosen.axes[outer:], self.shape[outer:])
         if replaces_records and outer == 1 and values.dtype == dtype and values.flags.c_contiguous:
             return self._native.put(run_starts(chosen.axes[:1], self.shape), values)
-        is_scatter = not isinstance(chosen.axes[0], range)
-        for place, axes in self._pieces(chosen, _SCATTER_BYTES if is_scatter else _PIECE_BYTES):
+        for place, axes in self._pieces(chosen):
             records = self._blank_records(axes) if replaces_records else self._get_records(axes)
             _fields_of(records, chosen.fields)[self._within_records(chosen)] = values[place]
             self._native.put(run_starts(axes, self.shape), records)
@@ -210,8 +209,8 @@ class Array:
         return (not chosen.fields and is_run(chosen.axes[0])
                 and are_whole(chosen.axes[1:], self._row.shape))
 
-    def _pieces(self, chosen: Selection,
-                piece_bytes: int = _PIECE_BYTES) -> Iterator[tuple[slice, list[Axis]]]:
+    def _pieces(self, chosen: Selection) -> Iterator[tuple[slice, list[Axis]]]:
+        piece_bytes = _PIECE_BYTES if isinstance(chosen.axes[0], range) else _LISTED_BYTES
         axes = chosen.axes[:self._record_axes]
         return pieces(axes, piece_bytes // self._native.record_bytes // self._dense_step(axes[-1]))
 

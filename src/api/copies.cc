@@ -1,7 +1,9 @@
 // RawArray: copies of any length, which hold only a few blocks at a time.
 #include <fmt/format.h>
 
+#include <bit>
 #include <cstring>
+#include <numeric>
 
 #include "api/checkouts.h"
 #include "api/client.h"
@@ -16,6 +18,8 @@ using observe::Use;
 /// How far `get` prefetches, and how many blocks `put` pins at once, if the cache is big enough.
 constexpr uint64_t kGetAheadBlocks = 128;
 constexpr uint64_t kPutBlocks = 16;
+/// A gather reads a block once for so many indices. It needs 8 bytes for each, beside the cache.
+constexpr size_t kGatherWindow = 1 << 21;
 
 Range records_of(const ArrayState& array, uint64_t first, size_t bytes) {
   if (bytes % array.info.record_bytes != 0) {
@@ -52,6 +56,51 @@ bool are_consecutive(std::span<const uint64_t> indices) {
   return std::ranges::adjacent_find(indices, skips) == indices.end();
 }
 
+/// Reorders positions so that their indices nearly ascend, by one pass of a counting sort.
+void group_by_index(std::vector<uint32_t>& positions, std::span<const uint64_t> indices) {
+  constexpr uint64_t kGroups = 1 << 14;
+  const auto [lowest, highest] = std::ranges::minmax(indices);
+  const int shift = std::bit_width((highest - lowest) / kGroups);
+  const auto group_of = [&, base = lowest](uint32_t at) { return (indices[at] - base) >> shift; };
+  std::vector<uint32_t> starts(kGroups + 1);
+  for (const uint32_t position : positions) ++starts[group_of(position) + 1];
+  std::partial_sum(starts.begin(), starts.end(), starts.begin());
+  std::vector<uint32_t> grouped(positions.size());
+  for (const uint32_t position : positions) grouped[starts[group_of(position)]++] = position;
+  positions = std::move(grouped);
+}
+
+void gather_window(const ArrayState& array, std::span<const uint64_t> indices, std::byte* into) {
+  const size_t record_bytes = array.info.record_bytes;
+  // Hits need no lock, so only the misses go to the loop.
+  std::vector<uint32_t> misses;
+  for (uint32_t position = 0; position < indices.size(); ++position) {
+    const detail::Hit hit = detail::try_hit(&array, {indices[position], indices[position] + 1});
+    if (hit.pin == nullptr) {
+      misses.push_back(position);
+      continue;
+    }
+    std::memcpy(into + position * record_bytes, hit.data, record_bytes);
+    detail::unpin(hit.pin);
+  }
+  // The loop takes them in slices. In the caller's order, every slice could read every block.
+  if (misses.size() > ScatteredReads::kMaxPieces) group_by_index(misses, indices);
+  for (std::span<const uint32_t> rest = misses; !rest.empty();) {
+    std::vector<WantedBytes> wanted;
+    for (const uint32_t position : rest.first(std::min(rest.size(), ScatteredReads::kMaxPieces))) {
+      const uint64_t index = indices[position];
+      const auto begin = static_cast<uint32_t>(index % array.records_per_block * record_bytes);
+      wanted.push_back({array.block_of(index),
+                        {begin, begin + array.info.record_bytes},
+                        into + position * record_bytes});
+    }
+    rest = rest.subspan(wanted.size());
+    array.client->runtime().in_attempt<void>(Use::reads, [&](Attempt& attempt) {
+      return attempt.scattered_reads().copy(std::move(wanted));
+    });
+  }
+}
+
 }  // namespace
 
 void RawArray::get(uint64_t first, std::span<std::byte> into) const {
@@ -78,31 +127,14 @@ void RawArray::get(uint64_t first, std::span<std::byte> into) const {
 void RawArray::gather(std::span<const uint64_t> indices, std::span<std::byte> into) const {
   const ArrayState& array = for_access(state_);
   detail::check_indices(array.info, indices, into.size());
-  const uint32_t record_bytes = array.info.record_bytes;
   const auto has_gap = [](uint64_t index, uint64_t next) { return next != index + 1; };
   if (indices.size() > 1 && std::ranges::adjacent_find(indices, has_gap) == indices.end()) {
     return get(indices.front(), into);
   }
-  // Hits need no lock, so only the misses go to the loop.
-  std::vector<WantedBytes> misses;
-  const auto copy_misses = [&] {
-    array.client->runtime().in_attempt<void>(Use::reads, [&](Attempt& attempt) {
-      return attempt.scattered_reads().copy(std::exchange(misses, {}));
-    });
-  };
-  std::byte* record = into.data();
-  for (const uint64_t index : indices) {
-    if (const detail::Hit hit = try_hit({index, index + 1}); hit.pin != nullptr) {
-      std::memcpy(record, hit.data, record_bytes);
-      detail::unpin(hit.pin);
-    } else {
-      const auto offset = static_cast<uint32_t>(index % array.records_per_block) * record_bytes;
-      misses.push_back({array.block_of(index), {offset, offset + record_bytes}, record});
-      if (misses.size() == ScatteredReads::kMaxPieces) copy_misses();
-    }
-    record += record_bytes;
+  for (size_t first = 0; first < indices.size(); first += kGatherWindow) {
+    gather_window(array, indices.subspan(first, std::min(kGatherWindow, indices.size() - first)),
+                  into.data() + first * array.info.record_bytes);
   }
-  if (!misses.empty()) copy_misses();
 }
 
 void RawArray::get_scattered(std::span<const Range> ranges, std::span<std::byte> into) const {

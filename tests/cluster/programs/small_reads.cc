@@ -77,6 +77,22 @@ TEST(Driven, AHeldPartShowsALaterWriteAndIsNeverTakenForItsBlock) {
   EXPECT_GT(results.integer("parts"), 20);
 }
 
+TEST(SmallReads, ALargeGatherInAnyOrderReadsEachBlockAboutOnce) {
+  Job job = Job::join();
+  const Words array = large_array(job);
+  std::mt19937_64 random(1);
+  std::vector<uint64_t> indices(600'000);
+  for (uint64_t& index : indices) index = random() % array.size();
+  job.phase("gather", [&](Phase&) {
+    if (job.rank() != 0) return;
+    std::vector<uint64_t> words(indices.size());
+    const Growth growth(job);
+    array.gather(indices, words);
+    for (size_t at = 0; at < words.size(); ++at) ASSERT_EQ(words[at], word_at(indices[at], 1));
+    EXPECT_LT(growth["loads"] + growth["part_fetches"], 1.1 * array.chunks().count());
+  });
+}
+
 TEST(SmallReads, AGatherWithBadInputCopiesNothing) {
   Job job = Job::join();
   const Words array = job.array<uint64_t>("small", 10);

@@ -79,7 +79,7 @@ Task<> BlockServer::relay(Incoming& call, BlockId block) {
 Task<bool> BlockServer::send_own_copy(Incoming& call, BlockId block) {
   const Buffer buffer = co_await buffers_.acquire();
   Payload image;
-  if (const std::byte* frame = cached_.committed(block)) {
+  if (cached_.committed(block) != nullptr) {
     image = co_await make_image(context_.loop, *cache_.find(block), buffer);
   } else {
     const Store::Read read = co_await store_.read_image(block, Store::Version::committed, buffer);

@@ -9,6 +9,8 @@ struct Scope::Root {
       entry.coroutine = std::coroutine_handle<promise_type>::from_promise(*this);
       scope.running_.push_back(entry);
     }
+    static void* operator new(size_t bytes) { return Recycler::allocate(bytes); }
+    static void operator delete(void* frame, size_t bytes) { Recycler::free(frame, bytes); }
     static Root get_return_object() { return {}; }
     static std::suspend_never initial_suspend() noexcept { return {}; }
     static std::suspend_never final_suspend() noexcept { return {}; }

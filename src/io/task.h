@@ -17,6 +17,7 @@
 
 #include "base/check.h"
 #include "io/loop.h"
+#include "io/recycler.h"
 
 namespace epocharray {
 
@@ -40,6 +41,9 @@ template <class T = void>
 class [[nodiscard]] Task {
  public:
   struct promise_type : task_detail::Result<T> {
+    static void* operator new(size_t bytes) { return Recycler::allocate(bytes); }
+    static void operator delete(void* frame, size_t bytes) { Recycler::free(frame, bytes); }
+
     Task get_return_object() { return Task(Handle::from_promise(*this)); }
     std::suspend_always initial_suspend() noexcept { return {}; }
     auto final_suspend() noexcept {

@@ -207,6 +207,7 @@ void RealLoop::leave() {
     if (round < rounds) take_work(work);
     if (!calls_.empty() || !bulk_work_.empty()) ask_for_help();
     if (!after_unlock_.empty()) actions.swap(after_unlock_);
+    Recycler::use(nullptr);
     lock_.unlock();
 
     for (const auto& action : actions) action();
@@ -214,7 +215,7 @@ void RealLoop::leave() {
     if (work.empty()) return;
     for (const auto& piece : work) piece->run();
 
-    lock_.lock();
+    lock();
     for (const auto& piece : work) piece->finish();
     work.clear();
   }

@@ -70,7 +70,7 @@ class RealLoop final : public Loop {
   /// what it offloaded. Not reentrant.
   template <class F>
   decltype(auto) enter(F&& action) {
-    lock_.lock();
+    lock();
     const Finally unlock([this] { leave(); });
     return action();
   }
@@ -95,12 +95,17 @@ class RealLoop final : public Loop {
 
   void run(size_t io_thread);
   bool is_worth_spinning(Time now, size_t io_thread);
+  void lock() {
+    lock_.lock();
+    Recycler::use(&recycler_);
+  }
   void leave();
   void finish_turn();
   void take_work(WorkList& into);
   void ask_for_help();
 
   LoopLock lock_;
+  Recycler recycler_;
   SpareCores spare_cores_;
   /// When a thread of the program last began to wait for the loop.
   std::atomic<Time> last_wait_{};

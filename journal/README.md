@@ -21,6 +21,7 @@ code that was measured, the losers included. [docs/architecture.md](../docs/arch
 | [machine-sharing.md](machine-sharing.md) | Where a cluster's cores go, and how a machine's workers act as one |
 | [stealing.md](stealing.md) | Whose work an idle worker takes |
 | [disk-format.md](disk-format.md), [disk-io.md](disk-io.md), [compression.md](compression.md) | Surviving a power loss at any instant, at the disk's speed |
+| [io-threads.md](io-threads.md) | A data path that grows with a worker's threads |
 | [transport.md](transport.md), [wake-ups.md](wake-ups.md) | Sockets, and what moving a block costs in CPU |
 
 | Failures | The question |

@@ -78,9 +78,11 @@ struct Settings {
 /// locked. So of the launches of one place, only the latest can still have workers.
 constexpr uint32_t place_of(uint64_t launch) { return static_cast<uint32_t>(launch >> 32); }
 
-/// How many threads serve a worker's sockets and disk.
+/// How many threads serve a worker's sockets and disk: one for each of the program's, as separate
+/// workers would have. A small cache has too few buffers to keep many busy.
 constexpr size_t io_threads_for(const Settings& settings) {
-  return std::clamp(settings.threads / 2, 1, 16);
+  const size_t most = std::clamp<size_t>(settings.cache_bytes / (16 << 20), 1, 16);
+  return std::clamp<size_t>(settings.threads, 1, most);
 }
 
 /// How many pairs of huge pages the blocks pass through on their way to and from the disk.

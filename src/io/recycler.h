@@ -30,7 +30,7 @@ class Recycler {
     const size_t steps = steps_of(bytes);
     Recycler* const self = t_in_use;
     if (self == nullptr || steps > kMaxSteps || self->lists_[steps].empty()) {
-      return ::operator new(steps * kStepBytes);
+      return ::operator new(steps* kStepBytes);
     }
     void* const memory = self->lists_[steps].back();
     self->lists_[steps].pop_back();
@@ -53,7 +53,7 @@ class Recycler {
   static constexpr size_t kStepBytes = 64;
   static constexpr size_t kMaxSteps = 64;
   static constexpr size_t kMaxOfOneSize = 256;
-  static constexpr size_t kMaxKeptBytes = 1 << 20;
+  static constexpr size_t kMaxKeptBytes = 256 << 10;
 #ifdef __SANITIZE_ADDRESS__
   static constexpr bool kIsEnabled = false;  // It would hide the use of a frame after its end.
 #else

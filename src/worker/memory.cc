@@ -16,6 +16,13 @@ constexpr uint64_t kLargeCacheBytes = 64 << 20;
 /// The huge page for each direction through which blocks reach the disk.
 constexpr uint64_t kDiskTransferBytes = 4 << 20;
 
+/// Stacks and heaps, of the program's threads and of the I/O threads. One of each is overhead.
+uint64_t threads_share(const Settings& settings) {
+  constexpr uint64_t kBytesPerThread = 6 << 20;
+  if (settings.cache_bytes < kLargeCacheBytes) return 0;
+  return std::min((settings.threads - 1) * kBytesPerThread, settings.cache_bytes / 10);
+}
+
 uint64_t claims_share(const Settings& settings) {
   return settings.cache_bytes < kLargeCacheBytes ? 0 : settings.cache_bytes / 64;
 }
@@ -44,15 +51,18 @@ size_t budget_blocks(const Settings& settings, uint32_t block_bytes) {
   }
   // With small blocks the cache's own tables would outgrow what a worker may use beside it.
   const uint64_t tables = settings.cache_bytes / block_bytes * Cache::kBookkeepingBytesPerFrame;
-  const uint64_t others = tables - std::min(tables, kFreeBookkeepingBytes) +
-                          claims_share(settings) + directory_share(settings, block_bytes) +
-                          (settings.cache_bytes < kLargeCacheBytes ? 0 : kDiskTransferBytes * bounce_areas_for(settings));
+  const uint64_t others =
+      tables - std::min(tables, kFreeBookkeepingBytes) + threads_share(settings) +
+      claims_share(settings) + directory_share(settings, block_bytes) +
+      (settings.cache_bytes < kLargeCacheBytes ? 0
+                                               : kDiskTransferBytes * bounce_areas_for(settings));
   return (settings.cache_bytes - others) / block_bytes;
 }
 
-/// One part in `divisor` of the budget, but at most `most` blocks.
+/// One part in `divisor` of the budget, but at most `most` blocks for every four I/O threads.
 size_t share(const Settings& settings, uint32_t block_bytes, size_t divisor, size_t most) {
-  return std::clamp<size_t>(budget_blocks(settings, block_bytes) / divisor, 1, most);
+  const size_t fours = (io_threads_for(settings) + 3) / 4;
+  return std::clamp<size_t>(budget_blocks(settings, block_bytes) / divisor, 1, most * fours);
 }
 
 }  // namespace

@@ -1,0 +1,62 @@
+# A data path that grows with a worker's threads
+
+## The problem
+
+With the same 2 GiB of cache, the main job took 20 s on 16 workers of one thread, and 83 s on two workers of 16. Most of
+that was an eviction scan (cache-policy.md). But the other stages took 1.6 times as long too. One thread made all of a
+worker's system calls, and one lock covered them, TLS, the checksums and the codec. That allowed about 34,000 blocks a second,
+however many threads the program had.
+
+## The designs
+
+**Several loops, each with a share of the extents,** would scale without any shared lock. We did not build it. The cache, the
+claims, the slots, the manifest and the sync all belong to the worker as a whole, so each would need a protocol between the loops.
+
+**A pool that is handed each piece of work** costs two wake-ups a piece. A wake-up costs more than expanding a block (wake-ups.md).
+
+**Chosen: the thread that asked for the work does it, after releasing the lock.** A turn queues work. When the turn ends, its
+thread takes the system calls and up to eight other pieces, unlocks, runs them, and locks again for their callbacks. It wakes
+a helper only if more is left. So a user's thread compresses the blocks that it has finished, and an I/O thread expands the
+ones that it has received, and a worker with one thread switches threads no more often than before.
+
+For the turns themselves to spread, a worker has several I/O threads. Each has its own epoll set and io_uring. Connections are
+dealt out among them, and a worker with fewer peers than I/O threads opens several to each peer.
+
+## Cancelling
+
+An abort destroys tasks, and no code undoes anything. To keep that, cancelling a piece of work waits for it if it has begun, and
+otherwise keeps it from beginning. The work never blocks, so the wait is short. It can then use its task's locals and plain
+pointers, and a closed connection still lets go of its buffers at once.
+
+A frame that is being compressed may be written to or evicted meanwhile. A pin would prevent that, but a sync refuses to begin
+while any frame is pinned, and a peer's request can come at any time. So the entry remembers the work, and whoever is about to
+change the frame runs it first. The simulator runs offloaded work as late as it can, which is the worst case for that rule.
+
+## Memory
+
+Two workers of 16 threads passed their caches by 238 MiB. That was not the array's doing. The gravity solvers took their memory out
+of the cache only up to an eighth of it, and otherwise all of it from the heap. Several solvers may now take half. Each further
+thread also has about 6 MiB of stacks and heaps in the main job, which a cache of 64 MiB or more now pays for, up to a tenth of its size.
+
+## Not built: runs of blocks in one request
+
+Requests of one turn already share their system calls, and neighbouring reads merge at the disk. What a run would still save is
+the message and its coroutines for each block. In a profile of the main job on 4 workers of 4 threads, no function of the calls
+between workers had more than 0.13% of the samples, and `malloc` and `free` together had 4%. So the coroutines' frames are
+recycled instead (`Recycler`). Hedges, redirects and relays all decide block by block, and would each have needed a form for runs.
+
+## Tried, and not kept: caches that cooperate on Zipf reads
+
+With 8 caches of 128 MiB, three misses in four go to a disk, and all the caches hold the same hot blocks. We tried keeping a block for
+peers at their first request, not their second. We also tried valuing a block less if it was copied from a neighbour's cache, since it is cheap to
+copy again. Each row is one run of 60,000 reads by each worker, after 30,000 to warm up; the counts don't depend on the host's load.
+
+| For each read | Misses | Disk reads |
+|---|---|---|
+| As it is | 0.313 | 0.232 |
+| Kept at the first request | 0.318 | 0.225 |
+| A neighbour's block is worth a quarter | 0.341 | 0.222 |
+| ... a sixteenth | 0.366 | 0.220 |
+| ... and kept at the first request | 0.370 | 0.212 |
+
+We had expected a fifth fewer disk reads. Half of the misses are of blocks on the reader's own machine, which go straight to the file.

@@ -27,6 +27,7 @@ code that was measured, the losers included. [docs/architecture.md](../docs/arch
 | Failures | The question |
 |---|---|
 | [ledger.md](ledger.md) | One record on one host or many, and who looks after etcd |
+| [launchers-state-machine.md](launchers-state-machine.md) | The launchers' care of etcd, rewritten as one simulated state machine |
 | [old-disks.md](old-disks.md) | A member of etcd whose disk was put back |
 | [rebuilding-the-ledger.md](rebuilding-the-ledger.md) | A way out when the ledger is lost |
 | [reopening.md](reopening.md) | Making a new ledger from the workers' disks alone |

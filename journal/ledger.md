@@ -35,6 +35,9 @@ version, so the record travels only when it has changed.
 
 ## Who looks after etcd
 
+From here on this page describes the first design, up to 973ad02.
+[launchers-state-machine.md](launchers-state-machine.md) says what has replaced it.
+
 The launcher beside etcd's leader is the *keeper*, so there is no second election. It changes the
 list of members and writes one key, the bulletin. Every other launcher reads the bulletin, and starts
 or erases its own member. Nobody sends anybody a command. A new ledger is one member that grows by
@@ -94,7 +97,7 @@ end ([recovery-at-scale.md](recovery-at-scale.md)).
   and an ignored host doesn't stop a second ledger. The path of `--dir` is no guide, as it may differ
   by host or be absent. Now a launcher that started its workers before the asker was started must
   work on for a second, with none of its job saying that it is over; and until that host's next
-  launcher answers, nobody founds ([elders.h](../src/hosts/elders.h)). A wiped or added host joins a
+  launcher answers, nobody founds (`elders.h`). A wiped or added host joins a
   running job a second later for it.
 - **400 hosts waited for a ledger that nobody had.** One host still had the last job's store, and the
   others, with empty folders, rightly adopted its ledger. Then that folder was emptied too, and its
@@ -103,7 +106,7 @@ end ([recovery-at-scale.md](recovery-at-scale.md)).
   forget a ledger after a time would bring back the first failure of this list. So it is forgotten
   only when *every* listed host, and every host named as a member's, says that it has no data and no member, and
   has found no ledger usable: founding is then just what empty folders would have led to
-  ([ledger_search.h](../src/hosts/ledger_search.h)). With 400 launchers on one busy machine, all workers
+  (`ledger_search.h`). With 400 launchers on one busy machine, all workers
   ran 18 s after the late host came (one run). Besides, a launcher used to say nothing until it gave up.
   Now it says what it waits for after 10 s, and whenever the wait has doubled.
 - **A host whose link had only been down stayed without a member.** A host on which a learner came to

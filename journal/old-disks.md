@@ -22,7 +22,9 @@ that was not on B's volume.
 
 Only the last was built.
 
-## How it works
+## How it worked
+
+This was the way up to 973ad02. [launchers-state-machine.md](launchers-state-machine.md) says what has replaced it.
 
 The launcher follows etcd's log, and notes its end in `/dev/shm`. At the next start the member is
 

@@ -20,10 +20,10 @@ constexpr Duration kSlowestPoll = 4s;
 /// How long a launcher waits for something that normally takes a moment: for most hosts to answer,
 /// for its own member to answer, or before it explains a slow start.
 constexpr Duration kGrace = 10s;
-/// The first hosts of the list ask each other, and only they may make a ledger. The others ask a
-/// few hosts at random, because all asking all would swamp a job of hundreds.
+/// The first hosts of the list ask each other, and only they may make a ledger. The others ask one
+/// of them and a few neighbours, because all asking all would swamp a job of hundreds.
 constexpr size_t kSeedHosts = 8;
-constexpr size_t kRandomHosts = 4;
+constexpr size_t kNeighbours = 3;
 
 }  // namespace
 
@@ -134,15 +134,19 @@ Task<std::vector<LauncherStatus>> LedgerAgent::ask(std::vector<std::string> host
   // Nothing waits for the later hosts, and giving a handshake up would only add to a crowd's load.
   if (order_ >= kSeedHosts) options.patience = kSlowestPoll;
   std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
+  some_were_silent_ = answers.size() < hosts.size();
   co_return peers_.update(hosts, std::move(answers), asked_at, self_.binding.ledger);
 }
 
+/// They are the same in every round, because a new connection costs far more than a question. Only
+/// when some of them are silent does it try others too.
 std::vector<std::string> LedgerAgent::a_few_hosts() {
   const std::vector<std::string>& listed = options_.hosts;
-  std::vector<std::string> hosts{options_.self};
-  if (order_ < kSeedHosts)
-    std::copy_n(listed.begin(), std::min(kSeedHosts, listed.size()), std::back_inserter(hosts));
-  for (size_t i = 0; i < kRandomHosts; ++i) hosts.push_back(listed[loop_.random() % listed.size()]);
+  const size_t seeds = std::min(kSeedHosts, listed.size());
+  std::vector<std::string> hosts{options_.self, listed[order_ % seeds]};
+  for (size_t i = 0; i < seeds && order_ < seeds; ++i) hosts.push_back(listed[i]);
+  for (size_t i = 1; i <= kNeighbours; ++i) hosts.push_back(listed[(order_ + i) % listed.size()]);
+  if (some_were_silent_) hosts.push_back(listed[loop_.random() % listed.size()]);
   return hosts;
 }
 
@@ -425,7 +429,8 @@ void LedgerAgent::note_probe(const std::optional<EtcdApi::Probe>& probe) {
   member_is_healthy_ =
       probe && probe->member_id == self_.binding.member_id && probe->leader_id != 0;
   const bool leads = member_is_healthy_ && probe->leader_id == probe->member_id;
-  if (!leads) controller_.reset();
+  // A member that is only slow to answer may still lead. Its controller checks that in each round.
+  if (!leads && (probe || env_.member_state() != MemberState::started)) controller_.reset();
   if (leads && (!controller_ || controller_->term() != probe->term)) {
     controller_.emplace(loop_, env_,
                         Controller::Setup{self_.binding.ledger, probe->term,

@@ -92,6 +92,7 @@ class LedgerAgent {
 
   LauncherStatus self_;
   PeerTable peers_;
+  bool some_were_silent_ = false;
   /// A ledger that other hosts belong to. This one joins it only when the ledger itself answers.
   LedgerBinding heard_of_;
   /// While it coordinates a rebuilding: the summaries of the disks, by host.

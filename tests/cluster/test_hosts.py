@@ -257,6 +257,10 @@ def test_jobs_start_again_after_a_crash_everywhere_while_their_ledgers_were_bein
     many jobs on one core make the most of."""
     one_core = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
 
+    def answers(host):
+        return subprocess.run([EPOCHARRAY, "status", "--hosts", host, "--secret-file",
+                               folder / "secret"], capture_output=True).returncode == 0
+
     def crash_and_start_again(number):
         hosts = [f"{lone_host.address[:-1]}{3 * number + last}" for last in (1, 2, 3)]
 
@@ -269,8 +273,10 @@ def test_jobs_start_again_after_a_crash_everywhere_while_their_ledgers_were_bein
                    "a member")
         for launcher in first:
             launcher.process.kill()
+        first[0].process.wait()
         second = [run(hosts[0])]
-        time.sleep(2)  # Its member, if it starts, does so before the other hosts are back.
+        # A launcher that trusts its member has started it by the time that it answers.
+        wait_until(lambda: answers(hosts[0]), "the first host's launcher")
         return second + [run(host) for host in hosts[1:]]
 
     one_at_a_time = threading.Lock()

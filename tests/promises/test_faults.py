@@ -2,7 +2,6 @@
 import collections
 import os
 import random
-import random
 import shutil
 import signal
 import time
@@ -11,7 +10,6 @@ import pytest
 
 import namespaces
 from drive import torment
-from faults import Faults
 from faults import Faults
 from harness import CORES, SANITIZED
 from job import Job, Shape

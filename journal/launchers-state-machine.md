@@ -1,0 +1,97 @@
+# The launchers' care of the ledger, second design
+
+**Problem.** At 973ad02 looking after etcd took 2,800 lines in 35 files. It read and wrote etcd's private log, had 32
+time constants, and ran in no simulator. 23 of its 28 commits were fixes. [ledger.md](ledger.md) and
+[old-disks.md](old-disks.md) describe that first design. [docs/architecture.md](../docs/architecture.md#the-launchers)
+draws the present one.
+
+## What went, and why it could
+
+| The first design had | Because | Now |
+|---|---|---|
+| Drafts, adoption, and ledgers that had "vanished" | A store was made when *most* hosts were empty, so a host had to remember every ledger that it had heard of | All hosts must answer. Hearsay is never written down: a host belongs to a ledger only once that ledger has answered it. |
+| A parser for etcd's log | To rank members, and to notice a restored disk | The launcher notes the index that etcd's API reports, and keeps a counter of its own in the folder and in memory. |
+| A watch for members that had gone deaf | A stranger could run etcd out of descriptors | etcd listens on Unix sockets, behind ports that check the secret. |
+| Barred hosts and learners on trial | A member that was only cut off was replaced on its own host | It keeps its vote, and has it the moment that the cut heals. |
+| A second resolver and TLS pump, for IPv4 only | It was written apart from the workers' | Both use `tcp::Socket`, `TlsSession` and `tcp/address.h`. |
+
+**The size missed its mark.** We aimed at half. Counted as the 2,800 were, it is 2,150 lines in 13 files, and has
+18 time constants. The decisions take 1,200 lines. The seam and its real side take 550, and are the price of the
+simulator.
+
+## Where we departed from the plan
+
+The plan had two rules for restarted members.
+
+**"Erase every restarted member, and bring it back as a learner."** That takes a ledger of three down to two voters at
+each restart of a launcher, and at the start of every job. We start the member as it is, once a quorum has accepted a
+write without it. That quorum holds whatever the member may have forgotten, which is the same reason that makes erasing
+safe. A member with an old disk then panics, and is replaced like any that fails. Only this way was built.
+
+**"With no quorum running, start all members, and hold the workers back until every voter's host has answered."** Two
+members that are behind can elect each other and overwrite the third, so we hold the members back too, and start only a
+bare quorum of the furthest. The planted bug `launcher-all-held-members-start` is that rule, and loses commits within 30
+seeds. In the other direction the rule is stricter than need be:
+
+- Five voters may go on with one host silent. A commit is on three, and one silent and one old disk still leave one.
+- Three voters need a way to go on with one host gone, or every job after that loss would take an operator. Our first
+  version vouched only for a member that had been stopped cleanly, which is exact. An independent check showed that this
+  promised less than before: one host down and a launcher killed stopped the job. Hence the counter, raised every 20 ms
+  (2dbf36a).
+
+## What we tried and took back
+
+**Adding the learner before removing the silent voter** (a9005f2, taken back in d1884a7). A voter that was only paused
+could then have restored the quorum at any moment. It passed the simulator. The real etcd failed it: a new member asks
+every listed member for its version, and the learner did not start in the 10 s that it was given while one of them
+was paused. So on exactly four hosts, a pause and a loss within a second or so can still cost the ledger, though no
+data. From five hosts up they can't.
+
+**A guard that no bug needed.** A learner could be started only by the launcher process for which it had been added. The
+planted bug that removed this guard was not caught, and it should not have been: the write that precedes any start makes
+an empty member as harmless as an old one. The guard went.
+
+**Asking four hosts at random in each round.** It spreads the load evenly, but every question was a new TLS handshake.
+With 400 launchers on one machine no worker had started after 100 s. With the same few hosts in every round, over
+connections that stay open, they started after 18 s.
+
+## The simulator
+
+`tests/sim/launchers` runs the real state machine on 2 to 12 hosts, against a model of etcd that has Raft's elections and
+commit rule, and loses commits as the real one does when members forget. Each seed is a start and six faults, of 22
+kinds. It found these:
+
+| Seeds that failed | Cause |
+|---|---|
+| 3 in 5,600 | Commits assumed that a new term meant *one* lost member. Two leaders in a row were lost before either could report, and the third loss took the quorum. Now each term counts as a loss. |
+| 23 in 1,600 | The third voter was removed in favour of a spare that was cut off too. Now the spare must have reached the ledger since the voter went down. |
+| 7 in 2,000 | A new controller reported the followers down before they had found it, so a first loss made a commit wait. |
+
+All 13 planted bugs (`tests/sim/planted/launcher-*`) are caught. Its first breaches were the model's own: two leaders in
+one term, and an oracle that took replies in another order for a repeated epoch.
+
+The real etcd in turn found what the simulator can't: the slow learner above, a killed etcd's socket that kept the next
+one from listening, and the handshakes.
+
+## What it costs
+
+Seconds until all workers have started, with all launchers on one busy machine:
+
+| Hosts | New store, 973ad02 | now | Next job, 973ad02 | now |
+|---|---|---|---|---|
+| 3 (two alternating runs) | 2.1, 1.7 | 1.7, 1.7 | 0.4, 0.5 | 0.9, 0.5 |
+| 8 (two alternating runs) | 2.2, 1.4 | 2.1, 1.8 | 1.7, 0.7 | 0.9, 0.9 |
+| 400 (one run each, under different loads) | 13 | 18 | 2.8 | 8.0 |
+
+Without commits, on 8 hosts, etcd's leader takes 5% of a core as before, and a follower 2% (2.5% before). There are now
+four followers instead of two.
+
+## What remains
+
+- A paused launcher now takes its member out of reach, since it keeps the member's ports.
+- The index that ranks members lags by up to 200 ms. A snapshot that young, together with a lagging member, can take the
+  ledger back. The comparison with the workers' disks then stops the start.
+- The flood that we tested holds idle and half-open connections. One that fills the link, or that makes the launcher
+  sign handshakes as fast as it can, was not tried.
+- etcd 3.5 and 3.6 are accepted, but only 3.4.23 was run.
+- The simulator does not run `EtcdProcess`, the rollback mark, a site's etcd, or a launcher's wait at the end of a job.

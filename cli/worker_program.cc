@@ -55,6 +55,17 @@ void add_monitor_options(CLI::App& app, observe::MonitorOptions& monitor) {
       ->type_name("FILE");
 }
 
+/// A temporary store lies on one disk, and holds only what can be computed again. So unless the
+/// user shapes the cluster, it is one machine with one copy, and a killed worker returns to its own
+/// disk.
+void fit_to_host(JobOptions& options) {
+  const HostShare host{usable_cores(), usable_memory_bytes()};
+  options.default_workers = host.workers(
+      options.worker.threads, options.fits_cache_to_host ? 0 : options.worker.cache_bytes);
+  const bool restarts_as_usual = options.max_restarts >= JobOptions().max_restarts;
+  if (options.folder.empty() && !options.workers && restarts_as_usual) options.default_machines = 1;
+}
+
 }  // namespace
 
 void print_once(const Job& job, const std::string& line) {
@@ -105,11 +116,7 @@ Action worker_program(CLI::App& app, const ClusterDefaults& defaults, Action wor
       [options = add_job_options(app, defaults), defaults, worker_main = std::move(worker_main)] {
         if (settings_from_launcher()) return worker_main();
         if (defaults.needs_store) require_store(options->folder);
-        if (defaults.takes_whole_host) {
-          const Settings& chosen = options->worker;
-          options->default_workers = HostShare{usable_cores(), usable_memory_bytes()}.workers(
-              chosen.threads, options->fits_cache_to_host ? 0 : chosen.cache_bytes);
-        }
+        if (defaults.takes_whole_host) fit_to_host(*options);
         return run_locally(*options);
       };
 }

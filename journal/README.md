@@ -53,6 +53,7 @@ code that was measured, the losers included. [docs/architecture.md](../docs/arch
 | For users | The question |
 |---|---|
 | [python.md](python.md), [files.md](files.md) | Views that can't dangle; imports and exports that are all or nothing |
+| [defaults.md](defaults.md) | What `knn` and `nbody` take of a host when nobody says |
 | [units-and-headers.md](units-and-headers.md) | Reading a file as its author meant it, or refusing it |
 | [observability.md](observability.md) | Seeing a job without slowing it |
 | [new-user.md](new-user.md) | What tripped someone who followed the README |

@@ -35,6 +35,20 @@ rows, and `PointResults` is that for a user's sweep.
 
 ## What it takes
 
+`bench/compare/file_to_file.py` at eecf693, in three rounds on a quiet host of 32 cores, in seconds:
+
+| | 1 | 2 | 3 |
+|---|---|---|---|
+| The bound: the job's load, sort and search, and three plain writes | 17.5 | 17.7 | 23.5 |
+| `knn`, two copies, in the job's shape (16 workers of 128 MiB) | 25.9 | 26.9 | 28.3 |
+| `knn`, one copy (16 workers of 2 threads and 256 MiB) | 12.8 | 12.6 | 17.2 |
+
+**With two copies the bound is missed, by 20 to 52%.** We had expected to meet it from the bytes alone, which are
+about 27 GB written, against 17 with one copy. But this virtual disk takes 2.2 GB/s only for a while: a probe between
+the stages of a long job fell to 0.3 to 0.5 GB/s (sort-capacity.md). A plain write of 7.7 GB stays within that
+while, and we think that 27 GB do not. We did not probe during `knn` itself. The distances, at 64 bytes a point, don't
+compress, so what is left to save is the results' second copy, and the store has no arrays with one.
+
 Saving 8 bytes for each of 15 million points, from an otherwise empty sweep into a .npy file, took 0.98 to 0.99 s on 8 workers
 of 64 MiB. In the same three rounds the sweep alone took 0.22 to 0.29 s, and a sweep that rewrites the points 0.66 to 0.78 s.
 

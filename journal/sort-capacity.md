@@ -40,6 +40,22 @@ Up to 2,048 buckets there is one district, and the planes are what they were.
 - `bench job --points 45000000000 --workers 8 --cache 128MB` on one host samples 21 million points and cuts 408
   districts of 411 buckets in 2.2 s. It then loads until the disks' quota ends it. **No sort of that size has been run.**
 
+## Four times the points
+
+One run of each at eecf693, on a host of 32 cores, with `--probe-disk`: 60 million points took 23.1 s, and 242 million 136.1 s.
+That is **47% more for each point, where the aim was 20%**. For each point the larger job wrote the same bytes, read 41% more
+and used 11% more CPU. The first sort read only 9% more, now that its groups aim at pieces of four blocks; the rest is
+in the steps. The probe tells the disk's part:
+
+| A plain write, in MB/s | before | after the load | the sort | step 1 | step 2 | step 3 |
+|---|---|---|---|---|---|---|
+| 60 million | 2,222 | 2,092 | 3,384 | 1,729 | 1,238 | 1,192 |
+| 242 million | 2,234 | 535 | 484 | 320 | 299 | 1,687 |
+
+So after four of the long job's five stages, a plain write ran at a quarter of its first rate or less. Second probes, a few seconds
+later, gave 1,158 and 2,991: the disk recovers quickly. The load, whose bytes and CPU time grow in step with the points, took 45% more
+for each. The probe can't tell whether the disk is catching up with our writes or with our discards of freed space.
+
 ## Left
 
 - The capacity is now about 4 x 10^12 points with 128 MB, and 2 x 10^12 with 4 GB and 64 threads. It is far beyond

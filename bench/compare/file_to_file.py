@@ -39,7 +39,7 @@ def plain_write_seconds(path, size):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--points", type=int, default=60_397_977)
-    parser.add_argument("shapes", nargs="*", default=["", "--workers 16 --threads 1 --cache 128MiB"])
+    parser.add_argument("shapes", nargs="*", default=["", "--machines 4", "--workers 16 --threads 1 --cache 128MiB"])
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=".") as name:
         folder = pathlib.Path(name).resolve()

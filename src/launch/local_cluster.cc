@@ -30,10 +30,10 @@ void announce_shape(const std::vector<Settings>& workers, const StoreFolder& fol
 void announce_resources(const std::vector<Settings>& workers, const StoreFolder& folder) {
   const Settings& each = workers.front();
   announce(fmt::format(
-      "using {} workers, each with {} thread(s) and {} of cache, and the disk of {} (see "
-      "--workers, "
-      "--threads, --cache and --dir)",
-      workers.size(), each.threads, format_size(each.cache_bytes), folder.path().string()));
+      "using {} workers, each with {} thread(s) and {} of cache, and {} of their data in {} (see "
+      "--workers, --threads, --cache, --machines and --dir)",
+      workers.size(), each.threads, format_size(each.cache_bytes),
+      each.expected_machines > 1 ? "two copies" : "one copy", folder.path().string()));
 }
 
 /// The part that lives on the loop.

@@ -87,3 +87,13 @@ def test_a_worker_that_is_lost_while_it_writes_neighbours_changes_no_byte(start,
     os.kill(write.wait_for_pid(), signal.SIGKILL)
     assert "going on without it" in job.succeeds().stderr
     assert (folder / "out.npy").read_bytes() == (folder / "clean.npy").read_bytes()
+
+
+def test_with_the_one_copy_of_a_temporary_store_a_killed_worker_changes_no_byte(start, folder):
+    np.save(folder / "in.npy", np.random.default_rng(1).random((100_000, 3)))
+    assert "two copies" in start("knn", "in.npy", "-o", "clean.npy", *CLUSTER).succeeds().stderr
+    write = Hold(folder, "write")
+    job = start("knn", "in.npy", "-o", "out.npy", "--threads", 8, env=HOLDING)
+    os.kill(write.wait_for_pid(), signal.SIGKILL)
+    assert "one copy" in job.succeeds().stderr and "restarting it" in job.stderr
+    assert (folder / "out.npy").read_bytes() == (folder / "clean.npy").read_bytes()

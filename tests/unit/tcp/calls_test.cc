@@ -135,7 +135,7 @@ RealLoop::EndOfTurn after_first_write(RealLoop& loop, const std::function<void()
 }
 
 /// The socket may be writing to it at this moment.
-[[gnu::no_sanitize("thread"), gnu::noinline]] std::byte peek(const volatile std::byte* byte) {
+__attribute__((no_sanitize_thread, noinline)) std::byte peek(const volatile std::byte* byte) {
   return *byte;
 }
 

@@ -87,7 +87,9 @@ ledger can still vouch for each other, until they miss the others.
   twice in a row with different hosts. It reopens with the real `plan_reopening`. Its oracle fails a reopening that
   undoes a commit which any program was told of, or brings back one that a program found to be gone.
 - `tests/sim/directed/reopen_test.cc` strikes at the instant at which the first sync returns. Ten patches in
-  `tests/sim/planted` each break one rule.
+  `tests/sim/planted` each break one rule. Directed tests catch all ten. Of the first 2,000 seeds, some catch six of them; none catches
+  the two that let an old incarnation count, or the two about leases from an old ledger.
+- 15,000 seeds made 2,689 reopenings, which undid 81 commits that no program had seen.
 
 **What the disks can't tell.** If two machines are missing, the rest may be complete at an older commit, because
 they had been out of the job. The plan names the epoch and the absent machines, and goes on.

@@ -106,4 +106,19 @@ std::string describe_blocks(const Catalogue& catalogue, uint32_t block_bytes, Bl
                      std::min(first + (raw(end) - raw(begin)) * records, array->size()));
 }
 
+std::string describe_extents(const Catalogue& catalogue, uint32_t block_bytes,
+                             std::string_view extents) {
+  constexpr size_t kRangesToName = 8;
+  std::vector<std::string> ranges;
+  size_t count = 0;
+  for (RunReader runs(extents); runs.peek(); runs.skip_to(runs.peek()->end)) {
+    if (++count > kRangesToName) continue;
+    ranges.push_back(describe_blocks(catalogue, block_bytes,
+                                     block_at(ExtentId{runs.peek()->begin}, 0),
+                                     block_at(ExtentId{runs.peek()->end}, 0)));
+  }
+  if (count > kRangesToName) ranges.push_back(fmt::format("{} more ranges", count - kRangesToName));
+  return fmt::format("{}", fmt::join(ranges, "; "));
+}
+
 }  // namespace epocharray

@@ -57,5 +57,8 @@ uint32_t end_of_records(const Catalogue& catalogue, uint32_t block_bytes, BlockI
 /// "array 'stars', records [10, 20)", for messages. The blocks need not be in any array.
 std::string describe_blocks(const Catalogue& catalogue, uint32_t block_bytes, BlockId begin,
                             BlockId end);
+/// The same for a run list of extents. Beyond the first few runs, it only counts them.
+std::string describe_extents(const Catalogue& catalogue, uint32_t block_bytes,
+                             std::string_view extents);
 
 }  // namespace epocharray

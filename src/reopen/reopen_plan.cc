@@ -14,7 +14,6 @@
 namespace epocharray {
 namespace {
 
-constexpr size_t kRangesToName = 8;
 /// A disk that has missed more reopenings than this is refused, and must be emptied by hand.
 constexpr int kMaxAncestors = 256;
 
@@ -200,17 +199,7 @@ std::string describe_missing(const DiskSummary& leader, std::string_view held) {
   for_each_in(leader.committed().written(), [&](uint64_t extent, uint32_t) {
     if (!copies.contains(extent)) missing.add(extent);
   });
-  const std::string list = missing.finish();
-  std::vector<std::string> ranges;
-  size_t count = 0;
-  for (RunReader runs(list); runs.peek(); runs.skip_to(runs.peek()->end)) {
-    if (++count > kRangesToName) continue;
-    ranges.push_back(describe_blocks(catalogue, leader.block_bytes(),
-                                     block_at(ExtentId{runs.peek()->begin}, 0),
-                                     block_at(ExtentId{runs.peek()->end}, 0)));
-  }
-  if (count > kRangesToName) ranges.push_back(fmt::format("{} more ranges", count - kRangesToName));
-  return fmt::format("{}", fmt::join(ranges, "; "));
+  return describe_extents(catalogue, leader.block_bytes(), missing.finish());
 }
 
 /// Sentences about what the reopening does without. Each begins with a space.

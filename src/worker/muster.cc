@@ -9,19 +9,7 @@
 namespace epocharray {
 namespace {
 
-constexpr size_t kRangesToName = 8;
-
 std::string describe_unavailable(const Layout& layout, const Metadata& metadata) {
-  std::vector<std::string> ranges;
-  size_t count = 0;
-  for (RunReader runs(layout.unavailable()); runs.peek(); runs.skip_to(runs.peek()->end)) {
-    if (++count > kRangesToName) continue;
-    ranges.push_back(describe_blocks(metadata.catalogue(), metadata.block_bytes(),
-                                     block_at(ExtentId{runs.peek()->begin}, 0),
-                                     block_at(ExtentId{runs.peek()->end}, 0)));
-  }
-  if (count > kRangesToName) ranges.push_back(fmt::format("{} more ranges", count - kRangesToName));
-
   std::set<std::string> machines;
   for_each_in(layout.unavailable(), [&](uint64_t extent, uint32_t) {
     const Placement placement = metadata.map().at(ExtentId{extent});
@@ -29,8 +17,10 @@ std::string describe_unavailable(const Layout& layout, const Metadata& metadata)
       if (holder != WorkerId::none) machines.insert(layout.roster().machine_name(holder));
     }
   });
-  return fmt::format("no copy is within reach of {}; they were on machines {}",
-                     fmt::join(ranges, "; "), fmt::join(machines, ", "));
+  return fmt::format(
+      "no copy is within reach of {}; they were on machines {}",
+      describe_extents(metadata.catalogue(), metadata.block_bytes(), layout.unavailable()),
+      fmt::join(machines, ", "));
 }
 
 /// A run list of the extents that the map gives this worker and its disk lacks. The map is walked

@@ -160,35 +160,37 @@ TEST(Writes, BatchesThatWaitForEachOtherGiveWayUntilOneWins) {
   EXPECT_GT(counts["batches_withdrawn"], counts["overlaps"]);
 }
 
-/// Each wants the bytes on both sides of every border, some as a batch and some border by border.
-/// A batch that is withdrawn must not take them again before those that waited for them.
-Task<> fight_in_batches_and_in_order(Client& client) {
-  std::vector<uint64_t> indices;
-  for (uint64_t border = kExtentBytes; border < whole_array(client).end; border += kExtentBytes) {
-    indices.insert(indices.end(), {border - 1, border});
-  }
-  for (uint64_t round = 1; round <= 4; ++round) {
-    if (client.random().percent(50)) {
-      co_await client.scatter(kArray, indices);
-    } else {
+/// Worker 0 owns both extents. In some rounds its batch comes just after worker 1's ordinary claim
+/// has got the first extent, and gets the second. Each then waits for the other.
+Task<> cross_an_ordinary_claim(Client& client, const World& world) {
+  const uint64_t rank = client.standing().rank;
+  for (uint64_t round = 0; round < 20; ++round) {
+    co_await sleep(client.loop(), 200ms - world.now() % 200ms);
+    const uint64_t first = 10 * round + (round == 0 ? rank : 0);
+    const std::vector<uint64_t> bytes = {first, kWorkers * kExtentBytes + first};
+    if (rank == 0) {
+      co_await sleep(client.loop(), round * 100us);
+      co_await client.scatter(kArray, bytes);
+    } else if (rank == 1 || round == 0) {
       std::vector<Range> ranges;
-      for (size_t at = 0; at < 6; ++at) ranges.push_back({indices[at], indices[at] + 1});
+      for (const uint64_t byte : bytes) ranges.push_back({byte, byte + 1});
       const Client::WriteStyle style;
       co_await client.write(kArray, std::move(ranges), style);
     }
-    for (size_t at = 0; at < indices.size(); ++at) indices[at] += at % 2 == 0 ? -1 : 1;
-    co_await sleep(client.loop(), 50ms - client.loop().now().time_since_epoch() % 50ms);
   }
 }
 
-TEST(Writes, ManyClaimsOfTheSameBytesAllComeToAnEnd) {
-  with_many_seeds({3, 3, 3, 3}, [](const Scenario& scenario) {
-    Script script(scenario, {create_and_fill, fight_in_batches_and_in_order, do_nothing});
-    auto counts = script.finish();
+TEST(Writes, ABatchThatIsWithdrawnDoesNotTakeItsBytesAgainBeforeAClaimThatWaited) {
+  auto counts = with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
+    const World* world = nullptr;
+    const Body cross = [&](Client& client) { return cross_an_ordinary_claim(client, *world); };
+    Script script(scenario, {create_and_fill, cross, do_nothing});
+    world = &script.cluster.world;
+    auto one = script.finish();
     EXPECT_TRUE(script.errors.empty());
-    EXPECT_LT(counts["batches_withdrawn"], 12 * 4 * 5);
-    return counts;
+    return one;
   });
+  EXPECT_GT(counts["tentative_waits"], 0);
 }
 
 /// Every worker's bytes are dealt round-robin, over so many blocks that the holders' logs spill.

@@ -28,6 +28,14 @@ class Pinned {
   Cache::Pin pin_;
 };
 
+/// For filling a frame in which other threads may be reading parts that were fetched earlier. Those
+/// bytes are right already, and writing them again would race with their readers.
+inline void copy_changed_bytes(const std::byte* from, std::span<std::byte> to) {
+  for (size_t index = 0; index < to.size(); ++index) {
+    if (to[index] != from[index]) to[index] = from[index];
+  }
+}
+
 /// The part of a checkout that lies in one block.
 struct Piece {
   BlockId block{};

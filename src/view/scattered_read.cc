@@ -149,7 +149,7 @@ Task<Pinned> ScatteredReads::pin_part(BlockId block, Interval bytes) {
     Pinned pinned = co_await view_.pin_without_loading(block);
     // Another thread may have written or loaded the block meanwhile.
     if (view_.must_fetch_committed(block)) {
-      std::memcpy(pinned.data() + bytes.begin, request.bytes_of(0), bytes.size());
+      copy_changed_bytes(request.bytes_of(0), {pinned.data() + bytes.begin, bytes.size()});
       part_entries_.push_back(block);
       co_return pinned;
     }

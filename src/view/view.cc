@@ -181,7 +181,15 @@ Cache::Entry& View::install(BlockId block, Buffer frame, Arrival arrival) {
   } else {
     // The unsent bytes are in the entry already, and nowhere else.
     cache_.before_write(*entry);
-    copy(writer_.unsent(block).gaps(static_cast<uint32_t>(frame.size())), frame, entry->frame);
+    const IntervalSet gaps = writer_.unsent(block).gaps(static_cast<uint32_t>(frame.size()));
+    if (!cache_.is_pinned(*entry)) {
+      copy(gaps, frame, entry->frame);
+    } else {
+      for (const Interval gap : gaps) {
+        copy_changed_bytes(frame.data() + gap.begin,
+                           entry->frame.span().subspan(gap.begin, gap.size()));
+      }
+    }
   }
   cache_.make_visible(*entry);
   return *entry;

@@ -113,13 +113,4 @@ void copy(const IntervalSet& bytes, const Buffer& from, const Buffer& to) {
   }
 }
 
-Buffer pack(const IntervalSet& bytes, const std::byte* block, const Buffer& into) {
-  size_t packed = 0;
-  for (const Interval interval : bytes) {
-    std::memmove(into.data() + packed, block + interval.begin, interval.size());
-    packed += interval.size();
-  }
-  return into.first(packed);
-}
-
 }  // namespace epocharray

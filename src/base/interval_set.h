@@ -71,8 +71,5 @@ class IntervalSet {
 
 /// Copies `bytes` of one block to the same places in another.
 void copy(const IntervalSet& bytes, const Buffer& from, const Buffer& to);
-/// Copies `bytes` of a block to the start of `into`, back to back, and returns that part of it.
-/// `into` may be the block itself.
-Buffer pack(const IntervalSet& bytes, const std::byte* block, const Buffer& into);
 
 }  // namespace epocharray

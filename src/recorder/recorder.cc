@@ -136,6 +136,8 @@ void Recorder::committed(Epoch epoch) {
   checkouts_.clear();
   lost_s_ = 0;
   epoch_began_ = now;
+  // Peers that have left the sync earlier may have sent writes of the next epoch already.
+  epoch_began_.traffic = sync_.traffic;
 }
 
 void Recorder::aborted(Generation ended, const std::string& cause) {
@@ -168,6 +170,7 @@ wire::Account Recorder::own_account() {
            context_.settings.threads;
   };
   const observe::Traffic traffic = now.traffic - epoch_began_.traffic;
+  sync_.traffic = now.traffic;
   wire::Account account;
   account.set_workers(1);
   account.set_working_us((sync_.called_at - epoch_began_.at) / 1us);

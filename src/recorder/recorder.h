@@ -67,7 +67,8 @@ class Recorder final : public Witness {
     /// these.
     std::optional<wire::Account> job_account;
     observe::History stragglers_and_hot_blocks;
-    /// Up to where this worker's account counts its usage.
+    /// Up to where this worker's account counts its traffic and its usage.
+    observe::Traffic traffic;
     observe::HostUsage usage;
   };
   /// It lasts from an abort until the program goes on, through any further aborts.

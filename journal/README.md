@@ -11,6 +11,7 @@ code that was measured, the losers included. [docs/architecture.md](../docs/arch
 | [claims.md](claims.md) | Refusing an overlap without a round trip for each write |
 | [unreleased-writes.md](unreleased-writes.md) | Reads beside a write, and cancelling one |
 | [piece-log.md](piece-log.md) | Many writers in one block |
+| [small-writes.md](small-writes.md) | Writes and scatters in any order |
 | [accumulate.md](accumulate.md) | Many workers adding to the same elements |
 | [small-reads.md](small-reads.md) | When to fetch a part of a block, and when all of it |
 | [sync.md](sync.md) | A sync that costs what was changed, not what is stored |

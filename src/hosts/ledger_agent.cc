@@ -139,14 +139,15 @@ Task<std::vector<LauncherStatus>> LedgerAgent::ask(std::vector<std::string> host
 }
 
 /// They are the same in every round, because a new connection costs far more than a question. Only
-/// when some of them are silent does it try others too.
+/// when they are too few, or some are silent, does it try others too.
 std::vector<std::string> LedgerAgent::a_few_hosts() {
   const std::vector<std::string>& listed = options_.hosts;
   const size_t seeds = std::min(kSeedHosts, listed.size());
   std::vector<std::string> hosts{options_.self, listed[order_ % seeds]};
   for (size_t i = 0; i < seeds && order_ < seeds; ++i) hosts.push_back(listed[i]);
   for (size_t i = 1; i <= kNeighbours; ++i) hosts.push_back(listed[(order_ + i) % listed.size()]);
-  if (some_were_silent_) hosts.push_back(listed[loop_.random() % listed.size()]);
+  if (some_were_silent_ || !peers_.has_sample())
+    hosts.push_back(listed[loop_.random() % listed.size()]);
   return hosts;
 }
 
@@ -182,7 +183,7 @@ Task<> LedgerAgent::create_if_all_are_empty() {
   first = peers_.first_host();
   if (std::string sign = peers_.sign_of_a_store(); !sign.empty()) {
     self_.obstacle = std::move(sign);
-  } else if (is_creator &&
+  } else if (is_creator && !self_.has_data &&
              (missing.empty() || (may_go_without_some && 2 * missing.size() < listed))) {
     co_await create(/*tentative=*/!missing.empty(), "");
   } else if (first != nullptr && first->host != options_.self) {

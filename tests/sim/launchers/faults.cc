@@ -23,7 +23,7 @@ class Faults {
   Faults(World& world, bool verbose)
       : world_(world),
         random_(world.random()),
-        hosts_(world, random_.pick({2, 3, 3, 3, 4, 4, 5, 5, 6, 8, 12}), verbose) {
+        hosts_(world, random_.pick({2, 3, 3, 3, 4, 4, 5, 5, 6, 8, 9, 12}), verbose) {
     options_.listed = machines_ = hosts_.names();
   }
 
@@ -47,7 +47,14 @@ class Faults {
  private:
   // ---- How a store begins
 
-  void start_with_late_hosts() { launch(machines_, random_.pick<Duration>({0s, 1s, 40s})); }
+  /// Nothing should wait for a timeout once all hosts are there.
+  void start_with_late_hosts() {
+    launch(machines_, random_.pick<Duration>({0s, 1s, 40s}));
+    world_.run_for(8s);
+    for (const std::string& host : machines_) {
+      if (!hosts_.is_working(host)) hosts_.report(host + " is slow to start");
+    }
+  }
 
   void start_with_a_power_failure() {
     launch(machines_, 100ms);

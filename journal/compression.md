@@ -110,4 +110,4 @@ host, in microseconds for 64 KiB:
 | Expand | 4.6, 5.5, 5.6 | 5.3, 5.9, 5.0 |
 
 The second row hides the new checksum, because the benchmark no longer copies the image before it expands it. Blocks
-that don't compress cost nothing more. The main job compresses about 300,000 blocks, so this is about 2 s of its 220 s of CPU.
+that don't compress cost nothing more. By our estimate of 300,000 compressed blocks, this is about 2 s of the main job's 220 s of CPU.

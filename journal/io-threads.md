@@ -38,6 +38,24 @@ Two workers of 16 threads passed their caches by 238 MiB. That was not the array
 of the cache only up to an eighth of it, and otherwise all of it from the heap. Several solvers may now take half. Each further
 thread also has about 6 MiB of stacks and heaps in the main job, which a cache of 64 MiB or more now pays for, up to a tenth of its size.
 
+## What was measured
+
+**Cold reads miss their mark of 0.8, at least on a busy host.** These are alternating runs of `bench/compare/threads.py --suites reads`
+at 85b6e45, on 16 cores of a host that had 50 to 100 other threads ready to run. The records are in `io-threads/busy-host.jsonl`.
+
+| MB/s of blocks that were not cached | One worker of 16 threads | 16 workers | Ratio |
+|---|---|---|---|
+| Own disk | 1,097; 746; 1,172 | 1,896; 1,422; 1,020 | 0.58; 0.52; 1.15 |
+| One peer | 601; 618; 694 | 724; 1,977; 420 | 0.83; 0.31; 1.65 |
+| Own disk, 16 reads ahead | 1,749; 1,567; 1,237 | 2,973; 2,812; 2,823 | 0.59; 0.56; 0.44 |
+| One peer, 16 reads ahead | 913; 979; 848 | 1,342; 2,512; 1,264 | 0.68; 0.39; 0.67 |
+
+On such a host a thread can lose its core while it holds the lock, which stops a whole worker; 16 workers don't have that problem. In a profile
+of the single worker, a third of the samples were in the kernel's switching and waking of threads. Spinning for the lock nine times as long was
+inconclusive, and was not kept: in three pairs of runs it was slower with prefetching, and two of three were faster without.
+
+The host was too busy to compare the main job's shapes by wall time. `threads.py --suites jobs` does that.
+
 ## Not built: runs of blocks in one request
 
 Requests of one turn already share their system calls, and neighbouring reads merge at the disk. What a run would still save is

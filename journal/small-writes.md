@@ -79,16 +79,16 @@ with twelve workers fighting at once, passed without the fix; the one that we ke
 
 ## Where it stands
 
-All of these ran on 16 cores of a host whose load was 50 to 190, so they scatter widely. **No run was made on a quiet host, or on several machines.**
+All of these ran on 16 cores of a host whose load was 40 to 190, so they scatter widely. **No run was made on a quiet host, or on several machines.**
 
 | Mark | Measured | |
 |---|---|---|
 | The Python loop takes at most 100 times what NumPy takes | 0.08 to 0.13 s, which is 18, 76, 35 and 53 times | Met |
 | A random write costs about one round trip | In the simulator under 1.5 in each of 25 seeds; 5.4 at 973ad02 | Met there |
 | Ten times the records take at most 15 times as long | The Python loop: 11, 16, 22 and 26 times, from a million records to ten million; NumPy's own loop took 5 to 38 times. With 8-byte records in `bench patterns`, one run: scatters 0.4 to 8.3 times, single writes 2.8 to 6.7 times | Met in `bench patterns`; **missed** in Python |
-| No scatter exceeds its bound | The worst case of three runs: 1.02, 0.95 and 1.14 of it. With ten times the records, 1.8 | **At the edge** |
-| No single writes exceed their bound | In order and round-robin: 0.1 to 0.7 of it, once strides crossed the padding. At random over the array: 0.6 to 1.1, and 1.8 with three times the records. Shuffled within a few extents: 1.6 to 3.6 | **Missed** |
-| Interleaved writes keep a third of the partitioned rate | Nine pairs: 0.22, 0.26, 0.27, 0.32, 0.33, 0.34, 0.51, 0.58, and 1.08 when the partitioned run was disturbed | **At the edge** |
+| No scatter exceeds its bound | The worst case of each of four runs: 1.02, 0.95, 1.14 and 0.95 of it. With ten times the records, 1.8 | **At the edge** |
+| No single writes exceed their bound | In order and round-robin: within it, once strides crossed the padding. At random over the array: 0.5 to 1.5, and 1.8 with three times the records. Shuffled within a few extents: 1.0 to 3.6 for records up to 1,000 bytes | **Missed** |
+| Interleaved writes keep a third of the partitioned rate | Twelve pairs: 0.15, 0.22, 0.26, 0.27, 0.32, 0.33, 0.34, 0.43, 0.51, 0.58, and 1.08 and 1.29 when the partitioned run was disturbed | **At the edge** |
 
 Larger rounds don't help interleaved writes: 768 KiB gave 333, 394 and 502 MB/s, 1.5 MiB gave 333, 332 and 293, and 3 MiB gave 270, 297 and 347, because
 more was spilled. All writers work at one owner at a time, and we take that owner to be the limit.

@@ -80,6 +80,11 @@ are written with the moved points. That saves a sweep that read 51 bytes and wro
 | Each after the batch in whose boxes it lands | Tight boxes leave gaps, so some were left over, scattered over the whole bucket. One leaf of those opened thousands of patches, and a worker went 48 to 54 MiB beyond its cache. |
 | **Each after the first batch that twice its drift reaches** | At most 6 of about 12,000 are left over, and the memory is 32 MiB beyond the cache. |
 
+That did not bound the memory: one run of the default job went 98 MiB beyond the cache, and one with caches of 1,280 MB went 92. The
+solver gives memory back only between leaves, and a leaf of far-apart arrivals opens the sources around each of its points. Arrivals that are
+few, or left over, now get leaves of 16 points. With 100 million points in 4 caches of 2,500 MB, the most that one leaf opened fell from 6 to
+4 MiB. The two large cases did not repeat on that host, so it is not shown that this was their cause.
+
 The arrivals then caused most of the reads that a thread waits for. So each batch of them is now made one
 batch early, and the scout looks for its sources meanwhile. The first form scouted around their leaves, as
 for other targets (2236e35). That found nothing new, and with a longer reach it traded waits for bytes. A leaf

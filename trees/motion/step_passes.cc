@@ -18,6 +18,10 @@ constexpr std::uint64_t kArrivalsPerRead = 1 << 14;
 constexpr std::uint64_t kArrivalsPerBatch = 1 << 12;
 /// They form thin sheets, in which a leaf of the usual count would be much wider than usual.
 constexpr std::uint32_t kArrivalLeafPoints = 128;
+/// Arrivals that are few, or that land among no batch, lie far apart. A solver holds the sources
+/// around all points of one leaf at once, so the leaves of those must be small.
+constexpr std::uint64_t kFewArrivals = 256;
+constexpr std::uint32_t kSparseLeafPoints = 16;
 /// The boxes of nodes of this size leave few gaps between them, and overlap little.
 constexpr std::uint64_t kLandingPoints = 1 << 12;
 constexpr double kLandingSteps = 2;
@@ -176,11 +180,12 @@ class BucketMover {
     const auto landing = std::ranges::partition(waiting_, [&](std::uint64_t arrival) {
       return !lands_among(batch, arrivals_[arrival], migration_.dt());
     });
-    queue_arrivals(landing.size());
+    queue_arrivals(landing.size(),
+                   landing.size() < kFewArrivals ? kSparseLeafPoints : kArrivalLeafPoints);
   }
 
   void finish() {
-    queue_arrivals(waiting_.size());
+    queue_arrivals(waiting_.size(), kSparseLeafPoints);
     kick_due_before(nullptr);
     EA_CHECK(room_.empty());
     phase_.sum(kStrays, strays_);
@@ -202,9 +207,9 @@ class BucketMover {
   }
 
   /// The last `count` of those that are waiting.
-  void queue_arrivals(std::size_t count) {
+  void queue_arrivals(std::size_t count, std::uint32_t leaf_points) {
     std::optional<TreeShape> shape;
-    if (is_kicking_) shape = {std::min(kArrivalLeafPoints, tree_.shape.leaf_points)};
+    if (is_kicking_) shape = {std::min(leaf_points, tree_.shape.leaf_points)};
     for (std::uint64_t batches = ceil_div(count, kArrivalsPerBatch); batches > 0; --batches) {
       const std::size_t some = count / batches;
       kick_due_before(

@@ -30,7 +30,7 @@ safe. A member with an old disk then panics, and is replaced like any that fails
 
 **"With no quorum running, start all members, and hold the workers back until every voter's host has answered."** Two
 members that are behind can elect each other and overwrite the third, so we hold the members back too, and start only a
-bare quorum of the furthest. The planted bug `launcher-all-held-members-start` is that rule, and loses commits within 30
+bare quorum of the furthest. The planted bug `launcher-all-held-members-start` is that rule, and the simulator catches it within 50
 seeds. In the other direction the rule is stricter than need be:
 
 - Five voters may go on with one host silent. A commit is on three, and one silent and one old disk still leave one.
@@ -58,7 +58,7 @@ connections that stay open, they started after 18 s.
 ## The simulator
 
 `tests/sim/launchers` runs the real state machine on 2 to 12 hosts, against a model of etcd that has Raft's elections and
-commit rule, and loses commits as the real one does when members forget. Each seed is a start and six faults, of 22
+commit rule, and loses commits as the real one does when members forget. Each seed is a start and six faults, of 23
 kinds. It found these:
 
 | Seeds that failed | Cause |
@@ -89,8 +89,10 @@ four followers instead of two.
 ## What remains
 
 - A paused launcher now takes its member out of reach, since it keeps the member's ports.
-- The index that ranks members lags by up to 200 ms. A snapshot that young, together with a lagging member, can take the
-  ledger back. The comparison with the workers' disks then stops the start.
+- After a reboot, members are ranked by an index that lags by up to 200 ms. A snapshot that young, together with lagging
+  members, can take the ledger back. If every member's host has answered, the comparison with their disks then stops the
+  start. With five voters and one host silent it may not; the first design did not go on there at all. Without a reboot
+  the counter notices any snapshot of over 20 ms, as before.
 - The flood that we tested holds idle and half-open connections. One that fills the link, or that makes the launcher
   sign handshakes as fast as it can, was not tried.
 - etcd 3.5 and 3.6 are accepted, but only 3.4.23 was run.

@@ -207,6 +207,16 @@ class Faults {
     }
   }
 
+  /// The second leader goes before its controller can report the loss of the first. The next commit
+  /// must wait all the same until the ledger can survive a third loss.
+  void lose_three_leaders() {
+    lose(voters().front());
+    world_.run_until([this] { return !voters().empty(); }, kPatience);
+    lose(voters().front());
+    goes_on();
+    if (!voters().empty()) lose(voters().front());
+  }
+
   /// With five voters the second blow may fall at any step of replacing the first.
   void pause_a_voter_and_lose_another() {
     const Names victims = shuffled(voters());
@@ -431,6 +441,7 @@ class Faults {
                                         EA_FAULT(restore_an_old_disk, 3),
                                         EA_FAULT(leave_only_absent_witnesses, 3),
                                         EA_FAULT(lose_machines_for_good, 4),
+                                        EA_FAULT(lose_three_leaders, 6),
                                         EA_FAULT(pause_a_voter_and_lose_another, 5),
                                         EA_FAULT(stop_and_start_again, 2),
                                         EA_FAULT(start_again_without_a_voter, 3),

@@ -11,6 +11,7 @@
 
 #include "epocharray/errors.hpp"
 #include "launch/store_folder.h"
+#include "store/files.h"
 
 template <>
 struct nlohmann::adl_serializer<std::chrono::milliseconds> {
@@ -81,7 +82,15 @@ Settings standalone_settings() {
   const char* path = chosen != nullptr && *chosen != '\0' ? chosen : "epocharray-store";
   check_is_for_one_host(path);
   folder.emplace(path);
-  return lay_out_workers(*folder, {.workers = 1}).front();
+  Settings worker = lay_out_workers(*folder, {.workers = 1}).front();
+  const auto has = [&](const char* name) {
+    return std::filesystem::exists(std::filesystem::path(worker.data_folder) / name);
+  };
+  if (!std::filesystem::exists(worker.ledger_folder) &&
+      std::ranges::none_of(std::span(store::kFileNames).first(store::kManifestFiles), has)) {
+    check_has_no_blocks(worker, path);
+  }
+  return worker;
 }
 
 void report_failure(const std::string& cause) {

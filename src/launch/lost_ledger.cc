@@ -8,6 +8,7 @@
 #include "epocharray/errors.hpp"
 #include "launch/announce.h"
 #include "launch/secret.h"
+#include "launch/store_folder.h"
 #include "ledger/ledger_folder.h"
 #include "membership/ledger_record.h"
 #include "store/files.h"
@@ -131,12 +132,7 @@ void prepare_local_ledger(const JobOptions& options, const std::vector<Settings>
                     disk.name(), rebuild_advice(options)));
   }
   for (const Settings& worker : workers) {
-    const fs::path blocks = fs::path(worker.data_folder) / store::name_of(store::kBlocksFile);
-    if (!fs::exists(blocks) || fs::is_empty(blocks)) continue;
-    throw UsageError(fmt::format(
-        "{} has data, but the store's ledger and every manifest are missing; nothing was erased. "
-        "Put them back, or give the store up with: rm -r {}",
-        blocks.string(), quoted_for_shell(folder.parent_path())));
+    check_has_no_blocks(worker, quoted_for_shell(folder.parent_path()));
   }
 }
 

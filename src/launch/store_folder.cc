@@ -11,6 +11,7 @@
 #include "base/hash.h"
 #include "epocharray/errors.hpp"
 #include "launch/secret.h"
+#include "store/files.h"
 
 namespace epocharray {
 namespace {
@@ -214,6 +215,15 @@ void check_is_for_one_host(const fs::path& folder) {
                     "`epocharray run --hosts` as its program, or choose another --dir",
                     folder.string()));
   }
+}
+
+void check_has_no_blocks(const Settings& worker, std::string_view store) {
+  const fs::path blocks = fs::path(worker.data_folder) / store::name_of(store::kBlocksFile);
+  if (!fs::exists(blocks) || fs::is_empty(blocks)) return;
+  throw UsageError(fmt::format(
+      "{} has data, but the store's ledger and every manifest are missing; nothing was erased. "
+      "Put them back, or give the store up with: rm -r {}",
+      blocks.string(), store));
 }
 
 std::string machine_name(int machine) { return fmt::format("machine-{}", machine); }

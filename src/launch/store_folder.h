@@ -72,6 +72,10 @@ bool holds_store(const std::filesystem::path& folder);
 /// job on one host would make a second store there, and so keep the first one's jobs out.
 void check_is_for_one_host(const std::filesystem::path& folder);
 
+/// For a store that has neither a ledger nor a manifest, and so looks new. Throws UsageError if the
+/// worker has blocks all the same. `store` is the store's folder, as the message should spell it.
+void check_has_no_blocks(const Settings& worker, std::string_view store);
+
 std::string machine_name(int machine);
 std::filesystem::path ledger_folder_of(const std::filesystem::path& store);
 std::filesystem::path data_folder_of(const std::filesystem::path& store,

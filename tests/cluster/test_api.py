@@ -63,6 +63,15 @@ def test_without_the_launcher_a_program_is_a_job_of_one_and_says_so(folder):
         assert run.returncode == 0, run.stdout + run.stderr
         assert "one copy" in run.stderr
 
+    store = folder / "epocharray-store"
+    [blocks] = store.glob("*/*/blocks")
+    before = blocks.read_bytes()
+    subprocess.run("rm -r ledger */*/manifest.*", shell=True, cwd=store, check=True)
+    run = subprocess.run(programs.command_line("Driven.CheckAndWrite"), cwd=folder, text=True,
+                         env=os.environ | programs.environment(write=1), capture_output=True, timeout=120)
+    assert run.returncode != 0 and "nothing was erased" in run.stdout + run.stderr
+    assert blocks.read_bytes() == before
+
 
 @pytest.mark.sanitize
 @pytest.mark.parametrize("example, answer", [("drift", "the farthest star is at 4995\n"),

@@ -124,3 +124,36 @@ This was reasoned, and has not been timed on a cluster.
   a quarter of them lie within one leaf, and a mutual pair needs its sums rotated across the lanes, so I estimate 2%.
 - **No gain** came from summing a leaf's moments from columns, from unrolling in the vector kernels, or from asking all
   of a group's packs in the search before branching.
+
+## The result: 0.83 of the time, where the aim was 0.7
+
+Three alternating runs on the quiet machine; [one-pass.jsonl](one-pass.jsonl) has each. dfdf97f also has the
+changes of the same days to the first sort, the I/O threads and the sharing among a machine's workers. The
+last accounts for much of the fall in fetches.
+
+| Medians | 973ad02 | dfdf97f | ... `--unkind`, one run | ... without compression, one run |
+|---|---|---|---|---|
+| **seconds** | **30.0** (29.9 to 31.0) | **24.8** (23.5 to 26.6) | 28.5 | 40.6 |
+| over par, which was 36.6 s | 0.82 | 0.68 | 0.78 | 1.11 |
+| load and first sort | 5.7 | 5.6 | 6.7 | 9.6 |
+| neighbours, first step and its sort | 11.1 | 8.6 | 9.1 | 11.5 |
+| second step and its sort | 8.4 | 6.3 | 7.6 | 10.1 |
+| third step | 5.4 | 4.3 | 5.1 | 9.4 |
+| bytes read, written, fetched | 434, 471, 171 | 235, 415, 36 | 291, 530, 44 | 506, 857, 51 |
+| MiB beyond the cache; disk over the array | 26; 2.61 | 35; 2.55 | 34; 2.87 | 30; 2.91 |
+
+I had expected about 0.7, from CPU times on the machine with AVX-512, where computing is a smaller part of the
+job. Without it, the threads compute for 18 of the 24.8 s, and 0.7 would be 21 s. Waiting has fallen from 13 s to 7,
+but computing has grown by about a second: a step that sorts computes for 5.0 s, against 3.7 for the forces and 0.7
+for a sort, and I put the difference down to the arrivals. What is left, largest first:
+
+| | Seconds |
+|---|---|
+| The forces, three times | 11 |
+| The load and the first sort waiting for the disk, which moves 11 GB for them | 3.7 |
+| The search | 2.4 |
+| Sorting in the steps, and the arrivals | 2.7 |
+| Waiting for reads in the steps | 1.2 |
+| Idling at the ends of their phases, where an item is now a whole bucket | 1.2 |
+
+So the next gains must come from fewer interactions, or from a search in float32 with an exact second pass. Neither was built.

@@ -70,6 +70,14 @@ is shown by these runs.** This also settles the second design of [stealing.md](s
 Work still follows uneven machines: a thief whose machine has run dry takes half the queue of the worker that has its place on the
 slowest machine that it asks. Since a machine's workers take turns along one lane, what its thieves take is again one region.
 
+## The result
+
+[docs/scaling.md](../docs/scaling.md#eight-machines-at-60179fd) has the whole job, alternating with 973ad02. **It is no faster.** Ten workers
+took 1.08, 0.96 and 1.06 times as long as before, although sharing saves 6 to 7% and they send a quarter fewer bytes. One worker took 1.01, 1.09
+and 0.98 times as long, and sharing plays no part there. So other changes since 973ad02 cost on these VMs what these gained, and we have not
+found out which. The sort takes 32 s and more, where it took 25 to 27. Steps are also cut into shorter phases, to bound what a failure costs. One run with
+two phases for each step took 227 s against 241, and sent 78 GB against 89.
+
 **Not built:** a first sort in one level for a thousand workers. Each worker still collects its own pieces, so the plan still
 takes two levels above 256 workers.
 

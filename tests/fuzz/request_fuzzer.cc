@@ -9,6 +9,7 @@
 #include "sim/sim_disk.h"
 #include "sim/sim_ledger.h"
 #include "sim/sim_network.h"
+#include "sim/sim_shared_memory.h"
 #include "wire/convert.h"
 #include "worker/worker.h"
 
@@ -24,6 +25,7 @@ struct Site {
   sim::Links links{world, 100us};
   sim::Fabric fabric{world, links, {}};
   sim::LedgerService ledger;
+  sim::SharedTables tables;
 };
 
 Settings settings_of(int number) {
@@ -44,7 +46,8 @@ class Victim {
         network_(site.fabric, loop_, sim::MachineId{number}, 1),
         ledger_(site.world, site.links, site.ledger, loop_, sim::MachineId{number}),
         disk_(platter_.attach(loop_)),
-        worker_(context_, {network_, *disk_, ledger_},
+        shared_memory_(site.tables, loop_, platter_),
+        worker_(context_, {network_, *disk_, ledger_, shared_memory_},
                 {[](Time) {}, [](const DiskFailure&) { EA_CHECK(false); }}) {}
   ~Victim() { loop_.kill(); }
 
@@ -73,6 +76,7 @@ class Victim {
   sim::SimLedger ledger_;
   sim::SimDisk platter_{1};
   std::unique_ptr<Disk> disk_;
+  sim::SimSharedMemory shared_memory_;
   Worker worker_;
   int syncs_ = 0;
   Scope scope_;

@@ -3,19 +3,36 @@
 
 #include <array>
 #include <cstdint>
+#include <vector>
 
 namespace epocharray::trees::gravity {
+
+/// How a close pair's attraction is softened. For both, the length is the Plummer-equivalent one,
+/// as in GADGET's parameter files: a unit mass has a potential of -1 / length at its own place.
+enum class Kernel {
+  plummer,  ///< A pair attracts as if it were one length apart in a fourth dimension.
+  spline,   ///< Monaghan and Lattanzio's cubic spline, which is exactly Newtonian from 2.8 lengths.
+};
+
+/// The softening length of the points whose ids run from `first_id` up to the next kind's.
+struct KindSoftening {
+  std::uint64_t first_id = 0;
+  double length = 0;
+};
 
 struct Settings {
   static constexpr double kFinestAccuracy = 1e-5;
   static constexpr double kCoarsestAccuracy = 0.1;
 
-  /// Plummer's: a pair attracts as if it were this much apart in a fourth dimension. If it is 0,
-  /// coincident points ignore each other.
+  /// The length for all points that `kinds` does not cover. If it is 0, coincident points ignore
+  /// each other.
   double softening = 0;
   /// A bound on the rms of |error| / |acceleration|. The solver aims at about half of it, since
   /// the rms of a small sample scatters widely.
   double accuracy = 1e-3;
+  Kernel kernel = Kernel::plummer;
+  /// In ascending order of `first_id`. A pair of unequal lengths takes the larger.
+  std::vector<KindSoftening> kinds = {};
 };
 
 /// What all other points do to one.

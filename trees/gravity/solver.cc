@@ -19,6 +19,9 @@ void validate(const Settings& settings) {
                                  Settings::kFinestAccuracy, Settings::kCoarsestAccuracy,
                                  settings.accuracy));
   }
+  if (settings.kernel != Kernel::plummer || !settings.kinds.empty()) {
+    throw UsageError("the solver has only Plummer's softening, with one length");
+  }
 }
 
 std::size_t Solver::memory_bytes() { return CellCache::memory_bytes(); }

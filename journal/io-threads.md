@@ -40,7 +40,26 @@ thread also has about 6 MiB of stacks and heaps in the main job, which a cache o
 
 ## What was measured
 
-**Cold reads miss their mark of 0.8, at least on a busy host.** These are alternating runs of `bench/compare/threads.py --suites reads`
+**Cold reads miss their mark of 0.8, and big workers miss theirs.** These are three alternating rounds of `bench/compare/threads.py` at
+c028053, on an idle host of 32 cores.
+
+| `bench job --steps 1`, with the same cache in all | Seconds | Over 16 workers of 1 thread; the mark is 1.1 | CPU seconds | MiB beyond the cache |
+|---|---|---|---|---|
+| 16 workers of 1 thread | 10.4; 12.1; 11.4 | | 152; 166; 153 | 27 |
+| 4 of 4 | 12.3; 13.7; 11.1 | **1.18; 1.13;** 0.97 | 158; 175; 146 | 22 to 27 |
+| 2 of 8 | 17.1; 18.7; 16.1 | **1.63; 1.55; 1.41** | 160; 168; 145 | 3 to 13 |
+
+The time allowed for a round ran out before 2 workers of 16 threads had finished, so there is no figure for them.
+
+| MB/s of blocks that were not cached | One worker of 16 threads | 16 workers | Ratio |
+|---|---|---|---|
+| Own disk | 705; 689; 1,036 | 1,508; 1,539; 2,069 | 0.47; 0.45; 0.50 |
+| One peer | 496; 525; 590 | 1,350; 1,611; 1,845 | 0.37; 0.33; 0.32 |
+| Own disk, 16 reads ahead | 1,382; 1,368; 1,664 | 2,683; 2,846; 2,801 | 0.52; 0.48; 0.59 |
+| One peer, 16 reads ahead | 760; 858; 994 | 2,691; 2,968; 3,251 | 0.28; 0.29; 0.31 |
+
+The big workers use no more CPU time, so their threads wait. **We have not found for what.** Our first guess was the busy host on which
+we had measured before. These are alternating runs of `bench/compare/threads.py --suites reads`
 at 85b6e45, on 16 cores of a host that had 50 to 100 other threads ready to run. The records are in `io-threads/busy-host.jsonl`.
 
 | MB/s of blocks that were not cached | One worker of 16 threads | 16 workers | Ratio |
@@ -50,11 +69,10 @@ at 85b6e45, on 16 cores of a host that had 50 to 100 other threads ready to run.
 | Own disk, 16 reads ahead | 1,749; 1,567; 1,237 | 2,973; 2,812; 2,823 | 0.59; 0.56; 0.44 |
 | One peer, 16 reads ahead | 913; 979; 848 | 1,342; 2,512; 1,264 | 0.68; 0.39; 0.67 |
 
-On such a host a thread can lose its core while it holds the lock, which stops a whole worker; 16 workers don't have that problem. In a profile
+On such a host a thread can lose its core while it holds the lock, which stops a whole worker; 16 workers don't have that problem.
+But the idle host's ratios are no better, so that guess was wrong. In a profile
 of the single worker, a third of the samples were in the kernel's switching and waking of threads. Spinning for the lock nine times as long was
 inconclusive, and was not kept: in three pairs of runs it was slower with prefetching, and two of three were faster without.
-
-The host was too busy to compare the main job's shapes by wall time. `threads.py --suites jobs` does that.
 
 ## Not built: runs of blocks in one request
 

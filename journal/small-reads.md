@@ -44,6 +44,10 @@ a block that has only been partly written. Writes find it as they find any entry
 A quarter of the records are on the reader's own disk and cost nothing. Nearly all bytes of the single reads are the one
 block in fifteen that comes back by chance and is then fetched whole.
 
+**The first mark is missed in short epochs.** On eight machines a worker made only about 60 single reads in the epoch, and each moved
+19 KB ([the record](patterns/eight-machines.json)). The count of second misses starts anew in each epoch, and takes more reads than that to
+settle. `gather` moved the same bytes there as here.
+
 ## What an independent check found
 
 A transposition in Python gathered 1.5 million indices in one call, and made 52,000 disk reads where the same indices in order

@@ -79,7 +79,7 @@ with twelve workers fighting at once, passed without the fix; the one that we ke
 
 ## Where it stands
 
-All of these ran on 16 cores of a host whose load was 40 to 190, so they scatter widely. **No run was made on a quiet host, or on several machines.**
+All of these ran on 16 cores of a host whose load was 40 to 190, so they scatter widely. One later run on separate machines is at the end.
 
 | Mark | Measured | |
 |---|---|---|
@@ -101,3 +101,16 @@ stripes of a busy extent to other workers would, and was not built. `scatter` do
 
 **Dense claims beyond a quarter of the cache spill again,** a whole extent at a time. For 8-byte records and up to 15 workers, that is from an
 array of about three times the caches, by our estimate. Each call then costs time in proportion to the extents that it touches, and large calls are the remedy.
+
+## On eight machines
+
+One run of `bench patterns` at 861fa5e, on 8 two-core VMs with a worker on each ([the record](patterns/eight-machines.json)). Each call has
+16 cases. One of the 80 was over its bound, where 7 were on the busy host. The bounds are wider here, since a round trip takes longer.
+
+| Time over the bound | Median | Worst | The worst case |
+|---|---|---|---|
+| single writes | 0.25 | 0.41 | 8 B, shuffled |
+| `scatter` | 0.35 | 0.69 | 8 B, shuffled |
+| `accumulate` | 0.39 | **1.01** | 1,000 B, round-robin |
+| single reads | 0.19 | 0.31 | 20,000 B, round-robin |
+| `gather` | 0.06 | 0.22 | 64 B, in order |

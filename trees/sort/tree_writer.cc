@@ -1,5 +1,9 @@
 #include "trees/sort/tree_writer.h"
 
+#include <malloc.h>
+
+#include <absl/cleanup/cleanup.h>
+
 #include "trees/memory/local_tree.h"
 #include "trees/passes/arrays.h"
 
@@ -9,6 +13,9 @@ namespace {
 /// Checking out blocks costs less in batches. One takes at most this part of a thread's memory.
 constexpr std::uint64_t kMaxBatchBlocks = 8;
 constexpr std::uint64_t kMemoryOverBatch = 32;
+/// The nodes of a bucket this large take megabytes, and so does its solver's overflow. The
+/// allocator keeps such buffers when they are freed, and rarely finds a use for the holes.
+constexpr std::uint64_t kTrimmedBucketPoints = 1 << 19;
 
 std::uint64_t batch_blocks(const Tree& tree) {
   const std::uint64_t block_bytes = tree.points.sources().records_per_block() * sizeof(SourcePoint);
@@ -73,6 +80,9 @@ void TreeWriter::expect(std::uint64_t bucket) const {
 void TreeWriter::write(Phase& phase, std::uint64_t bucket, std::span<const Point> points,
                        std::span<std::uint64_t> workspace) const {
   expect(bucket);
+  const absl::Cleanup trim = [&] {
+    if (points.size() >= kTrimmedBucketPoints) malloc_trim(0);
+  };
   LocalTree local;
   std::uint32_t min_leaf_points = 1;
   for (const bool is_last_try : {false, true}) {

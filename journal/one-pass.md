@@ -83,7 +83,12 @@ are written with the moved points. That saves a sweep that read 51 bytes and wro
 That did not bound the memory: one run of the default job went 98 MiB beyond the cache, and one with caches of 1,280 MB went 92. The
 solver gives memory back only between leaves, and a leaf of far-apart arrivals opens the sources around each of its points. Arrivals that are
 few, or left over, now get leaves of 16 points. With 100 million points in 4 caches of 2,500 MB, the most that one leaf opened fell from 6 to
-4 MiB. The two large cases did not repeat on that host, so it is not shown that this was their cause.
+4 MiB. But that was not the cause: on 8 VMs a worker with 1,280 MB still went 102 MiB beyond it.
+
+A heap profile showed a live peak of only 36 MiB, in arenas of 71. glibc raises its threshold for `mmap` when a large
+buffer is freed, and from then on keeps freed buffers of 1.3 to 2 MB, such as a bucket's nodes. With
+`MALLOC_MMAP_THRESHOLD_` at 1 MiB the VMs stayed 2 MiB below the cache (191 s), but a library should not change its user's
+allocator. So the tree writer calls `malloc_trim` after each large bucket, which gave 18 MiB (196 s, on another 8 VMs; single runs).
 
 The arrivals then caused most of the reads that a thread waits for. So each batch of them is now made one
 batch early, and the scout looks for its sources meanwhile. The first form scouted around their leaves, as

@@ -33,7 +33,8 @@ The main job on 32 cores at 1f44c47, with `--scrub-rate 0` and with the default,
 The host's speed changed by a quarter during these runs. The ratios of neighbouring runs are 1.01, 1.01, 1.06,
 0.79, 1.02 and 0.92, with a median of 1.01, so this shows no more than that the cost is small. Arithmetic says
 more. Four machines read 32 MiB/s, which in 30 s is 1 GB. The job itself moves about 54 GB, so that is under 2% of
-its disk traffic, and checksumming it takes a tenth of a second of CPU time.
+its disk traffic, and checksumming it takes a tenth of a second of CPU time. One pair of runs on 8 two-core VMs at 861fa5e
+took 240.7 s without it and 246.3 s with it, which is 1.02 and within their noise.
 
 ## What went wrong
 

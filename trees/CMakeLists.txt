@@ -45,7 +45,7 @@ endforeach()
 # third party's headers.
 set(installed_headers
     generate.h load.h memory_tree.h motion.h node.h pair_counts.h point.h point_set.h sweep.h
-    point_results.h shuffle.h traversal.h tree.h sort/plan_layout.h
+    point_results.h shuffle.h space.h traversal.h tree.h sort/plan_layout.h
     passes/arrays.h passes/pass.h passes/thread_scratch.h
     knn/knn.h knn/search.h
     gravity/direct.h gravity/simulation.h gravity/solver.h gravity/tree_forces.h

@@ -18,6 +18,7 @@ struct LoadedRuns;
 struct LoadedPoints {
   std::shared_ptr<const LoadedRuns> contents;  ///< Opaque.
 
+  const Space& space() const;
   /// Collective. For points that will not be built into a tree after all.
   void drop() const;
 };
@@ -37,9 +38,10 @@ struct PointOrigin {
 
 /// Reads a sample of the source, cuts space into buckets by it, and then stores every point once,
 /// in arrays whose names start with `name`. If a coordinate is not usable, it drops those again and
-/// throws UnusableRow with the first such row.
+/// throws UnusableRow with the first such row. In a periodic `space` the positions are wrapped.
 LoadedPoints load_points(Job& job, const std::string& name, std::uint64_t count,
-                         const PointSource& source, const PointOrigin& origin = {});
+                         const PointSource& source, const PointOrigin& origin = {},
+                         const Space& space = {});
 /// The same from a set, which is consumed.
 LoadedPoints load_points(Job& job, const PointSet& set);
 

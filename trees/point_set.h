@@ -3,7 +3,7 @@
 
 #include "epocharray/job.hpp"
 #include "trees/passes/layout.h"
-#include "trees/point.h"
+#include "trees/space.h"
 
 namespace epocharray::trees {
 
@@ -11,6 +11,7 @@ struct PointSet {
   std::string name;  ///< The names of trees that are made from it start with this.
   Layout layout;
   Array<Point> points;
+  Space space = {};
 
   /// Collective.
   void drop() const { points.drop(); }

@@ -14,6 +14,7 @@ class Migration;
 struct Tree {
   std::string name;
   Layout layout;
+  Space space;
   TreeShape shape;
   Buckets buckets;
   PointColumns points;  ///< In the order of the leaves.

@@ -275,7 +275,7 @@ DiskBudget StepPasses::budget() const {
 PassResults StepPasses::move_into_tree(const DiskBudget& budget, const Buckets& buckets) const {
   const Tree& old = saved.old;
   EA_CHECK(old.migration->dt() == saved.step.dt);
-  TreeWriter writer(job, {old.name, old.layout, old.shape, buckets}, old.points.name(),
+  TreeWriter writer(job, {old.name, old.layout, old.space, old.shape, buckets}, old.points.name(),
                     saved.step.next_dt);
   const ThreadScratch scratch(job,
                               buckets.most_points() * (sizeof(Point) + LocalTree::kWorkspaceBytes));
@@ -303,7 +303,7 @@ PassResults StepPasses::move_into_set(const DiskBudget& budget) const {
   const Tree& old = saved.old;
   const Layout& layout = old.layout;
   const Array<Point> output = fresh_array<Point>(job, old.name + ".moved", layout.points);
-  saved.settled = {old.name, layout, output};
+  saved.settled = {old.name, layout, output, old.space};
   const Schedule schedule = budget.schedule(layout.items());
   BatchPass batches(job, old, std::bind_front(&Layout::item, &layout));
   const auto body = [&](Phase& phase, std::uint64_t item) {

@@ -142,8 +142,9 @@ Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape,
     throw UsageError(fmt::format("{} points of '{}' can't be told apart: are their ids unique?",
                                  loaded.buckets.most_points(), loaded.name));
   }
-  TreeWriter writer(job, {loaded.name, loaded.layout, shape, std::move(loaded.buckets)}, "",
-                    next_dt);
+  TreeWriter writer(job,
+                    {loaded.name, loaded.layout, loaded.space, shape, std::move(loaded.buckets)},
+                    "", next_dt);
   GroupBuilder(job, writer, loaded.runs, loaded.plan).run();
   writer.tree().nodes.put_top(job, writer.tree().buckets, shape.summarizer);
   job.phase("drop the runs of " + loaded.name, [&](Phase&) { loaded.runs.drop(); });

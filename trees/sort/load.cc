@@ -20,22 +20,45 @@ constexpr std::uint64_t kMaxPhases = 4;
 /// A load that consumes its input needs several, since only a commit gives the disk back.
 constexpr int kConsumingPhases = 3;
 
+void wrap(const Space& space, std::span<Point> points) {
+  for (Point& point : points) point.position = space.wrap(point.position);
+}
+
+PointSource wrapping(const Space& space, const PointSource& source) {
+  if (!space.periodic()) return std::cref(source);
+  return [&](std::uint64_t first, std::span<Point> points) {
+    source(first, points);
+    wrap(space, points);
+  };
+}
+
+PointOrigin wrapping(const Space& space, const PointOrigin& origin) {
+  PointOrigin result = origin;
+  if (!space.periodic() || !origin.pick) return result;
+  result.pick = [&](std::span<const std::uint64_t> rows, std::span<Point> points) {
+    origin.pick(rows, points);
+    wrap(space, points);
+  };
+  return result;
+}
+
 /// Each item of its pass reads consecutive rows of the source, and stores them as one run.
 class Load {
  public:
   Job& job;
   const std::string& name;
   const Layout& layout;
-  const PointSource& source;
-  const PointOrigin& origin;
+  const Space& space;
+  const PointSource source;
+  const PointOrigin origin;
   /// If set, it is called for the rows of each run, which will not be read again.
   std::function<void(Range rows)> consume = nullptr;
   const SortPlan plan{layout, job.block_bytes() / sizeof(Point)};
 
   LoadedPoints run() const {
     const Buckets buckets = choose_buckets(job, name, layout, source, origin);
-    return {
-        std::make_shared<LoadedRuns>(LoadedRuns{name, layout, plan, buckets, write_runs(buckets)})};
+    return {std::make_shared<LoadedRuns>(
+        LoadedRuns{name, layout, space, plan, buckets, write_runs(buckets)})};
   }
 
  private:
@@ -104,11 +127,14 @@ class Load {
 
 }  // namespace
 
+const Space& LoadedPoints::space() const { return contents->space; }
+
 void LoadedPoints::drop() const { contents->drop(); }
 
 LoadedPoints load_points(Job& job, const std::string& name, std::uint64_t count,
-                         const PointSource& source, const PointOrigin& origin) {
-  return Load{job, name, plan_layout(job, name, count), source, origin}.run();
+                         const PointSource& source, const PointOrigin& origin, const Space& space) {
+  const Layout layout = plan_layout(job, name, count);
+  return Load{job, name, layout, space, wrapping(space, source), wrapping(space, origin)}.run();
 }
 
 LoadedPoints load_points(Job& job, const PointSet& set) {
@@ -125,7 +151,14 @@ LoadedPoints load_points(Job& job, const PointSet& set) {
         set.points.get_scattered(ranges, points);
       }};
   const auto discard = [&](Range rows) { set.points.discard(rows); };
-  LoadedPoints loaded = Load{job, set.name, set.layout, source, origin, discard}.run();
+  LoadedPoints loaded = Load{job,
+                             set.name,
+                             set.layout,
+                             set.space,
+                             wrapping(set.space, source),
+                             wrapping(set.space, origin),
+                             discard}
+                            .run();
   set.drop();
   return loaded;
 }

@@ -3,6 +3,7 @@
 
 #include "trees/exchange/runs.h"
 #include "trees/sort/sort_plan.h"
+#include "trees/space.h"
 #include "trees/stored/buckets.h"
 
 namespace epocharray::trees {
@@ -10,6 +11,7 @@ namespace epocharray::trees {
 struct LoadedRuns {
   std::string name;  ///< Its arrays' names, and those of the tree made from it, start with this.
   Layout layout;
+  Space space;
   SortPlan plan;
   Buckets buckets;  ///< Without their sizes.
   Runs runs;        ///< By bucket or, if the plan has two levels, by district.

@@ -73,14 +73,4 @@ void add_names_option(CLI::App& app, const std::string& name, std::vector<std::s
   app.add_option(name, names, help)->delimiter(',')->allow_extra_args(false)->type_name("A,B");
 }
 
-void add_units_option(CLI::App& app, const std::string& name, std::vector<std::string>& units) {
-  add_names_option(app, name, units,
-                   "Units that the file lacks or has wrong, as in ra=rad,dec=rad");
-  app.get_option(name)->type_name("A=UNIT,B=UNIT");
-}
-
-void add_open_flag(CLI::App& app, bool& open_boundaries) {
-  app.add_flag("--open", open_boundaries, "Ignore the box in a header: space is not periodic");
-}
-
 }  // namespace epocharray::cli

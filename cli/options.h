@@ -21,11 +21,6 @@ void add_time_option(CLI::App& app, const std::string& name, std::chrono::millis
 void add_names_option(CLI::App& app, const std::string& name, std::vector<std::string>& names,
                       const std::string& help);
 
-/// Takes "ra=rad,dec=rad".
-void add_units_option(CLI::App& app, const std::string& name, std::vector<std::string>& units);
-/// --open, which `knn` and `nbody` share.
-void add_open_flag(CLI::App& app, bool& open_boundaries);
-
 /// Checks for an option. Those of CLI11 quote the largest double, with all its 309 digits.
 CLI::Validator above_zero();
 /// An unsigned option needs it too, or -1 would be taken for the largest number.

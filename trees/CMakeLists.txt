@@ -50,6 +50,7 @@ set(installed_headers
     knn/knn.h knn/search.h
     gravity/direct.h gravity/simulation.h gravity/solver.h gravity/tree_forces.h
     tables/combine.h tables/dtype.h files/input.h files/output.h tasks/tasks.h
+    files/body_output.h tasks/inputs.h
 
     integers.h memory/planes.h memory/sources.h passes/layout.h passes/schedule.h
     passes/offsets.h stored/buckets.h stored/node_array.h stored/point_columns.h

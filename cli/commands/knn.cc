@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include "launch/launcher_link.h"
-#include "options.h"
+#include "point_options.h"
 #include "trees/knn/search.h"
 #include "trees/tasks/tasks.h"
 #include "worker_program.h"
@@ -14,7 +14,7 @@ using namespace trees;
 
 int run(KnnTask task) {
   Job job = Job::join();
-  task.explain = [&](const std::string& line) { print_once(job, line); };
+  task.input.explain = [&](const std::string& line) { print_once(job, line); };
   const KnnOutcome outcome = run_knn(job, task);
   report_result(fmt::format("wrote the neighbours of {} points to {}{}", outcome.rows,
                             task.output.name,
@@ -22,30 +22,17 @@ int run(KnnTask task) {
   return 0;
 }
 
-void add_column_options(CLI::App& app, const std::string& prefix, ColumnChoice& columns) {
-  add_names_option(app, prefix + "position", columns.position,
-                   "The columns with the coordinates, as in x,y,z");
-  add_names_option(app, prefix + "sky", columns.sky,
-                   "Or those with RA and Dec, and perhaps a distance or parallax");
-  add_units_option(app, prefix + "units", columns.units);
-}
-
 }  // namespace
 
 Action define_knn(CLI::App& app) {
   auto task = std::make_shared<KnnTask>();
-  app.add_option("input", task->queries.name,
-                 "A stored array, or FILE or FILE:PART, as for `import`")
-      ->required();
+  add_point_options(app, task->queries, task->input);
   app.add_option("-k", task->k, "How many neighbours")
       ->check(CLI::Range(1, kMaxNeighbours))
       ->capture_default_str();
   app.add_option("-o,--output", task->output.name, "A .h5, .npy, .fits or .csv file")->required();
-  add_column_options(app, "--", task->queries.columns);
-  app.add_option("--reference", task->references.name, "Search among these points: a cross-match");
-  add_column_options(app, "--reference-", task->references.columns);
+  add_reference_options(app, task->references, "Search among these points: a cross-match");
   app.add_flag("--kth-only", task->kth_only, "Write only each point's distance to its k-th");
-  add_open_flag(app, task->open_boundaries);
   app.footer(
       "The output has `ids` and `distances`, N x k, nearest first, in the input's order. An\n"
       "id is a row's number, from 0. Of equally distant points the lower id comes first.\n"

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "launch/launcher_link.h"
-#include "options.h"
+#include "point_options.h"
 #include "trees/tasks/tasks.h"
 #include "worker_program.h"
 
@@ -56,7 +56,7 @@ int run(const Options& options) {
     worst_change = std::max(worst_change, std::abs(energy_change(first, last)));
     print_once(job, describe(first, last));
   };
-  task.explain = [&](const std::string& line) { print_once(job, line); };
+  task.input.explain = [&](const std::string& line) { print_once(job, line); };
   const auto [rows, constant] = run_nbody(job, task);
 
   const nlohmann::ordered_json figures{{"points", rows},
@@ -76,24 +76,13 @@ int run(const Options& options) {
 Action define_nbody(CLI::App& app) {
   auto options = std::make_shared<Options>();
   gravity::Simulation& simulation = options->task.simulation;
-  app.add_option("input", options->task.bodies.name,
-                 "A file or a stored array: N x 3, or records with a `position`, and perhaps a "
-                 "`velocity` (or else 0) and a `mass` (or else 1)")
-      ->required();
+  add_point_options(app, options->task.bodies, options->task.input);
+  add_dynamics_options(app, options->task.bodies.columns);
   app.add_option("-o,--output", options->task.output.name,
                  "A .h5, .npy, .fits or .csv file for the final points");
-  ColumnChoice& columns = options->task.bodies.columns;
-  add_names_option(app, "--position", columns.position,
-                   "The columns with the coordinates, if they have unusual names");
-  add_names_option(app, "--velocity", columns.velocity,
-                   "Those with the velocity; or 0, for bodies at rest");
-  app.add_option("--mass", columns.mass,
-                 "The column with the mass; or a number, the mass of every body");
-  add_units_option(app, "--units", columns.units);
   app.add_option(
       "--G", options->task.gravitational_constant,
       "The gravitational constant; by default from the input's units, or 1 if it has none");
-  add_open_flag(app, options->task.open_boundaries);
   app.add_option("--steps", simulation.steps, "Leapfrog steps; 0 only reports the energy")
       ->check(not_negative())
       ->capture_default_str();

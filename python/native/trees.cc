@@ -40,7 +40,12 @@ void knn(Session& session, const PointInput& queries, const PointInput& referenc
          const py::function& explain) {
   const auto call_explain = [&](const std::string& line) { call_back(explain, printable(line)); };
   session.call([&](Job& job) {
-    run_knn(job, {queries, references, k, kth_only, output, open_boundaries, call_explain});
+    run_knn(job, {queries,
+                  references,
+                  k,
+                  kth_only,
+                  output,
+                  {.open = open_boundaries, .explain = call_explain}});
   });
 }
 
@@ -57,8 +62,7 @@ void nbody(Session& session, const PointInput& bodies, std::uint64_t steps, doub
     run_nbody(job, {bodies,
                     {{softening, accuracy}, steps, dt, call_report},
                     output,
-                    open_boundaries,
-                    call_explain,
+                    {.open = open_boundaries, .explain = call_explain},
                     gravitational_constant});
   });
 }

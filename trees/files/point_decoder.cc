@@ -225,6 +225,16 @@ void PointDecoder::convert_lengths_to(const std::string& unit) {
   units_.length = unit;
 }
 
+std::optional<Position> PointDecoder::box() const {
+  std::optional<Position> box = position_.empty() ? std::nullopt : header().box;
+  for (int axis = 0; box && axis < 3; ++axis) (*box)[axis] *= position_[axis].factor;
+  return box;
+}
+
+void PointDecoder::scale_velocities(double factor) {
+  for (Field& field : velocity_) field.factor *= factor;
+}
+
 // ---- Reading
 
 double PointDecoder::Field::in(const std::byte* row) const {
@@ -292,15 +302,23 @@ void PointDecoder::decode(std::uint64_t first_row, std::span<const std::byte> ro
     points[i] = {.id = first_row + i, .position = position_in(row), .mass = mass_in(row)};
     for (std::size_t axis = 0; axis < velocity_.size(); ++axis) {
       points[i].velocity[axis] = float(velocity_[axis].in(row));
+      if (!std::isfinite(points[i].velocity[axis])) points[i].position[0] = NAN;
     }
+    if (!(points[i].mass >= 0)) points[i].position[0] = NAN;
   }
 }
 
 LoadedPoints load_points(Job& job, const std::string& name, const PointDecoder& decoder) try {
   return load_points(job, name, decoder.table().rows,
-                     std::bind_front(&PointDecoder::read, &decoder), decoder.origin());
+                     std::bind_front(&PointDecoder::read, &decoder), decoder.origin(),
+                     decoder.space());
 } catch (const UnusableRow& error) {
-  if (!decoder.has_sky_coordinates()) throw;
+  if (!decoder.has_sky_coordinates()) {
+    throw UnusableRow(
+        fmt::format("{}; or a velocity or mass that is missing or beyond float32, or a mass below "
+                    "0. A mass must be 0, or from 1.2e-38 to 3.4e38",
+                    error.what()));
+  }
   throw UnusableRow(fmt::format(
       "{}; or an angle beyond 360 or 90 degrees, or a distance or parallax below 0", error.what()));
 }

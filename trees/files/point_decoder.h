@@ -3,6 +3,7 @@
 
 #include "trees/files/column_choice.h"
 #include "trees/load.h"
+#include "trees/space.h"
 
 namespace epocharray::trees {
 
@@ -23,8 +24,19 @@ class PointDecoder {
                         Dynamics dynamics = Dynamics::ignored);
   /// From now on, lengths are converted to that unit. Throws UsageError if they can't be.
   void convert_lengths_to(const std::string& unit);
+  /// `load_points` gives the points that space, and wraps them into it.
+  void set_space(const Space& space) { space_ = space; }
+  /// From now on, velocities are multiplied by that, before they are rounded to float32.
+  void scale_velocities(double factor);
 
+  const Space& space() const { return space_; }
+  const TableHeader& header() const { return table_->header; }
+  /// A point's mass times this is its mass in the table. It is a power of two, and 1 unless the
+  /// table's masses are too large or too small for float32.
+  double mass_scale() const { return mass_scale_; }
   const TableReader& table() const { return *table_; }
+  /// The header's, in the unit of the decoded positions. Sky coordinates have none.
+  std::optional<Position> box() const;
   const Units& units() const { return units_; }
   /// For the user: which columns it reads, and in which units.
   const std::string& description() const { return description_; }
@@ -34,7 +46,7 @@ class PointDecoder {
   /// Whether the points are directions, and so on the unit sphere.
   bool is_on_sky() const { return sky_.size() == 2; }
 
-  /// A value that is null, or that a Point can't hold, becomes NaN.
+  /// A row with a value that is missing or impossible gets a position of NaN.
   void read(std::uint64_t first_row, std::span<Point> points) const;
   void decode(std::uint64_t first_row, std::span<const std::byte> rows,
               std::span<Point> points) const;
@@ -76,6 +88,8 @@ class PointDecoder {
   Fields position_, sky_, velocity_, mass_;
   bool has_parallax_ = false;  // The third field of `sky_` is then the inverse of a distance.
   double common_mass_ = 1;     // If `mass_` is empty.
+  double mass_scale_ = 1;
+  Space space_;
   Units units_;
   std::string description_;
 };

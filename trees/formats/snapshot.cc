@@ -95,6 +95,15 @@ std::optional<double> gravitational_constant_of(hid_t file, const CodeUnits& uni
   return std::isnormal(constant) && constant > 0 ? std::optional(constant) : std::nullopt;
 }
 
+/// GADGET's lengths are over h, so its H0 is the same number whatever h is.
+double hubble_constant_of(hid_t file, const CodeUnits& units, const Cosmology& cosmology) {
+  if (const auto own = parameter(file, {"H0 [internal units]", "Hubble"})) return *own;
+  if (!(units.length > 0 && units.velocity > 0)) return 0;
+  const double in_cgs = parse_unit("100 km/s/Mpc")->in_cgs;
+  return in_cgs * units.length / units.velocity *
+         (swift_time_unit(file) ? cosmology.hubble_parameter : 1);
+}
+
 /// One of the `usual` units if it is that, and otherwise a multiple of the last.
 std::string spell_unit(double in_cgs, std::initializer_list<const char*> usual,
                        const char* suffix) {
@@ -135,7 +144,9 @@ Snapshot::Snapshot(hid_t file)
       .box = box_of(file),
       .gravitational_constant = gravitational_constant_of(file, units),
       .cosmology = cosmology_of(file)};
-  const std::optional<Cosmology>& cosmology = header_.cosmology;
+  std::optional<Cosmology>& cosmology = header_.cosmology;
+  if (cosmology) cosmology->hubble_constant = hubble_constant_of(file, units, *cosmology);
+  if (!cosmology && header_.is_snapshot) header_.time = parameter(file, {"Time"});
   const double hubble_parameter = parameter(file, {"HubbleParam"}).value_or(1);
   const bool has_h = !swift_time_unit(file) && hubble_parameter > 0 && hubble_parameter != 1;
   length_unit_ = spell_unit(units.length, {"pc", "kpc", "Mpc", "cm"}, has_h ? "/h" : "");

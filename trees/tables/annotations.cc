@@ -10,8 +10,11 @@
 
 namespace epocharray::trees {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Cosmology, scale_factor, hubble_parameter, omega_matter,
-                                   omega_lambda, velocity_exponent)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Cosmology, scale_factor, hubble_parameter,
+                                                omega_matter, omega_lambda, velocity_exponent,
+                                                hubble_constant)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ParticleKind, type, first_row, rows, common_mass, softening,
+                                   max_physical_softening)
 
 namespace {
 
@@ -54,6 +57,8 @@ std::string encode_annotations(const TableHeader& header, const Columns& columns
   put(json, "box", header.box);
   put(json, "G", header.gravitational_constant);
   put(json, "cosmology", header.cosmology);
+  put(json, "time", header.time);
+  if (!header.kinds.empty()) json["kinds"] = header.kinds;
   if (!header.other_particles.empty()) json["other_particles"] = header.other_particles;
   const std::vector<std::string> names = spelled_names(columns);
   for (std::size_t i = 0; i < columns.size(); ++i) {
@@ -72,6 +77,8 @@ void decode_annotations(const std::string& text, TableReader& table) try {
   get(json, "box", header.box);
   get(json, "G", header.gravitational_constant);
   get(json, "cosmology", header.cosmology);
+  get(json, "time", header.time);
+  header.kinds = json.value("kinds", header.kinds);
   header.other_particles = json.value("other_particles", header.other_particles);
   const Json units = json.value("units", Json::object()),
              nulls = json.value("nulls", Json::object());

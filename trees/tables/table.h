@@ -47,8 +47,26 @@ struct Cosmology {
   double omega_lambda = 0;
   /// A stored velocity times the scale factor to this power is the peculiar velocity.
   double velocity_exponent = 0;
+  /// H0, in the unit of the velocities over that of the positions. 0 if the units are not known.
+  double hubble_constant = 0;
 
   friend bool operator==(const Cosmology&, const Cosmology&) = default;
+};
+
+/// The rows that come from one group `PartTypeN` of a snapshot.
+struct ParticleKind {
+  int type = 0;  ///< The N.
+  std::uint64_t first_row = 0;
+  std::uint64_t rows = 0;
+  /// From the header's `MassTable`; 0 if each has its own.
+  double common_mass = 0;
+  /// The equivalent Plummer length, as the codes give it. It is comoving if the positions are. 0 if
+  /// the header has none.
+  double softening = 0;
+  /// A limit on the softening times the scale factor. 0 if there is none.
+  double max_physical_softening = 0;
+
+  friend bool operator==(const ParticleKind&, const ParticleKind&) = default;
 };
 
 /// What a file says of all of its rows, as far as that changes an answer. It stays with them
@@ -59,7 +77,12 @@ struct TableHeader {
   std::optional<std::array<double, 3>> box;  ///< The lengths of a box, which may be periodic.
   /// In the units of the positions, velocities and masses.
   std::optional<double> gravitational_constant;
+  /// If there is one, positions are comoving, and its scale factor tells the time.
   std::optional<Cosmology> cosmology;
+  /// Otherwise this does, in the unit of the positions over that of the velocities.
+  std::optional<double> time;
+  /// In the order of the rows, all of which they cover. None if the file is no snapshot.
+  std::vector<ParticleKind> kinds;
   /// The snapshot's kinds of particle that are not among these rows.
   std::vector<std::string> other_particles;
 

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "trees/files/input.h"
 #include "trees/passes/pass.h"
 #include "trees/tables/units.h"
 
@@ -12,6 +13,8 @@ namespace {
 
 using Units = PointDecoder::Units;
 
+/// A header may give its box as a float32.
+constexpr double kBoxRounding = 1e-6;
 constexpr char kExamplesOfG[] =
     "It is 43009.2 in kpc, km/s and 1e10 solar masses, and 43.0092 in Mpc";
 
@@ -73,34 +76,104 @@ GravitationalConstant infer_constant(const PointDecoder& input, bool has_chosen_
       kExamplesOfG));
 }
 
-}  // namespace
-
-std::string explain_input(const PointDecoder& input, bool open_boundaries) {
+std::string describe(const PointDecoder& input) {
   const TableReader& table = input.table();
   std::string line = fmt::format("{}: {}", table.origin, input.description());
-  if (input.has_sky_coordinates()) return line;
-  if (const auto& cosmology = table.header.cosmology; cosmology && cosmology->scale_factor != 1) {
+  const std::optional<Cosmology>& cosmology = table.header.cosmology;
+  if (!input.has_sky_coordinates() && cosmology && cosmology->scale_factor != 1) {
     line +=
         fmt::format("; lengths are comoving, at a scale factor of {:.6g}", cosmology->scale_factor);
   }
-  if (!table.header.box) return line;
-  if (open_boundaries) return line + "; its box is ignored";
+  return line;
+}
+
+void make_comparable(const PointDecoder& points, PointDecoder& references) {
+  if (points.is_on_sky() != references.is_on_sky()) {
+    throw UsageError(fmt::format("of {} and {}, one has directions and the other positions",
+                                 points.table().origin, references.table().origin));
+  }
+  if (!points.units().length.empty() && !references.units().length.empty()) {
+    references.convert_lengths_to(points.units().length);
+  }
+}
+
+/// The box that the headers agree on, if any has one.
+std::optional<Position> box_in_headers(const std::vector<PointDecoder>& sets) {
+  const std::optional<Position> first = sets.front().box(), second = sets.back().box();
+  for (int axis = 0; first && second && axis < 3; ++axis) {
+    if (std::abs((*first)[axis] / (*second)[axis] - 1) <= kBoxRounding) continue;
+    throw UsageError(fmt::format(
+        "{} has a box of {:.7g}, but {} one of {:.7g}. Choose with --box, or give --open",
+        sets.front().table().origin, fmt::join(*first, " x "), sets.back().table().origin,
+        fmt::join(*second, " x ")));
+  }
+  return first ? first : second;
+}
+
+Space given_space(const InputOptions& options, const PointDecoder& points) {
+  const std::vector<double>& box = options.box;
+  if (options.open) throw UsageError("give either --box or --open, not both");
+  if (points.is_on_sky()) {
+    throw UsageError(points.table().origin + ": it has directions, and the sky has no --box");
+  }
+  if (box.size() != 1 && box.size() != 3) {
+    throw UsageError(fmt::format("--box takes one length or three, not {}", box.size()));
+  }
+  return Space({box.front(), box[box.size() / 2], box.back()});
+}
+
+void choose_space(const InputOptions& options, OpenedInputs& inputs) {
+  if (!options.box.empty()) {
+    inputs.space = given_space(options, inputs.points());
+  } else if (options.open) {
+    for (std::size_t i = 0; i < inputs.sets.size(); ++i) {
+      if (inputs.sets[i].box()) inputs.explanation[i] += "; its box is ignored";
+    }
+  } else if (const std::optional<Position> box = box_in_headers(inputs.sets)) {
+    inputs.space = Space(*box);
+  }
+  if (!inputs.space.periodic()) return;
+  inputs.explanation.push_back(
+      fmt::format("space is a periodic box of {:.9g}, {}", fmt::join(inputs.space.lengths(), " x "),
+                  options.box.empty() ? "from the header (--open turns that off)" : "as given"));
+  for (PointDecoder& set : inputs.sets) set.set_space(inputs.space);
+}
+
+}  // namespace
+
+OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& references,
+                         const InputOptions& options, PointDecoder::Dynamics dynamics) {
+  OpenedInputs inputs;
+  inputs.sets.emplace_back(open_table(job, points.name), points.columns, dynamics);
+  if (!references.name.empty()) {
+    inputs.sets.emplace_back(open_table(job, references.name), references.columns, dynamics);
+    make_comparable(inputs.sets[0], inputs.sets[1]);
+  }
+  for (const PointDecoder& set : inputs.sets) inputs.explanation.push_back(describe(set));
+  if (inputs.points().units().length.empty() != inputs.references().units().length.empty()) {
+    inputs.explanation.emplace_back(
+        "only one input has a unit of length, and the other is taken to be in the same");
+  }
+  choose_space(options, inputs);
+  return inputs;
+}
+
+void refuse_periodic(const OpenedInputs& inputs) {
+  if (!inputs.space.periodic()) return;
   throw UsageError(fmt::format(
-      "{}: its header has a box of {:.6g}, and periodic boundaries are not built yet. Give --open "
-      "to "
+      "{}: it has a box of {:.6g}, and periodic boundaries are not built yet. Give --open to "
       "treat space as open, which for a periodic box is wrong near its faces, and for all forces",
-      table.origin, fmt::join(*table.header.box, " x ")));
+      inputs.points().table().origin, fmt::join(inputs.space.lengths(), " x ")));
 }
 
 GravitationalConstant choose_gravitational_constant(const PointDecoder& input,
-                                                    const NbodyTask& task) {
-  const std::optional<double> given = task.gravitational_constant;
+                                                    const ColumnChoice& chosen,
+                                                    std::optional<double> given) {
   if (given && !(std::isfinite(*given) && *given >= 0)) {
     throw UsageError(fmt::format("--G must be finite and not below 0, not {}", *given));
   }
-  GravitationalConstant constant = given
-                                       ? GravitationalConstant{*given, false, {"as given"}}
-                                       : infer_constant(input, !task.bodies.columns.units.empty());
+  GravitationalConstant constant = given ? GravitationalConstant{*given, false, {"as given"}}
+                                         : infer_constant(input, !chosen.units.empty());
   std::vector<std::string>& lines = constant.explanation;
   lines[0] =
       fmt::format("G = {:.6g}, {}{}", constant.value, lines[0], describe_time_unit(input.units()));

@@ -1,13 +1,50 @@
-// What an input's header and units mean for a computation, and how the user is told.
+// How every science command opens its points: what their header and units mean for the computation,
+// and how the user is told.
 #pragma once
 
-#include "trees/tasks/tasks.h"
+#include "trees/files/point_decoder.h"
 
 namespace epocharray::trees {
 
-/// A line that says how the input is read. Throws UsageError if its header has a box, unless the
-/// user has asked for open boundaries.
-std::string explain_input(const PointDecoder& input, bool open_boundaries);
+struct PointInput {
+  std::string name;  ///< As for open_table.
+  ColumnChoice columns;
+};
+
+/// Called on every worker before the work begins, with each line that tells the user how the input
+/// was understood: which columns, in which units, with which G.
+using Explain = std::function<void(const std::string& line)>;
+
+/// What a user says about all inputs of a command.
+struct InputOptions {
+  /// One length or three, which make space periodic. By default they come from the header.
+  std::vector<double> box;
+  /// Space is open, although a header has a box.
+  bool open = false;
+  Explain explain = nullptr;
+};
+
+struct OpenedInputs {
+  /// The points, and then the references if there are any. They give lengths in the unit of the
+  /// first, and know the space. Give each to `load_points`.
+  std::vector<PointDecoder> sets;
+  Space space;
+  /// For `begin_task`.
+  std::vector<std::string> explanation;
+
+  const PointDecoder& points() const { return sets.front(); }
+  /// The points themselves, if no others were named.
+  const PointDecoder& references() const { return sets.back(); }
+};
+
+/// Collective. `references` may have no name. Throws UsageError if the two can't be compared, or if
+/// the options contradict each other.
+OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& references,
+                         const InputOptions& options,
+                         PointDecoder::Dynamics dynamics = PointDecoder::Dynamics::ignored);
+
+/// For a computation that has no periodic boundaries. Throws UsageError, which names --open.
+void refuse_periodic(const OpenedInputs& inputs);
 
 struct GravitationalConstant {
   double value = 1;
@@ -15,9 +52,11 @@ struct GravitationalConstant {
   /// Where it comes from, and what of a snapshot's physics is left out.
   std::vector<std::string> explanation;
 };
-/// Throws UsageError, which asks for --G, if the input has units that don't settle it.
+/// `chosen` is what the input was opened with. Throws UsageError, which asks for --G, if none is
+/// `given` and the input has units that don't settle it.
 GravitationalConstant choose_gravitational_constant(const PointDecoder& input,
-                                                    const NbodyTask& task);
+                                                    const ColumnChoice& chosen,
+                                                    std::optional<double> given);
 
 /// Collective. Declares the task, so that no run is resumed with another reading of its inputs, and
 /// then gives the lines to `explain`, if that is set.

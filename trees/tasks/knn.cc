@@ -4,8 +4,7 @@
 
 #include <cmath>
 
-#include "trees/files/input.h"
-#include "trees/tasks/inputs.h"
+#include "trees/tasks/tasks.h"
 
 namespace epocharray::trees {
 namespace {
@@ -15,35 +14,6 @@ SearchSettings settings_of(const KnnTask& task) { return {task.k, task.reference
 Columns columns_of(const KnnTask& task, const std::string& unit = "") {
   if (task.kth_only) return {{"distances", "<f8", {}, unit}};
   return {{"ids", "<i8", {uint64_t(task.k)}}, {"distances", "<f8", {uint64_t(task.k)}, unit}};
-}
-
-/// The queries, and the references if those are others.
-std::vector<PointDecoder> open_inputs(Job& job, const KnnTask& task) {
-  std::vector<PointDecoder> inputs;
-  inputs.emplace_back(open_table(job, task.queries.name), task.queries.columns);
-  if (task.references.name.empty()) return inputs;
-  inputs.emplace_back(open_table(job, task.references.name), task.references.columns);
-  if (inputs[0].is_on_sky() != inputs[1].is_on_sky()) {
-    throw UsageError(fmt::format("of {} and {}, one has directions and the other positions",
-                                 inputs[0].table().origin, inputs[1].table().origin));
-  }
-  if (!inputs[0].units().length.empty() && !inputs[1].units().length.empty()) {
-    inputs[1].convert_lengths_to(inputs[0].units().length);
-  }
-  return inputs;
-}
-
-std::vector<std::string> explanation_of(const std::vector<PointDecoder>& inputs,
-                                        const KnnTask& task) {
-  std::vector<std::string> lines;
-  for (const PointDecoder& input : inputs) {
-    lines.push_back(explain_input(input, task.open_boundaries));
-  }
-  if (inputs.front().units().length.empty() != inputs.back().units().length.empty()) {
-    lines.push_back(
-        "only one input has a unit of length, and the other is taken to be in the same");
-  }
-  return lines;
 }
 
 /// A query's result on its way to the output: its distances, and then its neighbours' ids. Those
@@ -138,7 +108,9 @@ std::vector<Tree> build_trees(Job& job, const std::vector<PointDecoder>& inputs,
 }  // namespace
 
 KnnOutcome run_knn(Job& job, const KnnTask& task) {
-  const std::vector<PointDecoder> inputs = open_inputs(job, task);
+  const OpenedInputs opened = open_inputs(job, task.queries, task.references, task.input);
+  refuse_periodic(opened);
+  const std::vector<PointDecoder>& inputs = opened.sets;
   const KnnOutcome outcome{inputs.front().table().rows, inputs.front().is_on_sky()};
   const TableReader& references = inputs.back().table();
   check_k(settings_of(task), outcome.rows > 0 ? references.rows : UINT64_MAX, references.origin);
@@ -148,7 +120,7 @@ KnnOutcome run_knn(Job& job, const KnnTask& task) {
       job,
       fmt::format("knn of '{}' among '{}' into '{}' (k {}, only the kth {})", task.queries.name,
                   task.references.name, task.output.name, task.k, task.kth_only),
-      explanation_of(inputs, task), task.explain);
+      opened.explanation, task.input.explain);
   const OutputTable output(
       job, task.output, outcome.rows,
       columns_of(task, outcome.in_degrees ? "deg" : inputs.front().units().length));

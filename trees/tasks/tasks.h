@@ -3,19 +3,10 @@
 #pragma once
 
 #include "trees/files/output.h"
-#include "trees/files/point_decoder.h"
 #include "trees/gravity/simulation.h"
+#include "trees/tasks/inputs.h"
 
 namespace epocharray::trees {
-
-struct PointInput {
-  std::string name;  ///< As for open_table.
-  ColumnChoice columns;
-};
-
-/// Called on every worker before the work begins, with each line that tells the user how the input
-/// was understood: which columns, in which units, with which G.
-using Explain = std::function<void(const std::string& line)>;
 
 struct KnnTask {
   PointInput queries;
@@ -25,9 +16,7 @@ struct KnnTask {
   bool kth_only = false;
   /// Gets `ids` and `distances`, nearest first, in the order of the queries.
   Destination output;
-  /// Take space to be open although a header has a box. Otherwise such an input is refused.
-  bool open_boundaries = false;
-  Explain explain = nullptr;
+  InputOptions input;
 };
 
 struct KnnOutcome {
@@ -41,9 +30,7 @@ struct NbodyTask {
   gravity::Simulation simulation;  ///< Its own gravitational constant is not used.
   /// If it has a name, it gets the final `point_columns()`, in the order of the input.
   Destination output;
-  /// Take space to be open although a header has a box. Otherwise such an input is refused.
-  bool open_boundaries = false;
-  Explain explain = nullptr;
+  InputOptions input;
   /// By default it follows from the input's units, and is 1 if that has none.
   std::optional<double> gravitational_constant;
 };

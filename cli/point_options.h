@@ -1,0 +1,17 @@
+// The options with which every science command names its points.
+#pragma once
+
+#include "options.h"
+#include "trees/tasks/inputs.h"
+
+namespace epocharray::cli {
+
+/// The input itself, --position, --sky and --units; and --box and --open, which hold for all
+/// inputs.
+void add_point_options(CLI::App& app, trees::PointInput& points, trees::InputOptions& options);
+/// --reference, with that `help`, and its own --reference-position and so on.
+void add_reference_options(CLI::App& app, trees::PointInput& references, const std::string& help);
+/// --velocity and --mass.
+void add_dynamics_options(CLI::App& app, trees::ColumnChoice& columns);
+
+}  // namespace epocharray::cli

@@ -7,7 +7,8 @@ find_package(pybind11 2.10 REQUIRED CONFIG)
 set(package ${PROJECT_BINARY_DIR}/python/epocharray)
 
 Python_add_library(python_native MODULE WITH_SOABI native/arrays.cc native/errors.cc native/forks.cc
-                   native/job.cc native/module.cc native/session.cc native/trees.cc)
+                   native/files.cc native/job.cc native/module.cc native/options.cc
+                   native/science.cc native/session.cc)
 target_link_libraries(python_native PRIVATE absl::cleanup ea_tree_tasks pybind11::headers)
 target_compile_definitions(python_native PRIVATE EPOCHARRAY_VERSION="${PROJECT_VERSION}")
 target_link_options(python_native PRIVATE -Wl,--exclude-libs,ALL)

@@ -12,10 +12,14 @@ namespace {
 
 using namespace trees;
 
-int run(KnnTask task) {
+int run(KnnTask task, bool json) {
   Job job = Job::join();
   task.input.explain = [&](const std::string& line) { print_once(job, line); };
   const KnnOutcome outcome = run_knn(job, task);
+  if (json) {
+    report_result(fmt::format(R"({{"points":{}}})", outcome.rows));
+    return 0;
+  }
   report_result(fmt::format("wrote the neighbours of {} points to {}{}", outcome.rows,
                             task.output.name,
                             outcome.in_degrees ? ", with angles in degrees" : ""));
@@ -33,6 +37,8 @@ Action define_knn(CLI::App& app) {
   app.add_option("-o,--output", task->output.name, "A .h5, .npy, .fits or .csv file")->required();
   add_reference_options(app, task->references, "Search among these points: a cross-match");
   app.add_flag("--kth-only", task->kth_only, "Write only each point's distance to its k-th");
+  auto json = std::make_shared<bool>();
+  app.add_flag("--json", *json, "End with the number of points as one line of JSON");
   app.footer(
       "The output has `ids` and `distances`, N x k, nearest first, in the input's order. An\n"
       "id is a row's number, from 0. Of equally distant points the lower id comes first.\n"
@@ -43,7 +49,7 @@ Action define_knn(CLI::App& app) {
       "          epocharray knn stars.csv --sky alpha,delta --reference gaia.fits -k 1 -o "
       "m.csv\n"
       "          epocharray knn snap_099.0.hdf5:PartType1 --open -k 32 --kth-only -o radii.npy");
-  return worker_program(app, {.takes_whole_host = true}, [task] { return run(*task); });
+  return worker_program(app, {.takes_whole_host = true}, [=] { return run(*task, *json); });
 }
 
 }  // namespace epocharray::cli

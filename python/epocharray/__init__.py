@@ -17,14 +17,15 @@ from .array import Array
 from .attributes import Attributes
 from .errors import (CacheExhausted, DataUnavailable, EpochAborted, Error, Fenced, JobFailed,
                      OutOfDisk, Overlap, UsageError)
+from .files import export, import_file
 from .job import Job, join
 from .phase import Phase, Results
-from .trees import Totals, export, import_file, knn, nbody
+from .science import Run, Totals, knn, nbody
 
 __version__ = _native.version
 __all__ = [
     "join", "Job", "Accumulator", "Array", "Attributes", "Phase", "Results",
-    "import_file", "export", "knn", "nbody", "Totals",
+    "import_file", "export", "knn", "nbody", "Run", "Totals",
     "Error", "Overlap", "EpochAborted", "Fenced", "CacheExhausted", "OutOfDisk", "DataUnavailable",
     "UsageError", "JobFailed",
 ]

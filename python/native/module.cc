@@ -8,5 +8,6 @@ PYBIND11_MODULE(_native, module) {
   translate_errors();
   bind_arrays(module);
   bind_job(module);
-  bind_trees(module);
+  bind_files(module);
+  bind_science(module);
 }

@@ -80,6 +80,7 @@ std::span<const std::byte> bytes_of(const py::array& array);
 
 void bind_arrays(py::module_& module);
 void bind_job(py::module_& module);
-void bind_trees(py::module_& module);
+void bind_files(py::module_& module);
+void bind_science(py::module_& module);
 
 }  // namespace epocharray::python

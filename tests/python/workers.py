@@ -346,6 +346,9 @@ def trees(job):
     from scipy.spatial import cKDTree
     points = ea.import_file(job, pathlib.Path("points.npy"), "points")
     neighbours = ea.knn(job, points, k=3)
+    from_memory = ea.knn(job, np.load("points.npy"), k=3, output="from_memory")
+    job.phase("compare", lambda _: np.testing.assert_array_equal(from_memory[:], neighbours[:]))
+    from_memory.drop()
     history = ea.nbody(job, points, steps=2, dt=1e-6, softening=0.1, output="moved")
     ea.export(job["moved"], "moved.h5", columns="id,position")
     with raises(ea.UsageError, match="absent.fits: No such file"):

@@ -298,9 +298,10 @@ class FitsReader : public TableReader {
 }  // namespace
 
 std::shared_ptr<const TableReader> open_fits(Job& job, const Location& location) {
-  return concatenate(job, location.paths, [part = location.part](const std::string& path) {
-    return std::make_shared<FitsReader>(path, part);
-  });
+  return concatenate(job.threads(), location.paths,
+                     [part = location.part](const std::string& path) {
+                       return std::make_shared<FitsReader>(path, part);
+                     });
 }
 
 }  // namespace epocharray::trees

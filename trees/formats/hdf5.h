@@ -9,6 +9,8 @@ namespace epocharray::trees {
 /// The part is a dataset, or a group whose datasets become the columns. One file of a GADGET or
 /// SWIFT snapshot stands for all of them.
 std::shared_ptr<const TableReader> open_hdf5(Job& job, const Location& location);
+/// The same without a job, for that many threads to read.
+std::shared_ptr<const TableReader> open_hdf5_alone(const Location& location, int threads = 1);
 
 /// One contiguous dataset for each column. A column without a name becomes the dataset `data`.
 std::vector<Placement> create_hdf5(const std::string& path, std::uint64_t rows, const Columns&,

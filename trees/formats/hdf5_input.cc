@@ -191,8 +191,12 @@ Location completed(Location location) {
 }  // namespace
 
 std::shared_ptr<const TableReader> open_hdf5(Job& job, const Location& location) {
+  return open_hdf5_alone(location, job.threads());
+}
+
+std::shared_ptr<const TableReader> open_hdf5_alone(const Location& location, int threads) {
   const auto [paths, part] = completed(location);
-  auto table = concatenate(job, paths, std::bind_front(open_one, part));
+  auto table = concatenate(threads, paths, std::bind_front(open_one, part));
   const auto held = lock();
   Snapshot(*open_for_reading(paths[0])).check_is_whole(part, *table);
   return table;

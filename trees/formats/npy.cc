@@ -108,7 +108,7 @@ std::string header_for(std::uint64_t rows, const Columns& columns, const std::st
 
 std::shared_ptr<const TableReader> open_npy(Job& job, const Location& location) {
   check_has_no_part(location);
-  return concatenate(job, location.paths,
+  return concatenate(job.threads(), location.paths,
                      [](const std::string& path) { return std::make_shared<NpyReader>(path); });
 }
 

@@ -144,12 +144,12 @@ void merge_annotations(const TableReader& file, TableReader& whole) {
   }
 }
 
-std::shared_ptr<const TableReader> concatenate(const Job& job, std::vector<std::string> paths,
+std::shared_ptr<const TableReader> concatenate(int threads, std::vector<std::string> paths,
                                                OpenOne open) {
   if (paths.size() == 1) {
     if (auto only = open(paths[0])) return only;
   }
-  return std::make_shared<Concatenation>(std::move(paths), std::move(open), job.threads() + 1);
+  return std::make_shared<Concatenation>(std::move(paths), std::move(open), threads + 1);
 }
 
 std::shared_ptr<const TableReader> select_columns(std::shared_ptr<const TableReader> table,

@@ -29,8 +29,9 @@ void merge_annotations(const TableReader& file, TableReader& whole);
 /// May return null for a file that adds no rows.
 using OpenOne = std::function<std::shared_ptr<const TableReader>(const std::string& path)>;
 
-/// The rows of all the files, which must have the same columns. Only a few are open at a time.
-std::shared_ptr<const TableReader> concatenate(const Job& job, std::vector<std::string> paths,
+/// The rows of all the files, which must have the same columns. Only a few are open at a time: one
+/// for each of the `threads` that read.
+std::shared_ptr<const TableReader> concatenate(int threads, std::vector<std::string> paths,
                                                OpenOne open);
 
 /// Only those columns, in that order.

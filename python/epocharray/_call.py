@@ -1,0 +1,174 @@
+"""What all science calls share: from their arguments to a job or a command, and back."""
+import contextlib
+import functools
+import os
+import re
+import sys
+import tempfile
+from typing import Any, Callable, Iterator, Mapping, Optional
+
+from . import _command, _native, _tables
+from .array import Array
+from .errors import UsageError
+from .job import Job, join
+from .phase import Phase
+
+# The options that may be astropy Quantities, and their powers of length, velocity and mass.
+DIMENSIONS = {"box": (1, 0, 0), "radius": (1, 0, 0), "edges": (1, 0, 0), "link": (1, 0, 0),
+              "softening": (1, 0, 0), "dt": (1, -1, 0), "until": (1, -1, 0), "G": (1, 2, -1)}
+COLUMN_LISTS = ("position", "sky", "velocity", "reference_position", "reference_sky")
+
+
+def takes_job_first(function: Callable[..., Any]) -> Callable[..., Any]:
+    """Lets `knn(job, points)` stand for `knn(points, job=job)`."""
+    @functools.wraps(function)
+    def call(*arguments: Any, **options: Any) -> Any:
+        if arguments and isinstance(arguments[0], Job):
+            return function(*arguments[1:], job=arguments[0], **options)
+        return function(*arguments, **options)
+    return call
+
+
+class Call(contextlib.ExitStack):
+    """One science call. Its results can be fetched until its `with` block ends.
+
+    `options` have the names of the command's, and each goes either to the command or to the function
+    of that name in `_native`. But `job`, `quiet` and `table` are for this class.
+    """
+
+    def __init__(self, command: str, points: Any, options: Mapping[str, Any]) -> None:
+        super().__init__()
+        self.command = command
+        self.options = {name: _plain(name, value) for name, value in options.items()
+                        if value is not None}
+        self.options["input"] = points
+        inputs = [self.options.get(name) for name in ("input", "reference")]
+        self.job: Optional[Job] = self.options.pop("job", None)
+        if self.job is None and any(isinstance(table, Array) for table in inputs):
+            self.job = join()
+        self.quiet = self.options.pop("quiet", False)
+        self.as_astropy = self.options.pop("table", any(map(_tables.is_from_astropy, inputs)))
+        self.output = os.fspath(self.options.pop("output", ""))
+
+    def run(self, default_array: Optional[str], **callbacks: Any) -> dict[str, Any]:
+        """Returns the command's figures. `default_array` is None for a call that writes no table."""
+        self.folder = "" if self.job else self.enter_context(
+            tempfile.TemporaryDirectory(prefix="epocharray-"))
+        self._take_inputs()
+        if not self.output and default_array is not None:
+            self.output = default_array if self.job else os.path.join(self.folder, "output.h5")
+        if self.output:
+            self.options["output"] = self.output
+        with _in_pythons_words():
+            if self.job is None:
+                return _command.run(self.command, self.options, self.folder, self._say)
+            with _ending_at_ctrl_c(self.job):
+                run: Callable[..., dict[str, Any]] = getattr(_native, self.command)
+                return run(self.job._job, {**self.options, **callbacks, "explain": self._say,
+                                           "is_array": not _is_file(self.output)})
+
+    def result(self, part: str = "") -> Any:
+        """None if the output went to a file of the caller's."""
+        if self.job is not None:
+            is_stored = self.output and not _is_file(self.output)
+            return self.job.open(self.output + (part and "." + part)) if is_stored else None
+        is_ours = os.path.dirname(self.output) == self.folder
+        return _tables.read(self.output, part, self.as_astropy) if is_ours else None
+
+    def _take_inputs(self) -> None:
+        rows = {name: _tables.Rows(table) for name in ("input", "reference")
+                if not isinstance(table := self.options.get(name, ""), (str, os.PathLike, Array))}
+        for name, value in self.options.items():
+            if name in DIMENSIONS and _has_units(value):
+                self.options[name] = self._in_units_of(rows.get("input"), name, value)
+        for name in ("input", "reference"):
+            if name in self.options:
+                self.options[name] = self._name_of(name, rows.get(name, self.options[name]))
+
+    def _in_units_of(self, rows: Optional[_tables.Rows], name: str, value: Any) -> Any:
+        value = sys.modules["astropy.units"].Quantity(value)
+        if value.unit.is_equivalent("deg"):
+            return value.to_value("deg").tolist()
+        powers = DIMENSIONS[name]
+        units = rows.units(self.options, with_dynamics=any(powers[1:])) if rows else ("", "", "")
+        wanted = 1
+        for unit, power in zip(units, powers):
+            if power and not unit:
+                raise UsageError(f"`{name}` can have a unit only if the points are a table with "
+                                 "units in memory; give a number, in the units of the points")
+            wanted *= _tables.astropy_unit(unit) ** power
+        return value.to_value(wanted).tolist()
+
+    def _name_of(self, role: str, table: Any) -> str:
+        if isinstance(table, Array):
+            len(table)  # Raises if it was dropped: its name may stand for another array by now.
+            return table.name
+        if not isinstance(table, _tables.Rows):
+            return str(os.fspath(table))
+        if self.job is not None:
+            return self._store(self.job, f"_{role}", table)
+        table.save(path := os.path.join(self.folder, f"{role}.npy"))
+        return path
+
+    def _store(self, job: Job, name: str, rows: _tables.Rows) -> str:
+        """Every worker has the same rows, and stores its share of them."""
+        def fill(phase: Phase) -> None:
+            if name in job:
+                job[name].drop()
+            array = job.array(name, rows.count, rows.dtype)
+            phase.attrs[name + ":header"] = rows.annotations
+            for share in phase.share(array):
+                array[share] = rows[share]
+
+        def drop() -> None:
+            if job._job.is_open():
+                job.phase(f"drop {name}", lambda _: job[name].drop())
+
+        job.phase(f"store {name}", fill)
+        self.callback(drop)
+        return name
+
+    def _say(self, line: str) -> None:
+        if not self.quiet and (self.job is None or self.job.rank == 0):
+            print(line, file=sys.stderr, flush=True)
+
+
+def _plain(name: str, value: Any) -> Any:
+    if name in COLUMN_LISTS:
+        return str(value).split(",") if isinstance(value, (str, int, float)) else list(value)
+    if name in ("units", "reference_units"):
+        return [f"{column}={unit}" for column, unit in value.items()]
+    if name == "mass" and _has_units(value):
+        raise TypeError("`mass` is a column's name or a plain number")
+    return str(value) if name == "mass" else value
+
+
+def _has_units(value: Any) -> bool:
+    return any(map(_tables.is_from_astropy, value if isinstance(value, (list, tuple)) else [value]))
+
+
+def _is_file(output: str) -> bool:
+    return bool(os.path.splitext(output)[1])
+
+
+@contextlib.contextmanager
+def _in_pythons_words() -> Iterator[None]:
+    """The library's messages name the options of the command line."""
+    try:
+        yield
+    except UsageError as error:
+        options = [name for name in re.findall(r"--(\w[\w-]*)", str(error)) if name != "help"]
+        if options:
+            error.args = (f"{error} (in Python, --{options[-1]} is the argument "
+                          f"`{options[-1].replace('-', '_')}`)",)
+        raise
+
+
+@contextlib.contextmanager
+def _ending_at_ctrl_c(job: Job) -> Iterator[None]:
+    """Ctrl-C ends the job also if it arrives while the library has called back into Python."""
+    try:
+        yield
+    except KeyboardInterrupt:
+        job.fail("KeyboardInterrupt")
+        raise

@@ -1,0 +1,78 @@
+"""Runs the `epocharray` command for a science call that was given no job.
+
+The command starts workers on all cores, and removes their store afterwards. So nothing is left in
+this process that a second call, or an interrupted one, could stumble over.
+"""
+import json
+import os
+import pathlib
+import shutil
+import subprocess
+from typing import Any, Callable, Mapping
+
+import numpy as np
+
+from .errors import Error, JobFailed, UsageError
+
+EXIT_USAGE = 2
+SECONDS_TO_STOP = 10
+LAUNCHERS_PREFIX = "epocharray: "
+
+
+def run(command: str, options: Mapping[str, Any], folder: str,
+        say: Callable[[str], None]) -> dict[str, Any]:
+    """Gives `say` each line as it comes, and returns the figures that the command ends with."""
+    if "EPOCHARRAY_WORKER" in os.environ:
+        raise UsageError(f"under `epocharray run`, {command} needs the job as its first argument")
+    child = subprocess.Popen([_executable(), command, "--json", *_arguments(options)],
+                             env=os.environ | {"TMPDIR": folder}, stdin=subprocess.DEVNULL,
+                             stdout=subprocess.PIPE, stderr=subprocess.STDOUT, errors="replace")
+    figures: dict[str, Any] = {}
+    cause = ""
+    try:
+        for line in child.stdout or ():
+            if line.startswith("{"):
+                figures = json.loads(line)
+                continue
+            line = line.rstrip().replace(folder + os.sep, "")
+            cause = line.removeprefix(LAUNCHERS_PREFIX)
+            say(line)
+        child.wait()
+    finally:
+        _stop(child)
+    if child.returncode != 0:
+        kind: type[Error] = UsageError if child.returncode == EXIT_USAGE else JobFailed
+        raise kind(cause or f"`epocharray {command}` ended with the code {child.returncode}")
+    return figures
+
+
+def _stop(child: "subprocess.Popen[str]") -> None:
+    child.terminate()
+    try:
+        child.communicate(timeout=SECONDS_TO_STOP)
+    except subprocess.TimeoutExpired:
+        child.kill()
+        child.wait()
+
+
+def _arguments(options: Mapping[str, Any]) -> list[str]:
+    words = []
+    for name, value in options.items():
+        flag = "--" + name.replace("_", "-")
+        if name == "k":
+            words += ["-k", str(value)]
+        elif value is True:
+            words.append(flag)
+        elif name != "input" and value is not False:
+            words.append(f"{flag}={','.join(map(str, np.ravel(value).tolist()))}")
+    return [*words, "--", options["input"]]
+
+
+def _executable() -> str:
+    """That of the same build or installation, if there is one."""
+    for folder in pathlib.Path(__file__).absolute().parents[1:5]:
+        if found := shutil.which("epocharray", path=str(folder / "bin")):
+            return found
+    if found := shutil.which("epocharray"):
+        return found
+    raise UsageError("the command `epocharray` is neither beside this package nor on the PATH")

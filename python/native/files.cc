@@ -1,0 +1,73 @@
+#include "options.h"
+#include "trees/files/input.h"
+#include "trees/formats/hdf5.h"
+#include "trees/tables/annotations.h"
+#include "trees/tables/combine.h"
+#include "trees/tables/dtype.h"
+
+namespace epocharray::python {
+namespace {
+
+using namespace trees;
+using Names = std::vector<std::string>;
+
+constexpr std::uint64_t kBytesPerRead = 1 << 20;
+
+/// Returns what was left out.
+Names import_file(Session& session, const std::string& path, const std::string& name,
+                  const Names& columns, bool check) {
+  return session.call([&](Job& job) {
+    const auto table = select_columns(open_file(job, path), columns);
+    import_table(job, name, table, check);
+    return table->left_out;
+  });
+}
+
+/// Returns the columns whose unit or null value the file does not record.
+Names export_array(const ArrayHandle& handle, const std::string& path, const Names& columns) {
+  return handle.session->call([&](Job& job) {
+    const auto table = select_columns(table_of(job, handle.existing()), columns);
+    OutputTable(job, {path}, table->rows, table->columns, table->header).copy_from(*table);
+    return annotations_lost_in(path, *table);
+  });
+}
+
+/// Returns the rows' type as NumPy spells it, their units and header as JSON, and their bytes.
+py::tuple read_hdf5(const std::string& path, const std::string& part) {
+  const auto table = open_hdf5_alone({{path}, part});
+  const std::uint64_t bytes = row_bytes(table->columns), step = kBytesPerRead / bytes + 1;
+  py::array_t<std::uint8_t> contents(static_cast<py::ssize_t>(table->rows * bytes));
+  const auto all = std::as_writable_bytes(std::span(contents.mutable_data(), contents.size()));
+  for (std::uint64_t first = 0; first < table->rows; first += step) {
+    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+    table->read_all(first, all.subspan(first * bytes, std::min(step, table->rows - first) * bytes));
+  }
+  return py::make_tuple(descr_of(table->columns), encode_annotations(table->header, table->columns),
+                        contents);
+}
+
+/// The units in which a call with these keywords would read such a table.
+py::tuple units_of(const std::string& descr, const std::string& annotations,
+                   const py::dict& keywords, bool with_dynamics) {
+  struct Empty : TableReader {
+    void read(const Wanted&, std::uint64_t, std::span<std::byte>) const override {}
+  };
+  const auto table = std::make_shared<Empty>();
+  table->origin = "the points";
+  table->columns = columns_of(Literal::parse(descr));
+  decode_annotations(annotations, *table);
+  using enum PointDecoder::Dynamics;
+  const PointDecoder decoder(table, Options(keywords).columns(), with_dynamics ? read : ignored);
+  return py::make_tuple(decoder.units().length, decoder.units().velocity, decoder.units().mass);
+}
+
+}  // namespace
+
+void bind_files(py::module_& module) {
+  module.def("import_file", import_file)
+      .def("export_array", export_array)
+      .def("read_hdf5", read_hdf5)
+      .def("units_of", units_of);
+}
+
+}  // namespace epocharray::python

@@ -1,0 +1,65 @@
+#include "options.h"
+
+namespace epocharray::python {
+namespace {
+
+/// A file may have any bytes in a name, but a Python string must be UTF-8.
+std::string printable(std::string line) {
+  std::ranges::replace_if(
+      line, [](unsigned char c) { return c > '~'; }, '?');
+  return line;
+}
+
+}  // namespace
+
+void Options::take(const std::string& name, std::vector<double>& values) {
+  if (!left_.contains(name)) return;
+  left_[name.c_str()] = py::module_::import("numpy").attr("ravel")(left_[name.c_str()]);
+  take<std::vector<double>>(name, values);
+}
+
+trees::ColumnChoice Options::columns(const std::string& prefix) {
+  trees::ColumnChoice columns;
+  take(prefix + "position", columns.position);
+  take(prefix + "sky", columns.sky);
+  take(prefix + "velocity", columns.velocity);
+  take(prefix + "mass", columns.mass);
+  take(prefix + "units", columns.units);
+  return columns;
+}
+
+trees::PointInput Options::points() {
+  trees::PointInput points{.columns = columns()};
+  take("input", points.name);
+  return points;
+}
+
+trees::PointInput Options::references() {
+  trees::PointInput references{.columns = columns("reference_")};
+  take("reference", references.name);
+  return references;
+}
+
+trees::InputOptions Options::input() {
+  trees::InputOptions options;
+  take("box", options.box);
+  take("open", options.open);
+  take("explain", explain_);
+  options.explain = [this](const std::string& line) { call_back(explain_, printable(line)); };
+  return options;
+}
+
+trees::Destination Options::output() {
+  trees::Destination destination;
+  take("output", destination.name);
+  take("is_array", destination.is_array);
+  return destination;
+}
+
+void Options::finish() const {
+  if (left_.empty()) return;
+  throw py::type_error("with a job, there is no option `" +
+                       std::string(py::str(left_.begin()->first)) + "`");
+}
+
+}  // namespace epocharray::python

@@ -1,0 +1,53 @@
+// The science calls on a job that Python has joined. Each returns figures, as its command does.
+#include "options.h"
+#include "trees/tasks/tasks.h"
+
+namespace epocharray::python {
+namespace {
+
+using namespace trees;
+using namespace py::literals;
+
+py::dict knn(Session& session, const py::dict& keywords) {
+  Options options(keywords);
+  KnnTask task;
+  task.queries = options.points();
+  task.references = options.references();
+  task.input = options.input();
+  task.output = options.output();
+  options.take("k", task.k);
+  options.take("kth_only", task.kth_only);
+  options.finish();
+  return py::dict("points"_a = session.call([&](Job& job) { return run_knn(job, task); }).rows);
+}
+
+void report_totals(const py::function& report, const gravity::Totals& now) {
+  const py::gil_scoped_acquire gil;
+  call_back(report, py::dict("step"_a = now.step, "time"_a = now.time, "kinetic"_a = now.kinetic,
+                             "potential"_a = now.potential, "momentum"_a = now.momentum,
+                             "angular_momentum"_a = now.angular_momentum));
+}
+
+py::dict nbody(Session& session, const py::dict& keywords) {
+  Options options(keywords);
+  NbodyTask task;
+  task.bodies = options.points();
+  task.input = options.input();
+  task.output = options.output();
+  options.take("G", task.gravitational_constant);
+  options.take("steps", task.simulation.steps);
+  options.take("dt", task.simulation.dt);
+  options.take("softening", task.simulation.settings.softening);
+  options.take("accuracy", task.simulation.settings.accuracy);
+  py::function report;
+  options.take("report", report);
+  options.finish();
+  task.simulation.report = [&](const gravity::Totals& now) { report_totals(report, now); };
+  return py::dict("points"_a = session.call([&](Job& job) { return run_nbody(job, task); }).rows);
+}
+
+}  // namespace
+
+void bind_science(py::module_& module) { module.def("knn", knn).def("nbody", nbody); }
+
+}  // namespace epocharray::python

@@ -1,0 +1,101 @@
+"""The science calls without a job: arrays and tables in, arrays and tables out."""
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+
+import astropy.units as u
+import numpy as np
+import pytest
+from astropy.constants import G
+from astropy.coordinates import SkyCoord
+from astropy.table import QTable, Table
+from numpy.testing import assert_allclose, assert_array_equal
+from scipy.spatial import cKDTree
+
+from harness import BUILD
+
+sys.path.insert(0, str(BUILD / "python"))
+ea = pytest.importorskip("epocharray")
+
+SMALL = {"workers": 2, "threads": 1, "cache": "16MiB"}
+RANDOM = np.random.default_rng(1)
+POINTS = RANDOM.random((2000, 3))
+STARS = SkyCoord(RANDOM.uniform(0, 360, 2000), RANDOM.uniform(-80, 80, 2000), unit="deg")
+DISTANCES, IDS = (found[:, 1:] for found in cKDTree(POINTS).query(POINTS, 4))
+
+
+@pytest.fixture(autouse=True)
+def leaves_nothing(folder, monkeypatch):
+    (folder / "tmp").mkdir()
+    monkeypatch.chdir(folder)
+    monkeypatch.setattr(tempfile, "tempdir", str(folder / "tmp"))
+    yield
+    assert not os.listdir(folder / "tmp") and not (folder / "epocharray-store").exists()
+
+
+def test_arrays_of_any_layout_give_arrays():
+    np.save("points.npy", POINTS)
+    records = np.rec.fromarrays([*POINTS.T.astype(">f8"), np.full(2000, "text")], names="x,y,z,name")
+    for points in (POINTS, np.asfortranarray(POINTS), POINTS.tolist(), records,
+                   dict(zip("xyz", POINTS.T)), "points.npy"):
+        found = ea.knn(points, 3, **SMALL)
+        assert_array_equal(found["ids"], IDS)
+        assert_allclose(found["distances"], DISTANCES)
+    assert ea.knn(POINTS, 3, output="out.fits", **SMALL) is None
+    assert_array_equal(Table.read("out.fits")["ids"], IDS)
+
+
+def test_tables_keep_their_units():
+    x, y, z = POINTS.T
+    table = Table([x * u.kpc, y * 1000 * u.pc, z * u.kpc, [object()] * 2000], names=[*"abcd"])
+    assert_allclose(ea.knn(table, 3, position="a,b,c", **SMALL)["distances"].to_value("kpc"), DISTANCES)
+
+    found = ea.knn(STARS[:500].galactic, 1, reference=Table({"place": STARS[500:]}), **SMALL)
+    ids, angles, _ = STARS[:500].match_to_catalog_sky(STARS[500:])
+    assert_array_equal(found["ids"][:, 0], ids)
+    assert_allclose(found["distances"][:, 0].to_value("deg"), angles.deg, rtol=1e-9)
+
+
+def test_an_orbit_goes_on_from_the_table_that_a_run_returned():
+    speed = np.sqrt(G * u.M_sun / u.au).to("km/s")
+    bodies = QTable({"position": [[0, 0, 0], [1, 0, 0]] * u.au, "mass": [1, 1e-4] * u.M_sun,
+                     "velocity": [[0, 0, 0], [0, 1, 0]] * speed})
+    for _ in range(2):
+        bodies, first, last = ea.nbody(bodies, steps=8, dt=1 / 64 * u.yr, accuracy=1e-5, **SMALL)
+        assert last.energy == pytest.approx(first.energy, rel=1e-3)
+    assert_allclose(bodies["position"][1].to_value("au"), [0, 1, 0], atol=0.01)
+
+
+@pytest.mark.parametrize("dtype", ["f8", "i4", "u8"])
+def test_a_masked_value_is_refused_in_pythons_words(dtype):
+    table = Table((POINTS * 1000).astype(dtype), names=[*"xyz"], masked=True)
+    table["y"].mask[7] = True
+    with pytest.raises(ea.UsageError, match="row 7 "):
+        ea.knn(table, **SMALL)
+    with pytest.raises(ea.UsageError, match="the argument `sky`"):
+        ea.knn(table["x", "y"], **SMALL)
+
+
+INTERRUPTED = """
+import numpy as np, epocharray as ea
+points = np.random.default_rng(1).random((2000, 3))
+try:
+    ea.nbody(points, steps=10**6, dt=1e-6, softening=0.1, workers=2, threads=1, cache="16MiB")
+except KeyboardInterrupt:
+    print(len(ea.knn(points, workers=2, threads=1, cache="16MiB")))
+"""
+
+
+@pytest.mark.parametrize("send", [os.kill, os.killpg])
+def test_a_call_is_interrupted_and_the_next_one_works(folder, send):
+    with subprocess.Popen([sys.executable, "-c", INTERRUPTED], text=True, start_new_session=True,
+                          env=os.environ | {"PYTHONPATH": str(BUILD / "python"), "TMPDIR": str(folder / "tmp")},
+                          preexec_fn=lambda: signal.signal(signal.SIGINT, signal.default_int_handler),
+                          stdout=subprocess.PIPE, stderr=subprocess.PIPE) as python:
+        next(line for line in python.stderr if line.startswith("step "))
+        send(python.pid, signal.SIGINT)
+        assert python.communicate(timeout=60)[0] == "2000\n"
+    with pytest.raises(ProcessLookupError):
+        os.killpg(python.pid, 0)

@@ -49,6 +49,10 @@ using UsageError = ErrorOf<ErrorKind::usage>;
 /// Another worker's program threw, or the job is over. The epoch is rolled back, and not retried.
 using JobFailed = ErrorOf<ErrorKind::job_failed>;
 
+/// No error, and no std::exception: it unwinds a step of `Job::loop` that the other workers have
+/// finished. The loop catches it. A program that catches everything must throw it on.
+class Overtaken {};
+
 /// Throws the class that belongs to `kind`.
 [[noreturn]] void throw_error(ErrorKind kind, const std::string& message);
 

@@ -89,6 +89,14 @@ class Phase : public Accumulating {
 /// Memory taken out of the cache's budget for the program's own use: page-aligned and zeroed.
 using Scratch = std::shared_ptr<std::byte[]>;
 
+/// A loop of phases, whose state may be of any type. See `Job::loop`.
+struct PhaseLoop {
+  std::function<std::string()> save;  ///< Encodes the state, in less than 4 MiB.
+  std::function<void(const std::string& state)> restore;
+  std::function<bool()> goes_on;
+  std::function<void()> step;
+};
+
 /// One worker's membership of a job. A process has one.
 ///
 /// A program either uses `phase`, which deals with failures, or keeps its own loop around `sync`
@@ -157,6 +165,34 @@ class Job : public Accumulating {
   /// Only saved phases are replayed. So a program that catches such an error and goes on, even
   /// with the same phase, can't take in a replacement or be resumed: both end in a UsageError.
   Results phase(std::string_view name, const std::function<void(Phase&)>& body);
+
+  /// Collective. `while (goes_on()) step();` for a long run, where `step` runs phases. After each
+  /// step one more sync saves `state`, and the results of the loop's earlier phases are forgotten.
+  /// So nothing grows with the steps, and a replacement worker starts at the last saved state.
+  ///
+  /// A worker may therefore skip steps, and may leave one in the middle (see Overtaken). So a step
+  /// passes things on only through `state`, arrays and attributes, and opens by name the arrays
+  /// that an earlier step has made. If no phase follows the loop, a finished run can be resumed
+  /// with a `goes_on` that ends later. Loops may nest.
+  ///
+  ///     struct { int step = 0; double time = 0; } now;
+  ///     job.loop("evolve", now, [&] { return now.time < end; }, [&] { ... });
+  template <class State>
+    requires std::is_trivially_copyable_v<State>
+  void loop(std::string_view name, State& state, std::function<bool()> goes_on,
+            std::function<void()> step) {
+    const auto restore = [&](const std::string& saved) {
+      if (saved.size() != sizeof state) throw UsageError("a loop was saved with another state");
+      std::memcpy(&state, saved.data(), sizeof state);
+    };
+    loop(name, {[&] { return std::string(reinterpret_cast<const char*>(&state), sizeof state); },
+                restore, std::move(goes_on), std::move(step)});
+  }
+  void loop(std::string_view name, const PhaseLoop& loop);
+
+  /// Tells those who watch how far the whole run is: in the user's words, such as "step 12 of 500",
+  /// and in any unit of work. The launcher works out when it will end. Call it on every worker.
+  void set_progress(std::string_view words, double done, double total);
 
   /// Collective. Ends the epoch. On return its writes are on the disks of two machines.
   Results sync();

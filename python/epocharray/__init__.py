@@ -16,7 +16,7 @@ from .accumulator import Accumulator
 from .array import Array
 from .attributes import Attributes
 from .errors import (CacheExhausted, DataUnavailable, EpochAborted, Error, Fenced, JobFailed,
-                     OutOfDisk, Overlap, UsageError)
+                     OutOfDisk, Overlap, Overtaken, UsageError)
 from .files import export, import_file
 from .job import Job, join
 from .phase import Phase, Results
@@ -27,5 +27,5 @@ __all__ = [
     "join", "Job", "Accumulator", "Array", "Attributes", "Phase", "Results",
     "import_file", "export", "knn", "nbody", "Run", "Totals",
     "Error", "Overlap", "EpochAborted", "Fenced", "CacheExhausted", "OutOfDisk", "DataUnavailable",
-    "UsageError", "JobFailed",
+    "UsageError", "JobFailed", "Overtaken",
 ]

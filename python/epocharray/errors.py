@@ -41,6 +41,10 @@ class JobFailed(Error):
     """Another worker's program raised, or the job is over."""
 
 
+class Overtaken(BaseException):
+    """No error: it unwinds a step of `Job.loop` that the others have finished. The loop catches it."""
+
+
 # In the order of ErrorKind, which starts at 1.
 _KINDS = (Overlap, EpochAborted, Fenced, CacheExhausted, OutOfDisk, DataUnavailable, UsageError,
           JobFailed)

@@ -4,8 +4,9 @@ import contextlib
 import io
 import operator
 import os
+import pickle
 import sys
-from typing import Callable, Iterator, Optional, Sequence, Union
+from typing import Callable, Iterator, Optional, Sequence, TypeVar, Union
 
 import numpy as np
 from numpy.typing import DTypeLike
@@ -15,6 +16,8 @@ from ._records import Row
 from .array import Array
 from .errors import UsageError, _describe
 from .phase import Phase, Reductions, Results
+
+State = TypeVar("State")
 
 _joined: Optional["Job"] = None
 
@@ -117,6 +120,34 @@ class Job(Reductions):
             return Results(self._job.phase(name, attempt))
         finally:
             self._has_contributed = False
+
+    def loop(self, name: str, state: State, goes_on: Callable[[State], object],
+             step: Callable[[State], State]) -> State:
+        """Collective. `while goes_on(state): state = step(state)` for a long run of phases.
+
+        After each step the state is pickled and saved, and the results of the loop's earlier phases
+        are forgotten. A replacement worker starts at the last saved state. So a step passes things
+        on only through the state, arrays and attrs. Returns the last state.
+        """
+        def restore(saved: bytes) -> None:
+            nonlocal state
+            state = pickle.loads(saved)
+
+        def advance() -> None:
+            nonlocal state
+            state = step(state)
+            _views.let_go_for_sync()
+
+        if self._has_contributed:
+            raise UsageError("a reduction or attribute was given outside a phase")
+        _views.let_go_for_sync()
+        self._job.loop(name, lambda: pickle.dumps(state), restore, lambda: bool(goes_on(state)),
+                       advance)
+        return state
+
+    def set_progress(self, words: str, done: float, total: float) -> None:
+        """Tells those who watch how far the whole run is, in your words and in any unit of work."""
+        self._job.set_progress(words, done, total)
 
     def sync(self) -> Results:
         """Collective. Ends the epoch. On return its writes are on the disks of two machines."""

@@ -25,6 +25,8 @@ void translate_errors() {
       std::rethrow_exception(thrown);
     } catch (Raised& raised) {
       raised.original.restore();
+    } catch (const Overtaken&) {
+      PyErr_SetNone(errors().attr("Overtaken").ptr());
     } catch (const Error& error) {
       // A message may quote a file's bytes.
       const py::object text = py::bytes(error.what()).attr("decode")("utf-8", "replace");

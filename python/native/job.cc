@@ -62,6 +62,21 @@ py::dict run_phase(const SessionPtr& session, const std::string& name, const py:
   }));
 }
 
+void run_loop(Session& session, const std::string& name, const py::function& save,
+              const py::function& restore, const py::function& goes_on, const py::function& step) {
+  // These run between phases, so their exceptions need not be judged by the library.
+  const auto with_gil = [](auto action) {
+    return [action](const auto&... arguments) {
+      const py::gil_scoped_acquire gil;
+      return action(arguments...);
+    };
+  };
+  const PhaseLoop loop{with_gil([&] { return save().cast<std::string>(); }),
+                       with_gil([&](const std::string& state) { restore(py::bytes(state)); }),
+                       with_gil([&] { return goes_on().cast<bool>(); }), with_gil([&] { step(); })};
+  session.call([&](Job& job) { job.loop(name, loop); });
+}
+
 template <class T>
 void reduce(const Session& session, const std::string& name, Reduce how,
             const py::array_t<T, py::array::c_style>& values) {
@@ -160,6 +175,11 @@ void bind_job(py::module_& module) {
       .def("leave", &Session::leave)
       .def("fail", &Session::fail)
       .def("phase", run_phase)
+      .def("loop", run_loop)
+      .def("set_progress",
+           [](Session& self, const std::string& words, double done, double total) {
+             self.call([&](Job& job) { job.set_progress(words, done, total); });
+           })
       .def("sync", [](Session& self) { return to_dict(self.call(std::mem_fn(&Job::sync))); })
       .def("recover", [](Session& self) { self.call(std::mem_fn(&Job::recover)); })
       .def("counters", [](Session& self) { return self.call(std::mem_fn(&Job::counters)); })

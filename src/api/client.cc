@@ -10,6 +10,7 @@ namespace epocharray::detail {
 namespace {
 
 constexpr std::string_view kNoPhase = "(no phase)";
+constexpr std::string_view kLoopState = "state";
 
 bool job_succeeded(Runtime& runtime) {
   return runtime.enter([](Worker& worker) { return worker.job_succeeded(); });
@@ -109,6 +110,7 @@ std::optional<wire::Outcome> Client::replay(std::string_view name) {
         return metadata.saved_phase(phases_.ordinal());
       });
   if (!saved) return saved;
+  throw_if_overtaken(*saved);
   phases_.check_replays(name, saved->step());
   view_.pass(*saved);
   phases_.pass();
@@ -145,7 +147,7 @@ bool Client::abort_for_current_exception(std::string_view phase) {
 }
 
 wire::Outcome Client::commit_phase(std::string_view name, wire::Outcome contribution) {
-  *contribution.mutable_step() = phases_.step(name);
+  contribution.mutable_step()->MergeFrom(phases_.step(name));
   wire::Outcome outcome = commit(std::move(contribution));
   phases_.pass();
   return outcome;
@@ -165,6 +167,55 @@ wire::Outcome Client::commit(wire::Outcome contribution) {
   standing_.stamp.epoch = next(standing_.stamp.epoch);
   runtime_.record([&](Recorder& recorder) { recorder.committed(standing_.stamp.epoch); });
   return outcome;
+}
+
+// ---- Loops of phases
+
+void Client::loop(std::string_view name, const PhaseLoop& loop) {
+  choose(Style::phases, "loop");
+  const OpenLoop open{fmt::format("loop {}", name), phases_.ordinal()};
+  open_loops_.push_back(open);
+  const Finally close([this] { open_loops_.pop_back(); });
+  // The entry is saved too, so that nested loops never begin at the same ordinal.
+  loop.restore(iterate(open, loop, /*is_entry=*/true));
+  while (loop.goes_on()) loop.restore(iterate(open, loop, /*is_entry=*/false));
+}
+
+/// Returns the state that was saved after this iteration, or after a later one.
+std::string Client::iterate(const OpenLoop& open, const PhaseLoop& loop, bool is_entry) try {
+  if (!is_entry) loop.step();
+  const Finally exit_phase([this] { rules_.exit_phase(); });
+  const wire::Outcome outcome = run_phase(open.phase_name, [&] {
+    contribution_.clear();
+    rules_.enter_phase();
+    if (standing_.rank == 0) {
+      const std::string state = loop.save();
+      Phase(this).gather_bytes(kLoopState, 0, std::as_bytes(std::span(state)));
+    }
+    wire::Outcome mine = contribution_.outcome();
+    contribution_.clear();
+    mine.mutable_step()->mutable_loop()->set_first_ordinal(open.first_ordinal);
+    return mine;
+  });
+  return results_of(outcome).gathered_bytes(kLoopState);
+} catch (...) {
+  // The program, or Python, may have turned Overtaken into another exception on its way here.
+  if (!overtaken_by_ || overtaken_by_->step().loop().first_ordinal() != open.first_ordinal) throw;
+  const wire::Outcome saved = *std::exchange(overtaken_by_, std::nullopt);
+  view_.jump_to(Catalogue(saved.step().loop().catalogue()));
+  phases_.pass_all_through(saved.step().loop().last_ordinal());
+  return results_of(saved).gathered_bytes(kLoopState);
+}
+
+/// The phase that the program is at may be forgotten: a later state of a loop stands in its place.
+void Client::throw_if_overtaken(const wire::Outcome& saved) {
+  const wire::Step& step = saved.step();
+  const auto is_saved = [&](const OpenLoop& open) {
+    return open.first_ordinal == step.loop().first_ordinal() && open.phase_name == step.name();
+  };
+  if (!step.has_loop() || std::ranges::none_of(open_loops_, is_saved)) return;
+  overtaken_by_ = saved;
+  throw Overtaken();
 }
 
 // ---- Outside phases

@@ -32,8 +32,9 @@ class Client {
   /// For the hit path. If false, the slow path finds out why.
   bool allows_hits() const { return !rules_.is_between_phases() && runtime_.gate().is_open(); }
 
-  /// These four are as in Job.
+  /// These five are as in Job.
   Results phase(std::string_view name, const std::function<void(Phase&)>& body);
+  void loop(std::string_view name, const PhaseLoop& loop);
   Results sync();
   void recover();
   void leave();
@@ -50,10 +51,17 @@ class Client {
   /// Does a phase's work once, and returns what it contributes to the sync.
   using Body = std::function<wire::Outcome()>;
 
+  struct OpenLoop {
+    std::string phase_name;
+    uint64_t first_ordinal;
+  };
+
   void choose(Style style, std::string_view call);
   void note_attempt(std::string_view phase);
   wire::Outcome run_phase(std::string_view name, const Body& body);
   std::optional<wire::Outcome> replay(std::string_view name);
+  void throw_if_overtaken(const wire::Outcome& saved);
+  std::string iterate(const OpenLoop& open, const PhaseLoop& loop, bool is_entry);
   std::optional<wire::Outcome> try_phase(std::string_view name, const Body& body);
   bool abort_for_current_exception(std::string_view phase);
   wire::Outcome commit_phase(std::string_view name, wire::Outcome contribution);
@@ -70,7 +78,10 @@ class Client {
   Accumulators accumulators_;
   PhaseCounter phases_;
   Rules rules_;
-  std::optional<Cause> failure_;  // Why the latest phase failed, if it did.
+  std::optional<Cause> failure_;      // Why the latest phase failed, if it did.
+  std::vector<OpenLoop> open_loops_;  // That the program is inside of.
+  /// The saved state of one of them, from when a replay finds it until that loop takes it.
+  std::optional<wire::Outcome> overtaken_by_;
 };
 
 /// Throws UsageError if this thread is running an item of a for_each. `call` is collective.

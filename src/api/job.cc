@@ -140,6 +140,12 @@ Results Job::phase(std::string_view name, const std::function<void(Phase&)>& bod
   return client_->phase(name, body);
 }
 
+void Job::loop(std::string_view name, const PhaseLoop& loop) { client_->loop(name, loop); }
+
+void Job::set_progress(std::string_view words, double done, double total) {
+  client_->runtime().record([&](Recorder& recorder) { recorder.set_progress(words, done, total); });
+}
+
 Results Job::sync() { return client_->sync(); }
 void Job::recover() { client_->recover(); }
 

@@ -17,13 +17,15 @@ wire::Step PhaseCounter::step(std::string_view name) const {
 }
 
 void PhaseCounter::check_replays(std::string_view name, const wire::Step& saved) const {
-  if (saved.name() == name && saved.failed_before() == failures_) return;
+  if (!saved.has_loop() && saved.name() == name && saved.failed_before() == failures_) return;
   throw UsageError(fmt::format("the program is at {}, but the run that it continues saved {} there",
                                describe(step(name)), describe(saved)));
 }
 
-void PhaseCounter::pass() {
-  ++ordinal_;
+void PhaseCounter::pass() { pass_all_through(ordinal_); }
+
+void PhaseCounter::pass_all_through(uint64_t ordinal) {
+  ordinal_ = ordinal + 1;
   failures_ = 0;
 }
 

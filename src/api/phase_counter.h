@@ -21,6 +21,8 @@ class PhaseCounter {
 
   /// The phase was saved, now or by an earlier run.
   void pass();
+  /// So was every phase up to this one.
+  void pass_all_through(uint64_t ordinal);
   /// If `action` throws, the phase has failed.
   void count_failure_of(const std::function<void()>& action);
 

@@ -105,7 +105,15 @@ void Metadata::apply(const wire::Delta& delta) {
   }
   for_each_move(delta, [&](ExtentId extent, Placement, Placement to) { map_.set(extent, to); });
   catalogue_.apply(delta.outcome());
-  if (delta.outcome().step().kind() == wire::Step::PHASE) phases_.append(delta.outcome());
+  if (delta.outcome().step().kind() == wire::Step::PHASE) save_phase(delta.outcome());
+}
+
+/// A replay can't work the catalogue out from phases that are forgotten, so it is saved with a
+/// loop.
+void Metadata::save_phase(wire::Outcome outcome) {
+  if (!outcome.step().has_loop()) return phases_.append(std::move(outcome));
+  *outcome.mutable_step()->mutable_loop()->mutable_catalogue() = catalogue_.encode();
+  phases_.replace_loop(std::move(outcome));
 }
 
 }  // namespace epocharray

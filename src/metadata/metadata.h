@@ -41,6 +41,7 @@ class Metadata {
  private:
   using Ends = std::map<ArrayId, ExtentId>;
   void for_each_placement(std::string_view list, const Ends& new_ends, const Visit& visit) const;
+  void save_phase(wire::Outcome outcome);
 
   uint32_t block_bytes_;
   OwnershipMap map_;

@@ -1,6 +1,8 @@
 #include "metadata/saved_phases.h"
 
+#include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/check.h"
 #include "wire/convert.h"
@@ -31,17 +33,47 @@ std::string_view SavedPhases::body_at(size_t offset) const {
 
 void SavedPhases::append(wire::Outcome outcome) {
   outcome.mutable_step()->clear_ordinal();
-  const std::string body = outcome.SerializeAsString();
-  Header header{1, static_cast<uint32_t>(body.size())};
-  if (!bytes_.empty() && body_at(last_offset_) == body &&
-      header_at(last_offset_).repeats < UINT32_MAX) {
-    header.repeats += header_at(last_offset_).repeats;
-  } else {
-    last_offset_ = bytes_.size();
-    bytes_.append(sizeof header, '\0').append(body);
+  append(outcome.SerializeAsString(), 1);
+}
+
+void SavedPhases::replace_loop(wire::Outcome outcome) {
+  const uint64_t first = outcome.step().loop().first_ordinal(), last = count_;
+  if (first > last) throw Malformed("start of a loop");
+  outcome.mutable_step()->clear_ordinal();
+  outcome.mutable_step()->mutable_loop()->set_last_ordinal(last);
+  truncate(first);
+  append(outcome.SerializeAsString(), last + 1 - first);
+}
+
+void SavedPhases::append(const std::string& body, uint64_t repeats) {
+  while (repeats > 0) {
+    Header header{0, static_cast<uint32_t>(body.size())};
+    if (!bytes_.empty() && body_at(last_offset_) == body &&
+        header_at(last_offset_).repeats < UINT32_MAX) {
+      header = header_at(last_offset_);
+    } else {
+      last_offset_ = bytes_.size();
+      bytes_.append(sizeof header, '\0').append(body);
+    }
+    const uint32_t added = std::min<uint64_t>(repeats, UINT32_MAX - header.repeats);
+    header.repeats += added;
+    std::memcpy(&bytes_[last_offset_], &header, sizeof header);
+    count_ += added;
+    repeats -= added;
   }
-  std::memcpy(&bytes_[last_offset_], &header, sizeof header);
-  ++count_;
+}
+
+void SavedPhases::truncate(uint64_t count) {
+  size_t end = 0;
+  for (count_ = 0; count_ < count;) {
+    Header header = header_at(end);
+    header.repeats = std::min<uint64_t>(header.repeats, count - count_);
+    std::memcpy(&bytes_[end], &header, sizeof header);
+    count_ += header.repeats;
+    last_offset_ = std::exchange(end, end + sizeof header + header.bytes);
+  }
+  bytes_.resize(end);
+  cursor_ = {};
 }
 
 wire::Outcome SavedPhases::at(uint64_t ordinal) const {

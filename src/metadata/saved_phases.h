@@ -17,6 +17,9 @@ class SavedPhases {
 
   uint64_t count() const { return count_; }
   void append(wire::Outcome outcome);
+  /// Forgets the phases from the outcome's `loop.first_ordinal` on. `at` then gives this outcome
+  /// for each of their ordinals, and for one more. Throws Malformed.
+  void replace_loop(wire::Outcome outcome);
   /// Quick for ascending ordinals.
   wire::Outcome at(uint64_t ordinal) const;
 
@@ -30,6 +33,8 @@ class SavedPhases {
     uint64_t ordinal = 0;
   };
 
+  void append(const std::string& body, uint64_t repeats);
+  void truncate(uint64_t count);
   Header header_at(size_t offset) const;
   std::string_view body_at(size_t offset) const;
 

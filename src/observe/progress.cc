@@ -13,6 +13,12 @@ constexpr size_t kBarColumns = 20;
 /// The others always wait a little for the last worker, which is no news.
 constexpr double kPatienceSeconds = 3;
 
+/// What a program says of its whole run takes the place of its phases.
+std::optional<double> fraction_of(const Summary& summary) {
+  const RunProgress& run = summary.foremost.run;
+  return run.words.empty() ? summary.fraction_done : run.fraction_done;
+}
+
 /// The most important first.
 std::vector<std::string> figures_of(const Status& status, const Summary& summary) {
   const WorkerState& job = summary.foremost;
@@ -20,11 +26,16 @@ std::vector<std::string> figures_of(const Status& status, const Summary& summary
     return {summary.state + (job.trouble.empty() ? "" : ": " + job.trouble)};
   }
   std::vector<std::string> figures;
-  if (summary.fraction_done) {
-    figures.push_back(fmt::format("{:.0f}%", *summary.fraction_done * 100));
+  if (const auto fraction = fraction_of(summary)) {
+    figures.push_back(fmt::format("{:.0f}%", *fraction * 100));
   }
-  figures.push_back(summary.seconds_left ? fmt::format("{} left", time_text(*summary.seconds_left))
-                                         : fmt::format("for {}", time_text(job.phase_s)));
+  if (job.run.words.empty()) {
+    figures.push_back(summary.seconds_left
+                          ? fmt::format("{} left", time_text(*summary.seconds_left))
+                          : fmt::format("for {}", time_text(job.phase_s)));
+  } else if (job.run.seconds_left >= 0) {
+    figures.push_back(end_text(job.run.seconds_left));
+  }
   if (summary.repairing) figures.emplace_back("rebuilding copies");
   if (job.phase_s > kPatienceSeconds && !summary.waiting_for.empty() &&
       summary.waiting_for.size() <= size_t(summary.workers_seen) / 4 + 1) {
@@ -59,11 +70,14 @@ std::string bar_of(double fraction) {
 
 std::string progress_bar(const Status& status, size_t columns) {
   const Summary summary(status);
-  const std::string name = printable(PhaseName(summary.foremost.phase).whole);
-  std::string line = name.substr(0, std::min(columns, kNameColumns));
+  const std::string& words = summary.foremost.run.words;
+  const std::string name =
+      words.empty() ? PhaseName(summary.foremost.phase).whole.substr(0, kNameColumns) : words;
+  std::string line = printable(name.substr(0, columns));
   size_t used = line.size();
-  if (summary.fraction_done && columns >= kNameColumns + 2 * kBarColumns) {
-    line += " " + bar_of(*summary.fraction_done);
+  const std::optional<double> fraction = fraction_of(summary);
+  if (fraction && columns >= std::max(used, kNameColumns) + 2 * kBarColumns) {
+    line += " " + bar_of(*fraction);
     used += 1 + kBarColumns;
   }
   const size_t before_figures = used;
@@ -79,8 +93,10 @@ std::string progress_bar(const Status& status, size_t columns) {
 std::string progress_line(const Status& status) {
   const Summary summary(status);
   const WorkerState& job = summary.foremost;
-  return printable(fmt::format("at {}, epoch {}{}: {}", time_text(status.seconds), job.epoch,
-                               job.phase.empty() ? "" : ", " + PhaseName(job.phase).whole,
+  const std::string phase = job.phase.empty() ? "" : ", " + PhaseName(job.phase).whole;
+  const std::string where =
+      job.run.words.empty() ? fmt::format("epoch {}{}", job.epoch, phase) : job.run.words;
+  return printable(fmt::format("at {}, {}: {}", time_text(status.seconds), where,
                                fmt::join(figures_of(status, summary), ", ")));
 }
 

@@ -24,6 +24,13 @@ enum class Stage {
 };
 std::string name_of(Stage stage);
 
+/// How far the whole run is, if its program says so (Job::set_progress).
+struct RunProgress {
+  std::string words;
+  double fraction_done = 0;
+  double seconds_left = -1;  ///< Negative until there is an estimate.
+};
+
 struct WorkerState {
   std::string name;
   Stage stage = Stage::starting;
@@ -40,6 +47,7 @@ struct WorkerState {
   double phase_s = 0;   ///< Since its first part began, less what aborts have cost.
   std::string trouble;  ///< What it is recovering from, or what keeps the job from going on.
   bool repairing = false;
+  RunProgress run;
 
   /// Of the present parallel loop: the items that it has finished, and those plus its remaining
   /// ones.

@@ -68,9 +68,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotBlock, block, phase, requests)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Abort, generation, unix_s, phase, cause, lost_s, recovery_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, timeline, phases, stragglers, slow_machines, hot_blocks,
                                    aborts, earlier_aborts, checkouts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunProgress, words, fraction_done, seconds_left)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerState, name, stage, silent_s, rank, members, machines,
                                    copies, generation, epoch, phase, phase_s, trouble, repairing,
-                                   items_done, items, disk_quota_bytes, traffic, counters)
+                                   run, items_done, items, disk_quota_bytes, traffic, counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Update, state, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, program, started_unix_s, seconds, outcome, workers,
                                    silent_hosts, recent_traffic, recent_s, history)
@@ -127,6 +128,7 @@ std::string to_line(const Status& status) {
               {"trouble", job.trouble},
               {"fraction_done", or_null(summary.fraction_done)},
               {"seconds_left", or_null(summary.seconds_left)},
+              {"run", job.run.words.empty() ? json() : json(job.run)},
               {"hit_rate", or_null(hit_rate(status.recent_traffic))},
               {"disk_bytes", summary.disk_bytes},
               {"disk_quota_bytes", summary.disk_quota_bytes},

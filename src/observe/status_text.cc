@@ -25,6 +25,12 @@ std::string phase_text(const Summary& summary) {
   return text;
 }
 
+std::string run_text(const RunProgress& run) {
+  if (run.words.empty()) return "";
+  return fmt::format("{}, {:.0f}% done{}", run.words, run.fraction_done * 100,
+                     run.seconds_left < 0 ? "" : ", " + end_text(run.seconds_left));
+}
+
 std::string sync_text(const Status& status, const Summary& summary) {
   if (!summary.waiting_for.empty()) {
     return "waiting for " + laggards_text(status, summary, kMaxLaggardNames);
@@ -105,6 +111,7 @@ std::string status_text(const Status& status) {
   add("program", status.program);
   add("state", fmt::format("{}, after {}", summary.state, time_text(status.seconds)));
   add("cause", status.exit_code.value_or(0) != 0 ? status.outcome : job.trouble);
+  add("run", run_text(job.run));
   add("phase", phase_text(summary));
   add("sync", sync_text(status, summary));
   if (job.members != 0) {

@@ -1,5 +1,6 @@
 #include "observe/units.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <cmath>
@@ -20,6 +21,14 @@ std::string time_text(double seconds) {
   const int64_t whole = std::llround(seconds);
   if (whole < 3600) return fmt::format("{} min {:02} s", whole / 60, whole % 60);
   return fmt::format("{} h {:02} min", whole / 3600, whole / 60 % 60);
+}
+
+std::string end_text(double seconds_left) {
+  constexpr double kHour = 3600, kCentury = 3e9;
+  const std::time_t end = std::time(nullptr) + std::lround(std::min(seconds_left, kCentury));
+  const char* pattern =
+      seconds_left < 12 * kHour ? "{} left, until {:%H:%M}" : "{} left, until {:%b %d %H:%M}";
+  return fmt::format(fmt::runtime(pattern), time_text(seconds_left), fmt::localtime(end));
 }
 
 std::string percent_text(std::optional<double> fraction) {

@@ -1,5 +1,7 @@
 #include "recorder/recorder.h"
 
+#include <cmath>
+
 #include "recorder/accounts.h"
 
 namespace epocharray {
@@ -98,6 +100,13 @@ void Recorder::begin(std::string_view phase) {
   if (starts_afresh) epoch_began_ = read();
 }
 
+void Recorder::set_progress(std::string_view words, double done, double total) {
+  state_.run.words = words.substr(0, kMaxNameBytes);
+  if (!std::isfinite(done + total)) return;
+  pace_.note(context_.loop.now(), done, total,
+             !std::exchange(has_committed_since_progress_, false));
+}
+
 /// A phase's time runs on through all its parts, but leaves out the attempts that were aborted.
 void Recorder::note_phase(std::string name) {
   const observe::PhaseName next(name);
@@ -131,6 +140,7 @@ void Recorder::committed(Epoch epoch) {
     news_.checkouts.add(checkouts_in(*sync_.job_account));
   }
   state_.epoch = raw(epoch);
+  has_committed_since_progress_ = true;
   committed_usage_ = sync_.usage;
   sync_.job_account.reset();
   checkouts_.clear();
@@ -274,6 +284,8 @@ observe::Update Recorder::take_update() {
   state.stage = stage();
   state.traffic = traffic();
   state.counters = counters();
+  state.run.fraction_done = pace_.fraction_done();
+  state.run.seconds_left = pace_.seconds_left(context_.loop.now()).value_or(-1);
   if (has_begun_) state.phase_s = (context_.loop.now() - phase_began_) / 1.0s;
   if (state.stage <= Stage::recovering) {
     if (const std::optional<Cause> obstacle = worker_->obstacle()) {

@@ -6,6 +6,7 @@
 
 #include "observe/status.h"
 #include "recorder/checkout_meter.h"
+#include "recorder/run_pace.h"
 #include "worker/worker.h"
 
 namespace epocharray {
@@ -34,6 +35,8 @@ class Recorder final : public Witness {
   void begin(std::string_view phase);
   /// The program's sync has returned, and begun `epoch`.
   void committed(Epoch epoch);
+  /// As in Job.
+  void set_progress(std::string_view words, double done, double total);
   void left() { has_left_ = true; }
 
   /// The worker's present state, and what has happened since the last call.
@@ -105,6 +108,8 @@ class Recorder final : public Witness {
   observe::History news_;  // What the launcher has not been told yet.
   bool has_begun_ = false;
   bool has_left_ = false;
+  RunPace pace_;
+  bool has_committed_since_progress_ = false;
   Time phase_began_;
   Reading epoch_began_;
   Sync sync_;

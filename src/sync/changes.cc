@@ -111,12 +111,13 @@ void finish(wire::Outcome& outcome) {
 }
 
 void check_room_to_save(const wire::Outcome& outcome, size_t saved_bytes) {
-  if (outcome.step().kind() != wire::Step::PHASE) return;
+  if (outcome.step().kind() != wire::Step::PHASE || outcome.step().has_loop()) return;
   if (saved_bytes + outcome.ByteSizeLong() <= kMaxSavedBytes) return;
-  throw UsageError(
-      fmt::format("with {}, the results that this run keeps for replay would take more than {} "
-                  "MiB. The last commit stands: go on from it in a new run, without --resume",
-                  describe(outcome.step()), kMaxSavedBytes >> 20));
+  throw UsageError(fmt::format(
+      "with {}, the results that this run keeps for replay would take more than {} "
+      "MiB. The last commit stands: go on from it in a new run, without --resume. A program "
+      "that takes its steps in Job::loop keeps only the last",
+      describe(outcome.step()), kMaxSavedBytes >> 20));
 }
 
 std::string describe(const wire::Step& step) {

@@ -37,6 +37,13 @@ def test_with_the_usual_blocks(run, program):
     assert "signal" not in run(program).succeeds().stderr  # A crash on the way out is survived.
 
 
+def test_a_worker_that_was_left_out_of_a_loop_goes_on_from_its_last_state(run):
+    job = run("long_loop", options=("--machines", 3, "--failure-timeout", 2))
+    job.wait_for_output("step 10 had 2 workers")
+    os.kill(int(re.search(r"victim (\d+)", job.stdout)[1]), signal.SIGCONT)
+    assert "overtaken in step 3" in job.succeeds().stdout
+
+
 def test_files_neighbours_and_gravity(run, folder):
     np.save(folder / "points.npy", np.random.default_rng(1).random((20_000, 3)))
     assert "signal" not in run("trees").succeeds().stderr

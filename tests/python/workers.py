@@ -407,6 +407,28 @@ def one_worker_exits_at_the_end(job):
     sys.exit(3 if job.rank == 1 else 0)
 
 
+def long_loop(job):
+    """Rank 2 stops itself in step 3, and the loop goes on until it is back."""
+    def step(state):
+        def count(phase):
+            phase.sum("workers", 1)
+            if state["step"] == 3 and job.rank == 2 and not os.path.exists("stopped"):
+                open("stopped", "w").close()
+                print(f"victim {os.getpid()}")
+                os.kill(os.getpid(), signal.SIGSTOP)
+        try:
+            workers = job.phase("count", count)["workers"]
+        except ea.Overtaken:
+            print(f"overtaken in step {state['step']}")
+            raise
+        print(f"step {state['step']} had {workers} workers")
+        job.set_progress("counting", state["step"], 5)
+        return {"step": state["step"] + 1, "workers": workers}
+
+    end = job.loop("count", {"step": 0}, lambda state: state["step"] < 5 or state["workers"] < 3, step)
+    assert end["step"] > 10 and end["workers"] == 3
+
+
 def waiting(job):
     def tick():
         for count in range(1, 1000):

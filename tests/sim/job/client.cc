@@ -11,6 +11,22 @@
 namespace epocharray::sim {
 namespace {
 
+// The phases are marked as if the program were a row of loops, each with one plain phase before it.
+constexpr uint64_t kLoopPhases = 8;
+uint64_t first_of_loop(uint64_t ordinal) { return ordinal / kLoopPhases * kLoopPhases + 1; }
+bool saves_loop(uint64_t ordinal) { return ordinal % kLoopPhases % 3 == 1; }
+
+/// The phase whose outcome a replay must get at that ordinal, when so many are saved.
+uint64_t latest_in_place_of(uint64_t ordinal, uint64_t saved) {
+  for (uint64_t later = saved - 1; later > ordinal; --later) {
+    if (saves_loop(later) && first_of_loop(later) <= ordinal) return later;
+  }
+  return ordinal;
+}
+
+}  // namespace
+namespace {
+
 /// Slices of this are what programs write: far cheaper than fresh random bytes, and as telling.
 /// Blocks that come from its second half can be compressed.
 std::string_view noise() {
@@ -100,7 +116,16 @@ void Client::check_metadata() {
     return report_.fail("saved: " + draft_->worker + " would replay the wrong phases");
   }
   for (uint64_t phase = 0; phase < saved; ++phase) {
-    check_outcome(metadata.saved_phase(phase), Epoch{phase + 1});
+    const wire::Outcome outcome = metadata.saved_phase(phase);
+    const uint64_t last = latest_in_place_of(phase, saved);
+    check_outcome(outcome, Epoch{last + 1});
+    const wire::LoopMark& loop = outcome.step().loop();
+    if (outcome.step().has_loop() &&
+        (loop.last_ordinal() != last ||
+         !std::ranges::equal(Catalogue(loop.catalogue()).arrays(),
+                             oracle_.commit_at(Epoch{last + 1}).arrays, is_same))) {
+      report_.fail("saved: " + draft_->worker + " would enter a loop at the wrong place");
+    }
   }
 }
 
@@ -441,6 +466,9 @@ Task<> Client::sync() {
   wire::Outcome contribution;
   contribution.mutable_step()->set_kind(wire::Step::PHASE);
   contribution.mutable_step()->set_ordinal(raw(draft_->stamp.epoch));
+  if (const uint64_t ordinal = contribution.step().ordinal(); saves_loop(ordinal)) {
+    contribution.mutable_step()->mutable_loop()->set_first_ordinal(first_of_loop(ordinal));
+  }
   contribution.add_reductions()->add_integers(*draft_->contribution);
   const wire::Outcome outcome = co_await worker_.sync(std::move(contribution));
 

@@ -84,6 +84,29 @@ TEST_F(MetadataTest, ANewRunForgetsThePhasesAndStartsFromThePresentCatalogue) {
   EXPECT_EQ(copy.map().digest(), metadata_.map().digest());
 }
 
+TEST_F(MetadataTest, ALoopsStateReplacesItsEarlierPhasesAndHasTheCatalogue) {
+  const auto save_loop = [&](uint64_t first_ordinal) {
+    wire::Delta delta;
+    delta.set_run(1);
+    *delta.mutable_outcome() = phase_named("loop");
+    delta.mutable_outcome()->mutable_step()->mutable_loop()->set_first_ordinal(first_ordinal);
+    metadata_.apply(delta);
+  };
+  for (uint64_t step = 0; step < 1000; ++step) {
+    save_loop(1);
+    metadata_.apply(editing(wire::Edit::GROW, 11 * kExtentBytes + step));
+  }
+  const Metadata copy(kBlockBytes, metadata_.snapshot());
+  EXPECT_LT(copy.bytes_saved_by(1), 200U);
+  EXPECT_EQ(copy.phases_saved_by(1), 2001U);
+  EXPECT_EQ(copy.saved_phase(0).step().name(), "edit");
+  EXPECT_EQ(copy.saved_phase(2000).step().name(), "edit");
+  const wire::LoopMark loop = copy.saved_phase(500).step().loop();
+  EXPECT_EQ(loop.last_ordinal(), 1999U);
+  EXPECT_EQ(loop.catalogue().arrays(0).size(), 11 * kExtentBytes + 998);
+  EXPECT_THROW(save_loop(2002), Malformed);
+}
+
 TEST_F(MetadataTest, ASnapshotIsEncodedAsProtocolBuffersWouldDoIt) {
   const std::string bytes = metadata_.snapshot();
   wire::Snapshot snapshot;

@@ -11,13 +11,14 @@ namespace epocharray::trees {
 class MemoryTree : public TreeReader {
  public:
   /// No leaf but a lone root gets fewer than `min_leaf_points`, which is at most half of the
-  /// shape's.
+  /// shape's. The points must lie within the `space`.
   MemoryTree(std::span<const Point> points, const TreeShape& shape,
-             std::uint32_t min_leaf_points = 1);
+             std::uint32_t min_leaf_points = 1, const Space& space = {});
 
   std::span<Point> points() { return points_; }
   std::span<const Node> nodes() const { return nodes_; }
 
+  const Space& space() const override { return space_; }
   std::size_t summary_bytes() const override { return summary_bytes_; }
   void read_nodes(std::uint64_t first, std::span<Node> nodes, std::byte* summaries) override;
   std::span<const SourcePoint> read_sources(const Node& leaf) override;
@@ -31,6 +32,7 @@ class MemoryTree : public TreeReader {
   std::vector<Node> nodes_;
   std::vector<std::byte> summaries_;
   std::size_t summary_bytes_;
+  Space space_;
 };
 
 }  // namespace epocharray::trees

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "epocharray/checkout.hpp"
-#include "trees/point.h"
+#include "trees/space.h"
 
 namespace epocharray::trees {
 
@@ -58,6 +58,7 @@ class TreeReader {
  public:
   virtual ~TreeReader() = default;
 
+  virtual const Space& space() const = 0;
   /// 0 if there are no summaries, or if this reader was told to leave them out.
   virtual std::size_t summary_bytes() const = 0;
   /// Copies consecutive nodes and their summaries.

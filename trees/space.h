@@ -68,6 +68,14 @@ class Space {
     });
   }
 
+  /// False if all pairs of their points are as far apart as they would be in open space.
+  bool may_wrap(const Box& a, const Box& b) const {
+    if (!periodic()) return false;
+    unsigned wraps = 0;
+    for (int axis = 0; axis < 3; ++axis) wraps |= most_apart(a, b, axis) > lengths_[axis] / 2;
+    return wraps != 0;
+  }
+
   friend bool operator==(const Space&, const Space&) = default;
 
  private:

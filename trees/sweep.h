@@ -39,6 +39,7 @@ class StoredTreeReader : public TreeReader {
  public:
   explicit StoredTreeReader(const Tree& tree, bool with_summaries = true);
 
+  const Space& space() const override { return tree_.space; }
   std::size_t summary_bytes() const override { return summary_bytes_; }
   void read_nodes(std::uint64_t first, std::span<Node> nodes, std::byte* summaries) override;
   std::span<const SourcePoint> read_sources(const Node& leaf) override;

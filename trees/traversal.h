@@ -26,6 +26,9 @@ concept Meets = requires(R rule, std::uint32_t query, const Source& source,
 /// `meet` takes a span of Points, or of SourcePoints if those will do: they are half as many bytes
 /// to fetch, and they can be read during a step.
 ///
+/// That holds in a periodic box too. A rule that measures with the tree's Space, and so between
+/// nearest images, is right in both kinds of space and for any radius.
+///
 /// A rule may also have:
 ///   double urgency(query, source)  at a query leaf, sources with lower values go first;
 ///   bool can_wait(query)           false keeps the query's pairs from being put off.

@@ -35,6 +35,9 @@ struct Tree {
   void drop_all_but_planes() const;
 };
 
+/// Throws UsageError unless the points of the one can be compared with those of the other.
+void check_same_space(const Tree& a, const Tree& b);
+
 /// Sorts the points and builds their tree. Their arrays are consumed.
 ///
 /// If a step with a rebuild is to follow (motion.h), give its `dt` as `next_dt`. The points that

@@ -48,7 +48,7 @@ Action define_knn(CLI::App& app) {
       "Examples: epocharray knn stars.fits -k 8 -o out.h5\n"
       "          epocharray knn stars.csv --sky alpha,delta --reference gaia.fits -k 1 -o "
       "m.csv\n"
-      "          epocharray knn snap_099.0.hdf5:PartType1 --open -k 32 --kth-only -o radii.npy");
+      "          epocharray knn snap_099.0.hdf5:PartType1 -k 32 --kth-only -o radii.npy");
   return worker_program(app, {.takes_whole_host = true}, [=] { return run(*task, *json); });
 }
 

@@ -34,16 +34,18 @@ def generate(start, folder, distribution, count):
     return np.load(folder / "points.npy")
 
 
-def squared_distances(queries, references, ids):
-    x, y, z = np.moveaxis(references[ids] - queries[:, None, :], -1, 0)
+def squared_distances(queries, references, ids, box):
+    apart = np.abs(references[ids] - queries[:, None, :])
+    x, y, z = np.moveaxis(apart if box is None else np.minimum(apart, box - apart), -1, 0)
     return x * x + y * y + z * z
 
 
-def by_the_tie_rule(queries, references, k, within_one_set, spare):
+def by_the_tie_rule(queries, references, k, within_one_set, spare, box=None):
     """SciPy's neighbours, with enough spare ones to hold every tie, ordered by distance and id."""
     count = min(k + spare, len(references))
-    _, ids = cKDTree(references).query(queries, k=list(range(1, count + 1)), workers=min(CORES, 8))
-    squared = squared_distances(queries, references, ids)
+    _, ids = cKDTree(references, boxsize=box).query(queries, k=list(range(1, count + 1)),
+                                                    workers=min(CORES, 8))
+    squared = squared_distances(queries, references, ids, box)
     farthest = squared[:, -1].copy()
     if within_one_set:
         squared[ids == np.arange(len(queries))[:, None]] = np.inf
@@ -53,9 +55,9 @@ def by_the_tie_rule(queries, references, k, within_one_set, spare):
     return np.take_along_axis(ids, order, 1), np.sqrt(squared)
 
 
-def assert_exact(found, queries, k, references=None, spare=3):
+def assert_exact(found, queries, k, references=None, spare=3, box=None):
     own = references is None
-    ids, distances = by_the_tie_rule(queries, queries if own else references, k, own, spare)
+    ids, distances = by_the_tie_rule(queries, queries if own else references, k, own, spare, box)
     np.testing.assert_array_equal(found["ids"], ids)
     np.testing.assert_array_equal(found["distances"], distances)
 
@@ -78,8 +80,15 @@ def test_clustered_points_equal_scipy_on_1_7_and_16_workers(start, folder, knn):
 @pytest.mark.sanitize
 def test_a_cross_match_with_the_most_neighbours(knn):
     random = np.random.default_rng(1)
-    queries, references = random.normal(size=(40_000, 3)), random.random((60_000, 3))
-    assert_exact(knn(queries, 64, reference=references), queries, 64, references)
+    queries, references = random.normal(size=(10_000, 3)), random.random((60_000, 3))
+    assert_exact(knn(queries, 256, reference=references), queries, 256, references)
+
+
+def test_a_periodic_box_with_points_on_its_faces_and_beyond(start, folder, knn):
+    box = np.array([1, 0.5, 0.25])
+    points = generate(start, folder, "clustered", 200_000)["position"] - 0.5
+    points[:1000, 0], points[1000:2000, 1] = 0, box[1]
+    assert_exact(knn(points, 8, "--box", "1,0.5,0.25"), points % box, 8, box=box)
 
 
 @pytest.mark.parametrize("order", ["random", "sorted", "dealt"])

@@ -57,8 +57,8 @@ def first_totals(run):
     return lambda *arguments: run("nbody", *arguments, "--steps", 0, "--json").result()["first"]
 
 
-def nearest_in_space(points):
-    return cKDTree(points).query(points, 2)[0][:, 1]
+def nearest_in_space(points, box=None):
+    return cKDTree(points, boxsize=box).query(points, 2)[0][:, 1]
 
 
 def nearest_on_sky(ra, dec):
@@ -186,12 +186,13 @@ def test_the_particles_that_are_left_out_are_named(run, folder):
 
 # ---- Boxes
 
-def test_a_box_is_refused_unless_space_is_open(nearest, first_totals, refused, folder):
+def test_a_box_makes_space_periodic_unless_it_is_open(nearest, first_totals, refused, folder):
     write_snapshot(folder / "snap.hdf5", GADGET_UNITS | {"BoxSize": [1.0, 1, 2]})
-    np.save(folder / "plain.npy", POSITION)
-    refused("a box of 1 x 1 x 2", "knn", "snap.hdf5", "-o", "out.h5")
-    refused("--open", "knn", "snap.hdf5:PartType1/Coordinates", "-o", "out.h5")
-    refused("--open", "knn", "plain.npy", "--reference", "snap.hdf5", "-o", "out.h5")
+    periodic = nearest_in_space(POSITION, [1, 1, 2])
+    assert_allclose(nearest("snap.hdf5"), periodic)
+    assert_allclose(nearest("snap.hdf5:PartType1/Coordinates"), periodic)
+    np.save(folder / "plain.npy", POSITION + [1, -1, 4])
+    assert_allclose(nearest("plain.npy", "--reference", "snap.hdf5"), 0, atol=1e-14)
     refused("--open", "nbody", "snap.hdf5", "--steps", 0)
     assert not list(folder.glob("out.*"))
     assert_allclose(nearest("snap.hdf5", "--open"), nearest_in_space(POSITION))
@@ -199,12 +200,12 @@ def test_a_box_is_refused_unless_space_is_open(nearest, first_totals, refused, f
 
 
 @pytest.mark.parametrize("extension", ["h5", "fits", "npy", "csv"])
-def test_the_header_survives_an_import_and_an_export(run, first_totals, refused, folder, extension):
+def test_the_header_survives_an_import_and_an_export(run, first_totals, nearest, folder, extension):
     write_snapshot(folder / "snap.hdf5", GADGET_UNITS | {"BoxSize": 1.0, "Omega0": 0.3})
     run("import", "snap.hdf5", "dark", "--columns", "Coordinates,Velocities,Masses", *STORE)
     run("export", "dark", f"out.{extension}", *STORE)
-    refused("--open", "knn", "dark", "-o", "nearest.h5", *STORE)
-    refused("--open", "knn", f"out.{extension}", "-o", "nearest.h5")
+    assert_allclose(nearest("dark", *STORE), nearest_in_space(POSITION, 1))
+    assert_allclose(nearest(f"out.{extension}"), nearest_in_space(POSITION, 1))
     assert_energies(first_totals(f"out.{extension}", "--open"), GADGET_G)
     if extension == "npy":
         assert_array_equal(np.load(folder / "out.npy")["Coordinates"], POSITION)
@@ -212,12 +213,12 @@ def test_the_header_survives_an_import_and_an_export(run, first_totals, refused,
         fits.open(folder / "out.fits").verify("exception")
 
 
-def test_the_header_survives_an_export_without_a_ledger(run, refused, folder):
+def test_the_header_survives_an_export_without_a_ledger(run, nearest, folder):
     write_snapshot(folder / "snap.hdf5", {"BoxSize": 1.0})
     run("import", "snap.hdf5", "dark", *STORE)
     shutil.rmtree(folder / "store" / "ledger")
     run("export", "dark", "out.h5", *STORE)
-    refused("--open", "knn", "out.h5", "-o", "nearest.h5")
+    assert_allclose(nearest("out.h5"), nearest_in_space(POSITION, 1))
 
 
 def test_a_wildcard_that_misses_a_part_of_a_snapshot_is_refused(refused, folder):
@@ -355,15 +356,13 @@ still = ea.nbody(job, "m.csv", steps=0, dt=0, velocity=0, mass=0.5, quiet=True)[
 print(given.kinetic, given.potential, still.kinetic, still.potential)
 
 dark = ea.import_file(job, "snap.hdf5", "dark")
-with pytest.raises(ea.UsageError, match="--open"):
-    ea.knn(job, dark)
 ea.nbody(job, dark, steps=0, dt=0, open=True, output="later")
-with pytest.raises(ea.UsageError, match="--open"):
-    ea.knn(job, job["later"])
-ea.knn(job, job["later"], open=True)
 ea.export(dark, "dark.h5")
-with pytest.raises(ea.UsageError, match="--open"):
-    ea.knn(job, "dark.h5")
+for index, points in enumerate([dark, job["later"], "dark.h5"]):
+    ea.knn(job, points, k=1, kth_only=True, output=f"periodic{index}.npy")
+ea.knn(job, job["later"], k=1, kth_only=True, open=True, output="open.npy")
+first, *others = (np.load(f"periodic{index}.npy")["distances"] for index in range(3))
+assert (first == others).all() and (first < np.load("open.npy")["distances"]).any()
 
 dark.drop()  # A new array of that name has no box.
 fresh = job.array("dark", shape=(10, 3), dtype="f8")

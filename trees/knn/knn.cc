@@ -38,6 +38,7 @@ NeighbourSearch& TreeNeighbours::of(const Batch& batch) {
 
 PassResults find_neighbours(Job& job, const Tree& queries, const Tree& references,
                             const SearchSettings& settings, const NeighbourSink& sink) {
+  check_same_space(queries, references);
   if (queries.points.size() > 0) check_k(settings, references.points.size(), references.name);
   TreeNeighbours search(job, references, settings);
   const auto body = [&](const Batch& batch) { sink(batch, search.of(batch)); };

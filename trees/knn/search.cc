@@ -8,9 +8,10 @@
 namespace epocharray::trees {
 
 Neighbourhood neighbourhood_of(std::span<const Neighbour> neighbours) {
+  constexpr std::uint64_t kIdFactor = 64;  // Part of the main job's definition.
   std::uint64_t sum = 0;
   for (std::uint64_t rank = 0; const Neighbour& neighbour : neighbours) {
-    sum += mix(neighbour.id * kMaxNeighbours + rank++);
+    sum += mix(neighbour.id * kIdFactor + rank++);
   }
   return {static_cast<float>(std::sqrt(neighbours.back().squared_distance)),
           static_cast<std::uint32_t>(sum)};

@@ -9,7 +9,7 @@
 
 namespace epocharray::trees {
 
-inline constexpr int kMaxNeighbours = 64;
+inline constexpr int kMaxNeighbours = 256;
 
 /// The rule for ties: neighbours are ordered by `squared_distance()`, as float64 computes it
 /// without fused multiply-adds, and then by id. So the answer depends on nothing but the points.
@@ -37,7 +37,7 @@ class NeighbourSearch {
   virtual ~NeighbourSearch() = default;
 
   /// Searches for the neighbours of `points`, whose tree is `nodes`. It keeps 16 k bytes for each.
-  /// The source tree must have k candidates for every query.
+  /// The source tree must have k candidates for every query. Distances are those of its space.
   virtual void run(std::span<const Node> nodes, std::span<const Point> points,
                    TreeReader& sources) = 0;
   /// The k neighbours of one point of the last run, nearest first. Valid until the next call.

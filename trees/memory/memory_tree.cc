@@ -5,8 +5,8 @@
 namespace epocharray::trees {
 
 MemoryTree::MemoryTree(std::span<const Point> points, const TreeShape& shape,
-                       std::uint32_t min_leaf_points)
-    : summary_bytes_(shape.summary_bytes()) {
+                       std::uint32_t min_leaf_points, const Space& space)
+    : summary_bytes_(shape.summary_bytes()), space_(space) {
   std::vector<std::uint64_t> workspace(LocalTree::kWorkspaceWords * points.size());
   points_.reserve(points.size());
   LocalTree tree;

@@ -31,4 +31,9 @@ void Tree::drop_all_but_planes() const {
   if (migration) migration->drop();
 }
 
+void check_same_space(const Tree& a, const Tree& b) {
+  if (a.space == b.space) return;
+  throw UsageError("the trees '" + a.name + "' and '" + b.name + "' are not in the same box");
+}
+
 }  // namespace epocharray::trees

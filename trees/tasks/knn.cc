@@ -109,7 +109,6 @@ std::vector<Tree> build_trees(Job& job, const std::vector<PointDecoder>& inputs,
 
 KnnOutcome run_knn(Job& job, const KnnTask& task) {
   const OpenedInputs opened = open_inputs(job, task.queries, task.references, task.input);
-  refuse_periodic(opened);
   const std::vector<PointDecoder>& inputs = opened.sets;
   const KnnOutcome outcome{inputs.front().table().rows, inputs.front().is_on_sky()};
   const TableReader& references = inputs.back().table();

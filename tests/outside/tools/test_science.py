@@ -137,9 +137,20 @@ def test_a_box_does_not_get_open_neighbours(box, way):
     assert np.allclose(np.load("out.npy").view("f8").ravel(), radii)
 
 
-@pytest.mark.parametrize("call", ["ea.knn(job, 'snap.0.hdf5', k=8)",
-                                  "ea.knn(job, ea.import_file(job, 'snap.0.hdf5', 'a'), k=8)",
-                                  "ea.nbody(job, 'snap.0.hdf5', steps=1, dt=1e-3)"])
+def has_periodic_radii():
+    gaps = abs(X[:, None] - X)
+    radii = np.sort(np.linalg.norm(np.minimum(gaps, 1 - gaps), axis=2))[:, 8]
+    return np.allclose(np.load("out.npy").view("f8").ravel(), radii)
+
+
+@pytest.mark.parametrize("points", ["'snap.0.hdf5'", "ea.import_file(job, 'snap.0.hdf5', 'a')"])
+def test_python_finds_neighbours_across_the_faces_too(points):
+    save_snapshot(UNITS["AREPO"], box=1.0)
+    run(program(f"ea.knn(job, {points}, k=8, kth_only=True, output='out.npy')"))
+    assert has_periodic_radii()
+
+
+@pytest.mark.parametrize("call", ["ea.nbody(job, 'snap.0.hdf5', steps=1, dt=1e-3)"])
 def test_python_refuses_a_box_too(call):
     save_snapshot(UNITS["AREPO"], box=1.0)
     assert "open" in run(program(call), 1).err.splitlines()[-1]
@@ -158,7 +169,8 @@ def test_a_box_survives_an_export(extension, columns):
     run(f"import snap.0.hdf5 a --dir store {SMALL}")
     run(f"export a between.{extension} {columns} --dir store")
     position = "--position Coordinates_0,Coordinates_1,Coordinates_2" * (extension == "csv")
-    assert refused(f"knn between.{extension} {position} -o out.npy {SMALL}", "--open")
+    run(f"knn between.{extension} {position} -k 8 --kth-only -o out.npy {SMALL}")
+    assert has_periodic_radii()
 
 
 @pytest.mark.parametrize("group, name", [("Header", "BoxSize"), ("Parameters", "BoxSize"),
@@ -167,7 +179,8 @@ def test_a_catalogue_of_halos_has_a_box_too(group, name):
     with h5py.File("groups.hdf5", "w") as file:
         file.require_group(group).attrs[name] = 1.0
         file["Group/GroupPos"], file["Group/GroupMass"] = X, M
-    assert refused(f"knn groups.hdf5:Group --position GroupPos -o out.npy {SMALL}", "--open")
+    run(f"knn groups.hdf5:Group --position GroupPos -k 8 --kth-only -o out.npy {SMALL}")
+    assert has_periodic_radii()
 
 
 @pytest.mark.parametrize("length, speed, mass", [

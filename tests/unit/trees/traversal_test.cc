@@ -37,11 +37,11 @@ class SlowTree : public MemoryTree {
 };
 
 std::vector<Neighbour> brute_force(const Point& query, std::span<const Point> references,
-                                   const SearchSettings& settings) {
+                                   const Space& space, const SearchSettings& settings) {
   std::vector<Neighbour> all;
   for (const Point& point : references) {
     if (settings.exclude_self && point.id == query.id) continue;
-    all.push_back({squared_distance(query.position, point.position), point.id});
+    all.push_back({space.squared_distance(query.position, point.position), point.id});
   }
   std::ranges::partial_sort(all, all.begin() + settings.k);
   all.resize(settings.k);
@@ -55,7 +55,7 @@ void expect_exact(MemoryTree& queries, MemoryTree& references, const SearchSetti
     for (std::size_t i = 0; i < queries.points().size(); i += 7) {
       const auto found = search->neighbours(i);
       ASSERT_EQ(std::vector(found.begin(), found.end()),
-                brute_force(queries.points()[i], references.points(), settings))
+                brute_force(queries.points()[i], references.points(), references.space(), settings))
           << "k " << settings.k << ", vectors of " << int(set) << " bits, point " << i;
     }
   }
@@ -68,6 +68,16 @@ INSTANTIATE_TEST_SUITE_P(, TraversalTest, testing::ValuesIn(kShapes),
 TEST_P(TraversalTest, NeighboursWithinOneSetAreExact) {
   for (const int k : {1, 8, 64}) {
     SlowTree tree(make_shape(GetParam(), 3001), {.leaf_points = k == 8 ? 256u : 64u});
+    expect_exact(tree, tree, {.k = k});
+  }
+}
+
+TEST_P(TraversalTest, NeighboursInAPeriodicBoxAreExact) {
+  const Space space({0.5, 1, 7});
+  for (const auto& [count, k] : {std::pair(3001, 8), std::pair(300, kMaxNeighbours)}) {
+    std::vector<Point> points = make_shape(GetParam(), count);
+    for (Point& point : points) point.position = space.wrap(point.position);
+    SlowTree tree(points, {.leaf_points = 64}, 1, space);
     expect_exact(tree, tree, {.k = k});
   }
 }

@@ -3,7 +3,7 @@
 // Compiled once for each instruction set, as reals.h is.
 #pragma once
 
-#include "trees/knn/simd/reals.h"
+#include "trees/simd/metric.h"
 
 namespace epocharray::trees {
 namespace {
@@ -40,14 +40,17 @@ class GroupBoxes {
 
   /// Calls visit(first group, gaps) with the squared_gap() from `box` to a vector's worth of
   /// groups at a time, and gathers the masks that it returns.
-  GroupSet select(const Box& box, auto visit) const {
+  GroupSet select(const auto& metric, const Box& box, auto visit) const {
     GroupSet chosen = 0;
     for (std::size_t first = 0; const Row& row : rows_) {
       Reals sum{};
 #pragma GCC unroll 3
       for (int axis = 0; axis < 3; ++axis) {
-        const Reals gap = greater(
+        const Reals least = greater(
             greater(row.low[axis] - box.high[axis], box.low[axis] - row.high[axis]), Reals{});
+        const Reals greatest =
+            greater(row.high[axis] - box.low[axis], box.high[axis] - row.low[axis]);
+        const Reals gap = metric.at_least(least, greatest, axis);
         sum += gap * gap;
       }
       chosen |= GroupSet{bits_of(visit(first, sum))} << first;

@@ -2,7 +2,7 @@
 // broadcast to all lanes, and inserted without a branch.
 #pragma once
 
-#include "trees/knn/simd/reals.h"
+#include "trees/simd/metric.h"
 
 namespace epocharray::trees {
 namespace {
@@ -27,11 +27,13 @@ class Pack {
   }
 
   /// Whether a box whose ids start at `min_id` could hold a better neighbour for some lane.
-  bool wants(const Box& box, std::uint64_t min_id) const {
+  bool wants(const auto& metric, const Box& box, std::uint64_t min_id) const {
     Reals sum{};
     for (int axis = 0; axis < 3; ++axis) {
       const Reals low = broadcast(box.low[axis]), high = broadcast(box.high[axis]);
-      const Reals gap = lesser(greater(position_[axis], low), high) - position_[axis];
+      const Reals at = position_[axis];
+      const Reals gap =
+          metric.at_least(lesser(greater(at, low), high) - at, greater(at - low, high - at), axis);
       sum += gap * gap;
     }
     return any(before(sum, broadcast(as_real(min_id)), places_.back().squared_distance,
@@ -39,14 +41,15 @@ class Pack {
   }
 
   /// At most kGroupPoints. Marking the useful ones first costs one misprediction, not one for each.
-  void offer(std::span<const SourcePoint> candidates) {
+  void offer(const auto& metric, std::span<const SourcePoint> candidates) {
     Reals distances[kGroupPoints];
     const Reals bound = places_.back().squared_distance;
     Words marks{};
     const auto measure = [&](std::size_t i) __attribute__((always_inline)) {
       const Position position = candidates[i].where();
-      const Reals x = position_[0] - position[0], y = position_[1] - position[1];
-      const Reals z = position_[2] - position[2];
+      const Reals x = metric.apart(position_[0] - position[0], 0);
+      const Reals y = metric.apart(position_[1] - position[1], 1);
+      const Reals z = metric.apart(position_[2] - position[2], 2);
       distances[i] = x * x + y * y + z * z;
       marks = with_bits(marks, at_most(distances[i], bound), 1u << i);
     };

@@ -23,6 +23,7 @@ class NeighbourRule final : public NeighbourSearch {
   void run(std::span<const Node> nodes, std::span<const Point> points,
            TreeReader& sources) override {
     nodes_ = nodes;
+    space_ = sources.space();
     make_packs(points);
     leaf_groups_.clear();
     traversal_.run(nodes, sources, *this);
@@ -35,7 +36,7 @@ class NeighbourRule final : public NeighbourSearch {
 
   Verdict judge(std::uint32_t query, const Source& source) const {
     const Node& node = nodes_[query];
-    const double gap = squared_gap(node.box, source.node.box);
+    const double gap = gap_between(node.box, source.node.box);
     if (!node.is_leaf()) {
       // Nothing can be pruned before the leaves have found something.
       const bool larger = source.node.box.squared_diagonal() > node.box.squared_diagonal();
@@ -44,25 +45,29 @@ class NeighbourRule final : public NeighbourSearch {
     }
     const Leaf& leaf = leaves_[query];
     if (gap > leaf.bound) return Verdict::done;
-    for (GroupSet near = groups_near(leaf, source.node); near != 0; near &= near - 1) {
-      if (wants(leaf, std::countr_zero(near), source.node)) return Verdict::open_source;
-    }
-    return Verdict::done;
+    return with_metric(space_, node.box, source.node.box, [&](const auto& metric) {
+      for (GroupSet near = groups_near(metric, leaf, source.node); near != 0; near &= near - 1) {
+        if (wants(metric, leaf, std::countr_zero(near), source.node)) return Verdict::open_source;
+      }
+      return Verdict::done;
+    });
   }
 
   void meet(std::uint32_t query, const Source& source, std::span<const SourcePoint> points) {
     const GroupBoxes& boxes = leaf_groups_.boxes(source, points);
     Leaf& leaf = leaves_[query];
-    for (GroupSet near = groups_near(leaf, source.node); near != 0; near &= near - 1) {
-      search_leaf(leaf, std::countr_zero(near), source.node, points, boxes);
-    }
+    with_metric(space_, nodes_[query].box, source.node.box, [&](const auto& metric) {
+      for (GroupSet near = groups_near(metric, leaf, source.node); near != 0; near &= near - 1) {
+        search_leaf(metric, leaf, std::countr_zero(near), source.node, points, boxes);
+      }
+    });
     const auto bounds = std::span(group_bounds_).subspan(leaf.first_group, leaf.boxes.size());
     leaf.bound = std::ranges::max(bounds);
   }
 
   double urgency(std::uint32_t query, const Source& source) const {
     const Position centre = nodes_[query].box.centre();
-    return squared_gap({centre, centre}, source.node.box);
+    return gap_between({centre, centre}, source.node.box);
   }
 
   /// Without a bound, putting one source off would mean fetching all of them.
@@ -75,6 +80,10 @@ class NeighbourRule final : public NeighbourSearch {
     std::uint32_t first_group, first_pack, end_pack;
     GroupBoxes boxes;
   };
+
+  double gap_between(const Box& a, const Box& b) const {
+    return space_.periodic() ? space_.squared_gap(a, b) : squared_gap(a, b);
+  }
 
   void make_packs(std::span<const Point> points) {
     std::size_t packs = 0;
@@ -119,30 +128,30 @@ class NeighbourRule final : public NeighbourSearch {
     return {first, std::min<std::size_t>(first + kPacks, leaf.end_pack)};
   }
 
-  GroupSet groups_near(const Leaf& leaf, const Node& source) const {
-    return leaf.boxes.select(source.box, [&](std::size_t first, Reals gaps) {
+  GroupSet groups_near(const auto& metric, const Leaf& leaf, const Node& source) const {
+    return leaf.boxes.select(metric, source.box, [&](std::size_t first, Reals gaps) {
       Reals bounds;
       std::memcpy(&bounds, &group_bounds_[leaf.first_group + first], sizeof bounds);
       return at_most(gaps, bounds);
     });
   }
 
-  bool wants(const Leaf& leaf, std::size_t group, const Node& source) const {
+  bool wants(const auto& metric, const Leaf& leaf, std::size_t group, const Node& source) const {
     const Range packs = packs_of(leaf, group);
     for (std::size_t i = packs.begin; i < packs.end; ++i) {
-      if (packs_[i].wants(source.box, source.min_id)) return true;
+      if (packs_[i].wants(metric, source.box, source.min_id)) return true;
     }
     return false;
   }
 
   /// Takes the source's groups nearest first, since each one spares insertions from the next.
-  void search_leaf(const Leaf& leaf, std::size_t group, const Node& source,
+  void search_leaf(const auto& metric, const Leaf& leaf, std::size_t group, const Node& source,
                    std::span<const SourcePoint> points, const GroupBoxes& boxes) {
     double& bound = group_bounds_[leaf.first_group + group];
     const Range packs = packs_of(leaf, group);
     double gaps[kMaxGroups];
     const auto within_bound = [&] {
-      return boxes.select(leaf.boxes[group], [&](std::size_t first, Reals some) {
+      return boxes.select(metric, leaf.boxes[group], [&](std::size_t first, Reals some) {
         std::memcpy(gaps + first, &some, sizeof some);
         return at_most(some, broadcast(bound));
       });
@@ -152,7 +161,8 @@ class NeighbourRule final : public NeighbourSearch {
       near ^= GroupSet{1} << nearest;
       const Box box = boxes[nearest];
       for (std::size_t i = packs.begin; i < packs.end; ++i) {
-        if (packs_[i].wants(box, source.min_id)) packs_[i].offer(group_of(points, nearest));
+        if (packs_[i].wants(metric, box, source.min_id))
+          packs_[i].offer(metric, group_of(points, nearest));
       }
       if (bound == kInfinity && (bound = bound_of(packs)) < kInfinity) near &= within_bound();
     }
@@ -179,6 +189,7 @@ class NeighbourRule final : public NeighbourSearch {
   }
 
   SearchSettings settings_;
+  Space space_;
   Traversal traversal_;
   LeafGroups leaf_groups_;
   std::span<const Node> nodes_;

@@ -1,4 +1,4 @@
-// Vectors of float64 for the search.
+// Vectors of float64 for the searches.
 //
 // Compiled once for each instruction set: include it after simd/target_begin.h.
 #pragma once
@@ -13,6 +13,7 @@ using Words = std::int64_t __attribute__((vector_size(EA_VECTOR_BITS / 8)));
 inline Reals broadcast(double value) { return value - Reals{}; }
 inline Reals lesser(Reals a, Reals b) { return a < b ? a : b; }
 inline Reals greater(Reals a, Reals b) { return a > b ? a : b; }
+inline Reals magnitude(Reals a) { return Reals(Words(a) & INT64_MAX); }
 
 /// Ids are compared as float64 too, which holds them exactly; SSE2 can't compare 64-bit integers.
 inline double as_real(std::uint64_t id) {

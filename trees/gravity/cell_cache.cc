@@ -78,10 +78,10 @@ void CellCache::Shelf::clear() {
 
 std::size_t CellCache::memory_bytes() { return kStoredRoom + kShelves * kShelfRoom; }
 
-CellCache::CellCache(TreeReader& reader, double softening, PatchExpander expander,
-                     std::span<std::byte> memory)
+CellCache::CellCache(TreeReader& reader, const Settings& settings, const Space& space,
+                     PatchExpander expander, std::span<std::byte> memory)
     : reader_(reader),
-      softening_(softening),
+      softening_(settings.softening),
       expander_(expander),
       stored_(memory.first(kStoredRoom)) {
   EA_CHECK(memory.size() >= memory_bytes());
@@ -92,9 +92,14 @@ CellCache::CellCache(TreeReader& reader, double softening, PatchExpander expande
   Node root;
   Multipole whole;
   reader.read_nodes(0, {&root, 1}, reinterpret_cast<std::byte*>(&whole));
-  require_storable_forces(whole, softening);
-  units_ = {.length = scale_to(kTreeRadiusLog2, std::max(whole.radius, softening)),
+  if (space.periodic()) whole.radius = std::ranges::max(space.lengths());
+  require_storable_forces(whole, softening_);
+  units_ = {.length = scale_to(kTreeRadiusLog2, std::max(whole.radius, softening_)),
             .mass = whole.mass > 0 ? root.points.size() / whole.mass : 1.0};
+  if (space.periodic()) {
+    images_.emplace(reader, units_, space, softening_ * units_.length, settings.accuracy);
+    shifts_ = images_->shifts();
+  }
 }
 
 const Cell& CellCache::start() {

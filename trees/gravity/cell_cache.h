@@ -5,7 +5,7 @@
 #include <memory_resource>
 #include <vector>
 
-#include "trees/gravity/cell.h"
+#include "trees/gravity/images.h"
 
 namespace epocharray::trees::gravity {
 
@@ -17,12 +17,16 @@ class CellCache {
 
   /// `reader` and `memory`, which has `memory_bytes()`, must outlive this. The tree must not
   /// change.
-  CellCache(TreeReader& reader, double softening, PatchExpander expander,
-            std::span<std::byte> memory);
+  CellCache(TreeReader& reader, const Settings& settings, const Space& space,
+            PatchExpander expander, std::span<std::byte> memory);
 
   /// The root. The caller must hold no pointer to a cell: if they outgrew their budget, they go.
   const Cell& start();
   const Units& units() const { return units_; }
+  /// Null in open space.
+  Images* images() { return images_ ? &*images_ : nullptr; }
+  /// Where the tree and its near images lie. In open space there is only the first.
+  std::span<const Position> shifts() const { return shifts_; }
 
   /// The two children of a cell that is not a bunch.
   const Cell* open(const Cell& cell) { return cell.children ? cell.children : load_children(cell); }
@@ -79,6 +83,8 @@ class CellCache {
   double softening_;
   PatchExpander expander_;
   Units units_;
+  std::optional<Images> images_;
+  std::vector<Position> shifts_{Position{}};
   Arena stored_;
   std::deque<Shelf> shelves_;
   std::size_t newest_shelf_ = 0;

@@ -35,24 +35,6 @@ std::array<float, kMoments> moments_of(std::span<const Point> points, const Mult
   return moments;
 }
 
-Multipole multipole_of(std::span<const Point> points) {
-  // Sums are relative to one of the points, so that identical ones get a radius of exactly zero.
-  const Position& origin = points.front().position;
-  double mass = 0, first_moment[3] = {}, farthest = 0;
-  for (const Point& point : points) {
-    mass += point.mass;
-    unroll<0, 3>([&](auto a) { first_moment[a] += point.mass * (point.position[a] - origin[a]); });
-  }
-  Multipole result{.centre = origin, .mass = mass};
-  for (int a = 0; a < 3 && mass > 0; ++a) result.centre[a] += first_moment[a] / mass;
-  for (const Point& point : points) {
-    farthest = std::max(farthest, squared_distance(result.centre, point.position));
-  }
-  result.radius = std::sqrt(farthest);
-  if (result.radius > 0 && mass > 0) result.moments = moments_of(points, result);
-  return result;
-}
-
 double distance_to_farthest_corner(const Position& from, const Box& box) {
   Position corner;
   for (int axis = 0; axis < 3; ++axis) {
@@ -92,6 +74,24 @@ Multipole load(const std::byte* summary) {
 }
 
 }  // namespace
+
+Multipole multipole_of(std::span<const Point> points) {
+  // Sums are relative to one of the points, so that identical ones get a radius of exactly zero.
+  const Position& origin = points.front().position;
+  double mass = 0, first_moment[3] = {}, farthest = 0;
+  for (const Point& point : points) {
+    mass += point.mass;
+    unroll<0, 3>([&](auto a) { first_moment[a] += point.mass * (point.position[a] - origin[a]); });
+  }
+  Multipole result{.centre = origin, .mass = mass};
+  for (int a = 0; a < 3 && mass > 0; ++a) result.centre[a] += first_moment[a] / mass;
+  for (const Point& point : points) {
+    farthest = std::max(farthest, squared_distance(result.centre, point.position));
+  }
+  result.radius = std::sqrt(farthest);
+  if (result.radius > 0 && mass > 0) result.moments = moments_of(points, result);
+  return result;
+}
 
 void MultipoleSummarizer::of_leaf(const Node&, std::span<const Point> points,
                                   std::byte* out) const {

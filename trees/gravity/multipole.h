@@ -14,6 +14,9 @@ struct Multipole {
   std::array<float, kMoments> moments{};  ///< Dimensionless, as operators.h defines them.
 };
 
+/// Of one point or more.
+Multipole multipole_of(std::span<const Point> points);
+
 /// The most points that a leaf of the tree may hold, and also the best size. The solver makes finer
 /// cells from the points when it needs them, which is cheaper than storing and fetching them.
 inline constexpr std::uint32_t kPatchPoints = 256;

@@ -10,11 +10,34 @@ namespace epocharray::trees::gravity {
 PointWalk::PointWalk(CellCache& cells, std::uint64_t index, const Position& position,
                      double softening, double tolerance)
     : cells_(cells),
-      index_(index),
+      own_index_(index),
       softening_squared_(softening * softening),
       strictness_(1 / std::sqrt(tolerance + 1e-30)),
-      position_(position) {
-  for (double& coordinate : position_) coordinate *= cells.units().length;
+      own_position_(position) {
+  for (double& coordinate : own_position_) coordinate *= cells.units().length;
+}
+
+void PointWalk::add(const Cell& source, int image) {
+  turn_to(image);
+  add(source);
+}
+
+void PointWalk::add_tree(const Cell& root) {
+  for (std::size_t image = 0; image < cells_.shifts().size(); ++image) {
+    turn_to(image);
+    add_trimming(root);
+  }
+}
+
+void PointWalk::add(const FarImages& far) {
+  far.add_field<double>(own_position_.data(), {0.0, 0.0, 0.0}, field_.data());
+}
+
+void PointWalk::turn_to(int image) {
+  index_ = image == 0 ? own_index_ : ~std::uint64_t{0};
+  for (int axis = 0; axis < 3; ++axis) {
+    position_[axis] = own_position_[axis] - cells_.shifts()[image][axis];
+  }
 }
 
 void PointWalk::add(const Cell& source) {

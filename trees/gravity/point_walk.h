@@ -16,23 +16,31 @@ class PointWalk {
   PointWalk(CellCache& cells, std::uint64_t index, const Position& position, double softening,
             double tolerance);
 
-  void add(const Cell& source);
-  /// The same for a stored cell. This one keeps the cache trimmed, as CellCache::trim describes.
-  void add_trimming(const Cell& source);
+  /// `image` is an index of CellCache::shifts.
+  void add(const Cell& source, int image);
+  /// All points and their near images. This keeps the cache trimmed, as CellCache::trim describes.
+  void add_tree(const Cell& root);
+  void add(const FarImages& far);
 
   const Field& field() const { return field_; }
   /// Whether the point's own mass was left out. If it was not, it is in some multipole.
   bool met_itself() const { return met_itself_; }
 
  private:
+  void turn_to(int image);
+  void add(const Cell& source);
+  void add_trimming(const Cell& source);
   bool add_if_far(const Cell& source);
   void add_bunch(const Cell& source);
 
   CellCache& cells_;
-  std::uint64_t index_;
+  std::uint64_t own_index_;
   double softening_squared_;
   double strictness_;  // 1 / sqrt(tolerance)
-  Position position_;
+  Position own_position_;
+  // The point as the present image sees it. No other image holds the point itself.
+  std::uint64_t index_ = 0;
+  Position position_{};
   Field field_{};
   bool met_itself_ = false;
 };

@@ -7,8 +7,23 @@
 #include "trees/gravity/cell_cache.h"
 
 namespace epocharray::trees::gravity {
+namespace {
 
-void validate(const Settings& settings) {
+/// The number of near images grows with the square of this.
+constexpr double kLargestAspect = 128;
+
+void validate_box(const Space& space) {
+  if (std::ranges::max(space.lengths()) > kLargestAspect * space.shortest_length()) {
+    throw UsageError(fmt::format(
+        "for gravity, the sides of a box may differ by a factor of {}, and ({}) differ by more",
+        kLargestAspect, fmt::join(space.lengths(), ", ")));
+  }
+}
+
+}  // namespace
+
+void validate(const Settings& settings, const Space& space) {
+  if (space.periodic()) validate_box(space);
   if (!(settings.softening >= 0 && settings.softening <= kMaxCoordinate)) {
     throw UsageError(fmt::format("the softening must be from 0 to {}, not {}", kMaxCoordinate,
                                  settings.softening));
@@ -26,18 +41,20 @@ void validate(const Settings& settings) {
 
 std::size_t Solver::memory_bytes() { return CellCache::memory_bytes(); }
 
-Solver::Solver(TreeReader& tree, const Settings& settings,
+Solver::Solver(TreeReader& tree, const Settings& settings, const Space& space,
                [[maybe_unused]] InstructionSet instructions, std::span<std::byte> memory) {
-  validate(settings);
+  validate(settings, space);
   if (memory.empty()) {
     own_memory_ = std::make_unique_for_overwrite<std::byte[]>(memory_bytes());
     memory = {own_memory_.get(), memory_bytes()};
   }
 #ifdef __x86_64__
-  if (instructions == InstructionSet::avx512) kernels_ = make_kernels<512>(tree, settings, memory);
-  if (instructions == InstructionSet::avx2) kernels_ = make_kernels<256>(tree, settings, memory);
+  if (instructions == InstructionSet::avx512)
+    kernels_ = make_kernels<512>(tree, settings, space, memory);
+  if (instructions == InstructionSet::avx2)
+    kernels_ = make_kernels<256>(tree, settings, space, memory);
 #endif
-  if (!kernels_) kernels_ = make_kernels<128>(tree, settings, memory);
+  if (!kernels_) kernels_ = make_kernels<128>(tree, settings, space, memory);
 }
 
 void Solver::evaluate(Range points, std::span<Force> forces) {

@@ -11,11 +11,14 @@
 namespace epocharray::trees::gravity {
 
 /// Throws UsageError if the solver can't work with these.
-void validate(const Settings& settings);
+void validate(const Settings& settings, const Space& space = {});
 
 /// Computes the forces within one tree, which was built with `tree_shape()`. It only reads the
 /// tree, and takes about 12 MiB whatever its size, or more at the finest accuracies. Not
 /// thread-safe: give each thread its own.
+///
+/// In a periodic box every image of every point attracts, and a uniform background of the opposite
+/// mass repels, as in Ewald's sums. A point's potential includes that of its own images.
 class Solver {
  public:
   /// Most of what it takes, which the caller may provide.
@@ -23,7 +26,7 @@ class Solver {
 
   /// `tree` and any `memory` must outlive the solver. The tree must not change. This and `evaluate`
   /// throw UsageError for points whose distances or forces are beyond float32: see README.md.
-  Solver(TreeReader& tree, const Settings& settings,
+  Solver(TreeReader& tree, const Settings& settings, const Space& space = {},
          InstructionSet instructions = instruction_sets().back(), std::span<std::byte> memory = {});
 
   /// The forces on some consecutive points. Calls are cheapest with 10,000 to 50,000 points each,

@@ -17,7 +17,7 @@ constexpr double kMostCacheShareOfSeveral = 0.5;
 
 struct TreeForces::PerThread {
   PerThread(const Tree& tree, const Settings& settings, std::span<std::byte> memory)
-      : reader(tree), solver(reader, settings, instruction_sets().back(), memory) {}
+      : reader(tree), solver(reader, settings, tree.space, instruction_sets().back(), memory) {}
 
   StoredTreeReader reader;
   Solver solver;
@@ -26,7 +26,7 @@ struct TreeForces::PerThread {
 
 TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
     : tree_(tree), settings_(settings), threads_(job.threads()) {
-  validate(settings);
+  validate(settings, tree.space);
   const double most_share = job.threads() == 1 ? kMostCacheShareOfOne : kMostCacheShareOfSeveral;
   if (job.threads() * Solver::memory_bytes() <= most_share * job.pinnable_bytes()) {
     scratch_.emplace(job, Solver::memory_bytes());

@@ -38,6 +38,28 @@ inline constexpr float kDeepestCancellation = 1e-4f;
 /// A whole call is repeated if its accelerations were overestimated by this factor, as an rms.
 inline constexpr float kOverestimate = 1.4f;
 
+// In a periodic box. Precisions are errors of the acceleration, in units of the mean density times
+// the longest side: journal/gravity-periodic.md.
+/// What float32 allows.
+inline constexpr double kFinestPrecision = 1e-7;
+/// The precision of the far images at first, over the accuracy.
+inline constexpr double kCoarseFarShare = 0.02;
+/// The part of the allowed error that the far images may use.
+inline constexpr double kFarShare = 0.2;
+inline int far_degree_for(double precision) { return std::ceil(-1.8 * std::log10(precision)); }
+/// The largest radius of a cell that counts by its multipole, over the longest side.
+inline double far_cell_for(double precision) { return 3 * std::pow(precision, 0.25); }
+/// The least acceleration that is told from 0, over the pull of a mean mass at the mean spacing.
+inline constexpr double kLeastPull = 0.02;
+/// Where an acceleration is less than this share of the pulls that it is the sum of, so many cells
+/// are near the tolerance that it must fall faster than the acceleration.
+inline constexpr float kCancellingShare = 0.1f;
+/// A factor on the tolerance of a run that knows the accelerations.
+inline constexpr float kRepeatShare = 0.25f;
+inline constexpr int kMostRepeats = 4;
+/// The tide that the points around exert at the mean density, over that density.
+inline constexpr float kMeanTide = 100;
+
 // The scout expects a source to be opened for a patch if they are closer than kScoutOwnReach radii
 // of the patch plus kScoutReach of the source. Sizes are those of the source over the patch's.
 inline constexpr float kScoutOwnReach = 0.6f;

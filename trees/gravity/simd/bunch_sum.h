@@ -44,13 +44,21 @@ class BunchSum {
                                   need) == first_lanes(kWidth);
   }
 
+  void add(const FarImages& images) { add_far_images(images, patch_, view_, far_); }
+
   /// `far` act by their multipoles, and `close` point by point. One of those that is not a bunch
   /// has a radius of 0, and counts as one point.
   template <bool kRefined>
   void add(Meetings far, Meetings close) {
     for (int part = 0; part < slices_for(cell_.patch_points); ++part) {
-      add_cells<kRefined>(part, far);
-      add_points<kRefined>(part, close);
+      if constexpr (kRefined) {
+        // Thousands of pulls that cancel would leave mostly rounding, if they were one sum.
+        in_chunks(far, 32, [&](Meetings some) { add_cells<true>(part, some); });
+        in_chunks(close, 8, [&](Meetings some) { add_points<true>(part, some); });
+      } else {
+        add_cells<false>(part, far);
+        add_points<false>(part, close);
+      }
     }
   }
 
@@ -88,6 +96,17 @@ class BunchSum {
   }
 
   template <bool kRefined>
+  EA_INLINE void add_to_near(int part, const Register (&sum)[4]) {
+    unroll<0, 4>([&](auto i) EA_INLINE {
+      if constexpr (kRefined) {
+        add_compensated(near_[i].part[part], lost_[i].part[part], sum[i]);
+      } else {
+        near_[i].part[part] += sum[i];
+      }
+    });
+  }
+
+  template <bool kRefined>
   [[gnu::noinline]] void add_cells(int part, Meetings sources) {
     const Slice slice = view_.slice(part);
     Register sum[4] = {};
@@ -96,7 +115,7 @@ class BunchSum {
       const Register inverse = inverse_root<kRefined>(slice.separate(meeting, away));
       Sighting<Register>(*meeting.source, away, inverse).add_field(sum);
     }
-    unroll<0, 4>([&](auto i) EA_INLINE { near_[i].part[part] += sum[i]; });
+    add_to_near<kRefined>(part, sum);
   }
 
   template <bool kRefined>
@@ -119,7 +138,7 @@ class BunchSum {
       const Bunch* bunch = meeting.source->bunch;
       if (bunch == nullptr) {
         add(0, 0, 0, meeting.source->mass, slice.softening_squared);
-      } else if (shares_points(*meeting.source)) {
+      } else if (meeting.image == 0 && shares_points(*meeting.source)) {
         for (int i = 0; i < meeting.source->patch_points; ++i) {  // A point is put far from itself.
           const Mask same = lane_of(*meeting.source, i);
           met_itself_ |= same;
@@ -144,8 +163,8 @@ class BunchSum {
       // Within the resolution a point may be much closer than it seems, and `tide` far too low.
       apart &= at_most(tide * power<3>(resolution), splat(meeting.source->mass));
     }
-    blur_.part[part] = select(apart, blur, splat(kInfinity));
-    unroll<0, 4>([&](auto i) EA_INLINE { near_[i].part[part] += sum[i]; });
+    blur_.part[part] += select(apart, blur, splat(kInfinity));
+    add_to_near<kRefined>(part, sum);
   }
 
   const Cell& cell_;
@@ -155,6 +174,7 @@ class BunchSum {
   Viewpoints view_;
   Lanes far_[4];
   Lanes near_[4] = {0.0f, 0.0f, 0.0f, 0.0f};
+  Lanes lost_[4] = {0.0f, 0.0f, 0.0f, 0.0f};
   /// How much the pulls of the close points would change if each were moved by the resolution.
   Lanes blur_ = 0.0f;
   Mask met_itself_ = 0;

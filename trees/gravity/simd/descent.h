@@ -13,13 +13,16 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-template <bool kRefined>
+/// Below this accuracy, the processor's estimate of a square root would show in the result.
+constexpr double kFineAccuracy = EA_VECTOR_BITS == 256 ? 8e-4 : 3e-4;
+
 class Descent final : public Kernels {
  public:
-  Descent(TreeReader& tree, const Settings& settings, std::span<std::byte> memory)
+  Descent(TreeReader& tree, const Settings& settings, const Space& space,
+          std::span<std::byte> memory)
       : accuracy_(settings.accuracy),
         tolerance_(tuning::tolerance_for(settings.accuracy)),
-        cells_(tree, settings.softening, &Expander::expand, memory),
+        cells_(tree, settings, space, &Expander::expand, memory),
         softening_(settings.softening * cells_.units().length) {}
 
   void expect(Range points) override { scout_.explore(cells_.start(), points); }
@@ -29,21 +32,13 @@ class Descent final : public Kernels {
 
   void evaluate(Range points, std::span<Force> forces, Work& work) override {
     const Cell& root = cells_.start();
-    solve({cells_, root, root, nullptr, points, forces, softening_, accuracy_, tolerance_, work});
+    solve(root, root, nullptr, points, forces, work);
   }
 
   void evaluate(const Targets& targets, std::span<Force> forces, Work& work) override {
     expect(targets);
-    solve({cells_,
-           cells_.start(),
-           target_cells_.build(targets, cells_.units()),
-           &targets,
-           {0, forces.size()},
-           forces,
-           softening_,
-           accuracy_,
-           tolerance_,
-           work});
+    solve(cells_.start(), target_cells_.build(targets, cells_.units()), &targets,
+          {0, forces.size()}, forces, work);
   }
 
  private:
@@ -52,7 +47,17 @@ class Descent final : public Kernels {
     Range sources;  // In patch_sources_.
   };
 
-  void solve(Evaluation evaluation) {
+  void solve(const Cell& root, const Cell& target_root, const Targets* scattered, Range wanted,
+             std::span<Force> forces, Work& work) {
+    Evaluation evaluation{
+        cells_, root,       target_root, scattered,  wanted,
+        forces, softening_, accuracy_,   tolerance_, accuracy_ < float{kFineAccuracy},
+        work};
+    cells_.images() ? solve_periodic(evaluation, *cells_.images()) : solve_open(evaluation);
+    patch_solver_.redo_weak_points();
+  }
+
+  void solve_open(Evaluation& evaluation) {
     const double overestimate = run(evaluation);
     if (overestimate <= tuning::kOverestimate) return;
     // Most pulls cancel here, as they do on a line, or well within the softening length.
@@ -61,16 +66,54 @@ class Descent final : public Kernels {
     evaluation.work.repeated_points += evaluation.wanted.size();
   }
 
+  /// In a box that is nearly uniform, no estimate comes close. The first run then costs a small
+  /// part of the second, and gives it the accelerations to set its tolerances by.
+  void solve_periodic(Evaluation& evaluation, Images& images) {
+    evaluation.far_images = &images.coarse();
+    evaluation.least_strength = images.least_acceleration();
+    evaluation.least_tide = tuning::kMeanTide * images.mean_density();
+    if (run(evaluation) <= tuning::kOverestimate) return;
+    evaluation.refined = true;
+    evaluation.tolerance *= tuning::kRepeatShare;
+    weaknesses_.assign(evaluation.forces.size(), 0);
+    evaluation.weaknesses = weaknesses_;
+    // What a run found may have been mostly its error.
+    for (int repeats = 0; repeats < tuning::kMostRepeats && note_weaknesses(evaluation);
+         ++repeats) {
+      evaluation.far_images = &images.fit_for(evaluation.found_strength(evaluation.target_root));
+      run(evaluation);
+      evaluation.work.repeated_points += evaluation.wanted.size();
+    }
+  }
+
+  /// Returns whether the accelerations are much weaker than those that were noted before.
+  bool note_weaknesses(const Evaluation& evaluation) {
+    const Units& units = cells_.units();
+    const double least = evaluation.least_strength * power<2>(units.length) * units.per_mass;
+    double squared_ratios = 0;
+    for (std::size_t i = 0; i < weaknesses_.size(); ++i) {
+      const auto [x, y, z] = evaluation.forces[i].acceleration;
+      const double size = std::hypot(double{x}, y, z);
+      const float weakness = size > least ? power<2>(least / size) : 1;
+      squared_ratios += weakness / (std::exchange(weaknesses_[i], weakness) + 1e-37);
+    }
+    return squared_ratios > power<2>(tuning::kOverestimate) * weaknesses_.size();
+  }
+
   /// Returns by what factor the accelerations were overestimated, as an rms.
-  double run(Evaluation evaluation) {
+  double run(Evaluation& evaluation) {
     patches_.clear();
     patch_sources_.clear();
-    const Meeting everything{&evaluation.root};
+    patch_solver_.forget_weak_points();
+    evaluation.overestimates = 0;
+    everything_.resize(cells_.shifts().size());
+    for (std::uint16_t image = 0; Meeting & meeting : everything_)
+      meeting = {.source = &evaluation.root, .image = image++};
     const auto plan_region = [&](const Target& region, Meetings sources) {
       descend(evaluation, region, sources, 0, tuning::kPatchShare,
               [&](const Target& patch, Meetings closer) { plan(patch, closer); });
     };
-    descend(evaluation, Target{&evaluation.target_root}, {&everything, 1}, kRegionPoints,
+    descend(evaluation, Target{&evaluation.target_root}, everything_, kRegionPoints,
             tuning::kRegionShare, plan_region);
 
     // Unless it has been there already.
@@ -94,12 +137,12 @@ class Descent final : public Kernels {
     for (std::size_t first = 0; first < parts.size(); first += kLanes) {
       const std::size_t count = std::min<std::size_t>(kLanes, parts.size() - first);
       Pack pack({&parts[first], count}, parent, *parts[first], softening_);
-      seen.assign_from(sources, pack.origin());
+      seen.assign_from(sources, pack.origin(), cells_.shifts());
       // A first cut by geometry alone is fine enough to estimate the accelerations from.
       sifter_.sift<false>(pack, seen.all());
       kept.assign(sifter_.far());
       kept.append(sifter_.close());
-      pack.set_tolerance(kept.all(), evaluation.tolerance * share);
+      pack.set_tolerance(kept.all(), share, evaluation);
 
       sifter_.sift<false>(pack, seen.all());
       pack.add_fields<true>(sifter_.far());
@@ -135,9 +178,11 @@ class Descent final : public Kernels {
   TargetCells target_cells_{&Expander::expand};
   Scout scout_{cells_};
   Sifter sifter_{cells_};
-  PatchSolver<kRefined> patch_solver_{cells_};
+  PatchSolver patch_solver_{cells_};
   std::vector<PlannedPatch> patches_;
   MeetingList patch_sources_;
+  std::vector<Meeting> everything_;  // The root, and its near images.
+  std::vector<float> weaknesses_;
 };
 
 }  // namespace

@@ -16,12 +16,9 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-/// Below this accuracy, the processor's estimate of a square root would show in the result.
-constexpr double kFineAccuracy = EA_VECTOR_BITS == 256 ? 8e-4 : 3e-4;
-
-Kernels* new_descent(TreeReader& tree, const Settings& settings, std::span<std::byte> memory) {
-  if (settings.accuracy < kFineAccuracy) return new Descent<true>(tree, settings, memory);
-  return new Descent<false>(tree, settings, memory);
+Kernels* new_descent(TreeReader& tree, const Settings& settings, const Space& space,
+                     std::span<std::byte> memory) {
+  return new Descent(tree, settings, space, memory);
 }
 
 }  // namespace
@@ -33,8 +30,9 @@ namespace epocharray::trees::gravity {
 
 template <>
 std::unique_ptr<Kernels> make_kernels<EA_VECTOR_BITS>(TreeReader& tree, const Settings& settings,
+                                                      const Space& space,
                                                       std::span<std::byte> memory) {
-  return std::unique_ptr<Kernels>(new_descent(tree, settings, memory));
+  return std::unique_ptr<Kernels>(new_descent(tree, settings, space, memory));
 }
 
 }  // namespace epocharray::trees::gravity

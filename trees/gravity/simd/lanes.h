@@ -186,6 +186,14 @@ EA_INLINE inline void store_sums(Register (&rows)[kLanes], float* sums) {
   __builtin_memcpy(sums, rows, kLanes * sizeof(float));
 }
 
+/// Kahan's sum: `lost` keeps what rounding has taken from `sum`, for the next addition.
+EA_INLINE inline void add_compensated(Register& sum, Register& lost, Register term) {
+  const Register before = sum;
+  term += lost;
+  sum += term;
+  lost = term - (sum - before);
+}
+
 template <class T>
 EA_INLINE inline T squared_length(const T (&v)[3], const T& plus) {
   return plus + v[0] * v[0] + v[1] * v[1] + v[2] * v[2];

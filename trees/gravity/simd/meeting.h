@@ -6,22 +6,42 @@
 namespace epocharray::trees::gravity {
 namespace {
 
+using Shifts = std::span<const Position>;
+
 struct Meeting {
   const Cell* source;
   /// Of the source's centre from the origin of the targets' positions.
   std::array<float, 3> offset;
-  Mask lanes;  ///< The targets that it holds for.
+  std::uint16_t lanes;  ///< The targets that it holds for.
+  std::uint16_t image;  ///< An index of CellCache::shifts.
 
   EA_INLINE static Meeting of(const Cell& source, const Cell& origin, Mask lanes) {
     return {&source,
             {static_cast<float>(source.centre[0] - origin.centre[0]),
              static_cast<float>(source.centre[1] - origin.centre[1]),
              static_cast<float>(source.centre[2] - origin.centre[2])},
-            lanes};
+            static_cast<std::uint16_t>(lanes),
+            0};
+  }
+
+  EA_INLINE static Meeting of(const Cell& source, const Cell& origin, Mask lanes,
+                              std::uint16_t image, Shifts shifts) {
+    if (image == 0) [[likely]]
+      return of(source, origin, lanes);
+    const auto offset = [&](int axis) EA_INLINE {
+      return static_cast<float>(source.centre[axis] - origin.centre[axis] + shifts[image][axis]);
+    };
+    return {&source, {offset(0), offset(1), offset(2)}, static_cast<std::uint16_t>(lanes), image};
   }
 };
 
 using Meetings = std::span<const Meeting>;
+
+EA_INLINE inline void in_chunks(Meetings meetings, std::size_t most, const auto& visit) {
+  for (std::size_t first = 0; first < meetings.size(); first += most) {
+    visit(meetings.subspan(first, std::min(most, meetings.size() - first)));
+  }
+}
 
 /// Is appended to without branches: write past the end, and then perhaps move the end.
 class MeetingList {
@@ -58,11 +78,11 @@ class MeetingList {
   }
 
   /// Becomes the same sources, for all lanes of targets with another origin.
-  void assign_from(Meetings meetings, const Cell& origin) {
+  void assign_from(Meetings meetings, const Cell& origin, Shifts shifts) {
     clear();
     Meeting* end = end_with_room(meetings.size());
     for (const Meeting& meeting : meetings) {
-      *end++ = Meeting::of(*meeting.source, origin, kAllLanes);
+      *end++ = Meeting::of(*meeting.source, origin, kAllLanes, meeting.image, shifts);
     }
     set_end(end);
   }

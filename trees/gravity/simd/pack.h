@@ -4,6 +4,7 @@
 #pragma once
 
 #include "trees/gravity/fields.h"
+#include "trees/gravity/simd/evaluation.h"
 #include "trees/gravity/simd/meeting.h"
 #include "trees/gravity/tuning.h"
 
@@ -15,6 +16,7 @@ struct Target {
   const Cell* cell = nullptr;
   float local[kLocalTerms] = {};  ///< The field of every source that has been dealt with.
   float strength = 0;             ///< An estimate of the acceleration of its points.
+  float discount = 1;             ///< A factor on its tolerances, where its pulls cancel.
   float assumed = 0;              ///< The largest such estimate, for it or a cell above it.
 };
 
@@ -74,6 +76,15 @@ struct Viewpoints {
   }
 };
 
+[[gnu::noinline]] void add_far_images(const FarImages& images, const Cell& origin,
+                                      const Viewpoints& view, Lanes* field) {
+  for (int part = 0; part < kRegisters; ++part) {
+    Register sum[4] = {};
+    images.add_field<float>(origin.centre, view.slice(part).position, sum);
+    for (int i = 0; i < 4; ++i) field[i].part[part] += sum[i];
+  }
+}
+
 /// Keeps a tolerance of 0 from making a `need` infinite.
 constexpr float kLeastTolerance = 1e-30f;
 
@@ -100,8 +111,9 @@ class Pack {
 
   /// Sets the error that one interaction may have to `share` of an estimate of each lane's
   /// acceleration, from the field so far and the masses of the `sources` that are left.
-  void set_tolerance(Meetings sources, float share) {
-    Lanes pull[3] = {local_[1], local_[2], local_[3]};
+  void set_tolerance(Meetings sources, float share, const Evaluation& evaluation) {
+    Lanes field[4] = {0.0f, local_[1], local_[2], local_[3]}, *pull = field + 1;
+    if (evaluation.far_images) add_far_images(*evaluation.far_images, origin_, view_, field);
     Lanes gross = 0.0f;
     for (const Meeting& meeting : sources) {
       const Cell& source = *meeting.source;
@@ -114,8 +126,10 @@ class Pack {
     }
     // Where the pulls cancel at a cell's centre, they don't elsewhere in it.
     strength_ = max(rough_length(pull), 1e-2f * gross);
+    if (evaluation.far_images) account_for_cancellation(gross, evaluation);
     strength_ = strength_ * select(at_most(radius_, 0.0f), tuning::kCoincidentShare, 1.0f);
-    strictness_ = inverse_root(share * strength_ + kLeastTolerance);
+    strictness_ =
+        inverse_root(evaluation.tolerance * share * strength_ * discount_ + kLeastTolerance);
   }
 
   EA_INLINE Mask far_enough(const Meeting& meeting) const {
@@ -148,6 +162,7 @@ class Pack {
   Target target(int lane) const {
     Target result{.cell = cells_[lane],
                   .strength = strength_[lane],
+                  .discount = discount_[lane],
                   .assumed = std::max(assumed_, strength_[lane])};
     for (int i = 0; i < kLocalTerms; ++i) result.local[i] = local_[i][lane];
     return result;
@@ -159,6 +174,16 @@ class Pack {
     Register u[3];
     Register weight[2];  // For ranks 3 and 4.
   };
+
+  /// In a box that is nearly uniform, the pulls cancel to far less than the estimate can tell.
+  void account_for_cancellation(const Lanes& gross, const Evaluation& evaluation) {
+    for (int lane = 0; lane < size(); ++lane) {
+      const float strength = std::min(strength_[lane], evaluation.found_strength(*cells_[lane]));
+      strength_.set(lane, strength);
+      const float cancelling = tuning::kCancellingShare * gross[lane];
+      if (strength < cancelling) discount_.set(lane, std::sqrt(strength / cancelling));
+    }
+  }
 
   template <bool kRefined>
   [[gnu::noinline]] void add_low_ranks(int part, Meetings meetings, Staged* staged) {
@@ -176,7 +201,13 @@ class Pack {
       seen.add_field(sum);
     }
     unroll<0, 3>([&](auto i) EA_INLINE { sum[kTerm<i, i>] = 2 * sum[kTerm<i, i>] + isotropic; });
-    unroll<0, terms_through(2)>([&](auto i) EA_INLINE { local_[i].part[part] += sum[i]; });
+    unroll<0, terms_through(2)>([&](auto i) EA_INLINE {
+      if constexpr (kRefined && i < 4) {
+        add_compensated(local_[i].part[part], lost_[i].part[part], sum[i]);
+      } else {
+        local_[i].part[part] += sum[i];
+      }
+    });
   }
 
   template <int Rank>
@@ -194,8 +225,10 @@ class Pack {
   Lanes radius_;
   Lanes reach_;  // The radius, and what rounding may have moved the centre by.
   Lanes strength_ = 0.0f;
+  Lanes discount_ = 1.0f;
   Lanes strictness_ = 0.0f;  // 1 / sqrt(tolerance). Until it is set, only geometry counts.
   Lanes local_[kLocalTerms];
+  Lanes lost_[4] = {0.0f, 0.0f, 0.0f, 0.0f};  // Of the potential and the acceleration.
 };
 
 }  // namespace

@@ -6,26 +6,6 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-/// What the parts of one evaluation share.
-struct Evaluation {
-  CellCache& cells;
-  const Cell& root;
-  /// Either `root` and null, or the targets have cells of their own.
-  const Cell& target_root;
-  const Targets* scattered;
-  Range wanted;  ///< Of the points of `target_root`.
-  std::span<Force> forces;
-  double softening;  ///< In the solver's units.
-  float accuracy;    ///< The setting.
-  float tolerance;   ///< For one interaction, as a share of the acceleration.
-  Work& work;
-  /// The sum over the points of (the acceleration that was assumed / the one found)^2.
-  double overestimates = 0;
-};
-
-/// `kRefined` asks for square roots to the last bit even here, where interactions are the most
-/// numerous and the weakest.
-template <bool kRefined>
 class PatchSolver {
  public:
   explicit PatchSolver(CellCache& cells) : bunch_sifter_(cells), point_sifter_(cells) {}
@@ -35,25 +15,31 @@ class PatchSolver {
     evaluation_ = &evaluation;
     patch_ = patch.cell;
     bunches_.clear();
-    weak_.clear();
     collect_bunches(*patch_);
 
     Pack pack(bunches_, patch, *patch_, evaluation.softening);
-    sources_.assign_from(sources, *patch_);
-    pack.set_tolerance(sources_.all(), evaluation.tolerance * tuning::kBunchShare);
+    sources_.assign_from(sources, *patch_, evaluation.cells.shifts());
+    pack.set_tolerance(sources_.all(), tuning::kBunchShare, evaluation);
     bunch_sifter_.sift<true>(pack, sources_.all());
-    pack.add_fields<kRefined>(bunch_sifter_.far());
+    evaluation.refined ? pack.add_fields<true>(bunch_sifter_.far())
+                       : pack.add_fields<false>(bunch_sifter_.far());
     evaluation.work.near_interactions += bunch_sifter_.far().size();
     for (int lane = 0; lane < pack.size(); ++lane) {
       sources_.assign_lane(bunch_sifter_.close(), lane);
       solve_bunch(pack.target(lane));
     }
-    for (const WeakPoint& point : weak_) redo(point);
     evaluation.cells.trim();
+  }
+
+  /// The points whose pulls nearly cancel wait until the end of a run, which may be discarded.
+  void forget_weak_points() { weak_.clear(); }
+  void redo_weak_points() {
+    for (const WeakPoint& point : weak_) redo(point);
   }
 
  private:
   struct WeakPoint {
+    const Cell* patch;
     int place;
     float mass;
     double strength;
@@ -90,10 +76,13 @@ class PatchSolver {
 
   [[gnu::noinline]] void solve_bunch(const Target& target) {
     const Cell& cell = *target.cell;
-    const float tolerance = target.strength * evaluation_->tolerance * tuning::kPointShare;
+    const float tolerance =
+        target.strength * target.discount * evaluation_->tolerance * tuning::kPointShare;
     BunchSum sum(target, *patch_, scattered_indices(cell), evaluation_->softening, tolerance);
     point_sifter_.sift(sum, sources_.all());
-    sum.add<kRefined>(point_sifter_.far(), point_sifter_.close());
+    evaluation_->refined ? sum.add<true>(point_sifter_.far(), point_sifter_.close())
+                         : sum.add<false>(point_sifter_.far(), point_sifter_.close());
+    if (evaluation_->far_images) sum.add(*evaluation_->far_images);
     evaluation_->work.point_interactions += point_sifter_.far().size();
     evaluation_->work.bunch_pairs += point_sifter_.close().size();
 
@@ -104,8 +93,9 @@ class PatchSolver {
             {total[0][lane], total[1][lane], total[2][lane], total[3][lane]},
             sum.met_itself() >> lane & 1 ? 0 : cell.bunch->mass[lane]);
     }
-    Lanes strength = rough_length(total + 1);
-    const Lanes allowed = strength * (evaluation_->accuracy * tuning::kRoundingShare);
+    Lanes strength = max(evaluation_->least_strength, rough_length(total + 1));
+    const Lanes allowed = strength * (evaluation_->accuracy * tuning::kRoundingShare) +
+                          evaluation_->least_tide * patch_->radius * 0x1p-23f;
     const Mask present = first_lanes(cell.patch_points);
     for (Mask left = present & sum.unresolved(allowed); left != 0; left &= left - 1) {
       const int lane = __builtin_ctz(left);
@@ -119,7 +109,8 @@ class PatchSolver {
       const int lane = __builtin_ctz(left);
       const float mass = cell.bunch->mass[lane];
       if (mass > 0.9 * total[0][lane] * evaluation_->softening) {
-        weak_.push_back({cell.bunch->first_place + lane, mass, target.strength, target.strength});
+        weak_.push_back(
+            {patch_, cell.bunch->first_place + lane, mass, target.strength, target.strength});
       }
     }
   }
@@ -127,15 +118,17 @@ class PatchSolver {
   /// Sums the near field of one point again, in float64. Returns the size of its acceleration.
   float resolve(const Target& target, int lane, const BunchSum& sum) {
     const Cell& bunch = *target.cell;
-    const float tolerance = target.strength * evaluation_->tolerance * tuning::kLonePointShare;
+    const float tolerance =
+        target.strength * target.discount * evaluation_->tolerance * tuning::kLonePointShare;
     const int place = bunch.bunch->first_place + lane;
     PointWalk walk = start_walk(place, tolerance);
-    for (const Meeting& meeting : sources_.all()) walk.add(*meeting.source);
+    for (const Meeting& meeting : sources_.all()) walk.add(*meeting.source, meeting.image);
     Field field = walk.field();
     for (int i = 0; i < 4; ++i) field[i] += sum.far()[i][lane];
     store(place, field, walk.met_itself() ? 0 : bunch.bunch->mass[lane]);
     ++evaluation_->work.close_points;
-    return std::min(std::hypot(field[1], field[2], field[3]), 1e37);
+    return std::clamp<double>(std::hypot(field[1], field[2], field[3]), evaluation_->least_strength,
+                              1e37);
   }
 
   /// Compares the accelerations found with the one that the tolerances assumed.
@@ -147,8 +140,9 @@ class PatchSolver {
     for (Mask weak = lanes & at_most(share, 1 / tuning::kWeakRatio); weak != 0; weak &= weak - 1) {
       const int lane = __builtin_ctz(weak);
       const Bunch& bunch = *target.cell->bunch;
-      weak_.push_back({bunch.first_place + lane, bunch.mass[lane], strength[lane],
-                       target.assumed * tuning::kDeepestCancellation});
+      weak_.push_back(
+          {patch_, bunch.first_place + lane, bunch.mass[lane], strength[lane],
+           std::max(target.assumed * tuning::kDeepestCancellation, evaluation_->least_strength)});
     }
   }
 
@@ -156,11 +150,13 @@ class PatchSolver {
   /// dominate the rms, so they start again from the root, now that their acceleration is known.
   void redo(const WeakPoint& point) {
     ++evaluation_->work.weak_points;
+    patch_ = point.patch;
     for (double strength = point.strength;;) {
       const double tolerance = std::max(strength, point.least_strength) * evaluation_->tolerance *
                                tuning::kLonePointShare;
       PointWalk walk = start_walk(point.place, tolerance);
-      walk.add_trimming(evaluation_->root);
+      walk.add_tree(evaluation_->root);
+      if (evaluation_->far_images) walk.add(*evaluation_->far_images);
       const Field& field = walk.field();
       store(point.place, field, walk.met_itself() ? 0 : point.mass);
       // What was taken for its acceleration may have been mostly error.

@@ -97,7 +97,7 @@ class Scout {
   /// whose inside it never looks at.
   EA_INLINE Mask likely_opened(const Cell& source) const {
     Lanes away[3];
-    const Lanes squared = view_.separate(Meeting::of(source, *origin_, kAllLanes), away);
+    const Lanes squared = view_.separate(nearest_image_of(source), away);
     const Lanes radius = source.radius;
     const Mask large = at_most(radius_ * tuning::kScoutLarge, radius);
     const Lanes reach = radius_ * tuning::kScoutOwnReach +
@@ -105,7 +105,18 @@ class Scout {
     return at_most(squared, reach * reach) & at_most(radius_ * tuning::kScoutSmallest, radius);
   }
 
+  EA_INLINE Meeting nearest_image_of(const Cell& source) const {
+    Meeting meeting = Meeting::of(source, *origin_, kAllLanes);
+    if (images_ == nullptr) return meeting;
+    for (int axis = 0; axis < 3; ++axis) {
+      const float length = images_->lattice().lengths[axis], offset = meeting.offset[axis];
+      if (std::abs(offset) > length / 2) meeting.offset[axis] -= std::copysign(length, offset);
+    }
+    return meeting;
+  }
+
   CellCache& cells_;
+  const Images* images_ = cells_.images();
   const Cell* root_ = nullptr;
   Range points_;
   std::uint64_t walks_ = 0;

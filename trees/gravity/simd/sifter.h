@@ -99,11 +99,12 @@ class Sifter {
     for (const Meeting& parent : lists_[kOpen].all()) {  // So that any misses overlap.
       if (parent.source->children == nullptr) cells_.request(*parent.source);
     }
+    const Shifts shifts = cells_.shifts();
     Meeting* end = children_.end_with_room(2 * lists_[kOpen].size());
     for (const Meeting& parent : lists_[kOpen].all()) {
       const Cell* children = cells_.open(*parent.source);
-      *end++ = Meeting::of(children[0], origin, parent.lanes);
-      *end++ = Meeting::of(children[1], origin, parent.lanes);
+      *end++ = Meeting::of(children[0], origin, parent.lanes, parent.image, shifts);
+      *end++ = Meeting::of(children[1], origin, parent.lanes, parent.image, shifts);
     }
     lists_[kOpen].clear();
     children_.set_end(end);

@@ -1,0 +1,276 @@
+// The potential of a unit mass is a sum of Gaussians:
+//   (r^2 + softening^2)^(-1/2) = 2 / sqrt(pi) x the integral of exp(-t^2 (r^2 + softening^2)) dt.
+// A Gaussian is a product of three factors, one for each axis, and so is its sum over all images,
+// or over the near ones. The far images are the difference of those two products. They add nothing
+// at large t, so a few dozen values of t suffice. Each factor is a smooth function of one source
+// and one target coordinate, which a small matrix gives in Chebyshev polynomials.
+#include "trees/gravity/far_images.h"
+
+#include <boost/math/quadrature/gauss.hpp>
+#include <cmath>
+#include <numbers>
+
+#include "trees/gravity/operators.h"
+#include "trees/gravity/tuning.h"
+
+namespace epocharray::trees::gravity {
+namespace {
+
+using std::numbers::pi;
+constexpr int kSize = FarImages::kMaxDegree + 1;
+using Row = std::array<double, kSize>;
+using Matrix = std::array<Row, kSize>;
+
+/// Coefficients of products of three Chebyshev polynomials, each of a degree below `size`.
+struct Series {
+  explicit Series(int size) : size(size), terms(size) {}
+  int size;
+  std::vector<Matrix> terms;
+};
+
+void add_scaled(Row& sum, double factor, const Row& row) {
+  for (int i = 0; i < kSize; ++i) sum[i] += factor * row[i];
+}
+
+/// The sum over all points of their masses times each product of polynomials.
+class Moments {
+ public:
+  /// Cells of up to `largest_cell` count by their multipoles.
+  Moments(TreeReader& tree, const Units& units, const Position& scale, int size,
+          double largest_cell)
+      : tree_(tree), units_(units), scale_(scale), largest_cell_(largest_cell), sums_(size) {
+    add_nodes(0, 1);
+  }
+
+  const Series& sums() const { return sums_; }
+
+ private:
+  using Derivatives = std::array<Row, kOrder>;
+
+  void add_nodes(std::uint64_t first, std::size_t count) {
+    Node nodes[2];
+    Multipole multipoles[2];
+    tree_.read_nodes(first, {nodes, count}, reinterpret_cast<std::byte*>(multipoles));
+    for (std::size_t i = 0; i < count; ++i) {
+      if (!is_small(multipoles[i])) tree_.request_contents(nodes[i]);
+    }
+    for (std::size_t i = 0; i < count; ++i) {
+      if (is_small(multipoles[i])) {
+        add(multipoles[i]);
+      } else if (nodes[i].is_leaf()) {
+        add_leaf(nodes[i]);
+      } else {
+        add_nodes(nodes[i].children, 2);
+      }
+    }
+  }
+
+  void add_leaf(const Node& leaf) {
+    std::vector<Point> points;
+    for (const SourcePoint& source : tree_.read_sources(leaf)) points.push_back(join(source, {}));
+    add_halves(points);
+  }
+
+  void add_halves(std::span<const Point> points) {
+    const std::size_t half =
+        points.size() > kGroupPoints ? first_half(points.size()) : points.size() / 2;
+    for (const auto part : {points.first(half), points.subspan(half)}) {
+      const Multipole multipole = multipole_of(part);
+      is_small(multipole) ? add(multipole) : add_halves(part);
+    }
+  }
+
+  bool is_small(const Multipole& cell) const {
+    return cell.mass == 0 || cell.radius * units_.length <= largest_cell_;
+  }
+
+  /// Each term of a Taylor series about the cell's centre, but for the moment that it goes with.
+  Derivatives derivatives(const Multipole& cell, int axis) const {
+    const double x = cell.centre[axis] * units_.length * scale_[axis] - 1;
+    const double step = -cell.radius * units_.length * scale_[axis];
+    Derivatives result{};
+    result[0][0] = 1;
+    result[0][1] = x;
+    result[1][1] = step;
+    for (int n = 2; n < sums_.size; ++n) {
+      for (int rank = 0; rank < kOrder; ++rank) {
+        const double lower = rank > 0 ? step * result[rank - 1][n - 1] : 0;
+        result[rank][n] = 2 * (x * result[rank][n - 1] + lower) - result[rank][n - 2];
+      }
+    }
+    return result;
+  }
+
+  void add(const Multipole& cell) {
+    const Derivatives along[3] = {derivatives(cell, 0), derivatives(cell, 1), derivatives(cell, 2)};
+    const int ranks = cell.radius > 0 ? kOrder : 1;
+    Row lines[kOrder][kOrder] = {};  // Summed over the power of z, for each of x and y.
+    unroll<0, terms_through(kOrder - 1)>([&](auto term) {
+      constexpr Powers k = powers_at(term);
+      if constexpr (k.rank() != 1) {
+        const double moment = k.rank() == 0 ? 1 : cell.moments[std::max(term - kFirstMoment, 0)];
+        add_scaled(lines[k.of[0]][k.of[1]], cell.mass * units_.mass * moment, along[2][k.of[2]]);
+      }
+    });
+    for (int j = 0; j < sums_.size; ++j) {
+      Row planes[kOrder] = {};
+      for (int x = 0; x < ranks; ++x) {
+        for (int y = 0; x + y < ranks; ++y) add_scaled(planes[x], along[1][y][j], lines[x][y]);
+      }
+      for (int i = 0; i + j < sums_.size; ++i) {
+        for (int x = 0; x < ranks; ++x) add_scaled(sums_.terms[i][j], along[0][x][i], planes[x]);
+      }
+    }
+  }
+
+  TreeReader& tree_;
+  const Units& units_;
+  const Position& scale_;
+  double largest_cell_;
+  Series sums_;
+};
+
+/// exp(-t^2 x^2), summed over the images of x from -near to near.
+double near_sum(double t, double x, double length, int near) {
+  double sum = 0;
+  for (int n = -near; n <= near; ++n) sum += std::exp(-power<2>(t * (x + n * length)));
+  return sum;
+}
+
+/// The same over all images. Where that converges slowly, its Fourier series does fast.
+double whole_sum(double t, double x, double length) {
+  if (t * length > 2) return near_sum(t, x, length, 3);
+  double sum = 1;
+  for (int k = 1; k <= 3; ++k) {
+    sum += 2 * std::exp(-power<2>(pi * k / (t * length))) * std::cos(2 * pi * k * x / length);
+  }
+  return sum * std::sqrt(pi) / (t * length);
+}
+
+/// Interpolates even functions of the difference of two coordinates at the Chebyshev nodes.
+class Interpolation {
+ public:
+  explicit Interpolation(int size) : size_(size) {
+    for (int node = 0; node < size; ++node) {
+      const double angle = pi * (node + 0.5) / size;
+      nodes_[node] = std::cos(angle);
+      for (int n = 0; n < size; ++n) weights_[node][n] = std::cos(n * angle) * (n ? 2 : 1) / size;
+    }
+  }
+
+  Matrix of(double length, auto function) const {
+    Matrix values, result{};
+    for (int a = 0; a < size_; ++a) {
+      for (int b = a, last = size_ - 1; a + b <= last; ++b) {
+        values[a][b] = values[b][a] = values[last - a][last - b] = values[last - b][last - a] =
+            function((nodes_[a] - nodes_[b]) * length / 2);
+      }
+    }
+    for (int a = 0; a < size_; ++a) {
+      Row row{};
+      for (int b = 0; b < size_; ++b) add_scaled(row, values[a][b], weights_[b]);
+      for (int n = 0; n < size_; ++n) add_scaled(result[n], weights_[a][n], row);
+    }
+    return result;
+  }
+
+ private:
+  int size_;
+  Row nodes_;
+  Matrix weights_{};
+};
+
+/// Adds `weight` times `moments`, with one symmetric matrix applied along each axis. The matrices
+/// join only degrees of like parity.
+void add_product(const Matrix (&factors)[3], double weight, const Series& moments, Series& sum) {
+  const int size = moments.size;
+  for (int from_x = 0; from_x < size; ++from_x) {
+    Matrix plane{};
+    for (int from_y = 0; from_x + from_y < size; ++from_y) {
+      Row line{};
+      for (int z = 0; z < size; ++z)
+        add_scaled(line, moments.terms[from_x][from_y][z], factors[2][z]);
+      for (int y = from_y % 2; y < size; y += 2) add_scaled(plane[y], factors[1][from_y][y], line);
+    }
+    for (int x = from_x % 2; x < size; x += 2) {
+      for (int y = 0; x + y < size; ++y) {
+        add_scaled(sum.terms[x][y], weight * factors[0][from_x][x], plane[y]);
+      }
+    }
+  }
+}
+
+/// Calls add(t, weight) for a quadrature from 0 to `end` or beyond. Its panels double in width.
+void integrate(double first_panel, double end, auto add) {
+  using Gauss = boost::math::quadrature::gauss<double, 10>;
+  for (double low = 0, high = first_panel; low < end; low = high, high *= 2) {
+    const double middle = (low + high) / 2, half = (high - low) / 2;
+    for (std::size_t i = 0; i < Gauss::abscissa().size(); ++i) {
+      for (const double side : {-half, half}) {
+        add(middle + side * Gauss::abscissa()[i], half * Gauss::weights()[i]);
+      }
+    }
+  }
+}
+
+/// What softening adds to the mean potential of a unit mass, if only its nearest image is softened.
+/// Over all images the sum would diverge.
+double mean_softening_potential(const Lattice& lattice, double softening) {
+  if (softening == 0) return 0;
+  double sum = 0;
+  const double end = 1e4 / std::min(softening, std::ranges::min(lattice.lengths));
+  integrate(1 / lattice.longest(), end, [&](double t, double weight) {
+    for (const double length : lattice.lengths) weight *= std::erf(t * length / 2) / t;
+    sum += weight * std::expm1(-power<2>(t * softening));
+  });
+  return 2 * pi * sum / lattice.volume();
+}
+
+Series potential_of(const Series& moments, const Lattice& lattice, double softening) {
+  const Interpolation interpolation(moments.size);
+  // Below the first panel's end, the sum over all images is the background; beyond the last
+  // panel's, it is the sum over the near ones.
+  const double first_panel = 0.6 / lattice.longest(), end = 8 * first_panel;
+  Series potential(moments.size);
+  double background = 0;
+  integrate(first_panel, end, [&](double t, double weight) {
+    weight *= 2 / std::sqrt(pi) * std::exp(-power<2>(t * softening));
+    const auto add = [&](double sign, auto sum) {
+      Matrix factors[3];
+      for (int axis = 0; axis < 3; ++axis) {
+        factors[axis] =
+            interpolation.of(lattice.lengths[axis], [&](double x) { return sum(x, axis); });
+      }
+      add_product(factors, sign * weight, moments, potential);
+    };
+    add(-1, [&](double x, int a) { return near_sum(t, x, lattice.lengths[a], lattice.near[a]); });
+    if (t < first_panel) return;
+    add(1, [&](double x, int a) { return whole_sum(t, x, lattice.lengths[a]); });
+    background += weight * power<3>(std::sqrt(pi) / t);
+  });
+  // The rest of the background's integral, by an exponential integral.
+  const double x = power<2>(end * softening);
+  background += pi / power<2>(end) * (std::exp(-x) + (x > 0 ? x * std::expint(-x) : 0));
+  potential.terms[0][0][0] +=
+      moments.terms[0][0][0] *
+      (mean_softening_potential(lattice, softening) - background / lattice.volume());
+  return potential;
+}
+
+}  // namespace
+
+FarImages::FarImages(TreeReader& tree, const Units& units, const Lattice& lattice, double softening,
+                     double precision)
+    : degree_(std::min(tuning::far_degree_for(precision), kMaxDegree)) {
+  for (int axis = 0; axis < 3; ++axis) scale_[axis] = 2 / lattice.lengths[axis];
+  const Moments moments(tree, units, scale_, degree_ + 1,
+                        tuning::far_cell_for(precision) * lattice.longest());
+  const Series potential = potential_of(moments.sums(), lattice, softening);
+  for (int i = degree_; i >= 0; --i) {
+    for (int j = degree_ - i; j >= 0; --j) {
+      for (int k = degree_ - i - j; k >= 0; --k) coefficients_.push_back(potential.terms[i][j][k]);
+    }
+  }
+}
+
+}  // namespace epocharray::trees::gravity

@@ -1,0 +1,78 @@
+#include "trees/gravity/images.h"
+
+#include <fmt/format.h>
+
+#include "epocharray/errors.hpp"
+#include "trees/gravity/tuning.h"
+
+namespace epocharray::trees::gravity {
+namespace {
+
+/// No far image comes closer to the box than this share of its longest side. The polynomial of
+/// FarImages converges the faster, the larger it is.
+constexpr double kLeastGap = 0.9;
+
+Lattice lattice_of(const Space& space, const Units& units) {
+  Lattice lattice;
+  for (int axis = 0; axis < 3; ++axis) lattice.lengths[axis] = space.length(axis) * units.length;
+  for (int axis = 0; axis < 3; ++axis) {
+    lattice.near[axis] = std::ceil(kLeastGap * lattice.longest() / lattice.lengths[axis]);
+  }
+  return lattice;
+}
+
+void require_inside(const Box& box, const Space& space) {
+  for (int axis = 0; axis < 3; ++axis) {
+    if (box.low[axis] >= 0 && box.high[axis] <= space.length(axis)) continue;
+    throw UsageError(fmt::format("the points reach from ({}) to ({}), beyond a box of ({})",
+                                 fmt::join(box.low, ", "), fmt::join(box.high, ", "),
+                                 fmt::join(space.lengths(), ", ")));
+  }
+}
+
+}  // namespace
+
+Images::Images(TreeReader& tree, const Units& units, const Space& space, double softening,
+               double accuracy)
+    : tree_(tree),
+      units_(units),
+      lattice_(lattice_of(space, units)),
+      softening_(softening),
+      accuracy_(accuracy),
+      coarse_precision_(std::max(tuning::kCoarseFarShare * accuracy, tuning::kFinestPrecision)) {
+  Node root;
+  Multipole whole;
+  tree.read_nodes(0, {&root, 1}, reinterpret_cast<std::byte*>(&whole));
+  require_inside(root.box, space);
+  density_ = whole.mass * units.mass / lattice_.volume();
+  const double spacing = std::cbrt(lattice_.volume() / std::max<double>(root.points.size(), 1));
+  least_acceleration_ =
+      density_ * std::max(tuning::kLeastPull * spacing,
+                          2 * tuning::kFinestPrecision / accuracy * lattice_.longest());
+}
+
+std::vector<Position> Images::shifts() const {
+  std::vector<Position> shifts(1);
+  const auto& [lengths, near] = lattice_;
+  for (int x = -near[0]; x <= near[0]; ++x) {
+    for (int y = -near[1]; y <= near[1]; ++y) {
+      for (int z = -near[2]; z <= near[2]; ++z) {
+        if (x || y || z) shifts.push_back({x * lengths[0], y * lengths[1], z * lengths[2]});
+      }
+    }
+  }
+  return shifts;
+}
+
+const FarImages& Images::fit_for(double acceleration) {
+  const double allowed = tuning::kFarShare * accuracy_ * acceleration;
+  if (allowed >= coarse_precision_ * density_ * lattice_.longest()) return coarse();
+  return far(fine_, tuning::kFinestPrecision);
+}
+
+const FarImages& Images::far(std::optional<FarImages>& slot, double precision) {
+  if (!slot) slot.emplace(tree_, units_, lattice_, softening_, precision);
+  return *slot;
+}
+
+}  // namespace epocharray::trees::gravity

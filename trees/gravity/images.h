@@ -1,0 +1,45 @@
+// The periodic images of a tree. The walk meets the near ones as it meets the tree itself, and
+// FarImages gives the field of the rest.
+#pragma once
+
+#include <optional>
+
+#include "trees/gravity/far_images.h"
+#include "trees/space.h"
+
+namespace epocharray::trees::gravity {
+
+/// In the solver's units. Not thread-safe.
+class Images {
+ public:
+  /// `space` is periodic, and `softening` is Plummer's. `tree` and `units` must outlive this.
+  Images(TreeReader& tree, const Units& units, const Space& space, double softening,
+         double accuracy);
+
+  const Lattice& lattice() const { return lattice_; }
+  /// Where the near images lie. The first is the tree itself.
+  std::vector<Position> shifts() const;
+  double mean_density() const { return density_; }
+  /// Weaker accelerations get the absolute error that this one would. On a lattice all are 0.
+  double least_acceleration() const { return least_acceleration_; }
+
+  /// Good enough for accelerations like those of a clustered box.
+  const FarImages& coarse() { return far(coarse_, coarse_precision_); }
+  /// Good enough for this one.
+  const FarImages& fit_for(double acceleration);
+
+ private:
+  const FarImages& far(std::optional<FarImages>& slot, double precision);
+
+  TreeReader& tree_;
+  const Units& units_;
+  const Lattice lattice_;
+  const double softening_;
+  const double accuracy_;
+  const double coarse_precision_;
+  double density_;
+  double least_acceleration_;
+  std::optional<FarImages> coarse_, fine_;  // Each is made when it is first needed.
+};
+
+}  // namespace epocharray::trees::gravity

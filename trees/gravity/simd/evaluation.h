@@ -1,0 +1,52 @@
+// One call of the solver.
+#pragma once
+
+#include "trees/gravity/cell_cache.h"
+
+namespace epocharray::trees::gravity {
+namespace {
+
+/// What the parts of one evaluation share.
+struct Evaluation {
+  CellCache& cells;
+  const Cell& root;
+  /// Either `root` and null, or the targets have cells of their own.
+  const Cell& target_root;
+  const Targets* scattered;
+  Range wanted;  ///< Of the points of `target_root`.
+  std::span<Force> forces;
+  double softening;  ///< In the solver's units.
+  float accuracy;    ///< The setting.
+  float tolerance;   ///< For one interaction, as a share of the acceleration.
+  /// Whether square roots are taken to the last bit even within patches, where interactions are
+  /// the most numerous and the weakest.
+  bool refined;
+  Work& work;
+
+  // In a periodic box.
+  const FarImages* far_images = nullptr;
+  float least_strength = 0;  ///< No acceleration counts as weaker.
+  float least_tide = 0;      ///< Its rounding is put up with: no lattice would pass otherwise.
+  /// For each wanted point, 1 / the square of the acceleration that the last run found, in units of
+  /// `least_strength`. Empty in the first run.
+  std::span<const float> weaknesses = {};
+
+  /// The sum over the points of (the acceleration that was assumed / the one found)^2.
+  double overestimates = 0;
+
+  /// The acceleration that the points of a target had in the last run. The weak ones count most.
+  float found_strength(const Cell& target) const {
+    std::uint64_t begin = target.node->points.begin, end = target.node->points.end;
+    if (target.bunch != nullptr) end = (begin += target.bunch->first_place) + target.patch_points;
+    begin = std::max(begin, wanted.begin);
+    end = std::min(end, wanted.end);
+    if (weaknesses.empty() || begin >= end) return kInfinity;
+    float sum = 0;
+    for (const float weakness : weaknesses.subspan(begin - wanted.begin, end - begin))
+      sum += weakness;
+    return least_strength / std::sqrt(sum / (end - begin));
+  }
+};
+
+}  // namespace
+}  // namespace epocharray::trees::gravity

@@ -25,6 +25,8 @@ void add_point_options(CLI::App& app, trees::PointInput& points, trees::InputOpt
       ->check(above_zero())
       ->type_name("L|LX,LY,LZ");
   app.add_flag("--open", options.open, "Ignore the box in a header: space is not periodic");
+  app.add_flag("--skip-bad", options.skip_bad,
+               "Leave out and count the rows with missing or impossible values");
 }
 
 void add_reference_options(CLI::App& app, trees::PointInput& references, const std::string& help) {

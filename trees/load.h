@@ -34,6 +34,8 @@ struct PointOrigin {
   std::function<void()> check_unchanged = [] {};
   /// For a source that is faster at many single points than at one after another. `rows` ascend.
   std::function<void(std::span<const std::uint64_t> rows, std::span<Point> points)> pick = nullptr;
+  /// As in Layout.
+  std::uint64_t skipped_rows = 0;
 };
 
 /// Reads a sample of the source, cuts space into buckets by it, and then stores every point once,

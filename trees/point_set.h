@@ -20,7 +20,11 @@ struct PointSet {
 /// A point has a coordinate that is not usable. The message names its row.
 class UnusableRow : public UsageError {
  public:
-  using UsageError::UsageError;
+  UnusableRow(const std::string& message, std::uint64_t row) : UsageError(message), row_(row) {}
+  std::uint64_t row() const { return row_; }
+
+ private:
+  std::uint64_t row_;
 };
 
 }  // namespace epocharray::trees

@@ -17,7 +17,8 @@ int run(KnnTask task, bool json) {
   task.input.explain = [&](const std::string& line) { print_once(job, line); };
   const KnnOutcome outcome = run_knn(job, task);
   if (json) {
-    report_result(fmt::format(R"({{"points":{}}})", outcome.rows));
+    report_result(
+        fmt::format(R"({{"points":{},"skipped_rows":{}}})", outcome.rows, outcome.skipped_rows));
     return 0;
   }
   report_result(fmt::format("wrote the neighbours of {} points to {}{}", outcome.rows,

@@ -24,6 +24,7 @@ trees::ColumnChoice Options::columns(const std::string& prefix) {
   take(prefix + "sky", columns.sky);
   take(prefix + "velocity", columns.velocity);
   take(prefix + "mass", columns.mass);
+  take(prefix + "weight", columns.weight);
   take(prefix + "units", columns.units);
   return columns;
 }
@@ -44,6 +45,7 @@ trees::InputOptions Options::input() {
   trees::InputOptions options;
   take("box", options.box);
   take("open", options.open);
+  take("skip_bad", options.skip_bad);
   take("explain", explain_);
   options.explain = [this](const std::string& line) { call_back(explain_, printable(line)); };
   return options;

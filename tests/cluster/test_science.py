@@ -126,9 +126,10 @@ def test_names_in_a_comment_are_names(nearest, folder, header):
 
 
 @pytest.mark.parametrize("mass", [1e-50, 1e-42, 2e43])
-def test_a_mass_that_float32_cannot_hold_is_refused(refused, folder, mass):
-    Table([POSITION, np.full(COUNT, mass)], names=["position", "mass"]).write(folder / "in.fits")
-    refused("beyond float32", "nbody", "in.fits", "--steps", 0)
+def test_a_mass_that_float32_cannot_hold_beside_the_others_is_refused(refused, folder, mass):
+    Table([POSITION, np.where(np.arange(COUNT) == 7, mass, 1e-20)],
+          names=["position", "mass"])[[0] * 5000 + [7] + [0] * 15_000].write(folder / "in.fits")
+    refused(f"row 5000 has {mass} in 'mass', which is beyond float32", "nbody", "in.fits", "--steps", 0)
 
 
 # ---- G
@@ -342,6 +343,36 @@ def test_a_missing_field_of_an_ascii_table_is_no_coordinate(refused, folder, for
     assert whole.count(field) == 1
     (folder / "in.fits").write_bytes(whole.replace(field, text.rjust(len(field)).encode()))
     refused("row 7 ", "knn", "in.fits", "-o", "nearest.h5")
+
+
+@pytest.mark.parametrize("column, value, fault", [
+    ("dec", np.nan, "no value in 'dec'"), ("dec", -99.0, "-99 in 'dec', which is not within 90 degrees"),
+    ("ra", np.inf, "inf in 'ra', which is not within 360 degrees"),
+    ("plx", -0.25, "-0.25 in 'plx', which gives no distance")])
+def test_an_error_names_the_row_the_column_the_value_and_the_option(start, folder, column, value, fault):
+    stars = Table([RA, DEC, MASS * u.mas], names=["ra", "dec", "plx"])
+    stars[column][[77, 200]] = value
+    stars.write(folder / "in.fits")
+    command = start("knn", "in.fits", "--sky", "ra,dec,plx", "-o", "out.h5", *CLUSTER)
+    assert command.wait() == 2
+    assert f"in.fits: row 77 has {fault}" in command.cause and "--skip-bad" in command.cause
+
+
+@pytest.mark.parametrize("count, share", [(300_000, 0.5), (300_000, 0.9995), (3000, 0), (3000, 1)])
+def test_skipped_rows_are_counted_and_keep_their_place(start, run, folder, count, share):
+    random = np.random.default_rng(2)
+    points = random.random((count, 3))
+    is_bad = random.random(count) < share
+    is_bad[count // 3:count // 2] = share > 0  # Longer than any piece of the work.
+    points[is_bad, random.integers(0, 3, is_bad.sum())] = np.nan
+    np.save(folder / "in.npy", points)
+    command = run("knn", "in.npy", "-k", 2, "--skip-bad", "-o", "out.npy", "--json", *STORE)
+    assert command.result()["skipped_rows"] == is_bad.sum()
+    assert f"left out {is_bad.sum()} of {count} rows" in command.stdout
+    found, good = np.load(folder / "out.npy"), np.flatnonzero(~is_bad)
+    assert (found["ids"][is_bad] == -1).all() and np.isnan(found["distances"][is_bad]).all()
+    assert_array_equal(found["ids"][good], good[cKDTree(points[good]).query(points[good], 3)[1][:, 1:]])
+    assert "_knn" not in start("ls", *STORE).succeeds().stdout
 
 
 # ---- Python

@@ -74,7 +74,8 @@ bool is_identifier(const Column& column) {
 /// The columns that nothing has been chosen for, and that hold numbers other than ids.
 Columns unused_numbers(const TableReader& table, const ColumnChoice& chosen) {
   std::set<std::size_t> used;
-  for (const Names& names : {chosen.position, chosen.sky, chosen.velocity, Names{chosen.mass}}) {
+  for (const Names& names :
+       {chosen.position, chosen.sky, chosen.velocity, Names{chosen.mass, chosen.weight}}) {
     for (const std::string& name : names) {
       if (const auto index = find_column(table.columns, name)) used.insert(*index);
     }

@@ -18,6 +18,8 @@ struct ColumnChoice {
   std::string mass;
   /// Such as "ra=rad". Each replaces the unit that the file gives to that column, if any.
   std::vector<std::string> units;
+  /// A column, whose float64 goes into each Point's `user`.
+  std::string weight;
 };
 
 /// The table's columns, with the units that `chosen` gives them.

@@ -119,11 +119,11 @@ void OutputTable::copy_from(const TableReader& table) const {
 }
 
 void OutputTable::write_rows(RowShuffle& by_row, const RowShuffle::Decode& decode) const {
-  const std::uint64_t bytes = row_bytes(columns_);
+  const std::vector<std::byte> missing = missing_row(columns_);
   const auto produce = [&](std::uint64_t bucket, const Sink& sink) {
-    by_row.read(bucket, bytes, decode, sink);
+    by_row.read(bucket, missing, decode, sink);
   };
-  fill(by_row.schedule(), produce, rows_ * bytes >= kLargeFileBytes);
+  fill(by_row.schedule(), produce, rows_ * missing.size() >= kLargeFileBytes);
   by_row.drop();
 }
 

@@ -1,3 +1,4 @@
+// Setting a PointDecoder up. point_reading.cc has the rest of it.
 #include "trees/files/point_decoder.h"
 
 #include <absl/strings/ascii.h>
@@ -5,7 +6,6 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <numbers>
 
 #include "trees/tables/numbers.h"
 #include "trees/tables/units.h"
@@ -13,11 +13,7 @@
 namespace epocharray::trees {
 namespace {
 
-constexpr std::uint64_t kBytesPerRead = 1 << 20;
-constexpr double kDegree = std::numbers::pi / 180;
 constexpr double kArcsecondsPerDegree = 3600;
-/// A pole in float32 radians is 2.5e-6 degrees beyond 90.
-constexpr double kAngleSlack = 1 + 1e-7;
 
 auto* converter_for(const Column& column) {
   return for_number_type(column.type, []<class Type>(Type) {
@@ -60,8 +56,6 @@ bool PointDecoder::holds_points(const Columns& columns) {
   return columns.size() == 1 && columns[0].name.empty() && is_readable(columns[0]);
 }
 
-// ---- Setting up
-
 PointDecoder::PointDecoder(std::shared_ptr<const TableReader> table, ColumnChoice chosen,
                            Dynamics dynamics)
     : table_(std::move(table)),
@@ -74,6 +68,10 @@ PointDecoder::PointDecoder(std::shared_ptr<const TableReader> table, ColumnChoic
     describe("positions", position_);
   } else {
     take_sky(chosen.sky);
+  }
+  if (!chosen.weight.empty()) {
+    weight_ = take({chosen.weight}, 1, "a weight");
+    describe("weights", weight_);
   }
   if (dynamics == Dynamics::ignored || is_on_sky()) return;
   choose_dynamics(*table_, chosen);
@@ -189,6 +187,9 @@ void PointDecoder::take_dynamics(const ColumnChoice& chosen) {
     describe("velocities", velocity_);
   }
   if (const std::optional<double> mass = constant_instead_of_column(*table_, chosen.mass)) {
+    if (!(*mass >= 0) || std::isinf(*mass)) {
+      throw UsageError(fmt::format("--mass must be finite and not below 0, not {}", *mass));
+    }
     common_mass_ = *mass;
     description_ += fmt::format("; all masses {}", *mass);
   } else {
@@ -225,6 +226,18 @@ void PointDecoder::convert_lengths_to(const std::string& unit) {
   units_.length = unit;
 }
 
+std::vector<std::size_t> PointDecoder::columns_of(Role role) const {
+  const Fields& fields = role == Role::velocity ? velocity_
+                         : role == Role::mass   ? mass_
+                         : sky_.empty()         ? position_
+                                                : sky_;
+  std::vector<std::size_t> columns;
+  for (const Field& field : fields) {
+    if (columns.empty() || columns.back() != field.column) columns.push_back(field.column);
+  }
+  return columns;
+}
+
 std::optional<Position> PointDecoder::box() const {
   std::optional<Position> box = position_.empty() ? std::nullopt : header().box;
   for (int axis = 0; box && axis < 3; ++axis) (*box)[axis] *= position_[axis].factor;
@@ -234,95 +247,5 @@ std::optional<Position> PointDecoder::box() const {
 void PointDecoder::scale_velocities(double factor) {
   for (Field& field : velocity_) field.factor *= factor;
 }
-
-// ---- Reading
-
-double PointDecoder::Field::in(const std::byte* row) const {
-  const double number = convert(row + offset);
-  const bool is_masked = mask_offset && row[*mask_offset] != std::byte{0};
-  return number == null || is_masked ? NAN : number * factor;
-}
-
-void PointDecoder::read(std::uint64_t first_row, std::span<Point> points) const {
-  const std::uint64_t bytes = row_bytes(table_->columns);
-  const std::uint64_t step = ceil_div(kBytesPerRead, bytes);
-  std::vector<std::byte> rows;
-  for (std::uint64_t done = 0; done < points.size(); done += step) {
-    const auto part = points.subspan(done, std::min(step, points.size() - done));
-    rows.resize(part.size() * bytes);
-    table_->read(wanted_, first_row + done, rows);
-    decode(first_row + done, rows, part);
-  }
-}
-
-void PointDecoder::pick(std::span<const std::uint64_t> picked, std::span<Point> points) const {
-  const std::uint64_t bytes = row_bytes(table_->columns);
-  const std::uint64_t step = ceil_div(kBytesPerRead, bytes);
-  std::vector<std::byte> rows;
-  for (std::uint64_t done = 0; done < picked.size(); done += step) {
-    const auto part = picked.subspan(done, std::min(step, picked.size() - done));
-    rows.resize(part.size() * bytes);
-    table_->pick(wanted_, part, rows);
-    for (std::size_t i = 0; i < part.size(); ++i) {
-      decode(part[i], std::span(rows).subspan(i * bytes), points.subspan(done + i, 1));
-    }
-  }
-}
-
-PointOrigin PointDecoder::origin() const {
-  return {.name = table_->origin,
-          .check_unchanged = [this] { table_->check_unchanged(); },
-          .pick = std::bind_front(&PointDecoder::pick, this)};
-}
-
-/// What is no place on the sky becomes NaN, and so a row that is refused.
-Position PointDecoder::position_in(const std::byte* row) const {
-  if (sky_.empty()) return {position_[0].in(row), position_[1].in(row), position_[2].in(row)};
-  const double ra = sky_[0].in(row), dec = sky_[1].in(row);
-  const double distance = is_on_sky() ? 1 : has_parallax_ ? 1 / sky_[2].in(row) : sky_[2].in(row);
-  if (std::abs(ra) > 360 * kAngleSlack || std::abs(dec) > 90 * kAngleSlack || distance < 0) {
-    return {NAN, NAN, NAN};
-  }
-  const double in_plane = distance * std::cos(dec * kDegree);
-  return {in_plane * std::cos(ra * kDegree), in_plane * std::sin(ra * kDegree),
-          distance * std::sin(dec * kDegree)};
-}
-
-/// A mass that float32 would round to 0, or to a few digits, must not pass for a good one.
-float PointDecoder::mass_in(const std::byte* row) const {
-  const double mass = mass_.empty() ? common_mass_ : mass_[0].in(row);
-  return mass == 0 || std::isnormal(float(mass)) ? float(mass) : NAN;
-}
-
-void PointDecoder::decode(std::uint64_t first_row, std::span<const std::byte> rows,
-                          std::span<Point> points) const {
-  const std::uint64_t bytes = row_bytes(table_->columns);
-  for (std::size_t i = 0; i < points.size(); ++i) {
-    const std::byte* row = &rows[i * bytes];
-    points[i] = {.id = first_row + i, .position = position_in(row), .mass = mass_in(row)};
-    for (std::size_t axis = 0; axis < velocity_.size(); ++axis) {
-      points[i].velocity[axis] = float(velocity_[axis].in(row));
-      if (!std::isfinite(points[i].velocity[axis])) points[i].position[0] = NAN;
-    }
-    if (!(points[i].mass >= 0)) points[i].position[0] = NAN;
-  }
-}
-
-LoadedPoints load_points(Job& job, const std::string& name, const PointDecoder& decoder) try {
-  return load_points(job, name, decoder.table().rows,
-                     std::bind_front(&PointDecoder::read, &decoder), decoder.origin(),
-                     decoder.space());
-} catch (const UnusableRow& error) {
-  if (!decoder.has_sky_coordinates()) {
-    throw UnusableRow(
-        fmt::format("{}; or a velocity or mass that is missing or beyond float32, or a mass below "
-                    "0. A mass must be 0, or from 1.2e-38 to 3.4e38",
-                    error.what()));
-  }
-  throw UnusableRow(fmt::format(
-      "{}; or an angle beyond 360 or 90 degrees, or a distance or parallax below 0", error.what()));
-}
-
-double degrees_of_chord(double chord) { return 2 * std::asin(std::min(1.0, chord / 2)) / kDegree; }
 
 }  // namespace epocharray::trees

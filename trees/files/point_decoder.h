@@ -28,7 +28,17 @@ class PointDecoder {
   void set_space(const Space& space) { space_ = space; }
   /// From now on, velocities are multiplied by that, before they are rounded to float32.
   void scale_velocities(double factor);
+  /// Collective. Chooses `mass_scale` from a sample of the rows.
+  void fit_masses(Job& job);
+  /// From now on, `load_points` leaves bad rows out instead of refusing them, and then calls this
+  /// on every worker with their number.
+  using OnSkipped = std::function<void(std::uint64_t count)>;
+  void skip_bad_rows(OnSkipped on_skipped) { on_skipped_ = std::move(on_skipped); }
 
+  const OnSkipped& on_skipped() const { return on_skipped_; }
+  /// The table's columns that it reads for that. None if all bodies have the same value.
+  enum class Role { position, velocity, mass };
+  std::vector<std::size_t> columns_of(Role role) const;
   const Space& space() const { return space_; }
   const TableHeader& header() const { return table_->header; }
   /// A point's mass times this is its mass in the table. It is a power of two, and 1 unless the
@@ -50,6 +60,8 @@ class PointDecoder {
   void read(std::uint64_t first_row, std::span<Point> points) const;
   void decode(std::uint64_t first_row, std::span<const std::byte> rows,
               std::span<Point> points) const;
+  /// For such a row, the end of a sentence that names the column and the value.
+  std::string fault_of(std::uint64_t row) const;
 
  private:
   using Names = std::vector<std::string>;
@@ -80,21 +92,23 @@ class PointDecoder {
 
   void pick(std::span<const std::uint64_t> picked, std::span<Point> points) const;
   Position position_in(const std::byte* row) const;
-  float mass_in(const std::byte* row) const;
+  double mass_in(const std::byte* row) const;
+  double find_mass_scale() const;
 
   std::shared_ptr<const TableReader> table_;
   Columns columns_;  // The table's, with the units that the user gave.
   TableReader::Wanted wanted_;
-  Fields position_, sky_, velocity_, mass_;
+  Fields position_, sky_, velocity_, mass_, weight_;
   bool has_parallax_ = false;  // The third field of `sky_` is then the inverse of a distance.
   double common_mass_ = 1;     // If `mass_` is empty.
   double mass_scale_ = 1;
+  OnSkipped on_skipped_;
   Space space_;
   Units units_;
   std::string description_;
 };
 
-/// As load_points.
+/// As load_points. Its error for a bad row also names the column and the value.
 LoadedPoints load_points(Job& job, const std::string& name, const PointDecoder& decoder);
 
 /// The angle between two points of the unit sphere that are `chord` apart.

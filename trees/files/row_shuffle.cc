@@ -29,7 +29,7 @@ std::uint64_t row_of(const std::byte* record) {
 std::uint64_t bucket_rows_for(const Job& job, const Layout& layout, std::uint64_t record_bytes) {
   const std::uint64_t bytes = SortPlan(layout, job.block_bytes() / sizeof(Point)).thread_bytes;
   const std::uint64_t fitting = std::max<std::uint64_t>(1, bytes / (record_bytes + kPlaceBytes));
-  const std::uint64_t rows = std::max<std::uint64_t>(1, layout.points), threads = layout.threads();
+  const std::uint64_t rows = std::max<std::uint64_t>(1, layout.rows()), threads = layout.threads();
   const std::uint64_t wanted =
       std::min(kBucketsPerThread * threads,
                Shuffle::most_buckets_in_one_level(job, layout, layout.item_points * record_bytes));
@@ -81,11 +81,11 @@ RowShuffle::RowShuffle(Job& job, const RawArray& records, const Layout& layout)
       scratch_(std::in_place, job, bucket_rows_ * (record_bytes_ + kPlaceBytes)) {}
 
 std::uint64_t RowShuffle::buckets() const {
-  return std::max<std::uint64_t>(1, ceil_div(layout_.points, bucket_rows_));
+  return std::max<std::uint64_t>(1, ceil_div(layout_.rows(), bucket_rows_));
 }
 
 Router RowShuffle::router() const {
-  return [bytes = record_bytes_, bucket_rows = bucket_rows_, rows = layout_.points](
+  return [bytes = record_bytes_, bucket_rows = bucket_rows_, rows = layout_.rows()](
              std::span<const std::byte> records, std::span<std::uint32_t> to) {
     for (std::size_t i = 0; i < to.size(); ++i) {
       const std::uint64_t row = row_of(&records[i * bytes]);
@@ -108,7 +108,7 @@ void RowShuffle::add(const Batch& batch, std::span<const std::byte> results) con
   if (batch.first == layout_.item(item).begin) {
     writer.emplace(shuffle_, batch.phase, item);
   } else if (!writer || batch.first != next_point) {
-    refuse_ids(layout_.points, "a batch was given no results, or was given them twice");
+    refuse_ids(layout_.rows(), "a batch was given no results, or was given them twice");
   }
   next_point = batch.first + batch.points.size();
   for (std::size_t i = 0; i < batch.points.size();) {
@@ -130,21 +130,25 @@ Schedule RowShuffle::schedule() const {
   return Schedule::even(buckets(), layout_.lanes, std::clamp<std::uint64_t>(phases, 1, kMaxPhases));
 }
 
-void RowShuffle::read(std::uint64_t bucket, std::uint64_t row_bytes, const Decode& decode,
-                      const Sink& sink) const {
+void RowShuffle::read(std::uint64_t bucket, std::span<const std::byte> missing_row,
+                      const Decode& decode, const Sink& sink) const {
+  const std::uint64_t row_bytes = missing_row.size();
   const std::uint64_t first = bucket * bucket_rows_;
-  const std::uint64_t count = std::min(bucket_rows_, layout_.points - first);
-  if (const std::uint64_t arrived = shuffle_.size_of(bucket); arrived != count) {
-    refuse_ids(layout_.points,
+  const std::uint64_t count = std::min(bucket_rows_, layout_.rows() - first);
+  const std::uint64_t arrived = shuffle_.size_of(bucket);
+  if (arrived > count || arrived + layout_.skipped_rows < count) {
+    refuse_ids(layout_.rows(),
                fmt::format("rows {} to {} have {} results", first, first + count - 1, arrived));
   }
   const auto places = scratch_->get<std::uint32_t>(count);
-  const auto records = scratch_->get<std::byte>(count * record_bytes_, places.size_bytes());
+  const auto records = scratch_->get<std::byte>(arrived * record_bytes_, places.size_bytes());
   shuffle_.read(bucket, records);
   std::ranges::fill(places, kNoRecord);
-  for (std::uint32_t i = 0; i < count; ++i) places[row_of(&records[i * record_bytes_]) - first] = i;
-  if (const auto gap = std::ranges::find(places, kNoRecord); gap != places.end()) {
-    refuse_ids(layout_.points, fmt::format("row {} has no result", first + (gap - places.begin())));
+  for (std::uint32_t i = 0; i < arrived; ++i)
+    places[row_of(&records[i * record_bytes_]) - first] = i;
+  if (std::uint64_t(std::ranges::count(places, kNoRecord)) != count - arrived) {
+    const auto gap = std::ranges::find(places, kNoRecord);
+    refuse_ids(layout_.rows(), fmt::format("row {} has no result", first + (gap - places.begin())));
   }
 
   const std::uint64_t step = FileWriter::rows_per_write(row_bytes);
@@ -153,11 +157,17 @@ void RowShuffle::read(std::uint64_t bucket, std::uint64_t row_bytes, const Decod
     const std::uint64_t end = std::min(done + step, count);
     rows.resize((end - done) * row_bytes);
     for (std::uint64_t i = done; i < end; ++i) {
-      const std::byte* later =
-          &records[places[std::min(i + kCopyAhead, count - 1)] * record_bytes_];
-      __builtin_prefetch(later);
-      __builtin_prefetch(later + record_bytes_ - 1);
-      decode(&records[places[i] * record_bytes_], &rows[(i - done) * row_bytes]);
+      if (const std::uint32_t later = places[std::min(i + kCopyAhead, count - 1)];
+          later != kNoRecord) {
+        __builtin_prefetch(&records[later * record_bytes_]);
+        __builtin_prefetch(&records[(later + 1) * record_bytes_ - 1]);
+      }
+      std::byte* row = &rows[(i - done) * row_bytes];
+      if (places[i] == kNoRecord) {
+        std::ranges::copy(missing_row, row);
+      } else {
+        decode(&records[places[i] * record_bytes_], row);
+      }
     }
     sink(first + done, rows);
   }

@@ -8,7 +8,7 @@
 namespace epocharray::trees {
 
 /// A shuffle whose buckets are ranges of rows. Each record starts with its row's number, as a
-/// uint64, and there must be exactly one for each row.
+/// uint64, and there must be exactly one for each row, but for those that the load skipped.
 class RowShuffle {
  public:
   /// Makes a row of the output from a record.
@@ -31,8 +31,9 @@ class RowShuffle {
   /// Of the pass that reads the buckets.
   Schedule schedule() const;
   /// In that pass. Gives the bucket's rows to `sink`, in order and a few megabytes at a time.
-  /// Throws UsageError if a row has no record, or several.
-  void read(std::uint64_t bucket, std::uint64_t row_bytes, const Decode& decode,
+  /// A skipped row is a copy of `missing_row`. Throws UsageError if another has no record, or
+  /// several.
+  void read(std::uint64_t bucket, std::span<const std::byte> missing_row, const Decode& decode,
             const Sink& sink) const;
   /// Collective.
   void drop();

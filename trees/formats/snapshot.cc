@@ -63,9 +63,13 @@ std::optional<Cosmology> cosmology_of(hid_t file) {
   const std::optional<double> flag = parameter(file, {"Cosmological run", "ComovingIntegrationOn"});
   if (flag ? *flag == 0 : is_today && omega_matter == 0) return std::nullopt;
   return Cosmology{is_today ? 1 : 1 / (1 + redshift),
-                   parameter(file, {"h", "HubbleParam"}).value_or(1), omega_matter,
+                   parameter(file, {"h", "HubbleParam"}).value_or(1),
+                   omega_matter,
                    parameter(file, {"Omega_lambda", "OmegaLambda", "Omega_Lambda"}).value_or(0),
-                   swift_time_unit(file) ? 0 : 0.5};
+                   swift_time_unit(file) ? 0 : 0.5,
+                   0,
+                   parameter(file, {"w_0"}).value_or(-1),
+                   parameter(file, {"w_a"}).value_or(0)};
 }
 
 /// In cgs. Each is 0 if the file doesn't say.

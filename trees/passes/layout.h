@@ -32,7 +32,10 @@ struct Layout {
   /// One point in this many is sampled to choose the buckets, and to choose the districts.
   std::uint64_t sample_stride = 1;
   std::uint64_t district_sample_stride = 1;
+  /// How many rows of the input were left out. The points' ids then have gaps.
+  std::uint64_t skipped_rows = 0;
 
+  std::uint64_t rows() const { return points + skipped_rows; }
   std::uint64_t threads() const { return lanes * threads_per_lane; }
   std::uint64_t items() const { return ceil_div(points, item_points); }
   /// The points of an item.

@@ -133,7 +133,8 @@ void LoadedPoints::drop() const { contents->drop(); }
 
 LoadedPoints load_points(Job& job, const std::string& name, std::uint64_t count,
                          const PointSource& source, const PointOrigin& origin, const Space& space) {
-  const Layout layout = plan_layout(job, name, count);
+  Layout layout = plan_layout(job, name, count);
+  layout.skipped_rows = origin.skipped_rows;
   return Load{job, name, layout, space, wrapping(space, source), wrapping(space, origin)}.run();
 }
 

@@ -16,7 +16,8 @@ void throw_if_unusable(const PassResults& results, const std::string& origin,
   if (row < 0) return;
   clean_up();
   throw UnusableRow(fmt::format("{}: row {} has a coordinate that is NaN, infinite or beyond {}",
-                                origin, row, kMaxCoordinate));
+                                origin, row, kMaxCoordinate),
+                    row);
 }
 
 }  // namespace epocharray::trees

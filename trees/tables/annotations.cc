@@ -12,7 +12,7 @@ namespace epocharray::trees {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Cosmology, scale_factor, hubble_parameter,
                                                 omega_matter, omega_lambda, velocity_exponent,
-                                                hubble_constant)
+                                                hubble_constant, dark_energy_w0, dark_energy_wa)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ParticleKind, type, first_row, rows, common_mass, softening,
                                    max_physical_softening)
 

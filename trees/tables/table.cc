@@ -37,6 +37,16 @@ std::uint64_t row_bytes(const Columns& columns) {
   return bytes;
 }
 
+std::vector<std::byte> missing_row(const Columns& columns) {
+  std::vector<std::byte> row;
+  for (const Column& column : columns) {
+    // A float with all bits set is a NaN, in either order of the bytes.
+    const bool is_number = std::string_view("fciu").find(column.type[1]) != std::string_view::npos;
+    row.resize(row.size() + column.bytes(), is_number ? ~std::byte{0} : std::byte{0});
+  }
+  return row;
+}
+
 void interleave(std::span<const std::byte> values, std::uint64_t value_bytes, std::uint64_t offset,
                 std::span<std::byte> rows) {
   if (values.empty()) return;

@@ -35,6 +35,8 @@ struct Column {
 /// A row holds its columns in order, with nothing between them.
 using Columns = std::vector<Column>;
 std::uint64_t row_bytes(const Columns& columns);
+/// The row that stands for no result: NaN in its floats, and all bits set in its integers.
+std::vector<std::byte> missing_row(const Columns& columns);
 /// Copies consecutive values of `value_bytes` each to their place, `offset`, in each of `rows`.
 void interleave(std::span<const std::byte> values, std::uint64_t value_bytes, std::uint64_t offset,
                 std::span<std::byte> rows);
@@ -49,6 +51,9 @@ struct Cosmology {
   double velocity_exponent = 0;
   /// H0, in the unit of the velocities over that of the positions. 0 if the units are not known.
   double hubble_constant = 0;
+  /// The equation of state of dark energy is w0 + wa (1 - a).
+  double dark_energy_w0 = -1;
+  double dark_energy_wa = 0;
 
   friend bool operator==(const Cosmology&, const Cosmology&) = default;
 };

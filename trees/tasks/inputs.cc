@@ -139,6 +139,17 @@ void choose_space(const InputOptions& options, OpenedInputs& inputs) {
   for (PointDecoder& set : inputs.sets) set.set_space(inputs.space);
 }
 
+void skip_bad_rows(const Explain& explain, std::size_t set, OpenedInputs& inputs) {
+  inputs.explanation[set] += "; bad rows are left out";
+  inputs.sets[set].skip_bad_rows([explain, &table = inputs.sets[set].table(),
+                                  total = inputs.skipped_rows](std::uint64_t count) {
+    *total += count;
+    if (!explain) return;
+    explain(fmt::format("{}: left out {} of {} rows, for missing or impossible values",
+                        table.origin, count, table.rows));
+  });
+}
+
 }  // namespace
 
 OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& references,
@@ -153,6 +164,10 @@ OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& r
   if (inputs.points().units().length.empty() != inputs.references().units().length.empty()) {
     inputs.explanation.emplace_back(
         "only one input has a unit of length, and the other is taken to be in the same");
+  }
+  for (std::size_t i = 0; i < inputs.sets.size(); ++i) {
+    if (dynamics == PointDecoder::Dynamics::read) inputs.sets[i].fit_masses(job);
+    if (options.skip_bad) skip_bad_rows(options.explain, i, inputs);
   }
   choose_space(options, inputs);
   return inputs;

@@ -21,6 +21,9 @@ struct InputOptions {
   std::vector<double> box;
   /// Space is open, although a header has a box.
   bool open = false;
+  /// Leave out the rows that would be refused for a missing or impossible value. They keep their
+  /// place in an output, with NaN or -1.
+  bool skip_bad = false;
   Explain explain = nullptr;
 };
 
@@ -31,6 +34,8 @@ struct OpenedInputs {
   Space space;
   /// For `begin_task`.
   std::vector<std::string> explanation;
+  /// How many rows the loads have left out so far, of all sets.
+  std::shared_ptr<std::uint64_t> skipped_rows = std::make_shared<std::uint64_t>(0);
 
   const PointDecoder& points() const { return sets.front(); }
   /// The points themselves, if no others were named.

@@ -110,7 +110,7 @@ std::vector<Tree> build_trees(Job& job, const std::vector<PointDecoder>& inputs,
 KnnOutcome run_knn(Job& job, const KnnTask& task) {
   const OpenedInputs opened = open_inputs(job, task.queries, task.references, task.input);
   const std::vector<PointDecoder>& inputs = opened.sets;
-  const KnnOutcome outcome{inputs.front().table().rows, inputs.front().is_on_sky()};
+  KnnOutcome outcome{inputs.front().table().rows, inputs.front().is_on_sky()};
   const TableReader& references = inputs.back().table();
   check_k(settings_of(task), outcome.rows > 0 ? references.rows : UINT64_MAX, references.origin);
   for (const PointDecoder& input : inputs) check_spares_input(task.output, input.table());
@@ -125,6 +125,7 @@ KnnOutcome run_knn(Job& job, const KnnTask& task) {
       columns_of(task, outcome.in_degrees ? "deg" : inputs.front().units().length));
   search(job, build_trees(job, inputs, output), task,
          ResultCodec(task, references.rows, outcome.in_degrees), output);
+  outcome.skipped_rows = *opened.skipped_rows;
   return outcome;
 }
 

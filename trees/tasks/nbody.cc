@@ -37,7 +37,14 @@ NbodyOutcome run_nbody(Job& job, const NbodyTask& task) {
       choose_gravitational_constant(input, task.bodies.columns, task.gravitational_constant);
   lines.insert(lines.end(), constant.explanation.begin(), constant.explanation.end());
   gravity::Simulation steps = task.simulation;
-  steps.gravitational_constant = constant.value;
+  steps.gravitational_constant = constant.value * input.mass_scale();
+  steps.report = [&](gravity::Totals totals) {
+    totals.kinetic *= input.mass_scale();
+    totals.potential *= input.mass_scale();
+    for (double& part : totals.momentum) part *= input.mass_scale();
+    for (double& part : totals.angular_momentum) part *= input.mass_scale();
+    if (task.simulation.report) task.simulation.report(totals);
+  };
   begin_task(
       job,
       fmt::format("nbody of '{}' into '{}' ({} steps of {}, softening {}, accuracy {}, G {})",

@@ -22,6 +22,7 @@ struct KnnTask {
 struct KnnOutcome {
   std::uint64_t rows = 0;
   bool in_degrees = false;  ///< The points were directions, and the distances are angles.
+  std::uint64_t skipped_rows = 0;
 };
 KnnOutcome run_knn(Job& job, const KnnTask& task);
 

@@ -26,10 +26,11 @@ struct Batch {
   const Batch* upcoming_scattered = nullptr;
 };
 
-/// Called from many threads, and again after an abort. Phase::thread_index() tells them apart.
+/// Called from many threads, and again after an abort. Phase::thread_index() tells them apart. It
+/// must hold no checkout when it returns, since a sync may come between any two batches.
 using BatchBody = std::function<void(const Batch& batch)>;
 
-/// Runs `body` on every batch, near its data, in a few phases. Collective.
+/// Runs `body` on every batch, near its data, and saves the work every few seconds. Collective.
 PassResults sweep(Job& job, const std::string& name, const Tree& tree, const BatchBody& body,
                   std::uint64_t batch_points = Batch::kMaxPoints);
 

@@ -81,6 +81,17 @@ class Phase : public Accumulating {
   /// Inside a for_each body: which of this worker's `Job::threads()` threads is running it.
   static int thread_index();
 
+  /// Inside an item of Job::for_each, at a place where the thread holds no checkout. If a save is
+  /// due, the item is suspended here until that is over, so that nobody waits for the item's end.
+  /// After a failure a suspended item runs again from its start. Therefore this does nothing once
+  /// the item has written to an array, and an item's reductions count only when it ends.
+  static void safepoint();
+  /// The same, before a last part of the item that takes longer than those between the safepoints.
+  static void last_safepoint();
+  /// Runs `writes`, which must do no harm if they are saved and the item then runs again, as when
+  /// they overwrite its output. They leave the item's safepoints in force.
+  static void repeatable(const std::function<void()>& writes);
+
  private:
   friend class detail::Client;
   using Accumulating::Accumulating;
@@ -193,6 +204,18 @@ class Job : public Accumulating {
   /// Tells those who watch how far the whole run is: in the user's words, such as "step 12 of 500",
   /// and in any unit of work. The launcher works out when it will end. Call it on every worker.
   void set_progress(std::string_view words, double done, double total);
+
+  /// Collective. A parallel loop, as in Phase::for_each, that saves its work every few seconds
+  /// (`--save-interval`), so that a failure costs little. It runs as one phase of that name or as
+  /// several, and returns their results. Each item counts in exactly one of them, but in which
+  /// depends on timing. So an item must not read what another writes or discards. A loop of more
+  /// than 2^20 items is one phase.
+  ///
+  /// `describe` runs inside a phase, and again after an abort. So it may use `size`, but not for
+  /// the count. `before_sync` runs on every worker at the end of each phase.
+  std::vector<Results> for_each(std::string_view name, const std::function<Items()>& describe,
+                                const std::function<void(Phase&, std::uint64_t item)>& body,
+                                const std::function<void(Phase&)>& before_sync = nullptr);
 
   /// Collective. Ends the epoch. On return its writes are on the disks of two machines.
   Results sync();

@@ -12,6 +12,8 @@ namespace {
 constexpr std::string_view kNoPhase = "(no phase)";
 constexpr std::string_view kLoopState = "state";
 
+thread_local Contribution* t_held_contribution = nullptr;
+
 bool job_succeeded(Runtime& runtime) {
   return runtime.enter([](Worker& worker) { return worker.job_succeeded(); });
 }
@@ -66,8 +68,10 @@ void Client::choose(Style style, std::string_view call) {
 
 Contribution& Client::contribution() {
   rules_.check_contribution();
-  return contribution_;
+  return t_held_contribution != nullptr ? *t_held_contribution : contribution_;
 }
+
+void Client::hold_contributions_in(Contribution* held) { t_held_contribution = held; }
 
 // ---- Phases
 
@@ -87,6 +91,12 @@ Results Client::phase(std::string_view name, const std::function<void(Phase&)>& 
     rules_.check_no_items_skipped();
     return contribution_.outcome();
   }));
+}
+
+Results Client::save_phase(std::string_view name) {
+  wire::Outcome outcome = commit_phase(name, contribution_.outcome());
+  contribution_.clear();
+  return results_of(std::move(outcome));
 }
 
 /// Each round looks for a saved phase first: the attempt that was aborted here may have committed.

@@ -28,6 +28,8 @@ class Client {
   Accumulators& accumulators() { return accumulators_; }
   /// Throws UsageError between phases.
   Contribution& contribution();
+  /// Until this is called with null, what the calling thread contributes goes there instead.
+  static void hold_contributions_in(Contribution* held);
 
   /// For the hit path. If false, the slow path finds out why.
   bool allows_hits() const { return !rules_.is_between_phases() && runtime_.gate().is_open(); }
@@ -38,6 +40,9 @@ class Client {
   Results sync();
   void recover();
   void leave();
+  /// Within a phase's body: commits the phase, and makes the rest of the body the next one, which
+  /// has the same name. An abort after this runs the whole body again, as that next phase.
+  Results save_phase(std::string_view name);
   /// Ends the job for everyone. `message` is used if no phase has failed.
   void fail_job(const std::string& message);
 

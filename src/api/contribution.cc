@@ -20,6 +20,11 @@ void Contribution::set(wire::Attribute attribute) {
   place = std::move(attribute);
 }
 
+void Contribution::add(wire::Outcome outcome) {
+  for (wire::Reduction& reduction : *outcome.mutable_reductions()) add(std::move(reduction));
+  for (wire::Attribute& attribute : *outcome.mutable_attributes()) set(std::move(attribute));
+}
+
 wire::Outcome Contribution::outcome() const {
   const std::lock_guard lock(mutex_);
   wire::Outcome outcome;

@@ -15,6 +15,7 @@ class Contribution {
  public:
   void add(wire::Reduction reduction);
   void set(wire::Attribute attribute);
+  void add(wire::Outcome outcome);
   wire::Outcome outcome() const;
   void clear();
 

@@ -2,7 +2,7 @@
 #include <bit>
 #include <thread>
 
-#include "api/client.h"
+#include "api/loops.h"
 
 namespace epocharray {
 namespace {
@@ -20,44 +20,24 @@ uint64_t chunks_per_task(const Chunks& chunks, int workers) {
                                      chunks.count() / (workers * kTasksPerWorker))));
 }
 
-/// One worker's part of one parallel loop.
-class ParallelLoop {
- public:
-  ParallelLoop(Share share, const std::function<void(uint64_t)>& body)
-      : share_(std::move(share)), body_(body) {}
-
-  void run(int thread_count) {
-    {
-      std::vector<std::jthread> threads;
-      for (int index = 1; index < thread_count; ++index) {
-        threads.emplace_back([this, index] { work(index); });
-      }
-      work(0);
-    }
-    if (error_) std::rethrow_exception(error_);
-  }
-
- private:
-  void work(int index) {
-    t_thread_index = index;
-    t_in_loop = true;
+/// Returns the first exception. After one, no thread takes another item.
+std::exception_ptr run_items(detail::Client& client, const Share& share,
+                             const std::function<void(uint64_t)>& body) {
+  std::atomic<bool> has_failed = false;
+  std::exception_ptr error;
+  detail::run_on_threads(client, [&] {
     try {
-      while (!failed_) {
-        const std::optional<uint64_t> item = share_.next();
+      while (!has_failed) {
+        const std::optional<uint64_t> item = share.next();
         if (!item) break;
-        body_(*item);
+        body(*item);
       }
     } catch (...) {
-      if (!failed_.exchange(true)) error_ = std::current_exception();
+      if (!has_failed.exchange(true)) error = std::current_exception();
     }
-    t_in_loop = false;
-  }
-
-  Share share_;
-  const std::function<void(uint64_t)>& body_;
-  std::atomic<bool> failed_ = false;
-  std::exception_ptr error_;
-};
+  });
+  return error;
+}
 
 }  // namespace
 
@@ -67,10 +47,39 @@ void detail::check_not_in_loop(std::string_view call) {
 
 int Phase::thread_index() { return t_thread_index; }
 
-std::optional<uint64_t> Share::next() const {
-  const auto taken = client_->runtime().in_attempt<std::optional<WorkQueue::Taken>>(
-      observe::Use::others, [this](Attempt& attempt) {
-        if (attempt.work().loop() != loop_) {
+void detail::run_on_threads(Client& client, const std::function<void()>& work) {
+  const auto run = [&](int index) {
+    t_thread_index = index;
+    t_in_loop = true;
+    work();
+    t_in_loop = false;
+  };
+  std::vector<std::jthread> threads;
+  for (int index = 1; index < client.runtime().settings().threads; ++index) {
+    threads.emplace_back(run, index);
+  }
+  run(0);
+}
+
+Hand detail::deal_items(const Worker::Standing& standing, const Items& items) {
+  return items.by_machine
+             ? deal_by_machine(items.count, items.home, standing.rank, standing.machine_starts)
+             : deal(items.count, items.home, standing.rank, standing.size);
+}
+
+uint64_t detail::open_loop(Client& client, Hand hand) {
+  const auto open = [&](Attempt& attempt) -> Task<uint64_t> {
+    attempt.work().open(std::move(hand));
+    co_return attempt.work().loop();
+  };
+  return client.runtime().in_attempt<uint64_t>(observe::Use::others, open);
+}
+
+std::optional<uint64_t> detail::take_item(Client& client, uint64_t loop,
+                                          const std::function<void(uint64_t)>& ahead) {
+  const auto taken = client.runtime().in_attempt<std::optional<WorkQueue::Taken>>(
+      observe::Use::others, [loop](Attempt& attempt) {
+        if (attempt.work().loop() != loop) {
           throw UsageError(
               "a share was used after the next loop had begun: loops can't be nested or "
               "interleaved");
@@ -78,22 +87,16 @@ std::optional<uint64_t> Share::next() const {
         return attempt.work().take();
       });
   if (!taken) return std::nullopt;
-  if (ahead_ && taken->following) ahead_(*taken->following);
+  if (ahead && taken->following) ahead(*taken->following);
   return taken->item;
 }
+
+std::optional<uint64_t> Share::next() const { return detail::take_item(*client_, loop_, ahead_); }
 
 Share Phase::share(const Items& items) {
   detail::check_not_in_loop("for_each");
   client_->rules().begin_access();
-  const Worker::Standing& standing = client_->standing();
-  Hand hand = items.by_machine
-                  ? deal_by_machine(items.count, items.home, standing.rank, standing.machine_starts)
-                  : deal(items.count, items.home, standing.rank, standing.size);
-  const auto open = [&](Attempt& attempt) -> Task<uint64_t> {
-    attempt.work().open(std::move(hand));
-    co_return attempt.work().loop();
-  };
-  return {client_, client_->runtime().in_attempt<uint64_t>(observe::Use::others, open),
+  return {client_, detail::open_loop(*client_, detail::deal_items(client_->standing(), items)),
           items.ahead};
 }
 
@@ -108,16 +111,13 @@ Chunks Phase::large_chunks(const RawArray& array) const {
 }
 
 void Phase::for_each(const Items& items, const std::function<void(uint64_t)>& body) {
-  ParallelLoop loop(share(items), body);
-  try {
-    loop.run(client_->runtime().settings().threads);
-  } catch (...) {
-    const bool has_items_left = client_->runtime().enter([](Worker& worker) {
-      return worker.attempt() != nullptr && worker.attempt()->work().size() > 0;
-    });
-    if (has_items_left) client_->rules().note_skipped_items();
-    throw;
-  }
+  const std::exception_ptr error = run_items(*client_, share(items), body);
+  if (!error) return;
+  const bool has_items_left = client_->runtime().enter([](Worker& worker) {
+    return worker.attempt() != nullptr && worker.attempt()->work().size() > 0;
+  });
+  if (has_items_left) client_->rules().note_skipped_items();
+  std::rethrow_exception(error);
 }
 
 void Phase::for_each(const Chunks& chunks, const std::function<void(Range)>& body) {

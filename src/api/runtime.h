@@ -21,6 +21,9 @@ class Runtime {
   Runtime& operator=(const Runtime&) = delete;
   ~Runtime();
 
+  /// Set whenever the calling thread writes, claims or discards. Whoever needs to know clears it.
+  static inline thread_local bool t_has_written = false;
+
   const Settings& settings() const { return context_.settings; }
   const HitGate& gate() const { return gate_; }
 
@@ -40,14 +43,16 @@ class Runtime {
   /// The same for Worker::in_attempt. Any time that it blocks for is put down to `use`.
   template <class T>
   T in_attempt(observe::Use use, std::function<Task<T>(Attempt&)> operation) {
+    if (use == observe::Use::writes) t_has_written = true;
     return wait_for_task(worker_->in_attempt<T>(std::move(operation)), use);
   }
 
-  /// For a checkout that may need no wait. Runs `action(attempt)` on the loop, and returns whether
+  /// For a write that may need no wait. Runs `action(attempt)` on the loop, and returns whether
   /// it succeeded. Returns false at once unless there is an attempt and a valid lease.
   template <class Action>
   bool try_in_attempt(Action&& action) {
     if (interrupted_) heed_interruption();
+    t_has_written = true;
     return loop_.enter([&] {
       Attempt* const attempt = worker_->attempt();
       const bool has_succeeded = attempt != nullptr && gate_.is_open() && action(*attempt);

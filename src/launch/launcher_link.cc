@@ -30,7 +30,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, name, machine, launch, expected_wor
                                    etcd_ca_file, etcd_cert_file, etcd_key_file, host, port, tls,
                                    cache_bytes, disk_bytes, block_bytes, threads, hot_relief,
                                    machine_sharing, scrub_bytes_per_s, failure_timeout,
-                                   start_timeout, unavailable_timeout)
+                                   save_interval, start_timeout, unavailable_timeout)
 
 namespace {
 

@@ -110,7 +110,8 @@ void Recorder::set_progress(std::string_view words, double done, double total) {
 /// A phase's time runs on through all its parts, but leaves out the attempts that were aborted.
 void Recorder::note_phase(std::string name) {
   const observe::PhaseName next(name);
-  if (next.part == 1 || next.whole != observe::PhaseName(state_.phase).whole) {
+  const bool is_continued = std::exchange(is_continued_, false) && name == state_.phase;
+  if ((next.part == 1 && !is_continued) || next.whole != observe::PhaseName(state_.phase).whole) {
     phase_began_ = context_.loop.now();
   } else if (recovery_) {
     phase_began_ += context_.loop.now() - epoch_began_.at;

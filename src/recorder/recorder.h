@@ -33,6 +33,8 @@ class Recorder final : public Witness {
 
   /// The program begins an attempt, or goes on after a recovery.
   void begin(std::string_view phase);
+  /// The next attempt goes on with the work of the last phase, if it has the same name.
+  void continue_phase() { is_continued_ = true; }
   /// The program's sync has returned, and begun `epoch`.
   void committed(Epoch epoch);
   /// As in Job.
@@ -107,6 +109,7 @@ class Recorder final : public Witness {
   observe::WorkerState state_;
   observe::History news_;  // What the launcher has not been told yet.
   bool has_begun_ = false;
+  bool is_continued_ = false;
   bool has_left_ = false;
   RunPace pace_;
   bool has_committed_since_progress_ = false;

@@ -9,11 +9,6 @@
 namespace epocharray {
 namespace {
 
-void append(std::deque<Range>& items, uint64_t item) {
-  if (items.empty() || items.back().end != item) items.push_back({item, item});
-  ++items.back().end;
-}
-
 /// How many of `homeless` items each rank takes, so that the smallest shares rise evenly.
 std::vector<uint64_t> fill_up(const std::vector<uint64_t>& shares, uint64_t homeless) {
   const auto needed_for = [&](uint64_t level) {
@@ -62,7 +57,7 @@ struct Homes {
   Hand hand(const std::function<bool(uint64_t)>& takes) const {
     Hand hand{.digest = digest};
     for (uint64_t item = 0, seen = 0; item < is_mine.size(); ++item) {
-      if (is_at_home[item] ? is_mine[item] : takes(seen++)) append(hand.items, item);
+      if (is_at_home[item] ? is_mine[item] : takes(seen++)) hand.add(item);
     }
     return hand;
   }
@@ -77,6 +72,11 @@ struct Homes {
 };
 
 }  // namespace
+
+void Hand::add(uint64_t item) {
+  if (items.empty() || items.back().end != item) items.push_back({item, item});
+  ++items.back().end;
+}
 
 Hand deal(uint64_t count, const std::function<int(uint64_t)>& home, int rank, int size) {
   if (!home) {

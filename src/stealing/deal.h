@@ -14,6 +14,10 @@ struct Hand {
   std::deque<Range> items;
   /// Of the whole deal. If two workers' digests differ, some item may have run twice or never.
   uint64_t digest = 0;
+  /// This worker's share of the items that earlier phases of the loop finished. Only for reports.
+  uint64_t finished_before = 0;
+
+  void add(uint64_t item);
 };
 
 /// Every worker computes the same deal, so nobody has to hand out the items. An item goes to its

@@ -54,7 +54,8 @@ void WorkQueue::open(Hand hand) {
   items_ = std::move(hand.items);
   digest_ = scramble(digest_ + hand.digest);
   exhausted_ = false;
-  takes_ = taken_ = 0;
+  takes_ = taken_ = withdrawn_ = 0;
+  finished_before_ = hand.finished_before;
   ++loop_;
   changed_.notify_all();
 }
@@ -63,6 +64,13 @@ void WorkQueue::close() {
   closed_ = true;
   items_.clear();
   changed_.notify_all();
+}
+
+std::deque<Range> WorkQueue::withdraw() {
+  EA_CHECK(!stealing_);
+  withdrawn_ = size();
+  exhausted_ = true;
+  return std::exchange(items_, {});
 }
 
 Task<std::optional<WorkQueue::Taken>> WorkQueue::take() {
@@ -156,7 +164,8 @@ Task<> WorkQueue::answer(Incoming call) {
 /// A thread comes for an item when it has finished its last, except the first time.
 WorkQueue::Progress WorkQueue::progress() const {
   const uint64_t first_takes = std::min<uint64_t>(takes_, context_.settings.threads);
-  return {closed_ ? taken_ : std::min(taken_, takes_ - first_takes), taken_ + size()};
+  const uint64_t done = closed_ ? taken_ : std::min(taken_, takes_ - first_takes);
+  return {finished_before_ + done, finished_before_ + taken_ + size() + withdrawn_};
 }
 
 uint64_t WorkQueue::size() const {

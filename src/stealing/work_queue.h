@@ -18,6 +18,8 @@ class WorkQueue {
   uint64_t loop() const { return loop_; }
   /// There will be no more loops in this epoch.
   void close();
+  /// Takes out the items that are waiting here, for a later epoch. No `take` may be under way.
+  std::deque<Range> withdraw();
   uint64_t digest() const { return digest_; }
   /// How many items are waiting here.
   uint64_t size() const;
@@ -59,6 +61,8 @@ class WorkQueue {
   uint64_t loop_ = 0;
   uint64_t takes_ = 0;
   uint64_t taken_ = 0;
+  uint64_t withdrawn_ = 0;
+  uint64_t finished_before_ = 0;
   uint64_t digest_ = 0;
   bool closed_ = false;
   bool stealing_ = false;

@@ -1,5 +1,6 @@
 """The main job, small: its answers, its bounds, and the same answers whatever fails on the way."""
 import signal
+import time
 
 from harness import SANITIZED
 
@@ -62,3 +63,16 @@ def test_it_can_stop_after_the_neighbours_and_keep_its_tree(start):
     figures = start(*JOB, *options).succeeds().result()
     assert figures["ok"] and list(figures["phases"]) == ["load", "sort", "knn"]
     assert "job.neighbourhoods" in start("ls", "--dir", "store").succeeds().stdout
+
+
+def test_saves_in_the_middle_of_items_change_no_bit_of_the_result(start):
+    options = (*JOB, "--points", 1_000_000, "--threads", 2)
+    clean = start(*options).succeeds().result()
+    job = start(*options, "--save-interval", "1ms", "--max-restarts", 10)
+    for turn, stage in enumerate(("knn and gravity 1", "gravity 2", "gravity 3")):
+        job.wait_for_output(f"{stage}: started", timeout_s=200)
+        time.sleep(clean["phases"][stage] / 2)
+        job.signal_machine(f"machine-{turn % 2}", signal.SIGKILL)
+    figures = job.succeeds().result()
+    assert figures["ok"] and figures["recoveries"] >= 2
+    assert [figures[key] for key in DIGESTS] == [clean[key] for key in DIGESTS]

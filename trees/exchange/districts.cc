@@ -115,12 +115,11 @@ Runs refine(Job& job, const Layout& layout, Runs by_district, const Refinement& 
     runs.write(phase, slices.run(item), contents);
   };
   const std::vector<int> last = last_phases(slices, schedule, how.districts.count());
-  const auto finish = [&](Phase& phase, int index) {
-    if (index + 1 == schedule.phases()) return;  // The input is about to be dropped.
+  const auto release = [&](Phase& phase, int index) {
     by_district.discard_read(phase, index, [&](std::uint64_t district) { return last[district]; });
   };
   runs.take_in(run_pass(
-      job, {.name = "refine " + how.name, .schedule = schedule, .body = body, .finish = finish}));
+      job, {.name = "refine " + how.name, .schedule = schedule, .body = body, .release = release}));
   EA_CHECK(runs.total_records() == sizes.total());
   job.phase("drop the districts of " + how.name, [&](Phase&) {
     by_district.drop();

@@ -68,8 +68,8 @@ void OutputTable::fill_file(const Schedule& schedule, const Produce& produce,
     });
   };
   // A phase that is saved is not run again, so its rows must outlive this host.
-  const auto finish = [&](Phase&, int) { File(partial_->path(), O_WRONLY).sync(); };
-  run_pass(job_, {.name = kPassName, .schedule = schedule, .body = body, .finish = finish});
+  const auto sync_file = [&](Phase&) { File(partial_->path(), O_WRONLY).sync(); };
+  run_pass(job_, {.name = kPassName, .schedule = schedule, .body = body, .before_sync = sync_file});
   partial_->publish();
 }
 

@@ -55,7 +55,7 @@ void store_neighbourhoods(Job& job, Tree& tree, int k) {
     for (std::size_t i = 0; i < neighbourhoods.size(); ++i) {
       neighbourhoods[i] = neighbourhood_of(found.neighbours(i));
     }
-    results.put(batch.first, neighbourhoods);
+    Phase::repeatable([&] { results.put(batch.first, neighbourhoods); });
   });
   tree.neighbourhoods = results;
 }

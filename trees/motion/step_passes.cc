@@ -11,8 +11,6 @@ namespace epocharray::trees {
 namespace {
 
 constexpr char kStrays[] = "motion.strays";
-/// For each point, as with gravity. It only decides how many phases a pass has.
-constexpr double kKickCoreSeconds = 1.5e-6;
 /// Arrivals are read so many at a time, and kicked in batches of at most so many.
 constexpr std::uint64_t kArrivalsPerRead = 1 << 14;
 constexpr std::uint64_t kArrivalsPerBatch = 1 << 12;
@@ -63,6 +61,18 @@ class Kicker {
     return;
   report_unusable(batch.phase, into.id, {&into, 1});
   into = before;
+}
+
+/// All of the batch's points are `active`. They keep their places.
+void write_moved(const Batch& batch, std::span<const ActivePoint> active, double dt,
+                 const Array<Point>& output) {
+  for (std::size_t i = 0; i < active.size();) {
+    const std::uint64_t end =
+        std::min(batch.first + active.size(), output.block_of(batch.first + i).end);
+    for (Point& point : output.overwrite({batch.first + i, end})) {
+      move_point(batch, active[i++], dt, point);
+    }
+  }
 }
 
 /// The arrays that a pass discards as it goes.
@@ -262,7 +272,6 @@ DiskBudget StepPasses::budget() const {
   if (kick) {
     rewrite.kept = {tree.points.sources()};
     rewrite.added_bytes = saved.step.filled_bytes;
-    rewrite.core_seconds = kKickCoreSeconds;
   }
   if (tree.migration) {
     rewrite.beside = {tree.migration->records()};
@@ -289,6 +298,7 @@ PassResults StepPasses::move_into_tree(const DiskBudget& budget, const Buckets& 
     BucketMover mover(*this, phase, bucket, points, workspace);
     batches.for_each_batch(phase, bucket, [&](const Batch& batch) { mover.add(batch); });
     mover.finish();
+    Phase::last_safepoint();
     discard_input(*this, schedule, bucket, old.buckets.points_of(bucket));
     if (const auto next = batches.next_item()) old.migration->prefetch(*next);
     writer.write(phase, bucket, points, workspace);
@@ -311,13 +321,7 @@ PassResults StepPasses::move_into_set(const DiskBudget& budget) const {
     Kicker kicker(kick);
     batches.for_each_batch(phase, item, [&](const Batch& batch) {
       const std::span<const ActivePoint> active = kicker.run(batch);
-      for (std::size_t i = 0; i < active.size();) {
-        const std::uint64_t end =
-            std::min(batch.first + active.size(), output.block_of(batch.first + i).end);
-        for (Point& point : output.overwrite({batch.first + i, end})) {
-          move_point(batch, active[i++], saved.step.dt, point);
-        }
-      }
+      Phase::repeatable([&] { write_moved(batch, active, saved.step.dt, output); });
     });
     discard_input(*this, schedule, item, layout.item(item));
   };
@@ -327,11 +331,11 @@ PassResults StepPasses::move_into_set(const DiskBudget& budget) const {
 PassResults StepPasses::kick_in_place(double& migrant_share) const {
   Tree& tree = saved.old;
   const Array<PointState>& states = tree.points.states();
-  const DiskBudget budget(job, tree.layout,
-                          {.consumed = consumed_by(*this),
-                           .beside = {tree.points.sources()},
-                           .added_bytes = saved.step.filled_bytes + Migration::kUsualBytesPerPoint,
-                           .core_seconds = kKickCoreSeconds});
+  const DiskBudget budget(
+      job, tree.layout,
+      {.consumed = consumed_by(*this),
+       .beside = {tree.points.sources()},
+       .added_bytes = saved.step.filled_bytes + Migration::kUsualBytesPerPoint});
   MigrationPass migration(
       job, tree, saved.step.then == Then::rebuild ? std::optional(saved.step.dt) : std::nullopt);
   BatchPass batches(job, tree, by_buckets(tree));

@@ -18,16 +18,20 @@ void combine(std::vector<T>& total, const std::vector<T>& part, Reduce how) {
   total.insert(total.end(), part.begin() + common, part.end());
 }
 
-void run_items(Job& job, Phase& phase, const Pass& pass, int index) {
+std::vector<Results> run_items(Job& job, const std::string& name, const Pass& pass, int index) {
   const std::vector<std::uint64_t> chosen = pass.schedule.items_of(index);
   std::vector<std::optional<std::uint64_t>> expected(job.threads());
-  Items items{.count = chosen.size(),
-              .ahead = [&](std::uint64_t i) { expected[Phase::thread_index()] = chosen[i]; }};
-  const std::uint64_t workers_per_lane =
-      std::max<std::uint64_t>(1, std::llround(1.0 * job.size() / pass.schedule.lanes()));
-  items.by_machine = workers_per_lane > 1;
-  if (pass.home) items.home = [&](std::uint64_t i) { return pass.home(chosen[i]); };
-  phase.for_each(items, [&](std::uint64_t i) {
+  std::uint64_t workers_per_lane = 1;
+  const auto describe = [&] {
+    workers_per_lane =
+        std::max<std::uint64_t>(1, std::llround(1.0 * job.size() / pass.schedule.lanes()));
+    Items items{.count = chosen.size(),
+                .ahead = [&](std::uint64_t i) { expected[Phase::thread_index()] = chosen[i]; },
+                .by_machine = workers_per_lane > 1};
+    if (pass.home) items.home = [&](std::uint64_t i) { return pass.home(chosen[i]); };
+    return items;
+  };
+  const auto body = [&](Phase& phase, std::uint64_t i) {
     std::optional<std::uint64_t> next = std::exchange(expected[Phase::thread_index()], {});
     if (const auto after = pass.schedule.after(chosen[i], workers_per_lane);
         !next && after && pass.schedule.phase_of(*after) > index) {
@@ -36,7 +40,8 @@ void run_items(Job& job, Phase& phase, const Pass& pass, int index) {
     if (pass.gather) pass.gather(chosen[i]);
     if (pass.ahead && next) pass.ahead(*next);
     pass.body(phase, chosen[i]);
-  });
+  };
+  return job.for_each(name, describe, body, pass.before_sync);
 }
 
 }  // namespace
@@ -67,11 +72,13 @@ PassResults run_pass(Job& job, const Pass& pass) {
   PassResults results;
   for (int index = 0; index < pass.schedule.phases(); ++index) {
     const auto name = fmt::format("{} {}/{}", pass.name, index + 1, pass.schedule.phases());
-    results.phases.push_back(job.phase(name, [&](Phase& phase) {
-      run_items(job, phase, pass, index);
-      if (pass.finish) pass.finish(phase, index);
-    }));
-    if (pass.saved) pass.saved(results);
+    for (Results& saved : run_items(job, name, pass, index)) {
+      results.phases.push_back(std::move(saved));
+    }
+    const bool is_last = index + 1 == pass.schedule.phases();
+    if (pass.release && !is_last)
+      job.phase(name, [&](Phase& phase) { pass.release(phase, index); });
+    if (pass.saved) pass.saved(results, (index + 1.0) / pass.schedule.phases());
   }
   return results;
 }

@@ -1,5 +1,6 @@
-// A pass is a parallel loop cut into several phases, so that a failure costs only a part of it,
-// and so that consumed input can give its disk back before all of the output is written.
+// A pass is a parallel loop cut into several phases. Its schedule cuts it so that consumed input
+// can give its disk back before all of the output is written. Job::for_each cuts it further, by
+// time, so that a failure costs only a few seconds of it.
 #pragma once
 
 #include "epocharray/job.hpp"
@@ -40,11 +41,13 @@ struct Pass {
   /// the next item's fetches don't delay it, and keep the disk busy during `body`.
   std::function<void(std::uint64_t item)> gather = nullptr;
   std::function<void(Phase& phase, std::uint64_t item)> body;
-  /// Runs on every worker when it has no more items in the phase of that index. The place to
-  /// discard shared input: a worker reads its own discards at once, the others after the sync.
-  std::function<void(Phase& phase, int index)> finish = nullptr;
-  /// Runs after each phase has been saved, with the results so far.
-  std::function<void(const PassResults& results)> saved = nullptr;
+  /// Runs on every worker at the end of each phase.
+  std::function<void(Phase& phase)> before_sync = nullptr;
+  /// Runs as a phase of its own, once the schedule's phase of that index is saved, unless that is
+  /// the last. The place to discard input that several items have shared.
+  std::function<void(Phase& phase, int index)> release = nullptr;
+  /// Runs after each of the schedule's phases, with the results so far and the share that is done.
+  std::function<void(const PassResults& results, double done)> saved = nullptr;
 };
 
 /// Collective. The phases are named "NAME 1/3", "NAME 2/3", and so on.

@@ -28,8 +28,7 @@ class GroupBuilder {
     const DiskBudget budget(job_, tree_.layout,
                             {.consumed = {runs_.records()}, .added_bytes = writer_.added_bytes()});
     const Schedule schedule = budget.schedule(plan_.groups.count());
-    const auto finish = [&](Phase& phase, int index) {
-      if (index + 1 == schedule.phases()) return;  // The runs are about to be dropped.
+    const auto release = [&](Phase& phase, int index) {
       runs_.discard_read(phase, index, [&](std::uint64_t bucket) {
         return schedule.phase_of(plan_.groups.group_of(bucket));
       });
@@ -39,7 +38,7 @@ class GroupBuilder {
                         .ahead = [&](std::uint64_t group) { runs_.prefetch(parts_of(group)[0]); },
                         .gather = [&](std::uint64_t group) { collect(parts_of(group)[0]); },
                         .body = [&](Phase& phase, std::uint64_t group) { build(phase, group); },
-                        .finish = finish});
+                        .release = release});
   }
 
  private:

@@ -1,7 +1,6 @@
 #include "trees/sort/disk_budget.h"
 
 #include <cmath>
-#include <thread>
 
 #include "trees/point.h"
 
@@ -17,24 +16,18 @@ constexpr double kGrowth = 1.05;
 /// When the input alone fills the budget, the pass must still get on.
 constexpr double kSmallestPhase = 0.05;
 constexpr double kSmallestLastPhase = 0.1;
-/// A long pass is cut into phases of about this length. But threads idle for half an item at the
-/// end of each, so they get at least so many items in it.
-constexpr double kPhaseSeconds = 6;
-constexpr double kLeastItemsPerPhase = 3;
+/// After the first, a pass may find that its points have too many migrants, and give those up.
+constexpr double kLeastPhases = 2;
 
 }  // namespace
 
 DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
-    : lanes_(layout.lanes), workers_(layout.workers), threads_(layout.threads()) {
+    : lanes_(layout.lanes), workers_(layout.workers) {
   const Results results = job.phase("measure the disks", [&](Phase& phase) {
     for (const RawArray& array : rewrite.consumed) phase.sum("consumed", array.owned_disk_bytes());
     for (const RawArray& array : rewrite.kept) phase.sum("kept", array.owned_disk_bytes());
     for (const RawArray& array : rewrite.beside) phase.sum("beside", array.owned_disk_bytes());
-    const double machine_threads = 1.0 * job.size() * job.threads() / job.machines();
-    phase.max("threads per core",
-              std::max(1.0, machine_threads / std::max(1u, std::thread::hardware_concurrency())));
   });
-  seconds_ = rewrite.core_seconds * layout.points / threads_ * results.real("threads per core");
   const auto share = [&](const char* name) {
     return results.integer(name) / static_cast<double>((layout.points + 1) * sizeof(Point));
   };
@@ -54,14 +47,11 @@ bool DiskBudget::is_possible() const {
 Schedule DiskBudget::schedule(std::uint64_t items) const {
   // A phase has a whole number of items for each worker.
   const auto longest = static_cast<double>(std::max<std::uint64_t>(1, ceil_div(items, workers_)));
-  const double least_phases =
-      std::max(2.0, std::min(std::round(seconds_ / kPhaseSeconds),
-                             std::floor(1.0 * items / threads_ / kLeastItemsPerPhase)));
   std::vector<double> ends;
   for (double done = 0; done < longest;) {
     const double held = kept_ + input_ + (output_ - input_) * done / longest;
     const double share = std::max((kBudget - held) / output_, kSmallestPhase);
-    done += std::clamp(std::floor(longest * share), 1.0, std::ceil(longest / least_phases));
+    done += std::clamp(std::floor(longest * share), 1.0, std::ceil(longest / kLeastPhases));
     ends.push_back(done / longest);
   }
   return {items, lanes_, ends};

@@ -18,8 +18,6 @@ class DiskBudget {
     std::vector<RawArray> kept = {};    ///< It writes these anew too, but they stay to its end.
     std::vector<RawArray> beside = {};  ///< These only stay.
     double added_bytes = 0;             ///< For each point.
-    /// About how long one core works for each point, if the pass does more than sort.
-    double core_seconds = 0;
   };
 
   /// Collective: a small phase.
@@ -29,15 +27,12 @@ class DiskBudget {
   bool has_room_for_both() const;
   /// Whether a moderate number of phases keeps the pass within the budget.
   bool is_possible() const;
-  /// For a pass that discards its input as it goes: as few phases as will do, but at least two, and
-  /// more if it is long, to bound what a failure costs.
+  /// For a pass that discards its input as it goes: as few phases as will do, but at least two.
   Schedule schedule(std::uint64_t items) const;
 
  private:
   std::uint64_t lanes_;
   std::uint64_t workers_;
-  std::uint64_t threads_;
-  double seconds_;  // That the pass is expected to take.
   // One copy of each, as a share of the points before compression.
   double input_;
   double kept_;

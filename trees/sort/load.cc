@@ -13,10 +13,6 @@ namespace {
 /// As many as stay in the processor's cache from the source to their routing.
 constexpr std::uint64_t kPointsPerCall = 1 << 12;
 constexpr std::uint64_t kReadAheadPoints = 1 << 17;
-/// Everybody waits for the last runs of a phase, so a short load has only one. A long one has a
-/// few, to bound what a failure costs.
-constexpr std::uint64_t kRunsPerThreadAndPhase = 8;
-constexpr std::uint64_t kMaxPhases = 4;
 /// A load that consumes its input needs several, since only a commit gives the disk back.
 constexpr int kConsumingPhases = 3;
 
@@ -82,11 +78,7 @@ class Load {
     for (std::uint32_t& bucket : to) bucket = plan.districts->group_of(bucket);
   }
 
-  int count_phases() const {
-    if (consume) return kConsumingPhases;
-    const std::uint64_t rounds = layout.points / layout.threads() / plan.most_run_points;
-    return std::clamp<std::uint64_t>(rounds / kRunsPerThreadAndPhase, 1, kMaxPhases);
-  }
+  int count_phases() const { return consume ? kConsumingPhases : 1; }
 
   Runs::Shape shape_of_runs() const {
     const std::uint64_t points =
@@ -115,7 +107,7 @@ class Load {
         run_pass(job, {.name = "load " + name,
                        .schedule = Schedule::even(shape.runs, layout.lanes, count_phases()),
                        .body = body,
-                       .finish = [&](Phase&, int) { origin.check_unchanged(); }});
+                       .before_sync = [&](Phase&) { origin.check_unchanged(); }});
     throw_if_unusable(results, origin.name, [&] {
       runs.drop();
       buckets.drop();

@@ -51,9 +51,8 @@ std::optional<Migration::Writer> MigrationPass::writer(Phase& phase, std::uint64
 }
 
 PassResults MigrationPass::run(Pass pass) {
-  pass.saved = [&](const PassResults& results) {
+  pass.saved = [&](const PassResults& results, double done) {
     if (!migration_) return;
-    const double done = static_cast<double>(results.phases.size()) / pass.schedule.phases();
     const bool is_too_large = migration_->is_too_large(results, done);
     share_ = migration_->share();
     if (is_too_large) give_up();

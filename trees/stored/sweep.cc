@@ -6,8 +6,6 @@
 namespace epocharray::trees {
 namespace {
 
-/// A failure then costs at most half of a sweep.
-constexpr int kPhases = 2;
 constexpr std::uint64_t kReadAheadPoints = 1 << 16;
 
 /// Copies the part of a tree that holds a batch's points, `range`, into `nodes`. A node with only
@@ -62,7 +60,7 @@ PassResults sweep(Job& job, const std::string& name, const Tree& tree, const Bat
                   std::uint64_t batch_points) {
   const Layout& layout = tree.layout;
   BatchPass batches(job, tree, std::bind_front(&Layout::item, &layout), batch_points);
-  const Schedule schedule = Schedule::even(layout.items(), layout.lanes, kPhases).backwards();
+  const Schedule schedule = Schedule::even(layout.items(), layout.lanes, 1).backwards();
   return run_pass(job, batches.pass(name, schedule, [&](Phase& phase, std::uint64_t item) {
     batches.for_each_batch(phase, item, body);
   }));
@@ -93,6 +91,7 @@ void BatchPass::for_each_batch(Phase& phase, std::uint64_t item, const BatchBody
   std::vector<Point> points;
   std::vector<Node> nodes;
   for (std::uint64_t first = range.begin; first < range.end; first += points.size()) {
+    Phase::safepoint();
     const std::uint64_t end = std::min(first + batch_points_, range.end);
     const std::array<Range, 2> later = upcoming({end, range.end}, next);
     tree_.prefetch({first, later[0].end});

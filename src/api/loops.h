@@ -1,0 +1,22 @@
+// What the two kinds of parallel loop, Phase::for_each and Job::for_each, are made of.
+#pragma once
+
+#include "api/client.h"
+
+namespace epocharray::detail {
+
+/// This worker's first share of the items.
+Hand deal_items(const Worker::Standing& standing, const Items& items);
+
+/// Begins the epoch's next loop, and returns its number.
+uint64_t open_loop(Client& client, Hand hand);
+
+/// As Share::next.
+std::optional<uint64_t> take_item(Client& client, uint64_t loop,
+                                  const std::function<void(uint64_t)>& ahead);
+
+/// Runs `work` on each of the worker's threads, of which the caller is the first. It must not
+/// throw.
+void run_on_threads(Client& client, const std::function<void()>& work);
+
+}  // namespace epocharray::detail

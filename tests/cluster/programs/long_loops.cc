@@ -1,0 +1,132 @@
+// Job::for_each, which saves its work as it goes.
+#include <fmt/format.h>
+
+#include <chrono>
+#include <csignal>
+#include <thread>
+
+#include "program.h"
+
+namespace epocharray::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kItems = 480;
+constexpr uint64_t kSteps = 10;
+
+/// Items of three kinds, none of which may count twice or not at all.
+class CountedItems {
+ public:
+  explicit CountedItems(Job& job)
+      : job_(job),
+        runs_(job.array<uint64_t>("runs", kItems)),
+        steps_(job.array<uint64_t>("steps", kItems * kSteps)) {}
+
+  /// `suspended` is called whenever the item has been.
+  void run(Phase& phase, uint64_t item, const std::function<void()>& suspended) const {
+    const auto count = [&] { runs_.set(item, runs_.get(item) + 1); };
+    if (item % 3 == writes_first) count();
+    for (uint64_t step = 0; step < kSteps; ++step) {
+      phase.sum("steps", 1);
+      if (item % 3 == repeats_writes)
+        Phase::repeatable([&] { steps_.set(item * kSteps + step, 1); });
+      std::this_thread::sleep_for(2ms);
+      const uint64_t epoch = job_.epoch();
+      Phase::safepoint();
+      if (job_.epoch() == epoch) continue;
+      EXPECT_NE(item % 3, writes_first);
+      phase.sum(item % 3 == writes_last ? "suspended" : "suspended after a write", 1);
+      suspended();
+    }
+    if (item % 3 != writes_first) count();
+  }
+
+  void check(const std::vector<Results>& phases) const {
+    Totals totals;
+    for (const Results& results : phases) {
+      for (const char* name : {"steps", "suspended", "suspended after a write"}) {
+        totals[name] += results.integer(name);
+      }
+    }
+    EXPECT_EQ(totals["steps"], kItems * kSteps);
+    EXPECT_GT(totals["suspended"], 0);
+    EXPECT_GT(totals["suspended after a write"], 0);
+    job_.phase("check", [&](Phase&) {
+      for (uint64_t item = 0; item < kItems; ++item) {
+        EXPECT_EQ(runs_.get(item), 1) << item;
+        for (uint64_t step = 0; step < kSteps; ++step) {
+          EXPECT_EQ(steps_.get(item * kSteps + step), item % 3 == repeats_writes) << item;
+        }
+      }
+    });
+  }
+
+ private:
+  enum Kind { writes_last, writes_first, repeats_writes };
+
+  Job& job_;
+  const Words runs_;
+  const Words steps_;
+};
+
+/// So many workers die, each just after a save in which an item of its own was suspended.
+TEST(Driven, ALongLoopCountsEachItemOnce) {
+  Job job = Job::join();
+  const CountedItems items(job);
+  const uint64_t first_epoch = job.epoch();
+  const auto die_if_due = [&] {
+    for (uint64_t death = 0; death < parameter("DEATHS"); ++death) {
+      const bool is_due = job.epoch() > first_epoch + 2 * death;
+      if (is_due && is_first_time(fmt::format("death {}", death))) std::raise(SIGKILL);
+    }
+  };
+  const auto describe = [&] {
+    Items described{.count = kItems, .by_machine = true};
+    if (parameter("HOMES")) described.home = [&](uint64_t item) { return item % 7 % job.size(); };
+    return described;
+  };
+  const std::vector<Results> phases = job.for_each(
+      "count", describe, [&](Phase& phase, uint64_t item) { items.run(phase, item, die_if_due); },
+      [](Phase& phase) { phase.max("ended", 1); });
+  for (const Results& results : phases) EXPECT_EQ(results.integer("ended"), 1);
+  items.check(phases);
+}
+
+/// The first run fails near the end of the loop.
+TEST(Driven, ALongLoopIsResumedInItsMiddle) {
+  Job job = Job::join();
+  const CountedItems items(job);
+  std::atomic<uint64_t> begun = 0;
+  const auto body = [&](Phase& phase, uint64_t item) {
+    if (++begun > kItems / job.size() * 7 / 8 && is_first_time("fault")) {
+      throw std::runtime_error("out of coffee");
+    }
+    items.run(phase, item, [] {});
+  };
+  items.check(job.for_each(
+      "count", [] { return Items{kItems}; }, body));
+  say(fmt::format("began {} items", begun.load()));
+}
+
+TEST(LongLoops, AShortOrEmptyOneIsOnePhaseAndSafepointsDoNothingElsewhere) {
+  Job job = Job::join();
+  for (const uint64_t count : {0, 1, 100}) {
+    const auto phases = job.for_each(
+        "short", [&] { return Items{count}; },
+        [](Phase& phase, uint64_t) { phase.sum("items", 1); });
+    ASSERT_EQ(phases.size(), 1);
+    EXPECT_EQ(phases[0].integer("items"), count);
+  }
+  job.phase("plain", [&](Phase& phase) {
+    phase.for_each(10, [](uint64_t) { Phase::safepoint(); });
+    const auto nested = [&] {
+      job.for_each(
+          "nested", [] { return Items{1}; }, [](Phase&, uint64_t) {});
+    };
+    EXPECT_THAT(nested, throws<UsageError>("inside a phase"));
+  });
+}
+
+}  // namespace
+}  // namespace epocharray::test

@@ -29,6 +29,9 @@ Action define_generate(CLI::App& app);
 Action define_import(CLI::App& app);
 Action define_export(CLI::App& app);
 Action define_knn(CLI::App& app);
+Action define_match(CLI::App& app);
+Action define_pairs(CLI::App& app);
+Action define_fof(CLI::App& app);
 Action define_nbody(CLI::App& app);
 
 Action define_bench_job(CLI::App& app);

@@ -39,6 +39,9 @@ constexpr Command kCommands[] = {
     {"import", "Copies a file into a new array of a store", define_import},
     {"export", "Copies an array of a store into a file", define_export},
     {"knn", "Finds the exact k nearest neighbours of every point", define_knn},
+    {"match", "Lists all pairs of points within a radius", define_match},
+    {"pairs", "Counts pairs of points by their distance", define_pairs},
+    {"fof", "Finds friends-of-friends groups", define_fof},
     {"nbody", "Moves points under their own gravity", define_nbody},
 };
 

@@ -37,7 +37,7 @@ function(ea_trees_library name)
   endforeach()
 endfunction()
 
-foreach(folder memory passes exchange stored sort motion knn gravity tables formats files tasks)
+foreach(folder memory passes exchange stored sort motion knn pairs fof gravity tables formats files tasks)
   add_subdirectory(${folder})
 endforeach()
 
@@ -47,9 +47,11 @@ set(installed_headers
     generate.h load.h memory_tree.h motion.h node.h pair_counts.h point.h point_set.h sweep.h
     point_results.h shuffle.h space.h traversal.h tree.h sort/plan_layout.h
     passes/arrays.h passes/pass.h passes/thread_scratch.h
-    knn/knn.h knn/search.h
+    components.h sorted_records.h tiles.h memory/disjoint_sets.h
+    knn/knn.h knn/search.h pairs/counts.h pairs/matches.h fof/fof.h
     gravity/direct.h gravity/simulation.h gravity/solver.h gravity/tree_forces.h
     tables/combine.h tables/dtype.h files/input.h files/output.h tasks/tasks.h
+    tasks/input_trees.h tasks/searches.h
     files/body_output.h tasks/inputs.h
 
     integers.h memory/planes.h memory/sources.h passes/layout.h passes/schedule.h

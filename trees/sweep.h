@@ -34,6 +34,18 @@ using BatchBody = std::function<void(const Batch& batch)>;
 PassResults sweep(Job& job, const std::string& name, const Tree& tree, const BatchBody& body,
                   std::uint64_t batch_points = Batch::kMaxPoints);
 
+/// One of the layout's items: consecutive batches that one thread goes through in order.
+struct SweepItem {
+  Phase& phase;
+  std::uint64_t index;
+  std::function<void(const BatchBody& body)> for_each_batch;
+};
+
+/// The same, for a sweep that has something to do for each item, such as writing to a Shuffle.
+PassResults sweep_items(Job& job, const std::string& name, const Tree& tree,
+                        const std::function<void(const SweepItem& item)>& body,
+                        std::uint64_t batch_points = Batch::kMaxPoints);
+
 /// Reads a tree through the cache, for one thread. It holds a checkout of the last leaf that it
 /// read, so destroy it, or call `release`, at the end of each batch.
 class StoredTreeReader : public TreeReader {

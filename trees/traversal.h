@@ -15,6 +15,13 @@ enum class Verdict {
   open_query,   ///< Go on with the query's children. For a query leaf it means open_source.
 };
 
+/// What most rules answer for a pair that they can't settle. With it, only leaves are asked to
+/// meet.
+inline Verdict open_the_larger(const Node& query, const Node& source) {
+  const bool is_larger = source.box.squared_diagonal() > query.box.squared_diagonal();
+  return is_larger && !source.is_leaf() ? Verdict::open_source : Verdict::open_query;
+}
+
 template <class R, class P>
 concept Meets = requires(R rule, std::uint32_t query, const Source& source,
                          std::span<const P> points) { rule.meet(query, source, points); };

@@ -20,12 +20,12 @@ from .errors import (CacheExhausted, DataUnavailable, EpochAborted, Error, Fence
 from .files import export, import_file
 from .job import Job, join
 from .phase import Phase, Results
-from .science import Run, Totals, knn, nbody
+from .science import Groups, Run, Totals, fof, knn, match, nbody, pairs
 
 __version__ = _native.version
 __all__ = [
     "join", "Job", "Accumulator", "Array", "Attributes", "Phase", "Results",
-    "import_file", "export", "knn", "nbody", "Run", "Totals",
+    "import_file", "export", "knn", "match", "pairs", "fof", "nbody", "Groups", "Run", "Totals",
     "Error", "Overlap", "EpochAborted", "Fenced", "CacheExhausted", "OutOfDisk", "DataUnavailable",
     "UsageError", "JobFailed", "Overtaken",
 ]

@@ -25,6 +25,8 @@ Lengths, angles and times may be astropy Quantities, if the points have units.
 """
 from typing import Any, Callable, NamedTuple, Optional, Sequence
 
+import numpy as np
+
 from ._call import Call, takes_job_first
 
 
@@ -40,6 +42,57 @@ def knn(points: Any, k: int = 8, *, reference: Any = None, kth_only: bool = Fals
     with Call("knn", points, dict(options, k=k, reference=reference, kth_only=kth_only)) as call:
         call.run("neighbours")
         return call.result()
+
+
+@takes_job_first
+def match(points: Any, reference: Any = None, *, radius: Any, **options: Any) -> Any:
+    """All pairs of a point and a reference that are at most `radius` apart; on the sky, in degrees.
+
+    The result has `row`, `reference_row` and `distance`: by row, and then nearest first. Without a
+    reference it has each pair of two points once, with the lower row first.
+    """
+    with Call("match", points, dict(options, reference=reference, radius=radius)) as call:
+        call.run("matches")
+        return call.result()
+
+
+@takes_job_first
+def pairs(points: Any, edges: Any, *, reference: Any = None, weight: Optional[str] = None,
+          **options: Any) -> Any:
+    """A NumPy array with the number of pairs in each bin: edges[i] <= distance < edges[i + 1].
+
+    Without a reference, each pair of two points counts once. `weight` names a column, and a pair
+    then counts as the product of its weights. `reference_weight` is by default the same column, or 1
+    if the reference has none of that name.
+    """
+    with Call("pairs", points, dict(options, edges=edges, reference=reference, weight=weight)) as call:
+        return np.array(call.run(None)["counts"])
+
+
+class Groups(NamedTuple):
+    """What `fof` returns."""
+
+    group: Any
+    """For each point, the row of its group in the catalogue; or -1 if that is too small. With a job
+    it is an Array whose records have the field `group`."""
+    catalogue: Any
+    """`members`, `mass`, `centre` and `velocity`, largest first."""
+
+
+@takes_job_first
+def fof(points: Any, link: Any, *, min_members: int = 1, velocity: Any = None, mass: Any = None,
+        **options: Any) -> Optional[Groups]:
+    """The friends-of-friends groups, in which friends are at most `link` apart.
+
+    `velocity` and `mass` are as for `nbody`, and matter only to the catalogue.
+    """
+    with Call("fof", points, dict(options, link=link, min_members=min_members, velocity=velocity,
+                                  mass=mass)) as call:
+        call.run("fof")
+        rows = call.result()
+        if rows is None:
+            return None
+        return Groups(rows if call.job else np.asarray(rows["group"]), call.result("groups"))
 
 
 class Totals(NamedTuple):

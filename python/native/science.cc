@@ -1,5 +1,6 @@
 // The science calls on a job that Python has joined. Each returns figures, as its command does.
 #include "options.h"
+#include "trees/tasks/searches.h"
 #include "trees/tasks/tasks.h"
 
 namespace epocharray::python {
@@ -19,6 +20,39 @@ py::dict knn(Session& session, const py::dict& keywords) {
   options.take("kth_only", task.kth_only);
   options.finish();
   return py::dict("points"_a = session.call([&](Job& job) { return run_knn(job, task); }).rows);
+}
+
+py::dict match(Session& session, const py::dict& keywords) {
+  Options options(keywords);
+  MatchTask task{.points = options.points(),
+                 .references = options.references(),
+                 .output = options.output(),
+                 .input = options.input()};
+  options.take("radius", task.radius);
+  options.finish();
+  return py::dict("pairs"_a = session.call([&](Job& job) { return run_match(job, task); }).pairs);
+}
+
+py::dict pairs(Session& session, const py::dict& keywords) {
+  Options options(keywords);
+  PairsTask task{.points = options.points(),
+                 .references = options.references(),
+                 .output = options.output(),
+                 .input = options.input()};
+  options.take("edges", task.edges);
+  options.finish();
+  const auto [counts, weights] =
+      session.call([&](Job& job) { return run_pairs(job, task); }).totals;
+  return py::dict("counts"_a = weights.empty() ? py::cast(counts) : py::cast(weights));
+}
+
+py::dict fof(Session& session, const py::dict& keywords) {
+  Options options(keywords);
+  FofTask task{.points = options.points(), .output = options.output(), .input = options.input()};
+  options.take("link", task.link);
+  options.take("min_members", task.min_members);
+  options.finish();
+  return py::dict("groups"_a = session.call([&](Job& job) { return run_fof(job, task); }).groups);
 }
 
 void report_totals(const py::function& report, const gravity::Totals& now) {
@@ -48,6 +82,12 @@ py::dict nbody(Session& session, const py::dict& keywords) {
 
 }  // namespace
 
-void bind_science(py::module_& module) { module.def("knn", knn).def("nbody", nbody); }
+void bind_science(py::module_& module) {
+  module.def("knn", knn)
+      .def("match", match)
+      .def("pairs", pairs)
+      .def("fof", fof)
+      .def("nbody", nbody);
+}
 
 }  // namespace epocharray::python

@@ -181,21 +181,32 @@ void choose_coordinates(const TableReader& table, ColumnChoice& chosen) {
   }
 }
 
-void choose_dynamics(const TableReader& table, ColumnChoice& chosen) {
+Doubts choose_dynamics(const TableReader& table, ColumnChoice& chosen, bool may_doubt) {
   if (chosen.velocity.empty()) chosen.velocity = usual_velocity(table.columns);
   if (const Names usual = first_present(table.columns, {{"mass"}, {"masses"}});
       chosen.mass.empty() && !usual.empty()) {
     chosen.mass = usual[0];
   }
   const Columns unused = unused_numbers(table, chosen);
+  const auto fails = [&](auto check) {
+    try {
+      check(table, unused);
+    } catch (const UsageError&) {
+      if (!may_doubt) throw;
+      return true;
+    }
+    return false;
+  };
+  Doubts doubts;
   if (chosen.velocity.empty()) {
-    check_may_be_at_rest(table, unused);
+    doubts.velocity = fails(check_may_be_at_rest);
     chosen.velocity = {"0"};
   }
   if (chosen.mass.empty()) {
-    check_may_have_unit_masses(table, unused);
+    doubts.mass = fails(check_may_have_unit_masses);
     chosen.mass = "1";
   }
+  return doubts;
 }
 
 std::optional<double> constant_instead_of_column(const TableReader& table,

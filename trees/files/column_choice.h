@@ -18,7 +18,7 @@ struct ColumnChoice {
   std::string mass;
   /// Such as "ra=rad". Each replaces the unit that the file gives to that column, if any.
   std::vector<std::string> units;
-  /// A column, whose float64 goes into each Point's `user`.
+  /// A column or a number, whose float64 goes into each Point's `user`.
   std::string weight;
 };
 
@@ -27,9 +27,14 @@ Columns with_chosen_units(const TableReader& table, const ColumnChoice& chosen);
 
 /// Fills in `position` or `sky`.
 void choose_coordinates(const TableReader& table, ColumnChoice& chosen);
+/// What the table may have under a name that says too little.
+struct Doubts {
+  bool velocity = false, mass = false;
+};
 /// Fills in `velocity` and `mass`, after the coordinates. Bodies are at rest, or have masses of 1,
 /// only if the table has no unused column that could say otherwise.
-void choose_dynamics(const TableReader& table, ColumnChoice& chosen);
+/// With `may_doubt` they are so in any case, and the result tells.
+Doubts choose_dynamics(const TableReader& table, ColumnChoice& chosen, bool may_doubt = false);
 
 /// The number that was given in place of a column's name, if that is so.
 std::optional<double> constant_instead_of_column(const TableReader& table, const std::string& name);

@@ -39,23 +39,55 @@ std::vector<std::string> annotations_lost_in(const std::string& path, const Tabl
   return names;
 }
 
+Destination companion_of(const Destination& output, const std::string& name) {
+  if (output.is_array) return {output.name + "." + name, true};
+  std::filesystem::path path = output.name;
+  return {path.replace_extension(name + path.extension().string())};
+}
+
+void check_writable(Job& job, const Destination& output) {
+  OutputTable(job, output, 0, {{"nothing", "<i8"}}).abandon();
+}
+
 OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t rows,
-                         Columns columns, TableHeader header)
+                         Columns columns, TableHeader header,
+                         const std::optional<Companion>& companion)
     : job_(job),
       name_(destination.name),
       format_(destination.is_array ? nullptr : &format_of(name_)),
       rows_(rows),
       columns_(std::move(columns)),
       header_(std::move(header)) {
-  if (format_ == nullptr) return;
+  const bool is_within = companion && format_ != nullptr && format_->add_table != nullptr;
+  if (companion && !is_within) {
+    const TableReader& table = companion->table;
+    OutputTable(job, companion_of(destination, companion->name), table.rows, table.columns, header_)
+        .copy_from(table);
+  }
+  if (format_ != nullptr) create_file(is_within ? &*companion : nullptr);
+}
+
+void OutputTable::create_file(const Companion* within) {
   if (std::error_code ignored; std::filesystem::is_directory(name_, ignored)) {
     throw UsageError(name_ + ": it is a folder");
   }
-  partial_.emplace(job, name_, [&](const std::string& path) {
+  partial_.emplace(job_, name_, [&](const std::string& path) {
     std::vector<Placement> places = format_->create(path, rows_, columns_, header_);
+    if (within != nullptr) {
+      const std::vector<Placement> more = format_->add_table(path, within->name, within->table.rows,
+                                                             within->table.columns, header_);
+      places.insert(places.end(), more.begin(), more.end());
+    }
     if (const File file(path, O_WRONLY); file.size() >= kLargeFileBytes) file.allocate();
     return places;
   });
+  if (within == nullptr) return;
+  OutputTable part = *this;
+  part.rows_ = within->table.rows;
+  part.columns_ = within->table.columns;
+  part.partial_.emplace(partial_->without_columns(columns_.size()));
+  part.is_companion_ = true;
+  part.copy_from(within->table);
 }
 
 void OutputTable::fill_file(const Schedule& schedule, const Produce& produce,
@@ -70,7 +102,7 @@ void OutputTable::fill_file(const Schedule& schedule, const Produce& produce,
   // A phase that is saved is not run again, so its rows must outlive this host.
   const auto sync_file = [&](Phase&) { File(partial_->path(), O_WRONLY).sync(); };
   run_pass(job_, {.name = kPassName, .schedule = schedule, .body = body, .before_sync = sync_file});
-  partial_->publish();
+  if (!is_companion_) partial_->publish();
 }
 
 RawArray OutputTable::fill_array(const std::string& name, const Schedule& schedule,
@@ -118,12 +150,16 @@ void OutputTable::copy_from(const TableReader& table) const {
   fill(Schedule::even(ceil_div(rows_, step), 1, kCopyPhases), produce, /*is_direct=*/false);
 }
 
+void OutputTable::write(const Schedule& schedule, const Produce& produce) const {
+  fill(schedule, produce, rows_ * row_bytes(columns_) >= kLargeFileBytes);
+}
+
 void OutputTable::write_rows(RowShuffle& by_row, const RowShuffle::Decode& decode) const {
   const std::vector<std::byte> missing = missing_row(columns_);
   const auto produce = [&](std::uint64_t bucket, const Sink& sink) {
     by_row.read(bucket, missing, decode, sink);
   };
-  fill(by_row.schedule(), produce, rows_ * missing.size() >= kLargeFileBytes);
+  write(by_row.schedule(), produce);
   by_row.drop();
 }
 

@@ -21,15 +21,34 @@ void check_spares_input(const Destination& output, const TableReader& input);
 /// The columns whose unit or null value a file of that name will not record.
 std::vector<std::string> annotations_lost_in(const std::string& path, const TableReader& table);
 
+/// A second table of an output, such as a catalogue of groups beside a result for each point.
+struct Companion {
+  std::string name;
+  const TableReader& table;
+};
+/// Where a companion goes, unless the output is an HDF5 file, which has it as a group of that name:
+/// "out.csv" has "out.NAME.csv", and the array "out" has "out.NAME".
+Destination companion_of(const Destination& output, const std::string& name);
+
+/// Collective. Throws UsageError if no file can be written there. For an output whose size will be
+/// known only after the work.
+void check_writable(Job& job, const Destination& output);
+
 /// A table that is being written. A file gets its name only when it is whole and durable.
 class OutputTable {
  public:
+  using Sink = RowShuffle::Sink;
+  /// Gives `sink` some of the rows. All items together give each row once.
+  using Produce = std::function<void(std::uint64_t item, const Sink& sink)>;
+
   /// Collective. Make it before the work, so that a path that can't be written is found out early.
+  /// A companion is written at once.
   OutputTable(Job& job, const Destination& destination, std::uint64_t rows, Columns columns,
-              TableHeader header = {});
+              TableHeader header = {}, const std::optional<Companion>& companion = std::nullopt);
 
   /// Collective. Each of these writes all rows, and then gives the file its name.
   void copy_from(const TableReader& table) const;
+  void write(const Schedule& schedule, const Produce& produce) const;
   /// `records` are in any order, and start with their row's number, as a uint64. The row itself is
   /// at `row_offset` in each. They are consumed.
   void sort_from(const RawArray& records, std::uint64_t row_offset, const Layout& layout) const;
@@ -39,9 +58,7 @@ class OutputTable {
   void abandon() const;
 
  private:
-  using Sink = RowShuffle::Sink;
-  using Produce = std::function<void(std::uint64_t item, const Sink& sink)>;
-
+  void create_file(const Companion* within);
   /// `is_direct` as for FileWriter.
   void fill(const Schedule& schedule, const Produce& produce, bool is_direct) const;
   void fill_file(const Schedule& schedule, const Produce& produce, bool is_direct) const;
@@ -55,6 +72,7 @@ class OutputTable {
   Columns columns_;
   TableHeader header_;
   std::optional<PartialFile> partial_;  // None for an array.
+  bool is_companion_ = false;           // Within a file that is not whole without its main table.
 };
 
 /// id, position, velocity and mass: the start of a Point. So a PointSet is written in the order of

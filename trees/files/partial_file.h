@@ -23,6 +23,12 @@ class PartialFile {
 
   const std::string& path() const { return path_; }
   const std::vector<Placement>& places() const { return places_; }
+  /// The same file, without the places of its first `count` columns.
+  PartialFile without_columns(std::size_t count) const {
+    PartialFile rest = *this;
+    rest.places_.erase(rest.places_.begin(), rest.places_.begin() + count);
+    return rest;
+  }
 
   /// Collective. Gives the file its name. Its contents must be durable. Throws UsageError on a
   /// worker that replays this, if the file has been removed since.

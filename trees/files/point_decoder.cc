@@ -69,12 +69,9 @@ PointDecoder::PointDecoder(std::shared_ptr<const TableReader> table, ColumnChoic
   } else {
     take_sky(chosen.sky);
   }
-  if (!chosen.weight.empty()) {
-    weight_ = take({chosen.weight}, 1, "a weight");
-    describe("weights", weight_);
-  }
-  if (dynamics == Dynamics::ignored || is_on_sky()) return;
-  choose_dynamics(*table_, chosen);
+  if (!chosen.weight.empty()) take_weight(chosen.weight);
+  if (dynamics == Dynamics::ignored || (dynamics == Dynamics::read && is_on_sky())) return;
+  doubts_ = choose_dynamics(*table_, chosen, /*may_doubt=*/dynamics == Dynamics::if_clear);
   take_dynamics(chosen);
 }
 
@@ -178,9 +175,21 @@ void PointDecoder::take_distance(Field& distance) {
   describe("distances", {&distance, 1});
 }
 
+void PointDecoder::take_weight(const std::string& name) {
+  common_weight_ = constant_instead_of_column(*table_, name);
+  if (common_weight_) {
+    if (!std::isfinite(*common_weight_)) throw UsageError("a weight must be finite, not " + name);
+    description_ += fmt::format("; all weights {}", *common_weight_);
+  } else {
+    weight_ = take({name}, 1, "a weight");
+    describe("weights", weight_);
+  }
+}
+
 void PointDecoder::take_dynamics(const ColumnChoice& chosen) {
   if (chosen.velocity.size() == 1 && constant_instead_of_column(*table_, chosen.velocity[0]) == 0) {
-    description_ += "; all velocities 0";
+    description_ +=
+        doubts_.velocity ? "; velocities unknown (see --velocity)" : "; all velocities 0";
   } else {
     velocity_ = take(chosen.velocity, 3, "a velocity");
     units_.velocity = unify(velocity_, "a velocity");
@@ -191,7 +200,8 @@ void PointDecoder::take_dynamics(const ColumnChoice& chosen) {
       throw UsageError(fmt::format("--mass must be finite and not below 0, not {}", *mass));
     }
     common_mass_ = *mass;
-    description_ += fmt::format("; all masses {}", *mass);
+    description_ +=
+        doubts_.mass ? "; masses unknown (see --mass)" : fmt::format("; all masses {}", *mass);
   } else {
     mass_ = take({chosen.mass}, 1, "a mass");
     units_.mass = columns_[mass_[0].column].unit;

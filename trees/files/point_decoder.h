@@ -10,8 +10,9 @@ namespace epocharray::trees {
 /// Reads rows as points. A point's id is its row. Thread-safe, once it has been set up.
 class PointDecoder {
  public:
-  /// Whether to read velocities and masses too. Otherwise they are 0 and 1.
-  enum class Dynamics { ignored, read };
+  /// Whether to read velocities and masses too. Otherwise they are 0 and 1. With `if_clear`,
+  /// either is ignored where `read` would ask the user for its columns: see `doubts`.
+  enum class Dynamics { ignored, read, if_clear };
   /// Of the decoded numbers. Each is empty if the table doesn't say.
   struct Units {
     std::string length, velocity, mass;
@@ -39,6 +40,8 @@ class PointDecoder {
   /// The table's columns that it reads for that. None if all bodies have the same value.
   enum class Role { position, velocity, mass };
   std::vector<std::size_t> columns_of(Role role) const;
+  const Doubts& doubts() const { return doubts_; }
+  bool has_weights() const { return !weight_.empty() || common_weight_; }
   const Space& space() const { return space_; }
   const TableHeader& header() const { return table_->header; }
   /// A point's mass times this is its mass in the table. It is a power of two, and 1 unless the
@@ -86,6 +89,7 @@ class PointDecoder {
   std::string unify(Fields& fields, std::string_view meaning) const;
   void take_sky(const Names& names);
   void take_distance(Field& distance);
+  void take_weight(const std::string& name);
   void take_dynamics(const ColumnChoice& chosen);
   /// Adds the fields' columns and units to the description.
   void describe(std::string_view meaning, std::span<const Field> fields);
@@ -102,6 +106,8 @@ class PointDecoder {
   bool has_parallax_ = false;  // The third field of `sky_` is then the inverse of a distance.
   double common_mass_ = 1;     // If `mass_` is empty.
   double mass_scale_ = 1;
+  std::optional<double> common_weight_;
+  Doubts doubts_;
   OnSkipped on_skipped_;
   Space space_;
   Units units_;

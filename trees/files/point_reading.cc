@@ -128,6 +128,7 @@ void PointDecoder::decode(std::uint64_t first_row, std::span<const std::byte> ro
       point.velocity[axis] = float(velocity);
       is_good &= judge_velocity(velocity) == nullptr;
     }
+    point.user = std::bit_cast<std::uint64_t>(common_weight_.value_or(0));
     for (const Field& field : weight_) {
       point.user = std::bit_cast<std::uint64_t>(field.in(row));
       is_good &= judge_weight(field.in(row)) == nullptr;

@@ -14,7 +14,7 @@ namespace {
 std::span<const Format> formats() {
   static const Format kFormats[] = {
       {{".npy"}, open_npy, create_npy},
-      {{".h5", ".hdf5", ".hdf"}, open_hdf5, create_hdf5, nullptr, nullptr, true},
+      {{".h5", ".hdf5", ".hdf"}, open_hdf5, create_hdf5, nullptr, nullptr, true, add_hdf5_table},
       {{".fits", ".fit"}, open_fits, create_fits, encode_fits, nullptr, true},
       {{".csv"}, open_csv, create_csv, nullptr, write_csv},
   };

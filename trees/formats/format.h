@@ -40,6 +40,10 @@ struct Format {
   void (*write)(Job& job, const TableReader& table, const std::string& path) = nullptr;
   /// False for a format that has only annotation_comment to record units and null values in.
   bool has_keywords = false;
+  /// Only for a format that holds several tables. As `create`, for one more in a file that it made.
+  std::vector<Placement> (*add_table)(const std::string& path, const std::string& name,
+                                      std::uint64_t rows, const Columns&,
+                                      const TableHeader&) = nullptr;
 };
 
 /// By the path's extension. Null if that is unknown.

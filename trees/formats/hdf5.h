@@ -15,5 +15,8 @@ std::shared_ptr<const TableReader> open_hdf5_alone(const Location& location, int
 /// One contiguous dataset for each column. A column without a name becomes the dataset `data`.
 std::vector<Placement> create_hdf5(const std::string& path, std::uint64_t rows, const Columns&,
                                    const TableHeader&);
+/// The same as a group of that name, in a file that exists.
+std::vector<Placement> add_hdf5_table(const std::string& path, const std::string& name,
+                                      std::uint64_t rows, const Columns&, const TableHeader&);
 
 }  // namespace epocharray::trees

@@ -71,4 +71,21 @@ std::vector<Placement> create_hdf5(const std::string& path, std::uint64_t rows,
   return places;
 }
 
+std::vector<Placement> add_hdf5_table(const std::string& path, const std::string& name,
+                                      std::uint64_t rows, const Columns& columns,
+                                      const TableHeader& header) {
+  const auto held = hdf5::lock();
+  const std::string failure = path + ": HDF5 can't write this file";
+  const Handle file(H5Fopen(path.c_str(), H5F_ACC_RDWR, H5P_DEFAULT), failure);
+  const Handle properties(H5Pcreate(H5P_GROUP_CREATE), failure);
+  H5Pset_link_creation_order(*properties, H5P_CRT_ORDER_TRACKED | H5P_CRT_ORDER_INDEXED);
+  const Handle group(H5Gcreate2(*file, name.c_str(), H5P_DEFAULT, *properties, H5P_DEFAULT),
+                     failure);
+  std::vector<Placement> places;
+  for (const Column& column : columns) places.push_back(add_dataset(*group, path, rows, column));
+  add_text_attribute(*group, hdf5::kHeaderAttribute, encode_annotations(header), failure);
+  if (H5Fflush(*file, H5F_SCOPE_GLOBAL) < 0) hdf5::fail(failure);
+  return places;
+}
+
 }  // namespace epocharray::trees

@@ -55,6 +55,15 @@ inline Mask before(Reals a, Reals a_id, Reals b, Reals b_id) {
 #endif
 }
 
+/// Adds one in the lanes of `mask`.
+inline Words plus_one(Words words, Mask mask) {
+#if EA_VECTOR_BITS == 512
+  return Words(_mm512_mask_add_epi64(__m512i(words), mask, __m512i(words), _mm512_set1_epi64(1)));
+#else
+  return words - Words(mask);
+#endif
+}
+
 /// Sets `bits` in the lanes of `mask`.
 inline Words with_bits(Words words, Mask mask, std::int64_t bits) {
 #if EA_VECTOR_BITS == 512

@@ -58,11 +58,18 @@ std::array<Range, 2> upcoming(Range rest_of_item, Range next_item) {
 
 PassResults sweep(Job& job, const std::string& name, const Tree& tree, const BatchBody& body,
                   std::uint64_t batch_points) {
+  return sweep_items(
+      job, name, tree, [&](const SweepItem& item) { item.for_each_batch(body); }, batch_points);
+}
+
+PassResults sweep_items(Job& job, const std::string& name, const Tree& tree,
+                        const std::function<void(const SweepItem& item)>& body,
+                        std::uint64_t batch_points) {
   const Layout& layout = tree.layout;
   BatchPass batches(job, tree, std::bind_front(&Layout::item, &layout), batch_points);
   const Schedule schedule = Schedule::even(layout.items(), layout.lanes, 1).backwards();
   return run_pass(job, batches.pass(name, schedule, [&](Phase& phase, std::uint64_t item) {
-    batches.for_each_batch(phase, item, body);
+    body({phase, item, [&](const BatchBody& each) { batches.for_each_batch(phase, item, each); }});
   }));
 }
 

@@ -87,6 +87,15 @@ std::string describe(const PointDecoder& input) {
   return line;
 }
 
+/// If the points have weights, so must the references.
+ColumnChoice with_weight(ColumnChoice chosen, const TableReader& references,
+                         const std::string& of_points) {
+  if (chosen.weight.empty() && !of_points.empty()) {
+    chosen.weight = find_column(references.columns, of_points) ? of_points : "1";
+  }
+  return chosen;
+}
+
 void make_comparable(const PointDecoder& points, PointDecoder& references) {
   if (points.is_on_sky() != references.is_on_sky()) {
     throw UsageError(fmt::format("of {} and {}, one has directions and the other positions",
@@ -155,9 +164,13 @@ void skip_bad_rows(const Explain& explain, std::size_t set, OpenedInputs& inputs
 OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& references,
                          const InputOptions& options, PointDecoder::Dynamics dynamics) {
   OpenedInputs inputs;
-  inputs.sets.emplace_back(open_table(job, points.name), points.columns, dynamics);
+  ColumnChoice columns = points.columns;
+  if (columns.weight.empty() && !references.columns.weight.empty()) columns.weight = "1";
+  inputs.sets.emplace_back(open_table(job, points.name), columns, dynamics);
   if (!references.name.empty()) {
-    inputs.sets.emplace_back(open_table(job, references.name), references.columns, dynamics);
+    const auto table = open_table(job, references.name);
+    inputs.sets.emplace_back(table, with_weight(references.columns, *table, columns.weight),
+                             dynamics);
     make_comparable(inputs.sets[0], inputs.sets[1]);
   }
   for (const PointDecoder& set : inputs.sets) inputs.explanation.push_back(describe(set));
@@ -166,7 +179,7 @@ OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& r
         "only one input has a unit of length, and the other is taken to be in the same");
   }
   for (std::size_t i = 0; i < inputs.sets.size(); ++i) {
-    if (dynamics == PointDecoder::Dynamics::read) inputs.sets[i].fit_masses(job);
+    if (dynamics != PointDecoder::Dynamics::ignored) inputs.sets[i].fit_masses(job);
     if (options.skip_bad) skip_bad_rows(options.explain, i, inputs);
   }
   choose_space(options, inputs);

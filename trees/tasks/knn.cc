@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "trees/tasks/input_trees.h"
 #include "trees/tasks/tasks.h"
 
 namespace epocharray::trees {
@@ -65,10 +66,10 @@ class ResultCodec {
 };
 
 /// Drops the trees as soon as it can, and then writes the output.
-void search(Job& job, const std::vector<Tree>& trees, const KnnTask& task, const ResultCodec& codec,
+void search(Job& job, const InputTrees& trees, const KnnTask& task, const ResultCodec& codec,
             const OutputTable& output) {
   const size_t bytes = codec.bytes();
-  RowShuffle by_row(job, "_knn.results", trees.front(), bytes);
+  RowShuffle by_row(job, "_knn.results", trees.points(), bytes);
   std::vector<std::vector<std::byte>> buffers(job.threads());
   const auto send = [&](const Batch& batch, NeighbourSearch& found) {
     std::vector<std::byte>& results = buffers[Phase::thread_index()];
@@ -78,31 +79,20 @@ void search(Job& job, const std::vector<Tree>& trees, const KnnTask& task, const
     by_row.add(batch, results);
   };
   const PassResults results =
-      find_neighbours(job, trees.front(), trees.back(), settings_of(task), send);
+      find_neighbours(job, trees.points(), trees.references(), settings_of(task), send);
   buffers.clear();
-  job.phase("drop the trees", [&](Phase&) { std::ranges::for_each(trees, &Tree::drop); });
+  trees.drop();
   by_row.finish(results);
   output.write_rows(by_row, [&](const std::byte* record, std::byte* row) {
     codec.decode(record + sizeof(Point::id), row);
   });
 }
 
-/// Loads all inputs before it sorts any, and leaves nothing behind if one has a bad row.
-std::vector<Tree> build_trees(Job& job, const std::vector<PointDecoder>& inputs,
-                              const OutputTable& output) {
-  std::vector<LoadedPoints> sets;
-  try {
-    for (const PointDecoder& input : inputs) {
-      sets.push_back(load_points(job, sets.empty() ? "_knn.queries" : "_knn.references", input));
-    }
-  } catch (const UnusableRow&) {
-    for (const LoadedPoints& set : sets) set.drop();
-    output.abandon();
-    throw;
-  }
-  std::vector<Tree> trees;
-  for (const LoadedPoints& set : sets) trees.push_back(build_tree(job, set, kNeighbourTreeShape));
-  return trees;
+InputTrees build_trees(Job& job, const OpenedInputs& inputs, const OutputTable& output) try {
+  return {job, "_knn", inputs, kNeighbourTreeShape};
+} catch (const UnusableRow&) {
+  output.abandon();
+  throw;
 }
 
 }  // namespace
@@ -123,7 +113,7 @@ KnnOutcome run_knn(Job& job, const KnnTask& task) {
   const OutputTable output(
       job, task.output, outcome.rows,
       columns_of(task, outcome.in_degrees ? "deg" : inputs.front().units().length));
-  search(job, build_trees(job, inputs, output), task,
+  search(job, build_trees(job, opened, output), task,
          ResultCodec(task, references.rows, outcome.in_degrees), output);
   outcome.skipped_rows = *opened.skipped_rows;
   return outcome;

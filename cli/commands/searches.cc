@@ -1,0 +1,139 @@
+// fof, pairs and match: groups, pair counts and all pairs within a radius.
+#include "trees/tasks/searches.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "launch/launcher_link.h"
+#include "point_options.h"
+#include "worker_program.h"
+
+namespace epocharray::cli {
+namespace {
+
+using namespace trees;
+using Json = nlohmann::ordered_json;
+
+constexpr const char* kOutputHelp = "A .h5, .npy, .fits or .csv file";
+
+constexpr const char* kFofHelp =
+    R"(Two points are friends if they are at most --link apart. Groups are numbered from 0, largest
+first. The output has `group` for each row of the input, and -1 in a group below --min-members.
+The catalogue has `members`, `mass`, `centre` and `velocity` for each group. It is `groups/` in
+an .h5 file, and otherwise a second file, such as out.groups.csv.
+
+Examples: epocharray fof snap_099.0.hdf5:PartType1 --link 0.04 --min-members 20 -o haloes.h5
+          epocharray fof points.npy --box 1 --link 0.002 -o groups.h5)";
+
+constexpr const char* kPairsHelp =
+    R"(A bin has the pairs whose distance is at least its lower edge, and less than its upper one.
+Without --reference each pair of two points counts once. In a periodic box the distance is to
+the nearest image. With weights, a pair counts as their product.
+
+Examples: epocharray pairs points.npy --box 1 --edges 0.001,0.002,0.005,0.01 --json
+          epocharray pairs galaxies.fits --reference randoms.fits --weight w --edges 0.1,1 -o dr.csv)";
+
+constexpr const char* kMatchHelp =
+    R"(The output has `row`, `reference_row` and `distance` for every pair that is at most --radius
+apart: by row, and then nearest first. Rows count from 0. Without --reference it has each pair of
+two points once, with the lower row first.
+
+Example: epocharray match stars.csv --sky ra,dec --reference gaia.fits --radius 0.0005 -o m.h5)";
+
+struct Report {
+  Json figures;
+  std::string text;
+};
+
+/// Adds --json, and makes a command of a task.
+template <class Task>
+Action task_program(CLI::App& app, std::shared_ptr<Task> task, Report (*run)(Job&, const Task&)) {
+  auto json = std::make_shared<bool>();
+  app.add_flag("--json", *json, "End with the figures as one line of JSON");
+  return worker_program(app, {.takes_whole_host = true}, [=] {
+    Job job = Job::join();
+    task->input.explain = [&](const std::string& line) { print_once(job, line); };
+    const Report report = run(job, *task);
+    report_result(*json ? report.figures.dump() : report.text);
+    return 0;
+  });
+}
+
+Report fof(Job& job, const FofTask& task) {
+  const FofOutcome outcome = run_fof(job, task);
+  return {{{"points", outcome.rows},
+           {"groups", outcome.groups},
+           {"largest", outcome.largest},
+           {"skipped_rows", outcome.skipped_rows}},
+          fmt::format("wrote {} groups among {} points to {}; the largest has {} members",
+                      outcome.groups, outcome.rows, task.output.name, outcome.largest)};
+}
+
+Report pairs(Job& job, const PairsTask& task) {
+  const PairsOutcome outcome = run_pairs(job, task);
+  const auto& [counts, weights] = outcome.totals;
+  Report report{{{"edges", task.edges},
+                 {"counts", weights.empty() ? Json(counts) : Json(weights)},
+                 {"unweighted", counts},
+                 {"points", outcome.points},
+                 {"reference_points", outcome.references},
+                 {"box", outcome.space.periodic() ? Json(outcome.space.lengths()) : Json()},
+                 {"skipped_rows", outcome.skipped_rows}},
+                fmt::format("{:>14} {:>14} {:>22}", "from", "below", "pairs")};
+  for (std::size_t bin = 0; bin < counts.size(); ++bin) {
+    report.text += fmt::format("\n{:14.8g} {:14.8g} {:>22}", task.edges[bin], task.edges[bin + 1],
+                               report.figures["counts"][bin].dump());
+  }
+  return report;
+}
+
+Report match(Job& job, const MatchTask& task) {
+  const MatchOutcome outcome = run_match(job, task);
+  return {{{"pairs", outcome.pairs}, {"skipped_rows", outcome.skipped_rows}},
+          fmt::format("wrote {} pairs to {}", outcome.pairs, task.output.name)};
+}
+
+}  // namespace
+
+Action define_fof(CLI::App& app) {
+  auto task = std::make_shared<FofTask>();
+  add_point_options(app, task->points, task->input);
+  app.add_option("--link", task->link,
+                 "The linking length, in the points' unit; on the sky, degrees")
+      ->required();
+  add_positive_option(app, "--min-members", task->min_members, "Leave out smaller groups");
+  app.add_option("-o,--output", task->output.name, kOutputHelp)->required();
+  add_dynamics_options(app, task->points.columns);
+  app.footer(kFofHelp);
+  return task_program(app, task, fof);
+}
+
+Action define_pairs(CLI::App& app) {
+  auto task = std::make_shared<PairsTask>();
+  add_point_options(app, task->points, task->input);
+  app.add_option("--edges", task->edges, "Of the bins, in the points' unit; on the sky, degrees")
+      ->required()
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("E0,E1,...");
+  app.add_option("--weight", task->points.columns.weight, "The column with each point's weight");
+  add_reference_options(app, task->references, "Pair each point with each of these");
+  app.add_option("--reference-weight", task->references.columns.weight,
+                 "By default the column of --weight, or 1 if they have none of that name");
+  app.add_option("-o,--output", task->output.name, "Also write the bins to this file");
+  app.footer(kPairsHelp);
+  return task_program(app, task, pairs);
+}
+
+Action define_match(CLI::App& app) {
+  auto task = std::make_shared<MatchTask>();
+  add_point_options(app, task->points, task->input);
+  add_reference_options(app, task->references, "Match each point with these");
+  app.add_option("--radius", task->radius, "In the points' unit; on the sky, degrees")->required();
+  app.add_option("-o,--output", task->output.name, kOutputHelp)->required();
+  app.footer(kMatchHelp);
+  return task_program(app, task, match);
+}
+
+}  // namespace epocharray::cli

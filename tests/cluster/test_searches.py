@@ -1,0 +1,255 @@
+"""`fof`, `pairs` and `match` against SciPy. SEARCH_POINTS=3000000 makes a large check of these."""
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+
+import h5py
+import numpy as np
+import pytest
+from astropy.coordinates import SkyCoord
+from astropy.table import Table
+from astropy.units import deg
+from numpy.testing import assert_allclose, assert_array_equal, assert_equal
+
+import scipy_searches as scipy
+from harness import BUILD, EPOCHARRAY, send, wait_until
+
+COUNT = int(os.environ.get("SEARCH_POINTS", 60_000))
+SPACING = COUNT ** (-1 / 3)
+CLUSTER = ("--workers", 3, "--cache", "16MiB", "--threads", 1)
+# Buckets, runs and sorts are then as many as in a job that is a thousand times as large.
+TINY_CACHES = ("--workers", 3, "--threads", 2, "--cache", "1MiB", "--block-size", "4KiB")
+BOXES = pytest.mark.parametrize("box", [None, np.array([1, 0.75, 0.5])], ids=["open", "periodic"])
+
+
+@pytest.fixture(scope="module")
+def clustered(tmp_path_factory):
+    """Moved, so that the faces of a box cut through halos; and with unequal masses."""
+    path = tmp_path_factory.mktemp("points") / "points.npy"
+    subprocess.run([EPOCHARRAY, "generate", "clustered", "-n", str(COUNT), "-o", path,
+                    *map(str, CLUSTER)], check=True)
+    points = np.load(path)
+    path.unlink()
+    points["position"] -= points["position"][0]
+    points["mass"] = np.random.default_rng(1).uniform(1, 2, COUNT)
+    return points
+
+
+def box_option(box):
+    return () if box is None else ("--box", ",".join(map(str, np.ravel(box))))
+
+
+def wrapped(points, box):
+    return points if box is None else points % box % box
+
+
+def read(path):
+    def contents(item):
+        return item[...] if isinstance(item, h5py.Dataset) else {name: contents(item[name]) for name in item}
+    with h5py.File(path) as file:
+        return contents(file)
+
+
+@pytest.fixture
+def search(start, folder):
+    """Returns the figures of `pairs`, and the output of the others."""
+    def run(command, points, *options, reference=None, box=None, cluster=CLUSTER):
+        np.save(folder / "in.npy", points)
+        if reference is not None:
+            np.save(folder / "reference.npy", reference)
+            options += ("--reference", "reference.npy")
+        done = start(command, "in.npy", "-o", "out.h5", "--json", *options, *box_option(box), *cluster)
+        figures = done.succeeds().result()
+        return figures if command == "pairs" else read(folder / "out.h5")
+    return run
+
+
+def edges_option(edges):
+    return "--edges", ",".join(map(repr, map(float, edges)))
+
+
+# ---- Groups
+
+@BOXES
+def test_groups_and_their_catalogue_on_any_number_of_workers(search, clustered, box):
+    link, position = 0.2 * SPACING, wrapped(clustered["position"], box)
+    expected = scipy.groups(position, link, box)
+    for cluster in (("--workers", 1, "--threads", 1), ("--workers", 7, "--threads", 2, "--cache", "16MiB")):
+        found = search("fof", clustered, "--link", link, box=box, cluster=cluster)
+        assert_array_equal(found["group"], expected)
+        scipy.assert_catalogue(found["groups"], expected, position, clustered["mass"],
+                               clustered["velocity"], box)
+
+
+@pytest.mark.sanitize
+def test_small_groups_are_left_out(search, clustered):
+    points, link = clustered[:20_000], 0.006
+    position = wrapped(points["position"], 1)
+    found = search("fof", points, "--link", link, "--min-members", 5, box=1, cluster=TINY_CACHES)
+    assert_array_equal(found["group"], scipy.groups(position, link, 1, min_members=5))
+    scipy.assert_catalogue(found["groups"], found["group"], position, points["mass"], points["velocity"], 1)
+
+
+def test_groups_of_all_sizes_at_the_threshold_of_percolation(search):
+    points = np.random.default_rng(2).random((COUNT, 3))
+    expected = scipy.groups(points, 0.88 * SPACING, 1)
+    assert np.ptp(points[expected == 0], axis=0).min() > 0.99
+    assert_array_equal(search("fof", points, "--link", 0.88 * SPACING, box=1)["group"], expected)
+
+
+def phases_in(store):
+    return json.loads(next(store.glob("**/status.json")).read_text())["history"]["phases"]
+
+
+def test_a_thread_that_winds_through_the_box_takes_no_more_rounds_than_dust(search, folder):
+    along = np.random.default_rng(3).permutation(COUNT) / COUNT
+    points, step = np.outer(along, [1, 17, 61]) % 1, np.linalg.norm([1, 17, 61]) / COUNT
+    rounds = []
+    for link, members in ((1.01 * step, [COUNT]), (0.99 * step, [1] * COUNT)):
+        found = search("fof", points, "--link", link, "--dir", f"store{len(rounds)}", box=1)
+        assert_array_equal(found["groups"]["members"], members)
+        rounds.append([p["phase"] for p in phases_in(folder / f"store{len(rounds)}") if "merge" in p["phase"]])
+    assert rounds[0] and rounds[0] == rounds[1]
+
+
+def test_the_centre_of_a_group_that_is_nearly_as_long_as_the_box(search):
+    line = np.linspace([0.7, 0.99, 0.5], [1.6, 1.03, 0.5], 10_000)
+    assert_allclose(search("fof", line, "--link", 0.001, box=1)["groups"]["centre"], [[0.15, 0.01, 0.5]])
+
+
+def test_a_million_identical_points_and_as_many_out_of_their_reach(search):
+    count = max(COUNT, 500_000)
+    points = np.repeat([[0.0, 0.5, 0.5], [0.75, 0.5, 0.5]], [count, count + 1], axis=0)
+    found = search("fof", points, "--link", np.nextafter(0.25, 0), box=1)
+    assert_array_equal(found["group"], points[:, 0] == 0)
+    counts = search("pairs", points, *edges_option([0, 0.1, 0.25, 0.3]), box=1)["counts"]
+    assert counts == [count * count, 0, count * (count + 1)]
+
+
+@pytest.mark.parametrize("extension", ["npy", "fits", "csv"])
+def test_other_formats_get_the_catalogue_as_a_second_file(start, folder, extension):
+    Table({"x": [0, 5, 5.5, np.nan], "y": [0] * 4, "z": [0] * 4, "flux": [1] * 4}).write(folder / "in.csv")
+    start("fof", "in.csv", "--link", 1, "--skip-bad", "-o", f"out.{extension}", *CLUSTER).succeeds()
+    load = np.load if extension == "npy" else lambda path: Table.read(path, **{"comment": "#"} if extension == "csv" else {})
+    assert_array_equal(load(folder / f"out.{extension}")["group"], [1, 0, 0, -1])
+    catalogue = load(folder / f"out.groups.{extension}")
+    assert_array_equal(catalogue["members"], [2, 1])
+    assert np.isnan(np.asarray(catalogue["mass"])).all(), "`flux` may be a mass"
+
+
+# ---- Pair counts
+
+@BOXES
+def test_pair_counts_within_a_set_and_between_two(search, clustered, box):
+    edges = np.r_[0, np.geomspace(0.001, 0.4, 12) * SPACING]
+    points = clustered["position"]
+    assert search("pairs", points, *edges_option(edges), box=box)["counts"] == list(
+        scipy.pair_counts(wrapped(points, box), edges, box=box))
+    a, b = points[:COUNT // 3], points[COUNT // 4:]
+    assert search("pairs", a, *edges_option(edges), reference=b, box=box)["counts"] == list(
+        scipy.pair_counts(wrapped(a, box), edges, wrapped(b, box), box))
+
+
+@pytest.mark.sanitize
+def test_weighted_counts_out_to_beyond_half_the_box(search, clustered, folder):
+    points, weights = clustered["position"][:5000] % 1, np.random.default_rng(4).normal(1, 1, 5000)
+    table = np.asarray(Table({"position": points, "w": weights}))
+    edges = [0.01, 0.1, 0.5, 0.8, 0.9, 5]
+    found = search("pairs", table, *edges_option(edges), "--weight", "w", box=1)
+    assert_allclose(found["counts"], scipy.pair_counts(points, edges, box=1, weights=weights), rtol=1e-10)
+    assert found["unweighted"] == list(scipy.pair_counts(points, edges, box=1)) and found["counts"][-1] == 0
+    assert_equal(read(folder / "out.h5"), {"lower": edges[:-1], "upper": edges[1:], "counts": found["counts"],
+                                           "unweighted": found["unweighted"]})
+    for reference, of_reference in ((table[::2], weights[::2].copy()), (points[::2], None)):
+        found = search("pairs", table, *edges_option(edges), "--weight", "w", reference=reference)
+        assert_allclose(found["counts"], scipy.pair_counts(points, edges, points[::2], weights=(weights, of_reference)),
+                        rtol=1e-10)
+
+
+# ---- Matches
+
+@BOXES
+def test_matches_equal_scipy(search, clustered, box):
+    a, b, radius = clustered["position"][:COUNT // 3], clustered["position"][COUNT // 4:], 0.02 * SPACING
+    found = search("match", a, "--radius", radius, reference=b, box=box)
+    scipy.assert_matches(found, wrapped(a, box), wrapped(b, box), radius, box)
+
+
+@pytest.mark.sanitize
+def test_many_more_matches_than_the_caches_hold(search):
+    points = np.random.default_rng(5).random((1500, 3))
+    found = search("match", points, "--radius", 0.7, box=1, cluster=TINY_CACHES)
+    assert len(found["row"]) > 1_000_000
+    scipy.assert_matches(found, points, None, 0.7, 1)
+
+
+def test_on_the_sky_all_lengths_are_degrees(search):
+    random = np.random.default_rng(6)
+    stars = np.asarray(Table({"ra": random.uniform(0, 360, 900), "dec": random.uniform(-90, 90, 900)}))
+    sky = SkyCoord(stars["ra"], stars["dec"], unit=deg)
+    angles = sky[:, None].separation(sky[None, :]).deg
+    found = search("match", stars[:300], "--radius", 4, reference=stars)
+    assert len(found["row"]) == (angles[:300] <= 4).sum() > 600
+    assert_allclose(found["distance"], angles[found["row"], found["reference_row"]], atol=1e-11)
+    edges = [1, 10, 90, 180, 200]
+    assert search("pairs", stars, *edges_option(edges))["counts"] == list(np.histogram(angles, edges)[0] // 2)
+    assert_array_equal(search("fof", stars, "--link", 4)["group"],
+                       scipy.groups(sky.cartesian.xyz.value.T, 2 * np.sin(np.radians(2))))
+
+
+# ---- All three
+
+def test_a_lattice_with_points_on_both_faces_and_every_distance_on_an_edge(search):
+    points = np.random.default_rng(7).permutation(np.indices((13, 12, 5)).reshape(3, -1).T) * [1.0, 1, 2]
+    box, inside = 12, points % 12
+    edges = np.sqrt([0, 1, 2, 3, 4, 5])
+    assert search("pairs", points, *edges_option(edges), box=box)["counts"] == list(
+        scipy.pair_counts(inside, edges, box=box))
+    scipy.assert_matches(search("match", points, "--radius", 2, box=box), inside, None, 2, box)
+    for link in (0, 1, 2):
+        assert_array_equal(search("fof", points, "--link", link, box=box)["group"], scipy.groups(inside, link, box))
+
+
+@pytest.mark.parametrize("count", [0, 1])
+def test_no_points_and_one(search, count):
+    points = np.ones((count, 3))
+    assert_array_equal(search("fof", points, "--link", 1)["groups"]["centre"], points)
+    assert search("pairs", points, "--edges", "0,1")["counts"] == [0]
+    assert len(search("match", points, "--radius", 1, reference=np.ones((2, 3)))["row"]) == 2 * count
+
+
+@pytest.mark.parametrize("words, complaint", [
+    ("fof --link nan -o out.h5", "--link"), ("match --radius=-1 -o out.h5", "--radius"),
+    ("pairs --edges 2,1", "ascend"), ("pairs --edges 1", "edges"), ("fof --link 1 -o no/out.h5", "no/out.h5")])
+def test_bad_options_are_refused(start, folder, words, complaint):
+    np.save(folder / "in.npy", np.zeros((5, 3)))
+    command = start(*words.split(), "in.npy", *CLUSTER)
+    assert command.wait() == 2 and complaint in command.cause
+
+
+PYTHON_CALLS = """
+import numpy as np, epocharray as ea
+points = np.array([[0.1, 0, 0], [5, 0, 0], [9.7, 0, 0]])
+job = ea.join()
+
+def fetch(result):
+    if isinstance(result, ea.Array):
+        ea.export(result, "result.npy")
+        return np.load("result.npy")
+    return result
+
+for first in [(), (job,)]:
+    assert list(ea.pairs(*first, points, [0, 1, 5], box=10)) == [1, 2]
+    assert list(fetch(ea.match(*first, points, points[2:], radius=1, box=10))["row"]) == [0, 2]
+    group, catalogue = map(fetch, ea.fof(*first, points, 1, box=10))
+    assert list(group["group"] if first else group) == [0, 1, 0]
+    assert np.allclose(catalogue["centre"][:, 0], [9.9, 5])
+"""
+
+
+def test_python_with_and_without_a_job(folder):
+    subprocess.run([sys.executable, "-c", PYTHON_CALLS], cwd=folder, check=True,
+                   env=os.environ | {"PYTHONPATH": str(BUILD / "python")})

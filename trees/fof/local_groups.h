@@ -1,0 +1,54 @@
+// Friends-of-friends among points in memory, as if space were open. It needs no job.
+#pragma once
+
+#include "trees/memory/disjoint_sets.h"
+#include "trees/tiles.h"
+
+namespace epocharray::trees::fof {
+
+/// It works up the tree, and skips two nodes or tiles once each is known to be connected and they
+/// are in one group. So a dense core costs less for each point than the outskirts do.
+///
+/// Not thread-safe. Keep one for each thread, since it reuses its memory.
+class LocalGroups {
+ public:
+  explicit LocalGroups(double link, InstructionSet set = instruction_sets().back());
+
+  /// `nodes` are the tree of at most 65,536 `points`. Returns each point's group, until the next
+  /// call. The groups are numbered from 0, in the order of their first points.
+  std::span<const std::uint16_t> find(std::span<const Node> nodes, std::span<const Point> points);
+
+ private:
+  /// What the links within one tile make of it.
+  struct TileGroups {
+    std::uint32_t first_point;
+    bool is_connected;
+    TileKernels::Masks group_of;
+  };
+  struct Leaf {
+    std::uint32_t tiles;       // In `tiled_`.
+    std::uint32_t first_tile;  // In `tile_groups_`.
+  };
+
+  void link_within(std::uint64_t node);
+  void link_between(std::uint64_t a, std::uint64_t b);
+  void start_leaf(std::uint64_t node);
+  TileGroups start_tile(const Tile& tile, std::uint32_t first_point);
+  void link_within_leaf(std::uint64_t node);
+  void link_tiles(const Tile& a, const TileGroups& in_a, const Tile& b, const TileGroups& in_b);
+  bool are_one(std::uint64_t a, std::uint64_t b);
+
+  double limit_;
+  std::unique_ptr<const TileKernels> kernels_;
+  std::span<const Node> nodes_;
+  std::span<const Point> points_;
+  DisjointSets sets_;
+  std::vector<std::uint8_t> is_connected_;  // For each node: all of its points are in one set.
+  std::vector<Leaf> leaves_;                // Indexed like the nodes.
+  std::vector<TiledLeaf> tiled_;
+  std::uint32_t tiled_count_ = 0;
+  std::vector<TileGroups> tile_groups_;
+  std::vector<std::uint16_t> labels_;
+};
+
+}  // namespace epocharray::trees::fof

@@ -1,0 +1,39 @@
+// Union-find in memory.
+#pragma once
+
+#include <cstdint>
+#include <numeric>
+#include <vector>
+
+namespace epocharray::trees {
+
+/// Sets of the numbers from 0 on. The root of a set is its lowest member. Not thread-safe.
+class DisjointSets {
+ public:
+  /// Each is a set of its own.
+  void reset(std::uint32_t count) {
+    parents_.resize(count);
+    std::iota(parents_.begin(), parents_.end(), 0u);
+  }
+  /// Returns the new number.
+  std::uint32_t add() { return parents_.emplace_back(parents_.size()); }
+
+  std::uint32_t root_of(std::uint32_t member) {
+    while (parents_[member] != member) member = parents_[member] = parents_[parents_[member]];
+    return member;
+  }
+  bool are_joined(std::uint32_t a, std::uint32_t b) { return root_of(a) == root_of(b); }
+  /// False if they were in one set already.
+  bool join(std::uint32_t a, std::uint32_t b) {
+    a = root_of(a), b = root_of(b);
+    parents_[std::max(a, b)] = std::min(a, b);
+    return a != b;
+  }
+  /// The same, for a `single` that is still alone and is not lower than `member`.
+  void attach(std::uint32_t single, std::uint32_t member) { parents_[single] = member; }
+
+ private:
+  std::vector<std::uint32_t> parents_;
+};
+
+}  // namespace epocharray::trees

@@ -1,0 +1,164 @@
+// The kernels of tiles.h. Compiled once for each instruction set.
+#include <cstring>
+
+#include "trees/tiles.h"
+
+#include "trees/simd/target_begin.h"
+
+#include "trees/simd/metric.h"
+
+namespace epocharray::trees {
+namespace {
+
+constexpr std::size_t kVectorsPerTile = Tile::kPoints / kLanes;
+constexpr std::size_t kVectorsPerPair = Tile::kPoints * kVectorsPerTile;
+
+Reals load(const double* from) {
+  Reals values;
+  std::memcpy(&values, from, sizeof values);
+  return values;
+}
+
+auto total(auto lanes) {
+  auto sum = lanes[0];
+#pragma GCC unroll 8
+  for (std::size_t lane = 1; lane < kLanes; ++lane) sum += lanes[lane];
+  return sum;
+}
+
+/// From point `i` of `a` to the points of `b` in one of its vectors.
+[[gnu::always_inline]] inline Reals distances(const auto& metric, const Tile& a, std::size_t i,
+                                              const Tile& b, std::size_t vector) {
+  const Reals x = metric.apart(load(b.position[0] + vector * kLanes) - a.position[0][i], 0);
+  const Reals y = metric.apart(load(b.position[1] + vector * kLanes) - a.position[1][i], 1);
+  const Reals z = metric.apart(load(b.position[2] + vector * kLanes) - a.position[2][i], 2);
+  return x * x + y * y + z * z;
+}
+
+class Kernels final : public TileKernels {
+ public:
+  explicit Kernels(const Space& space) : space_(space) {}
+
+  TileSet tiles_near(const Box& box, const TiledLeaf& leaf, double limit) const override {
+    return select(box, leaf, limit, [](std::size_t, Reals, Reals) {});
+  }
+
+  TileSet tiles_near(const Box& box, const TiledLeaf& leaf, double limit,
+                     Bounds& bounds) const override {
+    return select(box, leaf, limit, [&](std::size_t first, Reals gaps, Reals spans) {
+      std::memcpy(bounds.gap + first, &gaps, sizeof gaps);
+      std::memcpy(bounds.span + first, &spans, sizeof spans);
+    });
+  }
+
+  Masks points_near(const Tile& a, const Tile& b, double limit) const override {
+    return with_metric(space_, a.box, b.box, [&](const auto& metric) {
+      // A lane is a point of `a`, and collects a bit for each point of `b`.
+      Masks masks;
+#pragma GCC unroll 2
+      for (std::size_t vector = 0; vector < kVectorsPerTile; ++vector) {
+        Words bits{};
+#pragma GCC unroll 16
+        for (std::size_t j = 0; j < Tile::kPoints; ++j) {
+          const Mask near = at_most(distances(metric, b, j, a, vector), broadcast(limit));
+          bits = with_bits(bits, near, 1 << j);
+        }
+        using Narrow = PointMask __attribute__((vector_size(kLanes * sizeof(PointMask))));
+        const Narrow narrow = __builtin_convertvector(bits, Narrow);
+        std::memcpy(&masks[vector * kLanes], &narrow, sizeof narrow);
+      }
+      return masks;
+    });
+  }
+
+  void count_within(const Tile& a, const Tile& b, std::span<const double> limits,
+                    Sum* sums) const override {
+    Reals all[kVectorsPerPair];
+    measure(a, b, all);
+    for (const double limit : limits) *sums++ = {count(all, limit)};
+  }
+
+  void weigh_within(const Tile& a, const Tile& b, std::span<const double> limits,
+                    Sum* sums) const override {
+    Reals all[kVectorsPerPair];
+    measure(a, b, all);
+    for (const double limit : limits) {
+      Reals weights{};
+#pragma GCC unroll 2
+      for (std::size_t vector = 0; vector < kVectorsPerTile; ++vector) {
+        Reals partners{};
+#pragma GCC unroll 16
+        for (std::size_t i = 0; i < Tile::kPoints; ++i) {
+          const Mask near = at_most(all[i * kVectorsPerTile + vector], broadcast(limit));
+          partners = pick(near, partners + a.weight[i], partners);
+        }
+        weights += partners * load(b.weight + vector * kLanes);
+      }
+      *sums++ = {count(all, limit), total(weights)};
+    }
+  }
+
+ private:
+  /// Also gives `note` the gaps and spans of a vector's worth of tiles at a time.
+  TileSet select(const Box& box, const TiledLeaf& leaf, double limit, auto note) const {
+    return with_metric(space_, box, leaf.box(), [&](const auto& metric) {
+      TileSet near = 0;
+      for (std::size_t first = 0; first < leaf.size(); first += kLanes) {
+        const TiledLeaf::Boxes& boxes = leaf.boxes()[first / TiledLeaf::Boxes::kTiles];
+        const std::size_t lane = first % TiledLeaf::Boxes::kTiles;
+        Reals gaps{}, spans{};
+#pragma GCC unroll 3
+        for (int axis = 0; axis < 3; ++axis) {
+          const Reals low = load(boxes.low[axis] + lane), high = load(boxes.high[axis] + lane);
+          const Reals least = greater(greater(low - box.high[axis], box.low[axis] - high), Reals{});
+          const Reals greatest = greater(high - box.low[axis], box.high[axis] - low);
+          const Reals gap = metric.at_least(least, greatest, axis);
+          const Reals span = metric.at_most(least, greatest, axis);
+          gaps += gap * gap;
+          spans += span * span;
+        }
+        note(first, gaps, spans);
+        near |= TileSet{bits_of(at_most(gaps, broadcast(limit)))} << first;
+      }
+      return leaf.size() == kMaxTiles ? near : near & ((TileSet{1} << leaf.size()) - 1);
+    });
+  }
+
+  void measure(const Tile& a, const Tile& b, Reals* __restrict all) const {
+    with_metric(space_, a.box, b.box, [&](const auto& metric) {
+#pragma GCC unroll 2
+      for (std::size_t vector = 0; vector < kVectorsPerTile; ++vector) {
+#pragma GCC unroll 16
+        for (std::size_t i = 0; i < Tile::kPoints; ++i) {
+          all[i * kVectorsPerTile + vector] = distances(metric, a, i, b, vector);
+        }
+      }
+    });
+  }
+
+  static std::int64_t count(const Reals* all, double limit) {
+    Words counts{};
+#pragma GCC unroll 32
+    for (std::size_t i = 0; i < kVectorsPerPair; ++i) {
+      counts = plus_one(counts, at_most(all[i], broadcast(limit)));
+    }
+    return total(counts);
+  }
+
+  const Space space_;
+};
+
+}  // namespace
+}  // namespace epocharray::trees
+
+#include "trees/simd/target_end.h"
+
+namespace epocharray::trees {
+
+template <>
+std::unique_ptr<const TileKernels> TileKernels::make_for<InstructionSet{EA_VECTOR_BITS}>(
+    const Space& space) {
+  return std::make_unique<Kernels>(space);
+}
+
+}  // namespace epocharray::trees

@@ -1,0 +1,180 @@
+// The rule that counts pairs. It needs no job.
+#pragma once
+
+#include <cstring>
+
+#include "trees/tiles.h"
+#include "trees/traversal.h"
+
+namespace epocharray::trees {
+
+/// For each edge, the greatest squared distance whose root is less than it.
+inline std::vector<double> limits_below(std::span<const double> edges) {
+  std::vector<double> limits;
+  for (const double edge : edges) {
+    double limit = edge * edge;
+    while (std::sqrt(limit) < edge) limit = std::nextafter(limit, kInfinity);
+    while (limit >= 0 && std::sqrt(limit) >= edge) limit = std::nextafter(limit, -1);
+    limits.push_back(limit < 0 ? -1 : limit);
+  }
+  return limits;
+}
+
+inline double total_weight(std::span<const Point> points) {
+  double sum = 0;
+  for (const Point& point : points) sum += weight_of(point);
+  return sum;
+}
+
+inline double weight_in(const std::byte* summary) {
+  double weight = 0;
+  std::memcpy(&weight, summary, sizeof weight);
+  return weight;
+}
+
+/// Two nodes, or two tiles, whose pairs all fall into one bin are counted at once. For other tiles,
+/// only the limits between their least and their greatest distance are looked at.
+///
+/// P is Point to sum weights too, and otherwise SourcePoint.
+template <class P>
+class CountRule {
+ public:
+  static constexpr bool kWeighted = std::same_as<P, Point>;
+  using Sum = TileKernels::Sum;
+
+  /// If the points are those of the source tree from `own_first` on, each is paired only with the
+  /// points before it. All arguments must outlive the rule.
+  CountRule(std::span<const Node> nodes, std::span<const Point> points, const Space& space,
+            const TileKernels& kernels, std::span<const double> limits,
+            std::optional<std::uint64_t> own_first)
+      : nodes_(nodes),
+        points_(points),
+        space_(space),
+        kernels_(kernels),
+        limits_(limits),
+        own_first_(own_first),
+        weights_(kWeighted ? nodes.size() : 0),
+        sums_(limits.size() + 1),
+        within_(limits.size() + 1) {
+    if constexpr (kWeighted) sum_weights(0);
+  }
+
+  Verdict judge(std::uint32_t query, const Source& source) {
+    const Node &a = nodes_[query], &b = source.node;
+    if (own_first_ && b.points.begin >= *own_first_ + a.points.end) return Verdict::done;
+    const Range places = places_for(a.box, b.box);
+    if (places.begin == limits_.size() || places.end == 0) return Verdict::done;
+    if (!places.empty() || overlap(a, b)) return open_the_larger(a, b);
+    const double weight = kWeighted ? weights_[query] * weight_in(source.summary) : 0;
+    add(places.begin, {static_cast<std::int64_t>(a.points.size() * b.points.size()), weight});
+    return Verdict::done;
+  }
+
+  void meet(std::uint32_t query, const Source& source, std::span<const P> sources) {
+    const Node& node = nodes_[query];
+    const auto own = points_.subspan(node.points.begin, node.points.size());
+    const TiledLeaf& a = query_tiles_.get(query, [&](TiledLeaf& leaf) { fill(leaf, own); });
+    if (!overlap(node, source.node)) {
+      return meet(a, source_tiles_.get(source.index, [&](TiledLeaf& b) { fill(b, sources); }));
+    }
+    // The queries are this leaf, or a part of it at the end of a batch.
+    fill(earlier_, sources.first(*own_first_ + node.points.begin - source.node.points.begin));
+    if (earlier_.size() > 0) meet(a, earlier_);
+    meet(a, a);
+    for (std::size_t first = 0; first < own.size(); first += Tile::kPoints) {
+      count_within_tile(own.subspan(first, a[first / Tile::kPoints].size));
+    }
+  }
+
+  /// For each bin.
+  std::span<const Sum> sums() const { return std::span(sums_).subspan(1, limits_.size() - 1); }
+
+ private:
+  static void fill(TiledLeaf& leaf, auto points) {
+    leaf.assign(points);
+    if constexpr (kWeighted) leaf.add_weights(points);
+  }
+
+  double sum_weights(std::uint64_t index) {
+    const Node& node = nodes_[index];
+    return weights_[index] =
+               node.is_leaf() ? total_weight(points_.subspan(node.points.begin, node.points.size()))
+                              : sum_weights(node.children) + sum_weights(node.children + 1);
+  }
+
+  /// For a source that does not come after the query.
+  bool overlap(const Node& query, const Node& source) const {
+    return own_first_ && source.points.end > *own_first_ + query.points.begin;
+  }
+
+  /// A distance's place is the number of limits below it, and so its bin plus one.
+  std::size_t place_of(double squared) const {
+    return std::ranges::lower_bound(limits_, squared) - limits_.begin();
+  }
+  /// From the lowest place of their pairs to the highest: the limits that divide them.
+  Range places_for(const Box& a, const Box& b) const {
+    return {place_of(space_.squared_gap(a, b)), place_of(space_.squared_span(a, b))};
+  }
+
+  /// A leaf that meets itself pairs each tile with those before it.
+  void meet(const TiledLeaf& a, const TiledLeaf& b) {
+    TileKernels::Bounds bounds;
+    for (std::size_t i = 0; i < a.size(); ++i) {
+      const Range places = places_for(a[i].box, b.box());
+      TileSet near = kernels_.tiles_near(a[i].box, b, limits_.back(), bounds);
+      if (&a == &b) near &= (TileSet{1} << i) - 1;
+      for_each_bit(near, [&](std::uint32_t j) {
+        Range own{places.begin, places.begin};
+        for (std::size_t place = places.begin; place < places.end; ++place) {
+          own.begin += limits_[place] < bounds.gap[j];
+          own.end += limits_[place] < bounds.span[j];
+        }
+        count(a[i], b[j], own);
+      });
+    }
+  }
+
+  void count(const Tile& a, const Tile& b, Range places) {
+    Sum nearer;
+    if (!places.empty()) {
+      const auto limits = limits_.subspan(places.begin, places.size());
+      kWeighted ? kernels_.weigh_within(a, b, limits, within_.data())
+                : kernels_.count_within(a, b, limits, within_.data());
+    }
+    within_[places.size()] = {a.size * b.size, kWeighted ? a.total_weight * b.total_weight : 0};
+    for (std::size_t i = 0; i <= places.size(); ++i) {
+      add(places.begin + i, {within_[i].pairs - nearer.pairs, within_[i].weight - nearer.weight});
+      nearer = within_[i];
+    }
+  }
+
+  void count_within_tile(std::span<const Point> points) {
+    for (std::size_t i = 0; i < points.size(); ++i) {
+      for (const Point& earlier : points.first(i)) {
+        const double squared = space_.squared_distance(points[i].position, earlier.position);
+        if (squared > limits_.back()) continue;
+        add(place_of(squared), {1, kWeighted ? weight_of(points[i]) * weight_of(earlier) : 0});
+      }
+    }
+  }
+
+  /// The weight of no pairs is only a rounding error, which an empty bin must not get.
+  void add(std::size_t place, Sum sum) {
+    sums_[place].pairs += sum.pairs;
+    if (kWeighted && sum.pairs != 0) sums_[place].weight += sum.weight;
+  }
+
+  const std::span<const Node> nodes_;
+  const std::span<const Point> points_;
+  const Space& space_;
+  const TileKernels& kernels_;
+  const std::span<const double> limits_;
+  const std::optional<std::uint64_t> own_first_;
+  std::vector<double> weights_;  // Of each of `nodes_`.
+  std::vector<Sum> sums_;        // For each place.
+  std::vector<Sum> within_;
+  TileCache query_tiles_, source_tiles_;
+  TiledLeaf earlier_;
+};
+
+}  // namespace epocharray::trees

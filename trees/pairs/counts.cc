@@ -1,0 +1,99 @@
+#include "trees/pairs/counts.h"
+
+#include <fmt/format.h>
+
+#include "trees/pairs/count_rule.h"
+
+namespace epocharray::trees {
+namespace {
+
+/// With this many, the reductions of a sweep stay small.
+constexpr std::size_t kMaxEdges = 10'000;
+/// A little less than an int64 holds.
+constexpr double kMaxPairs = 9e18;
+
+class WeightSums final : public Summarizer {
+ public:
+  std::size_t summary_bytes() const override { return sizeof(double); }
+  void of_leaf(const Node&, std::span<const Point> points, std::byte* out) const override {
+    store(total_weight(points), out);
+  }
+  void of_parent(const Node&, Child first, Child second, std::byte* out) const override {
+    store(weight_in(first.summary) + weight_in(second.summary), out);
+  }
+
+ private:
+  static void store(double weight, std::byte* out) { std::memcpy(out, &weight, sizeof weight); }
+};
+
+template <class P>
+void count_batch(const Batch& batch, const Tree& references, const TileKernels& kernels,
+                 std::span<const double> limits, std::optional<std::uint64_t> own_first) {
+  StoredTreeReader sources(references, /*with_summaries=*/CountRule<P>::kWeighted);
+  CountRule<P> rule(batch.nodes, batch.points, references.space, kernels, limits, own_first);
+  Traversal().run(batch.nodes, sources, rule);
+
+  std::vector<std::int64_t> pairs;
+  std::vector<double> weights;
+  for (const TileKernels::Sum& sum : rule.sums()) {
+    pairs.push_back(sum.pairs);
+    weights.push_back(sum.weight);
+  }
+  batch.phase.reduce("pairs", Reduce::sum, pairs);
+  batch.phase.reduce("weights", Reduce::sum, weights);
+  batch.phase.reduce("rough", Reduce::sum, std::vector<double>(pairs.begin(), pairs.end()));
+}
+
+PairTotals count(Job& job, const Tree& queries, const Tree& references, const PairBins& bins,
+                 bool within_one_set) {
+  bins.check();
+  check_same_space(queries, references);
+  if (bins.weighted && references.nodes.summary_bytes() != weight_sums().summary_bytes()) {
+    throw UsageError(fmt::format("the tree '{}' was built without weight_sums", references.name));
+  }
+  const std::vector<double> limits = limits_below(bins.edges);
+  const auto kernels = TileKernels::make(references.space);
+  const auto count_one = bins.weighted ? count_batch<Point> : count_batch<SourcePoint>;
+  const PassResults results =
+      sweep(job, "count pairs of " + queries.name, queries, [&](const Batch& batch) {
+        count_one(batch, references, *kernels, limits,
+                  within_one_set ? std::optional(batch.first) : std::nullopt);
+      });
+
+  for (const double pairs : results.reals("rough", Reduce::sum)) {
+    if (pairs > kMaxPairs) throw UsageError("a bin has more pairs than an int64 holds");
+  }
+  PairTotals totals{results.integers("pairs", Reduce::sum), results.reals("weights", Reduce::sum)};
+  totals.pairs.resize(bins.edges.size() - 1);
+  totals.weights.resize(bins.weighted ? totals.pairs.size() : 0);
+  return totals;
+}
+
+}  // namespace
+
+const Summarizer& weight_sums() {
+  static const WeightSums sums;
+  return sums;
+}
+
+void PairBins::check() const {
+  if (edges.size() < 2 || edges.size() > kMaxEdges) {
+    throw UsageError(fmt::format("bins need 2 to {} edges, not {}", kMaxEdges, edges.size()));
+  }
+  for (std::size_t i = 1; i < edges.size(); ++i) {
+    if (edges[i - 1] >= 0 && edges[i] > edges[i - 1]) continue;
+    throw UsageError(fmt::format("the edges must ascend from 0 or more, but {} is followed by {}",
+                                 edges[i - 1], edges[i]));
+  }
+}
+
+PairTotals count_pairs(Job& job, const Tree& queries, const Tree& references,
+                       const PairBins& bins) {
+  return count(job, queries, references, bins, /*within_one_set=*/false);
+}
+
+PairTotals count_pairs(Job& job, const Tree& tree, const PairBins& bins) {
+  return count(job, tree, tree, bins, /*within_one_set=*/true);
+}
+
+}  // namespace epocharray::trees

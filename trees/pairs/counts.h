@@ -1,0 +1,33 @@
+// Exact counts of pairs by their distance, as for a correlation function.
+#pragma once
+
+#include "trees/sweep.h"
+#include "trees/tiles.h"
+
+namespace epocharray::trees {
+
+/// For trees whose points have weights (`weight_of`): each node gets the sum of those.
+const Summarizer& weight_sums();
+
+struct PairBins {
+  /// They ascend, from 0 or more. Bin i has the pairs with edges[i] <= distance < edges[i + 1].
+  /// The distance is the float64 square root of Space::squared_distance.
+  std::vector<double> edges;
+  /// Also sum the products of the points' weights. The references' tree must have `weight_sums`.
+  bool weighted = false;
+
+  /// Throws UsageError unless there are two edges or more, and they ascend.
+  void check() const;
+};
+
+struct PairTotals {
+  std::vector<std::int64_t> pairs;  ///< For each bin.
+  std::vector<double> weights;      ///< Empty unless they were asked for.
+};
+
+/// Collective: a sweep. The pairs of one point of `queries` and one of `references`.
+PairTotals count_pairs(Job& job, const Tree& queries, const Tree& references, const PairBins& bins);
+/// The pairs of two different points of the tree, each pair once.
+PairTotals count_pairs(Job& job, const Tree& tree, const PairBins& bins);
+
+}  // namespace epocharray::trees

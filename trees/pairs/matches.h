@@ -1,0 +1,48 @@
+// All pairs of points within a radius, as in a cross-match. They need not fit in memory.
+#pragma once
+
+#include <compare>
+
+#include "trees/passes/offsets.h"
+#include "trees/sweep.h"
+
+namespace epocharray::trees {
+
+/// They are ordered by query, and then nearest first.
+struct Match {
+  static constexpr char kRecordType[] =
+      "[('id', '<u8'), ('squared_distance', '<f8'), ('reference_id', '<u8')]";
+
+  std::uint64_t id;
+  double squared_distance;
+  std::uint64_t reference_id;
+
+  friend auto operator<=>(const Match&, const Match&) = default;
+};
+
+/// The pairs whose Space::squared_distance is at most `radius * radius`. They are counted first,
+/// which is quick however many there are, so the caller can see whether it has room for them.
+class Matches {
+ public:
+  /// Collective: a sweep that counts. The trees must outlive this object. Without `references` it
+  /// matches different points of the one tree, each pair once and with the lower id first.
+  Matches(Job& job, const std::string& name, const Tree& queries, const Tree* references,
+          double radius);
+
+  std::uint64_t size() const { return offsets_.total(); }
+
+  /// Collective. Call one of the two. The first is a sweep that makes the array `name`, with the
+  /// pairs in no particular order. SortedRecords can sort them.
+  Array<Match> store() const;
+  void abandon() const { offsets_.drop(); }
+
+ private:
+  Job& job_;
+  std::string name_;
+  const Tree& queries_;
+  const Tree* references_;
+  double radius_;
+  Offsets offsets_;  // Of each item's pairs.
+};
+
+}  // namespace epocharray::trees

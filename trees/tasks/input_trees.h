@@ -1,0 +1,47 @@
+// The trees over a command's inputs.
+#pragma once
+
+#include "trees/tasks/inputs.h"
+#include "trees/tree.h"
+
+namespace epocharray::trees {
+
+/// It suits all searches.
+inline constexpr TreeShape kSearchTreeShape{.leaf_points = 256};
+
+class InputTrees {
+ public:
+  /// Collective. The names of their arrays start with `name`. It loads all inputs before it sorts
+  /// any, and leaves nothing behind if one has a bad row.
+  InputTrees(Job& job, const std::string& name, const OpenedInputs& inputs, const TreeShape& shape);
+
+  const Tree& points() const { return trees_.front(); }
+  /// The points themselves, if no others were named.
+  const Tree& references() const { return trees_.back(); }
+  bool has_references() const { return trees_.size() > 1; }
+
+  /// Collective.
+  void drop() const;
+
+ private:
+  Job& job_;
+  std::vector<Tree> trees_;
+};
+
+/// Lengths as the user gives and gets them: on the sky they are angles in degrees, and otherwise
+/// they are those of the trees.
+class Distances {
+ public:
+  explicit Distances(const PointDecoder& points)
+      : in_degrees_(points.is_on_sky()), unit_(in_degrees_ ? "deg" : points.units().length) {}
+
+  const std::string& unit() const { return unit_; }
+  double in_tree(double given) const;
+  double for_user(double squared_in_tree) const;
+
+ private:
+  bool in_degrees_;
+  std::string unit_;
+};
+
+}  // namespace epocharray::trees

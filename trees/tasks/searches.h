@@ -1,0 +1,64 @@
+// Groups, pair counts and matches, from a table to a table: like the tasks of tasks.h. Between
+// directions on the sky, all lengths here are angles in degrees.
+#pragma once
+
+#include "trees/files/output.h"
+#include "trees/pairs/counts.h"
+#include "trees/tasks/inputs.h"
+
+namespace epocharray::trees {
+
+struct FofTask {
+  PointInput points;
+  double link = 0;
+  std::uint64_t min_members = 1;
+  /// Gets `group` for each row, and a companion table `groups` of fof::Groups.
+  Destination output;
+  InputOptions input;
+};
+
+struct FofOutcome {
+  std::uint64_t rows = 0;
+  std::uint64_t groups = 0;
+  std::uint64_t largest = 0;  ///< The members of group 0.
+  std::uint64_t skipped_rows = 0;
+};
+FofOutcome run_fof(Job& job, const FofTask& task);
+
+struct PairsTask {
+  PointInput points;
+  /// Without a name, each pair of two different points is counted once.
+  PointInput references;
+  std::vector<double> edges;
+  /// If it has a name, it gets a row for each bin: `lower`, `upper`, `counts`, and with weights
+  /// also `unweighted`.
+  Destination output;
+  InputOptions input;
+};
+
+struct PairsOutcome {
+  PairTotals totals;
+  /// How many were paired. The second is the first, unless there were references.
+  std::uint64_t points = 0, references = 0;
+  Space space;
+  std::uint64_t skipped_rows = 0;
+};
+PairsOutcome run_pairs(Job& job, const PairsTask& task);
+
+struct MatchTask {
+  PointInput points;
+  /// Without a name, each pair of two different points comes once, with the lower row first.
+  PointInput references;
+  double radius = 0;
+  /// Gets `row`, `reference_row` and `distance`: by row, and then nearest first.
+  Destination output;
+  InputOptions input;
+};
+
+struct MatchOutcome {
+  std::uint64_t pairs = 0;
+  std::uint64_t skipped_rows = 0;
+};
+MatchOutcome run_match(Job& job, const MatchTask& task);
+
+}  // namespace epocharray::trees

@@ -1,0 +1,139 @@
+// The points of a leaf in a form for vector instructions, so that a rule can compare sixteen points
+// with sixteen others in one call. pairs/ and fof/ are written with these.
+#pragma once
+
+#include <bit>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "trees/node.h"
+#include "trees/simd/instruction_set.h"
+
+namespace epocharray::trees {
+
+/// A point's weight in a count of pairs is a float64 in its `user` field.
+inline double weight_of(const Point& point) { return std::bit_cast<double>(point.user); }
+
+/// Consecutive points of a leaf, which lie close together: one of the groups of node.h.
+struct alignas(64) Tile {
+  static constexpr std::uint32_t kPoints = kGroupPoints;
+
+  double position[3][kPoints];  ///< NaN beyond `size`, which is near to nothing.
+  double weight[kPoints];       ///< Only after TiledLeaf::add_weights.
+  Box box;
+  std::uint32_t size;
+  double total_weight;
+};
+
+inline constexpr std::size_t kMaxTiles = kMaxLeafPoints / Tile::kPoints;
+/// One bit for each tile of a leaf, and one for each point of a tile.
+using TileSet = std::uint64_t;
+using PointMask = std::uint16_t;
+static_assert(kMaxTiles <= 64 && Tile::kPoints == 16);
+
+/// Calls `visit` with the place of each bit that is set.
+inline void for_each_bit(std::uint64_t bits, auto visit) {
+  for (; bits != 0; bits &= bits - 1) visit(static_cast<std::uint32_t>(std::countr_zero(bits)));
+}
+
+/// Point i of the leaf is point i % 16 of tile i / 16. It reuses its memory.
+class TiledLeaf {
+ public:
+  /// The boxes of some tiles, side by side.
+  struct alignas(64) Boxes {
+    static constexpr std::size_t kTiles = 8;
+    double low[3][kTiles], high[3][kTiles];
+  };
+
+  void assign(std::span<const Point> points);
+  void assign(std::span<const SourcePoint> points);
+  /// With the same points.
+  void add_weights(std::span<const Point> points);
+
+  std::size_t size() const { return size_; }
+  const Tile& operator[](std::size_t tile) const { return tiles_[tile]; }
+  const Box& box() const { return box_; }
+  const Boxes* boxes() const { return boxes_.data(); }
+
+ private:
+  void assign_positions(auto points);
+
+  std::size_t size_ = 0;
+  std::vector<Tile> tiles_;
+  std::vector<Boxes> boxes_;
+  Box box_;
+};
+
+/// The leaves that a rule has met lately, by their index in one tree. Not thread-safe.
+class TileCache {
+ public:
+  /// Calls `fill(TiledLeaf&)` if that leaf is not here. Valid until the next call.
+  const TiledLeaf& get(std::uint64_t index, auto fill) {
+    Entry& entry = entries_[index % entries_.size()];
+    if (entry.index != index) {
+      fill(entry.leaf);
+      entry.index = index;
+    }
+    return entry.leaf;
+  }
+
+ private:
+  struct Entry {
+    std::optional<std::uint64_t> index;
+    TiledLeaf leaf;
+  };
+  std::array<Entry, 61> entries_;
+};
+
+/// All distances here are squared, and are exactly those of its Space. Thread-safe.
+class TileKernels {
+ public:
+  /// Space::squared_gap and Space::squared_span from one box to each tile of a leaf.
+  struct alignas(64) Bounds {
+    double gap[kMaxTiles], span[kMaxTiles];
+  };
+  /// For each point of one tile, some points of another.
+  using Masks = std::array<PointMask, Tile::kPoints>;
+  struct Sum {
+    std::int64_t pairs = 0;
+    double weight = 0;  ///< Of a pair, the product of its points' weights.
+  };
+
+  static std::unique_ptr<const TileKernels> make(const Space& space,
+                                                 InstructionSet set = instruction_sets().back());
+  virtual ~TileKernels() = default;
+
+  /// The tiles that may have a point within `limit` of one in `box`.
+  virtual TileSet tiles_near(const Box& box, const TiledLeaf& leaf, double limit) const = 0;
+  /// The same, with the bounds of all.
+  virtual TileSet tiles_near(const Box& box, const TiledLeaf& leaf, double limit,
+                             Bounds& bounds) const = 0;
+  /// For each point of `a`, those of `b` that are at most `limit` away.
+  virtual Masks points_near(const Tile& a, const Tile& b, double limit) const = 0;
+  /// For each limit, the pairs that are at most that far apart. The first sums no weights.
+  virtual void count_within(const Tile& a, const Tile& b, std::span<const double> limits,
+                            Sum* sums) const = 0;
+  virtual void weigh_within(const Tile& a, const Tile& b, std::span<const double> limits,
+                            Sum* sums) const = 0;
+
+  /// Calls `visit(i, j)` for each tile i of `a` and j of `b` that may have points within `limit`.
+  void for_each_near(const TiledLeaf& a, const TiledLeaf& b, double limit, auto visit) const {
+    for_each_bit(tiles_near(b.box(), a, limit), [&](std::uint32_t i) {
+      for_each_bit(tiles_near(a[i].box, b, limit), [&](std::uint32_t j) { visit(i, j); });
+    });
+  }
+
+ private:
+  template <InstructionSet Set>
+  static std::unique_ptr<const TileKernels> make_for(const Space& space);
+};
+
+/// The points that have anything in their mask.
+inline PointMask points_with_any(const TileKernels::Masks& masks) {
+  PointMask any = 0;
+  for (std::uint32_t i = 0; i < Tile::kPoints; ++i) any |= PointMask(masks[i] != 0) << i;
+  return any;
+}
+
+}  // namespace epocharray::trees

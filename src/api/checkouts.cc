@@ -75,13 +75,16 @@ Checkout<std::byte> open_write(const ArrayState& array, Range range, Intent inte
   check_in_one_block(array, range);
   const detail::SmallCall timed(array, range.size(), observe::SmallCalls::writes);
   const std::optional<BlockPart> part = as_block_part(array, range);
-  Checkout<std::byte> checkout;
+  std::optional<OpenWrite> write;
+  uint64_t attempt_number = 0;
   const auto try_write = [&](Attempt& attempt) {
-    std::optional<OpenWrite> write = attempt.access().try_write(*part, intent);
-    if (write) checkout = hold(array, attempt.number(), std::move(*write));
-    return !checkout.empty();
+    attempt_number = attempt.number();
+    write = attempt.access().try_write(*part, intent);
+    return write.has_value();
   };
-  if (part && array.client->runtime().try_in_attempt(try_write)) return checkout;
+  if (part && array.client->runtime().try_in_attempt(try_write)) {
+    return hold(array, attempt_number, std::move(*write));
+  }
   return only(open_writes(array, {&range, 1}, intent));
 }
 

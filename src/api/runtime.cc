@@ -77,16 +77,22 @@ void Runtime::run(Task<> task, Call& call, observe::Use use) {
   if (interrupted_) heed_interruption();
   const bool is_checkout = use == observe::Use::reads || use == observe::Use::writes;
   std::optional<Time> blocked_at;
-  loop_.enter([&] {
+  const bool has_begun = loop_.try_enter([&] {
     calls_.spawn(std::move(task));
-    if (!call.has_ended) {
+    if (!call.ended.is_open()) {
       blocked_at = loop_.now();
       call.waits_on = &loop_;
     } else if (is_checkout && !call.error) {
       recorder_->checkouts().add_prompt();
     }
   });
-  if (blocked_at) block_on(call);
+  if (!has_begun) {
+    blocked_at = loop_.now();
+    call.waits_on = &loop_;
+    loop_.dispatch([this, &task] { calls_.spawn(std::move(task)); });
+    loop_.spin_for_turn(call.ended);
+  }
+  if (blocked_at) block_on(call.ended);
   const Duration waited = blocked_at ? loop_.now() - *blocked_at : Duration::zero();
   if (blocked_at) recorder_->add_wait(use, waited);
   if (call.error) {
@@ -102,26 +108,15 @@ void Runtime::run(Task<> task, Call& call, observe::Use use) {
 }
 
 void Runtime::end(Call& call) {
-  if (call.waits_on == nullptr) return call.has_ended.store(true, std::memory_order_relaxed);
+  if (call.waits_on == nullptr) return call.ended.open();
   // Waking a thread is a system call, and the thread's first act may be to ask for the lock.
-  call.waits_on->after_unlock([&call] {
-    const std::lock_guard lock(call.mutex);
-    call.has_ended = true;
-    call.ended.notify_one();
-  });
+  call.waits_on->after_unlock([&call] { call.ended.open(); });
 }
 
-/// It takes the mutex even if the call has ended, since the task may still be notifying it.
-void Runtime::block_on(Call& call) {
-  loop_.spin_until(call.has_ended);
-  std::unique_lock lock(call.mutex);
-  const auto has_ended = [&] { return call.has_ended.load(); };
-  while (interrupted_ && !call.ended.wait_for(lock, kInterruptionPeriod, has_ended)) {
-    lock.unlock();
-    heed_interruption();
-    lock.lock();
-  }
-  call.ended.wait(lock, has_ended);
+void Runtime::block_on(Latch& latch) {
+  loop_.spin_on(latch);
+  while (interrupted_ && !latch.wait_for(kInterruptionPeriod)) heed_interruption();
+  latch.wait();
 }
 
 void Runtime::heed_interruption() {

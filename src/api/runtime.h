@@ -1,7 +1,7 @@
 // A Worker on real sockets, files and clocks, for threads that block.
 #pragma once
 
-#include <condition_variable>
+#include <mutex>
 #include <thread>
 
 #include "api/hit_gate.h"
@@ -27,14 +27,14 @@ class Runtime {
   const Settings& settings() const { return context_.settings; }
   const HitGate& gate() const { return gate_; }
 
-  /// Runs `action(worker)` on the loop, in the calling thread.
+  /// Runs `action(worker)` on the loop.
   template <class Action>
   decltype(auto) enter(Action&& action) {
     return loop_.enter([&]() -> decltype(auto) { return action(*worker_); });
   }
 
   /// Runs the task that `start(worker)` makes, and blocks until it ends. A task that has nothing
-  /// to wait for ends in the calling thread.
+  /// to wait for ends in the calling thread, if the loop is free.
   template <class Start>
   auto wait(Start&& start) {
     return wait_for_task(start(*worker_), observe::Use::sync);
@@ -78,15 +78,9 @@ class Runtime {
  private:
   /// What a blocked thread shares with its task.
   struct Call {
-    /// Not on the stack, where TSan would take it for whichever of the program's mutexes had that
-    /// address before, and report a cycle with the loop's lock.
-    static inline thread_local std::mutex t_mutex;
-
-    std::mutex& mutex = t_mutex;
-    std::condition_variable ended;
-    std::atomic<bool> has_ended = false;
+    Latch ended;
     std::exception_ptr error;
-    /// Set on the loop, once the task has had to wait.
+    /// Set if the thread may have to be woken.
     RealLoop* waits_on = nullptr;
   };
 
@@ -115,7 +109,7 @@ class Runtime {
 
   /// Returns when `task` has ended the call, and throws the call's error.
   void run(Task<> task, Call& call, observe::Use use);
-  void block_on(Call& call);
+  void block_on(Latch& latch);
   void heed_interruption();
   void tear_down();
 

@@ -60,7 +60,11 @@ bool Cache::evict_one(bool spare_reused) {
   while (true) {
     const FrameIndex victim =
         replacement_.choose_victim([this](FrameIndex frame) { return obstacle_of(frame); });
-    if (victim == kNoFrame || (spare_reused && replacement_.is_in_use(victim))) return false;
+    if (victim == kNoFrame) return false;
+    // To evict a block that is about to be compressed, the loop would have to do that itself.
+    if (spare_reused && (replacement_.is_in_use(victim) || !entries_[victim].reader.expired())) {
+      return false;
+    }
     if (!try_hide(victim)) continue;  // A reader got in between.
     ++counters_.evictions;
     if (replacement_.is_unused_prefetch(victim)) ++counters_.prefetches_evicted_unused;

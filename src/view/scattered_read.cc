@@ -112,9 +112,14 @@ Task<> ScatteredReads::copy(std::vector<WantedBytes> wanted) {
 
 Task<> ScatteredReads::copy_whole(Pieces pieces) {
   const Pinned pinned = co_await view_.pin(pieces[0].block);
-  for (const WantedBytes& piece : pieces) {
-    std::memcpy(piece.into, pinned.data() + piece.bytes.begin, piece.bytes.size());
-  }
+  size_t bytes = 0;
+  for (const WantedBytes& piece : pieces) bytes += piece.bytes.size();
+  OffLoop copying(context_.loop, bytes, [&] {
+    for (const WantedBytes& piece : pieces) {
+      std::memcpy(piece.into, pinned.data() + piece.bytes.begin, piece.bytes.size());
+    }
+  });
+  co_await copying.done();
 }
 
 Task<> ScatteredReads::copy_parts(Batch batch) {

@@ -1,9 +1,10 @@
 ea_library(io_real SOURCES
+  combining_lock.cc
   contiguous_area.cc
   data_folder.cc
   disk_call.cc
   file_disk.cc
-  loop_lock.cc
+  latch.cc
   process_memory.cc
   real_loop.cc
   spare_cores.cc
@@ -24,7 +25,7 @@ ea_library(io_real SOURCES
   tcp/tls_session.cc
   thread_engine.cc
   uring_engine.cc
-  DEPENDS ea_io absl::flat_hash_map absl::flat_hash_set OpenSSL::SSL Threads::Threads
+  DEPENDS ea_io absl::flat_hash_map absl::flat_hash_set absl::function_ref OpenSSL::SSL Threads::Threads
           ${URING_LIBRARY})
 # We have coroutines of our own, and Boost 1.74's don't compile with GCC 12.
 target_compile_definitions(ea_io_real PUBLIC BOOST_ASIO_DISABLE_CO_AWAIT)

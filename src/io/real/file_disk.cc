@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <deque>
 #include <list>
+#include <mutex>
 #include <optional>
 
 #include "io/real/contiguous_area.h"
@@ -25,7 +26,7 @@ constexpr size_t kOtherDepth = 4;
 /// How many of the newest waiting calls a request is tried against for a merge.
 constexpr size_t kMergeWindow = 8;
 
-/// A call, with the requests that were merged into it. This part is touched only on the loop.
+/// A call, with the requests that were merged into it. It is made and destroyed on the loop.
 struct MergedCall : DiskCall {
   std::vector<std::pair<DiskRequest, Done>> requests;
   std::list<MergedCall>::iterator place;
@@ -52,6 +53,9 @@ size_t queue_number(Kind kind) { return kind == Kind::read ? 0 : kind == Kind::w
 
 /// Queues the requests, merges neighbours, and hands the resulting calls to an engine. Handlers on
 /// the context share it, so it outlives the FileDisk, and those that come late find it closed.
+///
+/// The queues have a lock of their own, so that the I/O threads keep the disk busy without waiting
+/// for the loop. Only the requests' callbacks need that.
 class Scheduler : public std::enable_shared_from_this<Scheduler> {
  public:
   Scheduler(RealLoop& loop, const std::string& folder, FileDiskOptions options)
@@ -105,12 +109,16 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   }
 
   void start(DiskRequest request, Done done) {
+    const std::lock_guard lock(mutex_);
     MergedCall* call = request.buffer ? call_ending_at(request) : nullptr;
     append(call != nullptr ? *call : add_call(request), std::move(request), std::move(done));
   }
 
   void close() {
-    is_closed_ = true;
+    {
+      const std::lock_guard lock(mutex_);
+      is_closed_ = true;
+    }
     bool have_stopped = true;
     for (const Channel& channel : channels_) {
       for (DiskEngine* engine : {channel.uring.get(), channel.threads.get()}) {
@@ -134,6 +142,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   }
 
   void run_on_thread(std::function<std::error_code()> work, Done done) {
+    const std::lock_guard lock(mutex_);
     MergedCall& call = add_call(Kind::truncate);
     call.other_work = std::move(work);
     append(call, DiskRequest{}, std::move(done));
@@ -144,25 +153,32 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     call.place = std::prev(calls_.end());
     call.kind = kind;
     queue_of(kind).waiting.push_back(&call);
-    ask_for_turn(queue_number(kind));
+    if (const auto index = claim_turn(queue_number(kind))) {
+      loop_.after_unlock([self = shared_from_this(), index] { self->post_turn(*index); });
+    }
     return call;
   }
 
   /// Calls wait for a turn of an I/O thread, by which time their neighbours may have joined them.
   /// The calling thread is best, since it need not be woken.
-  void ask_for_turn(size_t queue) {
-    if (is_turn_coming_) return;
+  /// Returns the channel whose turn the caller must post, if any.
+  std::optional<size_t> claim_turn(size_t queue) {
+    if (is_turn_coming_) return std::nullopt;
     const std::optional<size_t> own = loop_.own_io_thread();
     const size_t first = own ? *own : loop_.next_io_thread();
     for (size_t tried = 0; tried < channels_.size(); ++tried) {
       const size_t index = (first + tried) % channels_.size();
       if (channels_[index].under_way[queue] >= queues_[queue].depth) continue;
       is_turn_coming_ = true;
-      return loop_.after_unlock([self = shared_from_this(), index] {
-        boost::asio::post(self->loop_.context(index),
-                          [self, index] { self->turn(self->channels_[index], {}); });
-      });
+      return index;
     }
+    return std::nullopt;
+  }
+
+  void post_turn(size_t index) {
+    boost::asio::post(loop_.context(index), [self = shared_from_this(), index] {
+      self->turn(self->channels_[index], {});
+    });
   }
 
   MergedCall& add_call(const DiskRequest& request) {
@@ -193,22 +209,39 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     call.requests.emplace_back(std::move(request), std::move(done));
   }
 
-  /// On the channel's thread: reports what has finished, and starts what can be started.
+  /// On the channel's thread, off the loop: starts what can be started, and reports what has
+  /// finished.
   void turn(Channel& channel, std::span<DiskCall* const> finished) {
-    loop_.enter([&] {
-      is_turn_coming_ = true;  // This turn also starts whatever the callbacks ask for.
-      for (DiskCall* ended : finished) {
-        if (!is_closed_) finish(channel, static_cast<MergedCall&>(*ended));
+    std::unique_lock lock(mutex_);
+    if (is_closed_) return;
+    if (finished.empty()) is_turn_coming_ = false;
+    std::vector<MergedCall*> ended;
+    for (DiskCall* each : finished) {
+      auto* const call = static_cast<MergedCall*>(each);
+      if (retire(channel, *call)) ended.push_back(call);
+    }
+    const Batch batch = take_waiting(channel);
+    lock.unlock();
+
+    if (batch.next_channel) post_turn(*batch.next_channel);
+    if (!batch.for_uring.empty()) channel.uring->start(batch.for_uring);
+    if (!batch.for_threads.empty()) channel.threads->start(batch.for_threads);
+    if (ended.empty()) return;
+    loop_.dispatch([self = shared_from_this(), ended = std::move(ended)] {
+      for (MergedCall* call : ended) {
+        if (!self->is_closed_) self->report(*call);
       }
-      loop_.run_ready();
-      is_turn_coming_ = false;
-      if (!is_closed_) start_waiting(channel);
     });
   }
 
-  void start_waiting(Channel& channel) {
+  struct Batch {
     std::vector<DiskCall*> for_uring;
     std::vector<DiskCall*> for_threads;
+    std::optional<size_t> next_channel;  ///< For what this one has no room for.
+  };
+
+  Batch take_waiting(Channel& channel) {
+    Batch batch;
     for (size_t number = 0; number < kQueues; ++number) {
       Queue& queue = queues_[number];
       size_t& under_way = channel.under_way[number];
@@ -218,18 +251,15 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
         const bool suits_uring =
             call->is_direct && (!call->pieces.empty() || call->kind == Kind::sync);
         const bool is_second_try = static_cast<bool>(call->error);
-        (channel.uring && suits_uring && !is_second_try ? for_uring : for_threads).push_back(call);
+        const bool uses_uring = channel.uring && suits_uring && !is_second_try;
+        (uses_uring ? batch.for_uring : batch.for_threads).push_back(call);
         ++under_way;
       }
-      if (under_way == queue.depth && !queue.waiting.empty()) ask_for_turn(number);
+      if (under_way == queue.depth && !queue.waiting.empty() && !batch.next_channel) {
+        batch.next_channel = claim_turn(number);
+      }
     }
-    start_after_unlock(channel.uring, std::move(for_uring));
-    start_after_unlock(channel.threads, std::move(for_threads));
-  }
-
-  void start_after_unlock(const std::shared_ptr<DiskEngine>& engine, std::vector<DiskCall*> calls) {
-    if (calls.empty()) return;
-    loop_.after_unlock([engine, calls = std::move(calls)] { engine->start(calls); });
+    return batch;
   }
 
   /// To the first call in the queue. False if that has to wait for one.
@@ -246,15 +276,21 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     return false;
   }
 
-  void finish(Channel& channel, MergedCall& call) {
+  /// False if the call has to be made again.
+  bool retire(Channel& channel, MergedCall& call) {
     Queue& queue = queue_of(call.kind);
     --channel.under_way[queue_number(call.kind)];
     if (const iovec run = std::exchange(call.bounce_buffer, {}); run.iov_len > 0) {
       call.area->give_back({static_cast<std::byte*>(run.iov_base), run.iov_len});
     }
     // io_uring has done only a part of it. A thread does it again, and to its end.
-    if (call.error == std::errc::interrupted) return queue.waiting.push_front(&call);
+    if (call.error != std::errc::interrupted) return true;
+    queue.waiting.push_front(&call);
+    return false;
+  }
 
+  /// On the loop.
+  void report(MergedCall& call) {
     std::error_code error = call.error ? call.error : std::error_code();
     if (error.value() == EDQUOT || error.value() == EFBIG) error.assign(ENOSPC, error.category());
     auto requests = std::move(call.requests);
@@ -264,6 +300,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     for (auto& [request, done] : requests) {
       if (is_closed_) return;
       if (retry_singly) {
+        const std::lock_guard lock(mutex_);
         append(add_call(request), std::move(request), std::move(done));
       } else {
         done(error);
@@ -274,12 +311,14 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   RealLoop& loop_;
   const FileDiskOptions options_;
   std::unique_ptr<DataFolder> folder_;
-  std::vector<Channel> channels_;
   std::list<MergedCall> calls_;
+  std::shared_ptr<Scheduler> never_freed_;
+
+  std::mutex mutex_;  // For what follows, and for the calls that are waiting.
+  std::vector<Channel> channels_;
   std::array<Queue, kQueues> queues_;
   bool is_turn_coming_ = false;
-  bool is_closed_ = false;
-  std::shared_ptr<Scheduler> never_freed_;
+  bool is_closed_ = false;  // Set on the loop, which may therefore read it without the mutex.
 };
 
 class FileDisk final : public Disk {

@@ -9,6 +9,8 @@
 #include <boost/intrusive/set.hpp>
 #include <csignal>
 #include <ctime>
+#include <deque>
+#include <mutex>
 #include <random>
 #include <thread>
 
@@ -26,15 +28,19 @@ constexpr Duration kSpinLimit = std::chrono::microseconds(250);
 /// The loop's thread spins only for this long after the program has last waited for it. A program
 /// that computes while its reads go on would gain nothing.
 constexpr Duration kSpinAfterWait = std::chrono::milliseconds(1);
+/// Most turns of other threads are over sooner than a sleep and its wake-up would be.
+constexpr Duration kSpinForTurn = std::chrono::microseconds(20);
 
 /// Offloading costs about a microsecond, and so does a checksum of this many bytes.
 constexpr size_t kLeastOffloadedBytes = 16 << 10;
 /// What one thread takes at a time. Waking a helper costs about as much as one piece.
-constexpr size_t kBulkWorkPerRound = 8;
+constexpr size_t kWorkPerRound = 8;
 /// A callback may offload more. After so many rounds a thread leaves that to an I/O thread, and
 /// returns to its program or to its other events.
 constexpr int kRoundsOfIoThread = 10;
 constexpr int kRoundsOfOtherThread = 3;
+/// Others may leave actions as fast as they are run, and the turn's system calls wait for its end.
+constexpr int kPassesOverActions = 3;
 
 /// Which loop's I/O thread this is.
 thread_local const RealLoop* t_loop = nullptr;
@@ -67,7 +73,7 @@ class Timers {
     alarm_time_ = deadline;
     alarm_.expires_after(deadline - loop_.now());
     alarm_.async_wait([this](boost::system::error_code replaced) {
-      if (!replaced) loop_.enter([this] { fire_due(); });
+      if (!replaced) loop_.dispatch([this] { fire_due(); });
     });
   }
 
@@ -90,6 +96,50 @@ class Timers {
   asio::steady_timer alarm_;
   Time alarm_time_ = Time::max();
 };
+
+/// Offloaded work that was too much for the thread whose turn asked for it. Any thread may take
+/// some, without the loop's lock.
+class Surplus {
+ public:
+  using Work = std::shared_ptr<OffLoopWork>;
+
+  bool empty() const { return is_empty_; }
+
+  /// System calls go ahead of the rest.
+  void add(std::span<Work> calls, std::span<Work> bulk_work) {
+    if (calls.empty() && bulk_work.empty()) return;
+    const std::lock_guard lock(mutex_);
+    std::ranges::move(calls, std::back_inserter(calls_));
+    std::ranges::move(bulk_work, std::back_inserter(bulk_work_));
+    is_empty_ = false;
+  }
+
+  /// Fills `into` up to one round's worth.
+  void take(std::vector<Work>& into) {
+    if (empty() || into.size() >= kWorkPerRound) return;
+    const std::lock_guard lock(mutex_);
+    for (std::deque<Work>* queue : {&calls_, &bulk_work_}) {
+      for (; into.size() < kWorkPerRound && !queue->empty(); queue->pop_front()) {
+        into.push_back(std::move(queue->front()));
+      }
+    }
+    is_empty_ = calls_.empty() && bulk_work_.empty();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::deque<Work> calls_;
+  std::deque<Work> bulk_work_;
+  std::atomic<bool> is_empty_ = true;
+};
+
+/// Moves the first of `work` to `into`, up to one round's worth, and returns the others.
+std::span<Surplus::Work> fill_round(std::vector<Surplus::Work>& into,
+                                    std::span<Surplus::Work> work) {
+  const size_t count = std::min(work.size(), kWorkPerRound - into.size());
+  std::ranges::move(work.first(count), std::back_inserter(into));
+  return work.subspan(count);
+}
 
 uint64_t fresh_seed() {
   std::random_device device;
@@ -114,13 +164,15 @@ struct RealLoop::State {
     asio::io_context context{1};
     asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
     std::thread thread;
-    bool is_asked_for_help = false;
+    std::atomic<bool> is_working = false;
+    std::atomic<bool> is_asked_for_help = false;
   };
 
   State(RealLoop& loop, size_t count) : io_threads(count), timers(loop, io_threads[0].context) {}
 
   std::vector<IoThread> io_threads;
   Timers timers;
+  Surplus surplus;
   uint64_t random_counter = fresh_seed();
 };
 
@@ -159,11 +211,10 @@ bool RealLoop::is_worth_spinning(Time now, size_t io_thread) {
   return spare_cores_.exist();
 }
 
-void RealLoop::spin_until(const std::atomic<bool>& has_ended) {
-  if (has_ended) return;
+void RealLoop::spin_on(const Latch& latch) {
+  if (latch.is_open()) return;
   last_wait_.store(now(), std::memory_order_relaxed);
-  if (!spare_cores_.exist()) return;
-  for (const Time limit = now() + kSpinLimit; !has_ended && now() < limit;) relax_cpu();
+  if (spare_cores_.exist()) latch.spin_for(kSpinLimit);
 }
 
 Time RealLoop::now() const {
@@ -197,50 +248,108 @@ std::optional<size_t> RealLoop::own_io_thread() const {
 
 bool RealLoop::is_worth_offloading(size_t bytes) { return bytes >= kLeastOffloadedBytes; }
 
-/// Ends a turn, and releases the lock.
+void RealLoop::delegate(std::function<void()> action) {
+  lock_.leave_action(std::move(action));
+  if (try_lock()) leave();
+}
+
+void RealLoop::delegate_and_wait(absl::FunctionRef<void()> action) {
+  Latch done;
+  std::exception_ptr error;
+  const auto run = [&] {
+    try {
+      action();
+    } catch (...) {
+      error = std::current_exception();
+    }
+    after_unlock([&done] { done.open(); });
+  };
+  delegate(std::ref(run));
+  spin_for_turn(done);
+  done.wait();
+  if (error) std::rethrow_exception(error);
+}
+
+void RealLoop::spin_for_turn(const Latch& latch) {
+  for (const Time limit = now() + kSpinForTurn; !latch.is_open() && now() < limit; relax_cpu()) {
+    if (lock_.has_actions() && try_lock()) leave();
+  }
+}
+
 void RealLoop::leave() {
   WorkList work;
+  unlock(&work);
+  if (!work.empty() || !state_->surplus.empty() || lock_.has_actions()) work_off(std::move(work));
+}
+
+/// Ends a turn. The caller gets its `share` of the offloaded work, unless that is null.
+void RealLoop::unlock(WorkList* share) {
+  run_ready();
+  for (int pass = 0; pass < kPassesOverActions && lock_.has_actions(); ++pass) {
+    lock_.run_actions([this] { run_ready(); });
+  }
+  finish_turn();
+  if (!calls_.empty() || !bulk_work_.empty()) {
+    std::span<Surplus::Work> calls = calls_;
+    std::span<Surplus::Work> bulk_work = bulk_work_;
+    if (share != nullptr) calls = fill_round(*share, calls);
+    // Bulk work keeps its order, or some of it could wait for ever.
+    if (share != nullptr && state_->surplus.empty()) bulk_work = fill_round(*share, bulk_work);
+    state_->surplus.add(calls, bulk_work);
+    calls_.clear();
+    bulk_work_.clear();
+  }
   std::vector<std::function<void()>> actions;
-  const int rounds = own_io_thread() ? kRoundsOfIoThread : kRoundsOfOtherThread;
-  for (int round = 0;; ++round) {
-    finish_turn();
-    if (round < rounds) take_work(work);
-    if (!calls_.empty() || !bulk_work_.empty()) ask_for_help();
-    if (!after_unlock_.empty()) actions.swap(after_unlock_);
-    Recycler::use(nullptr);
-    lock_.unlock();
+  if (!after_unlock_.empty()) actions.swap(after_unlock_);
+  Recycler::use(nullptr);
+  lock_.unlock();
+  for (const auto& action : actions) action();
+}
 
-    for (const auto& action : actions) action();
-    actions.clear();
-    if (work.empty()) return;
+/// Without the lock: runs this work, what its callbacks offload, and what other threads have left.
+void RealLoop::work_off(WorkList work) {
+  State::IoThread* const own = own_io_thread() ? &state_->io_threads[t_io_thread] : nullptr;
+  if (own != nullptr) own->is_working.store(true, std::memory_order_relaxed);
+  for (int rounds = own != nullptr ? kRoundsOfIoThread : kRoundsOfOtherThread; rounds > 0;) {
+    state_->surplus.take(work);
+    if (work.empty() && !lock_.has_actions()) break;
+    if (!state_->surplus.empty()) ask_for_help();
     for (const auto& piece : work) piece->run();
+    if (!report(work, --rounds > 0)) break;
+    if (rounds == 0 && (lock_.has_actions() || !state_->surplus.empty())) ask_for_help();
+  }
+  if (own != nullptr) own->is_working.store(false, std::memory_order_relaxed);
+}
 
-    lock();
+/// Has the callbacks of finished work run, and may replace that with more. False if there was
+/// nothing to report, and another thread has taken over.
+bool RealLoop::report(WorkList& work, bool wants_more) {
+  if (try_lock()) {
     for (const auto& piece : work) piece->finish();
     work.clear();
-  }
-}
-
-void RealLoop::take_work(WorkList& into) {
-  if (!calls_.empty()) into.swap(calls_);
-  for (size_t taken = 0; taken < kBulkWorkPerRound && !bulk_work_.empty(); ++taken) {
-    into.push_back(std::move(bulk_work_.front()));
-    bulk_work_.pop_front();
-  }
-}
-
-/// The helper takes a turn, at the end of which it finds the work, and perhaps asks another.
-void RealLoop::ask_for_help() {
-  if (own_io_thread() == next_helper_) next_helper_ = (next_helper_ + 1) % io_threads();
-  State::IoThread& helper = state_->io_threads[next_helper_];
-  if (std::exchange(helper.is_asked_for_help, true)) return;
-  after_unlock([this, &helper] {
-    asio::post(helper.context, [this, &helper] {
-      enter([&] {
-        helper.is_asked_for_help = false;
-        next_helper_ = (next_helper_ + 1) % io_threads();
-      });
+  } else if (work.empty()) {
+    return false;
+  } else {
+    lock_.leave_action([finished = std::exchange(work, {})] {
+      for (const auto& piece : finished) piece->finish();
     });
+    if (!try_lock()) return true;
+  }
+  unlock(wants_more ? &work : nullptr);
+  return true;
+}
+
+/// The first idle thread is asked, so that a light load keeps to a few of them. If all are at work
+/// it may be this very one, once its other events have had their turn.
+void RealLoop::ask_for_help() {
+  auto helper = std::ranges::find_if(state_->io_threads, [](const State::IoThread& each) {
+    return !each.is_working.load(std::memory_order_relaxed);
+  });
+  if (helper == state_->io_threads.end()) helper = state_->io_threads.begin() + next_io_thread();
+  if (helper->is_asked_for_help.exchange(true)) return;
+  asio::post(helper->context, [this, helper] {
+    helper->is_asked_for_help = false;
+    work_off({});
   });
 }
 

@@ -1,13 +1,15 @@
 // The loop of a real worker.
 #pragma once
 
-#include <deque>
-#include <mutex>
+#include <absl/functional/function_ref.h>
+
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "io/off_loop.h"
-#include "io/real/loop_lock.h"
+#include "io/real/combining_lock.h"
+#include "io/real/latch.h"
 #include "io/real/spare_cores.h"
 #include "io/task.h"
 
@@ -18,8 +20,9 @@ class io_context;
 namespace epocharray {
 
 /// Whoever holds this object's lock is "on the loop". Its own *I/O threads* take the lock for every
-/// socket event, disk event and timer. Any other thread may take it too, with `enter`: a checkout
-/// that needs no I/O then costs no switch of threads, and a miss sends its request itself.
+/// socket event, disk event and timer. Any other thread may take it too: a checkout that needs no
+/// I/O then costs no switch of threads, and a miss sends its request itself. A thread that finds
+/// the lock taken leaves its action to the holder, so code on the loop can't rely on its thread.
 ///
 /// The lock is held only for decisions. System calls and work on a block's bytes are *offloaded*:
 /// the thread whose turn asked for them releases the lock, runs them, and takes the lock again for
@@ -30,7 +33,7 @@ namespace epocharray {
 class RealLoop final : public Loop {
  public:
   /// Work that is cheaper in bulk, such as a system call for everything that one turn queued. A
-  /// turn is one `enter`. Use and destroy it on the loop, but don't destroy it from its own action.
+  /// turn is one hold of the lock. Use and destroy it on the loop, but not from its own action.
   class EndOfTurn : public boost::intrusive::list_base_hook<
                         boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
    public:
@@ -62,29 +65,52 @@ class RealLoop final : public Loop {
   }
   /// For a system call that others are waiting for. It goes ahead of all other work.
   void offload_call(std::shared_ptr<OffLoopWork> call) { calls_.push_back(std::move(call)); }
-  /// Has this very thread run `action` as soon as it has released the lock. It is destroyed there
-  /// too.
+  /// Has the thread that holds the lock run `action` as soon as it has released it. It is destroyed
+  /// there too.
   void after_unlock(std::function<void()> action) { after_unlock_.push_back(std::move(action)); }
 
-  /// Runs `action` on the loop, in the calling thread, and then whatever it made ready and some of
-  /// what it offloaded. Not reentrant.
+  /// Runs `action` on the loop, and then whatever it made ready. Returns or throws what the action
+  /// does. Like the two below, it may also run some offloaded work, and is not reentrant.
   template <class F>
-  decltype(auto) enter(F&& action) {
-    lock();
+  std::invoke_result_t<F&> enter(F&& action) {
+    using Result = std::invoke_result_t<F&>;
+    if (try_lock()) [[likely]] {
+      const Finally unlock([this] { leave(); });
+      return action();
+    }
+    if constexpr (std::is_void_v<Result>) {
+      delegate_and_wait(std::ref(action));
+    } else {
+      std::optional<std::tuple<Result>> result;  // A tuple may hold a reference.
+      delegate_and_wait([&] { result.emplace(action()); });
+      return std::get<0>(std::move(*result));
+    }
+  }
+  /// The same if the loop is free at once. Otherwise it returns false, and does nothing.
+  template <class F>
+  bool try_enter(F&& action) {
+    if (!try_lock()) return false;
     const Finally unlock([this] { leave(); });
-    return action();
+    action();
+    return true;
+  }
+  /// Never waits: the action runs now, or soon on another thread. It must not throw.
+  template <class F>
+  void dispatch(F action) {
+    if (!try_enter(action)) delegate(std::move(action));
   }
 
-  /// For any thread that is about to sleep until `has_ended` is set. If the host has cores to
-  /// spare, this first spins for a moment, which is often long enough. It may return before the
-  /// flag is set.
-  void spin_until(const std::atomic<bool>& has_ended);
+  /// For a thread whose dispatched action may open the latch: spins for about one turn.
+  void spin_for_turn(const Latch& latch);
+  /// For any thread that is about to sleep on the latch. If the host has cores to spare, this first
+  /// spins for a moment, which is often long enough.
+  void spin_on(const Latch& latch);
 
   /// For the real seams. Each I/O thread runs one context, and the first has the timers. Their
-  /// handlers run without the lock, and call `enter`.
+  /// handlers run without the lock, and call `dispatch` or `enter`.
   size_t io_threads() const;
   boost::asio::io_context& context(size_t io_thread = 0);
-  /// Each of them in turn. Call it on the loop.
+  /// Each of them in turn.
   size_t next_io_thread() { return io_threads_handed_out_++ % io_threads(); }
   /// Which of them the caller is, if any.
   std::optional<size_t> own_io_thread() const;
@@ -95,16 +121,21 @@ class RealLoop final : public Loop {
 
   void run(size_t io_thread);
   bool is_worth_spinning(Time now, size_t io_thread);
-  void lock() {
-    lock_.lock();
+  bool try_lock() {
+    if (!lock_.try_lock()) return false;
     Recycler::use(&recycler_);
+    return true;
   }
+  void delegate(std::function<void()> action);
+  void delegate_and_wait(absl::FunctionRef<void()> action);
   void leave();
   void finish_turn();
-  void take_work(WorkList& into);
+  void unlock(WorkList* share);
+  void work_off(WorkList work);
+  bool report(WorkList& work, bool wants_more);
   void ask_for_help();
 
-  LoopLock lock_;
+  CombiningLock lock_;
   Recycler recycler_;
   SpareCores spare_cores_;
   /// When a thread of the program last began to wait for the loop.
@@ -113,10 +144,9 @@ class RealLoop final : public Loop {
   std::unique_ptr<State> state_;
 
   WorkList calls_;
-  std::deque<std::shared_ptr<OffLoopWork>> bulk_work_;
+  WorkList bulk_work_;
   std::vector<std::function<void()>> after_unlock_;
-  size_t next_helper_ = 0;
-  size_t io_threads_handed_out_ = 0;
+  std::atomic<size_t> io_threads_handed_out_ = 0;
 };
 
 }  // namespace epocharray

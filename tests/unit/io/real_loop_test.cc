@@ -166,5 +166,56 @@ TEST_F(RealLoopTest, TimersFireWhileOtherThreadsHogTheLock) {
   EXPECT_TRUE(finishes());
 }
 
+/// The holder keeps the lock until the other thread has left both of its actions.
+TEST_F(RealLoopTest, ActionsThatFindTheLockTakenRunInOrderAndTheirOutcomeComesBack) {
+  std::jthread other;
+  Latch has_dispatched;
+  loop_.enter([&] {
+    other = std::jthread([&] {
+      EXPECT_FALSE(loop_.try_enter([] { FAIL(); }));
+      loop_.dispatch([&] { events_.push_back(2); });
+      loop_.dispatch([&] { events_.push_back(3); });
+      has_dispatched.open();
+      EXPECT_EQ(&loop_.enter([&]() -> auto& { return events_; }), &events_);
+    });
+    has_dispatched.wait();
+    std::this_thread::sleep_for(10ms);
+    events_.push_back(1);
+  });
+  other.join();
+  EXPECT_THAT(events_, ElementsAre(1, 2, 3));
+
+  loop_.enter([&] {
+    other = std::jthread([&] { EXPECT_THROW(loop_.enter([] { throw 7; }), int); });
+    std::this_thread::sleep_for(10ms);
+  });
+}
+
+/// Each burst ends with no further turn to come, so a forgotten action or callback would hang it.
+TEST(RealLoop, NothingIsForgottenWhenManyThreadsLeaveActionsAndWork) {
+  constexpr int kThreads = 4;
+  constexpr int kPiecesEach = 12;
+  RealLoop loop(3);
+  Scope tasks;
+  for (int burst = 0; burst < 2000; ++burst) {
+    Latch finished;
+    int left = kThreads * kPiecesEach;
+    const auto count = [&] {
+      if (--left == 0) loop.after_unlock([&] { finished.open(); });
+    };
+    const auto start = [&] {
+      for (int piece = 0; piece < kPiecesEach; ++piece)
+        tasks.spawn(run_off_loop(
+            loop, [] {}, count));
+    };
+    std::vector<std::jthread> threads;
+    for (int index = 0; index < kThreads; ++index) {
+      threads.emplace_back([&, index] { index % 2 ? loop.dispatch(start) : loop.enter(start); });
+    }
+    const Time deadline = loop.now() + 60s;
+    while (!finished.wait_for(1s)) ASSERT_LT(loop.now(), deadline) << "in burst " << burst;
+  }
+}
+
 }  // namespace
 }  // namespace epocharray

@@ -173,7 +173,7 @@ auto Socket::make_handler(Event event, std::function<void()> callback) {
   EA_CHECK(!waiters_[index]);
   waiters_[index] = std::move(callback);
   return [&loop = loop_, weak = weak_from_this(), index](boost::system::error_code = {}) {
-    loop.enter([&] {
+    loop.dispatch([weak, index] {
       std::function<void()> waiter;
       if (const auto socket = weak.lock()) waiter = std::exchange(socket->waiters_[index], nullptr);
       if (waiter) waiter();

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "io/loop.h"
+
+namespace epocharray {
+
+/// Lets one thread wait until another opens it. Unlike std::latch it has a timed wait, it makes no
+/// system call for a waiter that is only spinning, and the waiter may destroy it as soon as it has
+/// seen it open.
+class Latch {
+ public:
+  void open();
+  bool is_open() const { return state_.load(std::memory_order_acquire) == kOpen; }
+
+  /// These two return `is_open`, and the second may do so early.
+  bool spin_for(Duration limit) const;
+  bool wait_for(Duration limit);
+  void wait();
+
+ private:
+  enum : uint32_t { kClosed, kSleptOn, kOpen };
+  std::atomic<uint32_t> state_ = kClosed;
+};
+
+/// One step of a busy wait.
+inline void relax_cpu() {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#elif defined(__aarch64__)
+  asm volatile("yield");
+#endif
+}
+
+}  // namespace epocharray

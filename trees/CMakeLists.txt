@@ -45,7 +45,7 @@ endforeach()
 # third party's headers.
 set(installed_headers
     generate.h load.h memory_tree.h motion.h node.h pair_counts.h point.h point_set.h sweep.h
-    point_results.h shuffle.h space.h traversal.h tree.h sort/plan_layout.h
+    point_results.h shuffle.h space.h traversal.h tree.h sort/plan_layout.h stored/description.h
     passes/arrays.h passes/pass.h passes/thread_scratch.h
     components.h sorted_records.h tiles.h memory/disjoint_sets.h
     knn/knn.h knn/search.h pairs/counts.h pairs/matches.h fof/fof.h
@@ -57,7 +57,7 @@ set(installed_headers
     integers.h memory/planes.h memory/sources.h passes/layout.h passes/schedule.h
     passes/offsets.h stored/buckets.h stored/node_array.h stored/point_columns.h
     simd/instruction_set.h
-    gravity/indices.h gravity/kernels.h gravity/multipole.h gravity/settings.h
+    gravity/expansion.h gravity/leapfrog.h gravity/indices.h gravity/kernels.h gravity/multipole.h gravity/settings.h
     tables/table.h files/column_choice.h files/partial_file.h files/point_decoder.h
     files/row_shuffle.h)
 include(GNUInstallDirs)

@@ -32,13 +32,15 @@ enum class Then { rebuild, settle };
 struct Step {
   double dt = 0;  ///< How long the points drift.
   Then then = Then::rebuild;
-  /// The `dt` of the following step, if a rebuild will follow that too. See `build_tree`.
+  /// The `dt` of the following step, if a rebuild will follow that too. See `build_tree`. It
+  /// need only be a guess.
   std::optional<double> next_dt = std::nullopt;
   /// How many bytes of each point the kick fills for the first time. The disks need room for them.
   std::uint32_t filled_bytes = 0;
 };
 
-/// A pass in which every point gets a new velocity, and drifts with it. It consumes the tree: from
+/// A pass in which every point gets a new velocity, and drifts with it, around the box if
+/// space is periodic. It consumes the tree: from
 /// its start only the nodes and the SourcePoints can be read, and those until the Motion is used.
 /// If a point would get a coordinate that is not usable, it drops the tree and throws UnusableRow.
 Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, const Step& step,

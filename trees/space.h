@@ -95,4 +95,10 @@ class Space {
   Position lengths_{kInfinity, kInfinity, kInfinity};
 };
 
+/// A point that leaves a periodic box comes back in through the opposite face.
+inline void drift(Point& point, double dt, const Space& space) {
+  drift(point, dt);
+  if (space.periodic()) point.position = space.wrap(point.position);
+}
+
 }  // namespace epocharray::trees

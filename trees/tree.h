@@ -33,6 +33,8 @@ struct Tree {
   void drop() const;
   /// The same but for the planes between the buckets, which the next tree takes over.
   void drop_all_but_planes() const;
+  /// Collective. The next step will take two passes.
+  void drop_migration();
 };
 
 /// Throws UsageError unless the points of the one can be compared with those of the other.

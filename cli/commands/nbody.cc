@@ -22,85 +22,120 @@ struct Options {
 
 double length(const std::array<double, 3>& v) { return std::hypot(v[0], v[1], v[2]); }
 
-/// As a share of the first energy, unless that is 0.
-double energy_change(const Totals& first, const Totals& now) {
-  return (now.energy() - first.energy()) / (first.energy() == 0 ? 1 : std::abs(first.energy()));
-}
-
-std::string describe(const Totals& first, const Totals& now) {
+std::string describe(const Totals& now, bool is_comoving) {
+  if (is_comoving) {
+    return fmt::format(
+        "step {}, redshift {:.6g}, a = {:.6g}: kinetic {:.7g}, potential {:.7g} (error of the "
+        "cosmic energy equation {:+.1e})",
+        now.step, 1 / now.time - 1, now.time, now.kinetic, now.potential, now.energy_change);
+  }
   return fmt::format(
       "step {}, time {:g}: energy {:.7g} (change {:+.1e}), kinetic {:.7g}, potential {:.7g}, "
       "momentum {:.4g}, angular momentum {:.4g}",
-      now.step, now.time, now.energy(), energy_change(first, now), now.kinetic, now.potential,
+      now.step, now.time, now.energy(), now.energy_change, now.kinetic, now.potential,
       length(now.momentum), length(now.angular_momentum));
 }
 
-nlohmann::ordered_json json_of(const Totals& totals) {
-  return {{"step", totals.step},
-          {"time", totals.time},
-          {"energy", totals.energy()},
-          {"kinetic", totals.kinetic},
-          {"potential", totals.potential},
-          {"momentum", totals.momentum},
-          {"angular_momentum", totals.angular_momentum}};
+nlohmann::ordered_json json_of(const Totals& totals, bool is_comoving) {
+  nlohmann::ordered_json all{{"step", totals.step},
+                             {"time", totals.time},
+                             {"dt", totals.dt},
+                             {"energy", totals.energy()},
+                             {"energy_change", totals.energy_change},
+                             {"kinetic", totals.kinetic},
+                             {"potential", totals.potential},
+                             {"momentum", totals.momentum},
+                             {"angular_momentum", totals.angular_momentum}};
+  if (is_comoving) all["redshift"] = 1 / totals.time - 1;
+  return all;
 }
 
 int run(const Options& options) {
   NbodyTask task = options.task;
   Job job = Job::join();
-  Totals first, last;
-  double worst_change = 0;
-  task.simulation.report = [&](const Totals& totals) {
-    if (totals.step == 0) first = totals;
-    last = totals;
-    worst_change = std::max(worst_change, std::abs(energy_change(first, last)));
-    print_once(job, describe(first, last));
+  task.keeps_bodies = true;
+  task.report = [&](const Totals& now, bool is_comoving) {
+    print_once(job, describe(now, is_comoving));
   };
   task.input.explain = [&](const std::string& line) { print_once(job, line); };
-  const auto [rows, constant] = run_nbody(job, task);
+  const NbodyOutcome outcome = run_nbody(job, task);
 
-  const nlohmann::ordered_json figures{{"points", rows},
-                                       {"G", constant},
-                                       {"first", json_of(first)},
-                                       {"last", json_of(last)},
-                                       {"worst_energy_change", worst_change}};
-  report_result(options.json ? figures.dump()
-                             : fmt::format("{} points took {} steps; the energy changed by {:.1e} "
-                                           "at most",
-                                           rows, last.step, worst_change));
+  const nlohmann::ordered_json figures{{"points", outcome.rows},
+                                       {"skipped_rows", outcome.skipped_rows},
+                                       {"G", outcome.gravitational_constant},
+                                       {"first", json_of(outcome.first, outcome.is_comoving)},
+                                       {"last", json_of(outcome.last, outcome.is_comoving)},
+                                       {"worst_energy_change", outcome.worst_energy_change}};
+  report_result(options.json
+                    ? figures.dump()
+                    : fmt::format("{} points took {} steps; the energy was off by {:.1e} "
+                                  "at most",
+                                  outcome.rows, outcome.last.step, outcome.worst_energy_change));
   return 0;
+}
+
+void add_force_options(CLI::App& app, NbodyTask& task) {
+  app.add_option(
+      "--G", task.gravitational_constant,
+      "The gravitational constant; by default from the input's units, or 1 if it has none");
+  app.add_option("--softening", task.softening,
+                 "The Plummer-equivalent length, or one for each kind of particle; by default the "
+                 "header's, or else 0")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  app.add_option(
+         "--kernel", task.kernel,
+         "The spline is Newtonian from 2.8 lengths; it is the default for a header's lengths")
+      ->type_name("plummer|spline");
+  app.add_option("--accuracy", task.accuracy,
+                 "The rms relative error that forces may have, from 1e-5 to 0.1. It does not hold "
+                 "for a point whose pulls cancel almost exactly, as at the centre of a lattice")
+      ->capture_default_str();
+}
+
+void add_step_options(CLI::App& app, NbodyTask& task) {
+  app.add_option("--steps", task.steps,
+                 "Leapfrog steps, 1 if no end is given; 0 only reports the energy")
+      ->check(not_negative());
+  app.add_option("--until", task.until, "The time at which to end");
+  app.add_option("--to-redshift", task.to_redshift, "The redshift at which a comoving run ends");
+  app.add_option(
+      "--dt", task.dt,
+      "The length of a step, in ln a if comoving; by default the accelerations choose each");
+  app.add_option("--step-accuracy", task.step_accuracy,
+                 "A chosen step is the least sqrt(2 x this x softening / acceleration)")
+      ->capture_default_str();
+  app.add_flag("--static", task.is_static,
+               "Space does not expand, although the header has a cosmology");
 }
 
 }  // namespace
 
 Action define_nbody(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  gravity::Simulation& simulation = options->task.simulation;
-  add_point_options(app, options->task.bodies, options->task.input);
-  add_dynamics_options(app, options->task.bodies.columns);
-  app.add_option("-o,--output", options->task.output.name,
+  NbodyTask& task = options->task;
+  add_point_options(app, task.bodies, task.input);
+  add_dynamics_options(app, task.bodies.columns);
+  add_force_options(app, task);
+  add_step_options(app, task);
+  app.add_option("-o,--output", task.output.name,
                  "A .h5, .npy, .fits or .csv file for the final points");
-  app.add_option(
-      "--G", options->task.gravitational_constant,
-      "The gravitational constant; by default from the input's units, or 1 if it has none");
-  app.add_option("--steps", simulation.steps, "Leapfrog steps; 0 only reports the energy")
-      ->check(not_negative())
-      ->capture_default_str();
-  app.add_option("--dt", simulation.dt, "The length of a step");
-  app.add_option("--softening", simulation.settings.softening, "Plummer's softening length")
-      ->capture_default_str();
-  app.add_option("--accuracy", simulation.settings.accuracy,
-                 "The rms relative error that forces may have, from 1e-5 to 0.1. It does not hold "
-                 "for a point whose pulls cancel almost exactly, as at the centre of a lattice")
-      ->capture_default_str();
+  app.add_option("--snapshot-every", task.snapshot_every,
+                 "Also write OUTPUT_STEP.EXT after every so many steps")
+      ->check(not_negative());
+  app.add_flag("--forces", task.with_forces,
+               "Add `acceleration` and `potential` to what is written");
   app.add_flag("--json", options->json, "End with the first and last totals as one line of JSON");
   app.footer(
-      "It says which columns and which G it uses, and prints energy and momentum after each step.\n"
-      "The output has `id`, `position`, `velocity` and `mass`, in the input's order and all at\n"
-      "the final time, so it can be the input of another run. An id is a row's number, from 0,\n"
-      "whatever ids the input has. Velocities and masses are float32.\n\n"
+      "It says which columns and which G it uses, and prints the energy after each step. A "
+      "periodic\n"
+      "snapshot with a cosmology takes comoving steps. The output has the bodies in the input's\n"
+      "order and all at the final time, so another run can go on from it. A run with --dir can be\n"
+      "resumed, also with more steps or a later end. Velocities and masses are float32.\n\n"
       "Example: epocharray generate plummer -n 100000 -o sphere.npy\n"
-      "         epocharray nbody sphere.npy --steps 200 --dt 0.015625 --softening 0.02 -o end.npy");
+      "         epocharray nbody sphere.npy --until 3 --softening 0.02 -o end.npy\n"
+      "         epocharray nbody ics.hdf5 --to-redshift 0 --softening 40 --snapshot-every 200 -o "
+      "z0.hdf5");
   return worker_program(app, {.takes_whole_host = true}, [options] { return run(*options); });
 }
 

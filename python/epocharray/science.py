@@ -104,6 +104,12 @@ class Totals(NamedTuple):
     potential: float
     momentum: Sequence[float]
     angular_momentum: Sequence[float]
+    dt: float = 0
+    """The length of the last step."""
+    energy_change: float = 0
+    """The relative error of the energy so far."""
+    redshift: Optional[float] = None
+    """Of a comoving run, whose `time` is the scale factor."""
 
     @property
     def energy(self) -> float:
@@ -129,8 +135,12 @@ def nbody(bodies: Any, *, steps: Optional[int] = None, dt: Any = None, softening
     every body. `G` by default follows from the input's units, and is 1 if that has none. See
     help(epocharray.science) for what the bodies may be, and for the other options.
 
+    The run ends after `steps`, or at the time `until`, or at `to_redshift` if the bodies are a
+    cosmological snapshot. Without `dt`, the accelerations choose the steps. docs/nbody.md has more.
+
     With a job it returns the Totals before and after each step, and the bodies go only to `output`.
-    `report` is then called on every worker as the totals become known.
+    `report` is then called on every worker as the totals become known. A worker that was restarted or
+    left out may miss some steps, but never the first and the last.
     """
     history: list[Totals] = []
 

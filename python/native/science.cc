@@ -55,11 +55,14 @@ py::dict fof(Session& session, const py::dict& keywords) {
   return py::dict("groups"_a = session.call([&](Job& job) { return run_fof(job, task); }).groups);
 }
 
-void report_totals(const py::function& report, const gravity::Totals& now) {
+void report_totals(const py::function& report, const gravity::Totals& now, bool is_comoving) {
   const py::gil_scoped_acquire gil;
-  call_back(report, py::dict("step"_a = now.step, "time"_a = now.time, "kinetic"_a = now.kinetic,
-                             "potential"_a = now.potential, "momentum"_a = now.momentum,
-                             "angular_momentum"_a = now.angular_momentum));
+  const py::dict figures("step"_a = now.step, "time"_a = now.time, "kinetic"_a = now.kinetic,
+                         "potential"_a = now.potential, "momentum"_a = now.momentum,
+                         "angular_momentum"_a = now.angular_momentum, "dt"_a = now.dt,
+                         "energy_change"_a = now.energy_change);
+  if (is_comoving) figures["redshift"] = 1 / now.time - 1;
+  call_back(report, figures);
 }
 
 py::dict nbody(Session& session, const py::dict& keywords) {
@@ -69,14 +72,23 @@ py::dict nbody(Session& session, const py::dict& keywords) {
   task.input = options.input();
   task.output = options.output();
   options.take("G", task.gravitational_constant);
-  options.take("steps", task.simulation.steps);
-  options.take("dt", task.simulation.dt);
-  options.take("softening", task.simulation.settings.softening);
-  options.take("accuracy", task.simulation.settings.accuracy);
+  options.take("softening", task.softening);
+  options.take("kernel", task.kernel);
+  options.take("accuracy", task.accuracy);
+  options.take("static", task.is_static);
+  options.take("steps", task.steps);
+  options.take("until", task.until);
+  options.take("to_redshift", task.to_redshift);
+  options.take("dt", task.dt);
+  options.take("step_accuracy", task.step_accuracy);
+  options.take("snapshot_every", task.snapshot_every);
+  options.take("forces", task.with_forces);
   py::function report;
   options.take("report", report);
   options.finish();
-  task.simulation.report = [&](const gravity::Totals& now) { report_totals(report, now); };
+  task.report = [&](const gravity::Totals& now, bool is_comoving) {
+    report_totals(report, now, is_comoving);
+  };
   return py::dict("points"_a = session.call([&](Job& job) { return run_nbody(job, task); }).rows);
 }
 

@@ -66,6 +66,7 @@ Json list_store(const LastCommit& commit) {
   return {{"store", fmt::format("{:016x}", ledger.store())},
           {"epoch", ledger.commit_epoch()},
           {"saved_phases", metadata.phases_saved_by(ledger.run())},
+          {"saved_phase_bytes", metadata.bytes_saved_by(ledger.run())},
           {"block_bytes", ledger.block_bytes()},
           {"copies", ledger.copies()},
           {"workers", ledger.seats_size()},

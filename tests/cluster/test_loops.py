@@ -7,6 +7,7 @@ import signal
 
 import pytest
 
+from harness import SANITIZED
 from programs import KIB, MIB
 
 
@@ -23,8 +24,8 @@ def test_a_replacement_starts_at_the_last_saved_state(make_store):
 
 @pytest.mark.sanitize
 def test_a_paused_worker_leaves_a_step_that_the_others_have_forgotten(make_store):
-    job = make_store().run("Driven.Loop", "--failure-timeout", 2, steps=12, step=5,
-                           signal=int(signal.SIGSTOP))
+    timeout = () if SANITIZED else ("--failure-timeout", 2)  # Under a sanitizer the store has its own.
+    job = make_store().run("Driven.Loop", *timeout, steps=12, step=5, signal=int(signal.SIGSTOP))
     job.wait_for_output("took step 20 with 3 workers")
     os.kill(int(re.search(r"victim (\d+)", job.stdout)[1]), signal.SIGCONT)
     job.succeeds()

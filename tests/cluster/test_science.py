@@ -194,8 +194,7 @@ def test_a_box_makes_space_periodic_unless_it_is_open(nearest, first_totals, ref
     assert_allclose(nearest("snap.hdf5:PartType1/Coordinates"), periodic)
     np.save(folder / "plain.npy", POSITION + [1, -1, 4])
     assert_allclose(nearest("plain.npy", "--reference", "snap.hdf5"), 0, atol=1e-14)
-    refused("--open", "nbody", "snap.hdf5", "--steps", 0)
-    assert not list(folder.glob("out.*"))
+    assert first_totals("snap.hdf5")["potential"] != pytest.approx(GADGET_G * potential_energy(), rel=0.1)
     assert_allclose(nearest("snap.hdf5", "--open"), nearest_in_space(POSITION))
     assert_energies(first_totals("snap.hdf5", "--open"), GADGET_G)
 

@@ -2,8 +2,6 @@
 
 #include <cstring>
 
-#include "base/check.h"
-
 namespace epocharray::trees {
 namespace {
 
@@ -33,10 +31,10 @@ std::size_t BodyOutput::body_bytes() const {
   return with_forces_ ? sizeof(Body) : offsetof(Body, acceleration);
 }
 
-void BodyOutput::write(const Tree& tree, const Complete& complete) const {
+PassResults BodyOutput::write(const Tree& tree, const Complete& complete) const {
   const std::size_t bytes = body_bytes();
   RowShuffle by_row(job_, "_bodies.by_row", tree, bytes);
-  by_row.finish(sweep(job_, "collect the bodies", tree, [&](const Batch& batch) {
+  PassResults results = sweep(job_, "collect the bodies", tree, [&](const Batch& batch) {
     std::vector<Body> bodies;
     for (const Point& point : batch.points)
       bodies.push_back({point.position, point.velocity, point.mass});
@@ -45,14 +43,10 @@ void BodyOutput::write(const Tree& tree, const Complete& complete) const {
     for (std::size_t i = 0; i < bodies.size(); ++i)
       std::memmove(&packed[i * bytes], &bodies[i], bytes);
     by_row.add(batch, packed);
-  }));
+  });
+  by_row.finish(results);
   write_rows(by_row);
-}
-
-void BodyOutput::write(const PointSet& points) const {
-  EA_CHECK(!with_forces_);
-  RowShuffle by_row(job_, points.points, points.layout);
-  write_rows(by_row);
+  return results;
 }
 
 void BodyOutput::write_rows(RowShuffle& by_row) const {

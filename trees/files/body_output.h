@@ -30,10 +30,8 @@ class BodyOutput {
              const TableHeader& header, bool with_forces = false);
 
   /// Collective. Writes all rows by a sweep, which leaves the tree as it is, and gives the file its
-  /// name. `complete` may convert the velocities, and add the forces.
-  void write(const Tree& tree, const Complete& complete = nullptr) const;
-  /// The same from a set, which is consumed. It has no forces.
-  void write(const PointSet& points) const;
+  /// name. `complete` may convert the velocities, and add the forces. Returns the sweep's results.
+  PassResults write(const Tree& tree, const Complete& complete = nullptr) const;
   /// Collective. Removes the partial file.
   void abandon() const { output_.abandon(); }
 

@@ -89,17 +89,20 @@ void PartialFile::publish() const {
     File(folder_of(name_), O_RDONLY).sync();
   });
   const bool was_replayed = job_.epoch() == epoch_before;
-  if (!was_replayed) return;
-  const File folder(folder_of(name_), O_RDONLY);  // NFS then forgets that the name was missing.
-  if (!fs::exists(name_)) {
-    throw UsageError(
-        name_ +
-        ": the run that this one continues wrote it, but it is gone: start again without --resume");
-  }
+  if (was_replayed) check_still_exists(name_);
 }
 
 void PartialFile::remove() const {
   on_one_worker(job_, "remove the output", [&](Phase&) { fs::remove(path_); });
+}
+
+void check_still_exists(const std::string& name) {
+  const File folder(folder_of(name), O_RDONLY);  // NFS then forgets that the name was missing.
+  if (!fs::exists(name)) {
+    throw UsageError(
+        name +
+        ": the run that this one continues wrote it, but it is gone: start again without --resume");
+  }
 }
 
 }  // namespace epocharray::trees

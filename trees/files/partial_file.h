@@ -43,4 +43,7 @@ class PartialFile {
   std::vector<Placement> places_;
 };
 
+/// For an output whose writing was replayed. Throws UsageError if it has been removed since.
+void check_still_exists(const std::string& name);
+
 }  // namespace epocharray::trees

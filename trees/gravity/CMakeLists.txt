@@ -6,5 +6,5 @@ ea_trees_library(gravity_kernels FAST
   DEPENDS ea_tree_memory Boost::headers fmt::fmt)
 
 ea_trees_library(gravity
-  SOURCES simulation.cc tree_forces.cc
+  SOURCES expansion.cc leapfrog.cc simulation.cc tree_forces.cc
   DEPENDS ea_gravity_kernels ea_tree_motion absl::cleanup fmt::fmt)

@@ -1,78 +1,79 @@
 #include "trees/gravity/simulation.h"
 
-#include <fmt/format.h>
-
 #include <cmath>
 
-#include "epocharray/errors.hpp"
 #include "trees/gravity/tree_forces.h"
+#include "trees/memory_tree.h"
 #include "trees/motion.h"
+#include "trees/passes/arrays.h"
+#include "trees/stored/description.h"
+#include "trees/stored/unusable.h"
 
 namespace epocharray::trees::gravity {
 namespace {
 
 constexpr char kSums[] = "gravity.totals";
-enum Sum { kKinetic, kPotential, kMomentum, kSpin = kMomentum + 3, kSumCount = kSpin + 3 };
+constexpr char kSteepest[] = "gravity.steepest";
+/// A saved tree has no migration, so the step after each saving takes two passes.
+constexpr int kStepsPerAdvance = 16;
+/// Steps in memory are saved after so many points have taken one, which is about a second.
+constexpr std::uint64_t kPointStepsPerPhase = 1 << 20;
+constexpr std::uint64_t kMostStepsPerPhase = 4096;
 
-/// How long the forces of one pass act before the positions' time, and after it.
-struct Kicks {
-  double closing_dt;
-  double opening_dt;
-};
-
-void kick(const Batch& batch, std::span<const Force> forces, Kicks kicks, double constant,
-          std::span<ActivePoint> active) {
-  std::array<double, kSumCount> sums{};
-  for (auto& [i, state] : active) {
-    const Point& point = batch.points[i];
-    std::array<double, 3> now;
-    for (int axis = 0; axis < 3; ++axis) {
-      const double acceleration = constant * forces[i].acceleration[axis];
-      now[axis] = state.velocity[axis] + acceleration * kicks.closing_dt;
-      state.velocity[axis] = static_cast<float>(now[axis] + acceleration * kicks.opening_dt);
-    }
-    for (int axis = 0; axis < 3; ++axis) {
-      const int j = (axis + 1) % 3, k = (axis + 2) % 3;
-      sums[kKinetic] += point.mass * now[axis] * now[axis] / 2;
-      sums[kMomentum + axis] += point.mass * now[axis];
-      sums[kSpin + axis] += point.mass * (point.position[j] * now[k] - point.position[k] * now[j]);
-    }
-    sums[kPotential] += constant * point.mass * forces[i].potential / 2;  // Each pair counts twice.
-  }
-  if (!std::isfinite(sums[kKinetic] + sums[kPotential])) {
+void check_finite(const Sums& sums) {
+  if (!std::isfinite(sums.values[Sums::kKinetic] + sums.values[Sums::kPotential])) {
     throw UsageError("a force is too large for float32: choose other units, or a softening");
   }
-  batch.phase.reduce(kSums, Reduce::sum, sums);
 }
 
-Totals totals_of(const Motion& motion, std::uint64_t step, double dt) {
-  std::vector<double> sums = motion.results.reals(kSums, Reduce::sum);
-  sums.resize(kSumCount);
-  return {step,
-          step * dt,
-          sums[kKinetic],
-          sums[kPotential],
-          {sums[kMomentum], sums[kMomentum + 1], sums[kMomentum + 2]},
-          {sums[kSpin], sums[kSpin + 1], sums[kSpin + 2]}};
+void contribute(const Phase& phase, const Sums& sums) {
+  check_finite(sums);
+  phase.reduce(kSums, Reduce::sum, sums.values);
+  phase.max(kSteepest, sums.steepest);
 }
 
-/// The drift after step `step`, if the points will be sorted again after it. The last pass only
-/// closes its step.
-std::optional<double> drift_after(const Simulation& simulation, std::uint64_t step) {
-  return step < simulation.steps ? std::optional(simulation.dt) : std::nullopt;
+Sums sums_in(const PassResults& results) {
+  Sums sums{.steepest = results.real(kSteepest, Reduce::max)};
+  std::ranges::copy(results.reals(kSums, Reduce::sum), sums.values.begin());
+  return sums;
 }
 
-/// The pass that closes step `step`, unless that is 0, and opens the next, if there is one.
-Motion advance(Job& job, const Tree& tree, const Simulation& simulation, std::uint64_t step) {
-  const std::optional<double> dt = drift_after(simulation, step);
-  const Kicks kicks{step == 0 ? 0 : simulation.dt / 2, dt.value_or(0) / 2};
-  TreeForces forces(job, tree, simulation.settings);
-  return kick_and_drift(
-      job, fmt::format("gravity {}", step), tree,
-      {dt.value_or(0), dt ? Then::rebuild : Then::settle, drift_after(simulation, step + 1)},
-      [&](const Batch& batch, std::span<ActivePoint> active) {
-        kick(batch, forces.of(batch), kicks, simulation.gravitational_constant, active);
-      });
+/// Kicks and drifts the points, and leaves them in another order. `memory` is for the solver.
+Sums step_in_memory(std::vector<Point>& points, const Tree& stored, const Leapfrog& leapfrog,
+                    const Leapfrog::Step& step, std::span<std::byte> memory) {
+  const Settings settings = leapfrog.settings();
+  MemoryTree tree(points, stored.shape, 1, stored.space);
+  std::vector<Force> forces(points.size());
+  Solver(tree, settings, stored.space, instruction_sets().back(), memory)
+      .evaluate({0, points.size()}, forces);
+  Sums sums;
+  for (std::size_t i = 0; i < points.size(); ++i) {
+    Point& point = points[i] = tree.points()[i];
+    point.velocity = Leapfrog::kicked(leapfrog.measure(point, forces[i], settings, sums), step);
+    drift(point, step.drift, stored.space);
+  }
+  check_finite(sums);
+  return sums;
+}
+
+/// Gathers the Sums of each step, from which every worker can follow the `leapfrog`.
+void steps_in_memory(Phase& phase, const Tree& tree, Leapfrog leapfrog, const Goal& goal,
+                     const Array<Point>& moved) {
+  std::vector<Point> points(tree.layout.points);
+  tree.get(0, points);
+  const auto memory = std::make_unique_for_overwrite<std::byte[]>(Solver::memory_bytes());
+  const std::uint64_t most =
+      std::clamp<std::uint64_t>(kPointStepsPerPhase / (points.size() + 1), 1, kMostStepsPerPhase);
+  for (std::uint64_t taken = 0; taken < most && !leapfrog.has_reached(goal); ++taken) {
+    const Leapfrog::Step step = leapfrog.next_step(goal);
+    const Sums sums =
+        step_in_memory(points, tree, leapfrog, step, {memory.get(), Solver::memory_bytes()});
+    phase.gather(kSums, taken, sums);
+    leapfrog.pass(step, sums);
+    const auto lost = std::ranges::find_if_not(points, is_usable, &Point::position);
+    if (lost != points.end() && report_unusable(phase, lost->id, {&*lost, 1})) return;
+  }
+  moved.put(0, points);
 }
 
 }  // namespace
@@ -82,14 +83,120 @@ bool is_physical(const Point& point) {
          std::ranges::all_of(point.velocity, [](float v) { return std::isfinite(v); });
 }
 
-PointSet simulate(Job& job, LoadedPoints points, const Simulation& simulation) {
-  Tree tree = build_tree(job, std::move(points), tree_shape(), drift_after(simulation, 0));
-  for (std::uint64_t step = 0;; ++step) {
-    const Motion motion = advance(job, tree, simulation, step);
-    if (simulation.report) simulation.report(totals_of(motion, step, simulation.dt));
-    if (step == simulation.steps) return settle(job, motion);
-    tree = rebuild(job, motion);
+Simulation::Simulation(Job& job, LoadedPoints points, const Physics& physics, Report report)
+    : job_(job),
+      physics_(physics),
+      report_(std::move(report)),
+      leapfrog_(physics),
+      loaded_(std::move(points)) {}
+
+const Tree& Simulation::tree() {
+  if (!tree_) tree_ = build_tree(job_, std::move(loaded_), tree_shape());
+  return *tree_;
+}
+
+void Simulation::advance(const Goal& goal) {
+  if (leapfrog_.needs_forces()) measure();
+  if (!tree_) {
+    tree_ = build_tree(job_, std::move(loaded_), tree_shape(), leapfrog_.next_step(goal).drift);
   }
+  if (tree_->buckets.count() == 1) return advance_in_memory(goal);
+  for (int left = kStepsPerAdvance; left > 0 && !leapfrog_.has_reached(goal); --left) {
+    step(goal, left > 1);
+  }
+  tree_->drop_migration();
+}
+
+void Simulation::step(const Goal& goal, bool is_followed) {
+  const Leapfrog::Step step = leapfrog_.next_step(goal);
+  Leapfrog after = leapfrog_;
+  after.pass(step);
+  Step plan{step.drift};
+  if (is_followed && !after.has_reached(goal)) plan.next_dt = after.next_step(goal).drift;
+
+  const Motion motion = [&] {  // The solvers give their memory back before the rebuild.
+    const Settings settings = leapfrog_.settings();
+    TreeForces solvers(job_, *tree_, settings);
+    return kick_and_drift(
+        job_, "gravity", *tree_, plan, [&](const Batch& batch, std::span<ActivePoint> active) {
+          const std::span<const Force> forces = solvers.of(batch);
+          Sums sums;
+          for (auto& [i, state] : active) {
+            state.velocity = Leapfrog::kicked(
+                leapfrog_.measure(batch.points[i], forces[i], settings, sums), step);
+          }
+          contribute(batch.phase, sums);
+        });
+  }();
+  const Sums sums = sums_in(motion.results);
+  note(sums);
+  leapfrog_.pass(step, sums);
+  tree_ = rebuild(job_, motion);
+}
+
+/// One thread would do all the work of a single bucket anyway. A step then costs less than its
+/// syncs, so that thread takes many in one phase.
+void Simulation::advance_in_memory(const Goal& goal) {
+  const Tree& tree = *tree_;
+  const PointSet moved{tree.name, tree.layout,
+                       fresh_array<Point>(job_, tree.name + ".moved", tree.layout.points),
+                       tree.space};
+  const Results results = job_.phase("gravity", [&](Phase& phase) {
+    phase.for_each(
+        1, [&](std::uint64_t) { steps_in_memory(phase, tree, leapfrog_, goal, moved.points); });
+  });
+  job_.phase("drop the old " + tree.name, [&](Phase&) { tree.drop(); });
+  throw_if_unusable({{results}}, "after gravity", [&] { moved.drop(); });
+  for (const Sums& sums : results.gathered<Sums>(kSums)) {
+    const Leapfrog::Step step = leapfrog_.next_step(goal);
+    note(sums);
+    leapfrog_.pass(step, sums);
+  }
+  tree_ = build_tree(job_, load_points(job_, moved), tree.shape);
+}
+
+void Simulation::measure(const std::function<PassResults(const Probe& probe)>& sweep_with) {
+  const Settings settings = leapfrog_.settings();
+  TreeForces solvers(job_, tree(), settings);
+  const Probe probe = [&](const Batch& batch) {
+    const std::span<const Force> forces = solvers.of(batch);
+    std::vector<Measured> all(forces.size());
+    Sums sums;
+    for (std::size_t i = 0; i < all.size(); ++i) {
+      all[i] = leapfrog_.measure(batch.points[i], forces[i], settings, sums);
+    }
+    contribute(batch.phase, sums);
+    return all;
+  };
+  note(sums_in(sweep_with ? sweep_with(probe) : sweep(job_, "gravity", tree(), probe)));
+}
+
+void Simulation::note(const Sums& sums) {
+  if (leapfrog_.note(sums)) report(leapfrog_.state().last);
+}
+
+void Simulation::report(const Totals& totals) {
+  if (reported_step_ && *reported_step_ >= totals.step) return;
+  reported_step_ = totals.step;
+  if (report_) report_(totals);
+}
+
+std::string Simulation::save() const {
+  const std::string state(reinterpret_cast<const char*>(&leapfrog_.state()),
+                          sizeof(Leapfrog::State));
+  return tree_ ? state + description_of(*tree_) : state;
+}
+
+void Simulation::restore(const std::string& saved) {
+  Leapfrog::State state;
+  saved.copy(reinterpret_cast<char*>(&state), sizeof state);
+  leapfrog_ = Leapfrog(physics_, state);
+  if (saved.size() > sizeof state) {
+    tree_ = tree_described_by(job_, saved.substr(sizeof state), tree_shape().summarizer);
+  }
+  if (!state.has_totals) return;
+  report(state.first);
+  report(state.last);
 }
 
 }  // namespace epocharray::trees::gravity

@@ -1,41 +1,61 @@
-// Leapfrog steps of points that attract each other.
+// Leapfrog steps of points that attract each other, on a tree in the store.
 #pragma once
 
-#include "trees/gravity/settings.h"
-#include "trees/load.h"
+#include "trees/gravity/leapfrog.h"
+#include "trees/sweep.h"
 
 namespace epocharray::trees::gravity {
-
-/// The sums over all points at one time, which a perfect integration would conserve.
-struct Totals {
-  std::uint64_t step = 0;  ///< How many have been taken.
-  double time = 0;
-  double kinetic = 0;
-  double potential = 0;
-  std::array<double, 3> momentum{};
-  std::array<double, 3> angular_momentum{};  ///< About the origin.
-
-  double energy() const { return kinetic + potential; }
-};
-
-struct Simulation {
-  Settings settings;
-  std::uint64_t steps = 1;
-  double dt = 0;  ///< Negative to go back in time.
-  /// Called on every worker, between phases: at the start, and after each step. A worker that
-  /// replays the program gets the same values.
-  std::function<void(const Totals& totals)> report = nullptr;
-  double gravitational_constant = 1;
-};
 
 /// Whether a point has a mass and a velocity that can be worked with.
 bool is_physical(const Point& point);
 
-/// Collective. Takes kick-drift-kick steps, and returns the points with their positions and
-/// velocities at the same, final time. `points` are consumed, and must all be physical.
+/// It is made to be the state of a `Job::loop`:
 ///
-/// The closing kick of a step and the opening kick of the next use the same forces, so they are
-/// one pass. The points are rewritten once for each step, by the sort that follows it.
-PointSet simulate(Job& job, LoadedPoints points, const Simulation& simulation);
+///     Simulation simulation(job, load_points(...), physics);
+///     job.loop("run", {[&] { return simulation.save(); },
+///                      [&](const std::string& saved) { simulation.restore(saved); },
+///                      [&] { return !simulation.leapfrog().has_reached(goal); },
+///                      [&] { simulation.advance(goal); }});
+///
+/// The functions that are not const are collective, but for `restore`.
+class Simulation {
+ public:
+  /// Called on every worker, between phases, for the start and for each step. One that restores a
+  /// later state is told of the start and of that state, and misses the steps between.
+  using Report = std::function<void(const Totals& totals)>;
+  /// In a sweep over `tree()`: the batch's points at the time of their positions.
+  using Probe = std::function<std::vector<Measured>(const Batch& batch)>;
+
+  /// `points` are consumed, and must all be physical. `physics` must outlive it.
+  Simulation(Job& job, LoadedPoints points, const Physics& physics, Report report = nullptr);
+
+  const Leapfrog& leapfrog() const { return leapfrog_; }
+  /// The velocities in it lack the closing kick of the last step.
+  const Tree& tree();
+
+  /// Takes some steps towards the goal, which must not have been reached. They are as many as a
+  /// replacement worker can be expected to replay.
+  void advance(const Goal& goal);
+  /// Computes the forces, and so the totals, at the present time. It changes no point. `sweep_with`
+  /// must probe every batch once, and return the sweep's results. By default it does only that.
+  void measure(const std::function<PassResults(const Probe& probe)>& sweep_with = nullptr);
+
+  std::string save() const;
+  void restore(const std::string& saved);
+
+ private:
+  void step(const Goal& goal, bool is_followed);
+  void advance_in_memory(const Goal& goal);
+  void note(const Sums& sums);
+  void report(const Totals& totals);
+
+  Job& job_;
+  const Physics& physics_;
+  Report report_;
+  std::optional<std::uint64_t> reported_step_;
+  Leapfrog leapfrog_;
+  LoadedPoints loaded_;  // Until the tree is built.
+  std::optional<Tree> tree_;
+};
 
 }  // namespace epocharray::trees::gravity

@@ -14,14 +14,17 @@ namespace {
 /// as much as a full sort does.
 constexpr double kMaxStrayShare = 0.1;
 
-void forget_migration(Tree& tree) {
-  if (tree.migration) std::exchange(tree.migration, nullptr)->drop();
+/// A migration only predicts where the points go, so it serves a step of a slightly other length.
+constexpr double kMaxChangeOfDt = 0.25;
+
+bool suits(const Migration& migration, double dt) {
+  return std::abs(migration.dt() - dt) <= kMaxChangeOfDt * std::abs(dt);
 }
 
 /// Stores the points of `saved.old`, drifted, unless its kick has done so. Drops the tree.
 PointSet drift_into_set(Job& job, SavedStep saved) {
   if (!saved.settled) {
-    forget_migration(saved.old);
+    saved.old.drop_migration();
     const StepPasses passes{job, "settle " + saved.old.name, saved};
     passes.move_into_set(passes.budget());
   }
@@ -55,8 +58,8 @@ Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, const
   old.points = tree.points.lock_states();
   // Results that were stored after the migration are missing from its copies.
   if (step.then == Then::settle || old.neighbourhoods ||
-      (old.migration && old.migration->dt() != step.dt)) {
-    forget_migration(old);
+      (old.migration && !suits(*old.migration, step.dt))) {
+    old.drop_migration();
   }
 
   const StepPasses passes{job, name, *saved, kick};
@@ -65,7 +68,7 @@ Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, const
     motion.results = std::move(*results);
     if (old.migration) motion.leaver_share = old.migration->share();
   } else {
-    forget_migration(old);
+    old.drop_migration();
     motion.results = passes.kick_in_place(motion.leaver_share);
   }
 

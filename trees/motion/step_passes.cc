@@ -52,11 +52,11 @@ class Kicker {
 /// A point that would get an unusable coordinate is reported, and stays where it was: the pass must
 /// be able to sort it.
 [[gnu::always_inline]] inline void move_point(const Batch& batch, const ActivePoint& active,
-                                              double dt, Point& into) {
+                                              const Space& space, double dt, Point& into) {
   const Point& before = batch.points[active.place];
   const PointState& state = active.state;
   into = {before.id, before.position, state.velocity, before.mass, state.neighbourhood, state.user};
-  drift(into, dt);
+  drift(into, dt, space);
   if (is_usable(into.position)) [[likely]]
     return;
   report_unusable(batch.phase, into.id, {&into, 1});
@@ -64,13 +64,13 @@ class Kicker {
 }
 
 /// All of the batch's points are `active`. They keep their places.
-void write_moved(const Batch& batch, std::span<const ActivePoint> active, double dt,
-                 const Array<Point>& output) {
+void write_moved(const Batch& batch, std::span<const ActivePoint> active, const Space& space,
+                 double dt, const Array<Point>& output) {
   for (std::size_t i = 0; i < active.size();) {
     const std::uint64_t end =
         std::min(batch.first + active.size(), output.block_of(batch.first + i).end);
     for (Point& point : output.overwrite({batch.first + i, end})) {
-      move_point(batch, active[i++], dt, point);
+      move_point(batch, active[i++], space, dt, point);
     }
   }
 }
@@ -105,7 +105,11 @@ bool reaches(const Box& path, std::span<const Node> nodes, const Node& node) {
 
 /// Whether a drift of a few times `dt` would take the point among the batch's. Its own drift may
 /// end just short of them, since the boxes of nodes are tight.
-bool lands_among(const Batch& batch, Point point, double dt) {
+bool lands_among(const Batch& batch, Point point, const Space& space, double dt) {
+  if (space.periodic()) {  // It starts from the image of its place that lies before its landing.
+    drift(point, dt, space);
+    drift(point, -dt);
+  }
   Box path{point.position, point.position};
   drift(point, kLandingSteps * dt);
   path.include(point.position);
@@ -164,6 +168,7 @@ class BucketMover {
               std::span<std::uint64_t> workspace)
       : tree_(passes.saved.old),
         migration_(*tree_.migration),
+        dt_(passes.saved.step.dt),
         phase_(phase),
         bucket_(bucket),
         cell_(tree_.buckets, bucket),
@@ -188,7 +193,7 @@ class BucketMover {
     room_ = room_.subspan(active.size());
 
     const auto landing = std::ranges::partition(waiting_, [&](std::uint64_t arrival) {
-      return !lands_among(batch, arrivals_[arrival], migration_.dt());
+      return !lands_among(batch, arrivals_[arrival], tree_.space, migration_.dt());
     });
     queue_arrivals(landing.size(),
                    landing.size() < kFewArrivals ? kSparseLeafPoints : kArrivalLeafPoints);
@@ -241,12 +246,13 @@ class BucketMover {
   }
 
   void move(const Batch& batch, const ActivePoint& active, Point& into) {
-    move_point(batch, active, migration_.dt(), into);
+    move_point(batch, active, tree_.space, dt_, into);
     strays_ += cell_.route(into) != bucket_;
   }
 
   const Tree& tree_;
   const Migration& migration_;
+  const double dt_;
   Phase& phase_;
   const std::uint64_t bucket_;
   const Buckets::Cell cell_;
@@ -283,7 +289,6 @@ DiskBudget StepPasses::budget() const {
 
 PassResults StepPasses::move_into_tree(const DiskBudget& budget, const Buckets& buckets) const {
   const Tree& old = saved.old;
-  EA_CHECK(old.migration->dt() == saved.step.dt);
   TreeWriter writer(job, {old.name, old.layout, old.space, old.shape, buckets}, old.points.name(),
                     saved.step.next_dt);
   const ThreadScratch scratch(job,
@@ -321,7 +326,7 @@ PassResults StepPasses::move_into_set(const DiskBudget& budget) const {
     Kicker kicker(kick);
     batches.for_each_batch(phase, item, [&](const Batch& batch) {
       const std::span<const ActivePoint> active = kicker.run(batch);
-      Phase::repeatable([&] { write_moved(batch, active, saved.step.dt, output); });
+      Phase::repeatable([&] { write_moved(batch, active, old.space, saved.step.dt, output); });
     });
     discard_input(*this, schedule, item, layout.item(item));
   };
@@ -347,7 +352,8 @@ PassResults StepPasses::kick_in_place(double& migrant_share) const {
       kicked.clear();
       for (const ActivePoint& active : kicker.run(batch)) {
         Point moved;
-        move_point(batch, active, saved.step.dt, moved);  // To report it now if it is unusable.
+        move_point(batch, active, tree.space, saved.step.dt,
+                   moved);  // To report it now if it is unusable.
         kicked.push_back(active.state);
         const Point point = join(source_of(batch.points[active.place]), active.state);
         if (migrants) migrants->add({&point, 1});

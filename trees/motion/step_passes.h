@@ -18,7 +18,7 @@ struct StepPasses {
   /// For the first two passes. It takes a small phase.
   DiskBudget budget() const;
 
-  /// Kicks and drifts, and sorts the points into `next`. The tree must have a migration for `dt`,
+  /// Kicks and drifts, and sorts the points into `next`. The tree must have a migration,
   /// and `buckets` must come from that.
   PassResults move_into_tree(const DiskBudget& budget, const Buckets& buckets) const;
   /// Kicks and drifts, and stores the points in their old order as `settled`.

@@ -11,11 +11,20 @@ namespace {
 constexpr std::uint64_t kLeastChunkParts = 16;
 constexpr std::uint64_t kMostChunks = 4096;
 
+std::uint64_t chunk_parts_for(std::uint64_t parts) {
+  return kLeastChunkParts * (1 + parts / (kLeastChunkParts * kMostChunks));
+}
+
 }  // namespace
 
+Offsets::Offsets(Array<std::uint64_t> ends, Totals totals)
+    : ends_(std::move(ends)),
+      parts_(ends_.size()),
+      chunk_parts_(chunk_parts_for(parts_)),
+      totals_(std::move(totals)) {}
+
 Offsets::Offsets(Job& job, const std::string& name, std::uint64_t parts, const Measure& measure)
-    : parts_(parts),
-      chunk_parts_(kLeastChunkParts * (1 + parts / (kLeastChunkParts * kMostChunks))) {
+    : parts_(parts), chunk_parts_(chunk_parts_for(parts)) {
   const Results results = job.phase("count " + name, [&](Phase& phase) {
     const auto ends = fresh_array<std::uint64_t>(job, name, parts);
     const Chunks chunks = ends.chunks(chunk_parts_);
@@ -30,20 +39,21 @@ Offsets::Offsets(Job& job, const std::string& name, std::uint64_t parts, const M
     });
   });
   ends_ = job.open<std::uint64_t>(name);
-  largest_ = results.integer("largest");
+  totals_.largest = results.integer("largest");
   for (const std::uint64_t size : results.gathered<std::uint64_t>("totals")) {
-    chunk_starts_.push_back(chunk_starts_.back() + size);
+    totals_.chunk_starts.push_back(totals_.chunk_starts.back() + size);
   }
 }
 
 std::uint64_t Offsets::start(std::uint64_t part) const {
   if (part == parts_) return total();
-  return chunk_starts_[part / chunk_parts_] + (part % chunk_parts_ == 0 ? 0 : ends_.get(part - 1));
+  return totals_.chunk_starts[part / chunk_parts_] +
+         (part % chunk_parts_ == 0 ? 0 : ends_.get(part - 1));
 }
 
 std::uint64_t Offsets::holding(std::uint64_t index) const {
   const std::uint64_t chunk =
-      std::ranges::upper_bound(chunk_starts_, index) - chunk_starts_.begin() - 1;
+      std::ranges::upper_bound(totals_.chunk_starts, index) - totals_.chunk_starts.begin() - 1;
   Range left{chunk * chunk_parts_, std::min((chunk + 1) * chunk_parts_, parts_)};
   while (left.size() > 1) {
     const std::uint64_t middle = left.begin + left.size() / 2;

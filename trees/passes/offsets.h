@@ -12,13 +12,22 @@ class Offsets {
   /// Fills in the sizes of some consecutive parts. It is called in a phase, from many threads.
   using Measure = std::function<void(Range parts, std::span<std::uint64_t> sizes)>;
 
+  /// What a worker keeps beside the array. A *chunk* is the parts that one thread measures.
+  struct Totals {
+    std::vector<std::uint64_t> chunk_starts{0};
+    std::uint64_t largest = 0;
+  };
+
   Offsets() = default;
+  /// Those that were made earlier.
+  Offsets(Array<std::uint64_t> ends, Totals totals);
   /// Collective: one phase, which makes the array `name`.
   Offsets(Job& job, const std::string& name, std::uint64_t parts, const Measure& measure);
 
   const std::string& name() const { return ends_.name(); }
-  std::uint64_t total() const { return chunk_starts_.back(); }
-  std::uint64_t largest() const { return largest_; }
+  const Totals& totals() const { return totals_; }
+  std::uint64_t total() const { return totals_.chunk_starts.back(); }
+  std::uint64_t largest() const { return totals_.largest; }
 
   /// These read the array, and so work only inside a phase. `start` of the number of parts is the
   /// total.
@@ -31,12 +40,10 @@ class Offsets {
   void drop() const { ends_.drop(); }
 
  private:
-  /// A *chunk* is the parts that one thread measures. Each end counts from its chunk's start.
-  Array<std::uint64_t> ends_;
+  Array<std::uint64_t> ends_;  // Each counts from its chunk's start.
   std::uint64_t parts_ = 0;
   std::uint64_t chunk_parts_ = 1;
-  std::vector<std::uint64_t> chunk_starts_{0};
-  std::uint64_t largest_ = 0;
+  Totals totals_;
 };
 
 }  // namespace epocharray::trees

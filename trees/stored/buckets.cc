@@ -4,10 +4,12 @@
 
 namespace epocharray::trees {
 
-Buckets::Buckets(std::vector<Plane> top_planes, RawArray district_planes)
+Buckets::Buckets(std::vector<Plane> top_planes, RawArray district_planes,
+                 std::optional<Offsets> offsets)
     : top_planes_(std::move(top_planes)),
       district_planes_(std::move(district_planes)),
-      per_district_(district_planes_.info().record_bytes / sizeof(Plane)) {}
+      per_district_(district_planes_.info().record_bytes / sizeof(Plane)),
+      offsets_(std::move(offsets)) {}
 
 Checkout<const Plane> Buckets::planes_of(std::uint64_t district) const {
   return district_planes_.read({district, district + 1}).as<const Plane>();

@@ -15,7 +15,13 @@ class Buckets {
  public:
   Buckets() = default;
   /// `district_planes` has a record for each district, with a plane for each of its buckets.
-  Buckets(std::vector<Plane> top_planes, RawArray district_planes);
+  Buckets(std::vector<Plane> top_planes, RawArray district_planes,
+          std::optional<Offsets> offsets = std::nullopt);
+
+  /// What it is made of.
+  const std::vector<Plane>& top_planes() const { return top_planes_; }
+  const RawArray& district_planes() const { return district_planes_; }
+  const Offsets& offsets() const { return *offsets_; }
 
   std::uint64_t count() const { return districts() * per_district(); }
   std::uint64_t districts() const { return top_planes_.size(); }

@@ -21,6 +21,7 @@ constexpr char kOverflows[] = "migration.overflows";
 
 Migration::Migration(Job& job, const Tree& tree, double dt)
     : dt_(dt),
+      space_(tree.space),
       points_(tree.layout.points),
       runs_(job, tree.points.name() + ".migrants", {.record_bytes = sizeof(Migrant)},
             {.runs = kRunsPerBucket * tree.buckets.count(),

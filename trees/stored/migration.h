@@ -33,7 +33,7 @@ class Migration {
   const RawArray& records() const { return runs_.records(); }
   /// The bucket that a point is heading for. `cell` is that of the bucket that holds it.
   std::uint32_t destination(const Buckets::Cell& cell, Point point) const {
-    drift(point, dt_);
+    drift(point, dt_, space_);
     return cell.route(point);
   }
 
@@ -60,6 +60,7 @@ class Migration {
 
  private:
   double dt_;
+  Space space_;
   std::uint64_t points_;
   Runs runs_;
   Array<std::uint64_t> departures_;  // From each bucket.

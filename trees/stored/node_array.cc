@@ -111,9 +111,12 @@ class Top {
 
 }  // namespace
 
+NodeArray::NodeArray(RawArray array, const TreeShape& shape)
+    : array_(std::move(array)), safe_leaf_points_(shape.leaf_points / 4) {}
+
 NodeArray::NodeArray(Job& job, const std::string& name, const Buckets& buckets,
                      const TreeShape& shape)
-    : safe_leaf_points_(shape.leaf_points / 4) {
+    : NodeArray({}, shape) {
   const std::size_t bytes = sizeof(Node) + shape.summary_bytes();
   array_ = fresh_array(job, {name, region(buckets, buckets.count()), std::uint32_t(bytes)});
 }

@@ -24,6 +24,8 @@ class NodeArray {
   NodeArray() = default;
   /// Collective. Makes the array.
   NodeArray(Job& job, const std::string& name, const Buckets& buckets, const TreeShape& shape);
+  /// One that was made earlier.
+  NodeArray(RawArray array, const TreeShape& shape);
 
   const RawArray& array() const { return array_; }
   std::size_t summary_bytes() const { return array_.info().record_bytes - sizeof(Node); }

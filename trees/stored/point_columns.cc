@@ -8,6 +8,13 @@ PointColumns::PointColumns(Job& job, const std::string& name, std::uint64_t poin
     : sources_(fresh_array<SourcePoint>(job, name, points)),
       states_(fresh_array<PointState>(job, name + ".states", points)) {}
 
+PointColumns PointColumns::open(Job& job, const std::string& name) {
+  PointColumns columns;
+  columns.sources_ = job.open<SourcePoint>(name);
+  columns.states_ = job.open<PointState>(name + ".states");
+  return columns;
+}
+
 const Array<PointState>& PointColumns::states() const {
   if (*locked_) {
     throw UsageError("a step is changing the velocities and results in '" + name() +

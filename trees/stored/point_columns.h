@@ -16,6 +16,7 @@ class PointColumns {
   PointColumns() = default;
   /// Collective. Makes the arrays NAME and NAME.states.
   PointColumns(Job& job, const std::string& name, std::uint64_t points);
+  static PointColumns open(Job& job, const std::string& name);
 
   const Array<SourcePoint>& sources() const { return sources_; }
   /// Throws UsageError after `lock_states`.

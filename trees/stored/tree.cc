@@ -23,6 +23,10 @@ void Tree::drop() const {
   buckets.drop_planes();
 }
 
+void Tree::drop_migration() {
+  if (migration) std::exchange(migration, nullptr)->drop();
+}
+
 void Tree::drop_all_but_planes() const {
   points.drop();
   nodes.array().drop();

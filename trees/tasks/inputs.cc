@@ -47,13 +47,15 @@ std::string describe_time_unit(const Units& units) {
                      name, power_of_h == 0 ? "" : "/h");
 }
 
-GravitationalConstant infer_constant(const PointDecoder& input, bool has_chosen_units) {
+GravitationalConstant infer_constant(const PointDecoder& input, bool has_chosen_units,
+                                     bool is_comoving) {
   const TableHeader& header = input.table().header;
   const std::string& origin = input.table().origin;
-  if (header.cosmology && header.cosmology->scale_factor != 1) {
+  if (!is_comoving && header.cosmology && header.cosmology->scale_factor != 1) {
     throw UsageError(fmt::format(
-        "{}: its coordinates are comoving, at a scale factor of {:.6g}, and steps in an expanding "
-        "universe are not built yet. To take its numbers as those of a static system, give --G{}",
+        "{}: its coordinates are comoving, at a scale factor of {:.6g}, but space expands only in "
+        "a periodic box, and without --static. To take its numbers as those of a static system, "
+        "give --G{}",
         origin, header.cosmology->scale_factor,
         header.gravitational_constant ? fmt::format(" {:.6g}", *header.gravitational_constant)
                                       : ""));
@@ -186,27 +188,20 @@ OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& r
   return inputs;
 }
 
-void refuse_periodic(const OpenedInputs& inputs) {
-  if (!inputs.space.periodic()) return;
-  throw UsageError(fmt::format(
-      "{}: it has a box of {:.6g}, and periodic boundaries are not built yet. Give --open to "
-      "treat space as open, which for a periodic box is wrong near its faces, and for all forces",
-      inputs.points().table().origin, fmt::join(inputs.space.lengths(), " x ")));
-}
-
 GravitationalConstant choose_gravitational_constant(const PointDecoder& input,
                                                     const ColumnChoice& chosen,
-                                                    std::optional<double> given) {
+                                                    std::optional<double> given, bool is_comoving) {
   if (given && !(std::isfinite(*given) && *given >= 0)) {
     throw UsageError(fmt::format("--G must be finite and not below 0, not {}", *given));
   }
-  GravitationalConstant constant = given ? GravitationalConstant{*given, false, {"as given"}}
-                                         : infer_constant(input, !chosen.units.empty());
+  GravitationalConstant constant = given
+                                       ? GravitationalConstant{*given, false, {"as given"}}
+                                       : infer_constant(input, !chosen.units.empty(), is_comoving);
   std::vector<std::string>& lines = constant.explanation;
   lines[0] =
       fmt::format("G = {:.6g}, {}{}", constant.value, lines[0], describe_time_unit(input.units()));
   const TableHeader& header = input.table().header;
-  if (header.cosmology) {
+  if (header.cosmology && !is_comoving) {
     lines.push_back(
         "the snapshot is cosmological, but space does not expand in these steps: its positions and "
         "velocities are used as they are");

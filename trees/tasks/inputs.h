@@ -48,9 +48,6 @@ OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& r
                          const InputOptions& options,
                          PointDecoder::Dynamics dynamics = PointDecoder::Dynamics::ignored);
 
-/// For a computation that has no periodic boundaries. Throws UsageError, which names --open.
-void refuse_periodic(const OpenedInputs& inputs);
-
 struct GravitationalConstant {
   double value = 1;
   bool is_default = false;  ///< Neither the user nor the input had anything to say.
@@ -61,7 +58,7 @@ struct GravitationalConstant {
 /// `given` and the input has units that don't settle it.
 GravitationalConstant choose_gravitational_constant(const PointDecoder& input,
                                                     const ColumnChoice& chosen,
-                                                    std::optional<double> given);
+                                                    std::optional<double> given, bool is_comoving);
 
 /// Collective. Declares the task, so that no run is resumed with another reading of its inputs, and
 /// then gives the lines to `explain`, if that is set.

@@ -1,74 +1,235 @@
+// A run of `nbody` is one loop, whose iterations either take some steps or write one file. Nothing
+// follows the loop, so a run that has finished can be resumed with a later end.
 #include <fmt/format.h>
 
+#include <charconv>
 #include <cmath>
+#include <filesystem>
 
 #include "trees/files/body_output.h"
-#include "trees/gravity/solver.h"
-#include "trees/tasks/tasks.h"
+#include "trees/tasks/nbody_setup.h"
 
 namespace epocharray::trees {
 namespace {
 
-/// The output records G, so that a run that starts from it has the same.
-TableHeader output_header(const PointDecoder& input, const GravitationalConstant& constant) {
-  TableHeader header = input.table().header;
-  if (!constant.is_default) header.gravitational_constant = constant.value;
-  return header;
+namespace fs = std::filesystem;
+using gravity::Simulation;
+
+/// run.h5 gives run_000100.h5.
+Destination snapshot_of(const Destination& output, std::uint64_t step) {
+  const std::string extension = output.is_array ? "" : fs::path(output.name).extension();
+  const std::string stem = output.name.substr(0, output.name.size() - extension.size());
+  return {fmt::format("{}_{:06}{}", stem, step, extension), output.is_array};
 }
+
+/// A run may well start from a snapshot that an earlier one wrote under the same name.
+void check_snapshots_spare_input(const NbodyTask& task, const TableReader& input) {
+  if (task.snapshot_every == 0) return;
+  for (const fs::path path : input.files) {
+    const std::string stem = path.stem(), digits = stem.substr(stem.rfind('_') + 1);
+    std::uint64_t step = 0;
+    std::from_chars(digits.data(), digits.data() + digits.size(), step);
+    if (step > 0 && step % task.snapshot_every == 0)
+      check_spares_input(snapshot_of(task.output, step), input);
+  }
+}
+
+double total_mass(Job& job, const Tree& tree) {
+  const PassResults results = sweep(job, "weigh the bodies", tree, [](const Batch& batch) {
+    double mass = 0;
+    for (const Point& point : batch.points) mass += point.mass;
+    batch.phase.sum("mass", mass);
+  });
+  return results.real("mass", Reduce::sum);
+}
+
+class Run {
+ public:
+  Run(Job& job, const NbodyTask& task, const PointDecoder& input, NbodySetup& setup)
+      : job_(job),
+        task_(task),
+        input_(input),
+        setup_(setup),
+        wanted_{setup.goal, task.snapshot_every, task.with_forces} {}
+
+  NbodyOutcome run() {
+    // As a loop, so that a resumed run skips these phases, which differ from output to output.
+    bool has_tried = false;
+    job_.loop(
+        "try the output", has_tried, [&] { return !has_tried; },
+        [&] {
+          try_output();
+          has_tried = true;
+        });
+    simulation_.emplace(job_, load_points(job_, "_nbody.points", input_), setup_.physics,
+                        [this](const gravity::Totals& totals) { report(totals); });
+    if (is_comoving()) weigh();
+    job_.loop("nbody",
+              {[this] { return save(); }, [this](const std::string& saved) { restore(saved); },
+               [this] { return goes_on(); }, [this] { iterate(); }});
+    if (!has_iterated_ && !output_.name.empty() && !output_.is_array)
+      check_still_exists(output_.name);
+    if (!task_.keeps_bodies)
+      job_.phase("drop the bodies", [&](Phase&) { simulation_->tree().drop(); });
+    return {input_.table().rows, setup_.physics.gravitational_constant,
+            is_comoving(),       now().first,
+            now().last,          now().worst_energy_change};
+  }
+
+ private:
+  /// With the output's name, these are the options that a resumed run may change. An iteration goes
+  /// by those that were saved before it, since some of its phases may be replayed.
+  struct Plan {
+    gravity::Goal goal;
+    std::uint64_t snapshot_every = 0;
+    bool with_forces = false;
+
+    friend bool operator==(const Plan&, const Plan&) = default;
+  };
+  struct State {
+    Plan plan;
+    std::uint64_t last_snapshot = 0;
+    bool is_finished = false;
+  };
+
+  const gravity::Leapfrog::State& now() const { return simulation_->leapfrog().state(); }
+  bool is_comoving() const { return setup_.physics.expansion.has_value(); }
+  bool has_other_options() const {
+    return state_.plan != wanted_ || output_.name != task_.output.name;
+  }
+
+  /// Finds out now, and not after days, whether the output can be written.
+  void try_output() const {
+    if (task_.output.name.empty()) return;
+    BodyOutput(job_, task_.output, input_, setup_.header, task_.with_forces).abandon();
+  }
+
+  void adopt_options() {
+    try_output();
+    state_.plan = wanted_;
+    state_.is_finished = false;
+    output_ = task_.output;
+  }
+
+  void weigh() {
+    const Tree& tree = simulation_->tree();
+    const auto line =
+        setup_.settle_hubble_constant(total_mass(job_, tree) * input_.mass_scale(), tree.space);
+    if (line && task_.input.explain) task_.input.explain(*line);
+  }
+
+  bool goes_on() const {
+    if (simulation_->leapfrog().has_passed(wanted_.goal)) {
+      throw UsageError(fmt::format("the run that this one continues is past its end already, at {}",
+                                   place_in_words(now().step, now().time)));
+    }
+    return !state_.is_finished || has_other_options();
+  }
+
+  void iterate() {
+    has_iterated_ = true;
+    if (!state_.is_finished) work();
+    if (has_other_options()) adopt_options();
+  }
+
+  void work() {
+    const auto [goal, every, with_forces] = state_.plan;
+    const std::uint64_t step = now().step;
+    if (every > 0 && step % every == 0 && step > state_.last_snapshot) {
+      write(snapshot_of(output_, step));
+      state_.last_snapshot = step;
+    } else if (!simulation_->leapfrog().has_reached(goal)) {
+      const std::uint64_t next_snapshot = every > 0 ? (step / every + 1) * every : UINT64_MAX;
+      simulation_->advance({std::min(goal.steps, next_snapshot), goal.time});
+    } else {
+      output_.name.empty() ? simulation_->measure() : write(output_);
+      state_.is_finished = true;
+    }
+  }
+
+  TableHeader header_now() const {
+    TableHeader header = setup_.header;
+    if (is_comoving()) header.cosmology->scale_factor = now().time;
+    if (!header.cosmology && now().step > 0) header.time = now().time;
+    return header;
+  }
+
+  /// The closing kick is given only to what is written, so a snapshot does not disturb the run.
+  void write(const Destination& destination) {
+    const TableHeader header = header_now();
+    const double to_file = !is_comoving() ? 1
+                                          : std::pow(setup_.physics.start_time / now().time,
+                                                     1 + header.cosmology->velocity_exponent);
+    const BodyOutput output(job_, destination, input_, header, state_.plan.with_forces);
+    const auto sweep_with = [&](const Simulation::Probe& probe) {
+      return output.write(simulation_->tree(), [&](const Batch& batch, std::span<Body> bodies) {
+        for (auto body = bodies.begin(); const gravity::Measured& measured : probe(batch)) {
+          for (int axis = 0; axis < 3; ++axis)
+            body->velocity[axis] = static_cast<float>(measured.velocity[axis] * to_file);
+          body->acceleration = measured.acceleration;
+          body++->potential = measured.potential;
+        }
+      });
+    };
+    simulation_->measure(sweep_with);
+  }
+
+  std::string place_in_words(std::uint64_t step, double time) const {
+    const std::uint64_t steps = wanted_.goal.steps;
+    return fmt::format("step {}{}, {} {:.4g}", step,
+                       steps >= step && steps != UINT64_MAX ? fmt::format(" of {}", steps) : "",
+                       is_comoving() ? "redshift" : "time", is_comoving() ? 1 / time - 1 : time);
+  }
+
+  void report(const gravity::Totals& totals) const {
+    if (task_.report) task_.report(totals, is_comoving());
+    if (totals.step != now().step) return;
+    job_.set_progress(place_in_words(totals.step, totals.time), totals.step,
+                      totals.step + simulation_->leapfrog().steps_left(wanted_.goal));
+  }
+
+  std::string save() const {
+    const std::string state(reinterpret_cast<const char*>(&state_), sizeof state_);
+    return state + output_.name + '\0' + simulation_->save();
+  }
+
+  void restore(const std::string& saved) {
+    saved.copy(reinterpret_cast<char*>(&state_), sizeof state_);
+    output_.name = &saved.at(sizeof state_);
+    simulation_->restore(saved.substr(sizeof state_ + output_.name.size() + 1));
+  }
+
+  Job& job_;
+  const NbodyTask& task_;
+  const PointDecoder& input_;
+  NbodySetup& setup_;
+  const Plan wanted_;
+  State state_{wanted_};
+  Destination output_ = task_.output;
+  std::optional<Simulation> simulation_;
+  bool has_iterated_ = false;
+};
 
 }  // namespace
 
 NbodyOutcome run_nbody(Job& job, const NbodyTask& task) {
-  gravity::validate(task.simulation.settings);
-  if (task.simulation.steps > 0 && !std::isnormal(task.simulation.dt)) {
-    throw UsageError("--dt must be given, and be finite and not 0, unless --steps is 0");
+  if (task.output.name.empty() && (task.snapshot_every > 0 || task.with_forces)) {
+    throw UsageError("--snapshot-every and --forces need an --output");
   }
   const OpenedInputs opened =
       open_inputs(job, task.bodies, {}, task.input, PointDecoder::Dynamics::read);
-  refuse_periodic(opened);
   const PointDecoder& input = opened.points();
   if (input.is_on_sky()) {
     throw UsageError(input.table().origin + ": bodies need positions, and it has only directions");
   }
   check_spares_input(task.output, input.table());
-  const std::uint64_t rows = input.table().rows;
-  std::vector<std::string> lines = opened.explanation;
-  const GravitationalConstant constant =
-      choose_gravitational_constant(input, task.bodies.columns, task.gravitational_constant);
-  lines.insert(lines.end(), constant.explanation.begin(), constant.explanation.end());
-  gravity::Simulation steps = task.simulation;
-  steps.gravitational_constant = constant.value * input.mass_scale();
-  steps.report = [&](gravity::Totals totals) {
-    totals.kinetic *= input.mass_scale();
-    totals.potential *= input.mass_scale();
-    for (double& part : totals.momentum) part *= input.mass_scale();
-    for (double& part : totals.angular_momentum) part *= input.mass_scale();
-    if (task.simulation.report) task.simulation.report(totals);
-  };
-  begin_task(
-      job,
-      fmt::format("nbody of '{}' into '{}' ({} steps of {}, softening {}, accuracy {}, G {})",
-                  task.bodies.name, task.output.name, steps.steps, steps.dt,
-                  steps.settings.softening, steps.settings.accuracy, constant.value),
-      lines, task.input.explain);
-  std::optional<BodyOutput> output;
-  if (!task.output.name.empty()) {
-    output.emplace(job, task.output, input, output_header(input, constant));
-  }
-
-  PointSet points;
-  try {
-    points = simulate(job, load_points(job, "_nbody.points", input), steps);
-  } catch (const UnusableRow&) {
-    if (output) output->abandon();
-    throw;
-  }
-  if (output) {
-    output->write(points);
-  } else {
-    points.drop();
-  }
-  return {rows, constant.value};
+  check_snapshots_spare_input(task, input.table());
+  NbodySetup setup(task, opened);
+  begin_task(job, fmt::format("nbody of '{}' ({})", task.bodies.name, describe(setup.physics)),
+             setup.explanation, task.input.explain);
+  NbodyOutcome outcome = Run(job, task, input, setup).run();
+  outcome.skipped_rows = *opened.skipped_rows;
+  return outcome;
 }
 
 }  // namespace epocharray::trees

@@ -26,19 +26,46 @@ struct KnnOutcome {
 };
 KnnOutcome run_knn(Job& job, const KnnTask& task);
 
+/// Its members are the options of `epocharray nbody`, which docs/nbody.md explains.
 struct NbodyTask {
   PointInput bodies;
-  gravity::Simulation simulation;  ///< Its own gravitational constant is not used.
-  /// If it has a name, it gets the final `point_columns()`, in the order of the input.
-  Destination output;
   InputOptions input;
   /// By default it follows from the input's units, and is 1 if that has none.
   std::optional<double> gravitational_constant;
+  /// One length, or one for each kind of particle. By default the header's, or else 0.
+  std::vector<double> softening;
+  /// "plummer" or "spline". By default the spline if the lengths are the header's.
+  std::string kernel;
+  double accuracy = gravity::Settings().accuracy;
+  /// Space does not expand, although the header has a cosmology.
+  bool is_static = false;
+
+  /// Without any of these three, it takes one step. With `steps` and an end, the steps are equal.
+  std::optional<std::uint64_t> steps;
+  std::optional<double> until;
+  std::optional<double> to_redshift;
+  /// In a comoving run, a step in ln a. By default the accelerations choose each step.
+  std::optional<double> dt;
+  double step_accuracy = gravity::Physics().step_accuracy;
+
+  /// If it has a name, it gets the final bodies, in the order of the input.
+  Destination output;
+  /// Unless it is 0, NAME.EXT is also written as NAME_STEP.EXT after every so many steps.
+  std::uint64_t snapshot_every = 0;
+  bool with_forces = false;
+  /// Leaves the bodies in the store, so that a resumed run can take more steps.
+  bool keeps_bodies = false;
+  /// As Simulation::Report.
+  std::function<void(const gravity::Totals& totals, bool is_comoving)> report = nullptr;
 };
 
 struct NbodyOutcome {
   std::uint64_t rows = 0;
   double gravitational_constant = 1;
+  bool is_comoving = false;
+  gravity::Totals first, last;
+  double worst_energy_change = 0;
+  std::uint64_t skipped_rows = 0;
 };
 NbodyOutcome run_nbody(Job& job, const NbodyTask& task);
 

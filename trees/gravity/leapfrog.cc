@@ -1,0 +1,182 @@
+#include "trees/gravity/leapfrog.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <utility>
+
+#include "epocharray/errors.hpp"
+
+namespace epocharray::trees::gravity {
+namespace {
+
+/// Of a chosen step in ln a, at the default accuracy of steps. While the accelerations are small,
+/// this keeps the error of linear growth near a part in 10,000 for each factor e of expansion.
+constexpr double kLongestComovingStep = 0.03;
+/// A chosen step rests on the forces of one step ago, so it must not lengthen at once.
+constexpr double kMostGrowthOfSteps = 1.25;
+/// Of a step. A goal that only rounding puts beyond its end does not get another.
+constexpr double kRounding = 1e-6;
+
+double softening_of(const Settings& settings, std::uint64_t id) {
+  const auto after = std::ranges::upper_bound(settings.kinds, id, {}, &KindSoftening::first_id);
+  return after == settings.kinds.begin() ? settings.softening : std::prev(after)->length;
+}
+
+}  // namespace
+
+// ---- The length of a step
+
+/// Negative if that time has passed.
+double Leapfrog::length_until(double time) const {
+  return sign() * (physics_->expansion ? std::log(time / state_.time) : time - state_.time);
+}
+
+bool Leapfrog::has_reached(const Goal& goal) const {
+  return state_.step >= goal.steps || (goal.time && length_until(*goal.time) <= 0);
+}
+
+bool Leapfrog::has_passed(const Goal& goal) const {
+  return state_.step > goal.steps || (goal.time && length_until(*goal.time) < 0);
+}
+
+double Leapfrog::steps_left(const Goal& goal) const {
+  if (has_reached(goal)) return 0;
+  const double by_time = goal.time ? length_until(*goal.time) / usual_length() : kInfinity;
+  return std::min<double>(goal.steps - state_.step, std::max(1.0, std::ceil(by_time - kRounding)));
+}
+
+/// `length` has its sign. Fixed steps count from the start, so that rounding does not add up.
+double Leapfrog::time_after(double length) const {
+  if (physics_->expansion) return state_.time * std::exp(length);
+  const double counted = physics_->start_time + (state_.step + 1) * length;
+  const double added = state_.time + length;
+  return std::abs(counted - added) <= kRounding * physics_->dt ? counted : added;
+}
+
+Leapfrog::Step Leapfrog::next_step(const Goal& goal) const {
+  const double left = goal.time ? length_until(*goal.time) : kInfinity;
+  const bool is_last = goal.time && left <= usual_length() * (1 + kRounding);
+  const double length = sign() * (is_last ? left : usual_length());
+  const double end_time = is_last ? *goal.time : time_after(length);
+  if (physics_->dt == 0 && !(std::isfinite(length) && end_time != state_.time)) {
+    throw UsageError(fmt::format("the accelerations ask for a step of {:g} at time {:g}: give --dt",
+                                 length, state_.time));
+  }
+  const std::optional<Expansion>& expansion = physics_->expansion;
+  if (!expansion) return {length, end_time, length / 2, length, length / 2};
+  const double scale = physics_->momentum_scale, middle = time_after(length / 2);
+  return {length, end_time, expansion->kick(state_.time, length / 2) / scale,
+          expansion->drift(state_.time, length) * scale,
+          expansion->kick(middle, length / 2) / scale};
+}
+
+/// The physical softening is a times the comoving one, and the acceleration 1 / a^2 times.
+double Leapfrog::length_for(double steepest) const {
+  const double dt = std::sqrt(2 * physics_->step_accuracy / steepest), a = state_.time;
+  if (!physics_->expansion) return dt;
+  const double longest =
+      kLongestComovingStep * std::sqrt(physics_->step_accuracy / Physics().step_accuracy);
+  return std::min(longest, dt * std::pow(a, 1.5) * physics_->expansion->hubble_rate(a));
+}
+
+void Leapfrog::pass(const Step& step, const Sums& sums) {
+  if (physics_->dt == 0) {
+    state_.chosen_length =
+        std::min(length_for(sums.steepest), kMostGrowthOfSteps * state_.chosen_length);
+  }
+  pass(step);
+}
+
+void Leapfrog::pass(const Step& step) {
+  ++state_.step;
+  state_.time = step.end_time;
+  state_.last_length = step.length;
+  state_.closing_kick = step.closing_kick;
+}
+
+// ---- A pass over the forces
+
+Settings Leapfrog::settings() const {
+  Settings settings = physics_->settings;
+  if (!physics_->expansion) return settings;
+  for (std::size_t kind = 0; const double most : physics_->max_physical_softening) {
+    double& length = settings.kinds.at(kind++).length;
+    if (most > 0) length = std::min(length, most / state_.time);
+  }
+  return settings;
+}
+
+Measured Leapfrog::measure(const Point& point, const Force& force, const Settings& settings,
+                           Sums& sums) const {
+  const double constant = physics_->gravitational_constant * physics_->mass_scale;
+  Measured now{.potential = constant * force.potential};
+  auto& [v, g, potential] = now;
+  for (int axis = 0; axis < 3; ++axis) {
+    g[axis] = constant * force.acceleration[axis];
+    v[axis] = point.velocity[axis] + g[axis] * state_.closing_kick;
+  }
+  for (int axis = 0; axis < 3; ++axis) {
+    const int j = (axis + 1) % 3, k = (axis + 2) % 3;
+    sums.values[Sums::kKinetic] += point.mass * v[axis] * v[axis] / 2;
+    sums.values[Sums::kMomentum + axis] += point.mass * v[axis];
+    sums.values[Sums::kSpin + axis] +=
+        point.mass * (point.position[j] * v[k] - point.position[k] * v[j]);
+  }
+  sums.values[Sums::kPotential] += point.mass * potential / 2;  // Each pair counts twice.
+  if (physics_->dt == 0) {
+    const double size = std::sqrt(g[0] * g[0] + g[1] * g[1] + g[2] * g[2]);
+    sums.steepest = std::max(sums.steepest, size / softening_of(settings, point.id));
+  }
+  return now;
+}
+
+Velocity Leapfrog::kicked(const Measured& now, const Step& step) {
+  Velocity velocity;
+  for (int axis = 0; axis < 3; ++axis) {
+    velocity[axis] =
+        static_cast<float>(now.velocity[axis] + now.acceleration[axis] * step.opening_kick);
+  }
+  return velocity;
+}
+
+// ---- The totals
+
+Totals Leapfrog::totals_of(const Sums& sums) const {
+  const double a = physics_->expansion ? state_.time : 1, mass = physics_->mass_scale;
+  const double peculiar = physics_->momentum_scale / a;
+  Totals totals{state_.step, state_.time, state_.last_length,
+                mass * peculiar * peculiar * sums.values[Sums::kKinetic],
+                mass * sums.values[Sums::kPotential] / a};
+  for (int axis = 0; axis < 3; ++axis) {
+    totals.momentum[axis] = mass * peculiar * sums.values[Sums::kMomentum + axis];
+    totals.angular_momentum[axis] = mass * peculiar * a * sums.values[Sums::kSpin + axis];
+  }
+  return totals;
+}
+
+/// By Layzer and Irvine, a (K + W) changes by -K da.
+double Leapfrog::energy_change(const Totals& now) {
+  const Totals &first = state_.first, &last = state_.last;
+  const auto share = [](double change, double of) { return change / (of == 0 ? 1 : std::abs(of)); };
+  if (!physics_->expansion) return share(now.energy() - first.energy(), first.energy());
+  state_.kinetic_integral += (last.kinetic + now.kinetic) / 2 * (now.time - last.time);
+  return share(now.time * now.energy() - first.time * first.energy() + state_.kinetic_integral,
+               now.time * std::max(now.kinetic, std::abs(now.potential)));
+}
+
+bool Leapfrog::note(const Sums& sums) {
+  if (needs_forces()) state_.chosen_length = length_for(sums.steepest);
+  if (state_.has_totals && state_.last.step == state_.step) return false;
+  Totals now = totals_of(sums);
+  if (std::exchange(state_.has_totals, true)) {
+    now.energy_change = energy_change(now);
+  } else {
+    state_.first = now;
+  }
+  state_.last = now;
+  state_.worst_energy_change = std::max(state_.worst_energy_change, std::abs(now.energy_change));
+  return true;
+}
+
+}  // namespace epocharray::trees::gravity

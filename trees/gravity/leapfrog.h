@@ -1,0 +1,140 @@
+// The arithmetic of kick-drift-kick steps, wherever the points lie: how long each step is, what it
+// does to a point, and what it conserves. It needs no job.
+//
+// In a comoving run every "time" is a scale factor, and the length of a step is a change of ln a.
+#pragma once
+
+#include <optional>
+
+#include "trees/gravity/expansion.h"
+#include "trees/gravity/settings.h"
+#include "trees/point.h"
+
+namespace epocharray::trees::gravity {
+
+/// What stays the same for a whole run.
+struct Physics {
+  Settings settings;
+  /// Limits on the softening times the scale factor, one for each of `settings.kinds`; 0 for none.
+  std::vector<double> max_physical_softening = {};
+  double gravitational_constant = 1;
+  double mass_scale = 1;  ///< A Point's mass times this is the body's.
+  std::optional<Expansion> expansion = std::nullopt;
+  /// With an expansion: a Point's velocity times this is the scale factor times the peculiar one.
+  double momentum_scale = 1;
+
+  double start_time = 0;
+  bool runs_backward = false;
+  /// The length of every step, without its sign. If it is 0, the accelerations choose each.
+  double dt = 0;
+  /// A chosen step takes sqrt(2 x this x softening / acceleration), for the point that needs the
+  /// shortest. It is GADGET's criterion, and its ErrTolIntAccuracy.
+  double step_accuracy = 0.025;
+};
+
+/// Where to stop: at whichever comes first.
+struct Goal {
+  std::uint64_t steps = UINT64_MAX;
+  std::optional<double> time = std::nullopt;
+
+  friend bool operator==(const Goal&, const Goal&) = default;
+};
+
+/// The sums over all points at one time. In a comoving run, velocities are peculiar ones, and
+/// energies are physical.
+struct Totals {
+  std::uint64_t step = 0;  ///< How many have been taken.
+  double time = 0;
+  double dt = 0;  ///< The length of the last of them.
+  double kinetic = 0;
+  double potential = 0;
+  std::array<double, 3> momentum{};
+  std::array<double, 3> angular_momentum{};  ///< About the origin.
+  /// The error of the integration so far, as a share of the first energy. In a comoving run it is
+  /// that of the Layzer-Irvine equation, as a share of the larger of the present two energies.
+  double energy_change = 0;
+
+  double energy() const { return kinetic + potential; }
+};
+
+/// A point at the time of its position. The velocity is scaled as a Point's.
+struct Measured {
+  std::array<double, 3> velocity{};
+  std::array<double, 3> acceleration{};  ///< These two include G, and are comoving if the run is.
+  double potential = 0;
+};
+
+/// What one pass over the forces adds up.
+struct Sums {
+  enum Index { kKinetic, kPotential, kMomentum, kSpin = kMomentum + 3, kCount = kSpin + 3 };
+  std::array<double, kCount> values{};
+  double steepest = 0;  ///< The greatest acceleration over softening, if steps are chosen.
+};
+
+/// The closing kick of a step and the opening kick of the next use the same forces, so they are one
+/// pass. Between passes, the velocities therefore lack the closing kick.
+///
+/// A step's length must be known before that pass, so it is chosen from the forces of the one
+/// before. The const functions are thread-safe.
+class Leapfrog {
+ public:
+  /// All that changes. It is trivially copyable.
+  struct State {
+    std::uint64_t step = 0;
+    double time = 0;
+    double last_length = 0;
+    double closing_kick = 0;
+    double chosen_length = 0;  ///< For the next step. 0 until the first forces are known.
+    bool has_totals = false;
+    Totals first, last;
+    double worst_energy_change = 0;
+    double kinetic_integral = 0;  ///< Over the scale factor.
+  };
+  /// Kicks multiply an acceleration, and the drift a Point's velocity.
+  struct Step {
+    double length, end_time, opening_kick, drift, closing_kick;
+  };
+
+  /// `physics` must outlive it.
+  explicit Leapfrog(const Physics& physics) : Leapfrog(physics, {.time = physics.start_time}) {}
+  Leapfrog(const Physics& physics, const State& state) : physics_(&physics), state_(state) {}
+
+  const State& state() const { return state_; }
+  bool has_reached(const Goal& goal) const;
+  bool has_passed(const Goal& goal) const;
+  /// If the steps keep their present length.
+  double steps_left(const Goal& goal) const;
+  /// For the forces at the present time.
+  Settings settings() const;
+
+  /// Whether a pass must come before the first step, to choose its length.
+  bool needs_forces() const { return physics_->dt == 0 && state_.chosen_length == 0; }
+  /// Throws UsageError if its length can't be chosen.
+  Step next_step(const Goal& goal) const;
+
+  /// For each point in a pass over the forces, whose `settings` are given.
+  Measured measure(const Point& point, const Force& force, const Settings& settings,
+                   Sums& sums) const;
+  static Velocity kicked(const Measured& now, const Step& step);
+
+  /// After any such pass. Returns whether `state().last` is new.
+  bool note(const Sums& sums);
+  /// After `note`, if the pass has kicked and drifted the points too.
+  void pass(const Step& step, const Sums& sums);
+  /// The same without knowing the forces, to see what the step after will be like.
+  void pass(const Step& step);
+
+ private:
+  double sign() const { return physics_->runs_backward ? -1 : 1; }
+  double length_until(double time) const;
+  double usual_length() const { return physics_->dt != 0 ? physics_->dt : state_.chosen_length; }
+  double time_after(double length) const;
+  double length_for(double steepest) const;
+  Totals totals_of(const Sums& sums) const;
+  double energy_change(const Totals& now);
+
+  const Physics* physics_;
+  State state_;
+};
+
+}  // namespace epocharray::trees::gravity

@@ -1,0 +1,82 @@
+#include "trees/stored/description.h"
+
+#include <fmt/format.h>
+
+#include <bit>
+#include <nlohmann/json.hpp>
+
+namespace epocharray::trees {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Layout, points, lanes, machines, workers, threads_per_lane,
+                                   thread_bytes, buckets, max_bucket_points, districts,
+                                   district_turns, item_points, sample_stride,
+                                   district_sample_stride, skipped_rows)
+static_assert(sizeof(Layout) == 14 * sizeof(std::uint64_t), "list the new member above");
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Offsets::Totals, chunk_starts, largest)
+
+namespace {
+
+using nlohmann::json;
+
+/// A plane may lie at infinity, which JSON has no number for.
+json encode(std::span<const Plane> planes) {
+  json list = json::array();
+  for (const Plane& plane : planes) {
+    list.push_back(json::array(
+        {std::bit_cast<std::uint64_t>(plane.coordinate), plane.id, plane.axis, plane.next}));
+  }
+  return list;
+}
+
+std::vector<Plane> decode_planes(const json& list) {
+  std::vector<Plane> planes;
+  for (const json& plane : list) {
+    planes.push_back({std::bit_cast<double>(plane.at(0).get<std::uint64_t>()), plane.at(1),
+                      plane.at(2), plane.at(3)});
+  }
+  return planes;
+}
+
+}  // namespace
+
+std::string description_of(const Tree& tree) {
+  const Buckets& buckets = tree.buckets;
+  json all{{"name", tree.name},
+           {"layout", tree.layout},
+           {"leaf_points", tree.shape.leaf_points},
+           {"node_bytes", tree.node_bytes},
+           {"points", tree.points.name()},
+           {"nodes", tree.nodes.array().name()},
+           {"planes", buckets.district_planes().name()},
+           {"top_planes", encode(buckets.top_planes())},
+           {"offsets", buckets.offsets().name()},
+           {"offset_totals", buckets.offsets().totals()}};
+  if (tree.space.periodic()) all["box"] = tree.space.lengths();
+  if (tree.neighbourhoods) all["neighbourhoods"] = tree.neighbourhoods->name();
+  return all.dump();
+}
+
+Tree tree_described_by(Job& job, const std::string& description, const Summarizer* summarizer) try {
+  const json all = json::parse(description);
+  const auto name = [&](const char* key) { return all.at(key).get<std::string>(); };
+  Tree tree{.name = name("name"), .layout = all.at("layout")};
+  if (all.contains("box")) tree.space = Space(all["box"].get<Position>());
+  tree.shape = {all.at("leaf_points"), summarizer};
+  tree.buckets =
+      Buckets(decode_planes(all.at("top_planes")), job.open(name("planes")),
+              Offsets(job.open<std::uint64_t>(name("offsets")), all.at("offset_totals")));
+  tree.points = PointColumns::open(job, name("points"));
+  tree.nodes = NodeArray(job.open(name("nodes")), tree.shape);
+  tree.node_bytes = all.at("node_bytes");
+  if (all.contains("neighbourhoods")) {
+    tree.neighbourhoods = job.open<Neighbourhood>(name("neighbourhoods"));
+  }
+  if (summarizer != nullptr && tree.nodes.summary_bytes() != tree.shape.summary_bytes()) {
+    throw UsageError(fmt::format("the tree '{}' was built with other summaries", tree.name));
+  }
+  return tree;
+} catch (const json::exception& error) {
+  throw UsageError(fmt::format("this does not describe a tree: {}", error.what()));
+}
+
+}  // namespace epocharray::trees

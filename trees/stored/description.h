@@ -1,0 +1,16 @@
+// A tree as a short text, by which a later run, or a later step of a loop, finds it in the store.
+#pragma once
+
+#include "trees/tree.h"
+
+namespace epocharray::trees {
+
+/// JSON, with all that the handle knows beside its arrays. It leaves out the migration, whose
+/// arrays the caller should drop first (`Tree::drop_migration`).
+std::string description_of(const Tree& tree);
+
+/// Runs no phase. `summarizer` must be like the one that the tree was built with; or null, if
+/// nobody will read summaries or rebuild the tree. Throws UsageError if an array is gone.
+Tree tree_described_by(Job& job, const std::string& description, const Summarizer* summarizer);
+
+}  // namespace epocharray::trees

@@ -1,0 +1,204 @@
+#include "trees/tasks/nbody_setup.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <numbers>
+
+#include "trees/gravity/solver.h"
+
+namespace epocharray::trees {
+namespace {
+
+using gravity::Goal;
+using gravity::Physics;
+
+/// Headers round their densities, and some count radiation apart.
+constexpr double kMostCurvature = 1e-3;
+constexpr double kMostErrorOfDensity = 0.01;
+
+// ---- Forces
+
+gravity::Kernel kernel_named(const std::string& name) {
+  if (name == "plummer") return gravity::Kernel::plummer;
+  if (name == "spline") return gravity::Kernel::spline;
+  throw UsageError(fmt::format("--kernel is plummer or spline, not '{}'", name));
+}
+
+/// Returns a line for the user if the lengths are the header's.
+std::optional<std::string> choose_softening(const NbodyTask& task, const TableHeader& header,
+                                            Physics& physics) {
+  const std::vector<double>& given = task.softening;
+  const std::vector<ParticleKind>& kinds = header.kinds;
+  if (given.size() > 1 && given.size() != kinds.size()) {
+    throw UsageError(
+        fmt::format("--softening has {} lengths, but the input has {} kinds of particle: give one, "
+                    "or one for each",
+                    given.size(), std::max<std::size_t>(1, kinds.size())));
+  }
+  const bool is_from_header = given.empty() && std::ranges::any_of(kinds, [](const auto& kind) {
+                                return kind.softening > 0;
+                              });
+  physics.settings.kernel = kernel_named(!task.kernel.empty() ? task.kernel
+                                         : is_from_header     ? "spline"
+                                                              : "plummer");
+  if (given.size() == 1) physics.settings.softening = given[0];
+  if (given.size() <= 1 && !is_from_header) return std::nullopt;
+
+  std::vector<std::string> said;
+  for (std::size_t i = 0; i < kinds.size(); ++i) {
+    const double most = is_from_header && physics.expansion ? kinds[i].max_physical_softening : 0;
+    physics.settings.kinds.push_back(
+        {kinds[i].first_row, is_from_header ? kinds[i].softening : given[i]});
+    physics.max_physical_softening.push_back(most);
+    said.push_back(fmt::format("{:g} for PartType{}{}", kinds[i].softening, kinds[i].type,
+                               most > 0 ? fmt::format(" (physically at most {:g})", most) : ""));
+  }
+  if (!is_from_header) return std::nullopt;
+  return fmt::format("{} softening, from the header: {}",
+                     task.kernel.empty() ? "spline" : task.kernel, fmt::join(said, ", "));
+}
+
+bool is_softened(const gravity::Settings& settings) {
+  if (settings.kinds.empty()) return settings.softening > 0;
+  return std::ranges::all_of(settings.kinds, [](const auto& kind) { return kind.length > 0; });
+}
+
+// ---- Time
+
+void check_flat_lcdm(const Cosmology& cosmology, const std::string& origin) {
+  const auto refuse = [&](const std::string& what) {
+    throw UsageError(
+        fmt::format("{}: comoving steps need flat LCDM, but its header has {}. To take its numbers "
+                    "as those of a system that does not expand, give --static",
+                    origin, what));
+  };
+  if (!(cosmology.omega_matter > 0 && cosmology.omega_matter <= 1 + kMostCurvature &&
+        std::abs(cosmology.omega_matter + cosmology.omega_lambda - 1) <= kMostCurvature)) {
+    refuse(fmt::format("Omega_m = {:g} and Omega_Lambda = {:g}", cosmology.omega_matter,
+                       cosmology.omega_lambda));
+  }
+  if (cosmology.dark_energy_w0 != -1 || cosmology.dark_energy_wa != 0) {
+    refuse(
+        fmt::format("w0 = {:g} and wa = {:g}", cosmology.dark_energy_w0, cosmology.dark_energy_wa));
+  }
+}
+
+/// The stored velocities stay as they are, and the kicks and drifts take their scale into account.
+void expand(const Cosmology& cosmology, Physics& physics) {
+  physics.expansion = gravity::Expansion{cosmology.hubble_constant, cosmology.omega_matter};
+  physics.start_time = cosmology.scale_factor;
+  physics.momentum_scale = std::pow(cosmology.scale_factor, 1 + cosmology.velocity_exponent);
+}
+
+std::optional<double> end_time_of(const NbodyTask& task, bool is_comoving) {
+  if (task.until && is_comoving) {
+    throw UsageError("this run is comoving, so give its end with --to-redshift, not --until");
+  }
+  if (task.to_redshift && !is_comoving) {
+    throw UsageError(
+        "--to-redshift needs a periodic box and a header with a cosmology, and neither --open nor "
+        "--static");
+  }
+  if (task.until && !std::isfinite(*task.until)) throw UsageError("--until must be finite");
+  if (!task.to_redshift) return task.until;
+  if (!(std::isfinite(*task.to_redshift) && *task.to_redshift > -1)) {
+    throw UsageError("--to-redshift must be finite, and above -1");
+  }
+  return 1 / (1 + *task.to_redshift);
+}
+
+Goal choose_steps(const NbodyTask& task, Physics& physics) {
+  const std::optional<double> end = end_time_of(task, physics.expansion.has_value());
+  const double start = physics.start_time;
+  const double span = !end ? 0 : physics.expansion ? std::log(*end / start) : *end - start;
+  const Goal goal{task.steps.value_or(end ? UINT64_MAX : 1), end};
+  if (end && task.steps && (task.dt || *task.steps == 0)) {
+    throw UsageError(
+        "--steps and an end divide the run into equal steps, so give at least one, and no --dt");
+  }
+  if (task.dt && goal.steps > 0 && !std::isnormal(*task.dt)) {
+    throw UsageError("--dt must be finite and not 0");
+  }
+  if (task.dt && *task.dt * span < 0) {
+    throw UsageError(fmt::format(
+        "steps of --dt {:g} lead away from the end: the run starts at {:g}", *task.dt, start));
+  }
+  if (!(std::isnormal(task.step_accuracy) && task.step_accuracy > 0)) {
+    throw UsageError("--step-accuracy must be above 0");
+  }
+  const double dt = end && task.steps ? span / *task.steps : task.dt.value_or(0);
+  physics.dt = std::abs(dt);
+  physics.runs_backward = dt < 0 || span < 0;
+  physics.step_accuracy = task.step_accuracy;
+  return goal;
+}
+
+}  // namespace
+
+NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened)
+    : header(opened.points().header()), explanation(opened.explanation) {
+  const PointDecoder& input = opened.points();
+  const bool is_comoving = header.cosmology && opened.space.periodic() && !task.is_static;
+  physics.start_time = header.time.value_or(0);
+  if (is_comoving) expand(*header.cosmology, physics);
+  goal = choose_steps(task, physics);
+  const bool takes_steps = !gravity::Leapfrog(physics).has_reached(goal);
+  if (is_comoving && takes_steps) check_flat_lcdm(*header.cosmology, input.table().origin);
+
+  const GravitationalConstant constant = choose_gravitational_constant(
+      input, task.bodies.columns, task.gravitational_constant, is_comoving);
+  explanation.insert(explanation.end(), constant.explanation.begin(), constant.explanation.end());
+  physics.gravitational_constant = constant.value;
+  physics.mass_scale = input.mass_scale();
+  // So that a run which starts from the output has the same.
+  if (!constant.is_default) header.gravitational_constant = constant.value;
+  if (opened.space.periodic()) header.box = opened.space.lengths();
+
+  if (const auto line = choose_softening(task, header, physics)) explanation.push_back(*line);
+  physics.settings.accuracy = task.accuracy;
+  gravity::validate(physics.settings, opened.space);
+  if (takes_steps && physics.dt == 0 && !is_softened(physics.settings)) {
+    throw UsageError(
+        "give the length of a step with --dt; or a --softening above 0, from which and the "
+        "accelerations the steps are then chosen");
+  }
+}
+
+std::optional<std::string> NbodySetup::settle_hubble_constant(double total_mass,
+                                                              const Space& space) {
+  auto& [hubble_constant, omega_matter] = *physics.expansion;
+  const double density = total_mass / (space.length(0) * space.length(1) * space.length(2));
+  const double matter_term = 8 * std::numbers::pi / 3 * physics.gravitational_constant * density;
+  const bool is_from_density = hubble_constant == 0;
+  // As a float32, so that the order in which the masses were added does not show in the result.
+  if (is_from_density) hubble_constant = static_cast<float>(std::sqrt(matter_term / omega_matter));
+  if (!std::isnormal(hubble_constant)) {
+    if (gravity::Leapfrog(physics).has_reached(goal)) return std::nullopt;
+    throw UsageError("H0 follows neither from the header's units nor from G and the density");
+  }
+  std::string line =
+      fmt::format("comoving, with Omega_m = {:g} and H0 = {:.6g}{}", omega_matter, hubble_constant,
+                  is_from_density ? ", from G and the density" : "");
+  const double of_bodies = matter_term / (hubble_constant * hubble_constant);
+  if (std::abs(of_bodies / omega_matter - 1) <= kMostErrorOfDensity) return line;
+  return fmt::format(
+      "{}. Warning: the bodies' masses add up to Omega_m = {:.4g}, so structure will grow at a "
+      "wrong rate",
+      line, of_bodies);
+}
+
+std::string describe(const Physics& physics) {
+  std::vector<double> lengths{physics.settings.softening};
+  if (!physics.settings.kinds.empty()) lengths.clear();
+  for (const gravity::KindSoftening& kind : physics.settings.kinds) lengths.push_back(kind.length);
+  return fmt::format(
+      "{} steps {} {}, {} softening {}, accuracy {}, G {}",
+      physics.expansion ? "comoving" : "static", physics.runs_backward ? "backward" : "forward",
+      physics.dt != 0 ? fmt::format("of {}", physics.dt)
+                      : fmt::format("of accuracy {}", physics.step_accuracy),
+      physics.settings.kernel == gravity::Kernel::spline ? "spline" : "plummer",
+      fmt::join(lengths, ","), physics.settings.accuracy, physics.gravitational_constant);
+}
+
+}  // namespace epocharray::trees

@@ -1,0 +1,25 @@
+// From the options of `nbody` and its input's header to what the integrator needs.
+#pragma once
+
+#include "trees/tasks/tasks.h"
+
+namespace epocharray::trees {
+
+struct NbodySetup {
+  /// Throws UsageError if the options contradict each other or the header.
+  NbodySetup(const NbodyTask& task, const OpenedInputs& opened);
+
+  /// For a comoving run, once the bodies are loaded. If the header's units did not give H0, it
+  /// follows from their density. Returns what the user should be told, if anything.
+  std::optional<std::string> settle_hubble_constant(double total_mass, const Space& space);
+
+  gravity::Physics physics;
+  gravity::Goal goal;
+  TableHeader header;  ///< For the outputs, at the time of the start.
+  std::vector<std::string> explanation;
+};
+
+/// All that a resumed run must have in common with the run that it continues.
+std::string describe(const gravity::Physics& physics);
+
+}  // namespace epocharray::trees

@@ -1,7 +1,7 @@
 # Work in memory: it needs no job.
 ea_trees_library(knn_kernels
-  SOURCES search.cc
-  KERNELS simd/rule.cc KERNEL_OPTIONS -O3
+  SOURCES search.cc shortlist.cc
+  KERNELS simd/rule.cc simd/shortlist_rule.cc KERNEL_OPTIONS -O3
   DEPENDS ea_tree_memory)
 
 ea_trees_library(knn

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "trees/integers.h"
+#include "trees/knn/shortlist.h"
 
 namespace epocharray::trees {
 
@@ -17,14 +18,20 @@ Neighbourhood neighbourhood_of(std::span<const Neighbour> neighbours) {
           static_cast<std::uint32_t>(sum)};
 }
 
+template <InstructionSet Set>
+std::unique_ptr<NeighbourSearch> NeighbourSearch::in_passes(const SearchSettings& settings) {
+  if (settings.k > Shortlist::kMaxK) return make_for<Set>(settings);
+  return in_two_passes(make_shortlist<Set>(settings), make_for<Set>(settings));
+}
+
 std::unique_ptr<NeighbourSearch> NeighbourSearch::make(const SearchSettings& settings,
                                                        [[maybe_unused]] InstructionSet set) {
   EA_CHECK(settings.k >= 1 && settings.k <= kMaxNeighbours);
 #ifdef __x86_64__
-  if (set == InstructionSet::avx512) return make_for<InstructionSet::avx512>(settings);
-  if (set == InstructionSet::avx2) return make_for<InstructionSet::avx2>(settings);
+  if (set == InstructionSet::avx512) return in_passes<InstructionSet::avx512>(settings);
+  if (set == InstructionSet::avx2) return in_passes<InstructionSet::avx2>(settings);
 #endif
-  return make_for<InstructionSet::plain>(settings);
+  return in_passes<InstructionSet::plain>(settings);
 }
 
 }  // namespace epocharray::trees

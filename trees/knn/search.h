@@ -40,10 +40,14 @@ class NeighbourSearch {
   /// The source tree must have k candidates for every query. Distances are those of its space.
   virtual void run(std::span<const Node> nodes, std::span<const Point> points,
                    TreeReader& sources) = 0;
-  /// The k neighbours of one point of the last run, nearest first. Valid until the next call.
+  /// The k neighbours of one point of the last run, whose `points` must still exist. They come
+  /// nearest first, and are valid until the next call.
   virtual std::span<const Neighbour> neighbours(std::size_t point) = 0;
 
  private:
+  template <InstructionSet Set>
+  static std::unique_ptr<NeighbourSearch> in_passes(const SearchSettings& settings);
+  /// In float64 alone.
   template <InstructionSet Set>
   static std::unique_ptr<NeighbourSearch> make_for(const SearchSettings& settings);
 };

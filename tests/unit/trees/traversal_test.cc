@@ -5,7 +5,7 @@
 #include <set>
 
 #include "shapes.h"
-#include "trees/knn/search.h"
+#include "trees/knn/shortlist.h"
 #include "trees/memory_tree.h"
 #include "trees/pair_counts.h"
 
@@ -113,6 +113,52 @@ TEST(Neighbours, TheSmallestSetsWork) {
     expect_exact(tree, tree, {.k = k});
     MemoryTree none({}, {});
     expect_exact(none, tree, {.k = k, .exclude_self = false});
+  }
+}
+
+/// A search for more neighbours than a shortlist holds is all in float64.
+void expect_as_in_float64(MemoryTree& tree, int k) {
+  const auto exact = NeighbourSearch::make({.k = Shortlist::kMaxK + 1});
+  exact->run(tree.nodes(), tree.points(), tree);
+  for (const InstructionSet set : instruction_sets()) {
+    const auto search = NeighbourSearch::make({.k = k}, set);
+    search->run(tree.nodes(), tree.points(), tree);
+    for (std::size_t i = 0; i < tree.points().size(); ++i) {
+      ASSERT_TRUE(std::ranges::equal(search->neighbours(i), exact->neighbours(i).first(k)))
+          << "k " << k << ", vectors of " << int(set) << " bits, point " << i;
+    }
+  }
+}
+
+/// Tiny clumps share their leaves, so float32 rounds their points by much of their spacing. They
+/// are few, or else the first pass would be dropped for all points.
+TEST(Neighbours, RoundingToFloat32ChangesNoAnswer) {
+  for (const double size : {1e-5, 1e-6, 1e-7, 1e-8}) {
+    std::vector<Point> points(6000);
+    Generator(Distribution::uniform, points.size(), 3).fill(0, points);
+    for (std::size_t i = 0; i < 1200; ++i) {
+      for (int axis = 0; axis < 3; ++axis) {
+        double& x = points[i].position[axis];
+        x = points[1200 + i / 30].position[axis] + size * x;
+      }
+    }
+    for (const Space& space : {Space(), Space::cube(1.001)}) {
+      MemoryTree tree(points, {.leaf_points = 64}, 32, space);
+      for (const int k : {1, 8, 20}) expect_as_in_float64(tree, k);
+    }
+  }
+}
+
+TEST(Neighbours, TheFirstPassDecidesNearlyAll) {
+  std::vector<Point> points(16'000);
+  Generator(Distribution::uniform, points.size(), 1).fill(0, points);
+  for (const Space& space : {Space(), Space::cube(1)}) {
+    MemoryTree tree(points, {.leaf_points = 64}, 1, space);
+    const auto shortlist = make_shortlist<InstructionSet::plain>({});
+    shortlist->run(tree.nodes(), tree.points(), tree);
+    EXPECT_GT(shortlist->undecided().size(), 0);
+    EXPECT_LT(shortlist->undecided().size(), points.size() / 100);
+    expect_as_in_float64(tree, 8);
   }
 }
 

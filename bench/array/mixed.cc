@@ -15,8 +15,9 @@ constexpr uint64_t kReadWords = 1024 / 8;
 constexpr uint64_t kWriteWords = 4096 / 8;
 /// How many operations ahead a worker knows what it will do. A tenth of them may miss.
 constexpr size_t kLookAhead = 256;
-constexpr std::array kCounters{"loads", "peer_fetches", "disk_reads"};
-constexpr std::array kRoundSums{"checkouts", "refused"};
+constexpr std::array kCounters{"loads", "peer_fetches", "part_fetches", "disk_reads",
+                               "network_bytes"};
+constexpr std::array kRoundSums{"checkouts", "refused", "cpu_us"};
 
 /// Each KiB starts with a tag that says which worker wrote it in which round, and the rest follows
 /// from that tag. So any read can be checked, and one from another worker's future is caught.
@@ -80,13 +81,8 @@ class Round {
                           : own_.begin + (window_start_ + random_() % window_) % own_.size();
     const uint64_t words = operation.is_write ? kWriteWords : kReadWords;
     operation.place = random_() % (array_.records_per_block() / words) * words;
-    const Range range = block_range(array_, operation.block);
-    if (operation.is_write) {
-      const uint64_t first = range.begin + operation.place;
-      array_.prefetch({first, first + words}, Intent::overwrite);
-    } else {
-      array_.prefetch(range);
-    }
+    const uint64_t first = block_range(array_, operation.block).begin + operation.place;
+    array_.prefetch({first, first + words}, operation.is_write ? Intent::overwrite : Intent::read);
     coming_.push_back(operation);
   }
 
@@ -134,11 +130,13 @@ Figures mixed(Job& job, const MixedOptions& options) {
   const auto rounds = static_cast<uint64_t>(std::ceil(options.seconds / kSecondsPerSync));
   for (uint64_t round = 1; round <= rounds; ++round) {
     const Stopwatch lap;
+    const double cpu_before = cpu_seconds();
     const Results results = job.phase("mixed", [&](Phase& phase) {
       const CounterWatch counters(job);
       Round(job, array, options.seed, round)
           .run(phase, options.seconds / static_cast<double>(rounds));
       counters.contribute(phase, kCounters);
+      phase.sum("cpu_us", std::llround(1e6 * (cpu_seconds() - cpu_before)));
       phase.max("rss", peak_rss_bytes() - std::min(peak_rss_bytes(), job.cache_bytes()));
     });
     add_sums(totals, results, kCounters);
@@ -154,10 +152,14 @@ Figures mixed(Job& job, const MixedOptions& options) {
           {"seconds", seconds},
           {"checkouts_per_s", totals["checkouts"] / seconds},
           {"checkouts_per_s_by_round", rates},
-          {"hit_rate", 1 - totals["loads"] / totals["checkouts"]},
+          {"hit_rate", 1 - (totals["loads"] + totals["part_fetches"]) / totals["checkouts"]},
           {"p50_us", latencies.quantile_seconds(0.5) * 1e6},
           {"p99_us", latencies.quantile_seconds(0.99) * 1e6},
           {"peer_fetches_per_s", totals["peer_fetches"] / seconds},
+          {"part_fetches_per_s", totals["part_fetches"] / seconds},
+          {"network_bytes_per_checkout", totals["network_bytes"] / totals["checkouts"]},
+          {"cpu_us_per_checkout", totals["cpu_us"] / totals["checkouts"]},
+          {"sync_seconds", seconds - options.seconds},
           {"disk_reads_per_s", totals["disk_reads"] / seconds},
           {"refused_per_s", totals["refused"] / seconds},
           {"rss_over_cache_mib", totals["rss"] / (1 << 20)}};

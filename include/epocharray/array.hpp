@@ -97,10 +97,11 @@ class RawArray {
 
   /// Starts what later checkouts would wait for, and returns at once: the fetches, and for writes
   /// the messages that make claims quick. It claims no byte. It is only a hint, and what exceeds
-  /// half the cache is queued or dropped.
+  /// half the cache is queued or dropped. One small range may be fetched without the rest of its
+  /// block, as for a small read, so name all that you will read.
   void prefetch(std::span<const Range> ranges, Intent intent = Intent::read) const;
   void prefetch(Range range, Intent intent = Intent::read) const { prefetch({&range, 1}, intent); }
-  /// Whether a read of the block that holds `record` would return without waiting.
+  /// Whether a read of `record` would return without waiting.
   bool cached(std::uint64_t record) const;
 
   /// Writes zeros, and frees the disk of whole blocks at the commit. It claims, as a write does.

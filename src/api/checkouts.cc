@@ -188,13 +188,25 @@ void RawArray::prefetch(std::span<const Range> ranges, Intent intent) const {
     return;
   }
   array.client->runtime().enter([&](Worker& worker) {
-    if (Attempt* attempt = worker.attempt()) attempt->access().prefetch(array.id, ranges, intent);
+    Attempt* const attempt = worker.attempt();
+    if (attempt != nullptr && attempt->access().prefetch(array.id, ranges, intent)) {
+      array.client->note_prefetched_part();
+    }
   });
 }
 
 bool RawArray::cached(uint64_t record) const {
   const ArrayState& array = existing(state_);
-  return record < array.info.size && array.client->cache().is_visible(array.block_of(record));
+  if (record >= array.info.size) return false;
+  if (array.client->cache().is_visible(array.block_of(record))) return true;
+  if (!array.client->has_prefetched_parts()) return false;
+  const auto begin =
+      static_cast<uint32_t>(record % array.records_per_block * array.info.record_bytes);
+  return array.client->runtime().enter([&](Worker& worker) {
+    return worker.attempt() != nullptr &&
+           worker.attempt()->scattered_reads().has_part(array.block_of(record),
+                                                        {begin, begin + array.info.record_bytes});
+  });
 }
 
 void RawArray::discard(Range range) const {

@@ -173,6 +173,7 @@ wire::Outcome Client::commit(wire::Outcome contribution) {
     throw;
   }
   accumulators_.clear();
+  has_prefetched_parts_ = false;
   view_.pass(outcome);
   standing_.stamp.epoch = next(standing_.stamp.epoch);
   runtime_.record([&](Recorder& recorder) { recorder.committed(standing_.stamp.epoch); });

@@ -31,6 +31,13 @@ class Client {
   /// Until this is called with null, what the calling thread contributes goes there instead.
   static void hold_contributions_in(Contribution* held);
 
+  /// Whether any prefetch of this epoch has asked for only a part of a block. If none has, `cached`
+  /// needs no lock.
+  bool has_prefetched_parts() const {
+    return has_prefetched_parts_.load(std::memory_order_relaxed);
+  }
+  void note_prefetched_part() { has_prefetched_parts_.store(true, std::memory_order_relaxed); }
+
   /// For the hit path. If false, the slow path finds out why.
   bool allows_hits() const { return !rules_.is_between_phases() && runtime_.gate().is_open(); }
 
@@ -83,6 +90,7 @@ class Client {
   Accumulators accumulators_;
   PhaseCounter phases_;
   Rules rules_;
+  std::atomic<bool> has_prefetched_parts_ = false;
   std::optional<Cause> failure_;      // Why the latest phase failed, if it did.
   std::vector<OpenLoop> open_loops_;  // That the program is inside of.
   /// The saved state of one of them, from when a replay finds it until that loop takes it.

@@ -62,6 +62,14 @@ bool RunReader::contains(uint64_t number) {
   return run_ && run_->begin == number;
 }
 
+bool has_more_than(std::string_view list, uint64_t limit) {
+  uint64_t count = 0;
+  for (RunReader runs(list); runs.peek() && count <= limit; runs.skip_to(runs.peek()->end)) {
+    count += runs.peek()->end - runs.peek()->begin;
+  }
+  return count > limit;
+}
+
 std::string merge_runs(std::string_view lower, std::string_view upper) {
   RunWriter merged;
   RunReader below(lower);

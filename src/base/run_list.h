@@ -6,6 +6,7 @@
 // unpacked, and a sync's memory is that of its messages.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -64,6 +65,25 @@ void for_each_in(std::string_view list, Visit visit) {
   for (RunReader reader(list); reader.peek(); reader.skip_to(reader.peek()->end)) {
     const Run run = *reader.peek();
     for (uint64_t number = run.begin; number < run.end; ++number) visit(number, run.value);
+  }
+}
+
+bool has_more_than(std::string_view list, uint64_t limit);
+
+/// Calls `visit(id)` for each id that is both in the list and in a set of at most `set_size`, and
+/// perhaps for others in the list. Whichever is shorter is walked: the list, which may cover
+/// terabytes, or the vector that `members()` returns.
+template <class Members, class Visit>
+void for_each_in_both(std::string_view list, uint64_t set_size, Members members, Visit visit) {
+  using Id = typename decltype(members())::value_type;
+  if (!has_more_than(list, set_size)) {
+    return for_each_in(list, [&](uint64_t number, uint32_t) { visit(Id{number}); });
+  }
+  auto ids = members();
+  std::ranges::sort(ids);
+  RunReader runs(list);
+  for (const Id id : ids) {
+    if (runs.contains(static_cast<uint64_t>(id))) visit(id);
   }
 }
 

@@ -21,6 +21,11 @@ uint32_t in_ms(Time time) {
 
 }  // namespace
 
+uint32_t Rush::note(Time now) {
+  if (in_ms(now) - std::exchange(last_request_ms_, in_ms(now)) > kPauseMs) requests_ = 0;
+  return ++requests_;
+}
+
 HotBlocks::Crowd& HotBlocks::crowd_of(BlockId block) {
   if (const auto found = recent_.find(block); found != recent_.end()) return found->second;
   auto survivor = older_.extract(block);
@@ -36,12 +41,11 @@ HotBlocks::Crowd& HotBlocks::crowd_of(BlockId block) {
 
 bool HotBlocks::note_request(BlockId block, Time now) {
   Crowd& crowd = crowd_of(block);
-  if (in_ms(now) - std::exchange(crowd.last_request_ms, in_ms(now)) > kPauseMs) crowd.rush = 0;
   if (++crowd.requests > hottest_.requests) hottest_ = {block, crowd.requests};
-  ++crowd.rush;
+  const uint32_t rush = crowd.rush.note(now);
   const bool is_in_tree = crowd.last_child && in_ms(now) - in_ms(*crowd.last_child) <= kFreshMs;
   // With so few workers the holder can't be asked for too many copies.
-  return (is_in_tree ? crowd.requests : crowd.rush) > kFanOut && roster_.size() > 2 * kFanOut;
+  return (is_in_tree ? crowd.requests : rush) > kFanOut && roster_.size() > 2 * kFanOut;
 }
 
 std::optional<WorkerId> HotBlocks::route(BlockId block, WorkerId asker, Time now) {

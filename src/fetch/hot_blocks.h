@@ -8,6 +8,17 @@
 
 namespace epocharray {
 
+/// Counts the requests for one block that follow each other without a pause.
+class Rush {
+ public:
+  /// Returns the count, with this request.
+  uint32_t note(Time now);
+
+ private:
+  uint32_t last_request_ms_ = 0;
+  uint32_t requests_ = 0;
+};
+
 /// A holder's memory of who has lately asked for which block. The first few get the block.
 /// Each later one is sent to an earlier one, and no earlier one is named more than a few times.
 /// It forgets the blocks that have not been asked for lately, so it stays small.
@@ -45,8 +56,7 @@ class HotBlocks {
     std::vector<Asker> askers;
     uint32_t copies = 0;
     uint32_t requests = 0;
-    uint32_t last_request_ms = 0;
-    uint32_t rush = 0;               // The requests since the last pause.
+    Rush rush;
     std::optional<Time> last_child;  // When a child in the tree last asked.
   };
 

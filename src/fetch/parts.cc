@@ -106,7 +106,8 @@ Task<> PartServer::read_part(BlockId block, IntervalSet bytes, bool is_checkout,
                              char& is_missing) {
   Requests& requests = requests_[block];
   const bool is_repeated = ++requests.all > 1;
-  const bool is_hot = is_checkout && ++requests.checkouts > HotBlocks::kFanOut;
+  const bool is_hot =
+      is_checkout && requests.checkouts.note(context_.loop.now()) > HotBlocks::kFanOut;
   // An extent that is still being rebuilt is missing, never zeros.
   is_missing = is_hot || !store_.holds(extent_of(block));
   if (is_missing || (store_.stored(extent_of(block)) & mask_of(block)) == 0) co_return;

@@ -43,7 +43,7 @@ class PartServer {
  private:
   struct Requests {
     uint32_t all = 0;
-    uint32_t checkouts = 0;
+    Rush checkouts;
   };
 
   Task<> read_part(BlockId block, IntervalSet bytes, bool is_checkout, std::byte* into,

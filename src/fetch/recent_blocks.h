@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "base/ids.h"
+#include "base/run_list.h"
 
 namespace epocharray {
 
@@ -18,11 +19,24 @@ class RecentBlocks {
   /// `T{}` if the block is new or has been forgotten.
   T& operator[](BlockId block) {
     if (slots_.empty()) slots_.resize(slot_count_);  // Most epochs never come here.
-    // An array that fits has no collisions, since its blocks take consecutive slots.
-    Slot& slot = slots_[(scramble(raw(array_of(block))) % slot_count_ + index_in_array(block)) %
-                        slot_count_];
+    Slot& slot = slot_of(block);
     if (slot.block != block) slot = {block};
     return slot.value;
+  }
+
+  /// Takes a run list.
+  void forget(std::string_view blocks) {
+    if (slots_.empty()) return;
+    for_each_in_both(
+        blocks, slot_count_,
+        [&] {
+          std::vector<BlockId> known;
+          for (const Slot& slot : slots_) known.push_back(slot.block);
+          return known;
+        },
+        [&](BlockId block) {
+          if (Slot& slot = slot_of(block); slot.block == block) slot = {};
+        });
   }
 
  private:
@@ -30,6 +44,13 @@ class RecentBlocks {
     BlockId block{};
     T value{};
   };
+
+  /// An array that fits has no collisions, since its blocks take consecutive slots.
+  Slot& slot_of(BlockId block) {
+    return slots_[(scramble(raw(array_of(block))) % slot_count_ + index_in_array(block)) %
+                  slot_count_];
+  }
+
   const size_t slot_count_;
   std::vector<Slot> slots_;
 };

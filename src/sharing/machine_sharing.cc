@@ -70,7 +70,8 @@ void MachineSharing::offer(const Cache::Entry& entry) {
 bool MachineSharing::is_near(BlockId block) const {
   const Placement placement = layout_->at(extent_of(block));
   return std::ranges::any_of(neighbours_, [&](const Member& member) {
-    return placement.includes(member.id) && !member.is_slow_to_read;
+    if (placement.includes(member.id) && !member.is_slow_to_read) return true;
+    return member.has_readable_memory && member.directory.find_frame(block, peers_.stamp());
   });
 }
 

@@ -29,30 +29,14 @@ std::map<ExtentId, Cut> cuts_of(const wire::Step& step, uint32_t block_bytes) {
   return cuts;
 }
 
-bool has_more_than(std::string_view list, uint64_t limit) {
-  uint64_t count = 0;
-  for (RunReader runs(list); runs.peek() && count <= limit; runs.skip_to(runs.peek()->end)) {
-    count += runs.peek()->end - runs.peek()->begin;
-  }
-  return count > limit;
-}
-
-/// Those of a run list's blocks that are in the cache. Whichever is shorter is walked: the list,
-/// which may cover terabytes, or the cache.
+/// Those of a run list's blocks that are in the cache.
 std::vector<BlockId> cached_among(Cache& cache, std::string_view blocks) {
   std::vector<BlockId> found;
-  if (!has_more_than(blocks, cache.frames())) {
-    for_each_in(blocks, [&](uint64_t block, uint32_t) {
-      if (cache.find(BlockId{block}) != nullptr) found.push_back(BlockId{block});
-    });
-    return found;
-  }
-  std::vector<BlockId> cached = cache.blocks();
-  std::ranges::sort(cached);
-  RunReader runs(blocks);
-  for (const BlockId block : cached) {
-    if (runs.contains(raw(block))) found.push_back(block);
-  }
+  for_each_in_both(
+      blocks, cache.frames(), [&] { return cache.blocks(); },
+      [&](BlockId block) {
+        if (cache.find(block) != nullptr) found.push_back(block);
+      });
   return found;
 }
 

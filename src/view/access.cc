@@ -264,8 +264,13 @@ Task<> Access::get_scattered(ArrayId array, std::span<const Range> ranges,
   }
 }
 
-void Access::prefetch(ArrayId array, std::span<const Range> ranges, Intent intent) {
+bool Access::prefetch(ArrayId array, std::span<const Range> ranges, Intent intent) {
   const ArrayShape shape = shape_of(array, ranges);
+  if (intent == Intent::read && ranges.size() == 1 && !ranges[0].empty()) {
+    Range rest = ranges[0];
+    const Piece piece = shape.take_block(rest);
+    if (rest.empty() && scattered_.prefetch_part(piece.block, piece.bytes)) return true;
+  }
   std::vector<ExtentId> extents;
   for (Range range : ranges) {
     while (intent != Intent::read && !range.empty() && extents.size() < cache_.frames()) {
@@ -273,12 +278,13 @@ void Access::prefetch(ArrayId array, std::span<const Range> ranges, Intent inten
     }
   }
   if (!extents.empty()) scope_.spawn(claimant_.ask_for_delegations(std::move(extents)));
-  if (intent == Intent::overwrite) return;
+  if (intent == Intent::overwrite) return false;
   for (Range range : ranges) {
     while (!range.empty()) {
-      if (!view_.prefetch(shape.take_block(range).block)) return;
+      if (!view_.prefetch(shape.take_block(range).block)) return false;
     }
   }
+  return false;
 }
 
 }  // namespace epocharray

@@ -45,7 +45,8 @@ class Access {
   Task<> claim(ArrayId array, Range range);
   /// These two are as in RawArray.
   Task<> discard(ArrayId array, Range range);
-  void prefetch(ArrayId array, std::span<const Range> ranges, Intent intent);
+  /// True if it has asked for only a part of a block.
+  bool prefetch(ArrayId array, std::span<const Range> ranges, Intent intent);
 
   /// Whether the program has tried to write or discard any of the array in this epoch.
   bool has_written(ArrayId array) const { return written_arrays_.contains(array); }

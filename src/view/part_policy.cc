@@ -6,8 +6,6 @@
 namespace epocharray {
 namespace {
 
-/// A checkout of more than this share of its block gains too little from a part.
-constexpr uint32_t kSmallCheckoutsPerBlock = 16;
 constexpr uint64_t kSampledOneIn = 8;
 constexpr double kFading = 1 - 1.0 / 64;
 /// Above this, the second round trips cost more than the parts save.
@@ -24,15 +22,22 @@ bool PartPolicy::copy_takes_part(BlockId block, uint32_t bytes, size_t blocks) {
 
 bool PartPolicy::checkout_takes_part(BlockId block, uint32_t bytes) {
   Misses& misses = misses_[block];
-  if (std::exchange(misses.is_on_trial, false)) returns_ += 1;
+  Habit& habit = habit_of(block);
+  if (std::exchange(misses.is_on_trial, false)) habit.returns += 1;
   const bool is_repeated = std::exchange(misses.spent_bytes, block_bytes_) >= block_bytes_;
   if (is_repeated || bytes > block_bytes_ / kSmallCheckoutsPerBlock) return false;
   const bool is_sampled = scramble(raw(block)) % kSampledOneIn == 0;
-  if (!is_sampled && returns_ > kHighestReturnRate * trials_) return false;
-  trials_ = trials_ * kFading + 1;
-  returns_ *= kFading;
+  if (!is_sampled && habit.returns > kHighestReturnRate * habit.trials) return false;
+  habit.trials = habit.trials * kFading + 1;
+  habit.returns *= kFading;
   misses.is_on_trial = true;
   return true;
+}
+
+PartPolicy::Habit& PartPolicy::habit_of(BlockId block) {
+  Habit& habit = habits_[raw(array_of(block)) % habits_.size()];
+  if (habit.array != array_of(block)) habit = {array_of(block)};
+  return habit;
 }
 
 }  // namespace epocharray

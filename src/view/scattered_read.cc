@@ -32,14 +32,16 @@ void hand_out(std::span<const WantedBytes> pieces, const std::byte* packed) {
 }  // namespace
 
 ScatteredReads::ScatteredReads(Context& context, Peers& peers, Fetcher& fetcher, View& view,
-                               Cache& cache, uint32_t block_bytes)
+                               Cache& cache, PartPolicy& policy, uint32_t block_bytes,
+                               Scope::OnError on_error)
     : context_(context),
       peers_(peers),
       fetcher_(fetcher),
       view_(view),
       cache_(cache),
       block_bytes_(block_bytes),
-      policy_(cache.frames(), block_bytes) {}
+      policy_(policy),
+      prefetched_(context, peers, policy, block_bytes, std::move(on_error)) {}
 
 /// The holder to ask, or none if the block should come through the View.
 WorkerId ScatteredReads::part_source(BlockId block) {
@@ -136,30 +138,60 @@ Task<> ScatteredReads::copy_parts(Batch batch) {
 // ---- Checkouts
 
 bool ScatteredReads::checkout_takes_part(BlockId block, Interval bytes) {
+  if (prefetched_.find(block, bytes) != nullptr) return view_.must_fetch_committed(block);
   return part_source(block) != WorkerId::none && policy_.checkout_takes_part(block, bytes.size());
 }
 
+bool ScatteredReads::prefetch_part(BlockId block, Interval bytes) {
+  prefetched_.drop(block);
+  const WorkerId holder = prefetched_.is_busy() ? WorkerId::none : part_source(block);
+  if (holder == WorkerId::none || !policy_.checkout_takes_part(block, bytes.size())) return false;
+  prefetched_.start(block, bytes, holder);
+  return true;
+}
+
+bool ScatteredReads::has_part(BlockId block, Interval bytes) const {
+  const PrefetchedParts::Part* part = prefetched_.find(block, bytes);
+  return part != nullptr && part->is_answered;
+}
+
 Task<Pinned> ScatteredReads::pin_part(BlockId block, Interval bytes) {
-  PartsRequest request(fetcher_.remote_holder(block), block_bytes_, true);
-  request.add(block, IntervalSet(bytes));
-  bool is_in_time = false;
-  {
-    // If the holder is slow, the fetch of the whole block will go on to ask the other one.
-    TaskGroup sending(context_.loop);
-    sending.spawn(request.send(context_, peers_));
-    is_in_time = co_await sending.wait_for(fetcher_.hedge_delay(block));
-  }
-  if (is_in_time && request.bytes_of(0) != nullptr) {
+  std::shared_ptr<PrefetchedParts::Part> prefetched = prefetched_.take(block, bytes);
+  Task<std::vector<std::byte>> fetch =
+      prefetched ? await_part(std::move(prefetched), bytes) : fetch_part(block, bytes);
+  const std::vector<std::byte> part = co_await fetch;
+  if (!part.empty()) {
     free_oldest_part();
     Pinned pinned = co_await view_.pin_without_loading(block);
     // Another thread may have written or loaded the block meanwhile.
     if (view_.must_fetch_committed(block)) {
-      copy_changed_bytes(request.bytes_of(0), {pinned.data() + bytes.begin, bytes.size()});
+      copy_changed_bytes(part.data(), {pinned.data() + bytes.begin, bytes.size()});
       part_entries_.push_back(block);
       co_return pinned;
     }
   }
   co_return co_await view_.pin(block);
+}
+
+/// Empty if the holder declines or is slow. The fetch of the whole block will then go on to ask the
+/// other one.
+Task<std::vector<std::byte>> ScatteredReads::fetch_part(BlockId block, Interval bytes) {
+  PartsRequest request(fetcher_.remote_holder(block), block_bytes_, true);
+  request.add(block, IntervalSet(bytes));
+  TaskGroup sending(context_.loop);
+  sending.spawn(request.send(context_, peers_));
+  const bool is_in_time = co_await sending.wait_for(fetcher_.hedge_delay(block));
+  if (!is_in_time || request.bytes_of(0) == nullptr) co_return std::vector<std::byte>();
+  co_return std::vector(request.bytes_of(0), request.bytes_of(0) + bytes.size());
+}
+
+/// The same, for one that was prefetched.
+Task<std::vector<std::byte>> ScatteredReads::await_part(std::shared_ptr<PrefetchedParts::Part> part,
+                                                        Interval bytes) {
+  if (!part->is_answered) co_await part->answered.wait_for(fetcher_.hedge_delay(part->block));
+  if (part->data.empty()) co_return std::vector<std::byte>();
+  const auto begin = part->data.begin() + (bytes.begin - part->bytes.begin);
+  co_return std::vector(begin, begin + bytes.size());
 }
 
 /// Parts reuse each other's frames, and so don't push whole blocks out of the cache.

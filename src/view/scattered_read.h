@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "fetch/parts.h"
-#include "view/part_policy.h"
+#include "view/prefetched_parts.h"
 #include "view/view.h"
 
 namespace epocharray {
@@ -26,7 +26,7 @@ class ScatteredReads {
   static constexpr size_t kMaxPieces = 1 << 16;
 
   ScatteredReads(Context& context, Peers& peers, Fetcher& fetcher, View& view, Cache& cache,
-                 uint32_t block_bytes);
+                 PartPolicy& policy, uint32_t block_bytes, Scope::OnError on_error);
 
   /// Copies them all. The pieces of one holder travel together, in whatever order they are given.
   Task<> copy(std::vector<WantedBytes> wanted);
@@ -36,6 +36,13 @@ class ScatteredReads {
   /// Pins an entry in which at least these bytes are valid. Other reads can't find it. It is an
   /// entry all the same, so that it shows this worker's later writes as any checkout does.
   Task<Pinned> pin_part(BlockId block, Interval bytes);
+
+  /// For a prefetch within one block. False if it should load the block instead.
+  bool prefetch_part(BlockId block, Interval bytes);
+  /// Whether these bytes have been prefetched as a part, and a read of them would not wait.
+  bool has_part(BlockId block, Interval bytes) const;
+  /// Ends prefetching for this epoch.
+  void close() { prefetched_.close(); }
 
  private:
   /// The pieces of one block, in the order of their bytes.
@@ -49,6 +56,9 @@ class ScatteredReads {
   std::vector<Pieces> sort_into_blocks(std::vector<WantedBytes>& wanted);
   Task<> copy_whole(Pieces pieces);
   Task<> copy_parts(Batch batch);
+  Task<std::vector<std::byte>> fetch_part(BlockId block, Interval bytes);
+  Task<std::vector<std::byte>> await_part(std::shared_ptr<PrefetchedParts::Part> part,
+                                          Interval bytes);
   void free_oldest_part();
 
   Context& context_;
@@ -57,7 +67,8 @@ class ScatteredReads {
   View& view_;
   Cache& cache_;
   const uint32_t block_bytes_;
-  PartPolicy policy_;
+  PartPolicy& policy_;
+  PrefetchedParts prefetched_;
   std::deque<BlockId> part_entries_;  // The latest that `pin_part` has made.
 };
 

@@ -13,7 +13,8 @@ constexpr size_t kMinLogIndexBytes = 2 << 20;
 
 Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& layout,
                  Replica& replica, Memory& memory, MachineSharing& sharing,
-                 Fetcher::Experience& experience, const Scope::OnError& on_error)
+                 Fetcher::Experience& experience, PartPolicy& part_policy,
+                 const Scope::OnError& on_error)
     : number_(raw(peers.stamp().generation) + raw(peers.stamp().epoch)),
       peers_(peers),
       layout_(layout),
@@ -47,12 +48,16 @@ Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& l
             memory.write_buffers, scope_),
       server_(context, peers, replica.store(), fetcher_, memory.cache, memory.serving, view_),
       part_server_(context, replica.store(), memory.cache.frames(), memory.serving, view_),
-      scattered_(context, peers, fetcher_, view_, memory.cache, block_bytes_),
+      scattered_(context, peers, fetcher_, view_, memory.cache, part_policy, block_bytes_,
+                 on_error),
       access_(context, catalogue_, peers.roster(), block_bytes_, memory.cache, claimant_, writer_,
               view_, scattered_, memory.write_buffers, scope_),
       accumulations_(context, peers, rounds, layout, access_, spill_, block_bytes_, scope_),
       work_(context, peers),
-      cancel_tasks_([this] { scope_.clear(); }) {}
+      cancel_tasks_([this] {
+        scattered_.close();
+        scope_.clear();
+      }) {}
 
 void Attempt::handle(Incoming call) {
   switch (call.request().body_case()) {

@@ -16,7 +16,7 @@ class Attempt {
  public:
   Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& layout, Replica& replica,
           Memory& memory, MachineSharing& sharing, Fetcher::Experience& experience,
-          const Scope::OnError& on_error);
+          PartPolicy& part_policy, const Scope::OnError& on_error);
 
   /// Rises with each attempt, so that a write is only ever released in the one that opened it.
   uint64_t number() const { return number_; }

@@ -20,6 +20,7 @@ Task<wire::Changes> SyncSteps::drain(Attempt& attempt, wire::Outcome contributio
   if (contribution.step().kind() != wire::Step::LEAVE) {
     co_await wait_if_curable(attempt.accumulations().apply());
   }
+  attempt.scattered_reads().close();
   co_await attempt.view().close();
   wire::Changes mine;
   if (contribution.step().kind() != wire::Step::LEAVE) {

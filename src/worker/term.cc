@@ -181,7 +181,7 @@ void Term::begin_attempt() {
   sharing_.open(*layout_);
   attempt_ = std::make_unique<Attempt>(
       context_, peers_, rounds_, *layout_, replica_, memory_, sharing_, fetch_experience_,
-      [this](const std::exception_ptr& error) { on_error(error); });
+      part_policy_, [this](const std::exception_ptr& error) { on_error(error); });
   const size_t workers_here = roster_.members_on(roster_.member(self()).machine).size();
   attempt_->spawn(scrubber_.run(attempt_->fetcher(), workers_here));
   for (Incoming& call : std::exchange(early_, {})) handle(std::move(call));
@@ -227,6 +227,7 @@ void Term::apply_commit(const wire::Changes& changes, uint64_t map_digest) {
                  [&](BlockId block) { return attempt_->writer().is_sole_writer(block); });
   context_.counters.add(Counter::blocks_invalidated, dropped);
   attempt_.reset();
+  part_policy_.forget(changes.blocks());
   sharing_.close();
   repairs_.repairer.reset();
   repairs_.strays.clear();

@@ -89,6 +89,7 @@ class Term {
   bool is_syncing_ = false;
   bool job_ended_ = false;
   Fetcher::Experience fetch_experience_{FetchTimes(roster_)};
+  PartPolicy part_policy_{memory_.cache.frames(), replica_.metadata().block_bytes()};
 
   Peers peers_;
   MachineSharing sharing_;

@@ -27,6 +27,9 @@ def test_steps_with_blocks_that_compress(make_store, name):
 
 @pytest.mark.sanitize
 @pytest.mark.parametrize("name", ["RandomReadsAndGathersMoveLittleMoreThanTheirBytes",
+                                  "SmallPrefetchesMoveLittleMoreThanTheirBytes",
+                                  "ShortEpochsOfRandomReadsMoveLittleToo",
+                                  "ABlockThatIsReadOnceInEachEpochIsCachedUnlessItChanges",
                                   "BlocksThatAreWantedAgainAndAgainAreCached",
                                   "AHeldPartShowsALaterWriteAndIsNeverTakenForItsBlock"])
 def test_small_reads_from_other_machines(make_store, name):

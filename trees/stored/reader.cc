@@ -53,7 +53,8 @@ bool StoredTreeReader::has_contents(const Node& node) { return all_contents(node
 bool StoredTreeReader::request_contents(const Node& node) {
   return all_contents(node, [](const RawArray& array, Range range) {
     if (!is_cached(array, range)) {
-      array.prefetch(range);
+      // A traversal will want the blocks' other nodes and leaves too.
+      array.prefetch({array.block_of(range.begin).begin, array.block_of(range.end - 1).end});
       return false;
     }
     // A use, so that they are still there when they are wanted.

@@ -1,5 +1,6 @@
 // What small reads and gathers move between workers.
 #include <random>
+#include <thread>
 
 #include "program.h"
 
@@ -35,6 +36,73 @@ TEST(Driven, RandomReadsAndGathersMoveLittleMoreThanTheirBytes) {
     EXPECT_LT(gathering["part_bytes_fetched"], kReads * sizeof(uint64_t));
     EXPECT_GT(gathering["part_fetches"], 0);
   });
+}
+
+TEST(Driven, SmallPrefetchesMoveLittleMoreThanTheirBytes) {
+  constexpr uint64_t kReads = 3000;
+  constexpr uint64_t kAhead = 20;
+  Job job = Job::join();
+  const Words array = large_array(job);
+  job.phase("read", [&](Phase&) {
+    std::mt19937_64 random(job.rank());
+    std::vector<Range> ranges(kReads + kAhead);
+    for (Range& range : ranges) {
+      range.begin = random() % (array.size() / 8) * 8;
+      range.end = range.begin + 8;
+    }
+    const Growth growth(job);
+    for (uint64_t read = 0; read < kReads; ++read) {
+      array.prefetch(ranges[read + kAhead]);
+      ASSERT_TRUE(holds(array, ranges[read], 1));
+    }
+    while (!array.cached(ranges.back().begin)) std::this_thread::yield();
+    EXPECT_LT(growth["network_bytes"], kReads * job.block_bytes() / 8);
+    EXPECT_GT(growth["parts_prefetched"], kReads / 3);  // Half are on its own disk.
+    EXPECT_LT(growth["part_fetches"], growth["parts_prefetched"] + kReads / 20);
+  });
+}
+
+TEST(Driven, ShortEpochsOfRandomReadsMoveLittleToo) {
+  constexpr uint64_t kEpochs = 50;
+  constexpr uint64_t kReads = 40;
+  Job job = Job::join();
+  const Words array = large_array(job);
+  std::mt19937_64 random(job.rank());
+  const Growth growth(job);
+  for (uint64_t epoch = 0; epoch < kEpochs; ++epoch) {
+    job.phase("read", [&](Phase&) {
+      for (uint64_t read = 0; read < kReads; ++read) {
+        const uint64_t index = random() % array.size();
+        ASSERT_EQ(array.get(index), word_at(index, 1));
+      }
+    });
+  }
+  EXPECT_LT(growth["peer_fetches"], kEpochs * kReads / 8);
+}
+
+TEST(Driven, ABlockThatIsReadOnceInEachEpochIsCachedUnlessItChanges) {
+  constexpr uint64_t kEpochs = 10;
+  Job job = Job::join();
+  const Words array = large_array(job);
+  const uint64_t step = 3 * array.records_per_extent() / 2;
+  for (const bool changes : {true, false}) {
+    const auto fetches_in = [&](uint64_t epochs) {
+      const Growth growth(job);
+      for (uint64_t epoch = 0; epoch < epochs; ++epoch) {
+        job.phase("probe", [&](Phase&) {
+          for (uint64_t index = 0; index < array.size(); index += step) {
+            if (job.rank() == 0) array.get(index);
+            if (job.rank() == 1 && changes) array.set(index, epoch);
+          }
+        });
+      }
+      return std::pair(growth["part_fetches"], growth["peer_fetches"]);
+    };
+    fetches_in(kEpochs);
+    const auto [parts, blocks] = fetches_in(kEpochs);
+    EXPECT_EQ(blocks, 0);
+    EXPECT_EQ(parts > 0, changes && job.rank() == 0);
+  }
 }
 
 TEST(Driven, BlocksThatAreWantedAgainAndAgainAreCached) {

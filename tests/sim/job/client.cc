@@ -406,7 +406,8 @@ Task<bool> Client::discard(ArrayId array, Range range) {
 
 Task<> Client::prefetch(ArrayId array, Range range, Intent intent) {
   const auto call = [&](Attempt& attempt) -> Task<> {
-    co_return attempt.access().prefetch(array, {&range, 1}, intent);
+    attempt.access().prefetch(array, {&range, 1}, intent);
+    co_return;
   };
   co_await in_attempt<void>(call);
 }

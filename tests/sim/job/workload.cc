@@ -247,6 +247,7 @@ Task<> Workload::perform(Operation operation) {
     case kDiscard:
       return discard(id, random_.percent(50) ? small_range(array) : large_range(array));
     case kPrefetch:
+      if (random_.percent(50)) return prefetch_and_read(array);
       return client_.prefetch(id, large_range(array),
                               random_.pick({Intent::read, Intent::write, Intent::overwrite}));
     default:
@@ -258,6 +259,21 @@ Task<> Workload::read(ArrayId array, std::vector<Range> ranges) {
   const Lock lock(*this, array, ranges, false);
   const Duration hold = random_.percent(20) ? draw_hold() : Duration();
   if (lock) co_await client_.read(array, std::move(ranges), hold);
+}
+
+/// Between the prefetch of a few bytes and their read, the worker may write them.
+Task<> Workload::prefetch_and_read(const wire::Array& array) {
+  const ArrayId id{array.id()};
+  std::vector<Range> ranges(random_.pick<size_t>({1, 4, 12}));
+  for (Range& range : ranges) {
+    range = within(array, small_range(array).begin, random_.between(1, 3));
+    co_await client_.prefetch(id, range, Intent::read);
+  }
+  for (const Range range : ranges) {
+    const std::vector<Range> one(1, range);
+    if (random_.percent(25)) co_await write(id, one);
+    if (random_.percent(90)) co_await read(id, one);
+  }
 }
 
 Task<> Workload::gather(const wire::Array& array) {

@@ -49,7 +49,7 @@ set(installed_headers
     passes/arrays.h passes/pass.h passes/thread_scratch.h
     components.h sorted_records.h tiles.h memory/disjoint_sets.h
     knn/knn.h knn/search.h pairs/counts.h pairs/matches.h fof/fof.h
-    gravity/direct.h gravity/simulation.h gravity/solver.h gravity/tree_forces.h
+    gravity/direct.h gravity/ewald.h gravity/simulation.h gravity/solver.h gravity/tree_forces.h
     tables/combine.h tables/dtype.h files/input.h files/output.h tasks/tasks.h
     tasks/input_trees.h tasks/searches.h
     files/body_output.h tasks/inputs.h
@@ -57,7 +57,8 @@ set(installed_headers
     integers.h memory/planes.h memory/sources.h passes/layout.h passes/schedule.h
     passes/offsets.h stored/buckets.h stored/node_array.h stored/point_columns.h
     simd/instruction_set.h
-    gravity/expansion.h gravity/leapfrog.h gravity/indices.h gravity/kernels.h gravity/multipole.h gravity/settings.h
+    gravity/expansion.h gravity/leapfrog.h gravity/indices.h gravity/kernels.h gravity/kinds.h
+    gravity/multipole.h gravity/settings.h
     tables/table.h files/column_choice.h files/partial_file.h files/point_decoder.h
     files/row_shuffle.h)
 include(GNUInstallDirs)

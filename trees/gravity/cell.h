@@ -36,7 +36,10 @@ struct alignas(64) Bunch {
   int first_place;   ///< Of its points in their patch.
   float resolution;  ///< Rounding has spoiled distances shorter than this.
   bool unit_masses;  ///< Every lane has a mass of exactly 1, as in any set of equal masses.
+  std::uint8_t kinds[kLanes];  ///< Set only if there are several.
 };
+
+struct Mix;
 
 struct Cell {
   double centre[3];
@@ -52,6 +55,7 @@ struct Cell {
   mutable const Cell* children;  ///< Two in a row. Null until opened, and for a bunch.
   const Bunch* bunch;            ///< Null unless it is one.
   const Node* node;              ///< Its own, or that of the patch that it is part of.
+  const Mix* mixes;              ///< For a target of each kind. Set only if there are several.
   /// With the factors that fields.h would otherwise apply in every interaction: the second moments
   /// times 3, and the third times -15 / 2.
   float weighted[kMoments];

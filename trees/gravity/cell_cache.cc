@@ -80,24 +80,27 @@ std::size_t CellCache::memory_bytes() { return kStoredRoom + kShelves * kShelfRo
 
 CellCache::CellCache(TreeReader& reader, const Settings& settings, const Space& space,
                      PatchExpander expander, std::span<std::byte> memory)
-    : reader_(reader),
-      softening_(settings.softening),
-      expander_(expander),
-      stored_(memory.first(kStoredRoom)) {
+    : reader_(reader), kinds_(settings), expander_(expander), stored_(memory.first(kStoredRoom)) {
   EA_CHECK(memory.size() >= memory_bytes());
   for (std::size_t i = 0; i < kShelves; ++i) {
     shelves_.emplace_back(memory.subspan(kStoredRoom + i * kShelfRoom, kShelfRoom));
   }
-  EA_CHECK(reader.summary_bytes() == sizeof(Multipole));
+  if (reader.summary_bytes() != MultipoleSummarizer(settings).summary_bytes()) {
+    throw UsageError("the tree was not built for gravity with these softening lengths");
+  }
   Node root;
-  Multipole whole;
-  reader.read_nodes(0, {&root, 1}, reinterpret_cast<std::byte*>(&whole));
+  Summary summary;
+  read_summaries(reader, 0, {&root, 1}, &summary);
+  shares_ = summary.shares;
+  Multipole& whole = summary.multipole;
   if (space.periodic()) whole.radius = std::ranges::max(space.lengths());
-  require_storable_forces(whole, softening_);
-  units_ = {.length = scale_to(kTreeRadiusLog2, std::max(whole.radius, softening_)),
+  const double softening = kinds_.lengths().back();
+  require_storable_forces(whole, softening);
+  units_ = {.length = scale_to(kTreeRadiusLog2, std::max(whole.radius, softening)),
             .mass = whole.mass > 0 ? root.points.size() / whole.mass : 1.0};
+  mixer_.emplace(kinds_, settings.kernel, units_);
   if (space.periodic()) {
-    images_.emplace(reader, units_, space, softening_ * units_.length, settings.accuracy);
+    images_.emplace(reader, units_, space, root, whole.mass, settings.accuracy);
     shifts_ = images_->shifts();
   }
 }
@@ -121,22 +124,26 @@ void CellCache::trim() {
 const Cell* CellCache::load_children(const Cell& cell) {
   if (!cell.is_patch()) return cell.children = load_nodes(cell.node->children, 2);
   EA_CHECK(cell.node->points.size() <= kPatchPoints);
-  const int bunches = bunches_for(cell.patch_points);
+  const std::size_t count = bunches_for(cell.patch_points);
   Shelf& shelf = shelves_[newest_shelf_];
-  Cell* cells = shelf.arena.allocate<Cell>(2 * bunches - 2);
-  expander_(cell, patch_points(cell), units_, cells, shelf.arena.allocate<Bunch>(bunches));
+  const std::span cells(shelf.arena.take<Cell>(2 * count - 2), 2 * count - 2);
+  const std::span bunches(shelf.arena.take<Bunch>(count), count);
+  const std::span<const SourcePoint> points = patch_points(cell);
+  expander_(cell, points, units_, cells.data(), bunches.data());
+  if (kinds_.count() > 1) mixer_->describe_patch(cells, bunches, points, shelf.arena);
   shelf.patches.push_back(&cell);
-  return cell.children = cells;
+  return cell.children = cells.data();
 }
 
 const Cell* CellCache::load_nodes(std::uint64_t first, std::size_t count) {
-  Node* nodes = stored_.allocate<Node>(count);
-  Multipole multipoles[2];
-  reader_.read_nodes(first, {nodes, count}, reinterpret_cast<std::byte*>(multipoles));
-  Cell* cells = stored_.allocate<Cell>(count);
+  Node* nodes = stored_.take<Node>(count);
+  Summary summaries[2];
+  read_summaries(reader_, first, {nodes, count}, summaries);
+  Cell* cells = stored_.take<Cell>(count);
   for (std::size_t i = 0; i < count; ++i) {
-    require_resolvable(multipoles[i], units_, softening_);
-    cells[i] = cell_from(nodes[i], multipoles[i], units_);
+    require_resolvable(summaries[i].multipole, units_, kinds_.lengths().front());
+    cells[i] = cell_from(nodes[i], summaries[i].multipole, units_);
+    if (kinds_.count() > 1) mixer_->describe(cells[i], summaries[i].shares, stored_);
   }
   return cells;
 }

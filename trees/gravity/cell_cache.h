@@ -3,9 +3,11 @@
 
 #include <deque>
 #include <memory_resource>
+#include <optional>
 #include <vector>
 
 #include "trees/gravity/images.h"
+#include "trees/gravity/mixer.h"
 
 namespace epocharray::trees::gravity {
 
@@ -23,6 +25,11 @@ class CellCache {
   /// The root. The caller must hold no pointer to a cell: if they outgrew their budget, they go.
   const Cell& start();
   const Units& units() const { return units_; }
+  Softening softening_for(int kind) const { return mixer_->softening_for(kind); }
+  /// The Plummer length that stands in for the softening of distant mass.
+  double far_softening_for(const Softening& softening) const {
+    return softening.kernel == Kernel::plummer ? mixer_->mix_of(shares_, softening.kind).length : 0;
+  }
   /// Null in open space.
   Images* images() { return images_ ? &*images_ : nullptr; }
   /// Where the tree and its near images lie. In open space there is only the first.
@@ -51,18 +58,26 @@ class CellCache {
 
  private:
   /// Takes from a buffer that is reused, and from the heap only once that is full.
-  class Arena {
+  class Arena final : public std::pmr::memory_resource {
    public:
     explicit Arena(std::span<std::byte> buffer) : resource_(buffer.data(), buffer.size()) {}
     template <class T>
-    T* allocate(std::size_t count) {
-      used_bytes_ += count * sizeof(T);
-      return static_cast<T*>(resource_.allocate(count * sizeof(T), alignof(T)));
+    T* take(std::size_t count) {
+      return static_cast<T*>(do_allocate(count * sizeof(T), alignof(T)));
     }
     void clear();
     std::size_t used_bytes() const { return used_bytes_; }
 
    private:
+    void* do_allocate(std::size_t bytes, std::size_t alignment) override {
+      used_bytes_ += bytes;
+      return resource_.allocate(bytes, alignment);
+    }
+    void do_deallocate(void*, std::size_t, std::size_t) override {}
+    bool do_is_equal(const memory_resource& other) const noexcept override {
+      return this == &other;
+    }
+
     std::pmr::monotonic_buffer_resource resource_;
     std::size_t used_bytes_ = 0;
   };
@@ -80,9 +95,11 @@ class CellCache {
   const Cell* load_nodes(std::uint64_t first, std::size_t count);
 
   TreeReader& reader_;
-  double softening_;
+  const Kinds kinds_;
   PatchExpander expander_;
   Units units_;
+  KindShares shares_;  // Of the whole tree.
+  std::optional<Mixer> mixer_;
   std::optional<Images> images_;
   std::vector<Position> shifts_{Position{}};
   Arena stored_;

@@ -49,14 +49,14 @@ class Moments {
 
   void add_nodes(std::uint64_t first, std::size_t count) {
     Node nodes[2];
-    Multipole multipoles[2];
-    tree_.read_nodes(first, {nodes, count}, reinterpret_cast<std::byte*>(multipoles));
+    Summary summaries[2];
+    read_summaries(tree_, first, {nodes, count}, summaries);
     for (std::size_t i = 0; i < count; ++i) {
-      if (!is_small(multipoles[i])) tree_.request_contents(nodes[i]);
+      if (!is_small(summaries[i].multipole)) tree_.request_contents(nodes[i]);
     }
     for (std::size_t i = 0; i < count; ++i) {
-      if (is_small(multipoles[i])) {
-        add(multipoles[i]);
+      if (is_small(summaries[i].multipole)) {
+        add(summaries[i].multipole);
       } else if (nodes[i].is_leaf()) {
         add_leaf(nodes[i]);
       } else {

@@ -104,15 +104,20 @@ class PowerSums {
   }
 
   EA_INLINE void add(const T& weight, const T (&u)[3]) {
+    add_weighted([&](int) EA_INLINE { return weight; }, u);
+  }
+
+  /// `weight_of(j)` is the weight for the terms that have the j-th derivative of kRadial.
+  EA_INLINE void add_weighted(const auto& weight_of, const T (&u)[3]) {
     unroll<0, terms_through(Rank)>([&](auto i) EA_INLINE {
       constexpr Powers k = powers_at(i);
       if constexpr (k.rank() == Rank) {
         // In two factors, each of which other terms need too.
         constexpr int a = k.first_axis(), b = (k - along(a)).first_axis();
         constexpr int rest = (k - along(a, b)).index();
-        sums_[i] = sums_[i] + (u[a] * u[b]) * (weight * monomial<rest>(u));
+        sums_[i] = sums_[i] + (u[a] * u[b]) * (weight_of(Rank) * monomial<rest>(u));
       } else if constexpr ((Rank - k.rank()) % 2 == 0) {
-        sums_[i] = sums_[i] + weight * monomial<i>(u);
+        sums_[i] = sums_[i] + weight_of((Rank + k.rank()) / 2) * monomial<i>(u);
       }
     });
   }

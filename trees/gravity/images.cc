@@ -32,19 +32,15 @@ void require_inside(const Box& box, const Space& space) {
 
 }  // namespace
 
-Images::Images(TreeReader& tree, const Units& units, const Space& space, double softening,
-               double accuracy)
+Images::Images(TreeReader& tree, const Units& units, const Space& space, const Node& root,
+               double mass, double accuracy)
     : tree_(tree),
       units_(units),
       lattice_(lattice_of(space, units)),
-      softening_(softening),
       accuracy_(accuracy),
       coarse_precision_(std::max(tuning::kCoarseFarShare * accuracy, tuning::kFinestPrecision)) {
-  Node root;
-  Multipole whole;
-  tree.read_nodes(0, {&root, 1}, reinterpret_cast<std::byte*>(&whole));
   require_inside(root.box, space);
-  density_ = whole.mass * units.mass / lattice_.volume();
+  density_ = mass * units.mass / lattice_.volume();
   const double spacing = std::cbrt(lattice_.volume() / std::max<double>(root.points.size(), 1));
   least_acceleration_ =
       density_ * std::max(tuning::kLeastPull * spacing,
@@ -64,15 +60,15 @@ std::vector<Position> Images::shifts() const {
   return shifts;
 }
 
-const FarImages& Images::fit_for(double acceleration) {
+const FarImages& Images::fit_for(double acceleration, double softening) {
   const double allowed = tuning::kFarShare * accuracy_ * acceleration;
-  if (allowed >= coarse_precision_ * density_ * lattice_.longest()) return coarse();
-  return far(fine_, tuning::kFinestPrecision);
+  if (allowed >= coarse_precision_ * density_ * lattice_.longest()) return coarse(softening);
+  return far(softening, tuning::kFinestPrecision);
 }
 
-const FarImages& Images::far(std::optional<FarImages>& slot, double precision) {
-  if (!slot) slot.emplace(tree_, units_, lattice_, softening_, precision);
-  return *slot;
+const FarImages& Images::far(double softening, double precision) {
+  return far_.try_emplace({softening, precision}, tree_, units_, lattice_, softening, precision)
+      .first->second;
 }
 
 }  // namespace epocharray::trees::gravity

@@ -2,7 +2,7 @@
 // FarImages gives the field of the rest.
 #pragma once
 
-#include <optional>
+#include <map>
 
 #include "trees/gravity/far_images.h"
 #include "trees/space.h"
@@ -12,8 +12,8 @@ namespace epocharray::trees::gravity {
 /// In the solver's units. Not thread-safe.
 class Images {
  public:
-  /// `space` is periodic, and `softening` is Plummer's. `tree` and `units` must outlive this.
-  Images(TreeReader& tree, const Units& units, const Space& space, double softening,
+  /// `space` is periodic, and `mass` is that of all points. `tree` and `units` must outlive this.
+  Images(TreeReader& tree, const Units& units, const Space& space, const Node& root, double mass,
          double accuracy);
 
   const Lattice& lattice() const { return lattice_; }
@@ -23,23 +23,23 @@ class Images {
   /// Weaker accelerations get the absolute error that this one would. On a lattice all are 0.
   double least_acceleration() const { return least_acceleration_; }
 
-  /// Good enough for accelerations like those of a clustered box.
-  const FarImages& coarse() { return far(coarse_, coarse_precision_); }
-  /// Good enough for this one.
-  const FarImages& fit_for(double acceleration);
+  /// Good enough for accelerations like those of a clustered box. `softening` is Plummer's.
+  const FarImages& coarse(double softening) { return far(softening, coarse_precision_); }
+  /// Good enough for this acceleration.
+  const FarImages& fit_for(double acceleration, double softening);
 
  private:
-  const FarImages& far(std::optional<FarImages>& slot, double precision);
+  const FarImages& far(double softening, double precision);
 
   TreeReader& tree_;
   const Units& units_;
   const Lattice lattice_;
-  const double softening_;
   const double accuracy_;
   const double coarse_precision_;
   double density_;
   double least_acceleration_;
-  std::optional<FarImages> coarse_, fine_;  // Each is made when it is first needed.
+  /// At most two for each kind. Each is made when it is first needed.
+  std::map<std::pair<double, double>, FarImages> far_;
 };
 
 }  // namespace epocharray::trees::gravity

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "base/check.h"
 #include "trees/gravity/operators.h"
 
 namespace epocharray::trees::gravity {
@@ -67,10 +68,10 @@ Multipole merge(const Multipole& a, const Multipole& b, const Box& box) {
   return result;
 }
 
-Multipole load(const std::byte* summary) {
-  Multipole multipole;
-  std::memcpy(&multipole, summary, sizeof multipole);
-  return multipole;
+Summary load(const std::byte* stored, std::size_t bytes) {
+  Summary summary;
+  std::memcpy(static_cast<void*>(&summary), stored, bytes);
+  return summary;
 }
 
 }  // namespace
@@ -93,21 +94,39 @@ Multipole multipole_of(std::span<const Point> points) {
   return result;
 }
 
+void read_summaries(TreeReader& tree, std::uint64_t first, std::span<Node> nodes,
+                    Summary* summaries) {
+  const std::size_t bytes = tree.summary_bytes();
+  EA_CHECK(nodes.size() <= 2 && bytes <= sizeof(Summary));
+  alignas(Summary) std::byte stored[2 * sizeof(Summary)];
+  tree.read_nodes(first, nodes, stored);
+  for (std::size_t i = 0; i < nodes.size(); ++i) summaries[i] = load(stored + i * bytes, bytes);
+}
+
 void MultipoleSummarizer::of_leaf(const Node&, std::span<const Point> points,
                                   std::byte* out) const {
-  const Multipole multipole = multipole_of(points);
-  std::memcpy(out, &multipole, sizeof multipole);
+  Summary summary{multipole_of(points)};
+  if (kinds_.count() > 1 && summary.multipole.mass > 0) {
+    for (const Point& point : points)
+      summary.shares[kinds_.of(point.id)] += point.mass / summary.multipole.mass;
+  }
+  std::memcpy(out, &summary, summary_bytes());
 }
 
 void MultipoleSummarizer::of_parent(const Node& parent, Child first, Child second,
                                     std::byte* out) const {
-  const Multipole multipole = merge(load(first.summary), load(second.summary), parent.box);
-  std::memcpy(out, &multipole, sizeof multipole);
+  const Summary a = load(first.summary, summary_bytes()), b = load(second.summary, summary_bytes());
+  Summary summary{merge(a.multipole, b.multipole, parent.box)};
+  for (int kind = 0; kind < kinds_.count() && summary.multipole.mass > 0; ++kind) {
+    summary.shares[kind] = (a.shares[kind] * a.multipole.mass + b.shares[kind] * b.multipole.mass) /
+                           summary.multipole.mass;
+  }
+  std::memcpy(out, &summary, summary_bytes());
 }
 
 TreeShape tree_shape() {
   static const MultipoleSummarizer summarizer;
-  return {.leaf_points = kPatchPoints, .summarizer = &summarizer};
+  return summarizer.shape();
 }
 
 }  // namespace epocharray::trees::gravity

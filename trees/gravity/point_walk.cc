@@ -2,16 +2,31 @@
 
 #include <cmath>
 
-#include "trees/gravity/fields.h"
+#include "trees/gravity/spline.h"
 #include "trees/gravity/tuning.h"
 
 namespace epocharray::trees::gravity {
+namespace {
+
+/// Of a unit mass: the potential, and the pull over the distance.
+std::pair<double, double> pair_field(Kernel kernel, double squared, double length) {
+  if (squared + length == 0) return {};
+  if (kernel == Kernel::plummer) {
+    const double inverse = 1 / std::sqrt(squared + length * length);
+    return {inverse, power<3>(inverse)};
+  }
+  const double distance = std::sqrt(squared), r = std::max(distance, kSplineReach * length);
+  const SplineFactors<1, double> factors(distance / r);
+  return {factors.of[0] / r, factors.of[1] / power<3>(r)};
+}
+
+}  // namespace
 
 PointWalk::PointWalk(CellCache& cells, std::uint64_t index, const Position& position,
-                     double softening, double tolerance)
+                     const Softening& softening, double tolerance)
     : cells_(cells),
       own_index_(index),
-      softening_squared_(softening * softening),
+      softening_(softening),
       strictness_(1 / std::sqrt(tolerance + 1e-30)),
       own_position_(position) {
   for (double& coordinate : own_position_) coordinate *= cells.units().length;
@@ -65,17 +80,41 @@ void PointWalk::add_trimming(const Cell& source) {
 
 bool PointWalk::add_if_far(const Cell& source) {
   const Position centre{source.centre[0], source.centre[1], source.centre[2]};
-  const double distance = std::sqrt(squared_distance(position_, centre) + softening_squared_);
-  const double gap = distance - kRimMargin * source.radius;
-  if (gap <= 0) return source.radius == 0;
+  const double squared = squared_distance(position_, centre), own = power<2>(softening_.own);
+  if (softening_.has_kinds && !mixes_well(source, std::sqrt(squared))) return false;
+  const double length = softening_.with(source);
+  if (source.radius == 0 && squared + length == 0) return true;
   // The test of Viewpoints::far_enough.
-  const double reach = distance * distance - softening_squared_ * tuning::kSofteningDiscount;
+  const double gap = std::sqrt(squared + own) - kRimMargin * source.radius;
+  const double reach = squared + own * (1 - tuning::kSofteningDiscount);
   const double need = strictness_ * source.hazard * source.spread * source.radius;
-  if (need > reach * gap) return false;
-  const double separation[3] = {position_[0] - centre[0], position_[1] - centre[1],
-                                position_[2] - centre[2]};
-  Sighting(source, separation, 1 / distance).add_field(field_.data());
+  if (source.radius > 0 && (gap <= 0 || need > reach * gap)) return false;
+  add_multipole(source,
+                {position_[0] - centre[0], position_[1] - centre[1], position_[2] - centre[2]},
+                length);
   return true;
+}
+
+/// The test of that name in simd/law.h.
+bool PointWalk::mixes_well(const Cell& source, double distance) const {
+  const Mix& mix = source.mixes[softening_.kind];
+  if (mix.scatter == 0) return true;
+  const double gap = distance - kRimMargin * source.radius;
+  if (softening_.kernel == Kernel::spline) return gap >= kSplineReach * mix.largest;
+  const double inverse = 1 / std::hypot(gap, softening_.own);
+  const double scatter = mix.scatter * inverse * inverse;
+  const double share = tuning::kMixWeight * scatter * (source.spread * inverse + scatter);
+  return gap > 0 && source.mass * power<2>(inverse * strictness_) * share <= 1;
+}
+
+void PointWalk::add_multipole(const Cell& source, const double (&separation)[3], double length) {
+  const double squared = dot(separation, separation);
+  if (softening_.kernel == Kernel::plummer) {
+    Sighting(source, separation, 1 / std::sqrt(squared + length * length)).add_field(field_.data());
+  } else {
+    const double distance = std::sqrt(squared), r = std::max(distance, kSplineReach * length);
+    SplineSighting(source, separation, 1 / r, distance / r).add_field(field_.data());
+  }
 }
 
 void PointWalk::add_bunch(const Cell& source) {
@@ -89,13 +128,12 @@ void PointWalk::add_bunch(const Cell& source) {
     }
     Position other = points[place].where();
     for (double& coordinate : other) coordinate *= units.length;
-    const double squared = squared_distance(position_, other) + softening_squared_;
-    if (squared == 0) continue;
-    const double potential = points[place].mass * units.mass / std::sqrt(squared);
-    field_[0] += potential;
-    for (int axis = 0; axis < 3; ++axis) {
-      field_[1 + axis] += potential * ((other[axis] - position_[axis]) / squared);
-    }
+    const auto [potential, pull] = pair_field(softening_.kernel, squared_distance(position_, other),
+                                              softening_.with(*source.bunch, place - first));
+    const double mass = points[place].mass * units.mass;
+    field_[0] += mass * potential;
+    for (int axis = 0; axis < 3; ++axis)
+      field_[1 + axis] += mass * pull * (other[axis] - position_[axis]);
   }
 }
 

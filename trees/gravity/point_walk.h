@@ -11,10 +11,10 @@ using Field = std::array<double, 4>;
 /// Sums the field at one point in float64, cell by cell, reading close points from the tree itself.
 class PointWalk {
  public:
-  /// The point is the one of that `index` in the tree. `softening` and `tolerance`, which is the
-  /// error in acceleration that one interaction may have, are in the solver's units.
-  PointWalk(CellCache& cells, std::uint64_t index, const Position& position, double softening,
-            double tolerance);
+  /// The point is the one of that `index` in the tree. `tolerance` is the
+  /// error in acceleration that one interaction may have, in the solver's units.
+  PointWalk(CellCache& cells, std::uint64_t index, const Position& position,
+            const Softening& softening, double tolerance);
 
   /// `image` is an index of CellCache::shifts.
   void add(const Cell& source, int image);
@@ -31,11 +31,13 @@ class PointWalk {
   void add(const Cell& source);
   void add_trimming(const Cell& source);
   bool add_if_far(const Cell& source);
+  bool mixes_well(const Cell& source, double distance) const;
+  void add_multipole(const Cell& source, const double (&separation)[3], double length);
   void add_bunch(const Cell& source);
 
   CellCache& cells_;
   std::uint64_t own_index_;
-  double softening_squared_;
+  const Softening& softening_;
   double strictness_;  // 1 / sqrt(tolerance)
   Position own_position_;
   // The point as the present image sees it. No other image holds the point itself.

@@ -23,6 +23,7 @@ struct KindSoftening {
 struct Settings {
   static constexpr double kFinestAccuracy = 1e-5;
   static constexpr double kCoarsestAccuracy = 0.1;
+  static constexpr int kMostLengths = 8;  ///< That differ from each other.
 
   /// The length for all points that `kinds` does not cover. If it is 0, coincident points ignore
   /// each other.
@@ -31,7 +32,8 @@ struct Settings {
   /// the rms of a small sample scatters widely.
   double accuracy = 1e-3;
   Kernel kernel = Kernel::plummer;
-  /// In ascending order of `first_id`. A pair of unequal lengths takes the larger.
+  /// In ascending order of `first_id`. A pair of unequal lengths takes the larger. The tree must
+  /// then have been built for these settings: see MultipoleSummarizer.
   std::vector<KindSoftening> kinds = {};
 };
 

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "epocharray/errors.hpp"
 #include "trees/gravity/cell_cache.h"
+#include "trees/memory_tree.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -12,37 +13,57 @@ namespace {
 /// The number of near images grows with the square of this.
 constexpr double kLargestAspect = 128;
 
-void validate_box(const Space& space) {
-  if (std::ranges::max(space.lengths()) > kLargestAspect * space.shortest_length()) {
+void validate_box(const Space& space, Kernel kernel, double softening) {
+  const double longest = std::ranges::max(space.lengths());
+  if (longest > kLargestAspect * space.shortest_length()) {
     throw UsageError(fmt::format(
         "for gravity, the sides of a box may differ by a factor of {}, and ({}) differ by more",
         kLargestAspect, fmt::join(space.lengths(), ", ")));
+  }
+  if (kernel == Kernel::spline && kSplineReach * softening > longest / 2) {
+    throw UsageError(fmt::format(
+        "a spline with a softening of {} reaches {:g}, which is more than half of the box",
+        softening, kSplineReach * softening));
+  }
+}
+
+/// Appends those of the points below the node at `index` that are `wanted`, without their states.
+void collect_points(TreeReader& tree, std::uint64_t index, Range wanted,
+                    std::vector<Point>& points) {
+  Node node;
+  Summary unused;
+  read_summaries(tree, index, {&node, 1}, &unused);
+  const Range common{std::max(node.points.begin, wanted.begin),
+                     std::min(node.points.end, wanted.end)};
+  if (common.begin >= common.end) return;
+  if (!node.is_leaf()) {
+    collect_points(tree, node.children, wanted, points);
+    return collect_points(tree, node.children + 1, wanted, points);
+  }
+  for (const SourcePoint& source :
+       tree.read_sources(node).subspan(common.begin - node.points.begin, common.size())) {
+    points.push_back(join(source, {}));
   }
 }
 
 }  // namespace
 
 void validate(const Settings& settings, const Space& space) {
-  if (space.periodic()) validate_box(space);
-  if (!(settings.softening >= 0 && settings.softening <= kMaxCoordinate)) {
-    throw UsageError(fmt::format("the softening must be from 0 to {}, not {}", kMaxCoordinate,
-                                 settings.softening));
-  }
+  const Kinds kinds(settings);
+  if (space.periodic()) validate_box(space, settings.kernel, kinds.lengths().back());
   if (!(settings.accuracy >= Settings::kFinestAccuracy &&
         settings.accuracy <= Settings::kCoarsestAccuracy)) {
     throw UsageError(fmt::format("the accuracy must be from {} to {}, not {}",
                                  Settings::kFinestAccuracy, Settings::kCoarsestAccuracy,
                                  settings.accuracy));
   }
-  if (settings.kernel != Kernel::plummer || !settings.kinds.empty()) {
-    throw UsageError("the solver has only Plummer's softening, with one length");
-  }
 }
 
 std::size_t Solver::memory_bytes() { return CellCache::memory_bytes(); }
 
 Solver::Solver(TreeReader& tree, const Settings& settings, const Space& space,
-               [[maybe_unused]] InstructionSet instructions, std::span<std::byte> memory) {
+               [[maybe_unused]] InstructionSet instructions, std::span<std::byte> memory)
+    : tree_(tree), kinds_(settings) {
   validate(settings, space);
   if (memory.empty()) {
     own_memory_ = std::make_unique_for_overwrite<std::byte[]>(memory_bytes());
@@ -57,14 +78,49 @@ Solver::Solver(TreeReader& tree, const Settings& settings, const Space& space,
   if (!kernels_) kernels_ = make_kernels<128>(tree, settings, space, memory);
 }
 
+std::optional<int> Solver::common_kind(std::span<const Point> points) const {
+  const int kind = kinds_.of(points.front().id);
+  const auto is_alike = [&](const Point& point) { return kinds_.of(point.id) == kind; };
+  if (kinds_.count() == 1 || std::ranges::all_of(points, is_alike)) return kind;
+  return std::nullopt;
+}
+
+void Solver::evaluate_by_kind(std::span<const Point> points, const auto& index_of,
+                              std::span<Force> forces) {
+  for (int kind = 0; kind < kinds_.count(); ++kind) {
+    std::vector<Point> chosen;
+    for (std::size_t place = 0; place < points.size(); ++place) {
+      if (kinds_.of(points[place].id) == kind) chosen.emplace_back(points[place]).user = place;
+    }
+    if (chosen.empty()) continue;
+    MemoryTree targets(chosen, {.leaf_points = kPatchPoints});
+    std::vector<std::uint64_t> indices;
+    for (const Point& point : targets.points()) indices.push_back(index_of(point.user));
+    std::vector<Force> found(indices.size());
+    kernels_->evaluate({targets.points(), indices, targets.nodes()}, kind, found, work_);
+    for (std::size_t i = 0; i < found.size(); ++i) forces[targets.points()[i].user] = found[i];
+  }
+}
+
 void Solver::evaluate(Range points, std::span<Force> forces) {
   EA_CHECK(points.size() == forces.size());
-  if (!points.empty()) kernels_->evaluate(points, forces, work_);
+  if (points.empty()) return;
+  if (kinds_.count() == 1) return kernels_->evaluate(points, 0, forces, work_);
+  std::vector<Point> copies;
+  collect_points(tree_, 0, points, copies);
+  if (const auto kind = common_kind(copies))
+    return kernels_->evaluate(points, *kind, forces, work_);
+  evaluate_by_kind(
+      copies, [&](std::size_t place) { return points.begin + place; }, forces);
 }
 
 void Solver::evaluate_scattered(const Targets& targets, std::span<Force> forces) {
   EA_CHECK(targets.points.size() == forces.size() && targets.indices.size() == forces.size());
-  if (!forces.empty()) kernels_->evaluate(targets, forces, work_);
+  if (forces.empty()) return;
+  if (const auto kind = common_kind(targets.points))
+    return kernels_->evaluate(targets, *kind, forces, work_);
+  evaluate_by_kind(
+      targets.points, [&](std::size_t place) { return targets.indices[place]; }, forces);
 }
 
 }  // namespace epocharray::trees::gravity

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "trees/gravity/kernels.h"
@@ -13,7 +14,7 @@ namespace epocharray::trees::gravity {
 /// Throws UsageError if the solver can't work with these.
 void validate(const Settings& settings, const Space& space = {});
 
-/// Computes the forces within one tree, which was built with `tree_shape()`. It only reads the
+/// Computes the forces within one tree, which has MultipoleSummarizer's shape. It only reads the
 /// tree, and takes about 12 MiB whatever its size, or more at the finest accuracies. Not
 /// thread-safe: give each thread its own.
 ///
@@ -44,6 +45,14 @@ class Solver {
   const Work& work() const { return work_; }
 
  private:
+  /// The kernels take targets of one kind at a time, so each kind gets a tree of its own.
+  void evaluate_by_kind(std::span<const Point> points, const auto& index_of,
+                        std::span<Force> forces);
+  /// The kind of all these points, if they have only one.
+  std::optional<int> common_kind(std::span<const Point> points) const;
+
+  TreeReader& tree_;
+  const Kinds kinds_;
   std::unique_ptr<std::byte[]> own_memory_;
   std::unique_ptr<Kernels> kernels_;
   Work work_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "trees/gravity/simd/pack.h"
+#include "trees/gravity/simd/pairs.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -12,12 +13,13 @@ class BunchSum {
   /// `indices` are those of its points in the tree, or empty if it is one of the tree's own
   /// bunches.
   BunchSum(const Target& target, const Cell& patch, std::span<const std::uint64_t> indices,
-           float softening, float tolerance)
+           const Softening& softening, float tolerance)
       : cell_(*target.cell),
         patch_(patch),
         indices_(indices),
+        softening_(softening),
         strictness_(inverse_root(splat(tolerance + kLeastTolerance))) {
-    view_.softening_squared = softening * softening;
+    view_.softening_squared = power<2>(softening.with_kind[0]);
     const Meeting own = Meeting::of(cell_, patch, kAllLanes);
     const float per_radius = reciprocal(cell_.radius);
     Lanes offset[3];
@@ -44,22 +46,28 @@ class BunchSum {
                                   need) == first_lanes(kWidth);
   }
 
+  bool has_kinds() const { return softening_.has_kinds; }
+  EA_INLINE bool mixes_well(const Meeting& meeting) const {
+    const Cell& source = *meeting.source;
+    return gravity::mixes_well(softening_, source, view_.squared_distance(meeting),
+                               kRimMargin * source.radius + cell_.bunch->resolution,
+                               strictness_[0]) == kAllLanes;
+  }
+
   void add(const FarImages& images) { add_far_images(images, patch_, view_, far_); }
 
   /// `far` act by their multipoles, and `close` point by point. One of those that is not a bunch
   /// has a radius of 0, and counts as one point.
-  template <bool kRefined>
-  void add(Meetings far, Meetings close) {
-    for (int part = 0; part < slices_for(cell_.patch_points); ++part) {
-      if constexpr (kRefined) {
-        // Thousands of pulls that cancel would leave mostly rounding, if they were one sum.
-        in_chunks(far, 32, [&](Meetings some) { add_cells<true>(part, some); });
-        in_chunks(close, 8, [&](Meetings some) { add_points<true>(part, some); });
-      } else {
-        add_cells<false>(part, far);
-        add_points<false>(part, close);
+  void add(Meetings far, Meetings close, bool refined) {
+    with_law(softening_, refined, [&]<class Law>(const Law& law) {
+      // Thousands of pulls that cancel would leave mostly rounding, if they were one sum.
+      const std::size_t cells = Law::kRefined || Law::kSpline ? SplineSplit::kMost : far.size();
+      const std::size_t bunches = Law::kRefined ? 8 : close.size();
+      for (int part = 0; part < slices_for(cell_.patch_points); ++part) {
+        in_chunks(far, cells, [&](Meetings some) { add_far(law, part, some); });
+        in_chunks(close, bunches, [&](Meetings some) { add_points(law, part, some); });
       }
-    }
+    });
   }
 
   /// The lanes in which float32 may have cost `near` more than the `allowed` error in acceleration:
@@ -106,70 +114,81 @@ class BunchSum {
     });
   }
 
-  template <bool kRefined>
-  [[gnu::noinline]] void add_cells(int part, Meetings sources) {
+  template <class Law>
+  EA_INLINE void add_far(const Law& law, int part, Meetings sources) {
+    if constexpr (Law::kSpline) {
+      const SplineSplit split(sources, view_.slice(part).position, part, softening_);
+      add_cells(law, part, split.beyond());
+      if (!split.within().empty()) add_cells_within_spline(part, split.within());
+    } else {
+      add_cells(law, part, sources);
+    }
+  }
+
+  template <class Law>
+  [[gnu::noinline]] void add_cells(const Law& law, int part, Meetings sources) {
     const Slice slice = view_.slice(part);
     Register sum[4] = {};
     for (const Meeting& meeting : sources) {
       Register away[3];
-      const Register inverse = inverse_root<kRefined>(slice.separate(meeting, away));
+      const Register inverse =
+          inverse_root<Law::kRefined>(slice.separate(meeting, away, law.added(*meeting.source)));
       Sighting<Register>(*meeting.source, away, inverse).add_field(sum);
     }
-    add_to_near<kRefined>(part, sum);
+    add_to_near<Law::kRefined>(part, sum);
   }
 
-  template <bool kRefined>
-  [[gnu::noinline]] void add_points(int part, Meetings sources) {
+  [[gnu::noinline]] void add_cells_within_spline(int part, Meetings sources) {
+    const Slice slice = view_.slice(part);
+    Register sum[4] = {};
+    for (const Meeting& meeting : sources) {
+      Register away[3];
+      const SplineDistance distance(slice.separate(meeting, away),
+                                    spline_reach(softening_.with(*meeting.source)));
+      SplineSighting<Register>(*meeting.source, away, distance.inverse, distance.q).add_field(sum);
+    }
+    add_to_near<true>(part, sum);
+  }
+
+  template <class Law>
+  [[gnu::noinline]] void add_points(const Law& law, int part, Meetings sources) {
     const Slice slice = view_.slice(part);
     Register sum[4] = {}, blur{};
     Mask apart = first_lanes(kWidth);
     for (const Meeting& meeting : sources) {
-      Register at[3], tide{};
-      slice.separate(meeting, at);
-      const auto add = [&](float x, float y, float z, float mass,
-                           Register softening_squared) EA_INLINE {
-        const Register toward[3] = {x - at[0], y - at[1], z - at[2]};
-        const Register inverse = inverse_root<kRefined>(squared_length(toward, softening_squared));
-        const Register potential = mass * inverse, pull = potential * (inverse * inverse);
-        tide += pull;
-        sum[0] += potential;
-        unroll<0, 3>([&](auto axis) EA_INLINE { sum[1 + axis] += pull * toward[axis]; });
-      };
-      const Bunch* bunch = meeting.source->bunch;
+      const Cell& source = *meeting.source;
+      const Bunch* bunch = source.bunch;
+      Pairs<Law> pairs(law, source, sum);
+      slice.separate(meeting, pairs.at);
       if (bunch == nullptr) {
-        add(0, 0, 0, meeting.source->mass, slice.softening_squared);
-      } else if (meeting.image == 0 && shares_points(*meeting.source)) {
-        for (int i = 0; i < meeting.source->patch_points; ++i) {  // A point is put far from itself.
-          const Mask same = lane_of(*meeting.source, i);
+        pairs.add_as_one_point();
+      } else if (meeting.image == 0 && shares_points(source)) {
+        for (int i = 0; i < source.patch_points; ++i) {
+          const Mask same = lane_of(source, i);
           met_itself_ |= same;
-          add(bunch->position[0][i], bunch->position[1][i], bunch->position[2][i], bunch->mass[i],
-              select(same >> part * kWidth, splat(1e37f), slice.softening_squared));
+          pairs.add_but_to(same >> part * kWidth, *bunch, i);
         }
       } else if (bunch->unit_masses) {
 #pragma GCC unroll 4
-        for (int i = 0; i < kLanes; ++i) {
-          add(bunch->position[0][i], bunch->position[1][i], bunch->position[2][i], 1.0f,
-              slice.softening_squared);
-        }
+        for (int i = 0; i < kLanes; ++i) pairs.add(*bunch, i, 1.0f);
       } else {
 #pragma GCC unroll 4
-        for (int i = 0; i < kLanes; ++i) {
-          add(bunch->position[0][i], bunch->position[1][i], bunch->position[2][i], bunch->mass[i],
-              slice.softening_squared);
-        }
+        for (int i = 0; i < kLanes; ++i) pairs.add(*bunch, i, bunch->mass[i]);
       }
+      const Register tide = pairs.tide;
       const float resolution = cell_.bunch->resolution + (bunch ? bunch->resolution : 0);
       blur += tide * resolution;
       // Within the resolution a point may be much closer than it seems, and `tide` far too low.
-      apart &= at_most(tide * power<3>(resolution), splat(meeting.source->mass));
+      apart &= at_most(tide * power<3>(resolution), splat(source.mass));
     }
     blur_.part[part] += select(apart, blur, splat(kInfinity));
-    add_to_near<kRefined>(part, sum);
+    add_to_near<Law::kRefined>(part, sum);
   }
 
   const Cell& cell_;
   const Cell& patch_;
   std::span<const std::uint64_t> indices_;
+  const Softening& softening_;
   Register strictness_;
   Viewpoints view_;
   Lanes far_[4];

@@ -22,23 +22,22 @@ class Descent final : public Kernels {
           std::span<std::byte> memory)
       : accuracy_(settings.accuracy),
         tolerance_(tuning::tolerance_for(settings.accuracy)),
-        cells_(tree, settings, space, &Expander::expand, memory),
-        softening_(settings.softening * cells_.units().length) {}
+        cells_(tree, settings, space, &Expander::expand, memory) {}
 
   void expect(Range points) override { scout_.explore(cells_.start(), points); }
   void expect(const Targets& targets) override {
     scout_.explore(cells_.start(), target_cells_.outline(targets, cells_.units()));
   }
 
-  void evaluate(Range points, std::span<Force> forces, Work& work) override {
+  void evaluate(Range points, int kind, std::span<Force> forces, Work& work) override {
     const Cell& root = cells_.start();
-    solve(root, root, nullptr, points, forces, work);
+    solve(root, root, nullptr, points, kind, forces, work);
   }
 
-  void evaluate(const Targets& targets, std::span<Force> forces, Work& work) override {
+  void evaluate(const Targets& targets, int kind, std::span<Force> forces, Work& work) override {
     expect(targets);
     solve(cells_.start(), target_cells_.build(targets, cells_.units()), &targets,
-          {0, forces.size()}, forces, work);
+          {0, forces.size()}, kind, forces, work);
   }
 
  private:
@@ -48,11 +47,18 @@ class Descent final : public Kernels {
   };
 
   void solve(const Cell& root, const Cell& target_root, const Targets* scattered, Range wanted,
-             std::span<Force> forces, Work& work) {
-    Evaluation evaluation{
-        cells_, root,       target_root, scattered,  wanted,
-        forces, softening_, accuracy_,   tolerance_, accuracy_ < float{kFineAccuracy},
-        work};
+             int kind, std::span<Force> forces, Work& work) {
+    Evaluation evaluation{cells_,
+                          root,
+                          target_root,
+                          scattered,
+                          wanted,
+                          forces,
+                          cells_.softening_for(kind),
+                          accuracy_,
+                          tolerance_,
+                          accuracy_ < float{kFineAccuracy},
+                          work};
     cells_.images() ? solve_periodic(evaluation, *cells_.images()) : solve_open(evaluation);
     patch_solver_.redo_weak_points();
   }
@@ -69,7 +75,8 @@ class Descent final : public Kernels {
   /// In a box that is nearly uniform, no estimate comes close. The first run then costs a small
   /// part of the second, and gives it the accelerations to set its tolerances by.
   void solve_periodic(Evaluation& evaluation, Images& images) {
-    evaluation.far_images = &images.coarse();
+    const double softening = cells_.far_softening_for(evaluation.softening);
+    evaluation.far_images = &images.coarse(softening);
     evaluation.least_strength = images.least_acceleration();
     evaluation.least_tide = tuning::kMeanTide * images.mean_density();
     if (run(evaluation) <= tuning::kOverestimate) return;
@@ -80,7 +87,8 @@ class Descent final : public Kernels {
     // What a run found may have been mostly its error.
     for (int repeats = 0; repeats < tuning::kMostRepeats && note_weaknesses(evaluation);
          ++repeats) {
-      evaluation.far_images = &images.fit_for(evaluation.found_strength(evaluation.target_root));
+      evaluation.far_images =
+          &images.fit_for(evaluation.found_strength(evaluation.target_root), softening);
       run(evaluation);
       evaluation.work.repeated_points += evaluation.wanted.size();
     }
@@ -136,7 +144,7 @@ class Descent final : public Kernels {
     MeetingList seen, kept;
     for (std::size_t first = 0; first < parts.size(); first += kLanes) {
       const std::size_t count = std::min<std::size_t>(kLanes, parts.size() - first);
-      Pack pack({&parts[first], count}, parent, *parts[first], softening_);
+      Pack pack({&parts[first], count}, parent, *parts[first], evaluation.softening);
       seen.assign_from(sources, pack.origin(), cells_.shifts());
       // A first cut by geometry alone is fine enough to estimate the accelerations from.
       sifter_.sift<false>(pack, seen.all());
@@ -145,7 +153,7 @@ class Descent final : public Kernels {
       pack.set_tolerance(kept.all(), share, evaluation);
 
       sifter_.sift<false>(pack, seen.all());
-      pack.add_fields<true>(sifter_.far());
+      pack.add_fields(sifter_.far(), true);
       evaluation.work.far_interactions += sifter_.far().size();
       kept.assign(sifter_.close());
       for (int lane = 0; lane < pack.size(); ++lane) {
@@ -174,7 +182,6 @@ class Descent final : public Kernels {
   const float accuracy_;
   const float tolerance_;
   CellCache cells_;
-  const double softening_;  // In the solver's units.
   TargetCells target_cells_{&Expander::expand};
   Scout scout_{cells_};
   Sifter sifter_{cells_};

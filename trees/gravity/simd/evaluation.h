@@ -15,9 +15,9 @@ struct Evaluation {
   const Targets* scattered;
   Range wanted;  ///< Of the points of `target_root`.
   std::span<Force> forces;
-  double softening;  ///< In the solver's units.
-  float accuracy;    ///< The setting.
-  float tolerance;   ///< For one interaction, as a share of the acceleration.
+  Softening softening;
+  float accuracy;   ///< The setting.
+  float tolerance;  ///< For one interaction, as a share of the acceleration.
   /// Whether square roots are taken to the last bit even within patches, where interactions are
   /// the most numerous and the weakest.
   bool refined;

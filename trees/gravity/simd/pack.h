@@ -3,10 +3,8 @@
 // A source's numbers are broadcast, so nothing is ever gathered, transposed or summed across lanes.
 #pragma once
 
-#include "trees/gravity/fields.h"
 #include "trees/gravity/simd/evaluation.h"
-#include "trees/gravity/simd/meeting.h"
-#include "trees/gravity/tuning.h"
+#include "trees/gravity/simd/law.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -24,9 +22,10 @@ struct Target {
 /// slices, since all 16 at once would not fit in the registers without AVX-512.
 struct Slice {
   Register position[3];
-  Register softening_squared;
 
-  EA_INLINE Register separate(const Meeting& meeting, Register (&away)[3]) const {
+  /// As Viewpoints::separate.
+  EA_INLINE Register separate(const Meeting& meeting, Register (&away)[3],
+                              Register softening_squared = Register{}) const {
     unroll<0, 3>([&](auto i) EA_INLINE { away[i] = position[i] - meeting.offset[i]; });
     return squared_length(away, softening_squared);
   }
@@ -53,14 +52,19 @@ struct Viewpoints {
   }
 
   EA_INLINE Slice slice(int part) const {
-    return {{position[0].part[part], position[1].part[part], position[2].part[part]},
-            softening_squared.part[part]};
+    return {{position[0].part[part], position[1].part[part], position[2].part[part]}};
   }
 
   /// Sets `away` to the positions less the source's centre. Returns their softened squares.
   EA_INLINE Lanes separate(const Meeting& meeting, Lanes (&away)[3]) const {
     unroll<0, 3>([&](auto i) EA_INLINE { away[i] = position[i] - meeting.offset[i]; });
     return squared_length(away, softening_squared);
+  }
+
+  EA_INLINE Lanes squared_distance(const Meeting& meeting) const {
+    Lanes away[3];
+    separate(meeting, away);
+    return squared_length(away, Lanes(0.0f));
   }
 
   /// The test of a multipole. With r the distance, R the sum of the radii and s their like with the
@@ -92,10 +96,10 @@ class Pack {
  public:
   /// `cells` are 1 to 16 parts of `parent`, and must outlive the pack. `origin` is close to them.
   Pack(std::span<const Cell* const> cells, const Target& parent, const Cell& origin,
-       float softening)
-      : cells_(cells), origin_(origin), assumed_(parent.assumed) {
+       const Softening& softening)
+      : cells_(cells), origin_(origin), softening_(softening), assumed_(parent.assumed) {
     const Cell& around = *parent.cell;
-    view_.softening_squared = softening * softening;
+    view_.softening_squared = power<2>(softening.with_kind[0]);
     radius_ = view_.place(cells, origin);
     reach_ = kRimMargin * radius_ + kResolution * rough_length(view_.position);
 
@@ -140,23 +144,32 @@ class Pack {
     return Viewpoints::far_enough(view_.separate(meeting, away), view_.softening_squared,
                                   reach_ + kRimMargin * source.radius, need);
   }
+  bool has_kinds() const { return softening_.has_kinds; }
+  EA_INLINE Mask mixes_well(const Meeting& meeting) const {
+    const Cell& source = *meeting.source;
+    return gravity::mixes_well(softening_, source, view_.squared_distance(meeting),
+                               reach_ + kRimMargin * source.radius, strictness_);
+  }
   /// The lanes that are too large for it to pay to open the source.
   EA_INLINE Mask large_beside(const Cell& source) const {
     return at_most(source.radius, radius_ * (1 / tuning::kOpeningRatio));
   }
 
-  /// Multipole to local, in three loops whose sums each fit in the registers.
-  template <bool kRefined>
-  void add_fields(Meetings meetings) {
-    for (std::size_t first = 0; first < meetings.size(); first += kStaged) {
-      const Meetings some = meetings.subspan(first, std::min(kStaged, meetings.size() - first));
-      for (int part = 0; part < slices_for(size()); ++part) {
-        Staged staged[kStaged];
-        add_low_ranks<kRefined>(part, some, staged);
-        add_rank<3>(part, {staged, some.size()});
-        add_rank<4>(part, {staged, some.size()});
-      }
-    }
+  /// Multipole to local.
+  void add_fields(Meetings meetings, bool refined) {
+    with_law(softening_, refined, [&]<class Law>(const Law& law) {
+      in_chunks(meetings, kStaged, [&](Meetings some) {
+        for (int part = 0; part < slices_for(size()); ++part) {
+          if constexpr (Law::kSpline) {
+            const SplineSplit split(some, view_.slice(part).position, part, softening_);
+            if (!split.beyond().empty()) add_in_stages(law, part, split.beyond());
+            if (!split.within().empty()) add_within_spline(part, split.within());
+          } else {
+            add_in_stages(law, part, some);
+          }
+        }
+      });
+    });
   }
 
   Target target(int lane) const {
@@ -169,7 +182,7 @@ class Pack {
   }
 
  private:
-  static constexpr std::size_t kStaged = 48;
+  static constexpr std::size_t kStaged = SplineSplit::kMost;
   struct Staged {
     Register u[3];
     Register weight[2];  // For ranks 3 and 4.
@@ -185,14 +198,51 @@ class Pack {
     }
   }
 
-  template <bool kRefined>
-  [[gnu::noinline]] void add_low_ranks(int part, Meetings meetings, Staged* staged) {
+  /// In three loops, whose sums each fit in the registers.
+  template <class Law>
+  EA_INLINE void add_in_stages(const Law& law, int part, Meetings meetings) {
+    Staged staged[kStaged];
+    add_low_ranks(law, part, meetings, staged);
+    add_rank<3>(part, {staged, meetings.size()});
+    add_rank<4>(part, {staged, meetings.size()});
+  }
+
+  [[gnu::noinline]] void add_within_spline(int part, Meetings meetings) {
+    const Slice slice = view_.slice(part);
+    Register sum[kLocalTerms] = {};
+    PowerSums<3, Register> third;
+    PowerSums<4, Register> fourth;
+    for (const Meeting& meeting : meetings) {
+      Register away[3];
+      const SplineDistance distance(slice.separate(meeting, away),
+                                    spline_reach(softening_.with(*meeting.source)));
+      const Register inverse = select(meeting.lanes >> part * kWidth, distance.inverse, Register{});
+      const SplineSighting<Register> seen(*meeting.source, away, inverse, distance.q);
+      const Register angle = radius_.part[part] * inverse, weight = seen.pull * angle;
+      seen.add_field(sum);
+      seen.add_tide(weight, sum + terms_through(1));
+      const Register* factors = seen.factors.of;
+      third.add_weighted([&](int j) EA_INLINE { return weight * angle * factors[j]; }, seen.u);
+      fourth.add_weighted([&](int j) EA_INLINE { return weight * angle * angle * factors[j]; },
+                          seen.u);
+    }
+    const auto add = [&](int term, Register value) EA_INLINE { sum[term] += value; };
+    third.for_each_term(add);
+    fourth.for_each_term(add);
+    for (int i = 0; i < kLocalTerms; ++i) local_[i].part[part] += sum[i];
+  }
+
+  template <class Law>
+  [[gnu::noinline]] void add_low_ranks(const Law& law, int part, Meetings meetings,
+                                       Staged* staged) {
+    constexpr bool kRefined = Law::kRefined;
     const Slice slice = view_.slice(part);
     const Register radius = radius_.part[part];
     Register sum[terms_through(2)] = {}, isotropic{};
     for (const Meeting& meeting : meetings) {
       Register away[3];
-      const Register root = inverse_root<kRefined>(slice.separate(meeting, away));
+      const Register root =
+          inverse_root<kRefined>(slice.separate(meeting, away, law.added(*meeting.source)));
       const Register inverse = select(meeting.lanes >> part * kWidth, root, Register{});
       const Sighting<Register> seen(*meeting.source, away, inverse);
       const Register angle = radius * inverse, weight = seen.pull * angle;
@@ -220,6 +270,7 @@ class Pack {
 
   std::span<const Cell* const> cells_;
   const Cell& origin_;
+  const Softening& softening_;
   float assumed_;
   Viewpoints view_;
   Lanes radius_;

@@ -21,8 +21,7 @@ class PatchSolver {
     sources_.assign_from(sources, *patch_, evaluation.cells.shifts());
     pack.set_tolerance(sources_.all(), tuning::kBunchShare, evaluation);
     bunch_sifter_.sift<true>(pack, sources_.all());
-    evaluation.refined ? pack.add_fields<true>(bunch_sifter_.far())
-                       : pack.add_fields<false>(bunch_sifter_.far());
+    pack.add_fields(bunch_sifter_.far(), evaluation.refined);
     evaluation.work.near_interactions += bunch_sifter_.far().size();
     for (int lane = 0; lane < pack.size(); ++lane) {
       sources_.assign_lane(bunch_sifter_.close(), lane);
@@ -80,8 +79,7 @@ class PatchSolver {
         target.strength * target.discount * evaluation_->tolerance * tuning::kPointShare;
     BunchSum sum(target, *patch_, scattered_indices(cell), evaluation_->softening, tolerance);
     point_sifter_.sift(sum, sources_.all());
-    evaluation_->refined ? sum.add<true>(point_sifter_.far(), point_sifter_.close())
-                         : sum.add<false>(point_sifter_.far(), point_sifter_.close());
+    sum.add(point_sifter_.far(), point_sifter_.close(), evaluation_->refined);
     if (evaluation_->far_images) sum.add(*evaluation_->far_images);
     evaluation_->work.point_interactions += point_sifter_.far().size();
     evaluation_->work.bunch_pairs += point_sifter_.close().size();
@@ -108,7 +106,7 @@ class PatchSolver {
     for (Mask left = present & ~sum.met_itself(); left != 0; left &= left - 1) {
       const int lane = __builtin_ctz(left);
       const float mass = cell.bunch->mass[lane];
-      if (mass > 0.9 * total[0][lane] * evaluation_->softening) {
+      if (mass > 0.9 * total[0][lane] * evaluation_->softening.own) {
         weak_.push_back(
             {patch_, cell.bunch->first_place + lane, mass, target.strength, target.strength});
       }
@@ -173,10 +171,10 @@ class PatchSolver {
     if (index >= evaluation.forces.size()) return;
     const Units& units = evaluation.cells.units();
     const double per_potential = units.length * units.per_mass;
-    const bool includes_own = own_mass > 0 && evaluation.softening > 0;
+    const bool includes_own = own_mass > 0 && evaluation.softening.own > 0;
     Force& force = evaluation.forces[index];
     force.potential =
-        ((includes_own ? own_mass / evaluation.softening : 0) - field[0]) * per_potential;
+        ((includes_own ? own_mass / evaluation.softening.own : 0) - field[0]) * per_potential;
     unroll<0, 3>([&](auto axis) EA_INLINE {
       force.acceleration[axis] = field[1 + axis] * per_potential * units.length;
     });

@@ -1,0 +1,49 @@
+#include "trees/gravity/kinds.h"
+
+#include <fmt/format.h>
+
+#include "epocharray/errors.hpp"
+#include "trees/point.h"
+
+namespace epocharray::trees::gravity {
+namespace {
+
+void validate_length(double length) {
+  if (length >= 0 && length <= kMaxCoordinate) return;
+  throw UsageError(
+      fmt::format("the softening must be from 0 to {}, not {}", kMaxCoordinate, length));
+}
+
+/// From id 0 on, and without those that hold no id.
+std::vector<KindSoftening> ranges_of(const Settings& settings) {
+  validate_length(settings.softening);
+  std::vector<KindSoftening> ranges{{0, settings.softening}};
+  for (const KindSoftening& range : settings.kinds) {
+    validate_length(range.length);
+    if (range.first_id < ranges.back().first_id) {
+      throw UsageError("the kinds of points must be in ascending order of their first ids");
+    }
+    if (range.first_id == ranges.back().first_id) ranges.pop_back();
+    ranges.push_back(range);
+  }
+  return ranges;
+}
+
+}  // namespace
+
+Kinds::Kinds(const Settings& settings) {
+  const std::vector<KindSoftening> ranges = ranges_of(settings);
+  for (const KindSoftening& range : ranges) lengths_.push_back(range.length);
+  std::ranges::sort(lengths_);
+  lengths_.erase(std::ranges::unique(lengths_).begin(), lengths_.end());
+  if (count() > Settings::kMostLengths) {
+    throw UsageError(fmt::format("there may be {} different softening lengths, not {}",
+                                 Settings::kMostLengths, count()));
+  }
+  for (const auto& [first_id, length] : ranges) {
+    ranges_.push_back(
+        {first_id, static_cast<int>(std::ranges::find(lengths_, length) - lengths_.begin())});
+  }
+}
+
+}  // namespace epocharray::trees::gravity

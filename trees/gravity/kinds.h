@@ -1,0 +1,39 @@
+// The distinct softening lengths of a set of points. Inside the solver, a *kind* is all points that
+// have one length, whatever their ids.
+#pragma once
+
+#include <span>
+
+#include "trees/gravity/settings.h"
+
+namespace epocharray::trees::gravity {
+
+/// Some points' share of their mass for each kind.
+using KindShares = std::array<float, Settings::kMostLengths>;
+
+/// Kinds are numbered in ascending order of their lengths.
+class Kinds {
+ public:
+  /// Throws UsageError for lengths that the solver can't work with.
+  explicit Kinds(const Settings& settings);
+
+  int count() const { return lengths_.size(); }
+  std::span<const double> lengths() const { return lengths_; }
+
+  int of(std::uint64_t id) const {
+    std::size_t range = 0;
+    for (std::size_t i = 1; i < ranges_.size(); ++i) range += id >= ranges_[i].first_id;
+    return ranges_[range].kind;
+  }
+
+ private:
+  struct IdRange {
+    std::uint64_t first_id;
+    int kind;
+  };
+
+  std::vector<double> lengths_;
+  std::vector<IdRange> ranges_;
+};
+
+}  // namespace epocharray::trees::gravity

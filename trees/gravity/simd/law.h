@@ -1,0 +1,109 @@
+// The loops over sources are compiled for each kernel, so that the plainest pays for no other.
+#pragma once
+
+#include "trees/gravity/simd/meeting.h"
+#include "trees/gravity/softening.h"
+#include "trees/gravity/spline.h"
+#include "trees/gravity/tuning.h"
+
+namespace epocharray::trees::gravity {
+namespace {
+
+enum class Form { plummer, plummer_with_kinds, spline };
+
+/// `Refined` asks for square roots to the last bit, and for sums that make up for their rounding.
+template <Form kForm, bool Refined>
+class Law {
+ public:
+  static constexpr bool kRefined = Refined;
+  static constexpr bool kSpline = kForm == Form::spline;
+
+  EA_INLINE explicit Law(const Softening& softening)
+      : softening(softening), common_(splat(kSpline ? 0 : power<2>(softening.with_kind[0]))) {}
+
+  /// What is added to a squared distance. With the spline, that holds only beyond its reach.
+  EA_INLINE Register added(const auto&... source) const {
+    return kForm == Form::plummer_with_kinds ? splat(power<2>(softening.with(source...))) : common_;
+  }
+
+  const Softening& softening;
+
+ private:
+  Register common_;
+};
+
+template <bool kRefined>
+EA_INLINE inline void with_law(const Softening& softening, const auto& use) {
+  if (softening.kernel == Kernel::spline) {
+    use(Law<Form::spline, kRefined>(softening));
+  } else if (softening.has_kinds) {
+    use(Law<Form::plummer_with_kinds, kRefined>(softening));
+  } else {
+    use(Law<Form::plummer, kRefined>(softening));
+  }
+}
+
+EA_INLINE inline void with_law(const Softening& softening, bool refined, const auto& use) {
+  refined ? with_law<true>(softening, use) : with_law<false>(softening, use);
+}
+
+EA_INLINE inline float spline_reach(float length) { return float{kSplineReach} * length; }
+
+/// A squared distance in the terms of spline.h.
+struct SplineDistance {
+  EA_INLINE SplineDistance(Register squared, float reach) {
+    squared += 1e-30f;
+    const Register root = inverse_root<true>(squared), per_reach = splat(1 / reach);
+    inverse = kSmaller(per_reach, root);
+    q = squared * root * per_reach;
+  }
+
+  Register inverse;
+  Register q;  ///< Beyond the reach it is anything from 1 on.
+};
+
+/// Sorts a few sources by whether the spline reaches from their centres to any of their lanes.
+class SplineSplit {
+ public:
+  static constexpr std::size_t kMost = 48;
+
+  EA_INLINE SplineSplit(Meetings meetings, const Register (&position)[3], int part,
+                        const Softening& softening) {
+    for (const Meeting& meeting : meetings) {
+      Register away[3];
+      unroll<0, 3>([&](auto i) EA_INLINE { away[i] = position[i] - meeting.offset[i]; });
+      const Mask within = at_most(squared_length(away, Register{}),
+                                  splat(power<2>(spline_reach(softening.with(*meeting.source)))));
+      const bool softened = (within & meeting.lanes >> part * kWidth) != 0;
+      beyond_[beyond_count_] = within_[within_count_] = meeting;
+      beyond_count_ += !softened;
+      within_count_ += softened;
+    }
+  }
+
+  Meetings beyond() const { return {beyond_, beyond_count_}; }
+  Meetings within() const { return {within_, within_count_}; }
+
+ private:
+  Meeting beyond_[kMost], within_[kMost];
+  std::size_t beyond_count_ = 0, within_count_ = 0;
+};
+
+/// The lanes for which one length may stand in for those of a source with several. `squared` is
+/// the distance between the centres, and `strictness` is 1 / sqrt(tolerance).
+EA_INLINE inline Mask mixes_well(const Softening& softening, const Cell& source,
+                                 const Lanes& squared, const Lanes& radii,
+                                 const Lanes& strictness) {
+  const Mix& mix = source.mixes[softening.kind];
+  if (mix.scatter == 0) return kAllLanes;
+  const Lanes gap = squared * inverse_root(squared) - radii;
+  if (softening.kernel == Kernel::spline) return at_most(spline_reach(mix.largest), gap);
+  // Plummer's lengths never cease to count. Their rms leaves a dipole, and a term in their scatter.
+  const Lanes inverse = inverse_root(gap * gap + power<2>(softening.with_kind[0]));
+  const Lanes scatter = mix.scatter * inverse * inverse;
+  const Lanes share = tuning::kMixWeight * scatter * (source.spread * inverse + scatter);
+  return at_most(0.0f, gap) & at_most(source.mass * power<2>(inverse * strictness) * share, 1.0f);
+}
+
+}  // namespace
+}  // namespace epocharray::trees::gravity

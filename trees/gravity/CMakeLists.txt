@@ -1,6 +1,6 @@
 # Work in memory: it needs no job.
 ea_trees_library(gravity_kernels FAST
-  SOURCES cell.cc cell_cache.cc direct.cc ewald.cc far_images.cc images.cc kinds.cc mixer.cc
+  SOURCES cell.cc cell_cache.cc direct.cc ewald.cc far_images.cc images.cc kinds.cc
           multipole.cc point_walk.cc solver.cc target_cells.cc
   KERNELS simd/direct_kernel.cc simd/kernels.cc
   DEPENDS ea_tree_memory Boost::headers fmt::fmt)

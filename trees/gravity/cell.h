@@ -36,10 +36,9 @@ struct alignas(64) Bunch {
   int first_place;   ///< Of its points in their patch.
   float resolution;  ///< Rounding has spoiled distances shorter than this.
   bool unit_masses;  ///< Every lane has a mass of exactly 1, as in any set of equal masses.
-  std::uint8_t kinds[kLanes];  ///< Set only if there are several.
+  /// Only if there are several kinds: the place of each point in its leaf.
+  std::uint8_t places[kLanes];
 };
-
-struct Mix;
 
 struct Cell {
   double centre[3];
@@ -52,10 +51,10 @@ struct Cell {
   bool stored;                   ///< It is a node of the stored tree.
   mutable bool requested;        ///< Its contents have been prefetched.
   mutable bool scouted;          ///< So have those of its neighbours, if it is a region.
+  std::uint8_t kind;             ///< Each kind has a tree of cells to itself, over the same nodes.
   mutable const Cell* children;  ///< Two in a row. Null until opened, and for a bunch.
   const Bunch* bunch;            ///< Null unless it is one.
   const Node* node;              ///< Its own, or that of the patch that it is part of.
-  const Mix* mixes;              ///< For a target of each kind. Set only if there are several.
   /// With the factors that fields.h would otherwise apply in every interaction: the second moments
   /// times 3, and the third times -15 / 2.
   float weighted[kMoments];

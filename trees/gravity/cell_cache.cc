@@ -49,15 +49,27 @@ void require_resolvable(const Multipole& cell, const Units& units, double soften
       cell.radius, fmt::join(cell.centre, ", "), std::ldexp(2 / units.length, kTreeRadiusLog2)));
 }
 
-Cell cell_from(const Node& node, const Multipole& multipole, const Units& units) {
+Cell cell_from(const Node& node, const Part& part, int kind, const Units& units) {
+  const Multipole& multipole = part.multipole;
+  // A part without points passes for a patch of one massless point, which nothing opens.
+  const std::uint64_t patch_points = part.points == 0 ? 1 : node.is_leaf() ? part.points : 0;
   Cell cell{.radius = static_cast<float>(multipole.radius * units.length),
             .mass = static_cast<float>(multipole.mass * units.mass),
-            .patch_points = static_cast<std::uint16_t>(node.is_leaf() ? node.points.size() : 0),
+            .patch_points = static_cast<std::uint16_t>(patch_points),
             .stored = true,
+            .kind = static_cast<std::uint8_t>(kind),
             .node = &node};
   for (int axis = 0; axis < 3; ++axis) cell.centre[axis] = multipole.centre[axis] * units.length;
   cell.complete(multipole.moments.data());
   return cell;
+}
+
+/// Adds what a PatchExpander does not know of. `points` are as Kinds::select gives them.
+void note_kind(int kind, std::span<const SourcePoint> points, std::span<Cell> cells,
+               std::span<Bunch> bunches) {
+  for (Cell& cell : cells) cell.kind = kind;
+  for (std::size_t i = 0; i < points.size(); ++i)
+    bunches[i / kLanes].places[i % kLanes] = points[i].id;
 }
 
 }  // namespace
@@ -80,7 +92,11 @@ std::size_t CellCache::memory_bytes() { return kStoredRoom + kShelves * kShelfRo
 
 CellCache::CellCache(TreeReader& reader, const Settings& settings, const Space& space,
                      PatchExpander expander, std::span<std::byte> memory)
-    : reader_(reader), kinds_(settings), expander_(expander), stored_(memory.first(kStoredRoom)) {
+    : reader_(reader),
+      kinds_(settings),
+      kernel_(settings.kernel),
+      expander_(expander),
+      stored_(memory.first(kStoredRoom)) {
   EA_CHECK(memory.size() >= memory_bytes());
   for (std::size_t i = 0; i < kShelves; ++i) {
     shelves_.emplace_back(memory.subspan(kStoredRoom + i * kShelfRoom, kShelfRoom));
@@ -89,30 +105,36 @@ CellCache::CellCache(TreeReader& reader, const Settings& settings, const Space& 
     throw UsageError("the tree was not built for gravity with these softening lengths");
   }
   Node root;
-  Summary summary;
-  read_summaries(reader, 0, {&root, 1}, &summary);
-  shares_ = summary.shares;
-  Multipole& whole = summary.multipole;
+  Multipole whole = read_root(reader, root);
   if (space.periodic()) whole.radius = std::ranges::max(space.lengths());
   const double softening = kinds_.lengths().back();
   require_storable_forces(whole, softening);
   units_ = {.length = scale_to(kTreeRadiusLog2, std::max(whole.radius, softening)),
             .mass = whole.mass > 0 ? root.points.size() / whole.mass : 1.0};
-  mixer_.emplace(kinds_, settings.kernel, units_);
   if (space.periodic()) {
-    images_.emplace(reader, units_, space, root, whole.mass, settings.accuracy);
+    images_.emplace(reader, kinds_, units_, space, root, whole.mass, settings.accuracy);
     shifts_ = images_->shifts();
   }
 }
 
-const Cell& CellCache::start() {
-  if (root_ == nullptr || stored_.used_bytes() > kStoredBytes) {
+Softening CellCache::softening_for(int kind) const {
+  Softening softening{kernel_, kinds_.count() > 1, kind, {}};
+  for (int other = 0; other < kinds_.count(); ++other) {
+    softening.with_kind[other] = kinds_.lengths()[std::max(kind, other)] * units_.length;
+  }
+  return softening;
+}
+
+std::span<const Cell> CellCache::start() {
+  if (roots_.empty() || stored_.used_bytes() > kStoredBytes) {
     for (Shelf& shelf : shelves_) shelf.clear();
     stored_.clear();
-    root_ = nullptr;  // In case reading throws.
-    root_ = load_nodes(0, 1);
+    roots_ = {};  // In case reading throws.
+    const std::span roots(stored_.allocate<Cell>(kinds_.count()), kinds_.count());
+    for (int kind = 0; kind < kinds_.count(); ++kind) load_nodes(kind, 0, roots.subspan(kind, 1));
+    roots_ = roots;
   }
-  return *root_;
+  return roots_;
 }
 
 void CellCache::trim() {
@@ -122,30 +144,31 @@ void CellCache::trim() {
 }
 
 const Cell* CellCache::load_children(const Cell& cell) {
-  if (!cell.is_patch()) return cell.children = load_nodes(cell.node->children, 2);
+  if (!cell.is_patch()) {
+    Cell* children = stored_.allocate<Cell>(2);
+    load_nodes(cell.kind, cell.node->children, {children, 2});
+    return cell.children = children;
+  }
   EA_CHECK(cell.node->points.size() <= kPatchPoints);
   const std::size_t count = bunches_for(cell.patch_points);
   Shelf& shelf = shelves_[newest_shelf_];
-  const std::span cells(shelf.arena.take<Cell>(2 * count - 2), 2 * count - 2);
-  const std::span bunches(shelf.arena.take<Bunch>(count), count);
+  const std::span cells(shelf.arena.allocate<Cell>(2 * count - 2), 2 * count - 2);
+  const std::span bunches(shelf.arena.allocate<Bunch>(count), count);
   const std::span<const SourcePoint> points = patch_points(cell);
   expander_(cell, points, units_, cells.data(), bunches.data());
-  if (kinds_.count() > 1) mixer_->describe_patch(cells, bunches, points, shelf.arena);
+  if (kinds_.count() > 1) note_kind(cell.kind, points, cells, bunches);
   shelf.patches.push_back(&cell);
   return cell.children = cells.data();
 }
 
-const Cell* CellCache::load_nodes(std::uint64_t first, std::size_t count) {
-  Node* nodes = stored_.take<Node>(count);
-  Summary summaries[2];
-  read_summaries(reader_, first, {nodes, count}, summaries);
-  Cell* cells = stored_.take<Cell>(count);
-  for (std::size_t i = 0; i < count; ++i) {
-    require_resolvable(summaries[i].multipole, units_, kinds_.lengths().front());
-    cells[i] = cell_from(nodes[i], summaries[i].multipole, units_);
-    if (kinds_.count() > 1) mixer_->describe(cells[i], summaries[i].shares, stored_);
+void CellCache::load_nodes(int kind, std::uint64_t first, std::span<Cell> cells) {
+  Node* nodes = stored_.allocate<Node>(cells.size());
+  Part parts[2];
+  read_parts(reader_, kind, first, {nodes, cells.size()}, parts);
+  for (std::size_t i = 0; i < cells.size(); ++i) {
+    require_resolvable(parts[i].multipole, units_, kinds_.lengths()[kind]);
+    cells[i] = cell_from(nodes[i], parts[i], kind, units_);
   }
-  return cells;
 }
 
 }  // namespace epocharray::trees::gravity

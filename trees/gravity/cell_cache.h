@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "trees/gravity/images.h"
-#include "trees/gravity/mixer.h"
+#include "trees/gravity/softening.h"
 
 namespace epocharray::trees::gravity {
 
@@ -22,14 +22,11 @@ class CellCache {
   CellCache(TreeReader& reader, const Settings& settings, const Space& space,
             PatchExpander expander, std::span<std::byte> memory);
 
-  /// The root. The caller must hold no pointer to a cell: if they outgrew their budget, they go.
-  const Cell& start();
+  /// The root of each kind. The caller must hold no pointer to a cell: if they outgrew their
+  /// budget, they go.
+  std::span<const Cell> start();
   const Units& units() const { return units_; }
-  Softening softening_for(int kind) const { return mixer_->softening_for(kind); }
-  /// The Plummer length that stands in for the softening of distant mass.
-  double far_softening_for(const Softening& softening) const {
-    return softening.kernel == Kernel::plummer ? mixer_->mix_of(shares_, softening.kind).length : 0;
-  }
+  Softening softening_for(int kind) const;
   /// Null in open space.
   Images* images() { return images_ ? &*images_ : nullptr; }
   /// Where the tree and its near images lie. In open space there is only the first.
@@ -37,9 +34,12 @@ class CellCache {
 
   /// The two children of a cell that is not a bunch.
   const Cell* open(const Cell& cell) { return cell.children ? cell.children : load_children(cell); }
-  /// The points of the patch that `cell` is or lies in, until the next call on this cache.
+  /// The points of the patch that `cell` is or lies in, until the next call on this cache. If
+  /// there are several kinds, they are as Kinds::select gives them.
   std::span<const SourcePoint> patch_points(const Cell& cell) {
-    return reader_.read_sources(*cell.node);
+    if (kinds_.count() == 1) return reader_.read_sources(*cell.node);
+    kinds_.select(reader_.read_sources(*cell.node), cell.kind, selected_);
+    return selected_;
   }
   /// The children of a cell above the patches; or null, and then they are being fetched.
   const Cell* open_if_resident(const Cell& cell) {
@@ -58,26 +58,18 @@ class CellCache {
 
  private:
   /// Takes from a buffer that is reused, and from the heap only once that is full.
-  class Arena final : public std::pmr::memory_resource {
+  class Arena {
    public:
     explicit Arena(std::span<std::byte> buffer) : resource_(buffer.data(), buffer.size()) {}
     template <class T>
-    T* take(std::size_t count) {
-      return static_cast<T*>(do_allocate(count * sizeof(T), alignof(T)));
+    T* allocate(std::size_t count) {
+      used_bytes_ += count * sizeof(T);
+      return static_cast<T*>(resource_.allocate(count * sizeof(T), alignof(T)));
     }
     void clear();
     std::size_t used_bytes() const { return used_bytes_; }
 
    private:
-    void* do_allocate(std::size_t bytes, std::size_t alignment) override {
-      used_bytes_ += bytes;
-      return resource_.allocate(bytes, alignment);
-    }
-    void do_deallocate(void*, std::size_t, std::size_t) override {}
-    bool do_is_equal(const memory_resource& other) const noexcept override {
-      return this == &other;
-    }
-
     std::pmr::monotonic_buffer_resource resource_;
     std::size_t used_bytes_ = 0;
   };
@@ -92,20 +84,20 @@ class CellCache {
   };
 
   const Cell* load_children(const Cell& cell);
-  const Cell* load_nodes(std::uint64_t first, std::size_t count);
+  void load_nodes(int kind, std::uint64_t first, std::span<Cell> cells);
 
   TreeReader& reader_;
   const Kinds kinds_;
+  const Kernel kernel_;
   PatchExpander expander_;
   Units units_;
-  KindShares shares_;  // Of the whole tree.
-  std::optional<Mixer> mixer_;
   std::optional<Images> images_;
   std::vector<Position> shifts_{Position{}};
   Arena stored_;
   std::deque<Shelf> shelves_;
   std::size_t newest_shelf_ = 0;
-  const Cell* root_ = nullptr;
+  std::span<const Cell> roots_;
+  std::vector<SourcePoint> selected_;
 };
 
 }  // namespace epocharray::trees::gravity

@@ -32,13 +32,19 @@ void add_scaled(Row& sum, double factor, const Row& row) {
   for (int i = 0; i < kSize; ++i) sum[i] += factor * row[i];
 }
 
-/// The sum over all points of their masses times each product of polynomials.
+/// The sum over the points of one kind of their masses times each product of polynomials.
 class Moments {
  public:
   /// Cells of up to `largest_cell` count by their multipoles.
-  Moments(TreeReader& tree, const Units& units, const Position& scale, int size,
-          double largest_cell)
-      : tree_(tree), units_(units), scale_(scale), largest_cell_(largest_cell), sums_(size) {
+  Moments(TreeReader& tree, const Kinds& kinds, int kind, const Units& units, const Position& scale,
+          int size, double largest_cell)
+      : tree_(tree),
+        kinds_(kinds),
+        kind_(kind),
+        units_(units),
+        scale_(scale),
+        largest_cell_(largest_cell),
+        sums_(size) {
     add_nodes(0, 1);
   }
 
@@ -49,14 +55,14 @@ class Moments {
 
   void add_nodes(std::uint64_t first, std::size_t count) {
     Node nodes[2];
-    Summary summaries[2];
-    read_summaries(tree_, first, {nodes, count}, summaries);
+    Part parts[2];
+    read_parts(tree_, kind_, first, {nodes, count}, parts);
     for (std::size_t i = 0; i < count; ++i) {
-      if (!is_small(summaries[i].multipole)) tree_.request_contents(nodes[i]);
+      if (!is_small(parts[i].multipole)) tree_.request_contents(nodes[i]);
     }
     for (std::size_t i = 0; i < count; ++i) {
-      if (is_small(summaries[i].multipole)) {
-        add(summaries[i].multipole);
+      if (is_small(parts[i].multipole)) {
+        add(parts[i].multipole);
       } else if (nodes[i].is_leaf()) {
         add_leaf(nodes[i]);
       } else {
@@ -66,8 +72,10 @@ class Moments {
   }
 
   void add_leaf(const Node& leaf) {
+    std::vector<SourcePoint> sources;
+    kinds_.select(tree_.read_sources(leaf), kind_, sources);
     std::vector<Point> points;
-    for (const SourcePoint& source : tree_.read_sources(leaf)) points.push_back(join(source, {}));
+    for (const SourcePoint& source : sources) points.push_back(join(source, {}));
     add_halves(points);
   }
 
@@ -102,6 +110,7 @@ class Moments {
   }
 
   void add(const Multipole& cell) {
+    if (cell.mass == 0) return;
     const Derivatives along[3] = {derivatives(cell, 0), derivatives(cell, 1), derivatives(cell, 2)};
     const int ranks = cell.radius > 0 ? kOrder : 1;
     Row lines[kOrder][kOrder] = {};  // Summed over the power of z, for each of x and y.
@@ -124,6 +133,8 @@ class Moments {
   }
 
   TreeReader& tree_;
+  const Kinds& kinds_;
+  int kind_;
   const Units& units_;
   const Position& scale_;
   double largest_cell_;
@@ -226,12 +237,12 @@ double mean_softening_potential(const Lattice& lattice, double softening) {
   return 2 * pi * sum / lattice.volume();
 }
 
-Series potential_of(const Series& moments, const Lattice& lattice, double softening) {
+void add_potential(const Series& moments, const Lattice& lattice, double softening,
+                   Series& potential) {
   const Interpolation interpolation(moments.size);
   // Below the first panel's end, the sum over all images is the background; beyond the last
   // panel's, it is the sum over the near ones.
   const double first_panel = 0.6 / lattice.longest(), end = 8 * first_panel;
-  Series potential(moments.size);
   double background = 0;
   integrate(first_panel, end, [&](double t, double weight) {
     weight *= 2 / std::sqrt(pi) * std::exp(-power<2>(t * softening));
@@ -254,18 +265,21 @@ Series potential_of(const Series& moments, const Lattice& lattice, double soften
   potential.terms[0][0][0] +=
       moments.terms[0][0][0] *
       (mean_softening_potential(lattice, softening) - background / lattice.volume());
-  return potential;
 }
 
 }  // namespace
 
-FarImages::FarImages(TreeReader& tree, const Units& units, const Lattice& lattice, double softening,
-                     double precision)
+FarImages::FarImages(TreeReader& tree, const Kinds& kinds, const Units& units,
+                     const Lattice& lattice, const Softening& softening, double precision)
     : degree_(std::min(tuning::far_degree_for(precision), kMaxDegree)) {
   for (int axis = 0; axis < 3; ++axis) scale_[axis] = 2 / lattice.lengths[axis];
-  const Moments moments(tree, units, scale_, degree_ + 1,
-                        tuning::far_cell_for(precision) * lattice.longest());
-  const Series potential = potential_of(moments.sums(), lattice, softening);
+  const double largest_cell = tuning::far_cell_for(precision) * lattice.longest();
+  Series potential(degree_ + 1);
+  for (int kind = 0; kind < kinds.count(); ++kind) {
+    const Moments moments(tree, kinds, kind, units, scale_, degree_ + 1, largest_cell);
+    const double length = softening.kernel == Kernel::plummer ? softening.with_kind[kind] : 0;
+    add_potential(moments.sums(), lattice, length, potential);
+  }
   for (int i = degree_; i >= 0; --i) {
     for (int j = degree_ - i; j >= 0; --j) {
       for (int k = degree_ - i - j; k >= 0; --k) coefficients_.push_back(potential.terms[i][j][k]);

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "trees/gravity/cell.h"
+#include "trees/gravity/softening.h"
 
 namespace epocharray::trees::gravity {
 
@@ -22,9 +22,9 @@ class FarImages {
   static constexpr int kMaxDegree = 15;
 
   /// Reads the top of the tree. `precision` is the error that the acceleration may have, in units
-  /// of the mean density times the longest side. `softening` is Plummer's, in the solver's units.
-  FarImages(TreeReader& tree, const Units& units, const Lattice& lattice, double softening,
-            double precision);
+  /// of the mean density times the longest side. Far images are beyond a spline's reach.
+  FarImages(TreeReader& tree, const Kinds& kinds, const Units& units, const Lattice& lattice,
+            const Softening& softening, double precision);
 
   /// Adds the potential to field[0], and the acceleration to the next three, at `origin` plus
   /// `offset`. T is double, or a vector of floats.

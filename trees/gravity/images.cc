@@ -32,9 +32,10 @@ void require_inside(const Box& box, const Space& space) {
 
 }  // namespace
 
-Images::Images(TreeReader& tree, const Units& units, const Space& space, const Node& root,
-               double mass, double accuracy)
+Images::Images(TreeReader& tree, const Kinds& kinds, const Units& units, const Space& space,
+               const Node& root, double mass, double accuracy)
     : tree_(tree),
+      kinds_(kinds),
       units_(units),
       lattice_(lattice_of(space, units)),
       accuracy_(accuracy),
@@ -60,14 +61,16 @@ std::vector<Position> Images::shifts() const {
   return shifts;
 }
 
-const FarImages& Images::fit_for(double acceleration, double softening) {
+const FarImages& Images::fit_for(double acceleration, const Softening& softening) {
   const double allowed = tuning::kFarShare * accuracy_ * acceleration;
   if (allowed >= coarse_precision_ * density_ * lattice_.longest()) return coarse(softening);
   return far(softening, tuning::kFinestPrecision);
 }
 
-const FarImages& Images::far(double softening, double precision) {
-  return far_.try_emplace({softening, precision}, tree_, units_, lattice_, softening, precision)
+const FarImages& Images::far(const Softening& softening, double precision) {
+  return far_
+      .try_emplace({softening.kind, precision}, tree_, kinds_, units_, lattice_, softening,
+                   precision)
       .first->second;
 }
 

@@ -12,9 +12,9 @@ namespace epocharray::trees::gravity {
 /// In the solver's units. Not thread-safe.
 class Images {
  public:
-  /// `space` is periodic, and `mass` is that of all points. `tree` and `units` must outlive this.
-  Images(TreeReader& tree, const Units& units, const Space& space, const Node& root, double mass,
-         double accuracy);
+  /// `space` is periodic, and `mass` is that of all points. The references must outlive this.
+  Images(TreeReader& tree, const Kinds& kinds, const Units& units, const Space& space,
+         const Node& root, double mass, double accuracy);
 
   const Lattice& lattice() const { return lattice_; }
   /// Where the near images lie. The first is the tree itself.
@@ -23,15 +23,16 @@ class Images {
   /// Weaker accelerations get the absolute error that this one would. On a lattice all are 0.
   double least_acceleration() const { return least_acceleration_; }
 
-  /// Good enough for accelerations like those of a clustered box. `softening` is Plummer's.
-  const FarImages& coarse(double softening) { return far(softening, coarse_precision_); }
+  /// Good enough for accelerations like those of a clustered box.
+  const FarImages& coarse(const Softening& softening) { return far(softening, coarse_precision_); }
   /// Good enough for this acceleration.
-  const FarImages& fit_for(double acceleration, double softening);
+  const FarImages& fit_for(double acceleration, const Softening& softening);
 
  private:
-  const FarImages& far(double softening, double precision);
+  const FarImages& far(const Softening& softening, double precision);
 
   TreeReader& tree_;
+  const Kinds& kinds_;
   const Units& units_;
   const Lattice lattice_;
   const double accuracy_;
@@ -39,7 +40,7 @@ class Images {
   double density_;
   double least_acceleration_;
   /// At most two for each kind. Each is made when it is first needed.
-  std::map<std::pair<double, double>, FarImages> far_;
+  std::map<std::pair<int, double>, FarImages> far_;
 };
 
 }  // namespace epocharray::trees::gravity

@@ -23,8 +23,9 @@ class Kernels {
   virtual ~Kernels() = default;
   virtual void expect(Range points) = 0;
   virtual void expect(const Targets& targets) = 0;
+  /// Only for a tree of one kind.
+  virtual void evaluate(Range points, std::span<Force> forces, Work& work) = 0;
   /// The targets are all of that `kind`.
-  virtual void evaluate(Range points, int kind, std::span<Force> forces, Work& work) = 0;
   virtual void evaluate(const Targets& targets, int kind, std::span<Force> forces, Work& work) = 0;
 };
 

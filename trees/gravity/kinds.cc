@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "epocharray/errors.hpp"
-#include "trees/point.h"
+#include "trees/memory/leaf_order.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -44,6 +44,20 @@ Kinds::Kinds(const Settings& settings) {
     ranges_.push_back(
         {first_id, static_cast<int>(std::ranges::find(lengths_, length) - lengths_.begin())});
   }
+}
+
+void Kinds::select(std::span<const SourcePoint> sources, int kind,
+                   std::vector<SourcePoint>& into) const {
+  std::vector<Point> chosen;
+  for (std::size_t place = 0; place < sources.size(); ++place) {
+    if (of(sources[place].id) == kind) chosen.emplace_back(join(sources[place], {})).id = place;
+  }
+  if (chosen.size() < sources.size() && !chosen.empty()) {
+    const std::vector<Point> unordered = chosen;
+    order_leaf(unordered, box_of(unordered), chosen);
+  }
+  into.resize(chosen.size());
+  std::ranges::transform(chosen, into.begin(), source_of);
 }
 
 }  // namespace epocharray::trees::gravity

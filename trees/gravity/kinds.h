@@ -5,11 +5,9 @@
 #include <span>
 
 #include "trees/gravity/settings.h"
+#include "trees/point.h"
 
 namespace epocharray::trees::gravity {
-
-/// Some points' share of their mass for each kind.
-using KindShares = std::array<float, Settings::kMostLengths>;
 
 /// Kinds are numbered in ascending order of their lengths.
 class Kinds {
@@ -19,6 +17,10 @@ class Kinds {
 
   int count() const { return lengths_.size(); }
   std::span<const double> lengths() const { return lengths_; }
+
+  /// Those of a leaf's `sources` that are of one kind, in the order that node.h describes. In place
+  /// of its id, each has its place in the leaf.
+  void select(std::span<const SourcePoint> sources, int kind, std::vector<SourcePoint>& into) const;
 
   int of(std::uint64_t id) const {
     std::size_t range = 0;

@@ -68,10 +68,21 @@ Multipole merge(const Multipole& a, const Multipole& b, const Box& box) {
   return result;
 }
 
-Summary load(const std::byte* stored, std::size_t bytes) {
-  Summary summary;
-  std::memcpy(static_cast<void*>(&summary), stored, bytes);
-  return summary;
+template <class T>
+T load(const std::byte* summary, int index = 0) {
+  T value;
+  std::memcpy(&value, summary + index * sizeof value, sizeof value);
+  return value;
+}
+
+template <class T>
+void store(const T& value, std::byte* summary, int index = 0) {
+  std::memcpy(summary + index * sizeof value, &value, sizeof value);
+}
+
+Part merge(const Part& a, const Part& b, const Box& box) {
+  if (a.points == 0 || b.points == 0) return a.points == 0 ? b : a;
+  return {merge(a.multipole, b.multipole, box), a.points + b.points};
 }
 
 }  // namespace
@@ -94,34 +105,51 @@ Multipole multipole_of(std::span<const Point> points) {
   return result;
 }
 
-void read_summaries(TreeReader& tree, std::uint64_t first, std::span<Node> nodes,
-                    Summary* summaries) {
+void read_parts(TreeReader& tree, int kind, std::uint64_t first, std::span<Node> nodes,
+                Part* parts) {
   const std::size_t bytes = tree.summary_bytes();
-  EA_CHECK(nodes.size() <= 2 && bytes <= sizeof(Summary));
-  alignas(Summary) std::byte stored[2 * sizeof(Summary)];
+  alignas(Part) std::byte stored[2 * Settings::kMostLengths * sizeof(Part)];
+  EA_CHECK(nodes.size() * bytes <= sizeof stored);
   tree.read_nodes(first, nodes, stored);
-  for (std::size_t i = 0; i < nodes.size(); ++i) summaries[i] = load(stored + i * bytes, bytes);
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    const std::byte* summary = stored + i * bytes;
+    parts[i] = bytes == sizeof(Multipole) ? Part{load<Multipole>(summary), nodes[i].points.size()}
+                                          : load<Part>(summary, kind);
+  }
+}
+
+Multipole read_root(TreeReader& tree, Node& root) {
+  Part whole;
+  for (std::size_t kind = 0; kind * sizeof(Part) < tree.summary_bytes(); ++kind) {
+    Part part;
+    read_parts(tree, kind, 0, {&root, 1}, &part);
+    whole = merge(whole, part, root.box);
+  }
+  return whole.multipole;
 }
 
 void MultipoleSummarizer::of_leaf(const Node&, std::span<const Point> points,
                                   std::byte* out) const {
-  Summary summary{multipole_of(points)};
-  if (kinds_.count() > 1 && summary.multipole.mass > 0) {
-    for (const Point& point : points)
-      summary.shares[kinds_.of(point.id)] += point.mass / summary.multipole.mass;
+  if (kinds_.count() == 1) return store(multipole_of(points), out);
+  std::vector<Point> chosen;
+  for (int kind = 0; kind < kinds_.count(); ++kind) {
+    chosen.clear();
+    std::ranges::copy_if(points, std::back_inserter(chosen),
+                         [&](const Point& point) { return kinds_.of(point.id) == kind; });
+    store(chosen.empty() ? Part{} : Part{multipole_of(chosen), chosen.size()}, out, kind);
   }
-  std::memcpy(out, &summary, summary_bytes());
 }
 
 void MultipoleSummarizer::of_parent(const Node& parent, Child first, Child second,
                                     std::byte* out) const {
-  const Summary a = load(first.summary, summary_bytes()), b = load(second.summary, summary_bytes());
-  Summary summary{merge(a.multipole, b.multipole, parent.box)};
-  for (int kind = 0; kind < kinds_.count() && summary.multipole.mass > 0; ++kind) {
-    summary.shares[kind] = (a.shares[kind] * a.multipole.mass + b.shares[kind] * b.multipole.mass) /
-                           summary.multipole.mass;
+  if (kinds_.count() == 1) {
+    return store(merge(load<Multipole>(first.summary), load<Multipole>(second.summary), parent.box),
+                 out);
   }
-  std::memcpy(out, &summary, summary_bytes());
+  for (int kind = 0; kind < kinds_.count(); ++kind) {
+    store(merge(load<Part>(first.summary, kind), load<Part>(second.summary, kind), parent.box), out,
+          kind);
+  }
 }
 
 TreeShape tree_shape() {

@@ -22,18 +22,20 @@ Multipole multipole_of(std::span<const Point> points);
 /// cells from the points when it needs them, which is cheaper than storing and fetching them.
 inline constexpr std::uint32_t kPatchPoints = 256;
 
-/// What a node stores. The shares are left out of a tree whose points all have one softening
-/// length.
-struct Summary {
+/// A node's points of one kind. If there are several kinds, a node stores a Part for each, so that
+/// every multipole has a single softening length. Otherwise it stores only a Multipole.
+struct Part {
   Multipole multipole;
-  KindShares shares{};
+  std::uint64_t points = 0;
 };
 
-/// Copies one node or two of a tree that has such summaries.
-void read_summaries(TreeReader& tree, std::uint64_t first, std::span<Node> nodes,
-                    Summary* summaries);
+/// Copies one node or two, and their parts of that kind.
+void read_parts(TreeReader& tree, int kind, std::uint64_t first, std::span<Node> nodes,
+                Part* parts);
+/// The multipole of all kinds.
+Multipole read_root(TreeReader& tree, Node& root);
 
-/// Gives every node a Summary. No mass may be negative.
+/// Gives every node its multipoles. No mass may be negative.
 class MultipoleSummarizer : public Summarizer {
  public:
   explicit MultipoleSummarizer(const Settings& settings = {}) : kinds_(settings) {}
@@ -42,7 +44,7 @@ class MultipoleSummarizer : public Summarizer {
   TreeShape shape() const { return {.leaf_points = kPatchPoints, .summarizer = this}; }
 
   std::size_t summary_bytes() const override {
-    return kinds_.count() > 1 ? sizeof(Summary) : sizeof(Multipole);
+    return kinds_.count() > 1 ? kinds_.count() * sizeof(Part) : sizeof(Multipole);
   }
   void of_leaf(const Node& leaf, std::span<const Point> points, std::byte* out) const override;
   void of_parent(const Node& parent, Child first, Child second, std::byte* out) const override;

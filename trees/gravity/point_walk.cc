@@ -37,10 +37,10 @@ void PointWalk::add(const Cell& source, int image) {
   add(source);
 }
 
-void PointWalk::add_tree(const Cell& root) {
+void PointWalk::add_tree(std::span<const Cell> roots) {
   for (std::size_t image = 0; image < cells_.shifts().size(); ++image) {
     turn_to(image);
-    add_trimming(root);
+    for (const Cell& root : roots) add_trimming(root);
   }
 }
 
@@ -56,7 +56,9 @@ void PointWalk::turn_to(int image) {
 }
 
 void PointWalk::add(const Cell& source) {
-  if (source.node->points == Range{index_, index_ + 1}) {
+  const Range range = source.node->points;
+  if (source.is_patch() && source.patch_points == 1 && source.kind == softening_.kind &&
+      index_ >= range.begin && index_ < range.end) {
     met_itself_ = true;
     return;
   }
@@ -80,8 +82,7 @@ void PointWalk::add_trimming(const Cell& source) {
 
 bool PointWalk::add_if_far(const Cell& source) {
   const Position centre{source.centre[0], source.centre[1], source.centre[2]};
-  const double squared = squared_distance(position_, centre), own = power<2>(softening_.own);
-  if (softening_.has_kinds && !mixes_well(source, std::sqrt(squared))) return false;
+  const double squared = squared_distance(position_, centre), own = power<2>(softening_.own());
   const double length = softening_.with(source);
   if (source.radius == 0 && squared + length == 0) return true;
   // The test of Viewpoints::far_enough.
@@ -93,18 +94,6 @@ bool PointWalk::add_if_far(const Cell& source) {
                 {position_[0] - centre[0], position_[1] - centre[1], position_[2] - centre[2]},
                 length);
   return true;
-}
-
-/// The test of that name in simd/law.h.
-bool PointWalk::mixes_well(const Cell& source, double distance) const {
-  const Mix& mix = source.mixes[softening_.kind];
-  if (mix.scatter == 0) return true;
-  const double gap = distance - kRimMargin * source.radius;
-  if (softening_.kernel == Kernel::spline) return gap >= kSplineReach * mix.largest;
-  const double inverse = 1 / std::hypot(gap, softening_.own);
-  const double scatter = mix.scatter * inverse * inverse;
-  const double share = tuning::kMixWeight * scatter * (source.spread * inverse + scatter);
-  return gap > 0 && source.mass * power<2>(inverse * strictness_) * share <= 1;
 }
 
 void PointWalk::add_multipole(const Cell& source, const double (&separation)[3], double length) {
@@ -122,14 +111,14 @@ void PointWalk::add_bunch(const Cell& source) {
   const Units& units = cells_.units();
   const int first = source.bunch->first_place;
   for (int place = first; place < first + source.patch_points; ++place) {
-    if (source.node->points.begin + place == index_) {
+    if (source.node->points.begin + (softening_.has_kinds ? points[place].id : place) == index_) {
       met_itself_ = true;
       continue;
     }
     Position other = points[place].where();
     for (double& coordinate : other) coordinate *= units.length;
-    const auto [potential, pull] = pair_field(softening_.kernel, squared_distance(position_, other),
-                                              softening_.with(*source.bunch, place - first));
+    const auto [potential, pull] =
+        pair_field(softening_.kernel, squared_distance(position_, other), softening_.with(source));
     const double mass = points[place].mass * units.mass;
     field_[0] += mass * potential;
     for (int axis = 0; axis < 3; ++axis)

@@ -19,7 +19,7 @@ class PointWalk {
   /// `image` is an index of CellCache::shifts.
   void add(const Cell& source, int image);
   /// All points and their near images. This keeps the cache trimmed, as CellCache::trim describes.
-  void add_tree(const Cell& root);
+  void add_tree(std::span<const Cell> roots);
   void add(const FarImages& far);
 
   const Field& field() const { return field_; }
@@ -31,7 +31,6 @@ class PointWalk {
   void add(const Cell& source);
   void add_trimming(const Cell& source);
   bool add_if_far(const Cell& source);
-  bool mixes_well(const Cell& source, double distance) const;
   void add_multipole(const Cell& source, const double (&separation)[3], double length);
   void add_bunch(const Cell& source);
 

@@ -31,8 +31,8 @@ void validate_box(const Space& space, Kernel kernel, double softening) {
 void collect_points(TreeReader& tree, std::uint64_t index, Range wanted,
                     std::vector<Point>& points) {
   Node node;
-  Summary unused;
-  read_summaries(tree, index, {&node, 1}, &unused);
+  Part unused;
+  read_parts(tree, 0, index, {&node, 1}, &unused);
   const Range common{std::max(node.points.begin, wanted.begin),
                      std::min(node.points.end, wanted.end)};
   if (common.begin >= common.end) return;
@@ -78,13 +78,6 @@ Solver::Solver(TreeReader& tree, const Settings& settings, const Space& space,
   if (!kernels_) kernels_ = make_kernels<128>(tree, settings, space, memory);
 }
 
-std::optional<int> Solver::common_kind(std::span<const Point> points) const {
-  const int kind = kinds_.of(points.front().id);
-  const auto is_alike = [&](const Point& point) { return kinds_.of(point.id) == kind; };
-  if (kinds_.count() == 1 || std::ranges::all_of(points, is_alike)) return kind;
-  return std::nullopt;
-}
-
 void Solver::evaluate_by_kind(std::span<const Point> points, const auto& index_of,
                               std::span<Force> forces) {
   for (int kind = 0; kind < kinds_.count(); ++kind) {
@@ -105,11 +98,9 @@ void Solver::evaluate_by_kind(std::span<const Point> points, const auto& index_o
 void Solver::evaluate(Range points, std::span<Force> forces) {
   EA_CHECK(points.size() == forces.size());
   if (points.empty()) return;
-  if (kinds_.count() == 1) return kernels_->evaluate(points, 0, forces, work_);
+  if (kinds_.count() == 1) return kernels_->evaluate(points, forces, work_);
   std::vector<Point> copies;
   collect_points(tree_, 0, points, copies);
-  if (const auto kind = common_kind(copies))
-    return kernels_->evaluate(points, *kind, forces, work_);
   evaluate_by_kind(
       copies, [&](std::size_t place) { return points.begin + place; }, forces);
 }
@@ -117,8 +108,7 @@ void Solver::evaluate(Range points, std::span<Force> forces) {
 void Solver::evaluate_scattered(const Targets& targets, std::span<Force> forces) {
   EA_CHECK(targets.points.size() == forces.size() && targets.indices.size() == forces.size());
   if (forces.empty()) return;
-  if (const auto kind = common_kind(targets.points))
-    return kernels_->evaluate(targets, *kind, forces, work_);
+  if (kinds_.count() == 1) return kernels_->evaluate(targets, 0, forces, work_);
   evaluate_by_kind(
       targets.points, [&](std::size_t place) { return targets.indices[place]; }, forces);
 }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "trees/gravity/kernels.h"
@@ -48,8 +47,6 @@ class Solver {
   /// The kernels take targets of one kind at a time, so each kind gets a tree of its own.
   void evaluate_by_kind(std::span<const Point> points, const auto& index_of,
                         std::span<Force> forces);
-  /// The kind of all these points, if they have only one.
-  std::optional<int> common_kind(std::span<const Point> points) const;
 
   TreeReader& tree_;
   const Kinds kinds_;

@@ -26,9 +26,6 @@ inline constexpr float kSofteningDiscount = 0.95f;
 inline constexpr float kNeedleWeight = 8.0f;
 inline constexpr float kSheetWeight = 1.0f;
 
-/// How much the error counts that comes of giving a source of several kinds one Plummer length.
-inline constexpr float kMixWeight = 10.0f;
-
 /// A source is opened, rather than handed down, for targets below this share of its radius.
 inline constexpr float kOpeningRatio = 0.5f;
 

@@ -154,6 +154,11 @@ TEST(Solver, ALonePointsPotentialDoesNotDrownInItsOwn) {
   for (const double softening : {3e-11, 7e-12, 1e-13}) expect_accurate(points, {softening});
 }
 
+TEST(Solver, AStarsPotentialIsThatOfItsPlanet) {
+  const Point points[] = {{.id = 0, .mass = 1}, {.id = 1, .position = {1, 0, 0}, .mass = 1e-9}};
+  expect_accurate(points, {.accuracy = 1e-5});
+}
+
 TEST(Solver, MillionsOfIdenticalPoints) {
   auto points = made(2'000'000, [](Point& point, auto) { point.position = {0.1, 0.2, 0.3}; });
   for (const double softening : {0.0, 1e-6}) {

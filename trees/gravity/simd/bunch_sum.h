@@ -19,7 +19,7 @@ class BunchSum {
         indices_(indices),
         softening_(softening),
         strictness_(inverse_root(splat(tolerance + kLeastTolerance))) {
-    view_.softening_squared = power<2>(softening.with_kind[0]);
+    view_.softening_squared = power<2>(softening.own());
     const Meeting own = Meeting::of(cell_, patch, kAllLanes);
     const float per_radius = reciprocal(cell_.radius);
     Lanes offset[3];
@@ -44,14 +44,6 @@ class BunchSum {
     return Viewpoints::far_enough(squared, view_.softening_squared.part[0],
                                   splat(kRimMargin * source.radius + blur),
                                   need) == first_lanes(kWidth);
-  }
-
-  bool has_kinds() const { return softening_.has_kinds; }
-  EA_INLINE bool mixes_well(const Meeting& meeting) const {
-    const Cell& source = *meeting.source;
-    return gravity::mixes_well(softening_, source, view_.squared_distance(meeting),
-                               kRimMargin * source.radius + cell_.bunch->resolution,
-                               strictness_[0]) == kAllLanes;
   }
 
   void add(const FarImages& images) { add_far_images(images, patch_, view_, far_); }
@@ -83,15 +75,21 @@ class BunchSum {
   const Lanes* near() const { return near_; }
 
  private:
-  static std::uint64_t first_index(const Cell& bunch) {
-    return bunch.node->points.begin + bunch.bunch->first_place;
+  EA_INLINE std::uint64_t index_of(const Cell& source, int point) const {
+    const Bunch& bunch = *source.bunch;
+    return source.node->points.begin +
+           (softening_.has_kinds ? bunch.places[point] : bunch.first_place + point);
   }
 
+  /// With several kinds, it may say so of another bunch of the same leaf too.
   EA_INLINE bool shares_points(const Cell& source) const {
     if (indices_.empty()) return &source == &cell_;
-    const std::uint64_t first = first_index(source);
+    if (source.kind != softening_.kind) return false;
+    const bool whole_leaf = softening_.has_kinds;
+    const std::uint64_t first = whole_leaf ? source.node->points.begin : index_of(source, 0);
+    const std::uint64_t count = whole_leaf ? source.node->points.size() : source.patch_points;
     bool shares = false;
-    for (const std::uint64_t index : indices_) shares |= index - first < source.patch_points;
+    for (const std::uint64_t index : indices_) shares |= index - first < count;
     return shares;
   }
 
@@ -99,7 +97,7 @@ class BunchSum {
   EA_INLINE Mask lane_of(const Cell& source, int point) const {
     if (indices_.empty()) return 1 << point;
     const std::size_t lane =
-        std::ranges::find(indices_, first_index(source) + point) - indices_.begin();
+        std::ranges::find(indices_, index_of(source, point)) - indices_.begin();
     return lane < indices_.size() ? 1 << lane : 0;
   }
 
@@ -117,7 +115,7 @@ class BunchSum {
   template <class Law>
   EA_INLINE void add_far(const Law& law, int part, Meetings sources) {
     if constexpr (Law::kSpline) {
-      const SplineSplit split(sources, view_.slice(part).position, part, softening_);
+      const SplineSplit split(sources, view_.slice(part).position, softening_);
       add_cells(law, part, split.beyond());
       if (!split.within().empty()) add_cells_within_spline(part, split.within());
     } else {
@@ -161,7 +159,7 @@ class BunchSum {
       Pairs<Law> pairs(law, source, sum);
       slice.separate(meeting, pairs.at);
       if (bunch == nullptr) {
-        pairs.add_as_one_point();
+        pairs.add_at_centre(source.mass);
       } else if (meeting.image == 0 && shares_points(source)) {
         for (int i = 0; i < source.patch_points; ++i) {
           const Mask same = lane_of(source, i);

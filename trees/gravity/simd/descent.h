@@ -29,9 +29,9 @@ class Descent final : public Kernels {
     scout_.explore(cells_.start(), target_cells_.outline(targets, cells_.units()));
   }
 
-  void evaluate(Range points, int kind, std::span<Force> forces, Work& work) override {
-    const Cell& root = cells_.start();
-    solve(root, root, nullptr, points, kind, forces, work);
+  void evaluate(Range points, std::span<Force> forces, Work& work) override {
+    const std::span<const Cell> roots = cells_.start();
+    solve(roots, roots[0], nullptr, points, 0, forces, work);
   }
 
   void evaluate(const Targets& targets, int kind, std::span<Force> forces, Work& work) override {
@@ -46,10 +46,10 @@ class Descent final : public Kernels {
     Range sources;  // In patch_sources_.
   };
 
-  void solve(const Cell& root, const Cell& target_root, const Targets* scattered, Range wanted,
-             int kind, std::span<Force> forces, Work& work) {
+  void solve(std::span<const Cell> roots, const Cell& target_root, const Targets* scattered,
+             Range wanted, int kind, std::span<Force> forces, Work& work) {
     Evaluation evaluation{cells_,
-                          root,
+                          roots,
                           target_root,
                           scattered,
                           wanted,
@@ -75,7 +75,7 @@ class Descent final : public Kernels {
   /// In a box that is nearly uniform, no estimate comes close. The first run then costs a small
   /// part of the second, and gives it the accelerations to set its tolerances by.
   void solve_periodic(Evaluation& evaluation, Images& images) {
-    const double softening = cells_.far_softening_for(evaluation.softening);
+    const Softening& softening = evaluation.softening;
     evaluation.far_images = &images.coarse(softening);
     evaluation.least_strength = images.least_acceleration();
     evaluation.least_tide = tuning::kMeanTide * images.mean_density();
@@ -114,9 +114,11 @@ class Descent final : public Kernels {
     patch_sources_.clear();
     patch_solver_.forget_weak_points();
     evaluation.overestimates = 0;
-    everything_.resize(cells_.shifts().size());
-    for (std::uint16_t image = 0; Meeting & meeting : everything_)
-      meeting = {.source = &evaluation.root, .image = image++};
+    everything_.clear();
+    for (std::uint16_t image = 0; image < cells_.shifts().size(); ++image) {
+      for (const Cell& root : evaluation.roots)
+        everything_.push_back({.source = &root, .image = image});
+    }
     const auto plan_region = [&](const Target& region, Meetings sources) {
       descend(evaluation, region, sources, 0, tuning::kPatchShare,
               [&](const Target& patch, Meetings closer) { plan(patch, closer); });
@@ -125,7 +127,7 @@ class Descent final : public Kernels {
             tuning::kRegionShare, plan_region);
 
     // Unless it has been there already.
-    if (evaluation.scattered == nullptr) scout_.explore(evaluation.root, evaluation.wanted);
+    if (evaluation.scattered == nullptr) scout_.explore(evaluation.roots, evaluation.wanted);
     std::uint64_t solved = 0;
     for (const auto& [target, sources] : patches_) {
       patch_solver_.solve(evaluation, target,
@@ -188,7 +190,7 @@ class Descent final : public Kernels {
   PatchSolver patch_solver_{cells_};
   std::vector<PlannedPatch> patches_;
   MeetingList patch_sources_;
-  std::vector<Meeting> everything_;  // The root, and its near images.
+  std::vector<Meeting> everything_;  // The roots, and their near images.
   std::vector<float> weaknesses_;
 };
 

@@ -9,8 +9,8 @@ namespace {
 /// What the parts of one evaluation share.
 struct Evaluation {
   CellCache& cells;
-  const Cell& root;
-  /// Either `root` and null, or the targets have cells of their own.
+  std::span<const Cell> roots;  ///< One for each kind.
+  /// Either the only root and null, or the targets have cells of their own.
   const Cell& target_root;
   const Targets* scattered;
   Range wanted;  ///< Of the points of `target_root`.

@@ -4,7 +4,6 @@
 #include "trees/gravity/simd/meeting.h"
 #include "trees/gravity/softening.h"
 #include "trees/gravity/spline.h"
-#include "trees/gravity/tuning.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -19,11 +18,11 @@ class Law {
   static constexpr bool kSpline = kForm == Form::spline;
 
   EA_INLINE explicit Law(const Softening& softening)
-      : softening(softening), common_(splat(kSpline ? 0 : power<2>(softening.with_kind[0]))) {}
+      : softening(softening), common_(splat(kSpline ? 0 : power<2>(softening.own()))) {}
 
   /// What is added to a squared distance. With the spline, that holds only beyond its reach.
-  EA_INLINE Register added(const auto&... source) const {
-    return kForm == Form::plummer_with_kinds ? splat(power<2>(softening.with(source...))) : common_;
+  EA_INLINE Register added(const Cell& source) const {
+    return kForm == Form::plummer_with_kinds ? splat(power<2>(softening.with(source))) : common_;
   }
 
   const Softening& softening;
@@ -62,19 +61,19 @@ struct SplineDistance {
   Register q;  ///< Beyond the reach it is anything from 1 on.
 };
 
-/// Sorts a few sources by whether the spline reaches from their centres to any of their lanes.
+/// Sorts a few sources by whether the spline reaches from their centres to any lane.
 class SplineSplit {
  public:
   static constexpr std::size_t kMost = 48;
 
-  EA_INLINE SplineSplit(Meetings meetings, const Register (&position)[3], int part,
+  EA_INLINE SplineSplit(Meetings meetings, const Register (&position)[3],
                         const Softening& softening) {
     for (const Meeting& meeting : meetings) {
       Register away[3];
       unroll<0, 3>([&](auto i) EA_INLINE { away[i] = position[i] - meeting.offset[i]; });
       const Mask within = at_most(squared_length(away, Register{}),
                                   splat(power<2>(spline_reach(softening.with(*meeting.source)))));
-      const bool softened = (within & meeting.lanes >> part * kWidth) != 0;
+      const bool softened = within != 0;
       beyond_[beyond_count_] = within_[within_count_] = meeting;
       beyond_count_ += !softened;
       within_count_ += softened;
@@ -88,22 +87,6 @@ class SplineSplit {
   Meeting beyond_[kMost], within_[kMost];
   std::size_t beyond_count_ = 0, within_count_ = 0;
 };
-
-/// The lanes for which one length may stand in for those of a source with several. `squared` is
-/// the distance between the centres, and `strictness` is 1 / sqrt(tolerance).
-EA_INLINE inline Mask mixes_well(const Softening& softening, const Cell& source,
-                                 const Lanes& squared, const Lanes& radii,
-                                 const Lanes& strictness) {
-  const Mix& mix = source.mixes[softening.kind];
-  if (mix.scatter == 0) return kAllLanes;
-  const Lanes gap = squared * inverse_root(squared) - radii;
-  if (softening.kernel == Kernel::spline) return at_most(spline_reach(mix.largest), gap);
-  // Plummer's lengths never cease to count. Their rms leaves a dipole, and a term in their scatter.
-  const Lanes inverse = inverse_root(gap * gap + power<2>(softening.with_kind[0]));
-  const Lanes scatter = mix.scatter * inverse * inverse;
-  const Lanes share = tuning::kMixWeight * scatter * (source.spread * inverse + scatter);
-  return at_most(0.0f, gap) & at_most(source.mass * power<2>(inverse * strictness) * share, 1.0f);
-}
 
 }  // namespace
 }  // namespace epocharray::trees::gravity

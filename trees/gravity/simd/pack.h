@@ -5,6 +5,7 @@
 
 #include "trees/gravity/simd/evaluation.h"
 #include "trees/gravity/simd/law.h"
+#include "trees/gravity/tuning.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -61,12 +62,6 @@ struct Viewpoints {
     return squared_length(away, softening_squared);
   }
 
-  EA_INLINE Lanes squared_distance(const Meeting& meeting) const {
-    Lanes away[3];
-    separate(meeting, away);
-    return squared_length(away, Lanes(0.0f));
-  }
-
   /// The test of a multipole. With r the distance, R the sum of the radii and s their like with the
   /// source's spread for its radius, the series converges if R < r, and its remainder is estimated
   /// as mass / (r - R)^2 x (s / r)^2 x (R / r)^2. That is within a tolerance if
@@ -99,7 +94,7 @@ class Pack {
        const Softening& softening)
       : cells_(cells), origin_(origin), softening_(softening), assumed_(parent.assumed) {
     const Cell& around = *parent.cell;
-    view_.softening_squared = power<2>(softening.with_kind[0]);
+    view_.softening_squared = power<2>(softening.own());
     radius_ = view_.place(cells, origin);
     reach_ = kRimMargin * radius_ + kResolution * rough_length(view_.position);
 
@@ -144,12 +139,6 @@ class Pack {
     return Viewpoints::far_enough(view_.separate(meeting, away), view_.softening_squared,
                                   reach_ + kRimMargin * source.radius, need);
   }
-  bool has_kinds() const { return softening_.has_kinds; }
-  EA_INLINE Mask mixes_well(const Meeting& meeting) const {
-    const Cell& source = *meeting.source;
-    return gravity::mixes_well(softening_, source, view_.squared_distance(meeting),
-                               reach_ + kRimMargin * source.radius, strictness_);
-  }
   /// The lanes that are too large for it to pay to open the source.
   EA_INLINE Mask large_beside(const Cell& source) const {
     return at_most(source.radius, radius_ * (1 / tuning::kOpeningRatio));
@@ -161,7 +150,7 @@ class Pack {
       in_chunks(meetings, kStaged, [&](Meetings some) {
         for (int part = 0; part < slices_for(size()); ++part) {
           if constexpr (Law::kSpline) {
-            const SplineSplit split(some, view_.slice(part).position, part, softening_);
+            const SplineSplit split(some, view_.slice(part).position, softening_);
             if (!split.beyond().empty()) add_in_stages(law, part, split.beyond());
             if (!split.within().empty()) add_within_spline(part, split.within());
           } else {

@@ -106,7 +106,7 @@ class PatchSolver {
     for (Mask left = present & ~sum.met_itself(); left != 0; left &= left - 1) {
       const int lane = __builtin_ctz(left);
       const float mass = cell.bunch->mass[lane];
-      if (mass > 0.9 * total[0][lane] * evaluation_->softening.own) {
+      if (mass > 0.9 * total[0][lane] * evaluation_->softening.own()) {
         weak_.push_back(
             {patch_, cell.bunch->first_place + lane, mass, target.strength, target.strength});
       }
@@ -153,7 +153,7 @@ class PatchSolver {
       const double tolerance = std::max(strength, point.least_strength) * evaluation_->tolerance *
                                tuning::kLonePointShare;
       PointWalk walk = start_walk(point.place, tolerance);
-      walk.add_tree(evaluation_->root);
+      walk.add_tree(evaluation_->roots);
       if (evaluation_->far_images) walk.add(*evaluation_->far_images);
       const Field& field = walk.field();
       store(point.place, field, walk.met_itself() ? 0 : point.mass);
@@ -171,10 +171,10 @@ class PatchSolver {
     if (index >= evaluation.forces.size()) return;
     const Units& units = evaluation.cells.units();
     const double per_potential = units.length * units.per_mass;
-    const bool includes_own = own_mass > 0 && evaluation.softening.own > 0;
+    const bool includes_own = own_mass > 0 && evaluation.softening.own() > 0;
     Force& force = evaluation.forces[index];
     force.potential =
-        ((includes_own ? own_mass / evaluation.softening.own : 0) - field[0]) * per_potential;
+        ((includes_own ? own_mass / evaluation.softening.own() : 0) - field[0]) * per_potential;
     unroll<0, 3>([&](auto axis) EA_INLINE {
       force.acceleration[axis] = field[1 + axis] * per_potential * units.length;
     });

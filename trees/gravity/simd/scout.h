@@ -12,15 +12,16 @@ class Scout {
  public:
   explicit Scout(CellCache& cells) : cells_(cells) {}
 
-  void explore(const Cell& root, Range points) {
-    root_ = &root;
+  void explore(std::span<const Cell> roots, Range points) {
+    roots_ = roots;
     points_ = points;
-    if (!points.empty()) explore_regions(root);
+    if (points.empty()) return;
+    for (const Cell& root : roots) explore_regions(root);
   }
 
   /// For the bunches of scattered targets. Their patches are too thin and wide to go by.
-  void explore(const Cell& root, std::span<const Cell> bunches) {
-    root_ = &root;
+  void explore(std::span<const Cell> roots, std::span<const Cell> bunches) {
+    roots_ = roots;
     patches_.clear();
     for (const Cell& bunch : bunches) patches_.push_back(&bunch);
     explore_around_patches();
@@ -30,7 +31,7 @@ class Scout {
   void explore_regions(const Cell& cell) {
     const Range range = cell.node->points;
     if (cell.scouted || range.end <= points_.begin || range.begin >= points_.end) return;
-    if (range.size() <= kRegionPoints) {
+    if (range.size() <= kRegionPoints || cell.is_patch()) {
       patches_.clear();
       cell.scouted = collect_patches(cell) && explore_around_patches();
     } else if (const Cell* children = cells_.open_if_resident(cell)) {
@@ -66,7 +67,9 @@ class Scout {
 
   bool explore_sources() {
     bool finished = true;
-    for (generation_.assign(1, root_); !generation_.empty(); generation_.swap(children_)) {
+    generation_.clear();
+    for (const Cell& root : roots_) generation_.push_back(&root);
+    for (; !generation_.empty(); generation_.swap(children_)) {
       likely_.resize(generation_.size());
       for (std::size_t i = 0; i < likely_.size(); ++i) likely_[i] = likely_opened(*generation_[i]);
       std::size_t kept = 0;
@@ -117,7 +120,7 @@ class Scout {
 
   CellCache& cells_;
   const Images* images_ = cells_.images();
-  const Cell* root_ = nullptr;
+  std::span<const Cell> roots_;
   Range points_;
   std::uint64_t walks_ = 0;
   std::vector<const Cell*> patches_, generation_, children_;

@@ -27,7 +27,6 @@ class Sifter {
         test->far = pack.far_enough(meeting);
         test++->large = pack.large_beside(*meeting.source);
       }
-      if (pack.has_kinds()) test_mixes(pack, sources);
       file_for_cells<kOpensPatches>(sources);
     }
   }
@@ -37,7 +36,6 @@ class Sifter {
     for (start(); !sources.empty(); sources = next_generation(bunch.origin())) {
       Test* test = prepare(sources.size());
       for (const Meeting& meeting : sources) test++->far = bunch.far_enough(meeting);
-      if (bunch.has_kinds()) test_mixes(bunch, sources);
       file_for_points(sources);
     }
   }
@@ -58,12 +56,6 @@ class Sifter {
       ends_[verdict] = lists_[verdict].end_with_room(count);
     }
     return tests_.data();
-  }
-
-  [[gnu::noinline]] void test_mixes(const auto& targets, Meetings sources) {
-    for (std::size_t i = 0; i < sources.size(); ++i) {
-      if (tests_[i].far != 0) tests_[i].far &= targets.mixes_well(sources[i]);
-    }
   }
 
   template <bool kOpensPatches>

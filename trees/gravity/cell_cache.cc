@@ -90,8 +90,8 @@ void CellCache::Shelf::clear() {
 
 std::size_t CellCache::memory_bytes() { return kStoredRoom + kShelves * kShelfRoom; }
 
-CellCache::CellCache(TreeReader& reader, const Settings& settings, const Space& space,
-                     PatchExpander expander, std::span<std::byte> memory)
+CellCache::CellCache(TreeReader& reader, const Settings& settings, PatchExpander expander,
+                     std::span<std::byte> memory)
     : reader_(reader),
       kinds_(settings),
       kernel_(settings.kernel),
@@ -104,10 +104,11 @@ CellCache::CellCache(TreeReader& reader, const Settings& settings, const Space& 
   if (reader.summary_bytes() != MultipoleSummarizer(settings).summary_bytes()) {
     throw UsageError("the tree was not built for gravity with these softening lengths");
   }
+  const Space& space = reader.space();
   Node root;
   Multipole whole = read_root(reader, root);
   if (space.periodic()) whole.radius = std::ranges::max(space.lengths());
-  const double softening = kinds_.lengths().back();
+  const double softening = kinds_.largest();
   require_storable_forces(whole, softening);
   units_ = {.length = scale_to(kTreeRadiusLog2, std::max(whole.radius, softening)),
             .mass = whole.mass > 0 ? root.points.size() / whole.mass : 1.0};
@@ -120,7 +121,8 @@ CellCache::CellCache(TreeReader& reader, const Settings& settings, const Space& 
 Softening CellCache::softening_for(int kind) const {
   Softening softening{kernel_, kinds_.count() > 1, kind, {}};
   for (int other = 0; other < kinds_.count(); ++other) {
-    softening.with_kind[other] = kinds_.lengths()[std::max(kind, other)] * units_.length;
+    softening.with_kind[other] =
+        std::max(kinds_.lengths()[kind], kinds_.lengths()[other]) * units_.length;
   }
   return softening;
 }

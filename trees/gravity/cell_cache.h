@@ -19,8 +19,8 @@ class CellCache {
 
   /// `reader` and `memory`, which has `memory_bytes()`, must outlive this. The tree must not
   /// change.
-  CellCache(TreeReader& reader, const Settings& settings, const Space& space,
-            PatchExpander expander, std::span<std::byte> memory);
+  CellCache(TreeReader& reader, const Settings& settings, PatchExpander expander,
+            std::span<std::byte> memory);
 
   /// The root of each kind. The caller must hold no pointer to a cell: if they outgrew their
   /// budget, they go.

@@ -46,7 +46,7 @@ Pair long_range(double r, double alpha) {
 double length_of(const Point& point, const Settings& settings) {
   double length = settings.softening;
   for (const KindSoftening& kind : settings.kinds) {
-    if (point.id >= kind.first_id) length = kind.length;
+    if (point.id >= kind.first_id) length = kind.limited();
   }
   return length;
 }

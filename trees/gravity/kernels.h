@@ -5,7 +5,6 @@
 
 #include "trees/gravity/settings.h"
 #include "trees/node.h"
-#include "trees/space.h"
 
 namespace epocharray::trees::gravity {
 
@@ -32,6 +31,6 @@ class Kernels {
 /// Defined for 128 bits everywhere, and for 256 (AVX2) and 512 (AVX-512) on x86-64.
 template <int VectorBits>
 std::unique_ptr<Kernels> make_kernels(TreeReader& tree, const Settings& settings,
-                                      const Space& space, std::span<std::byte> memory);
+                                      std::span<std::byte> memory);
 
 }  // namespace epocharray::trees::gravity

@@ -20,6 +20,7 @@ std::vector<KindSoftening> ranges_of(const Settings& settings) {
   std::vector<KindSoftening> ranges{{0, settings.softening}};
   for (const KindSoftening& range : settings.kinds) {
     validate_length(range.length);
+    validate_length(range.limited());
     if (range.first_id < ranges.back().first_id) {
       throw UsageError("the kinds of points must be in ascending order of their first ids");
     }
@@ -33,16 +34,18 @@ std::vector<KindSoftening> ranges_of(const Settings& settings) {
 
 Kinds::Kinds(const Settings& settings) {
   const std::vector<KindSoftening> ranges = ranges_of(settings);
-  for (const KindSoftening& range : ranges) lengths_.push_back(range.length);
-  std::ranges::sort(lengths_);
-  lengths_.erase(std::ranges::unique(lengths_).begin(), lengths_.end());
+  std::vector<std::pair<double, double>> keys;
+  for (const KindSoftening& range : ranges) keys.emplace_back(range.length, range.at_most);
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  for (const auto& [length, at_most] : keys) lengths_.push_back(std::min(length, at_most));
   if (count() > Settings::kMostLengths) {
     throw UsageError(fmt::format("there may be {} different softening lengths, not {}",
                                  Settings::kMostLengths, count()));
   }
-  for (const auto& [first_id, length] : ranges) {
-    ranges_.push_back(
-        {first_id, static_cast<int>(std::ranges::find(lengths_, length) - lengths_.begin())});
+  for (const auto& [first_id, length, at_most] : ranges) {
+    const auto key = std::ranges::find(keys, std::pair(length, at_most));
+    ranges_.push_back({first_id, static_cast<int>(key - keys.begin())});
   }
 }
 

@@ -1,5 +1,5 @@
 // The distinct softening lengths of a set of points. Inside the solver, a *kind* is all points that
-// have one length, whatever their ids.
+// have one length and limit, whatever their ids.
 #pragma once
 
 #include <span>
@@ -9,7 +9,7 @@
 
 namespace epocharray::trees::gravity {
 
-/// Kinds are numbered in ascending order of their lengths.
+/// Their numbers depend only on the order of the lengths and limits, so a tree outlasts a change.
 class Kinds {
  public:
   /// Throws UsageError for lengths that the solver can't work with.
@@ -17,6 +17,7 @@ class Kinds {
 
   int count() const { return lengths_.size(); }
   std::span<const double> lengths() const { return lengths_; }
+  double largest() const { return std::ranges::max(lengths_); }
 
   /// Those of a leaf's `sources` that are of one kind, in the order that node.h describes. In place
   /// of its id, each has its place in the leaf.

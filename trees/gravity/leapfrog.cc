@@ -20,7 +20,7 @@ constexpr double kRounding = 1e-6;
 
 double softening_of(const Settings& settings, std::uint64_t id) {
   const auto after = std::ranges::upper_bound(settings.kinds, id, {}, &KindSoftening::first_id);
-  return after == settings.kinds.begin() ? settings.softening : std::prev(after)->length;
+  return after == settings.kinds.begin() ? settings.softening : std::prev(after)->limited();
 }
 
 }  // namespace
@@ -101,8 +101,7 @@ Settings Leapfrog::settings() const {
   Settings settings = physics_->settings;
   if (!physics_->expansion) return settings;
   for (std::size_t kind = 0; const double most : physics_->max_physical_softening) {
-    double& length = settings.kinds.at(kind++).length;
-    if (most > 0) length = std::min(length, most / state_.time);
+    settings.kinds.at(kind++).at_most = most > 0 ? most / state_.time : kInfinity;
   }
   return settings;
 }

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <limits>
 #include <vector>
 
 namespace epocharray::trees::gravity {
@@ -18,6 +19,11 @@ enum class Kernel {
 struct KindSoftening {
   std::uint64_t first_id = 0;
   double length = 0;
+  /// A limit that may change from step to step on one tree, as a physical length does in comoving
+  /// coordinates. Kinds whose limits are equal must stay so.
+  double at_most = std::numeric_limits<double>::infinity();
+
+  double limited() const { return length < at_most ? length : at_most; }
 };
 
 struct Settings {

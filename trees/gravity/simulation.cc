@@ -44,8 +44,7 @@ Sums step_in_memory(std::vector<Point>& points, const Tree& stored, const Leapfr
   const Settings settings = leapfrog.settings();
   MemoryTree tree(points, stored.shape, 1, stored.space);
   std::vector<Force> forces(points.size());
-  Solver(tree, settings, stored.space, instruction_sets().back(), memory)
-      .evaluate({0, points.size()}, forces);
+  Solver(tree, settings, instruction_sets().back(), memory).evaluate({0, points.size()}, forces);
   Sums sums;
   for (std::size_t i = 0; i < points.size(); ++i) {
     Point& point = points[i] = tree.points()[i];
@@ -88,17 +87,19 @@ Simulation::Simulation(Job& job, LoadedPoints points, const Physics& physics, Re
       physics_(physics),
       report_(std::move(report)),
       leapfrog_(physics),
+      summarizer_(leapfrog_.settings()),
       loaded_(std::move(points)) {}
 
 const Tree& Simulation::tree() {
-  if (!tree_) tree_ = build_tree(job_, std::move(loaded_), tree_shape());
+  if (!tree_) tree_ = build_tree(job_, std::move(loaded_), summarizer_.shape());
   return *tree_;
 }
 
 void Simulation::advance(const Goal& goal) {
   if (leapfrog_.needs_forces()) measure();
   if (!tree_) {
-    tree_ = build_tree(job_, std::move(loaded_), tree_shape(), leapfrog_.next_step(goal).drift);
+    tree_ =
+        build_tree(job_, std::move(loaded_), summarizer_.shape(), leapfrog_.next_step(goal).drift);
   }
   if (tree_->buckets.count() == 1) return advance_in_memory(goal);
   for (int left = kStepsPerAdvance; left > 0 && !leapfrog_.has_reached(goal); --left) {
@@ -192,7 +193,7 @@ void Simulation::restore(const std::string& saved) {
   saved.copy(reinterpret_cast<char*>(&state), sizeof state);
   leapfrog_ = Leapfrog(physics_, state);
   if (saved.size() > sizeof state) {
-    tree_ = tree_described_by(job_, saved.substr(sizeof state), tree_shape().summarizer);
+    tree_ = tree_described_by(job_, saved.substr(sizeof state), &summarizer_);
   }
   if (!state.has_totals) return;
   report(state.first);

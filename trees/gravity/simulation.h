@@ -2,6 +2,7 @@
 #pragma once
 
 #include "trees/gravity/leapfrog.h"
+#include "trees/gravity/multipole.h"
 #include "trees/sweep.h"
 
 namespace epocharray::trees::gravity {
@@ -54,6 +55,7 @@ class Simulation {
   Report report_;
   std::optional<std::uint64_t> reported_step_;
   Leapfrog leapfrog_;
+  const MultipoleSummarizer summarizer_;
   LoadedPoints loaded_;  // Until the tree is built.
   std::optional<Tree> tree_;
 };

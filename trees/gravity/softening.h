@@ -12,10 +12,10 @@ struct Softening {
   Kernel kernel;
   bool has_kinds;  ///< Whether there are several.
   int kind;        ///< The targets'.
-  /// The length for a pair with a source of each kind. The first is the targets' own, the least.
+  /// The length for a pair with a source of each kind.
   std::array<double, Settings::kMostLengths> with_kind;
 
-  double own() const { return with_kind[0]; }
+  double own() const { return with_kind[kind]; }
   double with(const Cell& source) const { return with_kind[source.kind]; }
 };
 

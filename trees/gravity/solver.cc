@@ -50,7 +50,7 @@ void collect_points(TreeReader& tree, std::uint64_t index, Range wanted,
 
 void validate(const Settings& settings, const Space& space) {
   const Kinds kinds(settings);
-  if (space.periodic()) validate_box(space, settings.kernel, kinds.lengths().back());
+  if (space.periodic()) validate_box(space, settings.kernel, kinds.largest());
   if (!(settings.accuracy >= Settings::kFinestAccuracy &&
         settings.accuracy <= Settings::kCoarsestAccuracy)) {
     throw UsageError(fmt::format("the accuracy must be from {} to {}, not {}",
@@ -61,21 +61,19 @@ void validate(const Settings& settings, const Space& space) {
 
 std::size_t Solver::memory_bytes() { return CellCache::memory_bytes(); }
 
-Solver::Solver(TreeReader& tree, const Settings& settings, const Space& space,
+Solver::Solver(TreeReader& tree, const Settings& settings,
                [[maybe_unused]] InstructionSet instructions, std::span<std::byte> memory)
     : tree_(tree), kinds_(settings) {
-  validate(settings, space);
+  validate(settings, tree.space());
   if (memory.empty()) {
     own_memory_ = std::make_unique_for_overwrite<std::byte[]>(memory_bytes());
     memory = {own_memory_.get(), memory_bytes()};
   }
 #ifdef __x86_64__
-  if (instructions == InstructionSet::avx512)
-    kernels_ = make_kernels<512>(tree, settings, space, memory);
-  if (instructions == InstructionSet::avx2)
-    kernels_ = make_kernels<256>(tree, settings, space, memory);
+  if (instructions == InstructionSet::avx512) kernels_ = make_kernels<512>(tree, settings, memory);
+  if (instructions == InstructionSet::avx2) kernels_ = make_kernels<256>(tree, settings, memory);
 #endif
-  if (!kernels_) kernels_ = make_kernels<128>(tree, settings, space, memory);
+  if (!kernels_) kernels_ = make_kernels<128>(tree, settings, memory);
 }
 
 void Solver::evaluate_by_kind(std::span<const Point> points, const auto& index_of,

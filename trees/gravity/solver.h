@@ -26,7 +26,7 @@ class Solver {
 
   /// `tree` and any `memory` must outlive the solver. The tree must not change. This and `evaluate`
   /// throw UsageError for points whose distances or forces are beyond float32: see README.md.
-  Solver(TreeReader& tree, const Settings& settings, const Space& space = {},
+  Solver(TreeReader& tree, const Settings& settings,
          InstructionSet instructions = instruction_sets().back(), std::span<std::byte> memory = {});
 
   /// The forces on some consecutive points. Calls are cheapest with 10,000 to 50,000 points each,

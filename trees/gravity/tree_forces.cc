@@ -17,7 +17,7 @@ constexpr double kMostCacheShareOfSeveral = 0.5;
 
 struct TreeForces::PerThread {
   PerThread(const Tree& tree, const Settings& settings, std::span<std::byte> memory)
-      : reader(tree), solver(reader, settings, tree.space, instruction_sets().back(), memory) {}
+      : reader(tree), solver(reader, settings, instruction_sets().back(), memory) {}
 
   StoredTreeReader reader;
   Solver solver;

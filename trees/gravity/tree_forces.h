@@ -10,7 +10,7 @@ namespace epocharray::trees::gravity {
 /// A solver for each of the worker's threads, for the batches of sweeps over one tree.
 class TreeForces {
  public:
-  /// `tree` was built with `tree_shape()`. It must not change while `of` is used.
+  /// `tree` has MultipoleSummarizer's shape. It must not change while `of` is used.
   TreeForces(Job& job, const Tree& tree, const Settings& settings);
   ~TreeForces();
 

@@ -44,8 +44,8 @@ struct Outcome {
 /// Checks about 200 points against Ewald's sums.
 Outcome solve(std::span<const Point> input, const Space& space, const Settings& settings = {},
               bool scattered = false, InstructionSet instructions = instruction_sets().back()) {
-  MemoryTree tree(input, tree_shape());
-  Solver solver(tree, settings, space, instructions);
+  MemoryTree tree(input, tree_shape(), 1, space);
+  Solver solver(tree, settings, instructions);
   const std::vector<Force> forces = solve_all(solver, tree.points(), scattered);
   std::vector<Point> probes;
   std::vector<Force> found;
@@ -147,8 +147,8 @@ TEST(Periodic, BoxesOfAnyShapeAndSize) {
 }
 
 TEST(Periodic, VeryFewPoints) {
-  MemoryTree empty({}, tree_shape());
-  Solver(empty, {}, kUnitBox).evaluate({}, {});
+  MemoryTree empty({}, tree_shape(), 1, kUnitBox);
+  Solver(empty, {}).evaluate({}, {});
   for (const std::uint64_t count : {1, 2, 3, 17, 300}) {
     for (const double softening : {0.0, 1e-3}) {
       const Outcome outcome = solve(generated(Distribution::uniform, count), kUnitBox, {softening});
@@ -185,8 +185,8 @@ TEST(Periodic, ALatticeFeelsNextToNoForce) {
   for (const auto& [sides, softening] :
        {std::pair{Position{20, 20, 20}, 0.0}, {{7, 12, 15}, 0.5}}) {
     const Space space(sides);
-    MemoryTree tree(lattice(space, [](auto, auto) { return Position{}; }), tree_shape());
-    Solver solver(tree, {softening}, space);
+    MemoryTree tree(lattice(space, [](auto, auto) { return Position{}; }), tree_shape(), 1, space);
+    Solver solver(tree, {softening});
     for (const Force& force : solve_all(solver, tree.points(), false)) {
       const auto [x, y, z] = force.acceleration;
       ASSERT_LT(std::hypot(x, y, z), 1e-4);
@@ -202,21 +202,22 @@ TEST(Periodic, ACallDoesNotDependOnEarlierOnes) {
     const double size = point.id % 2 ? 1 : 1e-3;
     point.position = {size * uniform(), size * uniform(), size * uniform()};
   });
-  MemoryTree tree(points, tree_shape());
-  Solver used(tree, {}, kUnitBox);
+  MemoryTree tree(points, tree_shape(), 1, kUnitBox);
+  Solver used(tree, {});
   solve_all(used, tree.points(), true);
   for (const Range range : {Range{1000, 3000}, {17'000, 19'000}}) {
     std::vector<Force> expected(range.size()), found(range.size());
-    Solver(tree, {}, kUnitBox).evaluate(range, expected);
+    Solver(tree, {}).evaluate(range, expected);
     used.evaluate(range, found);
     EXPECT_EQ(std::memcmp(found.data(), expected.data(), found.size() * sizeof(Force)), 0);
   }
 }
 
 TEST(Periodic, RefusesPointsOutsideTheBoxAndVeryThinBoxes) {
-  MemoryTree tree(generated(Distribution::uniform, 100), tree_shape());
-  EXPECT_THROW(Solver(tree, {}, Space::cube(0.5)), UsageError);
-  EXPECT_THROW(Solver(tree, {}, Space({1, 1, 1000})), UsageError);
+  for (const Space& space : {Space::cube(0.5), Space({1, 1, 1000})}) {
+    MemoryTree tree(generated(Distribution::uniform, 100), tree_shape(), 1, space);
+    EXPECT_THROW(Solver(tree, {}), UsageError);
+  }
 }
 
 }  // namespace

@@ -15,8 +15,8 @@ double expect_accurate(std::span<const Point> input, const Settings& settings,
                        const Space& space = {},
                        InstructionSet instructions = instruction_sets().back()) {
   const MultipoleSummarizer summarizer(settings);
-  MemoryTree tree(input, summarizer.shape());
-  Solver solver(tree, settings, space, instructions);
+  MemoryTree tree(input, summarizer.shape(), 1, space);
+  Solver solver(tree, settings, instructions);
   const std::vector<Force> forces = solve_all(solver, tree.points(), true);
   std::vector<Point> probes;
   std::vector<Force> found;
@@ -94,6 +94,20 @@ TEST(Kinds, APairTakesTheLargerLength) {
       EXPECT_NEAR(forces[i].acceleration[0], is_first ? 6 : -3, 5e-3);
       EXPECT_NEAR(forces[i].potential, is_first ? -50 : -25, 2e-2);
     }
+  }
+}
+
+TEST(Kinds, ATreeOutlastsChangesOfTheLimits) {
+  const auto points = generated(Distribution::plummer, 500);
+  const auto at = [](double scale) {
+    return Settings{.kinds = {{0, 0.2, 0.4 / scale}, {200, 0.1}, {400, 0.2, 0.8 / scale}}};
+  };
+  const MultipoleSummarizer summarizer(at(1));
+  MemoryTree tree(points, summarizer.shape());
+  for (const double scale : {1, 4, 20}) {
+    Solver solver(tree, at(scale));
+    const auto exact = exact_forces(tree.points(), points, at(scale), {});
+    EXPECT_LT(compare(solve_all(solver, tree.points(), false), exact).rms, 1e-3);
   }
 }
 

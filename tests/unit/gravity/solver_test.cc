@@ -25,7 +25,7 @@ Outcome solve(std::span<const Point> input, const Settings& settings, Instructio
               std::uint32_t min_leaf_points, bool scattered) {
   MemoryTree tree(input, tree_shape(), min_leaf_points);
   const std::span<const Point> points = tree.points();
-  Solver solver(tree, settings, {}, instructions);
+  Solver solver(tree, settings, instructions);
   const std::vector<Force> forces = solve_all(solver, points, scattered);
 
   std::vector<Point> probes;

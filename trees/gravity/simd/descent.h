@@ -18,11 +18,10 @@ constexpr double kFineAccuracy = EA_VECTOR_BITS == 256 ? 8e-4 : 3e-4;
 
 class Descent final : public Kernels {
  public:
-  Descent(TreeReader& tree, const Settings& settings, const Space& space,
-          std::span<std::byte> memory)
+  Descent(TreeReader& tree, const Settings& settings, std::span<std::byte> memory)
       : accuracy_(settings.accuracy),
         tolerance_(tuning::tolerance_for(settings.accuracy)),
-        cells_(tree, settings, space, &Expander::expand, memory) {}
+        cells_(tree, settings, &Expander::expand, memory) {}
 
   void expect(Range points) override { scout_.explore(cells_.start(), points); }
   void expect(const Targets& targets) override {

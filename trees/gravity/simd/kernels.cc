@@ -16,9 +16,8 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-Kernels* new_descent(TreeReader& tree, const Settings& settings, const Space& space,
-                     std::span<std::byte> memory) {
-  return new Descent(tree, settings, space, memory);
+Kernels* new_descent(TreeReader& tree, const Settings& settings, std::span<std::byte> memory) {
+  return new Descent(tree, settings, memory);
 }
 
 }  // namespace
@@ -30,9 +29,8 @@ namespace epocharray::trees::gravity {
 
 template <>
 std::unique_ptr<Kernels> make_kernels<EA_VECTOR_BITS>(TreeReader& tree, const Settings& settings,
-                                                      const Space& space,
                                                       std::span<std::byte> memory) {
-  return std::unique_ptr<Kernels>(new_descent(tree, settings, space, memory));
+  return std::unique_ptr<Kernels>(new_descent(tree, settings, memory));
 }
 
 }  // namespace epocharray::trees::gravity

@@ -22,6 +22,8 @@ inline constexpr float kCoincidentShare = 0.02f;
 
 /// The share of the squared softening that does not count as distance in that estimate.
 inline constexpr float kSofteningDiscount = 0.95f;
+/// Errors are larger near the joints of the spline: cells smaller than its reach get this part.
+inline constexpr float kSplineShare = 0.4f;
 /// How much more a source counts in it if all of its mass lies on a line, or in a plane.
 inline constexpr float kNeedleWeight = 8.0f;
 inline constexpr float kSheetWeight = 1.0f;

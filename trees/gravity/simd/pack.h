@@ -15,7 +15,7 @@ struct Target {
   const Cell* cell = nullptr;
   float local[kLocalTerms] = {};  ///< The field of every source that has been dealt with.
   float strength = 0;             ///< An estimate of the acceleration of its points.
-  float discount = 1;             ///< A factor on its tolerances, where its pulls cancel.
+  float discount = 1;             ///< A factor on its tolerances, where errors add up.
   float assumed = 0;              ///< The largest such estimate, for it or a cell above it.
 };
 
@@ -127,6 +127,10 @@ class Pack {
     strength_ = max(rough_length(pull), 1e-2f * gross);
     if (evaluation.far_images) account_for_cancellation(gross, evaluation);
     strength_ = strength_ * select(at_most(radius_, 0.0f), tuning::kCoincidentShare, 1.0f);
+    if (softening_.kernel == Kernel::spline) {
+      const Mask softened = at_most(radius_, spline_reach(softening_.own()));
+      discount_ = discount_ * select(softened, tuning::kSplineShare, 1.0f);
+    }
     strictness_ =
         inverse_root(evaluation.tolerance * share * strength_ * discount_ + kLeastTolerance);
   }

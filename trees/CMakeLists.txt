@@ -47,7 +47,7 @@ set(installed_headers
     generate.h load.h memory_tree.h motion.h node.h pair_counts.h point.h point_set.h sweep.h
     point_results.h shuffle.h space.h traversal.h tree.h sort/plan_layout.h stored/description.h
     passes/arrays.h passes/pass.h passes/thread_scratch.h
-    components.h sorted_records.h tiles.h memory/disjoint_sets.h
+    components.h sample.h sorted_records.h tiles.h memory/disjoint_sets.h
     knn/knn.h knn/search.h pairs/counts.h pairs/matches.h fof/fof.h
     gravity/direct.h gravity/ewald.h gravity/simulation.h gravity/solver.h gravity/tree_forces.h
     tables/combine.h tables/dtype.h files/input.h files/output.h tasks/tasks.h

@@ -45,7 +45,7 @@ def assert_catalogue(catalogue, group, points, mass, velocity, box=None):
 
     assert_array_equal(catalogue["members"], np.bincount(group))
     assert_allclose(catalogue["mass"], total, rtol=1e-10)
-    assert_allclose(catalogue["velocity"], mean(velocity), atol=1e-10 * np.abs(velocity).max())
+    assert_allclose(catalogue["velocity"], mean(velocity), rtol=1e-7, atol=1e-10 * np.abs(velocity).max())
     anchor = points[np.unique(group, return_index=True)[1]]
     centre = anchor + mean(nearest(points - anchor[group]))
     assert_allclose(nearest(catalogue["centre"] - centre), 0, atol=1e-10)

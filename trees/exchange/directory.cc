@@ -8,10 +8,12 @@ namespace {
 constexpr std::uint64_t kLeastStripeBuckets = 16;
 constexpr std::uint64_t kMostStripes = 1024;
 
-constexpr char kRecords[] = "runs.records";
-constexpr char kPieces[] = "runs.pieces";
-constexpr char kLongestRow[] = "runs.longest_row";
-constexpr char kBounds[] = "runs.rows";
+/// The reductions have the name of the array before these, since one pass may fill several
+/// shuffles.
+constexpr char kRecords[] = ".records";
+constexpr char kPieces[] = ".pieces";
+constexpr char kLongestRow[] = ".longest_row";
+constexpr char kBounds[] = ".rows";
 
 /// Adds a range, and keeps them all ascending and apart.
 void unite(std::vector<Range>& ranges, Range added) {
@@ -47,18 +49,19 @@ void Directory::put(Phase& phase, std::uint64_t run, std::span<const Piece> row)
     bounds[2 * stripe] = -static_cast<std::int64_t>(run);
     bounds[2 * stripe + 1] = static_cast<std::int64_t>(run) + 1;
   }
-  phase.sum(kRecords, records);
-  phase.sum(kPieces, row.size());
-  phase.max(kLongestRow, row.size());
-  phase.reduce(kBounds, Reduce::max, bounds);
+  phase.sum(rows_.name() + kRecords, records);
+  phase.sum(rows_.name() + kPieces, row.size());
+  phase.max(rows_.name() + kLongestRow, row.size());
+  phase.reduce(rows_.name() + kBounds, Reduce::max, bounds);
 }
 
 void Directory::take_in(const PassResults& results) {
-  total_records_ += results.integer(kRecords, Reduce::sum);
-  total_pieces_ += results.integer(kPieces, Reduce::sum);
-  longest_row_ = std::max<std::uint64_t>(longest_row_, results.integer(kLongestRow, Reduce::max));
+  total_records_ += results.integer(rows_.name() + kRecords, Reduce::sum);
+  total_pieces_ += results.integer(rows_.name() + kPieces, Reduce::sum);
+  longest_row_ = std::max<std::uint64_t>(longest_row_,
+                                         results.integer(rows_.name() + kLongestRow, Reduce::max));
   for (const Results& phase : results.phases) {
-    const auto bounds = phase.integers(kBounds);
+    const auto bounds = phase.integers(rows_.name() + kBounds);
     for (std::size_t stripe = 0; 2 * stripe < bounds.size(); ++stripe) {
       const std::int64_t begin = -bounds[2 * stripe], end = bounds[2 * stripe + 1];
       if (begin < end) unite(runs_of_[stripe], {std::uint64_t(begin), std::uint64_t(end)});

@@ -15,6 +15,7 @@ namespace epocharray::trees {
 namespace {
 
 constexpr int kCopyPhases = 3;
+constexpr char kRowsName[] = "_output.rows";
 constexpr char kPassName[] = "write the output";
 
 }  // namespace
@@ -60,9 +61,8 @@ OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t
       header_(std::move(header)) {
   const bool is_within = companion && format_ != nullptr && format_->add_table != nullptr;
   if (companion && !is_within) {
-    const TableReader& table = companion->table;
-    OutputTable(job, companion_of(destination, companion->name), table.rows, table.columns, header_)
-        .copy_from(table);
+    companion_ = std::make_shared<OutputTable>(job, companion_of(destination, companion->name),
+                                               companion->rows, companion->columns, header_);
   }
   if (format_ != nullptr) create_file(is_within ? &*companion : nullptr);
 }
@@ -74,8 +74,8 @@ void OutputTable::create_file(const Companion* within) {
   partial_.emplace(job_, name_, [&](const std::string& path) {
     std::vector<Placement> places = format_->create(path, rows_, columns_, header_);
     if (within != nullptr) {
-      const std::vector<Placement> more = format_->add_table(path, within->name, within->table.rows,
-                                                             within->table.columns, header_);
+      const std::vector<Placement> more =
+          format_->add_table(path, within->name, within->rows, within->columns, header_);
       places.insert(places.end(), more.begin(), more.end());
     }
     if (const File file(path, O_WRONLY); file.size() >= kLargeFileBytes) file.allocate();
@@ -83,52 +83,56 @@ void OutputTable::create_file(const Companion* within) {
   });
   if (within == nullptr) return;
   OutputTable part = *this;
-  part.rows_ = within->table.rows;
-  part.columns_ = within->table.columns;
+  part.rows_ = within->rows;
+  part.columns_ = within->columns;
   part.partial_.emplace(partial_->without_columns(columns_.size()));
   part.is_companion_ = true;
-  part.copy_from(within->table);
+  companion_ = std::make_shared<OutputTable>(std::move(part));
 }
 
-void OutputTable::fill_file(const Schedule& schedule, const Produce& produce,
-                            bool is_direct) const {
-  const auto body = [&](Phase&, std::uint64_t item) {
+PassResults OutputTable::fill_file(const Schedule& schedule, const Produce& produce,
+                                   bool is_direct) const {
+  const auto body = [&](Phase& phase, std::uint64_t item) {
     FileWriter writer(*partial_, columns_, is_direct);
-    produce(item, [&](std::uint64_t first_row, std::span<std::byte> rows) {
+    produce(phase, item, [&](std::uint64_t first_row, std::span<std::byte> rows) {
       if (format_->encode != nullptr) format_->encode(columns_, rows);
       writer.write(first_row, rows);
     });
   };
   // A phase that is saved is not run again, so its rows must outlive this host.
   const auto sync_file = [&](Phase&) { File(partial_->path(), O_WRONLY).sync(); };
-  run_pass(job_, {.name = kPassName, .schedule = schedule, .body = body, .before_sync = sync_file});
+  PassResults results = run_pass(
+      job_, {.name = kPassName, .schedule = schedule, .body = body, .before_sync = sync_file});
   if (!is_companion_) partial_->publish();
+  return results;
 }
 
-RawArray OutputTable::fill_array(const std::string& name, const Schedule& schedule,
-                                 const Produce& produce) const {
+PassResults OutputTable::fill_array(const std::string& name, const Schedule& schedule,
+                                    const Produce& produce) const {
   if (job_.exists(name)) job_.open(name).drop();
   job_.phase("create " + name, [&](Phase& phase) {
     create_table_array(job_, phase, name, rows_, columns_, header_);
   });
   const RawArray array = job_.open(name);
   const std::uint64_t records_per_row = row_bytes(columns_) / array.info().record_bytes;
-  const auto body = [&](Phase&, std::uint64_t item) {
-    produce(item, [&](std::uint64_t first_row, std::span<std::byte> rows) {
+  const auto body = [&](Phase& phase, std::uint64_t item) {
+    produce(phase, item, [&](std::uint64_t first_row, std::span<std::byte> rows) {
       array.put(first_row * records_per_row, rows);
     });
   };
-  run_pass(job_, {.name = kPassName, .schedule = schedule, .body = body});
-  return array;
+  return run_pass(job_, {.name = kPassName, .schedule = schedule, .body = body});
 }
 
-void OutputTable::fill(const Schedule& schedule, const Produce& produce, bool is_direct) const {
+PassResults OutputTable::fill(const Schedule& schedule, const Produce& produce,
+                              bool is_direct) const {
   if (format_ != nullptr && format_->write == nullptr)
     return fill_file(schedule, produce, is_direct);
-  const RawArray array = fill_array(format_ ? "_output.rows" : name_, schedule, produce);
-  if (format_ == nullptr) return;
+  if (format_ == nullptr) return fill_array(name_, schedule, produce);
+  PassResults results = fill_array(kRowsName, schedule, produce);
+  const RawArray array = job_.open(kRowsName);
   copy_from(*table_of(job_, array));
   array.drop();
+  return results;
 }
 
 void OutputTable::abandon() const {
@@ -141,7 +145,7 @@ void OutputTable::copy_from(const TableReader& table) const {
     return partial_->publish();
   }
   const std::uint64_t bytes = row_bytes(columns_), step = FileWriter::rows_per_write(bytes);
-  const auto produce = [&](std::uint64_t item, const Sink& sink) {
+  const auto produce = [&](Phase&, std::uint64_t item, const Sink& sink) {
     std::vector<std::byte> rows(std::min(step, rows_ - item * step) * bytes);
     table.read_all(item * step, rows);
     sink(item * step, rows);
@@ -150,13 +154,13 @@ void OutputTable::copy_from(const TableReader& table) const {
   fill(Schedule::even(ceil_div(rows_, step), 1, kCopyPhases), produce, /*is_direct=*/false);
 }
 
-void OutputTable::write(const Schedule& schedule, const Produce& produce) const {
-  fill(schedule, produce, rows_ * row_bytes(columns_) >= kLargeFileBytes);
+PassResults OutputTable::write(const Schedule& schedule, const Produce& produce) const {
+  return fill(schedule, produce, rows_ * row_bytes(columns_) >= kLargeFileBytes);
 }
 
 void OutputTable::write_rows(RowShuffle& by_row, const RowShuffle::Decode& decode) const {
   const std::vector<std::byte> missing = missing_row(columns_);
-  const auto produce = [&](std::uint64_t bucket, const Sink& sink) {
+  const auto produce = [&](Phase&, std::uint64_t bucket, const Sink& sink) {
     by_row.read(bucket, missing, decode, sink);
   };
   write(by_row.schedule(), produce);

@@ -24,7 +24,8 @@ std::vector<std::string> annotations_lost_in(const std::string& path, const Tabl
 /// A second table of an output, such as a catalogue of groups beside a result for each point.
 struct Companion {
   std::string name;
-  const TableReader& table;
+  std::uint64_t rows = 0;
+  Columns columns;
 };
 /// Where a companion goes, unless the output is an HDF5 file, which has it as a group of that name:
 /// "out.csv" has "out.NAME.csv", and the array "out" has "out.NAME".
@@ -39,16 +40,18 @@ class OutputTable {
  public:
   using Sink = RowShuffle::Sink;
   /// Gives `sink` some of the rows. All items together give each row once.
-  using Produce = std::function<void(std::uint64_t item, const Sink& sink)>;
+  using Produce = std::function<void(Phase& phase, std::uint64_t item, const Sink& sink)>;
 
   /// Collective. Make it before the work, so that a path that can't be written is found out early.
-  /// A companion is written at once.
   OutputTable(Job& job, const Destination& destination, std::uint64_t rows, Columns columns,
               TableHeader header = {}, const std::optional<Companion>& companion = std::nullopt);
 
+  /// It must be written before this table is.
+  const OutputTable& companion() const { return *companion_; }
+
   /// Collective. Each of these writes all rows, and then gives the file its name.
   void copy_from(const TableReader& table) const;
-  void write(const Schedule& schedule, const Produce& produce) const;
+  PassResults write(const Schedule& schedule, const Produce& produce) const;
   /// `records` are in any order, and start with their row's number, as a uint64. The row itself is
   /// at `row_offset` in each. They are consumed.
   void sort_from(const RawArray& records, std::uint64_t row_offset, const Layout& layout) const;
@@ -60,10 +63,10 @@ class OutputTable {
  private:
   void create_file(const Companion* within);
   /// `is_direct` as for FileWriter.
-  void fill(const Schedule& schedule, const Produce& produce, bool is_direct) const;
-  void fill_file(const Schedule& schedule, const Produce& produce, bool is_direct) const;
-  RawArray fill_array(const std::string& name, const Schedule& schedule,
-                      const Produce& produce) const;
+  PassResults fill(const Schedule& schedule, const Produce& produce, bool is_direct) const;
+  PassResults fill_file(const Schedule& schedule, const Produce& produce, bool is_direct) const;
+  PassResults fill_array(const std::string& name, const Schedule& schedule,
+                         const Produce& produce) const;
 
   Job& job_;
   std::string name_;
@@ -72,7 +75,8 @@ class OutputTable {
   Columns columns_;
   TableHeader header_;
   std::optional<PartialFile> partial_;  // None for an array.
-  bool is_companion_ = false;           // Within a file that is not whole without its main table.
+  std::shared_ptr<const OutputTable> companion_;
+  bool is_companion_ = false;  // Within a file that is not whole without its main table.
 };
 
 /// id, position, velocity and mass: the start of a Point. So a PointSet is written in the order of

@@ -3,16 +3,55 @@
 #include <bit>
 #include <map>
 
-#include "base/check.h"
-#include "trees/passes/arrays.h"
-
 namespace epocharray::trees::fof {
 namespace {
 
-constexpr char kLargeEnough[] = "groups";
 constexpr std::uint64_t kPiecesPerRead = 1 << 13;
 /// There are mostly few pieces, and the sweep needs the cache.
 constexpr std::uint64_t kMemoryOverRun = 4;
+
+/// Of a group, or of some of its points.
+struct Sums {
+  /// A point's weight is its mass plus this, so that a group without mass has a centre too. It is
+  /// lost in the rounding of any float32 but 0.
+  static constexpr double kLeastWeight = 0x1p-300;
+
+  std::uint64_t members = 0;
+  std::uint64_t first_id = ~std::uint64_t{0};
+  double weight = 0;
+  Position moment{}, momentum{};
+
+  static Sums of(const Point& point) {
+    Sums sums{1, point.id, point.mass + kLeastWeight};
+    for (int axis = 0; axis < 3; ++axis) {
+      sums.moment[axis] = sums.weight * point.position[axis];
+      sums.momentum[axis] = sums.weight * point.velocity[axis];
+    }
+    return sums;
+  }
+
+  void add(const Sums& other) {
+    members += other.members;
+    first_id = std::min(first_id, other.first_id);
+    weight += other.weight;
+    for (int axis = 0; axis < 3; ++axis) {
+      moment[axis] += other.moment[axis];
+      momentum[axis] += other.momentum[axis];
+    }
+  }
+
+  Entry entry(std::uint64_t fragment, const Space& space) const {
+    const double mass = weight < std::numeric_limits<float>::denorm_min() ? 0 : weight;
+    const Position centre =
+        space.wrap({moment[0] / weight, moment[1] / weight, moment[2] / weight});
+    Entry entry{{members, mass}, first_id, fragment};
+    for (int axis = 0; axis < 3; ++axis) {
+      entry.group.centre[axis] = centre[axis];
+      entry.group.velocity[axis] = static_cast<float>(momentum[axis] / weight);
+    }
+    return entry;
+  }
+};
 
 /// A periodic box is cut into 64 slabs along each axis. These are the ones that a group occupies.
 using Slabs = std::array<std::uint64_t, 3>;
@@ -47,193 +86,125 @@ std::uint64_t slabs_to_move(std::uint64_t occupied) {
 /// Some fragments of a group that has several. No fragment crosses a face, and these all occupy the
 /// same slabs, so they lie on one side of any gap.
 struct Piece {
-  Sums sums;
+  std::uint64_t root;  ///< The group's lowest fragment.
   Slabs slabs;
+  Sums sums;
 };
 
 /// A group that is one fragment is summed by the item that has it. The pieces of the others go to
-/// the item that has their lowest fragment. Each item has a range of the array for both kinds.
+/// the item that has their root.
 class Summation {
  public:
-  Summation(Job& job, const std::string& name, const Tree& tree, const Fragments& fragments,
-            std::uint64_t min_members)
-      : job_(job),
-        name_(name),
-        tree_(tree),
-        fragments_(fragments),
-        min_members_(min_members),
-        offsets_(job, name + ".offsets", tree.layout.items(),
-                 [&](Range items, std::span<std::uint64_t> sizes) {
-                   for (std::uint64_t& size : sizes) size = count_groups(items.begin++);
-                 }),
-        sums_(fresh_array<Sums>(job, name + ".sums", offsets_.total())),
-        pieces_(make_shuffle()) {}
+  Job& job;
+  const std::string& name;
+  const Tree& tree;
+  const Fragments& fragments;
+  const std::uint64_t min_members;
+  const SortedRecords<Entry>& entries;
+  Shuffle pieces = make_shuffle();
 
-  SummedGroups run() {
-    const PassResults swept =
-        sweep_items(job_, "sum the fragments of " + name_, tree_,
-                    std::bind_front(&Summation::sum_item, this), fragments_.part_points());
-    pieces_.finish(job_, swept);
-    const Results joined = job_.phase("join the fragments of " + name_, [&](Phase& phase) {
-      phase.for_each(tree_.layout.items(), [&](std::uint64_t item) { join_pieces(phase, item); });
-    });
-    job_.phase("drop the pieces of " + name_, [&](Phase&) {
-      pieces_.drop();
-      offsets_.drop();
-    });
-    const std::int64_t count =
-        swept.integer(kLargeEnough, Reduce::sum) + joined.integer(kLargeEnough);
-    return {sums_, static_cast<std::uint64_t>(count)};
+  PassResults run() {
+    PassResults results =
+        sweep_items(job, "sum the fragments of " + name, tree,
+                    std::bind_front(&Summation::sum_item, this), fragments.part_points());
+    pieces.finish(job, results);
+    results.phases.push_back(job.phase("join the fragments of " + name, [&](Phase& phase) {
+      phase.for_each(tree.layout.items(), [&](std::uint64_t item) { join_pieces(phase, item); });
+    }));
+    job.phase("drop the pieces of " + name, [&](Phase&) { pieces.drop(); });
+    return results;
   }
 
  private:
   Shuffle make_shuffle() const {
-    Layout layout = tree_.layout;
+    Layout layout = tree.layout;
     layout.thread_bytes /= kMemoryOverRun;
-    const auto route = [this](std::span<const std::byte> records, std::span<std::uint32_t> to) {
-      const auto* pieces = reinterpret_cast<const Piece*>(records.data());
-      for (std::uint32_t& item : to) item = pieces++->sums.fragment / tree_.layout.item_points;
+    const auto route = [layout](std::span<const std::byte> records, std::span<std::uint32_t> to) {
+      const auto* piece = reinterpret_cast<const Piece*>(records.data());
+      for (std::uint32_t& item : to) item = piece++->root / layout.item_points;
     };
-    return {job_,
+    return {job,
             layout,
-            {name_ + ".pieces", sizeof(Piece), layout.items(), layout.item_points,
+            {name + ".pieces", sizeof(Piece), layout.items(), layout.item_points,
              std::max<std::uint64_t>(1, layout.items()), route}};
   }
 
-  std::uint64_t count_groups(std::uint64_t item) const {
-    std::uint64_t count = 0;
-    for (Range left = tree_.layout.item(item); !left.empty();) {
-      const Fragments::Part part =
-          fragments_.read({left.begin, std::min(left.end, left.begin + fragments_.part_points())});
-      left.begin += part.labels.size();
-      std::vector<std::uint32_t> members(part.roots.size());
-      for (const std::uint16_t label : part.labels) ++members[label];
-      for (std::size_t label = 0; label < members.size(); ++label) {
-        const std::uint64_t root = part.roots[label];
-        count += root == Components::kAlone ? members[label] >= min_members_
-                                            : root == part.start + label;
-      }
-    }
-    return count;
+  void send(std::uint64_t root, const Sums& sums, Shuffle::Writer& to_entries) const {
+    if (sums.members < min_members) return;
+    const Entry entry = sums.entry(root, tree.space);
+    std::memcpy(to_entries.append(1).data(), &entry, sizeof entry);
   }
-
-  using Pieces = std::map<std::pair<std::uint64_t, Slabs>, Sums>;
 
   void sum_item(const SweepItem& item) const {
-    Shuffle::Writer writer(pieces_, item.phase, item.index);
-    std::uint64_t next = offsets_.start(item.index);
-    item.for_each_batch([&](const Batch& batch) {
-      Pieces pieces;
-      const std::vector<Sums> whole = sum_part(batch, pieces);
-      sums_.put(std::exchange(next, next + whole.size()), whole);
-      item.phase.sum(kLargeEnough, whole.size());
-      for (const auto& [key, sums] : pieces) {
-        Piece piece{sums, key.second};
-        piece.sums.fragment = key.first;
-        writer.add(std::as_bytes(std::span(&piece, 1)));
-      }
-    });
-    writer.close();
+    Shuffle::Writer to_entries = entries.writer(item.phase, item.index);
+    Shuffle::Writer to_roots(pieces, item.phase, item.index);
+    item.for_each_batch([&](const Batch& batch) { sum_part(batch, to_entries, to_roots); });
+    to_entries.close();
+    to_roots.close();
   }
 
-  /// Returns the whole groups that are large enough.
-  std::vector<Sums> sum_part(const Batch& batch, Pieces& pieces) const {
-    const Fragments::Part part = fragments_.read({batch.first, batch.first + batch.points.size()});
+  void sum_part(const Batch& batch, Shuffle::Writer& to_entries, Shuffle::Writer& to_roots) const {
+    const Fragments::Part part = fragments.read(batch.range());
     std::vector<Sums> sums(part.roots.size());
-    std::vector<Box> boxes(tree_.space.periodic() ? sums.size() : 0);
+    std::vector<Box> boxes(sums.size());
     for (std::size_t i = 0; i < batch.points.size(); ++i) {
       const std::uint16_t label = part.labels[i];
-      sums[label].add(batch.points[i]);
-      if (!boxes.empty()) boxes[label].include(batch.points[i].position);
+      sums[label].add(Sums::of(batch.points[i]));
+      if (part.roots[label] != Components::kAlone) boxes[label].include(batch.points[i].position);
     }
-    std::size_t kept = 0;
+    std::map<std::pair<std::uint64_t, Slabs>, Sums> linked;
     for (std::size_t label = 0; label < sums.size(); ++label) {
-      sums[label].fragment = part.start + label;
-      if (const std::uint64_t root = part.roots[label]; root != Components::kAlone) {
-        pieces[{root, boxes.empty() ? Slabs{} : slabs_of(boxes[label], tree_.space)}].add(
-            sums[label]);
-      } else if (sums[label].members >= min_members_) {
-        sums[kept++] = sums[label];
+      if (part.roots[label] == Components::kAlone) {
+        send(part.start + label, sums[label], to_entries);
+      } else {
+        linked[{part.roots[label], slabs_of(boxes[label], tree.space)}].add(sums[label]);
       }
     }
-    sums.resize(kept);
-    return sums;
+    for (const auto& [key, of_piece] : linked) {
+      const Piece piece{key.first, key.second, of_piece};
+      to_roots.add(std::as_bytes(std::span(&piece, 1)));
+    }
   }
 
   void for_each_piece(std::uint64_t item, auto visit) const {
-    std::vector<Piece> pieces;
-    for (Range left{0, pieces_.size_of(item)}; !left.empty(); left.begin += pieces.size()) {
-      pieces.resize(std::min(left.size(), kPiecesPerRead));
-      pieces_.read_part(item, {left.begin, left.begin + pieces.size()},
-                        std::as_writable_bytes(std::span(pieces)));
-      std::ranges::for_each(pieces, visit);
+    std::vector<Piece> some;
+    for (Range left{0, pieces.size_of(item)}; !left.empty(); left.begin += some.size()) {
+      some.resize(std::min(left.size(), kPiecesPerRead));
+      pieces.read_part(item, {left.begin, left.begin + some.size()},
+                       std::as_writable_bytes(std::span(some)));
+      std::ranges::for_each(some, visit);
     }
   }
 
   void join_pieces(Phase& phase, std::uint64_t item) const {
     std::map<std::uint64_t, Piece> groups;
     for_each_piece(item, [&](const Piece& piece) {
-      Slabs& occupied = groups[piece.sums.fragment].slabs;
+      Slabs& occupied = groups[piece.root].slabs;
       for (int axis = 0; axis < 3; ++axis) occupied[axis] |= piece.slabs[axis];
     });
-    for (auto& [fragment, group] : groups) {
-      group.sums.fragment = fragment;
+    for (auto& [root, group] : groups) {
       for (std::uint64_t& slabs : group.slabs) slabs = slabs_to_move(slabs);
     }
     for_each_piece(item, [&](Piece& piece) {
-      Piece& group = groups[piece.sums.fragment];
+      Piece& group = groups[piece.root];
       for (int axis = 0; axis < 3; ++axis) {
         if ((piece.slabs[axis] & group.slabs[axis]) == 0) continue;
-        piece.sums.moment[axis] += piece.sums.weight * tree_.space.length(axis);
+        piece.sums.moment[axis] += piece.sums.weight * tree.space.length(axis);
       }
       group.sums.add(piece.sums);
     });
-
-    std::vector<Sums> joined;
-    for (const auto& [fragment, group] : groups) joined.push_back(group.sums);
-    EA_CHECK(joined.size() <= offsets_[item].size());
-    sums_.put(offsets_[item].end - joined.size(), joined);
-    phase.sum(kLargeEnough, std::ranges::count_if(joined, [&](const Sums& sums) {
-                return sums.members >= min_members_;
-              }));
+    Shuffle::Writer to_entries = entries.writer(phase, tree.layout.items() + item);
+    for (const auto& [root, group] : groups) send(root, group.sums, to_entries);
+    to_entries.close();
   }
-
-  Job& job_;
-  const std::string& name_;
-  const Tree& tree_;
-  const Fragments& fragments_;
-  const std::uint64_t min_members_;
-  const Offsets offsets_;
-  const Array<Sums> sums_;
-  Shuffle pieces_;
 };
 
 }  // namespace
 
-void Sums::add(const Point& point) {
-  const double own = point.mass + kLeastWeight;
-  ++members;
-  first_id = std::min(first_id, point.id);
-  weight += own;
-  for (int axis = 0; axis < 3; ++axis) {
-    moment[axis] += own * point.position[axis];
-    momentum[axis] += own * point.velocity[axis];
-  }
-}
-
-void Sums::add(const Sums& other) {
-  members += other.members;
-  first_id = std::min(first_id, other.first_id);
-  weight += other.weight;
-  for (int axis = 0; axis < 3; ++axis) {
-    moment[axis] += other.moment[axis];
-    momentum[axis] += other.momentum[axis];
-  }
-}
-
-SummedGroups sum_groups(Job& job, const std::string& name, const Tree& tree,
-                        const Fragments& fragments, std::uint64_t min_members) {
-  return Summation(job, name, tree, fragments, min_members).run();
+PassResults sum_groups(Job& job, const std::string& name, const Tree& tree,
+                       const Fragments& fragments, std::uint64_t min_members,
+                       const SortedRecords<Entry>& entries) {
+  return Summation{job, name, tree, fragments, min_members, entries}.run();
 }
 
 }  // namespace epocharray::trees::fof

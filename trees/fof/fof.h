@@ -1,8 +1,9 @@
 // Exact friends-of-friends groups of a stored tree's points. README.md tells how they are found.
 //
-//     const fof::Groups groups(job, "haloes", tree, {.link = 0.2, .min_members = 20});
+//     fof::Groups groups(job, "haloes", tree, {.link = 0.2, .min_members = 20});
+//     const Array<fof::Group> catalogue = groups.store_catalogue("catalogue");
 //     sweep(job, "use them", tree, [&](const Batch& batch) {
-//       const std::vector<std::int64_t> numbers = groups.numbers_of(batch);
+//       const std::vector<std::int64_t> numbers = groups.numbers_of(batch.range());
 //     });
 #pragma once
 
@@ -10,50 +11,57 @@
 
 namespace epocharray::trees::fof {
 
-class Fragments;
-
 struct Settings {
   /// Two points are friends if their Space::squared_distance is at most `link * link`.
   double link = 0;
   std::uint64_t min_members = 1;
 };
 
-/// A row of the catalogue. The means are weighted by mass, unless the group has none.
-struct Group {
+/// A row of the catalogue. The means are weighted by mass, unless the group has none. It is packed,
+/// so no reference may be bound to a member.
+struct [[gnu::packed]] alignas(4) Group {
   static constexpr char kRecordType[] =
-      "[('members', '<i8'), ('mass', '<f8'), ('centre', '<f8', (3,)), ('velocity', '<f8', (3,))]";
+      "[('members', '<i8'), ('mass', '<f8'), ('centre', '<f8', (3,)), ('velocity', '<f4', (3,))]";
 
-  std::int64_t members;
+  std::uint64_t members;
   double mass;
   /// A group that crosses a face of a periodic box is put together first. Along an axis on which it
   /// reaches all the way round, this is the mean of the coordinates as they are.
-  Position centre;
-  std::array<double, 3> velocity;
+  double centre[3];
+  float velocity[3];
 };
 
-/// A handle: a copy refers to the same arrays. The groups that have at least `min_members` are
-/// numbered from 0, largest first, and by their lowest id if they are equally large. So the numbers
-/// depend on nothing but the points.
+/// The groups that have at least `min_members` are numbered from 0, largest first, and by their
+/// lowest id if they are equally large. So the numbers depend on nothing but the points.
 class Groups {
  public:
   static constexpr std::int64_t kTooSmall = -1;
+  /// Gets consecutive rows of the catalogue, and may change them.
+  using Sink = std::function<void(std::uint64_t first_number, std::span<Group> groups)>;
 
   /// Collective. The names of its arrays start with `name`. It only reads the tree.
   Groups(Job& job, const std::string& name, const Tree& tree, const Settings& settings);
 
-  const Array<Group>& catalogue() const { return catalogue_; }
-  /// The members of group 0, or 0 if there is none.
-  std::uint64_t largest() const { return largest_; }
-  /// In a sweep over the tree, on any thread. The group of each of the batch's points.
-  std::vector<std::int64_t> numbers_of(const Batch& batch) const;
+  std::uint64_t size() const;
+
+  /// The groups get their numbers in a pass that also gives out the catalogue, so that this can go
+  /// straight to a file. Each item calls `list`, and `finish` is collective.
+  Schedule schedule() const;
+  void list(Phase& phase, std::uint64_t item, const Sink& sink) const;
+  void finish(const PassResults& results);
+  /// Collective. Runs that pass, into an array of that name.
+  Array<Group> store_catalogue(const std::string& name);
+
+  /// After that pass. The members of group 0, or 0 if there is none.
+  std::uint64_t largest() const;
+  /// In a later phase, on any thread. The group of each of these points of the tree.
+  std::vector<std::int64_t> numbers_of(Range points) const;
   /// Collective.
   void drop() const;
 
  private:
-  std::shared_ptr<const Fragments> fragments_;
-  Array<Group> catalogue_;
-  Array<std::int64_t> numbers_;  // A group's number plus one, at its lowest fragment.
-  std::uint64_t largest_ = 0;
+  struct State;
+  std::shared_ptr<State> state_;
 };
 
 }  // namespace epocharray::trees::fof

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "trees/components.h"
-#include "trees/sweep.h"
+#include "trees/fof/entry.h"
 
 namespace epocharray::trees::fof {
 
@@ -32,9 +32,11 @@ class Fragments {
   };
 
   /// Collective: two sweeps, and the rounds of Components.
-  Fragments(Job& job, const std::string& name, const Tree& tree, double link);
+  Fragments(Job& job, const std::string& name, const Tree& tree, const Settings& settings);
 
   std::uint64_t part_points() const { return labels_.part_points; }
+  /// For sorting the groups, from a sample of the fragments. The caller drops them.
+  const Array<Entry>& splitters() const { return splitters_; }
   /// In a phase, on any thread. The points must lie in one part.
   Part read(Range points) const;
   /// Collective.
@@ -42,6 +44,7 @@ class Fragments {
 
  private:
   Labels labels_;
+  Array<Entry> splitters_;
   Components components_;
 };
 

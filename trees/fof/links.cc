@@ -76,13 +76,14 @@ class LeafFragments {
 
 class LinkRule {
  public:
-  LinkRule(const Batch& batch, const Space& space, const Labels& labels, double link)
+  LinkRule(const Batch& batch, const Tree& tree, const Labels& labels, double link)
       : batch_(batch),
-        space_(space),
-        kernels_(TileKernels::make(space)),
+        space_(tree.space),
+        own_reader_(tree),
+        kernels_(TileKernels::make(space_)),
         labels_(labels),
         limit_(link * link),
-        own_{batch.first, batch.first + batch.points.size()},
+        own_(batch.range()),
         own_labels_(own_.size()),
         sole_fragments_(batch.nodes.size()),
         forest_(own_) {
@@ -117,7 +118,7 @@ class LinkRule {
     ours_.assign(labels_, own_.begin + range.begin, labels_of(range));
 
     const TiledLeaf& a = query_tiles_.get(query, [&](TiledLeaf& leaf) {
-      leaf.assign(batch_.points.subspan(range.begin, range.size()));
+      leaf.assign(own_reader_.read_sources(batch_, batch_.nodes[query]));
     });
     const TiledLeaf& b =
         source_tiles_.get(source.index, [&](TiledLeaf& leaf) { leaf.assign(sources); });
@@ -152,6 +153,7 @@ class LinkRule {
 
   const Batch& batch_;
   const Space& space_;
+  StoredTreeReader own_reader_;
   const std::unique_ptr<const TileKernels> kernels_;
   const Labels& labels_;
   const double limit_;
@@ -168,7 +170,7 @@ class LinkRule {
 std::vector<Components::Edge> find_links(const Batch& batch, const Tree& tree, const Labels& labels,
                                          double link) {
   StoredTreeReader sources(tree, /*with_summaries=*/false);
-  LinkRule rule(batch, tree.space, labels, link);
+  LinkRule rule(batch, tree, labels, link);
   Traversal().run(batch.nodes, sources, rule);
   return std::move(rule.links());
 }

@@ -20,19 +20,21 @@ LocalGroups::LocalGroups(double link, InstructionSet set)
     : limit_(link * link), kernels_(TileKernels::make({}, set)) {}
 
 std::span<const std::uint16_t> LocalGroups::find(std::span<const Node> nodes,
-                                                 std::span<const Point> points) {
-  EA_CHECK(!points.empty() && points.size() <= 1 << 16);
+                                                 const ReadLeaf& read) {
+  const std::size_t count = nodes[0].points.size();
+  EA_CHECK(count > 0 && count <= 1 << 16);
   nodes_ = nodes;
-  points_ = points;
-  sets_.reset(points.size());
+  read_ = &read;
+  ids_.resize(count);
+  sets_.reset(count);
   is_connected_.assign(nodes.size(), false);
   leaves_.resize(nodes.size());
   tiled_count_ = 0;
   tile_groups_.clear();
   link_within(0);
 
-  labels_.resize(points.size());
-  for (std::uint32_t i = 0, groups = 0; i < points.size(); ++i) {
+  labels_.resize(count);
+  for (std::uint32_t i = 0, groups = 0; i < count; ++i) {
     const std::uint32_t root = sets_.root_of(i);
     labels_[i] = root == i ? groups++ : labels_[root];
   }
@@ -95,7 +97,9 @@ void LocalGroups::start_leaf(std::uint64_t node) {
   leaves_[node] = {tiled_count_++, static_cast<std::uint32_t>(tile_groups_.size())};
   if (tiled_.size() < tiled_count_) tiled_.emplace_back();
   TiledLeaf& tiles = tiled_[leaves_[node].tiles];
-  tiles.assign(points_.subspan(points.begin, points.size()));
+  const std::span<const SourcePoint> sources = (*read_)(nodes_[node]);
+  tiles.assign(sources);
+  for (std::size_t i = 0; i < sources.size(); ++i) ids_[points.begin + i] = sources[i].id;
   for (std::uint32_t i = 0; i < tiles.size(); ++i) {
     tile_groups_.push_back(start_tile(tiles[i], points.begin + i * Tile::kPoints));
   }

@@ -1,6 +1,8 @@
 // Friends-of-friends among points in memory, as if space were open. It needs no job.
 #pragma once
 
+#include <functional>
+
 #include "trees/memory/disjoint_sets.h"
 #include "trees/tiles.h"
 
@@ -12,11 +14,16 @@ namespace epocharray::trees::fof {
 /// Not thread-safe. Keep one for each thread, since it reuses its memory.
 class LocalGroups {
  public:
+  /// What it returns must be valid until its next call.
+  using ReadLeaf = std::function<std::span<const SourcePoint>(const Node& leaf)>;
+
   explicit LocalGroups(double link, InstructionSet set = instruction_sets().back());
 
-  /// `nodes` are the tree of at most 65,536 `points`. Returns each point's group, until the next
+  /// `nodes` are the tree of at most 65,536 points. Returns each point's group, until the next
   /// call. The groups are numbered from 0, in the order of their first points.
-  std::span<const std::uint16_t> find(std::span<const Node> nodes, std::span<const Point> points);
+  std::span<const std::uint16_t> find(std::span<const Node> nodes, const ReadLeaf& read);
+  /// Of the same points.
+  std::span<const std::uint64_t> ids() const { return ids_; }
 
  private:
   /// What the links within one tile make of it.
@@ -41,7 +48,8 @@ class LocalGroups {
   double limit_;
   std::unique_ptr<const TileKernels> kernels_;
   std::span<const Node> nodes_;
-  std::span<const Point> points_;
+  const ReadLeaf* read_ = nullptr;
+  std::vector<std::uint64_t> ids_;
   DisjointSets sets_;
   std::vector<std::uint8_t> is_connected_;  // For each node: all of its points are in one set.
   std::vector<Leaf> leaves_;                // Indexed like the nodes.

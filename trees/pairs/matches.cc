@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
 #include "base/check.h"
 #include "trees/passes/arrays.h"
 #include "trees/tiles.h"
@@ -115,6 +117,17 @@ class MatchRule {
 };
 
 }  // namespace
+
+void Match::sort(std::span<Match> matches) {
+  boost::sort::pdqsort_branchless(
+      matches.begin(), matches.end(), [](const Match& a, const Match& b) {
+        // Distances are not negative, and so order as their bits do.
+        const auto bits = [](const Match& match) {
+          return std::bit_cast<std::uint64_t>(match.squared_distance);
+        };
+        return a.id < b.id + (bits(a) < bits(b) + (a.reference_id < b.reference_id));
+      });
+}
 
 Matches::Matches(Job& job, const std::string& name, const Tree& queries, const Tree* references,
                  double radius)

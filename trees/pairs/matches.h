@@ -18,6 +18,7 @@ struct Match {
   std::uint64_t reference_id;
 
   friend auto operator<=>(const Match&, const Match&) = default;
+  static void sort(std::span<Match> matches);
 };
 
 /// The pairs whose Space::squared_distance is at most `radius * radius`. They are counted first,

@@ -14,7 +14,8 @@ class BatchPass {
   using ItemBody = std::function<void(Phase& phase, std::uint64_t item)>;
 
   /// `tree` must outlive it.
-  BatchPass(Job& job, const Tree& tree, Cut cut, std::uint64_t batch_points = Batch::kMaxPoints);
+  BatchPass(Job& job, const Tree& tree, Cut cut, std::uint64_t batch_points = Batch::kMaxPoints,
+            BatchHolds holds = BatchHolds::points);
 
   /// For run_pass. It refers to this object.
   Pass pass(std::string name, Schedule schedule, ItemBody body);
@@ -27,6 +28,7 @@ class BatchPass {
   const Tree& tree_;
   Cut cut_;
   std::uint64_t batch_points_;
+  BatchHolds holds_;
   std::vector<std::optional<std::uint64_t>> expected_;  // For each thread.
 };
 

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "trees/files/input.h"
 #include "trees/tables/dtype.h"
 #include "trees/tasks/input_trees.h"
 #include "trees/tasks/searches.h"
@@ -10,34 +9,50 @@
 namespace epocharray::trees {
 namespace {
 
-/// The catalogue in the input's units, and with NaN for what the input left in doubt.
-class Catalogue : public TableReader {
- public:
-  Catalogue(const Job& job, const fof::Groups& groups, const PointDecoder& input)
-      : stored_(table_of(job, groups.catalogue())), input_(input) {
-    rows = stored_->rows;
-    columns = stored_->columns;
-    columns[*find_column(columns, "mass")].unit = input.units().mass;
-    columns[*find_column(columns, "centre")].unit = input.units().length;
-    columns[*find_column(columns, "velocity")].unit = input.units().velocity;
-  }
+constexpr char kCatalogue[] = "groups";
 
-  void read(const Wanted& wanted, std::uint64_t first_row,
-            std::span<std::byte> into) const override {
-    stored_->read(wanted, first_row, into);
-    for (std::size_t at = 0; at < into.size(); at += sizeof(fof::Group)) {
-      fof::Group group;
-      std::memcpy(&group, &into[at], sizeof group);
-      group.mass *= input_.doubts().mass ? NAN : input_.mass_scale();
-      if (input_.doubts().velocity) group.velocity.fill(NAN);
-      std::memcpy(&into[at], &group, sizeof group);
-    }
-  }
+Columns catalogue_columns(const PointDecoder::Units& units) {
+  Columns columns = columns_of_record(fof::Group::kRecordType, sizeof(fof::Group));
+  columns[*find_column(columns, "mass")].unit = units.mass;
+  columns[*find_column(columns, "centre")].unit = units.length;
+  columns[*find_column(columns, "velocity")].unit = units.velocity;
+  return columns;
+}
 
- private:
-  std::shared_ptr<const TableReader> stored_;
-  const PointDecoder& input_;
-};
+/// What the input has left in doubt becomes NaN.
+void write_catalogue(fof::Groups& groups, const PointDecoder& input, const OutputTable& output) {
+  const auto produce = [&](Phase& phase, std::uint64_t item, const OutputTable::Sink& sink) {
+    groups.list(phase, item, [&](std::uint64_t first, std::span<fof::Group> some) {
+      for (fof::Group& group : some) {
+        group.mass *= input.doubts().mass ? NAN : input.mass_scale();
+        for (int axis = 0; input.doubts().velocity && axis < 3; ++axis) group.velocity[axis] = NAN;
+      }
+      sink(first, std::as_writable_bytes(some));
+    });
+  };
+  groups.finish(output.write(groups.schedule(), produce));
+}
+
+/// Drops the trees as soon as it can.
+void write_numbers(Job& job, const fof::Groups& groups, const InputTrees& trees,
+                   const OutputTable& output) {
+  const Tree& tree = trees.points();
+  RowShuffle by_row(job, "_fof.results", tree, sizeof(std::int64_t));
+  const auto send = [&](const SweepItem& item) {
+    item.for_each_batch([&](const Batch& batch) {
+      const std::vector<std::int64_t> numbers = groups.numbers_of(batch.range());
+      by_row.add(batch, tree, std::as_bytes(std::span(numbers)));
+    });
+  };
+  const PassResults sent =
+      sweep_items(job, "number the points", tree, send, Batch::kMaxPoints, BatchHolds::only_nodes);
+  trees.drop();
+  job.phase("drop the groups", [&](Phase&) { groups.drop(); });
+  by_row.finish(sent);
+  output.write_rows(by_row, [](const std::byte* record, std::byte* row) {
+    std::memcpy(row, record + sizeof(Point::id), sizeof(std::int64_t));
+  });
+}
 
 /// So that the catalogue's centres can be the input of another command in the same space.
 TableHeader header_for(const OpenedInputs& inputs) {
@@ -54,7 +69,7 @@ FofOutcome run_fof(Job& job, const FofTask& task) {
       open_inputs(job, task.points, {}, task.input, PointDecoder::Dynamics::if_clear);
   const PointDecoder& input = inputs.points();
   check_spares_input(task.output, input.table());
-  check_spares_input(companion_of(task.output, "groups"), input.table());
+  check_spares_input(companion_of(task.output, kCatalogue), input.table());
   begin_task(job,
              fmt::format("fof of '{}' into '{}' (link {}, at least {} members)", task.points.name,
                          task.output.name, task.link, task.min_members),
@@ -62,25 +77,14 @@ FofOutcome run_fof(Job& job, const FofTask& task) {
   check_writable(job, task.output);
 
   const InputTrees trees(job, "_fof", inputs, kSearchTreeShape);
-  const Tree& tree = trees.points();
-  const fof::Groups groups(job, "_fof", tree,
-                           {Distances(input).in_tree(task.link), task.min_members});
-  RowShuffle by_row(job, "_fof.results", tree, sizeof(std::int64_t));
-  const PassResults sent = sweep(job, "number the points", tree, [&](const Batch& batch) {
-    const std::vector<std::int64_t> numbers = groups.numbers_of(batch);
-    by_row.add(batch, std::as_bytes(std::span(numbers)));
-  });
-  trees.drop();
-  by_row.finish(sent);
-
-  const Catalogue catalogue(job, groups, input);
+  fof::Groups groups(job, "_fof", trees.points(),
+                     {Distances(input).in_tree(task.link), task.min_members});
   const OutputTable output(job, task.output, input.table().rows, {{"group", "<i8"}},
-                           header_for(inputs), Companion{"groups", catalogue});
-  output.write_rows(by_row, [](const std::byte* record, std::byte* row) {
-    std::memcpy(row, record + sizeof(Point::id), sizeof(std::int64_t));
-  });
-  job.phase("drop the groups", [&](Phase&) { groups.drop(); });
-  return {input.table().rows, catalogue.rows, groups.largest(), *inputs.skipped_rows};
+                           header_for(inputs),
+                           Companion{kCatalogue, groups.size(), catalogue_columns(input.units())});
+  write_catalogue(groups, input, output.companion());
+  write_numbers(job, groups, trees, output);
+  return {input.table().rows, groups.size(), groups.largest(), *inputs.skipped_rows};
 }
 
 }  // namespace epocharray::trees

@@ -56,7 +56,7 @@ MatchOutcome run_match(Job& job, const MatchTask& task) {
   trees.drop();
 
   SortedRecords<Match> sorted(job, found, trees.points().layout);
-  output.write(sorted.schedule(), [&](std::uint64_t bucket, const OutputTable::Sink& sink) {
+  output.write(sorted.schedule(), [&](Phase&, std::uint64_t bucket, const OutputTable::Sink& sink) {
     sorted.read(bucket, [&](std::uint64_t first, std::span<const Match> some) {
       write_rows(first, some, distances, sink);
     });

@@ -20,7 +20,7 @@ void write_bins(Job& job, const PairsTask& task, const PairTotals& totals,
     words.push_back(totals.pairs[bin]);
   }
   OutputTable(job, task.output, totals.pairs.size(), columns)
-      .write(Schedule::even(1, 1, 1), [&](std::uint64_t, const OutputTable::Sink& sink) {
+      .write(Schedule::even(1, 1, 1), [&](Phase&, std::uint64_t, const OutputTable::Sink& sink) {
         std::vector<std::int64_t> copy = words;
         sink(0, std::as_writable_bytes(std::span(copy)));
       });

@@ -1,0 +1,20 @@
+// A group on its way to its place in the catalogue.
+#pragma once
+
+#include "trees/fof/fof.h"
+
+namespace epocharray::trees::fof {
+
+struct [[gnu::packed]] alignas(4) Entry {
+  Group group;
+  std::uint64_t first_id;  ///< The lowest of the members'.
+  std::uint64_t fragment;  ///< The lowest of the group's.
+
+  /// Without a branch.
+  friend bool operator<(const Entry& a, const Entry& b) {
+    return a.group.members + (a.first_id < b.first_id) > b.group.members;
+  }
+  static void sort(std::span<Entry> entries);
+};
+
+}  // namespace epocharray::trees::fof

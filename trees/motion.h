@@ -16,6 +16,20 @@ struct Motion {
   double leaver_share = 0;
 };
 
+/// A step would have given some points coordinates that are not usable. The old velocities of the
+/// others are gone by then, so their step is complete, and no point is lost: `motion` can be used
+/// like any other, or dropped. In it the refused points have their old velocities and results, and
+/// have either not moved, or drifted with those.
+class RefusedStep : public UnusableRow {
+ public:
+  RefusedStep(const UnusableRow& cause, Motion motion)
+      : UnusableRow(cause), motion_(std::move(motion)) {}
+  const Motion& motion() const { return motion_; }
+
+ private:
+  Motion motion_;
+};
+
 /// A point of a batch that is to be kicked.
 struct ActivePoint {
   std::uint32_t place;  ///< In the batch's `points`.
@@ -42,7 +56,7 @@ struct Step {
 /// A pass in which every point gets a new velocity, and drifts with it, around the box if
 /// space is periodic. It consumes the tree: from
 /// its start only the nodes and the SourcePoints can be read, and those until the Motion is used.
-/// If a point would get a coordinate that is not usable, it drops the tree and throws UnusableRow.
+/// Throws RefusedStep if a point would get a coordinate that is not usable.
 Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, const Step& step,
                       const Kick& kick);
 
@@ -50,5 +64,7 @@ Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, const
 Tree rebuild(Job& job, const Motion& motion);
 /// Returns the moved points, in their old order. The step must have been made for that.
 PointSet settle(Job& job, const Motion& motion);
+/// Drops the points instead.
+void drop(const Motion& motion);
 
 }  // namespace epocharray::trees

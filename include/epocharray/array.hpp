@@ -55,7 +55,7 @@ class RawArray {
   /// The rank of the worker that owns `record`, or -1 if its extent was never written.
   int home_of(std::uint64_t record) const;
   /// What the committed blocks that this worker owns take on its disk, after compression. The sum
-  /// over all workers is one copy of the array, less any that is still being repaired.
+  /// over all workers is one copy of the array. It first waits for this worker's repairs, if any.
   std::uint64_t owned_disk_bytes() const;
   /// The array in pieces for Phase::for_each: of `records` each, or by default of one block.
   Chunks chunks(std::uint64_t records = 0) const;

@@ -29,7 +29,13 @@ int RawArray::home_of(uint64_t record) const {
 
 uint64_t RawArray::owned_disk_bytes() const {
   const ArrayState& array = existing(state_);
-  return array.client->runtime().enter([&](Worker& worker) {
+  auto& runtime = array.client->runtime();
+  // A program may choose its way by this sum, so a failure must not change it.
+  runtime.wait([](Worker& worker) -> Task<> {
+    if (worker.attempt() == nullptr || !worker.term()->is_repairing()) co_return;
+    co_await worker.in_attempt<void>([&](Attempt&) { return worker.term()->wait_for_repairs(); });
+  });
+  return runtime.enter([&](Worker& worker) {
     uint64_t bytes = 0;
     if (worker.attempt() == nullptr) return bytes;
     const Store& store = worker.replica().store();

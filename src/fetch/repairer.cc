@@ -144,9 +144,13 @@ bool Repairer::is_wanted(ExtentId extent) const {
   return !std::binary_search(unwanted_.begin(), unwanted_.end(), extent);
 }
 
+Task<> Repairer::wait() const {
+  while (running_) co_await finished_.wait();
+}
+
 Task<> Repairer::finish(std::vector<ExtentId> unwanted) {
   unwanted_ = std::move(unwanted);
-  while (running_) co_await finished_.wait();
+  co_await wait();
   for (const auto& [extent, failure] : failures_) {
     if (is_wanted(extent)) std::rethrow_exception(failure);
   }

@@ -22,6 +22,7 @@ class Repairer {
   /// rest. Throws DataUnavailable or OutOfDisk if one of those could not be rebuilt. `unwanted`
   /// must ascend.
   Task<> finish(std::vector<ExtentId> unwanted);
+  Task<> wait() const;
   bool is_running() const { return running_; }
 
  private:
@@ -48,7 +49,7 @@ class Repairer {
   };
   std::map<ExtentId, Loss> losses_;
   bool running_ = false;
-  Signal finished_;
+  mutable Signal finished_;
 };
 
 }  // namespace epocharray

@@ -48,6 +48,9 @@ class Term {
   void begin_sync(wire::Outcome contribution);
   bool is_syncing() const { return is_syncing_; }
   bool is_repairing() const { return repairs_.repairer && repairs_.repairer->is_running(); }
+  Task<> wait_for_repairs() const {
+    if (is_repairing()) co_await repairs_.repairer->wait();
+  }
   bool job_ended() const { return job_ended_; }
 
   /// The first cause counts.

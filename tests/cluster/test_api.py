@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import subprocess
 
@@ -82,6 +83,15 @@ def test_without_the_launcher_a_program_is_a_job_of_one_and_says_so(folder):
 def test_example(start, example, answer):
     job = start("run", "--workers", 4, "--cache", "8MiB", "--", BUILD / "bin" / f"example-{example}")
     assert answer in job.succeeds().stdout
+
+
+def test_an_arrays_size_on_disk_is_the_same_while_a_disk_is_rebuilt(make_store):
+    """A tree's step takes one pass or two by this figure, and their forces differ in the last bits."""
+    store = make_store()
+    store.passes("Driven.CheckAndWrite", write=1)
+    whole = store.passes("Driven.MeasureTheDisks").result()["bytes"]
+    shutil.rmtree(store.worker_folders()[0])
+    assert store.passes("Driven.MeasureTheDisks").result()["bytes"] == whole >= 8 << 20
 
 
 def steps_run(job):

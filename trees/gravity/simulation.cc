@@ -118,16 +118,21 @@ void Simulation::step(const Goal& goal, bool is_followed) {
   const Motion motion = [&] {  // The solvers give their memory back before the rebuild.
     const Settings settings = leapfrog_.settings();
     TreeForces solvers(job_, *tree_, settings);
-    return kick_and_drift(
-        job_, "gravity", *tree_, plan, [&](const Batch& batch, std::span<ActivePoint> active) {
-          const std::span<const Force> forces = solvers.of(batch);
-          Sums sums;
-          for (auto& [i, state] : active) {
-            state.velocity = Leapfrog::kicked(
-                leapfrog_.measure(batch.points[i], forces[i], settings, sums), step);
-          }
-          contribute(batch.phase, sums);
-        });
+    const auto kick = [&](const Batch& batch, std::span<ActivePoint> active) {
+      const std::span<const Force> forces = solvers.of(batch);
+      Sums sums;
+      for (auto& [i, state] : active) {
+        state.velocity =
+            Leapfrog::kicked(leapfrog_.measure(batch.points[i], forces[i], settings, sums), step);
+      }
+      contribute(batch.phase, sums);
+    };
+    try {
+      return kick_and_drift(job_, "gravity", *tree_, plan, kick);
+    } catch (const RefusedStep& refusal) {
+      trees::drop(refusal.motion());  // A run can't go on without some of its bodies.
+      throw;
+    }
   }();
   const Sums sums = sums_in(motion.results);
   note(sums);

@@ -72,12 +72,19 @@ Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, const
     motion.results = passes.kick_in_place(motion.leaver_share);
   }
 
-  throw_if_unusable(motion.results, "after " + name, [&] {
-    old.drop();
-    if (saved->next) saved->next->drop_all_but_planes();
-    if (saved->settled) saved->settled->drop();
-  });
+  try {
+    throw_if_unusable(motion.results, "after " + name, [] {});
+  } catch (const UnusableRow& cause) {
+    throw RefusedStep(cause, motion);
+  }
   return motion;
+}
+
+void drop(const Motion& motion) {
+  const SavedStep& saved = *motion.step;
+  saved.old.drop();
+  if (saved.next) saved.next->drop_all_but_planes();
+  if (saved.settled) saved.settled->drop();
 }
 
 Tree rebuild(Job& job, const Motion& motion) {

@@ -351,11 +351,10 @@ PassResults StepPasses::kick_in_place(double& migrant_share) const {
     batches.for_each_batch(phase, bucket, [&](const Batch& batch) {
       kicked.clear();
       for (const ActivePoint& active : kicker.run(batch)) {
-        Point moved;
-        move_point(batch, active, tree.space, saved.step.dt,
-                   moved);  // To report it now if it is unusable.
-        kicked.push_back(active.state);
-        const Point point = join(source_of(batch.points[active.place]), active.state);
+        Point moved;  // Only to refuse it now if it is unusable.
+        move_point(batch, active, tree.space, saved.step.dt, moved);
+        kicked.push_back(state_of(moved));
+        const Point point = join(source_of(batch.points[active.place]), kicked.back());
         if (migrants) migrants->add({&point, 1});
       }
       states.put(batch.first, kicked);

@@ -204,6 +204,14 @@ TEST(Driven, CheckAndWrite) {
   report(job, totals_of(job.phase("count", [&](Phase&) { sum_counters(job); })));
 }
 
+TEST(Driven, MeasureTheDisks) {
+  Job job = Job::join();
+  const auto measure = [&](Phase& phase) {
+    phase.sum("bytes", job.open("kept").owned_disk_bytes());
+  };
+  report(job, totals_of(job.phase("measure", measure)));
+}
+
 /// Writes one block of that array, and reads nothing.
 TEST(Driven, WaitForTheScrubber) {
   Job job = Job::join();

@@ -276,11 +276,24 @@ TEST_F(Trees, AGroupThatAFalseSampleOverfillsIsBuiltInParts) {
   EXPECT_GT(std::ranges::max(group_points) * sizeof(Point), plan.thread_bytes);
 }
 
-TEST_F(Trees, AStepToNowhereIsRefusedAndLeavesNothingBehind) {
+TEST_F(Trees, AStepToNowhereIsRefusedAndLosesNoPoint) {
+  const auto refused_step = [&] {
+    try {
+      move(Then::rebuild, [](const Point& point) { return Velocity{point.id == 77 ? NAN : 0}; });
+    } catch (const RefusedStep& refusal) {
+      EXPECT_THAT(refusal.what(), testing::HasSubstr("row 77 "));
+      return refusal.motion();
+    }
+    throw std::logic_error("the step was not refused");
+  };
+  build([](Point& point) { point.velocity = {}; });
   next_dt_ = 1;
-  build();
-  const auto to_nan = [](const Point& point) { return Velocity{point.id == 77 ? NAN : 0, 0, 0}; };
-  EXPECT_THAT([&] { move(Then::rebuild, to_nan); }, throws<UnusableRow>("row 77 "));
+  for (int round = 0; round < 2; ++round) {  // The first finds no migration, and takes two passes.
+    tree_ = rebuild(job_, refused_step());
+    for (Point& point : model_) point.user += point.id != 77;
+    expect_tree_is_model();
+  }
+  drop(refused_step());
   EXPECT_TRUE(job_.arrays().empty());
 }
 

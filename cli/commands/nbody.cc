@@ -123,6 +123,8 @@ Action define_nbody(CLI::App& app) {
   app.add_option("--snapshot-every", task.snapshot_every,
                  "Also write OUTPUT_STEP.EXT after every so many steps")
       ->check(not_negative());
+  add_names_option(app, "--keep", task.bodies.columns.keep,
+                   "The other columns to copy to the output, or none; by default all");
   app.add_flag("--forces", task.with_forces,
                "Add `acceleration` and `potential` to what is written");
   app.add_flag("--json", options->json, "End with the first and last totals as one line of JSON");

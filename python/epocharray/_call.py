@@ -16,7 +16,7 @@ from .phase import Phase
 # The options that may be astropy Quantities, and their powers of length, velocity and mass.
 DIMENSIONS = {"box": (1, 0, 0), "radius": (1, 0, 0), "edges": (1, 0, 0), "link": (1, 0, 0),
               "softening": (1, 0, 0), "dt": (1, -1, 0), "until": (1, -1, 0), "G": (1, 2, -1)}
-COLUMN_LISTS = ("position", "sky", "velocity", "reference_position", "reference_sky")
+COLUMN_LISTS = ("position", "sky", "velocity", "keep", "reference_position", "reference_sky")
 
 
 def takes_job_first(function: Callable[..., Any]) -> Callable[..., Any]:

@@ -143,5 +143,5 @@ def astropy_unit(text: str) -> Any:
     """Beside another unit, our `h` is the Hubble parameter. To astropy it is an hour."""
     units = importlib.import_module("astropy.units")
     with units.add_enabled_units(importlib.import_module("astropy.cosmology.units")):
-        return units.Unit(text if text == "h" else re.sub(r"\bh\b", "littleh", text),
+        return units.Unit(text if text == "h" else re.sub(r"\bh(?![A-Za-z_])", "littleh", text),
                           parse_strict="silent")

@@ -34,7 +34,8 @@ Names export_array(const ArrayHandle& handle, const std::string& path, const Nam
 
 /// Returns the rows' type as NumPy spells it, their units and header as JSON, and their bytes.
 py::tuple read_hdf5(const std::string& path, const std::string& part) {
-  const auto table = open_hdf5_alone({{path}, part});
+  auto table = open_hdf5_alone({{path}, part});
+  if (!table->kind_tables.empty()) table = open_hdf5_alone({{path}, "all"});
   const std::uint64_t bytes = row_bytes(table->columns), step = kBytesPerRead / bytes + 1;
   py::array_t<std::uint8_t> contents(static_cast<py::ssize_t>(table->rows * bytes));
   const auto all = std::as_writable_bytes(std::span(contents.mutable_data(), contents.size()));

@@ -25,6 +25,7 @@ trees::ColumnChoice Options::columns(const std::string& prefix) {
   take(prefix + "velocity", columns.velocity);
   take(prefix + "mass", columns.mass);
   take(prefix + "weight", columns.weight);
+  take(prefix + "keep", columns.keep);
   take(prefix + "units", columns.units);
   return columns;
 }

@@ -133,7 +133,7 @@ def test_a_snapshot_in_many_files(start, folder, imported, refused):
     assert_array_equal(bodies["mass"], 0.25)
 
     write_snapshot(folder, [10, 10, 10], gas=5)
-    refused("from: PartType0, PartType1", "import", "snap_007.0.hdf5", "x")
+    assert len(imported("snap_007.0.hdf5")[0]) == 30
     assert len(imported("snap_007.2.hdf5:PartType0")[0]) == 5
     (folder / "snap_007.1.hdf5").unlink()
     refused("snap_007.1.hdf5: No such file", "import", "snap_007.0.hdf5:PartType1", "x")

@@ -11,7 +11,7 @@ import pytest
 from astropy.constants import G
 from astropy.coordinates import SkyCoord
 from astropy.io import fits
-from astropy.table import Table
+from astropy.table import QTable, Table
 from numpy.testing import assert_allclose, assert_array_equal
 from scipy.spatial import cKDTree
 from scipy.spatial.distance import pdist
@@ -130,6 +130,25 @@ def test_a_mass_that_float32_cannot_hold_beside_the_others_is_refused(refused, f
     Table([POSITION, np.where(np.arange(COUNT) == 7, mass, 1e-20)],
           names=["position", "mass"])[[0] * 5000 + [7] + [0] * 15_000].write(folder / "in.fits")
     refused(f"row 5000 has {mass} in 'mass', which is beyond float32", "nbody", "in.fits", "--steps", 0)
+
+
+@pytest.mark.parametrize("length, mass", [("cm", "g"), ("Mpc", "g"), ("m", "kg")])
+def test_galaxies_in_grams_move_as_they_do_in_solar_masses(run, folder, length, mass):
+    bodies = Table([POSITION * 100 * u.Mpc, VELOCITY * 100 * u.km / u.s, MASS.astype("f8") * 1e14 * u.M_sun],
+                   names=["position", "velocity", "mass"])
+    ends = []
+    for name, length_unit, mass_unit in (("usual", "Mpc", "M_sun"), ("other", length, mass)):
+        bodies["position"], bodies["mass"] = bodies["position"].to(length_unit), bodies["mass"].to(mass_unit)
+        bodies.write(folder / f"{name}.fits")
+        mpc = u.Mpc.to(length_unit)
+        last = run("nbody", f"{name}.fits", "--steps", 2, "--dt", 0.01 * mpc, "--softening", mpc, "--accuracy", 1e-5,
+                   "--forces", "--json", "-o", "out.fits").result()["last"]
+        out = QTable.read(folder / "out.fits")
+        ends.append([last["potential"] * u.Unit(mass_unit).to("M_sun"), out["mass"].to_value("M_sun"),
+                     out["velocity"].to_value("km/s"), out["acceleration"].to_value("cm/s2"),
+                     out["potential"].to_value("erg/g")])
+    for usual, other in zip(*ends):
+        assert_allclose(other, usual, atol=1e-4 * np.abs(usual).max())
 
 
 # ---- G
@@ -387,6 +406,8 @@ print(given.kinetic, given.potential, still.kinetic, still.potential)
 
 dark = ea.import_file(job, "snap.hdf5", "dark")
 ea.nbody(job, dark, steps=0, dt=0, open=True, output="later")
+ea.nbody(job, job["later"], steps=0, open=True, output="later")  # It copies from what it replaces.
+job.phase("ids", lambda _: np.testing.assert_array_equal(job["later"]["ParticleIDs"], range(300)))
 ea.export(dark, "dark.h5")
 for index, points in enumerate([dark, job["later"], "dark.h5"]):
     ea.knn(job, points, k=1, kth_only=True, output=f"periodic{index}.npy")

@@ -12,6 +12,8 @@ from astropy.constants import G
 from astropy.coordinates import SkyCoord
 from astropy.table import QTable, Table
 from numpy.testing import assert_allclose, assert_array_equal
+from scipy.sparse import coo_matrix
+from scipy.sparse.csgraph import connected_components
 from scipy.spatial import cKDTree
 
 from harness import BUILD
@@ -56,6 +58,29 @@ def test_tables_keep_their_units():
     ids, angles, _ = STARS[:500].match_to_catalog_sky(STARS[500:])
     assert_array_equal(found["ids"][:, 0], ids)
     assert_allclose(found["distances"][:, 0].to_value("deg"), angles.deg, rtol=1e-9)
+
+
+def test_matches_pairs_and_groups_take_lengths_with_units():
+    table = QTable({"position": POINTS * u.Mpc, "mass": np.full(2000, 2e45) * u.g})
+    tree = cKDTree(POINTS, boxsize=1)
+    close = tree.query_pairs(0.05, output_type="ndarray")
+    options = {"box": 1000 * u.kpc, **SMALL}
+
+    found = ea.match(table, radius=50 * u.kpc, **options)
+    assert set(zip(found["row"], found["reference_row"])) == set(map(tuple, close))
+    assert found["distance"].max().to_value("kpc") == pytest.approx(50, rel=0.01)
+    assert len(ea.match(STARS[:9], STARS[9:], radius=1 * u.mas, **SMALL)) == 0
+
+    counts = ea.pairs(table, [10, 50, 100] * u.kpc, **options)
+    assert_array_equal(2 * counts, np.diff(tree.count_neighbors(tree, [0.01, 0.05, 0.1])))
+
+    group, catalogue = ea.fof(table, 50 * u.kpc, min_members=3, **options)
+    sizes = np.bincount(connected_components(coo_matrix((close[:, 0] >= 0, close.T), (2000, 2000)))[1])
+    assert list(catalogue["members"]) == list(np.bincount(group[group >= 0])) == sorted(sizes[sizes >= 3])[::-1]
+    assert_allclose(catalogue["mass"].to_value("g"), 2e45 * catalogue["members"], rtol=1e-6)
+
+    with pytest.raises(ea.UsageError, match="`link` can have a unit only if"):
+        ea.fof(POINTS, 50 * u.kpc)
 
 
 def test_an_orbit_goes_on_from_the_table_that_a_run_returned():

@@ -1,31 +1,58 @@
 #include "trees/files/body_output.h"
 
+#include <fcntl.h>
+
 #include <cstring>
+#include <filesystem>
+
+#include "trees/files/body_rows.h"
+#include "trees/files/file_writer.h"
+#include "trees/files/input.h"
+#include "trees/formats/hdf5.h"
+#include "trees/formats/snapshot_output.h"
 
 namespace epocharray::trees {
 namespace {
 
-Columns columns_of(const PointDecoder::Units& units, bool with_forces) {
-  Columns columns = point_columns();
-  columns[*find_column(columns, "position")].unit = units.length;
-  columns[*find_column(columns, "velocity")].unit = units.velocity;
-  columns[*find_column(columns, "mass")].unit = units.mass;
-  if (with_forces) {
-    columns.push_back({"acceleration", "<f8", {3}});
-    columns.push_back({"potential", "<f8"});
-  }
-  return columns;
-}
+constexpr char kCopyOfInput[] = "_bodies.input";
 
 }  // namespace
 
 BodyOutput::BodyOutput(Job& job, const Destination& destination, const PointDecoder& input,
                        const TableHeader& header, bool with_forces)
-    : job_(job),
-      input_(input),
-      with_forces_(with_forces),
-      output_(job, destination, input.table().rows, columns_of(input.units(), with_forces),
-              header) {}
+    : job_(job), destination_(destination), input_(input), with_forces_(with_forces) {
+  if (!header.kinds.empty() && !destination.is_array &&
+      format_of(destination.name).create == create_hdf5) {
+    create_snapshot_file(header);
+    return;
+  }
+  parts_.emplace_back(input, header, with_forces);
+  table_.emplace(job, destination, input.table().rows, parts_[0].columns(), header);
+}
+
+BodyOutput::~BodyOutput() = default;
+
+void BodyOutput::create_snapshot_file(TableHeader header) {
+  if (std::error_code ignored; std::filesystem::is_directory(destination_.name, ignored)) {
+    throw UsageError(destination_.name + ": it is a folder");
+  }
+  const PointDecoder::Units& units = input_.units();
+  SnapshotShape shape{std::move(header), {},        &input_.table(), units.length,
+                      units.velocity,    units.mass};
+  for (std::size_t kind = 0; kind < shape.header.kinds.size(); ++kind) {
+    const BodyRows& part = parts_.emplace_back(input_, shape.header, with_forces_, kind);
+    shape.columns.push_back(part.columns());
+    shape.header.kinds[kind].common_mass = part.common_mass();
+  }
+  if (with_forces_) shape.joined = {{"Acceleration", "acceleration"}, {"Potential", "potential"}};
+  snapshot_.emplace(job_, destination_.name, [&](const std::string& path) {
+    std::vector<Placement> places = create_snapshot(path, shape);
+    if (const File file(path, O_WRONLY); file.size() >= kLargeFileBytes) file.allocate();
+    return places;
+  });
+}
+
+void BodyOutput::abandon() const { table_ ? table_->abandon() : snapshot_->remove(); }
 
 std::size_t BodyOutput::body_bytes() const {
   return with_forces_ ? sizeof(Body) : offsetof(Body, acceleration);
@@ -50,9 +77,60 @@ PassResults BodyOutput::write(const Tree& tree, const Complete& complete) const 
 }
 
 void BodyOutput::write_rows(RowShuffle& by_row) const {
-  output_.write_rows(by_row, [&](const std::byte* record, std::byte* row) {
-    std::memcpy(row, record, sizeof(Point::id) + body_bytes());
+  table_ ? write_table(by_row) : write_snapshot(by_row);
+  by_row.drop();
+}
+
+void BodyOutput::read_bucket(const RowShuffle& by_row, std::uint64_t bucket,
+                             const Take& take) const {
+  const std::vector<std::byte> missing = missing_row({{"", "<f4", {sizeof(Body) / sizeof(float)}}});
+  const auto decode = [bytes = body_bytes()](const std::byte* record, std::byte* body) {
+    std::memcpy(body, record + sizeof(Point::id), bytes);
+  };
+  by_row.read(bucket, missing, decode, [&](std::uint64_t first_row, std::span<std::byte> bodies) {
+    take(first_row, {reinterpret_cast<const Body*>(bodies.data()), bodies.size() / sizeof(Body)});
   });
+  if (std::ranges::any_of(parts_, &BodyRows::copies_columns)) input_.table().check_unchanged();
+}
+
+void BodyOutput::write_table(const RowShuffle& by_row) const {
+  BodyRows rows = parts_[0];
+  const TableReader& input = input_.table();
+  const bool replaces_source =
+      destination_.is_array && destination_.name == input.array && rows.copies_columns();
+  if (replaces_source) {
+    OutputTable(job_, {kCopyOfInput, true}, input.rows, input.columns).copy_from(input);
+    rows.copy_from(table_of(job_, job_.open(kCopyOfInput)));
+  }
+  table_->write(by_row.schedule(), [&](Phase&, std::uint64_t bucket, const RowShuffle::Sink& sink) {
+    read_bucket(by_row, bucket, [&](std::uint64_t first_row, std::span<const Body> bodies) {
+      rows.make(first_row, bodies, sink);
+    });
+  });
+  if (replaces_source) job_.open(kCopyOfInput).drop();
+}
+
+void BodyOutput::write_snapshot(const RowShuffle& by_row) const {
+  const bool is_direct = input_.table().rows * body_bytes() >= kLargeFileBytes;
+  const auto take = [&](std::uint64_t first_row, std::span<const Body> bodies) {
+    std::size_t first_place = 0;
+    for (const BodyRows& part : parts_) {
+      const std::uint64_t begin = std::max(first_row, part.rows().begin);
+      const std::uint64_t end = std::min(first_row + bodies.size(), part.rows().end);
+      if (begin < end) {
+        FileWriter writer(*snapshot_, part.columns(), is_direct, first_place);
+        part.make(begin, bodies.subspan(begin - first_row, end - begin),
+                  std::bind_front(&FileWriter::write, &writer));
+      }
+      first_place += part.columns().size();
+    }
+  };
+  // A phase that is saved is not run again, so its rows must outlive this host.
+  run_pass(job_, {.name = "write the snapshot",
+                  .schedule = by_row.schedule(),
+                  .body = [&](Phase&, std::uint64_t bucket) { read_bucket(by_row, bucket, take); },
+                  .before_sync = [&](Phase&) { File(snapshot_->path(), O_WRONLY).sync(); }});
+  snapshot_->publish();
 }
 
 }  // namespace epocharray::trees

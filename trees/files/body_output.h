@@ -16,7 +16,10 @@ struct Body {
   double potential = 0;
 };
 
-/// One output of a run. A snapshot that goes to HDF5 is written as a snapshot.
+class BodyRows;
+
+/// One output of a run, with the other columns of its input. A snapshot that goes to HDF5 is
+/// written as a snapshot.
 class BodyOutput {
  public:
   /// In a sweep. `bodies` start as copies of the batch's points.
@@ -28,21 +31,32 @@ class BodyOutput {
   /// abandon it.
   BodyOutput(Job& job, const Destination& destination, const PointDecoder& input,
              const TableHeader& header, bool with_forces = false);
+  ~BodyOutput();
 
   /// Collective. Writes all rows by a sweep, which leaves the tree as it is, and gives the file its
   /// name. `complete` may convert the velocities, and add the forces. Returns the sweep's results.
   PassResults write(const Tree& tree, const Complete& complete = nullptr) const;
   /// Collective. Removes the partial file.
-  void abandon() const { output_.abandon(); }
+  void abandon() const;
 
  private:
+  /// Gets the bodies of consecutive rows.
+  using Take = std::function<void(std::uint64_t first_row, std::span<const Body> bodies)>;
+
+  void create_snapshot_file(TableHeader header);
   void write_rows(RowShuffle& by_row) const;
+  void write_table(const RowShuffle& by_row) const;
+  void write_snapshot(const RowShuffle& by_row) const;
+  void read_bucket(const RowShuffle& by_row, std::uint64_t bucket, const Take& take) const;
   std::size_t body_bytes() const;
 
   Job& job_;
+  Destination destination_;
   const PointDecoder& input_;
   bool with_forces_;
-  OutputTable output_;
+  std::vector<BodyRows> parts_;  // One for a table, or one for each kind of a snapshot.
+  std::optional<OutputTable> table_;
+  std::optional<PartialFile> snapshot_;
 };
 
 }  // namespace epocharray::trees

@@ -16,6 +16,8 @@ struct ColumnChoice {
   std::vector<std::string> velocity;
   /// A column; or a number, which is then the mass of every body.
   std::string mass;
+  /// The other columns that `nbody` copies to its output. By default all; "none" for none.
+  std::vector<std::string> keep;
   /// Such as "ra=rad". Each replaces the unit that the file gives to that column, if any.
   std::vector<std::string> units;
   /// A column or a number, whose float64 goes into each Point's `user`.

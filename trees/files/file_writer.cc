@@ -26,17 +26,17 @@ std::uint64_t FileWriter::rows_per_write(std::uint64_t row_bytes) {
   return std::max(kAlignment, rows / kAlignment * kAlignment);
 }
 
-FileWriter::FileWriter(const PartialFile& partial, const Columns& columns, bool is_direct)
-    : partial_(partial),
+FileWriter::FileWriter(const PartialFile& partial, const Columns& columns, bool is_direct,
+                       std::size_t first_place)
+    : places_(std::span(partial.places()).subspan(first_place)),
       columns_(columns),
       buffered_(partial.path(), O_WRONLY),
       direct_(is_direct ? open_direct(partial.path()) : nullptr) {}
 
 void FileWriter::write(std::uint64_t first_row, std::span<const std::byte> rows) {
   const std::uint64_t bytes = row_bytes(columns_), count = rows.size() / bytes;
-  const std::vector<Placement>& places = partial_.places();
-  if (places[0].stride == bytes) {
-    const std::uint64_t offset = places[0].offset + first_row * bytes;
+  if (places_[0].stride == bytes) {
+    const std::uint64_t offset = places_[0].offset + first_row * bytes;
     if (!direct_) return buffered_.write(offset, rows);
     const std::span<std::byte> copy = aligned_room(rows.size());
     std::ranges::copy(rows, copy.begin());
@@ -44,7 +44,7 @@ void FileWriter::write(std::uint64_t first_row, std::span<const std::byte> rows)
   }
   for (std::uint64_t offset = 0, index = 0; index < columns_.size();
        offset += columns_[index++].bytes()) {
-    const auto [start, stride] = places[index];
+    const auto [start, stride] = places_[index];
     if (stride == 0) continue;
     EA_CHECK(stride == columns_[index].bytes());
     const std::span<std::byte> values = aligned_room(count * stride);

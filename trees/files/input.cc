@@ -19,6 +19,8 @@ class ArrayReader : public TableReader {
     records_per_row_ = row_bytes(columns) / array.info().record_bytes;
     rows = array.size() / records_per_row_;
     decode_annotations(job.attribute(annotations_attribute(array.name())).value_or(""), *this);
+    drop_stale_kinds(*this);
+    this->array = array.name();
   }
   void read(const Wanted&, std::uint64_t first_row, std::span<std::byte> into) const override {
     // Readers come for a few blocks at a time, and mostly go on from there.

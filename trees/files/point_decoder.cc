@@ -60,7 +60,8 @@ PointDecoder::PointDecoder(std::shared_ptr<const TableReader> table, ColumnChoic
                            Dynamics dynamics)
     : table_(std::move(table)),
       columns_(with_chosen_units(*table_, chosen)),
-      wanted_(columns_.size()) {
+      wanted_(columns_.size()),
+      kept_columns_(chosen.keep) {
   choose_coordinates(*table_, chosen);
   if (chosen.sky.empty()) {
     position_ = take(chosen.position, 3, "a position");

@@ -47,6 +47,9 @@ class PointDecoder {
   /// A point's mass times this is its mass in the table. It is a power of two, and 1 unless the
   /// table's masses are too large or too small for float32.
   double mass_scale() const { return mass_scale_; }
+  const std::shared_ptr<const TableReader>& shared_table() const { return table_; }
+  /// As in ColumnChoice.
+  const std::vector<std::string>& kept_columns() const { return kept_columns_; }
   const TableReader& table() const { return *table_; }
   /// The header's, in the unit of the decoded positions. Sky coordinates have none.
   std::optional<Position> box() const;
@@ -102,6 +105,7 @@ class PointDecoder {
   std::shared_ptr<const TableReader> table_;
   Columns columns_;  // The table's, with the units that the user gave.
   TableReader::Wanted wanted_;
+  Names kept_columns_;
   Fields position_, sky_, velocity_, mass_, weight_;
   bool has_parallax_ = false;  // The third field of `sky_` is then the inverse of a distance.
   double common_mass_ = 1;     // If `mass_` is empty.

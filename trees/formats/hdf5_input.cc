@@ -1,43 +1,22 @@
-#include <fcntl.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "trees/formats/hdf5.h"
 #include "trees/formats/hdf5_dataset.h"
 #include "trees/formats/snapshot.h"
+#include "trees/formats/snapshot_kinds.h"
 #include "trees/tables/annotations.h"
 #include "trees/tables/combine.h"
-#include "trees/tables/file.h"
 
 namespace epocharray::trees {
 namespace {
 
 using namespace hdf5;
 
-constexpr char kMasses[] = "Masses";
+constexpr char kAllKinds[] = "all";
 /// astropy describes the columns of the dataset NAME in one called NAME and this.
 constexpr char kAstropySuffix[] = ".__table_column_meta__";
 constexpr std::uint64_t kMaxDescriptionBytes = 16 << 20;
-
-Handle open_for_reading(const std::string& path) {
-  const File says_why_not(path, O_RDONLY);
-  const Handle access(H5Pcreate(H5P_FILE_ACCESS));
-  H5Pset_file_locking(*access, /*use=*/true, /*ignore_when_disabled=*/true);  // As on Lustre.
-  return Handle(H5Fopen(path.c_str(), H5F_ACC_RDONLY, *access), path + ": HDF5 can't open it");
-}
-
-/// In the order of their creation, if the file records that.
-std::vector<std::string> names_in(hid_t group) {
-  std::vector<std::string> names;
-  const auto add = [](hid_t, const char* name, const H5L_info_t*, void* list) {
-    static_cast<std::vector<std::string>*>(list)->emplace_back(name);
-    return herr_t{0};
-  };
-  for (const H5_index_t order : {H5_INDEX_CRT_ORDER, H5_INDEX_NAME}) {
-    names.clear();
-    if (H5Literate(group, order, H5_ITER_INC, nullptr, add, &names) >= 0) return names;
-  }
-  fail("HDF5 can't list a group");
-}
 
 class Hdf5Reader : public TableReader {
  public:
@@ -55,11 +34,14 @@ class Hdf5Reader : public TableReader {
       }
     }
     if (const double mass = snapshot.common_mass(part);
-        mass > 0 && !find_column(columns, kMasses)) {
+        mass > 0 && std::ranges::none_of(columns, [](const Column& column) {
+          return usual_name(column.name) == kMasses;
+        })) {
       common_mass_ = mass;
       columns.push_back({kMasses, "<f8"});
     }
     snapshot.annotate(part, *this);
+    if (type_of(part) != SIZE_MAX) snapshot_file = path;
     decode_annotations(text_attribute(*file_, "/", kHeaderAttribute), *this);
   }
 
@@ -172,20 +154,33 @@ std::shared_ptr<const TableReader> open_one(const std::string& part, const std::
   return std::make_shared<Hdf5Reader>(std::move(file), path, part, snapshot);
 }
 
-Location completed(Location location) {
-  const auto held = lock();
-  const std::string first = location.paths[0];
-  const Snapshot snapshot(*open_for_reading(first));
-  if (location.paths.size() == 1) location.paths = snapshot.files(first);
-  const std::vector<std::string> groups = snapshot.groups();
-  if (location.part.empty() && groups.size() > 1) {
-    throw UsageError(fmt::format("{0}: choose one kind of particle, as in {0}:{1}, from: {2}",
-                                 first, groups[0], fmt::join(groups, ", ")));
+/// "PartType1,PartType4" names several kinds, and no part names the usual ones.
+std::vector<std::string> parts_named(std::string part, const Snapshot& snapshot) {
+  part.erase(0, part.find_first_not_of('/'));
+  part.erase(part.find_last_not_of('/') + 1);
+  std::vector<std::string> groups = snapshot.groups();
+  if (part == kAllKinds && !groups.empty()) return groups;
+  if (part.empty() && !groups.empty()) {
+    return snapshot.collisionless_groups().empty() ? groups : snapshot.collisionless_groups();
   }
-  if (location.part.empty() && groups.size() == 1) location.part = groups[0];
-  location.part.erase(0, location.part.find_first_not_of('/'));
-  location.part.erase(location.part.find_last_not_of('/') + 1);
-  return location;
+  groups = absl::StrSplit(part, ',');
+  const auto is_kind = [](const std::string& name) { return name == group_of(int(type_of(name))); };
+  if (!std::ranges::all_of(groups, is_kind)) return {part};
+  std::ranges::sort(groups, {}, type_of);
+  groups.erase(std::ranges::unique(groups).begin(), groups.end());
+  return groups;
+}
+
+/// An output of ours may record a kind's softening where the codes have no place for it.
+ParticleKind kind_of(const std::string& part, const TableReader& table, const Snapshot& snapshot) {
+  const auto type = static_cast<int>(type_of(part));
+  const auto recorded = std::ranges::find(table.header.kinds, type, &ParticleKind::type);
+  ParticleKind kind = recorded != table.header.kinds.end() ? *recorded : snapshot.kind(type);
+  const Handle file = open_for_reading(table.snapshot_file);
+  const std::vector<std::string> names =
+      names_in(*Handle(H5Oopen(*file, group_of(type).c_str(), H5P_DEFAULT)));
+  if (std::ranges::count(names, kMasses, usual_name) > 0) kind.common_mass = 0;
+  return kind;
 }
 
 }  // namespace
@@ -195,11 +190,36 @@ std::shared_ptr<const TableReader> open_hdf5(Job& job, const Location& location)
 }
 
 std::shared_ptr<const TableReader> open_hdf5_alone(const Location& location, int threads) {
-  const auto [paths, part] = completed(location);
-  auto table = concatenate(threads, paths, std::bind_front(open_one, part));
   const auto held = lock();
-  Snapshot(*open_for_reading(paths[0])).check_is_whole(part, *table);
-  return table;
+  const std::string& first = location.paths[0];
+  const Handle file = open_for_reading(first);
+  const Snapshot snapshot(*file);
+  const std::vector<std::string> paths =
+      location.paths.size() == 1 ? snapshot.files(first) : location.paths;
+  const std::vector<std::string> parts = parts_named(location.part, snapshot);
+  std::vector<std::shared_ptr<const TableReader>> tables;
+  std::vector<ParticleKind> kinds;
+  std::vector<std::string> taken, others = snapshot.groups();
+  for (const std::string& part : parts) {
+    auto table = concatenate(threads, paths, std::bind_front(open_one, part));
+    snapshot.check_is_whole(part, *table);
+    if (type_of(part) == SIZE_MAX) return table;
+    // AREPO's tracers are a kind without places.
+    if (parts.size() > 1 && !find_column(table->columns, kCoordinates)) continue;
+    kinds.push_back(kind_of(part, *table, snapshot));
+    std::erase(others, taken.emplace_back(group_of(kinds.back().type)));
+    tables.push_back(std::move(table));
+  }
+  if (tables.empty()) throw UsageError(first + ": none of its kinds of particle has Coordinates");
+  TableHeader header = tables[0]->header;
+  header.kinds = std::move(kinds);
+  header.other_particles = std::move(others);
+  std::string origin = tables[0]->origin;
+  if (tables.size() > 1) {
+    origin = fmt::format("{}:{}", paths[0], fmt::join(taken, ","));
+    if (paths.size() > 1) origin += fmt::format(" and {} more files", paths.size() - 1);
+  }
+  return stack_kinds(std::move(origin), std::move(header), std::move(tables));
 }
 
 }  // namespace epocharray::trees

@@ -1,6 +1,9 @@
 #include "trees/formats/hdf5_library.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+
+#include "trees/tables/file.h"
 
 namespace epocharray::trees::hdf5 {
 namespace {
@@ -101,6 +104,26 @@ Handle::Handle(hid_t id, const std::string& failure) : id_(id) {
 Handle::~Handle() {
   const auto held = lock();
   if (id_ >= 0) H5Idec_ref(id_);
+}
+
+Handle open_for_reading(const std::string& path) {
+  const File says_why_not(path, O_RDONLY);
+  const Handle access(H5Pcreate(H5P_FILE_ACCESS));
+  H5Pset_file_locking(*access, /*use=*/true, /*ignore_when_disabled=*/true);  // As on Lustre.
+  return Handle(H5Fopen(path.c_str(), H5F_ACC_RDONLY, *access), path + ": HDF5 can't open it");
+}
+
+std::vector<std::string> names_in(hid_t group) {
+  std::vector<std::string> names;
+  const auto add = [](hid_t, const char* name, const H5L_info_t*, void* list) {
+    static_cast<std::vector<std::string>*>(list)->emplace_back(name);
+    return herr_t{0};
+  };
+  for (const H5_index_t order : {H5_INDEX_CRT_ORDER, H5_INDEX_NAME}) {
+    names.clear();
+    if (H5Literate(group, order, H5_ITER_INC, nullptr, add, &names) >= 0) return names;
+  }
+  fail("HDF5 can't list a group");
 }
 
 std::string member_name(hid_t compound, unsigned index) {

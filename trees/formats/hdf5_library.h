@@ -33,6 +33,10 @@ class Handle {
   hid_t id_;
 };
 
+Handle open_for_reading(const std::string& path);
+/// In the order of their creation, if the file records that.
+std::vector<std::string> names_in(hid_t group);
+
 /// The attribute that holds a table's header, as encode_annotations gives it.
 inline constexpr char kHeaderAttribute[] = "epocharray";
 /// The attribute in which we record a column's null value.

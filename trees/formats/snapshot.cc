@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cmath>
 #include <filesystem>
+#include <numbers>
 
 #include "trees/tables/units.h"
 
@@ -18,6 +19,9 @@ constexpr double kMaxFiles = 1e6;
 constexpr double kRedshiftRounding = 1e-9;
 /// Parameter files give a parsec with as few as four digits.
 constexpr double kUnitRounding = 2e-4;
+/// Of the matter. Gas has masses of its own, and the constants are rounded.
+constexpr double kLeastShareInMassTable = 0.75, kMostShareInMassTable = 1.02;
+constexpr int kGas = 0, kStars = 4, kBlackHoles = 5, kSwiftsNeutrinos = 6;
 
 std::vector<double> header_numbers(hid_t file, const char* name) {
   return numbers_attribute(file, "Header", name);
@@ -26,7 +30,7 @@ std::vector<double> header_numbers(hid_t file, const char* name) {
 /// The first number under any of these names, in any group in which one of the codes keeps them.
 std::optional<double> parameter(hid_t file, std::initializer_list<const char*> names) {
   for (const char* name : names) {
-    for (const char* group : {"Units", "Cosmology", "Parameters", "Header"}) {
+    for (const char* group : {"Units", "Cosmology", "Parameters", "RuntimePars", "Header"}) {
       if (const auto values = numbers_attribute(file, group, name); !values.empty())
         return values[0];
     }
@@ -34,8 +38,23 @@ std::optional<double> parameter(hid_t file, std::initializer_list<const char*> n
   return std::nullopt;
 }
 
+bool has_attribute(hid_t file, const char* group, const char* name) {
+  return H5Aexists_by_name(file, group, name, H5P_DEFAULT) > 0;
+}
+
+/// The codes give a box to an isolated system too.
+bool is_said_to_be_open(hid_t file) {
+  const bool is_gadget4 = has_attribute(file, "Parameters", "SofteningComovingClass0");
+  return parameter(file, {"PeriodicBoundariesOn"}) == 0 ||
+         text_attribute(file, "Parameters", "InitialConditions:periodic") == "0" ||
+         has_attribute(file, "Config", "GRAVITY_NOT_PERIODIC") ||
+         (is_gadget4 && H5Lexists(file, "Config", H5P_DEFAULT) > 0 &&
+          !has_attribute(file, "Config", "PERIODIC"));
+}
+
 /// A box of size 0 is how GADGET says that there is none.
 std::optional<std::array<double, 3>> box_of(hid_t file) {
+  if (is_said_to_be_open(file)) return std::nullopt;
   for (const char* group : {"Header", "Parameters", "/"}) {
     for (const char* name : {"BoxSize", "boxsize", "box_size"}) {
       const std::vector<double> lengths = numbers_attribute(file, group, name);
@@ -56,13 +75,20 @@ std::optional<double> swift_time_unit(hid_t file) {
 }
 
 std::optional<Cosmology> cosmology_of(hid_t file) {
-  const double scale_factor = parameter(file, {"Scale-factor", "ExpansionFactor"}).value_or(1);
-  const double redshift = parameter(file, {"Redshift"}).value_or(1 / scale_factor - 1);
+  const std::optional<double> time = parameter(file, {"Time"});
+  const std::optional<double> stated = parameter(file, {"Scale-factor", "ExpansionFactor"});
+  const double redshift = parameter(file, {"Redshift"}).value_or(1 / stated.value_or(1) - 1);
   const bool is_today = std::abs(redshift) <= kRedshiftRounding;
+  // In GADGET's cosmological runs the time is the scale factor, with all of its digits.
+  const double exact = stated.value_or(time.value_or(1));
+  const bool agrees = std::abs(exact * (1 + redshift) - 1) <= kRedshiftRounding;
   const double omega_matter = parameter(file, {"Omega_m", "Omega0", "Omega_Matter"}).value_or(0);
   const std::optional<double> flag = parameter(file, {"Cosmological run", "ComovingIntegrationOn"});
-  if (flag ? *flag == 0 : is_today && omega_matter == 0) return std::nullopt;
-  return Cosmology{is_today ? 1 : 1 / (1 + redshift),
+  if (flag ? *flag == 0 : is_today && (omega_matter == 0 || std::abs(exact - 1) > kUnitRounding))
+    return std::nullopt;
+  return Cosmology{is_today ? 1
+                   : agrees ? exact
+                            : 1 / (1 + redshift),
                    parameter(file, {"h", "HubbleParam"}).value_or(1),
                    omega_matter,
                    parameter(file, {"Omega_lambda", "OmegaLambda", "Omega_Lambda"}).value_or(0),
@@ -87,6 +113,25 @@ struct CodeUnits {
   }
 };
 
+/// GADGET-2 and the programs that make initial conditions name no units. By custom those are km/s,
+/// 1e10 solar masses over h, and kpc/h or Mpc/h. The mean density tells which, or that it is
+/// neither.
+void infer_units(const TableHeader& header, double total_mass, CodeUnits& units) {
+  if (!header.box || !header.cosmology) return;
+  const double hubble = parse_unit("100 km/s/Mpc")->in_cgs, mass = 1.989e43;
+  const double critical =
+      3 * hubble * hubble / (8 * std::numbers::pi * kGravitationalConstant.in_cgs);
+  const auto [x, y, z] = *header.box;
+  for (const double length : {3.085678e21, 3.085678e24}) {
+    const double density = total_mass * mass / (x * y * z * std::pow(length, 3));
+    const double share = density / (header.cosmology->omega_matter * critical);
+    if (!(share >= kLeastShareInMassTable && share <= kMostShareInMassTable)) continue;
+    units.length = length;
+    units.velocity = 1e5;
+    units.mass = mass;
+  }
+}
+
 /// A run may have set its own G. Otherwise it follows from the units, in which h cancels.
 std::optional<double> gravitational_constant_of(hid_t file, const CodeUnits& units) {
   const double own =
@@ -101,7 +146,7 @@ std::optional<double> gravitational_constant_of(hid_t file, const CodeUnits& uni
 
 /// GADGET's lengths are over h, so its H0 is the same number whatever h is.
 double hubble_constant_of(hid_t file, const CodeUnits& units, const Cosmology& cosmology) {
-  if (const auto own = parameter(file, {"H0 [internal units]", "Hubble"})) return *own;
+  if (const auto own = parameter(file, {"Hubble"})) return *own;
   if (!(units.length > 0 && units.velocity > 0)) return 0;
   const double in_cgs = parse_unit("100 km/s/Mpc")->in_cgs;
   return in_cgs * units.length / units.velocity *
@@ -124,7 +169,50 @@ double value_at(const std::vector<double>& values, std::size_t index) {
   return index < values.size() ? values[index] : 0;
 }
 
-/// The N of "PartTypeN" or "PartTypeN/...". Beyond every table if there is none.
+/// A comoving length, and the limit on the physical one.
+using Softening = std::pair<double, double>;
+
+Softening swifts_softening(hid_t file, int type) {
+  const char* matter = type == kGas || type == kStars || type == kBlackHoles ? "baryon" : "DM";
+  const auto unit_in = [&](const char* group) {
+    return value_at(numbers_attribute(file, group, "Unit length in cgs (U_L)"), 0);
+  };
+  const double internal = unit_in("InternalCodeUnits"), stored = unit_in("Units");
+  const auto length = [&](const char* which) {
+    double found = 0;
+    for (const char* gap : {" ", "  "}) {
+      const std::string name = fmt::format(
+          "{} {} softening length (Plummer equivalent){}[internal units]", which, matter, gap);
+      found += value_at(numbers_attribute(file, "GravityScheme", name.c_str()), 0);
+    }
+    return internal > 0 && stored > 0 ? found * (internal / stored) : found;
+  };
+  return {length("Comoving"), length("Maximal physical")};
+}
+
+Softening gadgets_softening(hid_t file, int type) {
+  const auto named = [&](const std::string& name) { return parameter(file, {name.c_str()}); };
+  for (const char* word : {"Class", "Type"}) {  // GADGET-4's, and AREPO's.
+    if (const auto index = named(fmt::format("Softening{}OfPartType{}", word, type))) {
+      return {named(fmt::format("SofteningComoving{}{}", word, *index)).value_or(0),
+              named(fmt::format("SofteningMaxPhys{}{}", word, *index)).value_or(0)};
+    }
+  }
+  constexpr std::array kNames{"Gas", "Halo", "Disk", "Bulge", "Stars", "Bndry"};
+  if (type >= std::ssize(kNames)) return {};
+  return {named(fmt::format("Softening{}", kNames[type])).value_or(0),
+          named(fmt::format("Softening{}MaxPhys", kNames[type])).value_or(0)};
+}
+
+}  // namespace
+
+std::string group_of(int type) { return fmt::format("{}{}", kGroupPrefix, type); }
+
+std::string usual_name(const std::string& name) {
+  if (name == "Velocity") return kVelocities;
+  return name == "Mass" || name == "DynamicalMasses" ? kMasses : name;
+}
+
 std::size_t type_of(std::string_view part) {
   std::size_t type = SIZE_MAX;
   if (part.starts_with(kGroupPrefix)) {
@@ -133,21 +221,26 @@ std::size_t type_of(std::string_view part) {
   return type;
 }
 
-}  // namespace
-
 Snapshot::Snapshot(hid_t file)
     : file_(file),
+      is_from_swift_(swift_time_unit(file).has_value()),
       file_count_(parameter(file, {"NumFilesPerSnapshot", "NumFiles"}).value_or(1)),
       total_(header_numbers(file, "NumPart_Total")),
       total_high_(header_numbers(file, "NumPart_Total_HighWord")),
       here_(header_numbers(file, "NumPart_ThisFile")),
       masses_(header_numbers(file, "MassTable")) {
-  const CodeUnits units(file);
+  CodeUnits units(file);
+  has_units_ = units.length > 0;
   header_ = {
       .is_snapshot = !total_.empty() || !here_.empty() || !masses_.empty() || units.length > 0,
       .box = box_of(file),
-      .gravitational_constant = gravitational_constant_of(file, units),
       .cosmology = cosmology_of(file)};
+  double total_mass = 0;
+  for (std::size_t type = 0; type < total_.size(); ++type) {
+    total_mass += value_at(masses_, type) * (total_[type] + 0x1p32 * value_at(total_high_, type));
+  }
+  if (!has_units_) infer_units(header_, total_mass, units);
+  header_.gravitational_constant = gravitational_constant_of(file, units);
   std::optional<Cosmology>& cosmology = header_.cosmology;
   if (cosmology) cosmology->hubble_constant = hubble_constant_of(file, units, *cosmology);
   if (!cosmology && header_.is_snapshot) header_.time = parameter(file, {"Time"});
@@ -164,16 +257,13 @@ void Snapshot::annotate(std::string_view part, TableReader& table) const {
   table.header = header_;
   if (type_of(part) == SIZE_MAX) return;
   table.header.is_snapshot = true;
-  for (const std::string& group : groups()) {
-    if (type_of(group) != type_of(part)) table.header.other_particles.push_back(group);
-  }
   for (Column& column : table.columns) {
-    const std::string_view name =
-        column.name.empty() ? part.substr(part.rfind('/') + 1) : std::string_view(column.name);
+    const std::string name = usual_name(
+        column.name.empty() ? std::string(part.substr(part.rfind('/') + 1)) : column.name);
     if (!column.unit.empty()) continue;
-    if (name == "Coordinates") column.unit = length_unit_;
-    if (name == "Velocities" || name == "Velocity") column.unit = velocity_unit_;
-    if (name == "Masses" || name == "Mass") column.unit = mass_unit_;
+    if (name == kCoordinates) column.unit = length_unit_;
+    if (name == kVelocities) column.unit = velocity_unit_;
+    if (name == kMasses) column.unit = mass_unit_;
   }
 }
 
@@ -208,10 +298,29 @@ std::vector<std::string> Snapshot::groups() const {
   std::vector<std::string> names;
   for (std::size_t type = 0; type < total_.size(); ++type) {
     if (total_[type] != 0 || value_at(total_high_, type) != 0) {
-      names.push_back(fmt::format("{}{}", kGroupPrefix, type));
+      names.push_back(group_of(int(type)));
     }
   }
   return names;
+}
+
+std::vector<std::string> Snapshot::collisionless_groups() const {
+  std::vector<std::string> names = groups();
+  std::erase(names, group_of(kGas));
+  if (is_from_swift_) std::erase(names, group_of(kSwiftsNeutrinos));
+  return names;
+}
+
+ParticleKind Snapshot::kind(int type) const {
+  const auto [comoving, physical] =
+      is_from_swift_ ? swifts_softening(file_, type) : gadgets_softening(file_, type);
+  ParticleKind kind{.type = type, .common_mass = value_at(masses_, type), .softening = comoving};
+  if (header_.cosmology) {
+    kind.max_physical_softening = physical;
+  } else if (is_from_swift_) {
+    kind.softening = physical;
+  }
+  return kind;
 }
 
 bool Snapshot::is_elsewhere(std::string_view part) const {

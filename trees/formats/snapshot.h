@@ -7,6 +7,17 @@
 
 namespace epocharray::trees::hdf5 {
 
+inline constexpr char kCoordinates[] = "Coordinates";
+inline constexpr char kVelocities[] = "Velocities";
+inline constexpr char kMasses[] = "Masses";
+
+/// "PartTypeN".
+std::string group_of(int type);
+/// The N of "PartTypeN" or "PartTypeN/...". Beyond every table if there is none.
+std::size_t type_of(std::string_view part);
+/// kVelocities or kMasses for the other names that some codes give those datasets; else `name`.
+std::string usual_name(const std::string& name);
+
 /// What a file's header says. A file without one is a snapshot of no particles. Call it under
 /// `lock()`.
 class Snapshot {
@@ -17,8 +28,17 @@ class Snapshot {
   std::vector<std::string> files(const std::string& path) const;
   /// The groups that have particles in any of those files.
   std::vector<std::string> groups() const;
-  /// Whether `part` is, or is in, a group that has rows only in the other files. This alone needs
-  /// the file to be still open.
+  /// Those of them whose particles only feel gravity: not gas, and not SWIFT's neutrinos, whose
+  /// masses need weights.
+  std::vector<std::string> collisionless_groups() const;
+  const TableHeader& header() const { return header_; }
+  bool is_from_swift() const { return is_from_swift_; }
+  /// Whether the file itself names its units.
+  bool has_units() const { return has_units_; }
+  /// Without its rows. The file must still be open.
+  ParticleKind kind(int type) const;
+  /// Whether `part` is, or is in, a group that has rows only in the other files. The file must
+  /// still be open.
   bool is_elsewhere(std::string_view part) const;
   /// The mass that all particles of the group share, or 0.
   double common_mass(std::string_view group) const;
@@ -30,6 +50,7 @@ class Snapshot {
 
  private:
   hid_t file_;
+  bool is_from_swift_, has_units_ = false;
   double file_count_;
   std::vector<double> total_, total_high_, here_, masses_;
   TableHeader header_;

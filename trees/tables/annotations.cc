@@ -69,6 +69,19 @@ std::string encode_annotations(const TableHeader& header, const Columns& columns
                       : json.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
 }
 
+std::string encode_difference(const TableHeader& header, const TableHeader& known) {
+  const auto json_of = [](const TableHeader& of) {
+    const std::string text = encode_annotations(of);
+    return text.empty() ? Json::object() : Json::parse(text);
+  };
+  const Json all = json_of(header), old = json_of(known);
+  Json changed;
+  for (const auto& [key, value] : all.items()) {
+    if (old.value(key, Json()) != value) changed[key] = value;
+  }
+  return changed.empty() ? "" : changed.dump();
+}
+
 void decode_annotations(const std::string& text, TableReader& table) try {
   if (text.empty()) return;
   const Json json = Json::parse(text);

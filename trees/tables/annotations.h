@@ -7,6 +7,8 @@ namespace epocharray::trees {
 
 /// One line of JSON, or nothing if there is nothing to record.
 std::string encode_annotations(const TableHeader& header, const Columns& columns = {});
+/// Only what `header` has otherwise than `known`.
+std::string encode_difference(const TableHeader& header, const TableHeader& known);
 /// Sets the table's header, and the units and null values of its columns. Throws UsageError.
 void decode_annotations(const std::string& text, TableReader& table);
 

@@ -48,6 +48,7 @@ class Concatenation : public TableReader {
       columns = file.columns;
       header = file.header;
       left_out = file.left_out;
+      snapshot_file = file.snapshot_file;
     } else if (!have_same_layout(file.columns, columns)) {
       throw UsageError(fmt::format("{}: its rows are {}, but those of {} are {}", file.origin,
                                    record_type_of(file.columns), origin, record_type_of(columns)));

@@ -56,6 +56,20 @@ void interleave(std::span<const std::byte> values, std::uint64_t value_bytes, st
   }
 }
 
+void drop_stale_kinds(TableReader& table) {
+  std::vector<ParticleKind>& kinds = table.header.kinds;
+  if (kinds.size() == 1) {
+    kinds[0].first_row = 0;
+    kinds[0].rows = table.rows;
+  }
+  std::uint64_t next = 0;
+  for (const ParticleKind& kind : kinds) {
+    if (kind.first_row != next || kind.rows > table.rows) return kinds.clear();
+    next += kind.rows;
+  }
+  if (next != table.rows) kinds.clear();
+}
+
 std::optional<std::size_t> find_column(const Columns& columns, const std::string& name) {
   auto found = std::ranges::find(columns, name, &Column::name);
   if (found == columns.end()) {

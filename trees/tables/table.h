@@ -133,7 +133,17 @@ class TableReader {
   /// Where the rows lie. A format need only name those that its files point to: open_file adds the
   /// rest.
   std::set<std::string> files;
+  /// The name of the store's array that holds the rows, if one does.
+  std::string array;
+  /// For a snapshot that is read from HDF5: a file with its header.
+  std::string snapshot_file;
+  /// And a table for each of `header.kinds`, which also has the columns that other kinds lack.
+  std::vector<std::shared_ptr<const TableReader>> kind_tables;
 };
+
+/// Forgets the header's kinds unless they cover exactly the table's rows. They don't if the rows
+/// are a part of those that the header was written for, or several such tables.
+void drop_stale_kinds(TableReader& table);
 
 /// The index of the column of that name; failing that, of one that differs only in case.
 std::optional<std::size_t> find_column(const Columns& columns, const std::string& name);

@@ -3,10 +3,13 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <charconv>
 #include <cmath>
 #include <numbers>
+#include <vector>
 
 namespace epocharray::trees {
 namespace {
@@ -71,6 +74,9 @@ class UnitParser {
  public:
   explicit UnitParser(std::string_view text) : rest_(text) {}
 
+  /// The numbers and names that `product` has read, as they were spelled, and their powers.
+  std::vector<std::pair<std::string_view, int>> terms;
+
   std::optional<Unit> product() {
     Unit result;
     for (bool has_divided = false; !rest_.empty(); skip(" .*")) {
@@ -78,10 +84,13 @@ class UnitParser {
       if (has_divided && !divides) return std::nullopt;  // "a/b c" can be read in two ways.
       has_divided = divides;
       skip(" ");
+      const std::string_view before = rest_;
       const std::optional<Unit> base = number_or_name();
+      const std::string_view spelled = before.substr(0, before.size() - rest_.size());
       const std::optional<int> exponent = power();
       if (!base || !exponent) return std::nullopt;
-      result = result * base->to_the(divides ? -*exponent : *exponent);
+      terms.emplace_back(spelled, divides ? -*exponent : *exponent);
+      result = result * base->to_the(terms.back().second);
     }
     return std::isnormal(result.in_cgs) && result.in_cgs > 0 ? std::optional(result) : std::nullopt;
   }
@@ -143,6 +152,30 @@ Unit Unit::to_the(int power) const {
 
 std::optional<Unit> parse_unit(std::string_view text) {
   return text.empty() ? std::nullopt : UnitParser(text).product();
+}
+
+std::string product_of_units(std::initializer_list<std::pair<std::string_view, int>> factors) {
+  double number = 1;
+  std::vector<std::pair<std::string_view, int>> names;
+  for (const auto& [text, power] : factors) {
+    UnitParser parser(text);
+    if (text.empty() || !parser.product()) return "";
+    for (const auto& [term, exponent] : parser.terms) {
+      if (absl::ascii_isdigit(term[0])) {
+        number *= std::pow(parse_unit(term)->in_cgs, exponent * power);
+        continue;
+      }
+      auto name = std::ranges::find(names, term, [](const auto& entry) { return entry.first; });
+      if (name == names.end()) name = names.insert(name, {term, 0});
+      name->second += exponent * power;
+    }
+  }
+  std::string product = number == 1 ? "" : fmt::format("{} ", number);
+  for (const auto& [name, power] : names) {
+    if (power != 0)
+      product += power == 1 ? fmt::format("{} ", name) : fmt::format("{}{} ", name, power);
+  }
+  return tidy_unit(product);
 }
 
 std::optional<double> degrees_in(std::string_view unit) { return look_up(kAngles, unit); }

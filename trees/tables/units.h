@@ -31,6 +31,9 @@ inline constexpr Unit kGravitationalConstant{6.67430e-8, {3, -1, -2, 0}};
 /// text.
 std::optional<Unit> parse_unit(std::string_view text);
 
+/// Of units and their powers, as FITS spells it: "km2 s-2 kpc-1". Empty if one is empty or unknown.
+std::string product_of_units(std::initializer_list<std::pair<std::string_view, int>> factors);
+
 /// How many degrees one such unit has, or nothing if it is no angle. Here `h` is an hour angle.
 std::optional<double> degrees_in(std::string_view unit);
 

@@ -81,6 +81,10 @@ GravitationalConstant infer_constant(const PointDecoder& input, bool has_chosen_
 std::string describe(const PointDecoder& input) {
   const TableReader& table = input.table();
   std::string line = fmt::format("{}: {}", table.origin, input.description());
+  if (const std::vector<std::string>& others = table.header.other_particles; !others.empty()) {
+    line += fmt::format("; without {}", fmt::join(others, ", "));
+    if (!table.snapshot_file.empty()) line += " (FILE:all takes every kind)";
+  }
   const std::optional<Cosmology>& cosmology = table.header.cosmology;
   if (!input.has_sky_coordinates() && cosmology && cosmology->scale_factor != 1) {
     line +=
@@ -207,8 +211,12 @@ GravitationalConstant choose_gravitational_constant(const PointDecoder& input,
         "velocities are used as they are");
   }
   if (!header.other_particles.empty()) {
-    lines.push_back(fmt::format("the snapshot's other particles ({}) exert no force here",
-                                fmt::join(header.other_particles, ", ")));
+    lines.push_back(fmt::format(
+        "the snapshot's other particles ({}) exert no force here, and are not in the output",
+        fmt::join(header.other_particles, ", ")));
+  }
+  if (!header.kinds.empty() && header.kinds[0].type == 0) {
+    lines.emplace_back("the gas (PartType0) feels only gravity here, and no pressure");
   }
   return constant;
 }

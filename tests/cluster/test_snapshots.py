@@ -1,0 +1,220 @@
+"""Snapshots of GADGET and SWIFT go through `nbody` with their kinds, ids, header and other columns."""
+import contextlib
+import os
+import signal
+
+import h5py
+import numpy as np
+import pytest
+from astropy.table import Table
+from numpy.testing import assert_allclose, assert_array_equal
+from scipy.spatial import cKDTree
+
+from harness import wait_until
+
+CLUSTER = ("--workers", 2, "--cache", "16MiB", "--threads", 1)
+BOX = 50.0
+MPC, MASS_UNIT = 3.085678e24, 1.989e43
+MASS_TABLE = [0, 0.25, 0, 0, 0, 0]
+
+
+@pytest.fixture
+def run(start):
+    return lambda *arguments: start(*arguments, *CLUSTER).succeeds()
+
+
+def particles(counts=(40, 300, 0, 0, 70, 5)):
+    """By kind and dataset. The kinds differ in their datasets, and in the types of those."""
+    random, kinds = np.random.default_rng(1), {}
+    for kind, count in enumerate(counts):
+        if count:
+            kinds[kind] = {"Coordinates": (BOX * random.random((count, 3))).astype("f8" if kind else "f4"),
+                           "Velocities": random.normal(0, 100, (count, 3)).astype("f4"),
+                           "ParticleIDs": (random.permutation(count) + 2**40 * kind).astype("u8" if kind else "u4"),
+                           "Potential": np.ones(count, "f4")}
+            if kind != 1:
+                kinds[kind]["Masses"] = random.uniform(0.1, 1, count).astype("f8" if kind == 5 else "f4")
+    kinds[4]["Metals"] = random.random((counts[4], 9)).astype("f4")
+    return kinds
+
+
+def write_files(folder, kinds, files, header, **groups):
+    total = [len(kinds[kind]["Coordinates"]) if kind in kinds else 0 for kind in range(6)]
+    for index in range(files):
+        with h5py.File(folder / (f"snap.{index}.hdf5" if files > 1 else "snap.hdf5"), "w") as file:
+            here = [0] * 6
+            for kind, datasets in kinds.items():
+                for name, values in datasets.items():
+                    part = np.array_split(values, files)[files - 1 - index if len(values) < files else index]
+                    if len(part):
+                        here[kind] = len(part)
+                        file.create_dataset(f"PartType{kind}/{name}", data=part).attrs["Description"] = name
+            file.create_group("Header").attrs.update(
+                {"NumPart_Total": total, "NumPart_ThisFile": here, "MassTable": MASS_TABLE,
+                 "NumFilesPerSnapshot": files, **header})
+            for name, attributes in groups.items():
+                file.create_group(name).attrs.update(attributes)
+
+
+def write_gadget(folder, kinds, files=3, a=None, periodic=True):
+    write_files(folder, kinds, files, {"BoxSize": BOX, "Time": a or 2.5, "Redshift": 1 / (a or 1) - 1},
+                Config={"PERIODIC" if periodic else "SELFGRAVITY": b""},
+                Parameters={"UnitLength_in_cm": MPC, "UnitMass_in_g": MASS_UNIT, "UnitVelocity_in_cm_per_s": 1e5,
+                            "ComovingIntegrationOn": int(a is not None), "Omega0": 0.3, "OmegaLambda": 0.7,
+                            "HubbleParam": 0.7, "Hubble": 100.0, "OutputDir": b"here",
+                            **{f"SofteningClassOfPartType{kind}": int(kind > 1) for kind in range(6)},
+                            "SofteningComovingClass0": 2.0, "SofteningMaxPhysClass0": 1.0,
+                            "SofteningComovingClass1": 0.5, "SofteningMaxPhysClass1": 0.5})
+    return f"snap.{files - 1}.hdf5" if files > 1 else "snap.hdf5"
+
+
+def write_swift(folder, kinds, a=None):
+    kinds = {kind: {"DynamicalMasses" if (kind, name) == (5, "Masses") else name: values
+                    for name, values in datasets.items()} for kind, datasets in kinds.items()}
+    write_files(folder, kinds, 1, {"BoxSize": [BOX] * 3, "Time": [2.5], "Redshift": [1 / (a or 1) - 1],
+                                   "Scale-factor": [a or 1.0], "Code": np.bytes_("SWIFT")},
+                Units={"Unit length in cgs (U_L)": [MPC], "Unit mass in cgs (U_M)": [MASS_UNIT],
+                       "Unit time in cgs (U_t)": [MPC / 1e5]},
+                Cosmology={"Cosmological run": [int(a is not None)], "h": [0.7], "Omega_m": [0.3],
+                           "Omega_lambda": [0.7], "Redshift": [1 / (a or 1) - 1], "Scale-factor": [a or 1.0]},
+                GravityScheme={f"{which} {matter} softening length (Plummer equivalent){gap}[internal units]": [length]
+                               for which, gap in (("Comoving", "  "), ("Maximal physical", " "))
+                               for matter, length in (("DM", 2.0), ("baryon", 0.5))},
+                Cells={})
+    with h5py.File(folder / "snap.hdf5", "a") as file:
+        file["DMParticles"], file["GasParticles"] = h5py.SoftLink("/PartType1"), h5py.SoftLink("/PartType0")
+    return "snap.hdf5"
+
+
+def joined(kinds, name, which=(1, 4, 5)):
+    return np.concatenate([kinds[kind].get(name, np.full(len(kinds[kind]["Coordinates"]), MASS_TABLE[kind]))
+                           for kind in which])
+
+
+@pytest.mark.parametrize("write", [write_gadget, write_swift])
+def test_the_kinds_are_one_table(run, folder, write):
+    kinds = particles()
+    name = write(folder, kinds)
+    for part, which in (("", (1, 4, 5)), (":all", (0, 1, 4, 5)), (":PartType5,PartType0", (0, 5))):
+        store = ("--dir", f"store{len(which)}")
+        assert "PartType4/Metals" in run("import", name + part, "x", *store).stdout or 4 not in which
+        run("export", "x", "out.npy", *store)
+        table = np.load(folder / "out.npy")
+        for column in ("Coordinates", "Velocities", "Masses", "ParticleIDs"):
+            assert_array_equal(table[column], joined(kinds, column, which))
+        assert_array_equal(table["PartType"], [kind for kind in which for _ in kinds[kind]["Potential"]])
+
+    assert "without PartType0" in run("knn", name, "-k", 1, "-o", "out.npy").stdout
+    points = joined(kinds, "Coordinates")
+    assert_array_equal(np.load(folder / "out.npy")["ids"], cKDTree(points, boxsize=BOX).query(points, [2])[1])
+
+
+def test_a_box_that_the_header_calls_open_is_open(run, folder):
+    assert "periodic" not in run("knn", write_gadget(folder, particles(), periodic=False), "-o", "out.npy").stdout
+
+
+@pytest.mark.parametrize("box, unit, constant", [(50, "Mpc/h", 43.0221), (50_000, "kpc/h", 43022.1)])
+def test_the_density_tells_the_units_of_initial_conditions_that_name_none(run, folder, box, unit, constant):
+    with h5py.File(folder / "ics.hdf5", "w") as file:
+        file.create_group("Header").attrs.update(
+            NumPart_Total=[0, 100], MassTable=[0, 0.3 * 27.75 * 50**3 / 100], BoxSize=box, Time=1.0, Redshift=0.0,
+            Omega0=0.3, OmegaLambda=0.7, HubbleParam=0.7)
+        file["PartType1/Coordinates"] = box * np.random.default_rng(1).random((100, 3))
+    command = run("nbody", "ics.hdf5", "--steps", 0, "--json")
+    assert f"Coordinates [{unit}]" in command.stdout and command.result()["G"] == pytest.approx(constant, rel=1e-4)
+
+
+@pytest.mark.parametrize("write", [write_gadget, write_swift])
+def test_a_snapshot_comes_out_as_it_went_in(run, folder, write):
+    kinds = particles()
+    run("nbody", write(folder, kinds), "--steps", 0, "--softening", 1, "-o", "out.hdf5")
+    with h5py.File(folder / "out.hdf5") as file:
+        header = file["Header"].attrs
+        assert list(header["NumPart_Total"]) == list(header["NumPart_ThisFile"]) == [0, 300, 0, 0, 70, 5]
+        assert list(header["MassTable"]) == MASS_TABLE and header["NumFilesPerSnapshot"] == 1
+        assert header["Time"] == 2.5 and not {"PartType0", "GasParticles", "Cells"} & set(file)
+        for kind in (1, 4, 5):
+            group = {name.replace("Dynamical", ""): dataset for name, dataset in file[f"PartType{kind}"].items()}
+            assert set(group) == set(kinds[kind]) - {"Potential"}
+            for name, dataset in group.items():
+                assert dataset.dtype == kinds[kind][name].dtype and name in dataset.attrs["Description"]
+                assert_array_equal(dataset, kinds[kind][name])
+        if write is write_swift:
+            assert file["DMParticles"] == file["PartType1"] and header["Time"].shape == (1,)
+        else:
+            assert file["Parameters"].attrs["OutputDir"] == "here"
+
+
+def test_other_columns_of_a_table_are_carried_along(run, folder):
+    random = np.random.default_rng(1)
+    stars = Table({"ID": random.permutation(500) + 2**60, **{name: random.random(500) for name in [*"xyz", "mass"]},
+                   "name": [f"star{row}".encode() for row in range(500)], "bands": random.random((500, 4))})
+    stars["bands"].unit = "mag"
+    stars["x"][7] = np.nan
+    stars.write(folder / "in.fits")
+    options = ("--velocity", 0, "--steps", 2, "--dt", 1e-3, "--softening", 0.1, "--skip-bad")
+    run("nbody", "in.fits", *options, "-o", "out.fits")
+    moved = Table.read(folder / "out.fits", mask_invalid=False)
+    assert moved.colnames == ["ID", "position", "velocity", "mass", "name", "bands"]
+    assert all((moved[name] == stars[name]).all() for name in ("ID", "name", "bands")) and moved["bands"].unit == "mag"
+    assert list(np.flatnonzero(np.isnan(moved["position"]).any(1))) == [7]
+
+
+def test_only_the_columns_to_keep_are_kept(run, folder):
+    run("nbody", write_gadget(folder, particles()), "--steps", 0, "--softening", 1, "--keep", "none", "--mass", 2, "-o", "out.hdf5")
+    with h5py.File(folder / "out.hdf5") as file:
+        assert set(file["PartType4"]) == {"Coordinates", "Velocities", "Masses", "ParticleIDs"}
+        assert not file["Header"].attrs["MassTable"].any() and (file["PartType1/Masses"][:] == 2).all()
+
+
+def in_file(path, name):
+    with h5py.File(path) as file:
+        return np.concatenate([file[f"PartType{kind}/{name}"] for kind in (1, 4, 5)])
+
+
+@pytest.mark.parametrize("write", [write_gadget, write_swift])
+@pytest.mark.parametrize("a, through_store", [(None, False), (0.25, False), (0.25, True)])
+def test_a_run_goes_on_from_its_snapshot_and_yt_opens_that(run, folder, write, a, through_store):
+    name, store = write(folder, particles(), a=a), ()
+    step = ("--dt", 0.1 if a else 0.003, "--accuracy", 1e-5, "--forces", "--softening", 1)
+    whole = run("nbody", name, "--steps", 4, *step, "-o", "whole.hdf5", "--json")
+    if through_store:
+        run("import", name, "start", *(store := ("--dir", "store")))
+    run("nbody", "start" if store else name, "--steps", 2, *step, "-o", "half.hdf5", *store)
+    last = run("nbody", "half.hdf5", "--steps", 2, *step, "-o", "end.hdf5", "--json").result()["last"]
+    assert last["time"] == pytest.approx(a * np.exp(0.4) if a else 2.512, rel=1e-12)
+    for dataset in ("Coordinates", "Velocities", "Acceleration"):
+        expected = in_file(folder / "whole.hdf5", dataset)
+        assert_allclose(in_file(folder / "end.hdf5", dataset), expected, atol=1e-4 * expected.std())
+    with h5py.File(folder / "end.hdf5") as file:
+        assert_array_equal(file["acceleration"], in_file(folder / "end.hdf5", "Acceleration"))
+        assert store or not file.attrs, "the code's own header says it all"
+
+    import yt
+    snapshot = yt.load(folder / "end.hdf5")
+    assert type(snapshot).__name__ == ("SwiftDataset" if write is write_swift else "GadgetHDF5Dataset")
+    assert snapshot.current_redshift == pytest.approx(1 / last["time"] - 1 if a else 0)
+    everything, kinds = snapshot.all_data(), particles()
+    assert_array_equal(everything["PartType4", "ParticleIDs"], kinds[4]["ParticleIDs"])
+    assert_array_equal(everything["PartType1", "Coordinates"].to_value("code_length"),
+                       in_file(folder / "end.hdf5", "Coordinates")[:300])
+
+
+def test_a_machine_that_is_killed_while_a_snapshot_is_written_changes_no_value(start, folder):
+    """The snapshot is larger than the caches, and is written past the page cache."""
+    kinds = particles((1000, 1_200_001, 0, 0, 600_003, 5))
+    command = start("nbody", write_gadget(folder, kinds), "--steps", 0, "--open", "--softening", 0.01,
+                    "--accuracy", 0.1, "-o", "out.hdf5", "--workers", 3, "--machines", 3, "--cache", "16MiB",
+                    "--threads", 1)
+
+    def is_being_filled():
+        for partial in folder.glob("out.hdf5.partial-*"):
+            with contextlib.suppress(OSError, KeyError), h5py.File(partial, locking=False) as file:
+                return file["PartType1/ParticleIDs"][0] != 0
+    wait_until(is_being_filled, "the first rows of the output", timeout_s=300)
+    os.kill(command.workers()[1], signal.SIGKILL)
+    assert "restarting it" in command.succeeds().stderr
+    for name in ("Coordinates", "Velocities", "ParticleIDs"):
+        assert_array_equal(in_file(folder / "out.hdf5", name), joined(kinds, name))
+    with h5py.File(folder / "out.hdf5") as file:
+        assert_array_equal(file["PartType4/Metals"], kinds[4]["Metals"])

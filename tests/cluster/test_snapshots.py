@@ -127,7 +127,7 @@ def test_the_density_tells_the_units_of_initial_conditions_that_name_none(run, f
 @pytest.mark.parametrize("write", [write_gadget, write_swift])
 def test_a_snapshot_comes_out_as_it_went_in(run, folder, write):
     kinds = particles()
-    run("nbody", write(folder, kinds), "--steps", 0, "--softening", 1, "-o", "out.hdf5")
+    run("nbody", write(folder, kinds), "--steps", 0, "-o", "out.hdf5")
     with h5py.File(folder / "out.hdf5") as file:
         header = file["Header"].attrs
         assert list(header["NumPart_Total"]) == list(header["NumPart_ThisFile"]) == [0, 300, 0, 0, 70, 5]
@@ -161,7 +161,7 @@ def test_other_columns_of_a_table_are_carried_along(run, folder):
 
 
 def test_only_the_columns_to_keep_are_kept(run, folder):
-    run("nbody", write_gadget(folder, particles()), "--steps", 0, "--softening", 1, "--keep", "none", "--mass", 2, "-o", "out.hdf5")
+    run("nbody", write_gadget(folder, particles()), "--steps", 0, "--keep", "none", "--mass", 2, "-o", "out.hdf5")
     with h5py.File(folder / "out.hdf5") as file:
         assert set(file["PartType4"]) == {"Coordinates", "Velocities", "Masses", "ParticleIDs"}
         assert not file["Header"].attrs["MassTable"].any() and (file["PartType1/Masses"][:] == 2).all()
@@ -176,8 +176,9 @@ def in_file(path, name):
 @pytest.mark.parametrize("a, through_store", [(None, False), (0.25, False), (0.25, True)])
 def test_a_run_goes_on_from_its_snapshot_and_yt_opens_that(run, folder, write, a, through_store):
     name, store = write(folder, particles(), a=a), ()
-    step = ("--dt", 0.1 if a else 0.003, "--accuracy", 1e-5, "--forces", "--softening", 1)
+    step = ("--dt", 0.1 if a else 0.003, "--accuracy", 1e-5, "--forces")
     whole = run("nbody", name, "--steps", 4, *step, "-o", "whole.hdf5", "--json")
+    assert "2 for PartType1" in whole.stdout and "0.5 for PartType4" in whole.stdout
     if through_store:
         run("import", name, "start", *(store := ("--dir", "store")))
     run("nbody", "start" if store else name, "--steps", 2, *step, "-o", "half.hdf5", *store)

@@ -69,7 +69,7 @@ std::shared_ptr<const TableReader> open_file(Job& job, const std::string& path_a
   }
   const std::string path = path_and_part.substr(0, colon);
   const std::string part = colon == std::string::npos ? "" : path_and_part.substr(colon + 1);
-  const Format& format = format_of(path);
+  const Format& format = format_of(path, Use::input);
   const Location location{expand(path), part};
   std::ranges::for_each(location.paths, check_is_no_stream);
   return std::make_shared<StampedTable>(job, format, location);

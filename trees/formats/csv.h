@@ -1,5 +1,5 @@
-// Comma-separated text. Its rows vary in length, so it is gone over twice, in parallel both times:
-// once to learn where each piece's rows belong, and once to move them.
+// CSV, ECSV and TSV, perhaps gzipped. Its rows vary in length, so it is gone over twice, in
+// parallel both times: once to learn where each piece's rows belong, and once to move them.
 #pragma once
 
 #include "trees/formats/format.h"

@@ -42,7 +42,7 @@ std::optional<std::string_view> unquote(char*& at, const char* end) {
 
 }  // namespace
 
-std::string read_lines(const File& file, Range range) {
+std::string read_lines(const InputFile& file, Range range) {
   const std::uint64_t size = file.size();
   std::string text;
   const std::uint64_t first = range.begin - (range.begin > 0);  // Does a line end just before?
@@ -85,20 +85,36 @@ bool Lines::next() {
 }
 
 void Lines::split(char* at, char* end) {
-  for (fields_.clear();; ++at) {
-    at = std::find_if_not(at, end, is_blank);
+  const char separator = dialect_->separator;
+  const auto is_padding = [separator](char c) { return is_blank(c) && c != separator; };
+  const auto is_leading = [&](char c) { return is_padding(c) || c == ' '; };
+  while (separator == ' ' && is_blank(end[-1])) --end;
+  fields_.clear();
+  for (std::size_t index = 0;; ++at, ++index) {
+    at = std::find_if_not(at, end, is_leading);
     if (at < end && *at == '"') {
       const std::optional<std::string_view> field = unquote(at, end);
-      at = std::find_if_not(at, end, is_blank);
-      if (!field || (at < end && *at != ',')) return fields_.clear();
-      fields_.push_back(*field);
+      at = std::find_if_not(at, end, is_padding);
+      if (!field || (at < end && *at != separator)) return fields_.clear();
+      add_field(index, *field);
     } else {
       char* const start = at;
-      at = std::find(at, end, ',');
-      std::string_view& field = fields_.emplace_back(start, at);
+      at = std::find(at, end, separator);
+      std::string_view field(start, at);
       while (!field.empty() && is_blank(field.back())) field.remove_suffix(1);
+      add_field(index, field);
     }
     if (at == end) return;
+  }
+}
+
+void Lines::add_field(std::size_t index, std::string_view field) {
+  const bool is_list = index < dialect_->is_list.size() && dialect_->is_list[index];
+  if (!is_list || !field.starts_with('[') || !field.ends_with(']')) return fields_.push_back(field);
+  field = field.substr(1, field.size() - 2);
+  for (std::size_t comma = 0; comma != std::string_view::npos; field.remove_prefix(comma + 1)) {
+    comma = field.find(',');
+    fields_.push_back(field.substr(0, comma));
   }
 }
 

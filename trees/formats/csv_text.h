@@ -3,20 +3,28 @@
 
 #include <optional>
 
-#include "trees/tables/file.h"
+#include "trees/tables/input_file.h"
 #include "trees/tables/table.h"
 
 namespace epocharray::trees::csv {
 
 /// The whole lines that begin within the bytes `range` of the file.
-std::string read_lines(const File& file, Range range);
+std::string read_lines(const InputFile& file, Range range);
+
+struct Dialect {
+  /// A run of spaces counts as one.
+  char separator = ',';
+  /// Empty, or for each field as it is written, whether it is a list. ECSV writes a vector as
+  /// "[1,2,3]", which then counts as three fields.
+  std::vector<bool> is_list;
+};
 
 /// Goes through lines, and passes over those that are blank or start with '#'. A quoted field can't
 /// span lines: otherwise no piece of a file could be read without all that comes before it.
 class Lines {
  public:
-  /// Rewrites quoted fields in `text`, which must outlive it.
-  explicit Lines(std::span<char> text) : rest_(text) {}
+  /// Rewrites quoted fields in `text`, which must outlive it, as must `dialect`.
+  Lines(std::span<char> text, const Dialect& dialect) : rest_(text), dialect_(&dialect) {}
 
   bool next();
   /// Without quotes, and without blanks around them. Empty if a quote is not closed properly.
@@ -27,8 +35,10 @@ class Lines {
 
  private:
   void split(char* at, char* end);
+  void add_field(std::size_t index, std::string_view field);
 
   std::span<char> rest_;
+  const Dialect* dialect_;
   std::vector<std::string_view> fields_;
   std::uint32_t count_ = 0;
 };

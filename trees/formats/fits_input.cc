@@ -1,4 +1,3 @@
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <charconv>
@@ -6,10 +5,10 @@
 #include <cstring>
 
 #include "trees/formats/fits.h"
-#include "trees/formats/fits_library.h"
+#include "trees/formats/fits_compressed.h"
 #include "trees/tables/annotations.h"
 #include "trees/tables/combine.h"
-#include "trees/tables/file.h"
+#include "trees/tables/recent.h"
 #include "trees/tables/units.h"
 
 namespace epocharray::trees {
@@ -125,14 +124,13 @@ std::optional<std::int64_t> integer_null(std::string_view keyword, const Column&
 
 class FitsReader : public TableReader {
  public:
-  FitsReader(const std::string& path, const std::string& part) {
-    origin = part.empty() ? path : path + ":" + part;
-    const std::uint64_t file_bytes = File(path, O_RDONLY).size();
-    const auto held = lock();
-    file_ = open_for_reading(path);
+  /// `file` is at the table, and has that many bytes. `box` is that of its primary header.
+  FitsReader(std::string name, Handle file, std::uint64_t file_bytes,
+             std::optional<std::array<double, 3>> box, const std::set<std::string>& unread = {})
+      : file_(std::move(file)) {
+    origin = std::move(name);
     header.box = box_keyword(file_.get());
-    move_to_table(file_.get(), path, part);
-    if (const auto box = box_keyword(file_.get())) header.box = box;
+    if (!header.box) header.box = box;
     int status = 0, count = 0, kind = 0;
     LONGLONG row_count = 0, data_offset = 0;
     fits_get_hdu_type(file_.get(), &kind, &status);
@@ -142,7 +140,7 @@ class FitsReader : public TableReader {
     fits_get_hduaddrll(file_.get(), nullptr, &data_offset, nullptr, &status);
     fits_get_rowsize(file_.get(), &buffered_rows_, &status);
     check(status, origin);
-    for (int number = 1; number <= count; ++number) add_column(number, kind == ASCII_TBL);
+    for (int number = 1; number <= count; ++number) add_column(number, kind == ASCII_TBL, unread);
     if (columns.empty()) throw UsageError(origin + ": its table has no column of fixed size");
     decode_annotations(text_keyword(file_.get(), kHeaderKeyword).value_or(""), *this);
     rows = row_count;
@@ -177,7 +175,7 @@ class FitsReader : public TableReader {
     std::string null;  ///< Its TNULL, without blanks.
   };
 
-  void add_column(int number, bool is_ascii) {
+  void add_column(int number, bool is_ascii, const std::set<std::string>& unread) {
     int status = 0, stored = 0;
     char name[FLEN_VALUE] = "";
     double scale = 1, zero = 0;
@@ -193,7 +191,8 @@ class FitsReader : public TableReader {
     fits_get_coltypell(file_.get(), number, &stored, &repeat, &width, &status);
     check(status, fmt::format("{}: column {}", origin, number));
     Column column{*name != '\0' ? name : fmt::format("col{}", number)};
-    if (stored < 0 || repeat == 0 || width == 0) return left_out.push_back(column.name);
+    if (stored < 0 || repeat == 0 || width == 0 || unread.contains(name))
+      return left_out.push_back(column.name);
 
     // A number in text may have more digits than its format's letter suggests.
     Range digits;
@@ -295,13 +294,64 @@ class FitsReader : public TableReader {
   long buffered_rows_ = 1;
 };
 
+class TiledReader : public TableReader {
+ public:
+  TiledReader(std::string name, Handle file, Tiling tiling,
+              std::optional<std::array<double, 3>> box, int threads)
+      : file_(std::move(file)), tiling_(std::move(tiling)), box_(box), tiles_(threads + 1) {
+    origin = std::move(name);
+    TableReader::operator=(*tile(0));
+    rows = tiling_.rows;
+  }
+
+  void read(const Wanted& wanted, std::uint64_t first_row,
+            std::span<std::byte> into) const override {
+    for (const std::uint64_t bytes = row_bytes(columns); !into.empty();) {
+      const std::uint64_t within = first_row % tiling_.tile_rows;
+      const std::uint64_t count = std::min(tiling_.tile_rows - within, into.size() / bytes);
+      tile(first_row / tiling_.tile_rows)->read(wanted, within, into.first(count * bytes));
+      into = into.subspan(count * bytes);
+      first_row += count;
+    }
+  }
+
+ private:
+  std::shared_ptr<const FitsReader> tile(std::uint64_t index) const {
+    return tiles_.get(index, [&] {
+      const auto held = lock();
+      return std::make_shared<FitsReader>(origin,
+                                          uncompress_tile(file_.get(), tiling_, index, origin),
+                                          UINT64_MAX, box_, tiling_.unread_columns);
+    });
+  }
+
+  Handle file_;
+  Tiling tiling_;
+  std::optional<std::array<double, 3>> box_;
+  mutable Recent<FitsReader> tiles_;
+};
+
+std::shared_ptr<const TableReader> open_one(const InputFiles& inputs, const std::string& part,
+                                            int threads, const std::string& path) {
+  const std::shared_ptr<const InputFile> input = inputs.open(path);
+  const auto held = lock();
+  Handle file = input->is_gzipped() ? open_gzipped(input) : open_for_reading(path);
+  const auto box = box_keyword(file.get());
+  move_to_table(file.get(), path, part);
+  std::string origin = part.empty() ? path : path + ":" + part;
+  if (std::optional<Tiling> tiling = tiling_of(file.get(), origin)) {
+    return std::make_shared<TiledReader>(std::move(origin), std::move(file), std::move(*tiling),
+                                         box, threads);
+  }
+  return std::make_shared<FitsReader>(std::move(origin), std::move(file), input->size(), box);
+}
+
 }  // namespace
 
 std::shared_ptr<const TableReader> open_fits(Job& job, const Location& location) {
-  return concatenate(job.threads(), location.paths,
-                     [part = location.part](const std::string& path) {
-                       return std::make_shared<FitsReader>(path, part);
-                     });
+  return concatenate(
+      job.threads(), location.paths,
+      std::bind_front(open_one, InputFiles(job, location.paths), location.part, job.threads()));
 }
 
 }  // namespace epocharray::trees

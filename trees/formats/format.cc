@@ -17,6 +17,8 @@ std::span<const Format> formats() {
       {{".h5", ".hdf5", ".hdf"}, open_hdf5, create_hdf5, nullptr, nullptr, true, add_hdf5_table},
       {{".fits", ".fit"}, open_fits, create_fits, encode_fits, nullptr, true},
       {{".csv"}, open_csv, create_csv, nullptr, write_csv},
+      {{".fits.gz", ".fit.gz", ".fz"}, open_fits},
+      {{".ecsv", ".tsv", ".csv.gz", ".ecsv.gz", ".tsv.gz"}, open_csv},
   };
   return kFormats;
 }
@@ -54,13 +56,20 @@ const Format* find_format(std::string_view path) {
   return nullptr;
 }
 
-const Format& format_of(const std::string& path) {
-  if (const Format* format = find_format(path)) return *format;
+const Format& format_of(const std::string& path, Use use) {
+  const auto will_do = [use](const Format& format) {
+    return use == Use::input || format.create != nullptr;
+  };
+  if (const Format* format = find_format(path); format != nullptr && will_do(*format))
+    return *format;
   std::vector<std::string_view> known;
   for (const Format& format : formats()) {
-    known.insert(known.end(), format.extensions.begin(), format.extensions.end());
+    if (will_do(format))
+      known.insert(known.end(), format.extensions.begin(), format.extensions.end());
   }
-  throw UsageError(fmt::format("{}: a file's name must end in {}", path, fmt::join(known, ", ")));
+  throw UsageError(fmt::format("{}: {}'s name must end in {}", path,
+                               use == Use::input ? "a file" : "an output file",
+                               fmt::join(known, ", ")));
 }
 
 }  // namespace epocharray::trees

@@ -30,9 +30,10 @@ struct Format {
   std::vector<std::string_view> extensions;
   /// Collective.
   std::shared_ptr<const TableReader> (*open)(Job& job, const Location& location);
-  /// Makes the file at its full size, and returns the place of each column.
+  /// Makes the file at its full size, and returns the place of each column. Null for a format that
+  /// is only read.
   std::vector<Placement> (*create)(const std::string& path, std::uint64_t rows, const Columns&,
-                                   const TableHeader&);
+                                   const TableHeader&) = nullptr;
   /// Optional: turns rows into the file's representation, of the same size.
   void (*encode)(const Columns& columns, std::span<std::byte> rows) = nullptr;
   /// Only for a format whose rows vary in size, and so have no places. Collective. Fills the file
@@ -48,7 +49,8 @@ struct Format {
 
 /// By the path's extension. Null if that is unknown.
 const Format* find_format(std::string_view path);
+enum class Use { input, output };
 /// Throws UsageError instead, which lists the extensions that would do.
-const Format& format_of(const std::string& path);
+const Format& format_of(const std::string& path, Use use = Use::output);
 
 }  // namespace epocharray::trees

@@ -120,7 +120,8 @@ void decode_annotation_comment(std::string_view text, TableReader& table) {
   decode_annotations(std::string(text.substr(0, text.find('\n'))), table);
 }
 
-void read_astropy_units(const std::string& description, Columns& columns) {
+std::vector<std::string> astropy_property(const std::string& description, const Columns& columns,
+                                          const std::string& key) {
   // The list under `datatype:` has an item for each column, which may go on in indented lines.
   std::vector<std::string> items;
   bool is_in_list = false;
@@ -134,9 +135,18 @@ void read_astropy_units(const std::string& description, Columns& columns) {
       is_in_list = line.starts_with("datatype:");
     }
   }
+  std::vector<std::string> values(columns.size());
   for (const std::string& item : items) {
     const auto column = std::ranges::find(columns, yaml_value(item, "name"), &Column::name);
-    if (column != columns.end()) column->unit = tidy_unit(yaml_value(item, "unit"));
+    if (column != columns.end()) values[column - columns.begin()] = yaml_value(item, key);
+  }
+  return values;
+}
+
+void read_astropy_units(const std::string& description, Columns& columns) {
+  const std::vector<std::string> units = astropy_property(description, columns, "unit");
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    if (!units[i].empty()) columns[i].unit = tidy_unit(units[i]);
   }
 }
 

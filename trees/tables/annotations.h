@@ -25,5 +25,8 @@ void decode_annotation_comment(std::string_view text, TableReader& table);
 /// Sets the units that astropy's description of a table gives to its columns. That is YAML, at the
 /// top of an ECSV file or beside a dataset of HDF5.
 void read_astropy_units(const std::string& description, Columns& columns);
+/// What that description has under `key` for each column, or nothing.
+std::vector<std::string> astropy_property(const std::string& description, const Columns& columns,
+                                          const std::string& key);
 
 }  // namespace epocharray::trees

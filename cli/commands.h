@@ -28,6 +28,7 @@ Action define_drop(CLI::App& app);
 Action define_generate(CLI::App& app);
 Action define_import(CLI::App& app);
 Action define_export(CLI::App& app);
+Action define_tree(CLI::App& app);
 Action define_knn(CLI::App& app);
 Action define_match(CLI::App& app);
 Action define_pairs(CLI::App& app);

@@ -107,6 +107,10 @@ std::shared_ptr<JobOptions> add_job_options(CLI::App& app, const ClusterDefaults
   return options;
 }
 
+void require_dir_for(CLI::App& app, CLI::Option* option) {
+  if (!settings_from_launcher()) option->needs(app.get_option("--dir"));
+}
+
 void require_store(const std::string& folder) {
   if (holds_store(folder)) return;
   check_is_for_one_host(folder);

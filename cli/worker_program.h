@@ -26,6 +26,9 @@ struct ClusterDefaults {
 /// command line, on a temporary store if there is no --dir.
 Action worker_program(CLI::App& app, const ClusterDefaults& defaults, Action worker_main);
 
+/// After `worker_program`, for an option whose result would be lost with a temporary store.
+void require_dir_for(CLI::App& app, CLI::Option* option);
+
 /// Throws UsageError unless the folder holds a store for one host.
 void require_store(const std::string& folder);
 

@@ -50,7 +50,7 @@ set(installed_headers
     components.h sample.h sorted_records.h tiles.h memory/disjoint_sets.h
     knn/knn.h knn/search.h pairs/counts.h pairs/matches.h fof/fof.h
     gravity/direct.h gravity/ewald.h gravity/simulation.h gravity/solver.h gravity/tree_forces.h
-    tables/combine.h tables/dtype.h files/input.h files/output.h tasks/tasks.h
+    tables/combine.h tables/dtype.h files/input.h files/saved_tree.h files/output.h tasks/tasks.h
     tasks/input_trees.h tasks/searches.h
     files/body_output.h tasks/inputs.h
 

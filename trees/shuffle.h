@@ -34,6 +34,9 @@ class Shuffle {
     std::uint64_t item_records = 0;  ///< The most that one item sends.
     std::uint64_t buckets = 0;
     Router route;
+    /// The records are few beside the job's other data, so a second level would cost more in phases
+    /// than it saves in reads, unless there are thousands of buckets.
+    bool is_light = false;
   };
 
   /// Collective. Until `finish`, each thread takes up to the layout's `thread_bytes` from its

@@ -6,6 +6,7 @@
 
 #include "inspection/visit.h"
 #include "launch/launcher_link.h"
+#include "trees/files/saved_tree.h"
 #include "worker_program.h"
 
 namespace epocharray::cli {
@@ -45,7 +46,9 @@ int drop(const Names& patterns) {
     if (names.empty()) names = arrays_named_by(patterns, job);
     // An attempt that was interrupted on this worker may have committed all the same.
     if (!job.exists(*names.begin())) return;
-    for (const std::string& name : names) job.open(name).drop();
+    for (const std::string& name : names) {
+      if (job.exists(name)) trees::drop_with_parts(job, name);
+    }
     job.sync();
   });
   report_result(fmt::format("dropped {}", fmt::join(names, ", ")));

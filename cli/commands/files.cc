@@ -122,12 +122,6 @@ int launch_export(const Options& options, JobOptions cluster) {
   fmt::print(stderr, "epocharray: {}\n", store.description());
   return run_locally(cluster);
 }
-
-/// An array would vanish with a temporary store. Under `run` the launcher has the --dir.
-void require_dir_for(CLI::App& app, CLI::Option* option) {
-  if (!settings_from_launcher()) option->needs(app.get_option("--dir"));
-}
-
 }  // namespace
 
 Action define_generate(CLI::App& app) {

@@ -1,4 +1,5 @@
-// fof, pairs and match: groups, pair counts and all pairs within a radius.
+// fof, pairs and match: groups, pair counts and all pairs within a radius. And tree, which builds
+// what they search.
 #include "trees/tasks/searches.h"
 
 #include <fmt/format.h>
@@ -40,6 +41,14 @@ apart: by row, and then nearest first. Rows count from 0. Without --reference it
 two points once, with the lower row first.
 
 Example: epocharray match stars.csv --sky ra,dec --reference gaia.fits --radius 0.0005 -o m.h5)";
+
+constexpr const char* kTreeHelp =
+    R"(Every command then takes the name in place of a file, and the searches skip their sort. The
+options given here become their defaults, except --weight. The store also keeps a copy of the
+table, so the file is not needed again. `ls` lists saved trees, and `drop` removes them.
+
+Example: epocharray tree snap_099.0.hdf5:PartType1 --name dark --dir store
+         epocharray fof dark --link 0.04 -o haloes.h5 --dir store)";
 
 struct Report {
   Json figures;
@@ -94,7 +103,26 @@ Report match(Job& job, const MatchTask& task) {
           fmt::format("wrote {} pairs to {}", outcome.pairs, task.output.name)};
 }
 
+Report tree(Job& job, const TreeTask& task) {
+  const TreeOutcome outcome = run_tree(job, task);
+  return {{{"points", outcome.points}, {"skipped_rows", outcome.skipped_rows}},
+          fmt::format("saved a tree of {} points as '{}'", outcome.points, task.name)};
+}
+
 }  // namespace
+
+Action define_tree(CLI::App& app) {
+  auto task = std::make_shared<TreeTask>();
+  add_point_options(app, task->points, task->input);
+  CLI::Option* name =
+      app.add_option("--name", task->name, "What to call it in the store")->required();
+  add_dynamics_options(app, task->points.columns);
+  app.add_option("--weight", task->points.columns.weight, "The column that `pairs` will weigh by");
+  app.footer(kTreeHelp);
+  Action action = task_program(app, task, tree);
+  require_dir_for(app, name);
+  return action;
+}
 
 Action define_fof(CLI::App& app) {
   auto task = std::make_shared<FofTask>();

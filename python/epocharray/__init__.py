@@ -20,12 +20,12 @@ from .errors import (CacheExhausted, DataUnavailable, EpochAborted, Error, Fence
 from .files import export, import_file
 from .job import Job, join
 from .phase import Phase, Results
-from .science import Groups, Run, Totals, fof, knn, match, nbody, pairs
+from .science import Groups, Run, Totals, fof, knn, match, nbody, pairs, tree
 
 __version__ = _native.version
 __all__ = [
     "join", "Job", "Accumulator", "Array", "Attributes", "Phase", "Results",
-    "import_file", "export", "knn", "match", "pairs", "fof", "nbody", "Groups", "Run", "Totals",
+    "import_file", "export", "tree", "knn", "match", "pairs", "fof", "nbody", "Groups", "Run", "Totals",
     "Error", "Overlap", "EpochAborted", "Fenced", "CacheExhausted", "OutOfDisk", "DataUnavailable",
     "UsageError", "JobFailed", "Overtaken",
 ]

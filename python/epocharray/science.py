@@ -90,9 +90,22 @@ def fof(points: Any, link: Any, *, min_members: int = 1, velocity: Any = None, m
                                   mass=mass)) as call:
         call.run("fof")
         rows = call.result()
-        if rows is None:
-            return None
-        return Groups(rows if call.job else np.asarray(rows["group"]), call.result("groups"))
+        catalogue = call.result("groups")
+    if rows is None:
+        return None
+    return Groups(rows if call.job else np.asarray(rows["group"]), catalogue)
+
+
+@takes_job_first
+def tree(points: Any, name: str, **options: Any) -> Any:
+    """Builds the points' tree once, and saves it in the store. Without a job it needs `dir`.
+
+    Every call then takes `name` for the points or the reference, or the Array that this returns if
+    it has a job. `velocity` and `mass` are as for `fof`, and `weight` as for `pairs`.
+    """
+    with Call("tree", points, dict(options, name=name)) as call:
+        call.run(None)
+        return call.job.open(name) if call.job else None
 
 
 class Totals(NamedTuple):

@@ -1,4 +1,5 @@
 #include "session.h"
+#include "trees/files/saved_tree.h"
 
 namespace epocharray::python {
 namespace {
@@ -171,7 +172,9 @@ void bind_arrays(py::module_& module) {
            })
       .def("resize", [](Handle self,
                         std::uint64_t size) { self.call([&](Raw array) { array.resize(size); }); })
-      .def("drop", [](Handle self) { self.call([](Raw array) { array.drop(); }); });
+      .def("drop", [](Handle self) {
+        self.session->call([&](Job& job) { trees::drop_with_parts(job, self.existing().name()); });
+      });
 }
 
 }  // namespace epocharray::python

@@ -22,6 +22,15 @@ py::dict knn(Session& session, const py::dict& keywords) {
   return py::dict("points"_a = session.call([&](Job& job) { return run_knn(job, task); }).rows);
 }
 
+py::dict tree(Session& session, const py::dict& keywords) {
+  Options options(keywords);
+  TreeTask task{.points = options.points(), .input = options.input()};
+  options.take("name", task.name);
+  options.output();  // It has none.
+  options.finish();
+  return py::dict("points"_a = session.call([&](Job& job) { return run_tree(job, task); }).points);
+}
+
 py::dict match(Session& session, const py::dict& keywords) {
   Options options(keywords);
   MatchTask task{.points = options.points(),
@@ -96,6 +105,7 @@ py::dict nbody(Session& session, const py::dict& keywords) {
 
 void bind_science(py::module_& module) {
   module.def("knn", knn)
+      .def("tree", tree)
       .def("match", match)
       .def("pairs", pairs)
       .def("fof", fof)

@@ -32,6 +32,41 @@ Json list_array(const wire::Array& array, const Metadata& metadata) {
           {"bytes_in_written_extents", records_in_use * array.record_bytes()}};
 }
 
+/// Takes each saved tree, as trees/files/saved_tree.h makes them, out of the arrays and attributes.
+Json take_trees(Json& arrays, Json& attributes) {
+  Json trees = Json::array();
+  for (const Json& array : Json(arrays)) {
+    const std::string name = array["name"];
+    Json saved = Json::parse(attributes.value(name + ":tree", ""), nullptr, false);
+    if (!saved.is_object() || !saved["arrays"].is_array()) continue;
+    Json& parts = saved["arrays"];
+    parts.push_back(name);
+    uint64_t bytes = 0;
+    for (const Json& part : parts) {
+      const auto found = std::find_if(arrays.begin(), arrays.end(),
+                                      [&](const Json& one) { return one["name"] == part; });
+      if (found == arrays.end()) continue;
+      bytes += found->value("bytes_in_written_extents", uint64_t{0});
+      attributes.erase(part.get<std::string>() + ":header");
+      arrays.erase(found);
+    }
+    attributes.erase(name + ":tree");
+    trees.push_back({{"name", name},
+                     {"points", saved["points"]},
+                     {"box", saved["box"]},
+                     {"bytes_in_written_extents", bytes}});
+  }
+  return trees;
+}
+
+std::string format_tree(const Json& tree) {
+  return fmt::format(
+      "\ntree {}: {} points in {}, {} in use", tree["name"].get<std::string>(),
+      tree["points"].dump(),
+      tree["box"].is_null() ? "open space" : "a periodic box of " + tree["box"].dump(),
+      format_size(tree["bytes_in_written_extents"]));
+}
+
 std::string format_arrays(const Json& arrays) {
   if (arrays.empty()) return "\nno arrays";
   size_t width = std::string_view("NAME").size();
@@ -63,6 +98,7 @@ Json list_store(const LastCommit& commit) {
   for (const wire::Attribute& attribute : catalogue.attributes()) {
     attributes[attribute.name()] = attribute.value();
   }
+  const Json trees = take_trees(arrays, attributes);
   return {{"store", fmt::format("{:016x}", ledger.store())},
           {"epoch", ledger.commit_epoch()},
           {"saved_phases", metadata.phases_saved_by(ledger.run())},
@@ -72,6 +108,7 @@ Json list_store(const LastCommit& commit) {
           {"workers", ledger.seats_size()},
           {"machines", machines.size()},
           {"arrays", arrays},
+          {"trees", trees},
           {"attributes", attributes}};
 }
 
@@ -83,6 +120,8 @@ std::string format_listing(const Json& listing) {
       number("copies") == 1 ? "one copy" : "two copies", format_size(number("block_bytes")),
       number("saved_phases"));
   text += format_arrays(listing["arrays"]);
+  if (!listing["trees"].empty()) text += "\n";
+  for (const Json& tree : listing["trees"]) text += format_tree(tree);
   if (!listing["attributes"].empty()) text += "\n";
   for (const auto& [name, value] : listing["attributes"].items()) {
     const std::string bytes = value;

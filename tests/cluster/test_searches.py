@@ -1,4 +1,5 @@
 """`fof`, `pairs` and `match` against SciPy. SEARCH_POINTS=3000000 makes a large check of these."""
+import itertools
 import json
 import os
 import shutil
@@ -15,7 +16,7 @@ from astropy.units import deg
 from numpy.testing import assert_allclose, assert_array_equal, assert_equal
 
 import scipy_searches as scipy
-from harness import BUILD, EPOCHARRAY, send, wait_until
+from harness import BUILD, EPOCHARRAY, wait_until
 
 COUNT = int(os.environ.get("SEARCH_POINTS", 60_000))
 SPACING = COUNT ** (-1 / 3)
@@ -230,6 +231,92 @@ def test_bad_options_are_refused(start, folder, words, complaint):
     assert command.wait() == 2 and complaint in command.cause
 
 
+# ---- Failures
+
+def strike_until_it_ends(command, store):
+    """Loses a machine with its disk, and then kills a worker whenever the job has got a little further."""
+    def is_past(phases):
+        saved = subprocess.run([EPOCHARRAY, "ls", "--dir", store, "--json"], capture_output=True).stdout
+        return command.process.poll() is not None or (saved and json.loads(saved)["saved_phases"] >= phases)
+
+    command.wait_for_output("positions from")
+    wait_until(lambda: is_past(20), "the tree")
+    command.signal_machine("machine-1", signal.SIGSTOP)
+    shutil.rmtree(store / "machine-1")
+    command.signal_machine("machine-1", signal.SIGKILL)
+    for phases in itertools.count(25, 7):
+        wait_until(lambda: is_past(phases), "more phases")
+        if command.process.poll() is not None:
+            break
+        command.signal_machine(f"machine-{phases % 4}", signal.SIGKILL)
+    assert "restarting it" in command.succeeds().stderr
+
+
+@pytest.mark.parametrize("command", ["fof", "pairs", "match"])
+def test_lost_machines_change_no_answer(start, folder, clustered, command):
+    np.save(folder / "in.npy", clustered)
+    position, near = wrapped(clustered["position"], 1), 0.02 * SPACING
+    options = {"fof": ("--link", 10 * near), "pairs": edges_option([0, near, 20 * near]), "match": ("--radius", near)}
+    job = start(command, "in.npy", *options[command], "--box", 1, "-o", "out.h5", "--dir", "store", "--workers", 4,
+                "--machines", 4, "--threads", 1, "--cache", "16MiB", "--max-restarts", 100)
+    strike_until_it_ends(job, folder / "store")
+    found = read(folder / "out.h5")
+    if command == "fof":
+        assert_array_equal(found["group"], scipy.groups(position, 10 * near, 1))
+        scipy.assert_catalogue(found["groups"], found["group"], position, clustered["mass"], clustered["velocity"], 1)
+    elif command == "pairs":
+        assert_array_equal(found["counts"], scipy.pair_counts(position, [0, near, 20 * near], box=1))
+    else:
+        scipy.assert_matches(found, position, None, near, 1)
+
+
+# ---- Saved trees
+
+def test_a_saved_tree_serves_every_command_on_other_clusters_without_its_file(start, folder, clustered):
+    points, link = clustered[:30_000], 0.005
+    position = wrapped(points["position"], 1)
+    table = Table({"where": points["position"], "velocity": points["velocity"], "mass": points["mass"]})
+    np.save(folder / "in.npy", np.asarray(table))
+    np.save(folder / "few.npy", position[:500])
+    start("tree", "in.npy", "--position", "where", "--box", 1, "--weight", "mass", "--name", "T", "--dir", "store",
+          "--workers", 3, "--threads", 1, "--cache", "64MiB").succeeds()
+    (folder / "in.npy").unlink()
+
+    def run(*words, sorts=()):
+        done = start(*words, "--json", "--dir", "store", "--workers", 3, "--threads", 2, "--cache", "4MiB").succeeds()
+        assert {p["phase"] for p in phases_in(folder / "store") if p["phase"].startswith("load")} == set(sorts)
+        return done
+
+    run("fof", "T", "--link", link, "-o", "out.h5")
+    found = read(folder / "out.h5")
+    assert_array_equal(found["group"], scipy.groups(position, link, 1))
+    scipy.assert_catalogue(found["groups"], found["group"], position, points["mass"], points["velocity"], 1)
+    run("match", "few.npy", "--reference", "T", "--radius", link, "-o", "out.h5", sorts=["load _match.queries"])
+    scipy.assert_matches(read(folder / "out.h5"), position[:500], position, link, 1)
+    run("knn", "T", "-k", 1, "--kth-only", "-o", "out.h5")
+    assert_array_equal(read(folder / "out.h5")["distances"], scipy.cKDTree(position, boxsize=1).query(position, 2)[0][:, 1])
+    assert run("nbody", "T", "--steps", 0, "--softening", 0.01, sorts=["load _nbody.points"]).result()["points"] == len(points)
+
+    edges = [0, link]
+    assert_allclose(run("pairs", "T", *edges_option(edges), "--weight", "mass").result()["counts"],
+                    scipy.pair_counts(position, edges, box=1, weights=points["mass"].astype(float)), rtol=1e-10)
+    opened = run("pairs", "T", *edges_option(edges), "--open", sorts=["load _pairs.queries"])
+    assert opened.result()["counts"] == list(scipy.pair_counts(points["position"], edges))
+    assert "another box" in opened.stdout
+
+    def listing():
+        return start("ls", "--dir", "store", "--json").succeeds().result()
+
+    assert [(tree["name"], tree["points"], tree["box"]) for tree in listing()["trees"]] == [("T", len(points), [1] * 3)]
+    assert "tree T: 30000 points" in start("ls", "--dir", "store").succeeds().stdout
+    assert start("tree", "few.npy", "--name", "T", "--dir", "store").wait() == 2
+    start("drop", "T", "--dir", "store").succeeds()
+    left = listing()
+    assert not left["trees"] and "T" not in str([[array["name"] for array in left["arrays"]], *left["attributes"]])
+
+
+# ---- Python
+
 PYTHON_CALLS = """
 import numpy as np, epocharray as ea
 points = np.array([[0.1, 0, 0], [5, 0, 0], [9.7, 0, 0]])
@@ -247,6 +334,12 @@ for first in [(), (job,)]:
     group, catalogue = map(fetch, ea.fof(*first, points, 1, box=10))
     assert list(group["group"] if first else group) == [0, 1, 0]
     assert np.allclose(catalogue["centre"][:, 0], [9.9, 5])
+
+before = list(job)
+saved = ea.tree(job, points, "saved", box=10)
+assert list(ea.pairs(saved, [0, 1, 5])) == [1, 2]
+saved.drop()
+assert list(job) == before
 """
 
 

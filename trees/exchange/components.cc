@@ -55,7 +55,7 @@ Components::Components(Job& job, const std::string& name, const Layout& layout,
       rounds_(plan_rounds(layout)),
       edges_(job, with_less_memory(layout),
              {name + ".edges", sizeof(Edge), layout.items(), item_edges, rounds_.back().end,
-              to_regions(rounds_, layout.item_points)}),
+              to_regions(rounds_, layout.item_points), /*is_light=*/true}),
       parents_(fresh_array<std::uint64_t>(job, name + ".parents", layout.points)) {}
 
 void Components::finish(Job& job, const PassResults& results) {

@@ -11,6 +11,7 @@ namespace {
 constexpr int kPhases = 3;
 /// With more, the holders would read each block too often, so the exchange takes two levels.
 constexpr std::uint64_t kMaxPiecesPerBlock = 3;
+constexpr std::uint64_t kMostLightBuckets = 1024;
 constexpr std::uint64_t kReadAheadBlocks = 128;
 
 /// An item that does not fit in a thread's memory is cut into equal runs.
@@ -23,6 +24,7 @@ std::uint64_t run_records_for(const Layout& layout, const Shuffle::Shape& shape)
 
 std::optional<Grouping> districts_for(const Job& job, const Layout& layout,
                                       const Shuffle::Shape& shape, std::uint64_t run_records) {
+  if (shape.is_light && shape.buckets <= kMostLightBuckets) return std::nullopt;
   const std::uint64_t most =
       Shuffle::most_buckets_in_one_level(job, layout, run_records * shape.record_bytes);
   const Grouping districts = choose_districts(layout, shape.buckets);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "trees/files/saved_tree.h"
 #include "trees/stored/unusable.h"
 #include "trees/tables/annotations.h"
 #include "trees/tables/dtype.h"
@@ -64,8 +65,12 @@ void copy_chunk(Phase& phase, const TableReader& table, const PointDecoder* deco
 
 }  // namespace
 
-std::shared_ptr<const TableReader> table_of(const Job& job, const RawArray& array) {
-  return std::make_shared<ArrayReader>(job, array);
+std::shared_ptr<const TableReader> table_of(Job& job, const RawArray& array) {
+  const std::string rows = array_with_rows(job, array.name());
+  if (rows == array.name()) return std::make_shared<ArrayReader>(job, array);
+  const auto table = std::make_shared<ArrayReader>(job, job.open(rows));
+  table->origin = fmt::format("tree '{}'", array.name());
+  return table;
 }
 
 RawArray create_table_array(Job& job, Phase& phase, const std::string& name, std::uint64_t rows,

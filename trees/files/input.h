@@ -11,7 +11,8 @@ namespace epocharray::trees {
 std::shared_ptr<const TableReader> open_file(Job& job, const std::string& path_and_part);
 /// Collective. The store's array of that name if there is one, and otherwise as open_file.
 std::shared_ptr<const TableReader> open_table(Job& job, const std::string& name_or_path);
-std::shared_ptr<const TableReader> table_of(const Job& job, const RawArray& array);
+/// For a saved tree, the table that it was built from.
+std::shared_ptr<const TableReader> table_of(Job& job, const RawArray& array);
 
 /// An array for such rows. Each is one record; but one that is larger than a block, and a plain
 /// array of numbers, has a record for each number, and the row's shape only in its type.

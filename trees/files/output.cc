@@ -6,6 +6,7 @@
 
 #include "trees/files/file_writer.h"
 #include "trees/files/input.h"
+#include "trees/files/saved_tree.h"
 #include "trees/formats/format.h"
 #include "trees/tables/annotations.h"
 #include "trees/tables/dtype.h"
@@ -109,7 +110,7 @@ PassResults OutputTable::fill_file(const Schedule& schedule, const Produce& prod
 
 PassResults OutputTable::fill_array(const std::string& name, const Schedule& schedule,
                                     const Produce& produce) const {
-  if (job_.exists(name)) job_.open(name).drop();
+  if (job_.exists(name)) drop_with_parts(job_, name);
   job_.phase("create " + name, [&](Phase& phase) {
     create_table_array(job_, phase, name, rows_, columns_, header_);
   });

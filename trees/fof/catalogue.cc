@@ -126,7 +126,7 @@ class Summation {
     return {job,
             layout,
             {name + ".pieces", sizeof(Piece), layout.items(), layout.item_points,
-             std::max<std::uint64_t>(1, layout.items()), route}};
+             std::max<std::uint64_t>(1, layout.items()), route, /*is_light=*/true}};
   }
 
   void send(std::uint64_t root, const Sums& sums, Shuffle::Writer& to_entries) const {

@@ -14,6 +14,7 @@ constexpr char kLargest[] = "fof.largest";
 constexpr std::uint64_t kGroupsPerSink = 1 << 15;
 /// The sorted entries take the other part.
 constexpr std::uint64_t kMemoryOverRun = 4;
+constexpr std::uint64_t kFewBuckets = 64;
 
 /// On its way back to the item that has the group's lowest fragment.
 struct Number {
@@ -30,7 +31,8 @@ Shuffle shuffle_for_numbers(Job& job, const std::string& name, Layout layout,
   return {job,
           layout,
           {name, sizeof(Number), entries.buckets(), entries.largest_bucket(),
-           std::max<std::uint64_t>(1, layout.items()), route}};
+           std::max<std::uint64_t>(1, layout.items()), route,
+           /*is_light=*/entries.buckets() <= kFewBuckets}};
 }
 
 }  // namespace

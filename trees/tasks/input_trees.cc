@@ -1,26 +1,70 @@
 #include "trees/tasks/input_trees.h"
 
+#include <fmt/format.h>
+
 #include <numbers>
 
 namespace epocharray::trees {
+namespace {
+
+/// What the command wants otherwise than the saved tree has it; or null.
+const char* difference(const OpenedInputs& inputs, std::size_t set, const TreeRecipe& recipe,
+                       const Tree& tree) {
+  const ColumnChoice &wanted = inputs.origins[set].columns, &saved = recipe.columns;
+  if (wanted.position != saved.position || wanted.sky != saved.sky) return "other coordinates";
+  if (wanted.units != saved.units || inputs.sets[set].units().length != recipe.length_unit) {
+    return "other units";
+  }
+  if (inputs.dynamics != PointDecoder::Dynamics::ignored &&
+      (wanted.velocity != saved.velocity || wanted.mass != saved.mass)) {
+    return "other velocities or masses";
+  }
+  if (!wanted.weight.empty() && wanted.weight != saved.weight) return "other weights";
+  return inputs.space == tree.space ? nullptr : "another box";
+}
+
+std::optional<Tree> usable_saved_tree(Job& job, const OpenedInputs& inputs, std::size_t set) {
+  const std::string& name = inputs.origins[set].name;
+  const std::optional<TreeRecipe> recipe = saved_recipe(job, name);
+  if (!recipe) return std::nullopt;
+  const Tree tree = open_saved_tree(job, name);
+  if (const char* other = difference(inputs, set, *recipe, tree)) {
+    if (const Explain& explain = inputs.options.explain) {
+      explain(
+          fmt::format("tree '{}' was built with {}, so this command builds its own", name, other));
+    }
+    return std::nullopt;
+  }
+  if (const auto& on_skipped = inputs.sets[set].on_skipped()) on_skipped(tree.layout.skipped_rows);
+  return tree;
+}
+
+}  // namespace
 
 InputTrees::InputTrees(Job& job, const std::string& name, const OpenedInputs& inputs,
                        const TreeShape& shape)
-    : job_(job) {
-  std::vector<LoadedPoints> sets;
+    : job_(job), trees_(inputs.sets.size()) {
+  std::map<std::size_t, LoadedPoints> loaded;
   try {
-    for (const PointDecoder& input : inputs.sets) {
-      sets.push_back(load_points(job, name + (sets.empty() ? ".queries" : ".references"), input));
+    for (std::size_t set = 0; set < trees_.size(); ++set) {
+      if (const std::optional<Tree> saved = usable_saved_tree(job, inputs, set)) {
+        trees_[set] = *saved;
+      } else {
+        loaded[set] =
+            load_points(job, name + (set == 0 ? ".queries" : ".references"), inputs.sets[set]);
+      }
     }
   } catch (const UnusableRow&) {
-    for (const LoadedPoints& set : sets) set.drop();
+    for (const auto& [set, points] : loaded) points.drop();
     throw;
   }
-  for (const LoadedPoints& set : sets) trees_.push_back(build_tree(job, set, shape));
+  for (const auto& [set, points] : loaded) {
+    trees_[set] = built_.emplace_back(build_tree(job, points, shape));
+  }
 }
 
 void InputTrees::drop() const {
-  job_.phase("drop the trees", [&](Phase&) { std::ranges::for_each(trees_, &Tree::drop); });
+  job_.phase("drop the trees", [&](Phase&) { std::ranges::for_each(built_, &Tree::drop); });
 }
 
 // From 180 degrees on the chords go on rising, so that they take in opposite points despite

@@ -9,6 +9,8 @@ namespace epocharray::trees {
 /// It suits all searches.
 inline constexpr TreeShape kSearchTreeShape{.leaf_points = 256};
 
+/// A saved tree is used as it is, unless the command reads its table in another way than it was
+/// built with. Otherwise a tree is built for this command alone.
 class InputTrees {
  public:
   /// Collective. The names of their arrays start with `name`. It loads all inputs before it sorts
@@ -20,12 +22,12 @@ class InputTrees {
   const Tree& references() const { return trees_.back(); }
   bool has_references() const { return trees_.size() > 1; }
 
-  /// Collective.
+  /// Collective. Drops those that were built.
   void drop() const;
 
  private:
   Job& job_;
-  std::vector<Tree> trees_;
+  std::vector<Tree> trees_, built_;
 };
 
 /// Lengths as the user gives and gets them: on the sky they are angles in degrees, and otherwise

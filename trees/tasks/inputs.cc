@@ -93,13 +93,28 @@ std::string describe(const PointDecoder& input) {
   return line;
 }
 
-/// If the points have weights, so must the references.
-ColumnChoice with_weight(ColumnChoice chosen, const TableReader& references,
-                         const std::string& of_points) {
-  if (chosen.weight.empty() && !of_points.empty()) {
-    chosen.weight = find_column(references.columns, of_points) ? of_points : "1";
+/// A weight is never a default, since it changes what is counted.
+PointInput with_saved_choice(const Job& job, PointInput input) {
+  const std::optional<TreeRecipe> recipe = saved_recipe(job, input.name);
+  if (!recipe) return input;
+  ColumnChoice& given = input.columns;
+  const ColumnChoice& saved = recipe->columns;
+  if (given.position.empty() && given.sky.empty()) {
+    given.position = saved.position;
+    given.sky = saved.sky;
   }
-  return chosen;
+  if (given.velocity.empty()) given.velocity = saved.velocity;
+  if (given.mass.empty()) given.mass = saved.mass;
+  if (given.units.empty()) given.units = saved.units;
+  return input;
+}
+
+/// Unless the options say what the space is, a saved tree's recipe does.
+void take_saved_space(const TreeRecipe& recipe, const PointDecoder& set, InputOptions& options) {
+  if (options.open || !options.box.empty()) return;
+  options.open = recipe.open;
+  const double factor = conversion_factor(recipe.length_unit, set.units().length).value_or(1);
+  for (const double length : recipe.box) options.box.push_back(length * factor);
 }
 
 void make_comparable(const PointDecoder& points, PointDecoder& references) {
@@ -169,16 +184,19 @@ void skip_bad_rows(const Explain& explain, std::size_t set, OpenedInputs& inputs
 
 OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& references,
                          const InputOptions& options, PointDecoder::Dynamics dynamics) {
-  OpenedInputs inputs;
-  ColumnChoice columns = points.columns;
-  if (columns.weight.empty() && !references.columns.weight.empty()) columns.weight = "1";
-  inputs.sets.emplace_back(open_table(job, points.name), columns, dynamics);
-  if (!references.name.empty()) {
-    const auto table = open_table(job, references.name);
-    inputs.sets.emplace_back(table, with_weight(references.columns, *table, columns.weight),
-                             dynamics);
-    make_comparable(inputs.sets[0], inputs.sets[1]);
+  OpenedInputs inputs{
+      .origins = {with_saved_choice(job, points)}, .options = options, .dynamics = dynamics};
+  if (!references.name.empty()) inputs.origins.push_back(with_saved_choice(job, references));
+  ColumnChoice& first = inputs.origins[0].columns;
+  if (first.weight.empty() && !references.columns.weight.empty()) first.weight = "1";
+  for (auto& [name, columns] : inputs.origins) {
+    const auto table = open_table(job, name);
+    if (columns.weight.empty() && !first.weight.empty()) {
+      columns.weight = find_column(table->columns, first.weight) ? first.weight : "1";
+    }
+    inputs.sets.emplace_back(table, columns, dynamics);
   }
+  if (inputs.sets.size() > 1) make_comparable(inputs.sets[0], inputs.sets[1]);
   for (const PointDecoder& set : inputs.sets) inputs.explanation.push_back(describe(set));
   if (inputs.points().units().length.empty() != inputs.references().units().length.empty()) {
     inputs.explanation.emplace_back(
@@ -186,9 +204,11 @@ OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& r
   }
   for (std::size_t i = 0; i < inputs.sets.size(); ++i) {
     if (dynamics != PointDecoder::Dynamics::ignored) inputs.sets[i].fit_masses(job);
-    if (options.skip_bad) skip_bad_rows(options.explain, i, inputs);
+    const std::optional<TreeRecipe> recipe = saved_recipe(job, inputs.origins[i].name);
+    if (recipe) take_saved_space(*recipe, inputs.sets[i], inputs.options);
+    if (options.skip_bad || (recipe && recipe->skip_bad)) skip_bad_rows(options.explain, i, inputs);
   }
-  choose_space(options, inputs);
+  choose_space(inputs.options, inputs);
   return inputs;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "trees/files/point_decoder.h"
+#include "trees/files/saved_tree.h"
 
 namespace epocharray::trees {
 
@@ -31,6 +32,10 @@ struct OpenedInputs {
   /// The points, and then the references if there are any. They give lengths in the unit of the
   /// first, and know the space. Give each to `load_points`.
   std::vector<PointDecoder> sets;
+  /// For each set, and for all: what the user gave, and for the rest what a saved tree was given.
+  std::vector<PointInput> origins;
+  InputOptions options;
+  PointDecoder::Dynamics dynamics = PointDecoder::Dynamics::ignored;
   Space space;
   /// For `begin_task`.
   std::vector<std::string> explanation;

@@ -61,4 +61,16 @@ struct MatchOutcome {
 };
 MatchOutcome run_match(Job& job, const MatchTask& task);
 
+struct TreeTask {
+  PointInput points;
+  std::string name;  ///< Of the saved tree, which every task then takes as an input.
+  InputOptions input;
+};
+
+struct TreeOutcome {
+  std::uint64_t points = 0;
+  std::uint64_t skipped_rows = 0;
+};
+TreeOutcome run_tree(Job& job, const TreeTask& task);
+
 }  // namespace epocharray::trees

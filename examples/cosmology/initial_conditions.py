@@ -9,8 +9,8 @@ import numpy as np
 from scipy.special import hyp2f1
 
 OMEGA_M, OMEGA_B, LITTLE_H, TILT, SIGMA_8 = 0.31, 0.049, 0.68, 0.965, 0.81
-HUBBLE, G = 100, 43.00917
-UNITS = {"UnitLength_in_cm": 3.085678e24, "UnitVelocity_in_cm_per_s": 1e5, "UnitMass_in_g": 1.989e43}
+HUBBLE, G = 100, 43.0092
+UNITS = {"UnitLength_in_cm": 3.085678e24, "UnitVelocity_in_cm_per_s": 1e5, "UnitMass_in_g": 1.98841e43}
 
 
 def growth(a):

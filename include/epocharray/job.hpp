@@ -153,6 +153,9 @@ class Job : public Accumulating {
   Array<T> array(std::string name, std::uint64_t size) {
     return Array<T>(array(ArrayInfo{std::move(name), size, sizeof(T), record_type<T>()}));
   }
+  /// Collective. Creates an array that does not exist, without a sync of its own: the handle is
+  /// valid at once, and the creation is saved with the next phase that commits.
+  RawArray create_with_next_phase(const ArrayInfo& info);
   /// Opens an array that exists. `type` is checked unless it is empty.
   RawArray open(std::string_view name, std::string_view type = {});
   template <class T>

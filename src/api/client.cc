@@ -122,6 +122,8 @@ std::optional<wire::Outcome> Client::replay(std::string_view name) {
   if (!saved) return saved;
   throw_if_overtaken(*saved);
   phases_.check_replays(name, saved->step());
+  check_begins_with(deferred_, saved->step());
+  deferred_.clear();
   view_.pass(*saved);
   phases_.pass();
   return saved;
@@ -131,9 +133,10 @@ std::optional<wire::Outcome> Client::replay(std::string_view name) {
 std::optional<wire::Outcome> Client::try_phase(std::string_view name, const Body& body) {
   note_attempt(name);
   try {
+    for (const wire::Edit& edit : deferred_) edit_now(edit);
     return commit_phase(name, body());
   } catch (...) {
-    view_.roll_back();
+    roll_view_back();
     accumulators_.clear();
     if (!abort_for_current_exception(name)) throw;
   }
@@ -159,6 +162,7 @@ bool Client::abort_for_current_exception(std::string_view phase) {
 wire::Outcome Client::commit_phase(std::string_view name, wire::Outcome contribution) {
   contribution.mutable_step()->MergeFrom(phases_.step(name));
   wire::Outcome outcome = commit(std::move(contribution));
+  deferred_.clear();
   phases_.pass();
   return outcome;
 }
@@ -213,6 +217,7 @@ std::string Client::iterate(const OpenLoop& open, const PhaseLoop& loop, bool is
   // The program, or Python, may have turned Overtaken into another exception on its way here.
   if (!overtaken_by_ || overtaken_by_->step().loop().first_ordinal() != open.first_ordinal) throw;
   const wire::Outcome saved = *std::exchange(overtaken_by_, std::nullopt);
+  deferred_.clear();
   view_.jump_to(Catalogue(saved.step().loop().catalogue()));
   phases_.pass_all_through(saved.step().loop().last_ordinal());
   return results_of(saved).gathered_bytes(kLoopState);
@@ -267,6 +272,17 @@ void Client::edit(const wire::Edit& edit) {
     commit_phase(name, body());
   }
   catch_up_if_replayed();
+}
+
+void Client::defer(const wire::Edit& creation) {
+  if (!rules_.is_between_phases() || rules_.has_left()) return edit(creation);
+  deferred_.push_back(creation);
+  view_.edit(creation);
+}
+
+void Client::roll_view_back() {
+  view_.roll_back();
+  for (const wire::Edit& edit : deferred_) view_.edit(edit);
 }
 
 void Client::retry_between_phases(const std::function<void()>& action) {

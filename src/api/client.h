@@ -55,6 +55,8 @@ class Client {
 
   /// Makes the edit in the running epoch, or as a small phase of its own.
   void edit(const wire::Edit& edit);
+  /// The same; but between phases, it leaves the edit to the next one.
+  void defer(const wire::Edit& creation);
   /// Runs `action`, and again after an abort, if the program has nothing to lose by that.
   void retry_between_phases(const std::function<void()>& action);
 
@@ -79,6 +81,7 @@ class Client {
   wire::Outcome commit_phase(std::string_view name, wire::Outcome contribution);
   wire::Outcome commit(wire::Outcome contribution);
   void catch_up_if_replayed();
+  void roll_view_back();
   void edit_now(const wire::Edit& edit);
 
   Runtime runtime_;
@@ -92,6 +95,7 @@ class Client {
   Rules rules_;
   std::atomic<bool> has_prefetched_parts_ = false;
   std::optional<Cause> failure_;      // Why the latest phase failed, if it did.
+  std::vector<wire::Edit> deferred_;  // The view has them already. Each attempt begins with them.
   std::vector<OpenLoop> open_loops_;  // That the program is inside of.
   /// The saved state of one of them, from when a replay finds it until that loop takes it.
   std::optional<wire::Outcome> overtaken_by_;

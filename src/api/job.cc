@@ -107,6 +107,13 @@ RawArray Job::array(const ArrayInfo& info) {
   return open(info.name);
 }
 
+RawArray Job::create_with_next_phase(const ArrayInfo& info) {
+  if (exists(info.name)) throw UsageError(fmt::format("array '{}' exists already", info.name));
+  client_->defer(
+      creation_of(info, client_->view().catalogue().unused_id(), client_->block_bytes()));
+  return open(info.name);
+}
+
 RawArray Job::open(std::string_view name, std::string_view type) {
   const wire::Array* array = client_->view().catalogue().find(name);
   if (array == nullptr) throw UsageError(fmt::format("the store has no array '{}'", name));

@@ -6,6 +6,22 @@
 #include "sync/changes.h"
 
 namespace epocharray::detail {
+namespace {
+
+/// Throws UsageError unless that is the saved edit of that index.
+void check_edit(const wire::Edit& edit, const wire::Step& saved, int index) {
+  if (index >= 0 && index < saved.edits_size() &&
+      saved.edits(index).SerializeAsString() == edit.SerializeAsString()) {
+    return;
+  }
+  const wire::Array& array = edit.array();
+  throw UsageError(fmt::format(
+      "the program wants {} records of {} bytes and type '{}' in array '{}', but the run that it "
+      "continues saved {}",
+      array.size(), array.record_bytes(), array.type(), array.name(), describe(saved)));
+}
+
+}  // namespace
 
 wire::Step PhaseCounter::step(std::string_view name) const {
   wire::Step step;
@@ -44,14 +60,11 @@ std::string name_of(const wire::Edit& edit) {
 }
 
 void check_same_edit(const wire::Edit& edit, const wire::Step& saved) {
-  if (saved.edits_size() == 1 && saved.edits(0).SerializeAsString() == edit.SerializeAsString()) {
-    return;
-  }
-  const wire::Array& array = edit.array();
-  throw UsageError(fmt::format(
-      "the program wants {} records of {} bytes and type '{}' in array '{}', but the run that it "
-      "continues saved {}",
-      array.size(), array.record_bytes(), array.type(), array.name(), describe(saved)));
+  check_edit(edit, saved, saved.edits_size() - 1);
+}
+
+void check_begins_with(const std::vector<wire::Edit>& edits, const wire::Step& saved) {
+  for (int index = 0; const wire::Edit& edit : edits) check_edit(edit, saved, index++);
 }
 
 }  // namespace epocharray::detail

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <string_view>
+#include <vector>
 
 #include "wire/records.pb.h"
 
@@ -35,5 +36,7 @@ class PhaseCounter {
 std::string name_of(const wire::Edit& edit);
 /// That name says nothing of sizes and types. Throws UsageError unless those were saved too.
 void check_same_edit(const wire::Edit& edit, const wire::Step& saved);
+/// The same for the creations that were left to a phase.
+void check_begins_with(const std::vector<wire::Edit>& edits, const wire::Step& saved);
 
 }  // namespace epocharray::detail

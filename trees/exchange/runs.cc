@@ -50,14 +50,13 @@ Directory::Shape directory_shape(const Runs::Shape& shape, std::uint64_t run_str
   return {shape.runs, run_stride, shape.run_pieces, shape.buckets};
 }
 
-/// Makes both in one phase, and returns that of the records.
+/// Makes both, and returns that of the records.
 RawArray create_arrays(Job& job, const std::string& name, const ArrayInfo& like,
                        const Runs::Shape& shape, std::uint64_t run_stride) {
-  job.phase("create " + name, [&](Phase&) {
-    fresh_array(job, {name, shape.runs * run_stride, like.record_bytes, like.type});
-    Directory::create(job, directory_name(name), directory_shape(shape, run_stride));
-  });
-  return job.open(name);
+  const RawArray records =
+      fresh_array(job, {name, shape.runs * run_stride, like.record_bytes, like.type});
+  Directory::create(job, directory_name(name), directory_shape(shape, run_stride));
+  return records;
 }
 
 /// The whole blocks within the ranges, which may touch.

@@ -9,9 +9,7 @@ namespace epocharray::trees {
 GoodRows::GoodRows(Job& job, const std::string& name, const PointDecoder& decoder)
     : decoder_(decoder) {
   const std::uint64_t parts = ceil_div(decoder.table().rows, kPartRows);
-  job.phase("create " + name,
-            [&](Phase&) { fresh_array<std::uint64_t>(job, name, parts * kPartWords); });
-  bits_ = job.open<std::uint64_t>(name);
+  bits_ = fresh_array<std::uint64_t>(job, name, parts * kPartWords);
   offsets_ = Offsets(job, name + ".counts", parts, [&](Range some, std::span<std::uint64_t> sizes) {
     std::vector<std::uint64_t> words(some.size() * kPartWords);
     for (std::uint64_t i = 0; i < some.size(); ++i) {

@@ -6,7 +6,7 @@ namespace epocharray::trees {
 
 RawArray fresh_array(Job& job, const ArrayInfo& info) {
   if (job.exists(info.name)) job.open(info.name).drop();
-  return job.array(info);
+  return job.create_with_next_phase(info);
 }
 
 void discard_whole_blocks(const RawArray& array, Range range) {

@@ -5,7 +5,8 @@
 
 namespace epocharray::trees {
 
-/// Collective. An array of zeros, in place of any that an earlier job left under that name.
+/// Collective. An array of zeros, in place of any that an earlier job left under that name. Between
+/// phases it takes no sync, and is saved with the next.
 RawArray fresh_array(Job& job, const ArrayInfo& info);
 template <class T>
 Array<T> fresh_array(Job& job, std::string name, std::uint64_t size) {

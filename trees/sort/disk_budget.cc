@@ -18,11 +18,18 @@ constexpr double kSmallestPhase = 0.05;
 constexpr double kSmallestLastPhase = 0.1;
 /// After the first, a pass may find that its points have too many migrants, and give those up.
 constexpr double kLeastPhases = 2;
+/// Points that take less for each worker are not worth the syncs that a budget costs. A worker's
+/// manifest and spare slots take as much.
+constexpr std::uint64_t kNegligibleBytes = 2 << 20;
 
 }  // namespace
 
 DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
-    : lanes_(layout.lanes), workers_(layout.workers) {
+    : lanes_(layout.lanes),
+      workers_(layout.workers),
+      is_negligible_(layout.points * sizeof(Point) <
+                     std::min(kNegligibleBytes, layout.thread_bytes / 2) * layout.workers) {
+  if (is_negligible_) return;
   const Results results = job.phase("measure the disks", [&](Phase& phase) {
     for (const RawArray& array : rewrite.consumed) phase.sum("consumed", array.owned_disk_bytes());
     for (const RawArray& array : rewrite.kept) phase.sum("kept", array.owned_disk_bytes());
@@ -45,6 +52,7 @@ bool DiskBudget::is_possible() const {
 }
 
 Schedule DiskBudget::schedule(std::uint64_t items) const {
+  if (is_negligible_) return Schedule::even(items, lanes_, 1);
   // A phase has a whole number of items for each worker.
   const auto longest = static_cast<double>(std::max<std::uint64_t>(1, ceil_div(items, workers_)));
   std::vector<double> ends;

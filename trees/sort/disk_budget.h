@@ -20,23 +20,25 @@ class DiskBudget {
     double added_bytes = 0;             ///< For each point.
   };
 
-  /// Collective: a small phase.
+  /// Collective: a small phase, unless the points are very few.
   DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite);
 
   /// Whether the input may stay until all of the output is written.
   bool has_room_for_both() const;
   /// Whether a moderate number of phases keeps the pass within the budget.
   bool is_possible() const;
-  /// For a pass that discards its input as it goes: as few phases as will do, but at least two.
+  /// For a pass that discards its input as it goes: as few phases as will do, but at least two
+  /// unless the points are very few.
   Schedule schedule(std::uint64_t items) const;
 
  private:
   std::uint64_t lanes_;
   std::uint64_t workers_;
+  bool is_negligible_;
   // One copy of each, as a share of the points before compression.
-  double input_;
-  double kept_;
-  double output_;
+  double input_ = 0;
+  double kept_ = 0;
+  double output_ = 0;
 };
 
 }  // namespace epocharray::trees

@@ -18,6 +18,8 @@ constexpr std::uint64_t kMaxThreadBytes = std::uint64_t{1} << 30;
 constexpr std::uint64_t kBucketsPerThread = 12;
 constexpr std::uint64_t kItemsPerThread = 16;
 constexpr std::uint64_t kMinBucketPoints = 1 << 14;
+/// Buckets may be smaller than that, if threads would otherwise have none.
+constexpr std::uint64_t kTinyBucketPoints = 1 << 11;
 /// A bucket's nodes are built outside the cache, within a thread's allowance.
 constexpr std::uint64_t kMaxBucketPoints = 1 << 21;
 constexpr std::uint64_t kMinItemPoints = 1 << 10;
@@ -36,8 +38,11 @@ constexpr std::uint64_t kBucketsOverRounding = 8;
 
 std::uint64_t count_buckets(const Layout& layout, std::uint64_t threads) {
   const auto fitting = static_cast<std::uint64_t>(layout.max_bucket_points / kBucketHeadroom);
-  const std::uint64_t balanced =
-      std::max(layout.points / (threads * kBucketsPerThread), kMinBucketPoints);
+  const std::uint64_t least =
+      layout.points <= kMinBucketPoints
+          ? kMinBucketPoints
+          : std::clamp(ceil_div(layout.points, threads), kTinyBucketPoints, kMinBucketPoints);
+  const std::uint64_t balanced = std::max(layout.points / (threads * kBucketsPerThread), least);
   const std::uint64_t buckets = ceil_div(
       layout.points, std::max<std::uint64_t>(1, std::min({fitting, balanced, kMaxBucketPoints})));
   if (buckets <= layout.workers) return std::max<std::uint64_t>(buckets, 1);

@@ -20,7 +20,8 @@ std::string name_at(uint64_t step) { return fmt::format("after step {}", step); 
 /// Moves a number on to a new array, so that a wrong catalogue or a step too many would show.
 void take_step(Job& job, Count& count) {
   const Words before = job.open<uint64_t>(name_at(count.steps));
-  const Words after = job.array<uint64_t>(name_at(++count.steps), 1);
+  const Words after = Words(job.create_with_next_phase(
+      {name_at(++count.steps), 1, sizeof(uint64_t), record_type<uint64_t>()}));
   const Results results = job.phase("step", [&](Phase& phase) {
     phase.for_each(1, [&](uint64_t) {
       after.set(0, before.get(0) + 1);

@@ -190,6 +190,22 @@ TEST(Phases, AHandleWhoseCreationWasRolledBackStaysDeadIfTheTypeChanges) {
   });
 }
 
+TEST(Phases, ACreationThatIsLeftToTheNextPhaseOutlastsOneThatFails) {
+  Job job = Job::join();
+  job.phase("first", [](Phase&) {});
+  const uint64_t epoch = job.epoch();
+  const Words words(job.create_with_next_phase({"a", 100, sizeof(uint64_t)}));
+  const RawArray other = job.create_with_next_phase({"b", 1, 1});
+  EXPECT_THROW(job.create_with_next_phase({"b", 1, 1}), UsageError);
+  EXPECT_ANY_THROW(job.phase("fail", [&](Phase&) { throw std::runtime_error("no"); }));
+  EXPECT_EQ(words.size(), 100U);
+  job.phase("fill", [&](Phase&) { fill(words, part_of(words, job.rank(), job.size()), 1); });
+  EXPECT_EQ(job.epoch(), epoch + 1);
+  job.create_with_next_phase({"c", 1, 1}).drop();
+  job.phase("check", [&](Phase&) { EXPECT_TRUE(holds(words, all_of(words), 1)); });
+  EXPECT_EQ(job.arrays().size(), 2U);
+}
+
 /// The last worker dies between two phases, and the others then want memory.
 TEST(Driven, ScratchBetweenPhases) {
   Job job = Job::join();

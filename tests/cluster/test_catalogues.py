@@ -14,7 +14,7 @@ CLUSTER = ("--workers", 3, "--cache", "16MiB", "--threads", 2)
 
 def stars(count):
     random = np.random.default_rng(1)
-    return Table({"id": random.integers(0, 2**62, count), "ra": random.uniform(0, 6, count) * u.rad,
+    return Table({"id": random.integers(0, 2**64, count, "u8"), "ra": random.uniform(0, 6, count) * u.rad,
                   "flags": random.integers(0, 99, count).astype("i4"), "place": random.random((count, 3)) * u.kpc,
                   "name": np.char.add(b"HD ", np.arange(count).astype("S7"))})
 

@@ -201,6 +201,28 @@ def test_a_run_goes_on_from_its_snapshot_and_yt_opens_that(run, folder, write, a
                        in_file(folder / "end.hdf5", "Coordinates")[:300])
 
 
+def test_large_compressed_chunks_behind_a_virtual_dataset(run, folder):
+    """As SWIFT writes a snapshot in several files."""
+    points = np.random.default_rng(1).random((100_000, 3))
+    layout = h5py.VirtualLayout(points.shape, "f8")
+    for index, rows in enumerate((slice(0, 41_001), slice(41_001, None))):
+        with h5py.File(folder / f"part.{index}.hdf5", "w") as file:
+            layout[rows] = h5py.VirtualSource(
+                file.create_dataset("Coordinates", data=points[rows], chunks=(2**14, 3), compression=1))
+    with h5py.File(folder / "snap.hdf5", "w") as file:
+        file.create_virtual_dataset("PartType1/Coordinates", layout)
+    run("import", "snap.hdf5:PartType1", "x", "--dir", "store")
+    run("export", "x", "out.npy", "--dir", "store")
+    assert_array_equal(np.load(folder / "out.npy")["Coordinates"], points)
+
+
+def test_the_solvers_leave_the_cache_to_the_output(start, folder):
+    """With two threads and 64 MiB, each of the two takes half of it."""
+    start("generate", "uniform", "-n", 1_500_000, "-o", "in.npy").succeeds()
+    start("nbody", "in.npy", "--steps", 0, "--softening", 0.01, "--accuracy", 0.1, "-o", "out.npy", "--workers", 1,
+          "--threads", 2, "--cache", "64MiB").succeeds()
+
+
 def test_a_machine_that_is_killed_while_a_snapshot_is_written_changes_no_value(start, folder):
     """The snapshot is larger than the caches, and is written past the page cache."""
     kinds = particles((1000, 1_200_001, 0, 0, 600_003, 5))

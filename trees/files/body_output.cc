@@ -58,10 +58,10 @@ std::size_t BodyOutput::body_bytes() const {
   return with_forces_ ? sizeof(Body) : offsetof(Body, acceleration);
 }
 
-PassResults BodyOutput::write(const Tree& tree, const Complete& complete) const {
+PassResults BodyOutput::collect(const Tree& tree, const Complete& complete) {
   const std::size_t bytes = body_bytes();
-  RowShuffle by_row(job_, "_bodies.by_row", tree, bytes);
-  PassResults results = sweep(job_, "collect the bodies", tree, [&](const Batch& batch) {
+  by_row_.emplace(job_, "_bodies.by_row", tree, bytes);
+  collected_ = sweep(job_, "collect the bodies", tree, [&](const Batch& batch) {
     std::vector<Body> bodies;
     for (const Point& point : batch.points)
       bodies.push_back({point.position, point.velocity, point.mass});
@@ -69,16 +69,15 @@ PassResults BodyOutput::write(const Tree& tree, const Complete& complete) const 
     const std::span packed = std::as_writable_bytes(std::span(bodies)).first(bodies.size() * bytes);
     for (std::size_t i = 0; i < bodies.size(); ++i)
       std::memmove(&packed[i * bytes], &bodies[i], bytes);
-    by_row.add(batch, packed);
+    by_row_->add(batch, packed);
   });
-  by_row.finish(results);
-  write_rows(by_row);
-  return results;
+  return collected_;
 }
 
-void BodyOutput::write_rows(RowShuffle& by_row) const {
-  table_ ? write_table(by_row) : write_snapshot(by_row);
-  by_row.drop();
+void BodyOutput::write() {
+  by_row_->finish(collected_);
+  table_ ? write_table(*by_row_) : write_snapshot(*by_row_);
+  by_row_->drop();
 }
 
 void BodyOutput::read_bucket(const RowShuffle& by_row, std::uint64_t bucket,

@@ -33,9 +33,12 @@ class BodyOutput {
              const TableHeader& header, bool with_forces = false);
   ~BodyOutput();
 
-  /// Collective. Writes all rows by a sweep, which leaves the tree as it is, and gives the file its
-  /// name. `complete` may convert the velocities, and add the forces. Returns the sweep's results.
-  PassResults write(const Tree& tree, const Complete& complete = nullptr) const;
+  /// Collective. Takes the bodies by a sweep, which leaves the tree as it is, and returns its
+  /// results. `complete` may convert the velocities, and add the forces.
+  PassResults collect(const Tree& tree, const Complete& complete = nullptr);
+  /// Collective. Writes them, and gives the file its name. It takes half of the cache, so first
+  /// give back what `complete` needed.
+  void write();
   /// Collective. Removes the partial file.
   void abandon() const;
 
@@ -44,7 +47,6 @@ class BodyOutput {
   using Take = std::function<void(std::uint64_t first_row, std::span<const Body> bodies)>;
 
   void create_snapshot_file(TableHeader header);
-  void write_rows(RowShuffle& by_row) const;
   void write_table(const RowShuffle& by_row) const;
   void write_snapshot(const RowShuffle& by_row) const;
   void read_bucket(const RowShuffle& by_row, std::uint64_t bucket, const Take& take) const;
@@ -57,6 +59,8 @@ class BodyOutput {
   std::vector<BodyRows> parts_;  // One for a table, or one for each kind of a snapshot.
   std::optional<OutputTable> table_;
   std::optional<PartialFile> snapshot_;
+  std::optional<RowShuffle> by_row_;
+  PassResults collected_;
 };
 
 }  // namespace epocharray::trees

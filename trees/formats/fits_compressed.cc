@@ -78,6 +78,8 @@ int descriptor_bytes(const std::string& form) {
 
 void copy_compressed_column(fitsfile* from, fitsfile* to, int column, LONGLONG row, int& status) {
   LONGLONG length = 0, offset = 0;
+  // TSCAL and TZERO are meant for the values, and not for these bytes.
+  for (fitsfile* file : {from, to}) fits_set_tscale(file, column, 1, 0, &status);
   fits_read_descriptll(from, column, row, &length, &offset, &status);
   std::vector<unsigned char> bytes(status == 0 ? length : 0);
   fits_read_col_byt(from, column, row, 1, length, 0, bytes.data(), nullptr, &status);

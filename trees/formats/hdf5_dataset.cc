@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <cstring>
 #include <filesystem>
 
 #include "trees/tables/units.h"
@@ -10,9 +11,9 @@
 namespace epocharray::trees::hdf5 {
 namespace {
 
-constexpr std::size_t kChunkSlots = 10'007;
-constexpr std::size_t kMinChunkCacheBytes = 1 << 20;
-constexpr std::size_t kMaxChunkCacheBytes = 64 << 20;
+/// Chunks below the first are left to the library's cache.
+constexpr std::uint64_t kLeastWindowBytes = 64 << 10, kMostWindowBytes = 64 << 20;
+constexpr std::uint64_t kMostBytesInWindows = 256 << 20;
 
 std::vector<hsize_t> shape_of(hid_t dataset) {
   const Handle space(H5Dget_space(dataset));
@@ -50,17 +51,18 @@ std::vector<std::string> files_of(hid_t dataset, const std::string& origin) {
   return files;
 }
 
-/// A chunk that does not fit in the cache is inflated again for every read that touches it. So the
-/// cache gets room for the chunks that lie side by side in a row.
-std::size_t chunk_cache_bytes(hid_t dataset, hid_t creation) {
-  std::vector<hsize_t> shape = shape_of(dataset), chunk(shape.size());
-  if (H5Pget_chunk(creation, static_cast<int>(chunk.size()), chunk.data()) < 1) return 0;
-  auto bytes = static_cast<double>(H5Tget_size(*Handle(H5Dget_type(dataset))) * chunk[0]);
-  for (std::size_t axis = 1; axis < shape.size(); ++axis) {
-    bytes *= static_cast<double>((shape[axis] + chunk[axis] - 1) / chunk[axis] * chunk[axis]);
+/// The rows of a compressed chunk, or 0. For a virtual dataset, those of its first source's.
+std::uint64_t compressed_chunk_rows(hid_t dataset, const std::vector<std::string>& files) {
+  const Handle creation(H5Dget_create_plist(dataset));
+  if (files.size() > 1) {
+    const std::string name = name_from(std::bind_front(H5Pget_virtual_dsetname, *creation, 0));
+    const Handle file = open_for_reading(files[1]);
+    const hid_t source = H5Dopen2(*file, name.c_str(), H5P_DEFAULT);
+    return source < 0 ? 0 : compressed_chunk_rows(*Handle(source), {});
   }
-  return static_cast<std::size_t>(
-      std::clamp<double>(bytes, kMinChunkCacheBytes, kMaxChunkCacheBytes));
+  std::array<hsize_t, H5S_MAX_RANK> chunk{};
+  if (H5Pget_nfilters(*creation) > 0) H5Pget_chunk(*creation, chunk.size(), chunk.data());
+  return chunk[0];
 }
 
 /// Throws if the dataset has a filter that the library lacks. Its own message would not name it.
@@ -79,18 +81,6 @@ void check_filters(hid_t dataset, const std::string& origin) {
   }
 }
 
-Handle open_dataset(hid_t file, const std::string& name, const std::string& origin) {
-  const Handle access(H5Pcreate(H5P_DATASET_ACCESS));
-  {
-    const Handle dataset(H5Dopen2(file, name.c_str(), H5P_DEFAULT), origin);
-    const Handle creation(H5Dget_create_plist(*dataset), origin);
-    if (const std::size_t bytes = chunk_cache_bytes(*dataset, *creation)) {
-      H5Pset_chunk_cache(*access, kChunkSlots, bytes, H5D_CHUNK_CACHE_W0_DEFAULT);
-    }
-  }
-  return Handle(H5Dopen2(file, name.c_str(), *access), origin);
-}
-
 void read_unit_and_null(hid_t dataset, Column& column) {
   for (const char* name : {"unit", "units", "Unit", "Units", "UNIT", "UNITS"}) {
     if (column.unit.empty()) column.unit = tidy_unit(text_attribute(dataset, ".", name));
@@ -103,9 +93,9 @@ void read_unit_and_null(hid_t dataset, Column& column) {
 
 }  // namespace
 
-Dataset::Dataset(hid_t file, const std::string& path, const std::string& name)
+Dataset::Dataset(hid_t file, const std::string& path, const std::string& name, int threads)
     : origin_(path + ":" + name),
-      dataset_(open_dataset(file, name, origin_)),
+      dataset_(H5Dopen2(file, name.c_str(), H5P_DEFAULT), origin_),
       files_(files_of(*dataset_, origin_)),
       shape_(shape_of(*dataset_)) {
   if (shape_.empty()) return;
@@ -118,6 +108,15 @@ Dataset::Dataset(hid_t file, const std::string& path, const std::string& name)
   } else if (H5Tget_class(*type) == H5T_COMPOUND && shape_.size() == 1) {
     describe_members(*type);
   }
+  if (!columns_.empty()) plan_windows(threads);
+}
+
+void Dataset::plan_windows(int threads) {
+  const std::uint64_t bytes = row_bytes(columns_);
+  window_rows_ = std::min(compressed_chunk_rows(*dataset_, files_), kMostWindowBytes / bytes);
+  if (window_rows_ * bytes < kLeastWindowBytes) return;
+  windows_ = std::make_unique<Recent<std::vector<std::byte>>>(
+      std::min<std::uint64_t>(threads, kMostBytesInWindows / (window_rows_ * bytes)));
 }
 
 void Dataset::describe_members(hid_t compound) {
@@ -141,6 +140,24 @@ void Dataset::describe_members(hid_t compound) {
 }
 
 void Dataset::read(std::uint64_t first_row, std::span<std::byte> into) const {
+  if (!windows_) return read_from_file(first_row, into);
+  for (const std::uint64_t bytes = row_bytes(columns_); !into.empty();) {
+    const std::uint64_t index = first_row / window_rows_, start = index * window_rows_;
+    const auto window = windows_->get(index, [&] {
+      auto made =
+          std::make_shared<std::vector<std::byte>>(std::min(window_rows_, rows() - start) * bytes);
+      read_from_file(start, *made);
+      return made;
+    });
+    const std::uint64_t offset = (first_row - start) * bytes,
+                        count = std::min(into.size(), window->size() - offset);
+    std::memcpy(into.data(), &window->at(offset), count);
+    into = into.subspan(count);
+    first_row += count / bytes;
+  }
+}
+
+void Dataset::read_from_file(std::uint64_t first_row, std::span<std::byte> into) const {
   std::vector<hsize_t> start(shape_.size()), count = shape_;
   start[0] = first_row;
   count[0] = into.size() / row_bytes(columns_);

@@ -21,14 +21,14 @@ constexpr std::uint64_t kMaxDescriptionBytes = 16 << 20;
 class Hdf5Reader : public TableReader {
  public:
   Hdf5Reader(Handle file, const std::string& path, const std::string& part,
-             const Snapshot& snapshot)
-      : file_(std::move(file)), path_(path) {
+             const Snapshot& snapshot, int threads)
+      : file_(std::move(file)), path_(path), threads_(threads) {
     origin = part.empty() ? path : path + ":" + part;
     const Handle object = open_object(part);
     if (H5Iget_type(*object) == H5I_GROUP) {
       add_group(*object, part);
     } else {
-      add(Dataset(*file_, path, part), part, "");
+      add(Dataset(*file_, path, part, threads), part, "");
       if (columns.empty()) {
         throw UsageError(origin + ": it is a scalar, or its values have no fixed size");
       }
@@ -92,7 +92,7 @@ class Hdf5Reader : public TableReader {
         left_out.push_back(name);
         continue;
       }
-      Dataset dataset(*file_, path_, full_name);
+      Dataset dataset(*file_, path_, full_name, threads_);
       // That is how a plain array is exported, and how other programs store a table of records.
       const bool stands_alone = names.size() == 1 && !dataset.columns().empty() &&
                                 (name == "data" || !dataset.columns()[0].name.empty());
@@ -142,16 +142,18 @@ class Hdf5Reader : public TableReader {
 
   Handle file_;
   std::string path_;
+  int threads_;
   std::vector<Dataset> datasets_;
   double common_mass_ = 0;  // If above 0, it is the last column.
 };
 
-std::shared_ptr<const TableReader> open_one(const std::string& part, const std::string& path) {
+std::shared_ptr<const TableReader> open_one(const std::string& part, int threads,
+                                            const std::string& path) {
   const auto held = lock();
   Handle file = open_for_reading(path);
   const Snapshot snapshot(*file);
   if (snapshot.is_elsewhere(part)) return nullptr;
-  return std::make_shared<Hdf5Reader>(std::move(file), path, part, snapshot);
+  return std::make_shared<Hdf5Reader>(std::move(file), path, part, snapshot, threads);
 }
 
 /// "PartType1,PartType4" names several kinds, and no part names the usual ones.
@@ -201,7 +203,7 @@ std::shared_ptr<const TableReader> open_hdf5_alone(const Location& location, int
   std::vector<ParticleKind> kinds;
   std::vector<std::string> taken, others = snapshot.groups();
   for (const std::string& part : parts) {
-    auto table = concatenate(threads, paths, std::bind_front(open_one, part));
+    auto table = concatenate(threads, paths, std::bind_front(open_one, part, threads));
     snapshot.check_is_whole(part, *table);
     if (type_of(part) == SIZE_MAX) return table;
     // AREPO's tracers are a kind without places.

@@ -160,9 +160,9 @@ class Run {
     const double to_file = !is_comoving() ? 1
                                           : std::pow(setup_.physics.start_time / now().time,
                                                      1 + header.cosmology->velocity_exponent);
-    const BodyOutput output(job_, destination, input_, header, state_.plan.with_forces);
+    BodyOutput output(job_, destination, input_, header, state_.plan.with_forces);
     const auto sweep_with = [&](const Simulation::Probe& probe) {
-      return output.write(simulation_->tree(), [&](const Batch& batch, std::span<Body> bodies) {
+      return output.collect(simulation_->tree(), [&](const Batch& batch, std::span<Body> bodies) {
         for (auto body = bodies.begin(); const gravity::Measured& measured : probe(batch)) {
           for (int axis = 0; axis < 3; ++axis)
             body->velocity[axis] = static_cast<float>(measured.velocity[axis] * to_file);
@@ -172,6 +172,7 @@ class Run {
       });
     };
     simulation_->measure(sweep_with);
+    output.write();
   }
 
   std::string place_in_words(std::uint64_t step, double time) const {

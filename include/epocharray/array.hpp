@@ -27,6 +27,12 @@ struct ArrayInfo {
 /// What a prefetch prepares for.
 enum class Intent { read, write, overwrite };
 
+/// Records, and the rank of the worker that should own them.
+struct Home {
+  Range range;
+  int rank = 0;
+};
+
 /// An array whose record type is known only at run time. Ranges count records; checkouts and
 /// buffers hold their bytes. Most programs use Array<T>, below, which has the same calls.
 ///
@@ -101,6 +107,12 @@ class RawArray {
   /// block, as for a small read, so name all that you will read.
   void prefetch(std::span<const Range> ranges, Intent intent = Intent::read) const;
   void prefetch(Range range, Intent intent = Intent::read) const { prefetch({&range, 1}, intent); }
+  /// Before this worker writes new extents that others will read, says who should own them. A write
+  /// crosses the network anyway for its second copy, and this sends that copy to its reader. It is
+  /// only a hint. It lasts until the sync, is for extents that nobody has written or prepared to
+  /// write, and gives way if that worker owns more than its share. It also does what a prefetch for
+  /// an overwrite does.
+  void place(std::span<const Home> homes) const;
   /// Whether a read of `record` would return without waiting.
   bool cached(std::uint64_t record) const;
 

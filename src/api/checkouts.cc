@@ -195,6 +195,12 @@ void RawArray::prefetch(std::span<const Range> ranges, Intent intent) const {
   });
 }
 
+void RawArray::place(std::span<const Home> homes) const {
+  const ArrayState& array = for_access(state_);
+  array.client->runtime().in_attempt<void>(
+      Use::writes, [&](Attempt& attempt) { return attempt.access().place(array.id, homes); });
+}
+
 bool RawArray::cached(uint64_t record) const {
   const ArrayState& array = existing(state_);
   if (record >= array.info.size) return false;

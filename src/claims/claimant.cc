@@ -37,7 +37,7 @@ std::string Claimant::Book::pack() const {
     unreported.add(drawn(), kSelf);
     unreported.pack(packer);
   }
-  packer.number(proposal.packed()).set(loan);
+  packer.number(proposal.packed()).number(raw(preferred_owner)).set(loan);
   return packer.number(loan_span.begin).number(loan_span.end).finish();
 }
 
@@ -50,6 +50,7 @@ Claimant::Book Claimant::Book::unpack(std::string_view bytes) {
   }
   book.bytes = ClaimMap::unpack(packed);
   book.proposal = Placement::unpack(packed.number());
+  book.preferred_owner = static_cast<WorkerId>(packed.number());
   book.loan = packed.set();
   book.loan_span = {packed.number(), packed.number()};
   return book;
@@ -74,6 +75,17 @@ Placement Claimant::placement_of(ExtentId extent) const {
 bool Claimant::is_delegated(ExtentId extent) const {
   const Book* book = books_.peek(extent);
   return book != nullptr && book->delegated;
+}
+
+bool Claimant::has_preferred_owner(ExtentId extent) const {
+  const Book* book = books_.peek(extent);
+  return book != nullptr && book->preferred_owner != WorkerId::none;
+}
+
+Task<> Claimant::prefer_owner(ExtentId extent, WorkerId owner) {
+  if (layout_.at(extent)) co_return;
+  const OpenBook book = co_await books_.open(extent);
+  if (!book->asked && !book->locked) book->preferred_owner = owner;
 }
 
 Task<std::optional<Refusal>> Claimant::claim(std::span<const Claim> claims, uint32_t used_bytes) {
@@ -271,7 +283,9 @@ Task<> Claimant::answer_recall(Incoming call) {
 wire::Wish Claimant::wish_for(ExtentId extent, const Book& book) {
   wire::Wish wish;
   wish.set_extent(raw(extent));
-  if (!layout_.at(extent) && !book.proposal) wish.set_proposal(placer_.choose().packed());
+  if (!layout_.at(extent) && !book.proposal) {
+    wish.set_proposal(placer_.choose(book.preferred_owner).packed());
+  }
   return wish;
 }
 

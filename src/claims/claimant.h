@@ -50,6 +50,7 @@ class Claimant {
     /// claim may overtake the recall's reply, and so has to say it again.
     Interval loan_span;
     Placement proposal;  // The one that was accepted, if nobody owns the extent.
+    WorkerId preferred_owner = WorkerId::none;
     bool delegated = false;
     bool asked = false;  // The arbiter has answered before, so asking for the delegation is futile.
     bool has_claimed = false;  // So `proposal` can no longer change.
@@ -77,6 +78,8 @@ class Claimant {
   bool try_claim(ExtentId extent, Interval bytes, uint32_t used_bytes);
   /// Asks for those delegations that are free, with one request to each arbiter.
   Task<> ask_for_delegations(std::vector<ExtentId> extents);
+  /// Has an effect only if this worker goes on to propose the extent's placement.
+  Task<> prefer_owner(ExtentId extent, WorkerId owner);
   Task<> answer_recall(Incoming call);
   /// See ExtentTable::close.
   Task<> close() { return books_.close(); }
@@ -86,12 +89,13 @@ class Claimant {
   /// A batch was granted bytes in an extent that nobody owns yet, and that will lie there.
   Task<> note_placement(ExtentId extent, Placement placement);
 
-  /// Keeps the extent's book in memory, for the two calls below.
+  /// Keeps the extent's book in memory, for the three calls below.
   Task<OpenBook> open(ExtentId extent) { return books_.open(extent); }
   /// Of an extent in which this worker has claimed something, and whose book is open.
   Placement placement_of(ExtentId extent) const;
   /// If so, nobody else has claimed anything in it. False if its book is not open.
   bool is_delegated(ExtentId extent) const;
+  bool has_preferred_owner(ExtentId extent) const;
 
  private:
   Task<> ask_for_delegations(std::span<const Claim> claims);

@@ -97,4 +97,15 @@ std::vector<WorkerId> Roster::partners(WorkerId id) const {
   return partners;
 }
 
+std::vector<bool> Roster::partner_machines(int machine) const {
+  std::vector<bool> is_partner(machines());
+  for (const Member& owner : members_) {
+    for (const WorkerId backup : partners(owner.id)) {
+      if (owner.machine == machine) is_partner[member(backup).machine] = true;
+      if (member(backup).machine == machine) is_partner[owner.machine] = true;
+    }
+  }
+  return is_partner;
+}
+
 }  // namespace epocharray

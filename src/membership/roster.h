@@ -61,6 +61,8 @@ class Roster {
 
   /// Where an owner's backups go: at most 32 workers, all on other machines.
   std::vector<WorkerId> partners(WorkerId id) const;
+  /// For each machine, whether a worker there and one on this machine are partners, either way.
+  std::vector<bool> partner_machines(int machine) const;
 
  private:
   std::vector<wire::Seat> seats_;

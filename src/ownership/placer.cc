@@ -16,19 +16,38 @@ Placer::Placer(Loop& loop, const Layout& layout, WorkerId self, Limits limits)
 
 bool Placer::is_within_share(int64_t extents) const {
   const double share = static_cast<double>(limits_.declared_extents()) / layout_.roster().size();
-  return static_cast<double>(extents) < share * kShareSlack + kExtraExtents &&
-         !limits_.disk_is_filling();
+  return static_cast<double>(extents) < share * kShareSlack + kExtraExtents;
 }
 
-Placement Placer::choose() {
-  const bool has_room = is_within_share(layout_.owned(self_) + chosen_.owned(self_));
+bool Placer::has_room_for(int64_t extents) const {
+  return is_within_share(extents) && !limits_.disk_is_filling();
+}
+
+Placement Placer::choose(WorkerId preferred) {
+  if (preferred != WorkerId::none && preferred != self_ &&
+      is_within_share(layout_.owned(preferred) + chosen_.owned(preferred))) {
+    if (!may_back_up(preferred)) return place_at(preferred);
+    chosen_.move({}, {preferred, self_});
+    return {preferred, self_};
+  }
+  const bool has_room = has_room_for(layout_.owned(self_) + chosen_.owned(self_));
   return place_at(has_room ? self_ : lighter_of_two());
+}
+
+/// The copy that stays with the writer costs no transfer. But it is kept only if the two machines
+/// share data anyway, or the loss of both at once would lose data more often than it does now.
+bool Placer::may_back_up(WorkerId owner) {
+  if (layout_.copies() == 1 || limits_.disk_is_filling()) return false;
+  const Roster& roster = layout_.roster();
+  if (partner_machines_.empty())
+    partner_machines_ = roster.partner_machines(roster.member(self_).machine);
+  return partner_machines_[roster.member(owner).machine];
 }
 
 /// What this worker owns may be going to others in this very epoch, as when all pass their parts
 /// on. It can't know, so the old and the new are each held to the share, and not their sum.
 bool Placer::may_take_over() const {
-  return is_within_share(std::max(layout_.owned(self_), chosen_.owned(self_)));
+  return has_room_for(std::max(layout_.owned(self_), chosen_.owned(self_)));
 }
 
 Placement Placer::place_at(WorkerId owner) {

@@ -20,7 +20,8 @@ class Placer {
   Placer(Loop& loop, const Layout& layout, WorkerId self, Limits limits);
 
   /// For a new extent: this worker as the owner if it has room, or else a lightly loaded one.
-  Placement choose();
+  /// A `preferred` owner comes before both, if it has room.
+  Placement choose(WorkerId preferred = WorkerId::none);
   /// For another worker's extent that this one rewrites.
   bool may_take_over() const;
   Placement take_over() { return place_at(self_); }
@@ -29,6 +30,8 @@ class Placer {
 
  private:
   bool is_within_share(int64_t extents) const;
+  bool has_room_for(int64_t extents) const;
+  bool may_back_up(WorkerId owner);
   Placement place_at(WorkerId owner);
   WorkerId lighter_of_two();
   WorkerId backup_for(WorkerId owner);
@@ -38,6 +41,7 @@ class Placer {
   const WorkerId self_;
   Limits limits_;
   Tally chosen_;
+  std::vector<bool> partner_machines_;  // Of this worker's machine. Filled when first needed.
 };
 
 }  // namespace epocharray

@@ -43,10 +43,11 @@ class Access {
 
   /// Claims the range as a whole, so that checkouts within it can't be refused.
   Task<> claim(ArrayId array, Range range);
-  /// These two are as in RawArray.
+  /// These three are as in RawArray.
   Task<> discard(ArrayId array, Range range);
   /// True if it has asked for only a part of a block.
   bool prefetch(ArrayId array, std::span<const Range> ranges, Intent intent);
+  Task<> place(ArrayId array, std::span<const Home> homes);
 
   /// Whether the program has tried to write or discard any of the array in this epoch.
   bool has_written(ArrayId array) const { return written_arrays_.contains(array); }

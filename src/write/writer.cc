@@ -152,6 +152,7 @@ bool Writer::is_rewritten(const ExtentWrites& writes) const { return writes.whol
 /// Whether this worker could still make itself the owner, were it to rewrite the whole extent.
 bool Writer::may_move(ExtentId extent, const ExtentWrites& writes) const {
   return !writes.target && claimant_.is_delegated(extent) &&
+         !claimant_.has_preferred_owner(extent) &&
          claimant_.placement_of(extent).owner != peers_.self() && placer_.may_take_over();
 }
 

@@ -44,6 +44,7 @@ void Directory::put(Phase& phase, std::uint64_t run, std::span<const Piece> row)
   // Each stripe's first run, negated so that one maximum serves, and the run after its last.
   std::vector<std::int64_t> bounds(2 * runs_of_.size(), -static_cast<std::int64_t>(shape_.runs));
   for (const Piece& piece : row) {
+    if (piece.bucket == Piece::kGap) continue;
     records += piece.records;
     const std::size_t stripe = piece.bucket / stripe_buckets_;
     bounds[2 * stripe] = -static_cast<std::int64_t>(run);

@@ -17,6 +17,9 @@ class Directory {
  public:
   /// An empty one ends its row.
   struct Piece {
+    /// In place of a bucket: these records of the run's part of the array are not used.
+    static constexpr std::uint32_t kGap = UINT32_MAX;
+
     std::uint32_t bucket;
     std::uint32_t records;
   };
@@ -73,7 +76,7 @@ void Directory::for_each_piece(Range runs, const auto& visit) const {
     std::uint64_t start = run * shape_.run_stride;
     for (const Piece& piece : row) {
       if (piece.records == 0) break;
-      visit(piece.bucket, Range{start, start + piece.records});
+      if (piece.bucket != Piece::kGap) visit(piece.bucket, Range{start, start + piece.records});
       start += piece.records;
     }
   }

@@ -28,7 +28,6 @@ constexpr std::uint64_t kIndexEntriesPerRead = 1 << 15;
 constexpr std::uint64_t kMaxBucketsPerIndexBucket = 16;
 /// A run whose buckets lie further apart than this is sorted by comparing, and not by counting.
 constexpr std::uint32_t kMaxCountedBuckets = 1 << 16;
-constexpr std::uint64_t kExtentBlocks = 32;
 constexpr std::size_t kCopyAhead = 16;
 
 /// A record of an index: a piece that says where it starts, and so needs no row around it.
@@ -38,16 +37,21 @@ struct IndexEntry {
   std::uint32_t records;
 };
 
-std::uint64_t round_up_to_blocks(const Job& job, std::uint64_t records,
-                                 std::uint64_t record_bytes) {
+/// A lane's part of a delivered run is followed by a gap, up to the next extent.
+std::uint64_t most_gaps(const Runs::Shape& shape) {
+  return shape.readers > 0 ? shape.turns.lanes : 0;
+}
+
+std::uint64_t run_stride_for(const Job& job, const Runs::Shape& shape, std::uint64_t record_bytes) {
   const std::uint64_t block = std::max<std::uint64_t>(1, job.block_bytes() / record_bytes);
-  return ceil_div(records, block) * block;
+  const std::uint64_t unit = shape.readers > 0 ? kExtentBlocks * block : block;
+  return (ceil_div(shape.run_records, unit) + most_gaps(shape)) * unit;
 }
 
 std::string directory_name(const std::string& name) { return name + ".directory"; }
 
 Directory::Shape directory_shape(const Runs::Shape& shape, std::uint64_t run_stride) {
-  return {shape.runs, run_stride, shape.run_pieces, shape.buckets};
+  return {shape.runs, run_stride, shape.run_pieces + most_gaps(shape), shape.buckets};
 }
 
 /// Makes both, and returns that of the records.
@@ -112,13 +116,22 @@ Row sort_by_comparing(const RunInMemory& run, const Grouping& turns) {
 }  // namespace
 
 Runs::Runs(Job& job, const std::string& name, const ArrayInfo& like, const Shape& shape)
-    : shape_(shape),
-      run_stride_(round_up_to_blocks(job, shape.run_records, like.record_bytes)),
+    : job_(&job),
+      shape_(shape),
+      run_stride_(run_stride_for(job, shape, like.record_bytes)),
       records_(create_arrays(job, name, like, shape, run_stride_)),
       directory_(job, directory_name(name), directory_shape(shape, run_stride_)),
-      cache_blocks_(job.pinnable_bytes() / job.block_bytes() / job.threads()) {}
+      cache_blocks_(job.pinnable_bytes() / job.block_bytes() / job.threads()) {
+  if (shape.readers > 0) readers_.emplace(job, name + ".readers", shape.turns, shape.readers);
+}
+
+std::function<int(std::uint64_t)> Runs::homes() const {
+  if (!readers_) return nullptr;
+  return std::bind_front(&Readers::of_group, *readers_);
+}
 
 void Runs::expect(std::uint64_t run, std::uint64_t records) const {
+  if (readers_) return;  // Their places are not known yet.
   records_.prefetch({run * run_stride_, run * run_stride_ + records}, Intent::overwrite);
 }
 
@@ -130,18 +143,56 @@ void Runs::write(Phase& phase, std::uint64_t run, const RunInMemory& contents) c
 bool Runs::try_write(Phase& phase, std::uint64_t run, const RunInMemory& contents) const {
   if (contents.buckets.empty()) return true;
   const auto [least, most] = std::ranges::minmax(contents.buckets);
+  const Grouping turns = readers_ ? Grouping{} : shape_.turns;
   const Row row = most - least < kMaxCountedBuckets
-                      ? sort_by_counting(contents, shape_.turns, {least, most + std::uint64_t{1}})
-                      : sort_by_comparing(contents, shape_.turns);
+                      ? sort_by_counting(contents, turns, {least, most + std::uint64_t{1}})
+                      : sort_by_comparing(contents, turns);
   if (contents.buckets.size() > shape_.run_records || row.size() > shape_.run_pieces) return false;
 
-  expect(run, contents.buckets.size());
-  write_in_order(run * run_stride_, contents.records, contents.workspace);
-  directory_.put(phase, run, row);
+  if (readers_) {
+    deliver(phase, run, contents, row);
+  } else {
+    expect(run, contents.buckets.size());
+    write_in_order(run * run_stride_, contents.records, contents.workspace);
+    directory_.put(phase, run, row);
+  }
   return true;
 }
 
-/// The last block is filled up with zeros, since whole blocks need no merging.
+void Runs::deliver(Phase& phase, std::uint64_t run, const RunInMemory& contents,
+                   std::span<const Directory::Piece> pieces) const {
+  const auto lane_of = [&](const Directory::Piece& piece) {
+    return shape_.turns.group_of(piece.bucket) / shape_.turns.turns;
+  };
+  const std::uint64_t extent = records_.records_per_extent();
+  Row row;
+  std::vector<Home> homes;
+  std::vector<std::span<const std::uint32_t>> orders;
+  std::uint64_t place = run * run_stride_, done = 0;
+  for (std::size_t i = 0; i < pieces.size();) {
+    const std::uint64_t lane = lane_of(pieces[i]);
+    std::uint64_t count = 0;
+    for (; i < pieces.size() && lane_of(pieces[i]) == lane; ++i) {
+      count += row.emplace_back(pieces[i]).records;
+    }
+    // After an abort there is no reader, and the next call throws.
+    homes.push_back({{place, place + count}, std::max(0, readers_->of_lane(lane, job_->rank()))});
+    orders.push_back(contents.workspace.subspan(std::exchange(done, done + count), count));
+    const std::uint64_t gap = ceil_div(count, extent) * extent - count;
+    if (gap > 0) row.push_back({Directory::Piece::kGap, std::uint32_t(gap)});
+    place += count + gap;
+  }
+  records_.place(homes);
+  // If all writers began with the first lane, they would all wait for the same machine.
+  for (std::size_t step = 0; step < homes.size(); ++step) {
+    const std::size_t i = (mix(run) % homes.size() + step) % homes.size();
+    write_in_order(homes[i].range.begin, contents.records, orders[i]);
+  }
+  directory_.put(phase, run, row);
+}
+
+/// The last block is filled up, since whole blocks need no merging. Copies of its last record
+/// compress with the others, which zeros would not.
 void Runs::write_in_order(std::uint64_t first, std::span<const std::byte> records,
                           std::span<const std::uint32_t> order) const {
   const std::size_t bytes = records_.info().record_bytes;
@@ -158,7 +209,7 @@ void Runs::write_in_order(std::uint64_t first, std::span<const std::byte> record
         __builtin_prefetch(&records[order[std::min(i + kCopyAhead, order.size() - 1)] * bytes]);
         std::memcpy(to, &records[order[i] * bytes], bytes);
       }
-      std::fill(to, block.end(), std::byte{0});
+      for (; to != block.end(); to += bytes) std::memcpy(to, to - bytes, bytes);
     }
   }
 }
@@ -319,6 +370,7 @@ void Runs::discard_read(Phase& phase, int index, const PhaseOf& phase_of) const 
 void Runs::drop() const {
   records_.drop();
   directory_.drop();
+  if (readers_) readers_->drop();
   if (index_) index_->drop();
 }
 

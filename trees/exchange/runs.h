@@ -3,10 +3,14 @@
 // A writer groups its records by bucket and stores them as one *run*, on its own disk and in whole
 // blocks. A bucket's reader then pulls its *piece* of each run. So no two workers write near each
 // other, and nobody needs to know the buckets' sizes in advance.
+//
+// Long runs can instead be *delivered*: each lane's part of a run is stored on that lane's machine.
+// The transfer that makes the second copy is then also the exchange.
 #pragma once
 
 #include "trees/exchange/directory.h"
 #include "trees/exchange/grouping.h"
+#include "trees/exchange/readers.h"
 #include "trees/exchange/run_buffer.h"
 #include "trees/passes/offsets.h"
 
@@ -23,12 +27,18 @@ class Runs {
     std::uint64_t buckets;
     /// Within a run, the buckets lie in the order of these turns, and ascend within each.
     Grouping turns = {};
+    /// If not 0, the runs are delivered to the lanes of `turns`, which have so many workers
+    /// together. The buckets then simply ascend.
+    std::uint64_t readers = 0;
   };
 
   /// Collective. Makes the arrays, for records like those of `like`.
   Runs(Job& job, const std::string& name, const ArrayInfo& like, const Shape& shape);
 
   const RawArray& records() const { return records_; }
+
+  /// The `home` of a Pass whose items read the groups of the shape's `turns`. Null if any will do.
+  std::function<int(std::uint64_t group)> homes() const;
 
   /// Starts the round trips that `write` will need for a run of that many records.
   void expect(std::uint64_t run, std::uint64_t records) const;
@@ -67,6 +77,8 @@ class Runs {
   void drop() const;
 
  private:
+  void deliver(Phase& phase, std::uint64_t run, const RunInMemory& contents,
+               std::span<const Directory::Piece> pieces) const;
   void write_in_order(std::uint64_t first, std::span<const std::byte> records,
                       std::span<const std::uint32_t> order) const;
   Runs write_index(Job& job, std::uint64_t thread_bytes) const;
@@ -74,10 +86,12 @@ class Runs {
   void for_each_indexed_piece(std::uint64_t index_bucket, const auto& visit) const;
   std::vector<Range> locate(Range buckets) const;
 
+  const Job* job_;
   Shape shape_;
   std::uint64_t run_stride_;  // In records: room for the longest run, in whole blocks.
   RawArray records_;          // Sparse, since each run starts at a multiple of the stride.
   Directory directory_;
+  std::optional<Readers> readers_;  // If the runs are delivered.
   std::shared_ptr<const Runs>
       index_;  // If there is one. Each of its buckets serves a few of these.
   std::uint64_t buckets_per_index_bucket_ = 1;

@@ -5,6 +5,9 @@
 
 namespace epocharray::trees {
 
+/// The blocks of an extent, for sizing an array that does not exist yet.
+inline constexpr std::uint64_t kExtentBlocks = 32;
+
 /// Collective. An array of zeros, in place of any that an earlier job left under that name. Between
 /// phases it takes no sync, and is saved with the next.
 RawArray fresh_array(Job& job, const ArrayInfo& info);

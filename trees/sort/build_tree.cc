@@ -35,6 +35,7 @@ class GroupBuilder {
     };
     return writer_.run({.name = "build " + tree_.name,
                         .schedule = schedule,
+                        .home = runs_.homes(),
                         .ahead = [&](std::uint64_t group) { runs_.prefetch(parts_of(group)[0]); },
                         .gather = [&](std::uint64_t group) { collect(parts_of(group)[0]); },
                         .body = [&](Phase& phase, std::uint64_t group) { build(phase, group); },

@@ -85,8 +85,10 @@ class Load {
         even_run_records(layout.points, layout.threads() * count_phases(), plan.most_run_points,
                          job.block_bytes() / sizeof(Point));
     const std::uint64_t runs = ceil_div(layout.points, points);
-    if (plan.districts) return shape_by_district(*plan.districts, runs, points);
-    return {runs, points, layout.buckets, layout.buckets, plan.groups};
+    Runs::Shape shape{runs, points, layout.buckets, layout.buckets, plan.groups};
+    if (plan.districts) shape = shape_by_district(*plan.districts, runs, points);
+    if (plan.is_delivered) shape.readers = layout.workers;
+    return shape;
   }
 
   Runs write_runs(const Buckets& buckets) const {

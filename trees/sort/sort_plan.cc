@@ -22,6 +22,9 @@ constexpr double kLeastPieceBlocks = 0.2;
 constexpr std::uint64_t kCrowdWorkers = 256;
 constexpr double kLeastPieceBlocksInCrowd = 0.8;
 
+/// A lane's part of a delivered run ends with half a block of padding, and starts an extent.
+constexpr double kLeastDeliveredBlocks = 6;
+
 /// Other passes take half of the cache. A first sort reads nothing twice, so it can have nearly
 /// all: the rest is for the blocks on their way in and out.
 std::uint64_t memory_for_thread(const Layout& layout, std::uint64_t block_points) {
@@ -63,8 +66,13 @@ SortPlan::SortPlan(const Layout& layout, std::uint64_t block_points)
   const double run_blocks = run_points / block_points;
   groups = choose_groups(layout, thread_bytes, run_blocks / layout.buckets);
 
-  const double least =
-      layout.workers > kCrowdWorkers ? kLeastPieceBlocksInCrowd : kLeastPieceBlocks;
+  const auto can_deliver = [&](const Grouping& to) {
+    return to.lanes > 1 && run_blocks / to.lanes >= kLeastDeliveredBlocks &&
+           !getenv("EA_NODELIVER");
+  };
+  is_delivered = can_deliver(groups);
+  const bool is_crowd = layout.workers > kCrowdWorkers && !is_delivered;
+  const double least = is_crowd ? kLeastPieceBlocksInCrowd : kLeastPieceBlocks;
   const Grouping first_level =
       layout.districts > 1 ? Grouping{layout.buckets, layout.districts / layout.district_turns,
                                       layout.district_turns}
@@ -72,6 +80,7 @@ SortPlan::SortPlan(const Layout& layout, std::uint64_t block_points)
   if (run_blocks / groups.count() < least && 2 * first_level.count() < groups.count()) {
     groups = single_buckets(layout);
     districts = first_level;
+    is_delivered = can_deliver(first_level);
   }
 }
 

@@ -23,6 +23,8 @@ struct SortPlan {
   Grouping groups;
   /// Of the first level, if there are two.
   std::optional<Grouping> districts;
+  /// Whether the load's runs are stored on the machines that will read them (exchange/runs.h).
+  bool is_delivered = false;
 };
 
 }  // namespace epocharray::trees

@@ -412,6 +412,11 @@ Task<> Client::prefetch(ArrayId array, Range range, Intent intent) {
   co_await in_attempt<void>(call);
 }
 
+Task<> Client::place(ArrayId array, Home home) {
+  const auto call = [&](Attempt& attempt) { return attempt.access().place(array, {&home, 1}); };
+  co_await in_attempt<void>(call);
+}
+
 // ---- Accumulating
 
 Task<bool> Client::accumulate(ArrayId array, Reduce how) {

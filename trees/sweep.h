@@ -24,8 +24,6 @@ struct Batch {
   std::span<const std::uint64_t> indices = {};
   /// Such a batch that this thread will be given soon, if there is one.
   const Batch* upcoming_scattered = nullptr;
-  /// All the points that this thread expects: the rest of this item, and the next.
-  std::array<Range, 2> later{};
 
   /// Where the points of a sweep's batch lie in the tree.
   Range range() const { return {first, first + nodes[0].points.size()}; }

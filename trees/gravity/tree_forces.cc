@@ -2,8 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "trees/stored/halo.h"
-
 namespace epocharray::trees::gravity {
 namespace {
 
@@ -14,29 +12,20 @@ constexpr double kMostCacheShareOfOne = 0.125;
 
 Targets targets_of(const Batch& batch) { return {batch.points, batch.indices, batch.nodes}; }
 constexpr double kMostCacheShareOfSeveral = 0.5;
-/// Sources are mostly opened for targets that are within so many of their radii of their boxes.
-constexpr double kHaloReach = 1.0;
 
 }  // namespace
 
 struct TreeForces::PerThread {
-  PerThread(const Tree& tree, const Settings& settings, std::span<std::byte> memory,
-            std::uint64_t cache_bytes)
-      : halo(tree, kHaloReach, cache_bytes),
-        reader(tree),
-        solver(reader, settings, instruction_sets().back(), memory) {}
+  PerThread(const Tree& tree, const Settings& settings, std::span<std::byte> memory)
+      : reader(tree), solver(reader, settings, instruction_sets().back(), memory) {}
 
-  HaloPrefetcher halo;
   StoredTreeReader reader;
   Solver solver;
   std::vector<Force> forces;
 };
 
 TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
-    : tree_(tree),
-      settings_(settings),
-      cache_bytes_(job.pinnable_bytes() / job.threads()),
-      threads_(job.threads()) {
+    : tree_(tree), settings_(settings), threads_(job.threads()) {
   validate(settings, tree.space);
   const double most_share = job.threads() == 1 ? kMostCacheShareOfOne : kMostCacheShareOfSeveral;
   if (job.threads() * Solver::memory_bytes() <= most_share * job.pinnable_bytes()) {
@@ -53,11 +42,10 @@ std::span<const Force> TreeForces::of(const Batch& batch) {
   if (!mine) {
     const auto memory =
         scratch_ ? scratch_->get<std::byte>(Solver::memory_bytes()) : std::span<std::byte>();
-    mine = std::make_unique<PerThread>(tree_, settings_, memory, cache_bytes_);
+    mine = std::make_unique<PerThread>(tree_, settings_, memory);
   }
   const absl::Cleanup release = [&] { mine->reader.release(); };
   mine->forces.resize(batch.points.size());
-  mine->halo.advance(batch.later);
   for (const Range upcoming : batch.upcoming) mine->solver.expect(upcoming);
   if (const Batch* next = batch.upcoming_scattered)
     mine->solver.expect_scattered(targets_of(*next));

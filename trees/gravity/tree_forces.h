@@ -22,7 +22,6 @@ class TreeForces {
 
   const Tree& tree_;
   Settings settings_;
-  std::uint64_t cache_bytes_;             // For each thread.
   std::optional<ThreadScratch> scratch_;  // For the solvers, if the cache can spare it.
   std::vector<std::unique_ptr<PerThread>> threads_;
 };

@@ -117,12 +117,7 @@ void BatchPass::for_each_batch(Phase& phase, std::uint64_t item, const BatchBody
     nodes.assign(1, Node{});
     const Node root = Clipper{tree_, {first, end}, points, nodes}.clip(tree_.nodes.get(0));
     nodes[0] = root;
-    body({.phase = phase,
-          .first = first,
-          .points = points,
-          .nodes = nodes,
-          .upcoming = later,
-          .later = {Range{end, range.end}, next}});
+    body({phase, first, points, nodes, later});
   }
 }
 

@@ -284,7 +284,9 @@ wire::Wish Claimant::wish_for(ExtentId extent, const Book& book) {
   wire::Wish wish;
   wish.set_extent(raw(extent));
   if (!layout_.at(extent) && !book.proposal) {
-    wish.set_proposal(placer_.choose(book.preferred_owner).packed());
+    const Placement proposal = placer_.choose(book.preferred_owner);
+    if (proposal.owner == book.preferred_owner) context_.counters.add(Counter::extents_placed);
+    wish.set_proposal(proposal.packed());
   }
   return wish;
 }

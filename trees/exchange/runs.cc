@@ -63,13 +63,18 @@ RawArray create_arrays(Job& job, const std::string& name, const ArrayInfo& like,
   return records;
 }
 
-/// The whole blocks within the ranges, which may touch.
-std::vector<Range> whole_blocks(std::vector<Range> ranges, std::uint64_t block_records) {
+/// The whole blocks within the ranges, which may touch; and if asked, those at their edges.
+std::vector<Range> blocks_of(std::vector<Range> ranges, std::uint64_t block_records,
+                             bool with_edges) {
   std::ranges::sort(ranges, {}, &Range::begin);
   std::vector<Range> blocks;
   for (std::size_t i = 0; i < ranges.size();) {
     Range joined = ranges[i];
     while (++i < ranges.size() && ranges[i].begin == joined.end) joined.end = ranges[i].end;
+    if (with_edges) {
+      joined = {joined.begin / block_records * block_records,
+                ceil_div(joined.end, block_records) * block_records};
+    }
     for (std::uint64_t block = ceil_div(joined.begin, block_records);
          block < joined.end / block_records; ++block) {
       blocks.push_back({block * block_records, (block + 1) * block_records});
@@ -320,7 +325,9 @@ std::uint64_t Runs::size_of(std::uint64_t bucket) const {
 void Runs::prefetch(Range buckets) const {
   // With an index the pieces are small, and would gain less than a second reading of it costs.
   if (index_) return;
-  std::vector<Range> blocks = whole_blocks(locate(buckets), records_.records_per_block());
+  // Of a remote block that it shares with others, a reader fetches only its part, and so not here.
+  const bool is_near = readers_ || shape_.is_local;
+  std::vector<Range> blocks = blocks_of(locate(buckets), records_.records_per_block(), is_near);
   if (blocks.empty()) return;
   // If all readers began with the first run, they would all wait for the same holders.
   std::ranges::rotate(blocks, blocks.begin() + mix(buckets.begin) % blocks.size());

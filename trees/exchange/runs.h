@@ -30,6 +30,8 @@ class Runs {
     /// If not 0, the runs are delivered to the lanes of `turns`, which have so many workers
     /// together. The buckets then simply ascend.
     std::uint64_t readers = 0;
+    /// Whether most pieces are read on the machine that wrote them, as migrants are.
+    bool is_local = false;
   };
 
   /// Collective. Makes the arrays, for records like those of `like`.

@@ -23,6 +23,8 @@ constexpr std::uint32_t kSparseLeafPoints = 16;
 /// The boxes of nodes of this size leave few gaps between them, and overlap little.
 constexpr std::uint64_t kLandingPoints = 1 << 12;
 constexpr double kLandingSteps = 2;
+/// So far below the share at which migrants are given up that one step will not get there.
+constexpr double kSafeMigrantShare = 0.12;
 
 /// Kicks a batch's points, or those of them that are chosen. For one thread.
 class Kicker {
@@ -281,8 +283,12 @@ DiskBudget StepPasses::budget() const {
   }
   if (tree.migration) {
     rewrite.beside = {tree.migration->records()};
-    if (saved.step.next_dt)
-      rewrite.added_bytes += tree.migration->share() * Migration::kStoredBytes;
+    if (saved.step.next_dt) {
+      const Migration& last = *tree.migration;
+      rewrite.added_bytes += last.share() * Migration::kStoredBytes;
+      rewrite.is_guess =
+          last.share() * std::abs(*saved.step.next_dt) >= kSafeMigrantShare * std::abs(last.dt());
+    }
   }
   return {job, tree.layout, rewrite};
 }
@@ -336,11 +342,11 @@ PassResults StepPasses::move_into_set(const DiskBudget& budget) const {
 PassResults StepPasses::kick_in_place(double& migrant_share) const {
   Tree& tree = saved.old;
   const Array<PointState>& states = tree.points.states();
-  const DiskBudget budget(
-      job, tree.layout,
-      {.consumed = consumed_by(*this),
-       .beside = {tree.points.sources()},
-       .added_bytes = saved.step.filled_bytes + Migration::kUsualBytesPerPoint});
+  const DiskBudget budget(job, tree.layout,
+                          {.consumed = consumed_by(*this),
+                           .beside = {tree.points.sources()},
+                           .added_bytes = saved.step.filled_bytes + Migration::kUsualBytesPerPoint,
+                           .is_guess = saved.step.then == Then::rebuild});
   MigrationPass migration(
       job, tree, saved.step.then == Then::rebuild ? std::optional(saved.step.dt) : std::nullopt);
   BatchPass batches(job, tree, by_buckets(tree));

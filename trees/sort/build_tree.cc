@@ -26,7 +26,9 @@ class GroupBuilder {
 
   PassResults run() const {
     const DiskBudget budget(job_, tree_.layout,
-                            {.consumed = {runs_.records()}, .added_bytes = writer_.added_bytes()});
+                            {.consumed = {runs_.records()},
+                             .added_bytes = writer_.added_bytes(),
+                             .is_guess = writer_.added_bytes() > 0});
     const Schedule schedule = budget.schedule(plan_.groups.count());
     const auto release = [&](Phase& phase, int index) {
       runs_.discard_read(phase, index, [&](std::uint64_t bucket) {

@@ -16,8 +16,6 @@ constexpr double kGrowth = 1.05;
 /// When the input alone fills the budget, the pass must still get on.
 constexpr double kSmallestPhase = 0.05;
 constexpr double kSmallestLastPhase = 0.1;
-/// After the first, a pass may find that its points have too many migrants, and give those up.
-constexpr double kLeastPhases = 2;
 /// Points that take less for each worker are not worth the syncs that a budget costs. A worker's
 /// manifest and spare slots take as much.
 constexpr std::uint64_t kNegligibleBytes = 2 << 20;
@@ -25,7 +23,8 @@ constexpr std::uint64_t kNegligibleBytes = 2 << 20;
 }  // namespace
 
 DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
-    : lanes_(layout.lanes),
+    : least_phases_(rewrite.is_guess ? 2 : 1),
+      lanes_(layout.lanes),
       workers_(layout.workers),
       is_negligible_(layout.points * sizeof(Point) <
                      std::min(kNegligibleBytes, layout.thread_bytes / 2) * layout.workers) {
@@ -54,15 +53,20 @@ bool DiskBudget::is_possible() const {
 Schedule DiskBudget::schedule(std::uint64_t items) const {
   if (is_negligible_) return Schedule::even(items, lanes_, 1);
   // A phase has a whole number of items for each worker.
-  const auto longest = static_cast<double>(std::max<std::uint64_t>(1, ceil_div(items, workers_)));
+  const auto turns = static_cast<double>(std::max<std::uint64_t>(1, ceil_div(items, workers_)));
+  const double phases = std::max<double>(least_phases_, cut(turns, turns).size());
+  return {items, lanes_, cut(turns, std::ceil(turns / phases))};
+}
+
+std::vector<double> DiskBudget::cut(double turns, double most) const {
   std::vector<double> ends;
-  for (double done = 0; done < longest;) {
-    const double held = kept_ + input_ + (output_ - input_) * done / longest;
+  for (double done = 0; done < turns;) {
+    const double held = kept_ + input_ + (output_ - input_) * done / turns;
     const double share = std::max((kBudget - held) / output_, kSmallestPhase);
-    done += std::clamp(std::floor(longest * share), 1.0, std::ceil(longest / kLeastPhases));
-    ends.push_back(done / longest);
+    done += std::clamp(std::floor(turns * share), 1.0, most);
+    ends.push_back(done / turns);
   }
-  return {items, lanes_, ends};
+  return ends;
 }
 
 }  // namespace epocharray::trees

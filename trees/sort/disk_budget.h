@@ -18,6 +18,9 @@ class DiskBudget {
     std::vector<RawArray> kept = {};    ///< It writes these anew too, but they stay to its end.
     std::vector<RawArray> beside = {};  ///< These only stay.
     double added_bytes = 0;             ///< For each point.
+    /// Whether it may add far more than that. It then takes at least two phases, so that it can
+    /// give up what it adds after the first.
+    bool is_guess = false;
   };
 
   /// Collective: a small phase, unless the points are very few.
@@ -27,11 +30,15 @@ class DiskBudget {
   bool has_room_for_both() const;
   /// Whether a moderate number of phases keeps the pass within the budget.
   bool is_possible() const;
-  /// For a pass that discards its input as it goes: as few phases as will do, but at least two
+  /// For a pass that discards its input as it goes: as few phases as will do, and about equal
   /// unless the points are very few.
   Schedule schedule(std::uint64_t items) const;
 
  private:
+  /// The share that is done after each phase, if none has more than `most` of the `turns`.
+  std::vector<double> cut(double turns, double most) const;
+
+  double least_phases_;
   std::uint64_t lanes_;
   std::uint64_t workers_;
   bool is_negligible_;

@@ -67,8 +67,7 @@ SortPlan::SortPlan(const Layout& layout, std::uint64_t block_points)
   groups = choose_groups(layout, thread_bytes, run_blocks / layout.buckets);
 
   const auto can_deliver = [&](const Grouping& to) {
-    return to.lanes > 1 && run_blocks / to.lanes >= kLeastDeliveredBlocks &&
-           !getenv("EA_NODELIVER");
+    return to.lanes > 1 && run_blocks / to.lanes >= kLeastDeliveredBlocks;
   };
   is_delivered = can_deliver(groups);
   const bool is_crowd = layout.workers > kCrowdWorkers && !is_delivered;

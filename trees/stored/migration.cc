@@ -27,7 +27,8 @@ Migration::Migration(Job& job, const Tree& tree, double dt)
             {.runs = kRunsPerBucket * tree.buckets.count(),
              .run_records = run_records(tree),
              .run_pieces = std::min(kMaxDestinations, tree.buckets.count()),
-             .buckets = tree.buckets.count()}),
+             .buckets = tree.buckets.count(),
+             .is_local = true}),
       departures_(fresh_array<std::uint64_t>(job, tree.points.name() + ".departures",
                                              tree.buckets.count())) {}
 

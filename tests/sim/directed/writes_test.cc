@@ -83,6 +83,51 @@ TEST(Writes, ClaimsCrossTheRecallsOfLoans) {
   EXPECT_EQ(counts["aborts"], 0);
 }
 
+/// Each writes extents for the next rank. All also ask for the last extent, and write a part of it.
+Task<> write_for_others(Client& client) {
+  const Worker::Standing& standing = client.standing();
+  const auto rank = static_cast<uint64_t>(standing.rank);
+  const uint64_t last = whole_array(client).end - kExtentBytes;
+  const int next = (standing.rank + 1) % standing.size;
+  const Home contested{{last, last + kExtentBytes}, next};
+  co_await client.place(kArray, contested);
+  for (uint64_t begin = rank * kExtentBytes; begin < last; begin += standing.size * kExtentBytes) {
+    const Home home{{begin, begin + kExtentBytes}, next};
+    co_await client.place(kArray, home);
+    const bool granted = co_await client.put(kArray, home.range);
+    EXPECT_TRUE(granted);
+  }
+  const Range part{last + 10 * rank, last + 10 * rank + 10};
+  const bool granted = co_await client.put(kArray, part);
+  EXPECT_TRUE(granted);
+}
+
+Task<> create_for_others(Client& client) {
+  co_await create(client, (2 * client.standing().size + 1) * kExtentBytes);
+}
+
+TEST(Writes, ExtentsStayWhereTheirWriterPlacedThem) {
+  auto counts = with_many_seeds({2, 1, 1, 1}, [](const Scenario& scenario) {
+    return Script(scenario, {create_for_others, write_for_others, read_all}).finish();
+  });
+  EXPECT_EQ(counts["extents_moved"], 0);
+  EXPECT_GT(counts["extents_placed"], 0);
+}
+
+TEST(Writes, PlacedExtentsOutliveEitherHolder) {
+  for (const uint64_t epoch : {1, 2}) {
+    auto counts = with_many_seeds({2, 1, 1, 1}, [&](const Scenario& scenario) {
+      Script script(scenario, {create_for_others, write_for_others, read_all, rewrite, read_all});
+      script.run_to_epoch(epoch);
+      script.moments.at(Moment::drain, 0,
+                        [&](Machine& machine) { script.faults.destroy(machine); });
+      return script.finish();
+    });
+    EXPECT_GT(counts["aborts"], 0);
+    EXPECT_GT(counts["extents_placed"], 0);
+  }
+}
+
 Task<> fight_over_borders(Client& client) {
   for (uint64_t border = kExtentBytes; border < whole_array(client).end; border += kExtentBytes) {
     const Range contested{border - 10, border + 10};

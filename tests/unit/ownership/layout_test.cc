@@ -151,5 +151,45 @@ TEST_F(LayoutTest, AWorkerWhoseDiskIsFillingTakesNothing) {
   EXPECT_NE(placer.choose().owner, worker(1));
 }
 
+TEST_F(LayoutTest, AWriterKeepsTheBackupOfAnExtentThatItPlacesOnAnotherMachine) {
+  EXPECT_EQ(placer_of(1).choose(worker(5)), (Placement{worker(5), worker(1)}));
+  for (const auto [preferred, disk_is_filling] : {std::pair{2, false}, {5, true}}) {
+    const Placement placement = placer_of(1, disk_is_filling).choose(worker(preferred));
+    EXPECT_EQ(placement.owner, worker(preferred));
+    EXPECT_FALSE(roster_->same_machine(placement.owner, placement.backup));
+  }
+}
+
+TEST_F(LayoutTest, APreferredOwnerGetsOnlyAboutItsShare) {
+  Placer placer = placer_of(1);
+  uint64_t owned = kShare;
+  for (uint64_t extent = 0; extent < kShare; ++extent) {
+    owned += placer.choose(worker(5)).owner == worker(5) ? 1 : 0;
+  }
+  EXPECT_NEAR(owned, 1.25 * kShare, 5);
+}
+
+TEST(Placer, PlacingMakesNoMorePairsOfMachinesShareData) {
+  constexpr int kMachines = 200;
+  const Roster roster(running_record(notices_of(kMachines, 1)));
+  OwnershipMap map;
+  const Layout layout(map, roster, 2);
+  sim::World world(1);
+  Placer placer(world.new_loop(), layout, worker(1),
+                {[] { return 1'000'000; }, [] { return false; }});
+  const auto backs_up = [&](WorkerId owner, WorkerId backup) {
+    return std::ranges::count(roster.partners(owner), backup) > 0;
+  };
+  int kept = 0;
+  for (int number = 2; number <= kMachines; ++number) {
+    const auto [owner, backup] = placer.choose(worker(number));
+    EXPECT_EQ(owner, worker(number));
+    EXPECT_TRUE(backs_up(owner, backup) || backs_up(backup, owner));
+    kept += backup == worker(1) ? 1 : 0;
+  }
+  EXPECT_GT(kept, 0);
+  EXPECT_LT(kept, kMachines / 2);
+}
+
 }  // namespace
 }  // namespace epocharray

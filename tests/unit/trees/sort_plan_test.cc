@@ -31,6 +31,15 @@ TEST(SortPlan, GroupsGrowWithTheJobUntilItTakesTwoLevels) {
   EXPECT_EQ(large.groups.most_buckets(), 1);
 }
 
+TEST(SortPlan, WorkersThatActAsOneGetTheirRunsDeliveredAndNeedNoSecondLevel) {
+  Layout layout = small_workers(100);
+  layout.lanes = 100;
+  layout.threads_per_lane = 10;
+  const SortPlan plan(layout, kBlockPoints);
+  EXPECT_TRUE(plan.is_delivered);
+  EXPECT_FALSE(plan.districts);
+}
+
 TEST(SortPlan, LargeWorkersAndTinyInputsTakeOneLevel) {
   const Layout large{.points = 45'000'000'000,
                      .lanes = 400,
@@ -91,7 +100,8 @@ TEST(Layout, MachinesThatActAsOneHaveALaneEachAndTheSameBuckets) {
   EXPECT_EQ(layout.lanes, 100);
   EXPECT_EQ(layout.threads(), apart.threads());
   EXPECT_EQ(layout.buckets, apart.buckets);
-  EXPECT_TRUE(SortPlan(layout, kBlockPoints).districts);
+  EXPECT_TRUE(SortPlan(apart, kBlockPoints).districts);
+  EXPECT_TRUE(SortPlan(layout, kBlockPoints).is_delivered);
 }
 
 TEST(Grouping, HasEveryBucketInOneGroupAlsoIfThereAreMoreGroups) {

@@ -1,6 +1,7 @@
 #include "trees/knn/knn.h"
 
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <bit>
 
@@ -11,6 +12,22 @@ namespace {
 
 /// A batch's lists then take 2 MiB.
 constexpr std::uint64_t kNeighboursPerBatch = 1 << 17;
+/// About what one search takes for such a batch.
+constexpr std::uint64_t kSearchBytes = 10 << 20;
+/// What a worker needs beside its cache for each peer's connections, and for the directory of each
+/// worker that shares its machine.
+constexpr std::uint64_t kBytesPerPeer = 4 << 10;
+constexpr std::uint64_t kBytesPerNeighbour = 600 << 10;
+constexpr std::uint64_t kCacheOverSearches = 8;
+
+/// One search fits in what a worker may use beside its cache, except as far as a large job has used
+/// that up. The rest comes out of the cache, unless that is small.
+std::uint64_t bytes_to_reserve(const Job& job) {
+  const std::uint64_t used_up =
+      kBytesPerPeer * (job.size() - 1) + kBytesPerNeighbour * (job.size() / job.machines() - 1);
+  const std::uint64_t bytes = kSearchBytes * (job.threads() - 1) + std::min(kSearchBytes, used_up);
+  return bytes <= job.pinnable_bytes() / kCacheOverSearches ? bytes : 0;
+}
 
 }  // namespace
 
@@ -27,6 +44,13 @@ void check_k(const SearchSettings& settings, std::uint64_t references, const std
 TreeNeighbours::TreeNeighbours(Job& job, const Tree& references, const SearchSettings& settings)
     : references_(references), searches_(job.threads()) {
   for (auto& search : searches_) search = NeighbourSearch::make(settings);
+  reservation_ = job.scratch(bytes_to_reserve(job));
+}
+
+/// The heap must have shrunk before the cache grows again.
+TreeNeighbours::~TreeNeighbours() {
+  searches_.clear();
+  if (reservation_) malloc_trim(0);
 }
 
 NeighbourSearch& TreeNeighbours::of(const Batch& batch) {

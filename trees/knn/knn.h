@@ -11,6 +11,7 @@ class TreeNeighbours {
  public:
   /// `references` must outlive it, and have enough points: see `check_k`.
   TreeNeighbours(Job& job, const Tree& references, const SearchSettings& settings);
+  ~TreeNeighbours();
 
   /// Has the neighbours of each of the batch's points, until this thread's next call.
   NeighbourSearch& of(const Batch& batch);
@@ -18,6 +19,7 @@ class TreeNeighbours {
  private:
   const Tree& references_;
   std::vector<std::unique_ptr<NeighbourSearch>> searches_;
+  Scratch reservation_;  // Never touched: the cache shrinks by what the searches take of the heap.
 };
 
 /// A shape that suits the search, for trees that serve nothing else.

@@ -215,10 +215,12 @@ class Job : public Accumulating {
   /// than 2^20 items is one phase.
   ///
   /// `describe` runs inside a phase, and again after an abort. So it may use `size`, but not for
-  /// the count. `before_sync` runs on every worker at the end of each phase.
+  /// the count. `before_sync` runs on every worker at the end of each phase. Where a save is
+  /// costly, as without safepoints, `intervals_per_phase` spaces them further.
   std::vector<Results> for_each(std::string_view name, const std::function<Items()>& describe,
                                 const std::function<void(Phase&, std::uint64_t item)>& body,
-                                const std::function<void(Phase&)>& before_sync = nullptr);
+                                const std::function<void(Phase&)>& before_sync = nullptr,
+                                int intervals_per_phase = 1);
 
   /// Collective. Ends the epoch. On return its writes are on the disks of two machines.
   Results sync();

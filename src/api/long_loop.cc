@@ -48,12 +48,15 @@ double idle_seconds_in(const Results& results) {
 }  // namespace
 
 LongLoop::LongLoop(Client& client, std::string_view name, const std::function<Items()>& describe,
-                   const Body& body, const std::function<void(Phase&)>& before_sync)
+                   const Body& body, const std::function<void(Phase&)>& before_sync,
+                   int intervals_per_phase)
     : client_(client),
       name_(name),
       describe_(describe),
       body_(body),
       before_sync_(before_sync),
+      save_interval_(std::max(intervals_per_phase, 1) *
+                     save_interval_of(client.runtime().settings())),
       threads_(client.runtime().settings().threads) {}
 
 /// A worker that has unfinished items saves from within the phase's body. One that has none returns
@@ -103,9 +106,8 @@ void LongLoop::begin_phase(Hand hand) {
       finished * (standing.rank + 1) / standing.size - finished * standing.rank / standing.size;
   loop_ = open_loop(client_, std::move(hand));
 
-  const Settings& settings = client_.runtime().settings();
-  const Duration length = phase_length(save_interval_of(settings),
-                                       results_.empty() ? 0 : idle_seconds_in(results_.back()));
+  const Duration length =
+      phase_length(save_interval_, results_.empty() ? 0 : idle_seconds_in(results_.back()));
   const int first = standing.machine_starts[standing.machine];
   const int workers = standing.machine_starts[standing.machine + 1] - first;
   // The eager do more items, so they take turns at that.
@@ -244,8 +246,9 @@ namespace epocharray {
 
 std::vector<Results> Job::for_each(std::string_view name, const std::function<Items()>& describe,
                                    const std::function<void(Phase&, uint64_t)>& body,
-                                   const std::function<void(Phase&)>& before_sync) {
-  return detail::LongLoop(*client_, name, describe, body, before_sync).run();
+                                   const std::function<void(Phase&)>& before_sync,
+                                   int intervals_per_phase) {
+  return detail::LongLoop(*client_, name, describe, body, before_sync, intervals_per_phase).run();
 }
 
 void Phase::safepoint() { detail::LongLoop::safepoint(Stretch::safepoint); }

@@ -21,7 +21,8 @@ class LongLoop {
 
   /// The arguments must outlive it.
   LongLoop(Client& client, std::string_view name, const std::function<Items()>& describe,
-           const Body& body, const std::function<void(Phase&)>& before_sync);
+           const Body& body, const std::function<void(Phase&)>& before_sync,
+           int intervals_per_phase);
 
   std::vector<Results> run();
 
@@ -53,6 +54,7 @@ class LongLoop {
   const std::function<Items()>& describe_;
   const Body& body_;
   const std::function<void(Phase&)>& before_sync_;
+  const Duration save_interval_;
   Items items_;
   std::vector<Results> results_;
   uint64_t unfinished_ = 0;  // As of the last save.

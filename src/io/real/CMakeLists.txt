@@ -18,6 +18,7 @@ ea_library(io_real SOURCES
   tcp/handshake.cc
   tcp/incoming.cc
   tcp/outgoing.cc
+  tcp/round_trip.cc
   tcp/send_queue.cc
   tcp/server.cc
   tcp/socket.cc

@@ -80,7 +80,7 @@ class TcpNetwork final : public Network {
       : address_(fmt::format("{}:{}", options.host, listener->local_port())),
         credentials_{.secret = options.secret, .tls = options.tls},
         client_(loop, credentials_, budget.outgoing, stripes_for(loop, options)),
-        server_(loop, listener, credentials_, budget.unproven) {}
+        server_(loop, listener, credentials_, budget.unproven, options.reply_hold) {}
 
   std::string address() const override { return address_; }
   void serve(Handler handler) override { server_.serve(std::move(handler)); }

@@ -30,6 +30,8 @@ struct TcpOptions {
   size_t max_connections = 0;
   /// How long a new connection may stay without saying who it is.
   Duration max_silence = std::chrono::seconds(10);
+  /// How long a reply may wait for others on its connection. Empty picks that by the round trip.
+  std::optional<Duration> reply_hold;
 };
 
 /// Call it, use the result and destroy it on the loop. Throws UsageError for a port in use or too

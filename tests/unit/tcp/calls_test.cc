@@ -55,6 +55,47 @@ TEST_P(CallsTest, ALaterCallOvertakesOneThatIsHeld) {
   EXPECT_EQ(client.result_of(first).head, "first");
 }
 
+TEST_P(CallsTest, OnASlowLinkRepliesWaitForEachOtherButOnlySoManyAndSoLong) {
+  using namespace std::chrono_literals;
+  TcpOptions slow = options();
+  slow.reply_hold = 1h;
+  TestWorker patient(slow);
+  patient.serve();
+  const auto ask = [&](const char* head) {
+    return &client.start(patient.address, Lane::read, head);
+  };
+  ask("hold");
+  const auto* first = ask("first");
+  ASSERT_TRUE(patient.sees([&] { return patient.served == 2; }));
+  std::this_thread::sleep_for(20ms);
+  EXPECT_FALSE(client.loop.enter([&] { return first->result.has_value(); }));
+  for (int more = 1; more < 16; ++more) ask("more");
+  EXPECT_EQ(client.result_of(*first).head, "first");
+
+  const auto* last = ask("last");
+  ASSERT_TRUE(patient.sees([&] { return patient.served == 18; }));
+  patient.loop.enter([&] { patient.held[0].responder->reply({}); });
+  EXPECT_EQ(client.result_of(*last).head, "last");
+
+  slow.reply_hold = 5ms;
+  TestWorker brisk(slow);
+  brisk.serve();
+  client.start(brisk.address, Lane::read, "hold");
+  EXPECT_EQ(client.call(brisk.address, Lane::read, "alone").head, "alone");
+}
+
+TEST_P(CallsTest, OnASlowLinkABurstOfWritesIsReadToItsEnd) {
+  TcpOptions slow = options();
+  slow.reply_hold = std::chrono::milliseconds(1);
+  TestWorker holder(slow);
+  holder.serve();
+  holder.use_pool(2, kHugeBytes);
+  client.start(holder.address, Lane::write, "hold", "open all along");
+  // This one can't arrive in one piece, so the holder pauses between its reads.
+  const std::string payload = pattern(kHugeBytes);
+  EXPECT_TRUE(client.call(holder.address, Lane::write, "", payload).payload == payload);
+}
+
 TEST_P(CallsTest, AReplyLandsInItsSpaceOrFailsAloneIfItDoesNotFit) {
   const auto fetch_into = [&](const Buffer& space) {
     return client.result_of(client.loop.enter([&]() -> TestWorker::Call& {

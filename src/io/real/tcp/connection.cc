@@ -47,15 +47,19 @@ void Connection::close(const std::string& reason) {
 }
 
 void Connection::let_go_of_socket() {
+  pause_.reset();
   if (reading_) std::exchange(reading_, nullptr)->cancel();
   if (writing_) std::exchange(writing_, nullptr)->cancel();
   if (socket_) std::exchange(socket_, nullptr)->forget_waiters();
 }
 
 SendQueue::Ticket Connection::send(FrameKind kind, uint64_t call, Packet packet) {
-  if (closed_) return {};
-  write_at_end_of_turn_.schedule();
-  return unsent_.push(kind, call, std::move(packet));
+  send_queued();
+  return queue(kind, call, std::move(packet));
+}
+
+SendQueue::Ticket Connection::queue(FrameKind kind, uint64_t call, Packet packet) {
+  return closed_ ? SendQueue::Ticket{} : unsent_.push(kind, call, std::move(packet));
 }
 
 bool Connection::is_done_through(SendQueue::Ticket ticket) const {
@@ -125,7 +129,11 @@ void Connection::after_read(const Transfer& transfer) {
   reader_.advance(placed_bytes);
   if (!parse({transfer.lookahead.get(), progress.bytes - placed_bytes})) return;
   if (!progress.blocked) return read();
-  socket_->when_after_turn(Socket::Event::readable, [this] { read(); });
+  if (const Duration pause = pause_before_read(); pause > Duration::zero()) {
+    pause_ = loop_.after(pause, [this] { read(); });
+  } else {
+    socket_->when_after_turn(Socket::Event::readable, [this] { read(); });
+  }
 }
 
 void Connection::skip_payload() {

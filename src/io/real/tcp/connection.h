@@ -34,6 +34,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   /// Frames that were sent before there was a socket go out now.
   void attach(std::shared_ptr<Socket> socket);
+  /// The two halves of `send`. A frame that is only queued goes out with the next that is sent.
+  SendQueue::Ticket queue(FrameKind kind, uint64_t call, Packet packet);
+  void send_queued() { write_at_end_of_turn_.schedule(); }
+  RealLoop& loop() const { return loop_; }
   bool is_open() const { return socket_ != nullptr; }
   bool is_closed() const { return closed_; }
   void withdraw(SendQueue::Ticket ticket) { unsent_.withdraw(ticket); }
@@ -46,6 +50,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// Tells the reader where its frame's payload goes. If it doesn't, reading pauses.
   virtual void place_payload(const FrameHeader& header) = 0;
   virtual void on_frame(const FrameHeader& header, Packet packet) = 0;
+  /// Asked when the socket has no more to read. If it is not zero, the next read comes after so
+  /// long, and not as soon as there is something.
+  virtual Duration pause_before_read() const { return {}; }
   virtual void on_closed(const std::string& reason) = 0;
 
  private:
@@ -71,6 +78,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   FrameReader reader_;
   std::shared_ptr<OffLoopWork> reading_;
+  std::unique_ptr<Pending> pause_;
   bool expects_blocks_ = false;
   /// What had been read ahead when reading paused.
   std::vector<std::byte> read_ahead_;

@@ -3,9 +3,25 @@
 namespace epocharray::tcp {
 namespace {
 
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxHeldReplies = 16;
+constexpr size_t kMaxHeldBytes = 256 << 10;
+constexpr int kPausesPerHold = 3;
+/// On a quicker link the wait would show, and its timer would cost about what it saves.
+constexpr Duration kLongRoundTrip = 500us;
+
+/// A thread may be waiting for a block, but seldom for the reply to a write. A burst of writes also
+/// takes longer to arrive.
+Duration hold_for(Lane lane, Duration round_trip) {
+  if (lane == Lane::control || round_trip < kLongRoundTrip) return {};
+  return lane == Lane::read ? std::min<Duration>(round_trip / 2, 1ms)
+                            : std::min<Duration>(round_trip * 4, 8ms);
+}
+
 class TcpResponder final : public Responder {
  public:
-  TcpResponder(std::weak_ptr<Connection> connection, uint64_t call)
+  TcpResponder(std::weak_ptr<Incoming> connection, uint64_t call)
       : connection_(std::move(connection)), call_(call) {}
   ~TcpResponder() override {
     if (!connection_.expired()) answer(FrameKind::failure, {.head = "it refused the request"});
@@ -16,11 +32,11 @@ class TcpResponder final : public Responder {
  private:
   void answer(FrameKind kind, Packet packet) {
     if (const auto connection = std::exchange(connection_, {}).lock()) {
-      connection->send(kind, call_, std::move(packet));
+      connection->answer(kind, call_, std::move(packet));
     }
   }
 
-  std::weak_ptr<Connection> connection_;
+  std::weak_ptr<Incoming> connection_;
   uint64_t call_;
 };
 
@@ -28,8 +44,38 @@ class TcpResponder final : public Responder {
 
 Incoming::Incoming(RealLoop& loop, const Service& service, std::shared_ptr<Socket> socket,
                    Lane lane)
-    : Connection(loop, lane), service_(service), lane_(lane) {
+    : Connection(loop, lane),
+      service_(service),
+      lane_(lane),
+      longest_hold_(service.reply_hold.value_or(hold_for(lane, socket->least_round_trip()))) {
   attach(std::move(socket));
+}
+
+void Incoming::answer(FrameKind kind, uint64_t call, Packet packet) {
+  --open_requests_;
+  ++held_replies_;
+  held_bytes_ += packet.payload.size();
+  queue(kind, call, std::move(packet));
+  const bool expects_more = open_requests_ > 0 || header_under_way().kind != FrameKind{};
+  if (longest_hold_ == Duration::zero() || !expects_more || held_replies_ >= kMaxHeldReplies ||
+      held_bytes_ >= kMaxHeldBytes) {
+    return release_replies();
+  }
+  if (!hold_timer_) hold_timer_ = loop().after(longest_hold_, [this] { release_replies(); });
+}
+
+void Incoming::release_replies() {
+  held_replies_ = held_bytes_ = 0;
+  hold_timer_.reset();
+  send_queued();
+}
+
+/// In the middle of a burst of writes, the rest is on its way. Reading that in one go saves a
+/// wake-up and a request to the disk for each packet.
+Duration Incoming::pause_before_read() const {
+  const bool is_in_burst = lane_ == Lane::write && header_under_way().kind != FrameKind{} &&
+                           open_requests_ + held_replies_ > 0;
+  return is_in_burst ? longest_hold_ / kPausesPerHold : Duration::zero();
 }
 
 void Incoming::place_payload(const FrameHeader& header) {
@@ -58,8 +104,10 @@ void Incoming::on_frame(const FrameHeader& header, Packet packet) {
     send(FrameKind::failure, header.call, {.head = "it has no buffer for such a write"});
     return;
   }
+  ++open_requests_;
   service_.handler(std::move(packet),
-                   std::make_unique<TcpResponder>(weak_from_this(), header.call));
+                   std::make_unique<TcpResponder>(
+                       std::static_pointer_cast<Incoming>(shared_from_this()), header.call));
 }
 
 void Incoming::on_closed(const std::string& /*reason*/) {

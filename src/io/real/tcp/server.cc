@@ -9,9 +9,10 @@ constexpr Duration kFlushPollInterval = std::chrono::milliseconds(1);
 }  // namespace
 
 Server::Server(RealLoop& loop, std::shared_ptr<Socket> listener, const Credentials& credentials,
-               Acceptor::Limits limits)
+               Acceptor::Limits limits, std::optional<Duration> reply_hold)
     : loop_(loop),
-      service_{.on_closed = [this](Incoming& connection) { connections_.erase(&connection); }},
+      service_{.on_closed = [this](Incoming& connection) { connections_.erase(&connection); },
+               .reply_hold = reply_hold},
       acceptor_(loop, std::move(listener), credentials, limits,
                 std::bind_front(&Server::add, this)) {}
 

@@ -14,7 +14,7 @@ namespace epocharray::tcp {
 class Server {
  public:
   Server(RealLoop& loop, std::shared_ptr<Socket> listener, const Credentials& credentials,
-         Acceptor::Limits limits);
+         Acceptor::Limits limits, std::optional<Duration> reply_hold);
   ~Server() { reset(); }
 
   void serve(Network::Handler handler);

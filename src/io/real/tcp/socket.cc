@@ -7,6 +7,7 @@
 #include <limits>
 #include <system_error>
 
+#include "io/real/tcp/round_trip.h"
 #include "io/real/tcp/tls_session.h"
 
 namespace epocharray::tcp {
@@ -95,6 +96,8 @@ uint16_t Socket::local_port() {
   if (getsockname(descriptor(), endpoint.data(), &size) != 0) throw_socket_error();
   return endpoint.port();
 }
+
+Duration Socket::least_round_trip() { return tcp::least_round_trip(descriptor()); }
 
 void Socket::keep_alive() {
   constexpr int kProbePeriodSeconds = 15;

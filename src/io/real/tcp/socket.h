@@ -46,6 +46,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   /// Null if nobody is waiting.
   std::shared_ptr<Socket> accept();
   uint16_t local_port();
+  /// See round_trip.h.
+  Duration least_round_trip();
   /// Makes an idle connection fail within a few minutes of the death of the other host.
   void keep_alive();
 

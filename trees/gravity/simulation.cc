@@ -28,13 +28,13 @@ void check_finite(const Sums& sums) {
 
 void contribute(const Phase& phase, const Sums& sums) {
   check_finite(sums);
-  phase.reduce(kSums, Reduce::sum, sums.values);
+  sum_exactly(phase, kSums, sums.values);
   phase.max(kSteepest, sums.steepest);
 }
 
 Sums sums_in(const PassResults& results) {
   Sums sums{.steepest = results.real(kSteepest, Reduce::max)};
-  std::ranges::copy(results.reals(kSums, Reduce::sum), sums.values.begin());
+  std::ranges::copy(results.exact_sums(kSums), sums.values.begin());
   return sums;
 }
 

@@ -40,7 +40,7 @@ void count_batch(const Batch& batch, const Tree& references, const TileKernels& 
     weights.push_back(sum.weight);
   }
   batch.phase.reduce("pairs", Reduce::sum, pairs);
-  batch.phase.reduce("weights", Reduce::sum, weights);
+  if (CountRule<P>::kWeighted) sum_exactly(batch.phase, "weights", weights);
   batch.phase.reduce("rough", Reduce::sum, std::vector<double>(pairs.begin(), pairs.end()));
 }
 
@@ -63,7 +63,7 @@ PairTotals count(Job& job, const Tree& queries, const Tree& references, const Pa
   for (const double pairs : results.reals("rough", Reduce::sum)) {
     if (pairs > kMaxPairs) throw UsageError("a bin has more pairs than an int64 holds");
   }
-  PairTotals totals{results.integers("pairs", Reduce::sum), results.reals("weights", Reduce::sum)};
+  PairTotals totals{results.integers("pairs", Reduce::sum), results.exact_sums("weights")};
   totals.pairs.resize(bins.edges.size() - 1);
   totals.weights.resize(bins.weighted ? totals.pairs.size() : 0);
   return totals;

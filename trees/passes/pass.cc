@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "trees/passes/exact_sum.h"
+
 namespace epocharray::trees {
 namespace {
 
@@ -66,6 +68,14 @@ std::int64_t PassResults::integer(std::string_view name, Reduce how, std::int64_
 double PassResults::real(std::string_view name, Reduce how, double otherwise) const {
   const auto values = reals(name, how);
   return values.empty() ? otherwise : values[0];
+}
+
+std::vector<double> PassResults::exact_sums(std::string_view name) const {
+  return from_fixed_point(integers(name, Reduce::sum));
+}
+
+void sum_exactly(const Phase& phase, std::string_view name, std::span<const double> terms) {
+  phase.reduce(name, Reduce::sum, to_fixed_point(terms));
 }
 
 PassResults run_pass(Job& job, const Pass& pass) {

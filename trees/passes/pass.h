@@ -17,6 +17,8 @@ struct PassResults {
   std::vector<double> reals(std::string_view name, Reduce how) const;
   std::int64_t integer(std::string_view name, Reduce how, std::int64_t otherwise = 0) const;
   double real(std::string_view name, Reduce how, double otherwise = 0) const;
+  /// Of what was given to `sum_exactly`.
+  std::vector<double> exact_sums(std::string_view name) const;
 
   template <class T>
   std::vector<T> gathered(std::string_view name) const {
@@ -27,6 +29,9 @@ struct PassResults {
     return all;
   }
 };
+
+/// Like a phase's own sum, but its result is the same in whatever order the terms come.
+void sum_exactly(const Phase& phase, std::string_view name, std::span<const double> terms);
 
 /// For each item, one thread calls `gather`, then `ahead` for the item that it expects next, and
 /// then `body`. Only `body` is required.

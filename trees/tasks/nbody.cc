@@ -38,9 +38,10 @@ double total_mass(Job& job, const Tree& tree) {
   const PassResults results = sweep(job, "weigh the bodies", tree, [](const Batch& batch) {
     double mass = 0;
     for (const Point& point : batch.points) mass += point.mass;
-    batch.phase.sum("mass", mass);
+    sum_exactly(batch.phase, "mass", {&mass, 1});
   });
-  return results.real("mass", Reduce::sum);
+  const std::vector<double> sums = results.exact_sums("mass");
+  return sums.empty() ? 0 : sums[0];
 }
 
 class Run {

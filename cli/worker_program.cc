@@ -30,7 +30,7 @@ void add_worker_settings(CLI::App& app, Settings& worker) {
   app.add_flag("!--no-machine-sharing", worker.machine_sharing,
                "A machine's workers use sockets, and never read each other's memory or files");
   add_size_option(app, "--scrub-rate", worker.scrub_bytes_per_s,
-                  "How much of its copies each machine checks in a second; 0 for none");
+                  "How much of its copies each host checks in a second; 0 for none");
   add_time_option(app, "--failure-timeout", worker.failure_timeout,
                   "How long a silent worker is taken to be only slow");
   add_time_option(app, "--save-interval", worker.save_interval,

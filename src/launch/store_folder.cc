@@ -250,6 +250,9 @@ std::vector<Settings> lay_out_workers(const StoreFolder& folder, const JobOption
   common.launch = folder.new_launch();
   common.expected_workers = shape.size();
   common.expected_machines = std::ranges::max(shape) + 1;
+  // Pretend machines share one disk, and so its rate.
+  common.scrub_bytes_per_s =
+      (common.scrub_bytes_per_s + common.expected_machines - 1) / common.expected_machines;
   common.ledger_folder = ledger_folder_of(folder.path());
 
   std::vector<Settings> workers(shape.size(), common);

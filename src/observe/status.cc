@@ -126,6 +126,7 @@ Summary::Summary(const Status& status) {
     if (!counts) continue;
     ++workers_seen;
     repairing = repairing || worker.repairing;
+    if (worker.repairing) foremost.copies = worker.copies;
     disk_bytes += worker.disk_bytes();
     disk_quota_bytes += worker.disk_quota_bytes;
     if (worker.epoch != foremost.epoch) continue;

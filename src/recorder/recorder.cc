@@ -274,7 +274,7 @@ void Recorder::note_standing(const Term& term) {
   state_.machines = term.roster().machines();
   state_.generation = raw(term.stamp().generation);
   state_.epoch = raw(term.stamp().epoch);
-  if (term.attempt() != nullptr) state_.copies = static_cast<int>(term.layout().copies());
+  state_.copies = term.fewest_copies().value_or(state_.copies);
 }
 
 observe::Update Recorder::take_update() {

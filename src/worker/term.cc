@@ -167,6 +167,12 @@ void Term::block(std::string obstacle) {
   observer_.changed();
 }
 
+std::optional<int> Term::fewest_copies() const {
+  if (!obstacle_.empty()) return layout_ && layout_->unavailable().empty() ? 1 : 0;
+  if (!attempt_) return std::nullopt;
+  return is_repairing() ? 1 : static_cast<int>(layout_->copies());
+}
+
 /// Latecomers normally join at a commit, but there will be none.
 void Term::admit_latecomers_if_blocked() {
   if (obstacle_.empty() || ledger_.record().waiting().empty()) return;

@@ -38,6 +38,8 @@ class Term {
   const Layout& layout() const { return *layout_; }
   /// Why the job can't go on with these members; empty if it can.
   const std::string& obstacle() const { return obstacle_; }
+  /// The fewest copies that any block has, as far as this worker knows. Nothing before the muster.
+  std::optional<int> fewest_copies() const;
 
   /// To be awaited before `error` is passed on. If it is a DataUnavailable that a worker who is
   /// away could cure, this waits, and throws EpochAborted if one comes.

@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from harness import wait_until
 from programs import KIB
 
 WORDS = 640 * 4 * KIB // 8
@@ -56,6 +57,21 @@ def test_a_removed_folder_is_rebuilt_without_waiting_for_a_sync(make_store, fold
     shell(folder, "rm -r $W")
     job.wait_for_output("was removed or replaced")
     job.wait_for_output("waiting in step 3", store.workers + 1)  # By its replacement.
+
+
+def test_status_shows_one_copy_once_a_folder_is_gone_and_nobody_replaces_it(make_store, folder):
+    store = make_store(workers=2, machines=2)
+    job = store.run("Driven.WaitsForAnAccident", "--max-restarts", 0, words=WORDS, write=0)
+    job.wait_for_output("waiting in step 2", store.workers)
+
+    def copies():
+        return store.command("status", "--json").succeeds().result()["copies"]
+
+    wait_until(lambda: (store.path / "status.json").exists() and copies() == 2, "two copies")
+    shell(folder, "rm -r $W")
+    wait_until(lambda: copies() == 1, "the status to show the loss")
+    text = store.command("status").succeeds().stdout
+    assert "1 of each block" in text and "only machine machine-1 is here" in text
 
 
 @pytest.mark.parametrize("damage", [": > $W/blocks", "truncate -s 100K $W/blocks", "cp old/blocks $W",

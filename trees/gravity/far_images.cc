@@ -224,19 +224,6 @@ void integrate(double first_panel, double end, auto add) {
   }
 }
 
-/// What softening adds to the mean potential of a unit mass, if only its nearest image is softened.
-/// Over all images the sum would diverge.
-double mean_softening_potential(const Lattice& lattice, double softening) {
-  if (softening == 0) return 0;
-  double sum = 0;
-  const double end = 1e4 / std::min(softening, std::ranges::min(lattice.lengths));
-  integrate(1 / lattice.longest(), end, [&](double t, double weight) {
-    for (const double length : lattice.lengths) weight *= std::erf(t * length / 2) / t;
-    sum += weight * std::expm1(-power<2>(t * softening));
-  });
-  return 2 * pi * sum / lattice.volume();
-}
-
 void add_potential(const Series& moments, const Lattice& lattice, double softening,
                    Series& potential) {
   const Interpolation interpolation(moments.size);
@@ -268,6 +255,17 @@ void add_potential(const Series& moments, const Lattice& lattice, double softeni
 }
 
 }  // namespace
+
+double mean_softening_potential(const Lattice& lattice, double softening) {
+  if (softening == 0) return 0;
+  double sum = 0;
+  const double end = 1e4 / std::min(softening, std::ranges::min(lattice.lengths));
+  integrate(1 / lattice.longest(), end, [&](double t, double weight) {
+    for (const double length : lattice.lengths) weight *= std::erf(t * length / 2) / t;
+    sum += weight * std::expm1(-power<2>(t * softening));
+  });
+  return 2 * pi * sum / lattice.volume();
+}
 
 FarImages::FarImages(TreeReader& tree, const Kinds& kinds, const Units& units,
                      const Lattice& lattice, const Softening& softening, double precision)

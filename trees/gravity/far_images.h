@@ -17,6 +17,10 @@ struct Lattice {
   double volume() const { return lengths[0] * lengths[1] * lengths[2]; }
 };
 
+/// What Plummer's softening adds to the mean potential of a unit mass, if only its nearest image is
+/// softened. Over all images the sum would diverge.
+double mean_softening_potential(const Lattice& lattice, double softening);
+
 class FarImages {
  public:
   static constexpr int kMaxDegree = 15;

@@ -6,9 +6,7 @@
 #include "trees/gravity/tuning.h"
 
 namespace epocharray::trees::gravity {
-namespace {
 
-/// Of a unit mass: the potential, and the pull over the distance.
 std::pair<double, double> pair_field(Kernel kernel, double squared, double length) {
   if (squared + length == 0) return {};
   if (kernel == Kernel::plummer) {
@@ -19,8 +17,6 @@ std::pair<double, double> pair_field(Kernel kernel, double squared, double lengt
   const SplineFactors<1, double> factors(distance / r);
   return {factors.of[0] / r, factors.of[1] / power<3>(r)};
 }
-
-}  // namespace
 
 PointWalk::PointWalk(CellCache& cells, std::uint64_t index, const Position& position,
                      const Softening& softening, double tolerance)

@@ -8,6 +8,9 @@ namespace epocharray::trees::gravity {
 /// The potential (counted positive) and the acceleration at a point, in the solver's units.
 using Field = std::array<double, 4>;
 
+/// Of a unit mass at that squared distance: the potential, and the pull over the distance.
+std::pair<double, double> pair_field(Kernel kernel, double squared, double length);
+
 /// Sums the field at one point in float64, cell by cell, reading close points from the tree itself.
 class PointWalk {
  public:

@@ -60,6 +60,7 @@ struct Work {
   std::uint64_t close_points = 0;        ///< Summed in float64, since a neighbour was too close.
   std::uint64_t weak_points = 0;         ///< Redone, since their force nearly cancelled.
   std::uint64_t repeated_points = 0;     ///< In calls that were run twice, since most forces did.
+  std::uint64_t mesh_points = 0;         ///< Solved with a mesh instead of multipoles.
 };
 
 }  // namespace epocharray::trees::gravity

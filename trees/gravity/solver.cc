@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "epocharray/errors.hpp"
 #include "trees/gravity/cell_cache.h"
+#include "trees/gravity/mesh/mesh_solver.h"
 #include "trees/memory_tree.h"
 
 namespace epocharray::trees::gravity {
@@ -27,9 +28,10 @@ void validate_box(const Space& space, Kernel kernel, double softening) {
   }
 }
 
-/// Appends those of the points below the node at `index` that are `wanted`, without their states.
-void collect_points(TreeReader& tree, std::uint64_t index, Range wanted,
-                    std::vector<Point>& points) {
+/// Appends those of the points below the node at `index` that are `wanted`, without their states,
+/// and the places of each leaf's among them.
+void collect_points(TreeReader& tree, std::uint64_t index, Range wanted, std::vector<Point>& points,
+                    std::vector<Range>& leaves) {
   Node node;
   Part unused;
   read_parts(tree, 0, index, {&node, 1}, &unused);
@@ -37,9 +39,10 @@ void collect_points(TreeReader& tree, std::uint64_t index, Range wanted,
                      std::min(node.points.end, wanted.end)};
   if (common.begin >= common.end) return;
   if (!node.is_leaf()) {
-    collect_points(tree, node.children, wanted, points);
-    return collect_points(tree, node.children + 1, wanted, points);
+    collect_points(tree, node.children, wanted, points, leaves);
+    return collect_points(tree, node.children + 1, wanted, points, leaves);
   }
+  leaves.push_back({points.size(), points.size() + common.size()});
   for (const SourcePoint& source :
        tree.read_sources(node).subspan(common.begin - node.points.begin, common.size())) {
     points.push_back(join(source, {}));
@@ -61,9 +64,9 @@ void validate(const Settings& settings, const Space& space) {
 
 std::size_t Solver::memory_bytes() { return CellCache::memory_bytes(); }
 
-Solver::Solver(TreeReader& tree, const Settings& settings,
-               [[maybe_unused]] InstructionSet instructions, std::span<std::byte> memory)
-    : tree_(tree), kinds_(settings) {
+Solver::Solver(TreeReader& tree, const Settings& settings, InstructionSet instructions,
+               std::span<std::byte> memory)
+    : tree_(tree), settings_(settings), instructions_(instructions), kinds_(settings) {
   validate(settings, tree.space());
   if (memory.empty()) {
     own_memory_ = std::make_unique_for_overwrite<std::byte[]>(memory_bytes());
@@ -74,6 +77,21 @@ Solver::Solver(TreeReader& tree, const Settings& settings,
   if (instructions == InstructionSet::avx2) kernels_ = make_kernels<256>(tree, settings, memory);
 #endif
   if (!kernels_) kernels_ = make_kernels<128>(tree, settings, memory);
+}
+
+Solver::~Solver() = default;
+
+void Solver::set_mesh(const Mesh* mesh) {
+  mesh_solver_ = mesh ? std::make_unique<MeshSolver>(tree_, *mesh, settings_) : nullptr;
+  has_chosen_mesh_ = true;
+}
+
+MeshSolver* Solver::mesh_solver() {
+  if (!has_chosen_mesh_ && tree_.space().periodic()) {
+    own_mesh_ = mesh_in_memory(tree_, settings_, instructions_);
+    set_mesh(own_mesh_.get());
+  }
+  return mesh_solver_.get();
 }
 
 void Solver::evaluate_by_kind(std::span<const Point> points, const auto& index_of,
@@ -96,9 +114,12 @@ void Solver::evaluate_by_kind(std::span<const Point> points, const auto& index_o
 void Solver::evaluate(Range points, std::span<Force> forces) {
   EA_CHECK(points.size() == forces.size());
   if (points.empty()) return;
-  if (kinds_.count() == 1) return kernels_->evaluate(points, forces, work_);
+  MeshSolver* mesh = mesh_solver();
   std::vector<Point> copies;
-  collect_points(tree_, 0, points, copies);
+  std::vector<Range> leaves;
+  if (mesh != nullptr || kinds_.count() > 1) collect_points(tree_, 0, points, copies, leaves);
+  if (mesh != nullptr && mesh->evaluate(copies, leaves, forces, work_)) return;
+  if (kinds_.count() == 1) return kernels_->evaluate(points, forces, work_);
   evaluate_by_kind(
       copies, [&](std::size_t place) { return points.begin + place; }, forces);
 }
@@ -106,6 +127,14 @@ void Solver::evaluate(Range points, std::span<Force> forces) {
 void Solver::evaluate_scattered(const Targets& targets, std::span<Force> forces) {
   EA_CHECK(targets.points.size() == forces.size() && targets.indices.size() == forces.size());
   if (forces.empty()) return;
+  if (MeshSolver* mesh = mesh_solver()) {
+    std::vector<Range> leaves;
+    for (const Node& node : targets.nodes) {
+      if (node.is_leaf()) leaves.push_back(node.points);
+    }
+    std::ranges::sort(leaves, {}, &Range::begin);
+    if (mesh->evaluate(targets.points, leaves, forces, work_)) return;
+  }
   if (kinds_.count() == 1) return kernels_->evaluate(targets, 0, forces, work_);
   evaluate_by_kind(
       targets.points, [&](std::size_t place) { return targets.indices[place]; }, forces);

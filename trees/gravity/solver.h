@@ -13,6 +13,9 @@ namespace epocharray::trees::gravity {
 /// Throws UsageError if the solver can't work with these.
 void validate(const Settings& settings, const Space& space = {});
 
+struct Mesh;
+class MeshSolver;
+
 /// Computes the forces within one tree, which has MultipoleSummarizer's shape. It only reads the
 /// tree, and takes about 12 MiB whatever its size, or more at the finest accuracies. Not
 /// thread-safe: give each thread its own.
@@ -28,6 +31,11 @@ class Solver {
   /// throw UsageError for points whose distances or forces are beyond float32: see README.md.
   Solver(TreeReader& tree, const Settings& settings,
          InstructionSet instructions = instruction_sets().back(), std::span<std::byte> memory = {});
+  ~Solver();
+
+  /// Where a periodic box is even enough, a mesh is much cheaper than multipoles. By default the
+  /// solver makes one in memory when it is first used. This gives it one that outlives it, or none.
+  void set_mesh(const Mesh* mesh);
 
   /// The forces on some consecutive points. Calls are cheapest with 10,000 to 50,000 points each,
   /// and when each one continues where the last one ended. If the reader throws, the solver can
@@ -48,10 +56,17 @@ class Solver {
   void evaluate_by_kind(std::span<const Point> points, const auto& index_of,
                         std::span<Force> forces);
 
+  MeshSolver* mesh_solver();
+
   TreeReader& tree_;
+  const Settings settings_;
+  const InstructionSet instructions_;
   const Kinds kinds_;
   std::unique_ptr<std::byte[]> own_memory_;
   std::unique_ptr<Kernels> kernels_;
+  bool has_chosen_mesh_ = false;
+  std::unique_ptr<const Mesh> own_mesh_;
+  std::unique_ptr<MeshSolver> mesh_solver_;
   Work work_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "trees/gravity/mesh/stored_mesh.h"
+
 namespace epocharray::trees::gravity {
 namespace {
 
@@ -9,9 +11,11 @@ namespace {
 /// would leave too little for blocks. A single solver fits in what a worker may use beside its
 /// cache.
 constexpr double kMostCacheShareOfOne = 0.125;
+constexpr double kMostCacheShareOfSeveral = 0.5;
+/// Up to here a thread makes a whole mesh in less time than the syncs of its passes would take.
+constexpr std::uint64_t kMostPointsForOwnMesh = 1 << 18;
 
 Targets targets_of(const Batch& batch) { return {batch.points, batch.indices, batch.nodes}; }
-constexpr double kMostCacheShareOfSeveral = 0.5;
 
 }  // namespace
 
@@ -25,8 +29,13 @@ struct TreeForces::PerThread {
 };
 
 TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
-    : tree_(tree), settings_(settings), threads_(job.threads()) {
+    : job_(job),
+      tree_(tree),
+      settings_(settings),
+      shares_mesh_(tree.layout.points > kMostPointsForOwnMesh),
+      threads_(job.threads()) {
   validate(settings, tree.space);
+  if (shares_mesh_) mesh_ = store_mesh(job, tree, settings);
   const double most_share = job.threads() == 1 ? kMostCacheShareOfOne : kMostCacheShareOfSeveral;
   if (job.threads() * Solver::memory_bytes() <= most_share * job.pinnable_bytes()) {
     scratch_.emplace(job, Solver::memory_bytes());
@@ -35,6 +44,11 @@ TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
 
 TreeForces::~TreeForces() = default;
 
+void TreeForces::finish() {
+  for (std::unique_ptr<PerThread>& thread : threads_) thread.reset();
+  if (std::exchange(mesh_, nullptr)) drop_mesh(job_, tree_);
+}
+
 std::span<const Force> TreeForces::of(const Batch& batch) {
   // Made here, because a solver reads the root, and nothing may be read between phases. What it
   // keeps is a copy of committed data, which an abort does not change.
@@ -42,7 +56,9 @@ std::span<const Force> TreeForces::of(const Batch& batch) {
   if (!mine) {
     const auto memory =
         scratch_ ? scratch_->get<std::byte>(Solver::memory_bytes()) : std::span<std::byte>();
-    mine = std::make_unique<PerThread>(tree_, settings_, memory);
+    auto made = std::make_unique<PerThread>(tree_, settings_, memory);
+    if (shares_mesh_) made->solver.set_mesh(mesh_.get());
+    mine = std::move(made);
   }
   const absl::Cleanup release = [&] { mine->reader.release(); };
   mine->forces.resize(batch.points.size());

@@ -10,18 +10,24 @@ namespace epocharray::trees::gravity {
 /// A solver for each of the worker's threads, for the batches of sweeps over one tree.
 class TreeForces {
  public:
-  /// `tree` has MultipoleSummarizer's shape. It must not change while `of` is used.
+  /// Collective: in a periodic box it may run the passes that make a mesh. `tree` has
+  /// MultipoleSummarizer's shape. It must not change while `of` is used.
   TreeForces(Job& job, const Tree& tree, const Settings& settings);
   ~TreeForces();
 
   /// The force on each of the batch's points, valid until this thread's next call.
   std::span<const Force> of(const Batch& batch);
+  /// Collective, after the last sweep. Drops the mesh, if there is one.
+  void finish();
 
  private:
   struct PerThread;
 
+  Job& job_;
   const Tree& tree_;
   Settings settings_;
+  bool shares_mesh_;  // Otherwise each solver decides on a mesh, and makes its own.
+  std::unique_ptr<const Mesh> mesh_;
   std::optional<ThreadScratch> scratch_;  // For the solvers, if the cache can spare it.
   std::vector<std::unique_ptr<PerThread>> threads_;
 };

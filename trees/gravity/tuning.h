@@ -62,6 +62,21 @@ inline constexpr int kMostRepeats = 4;
 /// The tide that the points around exert at the mean density, over that density.
 inline constexpr float kMeanTide = 100;
 
+// The mesh, in a periodic box that is even enough: journal/gravity-periodic.md.
+inline constexpr std::uint64_t kLeastMeshPoints = 1000;
+/// The widest cell, over the mean spacing of the points. A cubic lattice gets one for each.
+inline constexpr double kMeshSpacing = 1.01;
+/// In cells, which count as no smaller than kLeastReachSpacing of the mean spacing.
+inline double mesh_reach_for(double accuracy) { return 1.5 - std::log10(accuracy); }
+inline constexpr double kLeastReachSpacing = 0.95;
+inline double mesh_sharpness_for(double accuracy) { return 4.5 - 2.5 * std::log10(accuracy); }
+/// A mesh is made if half of the points are in leaves of at most so many times the mean density.
+inline constexpr double kMostLeafCrowding = 20;
+/// A call uses it if the density within reach of its points is at most so many times the mean.
+inline constexpr double kMostCrowding = 8;
+/// By how much squared Plummer lengths may differ, over the accuracy and the squared mean spacing.
+inline constexpr double kNeglectedSoftening = 1;
+
 // The scout expects a source to be opened for a patch if they are closer than kScoutOwnReach radii
 // of the patch plus kScoutReach of the source. Sizes are those of the source over the patch's.
 inline constexpr float kScoutOwnReach = 0.6f;

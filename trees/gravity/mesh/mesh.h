@@ -1,0 +1,44 @@
+// The smooth part of the potential of a tree's points.
+#pragma once
+
+#include <memory>
+
+#include "trees/gravity/mesh/stages.h"
+
+namespace epocharray::trees::gravity {
+
+struct Mesh {
+  const MeshStages stages;
+  const std::unique_ptr<MeshStore> store;  ///< After all stages.
+};
+
+/// Runs all stages. Null if the tree is better off without a mesh.
+std::unique_ptr<const Mesh> mesh_in_memory(TreeReader& tree, const Settings& settings,
+                                           InstructionSet instructions);
+
+/// Reads a mesh, and keeps the last few bricks. Not thread-safe.
+class MeshReader {
+ public:
+  explicit MeshReader(const Mesh& mesh) : mesh_(mesh) {}
+
+  /// Both are for the cells that the stencils of points in `box` need.
+  void prefetch(const Box& box) const;
+  void read(const Box& box, Block& block);
+
+ private:
+  static constexpr int kKeptSide = 4;
+  struct Kept {
+    std::uint64_t place = UINT64_MAX;
+    std::vector<float> cells;
+  };
+
+  /// Calls visit(brick, its place in the store), where the brick may lie beyond the box.
+  void for_each_brick(const Block& block, auto visit) const;
+  void frame(const Box& box, Block& block) const;
+  const float* cells_of(const Index3& brick, std::uint64_t place);
+
+  const Mesh& mesh_;
+  std::array<Kept, kKeptSide * kKeptSide * kKeptSide> kept_;
+};
+
+}  // namespace epocharray::trees::gravity

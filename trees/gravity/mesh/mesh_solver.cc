@@ -1,0 +1,227 @@
+#include "trees/gravity/mesh/mesh_solver.h"
+
+#include <cmath>
+
+#include "trees/gravity/far_images.h"
+#include "trees/gravity/point_walk.h"
+#include "trees/gravity/tuning.h"
+
+namespace epocharray::trees::gravity {
+namespace {
+
+/// In units of the reach: the widest piece, and the distance beyond which float32 never fails.
+constexpr double kWidestPiece = 2.5;
+constexpr double kClose = 0.1;
+/// Bounds the memory for a piece's sources, to 5 MiB.
+constexpr std::size_t kMostLeaves = 1024;
+
+void make_room(FloatPoints& points, std::size_t more) {
+  if (points.count + more + kGroupPoints <= points.mass.size()) return;
+  for (auto* column : {&points.position[0], &points.position[1], &points.position[2], &points.mass,
+                       &points.length}) {
+    column->resize(points.count + more + kGroupPoints + 4096);
+  }
+}
+
+void set(FloatPoints& points, std::size_t i, const std::array<float, 3>& position, float mass,
+         float length) {
+  for (int axis = 0; axis < 3; ++axis) points.position[axis][i] = position[axis];
+  points.mass[i] = mass;
+  points.length[i] = length;
+}
+
+}  // namespace
+
+MeshSolver::MeshSolver(TreeReader& tree, const Mesh& mesh, const Settings& settings)
+    : tree_(tree),
+      stages_(mesh.stages),
+      shape_(stages_.shape()),
+      reader_(mesh),
+      kinds_(settings),
+      accuracy_(settings.accuracy) {
+  Node root;
+  mean_mass_ = read_root(tree, root).mass / shape_.points;
+  Lattice lattice{};
+  for (int axis = 0; axis < 3; ++axis) lattice.lengths[axis] = shape_.lengths[axis] / shape_.reach;
+  const double softening = shape_.softening / shape_.reach;
+  mean_potential_ = shape_.points * (mean_softening_potential(lattice, softening) -
+                                     stages_.split().rest_integral() / lattice.volume());
+
+  for (const double length : kinds_.lengths()) lengths_.push_back(length / shape_.reach);
+  const double close = std::max(kClose, settings.kernel == Kernel::spline
+                                            ? kSplineReach * kinds_.largest() / shape_.reach
+                                            : 0);
+  law_ = {settings.kernel, static_cast<float>(softening * softening),
+          static_cast<float>(close * close)};
+  std::ranges::copy(stages_.split().potential(), law_.potential.begin());
+  std::ranges::copy(stages_.split().pull(), law_.pull.begin());
+}
+
+void MeshSolver::add_pieces(std::span<const Point> points, Range range) {
+  const Box box = box_of(points.subspan(range.begin, range.size()));
+  if (box.width(box.widest_axis()) <= kWidestPiece * shape_.reach)
+    return pieces_.push_back({range, box});
+  const std::uint64_t middle =
+      range.begin + (range.size() > kGroupPoints ? first_half(range.size()) : range.size() / 2);
+  add_pieces(points, {range.begin, middle});
+  add_pieces(points, {middle, range.end});
+}
+
+bool MeshSolver::descend(std::span<const Piece> pieces, std::span<const NodeImage> nodes,
+                         const auto& visit) {
+  Box box;
+  for (const Piece& piece : pieces) box.include(piece.box);
+  std::vector<NodeImage> near;
+  const double largest = pieces.size() == 1 ? -1 : box.squared_diagonal() / 16;
+  if (!find_near(tree_, nodes, box, shape_.reach, largest,
+                 pieces.size() == 1 ? kMostLeaves : 8 * kMostLeaves, near))
+    return false;
+  if (pieces.size() == 1) return visit(pieces[0], near);
+  return descend(pieces.first(pieces.size() / 2), near, visit) &&
+         descend(pieces.subspan(pieces.size() / 2), near, visit);
+}
+
+bool MeshSolver::for_each_piece(const auto& visit) {
+  const Box everywhere = grown({{}, shape_.lengths}, {shape_.reach, shape_.reach, shape_.reach});
+  return descend(pieces_, roots_in(tree_, everywhere), visit);
+}
+
+/// The density of points around the piece over the mean, if each leaf is evenly filled.
+double MeshSolver::crowding_of(const Piece& piece, std::span<const NodeImage> leaves) const {
+  const Box around = grown(piece.box, {shape_.reach, shape_.reach, shape_.reach});
+  double points = 0;
+  for (const NodeImage& leaf : leaves) {
+    const Box box = leaf.box();
+    double share = 1;
+    for (int axis = 0; axis < 3; ++axis) {
+      const double common =
+          std::min(box.high[axis], around.high[axis]) - std::max(box.low[axis], around.low[axis]);
+      if (common < box.width(axis)) share *= std::max(common, 0.0) / box.width(axis);
+    }
+    points += share * leaf.node.points.size();
+  }
+  return points / shape_.points *
+         (shape_.volume() / (around.width(0) * around.width(1) * around.width(2)));
+}
+
+bool MeshSolver::evaluate(std::span<const Point> points, std::span<const Range> leaves,
+                          std::span<Force> forces, Work& work) {
+  pieces_.clear();
+  for (const Range leaf : leaves) add_pieces(points, leaf);
+  double budget = tuning::kMostCrowding * points.size();
+  const bool is_cheap =
+      mean_mass_ > 0 && for_each_piece([&](const Piece& piece, std::span<const NodeImage> near) {
+        for (const NodeImage& leaf : near) tree_.request_contents(leaf.node);
+        reader_.prefetch(piece.box);
+        return (budget -= crowding_of(piece, near) * piece.points.size()) >= 0;
+      });
+  if (!is_cheap) return false;
+  work.mesh_points += points.size();
+  return for_each_piece([&](const Piece& piece, std::span<const NodeImage> near) {
+    const auto [first, end] = piece.points;
+    solve(piece, near, points.subspan(first, end - first), forces.subspan(first, end - first),
+          work);
+    return true;
+  });
+}
+
+/// Positions are from the piece's centre. A target is rounded exactly as it is among the sources.
+void MeshSolver::gather(const Piece& piece, std::span<const Point> targets,
+                        std::span<const NodeImage> leaves) {
+  const Position centre = piece.box.centre();
+  const double scale = 1 / shape_.reach, per_mass = 1 / mean_mass_;
+  const auto offset = [&](const Position& position, const Position& from) {
+    std::array<float, 3> result;
+    for (int axis = 0; axis < 3; ++axis) result[axis] = (position[axis] - from[axis]) * scale;
+    return result;
+  };
+  targets_.count = sources_.count = 0;
+  make_room(targets_, targets.size());
+  targets_.count = targets.size();
+  for (std::size_t i = 0; i < targets.size() + kGroupPoints; ++i) {
+    const Point& target = targets[std::min(i, targets.size() - 1)];
+    set(targets_, i, offset(target.position, centre), 0, length_of(target.id));
+  }
+  for (const NodeImage& leaf : leaves) {
+    const Position from{centre[0] - leaf.shift[0], centre[1] - leaf.shift[1],
+                        centre[2] - leaf.shift[2]};
+    make_room(sources_, leaf.node.points.size());
+    std::size_t count = sources_.count;
+    for (const SourcePoint& source : tree_.read_sources(leaf.node)) {
+      set(sources_, count++, offset(source.where(), from), source.mass * per_mass,
+          length_of(source.id));
+    }
+    sources_.count = count;
+  }
+  for (std::size_t i = 0; i < kGroupPoints; ++i)
+    set(sources_, sources_.count + i, {1e6, 0, 0}, 0, 0);
+}
+
+MeshSolver::Field MeshSolver::long_range(const Point& target) {
+  Position place;
+  for (int axis = 0; axis < 3; ++axis)
+    place[axis] = target.position[axis] * (1 / shape_.spacing(axis));
+  const std::array<float, 4> found = stages_.kernels().interpolate(block_, place);
+  Field field{found[0] + mean_potential_};
+  for (int axis = 0; axis < 3; ++axis)
+    field[1 + axis] = found[1 + axis] * (shape_.reach / shape_.spacing(axis));
+  return field;
+}
+
+MeshSolver::Field MeshSolver::sum_in_float64(const Point& target,
+                                             std::span<const NodeImage> leaves) {
+  Field field{};
+  for (const NodeImage& leaf : leaves) {
+    for (const SourcePoint& source : tree_.read_sources(leaf.node)) {
+      Position toward;
+      for (int axis = 0; axis < 3; ++axis) {
+        toward[axis] =
+            (source.position[axis] - target.position[axis] + leaf.shift[axis]) / shape_.reach;
+      }
+      const double squared = squared_distance(toward, {}), s = 1 - law_.softening_squared - squared;
+      if (s <= 0) continue;
+      const bool is_itself = source.id == target.id && squared == 0;
+      const auto [potential, pull] =
+          is_itself ? std::pair(0.0, 0.0)
+                    : pair_field(law_.kernel, squared,
+                                 std::max(length_of(source.id), length_of(target.id)));
+      const double mass = source.mass / mean_mass_,
+                   rest = pull - polynomial_at(stages_.split().pull(), s);
+      field[0] += mass * (potential - polynomial_at(stages_.split().potential(), s));
+      for (int axis = 0; axis < 3; ++axis) field[1 + axis] += mass * rest * toward[axis];
+    }
+  }
+  return field;
+}
+
+void MeshSolver::solve(const Piece& piece, std::span<const NodeImage> leaves,
+                       std::span<const Point> targets, std::span<Force> forces, Work& work) {
+  gather(piece, targets, leaves);
+  reader_.read(piece.box, block_);
+  const double rounding =
+      0x1p-24 * std::max(1.0, std::sqrt(piece.box.squared_diagonal()) / shape_.reach);
+  const double least =
+      tuning::kLeastPull *
+      std::pow(shape_.points * std::pow(shape_.reach, 3) / shape_.volume(), 2.0 / 3);
+  const double per_potential = mean_mass_ / shape_.reach;
+  ShortRange near;
+  for (std::size_t i = 0; i < targets.size(); ++i) {
+    const std::size_t lane = i % kGroupPoints;
+    if (lane == 0) near = stages_.kernels().sum_pairs(law_, targets_, i, sources_);
+    const Field far = long_range(targets[i]);
+    Field field;
+    for (int k = 0; k < 4; ++k) field[k] = far[k] + near.field[k][lane];
+    const double strength =
+        std::max(std::sqrt(squared_distance({field[1], field[2], field[3]}, {})), least);
+    const double allowed = tuning::kRoundingShare * accuracy_ * strength;
+    if (near.coincident[lane] != 1 || !(near.tide[lane] * rounding <= allowed && strength < 1e37)) {
+      std::ranges::transform(far, sum_in_float64(targets[i], leaves), field.begin(), std::plus());
+      ++work.close_points;
+    }
+    forces[i].potential = -field[0] * per_potential;
+    for (int axis = 0; axis < 3; ++axis)
+      forces[i].acceleration[axis] = field[1 + axis] * per_potential / shape_.reach;
+  }
+}
+
+}  // namespace epocharray::trees::gravity

@@ -1,0 +1,60 @@
+// Forces from a mesh, and from the pairs within its reach (P3M).
+#pragma once
+
+#include "trees/gravity/kinds.h"
+#include "trees/gravity/mesh/mesh.h"
+#include "trees/gravity/mesh/near_nodes.h"
+
+namespace epocharray::trees::gravity {
+
+/// Not thread-safe.
+class MeshSolver {
+ public:
+  /// `tree` and its `mesh` must outlive this.
+  MeshSolver(TreeReader& tree, const Mesh& mesh, const Settings& settings);
+
+  /// `leaves` divide `points`, which are of the tree, into sets of neighbours in node.h's order.
+  /// Returns false, and does nothing, if they have so many neighbours that multipoles are cheaper.
+  bool evaluate(std::span<const Point> points, std::span<const Range> leaves,
+                std::span<Force> forces, Work& work);
+
+ private:
+  /// Targets that share one list of sources.
+  struct Piece {
+    Range points;
+    Box box;
+  };
+  using Field = std::array<double, 4>;
+
+  void add_pieces(std::span<const Point> points, Range range);
+  /// Calls visit(piece, the leaves within its reach), until that returns false, as this then does.
+  bool for_each_piece(const auto& visit);
+  bool descend(std::span<const Piece> pieces, std::span<const NodeImage> nodes, const auto& visit);
+  double crowding_of(const Piece& piece, std::span<const NodeImage> leaves) const;
+  void gather(const Piece& piece, std::span<const Point> targets,
+              std::span<const NodeImage> leaves);
+  void solve(const Piece& piece, std::span<const NodeImage> leaves, std::span<const Point> targets,
+             std::span<Force> forces, Work& work);
+  Field long_range(const Point& target);
+  Field sum_in_float64(const Point& target, std::span<const NodeImage> leaves);
+  float length_of(std::uint64_t id) const { return lengths_[kinds_.of(id)]; }
+
+  TreeReader& tree_;
+  const MeshStages& stages_;
+  const MeshShape& shape_;
+  MeshReader reader_;
+  const Kinds kinds_;
+  const double accuracy_;
+  // The units of these, and of every Field, are the reach and the mean mass.
+  double mean_mass_;
+  double mean_potential_;  // What the mesh and the pairs lack of it.
+  std::vector<float> lengths_;
+  PairLaw law_;
+
+  // Kept for their memory.
+  std::vector<Piece> pieces_;
+  FloatPoints targets_, sources_;
+  Block block_;
+};
+
+}  // namespace epocharray::trees::gravity

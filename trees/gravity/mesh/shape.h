@@ -1,0 +1,40 @@
+// Whether a mesh pays for a tree, and how fine it is.
+#pragma once
+
+#include <optional>
+
+#include "trees/gravity/settings.h"
+#include "trees/node.h"
+
+namespace epocharray::trees::gravity {
+
+using Index3 = std::array<std::int64_t, 3>;
+
+/// The mesh is stored in cubes of so many cells along each side, with z running fastest.
+inline constexpr int kBrickSide = 16;
+inline constexpr int kBrickCells = kBrickSide * kBrickSide * kBrickSide;
+/// A point is spread over so many cells along each axis, by a B-spline.
+inline constexpr int kStencil = 8;
+
+struct MeshShape {
+  Position lengths;  ///< Of the box.
+  Index3 bricks;
+  std::uint64_t points;
+  double reach;      ///< The mesh has all of a pair's force from this distance on.
+  double sharpness;  ///< The highest wave number in that force, times the reach.
+  double softening;  ///< Plummer's, which the mesh's part of the force has too.
+
+  std::int64_t cells(int axis) const { return bricks[axis] * kBrickSide; }
+  std::uint64_t all_cells() const { return cells(0) * cells(1) * cells(2); }
+  double spacing(int axis) const { return lengths[axis] / cells(axis); }
+  double volume() const { return lengths[0] * lengths[1] * lengths[2]; }
+};
+
+/// Nothing in open space, for few points, or if a mesh can't serve the softening.
+std::optional<MeshShape> mesh_shape_for(const Space& space, std::uint64_t points,
+                                        const Settings& settings);
+
+/// Whether most points have few enough others within the reach. It reads a few hundred nodes.
+bool is_even(TreeReader& tree, const MeshShape& shape);
+
+}  // namespace epocharray::trees::gravity

@@ -128,9 +128,12 @@ void Simulation::step(const Goal& goal, bool is_followed) {
       contribute(batch.phase, sums);
     };
     try {
-      return kick_and_drift(job_, "gravity", *tree_, plan, kick);
+      Motion moved = kick_and_drift(job_, "gravity", *tree_, plan, kick);
+      solvers.finish();
+      return moved;
     } catch (const RefusedStep& refusal) {
       trees::drop(refusal.motion());  // A run can't go on without some of its bodies.
+      solvers.finish();
       throw;
     }
   }();
@@ -175,6 +178,7 @@ void Simulation::measure(const std::function<PassResults(const Probe& probe)>& s
     return all;
   };
   note(sums_in(sweep_with ? sweep_with(probe) : sweep(job_, "gravity", tree(), probe)));
+  solvers.finish();
 }
 
 void Simulation::note(const Sums& sums) {

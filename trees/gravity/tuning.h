@@ -55,7 +55,7 @@ inline double far_cell_for(double precision) { return 3 * std::pow(precision, 0.
 inline constexpr double kLeastPull = 0.02;
 /// Where an acceleration is less than this share of the pulls that it is the sum of, so many cells
 /// are near the tolerance that it must fall faster than the acceleration.
-inline constexpr float kCancellingShare = 0.1f;
+inline constexpr float kCancellingShare = 0.3f;
 /// A factor on the tolerance of a run that knows the accelerations.
 inline constexpr float kRepeatShare = 0.25f;
 inline constexpr int kMostRepeats = 4;
@@ -64,14 +64,11 @@ inline constexpr float kMeanTide = 100;
 
 // The mesh, in a periodic box that is even enough: journal/gravity-periodic.md.
 inline constexpr std::uint64_t kLeastMeshPoints = 1000;
-/// The widest cell, over the mean spacing of the points. A cubic lattice gets one for each.
-inline constexpr double kMeshSpacing = 1.01;
-/// In cells, which count as no smaller than kLeastReachSpacing of the mean spacing.
+/// In cells, or in mean spacings of the points if those are wider.
 inline double mesh_reach_for(double accuracy) { return 1.5 - std::log10(accuracy); }
-inline constexpr double kLeastReachSpacing = 0.95;
 inline double mesh_sharpness_for(double accuracy) { return 4.5 - 2.5 * std::log10(accuracy); }
-/// A mesh is made if half of the points are in leaves of at most so many times the mean density.
-inline constexpr double kMostLeafCrowding = 20;
+/// A mesh is made unless most points are in groups of so many times the mean density.
+inline constexpr double kClumpDensity = 100;
 /// A call uses it if the density within reach of its points is at most so many times the mean.
 inline constexpr double kMostCrowding = 8;
 /// By how much squared Plummer lengths may differ, over the accuracy and the squared mean spacing.

@@ -42,10 +42,13 @@ struct Outcome {
 };
 
 /// Checks about 200 points against Ewald's sums.
-Outcome solve(std::span<const Point> input, const Space& space, const Settings& settings = {},
-              bool scattered = false, InstructionSet instructions = instruction_sets().back()) {
-  MemoryTree tree(input, tree_shape(), 1, space);
+Outcome solve_by(bool may_use_mesh, std::span<const Point> input, const Space& space,
+                 const Settings& settings = {}, bool scattered = false,
+                 InstructionSet instructions = instruction_sets().back()) {
+  const MultipoleSummarizer summarizer(settings);
+  MemoryTree tree(input, summarizer.shape(), 1, space);
   Solver solver(tree, settings, instructions);
+  if (!may_use_mesh) solver.set_mesh(nullptr);
   const std::vector<Force> forces = solve_all(solver, tree.points(), scattered);
   std::vector<Point> probes;
   std::vector<Force> found;
@@ -114,7 +117,8 @@ TEST(Periodic, AClusteredBox) {
     point.position = kUnitBox.wrap(point.position);
   }
   for (bool scattered = true; const InstructionSet instructions : instruction_sets()) {
-    const Outcome outcome = solve(points, kUnitBox, {1e-6}, scattered = !scattered, instructions);
+    const Outcome outcome =
+        solve_by(false, points, kUnitBox, {1e-6}, scattered = !scattered, instructions);
     EXPECT_LT(outcome.relative, 1e-3);
     EXPECT_LT(outcome.potential_miss, 1e-3);
     EXPECT_LT(outcome.work.repeated_points, points.size() / 2);
@@ -125,7 +129,7 @@ TEST(Periodic, FollowsTheAccuracySetting) {
   for (const Distribution distribution : {Distribution::clustered, Distribution::uniform}) {
     const auto points = stretched(generated(distribution, 6000), kUnitBox);
     for (const double accuracy : {1e-1, 1e-2, 1e-3, 1e-4, 1e-5}) {
-      EXPECT_LT(solve(points, kUnitBox, {1e-5, accuracy}).relative, accuracy);
+      EXPECT_LT(solve_by(false, points, kUnitBox, {1e-5, accuracy}).relative, accuracy);
     }
   }
 }
@@ -140,7 +144,7 @@ TEST(Periodic, BoxesOfAnyShapeAndSize) {
     const Space space(sides);
     auto points = stretched(generated(Distribution::clustered, 3000), space);
     for (Point& point : points) point.mass *= sides[0] * (1 + point.id % 3);
-    const Outcome outcome = solve(points, space, {}, true);
+    const Outcome outcome = solve_by(false, points, space, {}, true);
     EXPECT_LT(outcome.relative, 1e-3);
     EXPECT_LT(outcome.potential_miss, 1e-3);
   }
@@ -151,7 +155,8 @@ TEST(Periodic, VeryFewPoints) {
   Solver(empty, {}).evaluate({}, {});
   for (const std::uint64_t count : {1, 2, 3, 17, 300}) {
     for (const double softening : {0.0, 1e-3}) {
-      const Outcome outcome = solve(generated(Distribution::uniform, count), kUnitBox, {softening});
+      const Outcome outcome =
+          solve_by(false, generated(Distribution::uniform, count), kUnitBox, {softening});
       EXPECT_LT(outcome.error, 1e-3 * outcome.acceleration + 1e-4);
       EXPECT_LT(outcome.potential_miss, 2e-3);
     }
@@ -163,30 +168,37 @@ TEST(Periodic, PointsOnTheFacesAndInOnePlace) {
     const double face = point.id % 2 ? 0 : std::nextafter(1.0, 0.0);
     point.position = point.id < 10'000 ? Position{face, uniform(), uniform()} : Position{0, 0, 0};
   });
-  EXPECT_LT(solve(points, kUnitBox, {1e-4}, true).relative, 1e-3);
+  EXPECT_LT(solve_by(false, points, kUnitBox, {1e-4}, true).relative, 1e-3);
 }
 
+/// With the mesh, and with the multipoles that stand in for it next to a dense clump.
+using Even = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(Periodic, Even, testing::Bool());
+
 /// The pulls of the whole box are thousands of times larger than what is left of them.
-TEST(Periodic, ANearlyUniformBox) {
+TEST_P(Even, ANearlyUniformBox) {
   const Space space = Space::cube(24);
   for (const double amplitude : {0.3, 0.01}) {
     const auto points = lattice(space, [&](const Position& site, auto uniform) {
       const double wave = std::sin(2 * pi * (site[0] + 2 * site[1]) / 24);
       return Position{amplitude * wave / 2, amplitude * wave, amplitude * (uniform() - 0.5)};
     });
-    const Outcome outcome = solve(points, space, {.softening = 0.03}, amplitude > 0.1);
+    const Outcome outcome =
+        solve_by(GetParam(), points, space, {.softening = 0.03}, amplitude > 0.1);
     EXPECT_LT(outcome.error, 1e-3 * outcome.acceleration);
     EXPECT_LT(outcome.potential_miss, 3e-3);
+    EXPECT_EQ(outcome.work.mesh_points >= points.size(), GetParam());
   }
 }
 
 /// A neighbour pulls with 1. A wide softening tests that the far images are softened as well.
-TEST(Periodic, ALatticeFeelsNextToNoForce) {
+TEST_P(Even, ALatticeFeelsNextToNoForce) {
   for (const auto& [sides, softening] :
        {std::pair{Position{20, 20, 20}, 0.0}, {{7, 12, 15}, 0.5}}) {
     const Space space(sides);
     MemoryTree tree(lattice(space, [](auto, auto) { return Position{}; }), tree_shape(), 1, space);
     Solver solver(tree, {softening});
+    if (!GetParam()) solver.set_mesh(nullptr);
     for (const Force& force : solve_all(solver, tree.points(), false)) {
       const auto [x, y, z] = force.acceleration;
       ASSERT_LT(std::hypot(x, y, z), 1e-4);
@@ -195,6 +207,80 @@ TEST(Periodic, ALatticeFeelsNextToNoForce) {
       }
     }
   }
+}
+
+TEST(Mesh, FollowsTheAccuracySettingInEveryInstructionSet) {
+  const auto points = generated(Distribution::uniform, 3000);
+  for (std::size_t turn = 0; const double accuracy : {1e-1, 1e-2, 1e-3, 1e-4, 1e-5}) {
+    const InstructionSet instructions = instruction_sets()[turn++ % instruction_sets().size()];
+    const Outcome outcome = solve_by(true, points, kUnitBox, {1e-5, accuracy}, true, instructions);
+    EXPECT_LT(outcome.relative, accuracy / 2);
+    EXPECT_LT(outcome.potential_miss, accuracy);
+    EXPECT_GE(outcome.work.mesh_points, points.size());
+  }
+}
+
+/// The meshes have sides of 48, 80 and 96 cells, so every radix and a cube that is cut short.
+TEST(Mesh, BoxesOfAnyShapeAndSize) {
+  for (const Position& sides :
+       {Position{9, 45, 9}, {75, 8, 8}, {8e17, 8e17, 90e17}, {4e-10, 2e-9, 2e-9}}) {
+    const Space space(sides);
+    const double unit = sides[0] > 1e3 ? 1e17 : sides[0] < 1 ? 1e-10 : 1;
+    auto points = stretched(
+        generated(Distribution::uniform, sides[0] * sides[1] * sides[2] / std::pow(unit, 3)),
+        space);
+    for (Point& point : points) point.mass *= unit * (point.id % 3);
+    const Outcome outcome = solve_by(true, points, space);
+    EXPECT_LT(outcome.relative, 3e-4);
+    EXPECT_LT(outcome.potential_miss, 1e-4);
+    EXPECT_EQ(outcome.work.mesh_points, points.size());
+  }
+}
+
+TEST(Mesh, CloseAndCoincidentPairs) {
+  auto points = generated(Distribution::uniform, 2000);
+  for (std::size_t i = 0; i < 1000; i += 2) {
+    points[i].position = points[i + 1].position;
+    if (i % 4 == 0) points[i].position[0] += std::pow(10, -4.0 - i % 9);
+  }
+  for (const Kernel kernel : {Kernel::plummer, Kernel::spline}) {
+    for (const double softening : {0.0, 1e-7, 3e-3}) {
+      const Outcome outcome = solve_by(true, points, kUnitBox, {softening, 1e-3, kernel});
+      EXPECT_LT(outcome.relative, 3e-4);
+      EXPECT_LT(outcome.potential_miss, 1e-4);
+      EXPECT_GT(outcome.work.close_points, 0);
+    }
+  }
+}
+
+TEST(Mesh, KindsWithTheSplineAndWithPlummersSoftening) {
+  const auto points = generated(Distribution::uniform, 4000);
+  for (const auto& [kernel, length, suits_mesh] : {std::tuple{Kernel::spline, 0.05, true},
+                                                   {Kernel::plummer, 1e-3, true},
+                                                   {Kernel::plummer, 5e-3, false}}) {
+    const Outcome outcome = solve_by(true, points, kUnitBox,
+                                     {0, 1e-3, kernel, {{1000, length}, {3000, length / 3}}}, true);
+    EXPECT_LT(outcome.relative, 1e-3);
+    EXPECT_EQ(outcome.work.mesh_points > 0, suits_mesh);
+  }
+}
+
+TEST(Mesh, LeavesADenseClumpToTheMultipoles) {
+  const auto points = made(50'000, [](Point& point, auto uniform) {
+    for (double& x : point.position) x = uniform() * (point.id < 15'000 ? 0.01 : 1);
+  });
+  const Outcome outcome = solve_by(true, points, kUnitBox, {1e-5});
+  EXPECT_LT(outcome.relative, 1e-3);
+  EXPECT_GT(outcome.work.mesh_points, 0);
+  EXPECT_LT(outcome.work.mesh_points, 40'000);
+}
+
+TEST(Mesh, IsNotMadeForAClusteredBox) {
+  MemoryTree tree(stretched(generated(Distribution::clustered, 200'000), kUnitBox), tree_shape(), 1,
+                  kUnitBox);
+  Solver solver(tree, {});
+  solve_all(solver, tree.points(), false);
+  EXPECT_EQ(solver.work().mesh_points, 0);
 }
 
 TEST(Periodic, ACallDoesNotDependOnEarlierOnes) {

@@ -10,18 +10,32 @@ namespace epocharray::trees::gravity {
 namespace {
 
 /// The transforms take only factors of 2, 3 and 5.
-std::int64_t smooth_number_from(std::int64_t least) {
-  for (;; ++least) {
-    std::int64_t rest = least;
-    for (const int factor : {2, 3, 5}) {
-      while (rest % factor == 0) rest /= factor;
+bool is_smooth(std::int64_t number) {
+  for (const int factor : {2, 3, 5}) {
+    while (number % factor == 0) number /= factor;
+  }
+  return number == 1;
+}
+
+/// For a side of so many mean spacings. A cell is best as wide as one. If it is 0.68 to 0.88 of
+/// one, a lattice beats with the mesh at a wave number that neither the stencil nor the split
+/// damps.
+std::int64_t bricks_for(double spacings) {
+  std::int64_t coarser = 0;
+  for (std::int64_t bricks = std::ceil(spacings / (1.2 * kBrickSide));; ++bricks) {
+    if (!is_smooth(bricks)) continue;
+    const double width = spacings / (bricks * kBrickSide);
+    if (width <= 1.01 && width >= 0.88) return bricks;
+    if (width > 1) {
+      coarser = bricks;
+    } else if (coarser > 0 || width <= 0.68) {
+      return coarser > 0 ? coarser : bricks;
     }
-    if (rest == 1) return least;
   }
 }
 
-/// The density of points in the leaf that holds that index, over the mean.
-double crowding_at(TreeReader& tree, std::uint64_t index, const MeshShape& shape) {
+/// Whether the group of points that holds that index is much denser than the mean.
+bool is_in_clump(TreeReader& tree, std::uint64_t index, const MeshShape& shape) {
   Node nodes[2];
   Part unused[2];
   read_parts(tree, 0, 0, {nodes, 1}, unused);
@@ -30,12 +44,13 @@ double crowding_at(TreeReader& tree, std::uint64_t index, const MeshShape& shape
     read_parts(tree, 0, node.children, nodes, unused);
     node = nodes[index >= nodes[0].points.end];
   }
-  double share = 1;
-  for (int axis = 0; axis < 3; ++axis) {
-    share *=
-        std::min(1.0, std::max(node.box.width(axis), shape.spacing(axis)) / shape.lengths[axis]);
-  }
-  return node.points.size() / (share * shape.points);
+  const std::size_t first = (index - node.points.begin) / kGroupPoints * kGroupPoints;
+  const std::size_t count = std::min<std::size_t>(kGroupPoints, node.points.size() - first);
+  Box box;
+  for (const SourcePoint& point : tree.read_sources(node).subspan(first, count))
+    box.include(point.where());
+  const double volume = std::pow(box.squared_diagonal() / 3, 1.5);
+  return count > 1 && count > tuning::kClumpDensity * shape.points * (volume / shape.volume());
 }
 
 }  // namespace
@@ -45,10 +60,9 @@ std::optional<MeshShape> mesh_shape_for(const Space& space, std::uint64_t points
   if (!space.periodic() || points < tuning::kLeastMeshPoints) return std::nullopt;
   MeshShape shape{.lengths = space.lengths(), .points = points};
   const double mean_spacing = std::cbrt(shape.volume() / points);
-  double widest = tuning::kLeastReachSpacing * mean_spacing;
+  double widest = mean_spacing;
   for (int axis = 0; axis < 3; ++axis) {
-    const double cells = shape.lengths[axis] / (tuning::kMeshSpacing * mean_spacing);
-    shape.bricks[axis] = smooth_number_from(std::ceil(cells / kBrickSide));
+    shape.bricks[axis] = bricks_for(shape.lengths[axis] / mean_spacing);
     widest = std::max(widest, shape.spacing(axis));
   }
   shape.sharpness = tuning::mesh_sharpness_for(settings.accuracy);
@@ -72,7 +86,7 @@ bool is_even(TreeReader& tree, const MeshShape& shape) {
   int crowded = 0;
   for (int sample = 0; sample < kSamples; ++sample) {
     const std::uint64_t index = (sample + 0.5) / kSamples * shape.points;
-    crowded += crowding_at(tree, index, shape) > tuning::kMostLeafCrowding;
+    crowded += is_in_clump(tree, index, shape);
   }
   return crowded <= kSamples / 2;
 }

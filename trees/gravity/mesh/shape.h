@@ -34,7 +34,7 @@ struct MeshShape {
 std::optional<MeshShape> mesh_shape_for(const Space& space, std::uint64_t points,
                                         const Settings& settings);
 
-/// Whether most points have few enough others within the reach. It reads a few hundred nodes.
+/// Whether most points lie outside dense clumps. It reads a few dozen leaves.
 bool is_even(TreeReader& tree, const MeshShape& shape);
 
 }  // namespace epocharray::trees::gravity

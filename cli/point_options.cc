@@ -25,6 +25,9 @@ void add_point_options(CLI::App& app, trees::PointInput& points, trees::InputOpt
       ->check(above_zero())
       ->type_name("L|LX,LY,LZ");
   app.add_flag("--open", options.open, "Ignore the box in a header: space is not periodic");
+  app.add_option("--length-unit", options.length_unit,
+                 "Of the lengths or angles among the options, as in arcsec or kpc/h")
+      ->type_name("UNIT");
   app.add_flag("--skip-bad", options.skip_bad,
                "Leave out and count the rows with missing or impossible values");
 }

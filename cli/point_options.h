@@ -6,8 +6,8 @@
 
 namespace epocharray::cli {
 
-/// The input itself, --position, --sky and --units; and --box, --open and --skip-bad, which hold
-/// for all inputs.
+/// The input itself, --position, --sky and --units; and --box, --open, --length-unit and
+/// --skip-bad, which hold for all inputs.
 void add_point_options(CLI::App& app, trees::PointInput& points, trees::InputOptions& options);
 /// --reference, with that `help`, and its own --reference-position and so on.
 void add_reference_options(CLI::App& app, trees::PointInput& references, const std::string& help);

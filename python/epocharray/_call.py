@@ -7,15 +7,21 @@ import sys
 import tempfile
 from typing import Any, Callable, Iterator, Mapping, Optional
 
+import numpy as np
+
 from . import _command, _native, _tables
 from .array import Array
 from .errors import UsageError
 from .job import Job, join
 from .phase import Phase
 
-# The options that may be astropy Quantities, and their powers of length, velocity and mass.
-DIMENSIONS = {"box": (1, 0, 0), "radius": (1, 0, 0), "edges": (1, 0, 0), "link": (1, 0, 0),
-              "softening": (1, 0, 0), "dt": (1, -1, 0), "until": (1, -1, 0), "G": (1, 2, -1)}
+# The options that may be astropy Quantities. The others have these powers of length, velocity and mass.
+LENGTHS = ("box", "radius", "edges", "link", "softening")
+DIMENSIONS = {"dt": (1, -1, 0), "until": (1, -1, 0), "G": (1, 2, -1)}
+# Those that name columns, but may also give the values themselves, and the input that these belong to.
+VALUES = {"velocity": "input", "mass": "input", "weight": "input", "reference_weight": "reference"}
+# What messages call the rows that were given in memory.
+WORDS = {"input": "the points", "reference": "the reference"}
 COLUMN_LISTS = ("position", "sky", "velocity", "keep", "reference_position", "reference_sky")
 
 
@@ -39,15 +45,14 @@ class Call(contextlib.ExitStack):
     def __init__(self, command: str, points: Any, options: Mapping[str, Any]) -> None:
         super().__init__()
         self.command = command
-        self.options = {name: _plain(name, value) for name, value in options.items()
-                        if value is not None}
+        self.options = {name: value for name, value in options.items() if value is not None}
         self.options["input"] = points
         inputs = [self.options.get(name) for name in ("input", "reference")]
         self.job: Optional[Job] = self.options.pop("job", None)
         if self.job is None and any(isinstance(table, Array) for table in inputs):
             self.job = join()
         self.quiet = self.options.pop("quiet", False)
-        self.as_astropy = self.options.pop("table", any(map(_tables.is_from_astropy, inputs)))
+        self.as_astropy = self.options.pop("table", any(map(_tables.is_from_astropy, inputs)) or None)
         self.output = os.fspath(self.options.pop("output", ""))
 
     def run(self, default_array: Optional[str], **callbacks: Any) -> dict[str, Any]:
@@ -61,7 +66,7 @@ class Call(contextlib.ExitStack):
             self.options["output"] = self.output
         with _in_pythons_words():
             if self.job is None:
-                return _command.run(self.command, self.options, self.folder, self._say)
+                return _command.run(self.command, self.options, self.folder, self._say, self._reword)
             with _ending_at_ctrl_c(self.job):
                 run: Callable[..., dict[str, Any]] = getattr(_native, self.command)
                 return run(self.job._job, {**self.options, **callbacks, "explain": self._say,
@@ -76,28 +81,43 @@ class Call(contextlib.ExitStack):
         return _tables.read(self.output, part, self.as_astropy) if is_ours else None
 
     def _take_inputs(self) -> None:
-        rows = {name: _tables.Rows(table) for name in ("input", "reference")
-                if not isinstance(table := self.options.get(name, ""), (str, os.PathLike, Array))}
-        for name, value in self.options.items():
-            if name in DIMENSIONS and _has_units(value):
-                self.options[name] = self._in_units_of(rows.get("input"), name, value)
-        for name in ("input", "reference"):
-            if name in self.options:
-                self.options[name] = self._name_of(name, rows.get(name, self.options[name]))
+        options = self.options
+        rows = {name: _tables.Rows(options[name], keeps_text=self.command == "nbody") for name in WORDS
+                if name in options and not isinstance(options[name], (str, os.PathLike, Array))}
+        for name, value in options.items():
+            if name in VALUES and _holds_values(value):
+                if VALUES[name] not in rows:
+                    raise TypeError(f"for points in a file or a store, `{name}` names their columns")
+                value = rows[VALUES[name]].add_values(name, value)
+            options[name] = _plain(name, value)
+        self._take_lengths()
+        for name in DIMENSIONS:
+            if _has_units(options.get(name)):
+                options[name] = self._in_units_of(rows.get("input"), name)
+        for name in WORDS:
+            if name in options:
+                options[name] = self._name_of(name, rows.get(name, options[name]))
 
-    def _in_units_of(self, rows: Optional[_tables.Rows], name: str, value: Any) -> Any:
-        value = sys.modules["astropy.units"].Quantity(value)
-        if value.unit.is_equivalent("deg"):
-            return value.to_value("deg").tolist()
-        powers = DIMENSIONS[name]
-        units = rows.units(self.options, with_dynamics=any(powers[1:])) if rows else ("", "", "")
+    def _take_lengths(self) -> None:
+        """The library converts them, since only it can see the units of a file."""
+        lengths = {name: self.options[name] for name in LENGTHS if name in self.options}
+        if not any(map(_has_units, lengths.values())):
+            return
+        if not all(map(_has_units, lengths.values())):
+            raise TypeError(f"give units to all of {', '.join(lengths)}, or to none")
+        lengths = {name: _quantity(value) for name, value in lengths.items()}
+        unit = next(iter(lengths.values())).unit
+        self.options.update({name: value.to_value(unit).tolist() for name, value in lengths.items()},
+                            length_unit=str(unit))
+
+    def _in_units_of(self, rows: Optional[_tables.Rows], name: str) -> float:
         wanted = 1
-        for unit, power in zip(units, powers):
+        for unit, power in zip(rows.units(self.options) if rows else ("", "", ""), DIMENSIONS[name]):
             if power and not unit:
                 raise UsageError(f"`{name}` can have a unit only if the points are a table with "
                                  "units in memory; give a number, in the units of the points")
             wanted *= _tables.astropy_unit(unit) ** power
-        return value.to_value(wanted).tolist()
+        return float(self.options[name].to_value(wanted))
 
     def _name_of(self, role: str, table: Any) -> str:
         if isinstance(table, Array):
@@ -128,6 +148,11 @@ class Call(contextlib.ExitStack):
         self.callback(drop)
         return name
 
+    def _reword(self, line: str) -> str:
+        for role, words in WORDS.items():
+            line = line.replace(os.path.join(self.folder, f"{role}.npy"), words)
+        return line
+
     def _say(self, line: str) -> None:
         if not self.quiet and (self.job is None or self.job.rank == 0):
             print(line, file=sys.stderr, flush=True)
@@ -138,9 +163,17 @@ def _plain(name: str, value: Any) -> Any:
         return str(value).split(",") if isinstance(value, (str, int, float)) else list(value)
     if name in ("units", "reference_units"):
         return [f"{column}={unit}" for column, unit in value.items()]
-    if name == "mass" and _has_units(value):
-        raise TypeError("`mass` is a column's name or a plain number")
-    return str(value) if name == "mass" else value
+    if isinstance(value, np.generic):
+        value = value.item()
+    return str(value) if name in VALUES else value
+
+
+def _holds_values(option: Any) -> bool:
+    return _has_units(option) or (np.ndim(option) > 0 and np.asarray(option).dtype.kind in "iuf")
+
+
+def _quantity(value: Any) -> Any:
+    return sys.modules["astropy.units"].Quantity(value)
 
 
 def _has_units(value: Any) -> bool:
@@ -157,8 +190,8 @@ def _in_pythons_words() -> Iterator[None]:
     try:
         yield
     except UsageError as error:
-        options = [name for name in re.findall(r"--(\w[\w-]*)", str(error)) if name != "help"]
-        if options:
+        options = re.findall(r"--(\w[\w-]*)", str(error))
+        if options and "help" not in options:
             error.args = (f"{error} (in Python, --{options[-1]} is the argument "
                           f"`{options[-1].replace('-', '_')}`)",)
         raise

@@ -20,7 +20,7 @@ LAUNCHERS_PREFIX = "epocharray: "
 
 
 def run(command: str, options: Mapping[str, Any], folder: str,
-        say: Callable[[str], None]) -> dict[str, Any]:
+        say: Callable[[str], None], reword: Callable[[str], str]) -> dict[str, Any]:
     """Gives `say` each line as it comes, and returns the figures that the command ends with."""
     if "EPOCHARRAY_WORKER" in os.environ:
         raise UsageError(f"under `epocharray run`, {command} needs the job as its first argument")
@@ -34,7 +34,7 @@ def run(command: str, options: Mapping[str, Any], folder: str,
             if line.startswith("{"):
                 figures = json.loads(line)
                 continue
-            line = line.rstrip().replace(folder + os.sep, "")
+            line = reword(line.rstrip())
             cause = line.removeprefix(LAUNCHERS_PREFIX)
             say(line)
         child.wait()

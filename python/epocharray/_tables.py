@@ -4,10 +4,11 @@ astropy is never imported for a user who has given none of its objects.
 """
 import ast
 import importlib
+import importlib.util
 import json
 import re
 import struct
-from typing import Any, Mapping
+from typing import Any, Mapping, Optional
 
 import numpy as np
 from numpy.lib.format import dtype_to_descr
@@ -28,21 +29,46 @@ def is_from_astropy(value: Any) -> bool:
 class Rows:
     """An array, a Table, a SkyCoord, a DataFrame or a dict of arrays, with its units and masks.
 
-    Its columns are not copied. Those of Python objects are left out.
+    Its columns are not copied. Those of Python objects are left out, and so is Unicode text unless
+    it `keeps_text`.
     """
 
-    def __init__(self, table: Any) -> None:
+    def __init__(self, table: Any, keeps_text: bool = False) -> None:
         self.columns: dict[str, Any] = {}
         self.annotations = _header_in(getattr(table, "meta", {}))
         for name, column in _columns_of(table).items():
+            if keeps_text and getattr(getattr(column, "dtype", None), "kind", "") == "U":
+                column = np.char.encode(np.asarray(column), "utf-8")
             self._add(str(name), column)
         lengths = {len(values) for values in self.columns.values()}
         if len(lengths) != 1:
             raise ValueError("the points must be an array or a table of numbers, whose columns are "
                              f"equally long; this {type(table).__name__} is not")
         self.count = lengths.pop()
-        self.dtype = np.dtype([(name, values.dtype, values.shape[1:])
-                               for name, values in self.columns.items()])
+        if not self._has_its_kinds_in_order():
+            del self.annotations["kinds"]
+
+    def _has_its_kinds_in_order(self) -> bool:
+        """A snapshot's kinds are ranges of rows, and the user may have sorted or cut the table."""
+        kinds = self.annotations.get("kinds", ())
+        return len(kinds) < 2 or np.array_equal(
+            self.columns.get("PartType", ()),
+            np.repeat([kind["type"] for kind in kinds], [kind["rows"] for kind in kinds]))
+
+    def add_values(self, name: str, values: Any) -> str:
+        """As a column, whose name it returns. One number will do for all rows."""
+        if np.ndim(values) == 0:
+            values = np.broadcast_to(values, self.count, subok=True)
+        if len(values) != self.count:
+            raise ValueError(f"there are {self.count} points, but `{name}` has {len(values)} values")
+        self.annotations.get("units", {}).pop(name, None)
+        self._add(name, values)
+        return name
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        return np.dtype([(name, values.dtype, values.shape[1:])
+                         for name, values in self.columns.items()])
 
     def _add(self, name: str, column: Any) -> None:
         values = np.asarray(getattr(column, "unmasked", column))
@@ -73,9 +99,9 @@ class Rows:
     def descr(self) -> str:
         return str(dtype_to_descr(self.dtype))  # type: ignore
 
-    def units(self, options: dict[str, Any], with_dynamics: bool) -> tuple[str, str, str]:
+    def units(self, options: dict[str, Any]) -> tuple[str, str, str]:
         """Of the positions, velocities and masses that a call with these options would read."""
-        return _native.units_of(self.descr, json.dumps(self.annotations), options, with_dynamics)
+        return _native.units_of(self.descr, json.dumps(self.annotations), options)
 
     def save(self, path: str) -> None:
         """As .npy, a few megabytes at a time, with the comment in which we keep units there."""
@@ -115,18 +141,21 @@ def _header_in(meta: Any) -> dict[str, Any]:
     header: dict[str, Any] = json.loads(meta.get(HEADER_KEY) or "{}")
     if meta.get("BOXSIZE", 0) > 0:
         header.setdefault("box", [float(meta["BOXSIZE"])] * 3)
-    if len(header.get("kinds", ())) > 1:  # They are ranges of rows, which may have been reordered.
-        del header["kinds"]
     return header
 
 
-def read(path: str, part: str, as_astropy: bool) -> Any:
-    """A part of an HDF5 file: a structured array, or a QTable with its units."""
+def read(path: str, part: str, as_astropy: Optional[bool]) -> Any:
+    """A part of an HDF5 file: a structured array, or a QTable with its units and header.
+
+    By default a snapshot is a QTable, since its numbers would be misread without those.
+    """
     descr, text, contents = _native.read_hdf5(path, part)
     records = contents.view(np.dtype(ast.literal_eval(descr)))
+    annotations = json.loads(text or "{}")
+    if as_astropy is None and annotations.get("snapshot"):
+        as_astropy = importlib.util.find_spec("astropy") is not None
     if not as_astropy:
         return records
-    annotations = json.loads(text or "{}")
     units, nulls = annotations.pop("units", {}), annotations.pop("nulls", {})
     table = importlib.import_module("astropy.table").QTable(records, copy=False)
     for name, null in nulls.items():

@@ -4,7 +4,9 @@ The points are a file's name, N x 3 numbers, a structured array, a dict of array
 astropy Table or SkyCoord, or an Array of the store.
 
 Without a job, a call runs on all cores of this host. It returns a structured array, or a QTable with
-units if it was given something of astropy's. With a job as its first argument, it is collective, runs
+units if it was given something of astropy's. The bodies of a snapshot are a QTable too.
+
+With a job as its first argument, it is collective, runs
 on that job's workers between phases, and leaves its result in the store, as an Array.
 
 All calls take the options of the command of their name as keywords. These are common to them:
@@ -21,7 +23,8 @@ quiet       Don't say on stderr which columns and units are used.
 workers, threads, cache, dir
             Only without a job: the shape of the cluster, and where its store is.
 
-Lengths, angles and times may be astropy Quantities, if the points have units.
+For points in memory, `velocity`, `mass` and `weight` may be arrays instead of names. Lengths and angles
+may be astropy Quantities if the points have units, and so may times and G for points in memory.
 """
 from typing import Any, Callable, NamedTuple, Optional, Sequence
 
@@ -166,6 +169,8 @@ def nbody(bodies: Any, *, steps: Optional[int] = None, dt: Any = None, softening
                                     velocity=velocity, mass=mass, G=G)) as call:
         if call.job is None and report is not None:
             raise TypeError("`report` needs a job; without one, each step's totals are printed")
+        if options.get("snapshot_every") and not call.output:
+            raise TypeError("`snapshot_every` needs an `output`, after which the snapshots are named")
         figures = call.run("", report=note)
         if call.job is not None:
             return history

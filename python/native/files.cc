@@ -49,7 +49,7 @@ py::tuple read_hdf5(const std::string& path, const std::string& part) {
 
 /// The units in which a call with these keywords would read such a table.
 py::tuple units_of(const std::string& descr, const std::string& annotations,
-                   const py::dict& keywords, bool with_dynamics) {
+                   const py::dict& keywords) {
   struct Empty : TableReader {
     void read(const Wanted&, std::uint64_t, std::span<std::byte>) const override {}
   };
@@ -57,8 +57,7 @@ py::tuple units_of(const std::string& descr, const std::string& annotations,
   table->origin = "the points";
   table->columns = columns_of(Literal::parse(descr));
   decode_annotations(annotations, *table);
-  using enum PointDecoder::Dynamics;
-  const PointDecoder decoder(table, Options(keywords).columns(), with_dynamics ? read : ignored);
+  const PointDecoder decoder(table, Options(keywords).columns(), PointDecoder::Dynamics::read);
   return py::make_tuple(decoder.units().length, decoder.units().velocity, decoder.units().mass);
 }
 

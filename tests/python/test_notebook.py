@@ -17,6 +17,7 @@ from scipy.sparse.csgraph import connected_components
 from scipy.spatial import cKDTree
 
 from harness import BUILD
+from test_snapshots import particles, write_gadget
 
 sys.path.insert(0, str(BUILD / "python"))
 ea = pytest.importorskip("epocharray")
@@ -79,8 +80,32 @@ def test_matches_pairs_and_groups_take_lengths_with_units():
     assert list(catalogue["members"]) == list(np.bincount(group[group >= 0])) == sorted(sizes[sizes >= 3])[::-1]
     assert_allclose(catalogue["mass"].to_value("g"), 2e45 * catalogue["members"], rtol=1e-6)
 
-    with pytest.raises(ea.UsageError, match="`link` can have a unit only if"):
-        ea.fof(POINTS, 50 * u.kpc)
+    table.write("in.fits")
+    assert_array_equal(ea.pairs("in.fits", [10, 50, 100] * u.kpc, **options), counts)
+    for points, link in ((POINTS, 50 * u.kpc), ("in.fits", 1 * u.arcsec), (STARS, 1 * u.pc)):
+        with pytest.raises(ea.UsageError, match="so the options can't be in"):
+            ea.fof(points, link, **SMALL)
+
+
+def test_weights_velocities_and_masses_may_be_arrays():
+    weights = POINTS[:, 0]
+    close = cKDTree(POINTS).query_pairs(0.05, output_type="ndarray")
+    assert_allclose(ea.pairs(POINTS, [0, 0.05], weight=weights, **SMALL), weights[close].prod(1).sum())
+    first = ea.nbody(POINTS * u.pc, velocity=POINTS * u.km / u.s, mass=2 * u.M_sun, steps=0,
+                     softening=1000 * u.kpc, **SMALL).first
+    assert first.kinetic == pytest.approx((POINTS**2).sum())
+    assert first.potential == pytest.approx(-G.to_value("pc km2 / (s2 M_sun)") * 4 * 2000 * 1999 / 2 / 1e6, rel=1e-3)
+
+
+def test_the_bodies_of_a_snapshot_keep_their_header_and_kinds(folder):
+    name = write_gadget(folder, particles(), a=0.25) + ":all"
+    whole = ea.nbody(name, steps=2, dt=0.1, **SMALL)
+    halves = ea.nbody(ea.nbody(name, steps=1, dt=0.1, **SMALL).bodies, steps=1, dt=0.1, **SMALL)
+    assert halves.last.redshift == pytest.approx(whole.last.redshift)
+    assert halves.last.potential == pytest.approx(whole.last.potential, rel=1e-3)
+    assert_array_equal(halves.bodies["ParticleIDs"], whole.bodies["ParticleIDs"])
+    assert "PartType" in halves.bodies.colnames and "kinds" not in ea.nbody(
+        whole.bodies[::-1], steps=0, **SMALL).bodies.meta["EPOCHARR"]
 
 
 def test_an_orbit_goes_on_from_the_table_that_a_run_returned():
@@ -97,7 +122,7 @@ def test_an_orbit_goes_on_from_the_table_that_a_run_returned():
 def test_a_masked_value_is_refused_in_pythons_words(dtype):
     table = Table((POINTS * 1000).astype(dtype), names=[*"xyz"], masked=True)
     table["y"].mask[7] = True
-    with pytest.raises(ea.UsageError, match="row 7 "):
+    with pytest.raises(ea.UsageError, match="^the points: row 7 "):
         ea.knn(table, **SMALL)
     with pytest.raises(ea.UsageError, match="the argument `sky`"):
         ea.knn(table["x", "y"], **SMALL)

@@ -78,7 +78,7 @@ FofOutcome run_fof(Job& job, const FofTask& task) {
 
   const InputTrees trees(job, "_fof", inputs, kSearchTreeShape);
   fof::Groups groups(job, "_fof", trees.points(),
-                     {Distances(input).in_tree(task.link), task.min_members});
+                     {Distances(inputs).in_tree(task.link), task.min_members});
   const OutputTable output(job, task.output, input.table().rows, {{"group", "<i8"}},
                            header_for(inputs),
                            Companion{kCatalogue, groups.size(), catalogue_columns(input.units())});

@@ -70,6 +70,7 @@ void InputTrees::drop() const {
 // From 180 degrees on the chords go on rising, so that they take in opposite points despite
 // rounding, and edges that ascend still do.
 double Distances::in_tree(double given) const {
+  given *= length_factor_;
   if (!in_degrees_ || given < 0) return given;
   return given < 180 ? 2 * std::sin(given * std::numbers::pi / 360) : (given + 1e-9) / 90;
 }

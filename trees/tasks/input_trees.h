@@ -34,8 +34,10 @@ class InputTrees {
 /// they are those of the trees.
 class Distances {
  public:
-  explicit Distances(const PointDecoder& points)
-      : in_degrees_(points.is_on_sky()), unit_(in_degrees_ ? "deg" : points.units().length) {}
+  explicit Distances(const OpenedInputs& inputs)
+      : in_degrees_(inputs.points().is_on_sky()),
+        unit_(in_degrees_ ? "deg" : inputs.points().units().length),
+        length_factor_(inputs.length_factor) {}
 
   const std::string& unit() const { return unit_; }
   double in_tree(double given) const;
@@ -44,6 +46,7 @@ class Distances {
  private:
   bool in_degrees_;
   std::string unit_;
+  double length_factor_;
 };
 
 }  // namespace epocharray::trees

@@ -169,6 +169,22 @@ void choose_space(const InputOptions& options, OpenedInputs& inputs) {
   for (PointDecoder& set : inputs.sets) set.set_space(inputs.space);
 }
 
+void take_length_unit(OpenedInputs& inputs) {
+  const std::string& given = inputs.options.length_unit;
+  if (given.empty()) return;
+  const PointDecoder& points = inputs.points();
+  const std::string own = points.is_on_sky() ? "deg" : points.units().length;
+  const std::optional<double> factor = conversion_factor(given, own);
+  if (!factor) {
+    throw UsageError(fmt::format(
+        "{}: its distances {}, so the options can't be in '{}'", points.table().origin,
+        own.empty() ? "have no unit (see --units)" : fmt::format("are in '{}'", own), given));
+  }
+  inputs.length_factor = *factor;
+  for (double& length : inputs.options.box) length *= *factor;
+  inputs.explanation[0] += fmt::format("; options are in {}", given);
+}
+
 void skip_bad_rows(const Explain& explain, std::size_t set, OpenedInputs& inputs) {
   inputs.explanation[set] += "; bad rows are left out";
   inputs.sets[set].skip_bad_rows([explain, &table = inputs.sets[set].table(),
@@ -202,6 +218,7 @@ OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& r
     inputs.explanation.emplace_back(
         "only one input has a unit of length, and the other is taken to be in the same");
   }
+  take_length_unit(inputs);
   for (std::size_t i = 0; i < inputs.sets.size(); ++i) {
     if (dynamics != PointDecoder::Dynamics::ignored) inputs.sets[i].fit_masses(job);
     const std::optional<TreeRecipe> recipe = saved_recipe(job, inputs.origins[i].name);

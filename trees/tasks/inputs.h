@@ -26,6 +26,8 @@ struct InputOptions {
   /// place in an output, with NaN or -1.
   bool skip_bad = false;
   Explain explain = nullptr;
+  /// Of the lengths or angles among the options. By default that of the points, or degrees.
+  std::string length_unit;
 };
 
 struct OpenedInputs {
@@ -41,6 +43,8 @@ struct OpenedInputs {
   std::vector<std::string> explanation;
   /// How many rows the loads have left out so far, of all sets.
   std::shared_ptr<std::uint64_t> skipped_rows = std::make_shared<std::uint64_t>(0);
+  /// What a length among the options is multiplied by, to be in the points' unit or in degrees.
+  double length_factor = 1;
 
   const PointDecoder& points() const { return sets.front(); }
   /// The points themselves, if no others were named.

@@ -33,7 +33,7 @@ void write_rows(std::uint64_t first, std::span<const Match> matches, const Dista
 MatchOutcome run_match(Job& job, const MatchTask& task) {
   if (!(task.radius >= 0)) throw UsageError(fmt::format("--radius can't be {}", task.radius));
   const OpenedInputs inputs = open_inputs(job, task.points, task.references, task.input);
-  const Distances distances(inputs.points());
+  const Distances distances(inputs);
   for (const PointDecoder& input : inputs.sets) check_spares_input(task.output, input.table());
   begin_task(job,
              fmt::format("match of '{}' with '{}' into '{}' (radius {})", task.points.name,

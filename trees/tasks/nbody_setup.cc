@@ -27,8 +27,9 @@ gravity::Kernel kernel_named(const std::string& name) {
 
 /// Returns a line for the user if the lengths are the header's.
 std::optional<std::string> choose_softening(const NbodyTask& task, const TableHeader& header,
-                                            Physics& physics) {
-  const std::vector<double>& given = task.softening;
+                                            double length_factor, Physics& physics) {
+  std::vector<double> given = task.softening;
+  for (double& length : given) length *= length_factor;
   const std::vector<ParticleKind>& kinds = header.kinds;
   if (given.size() > 1 && given.size() != kinds.size()) {
     throw UsageError(
@@ -155,7 +156,8 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened)
   if (!constant.is_default) header.gravitational_constant = constant.value;
   if (opened.space.periodic()) header.box = opened.space.lengths();
 
-  if (const auto line = choose_softening(task, header, physics)) explanation.push_back(*line);
+  if (const auto line = choose_softening(task, header, opened.length_factor, physics))
+    explanation.push_back(*line);
   physics.settings.accuracy = task.accuracy;
   gravity::validate(physics.settings, opened.space);
   if (takes_steps && physics.dt == 0 && !is_softened(physics.settings)) {

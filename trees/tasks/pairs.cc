@@ -32,7 +32,7 @@ PairsOutcome run_pairs(Job& job, const PairsTask& task) {
   PairBins bins{task.edges};
   bins.check();
   const OpenedInputs inputs = open_inputs(job, task.points, task.references, task.input);
-  const Distances distances(inputs.points());
+  const Distances distances(inputs);
   for (double& edge : bins.edges) edge = distances.in_tree(edge);
   bins.weighted = inputs.points().has_weights();
   for (const PointDecoder& input : inputs.sets) check_spares_input(task.output, input.table());
@@ -48,7 +48,9 @@ PairsOutcome run_pairs(Job& job, const PairsTask& task) {
                                 ? count_pairs(job, trees.points(), trees.references(), bins)
                                 : count_pairs(job, trees.points(), bins);
   trees.drop();
-  if (!task.output.name.empty()) write_bins(job, task, totals, distances.unit());
+  const std::string& unit =
+      task.input.length_unit.empty() ? distances.unit() : task.input.length_unit;
+  if (!task.output.name.empty()) write_bins(job, task, totals, unit);
   return {totals, trees.points().layout.points, trees.references().layout.points, inputs.space,
           *inputs.skipped_rows};
 }

@@ -95,9 +95,12 @@ int to_array(Job& job, const std::shared_ptr<const TableReader>& table, const Op
   import_table(job, options.array, table, !options.unchecked);
   std::string result = fmt::format("stored {} rows as '{}'", table->rows, options.array);
   if (!table->left_out.empty()) {
-    result += fmt::format("; left out, having no rows of fixed size: {}",
+    result += fmt::format("; left out, having no rows of fixed size{}: {}",
+                          table->header.kinds.size() > 1 ? " in all kinds" : "",
                           fmt::join(table->left_out, ", "));
   }
+  if (const std::string others = describe_other_particles(*table); !others.empty())
+    result += "; " + others;
   report_result(result);
   return 0;
 }

@@ -140,12 +140,12 @@ class Call(contextlib.ExitStack):
             for share in phase.share(array):
                 array[share] = rows[share]
 
-        def drop() -> None:
-            if job._job.is_open():
+        def drop(_kind: object, error: Optional[BaseException], _traceback: object) -> None:
+            if job._job.is_open() and (error is None or isinstance(error, (UsageError, TypeError))):
                 job.phase(f"drop {name}", lambda _: job[name].drop())
 
         job.phase(f"store {name}", fill)
-        self.callback(drop)
+        self.push(drop)
         return name
 
     def _reword(self, line: str) -> str:

@@ -20,7 +20,9 @@ def import_file(job: Job, path: Path, name: str, columns: Names = (), check: boo
 
     With `check`, a `position` must not be NaN or infinite.
     """
-    left_out = _native.import_file(job._job, os.fspath(path), name, _names(columns), check)
+    left_out, others = _native.import_file(job._job, os.fspath(path), name, _names(columns), check)
+    if others:
+        warnings.warn(f"{path}: imported {others}", stacklevel=2)
     if left_out:
         warnings.warn(f"{path}: left out, having no rows of fixed size: {', '.join(left_out)}",
                       stacklevel=2)

@@ -13,13 +13,14 @@ using Names = std::vector<std::string>;
 
 constexpr std::uint64_t kBytesPerRead = 1 << 20;
 
-/// Returns what was left out.
-Names import_file(Session& session, const std::string& path, const std::string& name,
-                  const Names& columns, bool check) {
+/// Returns the columns and the kinds of particle that were left out.
+std::pair<Names, std::string> import_file(Session& session, const std::string& path,
+                                          const std::string& name, const Names& columns,
+                                          bool check) {
   return session.call([&](Job& job) {
     const auto table = select_columns(open_file(job, path), columns);
     import_table(job, name, table, check);
-    return table->left_out;
+    return std::pair(table->left_out, describe_other_particles(*table));
   });
 }
 

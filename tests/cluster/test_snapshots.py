@@ -97,7 +97,8 @@ def test_the_kinds_are_one_table(run, folder, write):
     name = write(folder, kinds)
     for part, which in (("", (1, 4, 5)), (":all", (0, 1, 4, 5)), (":PartType5,PartType0", (0, 5))):
         store = ("--dir", f"store{len(which)}")
-        assert "PartType4/Metals" in run("import", name + part, "x", *store).stdout or 4 not in which
+        said = run("import", name + part, "x", *store).stdout
+        assert ("PartType4/Metals" in said) == (4 in which) and ("without PartType0" in said) == (0 not in which)
         run("export", "x", "out.npy", *store)
         table = np.load(folder / "out.npy")
         for column in ("Coordinates", "Velocities", "Masses", "ParticleIDs"):
@@ -160,7 +161,9 @@ def test_other_columns_of_a_table_are_carried_along(run, folder):
     assert list(np.flatnonzero(np.isnan(moved["position"]).any(1))) == [7]
 
 
-def test_only_the_columns_to_keep_are_kept(run, folder):
+def test_only_the_columns_to_keep_are_kept(start, run, folder):
+    misspelled = start("nbody", write_gadget(folder, particles()), "--keep", "Metals,Age", "-o", "out.hdf5", *CLUSTER)
+    assert misspelled.wait() == 2 and "there is no column 'Age'" in misspelled.cause
     run("nbody", write_gadget(folder, particles()), "--steps", 0, "--keep", "none", "--mass", 2, "-o", "out.hdf5")
     with h5py.File(folder / "out.hdf5") as file:
         assert set(file["PartType4"]) == {"Coordinates", "Velocities", "Masses", "ParticleIDs"}

@@ -16,11 +16,23 @@ namespace {
 
 constexpr char kCopyOfInput[] = "_bodies.input";
 
+/// In a snapshot, one kind may have such a column alone.
+void check_kept_columns_exist(const PointDecoder& input) {
+  for (const std::string& name : input.kept_columns()) {
+    const auto has_it = [&](const auto& table) {
+      return find_column(table->columns, name).has_value();
+    };
+    if (name != "none" && std::ranges::none_of(input.table().kind_tables, has_it))
+      column_named(input.table(), name);
+  }
+}
+
 }  // namespace
 
 BodyOutput::BodyOutput(Job& job, const Destination& destination, const PointDecoder& input,
                        const TableHeader& header, bool with_forces)
     : job_(job), destination_(destination), input_(input), with_forces_(with_forces) {
+  check_kept_columns_exist(input);
   if (!header.kinds.empty() && !destination.is_array &&
       format_of(destination.name).create == create_hdf5) {
     create_snapshot_file(header);

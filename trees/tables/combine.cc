@@ -79,6 +79,7 @@ class Selection : public TableReader {
     rows = whole_->rows;
     header = whole_->header;
     first_text = whole_->first_text;
+    snapshot_file = whole_->snapshot_file;
     for (const std::string& name : names) {
       const std::size_t index = column_named(*whole_, name);
       if (wanted_[index]) throw UsageError(fmt::format("the column '{}' is named twice", name));

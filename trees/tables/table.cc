@@ -56,6 +56,12 @@ void interleave(std::span<const std::byte> values, std::uint64_t value_bytes, st
   }
 }
 
+std::string describe_other_particles(const TableReader& table) {
+  if (table.header.other_particles.empty()) return "";
+  return fmt::format("without {}{}", fmt::join(table.header.other_particles, ", "),
+                     table.snapshot_file.empty() ? "" : " (FILE:all takes every kind)");
+}
+
 void drop_stale_kinds(TableReader& table) {
   std::vector<ParticleKind>& kinds = table.header.kinds;
   if (kinds.size() == 1) {

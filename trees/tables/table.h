@@ -141,6 +141,8 @@ class TableReader {
   std::vector<std::shared_ptr<const TableReader>> kind_tables;
 };
 
+/// For the user: the kinds of particle that the table lacks, and how to get them. Empty if none.
+std::string describe_other_particles(const TableReader& table);
 /// Forgets the header's kinds unless they cover exactly the table's rows. They don't if the rows
 /// are a part of those that the header was written for, or several such tables.
 void drop_stale_kinds(TableReader& table);

@@ -81,10 +81,8 @@ GravitationalConstant infer_constant(const PointDecoder& input, bool has_chosen_
 std::string describe(const PointDecoder& input) {
   const TableReader& table = input.table();
   std::string line = fmt::format("{}: {}", table.origin, input.description());
-  if (const std::vector<std::string>& others = table.header.other_particles; !others.empty()) {
-    line += fmt::format("; without {}", fmt::join(others, ", "));
-    if (!table.snapshot_file.empty()) line += " (FILE:all takes every kind)";
-  }
+  if (const std::string others = describe_other_particles(table); !others.empty())
+    line += "; " + others;
   const std::optional<Cosmology>& cosmology = table.header.cosmology;
   if (!input.has_sky_coordinates() && cosmology && cosmology->scale_factor != 1) {
     line +=

@@ -64,29 +64,25 @@ class Grid {
 std::uint32_t key_of(std::uint64_t entry) { return entry >> 32; }
 std::uint32_t index_of(std::uint64_t entry) { return static_cast<std::uint32_t>(entry); }
 
-/// Sorts by key, in three passes of ten bits.
-void sort_entries(std::span<std::uint64_t> entries, std::span<std::uint64_t> spare) {
-  if (entries.size() < 256) return std::sort(entries.begin(), entries.end());
-  const auto digit = [](std::uint64_t entry, int pass) {
-    return key_of(entry) >> (pass * kAxisBits) & (kCellsPerAxis - 1);
-  };
-  std::array<std::array<std::uint32_t, kCellsPerAxis>, 3> next{};
-  for (const std::uint64_t entry : entries) {
-    for (int pass = 0; pass < 3; ++pass) ++next[pass][digit(entry, pass)];
-  }
-  std::span<std::uint64_t> from = entries, to = spare.first(entries.size());
-  for (int pass = 0; pass < 3; ++pass) {
-    std::exclusive_scan(next[pass].begin(), next[pass].end(), next[pass].begin(), 0u);
-    for (const std::uint64_t entry : from) to[next[pass][digit(entry, pass)]++] = entry;
-    std::swap(from, to);
-  }
-  std::ranges::copy(from, entries.begin());
+/// Entries whose keys differ only in their lowest `bits` are sorted by some of those, the highest
+/// first: about as many as will leave a leaf's worth with each value. Returns how many are left.
+int sort_by_next_bits(std::span<std::uint64_t> entries, int bits, std::span<std::uint64_t> spare,
+                      std::vector<std::uint32_t>& next) {
+  const int left = std::max(0, bits - std::clamp<int>(std::bit_width(entries.size()) - 3, 3, 15));
+  const std::uint32_t mask = (1u << (bits - left)) - 1;
+  const auto digit = [=](std::uint64_t entry) { return key_of(entry) >> left & mask; };
+  next.assign(mask + 1, 0);
+  for (const std::uint64_t entry : entries) ++next[digit(entry)];
+  std::exclusive_scan(next.begin(), next.end(), next.begin(), 0u);
+  for (const std::uint64_t entry : entries) spare[next[digit(entry)]++] = entry;
+  std::ranges::copy(spare.first(entries.size()), entries.begin());
+  return left;
 }
 
 }  // namespace
 
-/// Sorts by Morton keys of 30 bits, and cuts where the highest bit changes. Points that share a
-/// key get new keys from their own box, so no range of scales exhausts the bits.
+/// Cuts where the highest bit of a Morton key changes, and sorts by no more of its 30 bits than
+/// that needs. Points that share a key get new keys from their own box, so no range of scales exhausts the bits.
 ///
 /// A leaf's points are fetched from memory once: while they are in the processor's cache, they are
 /// ordered, summarized and handed on.
@@ -113,7 +109,7 @@ class LocalTree::Builder {
     add_nodes(1);
     if (points_.empty()) return;
     behind_ = points_.front().position;
-    make_subtree(0, {0, points_.size()}, std::nullopt);
+    make_subtree(0, {0, points_.size()}, 0, std::nullopt);
   }
 
  private:
@@ -131,18 +127,22 @@ class LocalTree::Builder {
   std::byte* summary(std::uint64_t index) { return &summaries_[index * summary_bytes_]; }
 
   /// `range` is of `order_`. `ahead` is about where the leaves go on after these, if they do.
-  void make_subtree(std::uint64_t index, Range range, const std::optional<Position>& ahead) {
+  /// The range is in the order of its keys, but for their lowest `unsorted_bits`.
+  void make_subtree(std::uint64_t index, Range range, int unsorted_bits, const std::optional<Position>& ahead) {
     if (range.size() <= shape_.leaf_points) return make_leaf(index, range);
     const auto entries = order_.subspan(range.begin, range.size());
-    if (key_of(entries.front()) == key_of(entries.back())) assign_keys(entries);
+    while ((key_of(entries.front()) ^ key_of(entries.back())) >> unsorted_bits == 0) {
+      unsorted_bits = unsorted_bits == 0 ? assign_keys(entries)
+                                         : sort_by_next_bits(entries, unsorted_bits, spare_, counts_);
+    }
     const std::uint64_t middle =
         range.begin +
         std::clamp<std::size_t>(cut(entries), min_leaf_points_, entries.size() - min_leaf_points_);
     const std::uint64_t first = add_nodes(2), second = first + 1;
     const auto [earlier, later] =
         in_turn(half({range.begin, middle}), half({middle, range.end}), ahead);
-    make_subtree(first, earlier.range, later.centre);
-    make_subtree(second, later.range, ahead);
+    make_subtree(first, earlier.range, unsorted_bits, later.centre);
+    make_subtree(second, later.range, unsorted_bits, ahead);
     nodes_[index] = join_nodes(nodes_[first], nodes_[second], first);
     if (shape_.summarizer == nullptr) return;
     shape_.summarizer->of_parent(nodes_[index], {nodes_[first], summary(first)},
@@ -196,16 +196,19 @@ class LocalTree::Builder {
            entries.begin();
   }
 
-  /// Afterwards the entries are sorted, and the first and the last have different keys.
-  void assign_keys(std::span<std::uint64_t> entries) const {
+  /// Not all keys are then equal. Returns how many of their bits the entries are not sorted by.
+  int assign_keys(std::span<std::uint64_t> entries) {
     Box box;
     for (const std::uint64_t entry : entries) box.include(points_[index_of(entry)].position);
-    if (!Grid::can_divide(box)) return assign_keys_by_id(entries);
+    if (!Grid::can_divide(box)) {
+      assign_keys_by_id(entries);
+      return 0;
+    }
     const Grid grid(box);
     for (std::uint64_t& entry : entries) {
       entry = grid.key(points_[index_of(entry)].position) << 32 | index_of(entry);
     }
-    sort_entries(entries, spare_);
+    return 3 * kAxisBits;
   }
 
   void assign_keys_by_id(std::span<std::uint64_t> entries) const {
@@ -226,6 +229,7 @@ class LocalTree::Builder {
   const LeafSink& sink_;
   const std::uint32_t min_leaf_points_;
   const std::size_t summary_bytes_;
+  std::vector<std::uint32_t> counts_;
   std::vector<Point> gathered_;
   std::vector<Point> ordered_;
   std::uint64_t placed_ = 0;  // The points of the leaves so far.

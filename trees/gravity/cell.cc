@@ -8,8 +8,11 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-/// The higher moments of a ball of points average out; those of a needle or a sheet don't. Each
-/// measure is 1 for its shape, and falls off steeply.
+/// One light point far from the others can give a cell any skew.
+constexpr float kMostSkew = 10;
+
+/// The higher moments of a ball of points average out; those of a needle or a sheet don't. Those
+/// two measures are 1 for their shapes, and fall off steeply.
 float shape_penalty(const float* moments, float trace) {
   const float xx = moments[kMoment<0, 0>], yy = moments[kMoment<1, 1>], zz = moments[kMoment<2, 2>];
   const float xy = moments[kMoment<0, 1>], xz = moments[kMoment<0, 2>], yz = moments[kMoment<1, 2>];
@@ -17,8 +20,13 @@ float shape_penalty(const float* moments, float trace) {
   const float determinant = xx * (yy * zz - yz * yz) - xy * (xy * zz - 2 * yz * xz) - yy * xz * xz;
   const float per_trace = 1 / (trace + 1e-10f);
   const float needle = power<8>(squares * power<2>(per_trace));
-  const float sheet = power<8>(1 - 27 * determinant * power<3>(per_trace));
-  return 1 + tuning::kNeedleWeight * needle + tuning::kSheetWeight * sheet;
+  const float sheet = power<8>(std::clamp(1 - 27 * determinant * power<3>(per_trace), 0.1f, 1.0f));
+  float third_squares = 0;
+  unroll<kMoment<0, 0, 0>, kMoments>([&](auto i) { third_squares += moments[i] * moments[i]; });
+  const float skew = third_squares * power<3>(per_trace);
+  return 1 + tuning::kNeedleWeight * needle + tuning::kSheetWeight * sheet +
+         tuning::kFlatWeight * power<8>(sheet) + tuning::kSkewWeight * std::min(skew, kMostSkew) +
+         tuning::kRegularWeight * tuning::kRegularSkew / (tuning::kRegularSkew + skew);
 }
 
 }  // namespace

@@ -2,19 +2,31 @@
 // They trade time for accuracy. No value of them can make a source be missed or counted twice.
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 
 namespace epocharray::trees::gravity::tuning {
 
 /// A lower tolerance makes for more interactions, so the total error falls more slowly than it.
 inline double tolerance_for(double accuracy) { return 1e-3 * std::pow(accuracy / 1e-3, 1.75); }
+/// A factor on it. Among few points, neighbours have more of a point's force, and errors are
+/// larger.
+inline double share_among(double points) {
+  return std::clamp(std::pow(points / 1e6, 0.15), 0.5, 1.0);
+}
+/// The factor in a periodic box, where all pulls partly cancel.
+inline constexpr double kPeriodicShare = 0.24;
 
 // The estimated error that one interaction may have, in units of tolerance x |acceleration|, for
 // each level of targets. The estimate is far above the typical error, hence factors above 1.
-inline constexpr float kRegionShare = 0.5f;
-inline constexpr float kPatchShare = 3.0f;
-inline constexpr float kBunchShare = 6.5f;
-inline constexpr float kPointShare = 3.0f;
+inline constexpr float kRegionShare = 2.0f;
+inline constexpr float kPatchShare = 8.0f;
+inline constexpr float kBunchShare = 21.0f;
+inline constexpr float kPointShare = 8.0f;
+/// The same, if the distance is that to the box of a bunch and not to its points.
+inline constexpr float kBoxShare = 24.0f;
+/// Sources below this share of a bunch's radius are tested against its points too.
+inline constexpr float kSmallBesideBox = 0.5f;
 /// In a PointWalk, where no nearer point of a bunch has sources opened for the others as well.
 inline constexpr float kLonePointShare = 0.5f;
 /// Coincident points all have one error, so the rms does not average it out: they get this part.
@@ -23,22 +35,40 @@ inline constexpr float kCoincidentShare = 0.02f;
 /// The share of the squared softening that does not count as distance in that estimate.
 inline constexpr float kSofteningDiscount = 0.95f;
 /// Errors are larger near the joints of the spline: cells smaller than its reach get this part.
-inline constexpr float kSplineShare = 0.4f;
+inline constexpr float kSplineShare = 0.25f;
 /// How much more a source counts in it if all of its mass lies on a line, or in a plane.
 inline constexpr float kNeedleWeight = 8.0f;
 inline constexpr float kSheetWeight = 1.0f;
+/// And more again if it is very flat, as a few points or clumps are.
+inline constexpr float kFlatWeight = 3.0f;
+/// The same for its skew: the squares of its third moments, over the cube of its second.
+inline constexpr float kSkewWeight = 1.5f;
+/// A source with less skew than this is part of a lattice or smooth, and errs as its neighbours do.
+inline constexpr float kRegularSkew = 5e-4f;
+inline constexpr float kRegularWeight = 0.8f;
+/// Tolerances fall with the square of an acceleration that is below this share of the sum of the
+/// near pulls' sizes, but by no more than that factor.
+inline constexpr float kDiskShare = 1.0f;
+inline constexpr float kLeastDiskDiscount = 0.2f;
+/// A factor on the tolerances of targets whose radius is within so many of Plummer's lengths.
+inline constexpr float kSoftenedShare = 0.25f;
+inline constexpr float kSoftenedReach = 2.0f;
 
 /// A source is opened, rather than handed down, for targets below this share of its radius.
-inline constexpr float kOpeningRatio = 0.5f;
+inline constexpr float kOpeningRatio = 0.7f;
 
 /// A point's near field is summed in float64 if rounding may have used this share of the accuracy.
 inline constexpr float kRoundingShare = 0.2f;
 /// A point is redone if its acceleration was overestimated by this factor.
-inline constexpr float kWeakRatio = 8.0f;
+inline constexpr float kWeakRatio = 5.0f;
+/// Its share of the tolerance then, as above.
+inline constexpr float kWeakShare = 1.0f;
 /// Float32 moments can't resolve an acceleration below this share of the estimate.
 inline constexpr float kDeepestCancellation = 1e-4f;
 /// A whole call is repeated if its accelerations were overestimated by this factor, as an rms.
 inline constexpr float kOverestimate = 1.4f;
+/// No point counts for more in that.
+inline constexpr float kMostOverestimate = 8.0f;
 
 // In a periodic box. Precisions are errors of the acceleration, in units of the mean density times
 // the longest side: journal/gravity-periodic.md.

@@ -82,7 +82,8 @@ int sort_by_next_bits(std::span<std::uint64_t> entries, int bits, std::span<std:
 }  // namespace
 
 /// Cuts where the highest bit of a Morton key changes, and sorts by no more of its 30 bits than
-/// that needs. Points that share a key get new keys from their own box, so no range of scales exhausts the bits.
+/// that needs. Points that share a key get new keys from their own box, so no range of scales
+/// exhausts the bits.
 ///
 /// A leaf's points are fetched from memory once: while they are in the processor's cache, they are
 /// ordered, summarized and handed on.
@@ -128,12 +129,14 @@ class LocalTree::Builder {
 
   /// `range` is of `order_`. `ahead` is about where the leaves go on after these, if they do.
   /// The range is in the order of its keys, but for their lowest `unsorted_bits`.
-  void make_subtree(std::uint64_t index, Range range, int unsorted_bits, const std::optional<Position>& ahead) {
+  void make_subtree(std::uint64_t index, Range range, int unsorted_bits,
+                    const std::optional<Position>& ahead) {
     if (range.size() <= shape_.leaf_points) return make_leaf(index, range);
     const auto entries = order_.subspan(range.begin, range.size());
     while ((key_of(entries.front()) ^ key_of(entries.back())) >> unsorted_bits == 0) {
-      unsorted_bits = unsorted_bits == 0 ? assign_keys(entries)
-                                         : sort_by_next_bits(entries, unsorted_bits, spare_, counts_);
+      unsorted_bits = unsorted_bits == 0
+                          ? assign_keys(entries)
+                          : sort_by_next_bits(entries, unsorted_bits, spare_, counts_);
     }
     const std::uint64_t middle =
         range.begin +

@@ -13,13 +13,8 @@ class BunchSum {
   /// `indices` are those of its points in the tree, or empty if it is one of the tree's own
   /// bunches.
   BunchSum(const Target& target, const Cell& patch, std::span<const std::uint64_t> indices,
-           const Softening& softening, float tolerance)
-      : cell_(*target.cell),
-        patch_(patch),
-        indices_(indices),
-        softening_(softening),
-        strictness_(inverse_root(splat(tolerance + kLeastTolerance))) {
-    view_.softening_squared = power<2>(softening.own());
+           const Softening& softening)
+      : cell_(*target.cell), patch_(patch), indices_(indices), softening_(softening) {
     const Meeting own = Meeting::of(cell_, patch, kAllLanes);
     const float per_radius = reciprocal(cell_.radius);
     Lanes offset[3];
@@ -29,21 +24,6 @@ class BunchSum {
       offset[axis] = from_centre * per_radius;
     });
     shift_local<1>(target.local, cell_.radius, offset, Lanes(0.0f), far_);
-  }
-
-  const Cell& origin() const { return patch_; }
-
-  /// For all points. They share one tolerance, so the nearer ones decide.
-  EA_INLINE bool far_enough(const Meeting& meeting) const {
-    const Cell& source = *meeting.source;
-    Lanes away[3];
-    const Register squared = narrow(view_.separate(meeting, away), kSmaller);
-    const float blur = cell_.bunch->resolution;
-    const Register need =
-        strictness_ * (source.hazard * (source.spread + blur)) * (source.radius + blur);
-    return Viewpoints::far_enough(squared, view_.softening_squared.part[0],
-                                  splat(kRimMargin * source.radius + blur),
-                                  need) == first_lanes(kWidth);
   }
 
   void add(const FarImages& images) { add_far_images(images, patch_, view_, far_); }
@@ -187,7 +167,6 @@ class BunchSum {
   const Cell& patch_;
   std::span<const std::uint64_t> indices_;
   const Softening& softening_;
-  Register strictness_;
   Viewpoints view_;
   Lanes far_[4];
   Lanes near_[4] = {0.0f, 0.0f, 0.0f, 0.0f};

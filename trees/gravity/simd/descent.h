@@ -47,6 +47,8 @@ class Descent final : public Kernels {
 
   void solve(std::span<const Cell> roots, const Cell& target_root, const Targets* scattered,
              Range wanted, int kind, std::span<Force> forces, Work& work) {
+    const double share = cells_.images() ? tuning::kPeriodicShare
+                                         : tuning::share_among(roots[0].node->points.size());
     Evaluation evaluation{cells_,
                           roots,
                           target_root,
@@ -55,7 +57,7 @@ class Descent final : public Kernels {
                           forces,
                           cells_.softening_for(kind),
                           accuracy_,
-                          tolerance_,
+                          static_cast<float>(share * tolerance_),
                           accuracy_ < float{kFineAccuracy},
                           work};
     cells_.images() ? solve_periodic(evaluation, *cells_.images()) : solve_open(evaluation);
@@ -143,10 +145,11 @@ class Descent final : public Kernels {
     std::vector<const Cell*> parts;
     collect(*parent.cell, evaluation.wanted, most_points, parts);
     MeetingList seen, kept;
+    LaneFilter close;
     for (std::size_t first = 0; first < parts.size(); first += kLanes) {
       const std::size_t count = std::min<std::size_t>(kLanes, parts.size() - first);
       Pack pack({&parts[first], count}, parent, *parts[first], evaluation.softening);
-      seen.assign_from(sources, pack.origin(), cells_.shifts());
+      seen.assign_from(sources, pack.origin(), pack.size(), cells_.shifts());
       // A first cut by geometry alone is fine enough to estimate the accelerations from.
       sifter_.sift<false>(pack, seen.all());
       kept.assign(sifter_.far());
@@ -157,10 +160,8 @@ class Descent final : public Kernels {
       pack.add_fields(sifter_.far(), true);
       evaluation.work.far_interactions += sifter_.far().size();
       kept.assign(sifter_.close());
-      for (int lane = 0; lane < pack.size(); ++lane) {
-        seen.assign_lane(kept.all(), lane);
-        visit(pack.target(lane), seen.all());
-      }
+      close.assign(kept.all());
+      for (int lane = 0; lane < pack.size(); ++lane) visit(pack.target(lane), close.of(lane));
     }
   }
 

@@ -119,7 +119,8 @@ class Expander {
         sums[i] += (share * offset[axis]) * monomial<rest>(offset);
       });
     }
-    store_sums(sums, moments);
+    const Lanes totals = fold_rows(sums, kAdd);
+    __builtin_memcpy(moments, &totals, sizeof totals);
   }
 
   EA_INLINE const Bunch* make_bunch(int index, const Offset& centre) {

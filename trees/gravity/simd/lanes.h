@@ -156,34 +156,57 @@ EA_INLINE inline float fold(const Lanes& a, Operation operation) {
   return operation(four, __builtin_shufflevector(four, four, 1, 0, 3, 2))[0];
 }
 
-/// Adds neighbouring lanes: those of `a` for the lower half of the result, and `b` for the upper.
-/// With AVX2 that holds within each half of a register.
-EA_INLINE inline Register add_neighbours(Register a, Register b) {
+/// Combines neighbouring lanes: those of `a` for the lower half of the result, and `b` for the
+/// upper. With AVX2 that holds within each half of a register.
+EA_INLINE inline Register fold_neighbours(Register a, Register b, auto operation) {
 #if EA_VECTOR_BITS == 512
-  return __builtin_shufflevector(a, b, 0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30) +
-         __builtin_shufflevector(a, b, 1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 29, 31);
+  return operation(
+      __builtin_shufflevector(a, b, 0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30),
+      __builtin_shufflevector(a, b, 1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 29, 31));
 #elif EA_VECTOR_BITS == 256
-  return __builtin_shufflevector(a, b, 0, 2, 8, 10, 4, 6, 12, 14) +
-         __builtin_shufflevector(a, b, 1, 3, 9, 11, 5, 7, 13, 15);
+  return operation(__builtin_shufflevector(a, b, 0, 2, 8, 10, 4, 6, 12, 14),
+                   __builtin_shufflevector(a, b, 1, 3, 9, 11, 5, 7, 13, 15));
 #else
-  return __builtin_shufflevector(a, b, 0, 2, 4, 6) + __builtin_shufflevector(a, b, 1, 3, 5, 7);
+  return operation(__builtin_shufflevector(a, b, 0, 2, 4, 6),
+                   __builtin_shufflevector(a, b, 1, 3, 5, 7));
 #endif
 }
 
-/// Stores the sum of the lanes of each row. Rows are added in pairs as they shrink.
-EA_INLINE inline void store_sums(Register (&rows)[kLanes], float* sums) {
+/// Combines the lanes of each row into one lane of the result. Rows are paired as they shrink.
+EA_INLINE inline Lanes fold_rows(Register (&rows)[kLanes], auto operation) {
   constexpr int kRounds = kWidth == 16 ? 4 : 2;
   unroll<0, kRounds>([&](auto round) EA_INLINE {
-    unroll<0, (kLanes / 2 >> round)>(
-        [&](auto i) EA_INLINE { rows[i] = add_neighbours(rows[2 * i], rows[2 * i + 1]); });
+    unroll<0, (kLanes / 2 >> round)>([&](auto i) EA_INLINE {
+      rows[i] = fold_neighbours(rows[2 * i], rows[2 * i + 1], operation);
+    });
   });
 #if EA_VECTOR_BITS == 256
   unroll<0, 2>([&](auto i) EA_INLINE {
-    rows[i] = _mm256_permute2f128_ps(rows[2 * i], rows[2 * i + 1], 0x20) +
-              _mm256_permute2f128_ps(rows[2 * i], rows[2 * i + 1], 0x31);
+    rows[i] = operation(Register(_mm256_permute2f128_ps(rows[2 * i], rows[2 * i + 1], 0x20)),
+                        Register(_mm256_permute2f128_ps(rows[2 * i], rows[2 * i + 1], 0x31)));
   });
 #endif
-  __builtin_memcpy(sums, rows, kLanes * sizeof(float));
+  Lanes result;
+  unroll<0, kRegisters>([&](auto i) EA_INLINE { result.part[i] = rows[i]; });
+  return result;
+}
+
+/// One bit for each of 32 masks, which tells whether it has `lane`.
+EA_INLINE inline std::uint32_t having(const std::uint16_t* masks, int lane) {
+#if EA_VECTOR_BITS == 512
+  return _mm512_test_epi16_mask(_mm512_loadu_si512(masks), _mm512_set1_epi16(1 << lane));
+#elif EA_VECTOR_BITS == 256
+  const auto signs = [&](int first) EA_INLINE {
+    const __m256i some = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(masks + first));
+    return _mm256_slli_epi16(some, 15 - lane);
+  };
+  return _mm256_movemask_epi8(
+      _mm256_permute4x64_epi64(_mm256_packs_epi16(signs(0), signs(16)), 0b11011000));
+#else
+  std::uint32_t bits = 0;
+  for (int i = 0; i < 32; ++i) bits |= (masks[i] >> lane & 1u) << i;
+  return bits;
+#endif
 }
 
 /// Kahan's sum: `lost` keeps what rounding has taken from `sum`, for the next addition.

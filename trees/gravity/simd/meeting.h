@@ -66,23 +66,12 @@ class MeetingList {
     append(meetings);
   }
 
-  /// Becomes the meetings that hold for `lane`.
-  void assign_lane(Meetings meetings, int lane) {
+  /// Becomes the same sources, for so many targets with another origin.
+  void assign_from(Meetings meetings, const Cell& origin, int lanes, Shifts shifts) {
     clear();
     Meeting* end = end_with_room(meetings.size());
     for (const Meeting& meeting : meetings) {
-      *end = meeting;
-      end += meeting.lanes >> lane & 1;
-    }
-    set_end(end);
-  }
-
-  /// Becomes the same sources, for all lanes of targets with another origin.
-  void assign_from(Meetings meetings, const Cell& origin, Shifts shifts) {
-    clear();
-    Meeting* end = end_with_room(meetings.size());
-    for (const Meeting& meeting : meetings) {
-      *end++ = Meeting::of(*meeting.source, origin, kAllLanes, meeting.image, shifts);
+      *end++ = Meeting::of(*meeting.source, origin, first_lanes(lanes), meeting.image, shifts);
     }
     set_end(end);
   }
@@ -91,6 +80,41 @@ class MeetingList {
   std::vector<Meeting> slots_;
   std::size_t size_ = 0;
   std::size_t room_ = 0;
+};
+
+/// Hands each lane the meetings that hold for it.
+class LaneFilter {
+ public:
+  /// `meetings` must stay as they are while this is used.
+  void assign(Meetings meetings) {
+    meetings_ = meetings;
+    if (masks_.size() < meetings.size() + kWord) masks_.resize(2 * meetings.size() + kWord);
+    std::uint16_t* mask = masks_.data();
+    for (const Meeting& meeting : meetings) *mask++ = meeting.lanes;
+    std::fill_n(mask, kWord, 0);
+  }
+
+  /// Valid until the next call.
+  Meetings of(int lane) {
+    chosen_.clear();
+    Meeting* end = chosen_.end_with_room(meetings_.size());
+    const Meetings meetings = meetings_;
+    const std::uint16_t* masks = masks_.data();
+    for (std::size_t first = 0; first < meetings.size(); first += kWord) {
+      std::uint64_t left =
+          having(masks + first, lane) | std::uint64_t{having(masks + first + 32, lane)} << 32;
+      for (; left != 0; left &= left - 1) *end++ = meetings[first + __builtin_ctzll(left)];
+    }
+    chosen_.set_end(end);
+    return chosen_.all();
+  }
+
+ private:
+  static constexpr std::size_t kWord = 64;
+
+  Meetings meetings_;
+  std::vector<std::uint16_t> masks_;
+  MeetingList chosen_;
 };
 
 }  // namespace

@@ -107,6 +107,9 @@ class Pack {
 
   int size() const { return cells_.size(); }
   const Cell& origin() const { return origin_; }
+  const Viewpoints& view() const { return view_; }
+  const Lanes& radius() const { return radius_; }
+  const Lanes& strictness() const { return strictness_; }
 
   /// Sets the error that one interaction may have to `share` of an estimate of each lane's
   /// acceleration, from the field so far and the masses of the `sources` that are left.
@@ -125,11 +128,21 @@ class Pack {
     }
     // Where the pulls cancel at a cell's centre, they don't elsewhere in it.
     strength_ = max(rough_length(pull), 1e-2f * gross);
-    if (evaluation.far_images) account_for_cancellation(gross, evaluation);
+    if (evaluation.far_images) {
+      account_for_cancellation(gross, evaluation);
+    } else {
+      // In a disk the pulls mostly cancel, and more sources come near the tolerance.
+      const Lanes cancelling = tuning::kDiskShare * gross;
+      discount_ = min(
+          max(strength_ * power<2>(inverse_root(cancelling)), tuning::kLeastDiskDiscount), 1.0f);
+    }
     strength_ = strength_ * select(at_most(radius_, 0.0f), tuning::kCoincidentShare, 1.0f);
     if (softening_.kernel == Kernel::spline) {
       const Mask softened = at_most(radius_, spline_reach(softening_.own()));
       discount_ = discount_ * select(softened, tuning::kSplineShare, 1.0f);
+    } else {
+      const Mask softened = at_most(radius_, tuning::kSoftenedReach * softening_.own());
+      discount_ = discount_ * select(softened, tuning::kSoftenedShare, 1.0f);
     }
     strictness_ =
         inverse_root(evaluation.tolerance * share * strength_ * discount_ + kLeastTolerance);

@@ -1,6 +1,7 @@
 // The lower half of the walk: from one patch through its bunches to its points.
 #pragma once
 
+#include "trees/gravity/simd/bunch_sum.h"
 #include "trees/gravity/simd/sifter.h"
 
 namespace epocharray::trees::gravity {
@@ -18,15 +19,15 @@ class PatchSolver {
     collect_bunches(*patch_);
 
     Pack pack(bunches_, patch, *patch_, evaluation.softening);
-    sources_.assign_from(sources, *patch_, evaluation.cells.shifts());
+    sources_.assign_from(sources, *patch_, pack.size(), evaluation.cells.shifts());
     pack.set_tolerance(sources_.all(), tuning::kBunchShare, evaluation);
     bunch_sifter_.sift<true>(pack, sources_.all());
     pack.add_fields(bunch_sifter_.far(), evaluation.refined);
     evaluation.work.near_interactions += bunch_sifter_.far().size();
-    for (int lane = 0; lane < pack.size(); ++lane) {
-      sources_.assign_lane(bunch_sifter_.close(), lane);
-      solve_bunch(pack.target(lane));
-    }
+    point_sifter_.sift(BunchBoxes(pack, bunches_), bunch_sifter_.close());
+    far_.assign(point_sifter_.far());
+    close_.assign(point_sifter_.close());
+    for (int lane = 0; lane < pack.size(); ++lane) solve_bunch(pack.target(lane), lane);
     evaluation.cells.trim();
   }
 
@@ -73,16 +74,14 @@ class PatchSolver {
             tolerance};
   }
 
-  [[gnu::noinline]] void solve_bunch(const Target& target) {
+  [[gnu::noinline]] void solve_bunch(const Target& target, int bunch_lane) {
     const Cell& cell = *target.cell;
-    const float tolerance =
-        target.strength * target.discount * evaluation_->tolerance * tuning::kPointShare;
-    BunchSum sum(target, *patch_, scattered_indices(cell), evaluation_->softening, tolerance);
-    point_sifter_.sift(sum, sources_.all());
-    sum.add(point_sifter_.far(), point_sifter_.close(), evaluation_->refined);
+    BunchSum sum(target, *patch_, scattered_indices(cell), evaluation_->softening);
+    const Meetings far = far_.of(bunch_lane), close = close_.of(bunch_lane);
+    sum.add(far, close, evaluation_->refined);
     if (evaluation_->far_images) sum.add(*evaluation_->far_images);
-    evaluation_->work.point_interactions += point_sifter_.far().size();
-    evaluation_->work.bunch_pairs += point_sifter_.close().size();
+    evaluation_->work.point_interactions += far.size();
+    evaluation_->work.bunch_pairs += close.size();
 
     Lanes total[4];
     for (int i = 0; i < 4; ++i) total[i] = sum.far()[i] + sum.near()[i];
@@ -97,7 +96,7 @@ class PatchSolver {
     const Mask present = first_lanes(cell.patch_points);
     for (Mask left = present & sum.unresolved(allowed); left != 0; left &= left - 1) {
       const int lane = __builtin_ctz(left);
-      strength.set(lane, resolve(target, lane, sum));
+      strength.set(lane, resolve(target, bunch_lane, lane, sum));
     }
     check_strength(target, strength, present);
     // A point that is alone in its patch takes that for a multipole, and has its own potential
@@ -114,13 +113,15 @@ class PatchSolver {
   }
 
   /// Sums the near field of one point again, in float64. Returns the size of its acceleration.
-  float resolve(const Target& target, int lane, const BunchSum& sum) {
+  float resolve(const Target& target, int bunch_lane, int lane, const BunchSum& sum) {
     const Cell& bunch = *target.cell;
     const float tolerance =
         target.strength * target.discount * evaluation_->tolerance * tuning::kLonePointShare;
     const int place = bunch.bunch->first_place + lane;
     PointWalk walk = start_walk(place, tolerance);
-    for (const Meeting& meeting : sources_.all()) walk.add(*meeting.source, meeting.image);
+    for (const Meeting& meeting : bunch_sifter_.close()) {
+      if (meeting.lanes >> bunch_lane & 1) walk.add(*meeting.source, meeting.image);
+    }
     Field field = walk.field();
     for (int i = 0; i < 4; ++i) field[i] += sum.far()[i][lane];
     store(place, field, walk.met_itself() ? 0 : bunch.bunch->mass[lane]);
@@ -132,7 +133,7 @@ class PatchSolver {
   /// Compares the accelerations found with the one that the tolerances assumed.
   void check_strength(const Target& target, const Lanes& strength, Mask lanes) {
     if (target.assumed == 0) return;
-    const Lanes share = max(strength * (1 / target.assumed), 1 / tuning::kWeakRatio);
+    const Lanes share = max(strength * (1 / target.assumed), 1 / tuning::kMostOverestimate);
     const Lanes root = inverse_root(share);
     evaluation_->overestimates += fold(select(lanes, power<4>(root), 0.0f), kAdd);
     for (Mask weak = lanes & at_most(share, 1 / tuning::kWeakRatio); weak != 0; weak &= weak - 1) {
@@ -150,8 +151,8 @@ class PatchSolver {
     ++evaluation_->work.weak_points;
     patch_ = point.patch;
     for (double strength = point.strength;;) {
-      const double tolerance = std::max(strength, point.least_strength) * evaluation_->tolerance *
-                               tuning::kLonePointShare;
+      const double tolerance =
+          std::max(strength, point.least_strength) * evaluation_->tolerance * tuning::kWeakShare;
       PointWalk walk = start_walk(point.place, tolerance);
       walk.add_tree(evaluation_->roots);
       if (evaluation_->far_images) walk.add(*evaluation_->far_images);
@@ -188,6 +189,7 @@ class PatchSolver {
   std::vector<WeakPoint> weak_;
   MeetingList sources_;
   Sifter bunch_sifter_, point_sifter_;
+  LaneFilter far_, close_;
 };
 
 }  // namespace

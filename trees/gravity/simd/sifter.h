@@ -1,7 +1,7 @@
 // Sorts sources into those that targets can take as multipoles and those that are too close.
 #pragma once
 
-#include "trees/gravity/simd/bunch_sum.h"
+#include "trees/gravity/simd/bunch_boxes.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -31,11 +31,11 @@ class Sifter {
     }
   }
 
-  /// For points, which all take a source in the same way.
-  [[gnu::noinline]] void sift(const BunchSum& bunch, Meetings sources) {
-    for (start(); !sources.empty(); sources = next_generation(bunch.origin())) {
+  /// For the points of bunches. A source is opened for those lanes alone that it is too close to.
+  [[gnu::noinline]] void sift(const BunchBoxes& boxes, Meetings sources) {
+    for (start(); !sources.empty(); sources = next_generation(boxes.origin())) {
       Test* test = prepare(sources.size());
-      for (const Meeting& meeting : sources) test++->far = bunch.far_enough(meeting);
+      for (const Meeting& meeting : sources) test++->far = boxes.far_enough(meeting);
       file_for_points(sources);
     }
   }
@@ -58,24 +58,25 @@ class Sifter {
     return tests_.data();
   }
 
+  EA_INLINE static void file(const Meeting& meeting, Mask lanes, Meeting*& end) {
+    __builtin_memcpy(end, &meeting, sizeof meeting);
+    end->lanes = lanes;
+    end += lanes != 0;
+  }
+
   template <bool kOpensPatches>
   [[gnu::noinline]] void file_for_cells(Meetings sources) {
     Meeting *far_end = ends_[kFar], *close_end = ends_[kClose], *open_end = ends_[kOpen];
     const Test* test = tests_.data();
     for (const Meeting& meeting : sources) {
-      const auto add = [&](Meeting*& end, Mask lanes) EA_INLINE {
-        __builtin_memcpy(end, &meeting, sizeof meeting);
-        end->lanes = lanes;
-        end += lanes != 0;
-      };
       const Cell& source = *meeting.source;
       const bool divisible = kOpensPatches ? source.divisible : source.patch_points == 0;
       const Mask lanes = meeting.lanes, far = lanes & test->far;
       const Mask opening = lanes & ~far & ~Mask{test++->large} & -Mask{divisible};
       const Mask going_on = (far | opening) & -Mask{opening != 0};
-      add(far_end, far & ~going_on);
-      add(close_end, lanes & ~(far | opening));
-      add(open_end, going_on);
+      file(meeting, far & ~going_on, far_end);
+      file(meeting, lanes & ~(far | opening), close_end);
+      file(meeting, going_on, open_end);
     }
     ends_ = {far_end, close_end, open_end};
   }
@@ -83,12 +84,12 @@ class Sifter {
   [[gnu::noinline]] void file_for_points(Meetings sources) {
     Meeting *far_end = ends_[kFar], *close_end = ends_[kClose], *open_end = ends_[kOpen];
     const Test* test = tests_.data();
-    for (const Meeting meeting : sources) {
-      const unsigned far = test++->far, open = meeting.source->divisible & ~far;
-      *far_end = *close_end = *open_end = meeting;
-      far_end += far;
-      open_end += open;
-      close_end += 1 - far - open;
+    for (const Meeting& meeting : sources) {
+      const Mask far = meeting.lanes & test++->far, close = meeting.lanes & ~far;
+      const Mask opening = close & -Mask{meeting.source->divisible};
+      file(meeting, far, far_end);
+      file(meeting, close & ~opening, close_end);
+      file(meeting, opening, open_end);
     }
     ends_ = {far_end, close_end, open_end};
   }

@@ -24,7 +24,7 @@ class TwoPassSearch final : public NeighbourSearch {
       if (shortlist_->undecided().size() <= kMostUndecidedShare * points.size()) {
         return search_undecided(nodes, points, sources);
       }
-      runs_without_shortlist_ = kRunsWithoutShortlist;
+      if (points.size() > Shortlist::kFewQueries) runs_without_shortlist_ = kRunsWithoutShortlist;
     }
     second_place_.clear();
     exact_->run(nodes, points, sources);

@@ -14,10 +14,13 @@ struct ListShape {
   /// Lists are as long as a multiple of this, and two such stretches fit in the registers.
   static constexpr std::size_t kStretch = 5;
 
-  explicit ListShape(const SearchSettings& settings)
+  /// Queries that are few probably lie far apart, and then each has its own groups of sources.
+  ListShape(const SearchSettings& settings, bool few_queries)
       : wanted(settings.k + settings.exclude_self),
         places((wanted / kStretch + 1) * kStretch),
-        groups(settings.k <= 16 ? 64 : 128) {}
+        groups(few_queries        ? 256
+               : settings.k <= 16 ? 64
+                                  : 128) {}
 
   std::uint32_t label_mask() const { return groups * kGroupPoints - 1; }
 

@@ -24,12 +24,13 @@ namespace {
 /// largest leaf that it has met. Gaps to boxes are rounded no worse.
 class ShortlistRule final : public Shortlist {
  public:
-  explicit ShortlistRule(const SearchSettings& settings) : settings_(settings), shape_(settings) {}
+  explicit ShortlistRule(const SearchSettings& settings) : settings_(settings) {}
 
   void run(std::span<const Node> nodes, std::span<const Point> points,
            TreeReader& sources) override {
     nodes_ = nodes;
     points_ = points;
+    shape_ = {settings_, points.size() <= kFewQueries};
     space_ = sources.space();
     scale_ = scale_for(sources);
     sources_.start(scale_);
@@ -317,7 +318,7 @@ class ShortlistRule final : public Shortlist {
   };
 
   const SearchSettings settings_;
-  const ListShape shape_;
+  ListShape shape_{settings_, false};
   Traversal traversal_;
   SourceLeaves sources_;
   Space space_;

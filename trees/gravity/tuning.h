@@ -42,7 +42,7 @@ inline constexpr float kSheetWeight = 1.0f;
 /// And more again if it is very flat, as a few points or clumps are.
 inline constexpr float kFlatWeight = 3.0f;
 /// The same for its skew: the squares of its third moments, over the cube of its second.
-inline constexpr float kSkewWeight = 1.5f;
+inline constexpr float kSkewWeight = 2.0f;
 /// A source with less skew than this is part of a lattice or smooth, and errs as its neighbours do.
 inline constexpr float kRegularSkew = 5e-4f;
 inline constexpr float kRegularWeight = 0.8f;
@@ -52,7 +52,7 @@ inline constexpr float kDiskShare = 1.0f;
 inline constexpr float kLeastDiskDiscount = 0.2f;
 /// A factor on the tolerances of targets whose radius is within so many of Plummer's lengths.
 inline constexpr float kSoftenedShare = 0.25f;
-inline constexpr float kSoftenedReach = 2.0f;
+inline constexpr float kSoftenedReach = 12.0f;
 
 /// A source is opened, rather than handed down, for targets below this share of its radius.
 inline constexpr float kOpeningRatio = 0.7f;

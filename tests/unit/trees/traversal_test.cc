@@ -162,6 +162,13 @@ TEST(Neighbours, TheFirstPassDecidesNearlyAll) {
   }
 }
 
+TEST(Neighbours, ScatteredQueriesReadOnlyTheLeavesAroundEach) {
+  SlowTree references(make_shape("clustered", 200'000), {.leaf_points = 64});
+  MemoryTree queries(make_shape("clustered", 16), {});
+  NeighbourSearch::make({})->run(queries.nodes(), queries.points(), references);
+  EXPECT_LT(references.leaves_read, references.nodes().size() / 20);
+}
+
 TEST(Neighbours, TiesDoNotMakeTheSearchQuadratic) {
   for (const char* shape : {"identical", "clumps"}) {
     SlowTree tree(make_shape(shape, 100'000), {.leaf_points = 64});

@@ -61,7 +61,6 @@ class ShortlistRule final : public Shortlist {
     }
     const Leaf& leaf = leaves_[query];
     if (gap > leaf.bound) return Verdict::done;
-    if (gap == 0) return Verdict::open_source;
     const std::optional<Position> origin = image_near(query, box);
     return !origin || wants(leaf, seen_from(*origin, box)) ? Verdict::open_source : Verdict::done;
   }

@@ -97,7 +97,7 @@ inline constexpr std::uint64_t kLeastMeshPoints = 1000;
 /// In cells, or in mean spacings of the points if those are wider.
 inline double mesh_reach_for(double accuracy) { return 1.5 - std::log10(accuracy); }
 inline double mesh_sharpness_for(double accuracy) { return 4.5 - 2.5 * std::log10(accuracy); }
-/// A mesh is made unless most points are in groups of so many times the mean density.
+/// A mesh is made unless 40% of the points are in groups of so many times the mean density.
 inline constexpr double kClumpDensity = 100;
 /// A call uses it if the density within reach of its points is at most so many times the mean.
 inline constexpr double kMostCrowding = 8;

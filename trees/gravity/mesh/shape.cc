@@ -82,13 +82,13 @@ std::optional<MeshShape> mesh_shape_for(const Space& space, std::uint64_t points
 }
 
 bool is_even(TreeReader& tree, const MeshShape& shape) {
-  constexpr int kSamples = 32;
+  constexpr int kSamples = 64;
   int crowded = 0;
   for (int sample = 0; sample < kSamples; ++sample) {
     const std::uint64_t index = (sample + 0.5) / kSamples * shape.points;
     crowded += is_in_clump(tree, index, shape);
   }
-  return crowded <= kSamples / 2;
+  return crowded <= kSamples * 2 / 5;
 }
 
 }  // namespace epocharray::trees::gravity

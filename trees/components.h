@@ -25,17 +25,21 @@ class Components {
   Components(Job& job, const std::string& name, const Layout& layout, std::uint64_t item_edges);
   /// For the bytes of Edges.
   Shuffle::Writer writer(Phase& phase, std::uint64_t item) const { return {edges_, phase, item}; }
-  /// Collective, with the results of that pass.
-  void finish(Job& job, const PassResults& results);
+  /// Collective, with the results of that pass. `rename` may change the ends of some edges just
+  /// before they are merged, each to a vertex of the same item.
+  void finish(Job& job, const PassResults& results,
+              const std::function<void(std::span<Edge>)>& rename = nullptr);
 
   /// In a later phase, on any thread. For each vertex, the lowest in its component, or kAlone.
   std::vector<std::uint64_t> roots_of(Range vertices) const;
+  /// Likewise. Replaces each vertex by that root, or leaves it if it has no edge.
+  void climb(std::span<std::uint64_t> vertices) const;
+  /// Starts to fetch what `roots_of` will read.
+  void prefetch(Range vertices) const { parents_.prefetch(vertices); }
   /// Collective.
   void drop() const { parents_.drop(); }
 
  private:
-  /// Replaces each vertex by its root, which for one without edges is itself.
-  void climb(std::span<std::uint64_t> vertices) const;
   void merge(std::span<const Edge> edges) const;
 
   std::string name_;

@@ -26,7 +26,7 @@ struct Batch {
   const Batch* upcoming_scattered = nullptr;
 
   /// Where the points of a sweep's batch lie in the tree.
-  Range range() const { return {first, first + nodes[0].points.size()}; }
+  Range range() const { return {first, first + points.size()}; }
 };
 
 /// Called from many threads, and again after an abort. Phase::thread_index() tells them apart. It
@@ -44,15 +44,10 @@ struct SweepItem {
   std::function<void(const BatchBody& body)> for_each_batch;
 };
 
-/// With `only_nodes` a batch has no `points`. A body that needs no velocities then reads what it
-/// wants with a StoredTreeReader, which takes half the bytes from the disks and copies none.
-enum class BatchHolds { points, only_nodes };
-
-/// As `sweep`, for one that has something to do for each item, such as writing to a Shuffle.
+/// The same, for a sweep that has something to do for each item, such as writing to a Shuffle.
 PassResults sweep_items(Job& job, const std::string& name, const Tree& tree,
                         const std::function<void(const SweepItem& item)>& body,
-                        std::uint64_t batch_points = Batch::kMaxPoints,
-                        BatchHolds holds = BatchHolds::points);
+                        std::uint64_t batch_points = Batch::kMaxPoints);
 
 /// Reads a tree through the cache, for one thread. It holds a checkout of the last leaf that it
 /// read, so destroy it, or call `release`, at the end of each batch.
@@ -64,11 +59,6 @@ class StoredTreeReader : public TreeReader {
   std::size_t summary_bytes() const override { return summary_bytes_; }
   void read_nodes(std::uint64_t first, std::span<Node> nodes, std::byte* summaries) override;
   std::span<const SourcePoint> read_sources(const Node& leaf) override;
-  /// Those of a node of a sweep's batch.
-  std::span<const SourcePoint> read_sources(const Batch& batch, const Node& node) {
-    return read_sources(
-        {.points = {batch.first + node.points.begin, batch.first + node.points.end}});
-  }
   std::span<const Point> read_points(const Node& leaf) override;
   bool has_contents(const Node& node) override;
   bool request_contents(const Node& node) override;

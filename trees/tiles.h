@@ -52,6 +52,7 @@ class TiledLeaf {
   void add_weights(std::span<const Point> points);
 
   std::size_t size() const { return size_; }
+  std::size_t points() const { return points_; }
   const Tile& operator[](std::size_t tile) const { return tiles_[tile]; }
   const Box& box() const { return box_; }
   const Boxes* boxes() const { return boxes_.data(); }
@@ -59,7 +60,7 @@ class TiledLeaf {
  private:
   void assign_positions(auto points);
 
-  std::size_t size_ = 0;
+  std::size_t size_ = 0, points_ = 0;
   std::vector<Tile> tiles_;
   std::vector<Boxes> boxes_;
   Box box_;
@@ -109,6 +110,8 @@ class TileKernels {
   /// The same, with the bounds of all.
   virtual TileSet tiles_near(const Box& box, const TiledLeaf& leaf, double limit,
                              Bounds& bounds) const = 0;
+  /// The points that are at most `limit` from the box.
+  virtual PointMask points_near(const Tile& tile, const Box& box, double limit) const = 0;
   /// For each point of `a`, those of `b` that are at most `limit` away.
   virtual Masks points_near(const Tile& a, const Tile& b, double limit) const = 0;
   /// For each limit, the pairs that are at most that far apart. The first sums no weights.

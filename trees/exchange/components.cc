@@ -58,7 +58,8 @@ Components::Components(Job& job, const std::string& name, const Layout& layout,
               to_regions(rounds_, layout.item_points), /*is_light=*/true}),
       parents_(fresh_array<std::uint64_t>(job, name + ".parents", layout.points)) {}
 
-void Components::finish(Job& job, const PassResults& results) {
+void Components::finish(Job& job, const PassResults& results,
+                        const std::function<void(std::span<Edge>)>& rename) {
   edges_.finish(job, results);
   const auto merge_region = [&](std::uint64_t bucket) {
     std::vector<Edge> edges;
@@ -66,6 +67,7 @@ void Components::finish(Job& job, const PassResults& results) {
       edges.resize(std::min(left.size(), kEdgesPerMerge));
       edges_.read_part(bucket, {left.begin, left.begin + edges.size()},
                        std::as_writable_bytes(std::span(edges)));
+      if (rename) rename(edges);
       merge(edges);
     }
   };

@@ -97,11 +97,11 @@ Router RowShuffle::router() const {
 
 // One thread goes through all batches of an item, in order. If an abort has left it a writer, its
 // next item replaces that.
-void RowShuffle::add(Phase& phase, std::uint64_t first, const auto& points,
+void RowShuffle::add(Phase& phase, std::uint64_t first, std::span<const std::uint64_t> ids,
                      std::span<const std::byte> results) const {
   const std::uint64_t result_bytes = record_bytes_ - kNumberBytes;
-  if (results.size() != points.size() * result_bytes) {
-    throw UsageError(fmt::format("a batch of {} points was given {} results", points.size(),
+  if (results.size() != ids.size() * result_bytes) {
+    throw UsageError(fmt::format("a batch of {} points was given {} results", ids.size(),
                                  results.size() / result_bytes));
   }
   const std::uint64_t item = first / layout_.item_points;
@@ -111,12 +111,11 @@ void RowShuffle::add(Phase& phase, std::uint64_t first, const auto& points,
   } else if (!writer || first != next_point) {
     refuse_ids(layout_.rows(), "a batch was given no results, or was given them twice");
   }
-  next_point = first + points.size();
-  for (std::size_t i = 0; i < points.size();) {
-    const std::span<std::byte> room = writer->append(points.size() - i);
+  next_point = first + ids.size();
+  for (std::size_t i = 0; i < ids.size();) {
+    const std::span<std::byte> room = writer->append(ids.size() - i);
     for (std::size_t at = 0; at < room.size(); at += record_bytes_, ++i) {
-      const std::uint64_t id = points[i].id;
-      std::memcpy(&room[at], &id, kNumberBytes);
+      std::memcpy(&room[at], &ids[i], kNumberBytes);
       std::memcpy(&room[at + kNumberBytes], &results[i * result_bytes], result_bytes);
     }
   }
@@ -126,20 +125,9 @@ void RowShuffle::add(Phase& phase, std::uint64_t first, const auto& points,
 }
 
 void RowShuffle::add(const Batch& batch, std::span<const std::byte> results) const {
-  add(batch.phase, batch.first, batch.points, results);
-}
-
-void RowShuffle::add(const Batch& batch, const Tree& tree,
-                     std::span<const std::byte> results) const {
-  const std::uint64_t result_bytes = record_bytes_ - kNumberBytes;
-  const Array<SourcePoint>& sources = tree.points.sources();
-  for (Range left = batch.range(); !left.empty();) {
-    const Range some{left.begin, std::min(left.end, sources.block_of(left.begin).end)};
-    const auto of_some = results.first(std::min(results.size(), some.size() * result_bytes));
-    add(batch.phase, some.begin, sources.read(some).span(), of_some);
-    results = results.subspan(of_some.size());
-    left.begin = some.end;
-  }
+  std::vector<std::uint64_t> ids(batch.points.size());
+  std::ranges::transform(batch.points, ids.begin(), &Point::id);
+  add(batch.phase, batch.first, ids, results);
 }
 
 void RowShuffle::finish(const PassResults& results) { shuffle_.finish(job_, results); }

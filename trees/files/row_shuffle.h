@@ -22,8 +22,9 @@ class RowShuffle {
   /// In the sweep, once for each batch: the results of its points, back to back. They are stored at
   /// once by their rows, so no array in the tree's order comes between.
   void add(const Batch& batch, std::span<const std::byte> results) const;
-  /// The same in a sweep whose batches hold only nodes.
-  void add(const Batch& batch, const Tree& tree, std::span<const std::byte> results) const;
+  /// The same in another pass over the tree's items, for the points from the index `first` on.
+  void add(Phase& phase, std::uint64_t first, std::span<const std::uint64_t> ids,
+           std::span<const std::byte> results) const;
   /// Collective, with what the sweep returned.
   void finish(const PassResults& results);
 
@@ -46,9 +47,6 @@ class RowShuffle {
     std::uint64_t next_point = 0;
   };
 
-  /// The points start at that index of the tree.
-  void add(Phase& phase, std::uint64_t first, const auto& points,
-           std::span<const std::byte> results) const;
   std::uint64_t buckets() const;
   Router router() const;
 

@@ -2,9 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <boost/sort/pdqsort/pdqsort.hpp>
-
-#include "trees/fof/catalogue.h"
+#include "trees/fof/fragments.h"
 
 namespace epocharray::trees::fof {
 namespace {
@@ -37,24 +35,15 @@ Shuffle shuffle_for_numbers(Job& job, const std::string& name, Layout layout,
 
 }  // namespace
 
-void Entry::sort(std::span<Entry> entries) {
-  boost::sort::pdqsort_branchless(entries.begin(), entries.end());
-}
-
 struct Groups::State {
   State(Job& job, const std::string& name, const Tree& tree, const Settings& settings)
       : job(job),
         name(name),
         layout(tree.layout),
-        fragments(job, name, tree, settings),
-        entries(job, name + ".entries", layout, fragments.splitters(), 2 * layout.items(),
-                layout.item_points),
-        returns(sum_and_prepare(tree, settings)) {}
-
-  Shuffle sum_and_prepare(const Tree& tree, const Settings& settings) {
-    entries.finish(sum_groups(job, name, tree, fragments, settings.min_members, entries));
-    return shuffle_for_numbers(job, name + ".returns", layout, entries);
-  }
+        entries(job, name + ".entries", layout, estimate_splitters(job, name, tree, settings),
+                2 * layout.items(), layout.item_points),
+        fragments(job, name, tree, settings, entries),
+        returns(shuffle_for_numbers(job, name + ".returns", layout, entries)) {}
 
   /// Writes the numbers that have come back to an item, part by part.
   void store_numbers(std::uint64_t item, const ThreadScratch& scratch) const {
@@ -75,8 +64,8 @@ struct Groups::State {
   Job& job;
   const std::string name;
   const Layout layout;
-  const Fragments fragments;
   SortedRecords<Entry> entries;
+  const Fragments fragments;
   Shuffle returns;
   Array<std::uint64_t> numbers;  // A group's number plus one, at its lowest fragment.
   std::uint64_t largest = 0;
@@ -156,6 +145,32 @@ std::vector<std::int64_t> Groups::numbers_of(Range points) const {
     for (const std::uint16_t label : part.labels) *next++ = std::int64_t(of_labels[label]) - 1;
   }
   return of_points;
+}
+
+PassResults Groups::visit_points(const std::string& name, const PointVisit& visit) const {
+  const State& state = *state_;
+  const auto prefetch = [&](std::uint64_t item) {
+    state.fragments.prefetch(state.layout.item(item));
+    state.numbers.prefetch(state.layout.item(item));
+  };
+  const auto body = [&](Phase& phase, std::uint64_t item) {
+    std::vector<std::uint64_t> ids;
+    for (Range left = state.layout.item(item); !left.empty(); left.begin += ids.size()) {
+      ids.resize(std::min(left.size(), state.fragments.part_points()));
+      state.fragments.ids().get(left.begin, ids);
+      visit(phase, left.begin, ids, numbers_of({left.begin, left.begin + ids.size()}));
+    }
+  };
+  const auto home = [&](std::uint64_t item) {
+    return state.fragments.ids().home_of(state.layout.item(item).begin);
+  };
+  return run_pass(state.job,
+                  {.name = name,
+                   .schedule = Schedule::even(state.layout.items(), state.layout.lanes, 1),
+                   .home = home,
+                   .ahead = prefetch,
+                   .gather = prefetch,
+                   .body = body});
 }
 
 void Groups::drop() const {

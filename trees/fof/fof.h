@@ -39,7 +39,8 @@ class Groups {
   /// Gets consecutive rows of the catalogue, and may change them.
   using Sink = std::function<void(std::uint64_t first_number, std::span<Group> groups)>;
 
-  /// Collective. The names of its arrays start with `name`. It only reads the tree.
+  /// Collective. The names of its arrays start with `name`. It reads the tree once, and needs
+  /// it no more after that.
   Groups(Job& job, const std::string& name, const Tree& tree, const Settings& settings);
 
   std::uint64_t size() const;
@@ -56,6 +57,11 @@ class Groups {
   std::uint64_t largest() const;
   /// In a later phase, on any thread. The group of each of these points of the tree.
   std::vector<std::int64_t> numbers_of(Range points) const;
+  /// Collective. As a sweep, but it reads only the ids. Within an item, the points come in order.
+  using PointVisit =
+      std::function<void(Phase& phase, std::uint64_t first, std::span<const std::uint64_t> ids,
+                         std::span<const std::int64_t> numbers)>;
+  PassResults visit_points(const std::string& name, const PointVisit& visit) const;
   /// Collective.
   void drop() const;
 

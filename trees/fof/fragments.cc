@@ -1,105 +1,129 @@
 #include "trees/fof/fragments.h"
 
 #include "trees/fof/links.h"
-#include "trees/fof/local_groups.h"
-#include "trees/sample.h"
+#include "trees/fof/pieces.h"
 
 namespace epocharray::trees::fof {
 namespace {
 
-/// Larger parts have less surface, but take more memory beside the cache: 100 bytes a point.
+/// Larger parts have less surface, but take more memory beside the cache: 200 bytes a point.
 constexpr std::uint64_t kPartPoints = 1 << 15;
-/// At most twelve points can be friends of one point and not of each other. Real data has about one
-/// link between fragments for a hundred points, and room that is not used costs nothing.
-constexpr std::uint64_t kMostLinksPerPoint = 16;
-
-/// Picks some of an item's fragments that are large enough: those whose hashes are the lowest.
-class Picker {
- public:
-  Picker(std::uint64_t count, std::uint64_t min_members)
-      : count_(count), min_members_(min_members) {}
-
-  void add(std::span<const std::uint16_t> labels, std::span<const std::uint64_t> ids) {
-    struct Fragment {
-      std::uint64_t members = 0, first_id = UINT64_MAX;
-    };
-    std::vector<Fragment> fragments(std::ranges::max(labels) + 1);
-    for (std::size_t i = 0; i < labels.size(); ++i) {
-      Fragment& fragment = fragments[labels[i]];
-      fragment = {fragment.members + 1, std::min(fragment.first_id, ids[i])};
-    }
-    for (const auto [members, first_id] : fragments) {
-      if (members < min_members_) continue;
-      ++seen_;
-      if (picked_.size() == count_ && mix(first_id) > hash(picked_.back())) continue;
-      picked_.insert(std::ranges::upper_bound(picked_, mix(first_id), {}, hash),
-                     {{members}, first_id});
-      if (picked_.size() > count_) picked_.pop_back();
-    }
-  }
-
-  std::span<const Entry> picked() const { return picked_; }
-  std::uint64_t seen() const { return seen_; }
-
- private:
-  static std::uint64_t hash(const Entry& entry) { return mix(entry.first_id); }
-
-  std::uint64_t count_, min_members_;
-  std::uint64_t seen_ = 0;
-  std::vector<Entry> picked_;
-};
-
-/// Fills in the labels, and returns the splitters.
-Array<Entry> label_parts(Job& job, const std::string& name, const Tree& tree,
-                         const Settings& settings, const Labels& labels) {
-  const Sample<Entry> sample(job, name + ".sample", tree.layout, tree.layout.items());
-  std::vector<LocalGroups> finders;
-  for (int thread = 0; thread < job.threads(); ++thread) finders.emplace_back(settings.link);
-  const auto label_item = [&](const SweepItem& item) {
-    LocalGroups& finder = finders[Phase::thread_index()];
-    Picker picker(sample.per_item(), settings.min_members);
-    item.for_each_batch([&](const Batch& batch) {
-      StoredTreeReader reader(tree);
-      const auto found = finder.find(
-          batch.nodes, [&](const Node& leaf) { return reader.read_sources(batch, leaf); });
-      labels.array.put(batch.first, found);
-      picker.add(found, finder.ids());
-    });
-    sample.put(item.phase, item.index, picker.picked(), picker.seen());
-  };
-  return sample.into_splitters(
-      job, sweep_items(job, "find the fragments of " + name, tree, label_item, labels.part_points,
-                       BatchHolds::only_nodes));
-}
+/// Clustered points have about one link to another part for a hundred of them. This is a bound for
+/// an item's points together, and room that is not used costs nothing.
+constexpr std::uint64_t kMostLinksPerPoint = 32;
 
 }  // namespace
 
-Fragments::Fragments(Job& job, const std::string& name, const Tree& tree, const Settings& settings)
-    : labels_{fresh_array<std::uint16_t>(job, name + ".labels", tree.points.size()),
-              std::min(kPartPoints, tree.layout.item_points)},
-      splitters_(label_parts(job, name, tree, settings, labels_)),
-      components_(job, name, tree.layout, kMostLinksPerPoint * tree.layout.item_points) {
-  const auto send_links = [&](const SweepItem& item) {
-    Shuffle::Writer writer = components_.writer(item.phase, item.index);
-    item.for_each_batch([&](const Batch& batch) {
-      const std::vector<Components::Edge> links = find_links(batch, tree, labels_, settings.link);
-      writer.add(std::as_bytes(std::span(links)));
+/// One thread's work in the sweep. It reuses its memory.
+class Fragments::Finder {
+ public:
+  Finder(const Fragments& fragments, const Tree& tree, double link)
+      : fragments_(fragments), tree_(tree), local_(link), linker_(tree.space, link) {}
+
+  /// A fragment that is certain to be a whole group goes to `entries`, and any other to `pieces`.
+  void run(const Batch& batch, Shuffle::Writer& links, Shuffle::Writer& pieces,
+           EntryWriter& entries) {
+    const std::span<const std::uint16_t> labels = local_.find(batch.nodes, batch.points);
+    store(batch, labels);
+    StoredTreeReader sources(tree_, /*with_summaries=*/false);
+    const PartLinks& found = linker_.run(batch.first, batch.nodes, local_, sources);
+    links.add(std::as_bytes(std::span(found.links)));
+
+    Sums::of_labels(batch.points, labels, sums_);
+    boxes_.assign(tree_.space.periodic() ? sums_.size() : 0, {});
+    for (std::size_t i = 0; i < labels.size() && !boxes_.empty(); ++i) {
+      if (found.may_go_on[labels[i]]) boxes_[labels[i]].include(batch.points[i].position);
+    }
+    for (std::size_t label = 0; label < sums_.size(); ++label) {
+      if (found.may_go_on[label]) {
+        const Slabs slabs = boxes_.empty() ? Slabs{} : slabs_of(boxes_[label], tree_.space);
+        const Piece piece{batch.first + label, slabs, sums_[label]};
+        pieces.add(std::as_bytes(std::span(&piece, 1)));
+      } else {
+        entries.add(batch.first + label, sums_[label]);
+      }
+    }
+  }
+
+ private:
+  void store(const Batch& batch, std::span<const std::uint16_t> labels) {
+    ids_.resize(labels.size());
+    std::ranges::transform(batch.points, ids_.begin(), &Point::id);
+    Phase::repeatable([&] {
+      fragments_.labels_.put(batch.first, labels);
+      fragments_.ids_.put(batch.first, ids_);
     });
-    writer.close();
+  }
+
+  const Fragments& fragments_;
+  const Tree& tree_;
+  LocalGroups local_;
+  Linker linker_;
+  std::vector<std::uint64_t> ids_;
+  std::vector<Sums> sums_;
+  std::vector<Box> boxes_;
+};
+
+Fragments::Fragments(Job& job, const std::string& name, const Tree& tree, const Settings& settings,
+                     SortedRecords<Entry>& entries)
+    : part_points_(std::min(kPartPoints, tree.layout.item_points)),
+      labels_(fresh_array<std::uint16_t>(job, name + ".labels", tree.points.size())),
+      ids_(fresh_array<std::uint64_t>(job, name + ".ids", tree.points.size())),
+      components_(job, name, tree.layout, kMostLinksPerPoint * tree.layout.item_points) {
+  Shuffle pieces = shuffle_for_pieces(job, name + ".pieces", tree.layout);
+  std::vector<std::optional<Finder>> finders(job.threads());
+  const auto find = [&](const SweepItem& item) {
+    std::optional<Finder>& finder = finders[Phase::thread_index()];
+    if (!finder) finder.emplace(*this, tree, settings.link);
+    labels_.prefetch(tree.layout.item(item.index), Intent::overwrite);
+    ids_.prefetch(tree.layout.item(item.index), Intent::overwrite);
+    Shuffle::Writer to_links = components_.writer(item.phase, item.index);
+    Shuffle::Writer to_pieces(pieces, item.phase, item.index);
+    EntryWriter to_entries(entries.writer(item.phase, item.index), tree.space, settings);
+    item.for_each_batch(
+        [&](const Batch& batch) { finder->run(batch, to_links, to_pieces, to_entries); });
+    to_links.close();
+    to_pieces.close();
+    to_entries.close();
   };
-  components_.finish(job, sweep_items(job, "link the fragments of " + name, tree, send_links,
-                                      part_points(), BatchHolds::only_nodes));
+  PassResults results = sweep_items(job, "find the fragments of " + name, tree, find, part_points_);
+  finders.clear();
+  pieces.finish(job, results);
+  components_.finish(job, results, std::bind_front(&Fragments::name_the_fragments, this));
+
+  const auto writer = [&](Phase& phase, std::uint64_t item) {
+    return EntryWriter(entries.writer(phase, tree.layout.items() + item), tree.space, settings);
+  };
+  const PassResults joined = join_pieces(job, name, tree, pieces, components_, writer);
+  results.phases.insert(results.phases.end(), joined.phases.begin(), joined.phases.end());
+  entries.finish(results);
+}
+
+/// The sweep could not know the labels of other parts, so a link ends at the index of a point.
+void Fragments::name_the_fragments(std::span<Components::Edge> links) const {
+  std::vector<std::uint64_t> points;
+  for (const Components::Edge& link : links) points.push_back(link.b);
+  std::vector<std::uint16_t> labels(points.size());
+  labels_.gather(points, labels);
+  for (std::size_t i = 0; i < links.size(); ++i) links[i].b = start_of_part(points[i]) + labels[i];
+}
+
+void Fragments::prefetch(Range points) const {
+  ids_.prefetch(points);
+  labels_.prefetch(points);
+  components_.prefetch(points);
 }
 
 Fragments::Part Fragments::read(Range points) const {
-  Part part{labels_.start_of_part(points.begin), std::vector<std::uint16_t>(points.size())};
-  labels_.array.get(points.begin, part.labels);
+  Part part{start_of_part(points.begin), std::vector<std::uint16_t>(points.size())};
+  labels_.get(points.begin, part.labels);
   part.roots = components_.roots_of({part.start, part.start + std::ranges::max(part.labels) + 1});
   return part;
 }
 
 void Fragments::drop() const {
-  labels_.array.drop();
+  labels_.drop();
+  ids_.drop();
   components_.drop();
 }
 

@@ -3,21 +3,15 @@
 // The tree's order is cut into *parts* that a thread holds in memory. A *fragment* is a group of
 // one part taken alone, without links across the faces of a periodic box. Most groups are a single
 // fragment. The others are the connected components of the graph of links between fragments.
+//
+// A fragment's number within its part is the *label* of its points. Its name in the whole tree is
+// that plus the index of the part's first point.
 #pragma once
 
 #include "trees/components.h"
 #include "trees/fof/entry.h"
 
 namespace epocharray::trees::fof {
-
-/// Which fragment each point is in. A fragment is named by the index of its part's first point,
-/// plus its number within the part, which is the *label* of its points.
-struct Labels {
-  Array<std::uint16_t> array;
-  std::uint64_t part_points = 1;  ///< A power of two.
-
-  std::uint64_t start_of_part(std::uint64_t point) const { return point & ~(part_points - 1); }
-};
 
 /// A copy refers to the same arrays.
 class Fragments {
@@ -31,20 +25,31 @@ class Fragments {
     std::vector<std::uint64_t> roots;
   };
 
-  /// Collective: two sweeps, and the rounds of Components.
-  Fragments(Job& job, const std::string& name, const Tree& tree, const Settings& settings);
+  /// Collective: one sweep, and passes over far less. It sends the groups to `entries`, from twice
+  /// as many items as the layout has, and finishes that.
+  Fragments(Job& job, const std::string& name, const Tree& tree, const Settings& settings,
+            SortedRecords<Entry>& entries);
 
-  std::uint64_t part_points() const { return labels_.part_points; }
-  /// For sorting the groups, from a sample of the fragments. The caller drops them.
-  const Array<Entry>& splitters() const { return splitters_; }
+  /// A power of two.
+  std::uint64_t part_points() const { return part_points_; }
+  /// The points' ids, in the tree's order: a third as many bytes to read as the tree's own.
+  const Array<std::uint64_t>& ids() const { return ids_; }
+  /// Starts to fetch the ids, and what `read` needs.
+  void prefetch(Range points) const;
   /// In a phase, on any thread. The points must lie in one part.
   Part read(Range points) const;
   /// Collective.
   void drop() const;
 
  private:
-  Labels labels_;
-  Array<Entry> splitters_;
+  class Finder;
+
+  std::uint64_t start_of_part(std::uint64_t point) const { return point & ~(part_points_ - 1); }
+  void name_the_fragments(std::span<Components::Edge> links) const;
+
+  std::uint64_t part_points_;
+  Array<std::uint16_t> labels_;
+  Array<std::uint64_t> ids_;
   Components components_;
 };
 

@@ -20,24 +20,29 @@ LocalGroups::LocalGroups(double link, InstructionSet set)
     : limit_(link * link), kernels_(TileKernels::make({}, set)) {}
 
 std::span<const std::uint16_t> LocalGroups::find(std::span<const Node> nodes,
-                                                 const ReadLeaf& read) {
-  const std::size_t count = nodes[0].points.size();
-  EA_CHECK(count > 0 && count <= 1 << 16);
+                                                 std::span<const Point> points) {
+  EA_CHECK(!points.empty() && points.size() <= 1 << 16);
   nodes_ = nodes;
-  read_ = &read;
-  ids_.resize(count);
-  sets_.reset(count);
+  points_ = points;
+  sets_.reset(points.size());
   is_connected_.assign(nodes.size(), false);
   leaves_.resize(nodes.size());
   tiled_count_ = 0;
   tile_groups_.clear();
   link_within(0);
+  return label();
+}
 
-  labels_.resize(count);
-  for (std::uint32_t i = 0, groups = 0; i < count; ++i) {
-    const std::uint32_t root = sets_.root_of(i);
-    labels_[i] = root == i ? groups++ : labels_[root];
-  }
+std::span<const std::uint16_t> LocalGroups::find(const TiledLeaf& leaf) {
+  sets_.reset(leaf.points());
+  tile_groups_.clear();
+  link_within_leaf(leaf, 0);
+  return label();
+}
+
+std::span<const std::uint16_t> LocalGroups::label() {
+  labels_.resize(sets_.size());
+  groups_ = sets_.number(std::span(labels_));
   return labels_;
 }
 
@@ -48,7 +53,15 @@ bool LocalGroups::are_one(std::uint64_t a, std::uint64_t b) {
 
 void LocalGroups::link_within(std::uint64_t node) {
   const std::uint64_t children = nodes_[node].children;
-  if (nodes_[node].is_leaf()) return link_within_leaf(node);
+  if (nodes_[node].is_leaf()) {
+    const Range points = nodes_[node].points;
+    leaves_[node] = {tiled_count_++, static_cast<std::uint32_t>(tile_groups_.size())};
+    if (tiled_.size() < tiled_count_) tiled_.emplace_back();
+    TiledLeaf& tiles = tiled_[leaves_[node].tiles];
+    tiles.assign(points_.subspan(points.begin, points.size()));
+    is_connected_[node] = link_within_leaf(tiles, points.begin);
+    return;
+  }
   link_within(children);
   link_within(children + 1);
   link_between(children, children + 1);
@@ -71,38 +84,25 @@ void LocalGroups::link_between(std::uint64_t a, std::uint64_t b) {
   link_between(nodes_[a].children + 1, b);
 }
 
-void LocalGroups::link_within_leaf(std::uint64_t node) {
-  start_leaf(node);
-  const TiledLeaf& tiles = tiled_[leaves_[node].tiles];
-  const TileGroups* groups = &tile_groups_[leaves_[node].first_tile];
+/// Adds its tiles to `tile_groups_`, and returns whether it is connected.
+bool LocalGroups::link_within_leaf(const TiledLeaf& tiles, std::uint32_t first_point) {
+  for (std::uint32_t i = 0; i < tiles.size(); ++i) {
+    tile_groups_.push_back(start_tile(tiles[i], first_point + i * Tile::kPoints));
+  }
+  const std::span groups = std::span(tile_groups_).last(tiles.size());
   for (std::uint32_t i = 1; i < tiles.size(); ++i) {
     const TileSet earlier = (TileSet{1} << i) - 1;
     for_each_bit(kernels_->tiles_near(tiles[i].box, tiles, limit_) & earlier,
                  [&](std::uint32_t j) { link_tiles(tiles[i], groups[i], tiles[j], groups[j]); });
   }
-  const Range points = nodes_[node].points;
-  std::uint32_t point = points.begin;
-  while (point < points.end && sets_.root_of(point) == points.begin) ++point;
-  is_connected_[node] = point == points.end;
-  if (!is_connected_[node]) return;
-  for (std::uint32_t i = 0; i < tiles.size(); ++i) {
-    TileGroups& tile = tile_groups_[leaves_[node].first_tile + i];
-    tile.is_connected = true;
-    tile.group_of.fill(all_of(tiles[i]));
+  for (std::uint32_t i = 1; i < tiles.points(); ++i) {
+    if (sets_.root_of(first_point + i) != first_point) return false;
   }
-}
-
-void LocalGroups::start_leaf(std::uint64_t node) {
-  const Range points = nodes_[node].points;
-  leaves_[node] = {tiled_count_++, static_cast<std::uint32_t>(tile_groups_.size())};
-  if (tiled_.size() < tiled_count_) tiled_.emplace_back();
-  TiledLeaf& tiles = tiled_[leaves_[node].tiles];
-  const std::span<const SourcePoint> sources = (*read_)(nodes_[node]);
-  tiles.assign(sources);
-  for (std::size_t i = 0; i < sources.size(); ++i) ids_[points.begin + i] = sources[i].id;
   for (std::uint32_t i = 0; i < tiles.size(); ++i) {
-    tile_groups_.push_back(start_tile(tiles[i], points.begin + i * Tile::kPoints));
+    groups[i].is_connected = true;
+    groups[i].group_of.fill(all_of(tiles[i]));
   }
+  return true;
 }
 
 LocalGroups::TileGroups LocalGroups::start_tile(const Tile& tile, std::uint32_t first_point) {

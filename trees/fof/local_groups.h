@@ -1,8 +1,6 @@
 // Friends-of-friends among points in memory, as if space were open. It needs no job.
 #pragma once
 
-#include <functional>
-
 #include "trees/memory/disjoint_sets.h"
 #include "trees/tiles.h"
 
@@ -14,16 +12,18 @@ namespace epocharray::trees::fof {
 /// Not thread-safe. Keep one for each thread, since it reuses its memory.
 class LocalGroups {
  public:
-  /// What it returns must be valid until its next call.
-  using ReadLeaf = std::function<std::span<const SourcePoint>(const Node& leaf)>;
-
   explicit LocalGroups(double link, InstructionSet set = instruction_sets().back());
 
   /// `nodes` are the tree of at most 65,536 points. Returns each point's group, until the next
   /// call. The groups are numbered from 0, in the order of their first points.
-  std::span<const std::uint16_t> find(std::span<const Node> nodes, const ReadLeaf& read);
-  /// Of the same points.
-  std::span<const std::uint64_t> ids() const { return ids_; }
+  std::span<const std::uint16_t> find(std::span<const Node> nodes, std::span<const Point> points);
+  /// The same for one leaf.
+  std::span<const std::uint16_t> find(const TiledLeaf& leaf);
+
+  /// Of the last call.
+  std::span<const std::uint16_t> labels() const { return labels_; }
+  std::uint32_t groups() const { return groups_; }
+  const TiledLeaf& tiles_of(std::uint64_t leaf) const { return tiled_[leaves_[leaf].tiles]; }
 
  private:
   /// What the links within one tile make of it.
@@ -39,17 +39,16 @@ class LocalGroups {
 
   void link_within(std::uint64_t node);
   void link_between(std::uint64_t a, std::uint64_t b);
-  void start_leaf(std::uint64_t node);
   TileGroups start_tile(const Tile& tile, std::uint32_t first_point);
-  void link_within_leaf(std::uint64_t node);
+  bool link_within_leaf(const TiledLeaf& tiles, std::uint32_t first_point);
+  std::span<const std::uint16_t> label();
   void link_tiles(const Tile& a, const TileGroups& in_a, const Tile& b, const TileGroups& in_b);
   bool are_one(std::uint64_t a, std::uint64_t b);
 
   double limit_;
   std::unique_ptr<const TileKernels> kernels_;
   std::span<const Node> nodes_;
-  const ReadLeaf* read_ = nullptr;
-  std::vector<std::uint64_t> ids_;
+  std::span<const Point> points_;
   DisjointSets sets_;
   std::vector<std::uint8_t> is_connected_;  // For each node: all of its points are in one set.
   std::vector<Leaf> leaves_;                // Indexed like the nodes.
@@ -57,6 +56,7 @@ class LocalGroups {
   std::uint32_t tiled_count_ = 0;
   std::vector<TileGroups> tile_groups_;
   std::vector<std::uint16_t> labels_;
+  std::uint32_t groups_ = 0;
 };
 
 }  // namespace epocharray::trees::fof

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <numeric>
+#include <span>
 #include <vector>
 
 namespace epocharray::trees {
@@ -15,6 +16,7 @@ class DisjointSets {
     parents_.resize(count);
     std::iota(parents_.begin(), parents_.end(), 0u);
   }
+  std::uint32_t size() const { return parents_.size(); }
   /// Returns the new number.
   std::uint32_t add() { return parents_.emplace_back(parents_.size()); }
 
@@ -31,6 +33,19 @@ class DisjointSets {
   }
   /// The same, for a `single` that is still alone and is not lower than `member`.
   void attach(std::uint32_t single, std::uint32_t member) { parents_[single] = member; }
+
+  /// Numbers the sets in the order of their roots, gives each member that of its set, and returns
+  /// how many there are. A parent is lower than its child, and so has its number by then.
+  template <class T>
+  std::uint32_t number(std::span<T> numbers) const {
+    std::uint32_t sets = 0;
+    for (std::uint32_t i = 0; i < size(); ++i) {
+      numbers[i] = sets;
+      numbers[i] = numbers[parents_[i]];
+      sets += parents_[i] == i;
+    }
+    return sets;
+  }
 
  private:
   std::vector<std::uint32_t> parents_;

@@ -35,6 +35,17 @@ auto total(auto lanes) {
   return x * x + y * y + z * z;
 }
 
+struct AxisBounds {
+  Reals gap, span;
+};
+
+[[gnu::always_inline]] inline AxisBounds bounds_along(const auto& metric, Reals low, Reals high,
+                                                      const Box& box, int axis) {
+  const Reals least = greater(greater(low - box.high[axis], box.low[axis] - high), Reals{});
+  const Reals greatest = greater(high - box.low[axis], box.high[axis] - low);
+  return {metric.at_least(least, greatest, axis), metric.at_most(least, greatest, axis)};
+}
+
 class Kernels final : public TileKernels {
  public:
   explicit Kernels(const Space& space) : space_(space) {}
@@ -48,6 +59,22 @@ class Kernels final : public TileKernels {
     return select(box, leaf, limit, [&](std::size_t first, Reals gaps, Reals spans) {
       std::memcpy(bounds.gap + first, &gaps, sizeof gaps);
       std::memcpy(bounds.span + first, &spans, sizeof spans);
+    });
+  }
+
+  PointMask points_near(const Tile& tile, const Box& box, double limit) const override {
+    return with_metric(space_, tile.box, box, [&](const auto& metric) {
+      unsigned near = 0;
+      for (std::size_t first = 0; first < Tile::kPoints; first += kLanes) {
+        Reals gaps{};
+        for (int axis = 0; axis < 3; ++axis) {
+          const Reals at = load(tile.position[axis] + first);
+          const Reals gap = bounds_along(metric, at, at, box, axis).gap;
+          gaps += gap * gap;
+        }
+        near |= bits_of(at_most(gaps, broadcast(limit))) << first;
+      }
+      return static_cast<PointMask>(near & ((1u << tile.size) - 1));
     });
   }
 
@@ -109,11 +136,8 @@ class Kernels final : public TileKernels {
         Reals gaps{}, spans{};
 #pragma GCC unroll 3
         for (int axis = 0; axis < 3; ++axis) {
-          const Reals low = load(boxes.low[axis] + lane), high = load(boxes.high[axis] + lane);
-          const Reals least = greater(greater(low - box.high[axis], box.low[axis] - high), Reals{});
-          const Reals greatest = greater(high - box.low[axis], box.high[axis] - low);
-          const Reals gap = metric.at_least(least, greatest, axis);
-          const Reals span = metric.at_most(least, greatest, axis);
+          const auto [gap, span] = bounds_along(metric, load(boxes.low[axis] + lane),
+                                                load(boxes.high[axis] + lane), box, axis);
           gaps += gap * gap;
           spans += span * span;
         }

@@ -23,6 +23,7 @@ void fill(Tile& tile, std::span<const P> points) {
 }  // namespace
 
 void TiledLeaf::assign_positions(auto points) {
+  points_ = points.size();
   size_ = ceil_div(points.size(), Tile::kPoints);
   if (tiles_.size() < size_) {
     tiles_.resize(size_);

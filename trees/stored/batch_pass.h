@@ -14,8 +14,7 @@ class BatchPass {
   using ItemBody = std::function<void(Phase& phase, std::uint64_t item)>;
 
   /// `tree` must outlive it.
-  BatchPass(Job& job, const Tree& tree, Cut cut, std::uint64_t batch_points = Batch::kMaxPoints,
-            BatchHolds holds = BatchHolds::points);
+  BatchPass(Job& job, const Tree& tree, Cut cut, std::uint64_t batch_points = Batch::kMaxPoints);
 
   /// For run_pass. It refers to this object.
   Pass pass(std::string name, Schedule schedule, ItemBody body);
@@ -28,7 +27,6 @@ class BatchPass {
   const Tree& tree_;
   Cut cut_;
   std::uint64_t batch_points_;
-  BatchHolds holds_;
   std::vector<std::optional<std::uint64_t>> expected_;  // For each thread.
 };
 

@@ -37,7 +37,7 @@ class Clipper {
     const std::uint64_t whole = leaf.points.size();
     leaf.points = {std::max(leaf.points.begin, range.begin) - range.begin,
                    std::min(leaf.points.end, range.end) - range.begin};
-    if (leaf.points.size() == whole || points.empty()) return leaf;
+    if (leaf.points.size() == whole) return leaf;
     leaf.box = {};
     for (const Point& point : points.subspan(leaf.points.begin, leaf.points.size())) {
       leaf.box.include(point.position);
@@ -64,22 +64,17 @@ PassResults sweep(Job& job, const std::string& name, const Tree& tree, const Bat
 
 PassResults sweep_items(Job& job, const std::string& name, const Tree& tree,
                         const std::function<void(const SweepItem& item)>& body,
-                        std::uint64_t batch_points, BatchHolds holds) {
+                        std::uint64_t batch_points) {
   const Layout& layout = tree.layout;
-  BatchPass batches(job, tree, std::bind_front(&Layout::item, &layout), batch_points, holds);
+  BatchPass batches(job, tree, std::bind_front(&Layout::item, &layout), batch_points);
   const Schedule schedule = Schedule::even(layout.items(), layout.lanes, 1).backwards();
   return run_pass(job, batches.pass(name, schedule, [&](Phase& phase, std::uint64_t item) {
     body({phase, item, [&](const BatchBody& each) { batches.for_each_batch(phase, item, each); }});
   }));
 }
 
-BatchPass::BatchPass(Job& job, const Tree& tree, Cut cut, std::uint64_t batch_points,
-                     BatchHolds holds)
-    : tree_(tree),
-      cut_(std::move(cut)),
-      batch_points_(batch_points),
-      holds_(holds),
-      expected_(job.threads()) {}
+BatchPass::BatchPass(Job& job, const Tree& tree, Cut cut, std::uint64_t batch_points)
+    : tree_(tree), cut_(std::move(cut)), batch_points_(batch_points), expected_(job.threads()) {}
 
 Pass BatchPass::pass(std::string name, Schedule schedule, ItemBody body) {
   const auto home = [this](std::uint64_t item) {
@@ -104,18 +99,14 @@ void BatchPass::for_each_batch(Phase& phase, std::uint64_t item, const BatchBody
   const Range next = next_item() ? cut_(*next_item()) : Range{};
   std::vector<Point> points;
   std::vector<Node> nodes;
-  for (std::uint64_t first = range.begin; first < range.end; first += batch_points_) {
+  for (std::uint64_t first = range.begin; first < range.end; first += points.size()) {
     Phase::safepoint();
     const std::uint64_t end = std::min(first + batch_points_, range.end);
     const std::array<Range, 2> later = upcoming({end, range.end}, next);
-    if (holds_ == BatchHolds::points) {
-      tree_.prefetch({first, later[0].end});
-      tree_.prefetch(later[1]);
-      points.resize(end - first);
-      tree_.get(first, points);
-    } else {
-      tree_.points.sources().prefetch(std::array{Range{first, later[0].end}, later[1]});
-    }
+    tree_.prefetch({first, later[0].end});
+    tree_.prefetch(later[1]);
+    points.resize(end - first);
+    tree_.get(first, points);
     nodes.assign(1, Node{});
     const Node root = Clipper{tree_, {first, end}, points, nodes}.clip(tree_.nodes.get(0));
     nodes[0] = root;

@@ -33,20 +33,14 @@ void write_catalogue(fof::Groups& groups, const PointDecoder& input, const Outpu
   groups.finish(output.write(groups.schedule(), produce));
 }
 
-/// Drops the trees as soon as it can.
-void write_numbers(Job& job, const fof::Groups& groups, const InputTrees& trees,
+/// Of the tree it needs only the layout.
+void write_numbers(Job& job, const fof::Groups& groups, const Tree& tree,
                    const OutputTable& output) {
-  const Tree& tree = trees.points();
   RowShuffle by_row(job, "_fof.results", tree, sizeof(std::int64_t));
-  const auto send = [&](const SweepItem& item) {
-    item.for_each_batch([&](const Batch& batch) {
-      const std::vector<std::int64_t> numbers = groups.numbers_of(batch.range());
-      by_row.add(batch, tree, std::as_bytes(std::span(numbers)));
-    });
-  };
-  const PassResults sent =
-      sweep_items(job, "number the points", tree, send, Batch::kMaxPoints, BatchHolds::only_nodes);
-  trees.drop();
+  const PassResults sent = groups.visit_points(
+      "number the points", [&](Phase& phase, std::uint64_t first, auto ids, auto numbers) {
+        by_row.add(phase, first, ids, std::as_bytes(numbers));
+      });
   job.phase("drop the groups", [&](Phase&) { groups.drop(); });
   by_row.finish(sent);
   output.write_rows(by_row, [](const std::byte* record, std::byte* row) {
@@ -79,11 +73,12 @@ FofOutcome run_fof(Job& job, const FofTask& task) {
   const InputTrees trees(job, "_fof", inputs, kSearchTreeShape);
   fof::Groups groups(job, "_fof", trees.points(),
                      {Distances(inputs).in_tree(task.link), task.min_members});
+  trees.drop();
   const OutputTable output(job, task.output, input.table().rows, {{"group", "<i8"}},
                            header_for(inputs),
                            Companion{kCatalogue, groups.size(), catalogue_columns(input.units())});
   write_catalogue(groups, input, output.companion());
-  write_numbers(job, groups, trees, output);
+  write_numbers(job, groups, trees.points(), output);
   return {input.table().rows, groups.size(), groups.largest(), *inputs.skipped_rows};
 }
 

@@ -134,9 +134,14 @@ class TileKernels {
 
 /// The points that have anything in their mask.
 inline PointMask points_with_any(const TileKernels::Masks& masks) {
-  PointMask any = 0;
-  for (std::uint32_t i = 0; i < Tile::kPoints; ++i) any |= PointMask(masks[i] != 0) << i;
-  return any;
+  constexpr std::uint64_t kLow = 0x7fff'7fff'7fff'7fff, kGather = 0x0000'2000'4000'8001;
+  unsigned any = 0;
+  // Four masks at a time: the top bit of each that is not 0 is set, and a product collects those.
+  for (int shift = 0; const auto four : std::bit_cast<std::array<std::uint64_t, 4>>(masks)) {
+    any |= ((((four & kLow) + kLow) | four) & ~kLow) * kGather >> 60 << shift;
+    shift += 4;
+  }
+  return static_cast<PointMask>(any);
 }
 
 }  // namespace epocharray::trees

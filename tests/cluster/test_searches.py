@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 
 import h5py
 import numpy as np
@@ -234,22 +235,26 @@ def test_bad_options_are_refused(start, folder, words, complaint):
 # ---- Failures
 
 def strike_until_it_ends(command, store):
-    """Loses a machine with its disk, and then kills a worker whenever the job has got a little further."""
-    def is_past(phases):
-        saved = subprocess.run([EPOCHARRAY, "ls", "--dir", store, "--json"], capture_output=True).stdout
-        return command.process.poll() is not None or (saved and json.loads(saved)["saved_phases"] >= phases)
+    """Loses a machine with its disk, and then kills one whenever the job has got a little further."""
+    def creep_to(phases, machine):
+        """The machine is left stopped, so the job can't end while we look. False if it has ended."""
+        while True:
+            command.signal_machine(machine, signal.SIGSTOP)
+            saved = subprocess.run([EPOCHARRAY, "ls", "--dir", store, "--json"], capture_output=True).stdout
+            if command.process.poll() is not None or (saved and json.loads(saved)["saved_phases"] >= phases):
+                return command.process.poll() is None
+            command.signal_machine(machine, signal.SIGCONT)
+            time.sleep(0.02)
 
-    command.wait_for_output("positions from")
-    wait_until(lambda: is_past(20), "the tree")
-    command.signal_machine("machine-1", signal.SIGSTOP)
+    wait_until(lambda: command.workers("machine-1"), "the workers")
+    assert creep_to(10, "machine-1")
     shutil.rmtree(store / "machine-1")
     command.signal_machine("machine-1", signal.SIGKILL)
-    for phases in itertools.count(25, 7):
-        wait_until(lambda: is_past(phases), "more phases")
-        if command.process.poll() is not None:
+    for turn, phases in enumerate(itertools.count(14, 5)):
+        if not creep_to(phases, f"machine-{turn % 4}"):
             break
-        command.signal_machine(f"machine-{phases % 4}", signal.SIGKILL)
-    assert "restarting it" in command.succeeds().stderr
+        command.signal_machine(f"machine-{turn % 4}", signal.SIGKILL)
+    assert "rolling back" in command.succeeds().stderr
 
 
 @pytest.mark.parametrize("command", ["fof", "pairs", "match"])

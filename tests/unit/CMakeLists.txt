@@ -22,6 +22,7 @@ ea_test(tcp_test SOURCES tcp/calls_test.cc tcp/connections_test.cc tcp/framing_t
 ea_test(trees_test SOURCES trees/local_tree_test.cc trees/space_test.cc
         trees/traversal_test.cc DEPENDS ea_knn_kernels)
 ea_test(exact_sum_test SOURCES trees/exact_sum_test.cc DEPENDS ea_tree_passes)
+ea_test(tiles_test SOURCES trees/tiles_test.cc DEPENDS ea_fof ea_pairs)
 ea_test(sort_plan_test SOURCES trees/sort_plan_test.cc DEPENDS ea_tree_sort)
 ea_test(units_test SOURCES trees/units_test.cc DEPENDS ea_tree_tables)
 ea_test(launch_test SOURCES launch/host_resources_test.cc DEPENDS ea_launcher_link)

@@ -24,6 +24,16 @@ class Space {
   double length(int axis) const { return lengths_[axis]; }
   double shortest_length() const { return std::ranges::min(lengths_); }
 
+  /// Whether `wrap` would leave a usable position as it is.
+  bool contains(const Position& position) const {
+    if (!periodic()) return true;
+    unsigned inside = 1;
+    for (int axis = 0; axis < 3; ++axis) {
+      inside &= unsigned{position[axis] >= 0} & unsigned{position[axis] < lengths_[axis]};
+    }
+    return inside != 0;
+  }
+
   /// The image inside the box. A position that is not usable is returned as it is.
   Position wrap(Position position) const {
     if (!periodic() || !is_usable(position)) return position;

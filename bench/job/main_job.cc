@@ -27,12 +27,11 @@ constexpr double kLeastMedianMove = 2;  // In distances to the 8th neighbour.
 constexpr std::size_t kProbes = 1000;
 
 /// The first kick is half of one, which puts the velocities between the positions' times.
-Velocity kicked(Velocity velocity, const trees::gravity::Force& force, int step) {
+void accelerate(Velocity& velocity, const trees::gravity::Force& force, int step) {
   const double dt = step == 1 ? kTimeStep / 2 : kTimeStep;
   for (int axis = 0; axis < 3; ++axis) {
     velocity[axis] = static_cast<float>(velocity[axis] + force.acceleration[axis] * dt);
   }
-  return velocity;
 }
 
 /// Some ids, which every point is tested against.
@@ -160,7 +159,7 @@ class MainJob {
             const Point point = join(source_of(batch.points[i]), state);
             batch.phase.gather("probes", point.id, ForceProbe{point, forces[i]});
           }
-          state.velocity = kicked(state.velocity, forces[i], step);
+          accelerate(state.velocity, forces[i], step);
         }
       };
       motion = kick_and_drift(job_, name, tree_, plan, kick);
@@ -199,7 +198,7 @@ class MainJob {
     std::vector<double> moves;
     for (const auto& [point, force] : probes) {
       Point& moved = expected_.emplace_back(point);
-      moved.velocity = kicked(point.velocity, force, step);
+      accelerate(moved.velocity, force, step);
       drift(moved, kTimeStep);
       moves.push_back(std::sqrt(trees::squared_distance(moved.position, point.position)) /
                       point.neighbourhood.kth_distance);

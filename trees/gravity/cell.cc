@@ -25,7 +25,8 @@ float shape_penalty(const float* moments, float trace) {
   unroll<kMoment<0, 0, 0>, kMoments>([&](auto i) { third_squares += moments[i] * moments[i]; });
   const float skew = third_squares * power<3>(per_trace);
   return 1 + tuning::kNeedleWeight * needle + tuning::kSheetWeight * sheet +
-         tuning::kFlatWeight * power<8>(sheet) + tuning::kSkewWeight * std::min(skew, kMostSkew) +
+         tuning::kFlatWeight * power<8>(std::max(sheet, 0.1f)) +
+         tuning::kSkewWeight * std::min(skew, kMostSkew) +
          tuning::kRegularWeight * tuning::kRegularSkew / (tuning::kRegularSkew + skew);
 }
 

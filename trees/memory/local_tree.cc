@@ -14,7 +14,8 @@ namespace {
 
 constexpr int kAxisBits = 10;
 constexpr std::uint32_t kCellsPerAxis = 1u << kAxisBits;
-constexpr std::size_t kPrefetchAhead = 16;
+constexpr std::size_t kPrefetchAhead = 32;
+constexpr std::size_t kFarAhead = 64;  // In loops that do next to nothing with each point.
 constexpr std::uint64_t kCentreSamples = 4;
 
 /// Each number with two zero bits put between any two of its own.
@@ -59,6 +60,26 @@ class Grid {
   Position low_;
   std::array<double, 3> scale_{};
   std::array<int, 3> shift_{};  // The axis with the longest cells has the highest bit of three.
+};
+
+/// A Box that grows in registers: (x, y) and (y, z), each in one load.
+class TightBox {
+ public:
+  void include(const Position& position) {
+    for (int i = 0; i < 2; ++i) {
+      const Pair at{position[i], position[i + 1]};
+      low_[i] = at < low_[i] ? at : low_[i];
+      high_[i] = at > high_[i] ? at : high_[i];
+    }
+  }
+  Box result() const {
+    return {{low_[0][0], low_[0][1], low_[1][1]}, {high_[0][0], high_[0][1], high_[1][1]}};
+  }
+
+ private:
+  using Pair = double __attribute__((vector_size(16)));
+  Pair low_[2] = {{kInfinity, kInfinity}, {kInfinity, kInfinity}};
+  Pair high_[2] = {-low_[0], -low_[0]};
 };
 
 std::uint32_t key_of(std::uint64_t entry) { return entry >> 32; }
@@ -176,14 +197,21 @@ class LocalTree::Builder {
   void make_leaf(std::uint64_t index, Range range) {
     Node node{.points = {placed_, placed_ + range.size()}};
     placed_ = node.points.end;
+    TightBox box;
+    std::uint64_t min_id = node.min_id;
+    Point* gathered = gathered_.data();
+    const Point* const points = points_.data();
+    const std::span<const std::uint64_t> order = order_;
     for (std::uint64_t place = range.begin; place < range.end; ++place) {
       __builtin_prefetch(
-          &points_[index_of(order_[std::min(place + kPrefetchAhead, order_.size() - 1)])]);
-      const Point& point = points_[index_of(order_[place])];
-      node.box.include(point.position);
-      node.min_id = std::min(node.min_id, point.id);
-      gathered_[place - range.begin] = point;
+          &points[index_of(order[std::min(place + kPrefetchAhead, order.size() - 1)])]);
+      const Point& point = points[index_of(order[place])];
+      box.include(point.position);
+      min_id = std::min(min_id, point.id);
+      *gathered++ = point;
     }
+    node.box = box.result();
+    node.min_id = min_id;
     const auto ordered = std::span(ordered_).first(range.size());
     order_leaf(std::span(gathered_).first(range.size()), node.box, ordered);
     nodes_[index] = node;
@@ -199,17 +227,26 @@ class LocalTree::Builder {
            entries.begin();
   }
 
+  Box box_around(std::span<const std::uint64_t> entries) const {
+    TightBox box;
+    for (std::size_t i = 0; i < entries.size(); ++i) {
+      __builtin_prefetch(&points_[index_of(entries[std::min(i + kFarAhead, entries.size() - 1)])]);
+      box.include(points_[index_of(entries[i])].position);
+    }
+    return box.result();
+  }
+
   /// Not all keys are then equal. Returns how many of their bits the entries are not sorted by.
   int assign_keys(std::span<std::uint64_t> entries) {
-    Box box;
-    for (const std::uint64_t entry : entries) box.include(points_[index_of(entry)].position);
+    const Box box = box_around(entries);
     if (!Grid::can_divide(box)) {
       assign_keys_by_id(entries);
       return 0;
     }
     const Grid grid(box);
-    for (std::uint64_t& entry : entries) {
-      entry = grid.key(points_[index_of(entry)].position) << 32 | index_of(entry);
+    for (std::size_t i = entries.size(); i-- > 0;) {  // From those that are still in the caches.
+      __builtin_prefetch(&points_[index_of(entries[i - std::min(i, kFarAhead)])]);
+      entries[i] = grid.key(points_[index_of(entries[i])].position) << 32 | index_of(entries[i]);
     }
     return 3 * kAxisBits;
   }

@@ -58,13 +58,18 @@ class Buckets {
    public:
     Cell(const Buckets& buckets, std::uint64_t bucket);
     std::uint32_t route(const Point& point) const {
+      return surrounds(point.position) ? bucket_ : buckets_.bucket_of(point);
+    }
+    /// Whether a position is inside it, and not on a face.
+    bool surrounds(const Position& position) const {
       unsigned inside = 1;
       for (int axis = 0; axis < 3; ++axis) {
-        inside &= unsigned{point.position[axis] > box_.low[axis]} &
-                  unsigned{point.position[axis] < box_.high[axis]};
+        inside &=
+            unsigned{position[axis] > box_.low[axis]} & unsigned{position[axis] < box_.high[axis]};
       }
-      return inside != 0 ? bucket_ : buckets_.bucket_of(point);
+      return inside != 0;
     }
+    std::uint32_t bucket() const { return bucket_; }
 
    private:
     const Buckets& buckets_;

@@ -32,6 +32,11 @@ Migration::Migration(Job& job, const Tree& tree, double dt)
       departures_(fresh_array<std::uint64_t>(job, tree.points.name() + ".departures",
                                              tree.buckets.count())) {}
 
+std::uint32_t Migration::route_moved(const Buckets::Cell& cell, Point point) const {
+  drift(point, dt_, space_);
+  return cell.route(point);
+}
+
 std::uint64_t Migration::run_records(const Tree& tree) {
   return ceil_div(tree.buckets.most_points() + 1, kRunsPerBucket);
 }

@@ -32,9 +32,16 @@ class Migration {
   double dt() const { return dt_; }
   const RawArray& records() const { return runs_.records(); }
   /// The bucket that a point is heading for. `cell` is that of the bucket that holds it.
-  std::uint32_t destination(const Buckets::Cell& cell, Point point) const {
-    drift(point, dt_, space_);
-    return cell.route(point);
+  [[gnu::always_inline]] std::uint32_t destination(const Buckets::Cell& cell,
+                                                   const Point& point) const {
+    // Most points stay. For them nothing is copied, which would stall the loads that follow.
+    const auto to = [&](int axis) {
+      return point.position[axis] + rounded_product(point.velocity[axis], dt_);
+    };
+    const Position moved{to(0), to(1), to(2)};
+    if (cell.surrounds(moved) && space_.contains(moved)) [[likely]]
+      return cell.bucket();
+    return route_moved(cell, point);
   }
 
   /// How many Migrants the buffer of a Writer must hold.
@@ -59,6 +66,8 @@ class Migration {
   void drop() const;
 
  private:
+  std::uint32_t route_moved(const Buckets::Cell& cell, Point point) const;
+
   double dt_;
   Space space_;
   std::uint64_t points_;

@@ -135,13 +135,23 @@ std::uint64_t NodeArray::region(const Buckets& buckets, std::uint64_t bucket) co
 }
 
 void NodeArray::get(std::uint64_t first, std::span<Node> nodes, std::byte* summaries) const {
-  for (Node& node : nodes) {
-    const Checkout<const std::byte> record = array_.read({first, first + 1});
-    std::memcpy(&node, record.data(), sizeof(Node));
-    if (summaries != nullptr) {
-      summaries = std::copy(record.begin() + sizeof(Node), record.end(), summaries);
+  constexpr std::size_t kLineBytes = 64;
+  const std::size_t record_bytes = array_.info().record_bytes;
+  while (!nodes.empty()) {
+    const Range part{first, std::min(first + nodes.size(), array_.block_of(first).end)};
+    const Checkout<const std::byte> records = array_.read(part);
+    // Another core has mostly just written them, and the misses would come one after another.
+    for (std::size_t at = 0; at < records.size(); at += kLineBytes)
+      __builtin_prefetch(&records[at]);
+    for (const std::byte* record = records.data(); Node & node : nodes.first(part.size())) {
+      std::memcpy(&node, record, sizeof(Node));
+      if (summaries != nullptr) {
+        summaries = std::copy(record + sizeof(Node), record + record_bytes, summaries);
+      }
+      record += record_bytes;
     }
-    ++first;
+    nodes = nodes.subspan(part.size());
+    first = part.end;
   }
 }
 

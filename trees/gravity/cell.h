@@ -51,6 +51,7 @@ struct Cell {
   bool stored;                   ///< It is a node of the stored tree.
   mutable bool requested;        ///< Its contents have been prefetched.
   mutable bool scouted;          ///< So have those of its neighbours, if it is a region.
+  mutable bool recent;           ///< It was opened shortly before its cache became full.
   std::uint8_t kind;             ///< Each kind has a tree of cells to itself, over the same nodes.
   mutable const Cell* children;  ///< Two in a row. Null until opened, and for a bunch.
   const Bunch* bunch;            ///< Null unless it is one.

@@ -11,6 +11,9 @@ namespace epocharray::trees::gravity {
 namespace {
 
 constexpr std::size_t kStoredBytes = 3 << 20;
+/// The cells that are opened after so many bytes are in use outlast the next clearing.
+constexpr std::size_t kRecentFromBytes = kStoredBytes * 3 / 4;
+constexpr std::size_t kMostKeptBytes = kStoredBytes / 2;
 constexpr std::size_t kShelves = 6;
 constexpr std::size_t kShelfBytes = 1 << 20;
 /// Room for what is opened between two checks of a budget.
@@ -128,15 +131,49 @@ Softening CellCache::softening_for(int kind) const {
 }
 
 std::span<const Cell> CellCache::start() {
-  if (roots_.empty() || stored_.used_bytes() > kStoredBytes) {
-    for (Shelf& shelf : shelves_) shelf.clear();
-    stored_.clear();
-    roots_ = {};  // In case reading throws.
+  if (stored_.used_bytes() > kStoredBytes) make_room();
+  is_nearly_full_ = stored_.used_bytes() > kRecentFromBytes;
+  if (roots_.empty()) {
     const std::span roots(stored_.allocate<Cell>(kinds_.count()), kinds_.count());
     for (int kind = 0; kind < kinds_.count(); ++kind) load_nodes(kind, 0, roots.subspan(kind, 1));
     roots_ = roots;
   }
   return roots_;
+}
+
+/// Distant cells serve one batch after another, while their blocks leave the worker's cache unread.
+/// If they went with the rest, the next walk would wait for each of their levels.
+void CellCache::make_room() {
+  for (Shelf& shelf : shelves_) shelf.clear();
+  const std::vector<Kept> kept = recent_cells();
+  stored_.clear();
+  roots_ = {};
+  if (kept.empty()) return;
+  Cell* cells = stored_.allocate<Cell>(kept.size());
+  Node* nodes = stored_.allocate<Node>(kept.size());
+  for (std::size_t i = 0; i < kept.size(); ++i) {
+    nodes[i] = kept[i].node;
+    Cell& cell = cells[i] = kept[i].cell;
+    cell.node = &nodes[i];
+    cell.children = kept[i].children != 0 ? &cells[kept[i].children] : nullptr;
+    cell.requested = cell.recent = false;
+  }
+  roots_ = {cells, static_cast<std::size_t>(kinds_.count())};
+}
+
+/// The roots, and the children of the recent cells, from the top down as far as there is room.
+std::vector<CellCache::Kept> CellCache::recent_cells() const {
+  constexpr std::size_t kMost = kMostKeptBytes / sizeof(Kept);
+  std::vector<Kept> kept;
+  kept.reserve(kMost);
+  for (const Cell& root : roots_) kept.push_back({root, *root.node});
+  for (std::size_t i = 0; i < kept.size() && kept.size() + 2 <= kMost; ++i) {
+    const Cell* children = kept[i].cell.children;
+    if (children == nullptr || !kept[i].cell.recent) continue;
+    kept[i].children = kept.size();
+    for (const Cell& child : std::span(children, 2)) kept.push_back({child, *child.node});
+  }
+  return kept;
 }
 
 void CellCache::trim() {

@@ -23,7 +23,7 @@ class CellCache {
             std::span<std::byte> memory);
 
   /// The root of each kind. The caller must hold no pointer to a cell: if they outgrew their
-  /// budget, they go.
+  /// budget, they move or go.
   std::span<const Cell> start();
   const Units& units() const { return units_; }
   Softening softening_for(int kind) const;
@@ -33,7 +33,10 @@ class CellCache {
   std::span<const Position> shifts() const { return shifts_; }
 
   /// The two children of a cell that is not a bunch.
-  const Cell* open(const Cell& cell) { return cell.children ? cell.children : load_children(cell); }
+  const Cell* open(const Cell& cell) {
+    cell.recent = is_nearly_full_;
+    return cell.children ? cell.children : load_children(cell);
+  }
   /// The points of the patch that `cell` is or lies in, until the next call on this cache. If
   /// there are several kinds, they are as Kinds::select gives them.
   std::span<const SourcePoint> patch_points(const Cell& cell) {
@@ -45,11 +48,13 @@ class CellCache {
   const Cell* open_if_resident(const Cell& cell) {
     return cell.children || reader_.request_contents(*cell.node) ? open(cell) : nullptr;
   }
+  /// Whether `open` would return without waiting.
+  bool is_at_hand(const Cell& cell) { return cell.children || reader_.has_contents(*cell.node); }
   /// Starts to fetch what opening a stored cell will need.
+  void fetch(const Cell& cell) { reader_.request_contents(*cell.node); }
+  /// The same, unless that has been done lately.
   void request(const Cell& cell) {
-    if (!std::exchange(cell.requested, true) && !cell.children) {
-      reader_.request_contents(*cell.node);
-    }
+    if (!std::exchange(cell.requested, true) && !cell.children) fetch(cell);
   }
 
   /// Keeps memory within its budget, by closing the patches that were opened first. The caller
@@ -83,6 +88,15 @@ class CellCache {
     std::vector<const Cell*> patches;
   };
 
+  /// A cell and its node, on their way from one filling of the cache to the next.
+  struct Kept {
+    Cell cell;
+    Node node;
+    std::size_t children = 0;  ///< An index among the kept ones, or 0.
+  };
+
+  void make_room();
+  std::vector<Kept> recent_cells() const;
   const Cell* load_children(const Cell& cell);
   void load_nodes(int kind, std::uint64_t first, std::span<Cell> cells);
 
@@ -94,6 +108,7 @@ class CellCache {
   std::optional<Images> images_;
   std::vector<Position> shifts_{Position{}};
   Arena stored_;
+  bool is_nearly_full_ = false;
   std::deque<Shelf> shelves_;
   std::size_t newest_shelf_ = 0;
   std::span<const Cell> roots_;

@@ -42,7 +42,8 @@ class Descent final : public Kernels {
  private:
   struct PlannedPatch {
     Target target;
-    Range sources;  // In patch_sources_.
+    Range sources;                                       // In patch_sources_.
+    std::optional<double> overestimates = std::nullopt;  // Once it is solved.
   };
 
   void solve(std::span<const Cell> roots, const Cell& target_root, const Targets* scattered,
@@ -114,7 +115,6 @@ class Descent final : public Kernels {
     patches_.clear();
     patch_sources_.clear();
     patch_solver_.forget_weak_points();
-    evaluation.overestimates = 0;
     everything_.clear();
     for (std::uint16_t image = 0; image < cells_.shifts().size(); ++image) {
       for (const Cell& root : evaluation.roots)
@@ -129,13 +129,28 @@ class Descent final : public Kernels {
 
     // Unless it has been there already.
     if (evaluation.scattered == nullptr) scout_.explore(evaluation.roots, evaluation.wanted);
-    std::uint64_t solved = 0;
-    for (const auto& [target, sources] : patches_) {
-      patch_solver_.solve(evaluation, target,
-                          patch_sources_.all().subspan(sources.begin, sources.size()));
-      solved += target.cell->patch_points;
+    return solve_patches(evaluation);
+  }
+
+  /// A patch whose sources have not all arrived is put off, so that a call's misses overlap with
+  /// each other and with its work. No result depends on that order.
+  double solve_patches(Evaluation& evaluation) {
+    for (const bool may_wait : {false, true}) {
+      for (auto& [target, sources, overestimates] : patches_) {
+        if (overestimates) continue;
+        evaluation.overestimates = 0;
+        const Meetings meetings = patch_sources_.all().subspan(sources.begin, sources.size());
+        if (patch_solver_.solve(evaluation, target, meetings, may_wait)) {
+          overestimates = evaluation.overestimates;
+        }
+      }
     }
-    return std::sqrt(evaluation.overestimates / solved);
+    double overestimates = 0, points = 0;
+    for (const PlannedPatch& patch : patches_) {
+      overestimates += *patch.overestimates;
+      points += patch.target.cell->patch_points;
+    }
+    return std::sqrt(overestimates / points);
   }
 
   /// Splits `parent` into wanted cells that are patches or have at most `most_points`, and calls

@@ -31,7 +31,7 @@ struct Evaluation {
   /// `least_strength`. Empty in the first run.
   std::span<const float> weaknesses = {};
 
-  /// The sum over the points of (the acceleration that was assumed / the one found)^2.
+  /// The sum over a patch's points of (the acceleration that was assumed / the one found)^2.
   double overestimates = 0;
 
   /// The acceleration that the points of a target had in the last run. The weak ones count most.

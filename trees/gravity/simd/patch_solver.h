@@ -11,8 +11,12 @@ class PatchSolver {
  public:
   explicit PatchSolver(CellCache& cells) : bunch_sifter_(cells), point_sifter_(cells) {}
 
-  /// Stores the forces on the patch's points. Afterwards cells inside patches may be gone.
-  void solve(Evaluation& evaluation, const Target& patch, Meetings sources) {
+  /// Stores the forces on the patch's points. Cells inside patches may be closed first.
+  /// Unless it `may_wait`, it does nothing but ask for sources that are missing, and returns false.
+  bool solve(Evaluation& evaluation, const Target& patch, Meetings sources, bool may_wait) {
+    evaluation.cells.trim();
+    bunch_sifter_.set_may_wait(may_wait);
+    point_sifter_.set_may_wait(may_wait);
     evaluation_ = &evaluation;
     patch_ = patch.cell;
     bunches_.clear();
@@ -22,13 +26,15 @@ class PatchSolver {
     sources_.assign_from(sources, *patch_, pack.size(), evaluation.cells.shifts());
     pack.set_tolerance(sources_.all(), tuning::kBunchShare, evaluation);
     bunch_sifter_.sift<true>(pack, sources_.all());
+    point_sifter_.sift(BunchBoxes(pack, bunches_), bunch_sifter_.close());
+    if (!bunch_sifter_.is_complete() || !point_sifter_.is_complete()) return false;
+
     pack.add_fields(bunch_sifter_.far(), evaluation.refined);
     evaluation.work.near_interactions += bunch_sifter_.far().size();
-    point_sifter_.sift(BunchBoxes(pack, bunches_), bunch_sifter_.close());
     far_.assign(point_sifter_.far());
     close_.assign(point_sifter_.close());
     for (int lane = 0; lane < pack.size(); ++lane) solve_bunch(pack.target(lane), lane);
-    evaluation.cells.trim();
+    return true;
   }
 
   /// The points whose pulls nearly cancel wait until the end of a run, which may be discarded.

@@ -16,6 +16,11 @@ class Sifter {
   Meetings far() const { return lists_[kFar].all(); }
   Meetings close() const { return lists_[kClose].all(); }
 
+  /// Unless it may wait, a sift passes over whatever has not arrived, and asks for
+  /// that. Its results are then incomplete.
+  void set_may_wait(bool may_wait) { may_wait_ = may_wait; }
+  bool is_complete() const { return is_complete_; }
+
   /// For cells. A source that is too close to a smaller lane is opened, and the lanes that could
   /// have taken it whole get its parts at no cost. But a larger lane that it is too close to hands
   /// it down whole: its parts might each pass the test, and yet their errors would add up.
@@ -47,6 +52,7 @@ class Sifter {
   };
 
   void start() {
+    is_complete_ = true;
     for (MeetingList& list : lists_) list.clear();
   }
 
@@ -98,11 +104,14 @@ class Sifter {
     for (int verdict = 0; verdict < kVerdicts; ++verdict) lists_[verdict].set_end(ends_[verdict]);
     children_.clear();
     for (const Meeting& parent : lists_[kOpen].all()) {  // So that any misses overlap.
-      if (parent.source->children == nullptr) cells_.request(*parent.source);
+      if (parent.source->children != nullptr || cells_.is_at_hand(*parent.source)) continue;
+      cells_.fetch(*parent.source);
+      is_complete_ = may_wait_;
     }
     const Shifts shifts = cells_.shifts();
     Meeting* end = children_.end_with_room(2 * lists_[kOpen].size());
     for (const Meeting& parent : lists_[kOpen].all()) {
+      if (!is_complete_ && !cells_.is_at_hand(*parent.source)) continue;
       const Cell* children = cells_.open(*parent.source);
       *end++ = Meeting::of(children[0], origin, parent.lanes, parent.image, shifts);
       *end++ = Meeting::of(children[1], origin, parent.lanes, parent.image, shifts);
@@ -113,6 +122,8 @@ class Sifter {
   }
 
   CellCache& cells_;
+  bool may_wait_ = true;
+  bool is_complete_ = true;
   std::vector<Test> tests_;
   MeetingList lists_[kVerdicts], children_;
   std::array<Meeting*, kVerdicts> ends_{};

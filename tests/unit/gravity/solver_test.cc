@@ -318,6 +318,7 @@ class SlowTree : public MemoryTree {
     requested_.insert(block_of(node));
     return here_.contains(block_of(node));
   }
+  bool has_contents(const Node& node) override { return here_.contains(block_of(node)); }
   void deliver() { here_.merge(requested_); }
 
   int waits = 0;
@@ -348,6 +349,20 @@ TEST(Solver, ExpectedPointsSeldomWaitAndGetTheSameForces) {
   solver.evaluate(range, found);
   EXPECT_LT(warned.waits, surprised.waits / 3);
   EXPECT_EQ(std::memcmp(found.data(), expected.data(), found.size() * sizeof(Force)), 0);
+}
+
+/// The tree has twice as many nodes as the solver's cache holds.
+TEST(Solver, NeitherMissingBlocksNorAFullCacheChangeAForce) {
+  const auto points = generated(Distribution::clustered, 600'000);
+  MemoryTree at_hand(points, {64, tree_shape().summarizer});
+  SlowTree slow(points, {64, tree_shape().summarizer});
+  std::vector<Force> expected(5000), found(5000);
+  Solver used(slow, {1e-6});
+  for (std::uint64_t first = 0; first < points.size(); first += 10'000) {
+    Solver(at_hand, {1e-6}).evaluate({first, first + 5000}, expected);
+    used.evaluate({first, first + 5000}, found);
+    ASSERT_EQ(std::memcmp(found.data(), expected.data(), found.size() * sizeof(Force)), 0) << first;
+  }
 }
 
 TEST(Solver, RefusesWhatFloat32CannotHold) {

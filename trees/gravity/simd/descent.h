@@ -23,20 +23,24 @@ class Descent final : public Kernels {
         tolerance_(tuning::tolerance_for(settings.accuracy)),
         cells_(tree, settings, &Expander::expand, memory) {}
 
-  void expect(Range points) override { scout_.explore(cells_.start(), points); }
+  void expect(Range points) override {
+    const std::span<const Cell> roots = cells_.start();
+    scout_.explore(roots, points);
+    if (!points.empty() && roots.size() == 1 && !cells_.images()) rehearse(roots, points);
+  }
   void expect(const Targets& targets) override {
     scout_.explore(cells_.start(), target_cells_.outline(targets, cells_.units()));
   }
 
   void evaluate(Range points, std::span<Force> forces, Work& work) override {
     const std::span<const Cell> roots = cells_.start();
-    solve(roots, roots[0], nullptr, points, 0, forces, work);
+    solve(evaluation_of(roots, roots[0], nullptr, points, 0, forces, work));
   }
 
   void evaluate(const Targets& targets, int kind, std::span<Force> forces, Work& work) override {
     expect(targets);
-    solve(cells_.start(), target_cells_.build(targets, cells_.units()), &targets,
-          {0, forces.size()}, kind, forces, work);
+    solve(evaluation_of(cells_.start(), target_cells_.build(targets, cells_.units()), &targets,
+                        {0, forces.size()}, kind, forces, work));
   }
 
  private:
@@ -46,23 +50,56 @@ class Descent final : public Kernels {
     std::optional<double> overestimates = std::nullopt;  // Once it is solved.
   };
 
-  void solve(std::span<const Cell> roots, const Cell& target_root, const Targets* scattered,
-             Range wanted, int kind, std::span<Force> forces, Work& work) {
+  Evaluation evaluation_of(std::span<const Cell> roots, const Cell& target_root,
+                           const Targets* scattered, Range wanted, int kind,
+                           std::span<Force> forces, Work& work) {
     const double share = cells_.images() ? tuning::kPeriodicShare
                                          : tuning::share_among(roots[0].node->points.size());
-    Evaluation evaluation{cells_,
-                          roots,
-                          target_root,
-                          scattered,
-                          wanted,
-                          forces,
-                          cells_.softening_for(kind),
-                          accuracy_,
-                          static_cast<float>(share * tolerance_),
-                          accuracy_ < float{kFineAccuracy},
-                          work};
+    return {cells_,
+            roots,
+            target_root,
+            scattered,
+            wanted,
+            forces,
+            cells_.softening_for(kind),
+            accuracy_,
+            static_cast<float>(share * tolerance_),
+            accuracy_ < float{kFineAccuracy},
+            work};
+  }
+
+  void solve(Evaluation evaluation) {
     cells_.images() ? solve_periodic(evaluation, *cells_.images()) : solve_open(evaluation);
     patch_solver_.redo_weak_points();
+  }
+
+  /// Sifts the sources for the first regions among some points, only to fetch the distant nodes
+  /// that this takes. Their choice follows the tolerances, which the scout knows nothing of.
+  void rehearse(std::span<const Cell> roots, Range points) {
+    std::vector<const Cell*> regions;
+    collect(roots[0], points, kRegionPoints, /*may_wait=*/false, regions);
+    if (regions.empty()) return;
+    regions.resize(std::min<std::size_t>(regions.size(), kLanes));
+    Work unused;
+    const Evaluation evaluation = evaluation_of(roots, roots[0], nullptr, points, 0, {}, unused);
+    Pack pack(regions, Target{&roots[0]}, *regions[0], evaluation.softening);
+    const Meeting root{.source = &roots[0]};
+    MeetingList seen, kept;
+    seen.assign_from({&root, 1}, pack.origin(), pack.size(), cells_.shifts());
+    sifter_.set_may_wait(false);
+    sift_upper(evaluation, pack, seen.all(), tuning::kRegionShare, kept);
+  }
+
+  /// Leaves the results in `sifter_`. `scratch` is only for its memory.
+  void sift_upper(const Evaluation& evaluation, Pack& pack, Meetings sources, float share,
+                  MeetingList& scratch) {
+    // A first cut by geometry alone is fine enough to estimate the accelerations from.
+    sifter_.sift<false>(pack, sources);
+    if (!sifter_.is_complete()) return;
+    scratch.assign(sifter_.far());
+    scratch.append(sifter_.close());
+    pack.set_tolerance(scratch.all(), share, evaluation);
+    sifter_.sift<false>(pack, sources);
   }
 
   void solve_open(Evaluation& evaluation) {
@@ -158,20 +195,15 @@ class Descent final : public Kernels {
   void descend(const Evaluation& evaluation, const Target& parent, Meetings sources,
                std::uint64_t most_points, float share, const auto& visit) {
     std::vector<const Cell*> parts;
-    collect(*parent.cell, evaluation.wanted, most_points, parts);
+    collect(*parent.cell, evaluation.wanted, most_points, /*may_wait=*/true, parts);
+    sifter_.set_may_wait(true);
     MeetingList seen, kept;
     LaneFilter close;
     for (std::size_t first = 0; first < parts.size(); first += kLanes) {
       const std::size_t count = std::min<std::size_t>(kLanes, parts.size() - first);
       Pack pack({&parts[first], count}, parent, *parts[first], evaluation.softening);
       seen.assign_from(sources, pack.origin(), pack.size(), cells_.shifts());
-      // A first cut by geometry alone is fine enough to estimate the accelerations from.
-      sifter_.sift<false>(pack, seen.all());
-      kept.assign(sifter_.far());
-      kept.append(sifter_.close());
-      pack.set_tolerance(kept.all(), share, evaluation);
-
-      sifter_.sift<false>(pack, seen.all());
+      sift_upper(evaluation, pack, seen.all(), share, kept);
       pack.add_fields(sifter_.far(), true);
       evaluation.work.far_interactions += sifter_.far().size();
       kept.assign(sifter_.close());
@@ -180,14 +212,15 @@ class Descent final : public Kernels {
     }
   }
 
-  void collect(const Cell& cell, Range wanted, std::uint64_t most_points,
+  void collect(const Cell& cell, Range wanted, std::uint64_t most_points, bool may_wait,
                std::vector<const Cell*>& parts) {
     const Range points = cell.node->points;
     if (points.end <= wanted.begin || points.begin >= wanted.end) return;
     if (cell.is_patch() || points.size() <= most_points) return parts.push_back(&cell);
-    const Cell* children = cells_.open(cell);
-    collect(children[0], wanted, most_points, parts);
-    collect(children[1], wanted, most_points, parts);
+    const Cell* children = may_wait ? cells_.open(cell) : cells_.open_if_resident(cell);
+    if (children == nullptr) return;
+    collect(children[0], wanted, most_points, may_wait, parts);
+    collect(children[1], wanted, most_points, may_wait, parts);
   }
 
   void plan(const Target& patch, Meetings sources) {

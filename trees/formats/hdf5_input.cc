@@ -1,6 +1,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <cstring>
+
 #include "trees/formats/hdf5.h"
 #include "trees/formats/hdf5_dataset.h"
 #include "trees/formats/snapshot.h"
@@ -116,7 +118,7 @@ class Hdf5Reader : public TableReader {
     std::string padded(lines.rows() * width, '\0'), text;
     lines.read(0, std::as_writable_bytes(std::span(padded)));
     for (std::size_t at = 0; at < padded.size(); at += width) {
-      text.append(padded.substr(at, width).c_str()) += '\n';
+      text.append(padded, at, strnlen(&padded[at], width)) += '\n';
     }
     return text;
   }

@@ -32,6 +32,7 @@ Widen widener_of(const std::string& type) {
     return [](const std::byte* from, std::byte* to) {
       using Wide =
           std::conditional_t<std::is_integral_v<decltype(Type::load(from))>, std::int64_t, double>;
+      // NOLINTNEXTLINE(bugprone-signed-char-misuse): an int8 is a number here.
       const auto wide = static_cast<Wide>(Type::load(from));
       std::memcpy(to, &wide, sizeof(wide));
     };

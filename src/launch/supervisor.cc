@@ -186,6 +186,7 @@ Supervisor::Failure Supervisor::failure_of(const Worker& worker, const Exit& exi
   const std::string& name = worker.settings.name;
   if (!worker.reported_failure.empty()) {
     failure.at = worker.reported_at;
+    if (exit.signal == 0) failure.reported = worker.reported_failure;
     failure.cause = options_.quiet ? worker.reported_failure
                                    : fmt::format("worker {}: {}", name, worker.reported_failure);
     return failure;
@@ -203,7 +204,13 @@ void Supervisor::fail(Failure failure) {
   const auto precedence = [](const Failure& of) {
     return std::pair(of.cause.ends_with(kUnreadException), of.at);
   };
-  if (!failure_ || precedence(failure) < precedence(*failure_)) failure_ = std::move(failure);
+  if (!failure_ || precedence(failure) < precedence(*failure_)) {
+    const std::optional<Failure> later = std::exchange(failure_, failure);
+    if (later) failure = *later;
+  }
+  // A worker that only heard of the failure repeats its cause, perhaps sooner, and exits with 1.
+  const bool is_same = !failure.reported.empty() && failure.reported == failure_->reported;
+  if (is_same && failure_->exit_code == 1) failure_->exit_code = failure.exit_code;
 }
 
 void Supervisor::stop(int signal) {

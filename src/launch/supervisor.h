@@ -72,6 +72,7 @@ class Supervisor {
     Time at;
     int exit_code = 0;
     std::string cause;
+    std::string reported;  ///< What the worker gave as its cause, if it then exited by itself.
   };
 
   Task<> keep_running(Worker& worker);

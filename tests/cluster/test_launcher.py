@@ -51,6 +51,14 @@ def test_the_cause_is_the_first_failure_and_not_the_first_exit(run):
     assert job.cause == "epocharray: worker machine-0/0: the cause"
 
 
+@pytest.mark.parametrize("linger_s", [0, 0.6])
+def test_the_exit_code_is_not_that_of_a_worker_which_only_repeats_the_cause(run, linger_s):
+    job = run(f"if [ $me = 0 ]; then {report('failure', 'a bad file')}; touch told; sleep {linger_s};"
+              "exit 1; else until [ -e told ]; do sleep 0.1; done; sleep 0.1;"
+              f"{report('failure', 'a bad file')}; exit 2; fi", "--workers", 2)
+    assert job.wait(60) == 2
+
+
 def test_the_text_of_an_exception_is_the_cause_even_if_others_report_its_effect_first(run):
     job = run(f"if [ $me = 0 ]; then {report('failure', 'worker 1: its program threw an exception')};"
               "touch told; exit 1; else until [ -e told ]; do sleep 0.1; done; sleep 0.3;"

@@ -150,16 +150,20 @@ def test_python_finds_neighbours_across_the_faces_too(points):
     assert has_periodic_radii()
 
 
-@pytest.mark.parametrize("call", ["ea.nbody(job, 'snap.0.hdf5', steps=1, dt=1e-3)"])
-def test_python_refuses_a_box_too(call):
-    save_snapshot(UNITS["AREPO"], box=1.0)
-    assert "open" in run(program(call), 1).err.splitlines()[-1]
-
-
-@pytest.mark.short
-def test_nbody_refuses_a_box():
-    save_snapshot(UNITS["AREPO"], box=1.0)
-    assert refused(f"nbody snap.0.hdf5 -o out.npy {STEP}", "--open")
+@pytest.mark.parametrize("line", [
+    pytest.param(f"nbody snap.0.hdf5 -o out.npy {STEP}", marks=pytest.mark.short),
+    "ea.nbody(job, 'snap.0.hdf5', steps=1, dt=1e-3, softening=0.05, accuracy=1e-5, output='out.npy')"])
+def test_in_a_box_nbody_feels_no_faces(line):
+    """Moving all bodies by the same amount, across the faces, changes no kick."""
+    kicks = []
+    for shift in (0, 0.4):
+        save_snapshot(UNITS["AREPO"], box=1.0)
+        for index in range(2):
+            with h5py.File(f"snap.{index}.hdf5", "a") as file:
+                file["PartType1/Coordinates"][:] = (file["PartType1/Coordinates"][:] + shift) % 1
+        run(program(line) if line.startswith("ea.") else line)
+        kicks.append(np.load("out.npy")["velocity"] - V)
+    assert 0 < abs(kicks[0]).max() and abs(kicks[1] - kicks[0]).max() < 1e-3 * abs(kicks[0]).max()
 
 
 @pytest.mark.parametrize("extension", ["npy", "csv", "fits", "h5"])

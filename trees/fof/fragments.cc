@@ -1,7 +1,7 @@
 #include "trees/fof/fragments.h"
 
 #include "trees/fof/links.h"
-#include "trees/fof/pieces.h"
+#include "trees/fof/subtotals.h"
 
 namespace epocharray::trees::fof {
 namespace {
@@ -20,8 +20,9 @@ class Fragments::Finder {
   Finder(const Fragments& fragments, const Tree& tree, double link)
       : fragments_(fragments), tree_(tree), local_(link), linker_(tree.space, link) {}
 
-  /// A fragment that is certain to be a whole group goes to `entries`, and any other to `pieces`.
-  void run(const Batch& batch, Shuffle::Writer& links, Shuffle::Writer& pieces,
+  /// A fragment that is certain to be a whole group goes to `entries`, and any other to
+  /// `subtotals`.
+  void run(const Batch& batch, Shuffle::Writer& links, Shuffle::Writer& subtotals,
            EntryWriter& entries) {
     const std::span<const std::uint16_t> labels = local_.find(batch.nodes, batch.points);
     store(batch, labels);
@@ -37,8 +38,8 @@ class Fragments::Finder {
     for (std::size_t label = 0; label < sums_.size(); ++label) {
       if (found.may_go_on[label]) {
         const Slabs slabs = boxes_.empty() ? Slabs{} : slabs_of(boxes_[label], tree_.space);
-        const Piece piece{batch.first + label, slabs, sums_[label]};
-        pieces.add(std::as_bytes(std::span(&piece, 1)));
+        const Subtotal subtotal{batch.first + label, slabs, sums_[label]};
+        subtotals.add(std::as_bytes(std::span(&subtotal, 1)));
       } else {
         entries.add(batch.first + label, sums_[label]);
       }
@@ -70,7 +71,7 @@ Fragments::Fragments(Job& job, const std::string& name, const Tree& tree, const 
       labels_(fresh_array<std::uint16_t>(job, name + ".labels", tree.points.size())),
       ids_(fresh_array<std::uint64_t>(job, name + ".ids", tree.points.size())),
       components_(job, name, tree.layout, kMostLinksPerPoint * tree.layout.item_points) {
-  Shuffle pieces = shuffle_for_pieces(job, name + ".pieces", tree.layout);
+  Shuffle subtotals = shuffle_for_subtotals(job, name + ".subtotals", tree.layout);
   std::vector<std::optional<Finder>> finders(job.threads());
   const auto find = [&](const SweepItem& item) {
     std::optional<Finder>& finder = finders[Phase::thread_index()];
@@ -78,23 +79,23 @@ Fragments::Fragments(Job& job, const std::string& name, const Tree& tree, const 
     labels_.prefetch(tree.layout.item(item.index), Intent::overwrite);
     ids_.prefetch(tree.layout.item(item.index), Intent::overwrite);
     Shuffle::Writer to_links = components_.writer(item.phase, item.index);
-    Shuffle::Writer to_pieces(pieces, item.phase, item.index);
+    Shuffle::Writer to_subtotals(subtotals, item.phase, item.index);
     EntryWriter to_entries(entries.writer(item.phase, item.index), tree.space, settings);
     item.for_each_batch(
-        [&](const Batch& batch) { finder->run(batch, to_links, to_pieces, to_entries); });
+        [&](const Batch& batch) { finder->run(batch, to_links, to_subtotals, to_entries); });
     to_links.close();
-    to_pieces.close();
+    to_subtotals.close();
     to_entries.close();
   };
   PassResults results = sweep_items(job, "find the fragments of " + name, tree, find, part_points_);
   finders.clear();
-  pieces.finish(job, results);
+  subtotals.finish(job, results);
   components_.finish(job, results, std::bind_front(&Fragments::name_the_fragments, this));
 
   const auto writer = [&](Phase& phase, std::uint64_t item) {
     return EntryWriter(entries.writer(phase, tree.layout.items() + item), tree.space, settings);
   };
-  const PassResults joined = join_pieces(job, name, tree, pieces, components_, writer);
+  const PassResults joined = join_subtotals(job, name, tree, subtotals, components_, writer);
   results.phases.insert(results.phases.end(), joined.phases.begin(), joined.phases.end());
   entries.finish(results);
 }

@@ -1,4 +1,4 @@
-#include "trees/fof/pieces.h"
+#include "trees/fof/subtotals.h"
 
 #include <bit>
 #include <map>
@@ -7,11 +7,11 @@ namespace epocharray::trees::fof {
 namespace {
 
 constexpr int kSlabs = 64;
-constexpr std::uint64_t kPiecesPerRead = 1 << 13;
-/// There are mostly few pieces, and the sweep needs the cache.
+constexpr std::uint64_t kSubtotalsPerRead = 1 << 13;
+/// There are mostly few subtotals, and the sweep needs the cache.
 constexpr std::uint64_t kMemoryOverRun = 8;
 
-/// The slabs to move up by a length, so that the group is in one piece: those below its widest gap.
+/// The slabs to move up by a length, so that the group lies together: those below its widest gap.
 /// None if that gap is the one around the faces, or if there is no gap.
 std::uint64_t slabs_to_move(std::uint64_t occupied) {
   int widest = std::countr_zero(occupied) + std::countl_zero(occupied);
@@ -26,53 +26,53 @@ std::uint64_t slabs_to_move(std::uint64_t occupied) {
 }
 
 /// Gives `visit` a span of some at a time.
-void read_pieces(const Shuffle& pieces, std::uint64_t item, auto visit) {
-  std::vector<Piece> some;
-  for (Range left{0, pieces.size_of(item)}; !left.empty(); left.begin += some.size()) {
-    some.resize(std::min(left.size(), kPiecesPerRead));
-    pieces.read_part(item, {left.begin, left.begin + some.size()},
-                     std::as_writable_bytes(std::span(some)));
+void read_subtotals(const Shuffle& subtotals, std::uint64_t item, auto visit) {
+  std::vector<Subtotal> some;
+  for (Range left{0, subtotals.size_of(item)}; !left.empty(); left.begin += some.size()) {
+    some.resize(std::min(left.size(), kSubtotalsPerRead));
+    subtotals.read_part(item, {left.begin, left.begin + some.size()},
+                        std::as_writable_bytes(std::span(some)));
     visit(std::span(some));
   }
 }
 
-/// A group that fills the box thus sends a few pieces from each item, and not all its fragments.
-void send_to_roots(const Shuffle& pieces, std::uint64_t item, const Components& components,
+/// A group that fills the box thus sends a few subtotals from each item, and not all its fragments.
+void send_to_roots(const Shuffle& subtotals, std::uint64_t item, const Components& components,
                    Shuffle::Writer writer) {
-  read_pieces(pieces, item, [&](std::span<const Piece> some) {
+  read_subtotals(subtotals, item, [&](std::span<const Subtotal> some) {
     std::vector<std::uint64_t> roots;
-    for (const Piece& piece : some) roots.push_back(piece.fragment);
+    for (const Subtotal& subtotal : some) roots.push_back(subtotal.fragment);
     components.climb(roots);
     std::map<std::pair<std::uint64_t, Slabs>, Sums> alike;
     for (std::size_t i = 0; i < some.size(); ++i)
       alike[{roots[i], some[i].slabs}].add(some[i].sums);
     for (const auto& [key, sums] : alike) {
-      const Piece piece{key.first, key.second, sums};
-      writer.add(std::as_bytes(std::span(&piece, 1)));
+      const Subtotal subtotal{key.first, key.second, sums};
+      writer.add(std::as_bytes(std::span(&subtotal, 1)));
     }
   });
   writer.close();
 }
 
 void join(const Shuffle& by_root, std::uint64_t item, const Space& space, EntryWriter writer) {
-  std::map<std::uint64_t, Piece> groups;
-  read_pieces(by_root, item, [&](std::span<const Piece> some) {
-    for (const Piece& piece : some) {
-      Slabs& occupied = groups[piece.fragment].slabs;
-      for (int axis = 0; axis < 3; ++axis) occupied[axis] |= piece.slabs[axis];
+  std::map<std::uint64_t, Subtotal> groups;
+  read_subtotals(by_root, item, [&](std::span<const Subtotal> some) {
+    for (const Subtotal& subtotal : some) {
+      Slabs& occupied = groups[subtotal.fragment].slabs;
+      for (int axis = 0; axis < 3; ++axis) occupied[axis] |= subtotal.slabs[axis];
     }
   });
   for (auto& [root, group] : groups) {
     for (std::uint64_t& slabs : group.slabs) slabs = slabs_to_move(slabs);
   }
-  read_pieces(by_root, item, [&](std::span<Piece> some) {
-    for (Piece& piece : some) {
-      Piece& group = groups[piece.fragment];
+  read_subtotals(by_root, item, [&](std::span<Subtotal> some) {
+    for (Subtotal& subtotal : some) {
+      Subtotal& group = groups[subtotal.fragment];
       for (int axis = 0; axis < 3; ++axis) {
-        if ((piece.slabs[axis] & group.slabs[axis]) == 0) continue;
-        piece.sums.moment[axis] += piece.sums.weight * space.length(axis);
+        if ((subtotal.slabs[axis] & group.slabs[axis]) == 0) continue;
+        subtotal.sums.moment[axis] += subtotal.sums.weight * space.length(axis);
       }
-      group.sums.add(piece.sums);
+      group.sums.add(subtotal.sums);
     }
   });
   for (const auto& [root, group] : groups) writer.add(root, group.sums);
@@ -93,36 +93,36 @@ Slabs slabs_of(const Box& box, const Space& space) {
   return slabs;
 }
 
-Shuffle shuffle_for_pieces(Job& job, const std::string& name, Layout layout) {
+Shuffle shuffle_for_subtotals(Job& job, const std::string& name, Layout layout) {
   layout.thread_bytes /= kMemoryOverRun;
   const auto route = [layout](std::span<const std::byte> records, std::span<std::uint32_t> to) {
-    const auto* piece = reinterpret_cast<const Piece*>(records.data());
-    for (std::uint32_t& item : to) item = piece++->fragment / layout.item_points;
+    const auto* subtotal = reinterpret_cast<const Subtotal*>(records.data());
+    for (std::uint32_t& item : to) item = subtotal++->fragment / layout.item_points;
   };
   return {job,
           layout,
-          {name, sizeof(Piece), layout.items(), layout.item_points,
+          {name, sizeof(Subtotal), layout.items(), layout.item_points,
            std::max<std::uint64_t>(1, layout.items()), route, /*is_light=*/true}};
 }
 
-PassResults join_pieces(Job& job, const std::string& name, const Tree& tree, const Shuffle& pieces,
-                        const Components& components,
-                        const std::function<EntryWriter(Phase&, std::uint64_t)>& writer) {
+PassResults join_subtotals(Job& job, const std::string& name, const Tree& tree,
+                           const Shuffle& subtotals, const Components& components,
+                           const std::function<EntryWriter(Phase&, std::uint64_t)>& writer) {
   const auto for_items = [&](const std::string& verb, const Shuffle& input, auto body) {
-    return run_pass(job, {.name = verb + " the pieces of " + name,
+    return run_pass(job, {.name = verb + " the subtotals of " + name,
                           .schedule = Schedule::even(tree.layout.items(), tree.layout.lanes, 1),
                           .ahead = [&](std::uint64_t item) { input.prefetch(item); },
                           .body = body});
   };
-  Shuffle by_root = shuffle_for_pieces(job, name + ".pieces_by_root", tree.layout);
-  by_root.finish(job, for_items("send", pieces, [&](Phase& phase, std::uint64_t item) {
-                   send_to_roots(pieces, item, components, {by_root, phase, item});
+  Shuffle by_root = shuffle_for_subtotals(job, name + ".subtotals_by_root", tree.layout);
+  by_root.finish(job, for_items("send", subtotals, [&](Phase& phase, std::uint64_t item) {
+                   send_to_roots(subtotals, item, components, {by_root, phase, item});
                  }));
   PassResults results = for_items("join", by_root, [&](Phase& phase, std::uint64_t item) {
     join(by_root, item, tree.space, writer(phase, item));
   });
-  job.phase("drop the pieces of " + name, [&](Phase&) {
-    pieces.drop();
+  job.phase("drop the subtotals of " + name, [&](Phase&) {
+    subtotals.drop();
     by_root.drop();
   });
   return results;

@@ -11,22 +11,22 @@ using Slabs = std::array<std::uint64_t, 3>;
 Slabs slabs_of(const Box& box, const Space& space);
 
 /// One fragment, or several of a group that occupy the same slabs. No fragment crosses a face, so a
-/// piece lies on one side of any gap in its group.
-struct Piece {
+/// subtotal lies on one side of any gap in its group.
+struct Subtotal {
   std::uint64_t fragment;
   Slabs slabs;
   Sums sums;
 };
 
-/// Collective. For one pass over the layout's items. A Piece goes to the item that has its
+/// Collective. For one pass over the layout's items. A Subtotal goes to the item that has its
 /// fragment.
-Shuffle shuffle_for_pieces(Job& job, const std::string& name, Layout layout);
+Shuffle shuffle_for_subtotals(Job& job, const std::string& name, Layout layout);
 
-/// Collective: two passes. Consumes `pieces`, which is finished. Each item joins those of the
+/// Collective: two passes. Consumes `subtotals`, which is finished. Each item joins those of the
 /// groups whose roots it has, and gives them to `writer(phase, item)`. Returns the results of that
 /// pass.
-PassResults join_pieces(Job& job, const std::string& name, const Tree& tree, const Shuffle& pieces,
-                        const Components& components,
-                        const std::function<EntryWriter(Phase&, std::uint64_t)>& writer);
+PassResults join_subtotals(Job& job, const std::string& name, const Tree& tree,
+                           const Shuffle& subtotals, const Components& components,
+                           const std::function<EntryWriter(Phase&, std::uint64_t)>& writer);
 
 }  // namespace epocharray::trees::fof

@@ -1,9 +1,9 @@
-// Counts pairs of points by their distance, as for a correlation function. It is also the example
-// of a rule: all that a new computation needs is a class like this one, run in a sweep.
+// Counts pairs of points by their distance, in the plainest way. It is the example of a rule: all
+// that a new computation needs is a class like this one, run in a sweep. pairs/counts.h is faster.
 //
 //     sweep(job, "count pairs", tree, [&](const Batch& batch) {
 //       StoredTreeReader sources(tree);
-//       PairCounts rule(batch.nodes, batch.points, radii);
+//       PairCounts rule(batch.nodes, batch.points, radii, tree.space);
 //       Traversal().run(batch.nodes, sources, rule);
 //       batch.phase.reduce("pairs", Reduce::sum, rule.counts());
 //     });
@@ -18,29 +18,26 @@ class PairCounts {
   /// `radii` ascend. Bin i gets the ordered pairs, a point with itself included, that are farther
   /// apart than radii[i - 1] and at most radii[i].
   PairCounts(std::span<const Node> nodes, std::span<const Point> points,
-             std::span<const double> radii)
-      : nodes_(nodes), points_(points), counts_(radii.size() + 1) {
+             std::span<const double> radii, const Space& space = {})
+      : nodes_(nodes), points_(points), space_(space), counts_(radii.size() + 1) {
     for (const double radius : radii) squared_radii_.push_back(radius * radius);
   }
 
   Verdict judge(std::uint32_t query, const Source& source) {
     const Node &a = nodes_[query], &b = source.node;
-    Box both = a.box;
-    both.include(b.box);
-    const std::size_t bin = bin_of(squared_gap(a.box, b.box));
-    if (bin == bin_of(both.squared_diagonal())) {
+    const std::size_t bin = bin_of(space_.squared_gap(a.box, b.box));
+    if (bin == bin_of(space_.squared_span(a.box, b.box))) {
       counts_[bin] += static_cast<std::int64_t>(a.points.size() * b.points.size());
       return Verdict::done;
     }
-    const bool larger = b.box.squared_diagonal() > a.box.squared_diagonal();
-    return larger && !b.is_leaf() ? Verdict::open_source : Verdict::open_query;
+    return open_the_larger(a, b);
   }
 
   void meet(std::uint32_t query, const Source&, std::span<const Point> sources) {
     const Range range = nodes_[query].points;
     for (const Point& point : points_.subspan(range.begin, range.size())) {
       for (const Point& source : sources) {
-        ++counts_[bin_of(squared_distance(point.position, source.position))];
+        ++counts_[bin_of(space_.squared_distance(point.position, source.position))];
       }
     }
   }
@@ -54,6 +51,7 @@ class PairCounts {
 
   std::span<const Node> nodes_;
   std::span<const Point> points_;
+  Space space_;
   std::vector<double> squared_radii_;
   std::vector<std::int64_t> counts_;  // The last is for pairs beyond every radius.
 };

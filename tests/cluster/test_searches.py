@@ -188,6 +188,14 @@ def test_many_more_matches_than_the_caches_hold(search):
     scipy.assert_matches(found, points, None, 0.7, 1)
 
 
+def test_more_matches_than_any_disk_holds_are_refused_at_once(start, folder):
+    np.save(folder / "in.npy", np.zeros((4_000_000, 3), "f4"))
+    command = start("match", "in.npy", "--radius", 1, "-o", "out.h5", "--dir", "store", *CLUSTER)
+    assert command.wait() == 2 and "7999998000000 pairs" in command.cause
+    assert not list(folder.glob("out.*"))
+    assert start("ls", "--dir", "store", "--json").succeeds().result()["arrays"] == []
+
+
 def test_on_the_sky_all_lengths_are_degrees(search):
     random = np.random.default_rng(6)
     stars = np.asarray(Table({"ra": random.uniform(0, 360, 900), "dec": random.uniform(-90, 90, 900)}))

@@ -192,7 +192,7 @@ def test_the_library_shows_only_its_interfaces_and_fortran_has_all_of_c(folder, 
     assert declared <= set(re.findall(r"\b(ea_\w+)\(", module))
 
 
-@pytest.mark.parametrize("page", ["python", "files", "tutorial", "operations", "reference"])
+@pytest.mark.parametrize("page", ["python", "files", "searches", "tutorial", "operations", "reference"])
 def test_the_examples_of_a_page(folder, shell, page):
     """A block whose first line is a comment with a file's name becomes that file. A block of `sh`
     is run, and a block of `text` holds lines that it printed. One of `cpp` quotes an example."""

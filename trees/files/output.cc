@@ -51,6 +51,17 @@ void check_writable(Job& job, const Destination& output) {
   OutputTable(job, output, 0, {{"nothing", "<i8"}}).abandon();
 }
 
+bool has_room(Job& job, const Destination& output, double bytes) {
+  if (output.is_array) return true;
+  const Results results = job.phase("look for room", [&](Phase& phase) {
+    std::error_code error;
+    const auto disk =
+        std::filesystem::space(std::filesystem::absolute(output.name).parent_path(), error);
+    phase.sum("lacking", !error && disk.capacity > 0 && bytes > disk.available ? 1 : 0);
+  });
+  return results.integer("lacking") == 0;
+}
+
 OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t rows,
                          Columns columns, TableHeader header,
                          const std::optional<Companion>& companion)

@@ -35,6 +35,9 @@ Destination companion_of(const Destination& output, const std::string& name);
 /// known only after the work.
 void check_writable(Job& job, const Destination& output);
 
+/// Collective. Whether the file system of `output` has that much room, as far as it tells.
+bool has_room(Job& job, const Destination& output, double bytes);
+
 /// A table that is being written. A file gets its name only when it is whole and durable.
 class OutputTable {
  public:

@@ -1,6 +1,7 @@
 #include "trees/tables/file.h"
 
 #include <fcntl.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <system_error>
@@ -56,7 +57,12 @@ bool File::try_write(std::uint64_t offset, std::span<const std::byte> from) cons
   return ::pwrite(descriptor_, from.data(), from.size(), offset) == std::ssize(from);
 }
 
+// A failed fallocate keeps what it got, and so would fill the disk for everybody.
 void File::allocate() const {
+  if (struct statvfs disk{}; ::fstatvfs(descriptor_, &disk) == 0 && disk.f_blocks > 0) {
+    errno = ENOSPC;
+    check(size() / disk.f_frsize <= disk.f_bavail);
+  }
   check(::fallocate(descriptor_, 0, 0, size()) == 0 || (errno != ENOSPC && errno != EDQUOT));
 }
 

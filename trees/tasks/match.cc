@@ -49,6 +49,13 @@ MatchOutcome run_match(Job& job, const MatchTask& task) {
     task.input.explain(
         fmt::format("there are {} pairs, of {} bytes each", matches.size(), sizeof(Row)));
   }
+  if (const double bytes = 1.0 * matches.size() * sizeof(Row); !has_room(job, task.output, bytes)) {
+    matches.abandon();
+    trees.drop();
+    throw UsageError(fmt::format(
+        "{}: {} pairs take {:.3g} GB, for which its disk has no room. Is --radius right?",
+        task.output.name, matches.size(), bytes / 1e9));
+  }
   const OutputTable output(
       job, task.output, matches.size(),
       {{"row", "<i8"}, {"reference_row", "<i8"}, {"distance", "<f8", {}, distances.unit()}});

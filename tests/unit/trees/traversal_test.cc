@@ -66,7 +66,7 @@ INSTANTIATE_TEST_SUITE_P(, TraversalTest, testing::ValuesIn(kShapes),
                          [](auto& at) { return at.param; });
 
 TEST_P(TraversalTest, NeighboursWithinOneSetAreExact) {
-  for (const int k : {1, 8, 64}) {
+  for (const int k : {1, 8, 64, 100}) {
     SlowTree tree(make_shape(GetParam(), 3001), {.leaf_points = k == 8 ? 256u : 64u});
     expect_exact(tree, tree, {.k = k});
   }
@@ -108,7 +108,7 @@ TEST_P(TraversalTest, EveryPairIsCountedOnceHoweverFewSourcesFit) {
 }
 
 TEST(Neighbours, TheSmallestSetsWork) {
-  for (const int k : {1, 3, 64}) {
+  for (const int k : {1, 3, 64, 65, 128}) {
     MemoryTree tree(make_shape("clustered", k + 1), {});
     expect_exact(tree, tree, {.k = k});
     MemoryTree none({}, {});

@@ -1,29 +1,32 @@
 // As many queries as a vector has lanes, each with its sorted list of neighbours. Candidates are
-// broadcast to all lanes, and inserted without a branch.
+// broadcast to all lanes, and inserted without a branch. An insertion moves the whole list, so for
+// long lists the candidates are collected, and merged in many at a time.
 #pragma once
 
+#include "trees/knn/simd/places.h"
 #include "trees/simd/metric.h"
 
 namespace epocharray::trees {
 namespace {
 
-/// One place in the lists of a pack. An empty place is infinitely far.
-struct Place {
-  Reals squared_distance;
-  Reals id;
-};
-
 class Pack {
  public:
+  static std::size_t places_for(std::size_t k) {
+    return k <= kWaitingPlaces ? k : std::bit_ceil(k) + kWaitingPlaces;
+  }
+
   /// Lanes beyond `points` repeat the last of them.
-  void start(std::span<const Point> points, std::span<Place> places, bool exclude_self) {
-    places_ = places;
+  void start(std::span<const Point> points, std::span<Place> places, std::size_t k,
+             bool exclude_self) {
+    places_ = places.first(k);
+    all_places_ = places;
+    waiting_ = 0;
     for (std::size_t lane = 0; lane < kLanes; ++lane) {
       const Point& point = points[std::min(lane, points.size() - 1)];
       for (int axis = 0; axis < 3; ++axis) position_[axis][lane] = point.position[axis];
       excluded_[lane] = exclude_self ? as_real(point.id) : -1;
     }
-    for (Place& place : places) place = {broadcast(kInfinity), Reals{}};
+    for (Place& place : places) place = empty_place();
   }
 
   /// Whether a box whose ids start at `min_id` could hold a better neighbour for some lane.
@@ -65,7 +68,8 @@ class Pack {
     for (; useful != 0; useful &= useful - 1) {
       const int i = __builtin_ctz(useful);
       const Reals id = broadcast(as_real(candidates[i].id));
-      insert(id == excluded_ ? broadcast(kInfinity) : distances[i], id);
+      const Reals distance = id == excluded_ ? broadcast(kInfinity) : distances[i];
+      is_long() ? collect(distance, id) : insert(distance, id);
     }
   }
 
@@ -79,13 +83,31 @@ class Pack {
     return farthest;
   }
 
-  void read(std::size_t lane, Neighbour* neighbours) const {
+  void read(std::size_t lane, Neighbour* neighbours) {
+    if (waiting_ > 0) merge_waiting();
     for (const Place& place : places_) {
       *neighbours++ = {place.squared_distance[lane], static_cast<std::uint64_t>(place.id[lane])};
     }
   }
 
  private:
+  static constexpr std::size_t kWaitingPlaces = 64;
+
+  bool is_long() const { return places_.size() > kWaitingPlaces; }
+
+  /// Until they are merged, the bounds are larger than they need be.
+  void collect(Reals distance, Reals id) {
+    all_places_.last(kWaitingPlaces)[waiting_++] = {distance, id};
+    if (waiting_ == kWaitingPlaces) merge_waiting();
+  }
+
+  void merge_waiting() {
+    const std::span<Place> more = all_places_.last(kWaitingPlaces);
+    for (Place& unused : more.subspan(waiting_)) unused = empty_place();
+    merge_into(all_places_.first(all_places_.size() - kWaitingPlaces), more);
+    waiting_ = 0;
+  }
+
   /// Each place keeps its entry, or takes the candidate or the entry before it. No place waits for
   /// another's outcome.
   void insert(Reals distance, Reals id) {
@@ -104,7 +126,9 @@ class Pack {
 
   Reals position_[3];
   Reals excluded_;
-  std::span<Place> places_;
+  std::span<Place> places_;  // The first k of `all_places_`.
+  std::span<Place> all_places_;
+  std::size_t waiting_;
 };
 
 }  // namespace

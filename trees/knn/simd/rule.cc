@@ -92,9 +92,9 @@ class NeighbourRule final : public NeighbourSearch {
     }
     packs_.clear();
     group_bounds_.clear();
-    if (places_.size() < packs * settings_.k) {
+    if (places_.size() < packs * places_per_pack_) {
       places_ = std::vector<Place>();  // Lest the old and the new exist at once.
-      places_.resize(packs * settings_.k * 17 / 16);
+      places_.resize(packs * places_per_pack_ * 17 / 16);
     }
     lane_of_.resize(points.size());
     if (leaves_.size() < nodes_.size()) leaves_.resize(nodes_.size());
@@ -116,8 +116,9 @@ class NeighbourRule final : public NeighbourSearch {
       lane_of_[first_point + i] = leaf.first_pack * kLanes + i;
     }
     for (std::size_t i = 0; i < points.size(); i += kLanes) {
-      const auto places = std::span(places_).subspan(packs_.size() * settings_.k, settings_.k);
-      packs_.emplace_back().start(points.subspan(i), places, settings_.exclude_self);
+      const auto places =
+          std::span(places_).subspan(packs_.size() * places_per_pack_, places_per_pack_);
+      packs_.emplace_back().start(points.subspan(i), places, settings_.k, settings_.exclude_self);
     }
     leaf.end_pack = packs_.size();
   }
@@ -189,6 +190,7 @@ class NeighbourRule final : public NeighbourSearch {
   }
 
   SearchSettings settings_;
+  std::size_t places_per_pack_ = Pack::places_for(settings_.k);
   Space space_;
   Traversal traversal_;
   LeafGroups leaf_groups_;

@@ -21,6 +21,8 @@ _LISTED_BYTES = 64 << 20
 # With gaps up to this, reading everything and skipping in memory is faster than asking for each.
 _MAX_GAP_BYTES = 4096
 
+_PLAIN_INDICES = (int, np.int64)
+
 
 class Array:
     """A named array in the store, from Job.array or Job.open. Any thread may use it.
@@ -37,6 +39,7 @@ class Array:
         self._records_per_row = row.nbytes // native.record_bytes
         # So many leading axes choose records. The others choose within a record.
         self._record_axes = 1 if self._records_per_row == 1 else self.ndim
+        self._holds_numbers = self.ndim == 1 and self.dtype.kind in "iuf"
 
     @property
     def name(self) -> str:
@@ -89,7 +92,15 @@ class Array:
     def __dask_tokenize__(self) -> str:
         return uuid.uuid4().hex  # Its contents change, so no two graphs may share its tasks.
 
+    def _is_one_number(self, key: Any) -> bool:
+        """Loops over single numbers are common, and the general way would be most of their time."""
+        return self._holds_numbers and type(key) in _PLAIN_INDICES and 0 <= key < len(self)
+
     def __getitem__(self, key: Any) -> Any:
+        if self._is_one_number(key):
+            number = np.empty(1, self.dtype)
+            self._native.get([key], number)
+            return number[0]
         chosen = select(key, self.shape)
         dtype = self._dtype_of(chosen.fields)
         result = np.empty(chosen.lengths, dtype)
@@ -108,6 +119,8 @@ class Array:
         rows, or if a list or a mask chooses up to 64 MiB of rows. Otherwise a part may have been
         written. Rows that are larger than a block are written one by one, unless they are consecutive.
         """
+        if self._is_one_number(key) and isinstance(value, (int, float, np.number)):
+            return self._native.put([key], np.asarray(value, self.dtype).reshape(1))
         chosen = select(key, self.shape)
         dtype = self._dtype_of(chosen.fields)
         values = value if isinstance(value, np.ndarray) else np.asarray(value, dtype.base)

@@ -9,13 +9,18 @@ namespace {
 
 /// Neighbouring new extents share an arbiter, so that one request covers several.
 constexpr uint64_t kExtentsPerHash = 8;
+/// Except at the start of an array. All claims in a small one would otherwise go to one worker.
+constexpr uint64_t kSpreadExtents = 32;
 
 }  // namespace
 
 WorkerId arbiter_of(ExtentId extent, const Layout& layout) {
   if (const Placement placement = layout.at(extent)) return placement.owner;
   const auto& members = layout.roster().members();
-  return members[scramble(raw(extent) / kExtentsPerHash) % members.size()].id;
+  const uint64_t index = index_in_array(block_at(extent, 0)) / kExtentBlocks;
+  const uint64_t place = index < kSpreadExtents ? scramble(raw(array_of(extent))) + index
+                                                : scramble(raw(extent) / kExtentsPerHash);
+  return members[place % members.size()].id;
 }
 
 Arbiter::Arbiter(Context& context, Peers& peers, const Layout& layout, Placer& placer,

@@ -37,6 +37,7 @@ code that was measured, the losers included. [docs/architecture.md](../docs/arch
 | [launcher.md](launcher.md) | Starting, restarting and ending workers |
 | [recovery-at-scale.md](recovery-at-scale.md) | Starting and recovering with a thousand workers |
 | [cheap-failures.md](cheap-failures.md) | What a lost machine costs, and what a recovery keeps |
+| [saving-by-time.md](saving-by-time.md) | Keeping little work at stake, without paying for barriers |
 | [endless-retries.md](endless-retries.md) | Failures that come back in every attempt; late starters |
 | [partial-cuts.md](partial-cuts.md) | Whom to leave out when only some links fail |
 

@@ -64,8 +64,21 @@ They were cut off for good. The runs were stopped in the second step of gravity,
 
 The waits of seconds belong to the sort, with or without a loss. These times leave out the repair, which goes on beside the work.
 
-## What is left
+## Where the seconds go now
 
-About 6 s of each loss are now fixed, and the rest is the epoch so far. That was 12.5 s in the sort on the VMs, and 3 s on one host, where a step of gravity is
-two epochs. Passes are still cut by their disk budget and not by time. The run in which only 0.3 s were redone met the mark, so epochs of
-about a second on one host and 8 s on a cluster would meet both marks. What more barriers would cost a clean run has not been measured.
+Passes have since been cut by time ([saving-by-time.md](saving-by-time.md)). That bounds the work at stake on slow machines, where it was a phase of 10 to 25 s.
+On one host the phases were shorter than the interval already, and **the mark of 8 s is still missed.** These are three runs of `bench failover` on a quiet host,
+just before 0a4b3d3, when a step was two phases and the loss came at the end of the first.
+
+| Seconds | | | | |
+|---|---|---|---|---|
+| Until work resumed | 5.98 | 6.03 | 6.08 | By the timers: the timeout of 5 s, 0.5 to 0.75 s before the ping that it counts from, and 0.36 s of grace for the accused |
+| Work that was thrown away | 2.72 | 3.16 | 3.08 | |
+| ... takes a third longer on three machines | 0.91 | 1.05 | 1.03 | Calculated |
+| The rest | 1.72 | 1.62 | -1.64 | The repair's use of the one disk, and the noise between two runs |
+| **Extra time beyond the machine's share** | **11.33** | **11.86** | **8.55** | |
+| The repair, beside the work | 2.83 | 4.74 | 3.25 | |
+
+The wait for old leases ends 2.5 s after the raise, before the repeated phase does, and costs nothing. We left the first line alone: what exceeds the timeout
+keeps a slow or half-connected machine from being dropped. The mark therefore needs less than a second at stake, and so a save every second.
+`--save-interval 1` asks for that. It is not the default, because every clean run would pay for it.

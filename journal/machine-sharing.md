@@ -81,6 +81,18 @@ two phases for each step took 227 s against 241, and sent 78 GB against 89.
 **Not built:** a first sort in one level for a thousand workers. Each worker still collects its own pieces, so the plan still
 takes two levels above 256 workers.
 
+## Memory beside the cache
+
+Ten small workers on each VM came to pass their cache by 40 to 45 MiB, where it had been 28 to 30. The rise came with the step that also finds the neighbours: a heap profile showed
+10 MiB of the search and 5 MiB of gravity's overflowing cells at once. What grows with the job is a directory for each neighbour, of which about 0.6 MiB is touched,
+and 2 to 3 KiB of connections for each peer. About 17 MiB are pages of the program and its libraries.
+
+| 20 workers of 128 MB on two machines; one run each | MiB beyond the cache | GiB read in the first step |
+|---|---|---|
+| As it was | 42 | 4.6 |
+| All of the search's memory out of the cache | 33 in the step, but 43 after it | 5.3 |
+| **Only as much as neighbours and peers take, and the heap trimmed afterwards** (2f0e95d) | 37 | 4.9 |
+
 ## How it was checked
 
 - `tests/unit/sharing` stops a real owner after every instruction, and finishes each lookup at every later one. All its blocks have

@@ -18,7 +18,7 @@ after the table has forgotten it would have been evicted too.
   checkout of a block takes all of it, and a gather of thousands of records goes on taking parts.
 - One request carries parts of up to 32 blocks. The holder verifies each whole block, and caches one that is asked for
   twice.
-- A holder sends parts of one block to at most eight checkouts. The others fetch it whole, by the ways that spread a hot
+- A holder sends parts of one block to at most eight checkouts (now: eight in quick succession). The others fetch it whole, by the ways that spread a hot
   block.
 
 **The rule alone makes a program that always comes back pay two round trips for a block.** Tree codes are such programs.
@@ -54,3 +54,25 @@ A transposition in Python gathered 1.5 million indices in one call, and made 52,
 made 2,300. The call was cut into slices of 65,536 in the caller's order, and every slice read every block. Our benchmark had
 missed it, because its calls have 10,000 records. The misses of up to two million indices are now grouped by their place in the
 array first.
+
+## Prefetches, and short epochs (dd1f5cc)
+
+`bench mixed` gained nothing from parts. It prefetches each read, a prefetch always took the whole block, and on 100 two-core VMs those blocks were its limit.
+Now a prefetch of one small range goes by the same rule as a checkout. The part waits on the heap for its read, in at most 1 MiB. One that is never read counts
+against parts, so a program that prefetches a record and means its block soon gets blocks again. The benchmark used to prefetch the block around
+its kilobyte, and now prefetches the kilobyte; **a program that prefetches whole blocks gains nothing.** The tree codes do come back, and say so by asking for whole blocks.
+
+Two more things would have undone this with a thousand workers. A holder sent parts of a block to only eight checkouts in an epoch, and by our estimate a third of the misses
+are for blocks more popular than that. It now declines only a rush, of more than a hundred requests a second. And a part was fetched even if a neighbour had the block in its cache.
+
+| `mixed`, ten workers on each machine | Before | After |
+|---|---|---|
+| 8 pretend machines, 32 MB each: whole blocks from peers, for 1,000 checkouts | 33 | 2.2 |
+| ... bytes over the network for each checkout | 2,190, from those blocks | 210 |
+| Two-core VMs, 128 MB each: checkouts a second for each machine | 22,000, on 99 at 0b4273b | 68,600, on 8 |
+
+The last row compares different sizes, and a larger array has fewer hits. The mark is 40,000 on 100 machines; [docs/scaling.md](../docs/scaling.md) has the latest runs.
+
+The count of returns used to start afresh in each epoch, from the guess that the program comes back. With 60 reads in an epoch it never got past that, and a read
+moved 19 KB. It now lasts for a generation, with a count for each array. The table of what was spent must then last too, or a block that is read once in each
+epoch would never be cached. A commit takes the changed blocks out of it.

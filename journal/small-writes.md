@@ -114,3 +114,23 @@ One run of `bench patterns` at 861fa5e, on 8 two-core VMs with a worker on each 
 | `accumulate` | 0.39 | **1.01** | 1,000 B, round-robin |
 | single reads | 0.19 | 0.31 | 20,000 B, round-robin |
 | `gather` | 0.06 | 0.22 | 64 B, in order |
+
+## On a quiet host, at 0a4b3d3
+
+Three runs on 32 cores.
+
+| Mark | Measured | |
+|---|---|---|
+| The Python loop takes at most 100 times what NumPy takes | 11 to 16 times | Met |
+| Ten times the records take at most 15 times as long | The Python loop: 17, 15 and 16 times. NumPy's own: 22, 18 and 12 | **Missed**, narrowly |
+| Interleaved writes keep a third of the partitioned rate | 0.44, 0.50, 0.51 | Met |
+| No case of `bench patterns` exceeds its bound | Reads reach 0.32 of it. The worst write: 1.01, 1.38 and 1.01, each time an `accumulate` | **Missed**, narrowly |
+
+A profile of the larger Python loop is flat. It leaves the processor's caches, and its pieces pass through the disk once.
+
+The bound includes a bare round trip, which took 100 us on that host. On a busy one where it took 30 us, single writes shuffled within a few extents still took up to
+3.4 times their bound, because of the one arbiter.
+
+**A million single writes by ten Python workers** took 18.6 to 22.6 s. The counters showed one worker making no round trips at all: eight neighbouring new extents share an arbiter,
+and the array has four. An array's first 32 extents now go to different arbiters, and indexing a single number skips the general selection. Together that
+gave 9.7 to 10.9 s, in alternating runs.

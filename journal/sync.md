@@ -67,6 +67,13 @@ Not built: asking for the confirmation along with the prepare round, which would
 A commit drops the changed blocks from the cache by walking the list or the cache, whichever is shorter. That was decided for each run, so many short
 runs meant a lookup for every changed block of the job. It is now decided once, by their total.
 
+## When it grew with the store again
+
+A sync over 48 million blocks came to take 12 to 15 ms, against 8 to 11 over 50,000. We looked for a scan, and there was none. With `--scrub-rate 0` it fell from 14.3 ms to 10.5.
+The blocks of that benchmark are 4 KiB, so each of its eight pretend machines made 2,048 reads a second, all on the one disk. Pretend machines now share the rate.
+Three runs on a quiet host then gave 9.3 to 10.1 ms for the small store and 9.9 to 11.5 for the large one. That is within a fifth of each other, but **at the edge of the mark of 10 ms.**
+973ad02 took about 8, without the confirmation and the check of the folder.
+
 ## Joining
 
 A latecomer notes its name in the ledger, which costs a running job nothing until the root's next

@@ -15,7 +15,7 @@ constexpr std::uint64_t kBucketsPerThread = 3;
 /// Everybody waits at the end of a phase, so a short output has only one.
 constexpr std::uint64_t kBucketsPerThreadAndPhase = 4;
 constexpr std::uint64_t kMaxPhases = 4;
-constexpr std::uint64_t kCopyAhead = 8;
+constexpr std::uint64_t kCopyAhead = 32;
 constexpr std::uint32_t kNoRecord = UINT32_MAX;
 
 std::uint64_t row_of(const std::byte* record) {

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t kVectorsPerTile = Tile::kPoints / kLanes;
 constexpr std::size_t kVectorsPerPair = Tile::kPoints * kVectorsPerTile;
+constexpr int kFewPoints = 8;
 
 Reals load(const double* from) {
   Reals values;
@@ -80,8 +81,20 @@ class Kernels final : public TileKernels {
 
   Masks points_near(const Tile& a, const Tile& b, double limit) const override {
     return with_metric(space_, a.box, b.box, [&](const auto& metric) {
+      Masks masks{};
+      // Mostly the tiles only touch, and few points of the one are near the other at all.
+      if (const PointMask near = points_near(a, b.box, limit); std::popcount(near) <= kFewPoints) {
+        for (unsigned left = near; left != 0; left &= left - 1) {
+          const int i = std::countr_zero(left);
+#pragma GCC unroll 8
+          for (std::size_t vector = 0; vector < kVectorsPerTile; ++vector) {
+            masks[i] |= bits_of(at_most(distances(metric, a, i, b, vector), broadcast(limit)))
+                        << vector * kLanes;
+          }
+        }
+        return masks;
+      }
       // A lane is a point of `a`, and collects a bit for each point of `b`.
-      Masks masks;
 #pragma GCC unroll 2
       for (std::size_t vector = 0; vector < kVectorsPerTile; ++vector) {
         Words bits{};

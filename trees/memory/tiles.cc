@@ -7,16 +7,22 @@ namespace {
 
 template <class P>
 void fill(Tile& tile, std::span<const P> points) {
-  Box box;
+  // (x, y) and (y, z), each in one load.
+  using Pair = double __attribute__((vector_size(16)));
+  Pair low[2] = {{kInfinity, kInfinity}, {kInfinity, kInfinity}}, high[2] = {-low[0], -low[0]};
   for (std::size_t i = 0; i < points.size(); ++i) {
-    const Position at{points[i].position[0], points[i].position[1], points[i].position[2]};
-    for (int axis = 0; axis < 3; ++axis) tile.position[axis][i] = at[axis];
-    box.include(at);
+    __builtin_prefetch(points.data() + i + Tile::kPoints);
+    for (int axis = 0; axis < 3; ++axis) tile.position[axis][i] = points[i].position[axis];
+    for (int half = 0; half < 2; ++half) {
+      const Pair at{points[i].position[half], points[i].position[half + 1]};
+      low[half] = at < low[half] ? at : low[half];
+      high[half] = at > high[half] ? at : high[half];
+    }
   }
   for (std::size_t i = points.size(); i < Tile::kPoints; ++i) {
     for (int axis = 0; axis < 3; ++axis) tile.position[axis][i] = NAN;
   }
-  tile.box = box;
+  tile.box = {{low[0][0], low[0][1], low[1][1]}, {high[0][0], high[0][1], high[1][1]}};
   tile.size = points.size();
 }
 

@@ -6,7 +6,6 @@ import shutil
 import signal
 import subprocess
 import sys
-import time
 
 import h5py
 import numpy as np
@@ -246,13 +245,15 @@ def strike_until_it_ends(command, store):
     """Loses a machine with its disk, and then kills one whenever the job has got a little further."""
     def creep_to(phases, machine):
         """The machine is left stopped, so the job can't end while we look. False if it has ended."""
-        while True:
+        def has_got_there():
             command.signal_machine(machine, signal.SIGSTOP)
             saved = subprocess.run([EPOCHARRAY, "ls", "--dir", store, "--json"], capture_output=True).stdout
             if command.process.poll() is not None or (saved and json.loads(saved)["saved_phases"] >= phases):
-                return command.process.poll() is None
+                return True
             command.signal_machine(machine, signal.SIGCONT)
-            time.sleep(0.02)
+            return False
+        wait_until(has_got_there, f"{phases} saved phases", timeout_s=300)
+        return command.process.poll() is None
 
     wait_until(lambda: command.workers("machine-1"), "the workers")
     assert creep_to(10, "machine-1")

@@ -92,4 +92,6 @@ that fails keeps what it got. Outputs now look at the free space first.
 ## Checks
 
 `tests/cluster/test_searches.py` holds all three against SciPy. With `SEARCH_POINTS=2000000` the same tests are the large check.
+At e207f85 all twelve that depend on that size passed, in 19 minutes on four cores, most of them spent in SciPy: open and periodic, on 1, 3, 4 and 7 workers,
+and with a machine lost with its disk and others killed in turn.
 Our first oracle for groups was wrong: it kept a link only if its first label was the higher, and renumbered the labels between batches.

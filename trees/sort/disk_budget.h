@@ -30,8 +30,7 @@ class DiskBudget {
   bool has_room_for_both() const;
   /// Whether a moderate number of phases keeps the pass within the budget.
   bool is_possible() const;
-  /// For a pass that discards its input as it goes: as few phases as will do, and about equal
-  /// unless the points are very few.
+  /// For a pass that discards its input as it goes: as few phases as will do, and about equal.
   Schedule schedule(std::uint64_t items) const;
 
  private:

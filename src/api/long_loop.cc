@@ -55,8 +55,7 @@ LongLoop::LongLoop(Client& client, std::string_view name, const std::function<It
       describe_(describe),
       body_(body),
       before_sync_(before_sync),
-      save_interval_(std::max(intervals_per_phase, 1) *
-                     save_interval_of(client.runtime().settings())),
+      intervals_(std::max(intervals_per_phase, 1)),
       threads_(client.runtime().settings().threads) {}
 
 /// A worker that has unfinished items saves from within the phase's body. One that has none returns
@@ -106,8 +105,14 @@ void LongLoop::begin_phase(Hand hand) {
       finished * (standing.rank + 1) / standing.size - finished * standing.rank / standing.size;
   loop_ = open_loop(client_, std::move(hand));
 
+  const Settings& settings = client_.runtime().settings();
+  const Duration interval =
+      settings.save_interval.count() > 0
+          ? intervals_ * settings.save_interval
+          : default_interval(settings.failure_timeout, intervals_, standing.size * settings.threads,
+                             cores_per_thread());
   const Duration length =
-      phase_length(save_interval_, results_.empty() ? 0 : idle_seconds_in(results_.back()));
+      phase_length(interval, results_.empty() ? 0 : idle_seconds_in(results_.back()));
   const int first = standing.machine_starts[standing.machine];
   const int workers = standing.machine_starts[standing.machine + 1] - first;
   // The eager do more items, so they take turns at that.

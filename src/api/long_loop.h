@@ -54,7 +54,7 @@ class LongLoop {
   const std::function<Items()>& describe_;
   const Body& body_;
   const std::function<void(Phase&)>& before_sync_;
-  const Duration save_interval_;
+  const int intervals_;
   Items items_;
   std::vector<Results> results_;
   uint64_t unfinished_ = 0;  // As of the last save.

@@ -1,6 +1,7 @@
 #include "api/save_timer.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace epocharray {
 namespace {
@@ -10,6 +11,8 @@ using Seconds = std::chrono::duration<double>;
 /// How much of a long stretch is forgotten with each shorter one.
 constexpr double kFading = 0.25;
 constexpr double kMostIdleShare = 0.05;
+/// With up to so many, waiting for the slowest costs little.
+constexpr double kPromptThreads = 16;
 
 }  // namespace
 
@@ -42,6 +45,13 @@ void SaveTimer::begin_stretch(Stretch stretch, Time now) {
 
 double eagerness_of(int place, int workers, double cores_per_thread) {
   return std::clamp((place + 1.0) / workers, std::min(cores_per_thread, 1.0), 1.0);
+}
+
+Duration default_interval(Duration failure_timeout, int intervals, int threads,
+                          double cores_per_thread) {
+  const double crowd = std::max(1.0, std::log2(threads) / std::log2(kPromptThreads));
+  const double stretch = intervals > 1 ? std::max<double>(intervals, 1 / cores_per_thread) : 1;
+  return std::chrono::duration_cast<Duration>(failure_timeout * crowd * stretch);
 }
 
 Duration phase_length(Duration save_interval, double idle_seconds) {

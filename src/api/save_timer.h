@@ -46,6 +46,12 @@ class SaveTimer {
 /// would have been too long for all of them, and the cores stay busy until the save.
 double eagerness_of(int place, int workers, double cores_per_thread);
 
+/// The default time between saves. A save waits for the slowest of all `threads`, which is later
+/// the more there are. Without safepoints, `intervals` is above 1, and it waits for whole items,
+/// which take longer where threads share their cores.
+Duration default_interval(Duration failure_timeout, int intervals, int threads,
+                          double cores_per_thread);
+
 /// How long a phase should be, if its cores idle for `idle_seconds` at its end.
 Duration phase_length(Duration save_interval, double idle_seconds);
 

@@ -68,7 +68,7 @@ struct Settings {
   uint64_t scrub_bytes_per_s = 8 << 20;
 
   std::chrono::milliseconds failure_timeout{5'000};
-  /// How often a long loop saves its work. 0 means once in each failure timeout.
+  /// How often a long loop saves its work. 0 picks a time from the job's size.
   std::chrono::milliseconds save_interval{0};
   /// How long a starting job waits for all expected workers before it goes on without some.
   std::chrono::milliseconds start_timeout{60'000};
@@ -79,11 +79,6 @@ struct Settings {
 /// A launch's lower half is random, and its upper half stands for the folder that its launcher has
 /// locked. So of the launches of one place, only the latest can still have workers.
 constexpr uint32_t place_of(uint64_t launch) { return static_cast<uint32_t>(launch >> 32); }
-
-/// A loss costs the failure timeout anyway, so saving much more often would gain little.
-constexpr std::chrono::milliseconds save_interval_of(const Settings& settings) {
-  return settings.save_interval.count() > 0 ? settings.save_interval : settings.failure_timeout;
-}
 
 /// How many threads serve a worker's sockets and disk: one for each of the program's, as separate
 /// workers would have. A small cache has too few buffers to keep many busy.

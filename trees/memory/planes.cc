@@ -48,6 +48,24 @@ std::vector<Plane> choose_planes(std::span<SamplePoint> sample, std::uint64_t bu
   return planes;
 }
 
+std::vector<Plane> graft_planes(std::span<const Plane> top, std::vector<Plane> below) {
+  const std::uint32_t all = below.size(), each = all / top.size();
+  for (std::uint32_t i = 0; i < all; ++i) {
+    const std::uint32_t first = i - i % each;
+    for (std::uint32_t& next : below[i].next)
+      next = first + (next < each ? next : all + next - each);
+  }
+  // Each tree's plane 0 only leads to its root, so the plane between two trees takes that place.
+  std::vector<Plane> joints(top.begin(), top.end());
+  for (Plane& joint : joints) {
+    for (std::uint32_t& next : joint.next) {
+      next = next < top.size() ? next * each : below[(next - top.size()) * each].next[0];
+    }
+  }
+  for (std::size_t i = 0; i < joints.size(); ++i) below[i * each] = joints[i];
+  return below;
+}
+
 std::uint64_t PlaneTree::middle(Range leaves) const {
   std::uint32_t fork = root();
   while (fork <= leaves.begin || fork >= leaves.end)

@@ -36,6 +36,10 @@ struct Plane {
 /// as close to cubes as equal shares allow, so the tree is deeper where points are denser.
 std::vector<Plane> choose_planes(std::span<SamplePoint> sample, std::uint64_t buckets);
 
+/// The planes of one tree in which each leaf of `top` is replaced by a tree from `below`. Those
+/// have equally many leaves, and lie one after another.
+std::vector<Plane> graft_planes(std::span<const Plane> top, std::vector<Plane> below);
+
 /// A view of such planes as a k-d tree, whose leaves count from 0.
 class PlaneTree {
  public:

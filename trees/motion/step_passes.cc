@@ -23,8 +23,6 @@ constexpr std::uint32_t kSparseLeafPoints = 16;
 /// The boxes of nodes of this size leave few gaps between them, and overlap little.
 constexpr std::uint64_t kLandingPoints = 1 << 12;
 constexpr double kLandingSteps = 2;
-/// So far below the share at which migrants are given up that one step will not get there.
-constexpr double kSafeMigrantShare = 0.12;
 
 /// Kicks a batch's points, or those of them that are chosen. For one thread.
 class Kicker {
@@ -286,8 +284,8 @@ DiskBudget StepPasses::budget() const {
     if (saved.step.next_dt) {
       const Migration& last = *tree.migration;
       rewrite.added_bytes += last.share() * Migration::kStoredBytes;
-      rewrite.is_guess =
-          last.share() * std::abs(*saved.step.next_dt) >= kSafeMigrantShare * std::abs(last.dt());
+      rewrite.is_guess = last.share() * std::abs(*saved.step.next_dt) >=
+                         Migration::kSafeShare * std::abs(last.dt());
     }
   }
   return {job, tree.layout, rewrite};

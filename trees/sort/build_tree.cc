@@ -28,7 +28,7 @@ class GroupBuilder {
     const DiskBudget budget(job_, tree_.layout,
                             {.consumed = {runs_.records()},
                              .added_bytes = writer_.added_bytes(),
-                             .is_guess = writer_.added_bytes() > 0});
+                             .is_guess = may_have_many_migrants()});
     const Schedule schedule = budget.schedule(plan_.groups.count());
     const auto release = [&](Phase& phase, int index) {
       runs_.discard_read(phase, index, [&](std::uint64_t bucket) {
@@ -45,6 +45,28 @@ class GroupBuilder {
   }
 
  private:
+  /// Looks at a few points of some buckets, in a small phase.
+  bool may_have_many_migrants() const {
+    constexpr std::uint64_t kSampledBuckets = 64, kPointsEach = 256;
+    const Migration* migration = writer_.migration();
+    if (migration == nullptr) return false;
+    const std::uint64_t count = std::min(kSampledBuckets, tree_.buckets.count());
+    const Results found = job_.phase("sample the migrants of " + tree_.name, [&](Phase& phase) {
+      phase.for_each(count, [&](std::uint64_t item) {
+        const std::uint64_t bucket = item * tree_.buckets.count() / count;
+        std::vector<Point> points(std::min(kPointsEach, tree_.buckets.points_of(bucket).size()));
+        runs_.read_part(bucket, {0, points.size()}, std::as_writable_bytes(std::span(points)));
+        const Buckets::Cell cell(tree_.buckets, bucket);
+        const auto leaves = [&](const Point& point) {
+          return migration->destination(cell, point) != bucket;
+        };
+        phase.sum("points", points.size());
+        phase.sum("migrants", std::ranges::count_if(points, leaves));
+      });
+    });
+    return found.integer("migrants") > Migration::kSafeShare * found.integer("points");
+  }
+
   std::uint64_t thread_bytes() const { return plan_.thread_bytes - writer_.thread_bytes(); }
 
   Range points_of(Range buckets) const {
@@ -85,7 +107,8 @@ class GroupBuilder {
 
   void collect(Range buckets) const {
     const Range place = points_of(buckets);
-    if (!place.empty()) tree_.points.prefetch(place, Intent::overwrite);
+    for (std::uint64_t bucket = buckets.begin; bucket < buckets.end; ++bucket)
+      writer_.expect(bucket);
     runs_.read(buckets, std::as_writable_bytes(scratch_.get<Point>(place.size())));
   }
 

@@ -11,6 +11,9 @@ namespace {
 /// the limit. The margin is for workers that don't peak together, and for the blocks that a bucket
 /// can't discard because it shares them with a neighbour. The nodes are allowed for separately.
 constexpr double kBudget = 1.4;
+/// Less this for each worker's manifest and spare slots, which matter if it has few points.
+constexpr double kWorkerBytes = 8 << 20;
+constexpr double kLeastBudget = 1.3;
 /// Points that have moved may compress less well.
 constexpr double kGrowth = 1.05;
 /// When the input alone fills the budget, the pass must still get on.
@@ -24,6 +27,8 @@ constexpr std::uint64_t kNegligibleBytes = 2 << 20;
 
 DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
     : least_phases_(rewrite.is_guess ? 2 : 1),
+      budget_(std::max(kLeastBudget, kBudget - kWorkerBytes * layout.workers /
+                                                   ((layout.points + 1) * sizeof(Point)))),
       lanes_(layout.lanes),
       workers_(layout.workers),
       is_negligible_(layout.points * sizeof(Point) <
@@ -43,11 +48,11 @@ DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
             rewrite.added_bytes / sizeof(Point);
 }
 
-bool DiskBudget::has_room_for_both() const { return input_ + kept_ + output_ <= kBudget; }
+bool DiskBudget::has_room_for_both() const { return input_ + kept_ + output_ <= budget_; }
 
 /// The peak is at the end, when only the last phase's part of the input is left.
 bool DiskBudget::is_possible() const {
-  return kept_ + output_ + kSmallestLastPhase * input_ <= kBudget;
+  return kept_ + output_ + kSmallestLastPhase * input_ <= budget_;
 }
 
 Schedule DiskBudget::schedule(std::uint64_t items) const {
@@ -62,7 +67,7 @@ std::vector<double> DiskBudget::cut(double turns, double most) const {
   std::vector<double> ends;
   for (double done = 0; done < turns;) {
     const double held = kept_ + input_ + (output_ - input_) * done / turns;
-    const double share = std::max((kBudget - held) / output_, kSmallestPhase);
+    const double share = std::max((budget_ - held) / output_, kSmallestPhase);
     done += std::clamp(std::floor(turns * share), 1.0, most);
     ends.push_back(done / turns);
   }

@@ -38,6 +38,7 @@ class DiskBudget {
   std::vector<double> cut(double turns, double most) const;
 
   double least_phases_;
+  double budget_;
   std::uint64_t lanes_;
   std::uint64_t workers_;
   bool is_negligible_;

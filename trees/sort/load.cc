@@ -60,18 +60,20 @@ class Load {
  private:
   /// Reads the rows and finds their buckets, or their districts. False if a point is not usable.
   bool fill(Phase& phase, Range rows, const Buckets& buckets, const RunInMemory& run) const {
+    const std::vector<Plane> planes = plan.districts ? std::vector<Plane>() : buckets.all_planes();
     for (std::uint64_t done = 0; done < rows.size(); done += kPointsPerCall) {
       const auto some =
           run.records_as<Point>().subspan(done, std::min(kPointsPerCall, rows.size() - done));
       source(rows.begin + done, some);
       if (report_unusable(phase, rows.begin + done, some)) return false;
-      route(buckets, some, run.buckets.subspan(done, some.size()));
+      route(buckets, planes, some, run.buckets.subspan(done, some.size()));
     }
     return true;
   }
 
-  void route(const Buckets& buckets, std::span<const Point> points,
-             std::span<std::uint32_t> to) const {
+  void route(const Buckets& buckets, std::span<const Plane> all_planes,
+             std::span<const Point> points, std::span<std::uint32_t> to) const {
+    if (!all_planes.empty()) return PlaneTree(all_planes).route(points, to);
     if (plan.districts && layout.districts > 1) return buckets.top().route(points, to);
     buckets.route(points, to);
     if (!plan.districts) return;

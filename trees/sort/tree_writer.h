@@ -48,6 +48,9 @@ class TreeWriter {
   std::uint64_t thread_bytes() const { return migration_.thread_bytes(); }
   double added_bytes() const { return migration_.result() ? Migration::kUsualBytesPerPoint : 0; }
 
+  /// Null if it sends no migrants.
+  const Migration* migration() const { return migration_.result().get(); }
+
   /// Starts the round trips that writing the bucket will need.
   void expect(std::uint64_t bucket) const;
   /// Sorts one bucket's points, and writes them with their subtree. `workspace` as for LocalTree.

@@ -39,6 +39,14 @@ void Buckets::route(std::span<const Point> points, std::span<std::uint32_t> buck
   }
 }
 
+std::vector<Plane> Buckets::all_planes() const {
+  constexpr std::uint64_t kMostBytes = 1 << 20;
+  if (count() * sizeof(Plane) > kMostBytes) return {};
+  std::vector<Plane> below(count());
+  district_planes_.get(0, std::as_writable_bytes(std::span(below)));
+  return graft_planes(top_planes_, std::move(below));
+}
+
 std::uint32_t Buckets::bucket_of(const Point& point) const {
   const std::uint32_t district = top().leaf_of(point.position, point.id);
   return district * per_district_ +

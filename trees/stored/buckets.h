@@ -34,6 +34,10 @@ class Buckets {
   /// In a phase. Finds the bucket in whose box each point lies.
   void route(std::span<const Point> points, std::span<std::uint32_t> buckets) const;
 
+  /// In a phase. A copy of all planes, for a PlaneTree whose leaves are the buckets. That routes
+  /// points from everywhere faster. Empty if they would take too much memory.
+  std::vector<Plane> all_planes() const;
+
   /// Collective. The same buckets, with the numbers of points that `measure` gives. Those go into a
   /// new array, so this object stays valid. The next group of functions needs them.
   Buckets with_sizes(Job& job, const Offsets::Measure& measure) const;

@@ -16,6 +16,10 @@ namespace epocharray::trees {
 /// functions are thread-safe.
 class Migration {
  public:
+  /// So far below the share at which migrants are given up that a pass which expects less need not
+  /// stop halfway to look.
+  static constexpr double kSafeShare = 0.12;
+
   struct Migrant {
     Point point;          ///< Before the drift.
     std::uint64_t index;  ///< Of the original, in the tree.

@@ -48,6 +48,10 @@ TEST(SaveTimer, OnlyWorkersThatShareCoresDifferInEagerness) {
 TEST(SaveTimer, PhasesGrowWhereSavesAreCostly) {
   EXPECT_EQ(phase_length(5s, 0.1), 5s);
   EXPECT_EQ(phase_length(5s, 1), 20s);
+  EXPECT_EQ(default_interval(5s, 1, 4, 1), 5s);
+  EXPECT_EQ(default_interval(5s, 1, 256, 0.25), 10s);
+  EXPECT_EQ(default_interval(5s, 2, 256, 1), 20s);
+  EXPECT_EQ(default_interval(5s, 2, 256, 0.25), 40s);
 }
 
 }  // namespace

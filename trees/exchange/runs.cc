@@ -28,6 +28,8 @@ constexpr std::uint64_t kIndexEntriesPerRead = 1 << 15;
 constexpr std::uint64_t kMaxBucketsPerIndexBucket = 16;
 /// A run whose buckets lie further apart than this is sorted by comparing, and not by counting.
 constexpr std::uint32_t kMaxCountedBuckets = 1 << 16;
+/// So many blocks of a delivered run go to one lane at a time.
+constexpr std::uint64_t kBurstBlocks = 16;
 constexpr std::size_t kCopyAhead = 16;
 
 /// A record of an index: a piece that says where it starts, and so needs no row around it.
@@ -188,10 +190,17 @@ void Runs::deliver(Phase& phase, std::uint64_t run, const RunInMemory& contents,
     place += count + gap;
   }
   records_.place(homes);
-  // If all writers began with the first lane, they would all wait for the same machine.
-  for (std::size_t step = 0; step < homes.size(); ++step) {
-    const std::size_t i = (mix(run) % homes.size() + step) % homes.size();
-    write_in_order(homes[i].range.begin, contents.records, orders[i]);
+  // One link is slower than many, so the lanes take turns. And if all writers began with the first,
+  // they would all wait for the same machine.
+  const std::uint64_t burst = kBurstBlocks * records_.records_per_block();
+  const std::uint64_t longest = std::ranges::max(orders, {}, std::ranges::size).size();
+  for (std::uint64_t first = 0; first < longest; first += burst) {
+    for (std::size_t step = 0; step < homes.size(); ++step) {
+      const std::size_t i = (mix(run) % homes.size() + step) % homes.size();
+      if (first >= orders[i].size()) continue;
+      write_in_order(homes[i].range.begin + first, contents.records,
+                     orders[i].subspan(first, std::min(burst, orders[i].size() - first)));
+    }
   }
   directory_.put(phase, run, row);
 }

@@ -98,7 +98,7 @@ inline constexpr std::uint64_t kLeastMeshPoints = 1000;
 inline double mesh_reach_for(double accuracy) { return 1.5 - std::log10(accuracy); }
 inline double mesh_sharpness_for(double accuracy) { return 4.5 - 2.5 * std::log10(accuracy); }
 /// A mesh is made unless 40% of the points are in groups of so many times the mean density.
-inline constexpr double kClumpDensity = 100;
+inline constexpr double kClumpDensity = 6;
 /// A call uses it if the density within reach of its points is at most so many times the mean.
 inline constexpr double kMostCrowding = 8;
 /// By how much squared Plummer lengths may differ, over the accuracy and the squared mean spacing.

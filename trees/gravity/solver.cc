@@ -11,8 +11,8 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-/// The number of near images grows with the square of this.
-constexpr double kLargestAspect = 128;
+/// The number of near images grows with the square of this, and must fit in 16 bits.
+constexpr double kLargestAspect = 64;
 
 void validate_box(const Space& space, Kernel kernel, double softening) {
   const double longest = std::ranges::max(space.lengths());

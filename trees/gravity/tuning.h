@@ -85,7 +85,7 @@ inline double far_cell_for(double precision) { return 3 * std::pow(precision, 0.
 inline constexpr double kLeastPull = 0.02;
 /// Where an acceleration is less than this share of the pulls that it is the sum of, so many cells
 /// are near the tolerance that it must fall faster than the acceleration.
-inline constexpr float kCancellingShare = 0.3f;
+inline constexpr float kCancellingShare = 0.7f;
 /// A factor on the tolerance of a run that knows the accelerations.
 inline constexpr float kRepeatShare = 0.25f;
 inline constexpr int kMostRepeats = 4;

@@ -150,6 +150,22 @@ TEST(Periodic, BoxesOfAnyShapeAndSize) {
   }
 }
 
+/// It is a chain of equal cubes, so its forces are those of one.
+TEST(Periodic, TheLongestBox) {
+  const auto cube = generated(Distribution::uniform, 3);
+  const auto chain = made(3 * 64, [&](Point& point, auto) {
+    point.position = cube[point.id % 3].position;
+    point.position[1] += point.id / 3;
+    point.mass = cube[0].mass;
+  });
+  MemoryTree tree(chain, tree_shape(), 1, Space({1, 64, 1}));
+  Solver solver(tree, {});
+  std::vector<Point> probes;
+  for (const Point& point : tree.points()) probes.push_back(cube[point.id % 3]);
+  const std::vector<double> exact = exact_forces(probes, cube, {}, kUnitBox);
+  EXPECT_LT(compare(solve_all(solver, tree.points(), false), exact).rms, 1e-3);
+}
+
 TEST(Periodic, VeryFewPoints) {
   MemoryTree empty({}, tree_shape(), 1, kUnitBox);
   Solver(empty, {}).evaluate({}, {});

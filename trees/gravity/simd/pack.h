@@ -138,7 +138,7 @@ class Pack {
     }
     strength_ = strength_ * select(at_most(radius_, 0.0f), tuning::kCoincidentShare, 1.0f);
     if (softening_.kernel == Kernel::spline) {
-      const Mask softened = at_most(radius_, spline_reach(softening_.own()));
+      const Mask softened = at_most(radius_, spline_reach(std::ranges::max(softening_.with_kind)));
       discount_ = discount_ * select(softened, tuning::kSplineShare, 1.0f);
     } else {
       const Mask softened = at_most(radius_, tuning::kSoftenedReach * softening_.own());

@@ -161,7 +161,10 @@ class PatchSolver {
           std::max(strength, point.least_strength) * evaluation_->tolerance * tuning::kWeakShare;
       PointWalk walk = start_walk(point.place, tolerance);
       walk.add_tree(evaluation_->roots);
-      if (evaluation_->far_images) walk.add(*evaluation_->far_images);
+      if (Images* images = evaluation_->cells.images()) {
+        // Such points are few, so the far images may use up all of their allowed error.
+        walk.add(images->fit_for(strength / tuning::kFarShare, evaluation_->softening));
+      }
       const Field& field = walk.field();
       store(point.place, field, walk.met_itself() ? 0 : point.mass);
       // What was taken for its acceleration may have been mostly error.

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "epocharray/errors.hpp"
+#include "trees/gravity/tuning.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -65,6 +66,16 @@ Cell cell_from(const Node& node, const Part& part, int kind, const Units& units)
   for (int axis = 0; axis < 3; ++axis) cell.centre[axis] = multipole.centre[axis] * units.length;
   cell.complete(multipole.moments.data());
   return cell;
+}
+
+/// The faces of a box cut a clump into as many as eight cells. Their errors all point the same way.
+void allow_for_faces(const Lattice& lattice, std::span<Cell> cells) {
+  for (Cell& cell : cells) {
+    for (int axis = 0; axis < 3; ++axis) {
+      const double depth = std::min(cell.centre[axis], lattice.lengths[axis] - cell.centre[axis]);
+      if (depth <= cell.spread) cell.hazard *= tuning::kFaceWeight;
+    }
+  }
 }
 
 /// Adds what a PatchExpander does not know of. `points` are as Kinds::select gives them.
@@ -196,6 +207,7 @@ const Cell* CellCache::load_children(const Cell& cell) {
   const std::span<const SourcePoint> points = patch_points(cell);
   expander_(cell, points, units_, cells.data(), bunches.data());
   if (kinds_.count() > 1) note_kind(cell.kind, points, cells, bunches);
+  if (images_) allow_for_faces(images_->lattice(), cells);
   shelf.patches.push_back(&cell);
   return cell.children = cells.data();
 }
@@ -208,6 +220,7 @@ void CellCache::load_nodes(int kind, std::uint64_t first, std::span<Cell> cells)
     require_resolvable(parts[i].multipole, units_, kinds_.lengths()[kind]);
     cells[i] = cell_from(nodes[i], parts[i], kind, units_);
   }
+  if (images_) allow_for_faces(images_->lattice(), cells);
 }
 
 }  // namespace epocharray::trees::gravity

@@ -86,6 +86,10 @@ inline constexpr double kLeastPull = 0.02;
 /// Where an acceleration is less than this share of the pulls that it is the sum of, so many cells
 /// are near the tolerance that it must fall faster than the acceleration.
 inline constexpr float kCancellingShare = 0.7f;
+/// Below this factor on a tolerance, the processor's estimate of a square root would show.
+inline constexpr float kFineDiscount = 0.4f;
+/// How much more a source counts in the error estimate for each face of the box that it lies on.
+inline constexpr float kFaceWeight = 1.4f;
 /// A factor on the tolerance of a run that knows the accelerations.
 inline constexpr float kRepeatShare = 0.25f;
 inline constexpr int kMostRepeats = 4;

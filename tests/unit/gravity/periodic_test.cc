@@ -125,6 +125,16 @@ TEST(Periodic, AClusteredBox) {
   }
 }
 
+TEST(Periodic, AHeavyClumpThatTheFacesCutInEight) {
+  const Space space = Space::cube(11);
+  auto points = lattice(space, [](auto, auto uniform) { return Position{0.1 * uniform(), 0, 0}; });
+  for (Point point : generated(Distribution::plummer, 1000)) {
+    for (double& x : point.position) x *= 1e-3;
+    points.push_back({.id = points.size(), .position = space.wrap(point.position), .mass = 1});
+  }
+  EXPECT_LT(solve_by(false, points, space, {1e-3}).relative, 1e-3);
+}
+
 TEST(Periodic, FollowsTheAccuracySetting) {
   for (const Distribution distribution : {Distribution::clustered, Distribution::uniform}) {
     const auto points = stretched(generated(distribution, 6000), kUnitBox);

@@ -84,7 +84,8 @@ class PatchSolver {
     const Cell& cell = *target.cell;
     BunchSum sum(target, *patch_, scattered_indices(cell), evaluation_->softening);
     const Meetings far = far_.of(bunch_lane), close = close_.of(bunch_lane);
-    sum.add(far, close, evaluation_->refined);
+    const bool cancels = evaluation_->far_images && target.discount < tuning::kFineDiscount;
+    sum.add(far, close, evaluation_->refined || cancels);
     if (evaluation_->far_images) sum.add(*evaluation_->far_images);
     evaluation_->work.point_interactions += far.size();
     evaluation_->work.bunch_pairs += close.size();

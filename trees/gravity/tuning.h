@@ -15,7 +15,7 @@ inline double share_among(double points) {
   return std::clamp(std::pow(points / 1e6, 0.15), 0.5, 1.0);
 }
 /// The factor in a periodic box, where all pulls partly cancel.
-inline constexpr double kPeriodicShare = 0.24;
+inline constexpr double kPeriodicShare = 0.5;
 
 // The estimated error that one interaction may have, in units of tolerance x |acceleration|, for
 // each level of targets. The estimate is far above the typical error, hence factors above 1.
@@ -91,7 +91,7 @@ inline constexpr float kFineDiscount = 0.4f;
 /// How much more a source counts in the error estimate for each face of the box that it lies on.
 inline constexpr float kFaceWeight = 1.4f;
 /// A factor on the tolerance of a run that knows the accelerations.
-inline constexpr float kRepeatShare = 0.25f;
+inline constexpr float kRepeatShare = 0.12f;
 inline constexpr int kMostRepeats = 4;
 /// The tide that the points around exert at the mean density, over that density.
 inline constexpr float kMeanTide = 100;

@@ -15,7 +15,7 @@ inline double share_among(double points) {
   return std::clamp(std::pow(points / 1e6, 0.15), 0.5, 1.0);
 }
 /// The factor in a periodic box, where all pulls partly cancel.
-inline constexpr double kPeriodicShare = 0.5;
+inline double periodic_share_among(double points) { return 0.5 * std::pow(share_among(points), 2); }
 
 // The estimated error that one interaction may have, in units of tolerance x |acceleration|, for
 // each level of targets. The estimate is far above the typical error, hence factors above 1.

@@ -53,8 +53,9 @@ class Descent final : public Kernels {
   Evaluation evaluation_of(std::span<const Cell> roots, const Cell& target_root,
                            const Targets* scattered, Range wanted, int kind,
                            std::span<Force> forces, Work& work) {
-    const double share = cells_.images() ? tuning::kPeriodicShare
-                                         : tuning::share_among(roots[0].node->points.size());
+    const double points = roots[0].node->points.size();
+    const double share =
+        cells_.images() ? tuning::periodic_share_among(points) : tuning::share_among(points);
     return {cells_,
             roots,
             target_root,

@@ -29,6 +29,9 @@ relies on the caller. An item's reductions are held back until it ends. And a sa
 user's kick that adds to an array is never suspended. The last step overwrites its output from the first batch on, and says
 with `Phase::repeatable` that this may be done twice.
 
+We first tracked both for the item's own thread only. An independent check had a helper thread add to an array, and that addition counted twice after a kill.
+Now a write or a reduction by any other thread ends the suspending on that worker.
+
 **When to stop.** If a thread stopped at its first chance after the deadline, all would wait for the longest stretch of work in the job. So it stops before
 a stretch that would end too late, going by its earlier ones. Where ten workers share two cores, they would then all stop together, up to an
 item early. So each begins a stretch if a different share of its usual time is left. We chose both rules by reasoning, and did not time them apart.
@@ -53,4 +56,5 @@ energies of `nbody` and the weights of `pairs` varied in their last digits. They
 
 `tests/cluster/test_long_loops.py` kills workers just after a save in which an item of theirs was suspended, and counts every item's reductions and increments.
 It fails without either of the two rules. The main job gives the same digests with saves as often as they can come and three machines killed.
+With a save forced every 3 ms, the tests of the science commands all gave right answers.
 The loop runs in the program's threads, above what the simulator holds, so no seed covers it.

@@ -84,7 +84,9 @@ class Phase : public Accumulating {
   /// Inside an item of Job::for_each, at a place where the thread holds no checkout. If a save is
   /// due, the item is suspended here until that is over, so that nobody waits for the item's end.
   /// After a failure a suspended item runs again from its start. Therefore this does nothing once
-  /// the item has written to an array, and an item's reductions count only when it ends.
+  /// the item has written to an array, and an item's reductions count only when it ends. If an item
+  /// has threads of its own, they must be idle here. Once such a thread has written or contributed,
+  /// no item of this worker is suspended any more.
   static void safepoint();
   /// The same, before a last part of the item that takes longer than those between the safepoints.
   static void last_safepoint();

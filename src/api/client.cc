@@ -68,6 +68,7 @@ void Client::choose(Style style, std::string_view call) {
 
 Contribution& Client::contribution() {
   rules_.check_contribution();
+  runtime_.effects().note_contribution();
   return t_held_contribution != nullptr ? *t_held_contribution : contribution_;
 }
 

@@ -81,6 +81,7 @@ void LongLoop::run_attempt(Phase& phase) {
   has_failed_ = false;
   const Generation generation = client_.standing().stamp.generation;
   begin_phase(std::exchange(emptied_in_, {}) == generation ? Hand() : deal_unfinished());
+  client_.runtime().effects().forget_helpers();
   run_on_threads(client_, [this] { work(); });
   if (error_) std::rethrow_exception(error_);
   emptied_in_ = generation;
@@ -133,6 +134,8 @@ double LongLoop::cores_per_thread() const {
 // ---- Each thread
 
 void LongLoop::work() try {
+  Effects::t_runs_items = true;
+  const Finally leave_loop([] { Effects::t_runs_items = false; });
   Thread& thread = threads_[Phase::thread_index()];
   while (!has_failed_) {
     std::optional<uint64_t> item;
@@ -156,7 +159,7 @@ void LongLoop::run_item(Thread& thread, uint64_t item) {
   });
   t_loop = this;
   Client::hold_contributions_in(&thread.held);
-  Runtime::t_has_written = false;
+  Effects::t_has_written = false;
   thread.item = item;
   thread.timer.begin_stretch(Stretch::item, now());
   body_(*phase_, item);
@@ -165,7 +168,8 @@ void LongLoop::run_item(Thread& thread, uint64_t item) {
 }
 
 void LongLoop::safepoint(Stretch next) {
-  if (t_loop == nullptr || Runtime::t_has_written) return;
+  if (t_loop == nullptr || Effects::t_has_written) return;
+  if (t_loop->client_.runtime().effects().by_helpers()) return;
   Thread& thread = t_loop->threads_[Phase::thread_index()];
   if (t_loop->should_stop(thread, next)) {
     // This thread may be the one to save, and what it contributes then is not the item's.
@@ -174,7 +178,7 @@ void LongLoop::safepoint(Stretch next) {
     loop->meet();
     t_loop = loop;
     Client::hold_contributions_in(&thread.held);
-    Runtime::t_has_written = false;
+    Effects::t_has_written = false;
   }
   thread.timer.begin_stretch(next, now());
 }
@@ -260,9 +264,9 @@ void Phase::safepoint() { detail::LongLoop::safepoint(Stretch::safepoint); }
 void Phase::last_safepoint() { detail::LongLoop::safepoint(Stretch::last_safepoint); }
 
 void Phase::repeatable(const std::function<void()>& writes) {
-  const bool had_written = Runtime::t_has_written;
+  const bool had_written = Effects::t_has_written;
   writes();
-  Runtime::t_has_written = had_written;
+  Effects::t_has_written = had_written;
 }
 
 }  // namespace epocharray

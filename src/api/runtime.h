@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "api/effects.h"
 #include "api/hit_gate.h"
 #include "io/real/real_loop.h"
 #include "recorder/recorder.h"
@@ -21,11 +22,9 @@ class Runtime {
   Runtime& operator=(const Runtime&) = delete;
   ~Runtime();
 
-  /// Set whenever the calling thread writes, claims or discards. Whoever needs to know clears it.
-  static inline thread_local bool t_has_written = false;
-
   const Settings& settings() const { return context_.settings; }
   const HitGate& gate() const { return gate_; }
+  Effects& effects() { return effects_; }
 
   /// Runs `action(worker)` on the loop.
   template <class Action>
@@ -43,7 +42,7 @@ class Runtime {
   /// The same for Worker::in_attempt. Any time that it blocks for is put down to `use`.
   template <class T>
   T in_attempt(observe::Use use, std::function<Task<T>(Attempt&)> operation) {
-    if (use == observe::Use::writes) t_has_written = true;
+    if (use == observe::Use::writes) effects_.note_write();
     return wait_for_task(worker_->in_attempt<T>(std::move(operation)), use);
   }
 
@@ -52,7 +51,7 @@ class Runtime {
   template <class Action>
   bool try_in_attempt(Action&& action) {
     if (interrupted_) heed_interruption();
-    t_has_written = true;
+    effects_.note_write();
     return loop_.enter([&] {
       Attempt* const attempt = worker_->attempt();
       const bool has_succeeded = attempt != nullptr && gate_.is_open() && action(*attempt);
@@ -117,6 +116,7 @@ class Runtime {
   RealLoop loop_;
   Context context_;
   HitGate gate_;
+  Effects effects_;
   const std::shared_ptr<Recorder> recorder_ = std::make_shared<Recorder>(context_);
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<SharedMemory> shared_memory_;

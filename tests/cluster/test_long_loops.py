@@ -22,3 +22,8 @@ def test_a_resumed_run_does_only_the_unfinished_items(make_store):
     assert failed.wait() != 0 and "out of coffee" in failed.cause
     job = store.passes("Driven.ALongLoopIsResumedInItsMiddle", *OFTEN, "--resume")
     assert 0 < sum(map(int, re.findall(r"began (\d+) items", job.stdout))) < 480
+
+
+@pytest.mark.sanitize
+def test_what_helper_threads_do_ends_the_suspending(make_store):
+    make_store().passes("Driven.AnItemIsNotSuspendedAfterItsHelperHadAnEffect", *OFTEN)

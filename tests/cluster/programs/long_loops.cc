@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <csignal>
+#include <future>
 #include <thread>
 
 #include "program.h"
@@ -107,6 +108,26 @@ TEST(Driven, ALongLoopIsResumedInItsMiddle) {
   items.check(job.for_each(
       "count", [] { return Items{kItems}; }, body));
   say(fmt::format("began {} items", begun.load()));
+}
+
+/// Nobody can tell whose helper a thread is, or hold back what it does.
+TEST(Driven, AnItemIsNotSuspendedAfterItsHelperHadAnEffect) {
+  Job job = Job::join();
+  const Words array = job.array<uint64_t>("helped", kItems);
+  for (const bool writes : {true, false}) {
+    const auto body = [&](Phase& phase, uint64_t item) {
+      const auto help = [&] { writes ? array.set(item, 1) : phase.sum("helped", 1); };
+      std::async(std::launch::async, help).get();
+      const uint64_t epoch = job.epoch();
+      for (uint64_t step = 0; step < kSteps; ++step) {
+        std::this_thread::sleep_for(2ms);
+        Phase::safepoint();
+      }
+      EXPECT_EQ(job.epoch(), epoch);
+    };
+    const auto describe = [] { return Items{kItems / 4}; };
+    EXPECT_GT(job.for_each("help", describe, body).size(), 1);
+  }
 }
 
 TEST(LongLoops, AShortOrEmptyOneIsOnePhaseAndSafepointsDoNothingElsewhere) {

@@ -58,6 +58,8 @@ code that was measured, the losers included. [docs/architecture.md](../docs/arch
 | [python.md](python.md), [files.md](files.md) | Views that can't dangle; imports and exports that are all or nothing |
 | [defaults.md](defaults.md) | What `knn` and `nbody` take of a host when nobody says |
 | [units-and-headers.md](units-and-headers.md) | Reading a file as its author meant it, or refusing it |
+| [long-runs.md](long-runs.md) | Steps without end: truncating the saved phases, snapshots, resuming, and quick small steps |
+| [comoving-steps.md](comoving-steps.md) | Choosing the step, drifting round a box, and following an expanding universe |
 | [snapshots.md](snapshots.md) | Snapshots in and out, and the columns that a run does not change |
 | [catalogues.md](catalogues.md) | Bad rows, masses in grams, and compressed files |
 | [notebooks.md](notebooks.md) | Science calls from Python that use all cores and can be interrupted |

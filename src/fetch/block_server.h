@@ -21,7 +21,7 @@ class CachedBlocks {
   virtual bool load_for_child(BlockId block) = 0;
   /// For a committed image that more than one peer has asked for. Their reads count as uses of the
   /// block, so that the caches together hold what the job reads most. For a block that is
-  /// cached already, `image` may be empty.
+  /// cached already, `image` may be empty. Otherwise its bytes must not change any more.
   virtual void keep_for_peers(BlockId block, const Buffer& image) = 0;
 
  protected:

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "codec/image.h"
+#include "fetch/fetch_call.h"
 
 namespace epocharray {
 namespace {
@@ -88,17 +89,19 @@ Task<> PartServer::answer(Incoming call) {
   }
   co_await reads.wait();
 
-  Buffer image = (co_await buffers_.acquire()).first(total_bytes);
+  const Buffer space = (co_await buffers_.acquire()).first(total_bytes);
+  Payload image;
   if (total_bytes >= kLeastCompressedBytes) {
-    image = compress(collected.data(), image);
+    image = co_await make_image(context_.loop, collected.data(), space);
   } else {
-    std::memcpy(image.data(), collected.data(), total_bytes);
+    std::memcpy(space.data(), collected.data(), total_bytes);
+    image = Payload::of(space);
   }
   wire::Reply reply;
   for (uint32_t position = 0; position < parts.size(); ++position) {
     if (is_missing[position]) reply.mutable_fetched()->add_missing_parts(position);
   }
-  call.reply(std::move(reply), Payload::of(std::move(image)));
+  call.reply(std::move(reply), std::move(image));
 }
 
 /// `into` holds zeros at first.
@@ -118,13 +121,11 @@ Task<> PartServer::read_part(BlockId block, IntervalSet bytes, bool is_checkout,
   if (whole != nullptr) {
     cached_.keep_for_peers(block, {});
   } else {
-    const Store::Read read = co_await store_.read_image(block, Store::Version::committed, buffer);
+    const Store::Read read = co_await store_.read(block, Store::Version::committed, buffer);
     context_.counters.add(Counter::disk_reads);
     is_missing = read.status != Store::Read::Status::data;
     if (is_missing) co_return;
-    if (is_repeated) cached_.keep_for_peers(block, buffer.first(read.image_bytes));
-    is_missing = !expand(buffer.span(), read.image_bytes);
-    if (is_missing) co_return;
+    if (is_repeated) cached_.keep_for_peers(block, buffer);
     whole = buffer.data();
   }
   for (const Interval interval : bytes) {

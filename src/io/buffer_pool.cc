@@ -42,7 +42,8 @@ Buffer BufferPool::lend(const std::shared_ptr<Shared>& shared, std::byte* data, 
     borrower.buffer = lend(shared, returned, bytes);
     borrower.served.notify_all();
   };
-  return {std::shared_ptr<std::byte>(data, std::move(give_back)), bytes};
+  return {std::shared_ptr<std::byte>(data, std::move(give_back), RecyclingAllocator<std::byte>()),
+          bytes};
 }
 
 Buffer BufferPool::try_acquire() {

@@ -57,7 +57,7 @@ class [[nodiscard]] OffLoop {
       is_done_ = true;
       return;
     }
-    work_ = std::make_shared<OffLoopWork>(std::move(work), [this, &loop] {
+    work_ = make_recycled<OffLoopWork>(std::move(work), [this, &loop] {
       is_done_ = true;
       if (waiter_.coroutine) loop.wake(waiter_);
     });

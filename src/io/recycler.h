@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstddef>
+#include <memory>
 #include <new>
 #include <vector>
 
@@ -14,7 +15,8 @@ namespace epocharray {
 /// from either may be given back to the other.
 class Recycler {
  public:
-  Recycler() = default;
+  /// Each of the threads that work for the loop has its own blocks under way.
+  explicit Recycler(size_t threads) : max_kept_bytes_(threads * kKeptBytesPerThread) {}
   Recycler(const Recycler&) = delete;
   Recycler& operator=(const Recycler&) = delete;
   ~Recycler() {
@@ -41,8 +43,8 @@ class Recycler {
   static void free(void* memory, size_t bytes) {
     const size_t steps = steps_of(bytes);
     Recycler* const self = t_in_use;
-    if (self == nullptr || steps > kMaxSteps || self->lists_[steps].size() >= kMaxOfOneSize ||
-        self->kept_bytes_ >= kMaxKeptBytes) {
+    if (self == nullptr || steps > kMaxSteps || self->kept_bytes_ >= self->max_kept_bytes_ ||
+        self->lists_[steps].size() * steps * kStepBytes >= self->max_kept_bytes_ / 4) {
       return ::operator delete(memory);
     }
     self->lists_[steps].push_back(memory);
@@ -52,8 +54,7 @@ class Recycler {
  private:
   static constexpr size_t kStepBytes = 64;
   static constexpr size_t kMaxSteps = 64;
-  static constexpr size_t kMaxOfOneSize = 256;
-  static constexpr size_t kMaxKeptBytes = 256 << 10;
+  static constexpr size_t kKeptBytesPerThread = 256 << 10;
 #ifdef __SANITIZE_ADDRESS__
   static constexpr bool kIsEnabled = false;  // It would hide the use of a frame after its end.
 #else
@@ -63,8 +64,34 @@ class Recycler {
   static size_t steps_of(size_t bytes) { return (bytes + kStepBytes - 1) / kStepBytes; }
 
   static inline constinit thread_local Recycler* t_in_use = nullptr;
+  const size_t max_kept_bytes_;
   std::array<std::vector<void*>, kMaxSteps + 1> lists_;
   size_t kept_bytes_ = 0;
+};
+
+/// For containers and shared pointers that make an object for each block.
+template <class T>
+struct RecyclingAllocator {
+  using value_type = T;
+
+  RecyclingAllocator() = default;
+  template <class Other>
+  RecyclingAllocator(RecyclingAllocator<Other> /*other*/) {}  // NOLINT(*-explicit-*)
+  bool operator==(const RecyclingAllocator&) const = default;
+
+  T* allocate(size_t count) { return static_cast<T*>(Recycler::allocate(count * sizeof(T))); }
+  void deallocate(T* memory, size_t count) { Recycler::free(memory, count * sizeof(T)); }
+};
+
+template <class T, class... Arguments>
+std::shared_ptr<T> make_recycled(Arguments&&... arguments) {
+  return std::allocate_shared<T>(RecyclingAllocator<T>(), std::forward<Arguments>(arguments)...);
+}
+
+/// A base for classes whose objects are made with `new`.
+struct Recycled {
+  static void* operator new(size_t bytes) { return Recycler::allocate(bytes); }
+  static void operator delete(void* memory, size_t bytes) { Recycler::free(memory, bytes); }
 };
 
 }  // namespace epocharray

@@ -143,7 +143,7 @@ class Signal {
 template <class T>
 class Future {
  public:
-  explicit Future(Loop& loop) : state_(std::make_shared<State>(loop)) {}
+  explicit Future(Loop& loop) : state_(make_recycled<State>(loop)) {}
 
   std::function<void(T)> callback() const {
     return [state = state_](T value) {

@@ -132,7 +132,7 @@ void WatchedDisk::throw_if_failed() const {
 
 std::pair<std::shared_ptr<WatchedDisk::Operation>, WatchedDisk::Callback> WatchedDisk::begin(
     std::function<void()> ended) {
-  const auto place = under_way_.insert(under_way_.end(), std::make_shared<Operation>(loop_));
+  const auto place = under_way_.insert(under_way_.end(), make_recycled<Operation>(loop_));
   if (!watchdog_) watch();
   return {*place, [this, alive = std::weak_ptr(alive_), place,
                    ended = std::move(ended)](std::error_code error) {

@@ -61,8 +61,8 @@ std::optional<OpenWrite> OpenWrites::try_open(Cache::Entry& entry, const BlockPa
   }
   open_.emplace(Place(part.block, part.bytes.begin),
                 Reservation{part.bytes.end, 1, std::move(permit)});
-  return OpenWrite{std::make_shared<Copy>(Copy{part.block, part.bytes, part.used_bytes,
-                                               std::move(memory), Pinned(cache_.pin(entry))}),
+  return OpenWrite{make_recycled<Copy>(Copy{part.block, part.bytes, part.used_bytes,
+                                            std::move(memory), Pinned(cache_.pin(entry))}),
                    part.bytes};
 }
 
@@ -81,7 +81,7 @@ std::vector<OpenWrite> OpenWrites::reserve(const ArrayShape& shape, std::span<co
   for (const size_t index : order) {
     const Piece& piece = pieces[index];
     if (!copy || copy->block != piece.block || copy->bytes.end <= piece.bytes.begin) {
-      copy = std::make_shared<Copy>(Copy{piece.block, piece.bytes, shape.used_bytes()});
+      copy = make_recycled<Copy>(Copy{piece.block, piece.bytes, shape.used_bytes()});
     }
     Reservation& reservation = open_[{copy->block, copy->bytes.begin}];
     reservation.end = copy->bytes.end = std::max(copy->bytes.end, piece.bytes.end);

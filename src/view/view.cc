@@ -97,7 +97,7 @@ void View::start_loading(BlockId block) {
 
 /// If `frame` is empty, the load waits for one.
 std::shared_ptr<View::Load> View::start_load(BlockId block, bool is_demanded, Buffer frame) {
-  auto started = std::make_shared<Load>(context_.loop);
+  auto started = make_recycled<Load>(context_.loop);
   started->is_demanded = is_demanded;
   context_.counters.add(Counter::loads);
   loads_[block] = started;
@@ -250,9 +250,21 @@ const std::byte* View::committed(BlockId block) const {
 void View::keep_for_peers(BlockId block, const Buffer& image) {
   if (Cache::Entry* entry = cache_.find(block)) return cache_.note_reuse(*entry);
   if (loads_.contains(block) || writer_.may_have_written(block)) return;
-  Buffer frame = cache_.try_allocate();
-  if (!frame) return;
-  if (!expand(image.span(), frame.span())) return;
+  if (Buffer frame = cache_.try_allocate()) {
+    scope_.spawn(expand_for_peers(block, image, std::move(frame)));
+  }
+}
+
+Task<> View::expand_for_peers(BlockId block, Buffer image, Buffer frame) {
+  bool is_sound = false;
+  OffLoop expanding(context_.loop, frame.size(),
+                    [&] { is_sound = expand(image.span(), frame.span()); });
+  co_await expanding.done();
+  // The program may have come to the block meanwhile.
+  if (!is_sound || cache_.find(block) != nullptr || loads_.contains(block) ||
+      writer_.may_have_written(block)) {
+    co_return;
+  }
   context_.counters.add(Counter::kept_for_peers);
   install(block, std::move(frame), Arrival::demand);
 }

@@ -65,6 +65,7 @@ class View final : public CachedBlocks {
   Task<> load(BlockId block, std::shared_ptr<Load> load, Buffer frame);
   Task<Buffer> assemble(BlockId block, Writer::Own own, Buffer frame);
   Task<> read_back(BlockId block, const Writer::Own& own, Buffer into);
+  Task<> expand_for_peers(BlockId block, Buffer image, Buffer frame);
   Cache::Entry& install(BlockId block, Buffer frame, Arrival arrival);
   bool is_visible(BlockId block) const;
   Task<> prefetch_for_ever();

@@ -136,7 +136,7 @@ Task<T> Worker::in_attempt(std::function<Task<T>(Attempt&)> operation) {
   ++operations_;
   const Finally count([this] { --operations_; });
   const Generation generation = served_;
-  const auto state = std::make_shared<Operation<T>>(context_.loop);
+  const auto state = make_recycled<Operation<T>>(context_.loop);
   attempt()->spawn(Operation<T>::run(std::move(operation), *term_, state));
   while (!state->has_ended) co_await state->ended.wait();
   if (!state->has_finished || !term_ || served_ != generation) co_await wait_for_verdict();

@@ -47,6 +47,7 @@ thread_local const RealLoop* t_loop = nullptr;
 thread_local size_t t_io_thread = 0;
 
 struct Timer final : Pending,
+                     Recycled,
                      intrusive::set_base_hook<intrusive::link_mode<intrusive::auto_unlink>> {
   Timer(Time deadline, std::function<void()> callback)
       : deadline(deadline), callback(std::move(callback)) {}
@@ -176,7 +177,8 @@ struct RealLoop::State {
   uint64_t random_counter = fresh_seed();
 };
 
-RealLoop::RealLoop(size_t io_threads) : state_(std::make_unique<State>(*this, io_threads)) {
+RealLoop::RealLoop(size_t io_threads)
+    : recycler_(io_threads), state_(std::make_unique<State>(*this, io_threads)) {
   for (size_t index = 0; index < io_threads; ++index) {
     state_->io_threads[index].thread = start_without_signals([this, index] {
       pthread_setname_np(pthread_self(), "ea-loop");

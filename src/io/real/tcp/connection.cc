@@ -21,7 +21,9 @@ constexpr size_t kPartsPerWrite = 64 * kPartsPerFrame;
 /// One system call's arguments and result.
 struct Connection::Transfer {
   absl::InlinedVector<iovec, kPartsPerFrame> parts;
-  std::unique_ptr<std::byte[]> lookahead;
+  std::span<std::byte> lookahead;  ///< One of the next two.
+  std::array<std::byte, kShortLookaheadBytes> short_lookahead;
+  std::unique_ptr<std::byte[]> long_lookahead;
   Progress progress;
   bool has_backlog = false;
 };
@@ -68,14 +70,14 @@ bool Connection::is_done_through(SendQueue::Ticket ticket) const {
 
 void Connection::write() {
   if (!is_open() || writing_ || write_blocked_ || (unsent_.empty() && !has_backlog_)) return;
-  const auto transfer = std::make_shared<Transfer>();
+  const auto transfer = make_recycled<Transfer>();
   transfer->parts.resize(std::min(kPartsPerWrite, unsent_.size() * kPartsPerFrame));
   transfer->parts.resize(unsent_.gather(transfer->parts).size());
   const auto call = [socket = socket_.get(), transfer = transfer.get()] {
     transfer->progress = socket->write(transfer->parts);
     transfer->has_backlog = socket->has_backlog();
   };
-  writing_ = std::make_shared<OffLoopWork>(call, [this, transfer] { after_write(*transfer); });
+  writing_ = make_recycled<OffLoopWork>(call, [this, transfer] { after_write(*transfer); });
   loop_.offload_call(writing_);
 }
 
@@ -106,16 +108,18 @@ void Connection::resume_reading() {
 /// Until the call has ended, the loop may look at the reader, but not change it.
 void Connection::read() {
   const std::span<std::byte> space = reader_.space();
-  const size_t lookahead_bytes =
-      expects_blocks_ && !space.empty() ? kShortLookaheadBytes : kLongLookaheadBytes;
-  const auto transfer = std::make_shared<Transfer>();
-  transfer->lookahead = std::make_unique_for_overwrite<std::byte[]>(lookahead_bytes);
-  transfer->parts = {iovec_of(space), iovec_of({transfer->lookahead.get(), lookahead_bytes})};
+  const auto transfer = make_recycled<Transfer>();
+  transfer->lookahead = transfer->short_lookahead;
+  if (!expects_blocks_ || space.empty()) {
+    transfer->long_lookahead = std::make_unique_for_overwrite<std::byte[]>(kLongLookaheadBytes);
+    transfer->lookahead = {transfer->long_lookahead.get(), kLongLookaheadBytes};
+  }
+  transfer->parts = {iovec_of(space), iovec_of(transfer->lookahead)};
   const auto call = [this, transfer = transfer.get()] {
     transfer->progress = socket_->read(transfer->parts);
     reader_.checksum_payload(std::min(transfer->progress.bytes, transfer->parts[0].iov_len));
   };
-  reading_ = std::make_shared<OffLoopWork>(call, [this, transfer] { after_read(*transfer); });
+  reading_ = make_recycled<OffLoopWork>(call, [this, transfer] { after_read(*transfer); });
   loop_.offload_call(reading_);
 }
 
@@ -127,7 +131,7 @@ void Connection::after_read(const Transfer& transfer) {
 
   const size_t placed_bytes = std::min(progress.bytes, transfer.parts[0].iov_len);
   reader_.advance(placed_bytes);
-  if (!parse({transfer.lookahead.get(), progress.bytes - placed_bytes})) return;
+  if (!parse(transfer.lookahead.first(progress.bytes - placed_bytes))) return;
   if (!progress.blocked) return read();
   if (const Duration pause = pause_before_read(); pause > Duration::zero()) {
     pause_ = loop_.after(pause, [this] { read(); });

@@ -19,7 +19,7 @@ Duration hold_for(Lane lane, Duration round_trip) {
                             : std::min<Duration>(round_trip * 4, 8ms);
 }
 
-class TcpResponder final : public Responder {
+class TcpResponder final : public Responder, public Recycled {
  public:
   TcpResponder(std::weak_ptr<Incoming> connection, uint64_t call)
       : connection_(std::move(connection)), call_(call) {}

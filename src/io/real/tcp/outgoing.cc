@@ -9,7 +9,7 @@ constexpr size_t kMaxIdleCallSlots = 7;
 
 }  // namespace
 
-struct Outgoing::Call final : Pending {
+struct Outgoing::Call final : Pending, Recycled {
   ~Call() override {
     if (connection) connection->cancel(*this);
   }

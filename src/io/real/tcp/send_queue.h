@@ -5,6 +5,7 @@
 #include <map>
 
 #include "io/real/tcp/framing.h"
+#include "io/recycler.h"
 
 namespace epocharray::tcp {
 
@@ -37,7 +38,7 @@ class SendQueue {
     Packet packet;
   };
 
-  std::map<Ticket, Frame> frames_;
+  std::map<Ticket, Frame, std::less<>, RecyclingAllocator<std::pair<const Ticket, Frame>>> frames_;
   /// Of the first frame.
   size_t sent_bytes_ = 0;
   Ticket last_ticket_ = 0;

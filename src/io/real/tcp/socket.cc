@@ -206,7 +206,11 @@ void Socket::move_to_next_io_thread() {
 }
 
 void Socket::soon(Event event, std::function<void()> callback) {
-  boost::asio::post(watched_->get_executor(), make_handler(event, std::move(callback)));
+  // Waking another thread is a system call.
+  loop_.after_unlock(
+      [executor = watched_->get_executor(), handler = make_handler(event, std::move(callback))] {
+        boost::asio::post(executor, handler);
+      });
 }
 
 Task<> Socket::until(Event event) {

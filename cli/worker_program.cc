@@ -1,5 +1,7 @@
 #include "worker_program.h"
 
+#include <malloc.h>
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -12,6 +14,13 @@
 
 namespace epocharray::cli {
 namespace {
+
+/// Each thread has its own arena in glibc's malloc, which by default keeps free memory up to twice
+/// the largest vector that the process has ever freed. With many threads that adds up.
+void keep_arenas_small() {
+  mallopt(M_TRIM_THRESHOLD, 1 << 20);
+  mallopt(M_MMAP_THRESHOLD, 4 << 20);
+}
 
 void add_worker_settings(CLI::App& app, Settings& worker) {
   add_size_option(app, "--cache", worker.cache_bytes, "Memory for each worker's cache");
@@ -120,7 +129,10 @@ void require_store(const std::string& folder) {
 Action worker_program(CLI::App& app, const ClusterDefaults& defaults, Action worker_main) {
   return
       [options = add_job_options(app, defaults), defaults, worker_main = std::move(worker_main)] {
-        if (settings_from_launcher()) return worker_main();
+        if (const std::optional<Settings> settings = settings_from_launcher()) {
+          if (settings->threads > 1) keep_arenas_small();
+          return worker_main();
+        }
         if (defaults.needs_store) require_store(options->folder);
         if (defaults.takes_whole_host) fit_to_host(*options);
         return run_locally(*options);

@@ -18,9 +18,9 @@ constexpr uint64_t kDiskTransferBytes = 4 << 20;
 
 /// Stacks and heaps, of the program's threads and of the I/O threads. One of each is overhead.
 uint64_t threads_share(const Settings& settings) {
-  constexpr uint64_t kBytesPerThread = 6 << 20;
+  constexpr uint64_t kBytesPerThread = 12 << 20;
   if (settings.cache_bytes < kLargeCacheBytes) return 0;
-  return std::min((settings.threads - 1) * kBytesPerThread, settings.cache_bytes / 10);
+  return std::min((settings.threads - 1) * kBytesPerThread, settings.cache_bytes / 5);
 }
 
 uint64_t claims_share(const Settings& settings) {

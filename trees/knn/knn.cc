@@ -21,11 +21,12 @@ constexpr std::uint64_t kBytesPerNeighbour = 600 << 10;
 constexpr std::uint64_t kCacheOverSearches = 8;
 
 /// One search fits in what a worker may use beside its cache, except as far as a large job has used
-/// that up. The rest comes out of the cache, unless that is small.
+/// that up. The rest comes out of the cache, unless that is small. The searches of further threads
+/// fit in what the cache sets aside for each of those.
 std::uint64_t bytes_to_reserve(const Job& job) {
   const std::uint64_t used_up =
       kBytesPerPeer * (job.size() - 1) + kBytesPerNeighbour * (job.size() / job.machines() - 1);
-  const std::uint64_t bytes = kSearchBytes * (job.threads() - 1) + std::min(kSearchBytes, used_up);
+  const std::uint64_t bytes = std::min(kSearchBytes, used_up);
   return bytes <= job.pinnable_bytes() / kCacheOverSearches ? bytes : 0;
 }
 

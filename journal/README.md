@@ -23,6 +23,8 @@ code that was measured, the losers included. [docs/architecture.md](../docs/arch
 | [stealing.md](stealing.md) | Whose work an idle worker takes |
 | [disk-format.md](disk-format.md), [disk-io.md](disk-io.md), [compression.md](compression.md) | Surviving a power loss at any instant, at the disk's speed |
 | [io-threads.md](io-threads.md) | A data path that grows with a worker's threads |
+| [combining-lock.md](combining-lock.md) | Why those threads still waited, and their memory |
+| [fewer-packets.md](fewer-packets.md) | Answering a burst of requests together, between hosts |
 | [transport.md](transport.md), [wake-ups.md](wake-ups.md) | Sockets, and what moving a block costs in CPU |
 
 | Failures | The question |

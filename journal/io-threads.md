@@ -1,5 +1,7 @@
 # A data path that grows with a worker's threads
 
+[combining-lock.md](combining-lock.md) continues this, with a new lock and later figures.
+
 ## The problem
 
 With the same 2 GiB of cache, the main job took 20 s on 16 workers of one thread, and 83 s on two workers of 16. Most of

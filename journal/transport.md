@@ -94,4 +94,5 @@ pause, while another asks for it every 200 us, as the loop's thread would (two r
 | barge, but queue behind who has waited 500 us | 1.0, 2.0 | 0.9, 0.5 | 634, 657 |
 | the same with 100 us (a later run) | 0.7, 1.1 | 3.9, 6.5 | 590, 553 |
 
-The third has no bad case, and is `LoopLock`.
+The third had no bad case here, and was chosen. It did badly with many threads and long turns, and
+has been replaced: see [combining-lock.md](combining-lock.md).

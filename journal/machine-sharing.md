@@ -93,6 +93,8 @@ and 2 to 3 KiB of connections for each peer. About 17 MiB are pages of the progr
 | All of the search's memory out of the cache | 33 in the step, but 43 after it | 5.3 |
 | **Only as much as neighbours and peers take, and the heap trimmed afterwards** (2f0e95d) | 37 | 4.9 |
 
+At first that memory was taken when the search was made. The main job makes one in every step, and so lost the cache in all three. It is now taken at the first use.
+
 ## How it was checked
 
 - `tests/unit/sharing` stops a real owner after every instruction, and finishes each lookup at every later one. All its blocks have

@@ -43,9 +43,8 @@ void check_k(const SearchSettings& settings, std::uint64_t references, const std
 }
 
 TreeNeighbours::TreeNeighbours(Job& job, const Tree& references, const SearchSettings& settings)
-    : references_(references), searches_(job.threads()) {
+    : job_(job), references_(references), searches_(job.threads()) {
   for (auto& search : searches_) search = NeighbourSearch::make(settings);
-  reservation_ = job.scratch(bytes_to_reserve(job));
 }
 
 /// The heap must have shrunk before the cache grows again.
@@ -55,6 +54,11 @@ TreeNeighbours::~TreeNeighbours() {
 }
 
 NeighbourSearch& TreeNeighbours::of(const Batch& batch) {
+  {
+    // Only now, since a step may have a search that it never uses.
+    const std::lock_guard lock(reserving_);
+    if (!reservation_) reservation_ = job_.scratch(bytes_to_reserve(job_));
+  }
   NeighbourSearch& search = *searches_[Phase::thread_index()];
   StoredTreeReader sources(references_, /*with_summaries=*/false);
   search.run(batch.nodes, batch.points, sources);

@@ -1,6 +1,8 @@
 // Exact k nearest neighbours of all the points of a stored tree.
 #pragma once
 
+#include <mutex>
+
 #include "trees/knn/search.h"
 #include "trees/sweep.h"
 
@@ -17,8 +19,10 @@ class TreeNeighbours {
   NeighbourSearch& of(const Batch& batch);
 
  private:
+  Job& job_;
   const Tree& references_;
   std::vector<std::unique_ptr<NeighbourSearch>> searches_;
+  std::mutex reserving_;
   Scratch reservation_;  // Never touched: the cache shrinks by what the searches take of the heap.
 };
 

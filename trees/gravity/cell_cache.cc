@@ -71,6 +71,7 @@ Cell cell_from(const Node& node, const Part& part, int kind, const Units& units)
 /// The faces of a box cut a clump into as many as eight cells. Their errors all point the same way.
 void allow_for_faces(const Lattice& lattice, std::span<Cell> cells) {
   for (Cell& cell : cells) {
+    if (cell.spread > tuning::kWidestCutClump * lattice.longest()) continue;
     for (int axis = 0; axis < 3; ++axis) {
       const double depth = std::min(cell.centre[axis], lattice.lengths[axis] - cell.centre[axis]);
       if (depth <= cell.spread) cell.hazard *= tuning::kFaceWeight;

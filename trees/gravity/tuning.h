@@ -78,6 +78,10 @@ inline constexpr double kFinestPrecision = 1e-7;
 inline constexpr double kCoarseFarShare = 0.02;
 /// The part of the allowed error that the far images may use.
 inline constexpr double kFarShare = 0.2;
+/// The tide of the far images and the background, over the mean density.
+inline constexpr float kFarTide = 8;
+/// The part of the allowed error that may go to taking their field as uniform across a bunch.
+inline constexpr float kUniformFarShare = 1;
 inline int far_degree_for(double precision) { return std::ceil(-1.8 * std::log10(precision)); }
 /// The largest radius of a cell that counts by its multipole, over the longest side.
 inline double far_cell_for(double precision) { return 3 * std::pow(precision, 0.25); }
@@ -90,10 +94,13 @@ inline constexpr float kCancellingShare = 0.7f;
 inline constexpr float kFineDiscount = 0.4f;
 /// How much more a source counts in the error estimate for each face of the box that it lies on.
 inline constexpr float kFaceWeight = 1.4f;
+/// That is for sources whose spread is at most this share of the box.
+inline constexpr double kWidestCutClump = 0.1;
 /// A factor on the tolerance of a run that knows the accelerations.
 inline constexpr float kRepeatShare = 0.12f;
 inline constexpr int kMostRepeats = 4;
-/// The tide that the points around exert at the mean density, over that density.
+/// The tide that the points around exert at the mean density, over that density. Its rounding is
+/// put up with: no lattice would pass otherwise.
 inline constexpr float kMeanTide = 100;
 
 // The mesh, in a periodic box that is even enough: journal/gravity-periodic.md.

@@ -26,6 +26,14 @@ class BunchSum {
     shift_local<1>(target.local, cell_.radius, offset, Lanes(0.0f), far_);
   }
 
+  /// The potential at the bunch's centre, and the acceleration.
+  void add_uniform(const float (&field)[4]) {
+    far_[0] = far_[0] + field[0];
+    for (int axis = 0; axis < 3; ++axis) {
+      far_[0] = far_[0] + field[1 + axis] * Lanes::load(cell_.bunch->position[axis]);
+      far_[1 + axis] = far_[1 + axis] + field[1 + axis];
+    }
+  }
   void add(const FarImages& images) { add_far_images(images, patch_, view_, far_); }
 
   /// `far` act by their multipoles, and `close` point by point. One of those that is not a bunch

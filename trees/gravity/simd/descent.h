@@ -118,7 +118,7 @@ class Descent final : public Kernels {
     const Softening& softening = evaluation.softening;
     evaluation.far_images = &images.coarse(softening);
     evaluation.least_strength = images.least_acceleration();
-    evaluation.least_tide = tuning::kMeanTide * images.mean_density();
+    evaluation.mean_density = images.mean_density();
     if (run(evaluation) <= tuning::kOverestimate) return;
     evaluation.refined = true;
     evaluation.tolerance *= tuning::kRepeatShare;

@@ -26,7 +26,7 @@ struct Evaluation {
   // In a periodic box.
   const FarImages* far_images = nullptr;
   float least_strength = 0;  ///< No acceleration counts as weaker.
-  float least_tide = 0;      ///< Its rounding is put up with: no lattice would pass otherwise.
+  float mean_density = 0;
   /// For each wanted point, 1 / the square of the acceleration that the last run found, in units of
   /// `least_strength`. Empty in the first run.
   std::span<const float> weaknesses = {};

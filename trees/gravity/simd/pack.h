@@ -17,6 +17,8 @@ struct Target {
   float strength = 0;             ///< An estimate of the acceleration of its points.
   float discount = 1;             ///< A factor on its tolerances, where errors add up.
   float assumed = 0;              ///< The largest such estimate, for it or a cell above it.
+  float weakest = 0;         ///< Points whose accelerations are below this need lower tolerances.
+  float far_images[4] = {};  ///< Their field at its centre, which `local` lacks.
 };
 
 /// One register's worth of Viewpoints. Loops with many live values go through the lanes in such
@@ -92,7 +94,11 @@ class Pack {
   /// `cells` are 1 to 16 parts of `parent`, and must outlive the pack. `origin` is close to them.
   Pack(std::span<const Cell* const> cells, const Target& parent, const Cell& origin,
        const Softening& softening)
-      : cells_(cells), origin_(origin), softening_(softening), assumed_(parent.assumed) {
+      : cells_(cells),
+        origin_(origin),
+        softening_(softening),
+        assumed_(parent.assumed),
+        weakest_(parent.weakest) {
     const Cell& around = *parent.cell;
     view_.softening_squared = power<2>(softening.own());
     radius_ = view_.place(cells, origin);
@@ -114,8 +120,12 @@ class Pack {
   /// Sets the error that one interaction may have to `share` of an estimate of each lane's
   /// acceleration, from the field so far and the masses of the `sources` that are left.
   void set_tolerance(Meetings sources, float share, const Evaluation& evaluation) {
-    Lanes field[4] = {0.0f, local_[1], local_[2], local_[3]}, *pull = field + 1;
-    if (evaluation.far_images) add_far_images(*evaluation.far_images, origin_, view_, field);
+    Lanes pull[3] = {local_[1], local_[2], local_[3]};
+    if (evaluation.far_images) {
+      add_far_images(*evaluation.far_images, origin_, view_, far_images_);
+      for (int axis = 0; axis < 3; ++axis) pull[axis] = pull[axis] + far_images_[1 + axis];
+      is_periodic_ = true;
+    }
     Lanes gross = 0.0f;
     for (const Meeting& meeting : sources) {
       const Cell& source = *meeting.source;
@@ -184,6 +194,10 @@ class Pack {
                   .discount = discount_[lane],
                   .assumed = std::max(assumed_, strength_[lane])};
     for (int i = 0; i < kLocalTerms; ++i) result.local[i] = local_[i][lane];
+    // In a box, the discounts of large cells make up for some of an overestimate.
+    const float slack = is_periodic_ ? std::sqrt(discount_[lane]) : 1;
+    result.weakest = std::max(weakest_, slack * strength_[lane] * (1 / tuning::kWeakRatio));
+    for (int i = 0; i < 4 && is_periodic_; ++i) result.far_images[i] = far_images_[i][lane];
     return result;
   }
 
@@ -278,11 +292,14 @@ class Pack {
   const Cell& origin_;
   const Softening& softening_;
   float assumed_;
+  float weakest_;
+  bool is_periodic_ = false;
   Viewpoints view_;
   Lanes radius_;
   Lanes reach_;  // The radius, and what rounding may have moved the centre by.
   Lanes strength_ = 0.0f;
   Lanes discount_ = 1.0f;
+  Lanes far_images_[4] = {0.0f, 0.0f, 0.0f, 0.0f};
   Lanes strictness_ = 0.0f;  // 1 / sqrt(tolerance). Until it is set, only geometry counts.
   Lanes local_[kLocalTerms];
   Lanes lost_[4] = {0.0f, 0.0f, 0.0f, 0.0f};  // Of the potential and the acceleration.

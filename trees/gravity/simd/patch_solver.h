@@ -86,7 +86,7 @@ class PatchSolver {
     const Meetings far = far_.of(bunch_lane), close = close_.of(bunch_lane);
     const bool cancels = evaluation_->far_images && target.discount < tuning::kFineDiscount;
     sum.add(far, close, evaluation_->refined || cancels);
-    if (evaluation_->far_images) sum.add(*evaluation_->far_images);
+    if (evaluation_->far_images) add_far_images_to(sum, target);
     evaluation_->work.point_interactions += far.size();
     evaluation_->work.bunch_pairs += close.size();
 
@@ -99,7 +99,7 @@ class PatchSolver {
     }
     Lanes strength = max(evaluation_->least_strength, rough_length(total + 1));
     const Lanes allowed = strength * (evaluation_->accuracy * tuning::kRoundingShare) +
-                          evaluation_->least_tide * patch_->radius * 0x1p-23f;
+                          tuning::kMeanTide * evaluation_->mean_density * patch_->radius * 0x1p-23f;
     const Mask present = first_lanes(cell.patch_points);
     for (Mask left = present & sum.unresolved(allowed); left != 0; left &= left - 1) {
       const int lane = __builtin_ctz(left);
@@ -116,6 +116,16 @@ class PatchSolver {
         weak_.push_back(
             {patch_, cell.bunch->first_place + lane, mass, target.strength, target.strength});
       }
+    }
+  }
+
+  /// Across a small bunch their field is as good as uniform.
+  void add_far_images_to(BunchSum& sum, const Target& bunch) const {
+    const float change = tuning::kFarTide * evaluation_->mean_density * bunch.cell->radius;
+    if (change <= tuning::kUniformFarShare * evaluation_->accuracy * bunch.weakest) {
+      sum.add_uniform(bunch.far_images);
+    } else {
+      sum.add(*evaluation_->far_images);
     }
   }
 
@@ -143,7 +153,7 @@ class PatchSolver {
     const Lanes share = max(strength * (1 / target.assumed), 1 / tuning::kMostOverestimate);
     const Lanes root = inverse_root(share);
     evaluation_->overestimates += fold(select(lanes, power<4>(root), 0.0f), kAdd);
-    for (Mask weak = lanes & at_most(share, 1 / tuning::kWeakRatio); weak != 0; weak &= weak - 1) {
+    for (Mask weak = lanes & at_most(strength, target.weakest); weak != 0; weak &= weak - 1) {
       const int lane = __builtin_ctz(weak);
       const Bunch& bunch = *target.cell->bunch;
       weak_.push_back(

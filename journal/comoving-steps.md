@@ -56,5 +56,6 @@ The diagonal modes first seemed to show wrong forces. Their shortfall goes as th
 is known to differ from a fluid (Marcos et al. 2006). At the full amplitude, the coupling between the modes of one realization moves
 the diagonal ones by another 1%. The third row shows that a nearly uniform box does need the default accuracy.
 
-The tutorial's box keeps the Layzer-Irvine equation to 1e-4 at z = 0, and to 8e-3 at worst. It takes 220 s on 16 cores of a busy host. Its haloes scatter about
+The tutorial's box keeps the Layzer-Irvine equation to 4e-4 throughout, at ae5287c. With the solver of 57a86e6, which had
+no mesh, its worst error was 8e-3. It needs about 1,000 core-seconds: 220 s and 384 s on 16 cores that other work shared. Its haloes scatter about
 the fit of Sheth and Tormen, in some bins half as high again, and its correlation function is a fifth below linear theory at 5 to 20 Mpc/h. That was not compared with another code.

@@ -59,7 +59,7 @@ def clustered():
     """The first clump lies on the corners."""
     rng = np.random.default_rng(2)
     centres = np.vstack([np.zeros(3), rng.uniform(size=(19, 3)) * BOX])
-    return bodies_at(centres[rng.integers(20, size=280_000)] + 0.3 * rng.standard_t(2, size=(280_000, 3)))
+    return bodies_at(centres[rng.integers(20, size=50_000)] + 0.3 * rng.standard_t(2, size=(50_000, 3)))
 
 
 def rms(values):

@@ -16,6 +16,7 @@ using std::numbers::pi;
 constexpr int kCubeSide = 4;
 constexpr int kCubeBricks = kCubeSide * kCubeSide * kCubeSide;
 constexpr std::size_t kLeavesAhead = 128;
+constexpr std::uint64_t kMostListedPoints = 1 << 19;
 
 /// For each later stage: the axis of its rows of bricks; that of the last stage's, along which its
 /// items run first, because those bricks share blocks; and the third.
@@ -30,6 +31,26 @@ void for_each_cell(const std::array<int, 3>& axes, auto visit) {
       const int start = along * kStrides[axes[0]] + slow * kStrides[axes[2]];
       for (int fast = 0; fast < kBrickSide; ++fast) visit(start + fast * kStrides[axes[1]], cell++);
     }
+  }
+}
+
+/// In the tree's order. A dense clump may have any number, so they are listed a subtree at a time.
+void for_each_leaf_in(TreeReader& tree, const NodeImage& image, const Box& box, const auto& visit) {
+  if (squared_gap(image.box(), box) > 0) return;
+  if (image.node.points.size() > kMostListedPoints) {
+    Node children[2];
+    Part unused[2];
+    read_parts(tree, 0, image.node.children, children, unused);
+    for (const Node& child : children) for_each_leaf_in(tree, {child, image.shift}, box, visit);
+    return;
+  }
+  std::vector<NodeImage> leaves;
+  find_near(tree, {&image, 1}, box, 0, -1, SIZE_MAX, leaves);
+  std::ranges::sort(leaves, {}, [](const NodeImage& leaf) { return leaf.node.points.begin; });
+  for (std::size_t i = 0, requested = 0; i < leaves.size(); ++i) {
+    while (requested < std::min(leaves.size(), i + kLeavesAhead))
+      tree.request_contents(leaves[requested++].node);
+    visit(leaves[i]);
   }
 }
 
@@ -106,15 +127,11 @@ Block MeshStages::masses_in(const Index3& first, const Index3& size, TreeReader&
                       -1.0 * shape_.points / shape_.all_cells());
   Node root;
   const double mass = read_root(tree, root).mass;
-  std::vector<NodeImage> leaves;
-  find_near(tree, roots_in(tree, box), box, 0, -1, SIZE_MAX, leaves);
-  std::ranges::stable_sort(leaves, {},
-                           [](const NodeImage& leaf) { return leaf.node.points.begin; });
-  for (std::size_t i = 0, requested = 0; i < leaves.size(); ++i) {
-    while (requested < std::min(leaves.size(), i + kLeavesAhead))
-      tree.request_contents(leaves[requested++].node);
-    kernels_.deposit(tree.read_sources(leaves[i].node), leaves[i].shift, scale,
-                     mass > 0 ? shape_.points / mass : 0, block);
+  const double per_mass = mass > 0 ? shape_.points / mass : 0;
+  for (const NodeImage& image : roots_in(tree, box)) {
+    for_each_leaf_in(tree, image, box, [&](const NodeImage& leaf) {
+      kernels_.deposit(tree.read_sources(leaf.node), leaf.shift, scale, per_mass, block);
+    });
   }
   return block;
 }

@@ -54,4 +54,17 @@ inline std::vector<Force> solve_all(Solver& solver, std::span<const Point> point
   return forces;
 }
 
+/// The same, but returns only about 200 of the points, with their forces.
+inline std::pair<std::vector<Point>, std::vector<Force>> sample(Solver& solver,
+                                                                std::span<const Point> points,
+                                                                bool scattered) {
+  const std::vector<Force> forces = solve_all(solver, points, scattered);
+  std::pair<std::vector<Point>, std::vector<Force>> some;
+  for (std::size_t i = 0; i < forces.size(); i += 1 + forces.size() / 400 * 2) {
+    some.first.push_back(points[i]);
+    some.second.push_back(forces[i]);
+  }
+  return some;
+}
+
 }  // namespace epocharray::trees::gravity

@@ -49,13 +49,7 @@ Outcome solve_by(bool may_use_mesh, std::span<const Point> input, const Space& s
   MemoryTree tree(input, summarizer.shape(), 1, space);
   Solver solver(tree, settings, instructions);
   if (!may_use_mesh) solver.set_mesh(nullptr);
-  const std::vector<Force> forces = solve_all(solver, tree.points(), scattered);
-  std::vector<Point> probes;
-  std::vector<Force> found;
-  for (std::size_t i = 0; i < forces.size(); i += 1 + forces.size() / 400 * 2) {
-    probes.push_back(tree.points()[i]);
-    found.push_back(forces[i]);
-  }
+  const auto [probes, found] = sample(solver, tree.points(), scattered);
   const std::vector<double> exact = exact_forces(probes, input, settings, space);
   double squares[4] = {}, misses[4] = {};
   for (std::size_t i = 0; i < exact.size(); ++i) {

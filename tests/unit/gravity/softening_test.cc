@@ -17,13 +17,7 @@ double expect_accurate(std::span<const Point> input, const Settings& settings,
   const MultipoleSummarizer summarizer(settings);
   MemoryTree tree(input, summarizer.shape(), 1, space);
   Solver solver(tree, settings, instructions);
-  const std::vector<Force> forces = solve_all(solver, tree.points(), true);
-  std::vector<Point> probes;
-  std::vector<Force> found;
-  for (std::size_t i = 0; i < forces.size(); i += 1 + forces.size() / 400 * 2) {
-    probes.push_back(tree.points()[i]);
-    found.push_back(forces[i]);
-  }
+  const auto [probes, found] = sample(solver, tree.points(), true);
   const std::vector<double> exact = exact_forces(probes, input, settings, space);
   EXPECT_LE(compare(found, exact).rms, settings.accuracy) << "softening " << settings.softening;
   for (std::size_t i = 0; i < found.size() && !space.periodic(); ++i) {

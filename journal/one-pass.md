@@ -161,4 +161,5 @@ for a sort, and I put the difference down to the arrivals. What is left, largest
 | Waiting for reads in the steps | 1.2 |
 | Idling at the ends of their phases, where an item is now a whole bucket | 1.2 |
 
-So the next gains must come from fewer interactions, or from a search in float32 with an exact second pass. Neither was built.
+So the next gains must come from fewer interactions, or from a search in float32 with an exact second pass. Both came later:
+[less-computing.md](less-computing.md).

@@ -34,7 +34,7 @@ struct Settings {
   /// The length for all points that `kinds` does not cover. If it is 0, coincident points ignore
   /// each other.
   double softening = 0;
-  /// A bound on the rms of |error| / |acceleration|. The solver aims at about half of it, since
+  /// A bound on the rms of |error| / |acceleration|. The solver aims at about 0.6 of it, since
   /// the rms of a small sample scatters widely.
   double accuracy = 1e-3;
   Kernel kernel = Kernel::plummer;

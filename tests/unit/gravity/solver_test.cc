@@ -225,6 +225,50 @@ TEST(Solver, PointsInAPlane) {
   for (const double softening : {0.0, 0.01}) expect_accurate(points, {softening});
 }
 
+/// Smaller sets get a lower tolerance, which would hide a miss.
+constexpr std::uint64_t kManyPoints = 1'000'000;
+
+TEST(Solver, ManyPointsInASlab) {
+  const auto slab = made(kManyPoints, [](Point& point, auto uniform) {
+    point.position = {uniform(), 0.02 * uniform(), uniform()};
+  });
+  expect_accurate(slab, {});
+}
+
+/// It takes minutes. Run it after a change of tuning.h, with --gtest_also_run_disabled_tests.
+TEST(Solver, DISABLED_ManyPointsInHardShapes) {
+  const auto check = [](const char* shape, std::span<const Point> points,
+                        std::initializer_list<double> softenings) {
+    std::printf("%s\n", shape);
+    for (const double softening : softenings) expect_accurate(points, {softening});
+  };
+  const auto sites = generated(Distribution::uniform, kManyPoints / 30);
+  const auto copy = [&](Point& point, auto uniform) {
+    point.position = sites[static_cast<std::size_t>(uniform() * sites.size())].position;
+  };
+  check("copies", made(kManyPoints, copy), {1e-5, 2e-3, 6e-3});
+  for (const double jitter : {0.0, 0.05, 0.3}) {
+    const auto on_lattice = [&](Point& point, auto uniform) {
+      for (std::uint64_t rest = point.id; double& x : point.position) {
+        x = std::exchange(rest, rest / 110) % 110 + jitter * uniform();
+      }
+    };
+    check("lattice", made(110 * 110 * 110, on_lattice), {0});
+  }
+  const auto in_shells = [](Point& point, auto uniform) {
+    const double scale = std::pow(10, -15 * uniform());
+    for (double& x : point.position) x = scale * (uniform() - 0.5);
+  };
+  check("shells", made(kManyPoints, in_shells), {0, 1e-9});
+  check("uniform", generated(Distribution::uniform, kManyPoints), {0});
+  check("plummer", generated(Distribution::plummer, kManyPoints), {0, 0.005, 0.02, 0.3});
+  auto unequal = generated(Distribution::clustered, kManyPoints);
+  for (std::mt19937 engine; Point & point : unequal) {
+    point.mass *= std::exp(1.5 * std::normal_distribution<>()(engine));
+  }
+  check("unequal masses", unequal, {1e-6});
+}
+
 TEST(Solver, PointsOnALattice) {
   const auto points = made(32 * 32 * 32, [](Point& point, auto) {
     point.position = {1.0 * (point.id % 32), 1.0 * (point.id / 32 % 32), 1.0 * (point.id / 1024)};

@@ -1,0 +1,109 @@
+# Less computing in the main job
+
+## The problem
+
+After [one-pass.md](one-pass.md) the job took 0.83 of its time at 973ad02, where the aim was 0.7. On two-core VMs it is bound
+by the processor. A profile of the timed stages at 37389f4, on an Intel Xeon with AVX-512, had 252 CPU seconds:
+
+| Forces | Search | Sorting buckets, moving points | The generator | The rest of the compute threads | Other threads |
+|---|---|---|---|---|---|
+| 97 | 28 | 22 | 6 | 46 | 53 |
+
+Times in nanoseconds below are for each of the job's 60 million points in memory, on stretches of 131,072 that are spread through the
+tree. The machine was crowded, so rivals of the solver shared one core in time slices, and constants were fitted to counts.
+
+## The search: choose in float32, measure in float64
+
+Inserting a candidate into float64 lists, with ties going by id, took seven operations for each place and served 8 queries. In
+float32 the candidate's label fits into the lowest 10 bits of its distance, so a place takes a minimum and a maximum, for 16 queries.
+The list has one place more than is asked for. If the last two are further apart than rounding can explain, the set of neighbours
+is certain, and only they are measured exactly. The other queries, 0.2%, go to the float64 search (50af39b).
+
+| ns a query | k = 1 | 8 | 16 | 32 | 64 | 8, AVX2 |
+|---|---|---|---|---|---|---|
+| float64 | 167 | 380 to 410 | 683 | 1,465 | 4,024 | 480 to 520 |
+| float32 first | 140 | 250 to 290 | 394 | 781 | 2,012 | 300 to 340 |
+
+These are single runs. I had counted operations and expected 190 ns. Only half of the time is in the lists, and the rest did not shrink.
+How a group orders its first sources changed the insertions by 5% at most. A lattice has ties everywhere, so a run that leaves a quarter
+undecided switches the first pass off for seven runs.
+
+**Two mistakes, neither of which showed in memory.** Both concern a step's arrivals, which lie scattered.
+
+- To save a test, a source was opened whenever it touched the box of a leaf of queries. Such a box can hold a whole bucket. On
+  8 VMs the first step took 65 s instead of 38, and a worker passed its bound on memory. The answers were right. A test now counts the leaves that are read.
+- Sixteen scattered queries need more than the 64 labels of groups that a pack had. A fifth of them stayed undecided, which then
+  switched the first pass off for ordinary batches too. Small runs now have 256 labels, and switch nothing off.
+
+## The forces: 9% less, for an error of 5.6e-4 and not 4.1e-4
+
+**Testing by boxes.** Each bunch tested about 100 sources against its 16 points. Now the boxes of a patch's bunches lie in the lanes, and
+one test serves them all. A box is nearer than its nearest point, which costs 10% more pairs for the same error. Shrinking the boxes by a fifth
+won that back, and gave single errors of 37%. In all it gained 5% with AVX-512 and 1% with AVX2; I had expected 13% and 6%. Here too the box of scattered
+points was a trap: a worker went 388 MiB beyond its cache. So a source below half of a bunch's radius is tested against the points after all.
+
+**Spending the slack.** The work falls as the error to the power 0.3, so an rms of 6e-4 should save 12%. A search over eleven constants found next to
+nothing beyond that. Two things stood in the way.
+
+The first was the tail, since one error of 2.5% among 1,000 probes would then fail the job. Of 6.3 million points:
+
+| | rms | points above 1% | worst sample of 1,000 |
+|---|---|---|---|
+| Before | 4.0e-4 | 15 | 6.3e-4 |
+| A higher tolerance | 5.9e-4 | 72 | 9.7e-4 |
+| ... and points are redone if their force is a quarter of the estimate, not an eighth | 5.8e-4 | 27 | 7.1e-4 |
+FINALROW
+
+The second was other shapes, which had less slack than the job's points. Each got a measure of its own:
+
+| Shape | rms with only the higher tolerance | What tells it apart |
+|---|---|---|
+| A lattice | 1.4e-3 | Its cells have next to no third moments, and all err alike |
+| 30 copies of each point | 1.7e-3 | Its cells are flat, or skewed |
+| Points well within the softening | 1.9e-3 | The target's radius |
+| A slab, 50 times as wide as thick | 1.1e-3 | The near pulls cancel, so more sources are close to the tolerance |
+| A few thousand uniform points | 9e-4 | Their number; so small a set gains nothing from speed |
+
+The slab was found only because I repeated the tests' shapes with a million points. Its remedy also halved the job's own tail, and let the shares rise again.
+`Solver.DISABLED_ManyPointsInHardShapes` keeps those checks. BIGRESULT A periodic box keeps about its old tolerances.
+
+| ns a point, at a state with the same counts to 2% | AVX-512 | AVX2 |
+|---|---|---|
+| Before | 451 | 594 |
+| After | 410 | 546 |
+
+Margins on the radii in the test of a multipole did nothing for the tail. These were estimated and not built:
+
+- Distances from dot products would save an eighth of the pair loop on Intel's cores, and nothing on AMD's.
+- Summing pairs only for the lanes that are too close would cost as much as it saves.
+- Making a patch's cells side by side in the lanes, or only when they are needed, would save 1 to 2% of the job.
+
+## Waiting for sources
+
+A step's threads waited about 300 times each, for 1 to 2 ms. Counting by place showed that half of the waits were for *nodes* at the very top of the walk. The
+tolerances decide which distant cells a region opens, and the scout knows only geometry. Waits in three steps of 30 million points on 8 workers, single runs:
+
+| | For nodes | For points |
+|---|---|---|
+| Before | 7,541 | 3,143 |
+| Cells in recent use outlast a clearing of the solver's cache; a patch with a missing source is put off | 6,738 | 2,954 |
+| ... and its sift goes on, to ask for all that is missing | 8,632 | 1,630 |
+| ... and the top of the walk is rehearsed for the coming batches | 3,663 | 1,175 |
+
+My first guess was that clearing the cache caused the waits for nodes. The second and third rows show that it did not, or not by more than runs differ.
+The forces have the same bits in all four rows. What is left is mostly the arrivals'.
+
+## Small things
+
+- A bucket was sorted by all 30 bits of its keys. Now a range is sorted by further bits only if it is larger than a leaf: 73 ns a point fell to 63.
+- Three loops copied a point, changed a field and read it back in another width, which stalls the processor. One had cost 17 ns a point.
+- A high power of a measure of shape became subnormal, and doubled the time to complete a cell.
+
+## Two repairs
+
+**A repair could change a step's last bits.** A step takes one pass or two by what its arrays take on the disks, and the two ways give the arrivals forces
+that differ within the tolerance. A worker that had come back with an empty disk reported too little until its copies were rebuilt: 6 MiB of 8 in the
+test. That could also have broken the bound on disk. `owned_disk_bytes` now waits for the repair, as the following sync would have.
+
+**A refused step dropped the points.** One pass discards the old velocities as it goes, so it can't go back. But it need lose nothing: the step is completed for the
+other points, and `RefusedStep` hands it to the caller.

@@ -12,7 +12,7 @@ class Shortlist : public NeighbourSearch {
  public:
   static constexpr int kMaxK = 64;
   /// A run of so few queries is not taken for a dense part of a tree.
-  static constexpr std::size_t kFewQueries = 2000;
+  static constexpr std::size_t kFewQueries = 4096;
 
   /// The points of the last run that `neighbours` must not be asked for, in ascending order.
   virtual std::span<const std::uint32_t> undecided() const = 0;

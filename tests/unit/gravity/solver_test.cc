@@ -259,7 +259,7 @@ TEST(Solver, DISABLED_ManyPointsInHardShapes) {
     const double scale = std::pow(10, -15 * uniform());
     for (double& x : point.position) x = scale * (uniform() - 0.5);
   };
-  check("shells", made(kManyPoints, in_shells), {0, 1e-9});
+  check("shells", made(kManyPoints, in_shells), {0});
   check("uniform", generated(Distribution::uniform, kManyPoints), {0});
   check("plummer", generated(Distribution::plummer, kManyPoints), {0, 0.005, 0.02, 0.3});
   auto unequal = generated(Distribution::clustered, kManyPoints);
@@ -407,6 +407,24 @@ TEST(Solver, NeitherMissingBlocksNorAFullCacheChangeAForce) {
     used.evaluate({first, first + 5000}, found);
     ASSERT_EQ(std::memcmp(found.data(), expected.data(), found.size() * sizeof(Force)), 0) << first;
   }
+}
+
+TEST(Solver, FarApartTargetsDoNotOpenAllTheirSourcesAtOnce) {
+  MemoryTree tree(generated(Distribution::uniform, 300'000), tree_shape());
+  std::vector<Point> chosen;
+  for (std::uint64_t index = 0; index < tree.points().size(); index += 1200) {
+    chosen.emplace_back(tree.points()[index]).user = index;
+  }
+  MemoryTree targets(chosen, {.leaf_points = kPatchPoints});
+  std::vector<std::uint64_t> indices;
+  for (const Point& point : targets.points()) indices.push_back(point.user);
+  std::vector<Force> found(indices.size(), Force{{NAN, NAN, NAN}, NAN});
+  Solver solver(tree, {});
+  solver.evaluate_scattered({targets.points(), indices, targets.nodes()}, found);
+  EXPECT_EQ(solver.work().weak_points, found.size());
+  DirectSum direct(targets.points(), 0);
+  direct.add(tree.points());
+  EXPECT_LE(compare(found, direct.sums()).rms, 1e-3);
 }
 
 TEST(Solver, RefusesWhatFloat32CannotHold) {

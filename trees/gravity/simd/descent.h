@@ -16,6 +16,9 @@ namespace {
 /// Below this accuracy, the processor's estimate of a square root would show in the result.
 constexpr double kFineAccuracy = EA_VECTOR_BITS == 256 ? 8e-4 : 3e-4;
 
+/// They take up to 4 MiB. Few patches of scattered targets need as many.
+constexpr std::size_t kMostOpenPatches = 400;
+
 class Descent final : public Kernels {
  public:
   Descent(TreeReader& tree, const Settings& settings, std::span<std::byte> memory)
@@ -104,10 +107,13 @@ class Descent final : public Kernels {
   }
 
   void solve_open(Evaluation& evaluation) {
+    // At low tolerances all patches need many, and lone walks would take far longer.
+    if (evaluation.scattered && !evaluation.refined) evaluation.most_patches = kMostOpenPatches;
     const double overestimate = run(evaluation);
     if (overestimate <= tuning::kOverestimate) return;
     // Most pulls cancel here, as they do on a line, or well within the softening length.
     evaluation.tolerance /= power<3>(overestimate);
+    evaluation.most_patches = SIZE_MAX;
     run(evaluation);
     evaluation.work.repeated_points += evaluation.wanted.size();
   }

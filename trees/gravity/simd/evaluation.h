@@ -31,6 +31,9 @@ struct Evaluation {
   /// `least_strength`. Empty in the first run.
   std::span<const float> weaknesses = {};
 
+  /// A patch of targets that needs more patches of sources is solved point by point.
+  std::size_t most_patches = SIZE_MAX;
+
   /// The sum over a patch's points of (the acceleration that was assumed / the one found)^2.
   double overestimates = 0;
 

@@ -15,8 +15,10 @@ class PatchSolver {
   /// Unless it `may_wait`, it does nothing but ask for sources that are missing, and returns false.
   bool solve(Evaluation& evaluation, const Target& patch, Meetings sources, bool may_wait) {
     evaluation.cells.trim();
-    bunch_sifter_.set_may_wait(may_wait);
-    point_sifter_.set_may_wait(may_wait);
+    for (Sifter* sifter : {&bunch_sifter_, &point_sifter_}) {
+      sifter->set_may_wait(may_wait);
+      sifter->set_most_patches(evaluation.most_patches);
+    }
     evaluation_ = &evaluation;
     patch_ = patch.cell;
     bunches_.clear();
@@ -26,7 +28,13 @@ class PatchSolver {
     sources_.assign_from(sources, *patch_, pack.size(), evaluation.cells.shifts());
     pack.set_tolerance(sources_.all(), tuning::kBunchShare, evaluation);
     bunch_sifter_.sift<true>(pack, sources_.all());
-    point_sifter_.sift(BunchBoxes(pack, bunches_), bunch_sifter_.close());
+    if (!bunch_sifter_.is_too_wide()) {
+      point_sifter_.sift(BunchBoxes(pack, bunches_), bunch_sifter_.close());
+    }
+    if (bunch_sifter_.is_too_wide() || point_sifter_.is_too_wide()) {
+      leave_to_lone_walks(pack);
+      return true;
+    }
     if (!bunch_sifter_.is_complete() || !point_sifter_.is_complete()) return false;
 
     pack.add_fields(bunch_sifter_.far(), evaluation.refined);
@@ -51,6 +59,19 @@ class PatchSolver {
     double strength;
     double least_strength;
   };
+
+  /// All patches that a sift opens stay in memory until it ends. A PointWalk closes them as it
+  /// goes.
+  void leave_to_lone_walks(const Pack& pack) {
+    for (int lane = 0; lane < pack.size(); ++lane) {
+      const Target target = pack.target(lane);
+      const Bunch& bunch = *target.cell->bunch;
+      for (int i = 0; i < target.cell->patch_points; ++i) {
+        weak_.push_back({patch_, bunch.first_place + i, bunch.mass[i], target.strength,
+                         target.assumed * tuning::kDeepestCancellation});
+      }
+    }
+  }
 
   void collect_bunches(const Cell& cell) {
     if (cell.bunch == nullptr) {

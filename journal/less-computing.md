@@ -52,7 +52,6 @@ The first was the tail, since one error of 2.5% among 1,000 probes would then fa
 | Before | 4.0e-4 | 15 | 6.3e-4 |
 | A higher tolerance | 5.9e-4 | 72 | 9.7e-4 |
 | ... and points are redone if their force is a quarter of the estimate, not an eighth | 5.8e-4 | 27 | 7.1e-4 |
-FINALROW
 
 The second was other shapes, which had less slack than the job's points. Each got a measure of its own:
 
@@ -64,10 +63,14 @@ The second was other shapes, which had less slack than the job's points. Each go
 | A slab, 50 times as wide as thick | 1.1e-3 | The near pulls cancel, so more sources are close to the tolerance |
 | A few thousand uniform points | 9e-4 | Their number; so small a set gains nothing from speed |
 
-The slab was found only because I repeated the tests' shapes with a million points. Its remedy also halved the job's own tail, and let the shares rise again.
-`Solver.DISABLED_ManyPointsInHardShapes` keeps those checks. BIGRESULT A periodic box keeps about its old tolerances.
+With all of them, and points redone at a fifth, nearly the final constants had an rms of 5.2e-4, 12 points above 1% and a worst sample of 6.7e-4. The shares were
+then raised by a sixth, and that tail was not measured again. The job's own checks give 5.7e-4.
 
-| ns a point, at a state with the same counts to 2% | AVX-512 | AVX2 |
+The slab was found only because I repeated the tests' shapes with a million points. Its remedy also halved the job's own tail, and let the shares rise again.
+`Solver.DISABLED_ManyPointsInHardShapes` keeps those checks. Their worst are now 9.0e-4 for softened copies, 8.7e-4 for a lattice and 8.6e-4 for the slab. A million points
+in shells over 15 orders of magnitude, two fifths of them deep within the softening, did not finish in six minutes; I did not try that with the earlier constants.
+
+| ns a point, before the last two remedies; rms 4.2e-4 and 5.7e-4 | AVX-512 | AVX2 |
 |---|---|---|
 | Before | 451 | 594 |
 | After | 410 | 546 |
@@ -93,11 +96,27 @@ tolerances decide which distant cells a region opens, and the scout knows only g
 My first guess was that clearing the cache caused the waits for nodes. The second and third rows show that it did not, or not by more than runs differ.
 The forces have the same bits in all four rows. What is left is mostly the arrivals'.
 
+On 100 VMs one worker of 1,000 then went 72 MiB beyond its cache in the first step. With 130 million points here, the most that one patch held open was 3.3 MB, and
+such sizes have a long tail. So a patch of scattered targets that needs more than 400 others is now solved point by point, which frees them as it goes. **It is not shown
+that this was the cause.**
+
 ## Small things
 
 - A bucket was sorted by all 30 bits of its keys. Now a range is sorted by further bits only if it is larger than a leaf: 73 ns a point fell to 63.
 - Three loops copied a point, changed a field and read it back in another width, which stalls the processor. One had cost 17 ns a point.
 - A high power of a measure of shape became subnormal, and doubled the time to complete a cell.
+
+## The result
+
+[less-computing.jsonl](less-computing.jsonl) has every run, in their order, on 32 cores of an AMD EPYC with AVX2. At b673491, in three alternating
+runs, the job took 31.4, 23.8 and 22.1 s, against 35.8, 31.2 and 29.0 at 973ad02. The host took cores away during the first pair. That is **0.76 of the time, and misses 0.7.**
+
+**Four times the points** took 130.9 s against 24.3, in one run each with `--probe-disk`: 35% more for each point, where the aim is 20%. For each point the
+larger job used 7% *less* CPU, wrote the same bytes and read 20% more, so its bytes rose by 7%. The rest is the disk: after the load, the sort and the last
+step, a plain write ran at 350 to 490 MB/s, where the smaller job's probes gave 1,370 to 3,100. Both runs report about 90 MiB beyond the cache, which I take for the probe's buffers.
+
+**`knn -k 8` from file to file** took 15.8 s with no options, which means one copy, and 32.0 s in the job's shape with two. The bound was 19.0 s. These are single
+runs, straight after the disturbed pair. With two copies it writes 27 GB, and a faster search can't help that ([results-by-row.md](results-by-row.md)).
 
 ## Two repairs
 

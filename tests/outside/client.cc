@@ -1,45 +1,23 @@
 // The workload. It judges nothing: it does things at random, and records them.
 //
-//     client FOLDER phases|loop BYTES_OF_BIG RUN_NAME
+//     client FOLDER phases|loop|passes BYTES_OF_BIG RUN_NAME
 #include <csignal>
 #include <cstring>
 #include <deque>
 #include <fstream>
 #include <future>
-#include <random>
+#include <utility>
 
-#include "calls.h"
+#include "workload.h"
 
 namespace outside {
 namespace {
 
-namespace fs = std::filesystem;
-constexpr int64_t kMillisecond = 1'000'000;
 // Counters that show whether a job took the paths that the workload aims at.
 constexpr std::string_view kPaths[] = {
     "neighbour_copies", "neighbour_file_reads",  "neighbour_reads_in_vain", "frames_kept",
-    "part_fetches",     "update_blocks_spilled", "batches_withdrawn",       "log_runs_spilled"};
-
-struct Settings {
-  fs::path folder;
-  uint64_t big_bytes;
-  std::string run;
-  std::vector<std::byte> pool;  // What is written. Only its second half can be compressed.
-};
-
-class Dice {
- public:
-  explicit Dice(uint64_t seed) : engine_(seed) {}
-  uint64_t Below(uint64_t limit) { return engine_() % limit; }
-  bool OneIn(uint64_t n) { return Below(n) == 0; }
-  // From 1 to `most`, with every magnitude alike.
-  uint64_t Size(uint64_t most) {
-    return 1 + Below(std::max(1UL, most >> Below(std::bit_width(most))));
-  }
-
- private:
-  std::mt19937_64 engine_;
-};
+    "part_fetches",     "update_blocks_spilled", "batches_withdrawn",       "log_runs_spilled",
+    "parts_prefetched", "extents_placed"};
 
 // What this process touched last, which its cache is likely to hold. It outlives attempts.
 class Recent {
@@ -56,7 +34,8 @@ class Recent {
   std::deque<std::pair<std::string, uint64_t>> records_;
 } recent;
 
-const char* Machine() { return std::getenv("EPOCHARRAY_MACHINE"); }
+// Small ranges of `big` that this process has prefetched and not read. They outlive attempts too.
+std::vector<ea::Range> left_unread;
 
 std::string AttemptName(const ea::Job& job) {
   return std::to_string(job.epoch()) + '-' + std::to_string(job.generation());
@@ -90,12 +69,15 @@ class Attempt {
       Rewrite(job_.open("big"), settings_.big_bytes / job_.open("big").records_per_extent());
     }
     job_.set_attribute("last", name_);
+    ReadWhatWasPrefetched();
     ReadRecentBlocks();
     if (plan_.OneIn(2)) Accumulate(job_.open("sums"));
     for (int round = 0; round < 3; ++round) {
       while (plan_.OneIn(3)) EditCatalogue();
       Work();
     }
+    if (job_.generation() % 3 == job_.epoch() % 3) Place();
+    if (job_.attribute("spare big") != "yes") PrefetchParts();
     if (!parent.ends_with('-' + std::to_string(job_.generation()))) ReadEverything();
     if (fs::exists(settings_.folder / "read-back")) WriteAndReadBack();
     if (plan_.OneIn(50)) {
@@ -269,6 +251,84 @@ class Attempt {
       if (!job_.exists(name) || record >= job_.open(name).size()) continue;
       caller_.Make({kRead, job_.open(name), {job_.open(name).block_of(record)}});
     }
+  }
+
+  // Small prefetches, whose bytes then change: by this worker's write, at once or once they have
+  // come; or by another's, which commits or is rolled back before they are read.
+  void PrefetchParts() {
+    constexpr Call kWrites[] = {kPut, kWrite, kOverwrite, kScatter, kDiscard, kWriteBatch};
+    const ea::RawArray big = job_.open("big");
+    Dice common(SideSeed(1)), own(SideSeed(2) + job_.rank());
+    for (int n = 0; n < 40; ++n) {
+      const ea::Range block = big.block_of(common.Below(big.size() - job_.block_bytes()));
+      const uint64_t at = block.begin + common.Below(block.size() - 64);
+      const ea::Range part{at, at + 8 + common.Below(56)}, byte{at + 3, at + 4};
+      const bool writes = std::cmp_equal(common.Below(job_.size()), job_.rank());
+      big.prefetch(part);
+      if (own.OneIn(3)) usleep(own.Below(1000));
+      if (writes) {
+        const Call call = kWrites[own.Below(std::size(kWrites))];
+        const ea::Range range = call == kScatter || own.OneIn(2) ? byte : block;
+        caller_.Make({call, big, {range}, own.Below(1 << 20)});
+        if (own.OneIn(2)) big.prefetch(part);
+      }
+      if (own.OneIn(2)) ReadPart(big, own.OneIn(4) ? ea::Range{at, block.end} : part, own);
+      if (own.OneIn(2)) left_unread.push_back(part);
+    }
+  }
+
+  void ReadWhatWasPrefetched() {
+    Dice dice(SideSeed(3));
+    for (ea::Range part : std::exchange(left_unread, {})) ReadPart(job_.open("big"), part, dice);
+  }
+
+  void ReadPart(const ea::RawArray& array, ea::Range part, Dice& dice) {
+    constexpr Call kReads[] = {kRead, kRead, kGet, kGet, kReadBatch, kGetScattered};
+    caller_.Make({kReads[dice.Below(std::size(kReads))], array, {part}});
+  }
+
+  // A new array, whose extents each writer places as it likes: on itself, on its own machine, all
+  // on one rank, or against another writer's wish. Some hints make no sense.
+  void Place() {
+    if (job_.exists("placed")) {
+      job_.open("placed").drop();
+      log_.Append(Event("edit").Add("array", "placed"));
+    }
+    const uint64_t extent = job_.open("big").records_per_extent(), ranks = job_.size();
+    Create({"placed", 6 * extent + 100, 1, ""});
+    const ea::RawArray placed = job_.open("placed");
+    Dice common(SideSeed(4)), own(SideSeed(5) + job_.rank());
+    const bool one_home = common.OneIn(4);
+    for (uint64_t n = 0; n < 6; ++n) {
+      const ea::Range whole{n * extent, (n + 1) * extent};
+      const bool shared = common.OneIn(2);
+      if (std::cmp_not_equal(common.Below(ranks), job_.rank()) && !shared) continue;
+      Hint(placed, {whole, one_home ? 0 : static_cast<int>(own.Below(ranks))}, own);
+      const uint64_t share = extent / ranks, at = whole.begin + share * job_.rank();
+      const ea::Range range = shared ? ea::Range{at, at + own.Size(share)} : whole;
+      Make(own.OneIn(10) ? kDiscard : kPut, placed, {range}, own);
+      if (own.OneIn(3)) Hint(placed, {whole, static_cast<int>(own.Below(ranks))}, own);
+      if (own.OneIn(3)) Make(kGet, placed, {whole}, own);
+    }
+  }
+
+  // A hint that makes no sense may be refused or ignored, but the epoch must go on.
+  void Hint(const ea::RawArray& array, ea::Home home, Dice& dice) {
+    const ea::Home kSenseless[] = {{home.range, -1},
+                                   {home.range, job_.size()},
+                                   {{home.range.end, home.range.begin}, 0},
+                                   {{0, array.size() + (1 << 30)}, 0},
+                                   {{0, 0}, 0}};
+    try {
+      if (dice.OneIn(4)) array.place({&kSenseless[dice.Below(std::size(kSenseless))], 1});
+    } catch (const ea::UsageError&) {
+    }
+    array.place({&home, 1});
+  }
+
+  // For work that draws nothing from the plan, and so leaves the rest of it as it is.
+  uint64_t SideSeed(uint64_t use) const {
+    return (use << 56) + (job_.epoch() << 32) + (job_.generation() << 12);
   }
 
   // Everybody adds to the same records. Indices and values are both taken from the pool. For the
@@ -500,6 +560,10 @@ int main(int argc, char** argv) try {
 
   ea::Job job = ea::Job::join();
   outcomes.Append(Event("joined").Add("run", settings.run));
+  if (std::string_view(argv[2]) == "passes") {
+    RunPasses(job, settings, outcomes);
+    return 0;
+  }
   if (!phases) job.recover();
   for (int step = 0; job.attribute("finished") != settings.run; ++step) {
     Step(job, phases, step, settings, outcomes);

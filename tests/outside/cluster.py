@@ -156,6 +156,8 @@ class Cluster:
             "--threads", shape.threads, "--cache", cache, "--block-size", shape.block,
             "--failure-timeout", TIMEOUT, "--max-restarts", 1000,
             "--progress", "none", *["--tls"] * shape.tls]
+        if shape.style == "passes":
+            self.run_command += ["--save-interval", "50ms"]
         sh(f"""set -e; mount --make-rshared /; mkdir -p /run/netns; mount -t tmpfs none /run/netns
             ip link set lo up; ip link add name switch address 02:00:00:00:00:fe up type bridge
             ip address add {SWITCH}/24 dev switch""")

@@ -16,6 +16,9 @@ SHAPES = {
     "threads_tls": Shape(2, 2, 12, 16384, "loop", True, False),
     "ipv6": Shape(3, 2, 2, 16384, "phases", True, False, True),
     "eight": Shape(8, 1, 1, 16384, "phases", False, False),
+    "passes": Shape(3, 2, 2, 16384, "passes", False, False),
+    "passes_five": Shape(5, 1, 3, 4096, "passes", True, False),
+    "passes_lean": Shape(4, 2, 1, 65536, "passes", False, False),
 }
 
 # Without `faults`, a job goes through all of FAULTS in a random order.
@@ -64,6 +67,16 @@ GROUPS = {  # Each group is a job on each of its shapes.
     "addresses": (["ipv6"], ["crash", "cut", "wipe", "kill_launcher", "lose_every_member"]),
     "end": (["small"], ["kill_a_hosts_workers_once_they_have_left"]),
 }
+# In passes.cc, a suspended item takes the bait of a fault "amid hits".
+PASSES = {
+    "suspended": ["kill_a_suspended_item", "pause_amid_hits", "kill_beside_a_suspended_item",
+                  "cut_amid_hits", "wipe_a_suspended_item", "stop_a_suspended_item",
+                  "blackout_of_a_suspended_item", "suspend_amid_hits", "stutter",
+                  "kill_workers_in_turn"],
+    "loops": ["pause_long", "crash", "pause_one_worker", "stop_and_resume", "wipe", "storm",
+              "throw_and_resume", "lose_every_member", "add_machine_and_lose_another",
+              "blackout_during_recovery", "old_disk", "pause_about_the_timeout"],
+}
 
 
 def random_jobs(first_seed):
@@ -79,6 +92,9 @@ def aimed_jobs(seed):
              for start in ("late_programs", "late_launchers") for shape in ("two", "crowded")]
     jobs += [Job(f"aimed-new-{shape}", 0, shape, ["wipe", "blackout"], "new_without_the_first_host")
              for shape in ("small", "five")]
+    jobs += [Job(f"aimed-{group}-{shape}", 0, shape, faults) for group, faults in PASSES.items()
+             for shape in ("passes", "passes_five", "passes_lean")]
+    jobs += [Job("aimed-replacing-four", 0, "four", ["pause_a_member_and_lose_another"] * 3)]
     return [job._replace(seed=seed + 100 + n) for n, job in enumerate(jobs)]
 
 
@@ -89,4 +105,5 @@ def short_jobs(seed):
         Job("short-blocks", seed, "small", ["return_with_empty_blocks", "pause_amid_hits"]),
         Job("short-reads", seed, "small", ["fail_reads_for_good"]),
         Job("short-ledger", seed, "two", ["lose_every_member_and_a_host"]),
+        Job("short-passes", seed, "passes", ["kill_a_suspended_item", "pause_amid_hits"]),
     ]

@@ -16,6 +16,7 @@ from pathlib import Path
 
 import aimed_disks  # noqa: F401, adds to AIMED
 import aimed_launchers  # noqa: F401, adds to AIMED
+import aimed_passes  # noqa: F401, adds to AIMED
 import stranger  # noqa: F401, adds to FAULTS
 from aimed_ledger import export_alone
 from cluster import Cluster, Stuck, sh
@@ -23,6 +24,7 @@ from disk_faults import scribble
 from faults import AIMED, FAULTS, linger, power_off_all
 from jobs import SHAPES, Job, aimed_jobs, random_jobs, short_jobs
 from judge import Judge
+from judge_passes import PassJudge
 from starts import STARTS
 
 HERE = Path(__file__).resolve().parent
@@ -70,7 +72,7 @@ def follow_up(cluster):
         host.boot()
     options = ["--rebuild-ledger"] if len(cluster.hosts) == 2 and not has_a_member(cluster) else []
     run("a second job, less one disk", cluster.client("second"), *options)
-    for host in cluster.hosts[:2]:
+    for host in cluster.hosts[:0 if cluster.shape.style == "passes" else 2]:
         export_alone(cluster, host, may_refuse=len(cluster.hosts) > 2)
 
     # More damage than it can survive gives an error, and still no wrong byte.
@@ -115,7 +117,8 @@ def run_job(args, job):
         "--folder", args.folder, "--without", *args.without])
     for image in folder.glob("*.img*"):
         image.unlink()
-    judge = Judge(folder / "record", (folder / "pool").read_bytes())
+    kind = PassJudge if SHAPES[job.shape].style == "passes" else Judge
+    judge = kind(folder / "record", (folder / "pool").read_bytes())
     print(f"{job.name}, seed {job.seed}, {SHAPES[job.shape]}: {len(judge.breaches)} breaches, "
           f"{time.monotonic() - began:.0f} s", flush=True)
     for promise, evidence in judge.breaches[:3] + judge.breaches[3:][-2:]:

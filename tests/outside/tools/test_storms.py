@@ -30,6 +30,11 @@ each_cluster = pytest.mark.parametrize("cluster", CLUSTERS, ids=["small caches",
 each_space = pytest.mark.parametrize("box", [None, 1], ids=["open", "periodic"])
 
 
+def uncut(line):
+    """With passes that are never cut by time, and so with a fixed number of commits."""
+    return line.replace("--save-interval 10ms", "--save-interval 1000")
+
+
 def strike(job, everyone, fault, machine):
     """`everyone` has been stopped. Returns whether the job must be resumed."""
     victims = job.workers(machine)
@@ -153,6 +158,25 @@ def test_a_saved_tree_outlives_storms_in_its_making_and_its_use(cluster):
     run("verify --dir store")
 
 
+@pytest.mark.parametrize("commits_left", range(5))
+def test_a_jobs_last_commits_restore_two_copies_of_a_saved_tree(commits_left):
+    save_points(count=50_000)
+    search = f"fof saved --link 0.003 -o out.h5 {uncut(CLUSTERS[0])}"
+    run(f"tree in.npy --name saved {CLUSTERS[0]}"), run(search)
+    before = epoch()
+    run(search)
+    moment = 2 * epoch() - before - commits_left
+    with Command(search) as job:
+        everyone = until(lambda: len(found := job.workers()) == 6 and found)
+        send(everyone, signal.SIGSTOP)
+        while epoch() < moment and job.running():
+            send(everyone, signal.SIGCONT), time.sleep(0.002), send(everyone, signal.SIGSTOP)
+        strike(job, everyone, "wipe", "machine-1")
+        job.wait()
+    lose_one_more_disk()
+    run(f"{search} --unavailable-timeout 5")
+
+
 def nbody_line(cluster, count, options):
     dice = np.random.default_rng(3)
     save_bodies(dice.random((count, 3)), dice.normal(size=(count, 3)), 1 / count)
@@ -161,8 +185,7 @@ def nbody_line(cluster, count, options):
 
 
 def run_clean(line):
-    """With passes that are never cut by time."""
-    return run(f"{line.replace('interval 10ms', 'interval 1000')} -o clean/out.npy").out
+    return run(f"{uncut(line)} -o clean/out.npy").out
 
 
 def check_the_same(clean, struck):

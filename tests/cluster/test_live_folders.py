@@ -46,8 +46,10 @@ def survives_a_second_loss(store, version):
 def test_the_next_sync_after_an_accident_has_two_real_copies(make_store, folder, accident, write):
     store = make_store(workers=2, machines=2)
     job = wait_for_accident(store, folder, write)
-    shell(folder, f"{ACCIDENTS[accident]}; touch 'step 3.flag' 'go on.flag'")
-    assert "the disk of worker machine-0/0 failed" in job.succeeds().stderr
+    shell(folder, f"{ACCIDENTS[accident]}; touch 'step 3.flag'")
+    job.wait_for_output("done", store.workers)
+    assert "the disk of worker machine-0/0 failed" in job.stderr
+    job.kill()
     survives_a_second_loss(store, write or 2)
 
 

@@ -35,6 +35,18 @@ std::string describe_odd_builds(std::span<const wire::Notice> notices) {
   return text;
 }
 
+/// A notice outlives its worker, so it does not show that the record's job is alive. If it is, one
+/// of its own workers will close the list. An outsider that did so might take up a dead job's run,
+/// and skip its phases, which only a resuming one may do.
+void ignore_job_unless_part_of_it(std::vector<wire::Notice>& notices, const Record& record,
+                                  const Settings& settings) {
+  const auto is_of_job = [&](uint64_t launch) {
+    return std::ranges::count(record.launches(), launch) > 0;
+  };
+  if (settings.resume || is_of_job(settings.launch)) return;
+  std::erase_if(notices, [&](const wire::Notice& notice) { return is_of_job(notice.launch()); });
+}
+
 }  // namespace
 
 Task<> Registration::advance(bool has_commit) {
@@ -87,6 +99,7 @@ Duration Registration::time_to_first_look() const {
 Task<> Registration::try_closing() {
   const uint64_t generation = opening_.generation;
   std::vector<wire::Notice> notices = co_await ledger_.notices(generation);
+  ignore_job_unless_part_of_it(notices, ledger_.record(), context_.settings);
   const Time now = context_.loop.now();
   opening_.next_look = now + window() * closing_order() / kTurnsPerWindow;
   if (notices.empty()) {

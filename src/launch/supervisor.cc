@@ -186,6 +186,7 @@ Supervisor::Failure Supervisor::failure_of(const Worker& worker, const Exit& exi
   const std::string& name = worker.settings.name;
   if (!worker.reported_failure.empty()) {
     failure.at = worker.reported_at;
+    failure.reporter = name;
     if (exit.signal == 0) failure.reported = worker.reported_failure;
     failure.cause = options_.quiet ? worker.reported_failure
                                    : fmt::format("worker {}: {}", name, worker.reported_failure);
@@ -204,7 +205,13 @@ void Supervisor::fail(Failure failure) {
   const auto precedence = [](const Failure& of) {
     return std::pair(of.cause.ends_with(kUnreadException), of.at);
   };
-  if (!failure_ || precedence(failure) < precedence(*failure_)) {
+  // Nor need it be the first to report: the others hear of it before its program has unwound.
+  const auto quotes = [](const Failure& echo, const Failure& original) {
+    return !original.reporter.empty() && !original.cause.ends_with(kUnreadException) &&
+           echo.reported.starts_with(fmt::format("JobFailed: worker {} failed", original.reporter));
+  };
+  if (!failure_ || quotes(*failure_, failure) ||
+      (precedence(failure) < precedence(*failure_) && !quotes(failure, *failure_))) {
     const std::optional<Failure> later = std::exchange(failure_, failure);
     if (later) failure = *later;
   }

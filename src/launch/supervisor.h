@@ -73,6 +73,7 @@ class Supervisor {
     int exit_code = 0;
     std::string cause;
     std::string reported;  ///< What the worker gave as its cause, if it then exited by itself.
+    std::string reporter;  ///< Its name, if it gave a cause.
   };
 
   Task<> keep_running(Worker& worker);

@@ -59,6 +59,15 @@ def test_the_exit_code_is_not_that_of_a_worker_which_only_repeats_the_cause(run,
     assert job.wait(60) == 2
 
 
+@pytest.mark.parametrize("linger_s", [0, 0.6])
+def test_the_cause_is_not_a_quotation_of_it_that_was_reported_sooner(run, linger_s):
+    echo = report("failure", "JobFailed: worker machine-1/1 failed: byte 5")
+    job = run(f"if [ $me = 0 ]; then {echo}; touch told; sleep {linger_s}; exit 1;"
+              "else until [ -e told ]; do sleep 0.1; done; sleep 0.1;"
+              f"{report('failure', 'Overlap: byte 5')}; exit 1; fi", "--workers", 2)
+    assert job.wait(60) == 1 and job.cause == "epocharray: worker machine-1/1: Overlap: byte 5"
+
+
 def test_the_text_of_an_exception_is_the_cause_even_if_others_report_its_effect_first(run):
     job = run(f"if [ $me = 0 ]; then {report('failure', 'worker 1: its program threw an exception')};"
               "touch told; exit 1; else until [ -e told ]; do sleep 0.1; done; sleep 0.3;"

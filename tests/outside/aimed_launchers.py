@@ -132,3 +132,18 @@ def leave_new_in_the_script(cluster, empty, *others):
     time.sleep(NEW_STORE_WAIT)
     for host in others:
         host.start("--new", "--resume")
+
+
+@aimed
+def begin_a_new_job_after_one_died_in_a_recovery(cluster, killed, silent, late, *others):
+    """The workers of one host have registered for the recovery, and are late for the new job."""
+    send(silent.pids("client"), signal.SIGSTOP)
+    send(killed.pids("client"), signal.SIGKILL)
+    time.sleep(TIMEOUT / 4)
+    power_off_all(cluster.hosts)
+    cluster.run += "+"
+    for host in (killed, silent, *others):
+        host.start()
+    late.boot()
+    late.launch(program=["sh", "-c", f'sleep {2 * TIMEOUT}; exec "$@"', "slow",
+                         *cluster.client(cluster.run)])

@@ -95,6 +95,8 @@ def aimed_jobs(seed):
     jobs += [Job(f"aimed-{group}-{shape}", 0, shape, faults) for group, faults in PASSES.items()
              for shape in ("passes", "passes_five", "passes_lean")]
     jobs += [Job("aimed-replacing-four", 0, "four", ["pause_a_member_and_lose_another"] * 3)]
+    jobs += [Job(f"aimed-successor-{shape}", 0, shape,
+                 ["begin_a_new_job_after_one_died_in_a_recovery"] * 2) for shape in ("five", "crowded")]
     return [job._replace(seed=seed + 100 + n) for n, job in enumerate(jobs)]
 
 

@@ -259,6 +259,9 @@ class Judge:
             self.hold("one outcome", "results of syncs" if sync["ran"] else "results replayed",
                       due.items() <= sync.items()
                       and sorted(sync["catalogue"]) == self.model.catalogue(), (due, sync))
+            if "step" in sync and begins:
+                self.hold("one outcome", "phases that belonged to the worker's own run",
+                          sync["step"].startswith(begins[0]["run"] + "/"), sync)
 
     def judge_job(self, outcomes, driver, attempts):
         self.hold("saved", "records in which every commit was attempted",

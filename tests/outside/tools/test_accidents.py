@@ -2,6 +2,7 @@
 import contextlib
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -10,7 +11,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from harness import PREFIX, SMALL, Command, program, run, until
+from harness import PREFIX, SMALL, Command, program, run, send, until
 
 STORE = f"{SMALL} --cache 4MiB --dir store --failure-timeout 2"
 ROWS = 1_500_000
@@ -336,3 +337,23 @@ def test_a_program_without_a_launcher_does_not_commit_alone_on_a_store_of_three(
                           env=os.environ | {"EPOCHARRAY_DIR": "store"})
     shutil.rmtree("store/machine-0")
     assert holds(1 if done.returncode == 0 else 0)
+
+
+@pytest.mark.short
+@pytest.mark.parametrize("resume, due", [("", "2"), ("--resume", "1")])
+def test_only_resume_goes_on_with_a_job_that_died_during_a_recovery(resume, due):
+    """Its last worker had registered for the recovery, and is the slowest in the next job."""
+    line = program("""
+print(job.phase("ask", lambda phase: phase.max("n", int(sys.argv[1])))["n"], flush=True)
+job.phase("wait", lambda _: sys.argv[1] == "1" and time.sleep(99))""",
+                   f"{SMALL} --dir store --max-restarts 0 {resume}")
+    with Command(f"{line} 1") as job:
+        until(lambda: job.out.count("] 1") == 3)
+        send(job.workers("machine-1"), signal.SIGSTOP)
+        send(job.workers("machine-0"), signal.SIGKILL)
+        until(lambda: "rolling back" in job.err)
+        time.sleep(0.3)
+    Path("program.py").write_text(
+        "import os, time\ntime.sleep(os.environ['EPOCHARRAY_MACHINE'] == 'machine-2')\n"
+        + Path("program.py").read_text())
+    assert [row.split()[-1] for row in run(f"{line} 2").out.splitlines()] == [due] * 3

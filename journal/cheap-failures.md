@@ -81,4 +81,5 @@ just before 0a4b3d3, when a step was two phases and the loss came at the end of 
 
 The wait for old leases ends 2.5 s after the raise, before the repeated phase does, and costs nothing. We left the first line alone: what exceeds the timeout
 keeps a slow or half-connected machine from being dropped. The mark therefore needs less than a second at stake, and so a save every second.
-`--save-interval 1` asks for that. It is not the default, because every clean run would pay for it.
+Every clean run would pay for that, and `--save-interval 1` alone does not meet the mark either. In two runs on a busy host it left 1.5 and 2.2 s to redo, and the extra time was
+12 s, and 39 s while the host's load doubled. The first save after a loss waits for the repair and for old leases, and with so short an interval the workers idle meanwhile. Making that one phase longer was not built.

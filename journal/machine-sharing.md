@@ -94,6 +94,7 @@ and 2 to 3 KiB of connections for each peer. About 17 MiB are pages of the progr
 | **Only as much as neighbours and peers take, and the heap trimmed afterwards** (2f0e95d) | 37 | 4.9 |
 
 At first that memory was taken when the search was made. The main job makes one in every step, and so lost the cache in all three. It is now taken at the first use.
+Two runs of the shape above then passed the cache by 34 and 42 MiB, so single batches decide the peak. With a thousand workers one passed it by 72 in that step, which this does not cure.
 
 ## How it was checked
 

@@ -112,7 +112,7 @@ that this was the cause.**
 runs, the job took 31.4, 23.8 and 22.1 s, against 35.8, 31.2 and 29.0 at 973ad02. The host took cores away during the first pair. That is **0.76 of the time, and misses 0.7.**
 
 **Four times the points** took 130.9 s against 24.3, in one run each with `--probe-disk`: 35% more for each point, where the aim is 20%. For each point the
-larger job used 7% *less* CPU, wrote the same bytes and read 20% more, so its bytes rose by 7%. The rest is the disk: after the load, the sort and the last
+larger job used 7% *less* CPU, wrote the same bytes and read 20% more, so its bytes rose by 7%. The rest is the disk: after the load, the sort, and the first and last
 step, a plain write ran at 350 to 490 MB/s, where the smaller job's probes gave 1,370 to 3,100. Both runs report about 90 MiB beyond the cache, which I take for the probe's buffers.
 
 **`knn -k 8` from file to file** took 15.8 s with no options, which means one copy, and 32.0 s in the job's shape with two. The bound was 19.0 s. These are single

@@ -14,7 +14,7 @@ namespace {
 constexpr std::size_t kStoredBytes = 3 << 20;
 /// The cells that are opened after so many bytes are in use outlast the next clearing.
 constexpr std::size_t kRecentFromBytes = kStoredBytes * 3 / 4;
-constexpr std::size_t kMostKeptBytes = kStoredBytes / 2;
+constexpr std::size_t kMostKeptBytes = kStoredBytes / 4;
 constexpr std::size_t kShelves = 6;
 constexpr std::size_t kShelfBytes = 1 << 20;
 /// Room for what is opened between two checks of a budget.

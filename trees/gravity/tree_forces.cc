@@ -1,6 +1,7 @@
 #include "trees/gravity/tree_forces.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <malloc.h>
 
 #include "trees/gravity/mesh/stored_mesh.h"
 
@@ -42,7 +43,11 @@ TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
   }
 }
 
-TreeForces::~TreeForces() = default;
+/// Holes that the solvers leave in the heap would count against the worker's bound from now on.
+TreeForces::~TreeForces() {
+  threads_.clear();
+  malloc_trim(0);
+}
 
 void TreeForces::finish() {
   for (std::unique_ptr<PerThread>& thread : threads_) thread.reset();

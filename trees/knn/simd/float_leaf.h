@@ -152,7 +152,7 @@ class SourceLeaves {
   static constexpr std::size_t kMostCopies = 4096;
 
   double scale_ = 1;
-  std::array<Leaf, 251> leaves_;
+  std::array<Leaf, 127> leaves_;
   std::vector<SourcePoint> copies_;
 };
 

@@ -67,8 +67,9 @@ With all of them, and points redone at a fifth, nearly the final constants had a
 then raised by a sixth, and that tail was not measured again. The job's own checks give 5.7e-4.
 
 The slab was found only because I repeated the tests' shapes with a million points. Its remedy also halved the job's own tail, and let the shares rise again.
-`Solver.DISABLED_ManyPointsInHardShapes` keeps those checks. Their worst are now 9.0e-4 for softened copies, 8.7e-4 for a lattice and 8.6e-4 for the slab. A million points
-in shells over 15 orders of magnitude, two fifths of them deep within the softening, did not finish in six minutes; I did not try that with the earlier constants.
+`Solver.DISABLED_ManyPointsInHardShapes` keeps those checks. Their worst are now 9.0e-4 for softened copies, 8.7e-4 for a lattice and 8.6e-4 for the slab. One shape became much slower. Shells over 15
+orders of magnitude, with two fifths of 1.2 million points deep within the softening, took 110 s to check, with an rms of 2e-4. With about the earlier constants they took 34 s,
+and missed their accuracy at 1.01e-3. There the factors for softening and for cancelling pulls multiply, which is more than is needed.
 
 | ns a point, before the last two remedies; rms 4.2e-4 and 5.7e-4 | AVX-512 | AVX2 |
 |---|---|---|
@@ -99,6 +100,9 @@ The forces have the same bits in all four rows. What is left is mostly the arriv
 On 100 VMs one worker of 1,000 then went 72 MiB beyond its cache in the first step. With 130 million points here, the most that one patch held open was 3.3 MB, and
 such sizes have a long tail. So a patch of scattered targets that needs more than 400 others is now solved point by point, which frees them as it goes. **It is not shown
 that this was the cause.**
+
+The demo, with caches of 32 MiB, once went 51 MiB beyond them, where 48 are allowed. Its peak grew in the steps and checks after the first, from holes in the heap. Those are now
+given back after each step, and two small caches are halved: ten runs had 43 to 45 MiB.
 
 ## Small things
 

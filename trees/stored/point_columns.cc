@@ -40,6 +40,11 @@ void PointColumns::prefetch(Range range, Intent intent) const {
   states().prefetch(range, intent);
 }
 
+void PointColumns::place(const Home& home) const {
+  sources_.place({&home, 1});
+  states().place({&home, 1});
+}
+
 void PointColumns::drop() const {
   sources_.drop();
   states_.drop();

@@ -28,6 +28,8 @@ class PointColumns {
 
   void get(std::uint64_t first, std::span<Point> into) const;
   void prefetch(Range range, Intent intent = Intent::read) const;
+  /// As in RawArray.
+  void place(const Home& home) const;
   /// Collective.
   void drop() const;
 

@@ -89,7 +89,8 @@ million points are enough for the plan to take two.
   keep both cores busy for most of their time, more than half of it in the kernel, the tunnel and the
   hypervisor. To do much better, the points must cross the network less than four times.
 - One way would be to put a run's second copy on the machine that will read it. That saves a crossing, but
-  gives up the bounded set of partners for backups, which is a fixed part of the design. It was not built.
+  gives up the bounded set of partners for backups, which is a fixed part of the design. It was later built in a form
+  that keeps that set's purpose: [delivered-runs.md](delivered-runs.md).
 - One worker of 4 GB on each of 8 VMs, with half of the full size's points, took 36.6 + 54.7 s before
   compression. 18 s of that were syncs, in which, we think, the worker's one loop thread drained a cache full
   of dirty blocks. On 400 such machines the plan is one level with pieces of two blocks; that is untried.

@@ -245,7 +245,10 @@ void Supervisor::dismiss(Worker& worker, int signal) {
 
 Task<> Supervisor::stop_all_after(Duration patience) {
   if (patience > 0s) co_await sleep(loop_, patience);
-  for (Worker& worker : workers_) dismiss(worker, SIGTERM);
+  for (Worker& worker : workers_) {
+    // One that has reported a failure is ending, and its exit handlers may still be running.
+    if (signalled_ || worker.reported_failure.empty()) dismiss(worker, SIGTERM);
+  }
   co_await sleep(loop_, kTimeToStop);
   for (Worker& worker : workers_) dismiss(worker, SIGKILL);
 }

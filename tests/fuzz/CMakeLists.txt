@@ -29,7 +29,8 @@ ea_fuzzer(metadata_fuzzer SOURCES metadata_fuzzer.cc DEPENDS ea_sim ea_sync)
 ea_fuzzer(request_fuzzer SOURCES request_fuzzer.cc DEPENDS ea_sim ea_worker)
 ea_fuzzer(run_list_fuzzer SOURCES run_list_fuzzer.cc DEPENDS ea_base)
 ea_fuzzer(image_fuzzer SOURCES image_fuzzer.cc DEPENDS ea_codec)
-# With its two sources rather than ea_tree_files, which would bring in all of the worker.
+# With its few sources rather than ea_tree_files, which would bring in all of the worker.
 ea_fuzzer(csv_fuzzer SOURCES csv_fuzzer.cc ${PROJECT_SOURCE_DIR}/trees/formats/csv_text.cc
-          ${PROJECT_SOURCE_DIR}/trees/tables/file.cc DEPENDS ea_base fmt::fmt)
+          ${PROJECT_SOURCE_DIR}/trees/tables/file.cc ${PROJECT_SOURCE_DIR}/trees/tables/gzip.cc
+          DEPENDS ea_base fmt::fmt ${ISAL_LIBRARY})
 target_include_directories(csv_fuzzer PRIVATE ${PROJECT_SOURCE_DIR})

@@ -38,7 +38,7 @@ The third is `RawArray::place`, which any program may use. The share of the part
 |---|---|---|
 | 8 VMs, 1 worker on each | 13.6 + 19.1; 27.0 | 13.1 + 13.3; 20.5 |
 | 8 VMs, 10 workers on each | 17.7 + 23.5; 28.1 | 15.3 + 15.0; 20.6 |
-HUNDRED
+| 100 VMs, 10 workers on each; before is 973ad02, with two levels | 28.6 + 70.6 | 46.5 + 37.6; 312 |
 
 **On 100 VMs the saved crossings did not become saved time.** We had expected 25 s. The load became a true all-to-all exchange, in
 which a worker opens a hundred connections and sends 13 blocks on each, and its own CPU time rose by half. The sort reads each block

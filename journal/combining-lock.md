@@ -58,3 +58,25 @@ on the heap, and its arena in glibc's `malloc` keeps nearly as much again that i
 The cache gives up a fifth of itself at most for this. Only the `epocharray` command changes `malloc`'s settings, and only in workers with several
 threads; the library leaves them to its program. The fourth row shows a cliff that is still there. A thread of a step takes about 40 MiB for its bucket,
 its solver and its heap, so with much less than 64 MiB of cache for each thread, the blocks that it needs no longer fit.
+
+## What it cost elsewhere
+
+Three alternating rounds on an idle VM of 32 cores, with workers of one thread. The records are in `io-threads/earlier-marks.jsonl`.
+
+| Medians | 973ad02 | 2c17196 |
+|---|---|---|
+| A hit, ns; 16 threads over one | 15.2; 13.5 | 14.2; 13.5 |
+| Partitioned writes, MB/s | 1,324 (1,179 to 1,918) | 1,237 (1,213 to 1,859) |
+| Zipf reads, thousand/s: 384 MiB; 128 MiB prefetched | 118; 127 | 149; 138 |
+| ... 128 MiB, not prefetched; two rounds | 77, 79 | 96, 95 |
+| Uniform reads; scans, MB/s | 2,782; 2,948 | 3,095; 3,053 |
+| Hot blocks: most copies; p99, ms | 13; 10.1 | 11; 11.0 |
+| Pressure, one round: hit rate; growth of the disk | 0.953; 1.5% | 0.956; 2.1% |
+| A sync over 50,000 blocks, ms | 8.1 | **10.5** |
+| ... over 48 million; two rounds | 7.8, 7.6 | **14.6, 12.5** |
+
+Only the sync was clearly worse, and not through this lock: it took as long just before the change. It had gained a step that confirms the commit, and the
+scrubber was reading meanwhile. See sync.md for what was done about that.
+
+Zipf reads with 128 MiB and no prefetch still fall short of twice Global Arrays over TCP, which made about 60,000 a second on such VMs, though not in these rounds. Nearly a quarter of
+those reads go to the disk, one at a time for each worker, so the disk's latency is most of their time.

@@ -59,6 +59,30 @@ The cache gives up a fifth of itself at most for this. Only the `epocharray` com
 threads; the library leaves them to its program. The fourth row shows a cliff that is still there. A thread of a step takes about 40 MiB for its bucket,
 its solver and its heap, so with much less than 64 MiB of cache for each thread, the blocks that it needs no longer fit.
 
+## Where that leaves the shapes
+
+Three rounds on an idle VM of 32 cores (AMD EPYC), each of all rows in turn. The records are in `io-threads/shapes.jsonl`. The code was 6a08cbf with
+the larger reserve for replies that is described below, which does not apply to the jobs' shapes.
+
+| The main job, 2 GiB of cache in all | Seconds | Over 16 x 1 in the same round | Mark | MiB beyond the cache |
+|---|---|---|---|---|
+| 16 workers x 1 thread | 20.2, 22.2, 23.4 | | | 32 to 34 |
+| 4 x 4 | 22.3, 23.2, 23.5 | 1.10, 1.05, 1.01 | 1.1 | 19 to 22 |
+| 2 x 8 | 24.6, 24.4, 25.0 | **1.22,** 1.10, 1.07 | 1.1 | -14 to -9 |
+| 2 x 16 | 22.7, 24.0, 23.0 | **1.13, 1.08,** 0.99 | 1 | 34 to 47 |
+
+By the medians 4 x 4 meets its mark at 1.05, and the others just miss theirs, at 1.11 and 1.04. With two workers, each holds a copy of every block and
+fetches nothing. On a busy host, `--tls` made no difference to 2 x 8 that the noise would let us see: 10.3 s against 10.4 for one step, and 13.3 against 17.0 in another pair.
+
+| Cold reads: one worker of 16 threads over 16 workers; the mark is 0.8 | No prefetch | 16 reads ahead |
+|---|---|---|
+| From its own disk | **0.66, 0.76, 0.76** | 0.88, 0.97, 0.92 |
+| From one peer of 16 threads, against 16 peers | **0.48, 0.45, 0.47** | **0.33, 0.34, 0.39** |
+
+**Reads from a peer still miss by far, and we don't know why.** They stay near 17,000 blocks a second. The asker's lock is held about half of the time, and the holder's
+a third. With prefetching, requests waited 5 ms for one of the holder's 30 or so buffers. But three times as many buffers were 2 to 4% slower in four alternating pairs, and were not kept.
+More huge pages for the disk and fewer I/O threads changed nothing either.
+
 ## What it cost elsewhere
 
 Three alternating rounds on an idle VM of 32 cores, with workers of one thread. The records are in `io-threads/earlier-marks.jsonl`.

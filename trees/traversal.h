@@ -123,8 +123,9 @@ class Traversal {
     sift(query, children[1], rule);
   }
 
+  /// Not inlined, or its locals would be on the stack once for each level of a deep tree.
   template <class R>
-  void visit_leaf(std::uint32_t query, std::size_t first, R& rule) {
+  [[gnu::noinline]] void visit_leaf(std::uint32_t query, std::size_t first, R& rule) {
     const std::size_t first_waiting = waiting_.size();
     if constexpr (Searches<R>) {
       // Only the most urgent is moved ahead: that tightens a search's bounds nearly as well as a

@@ -13,8 +13,9 @@ ea_test(ledger_test SOURCES ledger/contract_test.cc ledger/etcd_ledger_test.cc
 ea_test(store_test SOURCES store/faults_test.cc store/real_files_test.cc store/space_test.cc
         store/workload.cc DEPENDS ea_store ea_sim ea_io_real)
 if(NOT EPOCHARRAY_SANITIZE STREQUAL "thread") # These are long, and have one thread.
-  ea_test(gravity_test SOURCES gravity/periodic_test.cc gravity/softening_test.cc
-          gravity/solver_test.cc DEPENDS ea_gravity_kernels)
+  ea_test(gravity_test SOURCES gravity/solver_test.cc DEPENDS ea_gravity_kernels)
+  ea_test(periodic_test SOURCES gravity/periodic_test.cc DEPENDS ea_gravity_kernels)
+  ea_test(softening_test SOURCES gravity/softening_test.cc DEPENDS ea_gravity_kernels)
   target_sources(store_test PRIVATE store/crash_test.cc)
 endif()
 ea_test(tcp_test SOURCES tcp/calls_test.cc tcp/connections_test.cc tcp/framing_test.cc

@@ -115,7 +115,11 @@ given back after each step, and two small caches are halved: ten runs had 43 to 
 [less-computing.jsonl](less-computing.jsonl) has every run, in their order, on 32 cores of an AMD EPYC with AVX2. At b673491, in three alternating
 runs, the job took 31.4, 23.8 and 22.1 s, against 35.8, 31.2 and 29.0 at 973ad02. The host took cores away during the first pair. That is **0.76 of the time, and misses 0.7.**
 
-**Four times the points** took 130.9 s against 24.3, in one run each with `--probe-disk`: 35% more for each point, where the aim is 20%. For each point the
+At b1cba55, on a second such VM, it took 27.9, 25.4 and 24.2 s against 31.5, 31.4 and 32.1, which is **0.81**. The host took cores away in all six runs: 31 to 108 core-seconds
+from ours, and 22 to 57 from the others, checks included. The pairs' ratios fall with that, from 0.89 to 0.75. But the second step took 6.6 to 8.5 s, where the undisturbed runs of b673491 had
+5.5 and 5.8, and I have not found out whether that is the host or the code. `--unkind` took 31.6 s in one run. **Its steps took two passes,** where at dfdf97f they took one and the job 28.5 s.
+
+**Four times the points**, at b673491, took 130.9 s against 24.3, in one run each with `--probe-disk`: 35% more for each point, where the aim is 20%. For each point the
 larger job used 7% *less* CPU, wrote the same bytes and read 20% more, so its bytes rose by 7%. The rest is the disk: after the load, the sort, and the first and last
 step, a plain write ran at 350 to 490 MB/s, where the smaller job's probes gave 1,370 to 3,100. Both runs report about 90 MiB beyond the cache, which I take for the probe's buffers.
 

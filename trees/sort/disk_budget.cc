@@ -50,9 +50,10 @@ DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
 
 bool DiskBudget::has_room_for_both() const { return input_ + kept_ + output_ <= budget_; }
 
-/// The peak is at the end, when only the last phase's part of the input is left.
+/// The peak is at the end, when only the last phase's part of the input is left. The alternative is
+/// another pass, so this uses up the workers' margin.
 bool DiskBudget::is_possible() const {
-  return kept_ + output_ + kSmallestLastPhase * input_ <= budget_;
+  return kept_ + output_ + kSmallestLastPhase * input_ <= kBudget;
 }
 
 Schedule DiskBudget::schedule(std::uint64_t items) const {

@@ -91,12 +91,11 @@ They were run on 973ad02, with a client that makes none of the new calls, and wi
 | Gave lengths in `mpc` | They were read as Mpc, so G was off by 10^9. | 4996977 |
 | Pressed Ctrl-C while `ea.nbody` had called back into Python | The job did not end. | b3745e7 |
 
-At dd49715, `tests/outside/check` then found no breach in 44 jobs with 491 faults and 14,394 commits, and all 405 cases of `tools/`
-passed. [docs/guarantees.md](../docs/guarantees.md#how-each-promise-was-checked) has the other figures. It took 19 minutes on 16 shared cores.
+At dd49715, `tests/outside/check` then found no breach. The fourth round, below, has the latest figures.
 The short form in `make test` took 34 s on 32 shared cores, and 121 s on two.
 
-One weakness remains, and is documented. If one of three hosts is cut off from etcd, and another loses its disk as that cut heals,
-the job stops until an operator runs `--rebuild-ledger`. That happened in all four tries, and no data was lost. The check accepts the operator's help
+One weakness remained then, which the fourth round no longer met. If one of three hosts was cut off from etcd, and another lost its disk as that cut healed,
+the job stopped until an operator ran `--rebuild-ledger`. That happened in all four tries, and no data was lost. The check accepts the operator's help
 there, and after the loss of a live `--dir` on three hosts, where it was never needed.
 
 ### Wrong guesses
@@ -165,6 +164,10 @@ gap after each loss, since a commit waits only until the ledger would survive on
 
 Two of the new cases were wrong at first. One lost a second disk with no commit since the first, which is more than is promised. It now looks whether there
 was one, and a further case wipes a disk at each of a job's last five commits. The other ran `--rebuild-ledger` on a host that was not listed, which is rightly refused.
+
+At 9e72297 the whole check then found no breach: 65 jobs with 667 faults of 116 kinds, 7,452 commits and 2,666 saves of passes, 6.2 million reads and
+7.1 million ranges written. Its workers placed 97,559 extents and prefetched 648,643 parts of blocks. All 487 cases of `tools/` passed.
+[docs/guarantees.md](../docs/guarantees.md#how-each-promise-was-checked) has the other figures. It was run once, and took 14 minutes on 16 cores.
 
 ### Fault tests that their authors had changed
 

@@ -164,6 +164,8 @@ gap after each loss, since a commit waits only until the ledger would survive on
 
 Two of the new cases were wrong at first. One lost a second disk with no commit since the first, which is more than is promised. It now looks whether there
 was one, and a further case wipes a disk at each of a job's last five commits. The other ran `--rebuild-ledger` on a host that was not listed, which is rightly refused.
+In a second run of `tools/`, at 7bc5b7c, 486 cases passed, and one failed since its job ended before a second fault could strike. Storms now hold the job still
+while they wait for the moments of the first two, and all 30 cases of that file then passed.
 
 At 9e72297 the whole check then found no breach: 65 jobs with 667 faults of 116 kinds, 7,452 commits and 2,666 saves of passes, 6.2 million reads and
 7.1 million ranges written. Its workers placed 97,559 extents and prefetched 648,643 parts of blocks. All 487 cases of `tools/` passed.

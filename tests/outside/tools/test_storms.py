@@ -57,6 +57,14 @@ def strike(job, everyone, fault, machine):
     return "crash" in fault or fault == "stop"
 
 
+def epoch_while_it_stands_still(job):
+    """So that a short job can't end while we look."""
+    send(workers := job.workers(), signal.SIGSTOP)
+    found = epoch()
+    send(workers, signal.SIGCONT)
+    return found
+
+
 def run_in_a_storm(line, commits_between=3, options=""):
     """Strikes a few commits after each fault, until the job has ended well. Returns its output."""
     dice, struck = random.Random(line), 0
@@ -65,8 +73,9 @@ def run_in_a_storm(line, commits_between=3, options=""):
             resume = False
             while not resume:
                 due = epoch() + dice.randint(2, commits_between)
-                until(lambda: epoch() >= due or not job.running(), 150)
-                time.sleep(dice.uniform(0, 0.05))
+                look = epoch if struck >= 2 else lambda: epoch_while_it_stands_still(job)
+                until(lambda: look() >= due or not job.running(), 150)
+                time.sleep(dice.uniform(0, 0.05) * (struck >= 2))
                 send(workers := job.workers(), signal.SIGSTOP)
                 if not workers:
                     job.wait()

@@ -65,12 +65,19 @@ size_t share(const Settings& settings, uint32_t block_bytes, size_t divisor, siz
   return std::clamp<size_t>(budget_blocks(settings, block_bytes) / divisor, 1, most * fours);
 }
 
+/// The same for flushes, with `most` for each I/O thread after the first. On a busy network each
+/// waits for tens of milliseconds, and many threads write faster than a few hundred blocks allow.
+size_t flush_share(const Settings& settings, uint32_t block_bytes, size_t divisor, size_t most) {
+  const size_t threads = std::max<size_t>(io_threads_for(settings), 2) - 1;
+  return std::clamp<size_t>(budget_blocks(settings, block_bytes) / divisor, 1, most * threads);
+}
+
 }  // namespace
 
 Memory::Memory(Context& context, uint32_t block_bytes, SharedMemory& shared, uint64_t process)
     : claim_bytes(context.settings.claim_bytes + claims_share(context.settings)),
-      outgoing(context.loop, share(context.settings, block_bytes, 32, 256), block_bytes),
-      incoming(context.loop, share(context.settings, block_bytes, 48, 128), block_bytes),
+      outgoing(context.loop, flush_share(context.settings, block_bytes, 32, 256), block_bytes),
+      incoming(context.loop, flush_share(context.settings, block_bytes, 48, 128), block_bytes),
       merging(context.loop, share(context.settings, block_bytes, 64, 256), block_bytes),
       log_pages(context.loop, 1 + share(context.settings, block_bytes, 96, 128), block_bytes),
       bases(context.loop, share(context.settings, block_bytes, 96, 128), block_bytes),

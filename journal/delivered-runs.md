@@ -40,7 +40,7 @@ The third is `RawArray::place`, which any program may use. The share of the part
 | 8 VMs, 10 workers on each | 17.7 + 23.5; 28.1 | 15.3 + 15.0; 20.6 |
 | 100 VMs, 10 workers on each; before is 973ad02, with two levels | 28.6 + 70.6 | 46.5 + 37.6; 312 |
 
-**On 100 VMs the saved crossings did not become saved time.** We had expected 25 s. The load became a true all-to-all exchange, in
+**On 100 VMs it saved 15 s of 99, where we had expected 30,** and the comparison is with older code altogether. The load became a true all-to-all exchange, in
 which a worker opens a hundred connections and sends 13 blocks on each, and its own CPU time rose by half. The sort reads each block
 of the runs 3.7 times from its machine's disks. And both have only three or four items for each worker, of 10 s each, so a fifth of the
 cores' time is lost at their ends.

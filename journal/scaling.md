@@ -91,3 +91,41 @@ was right. But when it then came to `mixed` too, **the others, who had waited fo
 started 40 s later.** We started all of them again. They would never have started: they had adopted the old
 store's ledger on the first host's word, and it then adopted it on theirs. That is
 [mended](ledger.md#what-went-wrong), and has been tried with 400 launchers on one machine, but not on 400 machines.
+
+## The second round: par on 8 machines, and not on 100
+
+Single runs; scaling/second-round.jsonl has them. scaling/eight-machines.jsonl has those of 60179fd, which was no faster than 973ad02.
+
+**Where the cores go.** With one worker on each of 8 VMs, 39% of the core-seconds were the program's, 18% idle, and the rest went
+to moving bytes. So we cut crossings ([delivered-runs.md](delivered-runs.md)), packets ([fewer-packets.md](fewer-packets.md)), arithmetic
+([less-computing.md](less-computing.md)) and the waits at barriers ([saving-by-time.md](saving-by-time.md)).
+
+| Also tried, on 8 VMs | Result |
+|---|---|
+| Four threads on two cores, to hide the waits | 135 s against 130. The cores idled a quarter less, and switched more. |
+| Four times the read-ahead | A quarter fewer misses, but the solver's cache of cells overflowed, and the steps took 5 to 9% longer. |
+| A coarse walk that fetches the halo of the next 260,000 points (9a085aa) | A quarter fewer misses, a tenth less waiting, and 88.9 s against 88.8. The misses that are left come in bursts, for the nodes of distant buckets. |
+| Cubic in place of BBR, between bare sockets | The same rates. |
+
+**What 8 machines could not show.** On 100, our brute-force check, which only computes, took 1.6 times as long for each point, and par was
+1.26 times as long: the VMs crowd each other. Beyond that:
+
+- **Saves wait for the slowest.** Every 5 s, a save cost 1,000 workers 1.3 s. The default interval now grows with the logarithm of the threads. That
+  halved the saves and gained little, because most of the waiting turned out to be at the end of the pass, for single workers that
+  lag by 7 or 8 s. It also makes a loss dearer: 24 s, where we had estimated 15. The phase after a loss waits for the repair, and so is
+  longer than planned when the next loss comes.
+- **Stolen buckets became islands.** 6% of the buckets changed machines in each step, stayed there, and had halos of their own ever after.
+  A thief now sends the moved points home with `place` (dde7d8e). The last two steps fetched 208 GB and not 265, and the job took 313 s and not 323.
+- **Small caches thrash.** A worker of 128 MB loads 14,000 blocks in a step, of which 3,600 are its own. On 8 machines it loads 8,000. Fetches rose
+  from 94 GB a step to 142 between b13b48c and 2715f80, and we have not found which change did that. 9 MiB that the search took from the
+  cache in every step was a part of it, and is given back where there is no search.
+- **A worker 72 MiB beyond its cache,** in the steps and only at this size. Bounding the sources that scattered targets hold open (bfe31b0) did not cure it.
+- **`mixed` is bound by small packets.** It moves a tenth of the bytes that it did, but makes as many requests, and a checkout takes 24 us of CPU
+  against 9 on 8 machines. For the first 30 s it also makes a million connections.
+
+To try next: finer items at the end of a pass; the lagging workers' buckets, which are probably the sparse ones; backups on the machine across a
+region's face, which would make much of the halo local; and asking one worker of a machine for all of its blocks.
+
+**Flushes under way.** Workers of 8 threads waited for their writes for a quarter of the time, with an idle network and disk. They could have 512 blocks
+under way. Four times as many took the job on 16 machines from 133 s to 117. For workers of two threads the same factor gave 113 s against 108, so the
+number now grows with the threads after the first. That rule was not run itself: it gives 8 threads nearly the larger number, and two the old one.

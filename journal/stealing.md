@@ -38,4 +38,4 @@ many crowded machines of uneven speed, is not measured, and it is three times th
 To settle it, run the job with and without that commit on 32 machines or more, and compare gravity's
 `peer_fetches` and `steals` as well as its time.
 
-Not tried: stealing ahead, while the last own item runs; and sending a stolen bucket's output home.
+Not tried: stealing ahead, while the last own item runs. A stolen bucket's output now goes home ([scaling.md](scaling.md)).

@@ -180,3 +180,10 @@ At 9e72297 the whole check then found no breach: 65 jobs with 667 faults of 116 
 | e207f85 strikes the searches earlier and more often | As strict. Its one wipe comes earlier, and `test_storms.py` has later ones. |
 | 139dc88 spares a block file's labels; 8d9c25a holds back the rest of a TCP message in another way; 2f6e97e copies folders with `cp`; 679683a | As strict: they provoke the same, and assert the same. |
 | a9005f2 to 462b920, for the new launchers: a crash while the ledger is made, late and wiped hosts, a cut from etcd | As strict, or stricter. |
+
+## A mend that could end a live job
+
+A second review repeated the full check at 5789b84, with no breach, and then aimed at 73ffe3f. A launcher that was restarted without
+`--resume`, and with a `--start-timeout` shorter than the job's own wait for its members, ignored the notices of the live workers and closed the
+list alone. The others ended with `Fenced`. An outsider now waits for the job's own window and two failure timeouts first. Both of the reviewer's
+cases on five hosts then finish, but they are not yet among the tests. The review also found that eef729c took the jitter from a storm's first two strikes.

@@ -38,13 +38,18 @@ std::string describe_odd_builds(std::span<const wire::Notice> notices) {
 /// A notice outlives its worker, so it does not show that the record's job is alive. If it is, one
 /// of its own workers will close the list. An outsider that did so might take up a dead job's run,
 /// and skip its phases, which only a resuming one may do.
-void ignore_job_unless_part_of_it(std::vector<wire::Notice>& notices, const Record& record,
-                                  const Settings& settings) {
+///
+/// Returns how long the outsider must leave the job's workers for that, in case they are alive.
+Duration ignore_job_unless_part_of_it(std::vector<wire::Notice>& notices, const Record& record,
+                                      const Settings& settings) {
   const auto is_of_job = [&](uint64_t launch) {
     return std::ranges::count(record.launches(), launch) > 0;
   };
-  if (settings.resume || is_of_job(settings.launch)) return;
-  std::erase_if(notices, [&](const wire::Notice& notice) { return is_of_job(notice.launch()); });
+  if (settings.resume || is_of_job(settings.launch)) return {};
+  const Duration window = registration_window(record, notices, settings);
+  const size_t ignored = std::erase_if(
+      notices, [&](const wire::Notice& notice) { return is_of_job(notice.launch()); });
+  return ignored > 0 ? window + 2 * settings.failure_timeout : Duration();
 }
 
 }  // namespace
@@ -99,7 +104,8 @@ Duration Registration::time_to_first_look() const {
 Task<> Registration::try_closing() {
   const uint64_t generation = opening_.generation;
   std::vector<wire::Notice> notices = co_await ledger_.notices(generation);
-  ignore_job_unless_part_of_it(notices, ledger_.record(), context_.settings);
+  const Duration least_wait =
+      ignore_job_unless_part_of_it(notices, ledger_.record(), context_.settings);
   const Time now = context_.loop.now();
   opening_.next_look = now + window() * closing_order() / kTurnsPerWindow;
   if (notices.empty()) {
@@ -113,7 +119,8 @@ Task<> Registration::try_closing() {
   }
 
   const Settings& settings = context_.settings;
-  const Duration limit = registration_window(ledger_.record(), notices, settings);
+  const Duration limit =
+      std::max(least_wait, registration_window(ledger_.record(), notices, settings));
   // While workers are still trickling in, the hosts are slow and not dead.
   const bool waited = now - opening_.since >= limit && now - opening_.last_arrival >= window() / 3;
   const bool is_complete = all_registered(ledger_.record(), notices, settings) ||

@@ -239,6 +239,10 @@ class Job : public Accumulating {
   int machines() const;
   /// This worker's, from 0 to `machines() - 1`. The workers of a machine have consecutive ranks.
   int machine() const;
+  /// Machines may differ in their number of workers. Throws UsageError if there is no such rank.
+  int machine_of(int rank) const;
+  /// The ranks of that machine's workers.
+  Range ranks_on(int machine) const;
   /// How many syncs the store has committed.
   std::uint64_t epoch() const;
   /// Rises with each rollback and each change of the job's workers.

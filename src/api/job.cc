@@ -160,6 +160,23 @@ int Job::rank() const { return client_->standing().rank; }
 int Job::size() const { return client_->standing().size; }
 int Job::machine() const { return client_->standing().machine; }
 int Job::machines() const { return client_->standing().machines; }
+
+int Job::machine_of(int rank) const {
+  if (rank < 0 || rank >= size()) {
+    throw UsageError(fmt::format("a job of {} workers has no rank {}", size(), rank));
+  }
+  const std::vector<int>& starts = client_->standing().machine_starts;
+  return static_cast<int>(std::ranges::upper_bound(starts, rank) - starts.begin()) - 1;
+}
+
+Range Job::ranks_on(int machine) const {
+  if (machine < 0 || machine >= machines()) {
+    throw UsageError(fmt::format("a job on {} machines has no machine {}", machines(), machine));
+  }
+  const std::vector<int>& starts = client_->standing().machine_starts;
+  return {static_cast<uint64_t>(starts[machine]), static_cast<uint64_t>(starts[machine + 1])};
+}
+
 uint64_t Job::epoch() const { return raw(client_->standing().stamp.epoch); }
 uint64_t Job::generation() const { return raw(client_->standing().stamp.generation); }
 

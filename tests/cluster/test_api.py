@@ -37,6 +37,10 @@ def test_small_reads_from_other_machines(make_store, name):
     make_store(workers=4, machines=4).passes(f"Driven.{name}", "--threads", 2, "--max-restarts", 0)
 
 
+def test_machines_may_differ_in_their_number_of_workers(make_store):
+    make_store(workers=5, machines=3).passes("Arrays.EveryWorkerKnowsEachRanksMachine")
+
+
 def test_a_store_outlives_its_job_and_may_grow(make_store):
     make_store(workers=2).passes("Driven.CheckAndWrite", write=1)
     make_store(workers=5, machines=3).passes("Driven.CheckAndWrite", expect=1)

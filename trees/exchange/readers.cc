@@ -1,8 +1,31 @@
 #include "trees/exchange/readers.h"
 
+#include <utility>
+
 #include "trees/passes/arrays.h"
 
 namespace epocharray::trees {
+namespace {
+
+/// The part of `whole` that falls to this worker, if the workers of these ranks share it evenly.
+Range share_of(const Job& job, Range whole, Range ranks) {
+  const auto start = [&](std::uint64_t rank) {
+    return whole.begin + ceil_div((rank - ranks.begin) * whole.size(), ranks.size());
+  };
+  return {start(job.rank()), start(job.rank() + 1)};
+}
+
+/// Where there is a lane for each machine, a lane's readers are all on its machine, however many
+/// workers that has.
+Range own_marks(const Job& job, std::uint64_t lanes, std::uint64_t per_lane) {
+  if (std::cmp_not_equal(lanes, job.machines())) {
+    return share_of(job, {0, lanes * per_lane}, {0, static_cast<std::uint64_t>(job.size())});
+  }
+  const Range of_lane{job.machine() * per_lane, (job.machine() + 1) * per_lane};
+  return share_of(job, of_lane, job.ranks_on(job.machine()));
+}
+
+}  // namespace
 
 Readers::Readers(Job& job, const std::string& name, const Grouping& groups, std::uint64_t workers)
     : groups_(groups), workers_per_lane_(ceil_div(workers, groups.lanes)) {
@@ -10,8 +33,8 @@ Readers::Readers(Job& job, const std::string& name, const Grouping& groups, std:
   job.phase("create " + name, [&](Phase&) {
     const RawArray marks =
         fresh_array(job, {name, count * kExtentBlocks, std::uint32_t(job.block_bytes()), ""});
-    const std::uint64_t end = ceil_div((job.rank() + 1) * count, job.size());
-    for (std::uint64_t i = ceil_div(job.rank() * count, job.size()); i < end; ++i) {
+    const Range mine = own_marks(job, groups.lanes, workers_per_lane_);
+    for (std::uint64_t i = mine.begin; i < mine.end; ++i) {
       std::ranges::fill(marks.overwrite({i * kExtentBlocks, i * kExtentBlocks + 1}), std::byte{1});
     }
   });

@@ -271,8 +271,7 @@ class BucketMover {
 std::optional<int> distant_home(const Job& job, const Tree& tree, std::uint64_t bucket) {
   const Range points = tree.buckets.points_of(bucket);
   const int home = points.empty() ? -1 : tree.points.home_of(points.begin + points.size() / 2);
-  const auto machine_of = [&](int rank) { return rank * job.machines() / job.size(); };
-  if (home < 0 || machine_of(home) == machine_of(job.rank())) return std::nullopt;
+  if (home < 0 || job.machine_of(home) == job.machine()) return std::nullopt;
   return home;
 }
 

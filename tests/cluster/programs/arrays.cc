@@ -31,6 +31,21 @@ TEST(Arrays, AWriteIsSeenByItsWorkerAtOnceAndByOthersAfterTheSync) {
   EXPECT_TRUE(holds(array, {100, array.records_per_block() + 1}, 0));
 }
 
+TEST(Arrays, EveryWorkerKnowsEachRanksMachine) {
+  Job job = Job::join();
+  const Results results = job.phase("tell", [&](Phase& phase) {
+    phase.gather("machine", job.rank(), std::array{job.machine()});
+  });
+  const std::vector<int> machines = results.gathered<int>("machine");
+  for (int rank = 0; rank < job.size(); ++rank) {
+    EXPECT_EQ(job.machine_of(rank), machines[rank]);
+    const Range ranks = job.ranks_on(machines[rank]);
+    EXPECT_EQ(ranks.size(), std::ranges::count(machines, machines[rank]));
+    EXPECT_EQ(ranks.begin, std::ranges::find(machines, machines[rank]) - machines.begin());
+  }
+  EXPECT_THAT([&] { job.machine_of(job.size()); }, throws<UsageError>("no rank"));
+}
+
 TEST(Arrays, RecordsNeverStraddleBlocks) {
   struct Odd {
     uint8_t bytes[1000];

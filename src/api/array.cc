@@ -21,10 +21,7 @@ int RawArray::home_of(uint64_t record) const {
   array.check_bounds({record, record + 1});
   const ExtentId extent = extent_of(array.block_of(record));
   // After an abort any answer will do: the attempt's next call will throw.
-  return array.client->runtime().enter([&](Worker& worker) {
-    if (worker.attempt() == nullptr) return -1;
-    return worker.layout().roster().rank_of(worker.layout().at(extent).owner);
-  });
+  return array.client->runtime().enter([&](Worker& worker) { return worker.owner_rank(extent); });
 }
 
 uint64_t RawArray::owned_disk_bytes() const {
@@ -35,18 +32,7 @@ uint64_t RawArray::owned_disk_bytes() const {
     if (worker.attempt() == nullptr || !worker.term()->is_repairing()) co_return;
     co_await worker.in_attempt<void>([&](Attempt&) { return worker.term()->wait_for_repairs(); });
   });
-  return runtime.enter([&](Worker& worker) {
-    uint64_t bytes = 0;
-    if (worker.attempt() == nullptr) return bytes;
-    const Store& store = worker.replica().store();
-    for (const ExtentId extent : store.held()) {
-      if (array_of(extent) != array.id) continue;
-      if (worker.layout().at(extent).owner == worker.term()->self()) {
-        bytes += store.stored_bytes(extent);
-      }
-    }
-    return bytes;
-  });
+  return runtime.enter([&](Worker& worker) { return worker.owned_disk_bytes(array.id); });
 }
 
 Chunks RawArray::chunks(uint64_t records) const {
@@ -58,7 +44,7 @@ void RawArray::resize(uint64_t records) const {
   if (records == array.info.size) return;
   wire::Edit edit;
   edit.set_kind(records > array.info.size ? wire::Edit::GROW : wire::Edit::SHRINK);
-  *edit.mutable_array() = *array.client->view().catalogue().find(array.id);
+  *edit.mutable_array() = *array.client->catalogue().find(array.id);
   edit.mutable_array()->set_size(records);
   array.client->edit(edit);
 }
@@ -67,7 +53,7 @@ void RawArray::drop() const {
   const ArrayState& array = existing(state_);
   wire::Edit edit;
   edit.set_kind(wire::Edit::DROP);
-  *edit.mutable_array() = *array.client->view().catalogue().find(array.id);
+  *edit.mutable_array() = *array.client->catalogue().find(array.id);
   array.client->edit(edit);
 }
 

@@ -47,13 +47,13 @@ Cause cause_of_current_exception() try { throw; } catch (const Error& error) {
 Client::Client(Settings settings, std::function<bool()> interrupted)
     : runtime_(std::move(settings), std::move(interrupted)),
       standing_(recover_or_retire(runtime_)),
-      block_bytes_(
-          runtime_.enter([](Worker& worker) { return worker.replica().metadata().block_bytes(); })),
+      block_bytes_(runtime_.enter([](Worker& worker) { return worker.metadata().block_bytes(); })),
       cache_(runtime_.enter([](Worker& worker) -> Cache& { return worker.memory().cache; })),
-      view_(this, block_bytes_) {
-  runtime_.enter([&](Worker& worker) {
-    view_.jump_to(worker.replica().metadata().catalogue_at_start_of(standing_.run));
-  });
+      handles_(this, block_bytes_),
+      replay_(runtime_.enter([this](Worker& worker) {
+        return Replay(standing_.run, worker.metadata(),
+                      [this](const Catalogue& catalogue) { handles_.update(catalogue); });
+      })) {
   catch_up_if_replayed();
   note_attempt(kNoPhase);
 }
@@ -103,41 +103,28 @@ Results Client::save_phase(std::string_view name) {
 /// Each round looks for a saved phase first: the attempt that was aborted here may have committed.
 wire::Outcome Client::run_phase(std::string_view name, const Body& body) {
   for (;;) {
-    phases_.count_failure_of([&] { standing_ = recover_or_retire(runtime_); });
+    replay_.count_failure_of([&] { standing_ = recover_or_retire(runtime_); });
     failure_.reset();
     // Its refusal is not counted, or it could pass for the failure that the saved run had there.
-    std::optional<wire::Outcome> outcome = replay(name);
-    if (!outcome) phases_.count_failure_of([&] { outcome = try_phase(name, body); });
+    std::optional<wire::Outcome> outcome = skip_if_saved(name);
+    if (!outcome) replay_.count_failure_of([&] { outcome = try_phase(name, body); });
     if (outcome) return std::move(*outcome);
   }
 }
 
-/// Passes the phase if it has been saved, and returns what its sync did.
-std::optional<wire::Outcome> Client::replay(std::string_view name) {
-  std::optional<wire::Outcome> saved =
-      runtime_.enter([&](Worker& worker) -> std::optional<wire::Outcome> {
-        const Metadata& metadata = worker.replica().metadata();
-        if (phases_.ordinal() >= metadata.phases_saved_by(standing_.run)) return std::nullopt;
-        return metadata.saved_phase(phases_.ordinal());
-      });
-  if (!saved) return saved;
-  throw_if_overtaken(*saved);
-  phases_.check_replays(name, saved->step());
-  check_begins_with(deferred_, saved->step());
-  deferred_.clear();
-  view_.pass(*saved);
-  phases_.pass();
-  return saved;
+std::optional<wire::Outcome> Client::skip_if_saved(std::string_view name) {
+  return runtime_.enter(
+      [&](Worker& worker) { return replay_.skip_if_saved(name, worker.metadata()); });
 }
 
 /// Nothing if the attempt was aborted, and is worth another.
 std::optional<wire::Outcome> Client::try_phase(std::string_view name, const Body& body) {
   note_attempt(name);
   try {
-    for (const wire::Edit& edit : deferred_) edit_now(edit);
+    for (const wire::Edit& edit : replay_.deferred()) edit_now(edit);
     return commit_phase(name, body());
   } catch (...) {
-    roll_view_back();
+    replay_.roll_back();
     accumulators_.clear();
     if (!abort_for_current_exception(name)) throw;
   }
@@ -161,11 +148,8 @@ bool Client::abort_for_current_exception(std::string_view phase) {
 }
 
 wire::Outcome Client::commit_phase(std::string_view name, wire::Outcome contribution) {
-  contribution.mutable_step()->MergeFrom(phases_.step(name));
-  wire::Outcome outcome = commit(std::move(contribution));
-  deferred_.clear();
-  phases_.pass();
-  return outcome;
+  contribution.mutable_step()->MergeFrom(replay_.step(name));
+  return commit(std::move(contribution));
 }
 
 wire::Outcome Client::commit(wire::Outcome contribution) {
@@ -179,7 +163,7 @@ wire::Outcome Client::commit(wire::Outcome contribution) {
   }
   accumulators_.clear();
   has_prefetched_parts_ = false;
-  view_.pass(outcome);
+  replay_.committed(outcome);
   standing_.stamp.epoch = next(standing_.stamp.epoch);
   runtime_.record([&](Recorder& recorder) { recorder.committed(standing_.stamp.epoch); });
   return outcome;
@@ -189,16 +173,15 @@ wire::Outcome Client::commit(wire::Outcome contribution) {
 
 void Client::loop(std::string_view name, const PhaseLoop& loop) {
   choose(Style::phases, "loop");
-  const OpenLoop open{fmt::format("loop {}", name), phases_.ordinal()};
-  open_loops_.push_back(open);
-  const Finally close([this] { open_loops_.pop_back(); });
+  const Replay::Loop open = replay_.enter_loop(name);
+  const Finally close([this] { replay_.exit_loop(); });
   // The entry is saved too, so that nested loops never begin at the same ordinal.
   loop.restore(iterate(open, loop, /*is_entry=*/true));
   while (loop.goes_on()) loop.restore(iterate(open, loop, /*is_entry=*/false));
 }
 
 /// Returns the state that was saved after this iteration, or after a later one.
-std::string Client::iterate(const OpenLoop& open, const PhaseLoop& loop, bool is_entry) try {
+std::string Client::iterate(const Replay::Loop& open, const PhaseLoop& loop, bool is_entry) try {
   if (!is_entry) loop.step();
   const Finally exit_phase([this] { rules_.exit_phase(); });
   const wire::Outcome outcome = run_phase(open.phase_name, [&] {
@@ -210,29 +193,14 @@ std::string Client::iterate(const OpenLoop& open, const PhaseLoop& loop, bool is
     }
     wire::Outcome mine = contribution_.outcome();
     contribution_.clear();
-    mine.mutable_step()->mutable_loop()->set_first_ordinal(open.first_ordinal);
+    open.mark(mine);
     return mine;
   });
   return results_of(outcome).gathered_bytes(kLoopState);
 } catch (...) {
-  // The program, or Python, may have turned Overtaken into another exception on its way here.
-  if (!overtaken_by_ || overtaken_by_->step().loop().first_ordinal() != open.first_ordinal) throw;
-  const wire::Outcome saved = *std::exchange(overtaken_by_, std::nullopt);
-  deferred_.clear();
-  view_.jump_to(Catalogue(saved.step().loop().catalogue()));
-  phases_.pass_all_through(saved.step().loop().last_ordinal());
-  return results_of(saved).gathered_bytes(kLoopState);
-}
-
-/// The phase that the program is at may be forgotten: a later state of a loop stands in its place.
-void Client::throw_if_overtaken(const wire::Outcome& saved) {
-  const wire::Step& step = saved.step();
-  const auto is_saved = [&](const OpenLoop& open) {
-    return open.first_ordinal == step.loop().first_ordinal() && open.phase_name == step.name();
-  };
-  if (!step.has_loop() || std::ranges::none_of(open_loops_, is_saved)) return;
-  overtaken_by_ = saved;
-  throw Overtaken();
+  const std::optional<wire::Outcome> saved = replay_.skip_to_saved_state(open);
+  if (!saved) throw;
+  return results_of(*saved).gathered_bytes(kLoopState);
 }
 
 // ---- Outside phases
@@ -242,10 +210,8 @@ void Client::throw_if_overtaken(const wire::Outcome& saved) {
 void Client::catch_up_if_replayed() {
   if (rules_.style() == Style::phases) return;
   runtime_.enter([&](Worker& worker) {
-    const Metadata& metadata = worker.replica().metadata();
-    if (rules_.style() == Style::own_loop ||
-        phases_.ordinal() >= metadata.phases_saved_by(standing_.run)) {
-      view_.jump_to(metadata.catalogue());
+    if (rules_.style() == Style::own_loop || replay_.is_past_saved_phases(worker.metadata())) {
+      replay_.jump_to(worker.metadata().catalogue());
     }
   });
 }
@@ -253,7 +219,7 @@ void Client::catch_up_if_replayed() {
 void Client::edit_now(const wire::Edit& edit) {
   runtime_.in_attempt<void>(observe::Use::others,
                             [&](Attempt& attempt) -> Task<> { co_return attempt.edit(edit); });
-  view_.edit(edit);
+  replay_.edit(edit);
 }
 
 void Client::edit(const wire::Edit& edit) {
@@ -266,7 +232,7 @@ void Client::edit(const wire::Edit& edit) {
   };
   if (!rules_.has_accessed_early()) {
     check_same_edit(edit, run_phase(name, body).step());
-  } else if (const std::optional<wire::Outcome> saved = replay(name)) {
+  } else if (const std::optional<wire::Outcome> saved = skip_if_saved(name)) {
     check_same_edit(edit, saved->step());
   } else {
     // The epoch may hold writes that only the program can redo, so an abort is its business.
@@ -277,13 +243,7 @@ void Client::edit(const wire::Edit& edit) {
 
 void Client::defer(const wire::Edit& creation) {
   if (!rules_.is_between_phases() || rules_.has_left()) return edit(creation);
-  deferred_.push_back(creation);
-  view_.edit(creation);
-}
-
-void Client::roll_view_back() {
-  view_.roll_back();
-  for (const wire::Edit& edit : deferred_) view_.edit(edit);
+  replay_.defer(creation);
 }
 
 void Client::retry_between_phases(const std::function<void()>& action) {

@@ -2,12 +2,12 @@
 #pragma once
 
 #include "api/accumulators.h"
+#include "api/array_handles.h"
 #include "api/contribution.h"
-#include "api/phase_counter.h"
-#include "api/program_view.h"
 #include "api/rules.h"
 #include "api/runtime.h"
 #include "epocharray/job.hpp"
+#include "worker/replay.h"
 
 namespace epocharray::detail {
 
@@ -20,7 +20,9 @@ class Client {
 
   Runtime& runtime() { return runtime_; }
   Rules& rules() { return rules_; }
-  ProgramView& view() { return view_; }
+  /// As the program has reached it. In a replay that is behind the store's.
+  const Catalogue& catalogue() const { return replay_.catalogue(); }
+  ArrayHandles& handles() { return handles_; }
   const Worker::Standing& standing() const { return standing_; }
   uint32_t block_bytes() const { return block_bytes_; }
   Cache& cache() { return cache_; }
@@ -65,40 +67,29 @@ class Client {
   /// Does a phase's work once, and returns what it contributes to the sync.
   using Body = std::function<wire::Outcome()>;
 
-  struct OpenLoop {
-    std::string phase_name;
-    uint64_t first_ordinal;
-  };
-
   void choose(Style style, std::string_view call);
   void note_attempt(std::string_view phase);
   wire::Outcome run_phase(std::string_view name, const Body& body);
-  std::optional<wire::Outcome> replay(std::string_view name);
-  void throw_if_overtaken(const wire::Outcome& saved);
-  std::string iterate(const OpenLoop& open, const PhaseLoop& loop, bool is_entry);
+  std::optional<wire::Outcome> skip_if_saved(std::string_view name);
+  std::string iterate(const Replay::Loop& open, const PhaseLoop& loop, bool is_entry);
   std::optional<wire::Outcome> try_phase(std::string_view name, const Body& body);
   bool abort_for_current_exception(std::string_view phase);
   wire::Outcome commit_phase(std::string_view name, wire::Outcome contribution);
   wire::Outcome commit(wire::Outcome contribution);
   void catch_up_if_replayed();
-  void roll_view_back();
   void edit_now(const wire::Edit& edit);
 
   Runtime runtime_;
   Worker::Standing standing_;
   const uint32_t block_bytes_;
   Cache& cache_;
-  ProgramView view_;
+  ArrayHandles handles_;
+  Replay replay_;
   Contribution contribution_;
   Accumulators accumulators_;
-  PhaseCounter phases_;
   Rules rules_;
   std::atomic<bool> has_prefetched_parts_ = false;
-  std::optional<Cause> failure_;      // Why the latest phase failed, if it did.
-  std::vector<wire::Edit> deferred_;  // The view has them already. Each attempt begins with them.
-  std::vector<OpenLoop> open_loops_;  // That the program is inside of.
-  /// The saved state of one of them, from when a replay finds it until that loop takes it.
-  std::optional<wire::Outcome> overtaken_by_;
+  std::optional<Cause> failure_;  // Why the latest phase failed, if it did.
 };
 
 /// Throws UsageError if this thread is running an item of a for_each. `call` is collective.

@@ -61,12 +61,6 @@ void detail::run_on_threads(Client& client, const std::function<void()>& work) {
   run(0);
 }
 
-Hand detail::deal_items(const Worker::Standing& standing, const Items& items) {
-  return items.by_machine
-             ? deal_by_machine(items.count, items.home, standing.rank, standing.machine_starts)
-             : deal(items.count, items.home, standing.rank, standing.size);
-}
-
 uint64_t detail::open_loop(Client& client, Hand hand) {
   const auto open = [&](Attempt& attempt) -> Task<uint64_t> {
     attempt.work().open(std::move(hand));
@@ -96,8 +90,9 @@ std::optional<uint64_t> Share::next() const { return detail::take_item(*client_,
 Share Phase::share(const Items& items) {
   detail::check_not_in_loop("for_each");
   client_->rules().begin_access();
-  return {client_, detail::open_loop(*client_, detail::deal_items(client_->standing(), items)),
-          items.ahead};
+  const Worker::Standing& standing = client_->standing();
+  Hand hand = deal_items(items, standing.rank, standing.machine_starts);
+  return {client_, detail::open_loop(*client_, std::move(hand)), items.ahead};
 }
 
 Share Phase::share(const Chunks& chunks) {

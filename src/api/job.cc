@@ -98,7 +98,7 @@ void Job::make_interactive() {
 }
 
 RawArray Job::array(const ArrayInfo& info) {
-  const Catalogue& catalogue = client_->view().catalogue();
+  const Catalogue& catalogue = client_->catalogue();
   if (catalogue.find(info.name) == nullptr) {
     client_->edit(creation_of(info, catalogue.unused_id(), client_->block_bytes()));
   } else {
@@ -109,37 +109,34 @@ RawArray Job::array(const ArrayInfo& info) {
 
 RawArray Job::create_with_next_phase(const ArrayInfo& info) {
   if (exists(info.name)) throw UsageError(fmt::format("array '{}' exists already", info.name));
-  client_->defer(
-      creation_of(info, client_->view().catalogue().unused_id(), client_->block_bytes()));
+  client_->defer(creation_of(info, client_->catalogue().unused_id(), client_->block_bytes()));
   return open(info.name);
 }
 
 RawArray Job::open(std::string_view name, std::string_view type) {
-  const wire::Array* array = client_->view().catalogue().find(name);
+  const wire::Array* array = client_->catalogue().find(name);
   if (array == nullptr) throw UsageError(fmt::format("the store has no array '{}'", name));
   check_type(*array, type);
-  return client_->view().handle(*array);
+  return client_->handles().handle(*array);
 }
 
-bool Job::exists(std::string_view name) const {
-  return client_->view().catalogue().find(name) != nullptr;
-}
+bool Job::exists(std::string_view name) const { return client_->catalogue().find(name) != nullptr; }
 
 std::vector<ArrayInfo> Job::arrays() const {
   std::vector<ArrayInfo> infos;
-  for (const auto& [id, array] : client_->view().catalogue().arrays()) {
+  for (const auto& [id, array] : client_->catalogue().arrays()) {
     infos.push_back(info_of(array));
   }
   return infos;
 }
 
 std::optional<std::string> Job::attribute(std::string_view name) const {
-  return client_->view().catalogue().attribute(name);
+  return client_->catalogue().attribute(name);
 }
 
 std::vector<std::string> Job::attribute_names() const {
   std::vector<std::string> names;
-  for (const auto& [name, value] : client_->view().catalogue().attributes()) names.push_back(name);
+  for (const auto& [name, value] : client_->catalogue().attributes()) names.push_back(name);
   return names;
 }
 

@@ -1,7 +1,5 @@
 #include "api/long_loop.h"
 
-#include "base/run_list.h"
-
 namespace epocharray::detail {
 namespace {
 
@@ -14,30 +12,6 @@ constexpr uint64_t kMostItemsToList = 1 << 20;
 thread_local LongLoop* t_loop = nullptr;
 
 Time now() { return std::chrono::steady_clock::now(); }
-
-/// Each worker's part of the results is a run list, after its length.
-std::string listing_of(std::vector<Range> ranges) {
-  std::ranges::sort(ranges, {}, &Range::begin);
-  RunWriter runs;
-  for (const Range range : ranges) runs.add(Run{range.begin, range.end});
-  const std::string list = runs.finish();
-  const auto bytes = static_cast<uint32_t>(list.size());
-  return std::string(reinterpret_cast<const char*>(&bytes), sizeof(bytes)) + list;
-}
-
-/// In ascending order.
-std::vector<uint32_t> unfinished_in(const Results& results) {
-  const std::string listings = results.gathered_bytes(kUnfinished);
-  std::vector<uint32_t> items;
-  for (std::string_view rest = listings; !rest.empty();) {
-    uint32_t bytes = 0;
-    rest.remove_prefix(rest.copy(reinterpret_cast<char*>(&bytes), sizeof(bytes)));
-    for_each_in(rest.substr(0, bytes), [&](uint64_t item, uint32_t) { items.push_back(item); });
-    rest = rest.substr(bytes);
-  }
-  std::ranges::sort(items);
-  return items;
-}
 
 /// The wait at a save is half a stretch, and a long stretch is the likelier to be the one.
 double idle_seconds_in(const Results& results) {
@@ -63,13 +37,13 @@ LongLoop::LongLoop(Client& client, std::string_view name, const std::function<It
 std::vector<Results> LongLoop::run() {
   for (;;) {
     take_in(client_.phase(name_, [this](Phase& phase) { run_attempt(phase); }));
-    if (unfinished_ == 0) return std::move(results_);
+    if (unfinished_.count() == 0) return std::move(results_);
     client_.runtime().record([](Recorder& recorder) { recorder.continue_phase(); });
   }
 }
 
 void LongLoop::take_in(Results results) {
-  unfinished_ = unfinished_in(results).size();
+  unfinished_.note_saved(results.gathered_bytes(kUnfinished));
   results_.push_back(std::move(results));
 }
 
@@ -79,29 +53,18 @@ void LongLoop::run_attempt(Phase& phase) {
   waiting_ = 0;
   error_ = nullptr;
   has_failed_ = false;
-  const Generation generation = client_.standing().stamp.generation;
-  begin_phase(std::exchange(emptied_in_, {}) == generation ? Hand() : deal_unfinished());
+  const Worker::Standing& standing = client_.standing();
+  const Generation generation = standing.stamp.generation;
+  begin_phase(unfinished_.first_share(items_, generation, standing.rank, standing.machine_starts));
   client_.runtime().effects().forget_helpers();
   run_on_threads(client_, [this] { work(); });
   if (error_) std::rethrow_exception(error_);
-  emptied_in_ = generation;
-}
-
-Hand LongLoop::deal_unfinished() const {
-  if (results_.empty()) return deal_items(client_.standing(), items_);
-  const std::vector<uint32_t> unfinished = unfinished_in(results_.back());
-  Items places{.count = unfinished.size(), .by_machine = items_.by_machine};
-  if (items_.home) places.home = [&](uint64_t place) { return items_.home(unfinished[place]); };
-  Hand hand = deal_items(client_.standing(), places);
-  for (const Range range : std::exchange(hand.items, {})) {
-    for (uint64_t place = range.begin; place < range.end; ++place) hand.add(unfinished[place]);
-  }
-  return hand;
+  unfinished_.note_ran_out(generation);
 }
 
 void LongLoop::begin_phase(Hand hand) {
   const Worker::Standing& standing = client_.standing();
-  const uint64_t finished = results_.empty() ? 0 : items_.count - unfinished_;
+  const uint64_t finished = results_.empty() ? 0 : items_.count - unfinished_.count();
   hand.finished_before =
       finished * (standing.rank + 1) / standing.size - finished * standing.rank / standing.size;
   loop_ = open_loop(client_, std::move(hand));
@@ -244,7 +207,7 @@ void LongLoop::report(const std::deque<Range>& queued) {
     seconds[0] += thread.timer.seconds();
     seconds[1] += thread.timer.squared_seconds() * cores_per_thread();
   }
-  const std::string listing = listing_of(std::move(unfinished));
+  const std::string listing = UnfinishedItems::list(std::move(unfinished));
   phase_->gather_bytes(kUnfinished, 0, std::as_bytes(std::span(listing)));
   phase_->reduce(kSeconds, Reduce::sum, seconds);
 }

@@ -5,6 +5,7 @@
 
 #include "api/loops.h"
 #include "api/save_timer.h"
+#include "stealing/unfinished_items.h"
 
 namespace epocharray::detail {
 
@@ -37,7 +38,6 @@ class LongLoop {
   };
 
   void run_attempt(Phase& phase);
-  Hand deal_unfinished() const;
   void begin_phase(Hand hand);
   void work();
   void run_item(Thread& thread, uint64_t item);
@@ -57,9 +57,7 @@ class LongLoop {
   const int intervals_;
   Items items_;
   std::vector<Results> results_;
-  uint64_t unfinished_ = 0;  // As of the last save.
-  // The generation in which this worker ran out of items. While that lasts, others have the rest.
-  std::optional<Generation> emptied_in_;
+  UnfinishedItems unfinished_;
   std::vector<Thread> threads_;
   Phase* phase_ = nullptr;
   uint64_t loop_ = 0;

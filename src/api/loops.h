@@ -5,9 +5,6 @@
 
 namespace epocharray::detail {
 
-/// This worker's first share of the items.
-Hand deal_items(const Worker::Standing& standing, const Items& items);
-
 /// Begins the epoch's next loop, and returns its number.
 uint64_t open_loop(Client& client, Hand hand);
 

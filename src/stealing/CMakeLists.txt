@@ -1,3 +1,3 @@
 ea_library(stealing
-  SOURCES deal.cc work_queue.cc
+  SOURCES deal.cc unfinished_items.cc work_queue.cc
   DEPENDS ea_base ea_membership)

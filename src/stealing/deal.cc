@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "epocharray/job.hpp"
 
 namespace epocharray {
 namespace {
@@ -114,6 +115,11 @@ Hand deal_by_machine(uint64_t count, const std::function<int(uint64_t)>& home, i
   return homes.hand([&](uint64_t index) {
     return index >= first && index - first < is_my_turn.size() && is_my_turn[index - first];
   });
+}
+
+Hand deal_items(const Items& items, int rank, std::span<const int> machine_starts) {
+  return items.by_machine ? deal_by_machine(items.count, items.home, rank, machine_starts)
+                          : deal(items.count, items.home, rank, machine_starts.back());
 }
 
 }  // namespace epocharray

@@ -9,6 +9,8 @@
 
 namespace epocharray {
 
+struct Items;
+
 /// One worker's first share of a parallel loop.
 struct Hand {
   std::deque<Range> items;
@@ -29,5 +31,8 @@ Hand deal(uint64_t count, const std::function<int(uint64_t)>& home, int rank, in
 /// machine's workers in turn. `machine_starts` has each machine's first rank, and then the size.
 Hand deal_by_machine(uint64_t count, const std::function<int(uint64_t)>& home, int rank,
                      std::span<const int> machine_starts);
+
+/// Whichever of the two the items ask for.
+Hand deal_items(const Items& items, int rank, std::span<const int> machine_starts);
 
 }  // namespace epocharray

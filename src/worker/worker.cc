@@ -249,6 +249,22 @@ Attempt* Worker::attempt() {
                                                                           : nullptr;
 }
 
+int Worker::owner_rank(ExtentId extent) {
+  return attempt() != nullptr ? layout().roster().rank_of(layout().at(extent).owner) : -1;
+}
+
+uint64_t Worker::owned_disk_bytes(ArrayId array) {
+  if (attempt() == nullptr) return 0;
+  const Store& store = replica_->store();
+  uint64_t bytes = 0;
+  for (const ExtentId extent : store.held()) {
+    if (array_of(extent) == array && layout().at(extent).owner == term_->self()) {
+      bytes += store.stored_bytes(extent);
+    }
+  }
+  return bytes;
+}
+
 void Worker::on_change() {
   hooks_.allow_hits_until(attempt() != nullptr ? term_->lease_until() : Time());
   changed_.notify_all();

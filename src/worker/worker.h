@@ -59,6 +59,10 @@ class Worker {
   /// The attempt and its layout, for what needs no wait. Null after an abort or during a sync.
   Attempt* attempt();
   const Layout& layout() const { return term_->layout(); }
+  /// -1 if the extent has no owner, or there is no attempt.
+  int owner_rank(ExtentId extent);
+  /// What the extents of this array that this worker owns take on its disk. 0 without an attempt.
+  uint64_t owned_disk_bytes(ArrayId array);
 
   /// Ends the epoch. The edits are added to the step. Throws UsageError if checkouts are held.
   /// Returns once the commit is confirmed (sync/commit_confirmation.h). If a commit was made, but
@@ -78,10 +82,11 @@ class Worker {
   /// What keeps the job from running, if that is more than a recovery under way.
   std::optional<Cause> obstacle() const;
 
-  /// Whether `memory` and `replica` exist. They do after the first `recover`.
+  /// Whether `memory`, `replica` and `metadata` exist. They do after the first `recover`.
   bool is_open() const { return replica_.has_value(); }
   Memory& memory() { return *memory_; }
   Replica& replica() { return *replica_; }
+  const Metadata& metadata() const { return replica_->metadata(); }
   /// Null between generations.
   const Term* term() const { return term_.get(); }
 

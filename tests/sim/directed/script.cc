@@ -11,18 +11,23 @@ constexpr int kTimeoutsToWait = 200;
 }  // namespace
 
 Script::Script(const Scenario& scenario, std::vector<Body> bodies)
-    : cluster(scenario, [this](Client& client) { return run(client); }),
+    : cluster(scenario,
+              [this](Client& client) {
+                return client.run([this, &client] { return run(client); },
+                                  [this](const Error& error) { errors.push_back(error); });
+              }),
       faults(cluster),
       moments(cluster),
       bodies_(std::move(bodies)) {}
 
 Task<> Script::run(Client& client) {
-  const auto body = [&](uint64_t epoch) {
-    ++attempts[{client.name(), epoch}];
-    return bodies_.at(epoch)(client);
+  const Client::Body body = [&] {
+    ++attempts[{client.name(), client.phases_passed()}];
+    return bodies_.at(client.phases_passed())(client);
   };
-  const auto on_error = [this](const Error& error) { errors.push_back(error); };
-  co_await client.run_phases(bodies_.size() - 1, std::cref(body), std::cref(on_error));
+  client.hear_of_every_abort();
+  while (client.phases_passed() + 1 < bodies_.size()) co_await client.phase("scripted", body);
+  co_await client.leave(body);
 }
 
 void Script::run_until(const std::function<bool()>& condition) {

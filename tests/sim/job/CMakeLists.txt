@@ -1,7 +1,7 @@
 # Whole jobs of real workers on the simulated seams.
-ea_library(sim_job SOURCES audit.cc client.cc cluster.cc fault_kinds.cc faults.cc ledger_loss.cc
-           moments.cc
-           nemesis.cc oracle.cc scenario.cc simulation.cc workload.cc 
+ea_library(sim_job SOURCES audit.cc client.cc client_phases.cc cluster.cc fault_kinds.cc faults.cc
+           ledger_loss.cc moments.cc nemesis.cc oracle.cc program.cc scenario.cc simulation.cc
+           workload.cc
            DEPENDS ea_reopen ea_sim ea_worker)
 
 add_executable(simulate campaign.cc main.cc)

@@ -11,22 +11,6 @@
 namespace epocharray::sim {
 namespace {
 
-// The phases are marked as if the program were a row of loops, each with one plain phase before it.
-constexpr uint64_t kLoopPhases = 8;
-uint64_t first_of_loop(uint64_t ordinal) { return ordinal / kLoopPhases * kLoopPhases + 1; }
-bool saves_loop(uint64_t ordinal) { return ordinal % kLoopPhases % 3 == 1; }
-
-/// The phase whose outcome a replay must get at that ordinal, when so many are saved.
-uint64_t latest_in_place_of(uint64_t ordinal, uint64_t saved) {
-  for (uint64_t later = saved - 1; later > ordinal; --later) {
-    if (saves_loop(later) && first_of_loop(later) <= ordinal) return later;
-  }
-  return ordinal;
-}
-
-}  // namespace
-namespace {
-
 /// Slices of this are what programs write: far cheaper than fresh random bytes, and as telling.
 /// Blocks that come from its second half can be compressed.
 std::string_view noise() {
@@ -66,82 +50,13 @@ Client::Client(Context& context, Worker& worker, const Time& hits_until, Oracle&
       report_(report),
       random_(context.loop.random()) {}
 
-Task<> Client::run_phases(uint64_t phases, std::function<Task<>(uint64_t)> body, OnError on_error) {
-  for (;;) {
-    std::optional<Cause> failure;
-    bool has_recovered = false;
-    try {
-      co_await recover();
-      has_recovered = true;
-      while (raw(standing_.stamp.epoch) < phases) {
-        co_await body(raw(standing_.stamp.epoch));
-        co_await sync();
-      }
-      co_await body(phases);
-      release_leftovers();
-      co_return co_await worker_.leave();
-    } catch (const Error& error) {
-      if (worker_.job_succeeded()) co_return;
-      on_error(error);
-      failure = Cause{error.kind(), error.what()};
-    }
-    // What `recover` throws is about a later generation than the draft's.
-    if (has_recovered && failure->kind != ErrorKind::fenced) oracle_.aborted(*draft_);
-    if (has_recovered && failure->worth_retrying()) continue;
-    if (has_recovered) co_await worker_.abort(*failure);
-    co_await sleep(loop(), context_.settings.failure_timeout / 2);
-  }
-}
-
-Task<> Client::recover() {
-  const Worker::Standing standing = co_await worker_.recover();
-  if (standing.stamp.epoch < standing_.stamp.epoch) report_.fail("saved: a worker went back");
-  standing_ = standing;
-  if (draft_ && draft_->stamp == standing_.stamp) co_return;
-  const uint64_t incarnation = worker_.replica().metadata().ledger().incarnation().id();
-  draft_ = &oracle_.begin(incarnation, standing_.stamp, name());
-  check_metadata();
-}
-
-void Client::check_metadata() {
-  const Metadata& metadata = worker_.replica().metadata();
-  const auto is_same = [](const auto& a, const auto& b) {
-    return a.second.SerializeAsString() == b.second.SerializeAsString();
-  };
-  if (!std::ranges::equal(metadata.catalogue().arrays(), draft_->arrays, is_same)) {
-    report_.fail("snapshot: " + draft_->worker + " has a wrong catalogue");
-  }
-  const uint64_t saved = metadata.phases_saved_by(standing_.run);
-  if (saved != raw(standing_.stamp.epoch)) {
-    return report_.fail("saved: " + draft_->worker + " would replay the wrong phases");
-  }
-  for (uint64_t phase = 0; phase < saved; ++phase) {
-    const wire::Outcome outcome = metadata.saved_phase(phase);
-    const uint64_t last = latest_in_place_of(phase, saved);
-    check_outcome(outcome, Epoch{last + 1});
-    const wire::LoopMark& loop = outcome.step().loop();
-    if (outcome.step().has_loop() &&
-        (loop.last_ordinal() != last ||
-         !std::ranges::equal(Catalogue(loop.catalogue()).arrays(),
-                             oracle_.commit_at(Epoch{last + 1}).arrays, is_same))) {
-      report_.fail("saved: " + draft_->worker + " would enter a loop at the wrong place");
-    }
-  }
-}
-
-void Client::check_outcome(const wire::Outcome& outcome, Epoch epoch) {
-  if (outcome.reductions_size() != 1 ||
-      outcome.reductions(0).integers(0) != oracle_.commit_at(epoch).sum) {
-    report_.fail(fmt::format("{} got a wrong reduction for epoch {}", draft_->worker, raw(epoch)));
-  }
-}
-
 Task<> Client::edit(wire::Edit::Kind kind, wire::Array array) {
   wire::Edit edit;
   edit.set_kind(kind);
   *edit.mutable_array() = array;
   const auto apply = [&](Attempt& attempt) -> Task<> { co_return attempt.edit(edit); };
   co_await in_attempt<void>(apply);
+  replay_->edit(edit);
   draft_->arrays[ArrayId{array.id()}] = array;
   if (kind == wire::Edit::DROP) draft_->arrays.erase(ArrayId{array.id()});
 }
@@ -448,7 +363,7 @@ Task<> Client::add(ArrayId array, Reduce how, std::vector<uint64_t> indices) {
   co_await in_attempt<void>(call);
 }
 
-// ---- Loops and syncs
+// ---- Parallel loops
 
 Task<> Client::open_loop(uint64_t count, std::function<int(uint64_t)> home) {
   draft_->loop_size = count;
@@ -458,34 +373,26 @@ Task<> Client::open_loop(uint64_t count, std::function<int(uint64_t)> home) {
   co_await in_attempt<void>(call);
 }
 
+Task<> Client::open_long_loop(uint64_t count, const Hand& hand) {
+  draft_->loop_size = count;
+  draft_->is_in_long_loop = true;
+  const auto call = [&](Attempt& attempt) -> Task<> { co_return attempt.work().open(hand); };
+  co_await in_attempt<void>(call);
+}
+
 Task<std::optional<uint64_t>> Client::take_item() {
   const auto call = [](Attempt& attempt) { return attempt.work().take(); };
   const auto taken = co_await in_attempt<std::optional<WorkQueue::Taken>>(call);
   if (!taken) co_return std::nullopt;
-  draft_->items_run.push_back(taken->item);
+  if (!draft_->is_in_long_loop) finish_item(taken->item);
   co_return taken->item;
 }
 
-Task<> Client::sync() {
-  release_leftovers();
-  draft_->contribution = static_cast<int64_t>(random_.below(1'000'000));
-  wire::Outcome contribution;
-  contribution.mutable_step()->set_kind(wire::Step::PHASE);
-  contribution.mutable_step()->set_ordinal(raw(draft_->stamp.epoch));
-  if (const uint64_t ordinal = contribution.step().ordinal(); saves_loop(ordinal)) {
-    contribution.mutable_step()->mutable_loop()->set_first_ordinal(first_of_loop(ordinal));
-  }
-  contribution.add_reductions()->add_integers(*draft_->contribution);
-  const wire::Outcome outcome = co_await worker_.sync(std::move(contribution));
-
-  if (!oracle_.has_committed(*draft_)) {
-    report_.fail("saved: a sync returned to " + draft_->worker + " without a commit");
-    throw JobFailed(report_.failure);
-  }
-  ++report_.counts["sim.syncs_returned"];
-  standing_.stamp.epoch = next(standing_.stamp.epoch);
-  check_outcome(outcome, standing_.stamp.epoch);
-  draft_ = &oracle_.begin(draft_->incarnation, standing_.stamp, name());
+Task<std::deque<Range>> Client::withdraw_items() {
+  const auto call = [](Attempt& attempt) -> Task<std::deque<Range>> {
+    co_return attempt.work().withdraw();
+  };
+  co_return co_await in_attempt<std::deque<Range>>(call);
 }
 
 }  // namespace epocharray::sim

@@ -2,6 +2,7 @@
 
 #include "sim/job/oracle.h"
 #include "sim/world.h"
+#include "worker/replay.h"
 #include "worker/worker.h"
 
 namespace epocharray::sim {
@@ -20,11 +21,34 @@ class Client {
   /// With this attempt's edits.
   const Arrays& arrays() const { return draft_->arrays; }
 
-  /// Runs `body` and a sync in each of that many epochs; and then once more, with the final barrier
-  /// in place of the sync. After any error it tells `on_error`, recovers, and tries again.
-  using OnError = std::function<void(const Error&)>;
-  Task<> run_phases(uint64_t phases, std::function<Task<>(uint64_t epoch)> body, OnError on_error);
+  /// As the program has reached it, which in a replay is behind `arrays`.
+  const Catalogue& catalogue() const { return replay_->catalogue(); }
+  /// How many phases the program has passed, whether it has run them or skipped them.
+  uint64_t phases_passed() const { return position_.phases; }
+  void count(const char* what) { ++report_.counts[what]; }
 
+  using Body = std::function<Task<>()>;
+  using OnError = std::function<void(const Error&)>;
+  /// Joins the job and runs the program, which makes the calls below. After any error they tell
+  /// `on_error`, recover, and try again.
+  Task<> run(Body program, OnError on_error);
+  /// The public API recovers before each phase, and so never hears of an abort between two. After
+  /// this call, the program is told of those as well.
+  void hear_of_every_abort() { hears_of_every_abort_ = true; }
+  /// Runs `body` and a sync, unless the phase has been saved.
+  Task<wire::Outcome> phase(std::string name, Body body);
+  /// Within a body: commits the phase, and makes the rest of the body the next one.
+  Task<wire::Outcome> save_phase(std::string name);
+  /// Job::loop. `step` consists of phases.
+  Task<> loop_of_phases(std::string name, uint64_t iterations, Body step);
+  /// Runs `body`, with the final barrier in place of a sync.
+  Task<> leave(Body body);
+  /// Between phases.
+  void create_with_next_phase(wire::Array array);
+
+  /// Each of these two at most once in a phase.
+  void gather(std::string_view name, std::string_view bytes);
+  void set_attribute(std::string value);
   Task<> edit(wire::Edit::Kind kind, wire::Array array);
 
   /// These keep their checkouts for `hold`. Those that claim return false if they were refused.
@@ -50,6 +74,11 @@ class Client {
 
   Task<> open_loop(uint64_t count, std::function<int(uint64_t)> home);
   Task<std::optional<uint64_t>> take_item();
+  /// One phase of a loop that takes several. An item of it counts only once it is finished.
+  Task<> open_long_loop(uint64_t count, const Hand& hand);
+  void finish_item(uint64_t item) { draft_->items_run.push_back(item); }
+  Task<std::deque<Range>> withdraw_items();
+  void check_no_items_left();
 
   /// Lets go of the checkouts that an abort overtook. A sync does that too.
   void release_leftovers();
@@ -64,12 +93,30 @@ class Client {
     std::span<std::byte> span() const { return write.copy ? write.span() : read.span(); }
   };
 
+  /// All that the program remembers of the phases that it has passed.
+  struct Position {
+    uint64_t phases = 0;
+    uint64_t digest = 0;  ///< Of their results, as in Commit.
+  };
+  struct LoopState {
+    Position position;
+    uint64_t iterations = 0;
+  };
+
   template <class T, class Operation>
   Task<T> in_attempt(const Operation& operation) {
     return worker_.in_attempt<T>(std::cref(operation));
   }
   Task<> recover();
-  Task<> sync();
+  void begin_attempt(const Worker::Standing& standing);
+  Task<bool> try_attempt(const Body& body);
+  Task<LoopState> iterate(const Replay::Loop& loop, uint64_t first_phase, uint64_t iteration,
+                          const Body& step);
+  void pass(const wire::Outcome& outcome);
+  void check_position();
+  void check_is_at_open_epoch();
+  void check_metadata();
+
   bool is_stale();
   Task<std::vector<Piece>> check_out(ArrayId array, const std::vector<Range>& ranges);
   std::vector<Piece> try_hit(ArrayId array, const std::vector<Range>& ranges);
@@ -86,8 +133,6 @@ class Client {
                    const char* when);
   void check_present(BlockId block, Interval bytes, std::span<std::byte> seen, const char* when);
   void check_bytes(const std::vector<Piece>& pieces, const char* when);
-  void check_outcome(const wire::Outcome& outcome, Epoch epoch);
-  void check_metadata();
 
   Context& context_;
   Worker& worker_;
@@ -96,8 +141,16 @@ class Client {
   Report& report_;
   Random random_;
   Worker::Standing standing_;
+  OnError on_error_;
+  bool hears_of_every_abort_ = false;
+  std::optional<Replay> replay_;
+  Position position_;
+  wire::Outcome contribution_;
   Draft* draft_ = nullptr;
   std::vector<Leftover> leftovers_;
 };
+
+/// The parts of the gathering of that name, end to end.
+std::string gathered(const wire::Outcome& outcome, std::string_view name);
 
 }  // namespace epocharray::sim

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "sim/job/scenario.h"
 
@@ -101,7 +100,9 @@ bool Oracle::observe(const wire::LedgerRecord& record) {
       attempts_[{record.incarnation().id(), {stamp.generation, last_commit().stamp.epoch}}];
   check_attempt(attempt);
   if (report_.failed()) return false;
-  commits_.push_back(merge(attempt));
+  Commit commit = merge(attempt);
+  commit.items_left = items_left_after(attempt);
+  commits_.push_back(std::move(commit));
   return true;
 }
 
@@ -142,14 +143,22 @@ void Oracle::check_attempt(const Attempt& attempt) {
       report_.fail("overlap: " + describe(claim) + " was refused for bytes that nobody got");
     }
   }
-  std::vector<uint64_t> items;
-  for (const Draft& draft : attempt.drafts) {
-    items.insert(items.end(), draft.items_run.begin(), draft.items_run.end());
+}
+
+/// Each item must run in exactly one attempt that commits.
+std::set<uint64_t> Oracle::items_left_after(const Attempt& attempt) {
+  const Draft& any = attempt.drafts.front();
+  std::set<uint64_t> left = last_commit().items_left;
+  if (left.empty()) {
+    for (uint64_t item = 0; item < any.loop_size; ++item) left.insert(item);
   }
-  std::ranges::sort(items);
-  std::vector<uint64_t> each_once(attempt.drafts.front().loop_size);
-  std::iota(each_once.begin(), each_once.end(), 0);
-  if (items != each_once) report_.fail("an item of a loop ran twice or never");
+  for (const Draft& draft : attempt.drafts) {
+    for (const uint64_t item : draft.items_run) {
+      if (left.erase(item) == 0) report_.fail("an item of a loop ran twice");
+    }
+  }
+  if (!left.empty() && !any.is_in_long_loop) report_.fail("an item of a loop never ran");
+  return left;
 }
 
 Commit Oracle::merge(const Attempt& attempt) const {
@@ -168,7 +177,20 @@ Commit Oracle::merge(const Attempt& attempt) const {
     }
   }
   zero_beyond_ends(commit);
+  const Draft& any = attempt.drafts.front();
+  commit.attribute = any.attribute ? any.attribute : last_commit().attribute;
+  commit.first_phase_of_loop = any.first_phase_of_loop;
+  commit.digest = last_commit().digest;
+  if (!commit.first_phase_of_loop) commit.digest = digest_after(commit.digest, commit.sum);
   return commit;
+}
+
+uint64_t Oracle::phase_in_place_of(uint64_t ordinal, uint64_t saved) const {
+  for (uint64_t later = saved - 1; later > ordinal; --later) {
+    const std::optional<uint64_t>& first = commit_at(Epoch{later + 1}).first_phase_of_loop;
+    if (first && *first <= ordinal) return later;
+  }
+  return ordinal;
 }
 
 bool Oracle::has_committed(const Draft& draft) const {

@@ -5,7 +5,9 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 
+#include "base/hash.h"
 #include "base/interval_set.h"
 #include "epocharray/checkout.hpp"
 #include "epocharray/reductions.hpp"
@@ -26,7 +28,16 @@ struct Commit {
   int64_t sum = 0;
   /// The id of the store's incarnation that made it.
   uint64_t incarnation = 0;
+  std::optional<std::string> attribute;
+  /// Set if its phase saved a loop's state.
+  std::optional<uint64_t> first_phase_of_loop;
+  /// Of the sums of all other phases so far: what a program knows that has run each of them once.
+  uint64_t digest = 0;
+  /// What a long loop has yet to run.
+  std::set<uint64_t> items_left;
 };
+
+inline uint64_t digest_after(uint64_t digest, int64_t sum) { return scramble(digest + sum + 1); }
 
 /// What one worker's program has done in one attempt.
 struct Draft {
@@ -49,7 +60,10 @@ struct Draft {
   };
   std::vector<Update> updates;
   uint64_t loop_size = 0;
+  bool is_in_long_loop = false;
   std::vector<uint64_t> items_run;
+  std::optional<std::string> attribute;
+  std::optional<uint64_t> first_phase_of_loop;
   std::optional<int64_t> contribution;  ///< Once it has called sync.
 };
 
@@ -79,6 +93,8 @@ class Oracle {
   const Commit& last_seen_commit() const { return commit_at(last_seen_); }
   bool has_any_program_run() const { return !attempts_.empty(); }
   bool has_committed(const Draft& draft) const;
+  /// The phase whose outcome a replay must get at that ordinal, when so many are saved.
+  uint64_t phase_in_place_of(uint64_t ordinal, uint64_t saved) const;
 
   Draft& begin(uint64_t incarnation, Stamp stamp, const std::string& worker);
 
@@ -110,6 +126,7 @@ class Oracle {
 
   const ClaimRecord* rival_of(const ClaimRecord& claim, ClaimRecord::State state) const;
   void check_attempt(const Attempt& attempt);
+  std::set<uint64_t> items_left_after(const Attempt& attempt);
   Commit merge(const Attempt& attempt) const;
 
   Report& report_;

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "sim/job/nemesis.h"
-#include "sim/job/workload.h"
+#include "sim/job/program.h"
 
 namespace epocharray::sim {
 namespace {
@@ -17,8 +17,9 @@ class Simulation {
   explicit Simulation(const Scenario& scenario)
       : cluster_(scenario,
                  [this](Client& client) {
-                   return Workload::run(client, cluster_.scenario,
-                                        [this](const Error& error) { on_error(error); });
+                   return client.run(
+                       [this, &client] { return run_random_program(client, cluster_.scenario); },
+                       [this](const Error& error) { on_error(error); });
                  }),
         nemesis_(cluster_) {}
 

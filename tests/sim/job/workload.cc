@@ -12,6 +12,8 @@ namespace {
 constexpr uint64_t kMaxTasks = 3;
 constexpr uint64_t kMaxRangesInBatch = 2;
 constexpr size_t kMaxArrays = 3;
+/// For the arrays of a phase's two edits, and one that was left to it. Ids only have to be new.
+constexpr uint64_t kIdsPerPhase = 3;
 
 uint64_t records_per_block(const wire::Array& array) { return kBlockBytes / array.record_bytes(); }
 uint64_t records_per_extent(const wire::Array& array) {
@@ -37,6 +39,15 @@ uint64_t draw_size(Random& random, const wire::Array& array, uint64_t max_extent
       random.pick({uint64_t{1}, records_per_block(array), records_per_extent(array)});
   const uint64_t most = max_extents * records_per_extent(array) / unit;
   return unit * random.between(most / 3 + 1, most);
+}
+
+wire::Array draw_array(Random& random, uint64_t id, const Scenario& scenario) {
+  wire::Array array;
+  array.set_id(static_cast<uint32_t>(id));
+  array.set_name("array" + std::to_string(id));
+  array.set_record_bytes(random.pick<uint32_t>({1, 8, 24, 1000, kBlockBytes}));
+  array.set_size(draw_size(random, array, scenario.array_extents));
+  return array;
 }
 
 }  // namespace
@@ -68,12 +79,17 @@ class Workload::Lock {
   bool is_held_ = true;
 };
 
-Task<> Workload::run(Client& client, const Scenario& scenario, Client::OnError on_error) {
-  const auto body = [&](uint64_t /*epoch*/) -> Task<> {
-    Workload phase(client, scenario);
-    co_await phase.run_phase();
-  };
-  co_await client.run_phases(scenario.phases, std::cref(body), std::move(on_error));
+Task<> Workload::run(Client& client, const Scenario& scenario) {
+  Workload phase(client, scenario);
+  co_await phase.run_phase();
+}
+
+void Workload::create_with_next_phase(Client& client, const Scenario& scenario) {
+  const uint64_t id = kIdsPerPhase * (client.phases_passed() + 1);
+  const Catalogue& catalogue = client.catalogue();
+  if (catalogue.arrays().size() >= kMaxArrays || raw(catalogue.unused_id()) > id) return;
+  Random shared(scramble(scenario.seed) + id);
+  client.create_with_next_phase(draw_array(shared, id, scenario));
 }
 
 Workload::Workload(Client& client, const Scenario& scenario)
@@ -90,6 +106,7 @@ Workload::Workload(Client& client, const Scenario& scenario)
 }
 
 Task<> Workload::run_phase() {
+  if (shared_.percent(25)) client_.set_attribute(std::to_string(hot_spot_));
   const bool edits_first = client_.arrays().empty() || shared_.percent(25);
   if (edits_first) co_await edit_catalogue();
   for (const auto& [id, array] : client_.arrays()) {
@@ -129,12 +146,8 @@ Task<> Workload::edit_catalogue() {
   const Arrays& arrays = client_.arrays();
   const uint64_t choice = shared_.below(4);
   if (arrays.empty() || (choice == 0 && arrays.size() < kMaxArrays)) {
-    wire::Array array;
-    // Ids only have to be new. This gives each of a phase's two edits its own.
-    array.set_id(static_cast<uint32_t>(2 * raw(client_.standing().stamp.epoch) + ++edits_));
-    array.set_name("array" + std::to_string(array.id()));
-    array.set_record_bytes(shared_.pick<uint32_t>({1, 8, 24, 1000, kBlockBytes}));
-    array.set_size(draw_size(shared_, array, scenario_.array_extents));
+    const uint64_t id = kIdsPerPhase * client_.phases_passed() + ++edits_;
+    const wire::Array array = draw_array(shared_, id, scenario_);
     co_return co_await client_.edit(wire::Edit::CREATE, array);
   }
   wire::Array array = shared_.pick(arrays).second;

@@ -7,11 +7,13 @@
 
 namespace epocharray::sim {
 
-/// A random program of phases. What is collective follows from the seed and the phase's ordinal;
+/// The body of a random phase. What is collective follows from the seed and the phase's ordinal;
 /// the rest is drawn anew by each worker in each attempt.
 class Workload {
  public:
-  static Task<> run(Client& client, const Scenario& scenario, Client::OnError on_error);
+  static Task<> run(Client& client, const Scenario& scenario);
+  /// Between phases. Does nothing if there are enough arrays.
+  static void create_with_next_phase(Client& client, const Scenario& scenario);
 
  private:
   enum Operation {

@@ -153,7 +153,7 @@ TEST_F(LayoutTest, AWorkerWhoseDiskIsFillingTakesNothing) {
 
 TEST_F(LayoutTest, AWriterKeepsTheBackupOfAnExtentThatItPlacesOnAnotherMachine) {
   EXPECT_EQ(placer_of(1).choose(worker(5)), (Placement{worker(5), worker(1)}));
-  for (const auto [preferred, disk_is_filling] : {std::pair{2, false}, {5, true}}) {
+  for (const auto& [preferred, disk_is_filling] : {std::pair{2, false}, {5, true}}) {
     const Placement placement = placer_of(1, disk_is_filling).choose(worker(preferred));
     EXPECT_EQ(placement.owner, worker(preferred));
     EXPECT_FALSE(roster_->same_machine(placement.owner, placement.backup));

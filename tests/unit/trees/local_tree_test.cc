@@ -131,7 +131,7 @@ TEST_P(ShapeTest, APlaneLiesBetweenTheHalvesOfALeaf) {
 TEST(Planes, GraftedTreesRouteAsTheTwoLevelsDo) {
   std::vector<Point> points(3000);
   Generator(Distribution::clustered, points.size(), 1).fill(0, points);
-  for (const auto [districts, each] : {std::pair{1u, 7u}, {5u, 1u}, {6u, 9u}}) {
+  for (const auto& [districts, each] : {std::pair{1u, 7u}, {5u, 1u}, {6u, 9u}}) {
     std::vector<SamplePoint> sample;
     for (const Point& point : points) sample.push_back({point.position, point.id});
     const std::vector<Plane> top = choose_planes(sample, districts);

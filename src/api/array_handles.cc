@@ -1,0 +1,35 @@
+#include "api/array_handles.h"
+
+namespace epocharray {
+
+ArrayInfo info_of(const wire::Array& array) {
+  return {array.name(), array.size(), array.record_bytes(), array.type()};
+}
+
+RawArray ArrayHandles::handle(const wire::Array& array) {
+  for (const auto& handle : handles_) {
+    auto state = handle.lock();
+    if (state && state->exists && state->id == ArrayId{array.id()}) return RawArray(state);
+  }
+  auto state = std::make_shared<detail::ArrayState>(
+      detail::ArrayState{client_, ArrayId{array.id()}, info_of(array),
+                         Geometry(array, block_bytes_).records_per_block, true});
+  handles_.push_back(state);
+  return RawArray(state);
+}
+
+/// The id of an array whose creation was rolled back goes to the next one, which may be another.
+void ArrayHandles::update(const Catalogue& catalogue) {
+  std::erase_if(handles_, [&](const auto& handle) {
+    const auto state = handle.lock();
+    if (!state) return true;
+    const wire::Array* array = catalogue.find(state->id);
+    state->exists = array != nullptr && array->name() == state->info.name &&
+                    array->record_bytes() == state->info.record_bytes &&
+                    array->type() == state->info.type;
+    state->info.size = state->exists ? array->size() : 0;
+    return false;
+  });
+}
+
+}  // namespace epocharray

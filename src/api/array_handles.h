@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+
+#include "api/array_state.h"
+#include "metadata/catalogue.h"
+
+namespace epocharray {
+
+/// The program's handles of arrays. It keeps their sizes up to date, and tells them when their
+/// array is gone. Only collective calls change it.
+class ArrayHandles {
+ public:
+  ArrayHandles(detail::Client* client, uint32_t block_bytes)
+      : client_(client), block_bytes_(block_bytes) {}
+  ArrayHandles(const ArrayHandles&) = delete;
+  ArrayHandles& operator=(const ArrayHandles&) = delete;
+  /// Handles may live on, but must no longer reach the client.
+  ~ArrayHandles() { update({}); }
+
+  /// All handles of one array share their state.
+  RawArray handle(const wire::Array& array);
+  void update(const Catalogue& catalogue);
+
+ private:
+  detail::Client* client_;
+  uint32_t block_bytes_;
+  std::vector<std::weak_ptr<detail::ArrayState>> handles_;
+};
+
+ArrayInfo info_of(const wire::Array& array);
+
+}  // namespace epocharray

@@ -1,0 +1,150 @@
+#include "worker/replay.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "epocharray/errors.hpp"
+#include "sync/changes.h"
+
+namespace epocharray {
+namespace {
+
+/// Throws UsageError unless that is the saved edit of that index.
+void check_edit(const wire::Edit& edit, const wire::Step& saved, int index) {
+  if (index >= 0 && index < saved.edits_size() &&
+      saved.edits(index).SerializeAsString() == edit.SerializeAsString()) {
+    return;
+  }
+  const wire::Array& array = edit.array();
+  throw UsageError(fmt::format(
+      "the program wants {} records of {} bytes and type '{}' in array '{}', but the run that it "
+      "continues saved {}",
+      array.size(), array.record_bytes(), array.type(), array.name(), describe(saved)));
+}
+
+}  // namespace
+
+Replay::Replay(uint64_t run, const Metadata& metadata, OnChange on_change)
+    : run_(run), on_change_(std::move(on_change)) {
+  jump_to(metadata.catalogue_at_start_of(run));
+}
+
+// ---- Phases
+
+bool Replay::is_past_saved_phases(const Metadata& metadata) const {
+  return ordinal_ >= metadata.phases_saved_by(run_);
+}
+
+std::optional<wire::Outcome> Replay::skip_if_saved(std::string_view name,
+                                                   const Metadata& metadata) {
+  if (is_past_saved_phases(metadata)) return std::nullopt;
+  wire::Outcome saved = metadata.saved_phase(ordinal_);
+  throw_if_overtaken(saved);
+  check_is_next(name, saved.step());
+  committed(saved);
+  return saved;
+}
+
+void Replay::check_is_next(std::string_view name, const wire::Step& saved) const {
+  if (saved.has_loop() || saved.name() != name || saved.failed_before() != failures_) {
+    throw UsageError(
+        fmt::format("the program is at {}, but the run that it continues saved {} there",
+                    describe(step(name)), describe(saved)));
+  }
+  for (int index = 0; const wire::Edit& edit : deferred_) check_edit(edit, saved, index++);
+}
+
+wire::Step Replay::step(std::string_view name) const {
+  wire::Step step;
+  step.set_kind(wire::Step::PHASE);
+  step.set_name(std::string(name));
+  step.set_ordinal(ordinal_);
+  step.set_failed_before(failures_);
+  return step;
+}
+
+void Replay::committed(const wire::Outcome& outcome) {
+  if (outcome.step().kind() == wire::Step::PHASE) pass_phases_through(ordinal_);
+  if (outcome.step().edits().empty() && outcome.attributes().empty()) return;
+  at_last_sync_.apply(outcome);
+  roll_back();
+}
+
+void Replay::pass_phases_through(uint64_t ordinal) {
+  ordinal_ = ordinal + 1;
+  failures_ = 0;
+  deferred_.clear();
+}
+
+void Replay::count_failure_of(const std::function<void()>& action) try { action(); } catch (...) {
+  ++failures_;
+  throw;
+}
+
+// ---- The catalogue
+
+void Replay::edit(const wire::Edit& edit) {
+  catalogue_.apply(edit);
+  on_change_(catalogue_);
+}
+
+void Replay::defer(const wire::Edit& creation) {
+  deferred_.push_back(creation);
+  edit(creation);
+}
+
+void Replay::roll_back() {
+  catalogue_ = at_last_sync_;
+  for (const wire::Edit& creation : deferred_) catalogue_.apply(creation);
+  on_change_(catalogue_);
+}
+
+void Replay::jump_to(const Catalogue& catalogue) {
+  at_last_sync_ = catalogue;
+  roll_back();
+}
+
+// ---- Loops of phases
+
+void Replay::Loop::mark(wire::Outcome& contribution) const {
+  contribution.mutable_step()->mutable_loop()->set_first_ordinal(first_ordinal);
+}
+
+Replay::Loop Replay::enter_loop(std::string_view name) {
+  return open_loops_.emplace_back(Loop{fmt::format("loop {}", name), ordinal_});
+}
+
+void Replay::throw_if_overtaken(const wire::Outcome& saved) {
+  const wire::Step& step = saved.step();
+  const auto is_saved = [&](const Loop& loop) {
+    return loop.first_ordinal == step.loop().first_ordinal() && loop.phase_name == step.name();
+  };
+  if (!step.has_loop() || std::ranges::none_of(open_loops_, is_saved)) return;
+  overtaken_by_ = saved;
+  throw Overtaken();
+}
+
+std::optional<wire::Outcome> Replay::skip_to_saved_state(const Loop& loop) {
+  if (!overtaken_by_) return std::nullopt;
+  const wire::LoopMark& mark = overtaken_by_->step().loop();
+  if (mark.first_ordinal() != loop.first_ordinal) return std::nullopt;
+  pass_phases_through(mark.last_ordinal());
+  jump_to(Catalogue(mark.catalogue()));
+  return std::exchange(overtaken_by_, std::nullopt);
+}
+
+// ---- Edits outside phases
+
+std::string name_of(const wire::Edit& edit) {
+  const char* verb = edit.kind() == wire::Edit::CREATE ? "create"
+                     : edit.kind() == wire::Edit::DROP ? "drop"
+                                                       : "resize";
+  return fmt::format("{} {}", verb, edit.array().name());
+}
+
+void check_same_edit(const wire::Edit& edit, const wire::Step& saved) {
+  check_edit(edit, saved, saved.edits_size() - 1);
+}
+
+}  // namespace epocharray

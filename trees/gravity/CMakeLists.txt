@@ -4,7 +4,7 @@ ea_trees_library(gravity_kernels FAST
           multipole.cc point_walk.cc solver.cc target_cells.cc mesh/mesh.cc
           mesh/mesh_solver.cc mesh/near_nodes.cc mesh/shape.cc mesh/split.cc mesh/stages.cc
   KERNELS simd/direct_kernel.cc simd/kernels.cc simd/mesh_kernels.cc
-  DEPENDS ea_tree_memory Boost::headers fmt::fmt)
+  DEPENDS ea_tree_memory absl::cleanup Boost::headers fmt::fmt)
 
 ea_trees_library(gravity
   SOURCES expansion.cc leapfrog.cc simulation.cc tree_forces.cc mesh/stored_mesh.cc

@@ -46,16 +46,15 @@ struct Cell {
   float mass;
   float hazard;  ///< The root of the mass, and more for a thin shape: scales the error estimate.
   float spread;  ///< The rms distance of the mass from the centre.
-  std::uint16_t patch_points;    ///< How many it holds, or 0 if it is above the patches.
-  bool divisible;                ///< Opening it would give smaller cells.
-  bool stored;                   ///< It is a node of the stored tree.
-  mutable bool requested;        ///< Its contents have been prefetched.
-  mutable bool scouted;          ///< So have those of its neighbours, if it is a region.
-  mutable bool recent;           ///< It was opened shortly before its cache became full.
-  std::uint8_t kind;             ///< Each kind has a tree of cells to itself, over the same nodes.
-  mutable const Cell* children;  ///< Two in a row. Null until opened, and for a bunch.
-  const Bunch* bunch;            ///< Null unless it is one.
-  const Node* node;              ///< Its own, or that of the patch that it is part of.
+  std::uint16_t patch_points;  ///< How many it holds, or 0 if it is above the patches.
+  bool divisible;              ///< Opening it would give smaller cells.
+  bool stored;                 ///< It is a node of the stored tree.
+  mutable bool scouted;        ///< It is a region, and what lies around it has been prefetched.
+  std::uint8_t kind;           ///< Each kind has a tree of cells to itself, over the same nodes.
+  mutable std::uint64_t last_use;  ///< By the clock of its CellCache.
+  mutable const Cell* children;    ///< Two in a row. Null until opened, and for a bunch.
+  const Bunch* bunch;              ///< Null unless it is one.
+  const Node* node;                ///< Its own, or that of the patch that it is part of.
   /// With the factors that fields.h would otherwise apply in every interaction: the second moments
   /// times 3, and the third times -15 / 2.
   float weighted[kMoments];

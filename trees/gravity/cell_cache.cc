@@ -11,17 +11,8 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-constexpr std::size_t kStoredBytes = 3 << 20;
-/// The cells that are opened after so many bytes are in use outlast the next clearing.
-constexpr std::size_t kRecentFromBytes = kStoredBytes * 3 / 4;
-constexpr std::size_t kMostKeptBytes = kStoredBytes / 4;
-constexpr std::size_t kShelves = 6;
-constexpr std::size_t kShelfBytes = 1 << 20;
-/// Room for what is opened between two checks of a budget.
-constexpr std::size_t kStoredSlackBytes = 1 << 20;
-constexpr std::size_t kShelfSlackBytes = 128 << 10;
-constexpr std::size_t kStoredRoom = kStoredBytes + kStoredSlackBytes;
-constexpr std::size_t kShelfRoom = kShelfBytes + kShelfSlackBytes;
+constexpr std::size_t kNodeBytes = 5 << 20;
+constexpr std::size_t kPatchBytes = 13 << 19;
 constexpr int kTreeRadiusLog2 = 30;
 /// In the solver's units. Below it, the cube of a distance inside a patch could underflow.
 constexpr double kSmallestRadius = 0x1p-30;
@@ -89,21 +80,12 @@ void note_kind(int kind, std::span<const SourcePoint> points, std::span<Cell> ce
 
 }  // namespace
 
-void CellCache::Arena::clear() {
-  resource_.release();
-  used_bytes_ = 0;
+std::size_t CellCache::memory_bytes() {
+  // With room for the paths of lone walks, and for the slots that a pool leaves unused.
+  static_assert(kNodeBytes / sizeof(NodeSlot) > kRoom.nodes * 17 / 16);
+  static_assert(kPatchBytes / sizeof(PatchSlot) > kRoom.patches * 17 / 16);
+  return kNodeBytes + kPatchBytes;
 }
-
-void CellCache::Shelf::clear() {
-  for (const Cell* patch : patches) {
-    patch->children = nullptr;
-    patch->requested = false;
-  }
-  patches.clear();
-  arena.clear();
-}
-
-std::size_t CellCache::memory_bytes() { return kStoredRoom + kShelves * kShelfRoom; }
 
 CellCache::CellCache(TreeReader& reader, const Settings& settings, PatchExpander expander,
                      std::span<std::byte> memory)
@@ -111,11 +93,9 @@ CellCache::CellCache(TreeReader& reader, const Settings& settings, PatchExpander
       kinds_(settings),
       kernel_(settings.kernel),
       expander_(expander),
-      stored_(memory.first(kStoredRoom)) {
+      nodes_(memory.first(kNodeBytes)),
+      patches_(memory.last(kPatchBytes)) {
   EA_CHECK(memory.size() >= memory_bytes());
-  for (std::size_t i = 0; i < kShelves; ++i) {
-    shelves_.emplace_back(memory.subspan(kStoredRoom + i * kShelfRoom, kShelfRoom));
-  }
   if (reader.summary_bytes() != MultipoleSummarizer(settings).summary_bytes()) {
     throw UsageError("the tree was not built for gravity with these softening lengths");
   }
@@ -143,85 +123,62 @@ Softening CellCache::softening_for(int kind) const {
 }
 
 std::span<const Cell> CellCache::start() {
-  if (stored_.used_bytes() > kStoredBytes) make_room();
-  is_nearly_full_ = stored_.used_bytes() > kRecentFromBytes;
-  if (roots_.empty()) {
-    const std::span roots(stored_.allocate<Cell>(kinds_.count()), kinds_.count());
-    for (int kind = 0; kind < kinds_.count(); ++kind) load_nodes(kind, 0, roots.subspan(kind, 1));
-    roots_ = roots;
+  now_ = (now_ | kEndOfCall) + 1;
+  pin_briefly();
+  pinned_[1] = {};
+  for (int kind = roots_.size(); kind < kinds_.count(); ++kind) {
+    Cell root;
+    load_nodes(kind, 0, {&root_nodes_[kind], 1}, &root);
+    roots_.push_back(root);
   }
   return roots_;
 }
 
-/// Distant cells serve one batch after another, while their blocks leave the worker's cache unread.
-/// If they went with the rest, the next walk would wait for each of their levels.
-void CellCache::make_room() {
-  for (Shelf& shelf : shelves_) shelf.clear();
-  const std::vector<Kept> kept = recent_cells();
-  stored_.clear();
-  roots_ = {};
-  if (kept.empty()) return;
-  Cell* cells = stored_.allocate<Cell>(kept.size());
-  Node* nodes = stored_.allocate<Node>(kept.size());
-  for (std::size_t i = 0; i < kept.size(); ++i) {
-    nodes[i] = kept[i].node;
-    Cell& cell = cells[i] = kept[i].cell;
-    cell.node = &nodes[i];
-    cell.children = kept[i].children != 0 ? &cells[kept[i].children] : nullptr;
-    cell.requested = cell.recent = false;
-  }
-  roots_ = {cells, static_cast<std::size_t>(kinds_.count())};
+void CellCache::close(const Cell& cell) {
+  const Cell* children = std::exchange(cell.children, nullptr);
+  if (children == nullptr) return;
+  if (cell.is_patch()) return patches_.release(children);
+  close(children[0]);
+  close(children[1]);
+  nodes_.release(children);
 }
 
-/// The roots, and the children of the recent cells, from the top down as far as there is room.
-std::vector<CellCache::Kept> CellCache::recent_cells() const {
-  constexpr std::size_t kMost = kMostKeptBytes / sizeof(Kept);
-  std::vector<Kept> kept;
-  kept.reserve(kMost);
-  for (const Cell& root : roots_) kept.push_back({root, *root.node});
-  for (std::size_t i = 0; i < kept.size() && kept.size() + 2 <= kMost; ++i) {
-    const Cell* children = kept[i].cell.children;
-    if (children == nullptr || !kept[i].cell.recent) continue;
-    kept[i].children = kept.size();
-    for (const Cell& child : std::span(children, 2)) kept.push_back({child, *child.node});
-  }
-  return kept;
-}
-
-void CellCache::trim() {
-  if (shelves_[newest_shelf_].arena.used_bytes() < kShelfBytes) return;
-  newest_shelf_ = (newest_shelf_ + 1) % kShelves;
-  shelves_[newest_shelf_].clear();
-}
-
+/// Both kinds read before they take a slot, since the reader may throw.
 const Cell* CellCache::load_children(const Cell& cell) {
-  if (!cell.is_patch()) {
-    Cell* children = stored_.allocate<Cell>(2);
-    load_nodes(cell.kind, cell.node->children, {children, 2});
-    return cell.children = children;
+  if (cell.is_patch()) return cell.children = expand(cell);
+  Node nodes[2];
+  Cell cells[2];
+  load_nodes(cell.kind, cell.node->children, nodes, cells);
+  make_room(nodes_);
+  NodeSlot& slot = nodes_.take(cell);
+  for (int i = 0; i < 2; ++i) {
+    slot.nodes[i] = nodes[i];
+    slot.cells[i] = cells[i];
+    slot.cells[i].node = &slot.nodes[i];
   }
-  EA_CHECK(cell.node->points.size() <= kPatchPoints);
-  const std::size_t count = bunches_for(cell.patch_points);
-  Shelf& shelf = shelves_[newest_shelf_];
-  const std::span cells(shelf.arena.allocate<Cell>(2 * count - 2), 2 * count - 2);
-  const std::span bunches(shelf.arena.allocate<Bunch>(count), count);
-  const std::span<const SourcePoint> points = patch_points(cell);
-  expander_(cell, points, units_, cells.data(), bunches.data());
-  if (kinds_.count() > 1) note_kind(cell.kind, points, cells, bunches);
-  if (images_) allow_for_faces(images_->lattice(), cells);
-  shelf.patches.push_back(&cell);
-  return cell.children = cells.data();
+  return cell.children = slot.cells;
 }
 
-void CellCache::load_nodes(int kind, std::uint64_t first, std::span<Cell> cells) {
-  Node* nodes = stored_.allocate<Node>(cells.size());
+const Cell* CellCache::expand(const Cell& patch) {
+  EA_CHECK(patch.node->points.size() <= kPatchPoints);
+  const std::span<const SourcePoint> points = patch_points(patch);
+  make_room(patches_);
+  PatchSlot& slot = patches_.take(patch);
+  expander_(patch, points, units_, slot.cells, slot.bunches);
+  const std::span cells = std::span(slot.cells).first(2 * bunches_for(patch.patch_points) - 2);
+  if (kinds_.count() > 1) note_kind(patch.kind, points, cells, slot.bunches);
+  if (images_) allow_for_faces(images_->lattice(), cells);
+  return slot.cells;
+}
+
+void CellCache::load_nodes(int kind, std::uint64_t first, std::span<Node> nodes, Cell* cells) {
   Part parts[2];
-  read_parts(reader_, kind, first, {nodes, cells.size()}, parts);
-  for (std::size_t i = 0; i < cells.size(); ++i) {
+  read_parts(reader_, kind, first, nodes, parts);
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
     require_resolvable(parts[i].multipole, units_, kinds_.lengths()[kind]);
     cells[i] = cell_from(nodes[i], parts[i], kind, units_);
   }
-  if (images_) allow_for_faces(images_->lattice(), cells);
+  if (images_) allow_for_faces(images_->lattice(), {cells, nodes.size()});
 }
 
 }  // namespace epocharray::trees::gravity

@@ -1,20 +1,32 @@
 // The cells that a solver has opened so far.
 #pragma once
 
-#include <deque>
-#include <memory_resource>
+#include <absl/cleanup/cleanup.h>
+
 #include <optional>
 #include <vector>
 
 #include "trees/gravity/images.h"
+#include "trees/gravity/slot_pool.h"
 #include "trees/gravity/softening.h"
 
 namespace epocharray::trees::gravity {
 
+/// So many cells above the patches, and so many patches.
+struct CellCounts {
+  std::size_t nodes = 0;
+  std::size_t patches = 0;
+};
+
 /// Reads nodes and points through a TreeReader when a cell is first opened. Not thread-safe.
+///
+/// Opening a cell may close the least recently used ones. So that pointers stay valid, the cache
+/// pins every cell that is opened: until the end of the call, or only until the next `pin_` call.
 class CellCache {
  public:
-  /// What the cells take, unless a single call opens more.
+  /// If more are pinned at once, some may have to go on the heap.
+  static constexpr CellCounts kRoom{10000, 640};
+
   static std::size_t memory_bytes();
 
   /// `reader` and `memory`, which has `memory_bytes()`, must outlive this. The tree must not
@@ -22,9 +34,15 @@ class CellCache {
   CellCache(TreeReader& reader, const Settings& settings, PatchExpander expander,
             std::span<std::byte> memory);
 
-  /// The root of each kind. The caller must hold no pointer to a cell: if they outgrew their
-  /// budget, they move or go.
+  /// Begins a call, which unpins all cells. Returns the root of each kind.
   std::span<const Cell> start();
+  /// These unpin what was pinned briefly, and say for how long the cells opened next are pinned.
+  void pin_briefly() { pin_until(++now_); }
+  void pin_for_call() { pin_until(++now_ | kEndOfCall); }
+  /// The cells that are pinned in the present way. That does not depend on what was open before.
+  const CellCounts& pinned() const { return pinned_[pinned_until_ != now_]; }
+  std::size_t overflow_bytes() const { return nodes_.overflow_bytes() + patches_.overflow_bytes(); }
+
   const Units& units() const { return units_; }
   Softening softening_for(int kind) const;
   /// Null in open space.
@@ -34,8 +52,21 @@ class CellCache {
 
   /// The two children of a cell that is not a bunch.
   const Cell* open(const Cell& cell) {
-    cell.recent = is_nearly_full_;
+    const bool is_new = cell.stored & (cell.last_use < pinned_until_);
+    CellCounts& pinned = pinned_[pinned_until_ != now_];
+    pinned.nodes += is_new & (cell.patch_points == 0);
+    pinned.patches += is_new & (cell.patch_points > 0);
+    cell.last_use = std::max(cell.last_use, pinned_until_);
     return cell.children ? cell.children : load_children(cell);
+  }
+  /// Calls `visit` for each of them, and pins them only meanwhile.
+  void for_each_child(const Cell& cell, const auto& visit) {
+    const absl::Cleanup unpin = [&, last_use = std::exchange(cell.last_use, UINT64_MAX)] {
+      cell.last_use = std::max(last_use, now_ - 1);
+    };
+    const Cell* children = cell.children ? cell.children : load_children(cell);
+    visit(children[0]);
+    visit(children[1]);
   }
   /// The points of the patch that `cell` is or lies in, until the next call on this cache. If
   /// there are several kinds, they are as Kinds::select gives them.
@@ -44,61 +75,51 @@ class CellCache {
     kinds_.select(reader_.read_sources(*cell.node), cell.kind, selected_);
     return selected_;
   }
-  /// The children of a cell above the patches; or null, and then they are being fetched.
+  /// The children of a cell above the patches. Null if they are being fetched, or have no room.
   const Cell* open_if_resident(const Cell& cell) {
-    return cell.children || reader_.request_contents(*cell.node) ? open(cell) : nullptr;
+    const bool can_open =
+        cell.children || (reader_.request_contents(*cell.node) && make_room(nodes_));
+    return can_open ? open(cell) : nullptr;
   }
   /// Whether `open` would return without waiting.
   bool is_at_hand(const Cell& cell) { return cell.children || reader_.has_contents(*cell.node); }
   /// Starts to fetch what opening a stored cell will need.
   void fetch(const Cell& cell) { reader_.request_contents(*cell.node); }
-  /// The same, unless that has been done lately.
-  void request(const Cell& cell) {
-    if (!std::exchange(cell.requested, true) && !cell.children) fetch(cell);
+  /// The same for a patch, unless it is open, or has been asked for or used lately.
+  void request(const Cell& patch) {
+    if (patch.children || patch.last_use + kCallsBetweenRequests * kTicksPerCall > now_) return;
+    patch.last_use = now_;
+    fetch(patch);
   }
 
-  /// Keeps memory within its budget, by closing the patches that were opened first. The caller
-  /// must hold no pointer to a cell inside one.
-  void trim();
-
  private:
-  /// Takes from a buffer that is reused, and from the heap only once that is full.
-  class Arena {
-   public:
-    explicit Arena(std::span<std::byte> buffer) : resource_(buffer.data(), buffer.size()) {}
-    template <class T>
-    T* allocate(std::size_t count) {
-      used_bytes_ += count * sizeof(T);
-      return static_cast<T*>(resource_.allocate(count * sizeof(T), alignof(T)));
-    }
-    void clear();
-    std::size_t used_bytes() const { return used_bytes_; }
+  static constexpr std::uint64_t kTicksPerCall = 1 << 26;
+  static constexpr std::uint64_t kEndOfCall = kTicksPerCall - 1;
+  /// A batch of a step takes about six, with the hints for later ones.
+  static constexpr std::uint64_t kCallsBetweenRequests = 16;
 
-   private:
-    std::pmr::monotonic_buffer_resource resource_;
-    std::size_t used_bytes_ = 0;
+  struct NodeSlot {
+    Cell cells[2];
+    Node nodes[2];
+    const Cell* parent;
+  };
+  struct PatchSlot {
+    Cell cells[2 * bunches_for(kPatchPoints) - 2];
+    const Cell* parent;
+    Bunch bunches[bunches_for(kPatchPoints)];
   };
 
-  /// Patches that were opened at about the same time, and are closed together.
-  struct Shelf {
-    explicit Shelf(std::span<std::byte> buffer) : arena(buffer) {}
-    void clear();
-
-    Arena arena;
-    std::vector<const Cell*> patches;
-  };
-
-  /// A cell and its node, on their way from one filling of the cache to the next.
-  struct Kept {
-    Cell cell;
-    Node node;
-    std::size_t children = 0;  ///< An index among the kept ones, or 0.
-  };
-
-  void make_room();
-  std::vector<Kept> recent_cells() const;
+  void pin_until(std::uint64_t tick) {
+    pinned_until_ = tick;
+    pinned_[0] = {};
+  }
+  bool make_room(auto& pool) {
+    return pool.make_room(now_, [this](const Cell& cell) { close(cell); });
+  }
+  void close(const Cell& cell);
+  const Cell* expand(const Cell& patch);
   const Cell* load_children(const Cell& cell);
-  void load_nodes(int kind, std::uint64_t first, std::span<Cell> cells);
+  void load_nodes(int kind, std::uint64_t first, std::span<Node> nodes, Cell* cells);
 
   TreeReader& reader_;
   const Kinds kinds_;
@@ -107,11 +128,14 @@ class CellCache {
   Units units_;
   std::optional<Images> images_;
   std::vector<Position> shifts_{Position{}};
-  Arena stored_;
-  bool is_nearly_full_ = false;
-  std::deque<Shelf> shelves_;
-  std::size_t newest_shelf_ = 0;
-  std::span<const Cell> roots_;
+  SlotPool<NodeSlot> nodes_;
+  SlotPool<PatchSlot> patches_;
+  Node root_nodes_[Settings::kMostLengths];
+  std::vector<Cell> roots_;
+  /// A cell is pinned while its last use is not before now. None was used later than its parent.
+  std::uint64_t now_ = kCallsBetweenRequests * kTicksPerCall;
+  std::uint64_t pinned_until_ = now_;
+  CellCounts pinned_[2];  // Briefly, and for the call.
   std::vector<SourcePoint> selected_;
 };
 

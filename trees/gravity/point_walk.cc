@@ -36,7 +36,7 @@ void PointWalk::add(const Cell& source, int image) {
 void PointWalk::add_tree(std::span<const Cell> roots) {
   for (std::size_t image = 0; image < cells_.shifts().size(); ++image) {
     turn_to(image);
-    for (const Cell& root : roots) add_trimming(root);
+    for (const Cell& root : roots) add(root);
   }
 }
 
@@ -60,20 +60,7 @@ void PointWalk::add(const Cell& source) {
   }
   if (add_if_far(source)) return;
   if (source.bunch != nullptr) return add_bunch(source);
-  const Cell* children = cells_.open(source);
-  add(children[0]);
-  add(children[1]);
-}
-
-void PointWalk::add_trimming(const Cell& source) {
-  if (source.is_patch()) {
-    add(source);
-    return cells_.trim();
-  }
-  if (add_if_far(source)) return;
-  const Cell* children = cells_.open(source);
-  add_trimming(children[0]);
-  add_trimming(children[1]);
+  cells_.for_each_child(source, [this](const Cell& child) { add(child); });
 }
 
 bool PointWalk::add_if_far(const Cell& source) {

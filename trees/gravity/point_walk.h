@@ -12,6 +12,7 @@ using Field = std::array<double, 4>;
 std::pair<double, double> pair_field(Kernel kernel, double squared, double length);
 
 /// Sums the field at one point in float64, cell by cell, reading close points from the tree itself.
+/// It pins only the cells on its path, however many it opens.
 class PointWalk {
  public:
   /// The point is the one of that `index` in the tree. `tolerance` is the
@@ -21,7 +22,7 @@ class PointWalk {
 
   /// `image` is an index of CellCache::shifts.
   void add(const Cell& source, int image);
-  /// All points and their near images. This keeps the cache trimmed, as CellCache::trim describes.
+  /// All points and their near images.
   void add_tree(std::span<const Cell> roots);
   void add(const FarImages& far);
 
@@ -32,7 +33,6 @@ class PointWalk {
  private:
   void turn_to(int image);
   void add(const Cell& source);
-  void add_trimming(const Cell& source);
   bool add_if_far(const Cell& source);
   void add_multipole(const Cell& source, const double (&separation)[3], double length);
   void add_bunch(const Cell& source);

@@ -17,7 +17,7 @@ struct Mesh;
 class MeshSolver;
 
 /// Computes the forces within one tree, which has MultipoleSummarizer's shape. It only reads the
-/// tree, and takes about 12 MiB whatever its size, or more at the finest accuracies. Not
+/// tree, and takes about 14 MiB whatever its size and shape, or more at fine accuracies. Not
 /// thread-safe: give each thread its own.
 ///
 /// In a periodic box every image of every point attracts, and a uniform background of the opposite

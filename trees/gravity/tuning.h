@@ -17,6 +17,9 @@ inline double share_among(double points) {
 /// The factor in a periodic box, where all pulls partly cancel.
 inline double periodic_share_among(double points) { return 0.5 * std::pow(share_among(points), 2); }
 
+/// A factor on how many sources may be open at once. The near field grows with the accuracy.
+inline double room_for(double accuracy) { return std::sqrt(1e-3 / accuracy); }
+
 // The estimated error that one interaction may have, in units of tolerance x |acceleration|, for
 // each level of targets. The estimate is far above the typical error, hence factors above 1.
 inline constexpr float kRegionShare = 2.0f;
@@ -29,6 +32,9 @@ inline constexpr float kBoxShare = 24.0f;
 inline constexpr float kSmallBesideBox = 0.5f;
 /// In a PointWalk, where no nearer point of a bunch has sources opened for the others as well.
 inline constexpr float kLonePointShare = 0.5f;
+/// A factor for the bunches of a patch that is solved in parts. Their points lie so far apart that
+/// one estimate of the acceleration serves them badly.
+inline constexpr float kWideShare = 0.25f;
 /// Coincident points all have one error, so the rms does not average it out: they get this part.
 inline constexpr float kCoincidentShare = 0.02f;
 

@@ -62,6 +62,7 @@ Outcome expect_accurate(std::span<const Point> points, const Settings& settings,
         points.size(), settings.softening, settings.accuracy, outcome.errors.rms,
         outcome.errors.p99, outcome.errors.worst);
     EXPECT_LE(outcome.errors.rms, settings.accuracy);
+    EXPECT_TRUE(outcome.work.overflow_bytes == 0 || settings.accuracy < Settings{}.accuracy);
     EXPECT_LE(outcome.errors.p99, 4 * settings.accuracy);
     EXPECT_LE(outcome.worst_potential_error, 3 * settings.accuracy);
   }
@@ -421,7 +422,8 @@ TEST(Solver, FarApartTargetsDoNotOpenAllTheirSourcesAtOnce) {
   std::vector<Force> found(indices.size(), Force{{NAN, NAN, NAN}, NAN});
   Solver solver(tree, {});
   solver.evaluate_scattered({targets.points(), indices, targets.nodes()}, found);
-  EXPECT_EQ(solver.work().weak_points, found.size());
+  EXPECT_EQ(solver.work().wide_patches, 1);
+  EXPECT_EQ(solver.work().overflow_bytes, 0);
   DirectSum direct(targets.points(), 0);
   direct.add(tree.points());
   EXPECT_LE(compare(found, direct.sums()).rms, 1e-3);

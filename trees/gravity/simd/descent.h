@@ -16,13 +16,21 @@ namespace {
 /// Below this accuracy, the processor's estimate of a square root would show in the result.
 constexpr double kFineAccuracy = EA_VECTOR_BITS == 256 ? 8e-4 : 3e-4;
 
-/// They take up to 4 MiB. Few patches of scattered targets need as many.
-constexpr std::size_t kMostOpenPatches = 400;
+/// At the default accuracy a call pins no more than the cache has room for, whatever the points.
+/// Most of the main job's calls need a third of these.
+constexpr CellCounts kLowerLimits{2000, CellCache::kRoom.patches};
+constexpr std::size_t kMostUpperNodes = CellCache::kRoom.nodes - kLowerLimits.nodes;
+/// A call for more points than a batch has may pin one more node for so many of them.
+constexpr std::size_t kUsualCallPoints = 1 << 14;
+constexpr std::size_t kPointsPerUpperNode = 8;
+/// The planned patches are solved once their lists have so many sources.
+constexpr std::size_t kMostPlannedSources = 1 << 15;
 
 class Descent final : public Kernels {
  public:
   Descent(TreeReader& tree, const Settings& settings, std::span<std::byte> memory)
       : accuracy_(settings.accuracy),
+        room_(std::max(1.0, tuning::room_for(settings.accuracy))),
         tolerance_(tuning::tolerance_for(settings.accuracy)),
         cells_(tree, settings, &Expander::expand, memory) {}
 
@@ -59,6 +67,8 @@ class Descent final : public Kernels {
     const double points = roots[0].node->points.size();
     const double share =
         cells_.images() ? tuning::periodic_share_among(points) : tuning::share_among(points);
+    const auto scaled = [&](std::size_t limit) { return static_cast<std::size_t>(limit * room_); };
+    const std::size_t more_points = std::max(forces.size(), kUsualCallPoints) - kUsualCallPoints;
     return {cells_,
             roots,
             target_root,
@@ -69,18 +79,22 @@ class Descent final : public Kernels {
             accuracy_,
             static_cast<float>(share * tolerance_),
             accuracy_ < float{kFineAccuracy},
-            work};
+            work,
+            {.nodes = scaled(kMostUpperNodes + more_points / kPointsPerUpperNode)},
+            {scaled(kLowerLimits.nodes), scaled(kLowerLimits.patches)}};
   }
 
   void solve(Evaluation evaluation) {
     cells_.images() ? solve_periodic(evaluation, *cells_.images()) : solve_open(evaluation);
     patch_solver_.redo_weak_points();
+    evaluation.work.overflow_bytes = cells_.overflow_bytes();
   }
 
   /// Sifts the sources for the first regions among some points, only to fetch the distant nodes
   /// that this takes. Their choice follows the tolerances, which the scout knows nothing of.
   void rehearse(std::span<const Cell> roots, Range points) {
     std::vector<const Cell*> regions;
+    cells_.pin_for_call();
     collect(roots[0], points, kRegionPoints, /*may_wait=*/false, regions);
     if (regions.empty()) return;
     regions.resize(std::min<std::size_t>(regions.size(), kLanes));
@@ -97,6 +111,7 @@ class Descent final : public Kernels {
   /// Leaves the results in `sifter_`. `scratch` is only for its memory.
   void sift_upper(const Evaluation& evaluation, Pack& pack, Meetings sources, float share,
                   MeetingList& scratch) {
+    sifter_.set_limits(evaluation.upper_limits);
     // A first cut by geometry alone is fine enough to estimate the accelerations from.
     sifter_.sift<false>(pack, sources);
     if (!sifter_.is_complete()) return;
@@ -107,13 +122,10 @@ class Descent final : public Kernels {
   }
 
   void solve_open(Evaluation& evaluation) {
-    // At low tolerances all patches need many, and lone walks would take far longer.
-    if (evaluation.scattered && !evaluation.refined) evaluation.most_patches = kMostOpenPatches;
     const double overestimate = run(evaluation);
     if (overestimate <= tuning::kOverestimate) return;
     // Most pulls cancel here, as they do on a line, or well within the softening length.
     evaluation.tolerance /= power<3>(overestimate);
-    evaluation.most_patches = SIZE_MAX;
     run(evaluation);
     evaluation.work.repeated_points += evaluation.wanted.size();
   }
@@ -166,19 +178,27 @@ class Descent final : public Kernels {
     }
     const auto plan_region = [&](const Target& region, Meetings sources) {
       descend(evaluation, region, sources, 0, tuning::kPatchShare,
-              [&](const Target& patch, Meetings closer) { plan(patch, closer); });
+              [&](const Target& patch, Meetings closer) { plan(evaluation, patch, closer); });
     };
+    cells_.pin_for_call();
     descend(evaluation, Target{&evaluation.target_root}, everything_, kRegionPoints,
             tuning::kRegionShare, plan_region);
 
     // Unless it has been there already.
+    cells_.pin_briefly();
     if (evaluation.scattered == nullptr) scout_.explore(evaluation.roots, evaluation.wanted);
-    return solve_patches(evaluation);
+    solve_patches(evaluation);
+    double overestimates = 0, points = 0;
+    for (const PlannedPatch& patch : patches_) {
+      overestimates += *patch.overestimates;
+      points += patch.target.cell->patch_points;
+    }
+    return std::sqrt(overestimates / points);
   }
 
   /// A patch whose sources have not all arrived is put off, so that a call's misses overlap with
   /// each other and with its work. No result depends on that order.
-  double solve_patches(Evaluation& evaluation) {
+  void solve_patches(Evaluation& evaluation) {
     for (const bool may_wait : {false, true}) {
       for (auto& [target, sources, overestimates] : patches_) {
         if (overestimates) continue;
@@ -189,12 +209,7 @@ class Descent final : public Kernels {
         }
       }
     }
-    double overestimates = 0, points = 0;
-    for (const PlannedPatch& patch : patches_) {
-      overestimates += *patch.overestimates;
-      points += patch.target.cell->patch_points;
-    }
-    return std::sqrt(overestimates / points);
+    patch_sources_.clear();
   }
 
   /// Splits `parent` into wanted cells that are patches or have at most `most_points`, and calls
@@ -230,13 +245,18 @@ class Descent final : public Kernels {
     collect(children[1], wanted, most_points, may_wait, parts);
   }
 
-  void plan(const Target& patch, Meetings sources) {
+  void plan(Evaluation& evaluation, const Target& patch, Meetings sources) {
+    if (patch_sources_.size() + sources.size() > kMostPlannedSources) {
+      solve_patches(evaluation);
+      cells_.pin_for_call();
+    }
     const std::size_t first = patch_sources_.size();
     patch_sources_.append(sources);
     patches_.push_back({patch, {first, patch_sources_.size()}});
   }
 
   const float accuracy_;
+  const double room_;  // A factor on the limits.
   const float tolerance_;
   CellCache cells_;
   TargetCells target_cells_{&Expander::expand};

@@ -22,6 +22,8 @@ struct Evaluation {
   /// the most numerous and the weakest.
   bool refined;
   Work& work;
+  /// What may be pinned by the upper half of the walk, and by the lower for one pack of bunches.
+  CellCounts upper_limits, lower_limits;
 
   // In a periodic box.
   const FarImages* far_images = nullptr;
@@ -30,9 +32,6 @@ struct Evaluation {
   /// For each wanted point, 1 / the square of the acceleration that the last run found, in units of
   /// `least_strength`. Empty in the first run.
   std::span<const float> weaknesses = {};
-
-  /// A patch of targets that needs more patches of sources is solved point by point.
-  std::size_t most_patches = SIZE_MAX;
 
   /// The sum over a patch's points of (the acceleration that was assumed / the one found)^2.
   double overestimates = 0;

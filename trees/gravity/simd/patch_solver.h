@@ -11,37 +11,17 @@ class PatchSolver {
  public:
   explicit PatchSolver(CellCache& cells) : bunch_sifter_(cells), point_sifter_(cells) {}
 
-  /// Stores the forces on the patch's points. Cells inside patches may be closed first.
-  /// Unless it `may_wait`, it does nothing but ask for sources that are missing, and returns false.
+  /// Stores the forces on the patch's points, and unpins what was pinned briefly. Unless it
+  /// `may_wait`, it may do nothing but ask for sources that are missing, and return false.
   bool solve(Evaluation& evaluation, const Target& patch, Meetings sources, bool may_wait) {
-    evaluation.cells.trim();
-    for (Sifter* sifter : {&bunch_sifter_, &point_sifter_}) {
-      sifter->set_may_wait(may_wait);
-      sifter->set_most_patches(evaluation.most_patches);
-    }
     evaluation_ = &evaluation;
     patch_ = patch.cell;
-    bunches_.clear();
-    collect_bunches(*patch_);
-
-    Pack pack(bunches_, patch, *patch_, evaluation.softening);
-    sources_.assign_from(sources, *patch_, pack.size(), evaluation.cells.shifts());
-    pack.set_tolerance(sources_.all(), tuning::kBunchShare, evaluation);
-    bunch_sifter_.sift<true>(pack, sources_.all());
-    if (!bunch_sifter_.is_too_wide()) {
-      point_sifter_.sift(BunchBoxes(pack, bunches_), bunch_sifter_.close());
-    }
-    if (bunch_sifter_.is_too_wide() || point_sifter_.is_too_wide()) {
-      leave_to_lone_walks(pack);
-      return true;
-    }
-    if (!bunch_sifter_.is_complete() || !point_sifter_.is_complete()) return false;
-
-    pack.add_fields(bunch_sifter_.far(), evaluation.refined);
-    evaluation.work.near_interactions += bunch_sifter_.far().size();
-    far_.assign(point_sifter_.far());
-    close_.assign(point_sifter_.close());
-    for (int lane = 0; lane < pack.size(); ++lane) solve_bunch(pack.target(lane), lane);
+    bunch_sifter_.set_may_wait(may_wait);
+    point_sifter_.set_may_wait(may_wait);
+    const Outcome outcome = solve_bunches(patch, sources, {0, kLanes});
+    if (outcome != Outcome::too_wide || !may_wait) return outcome == Outcome::solved;
+    ++evaluation.work.wide_patches;
+    solve_in_halves(patch, sources, {0, bunches_.size()});
     return true;
   }
 
@@ -60,16 +40,59 @@ class PatchSolver {
     double least_strength;
   };
 
-  /// All patches that a sift opens stay in memory until it ends. A PointWalk closes them as it
-  /// goes.
-  void leave_to_lone_walks(const Pack& pack) {
-    for (int lane = 0; lane < pack.size(); ++lane) {
-      const Target target = pack.target(lane);
-      const Bunch& bunch = *target.cell->bunch;
-      for (int i = 0; i < target.cell->patch_points; ++i) {
-        weak_.push_back({patch_, bunch.first_place + i, bunch.mass[i], target.strength,
-                         target.assumed * tuning::kDeepestCancellation});
-      }
+  enum class Outcome { solved, incomplete, too_wide };
+
+  /// `which` are places among the patch's bunches.
+  Outcome solve_bunches(const Target& patch, Meetings sources, Range which) {
+    Evaluation& evaluation = *evaluation_;
+    evaluation.cells.pin_briefly();
+    bunches_.clear();
+    collect_bunches(*patch_);
+    const auto bunches = std::span(bunches_).subspan(
+        which.begin, std::min<std::size_t>(which.end, bunches_.size()) - which.begin);
+
+    Pack pack(bunches, patch, *patch_, evaluation.softening);
+    sources_.assign_from(sources, *patch_, pack.size(), evaluation.cells.shifts());
+    const float share = tuning::kBunchShare * (which.size() < kLanes ? tuning::kWideShare : 1);
+    pack.set_tolerance(sources_.all(), share, evaluation);
+    if (!sift(pack, bunches)) {
+      if (which.size() == 1) leave_to_lone_walks(pack.target(0));
+      return Outcome::too_wide;
+    }
+    if (!bunch_sifter_.is_complete() || !point_sifter_.is_complete()) return Outcome::incomplete;
+
+    pack.add_fields(bunch_sifter_.far(), evaluation.refined);
+    evaluation.work.near_interactions += bunch_sifter_.far().size();
+    far_.assign(point_sifter_.far());
+    close_.assign(point_sifter_.close());
+    for (int lane = 0; lane < pack.size(); ++lane) solve_bunch(pack.target(lane), lane);
+    return Outcome::solved;
+  }
+
+  /// Returns false if the bunches need more sources than may be open at once.
+  bool sift(const Pack& pack, std::span<const Cell* const> bunches) {
+    bunch_sifter_.set_limits(evaluation_->lower_limits);
+    bunch_sifter_.sift<true>(pack, sources_.all());
+    if (bunch_sifter_.is_too_wide()) return false;
+    point_sifter_.set_limits(evaluation_->lower_limits);
+    point_sifter_.sift(BunchBoxes(pack, bunches), bunch_sifter_.close());
+    return !point_sifter_.is_too_wide();
+  }
+
+  void solve_in_halves(const Target& patch, Meetings sources, Range which) {
+    const std::uint64_t middle = which.begin + which.size() / 2;
+    for (const Range half : {Range{which.begin, middle}, Range{middle, which.end}}) {
+      if (half.empty() || solve_bunches(patch, sources, half) == Outcome::solved) continue;
+      if (half.size() > 1) solve_in_halves(patch, sources, half);
+    }
+  }
+
+  /// A PointWalk keeps no source open once it has passed it.
+  void leave_to_lone_walks(const Target& target) {
+    const Bunch& bunch = *target.cell->bunch;
+    for (int i = 0; i < target.cell->patch_points; ++i) {
+      weak_.push_back({patch_, bunch.first_place + i, bunch.mass[i], target.strength,
+                       target.assumed * tuning::kDeepestCancellation});
     }
   }
 
@@ -189,6 +212,7 @@ class PatchSolver {
     ++evaluation_->work.weak_points;
     patch_ = point.patch;
     for (double strength = point.strength;;) {
+      evaluation_->cells.pin_briefly();
       const double tolerance =
           std::max(strength, point.least_strength) * evaluation_->tolerance * tuning::kWeakShare;
       PointWalk walk = start_walk(point.place, tolerance);

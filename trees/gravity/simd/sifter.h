@@ -20,9 +20,10 @@ class Sifter {
   /// that. Its results are then incomplete.
   void set_may_wait(bool may_wait) { may_wait_ = may_wait; }
   bool is_complete() const { return is_complete_; }
-  /// A sift stops rather than open more patches, whether or not they are open already.
-  void set_most_patches(std::size_t most) { most_patches_ = most; }
-  bool is_too_wide() const { return patches_ > most_patches_; }
+  /// Once the cache has pinned so many cells, a sift opens no more. It is then too wide, and counts
+  /// as close whatever it should have opened.
+  void set_limits(const CellCounts& limits) { limits_ = limits; }
+  bool is_too_wide() const { return is_too_wide_; }
 
   /// For cells. A source that is too close to a smaller lane is opened, and the lanes that could
   /// have taken it whole get its parts at no cost. But a larger lane that it is too close to hands
@@ -56,7 +57,7 @@ class Sifter {
 
   void start() {
     is_complete_ = true;
-    patches_ = 0;
+    is_too_wide_ = false;
     for (MeetingList& list : lists_) list.clear();
   }
 
@@ -108,15 +109,18 @@ class Sifter {
     for (int verdict = 0; verdict < kVerdicts; ++verdict) lists_[verdict].set_end(ends_[verdict]);
     children_.clear();
     for (const Meeting& parent : lists_[kOpen].all()) {  // So that any misses overlap.
-      patches_ += parent.source->stored & (parent.source->patch_points > 0);
       if (parent.source->children != nullptr || cells_.is_at_hand(*parent.source)) continue;
       cells_.fetch(*parent.source);
       is_complete_ = may_wait_;
     }
-    if (is_too_wide()) return {};
     const Shifts shifts = cells_.shifts();
     Meeting* end = children_.end_with_room(2 * lists_[kOpen].size());
     for (const Meeting& parent : lists_[kOpen].all()) {
+      if (cells_.pinned().nodes > limits_.nodes || cells_.pinned().patches > limits_.patches) {
+        is_too_wide_ = true;
+        lists_[kClose].append({&parent, 1});
+        continue;
+      }
       if (!is_complete_ && !cells_.is_at_hand(*parent.source)) continue;
       const Cell* children = cells_.open(*parent.source);
       *end++ = Meeting::of(children[0], origin, parent.lanes, parent.image, shifts);
@@ -128,8 +132,8 @@ class Sifter {
   }
 
   CellCache& cells_;
-  std::size_t most_patches_ = SIZE_MAX;
-  std::size_t patches_ = 0;
+  CellCounts limits_;
+  bool is_too_wide_ = false;
   bool may_wait_ = true;
   bool is_complete_ = true;
   std::vector<Test> tests_;

@@ -12,8 +12,6 @@ if(EPOCHARRAY_SANITIZE) # It makes a seed ten times dearer.
   add_test(NAME simulate COMMAND simulate --seeds 200 --quiet)
 else()
   add_test(NAME simulate COMMAND simulate --seeds 2000 --require-rare-paths)
-  # A finished block is written again while a miss waits for its frame. It took 16,000 seeds.
-  add_test(NAME simulate_a_lost_wake_up COMMAND simulate --seed 616396 --quiet)
   add_test(NAME simulate_replays
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replay.sh $<TARGET_FILE:simulate>)
 endif()

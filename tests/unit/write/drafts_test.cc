@@ -94,6 +94,21 @@ TEST_F(DraftsTest, AMissIsWokenWhenTheProgramTakesTheFinishedBlocksBack) {
   EXPECT_TRUE(misses.empty());
 }
 
+// A seed found this: no flush was coming any more, so the miss waited for ever.
+TEST_F(DraftsTest, AMissIsWokenWhenTheProgramWritesTheFinishedBlocksAgain) {
+  write(0, kWhole);
+  write(1, kWhole);
+  misses.spawn(wait_for_finished_blocks());
+  are_finished = false;
+  write(0, {0, 8});
+  loop.advance({});
+  ASSERT_FALSE(misses.empty());
+  write(1, {0, 8});
+  loop.advance({});
+  ASSERT_EQ(flush(), Blocks());
+  EXPECT_TRUE(misses.empty());
+}
+
 TEST_F(DraftsTest, AMissIsWokenWhenTheFinishedBlocksAreHeldBackAfterAll) {
   write(0, kWhole);
   write(1, kWhole);

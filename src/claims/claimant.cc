@@ -144,6 +144,7 @@ Task<std::optional<Refusal>> Claimant::lock(ExtentId extent, const IntervalSet& 
 Task<std::optional<Refusal>> Claimant::ask_arbiter(ExtentId extent, Book& book,
                                                    const IntervalSet& bytes, bool is_last,
                                                    Strides::Guess guess) {
+  EA_CHECK(book.locked && !book.delegated);
   const wire::Wish wish = wish_for(extent, book);
   const IntervalSet wanted = strides_.bytes_of(guess, *bytes.begin());
   wire::Request request;
@@ -209,6 +210,7 @@ Task<> Claimant::settle(ExtentId extent, OpenBook book, bool keep) {
 }
 
 void Claimant::unlock(Book& book) {
+  EA_CHECK(book.locked && !book.tentative);
   book.locked = false;
   unlocked_.notify_all();
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace epocharray {
 namespace {
 
@@ -27,6 +29,7 @@ bool ExtentCase::may_be_delegated_to(WorkerId worker) const {
 }
 
 void ExtentCase::end_delegation(const IntervalSet& claimed) {
+  EA_CHECK(delegate != WorkerId::none && recalling);
   if (!claimed.empty()) claimed_.add(claimed, enrol(delegate));
   was_recalled_ = !claimants_.empty();
   delegate = WorkerId::none;
@@ -37,6 +40,11 @@ void ExtentCase::end_delegation(const IntervalSet& claimed) {
 
 std::optional<wire::Grant> ExtentCase::judge(WorkerId claimant, const IntervalSet& bytes,
                                              std::optional<uint32_t> tentative_id) {
+  // No other worker may be writing these bytes without this arbiter's knowledge.
+  EA_CHECK(!recalling && (delegate == WorkerId::none || delegate == claimant));
+  EA_CHECK(std::ranges::none_of(loans, [&](const Loan& loan) {
+    return loan.worker != claimant && loan.bytes.first_overlap(bytes);
+  }));
   wire::Grant grant;
   if (const auto conflict = claimed_.first_conflict(bytes, number_of(claimant))) {
     grant.set_verdict(wire::Grant::REFUSED);

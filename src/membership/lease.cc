@@ -34,6 +34,7 @@ void Lease::start(Time confirmed) {
 /// A grant may lie in the socket of a stopped process, so it counts from when it was asked for.
 void Lease::extend(Time asked, Duration granted) {
   const Time until = asked + std::chrono::duration_cast<Duration>(granted * (1 - kClockDrift));
+  EA_CHECK(until <= context_.loop.now() + length_);  // A commit waits no longer for it to end.
   if (until <= until_) return;
   until_ = until;
   renewed_();

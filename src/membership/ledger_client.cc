@@ -1,5 +1,7 @@
 #include "membership/ledger_client.h"
 
+#include <algorithm>
+
 #include "membership/retry_limit.h"
 #include "membership/transitions.h"
 
@@ -7,6 +9,29 @@ namespace epocharray {
 namespace {
 
 constexpr int kRetriesPerTimeout = 25;
+
+/// What holds for every swap that a worker asks for, whatever its reason.
+void check_swap(const wire::LedgerRecord& from, const wire::LedgerRecord& to) {
+  EA_CHECK(to.store() == from.store() && to.incarnation().id() == from.incarnation().id());
+  EA_CHECK(to.block_bytes() == from.block_bytes() && to.copies() >= from.copies());
+  EA_CHECK(to.generation() == from.generation() || to.generation() == from.generation() + 1);
+
+  const bool was_running = from.state() == wire::LedgerRecord::RUNNING;
+  if (to.commit_epoch() == from.commit_epoch()) {
+    EA_CHECK(to.commit_generation() == from.commit_generation());
+    EA_CHECK(to.map_digest() == from.map_digest());
+  } else {
+    // Only a running generation commits, and one epoch at a time.
+    EA_CHECK(was_running && to.commit_generation() == from.generation());
+    EA_CHECK(to.commit_epoch() == from.commit_epoch() + 1);
+  }
+  if (was_running && to.generation() == from.generation()) {
+    // A generation's members and its run are fixed.
+    EA_CHECK(to.state() == wire::LedgerRecord::RUNNING && to.run() == from.run());
+    EA_CHECK(std::ranges::equal(to.members(), from.members(), {}, &wire::Member::process,
+                                &wire::Member::process));
+  }
+}
 
 }  // namespace
 
@@ -47,6 +72,7 @@ Task<> LedgerClient::update(Change change) {
   for (;;) {
     wire::LedgerRecord changed = record_;
     if (!change(changed)) co_return;
+    if (exists()) check_swap(record_, changed);
     Future<Ledger::Swap> future(context_.loop);
     ledger_.swap(version_, serialize(changed), future.callback());
     const Ledger::Swap swap = co_await future.get();

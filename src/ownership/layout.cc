@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/malformed.h"
 #include "base/run_list.h"
 
@@ -80,6 +81,12 @@ Placement Layout::at(ExtentId extent) const {
   return amended ? amended : committed_.at(extent);
 }
 
+bool Layout::is_safe(Placement placement) const {
+  if (!roster_.contains(placement.owner)) return false;
+  return copies_ == 1 || (roster_.contains(placement.backup) &&
+                          !roster_.same_machine(placement.owner, placement.backup));
+}
+
 void Layout::forget_amendments() {
   amendments_ = {};
   spares_ = {};
@@ -113,6 +120,9 @@ void Layout::amend(const wire::Muster& muster) {
         placement == Placement{sources[0], sources[1]}) {
       amended = share_with_newcomer(placement, share);
     }
+    // With one machine left the job waits, and never uses this layout.
+    EA_CHECK(is_safe(amended) || roster_.machines() == 1);
+    EA_CHECK(std::ranges::any_of(sources, [&](WorkerId one) { return amended.includes(one); }));
     set(extent, placement, amended);
     const auto spare = std::find_if(sources.begin(), sources.end(),
                                     [&](WorkerId source) { return !amended.includes(source); });

@@ -1,5 +1,6 @@
 #include "ownership/ownership_map.h"
 
+#include "base/check.h"
 #include "base/hash.h"
 #include "base/run_list.h"
 
@@ -28,6 +29,7 @@ Placement OwnershipMap::at(ExtentId extent) const {
 }
 
 void OwnershipMap::set(ExtentId extent, Placement placement) {
+  EA_CHECK(!placement || placement.owner != placement.backup);
   const uint64_t number = raw(extent) / kPageExtents;
   std::unique_ptr<Page>& page = pages_[number];
   if (!page) page = std::make_unique<Page>();

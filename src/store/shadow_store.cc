@@ -292,7 +292,7 @@ Task<> ShadowStore::close() {
 }
 
 void ShadowStore::commit() {
-  EA_CHECK(contents_.prepared.has_value());
+  EA_CHECK(contents_.prepared.has_value() && !recorder_.is_preparing());
   uint64_t written_pages = 0;
   for_each_slot(contents_.changes.staged, [&](Slot slot) { written_pages += slot.run().pages; });
   const uint64_t retired_before = slots_.retired_pages();

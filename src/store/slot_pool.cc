@@ -94,12 +94,14 @@ Task<Slot> SlotPool::take(uint32_t bytes) {
     co_await changed_.wait();
   }
   slot.first_page = spare_.best_fit(pages)->first;
+  EA_CHECK(!pins_.contains(slot.first_page));  // No request to the disk still uses it.
   spare_.erase(slot.run());
   co_return slot;
 }
 
 void SlotPool::free(Slot slot) {
   if (const auto pin = pins_.find(slot.first_page); pin != pins_.end()) {
+    EA_CHECK(!pin->second.freed);
     pin->second.freed = true;
     freed_but_pinned_pages_ += slot.run().pages;
     return;
@@ -127,6 +129,7 @@ std::function<void()> SlotPool::pin(Slot slot) {
 
 void SlotPool::unpin(Slot slot) {
   const auto pin = pins_.find(slot.first_page);
+  EA_CHECK(pin != pins_.end());
   if (--pin->second.requests > 0) return;
   const bool freed = pin->second.freed;
   pins_.erase(pin);

@@ -87,6 +87,7 @@ Task<> Replica::copy_ledger(const wire::LedgerRecord& record) {
 
 Task<> Replica::prepare(Stamp commit, wire::Delta delta, std::vector<ExtentId> gained,
                         std::vector<ExtentId> dropped) {
+  EA_CHECK(commit.epoch == next(store_->committed().epoch) && !store_->prepared());
   prepared_ = std::move(delta);
   Store::Prepare record{commit, std::move(gained), std::move(dropped),
                         prepared_.SerializeAsString()};

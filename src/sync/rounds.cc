@@ -42,6 +42,7 @@ Task<Payload> Rounds::ask_parent(wire::Round::Kind kind, Payload part) {
 /// that is woken may take this one's core.
 void Rounds::answer_children(wire::Round::Kind kind, const Payload& verdict) {
   std::vector<Incoming> calls = std::exchange(arrived_[kind], {});
+  EA_CHECK(calls.size() >= children_.size());  // A round decides nothing without every worker.
   for (const bool is_local : {false, true}) {
     for (Incoming& call : calls) {
       if (peers_.roster().same_machine(call.from(), peers_.self()) == is_local)

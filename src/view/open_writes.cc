@@ -145,6 +145,8 @@ Task<> OpenWrites::prepare_part(Copy& copy, uint32_t record_bytes, Intent intent
 void OpenWrites::release(OpenWrite write) {
   const Copy& copy = *write.copy;
   const Writer::Permit& permit = *reservation_of(copy).permit;
+  EA_CHECK(copy.bytes.begin <= write.bytes.begin && write.bytes.end <= copy.bytes.end);
+  EA_CHECK(copy.entry || write.bytes.size() == copy.used_bytes);  // Or it needs the rest.
   if (copy.entry) {
     writer_.write(permit, *cache_.find(copy.block), write.bytes.begin, write.span(),
                   copy.used_bytes);

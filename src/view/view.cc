@@ -100,7 +100,7 @@ std::shared_ptr<View::Load> View::start_load(BlockId block, bool is_demanded, Bu
   auto started = make_recycled<Load>(context_.loop);
   started->is_demanded = is_demanded;
   context_.counters.add(Counter::loads);
-  loads_[block] = started;
+  EA_CHECK(loads_.emplace(block, started).second);  // All who miss a block share one load.
   scope_.spawn(load(block, started, std::move(frame)));
   return started;
 }
@@ -124,6 +124,7 @@ Task<> View::load(BlockId block, std::shared_ptr<Load> load, Buffer frame) {
   } catch (const DataUnavailable&) {
     load->error = std::current_exception();
   }
+  EA_CHECK(load->error || is_visible(block));
   loads_.erase(block);
   load->is_done = true;
   load->finished.notify_all();
@@ -244,7 +245,9 @@ Task<> View::close() {
 
 const std::byte* View::committed(BlockId block) const {
   if (!is_visible(block) || writer_.may_have_written(block)) return nullptr;
-  return cache_.find(block)->frame.data();
+  const Cache::Entry& entry = *cache_.find(block);
+  EA_CHECK(!entry.dirty);  // Nobody else may see this worker's writes.
+  return entry.frame.data();
 }
 
 void View::keep_for_peers(BlockId block, const Buffer& image) {

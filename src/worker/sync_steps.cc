@@ -62,6 +62,11 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
   co_await wait_if_curable(finish_blocks(attempt.merger(), repairs, plan, layout, delta));
 
   const Store& store = replica_.store();
+  // Every copy that the recovery gave this worker is rebuilt, or it would be committed as zeros.
+  layout.amendments().scan([&](ExtentId extent, Placement placement) {
+    EA_CHECK(!placement.includes(peers_.self()) || store.holds(extent) ||
+             std::ranges::binary_search(plan.leaving, extent));
+  });
   std::erase_if(plan.arriving, [&](ExtentId extent) { return store.holds(extent); });
   std::erase_if(plan.leaving, [&](ExtentId extent) { return !store.holds(extent); });
   const Stamp commit{peers_.stamp().generation, next(peers_.stamp().epoch)};

@@ -184,6 +184,7 @@ Task<> Term::wait_if_curable(std::exception_ptr error) {
 }
 
 void Term::begin_attempt() {
+  EA_CHECK(replica_.store().committed().epoch == stamp().epoch && !replica_.store().prepared());
   sharing_.open(*layout_);
   attempt_ = std::make_unique<Attempt>(
       context_, peers_, rounds_, *layout_, replica_, memory_, sharing_, fetch_experience_,
@@ -195,6 +196,7 @@ void Term::begin_attempt() {
 }
 
 void Term::begin_sync(wire::Outcome contribution) {
+  EA_CHECK(attempt_ && !is_syncing_);
   is_syncing_ = true;
   observer_.witness.sync_called();
   observer_.changed();

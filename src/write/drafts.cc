@@ -76,6 +76,7 @@ Drafts::Draft* Drafts::next_due() {
 }
 
 IntervalSet Drafts::begin_flight(Draft& draft) {
+  EA_CHECK(!draft.in_flight && !draft.unsent.empty() && dirty_frames_ > 0);
   dequeue(draft);
   draft.in_flight = true;
   cache_.make_clean(*cache_.find(draft.block));
@@ -86,6 +87,7 @@ IntervalSet Drafts::begin_flight(Draft& draft) {
 }
 
 void Drafts::end_flight(Draft& draft) {
+  EA_CHECK(draft.in_flight && flights_ > 0);
   --flights_;
   draft.in_flight = false;
   if (draft.unsent.empty()) {

@@ -40,7 +40,7 @@ Task<> Merger::take_turn(BlockId block) {
 }
 
 void Merger::end_turn(BlockId block) {
-  busy_.erase(block);
+  EA_CHECK(busy_.erase(block) == 1);
   turn_ended_.notify_all();
 }
 
@@ -132,6 +132,7 @@ Task<> Merger::merge_in_turn(BlockId block) {
 
 /// If any part of the block is waiting, lays those over its present bytes and stages the result.
 Task<> Merger::merge(BlockId block) {
+  EA_CHECK(busy_.contains(block));
   if (!log_.contains(block)) co_return;
   const Buffer image = co_await merging_.acquire();
   const IntervalSet gaps = co_await log_.replay(block, image);

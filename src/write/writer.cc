@@ -170,6 +170,7 @@ Placement Writer::target_of(ExtentId extent, ExtentWrites& writes) {
     context_.counters.add(Counter::extents_moved);
   }
   if (!writes.target) writes.target = claimant_.placement_of(extent);
+  EA_CHECK(layout_.is_safe(writes.target));
   return writes.target;
 }
 
@@ -221,6 +222,7 @@ Task<> Writer::flush_whole(Draft& draft, Placement target, Buffer buffer) {
 }
 
 Task<Payload> Writer::take_whole(Draft& draft, const Buffer& buffer, wire::Write& write) {
+  EA_CHECK(!outbox_.contains(draft.block));  // Its earlier parts would land on top of it.
   write.set_block(raw(draft.block));
   begin_flight(draft);
   Payload image = co_await make_image(context_.loop, *cache_.find(draft.block), buffer);

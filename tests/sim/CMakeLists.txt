@@ -9,4 +9,5 @@ if(NOT EPOCHARRAY_SANITIZE STREQUAL "thread") # A simulated job has only one thr
 endif()
 if(NOT EPOCHARRAY_SANITIZE) # They would take too long.
   add_subdirectory(directed)
+  add_test(NAME planted_bugs_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted/check_patches.sh)
 endif()

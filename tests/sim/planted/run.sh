@@ -1,6 +1,7 @@
 #!/bin/bash
 # Proves that the checks can fail. Plants each bug of this folder in a scratch copy of the tree, and
 # says what caught it. Usage: run.sh [BUG.patch ...]; JOBS limits the cores that it uses.
+# With QUICK=1, the directed tests run only for a bug that no seed has caught.
 set -euo pipefail
 here=$(dirname "$(realpath "$0")")
 jobs=${JOBS:-$(nproc)}
@@ -33,10 +34,11 @@ for bug in "$@"; do
     directed=
     echo "  seeds:    ${seeds:-not caught}"
   else
-    build simulate sim_directed_test
+    build simulate
     seeds=$("$bin/simulate" --seeds 2000 --processes "$jobs" --max-failures 1 --quiet 2>/dev/null |
       grep '^seed ' | sort -k2 -n | sed -n '1s/ \[[^[]*$//p' || true)
-    directed=$(failing_directed_tests)
+    directed="not run"
+    [[ -n $seeds && -n ${QUICK:-} ]] || { build sim_directed_test; directed=$(failing_directed_tests); }
     echo "  seeds:    ${seeds:-not caught}"
     echo "  directed: $(echo "${directed:-not caught}" | xargs)"
   fi

@@ -1,5 +1,5 @@
 # The launchers' decisions about the ledger. They do no I/O, and also run in the simulator.
-ea_library(ledger_agent SOURCES controller.cc ledger_agent.cc peer_table.cc
+ea_library(ledger_agent SOURCES controller.cc ledger_agent.cc peer_table.cc reconfiguration.cc
   DEPENDS ea_io fmt::fmt)
 
 ea_library(hosts

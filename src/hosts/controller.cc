@@ -17,63 +17,11 @@ constexpr Duration kRoundInHaste = 20ms;
 /// After an election, for the voters to find the new leader. Reporting them down any sooner would
 /// make commits wait for nothing.
 constexpr Duration kTimeToFollow = 1s;
-/// For a new member to start and answer. Commits may wait meanwhile, so this also bounds the
-/// patience with a voter, however long the failure timeout is.
-constexpr Duration kTimeToStart = 10s;
-constexpr int kMostVoters = 5;
-constexpr int kFewestForTolerance = 3;
+constexpr int kSparesWanted = 5;
 constexpr int kHostsAskedAtOnce = 16;
 constexpr uint64_t kRevisionsKept = 100;
 
-/// An even number would survive no more losses than the odd one below it.
-int wanted_voters(size_t hosts) { return std::min(int(hosts - 1) | 1, kMostVoters); }
-
-bool is_worse(const MemberHealth& a, const MemberHealth& b) {
-  return std::tie(a.is_gone, a.down_for) > std::tie(b.is_gone, b.down_for);
-}
-
 }  // namespace
-
-Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
-                                     std::span<const Spare> spares, Duration patience) {
-  int voters = 0, healthy = 0;
-  const MemberHealth* learner = nullptr;
-  const MemberHealth* down = nullptr;
-  for (const MemberHealth& health : members) {
-    if (health.member.learner) learner = &health;
-    if (health.member.learner) continue;
-    ++voters;
-    healthy += !health.down_for;
-    if (health.down_for && (down == nullptr || is_worse(health, *down))) down = &health;
-  }
-  const int tolerance = healthy - (voters / 2 + 1);
-  // The ledger has a quorum, or there would be no controller. So it is this view that is wrong.
-  if (tolerance < 0) return {.tolerance = tolerance};
-  const int wanted = wanted_voters(healthy + (learner != nullptr) + spares.size());
-
-  if (learner != nullptr) {
-    const bool is_useless =
-        learner->is_gone || learner->down_for >= kTimeToStart || healthy >= wanted;
-    const Step step = is_useless ? Step::remove : learner->down_for ? Step::wait : Step::promote;
-    return {step, learner->member, tolerance};
-  }
-  if (down == nullptr && voters < wanted) {
-    return {Step::add, {.host = spares[0].host}, tolerance};
-  }
-  if (down == nullptr) return {.tolerance = tolerance};
-  // Two voters are no safer than two of three, and the third may yet come back. So it is removed
-  // only for a spare that has reached the ledger since, and is not cut off with it.
-  const auto is_in_touch = [down](const Spare& spare) {
-    return spare.out_of_touch_for < down->down_for;
-  };
-  if (voters <= kFewestForTolerance && !down->is_gone && !down->is_failing &&
-      std::ranges::none_of(spares, is_in_touch)) {
-    const bool has_hope = !spares.empty() && down->down_for < kTimeToStart;
-    return {has_hope ? Step::wait : Step::none, down->member, tolerance};
-  }
-  const bool is_due = down->is_gone || down->down_for >= patience * (tolerance > 0 ? 3 : 1);
-  return {is_due ? Step::remove : Step::wait, down->member, tolerance};
-}
 
 Controller::Controller(Loop& loop, LedgerEnv& env, const Setup& setup)
     : loop_(loop), env_(env), etcd_(env.local_etcd(setup.ledger)), setup_(setup) {
@@ -107,14 +55,11 @@ Task<bool> Controller::reconcile() {
   if (is_early && std::ranges::any_of(members, has_yet_to_follow)) co_return true;
   const bool outdated = co_await is_outdated();
 
-  status_ = {.members = members,
-             .tentative = last.status.tentative && !most_hosts_have_joined(),
-             .outdated = last.status.outdated || outdated,
-             .term = setup_.term};
+  status_.members = members;
+  status_.tentative = last.status.tentative && !most_hosts_have_joined();
+  status_.outdated = last.status.outdated || outdated;
   const Reconfiguration change = plan();
-  const bool is_hopeful = change.step == Step::promote || !has_failed_before(change.member.host);
-  status_.tolerance = change.tolerance;
-  status_.reconfiguring = !has_surveyed_ || (change.step != Step::none && is_hopeful);
+  note_in_status(change);
   if (status_ != last.status) co_await etcd_.write_status(last.revision, status_);
 
   if (last.latest_revision >= compacted_at_ + kRevisionsKept) {
@@ -123,6 +68,18 @@ Task<bool> Controller::reconcile() {
   }
   if (has_surveyed_) co_await carry_out(change);
   co_return status_.tentative || status_.reconfiguring || status_.tolerance < 0;
+}
+
+void Controller::note_in_status(const Reconfiguration& change) {
+  const bool is_voter_down = change.healthy_voters < change.voters;
+  const bool is_hopeful = change.step == Step::promote || !has_failed_before(change.member.host);
+  is_replacing_ =
+      change.step != Step::none && (is_replacing_ || (is_voter_down && !find_spares().empty()));
+  status_.tolerance = change.tolerance();
+  status_.healthy_voters = change.healthy_voters;
+  status_.replacing = is_replacing_ || (is_voter_down && !has_surveyed_);
+  status_.reconfiguring = !has_surveyed_ || (change.step != Step::none && is_hopeful);
+  status_.term = setup_.term;
 }
 
 /// Looking for spares has a task of its own, so hosts that are long gone don't delay the news that
@@ -135,7 +92,7 @@ Task<> Controller::survey_forever() {
       std::ranges::advance(next, kHostsAskedAtOnce, hosts.end());
       const std::vector<std::string> batch(first, next);
       co_await refresh(batch);
-      if (!status_.tentative && std::ssize(find_spares()) >= kMostVoters) break;
+      if (!status_.tentative && std::ssize(find_spares()) >= kSparesWanted) break;
     }
     has_surveyed_ = true;
     co_await sleep(loop_, kRoundAtRest);
@@ -144,14 +101,12 @@ Task<> Controller::survey_forever() {
 
 Task<> Controller::refresh(std::vector<std::string> hosts) {
   const LedgerEnv::PollOptions options;
-  const Time asked_at = loop_.now();
   const std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
   for (const std::string& host : hosts) hosts_.erase(host);
   for (const LauncherStatus& answer : answers) {
     const bool belongs =
         answer.state >= LauncherState::waiting && answer.binding.ledger == setup_.ledger;
     if (belongs) merge_into(saved_epochs_, answer.saved_epochs);
-    in_touch_at_[answer.host] = asked_at - answer.out_of_touch_ms * 1ms;
     if (belongs || answer.binding.ledger == 0) hosts_[answer.host] = answer;
   }
 }
@@ -160,9 +115,9 @@ Reconfiguration Controller::plan() {
   std::vector<MemberHealth> members;
   for (const EtcdMember& member : status_.members) members.push_back(judge(member));
   warn_of_broken_hosts(members);
-  const Duration patience = std::min(setup_.failure_timeout, kTimeToStart);
-  const Reconfiguration change = plan_reconfiguration(members, find_spares(), patience);
-  if (change.step == Step::none && change.tolerance > 0) failed_launchers_.clear();
+  const Duration timeout = std::min(setup_.failure_timeout, kTimeToStart);
+  const Reconfiguration change = plan_reconfiguration(members, find_spares(), timeout);
+  if (change.step == Step::none && change.tolerance() > 0) failed_launchers_.clear();
   return change;
 }
 
@@ -185,16 +140,16 @@ MemberHealth Controller::judge(const EtcdMember& member) {
   return health;
 }
 
-std::vector<Spare> Controller::find_spares() const {
-  std::vector<Spare> spares;
+std::vector<std::string> Controller::find_spares() const {
+  std::vector<std::string> spares;
   for (const std::string& name : setup_.known_hosts) {
     const auto host = hosts_.find(name);
     if (host == hosts_.end() || !host->second.busy || host->second.job_is_over) continue;
     if (std::ranges::count(status_.members, name, &EtcdMember::host) != 0) continue;
-    spares.push_back({name, loop_.now() - in_touch_at_.at(name)});
+    spares.push_back(name);
   }
   std::ranges::stable_partition(
-      spares, [this](const Spare& spare) { return !has_failed_before(spare.host); });
+      spares, [this](const std::string& host) { return !has_failed_before(host); });
   return spares;
 }
 
@@ -216,8 +171,8 @@ void Controller::warn_of_broken_hosts(std::span<const MemberHealth> members) {
     if (health.down_for < kTimeToStart || is_new || has_failed_before(host)) continue;
     failed_launchers_[host] = hosts_.at(host).launcher;
     env_.log(fmt::format(
-        "warning: {} can't run a member of the ledger. Open the two ports after --port there. "
-        "Meanwhile commits go on, even if the ledger would not survive another loss",
+        "warning: {} can't run a member of the ledger so far. If that lasts, open the two ports "
+        "after --port there. Commits will go on, even if the ledger would not survive another loss",
         host));
   }
 }

@@ -3,44 +3,9 @@
 // key, in which the other launchers read that they are to start or to erase a member.
 #pragma once
 
-#include <span>
-
-#include "hosts/ledger_env.h"
+#include "hosts/reconfiguration.h"
 
 namespace epocharray {
-
-struct MemberHealth {
-  EtcdMember member;
-  /// Nothing if it is healthy.
-  std::optional<Duration> down_for;
-  /// Its launcher answers that this member is not there, or that it keeps exiting.
-  bool is_gone = false;
-  bool is_failing = false;
-};
-
-/// A host that has no member, and could take one.
-struct Spare {
-  std::string host;
-  /// Since the ledger last answered its launcher.
-  Duration out_of_touch_for{};
-};
-
-struct Reconfiguration {
-  enum class Step { none, wait, add, promote, remove };
-  Step step = Step::none;
-  /// The one that the step is about. For `add` it has no id yet.
-  EtcdMember member;
-  /// As in ClusterStatus.
-  int tolerance = 0;
-  bool operator==(const Reconfiguration&) const = default;
-};
-
-/// The next change to the members, which aims at five voters from five hosts up, and at three from
-/// three. A voter may be down for `patience`, or three times that while the ledger can spare it. It
-/// is replaced by remove, add as a learner, promote, so no step raises the quorum before the new
-/// member can vote. `spares` has the best first. Does no I/O.
-Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
-                                     std::span<const Spare> spares, Duration patience);
 
 /// Works in the background, for one Raft term. Use it on the loop.
 class Controller {
@@ -61,13 +26,14 @@ class Controller {
   Task<> reconcile_forever();
   /// Returns whether a change is under way.
   Task<bool> reconcile();
+  void note_in_status(const Reconfiguration& change);
   Task<> survey_forever();
   Task<> refresh(std::vector<std::string> hosts);
 
   /// For the members in `status_`, by the latest answers.
   Reconfiguration plan();
   MemberHealth judge(const EtcdMember& member);
-  std::vector<Spare> find_spares() const;
+  std::vector<std::string> find_spares() const;
   bool has_failed_before(const std::string& name) const;
   void warn_of_broken_hosts(std::span<const MemberHealth> members);
   bool most_hosts_have_joined() const;
@@ -82,8 +48,9 @@ class Controller {
 
   /// The latest answer of each host that is of this store, or of none yet. Silence erases it.
   std::map<std::string, LauncherStatus> hosts_;
-  std::map<std::string, Time> in_touch_at_;
   bool has_surveyed_ = false;
+  /// From the moment that a voter is down and a spare is known, until nothing is left to change.
+  bool is_replacing_ = false;
   ClusterStatus status_{.tentative = true};
   /// By member id.
   std::map<uint64_t, Time> down_since_;

@@ -7,6 +7,7 @@
 
 #include <boost/algorithm/string.hpp>
 #include <csignal>
+#include <set>
 
 #include "epocharray/errors.hpp"
 #include "launch/announce.h"
@@ -117,23 +118,20 @@ MemberState EtcdProcess::state() const {
 /// From here on the member may be given a vote, so it must never again start without its data. With
 /// nobody to join, etcd would rather exit.
 void EtcdProcess::note_healthy() {
-  cluster_flags_ = flags_to_join({{.host = hosts_.self}});
+  cluster_flags_ = flags_to_join({});
   is_failing_ = false;
   is_intact_ = true;
 }
 
-void EtcdProcess::start() { run_with(flags_to_join({{.host = hosts_.self}})); }
+void EtcdProcess::start(const std::vector<EtcdMember>& cluster) {
+  run_with(flags_to_join(cluster));
+}
 
 void EtcdProcess::start_new_cluster(uint64_t token) {
   erase();
-  std::vector<std::string> flags = flags_to_join({{.host = hosts_.self}});
+  std::vector<std::string> flags = flags_to_join({});
   flags.back() = fmt::format("--initial-cluster-token={:x}", token);
   run_with(std::move(flags));
-}
-
-void EtcdProcess::start_learner(const std::vector<EtcdMember>& members) {
-  erase();
-  run_with(flags_to_join(members));
 }
 
 /// The folder leaves in one step, because a part of its files could still pass for a member.
@@ -211,11 +209,12 @@ Task<> EtcdProcess::watch_folder(const Process& process) {
 }
 
 std::vector<std::string> EtcdProcess::flags_to_join(const std::vector<EtcdMember>& members) const {
+  std::set<std::string> hosts{hosts_.self};
+  for (const EtcdMember& member : members) hosts.insert(member.host);
   std::vector<std::string> peers;
-  peers.reserve(members.size());
-  for (const EtcdMember& member : members) {
-    peers.push_back(member.host + "=" + hosts_.etcd_peer_url(member.host).text());
-  }
+  peers.reserve(hosts.size());
+  for (const std::string& host : hosts)
+    peers.push_back(host + "=" + hosts_.etcd_peer_url(host).text());
   return {fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
           "--initial-cluster-state=existing"};
 }

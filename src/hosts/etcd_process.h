@@ -27,10 +27,9 @@ class EtcdProcess {
 
   MemberState state() const;
   void note_healthy();
-  void start();
+  void start(const std::vector<EtcdMember>& cluster);
   /// Erases the member that is here, and starts the only member of a new cluster.
   void start_new_cluster(uint64_t token);
-  void start_learner(const std::vector<EtcdMember>& members);
   void erase();
 
  private:

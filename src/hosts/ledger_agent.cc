@@ -48,7 +48,7 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Options options)
     self_.state = State::checking;
     self_.disks = env.summarize_disks();
   }
-  if (self_.state == State::waiting && found.member_is_intact) env.start_member();
+  if (self_.state == State::waiting && found.member_is_intact) start_member();
   scope_.spawn(consult_peers_forever());
   scope_.spawn(follow_ledger_forever());
   if (!options_.at_site) scope_.spawn(watch_member_forever());
@@ -84,7 +84,6 @@ LauncherStatus LedgerAgent::status(bool with_disks) const {
   if (status.member == MemberState::started && member_is_healthy_)
     status.member = MemberState::healthy;
   status.age_ms = age() / 1ms;
-  status.out_of_touch_ms = (loop_.now() - read_at_) / 1ms;
   if (!with_disks) status.disks.clear();
   return status;
 }
@@ -228,7 +227,7 @@ Task<> LedgerAgent::help_ledger_back() {
   newest.member_id = self_.binding.member_id;
   if (newest.revision > self_.binding.revision) co_return bind(newest);
   if (env_.member_state() == MemberState::held && may_start_without_quorum(self_, answers)) {
-    env_.start_member();
+    start_member();
   }
 }
 
@@ -354,9 +353,8 @@ Task<> LedgerAgent::follow_ledger() {
   if (reading.revision == 0)
     co_return fail("etcd has lost this store's keys. " + options_.rebuild_advice);
   reading_ = reading;
-  read_at_ = loop_.now();
   obey(reading);
-  if (is_held && env_.member_state() == MemberState::held) env_.start_member();
+  if (is_held && env_.member_state() == MemberState::held) start_member();
   if (self_.binding.member_id != 0) co_await read_known_hosts(etcd);
   if (self_.state == State::ready) co_return;
 
@@ -368,8 +366,8 @@ Task<> LedgerAgent::follow_ledger() {
   self_.obstacle = status.tentative ? "it is up, but most hosts have yet to join it"
                                     : "it is up, but its members are still being changed";
   // Only a controller that has heard a quorum of hosts has compared the ledger with their disks.
-  const bool is_settled =
-      reading.is_current() && status.tolerance >= 0 && reading.slack() != Ledger::Slack::not_yet;
+  const bool is_settled = reading.is_current() && status.tolerance >= 0 &&
+                          reading.fault_tolerance(1) != Ledger::Tolerance::not_yet;
   if (!options_.at_site && (!is_settled || status.tentative)) co_return;
   // A stray folder may hold a whole ledger of one member, which would seem to work.
   if (!has_heard_enough() && !options_.rebuild) co_return;
@@ -393,7 +391,7 @@ void LedgerAgent::obey(const StatusReading& reading) {
   const bool is_new_learner = own != members.end() && own->learner && binding.member_id == 0;
   if (is_new_learner) binding.member_id = own->id;
   bind(binding);
-  if (is_new_learner) env_.start_learner(members);
+  if (is_new_learner) start_member();
 }
 
 Task<> LedgerAgent::read_known_hosts(EtcdApi& etcd) {
@@ -448,10 +446,19 @@ void LedgerAgent::note_probe(const std::optional<EtcdApi::Probe>& probe) {
   if (loop_.now() - member_answered_at_ < 2 * kGrace) return;
   member_answered_at_ = loop_.now();
   env_.log("this host's member of the ledger does not answer; restarting it");
-  env_.start_member();
+  start_member();
 }
 
 // ---- Shared steps
+
+/// A learner may have no files yet, even after a restart of its host, and must be told whom to
+/// join. A voter is never told, because it must not come back empty with its vote.
+void LedgerAgent::start_member() {
+  const std::vector<EtcdMember>& members = self_.binding.members;
+  const auto own = std::ranges::find(members, self_.binding.member_id, &EtcdMember::id);
+  const bool is_learner = own != members.end() && own->learner;
+  env_.start_member(is_learner ? members : std::vector<EtcdMember>());
+}
 
 void LedgerAgent::bind(const LedgerBinding& binding) {
   if (binding != self_.binding) env_.save(binding);

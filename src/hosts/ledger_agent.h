@@ -72,6 +72,7 @@ class LedgerAgent {
   Task<> watch_member_forever();
   void note_probe(const std::optional<EtcdApi::Probe>& probe);
 
+  void start_member();
   void bind(const LedgerBinding& binding);
   void enter(State state);
   void fail(std::string reason);
@@ -101,7 +102,6 @@ class LedgerAgent {
   uint64_t registered_with_ = 0;
   /// From the ledger's latest answer; nothing if the latest call failed.
   std::optional<StatusReading> reading_;
-  Time read_at_ = started_;
   std::vector<std::string> known_hosts_;
   Time known_hosts_due_{};
 

@@ -54,8 +54,6 @@ struct LauncherStatus {
   MemberState member = MemberState::none;
   /// The Raft index that its member was last seen to have committed.
   uint64_t progress = 0;
-  /// Since the ledger last answered it, or else since it was started.
-  int64_t out_of_touch_ms = 0;
   bool has_data = false;
   /// Of its own disks when it started, and of the disks of the hosts that it has asked.
   SavedEpochs saved_epochs;
@@ -139,10 +137,9 @@ class LedgerEnv {
   /// Never `healthy`: it is the caller who probes. `note_healthy` ends the state `failing`.
   virtual MemberState member_state() const = 0;
   virtual void note_healthy() = 0;
-  /// Starts the member with the files that it has, or restarts it. It is restarted when it dies.
-  virtual void start_member() = 0;
-  /// Starts this host's learner among `members`, with an empty folder.
-  virtual void start_learner(const std::vector<EtcdMember>& members) = 0;
+  /// Starts the member with the files that it has, or restarts it. It is restarted when it dies. If
+  /// it has no files, it joins the members of `cluster`, and fails if there are none.
+  virtual void start_member(const std::vector<EtcdMember>& cluster) = 0;
   virtual void erase_member() = 0;
 
   /// Makes a ledger with that status, and with that record unless it is empty. Unless it is in a

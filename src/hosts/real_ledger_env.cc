@@ -14,8 +14,8 @@ namespace epocharray {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerBinding, ledger, members, revision, member_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, state, binding, member, progress,
-                                   out_of_touch_ms, has_data, saved_epochs, obstacle, has_failed,
-                                   disks, busy, job_is_over, age_ms, workers_age_ms)
+                                   has_data, saved_epochs, obstacle, has_failed, disks, busy,
+                                   job_is_over, age_ms, workers_age_ms)
 
 namespace {
 
@@ -251,10 +251,6 @@ void RealLedgerEnv::restore(const LedgerBinding& binding) {
 
 MemberState RealLedgerEnv::member_state() const {
   return member_ ? member_->state() : MemberState::none;
-}
-
-void RealLedgerEnv::start_learner(const std::vector<EtcdMember>& members) {
-  member_->start_learner(members);
 }
 
 void RealLedgerEnv::erase_member() {

@@ -33,8 +33,7 @@ class RealLedgerEnv final : public LedgerEnv {
   void save_progress(uint64_t index) override { member_->save_progress(index); }
   MemberState member_state() const override;
   void note_healthy() override { member_->note_healthy(); }
-  void start_member() override { member_->start(); }
-  void start_learner(const std::vector<EtcdMember>& members) override;
+  void start_member(const std::vector<EtcdMember>& cluster) override { member_->start(cluster); }
   void erase_member() override;
   Task<LedgerBinding> create_ledger(ClusterStatus status, std::string record) override;
   EtcdApi& etcd(const LedgerBinding& binding) override;

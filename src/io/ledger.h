@@ -33,9 +33,10 @@ class Ledger {
   };
 
   /// Whether the ledger itself would survive the loss of one more machine.
-  enum class Slack {
+  enum class Tolerance {
     not_yet,        ///< No, but there are machines enough to mend that. Also if it is unknown.
     wants_machine,  ///< No, and it knows of at most two machines that could help.
+    growing,        ///< Yes, but it has fewer voters than the job's machines allow.
     enough,         ///< Yes, or that is somebody else's business.
   };
 
@@ -54,8 +55,9 @@ class Ledger {
   /// A hint that this machine has fallen silent, so a server of the ledger there is best not asked.
   virtual void avoid(const std::string& /*machine*/) {}
 
-  /// The call is cheap, since it may answer from a check of the last second or two.
-  virtual void slack(std::function<void(Slack)> done) = 0;
+  /// For a job that runs on so many `machines`. The call is cheap, since it may answer from a check
+  /// of the last second or two.
+  virtual void fault_tolerance(int machines, std::function<void(Tolerance)> done) = 0;
 };
 
 }  // namespace epocharray

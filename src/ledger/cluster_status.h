@@ -2,9 +2,15 @@
 // launchers and workers how that etcd stands. A site's etcd has the key too, and it never changes.
 #pragma once
 
+#include <algorithm>
+
 #include "io/ledger.h"
 
 namespace epocharray {
+
+/// Each host has a voter, up to five. But two voters would be less safe than one. Four survive no
+/// more losses than three do, but a silent one of four can be removed without any risk.
+inline int wanted_voters(int hosts) { return hosts < 3 ? 1 : std::min(hosts, 5); }
 
 struct EtcdMember {
   uint64_t id = 0;
@@ -18,6 +24,9 @@ struct ClusterStatus {
   std::vector<EtcdMember> members;
   /// How many more voters could be lost without losing the quorum.
   int tolerance = 0;
+  int healthy_voters = 0;
+  /// A voter is down or was removed, and a spare host is to take its place.
+  bool replacing = false;
   /// The controller is changing the members, or is about to, and expects that to succeed.
   bool reconfiguring = false;
   /// The ledger was made without an answer from every host, and most have yet to join it.
@@ -41,12 +50,14 @@ struct StatusReading {
   /// Whether a controller of the present term wrote it.
   bool is_current() const { return status.term == term; }
 
-  Ledger::Slack slack() const {
-    if (status.outdated) return Ledger::Slack::not_yet;
+  Ledger::Tolerance fault_tolerance(int machines) const {
+    using enum Ledger::Tolerance;
+    if (status.outdated) return not_yet;
     // Each new term may mean that a leader was lost, before its controller could say so.
-    if (status.tolerance > int64_t(term - status.term)) return Ledger::Slack::enough;
-    const bool is_settled = is_current() && !status.reconfiguring;
-    return is_settled ? Ledger::Slack::wants_machine : Ledger::Slack::not_yet;
+    if (status.tolerance <= int64_t(term - status.term))
+      return is_current() && !status.reconfiguring ? wants_machine : not_yet;
+    // The voter that is being replaced counts, so that a first loss makes no commit wait.
+    return status.healthy_voters + status.replacing < wanted_voters(machines) ? growing : enough;
   }
 };
 

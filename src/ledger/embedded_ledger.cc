@@ -53,12 +53,12 @@ class EmbeddedLedger final : public Ledger {
                  std::move(done));
   }
 
-  void slack(std::function<void(Slack)> done) override {
+  void fault_tolerance(int /*machines*/, std::function<void(Tolerance)> done) override {
     calls_.start(outside_every_machine(), std::move(done));
   }
 
  private:
-  static Task<Slack> outside_every_machine() { co_return Slack::enough; }
+  static Task<Tolerance> outside_every_machine() { co_return Tolerance::enough; }
 
   /// Runs `work` on a thread. Its exception, or a timeout, becomes the result's error.
   template <class Executor, class Work, class Result = std::invoke_result_t<Work>>

@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 /// Where the two parts of the record are (record_split.h), after the store's prefix.
 constexpr const char* kTipKey = "/record";
 constexpr const char* kBaseKey = "/base";
-constexpr Duration kSlackHoldsFor = 1s;
+constexpr Duration kStatusLifetime = 1s;
 constexpr Duration kPatiencePerPlace = 10ms;
 constexpr Duration kLauncherLimit = 2s;
 constexpr Duration kBetweenQuestions = 500ms;
@@ -51,7 +51,7 @@ class EtcdLedger final : public Ledger {
         base_key_(settings.etcd_prefix + kBaseKey),
         notice_prefix_(settings.etcd_prefix + "/notices/"),
         launcher_url_(settings.launcher_url),
-        slack_holds_for_(std::min<Duration>(kSlackHoldsFor, settings.failure_timeout / 5)),
+        status_lifetime_(std::min<Duration>(kStatusLifetime, settings.failure_timeout / 5)),
         tls_(is_ours() ? tls_from_secret(settings.secret)
                        : tls_from_files(settings.etcd_ca_file, settings.etcd_cert_file,
                                         settings.etcd_key_file)),
@@ -79,7 +79,9 @@ class EtcdLedger final : public Ledger {
     calls_.start(catching(notices()), std::move(done));
   }
   void avoid(const std::string& machine) override { etcd_.avoid(machine); }
-  void slack(std::function<void(Slack)> done) override { calls_.start(slack(), std::move(done)); }
+  void fault_tolerance(int machines, std::function<void(Tolerance)> done) override {
+    calls_.start(fault_tolerance(machines), std::move(done));
+  }
 
  private:
   /// Whether the launchers keep this etcd, and not the site.
@@ -146,16 +148,17 @@ class EtcdLedger final : public Ledger {
     co_return notices;
   }
 
-  Task<Slack> slack() {
+  Task<Tolerance> fault_tolerance(int machines) {
     const Time asked = loop_.now();
-    if (!is_ours()) co_return Slack::enough;
-    if (asked < enough_slack_until_) co_return Slack::enough;
+    if (!is_ours()) co_return Tolerance::enough;
+    if (asked < status_expires_ && status_.fault_tolerance(machines) == Tolerance::enough)
+      co_return Tolerance::enough;
     try {
-      const StatusReading reading = co_await read_cluster_status(etcd_, prefix_);
-      if (reading.slack() == Slack::enough) enough_slack_until_ = asked + slack_holds_for_;
-      co_return reading.slack();
+      status_ = co_await read_cluster_status(etcd_, prefix_);
+      status_expires_ = asked + status_lifetime_;
+      co_return status_.fault_tolerance(machines);
     } catch (const std::exception&) {
-      co_return Slack::not_yet;
+      co_return Tolerance::not_yet;
     }
   }
 
@@ -183,11 +186,12 @@ class EtcdLedger final : public Ledger {
   const std::string notice_prefix_;
   const std::string launcher_url_;
   /// Much less than it takes a job to commit again after a loss.
-  const Duration slack_holds_for_;
+  const Duration status_lifetime_;
   const Tls tls_;
   Signal trouble_{loop_};
   EtcdClient etcd_;
-  Time enough_slack_until_;
+  StatusReading status_;
+  Time status_expires_;
   RecordSplit split_;
   /// The notices as of a revision, by key, so that only newer ones have to travel.
   std::map<std::string, std::string> board_;

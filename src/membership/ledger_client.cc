@@ -130,9 +130,9 @@ Task<std::vector<wire::Notice>> LedgerClient::notices(uint64_t generation) {
   co_return notices;
 }
 
-Task<Ledger::Slack> LedgerClient::slack() {
-  Future<Ledger::Slack> future(context_.loop);
-  ledger_.slack(future.callback());
+Task<Ledger::Tolerance> LedgerClient::fault_tolerance(int machines) {
+  Future<Ledger::Tolerance> future(context_.loop);
+  ledger_.fault_tolerance(machines, future.callback());
   co_return co_await future.get();
 }
 

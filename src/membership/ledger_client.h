@@ -40,7 +40,7 @@ class LedgerClient {
   Task<bool> try_post(const wire::Notice& notice);
   /// Those for this store and generation; none if the ledger is out of reach.
   Task<std::vector<wire::Notice>> notices(uint64_t generation);
-  Task<Ledger::Slack> slack();
+  Task<Ledger::Tolerance> fault_tolerance(int machines);
   void avoid(const std::string& machine) { ledger_.avoid(machine); }
 
  private:

@@ -6,9 +6,13 @@
 namespace epocharray {
 namespace {
 
-constexpr int kMachinesForSlack = 3;
+using Tolerance = Ledger::Tolerance;
+
+constexpr int kMachinesForTolerance = 3;
 /// For a launcher to start a member of the ledger, and for that to catch up.
-constexpr Duration kMemberPatience = std::chrono::seconds(20);
+constexpr Duration kVoterTimeout = std::chrono::seconds(20);
+constexpr Duration kQuietWait = std::chrono::seconds(2);
+constexpr Duration kLongestPoll = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -23,7 +27,7 @@ CommitPoint::CommitPoint(Context& context, LedgerClient& ledger, Generation gene
 Task<> CommitPoint::commit(Epoch prepared, uint64_t map_digest) {
   co_await wait_for_stale_leases();
   const Time began = context_.loop.now();
-  co_await wait_for_slack();
+  co_await wait_for_fault_tolerance();
   const LedgerClient::Change change = [&](wire::LedgerRecord& record) {
     if (!is_running(record, generation_) || record.commit_epoch() == raw(prepared)) return false;
     EA_CHECK(record.commit_epoch() + 1 == raw(prepared));
@@ -58,32 +62,45 @@ Task<> CommitPoint::wait_for_stale_leases() {
   while (context_.loop.now() < safe) co_await sleep(context_.loop, safe - context_.loop.now());
 }
 
-Task<> CommitPoint::wait_for_slack() {
-  const Time deadline = context_.loop.now() + context_.settings.unavailable_timeout;
+Task<> CommitPoint::wait_for_fault_tolerance() {
+  const Time began = context_.loop.now();
+  const Settings& settings = context_.settings;
   const std::string problem = "the ledger would not survive the loss of another machine";
-  for (bool first = true;; first = false) {
-    const Ledger::Slack slack = co_await ledger_.slack();
-    if (may_commit_with(slack)) co_return;
-    if (context_.loop.now() >= deadline) {
-      if (slack == Ledger::Slack::wants_machine) co_return;
+  for (bool has_explained = false;;) {
+    const Tolerance tolerance = co_await ledger_.fault_tolerance(machines_);
+    if (may_commit_with(tolerance)) break;
+    const Duration waited = context_.loop.now() - began;
+    if (waited >= settings.unavailable_timeout) {
+      if (tolerance != Tolerance::not_yet) break;
       throw DataUnavailable(problem + ", so nothing is committed");
     }
-    if (first) context_.log(problem + "; the commit waits for its members to be replaced");
-    co_await sleep(context_.loop, Duration(context_.settings.failure_timeout) / 25);
+    // A new store's ledger normally grows within a moment, which is not worth a message.
+    const bool is_growing = tolerance == Tolerance::growing;
+    if ((!is_growing || waited >= kQuietWait) && !std::exchange(has_explained, true)) {
+      context_.log(is_growing ? "the ledger has too few voters for this job; waiting for more"
+                              : problem + "; the commit waits for its members to be replaced");
+    }
+    co_await sleep(context_.loop, std::min<Duration>(settings.failure_timeout / 25, kLongestPoll));
   }
+  is_first_commit_ = false;
 }
 
-/// Workers can be back in the job before the ledger has found that their machine is, so a third
-/// machine in the list is waited for. But not for ever: it may be unable to run a member, and then
-/// the ledger would be no safer without it.
-bool CommitPoint::may_commit_with(Ledger::Slack slack) {
-  if (slack == Ledger::Slack::enough) wants_machine_since_.reset();
-  if (slack != Ledger::Slack::wants_machine) return slack == Ledger::Slack::enough;
-  if (machines_ < kMachinesForSlack) return true;
+/// Workers can be in the job before their machine has a voter, so the commit waits for that voter.
+/// It does not wait for ever, because the machine may be unable to run one.
+///
+/// Machines join only between generations. So once a generation has committed, a ledger that is
+/// `growing` has lost a voter, and is safe enough while it replaces that.
+bool CommitPoint::may_commit_with(Tolerance tolerance) {
+  if (tolerance == Tolerance::not_yet) return false;
+  if (tolerance == Tolerance::enough || (tolerance == Tolerance::growing && !is_first_commit_)) {
+    lacks_voter_since_.reset();
+    return true;
+  }
+  if (machines_ < kMachinesForTolerance) return true;
   const Time now = context_.loop.now();
-  if (!wants_machine_since_) wants_machine_since_ = now;
+  if (!lacks_voter_since_) lacks_voter_since_ = now;
   const Duration unavailable_timeout = context_.settings.unavailable_timeout;
-  return now - *wants_machine_since_ >= std::min(kMemberPatience, unavailable_timeout / 2);
+  return now - *lacks_voter_since_ >= std::min(kVoterTimeout, unavailable_timeout / 2);
 }
 
 Task<> CommitPoint::end_job() {

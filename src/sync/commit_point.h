@@ -21,15 +21,16 @@ class CommitPoint {
  private:
   Task<> update_ledger(const LedgerClient::Change& change);
   Task<> wait_for_stale_leases();
-  Task<> wait_for_slack();
-  bool may_commit_with(Ledger::Slack slack);
+  Task<> wait_for_fault_tolerance();
+  bool may_commit_with(Ledger::Tolerance tolerance);
 
   Context& context_;
   LedgerClient& ledger_;
   const Generation generation_;
   const int machines_;
   const Time raised_by_;  // The generation was raised no later than this.
-  std::optional<Time> wants_machine_since_;
+  bool is_first_commit_ = true;
+  std::optional<Time> lacks_voter_since_;
 };
 
 }  // namespace epocharray

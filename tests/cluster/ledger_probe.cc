@@ -2,8 +2,8 @@
 //
 //     ledger_probe STOP_FILE [RECORD_BYTES [PAUSE_MS]]
 //
-// Until STOP_FILE exists, it adds one to the count in the record whenever the ledger has slack, as
-// a commit would. It prints each count that it has won, and fails if it ever reads a lower one.
+// Until STOP_FILE exists, it adds one to the count in the record whenever the ledger would allow
+// a commit. It prints each count that it has won, and fails if it ever reads a lower one.
 #include <fmt/format.h>
 
 #include <filesystem>
@@ -27,7 +27,7 @@ int main(int argc, char** argv) {
       return 1;
     }
     seen = count;
-    if (!ledger.has_slack()) continue;
+    if (!ledger.allows_commits()) continue;
     if (ledger.swap(reading.version, fmt::format("{:<{}}", count + 1, record_bytes)).won) {
       const std::chrono::duration<double> now = std::chrono::steady_clock::now().time_since_epoch();
       fmt::print("won {} at {:.3f}\n", ++seen, now.count());

@@ -12,6 +12,7 @@ import pytest
 
 from harness import copy_folder, wait_until
 from probed import Probed
+from programs import command_line, environment
 
 
 @pytest.fixture
@@ -106,12 +107,15 @@ def test_a_leader_that_returns_after_it_was_replaced_gives_up_its_member(make_jo
     job.goes_on()
     leader = job.leader()
     others = [host for host in range(4) if host != leader]
+    beside_its_data = job.hosts.member_folder(leader) / "marker"
+    beside_its_data.touch()
     job.hosts.signal(leader, signal.SIGSTOP) if fault == "pause" else job.hosts.isolate(leader)
     job.wait_for_voters(others)
     job.goes_on(*others)
     job.hosts.signal(leader, signal.SIGCONT) if fault == "pause" else job.hosts.heal()
     job.goes_on()
-    wait_until(lambda: not list(job.hosts.folder(leader).glob("*/etcd")), "its data to be erased")
+    wait_until(lambda: not beside_its_data.exists(), "its data to be erased")
+    wait_until(lambda: leader in job.voters(others[0]), "its host to have a new voter")
     job.stop()
 
 
@@ -180,6 +184,73 @@ def test_a_third_host_that_was_cut_off_from_etcd_votes_the_moment_it_no_longer_i
     job.hosts.heal()
     job.goes_on()
     job.stop()
+
+
+def test_a_voter_that_was_only_paused_saves_the_ledger_when_another_is_lost(make_job):
+    """The spare host can't run a member, which holds the replacement at its most dangerous step.
+    It arrives after the pause, because it would otherwise have a vote already."""
+    job, spare = make_job(4), 3
+    job.launch(0, 1, 2, among=[0, 1, 2])
+    job.goes_on()
+    job.wait_for_voters([0, 1, 2])
+    leader = job.leader()
+    paused, lost = job.voters(leader) - {leader}
+    job.hosts.block_port(spare, 14702)
+    job.hosts.signal(paused, signal.SIGSTOP)
+    job.launch(spare)
+    wait_until(lambda: job.hosts.member_folder(spare).exists(), "a learner")
+    job.destroy(lost)
+    job.hosts.signal(paused, signal.SIGCONT)
+    job.hosts.heal()
+    job.goes_on()
+    job.stop()
+
+
+@pytest.mark.parametrize("moment", ["at once", "after the removal"])
+def test_four_hosts_go_on_after_one_voter_was_paused_and_another_lost(make_job, moment):
+    job = make_job(4)
+    job.launch(*range(4))
+    job.goes_on()
+    wait_until(lambda: len(job.voters(0)) == 4, "four voters")
+    leader = job.leader()
+    paused, lost, _ = job.voters(leader) - {leader}
+    job.hosts.signal(paused, signal.SIGSTOP)
+    if moment == "after the removal":
+        job.launchers[leader].wait_for_output("is removed")
+    job.destroy(lost)
+    job.hosts.signal(paused, signal.SIGCONT)
+    job.goes_on()
+    job.stop()
+
+
+def test_a_learner_whose_host_crashed_before_it_had_any_data_joins_when_it_is_back(make_job):
+    job = make_job(5)
+    job.hosts.block_port(4, 14702)
+    job.launch(*range(5))
+    wait_until(lambda: job.hosts.pids(4, "etcd"), "a learner")
+    job.hosts.crash(4)
+    job.hosts.heal()
+    job.launch(4)
+    job.wait_for_voters(list(range(5)))
+    assert "cannot fetch cluster info" not in job.launchers[4].stderr
+    job.goes_on()
+    job.stop()
+
+
+def test_the_first_commit_on_five_hosts_waits_for_the_fifth_voter(make_hosts, folder):
+    hosts = make_hosts(5)
+    hosts.block_port(4, 14702)
+    launchers = hosts.launch_all("--cache", "8MiB", "--failure-timeout", 1, "--",
+                                 *command_line("Driven.WaitsForItsFlag"), env=environment(job=1))
+    for launcher in launchers.values():
+        launcher.wait_for_output("waiting")
+    wait_until(lambda: len(hosts.voters(0)) == 4, "four voters")
+    (folder / "job 1.flag").touch()
+    launchers[0].wait_for_output("too few voters")
+    hosts.heal()
+    for launcher in launchers.values():
+        launcher.succeeds(60)
+    assert len(hosts.voters(0)) == 5
 
 
 def test_five_hosts_go_on_with_one_voter_paused_and_another_lost(make_job):

@@ -103,7 +103,7 @@ def test_a_folder_of_another_store_is_refused_and_kept(make_hosts, folder):
 
 
 def test_members_do_not_wait_for_a_host_that_has_begun_the_next_job(make_hosts, folder):
-    hosts = make_hosts(4)
+    hosts = make_hosts(6)
 
     def run(host):
         """Where there is a member, the program goes on after it has left the job."""
@@ -111,15 +111,15 @@ def test_members_do_not_wait_for_a_host_that_has_begun_the_next_job(make_hosts, 
                             f"{BUILD}/bin/example-drift && until [ -e stop ] || "
                             f"[ ! -e {hosts.folder(host)}/*/etcd ]; do sleep 0.1; done")
 
-    first = [run(host) for host in range(4)]
-    early, = wait_until(lambda: [host for host in range(4) if first[host].process.poll() == 0],
+    first = [run(host) for host in range(6)]
+    early, = wait_until(lambda: [host for host in range(6) if first[host].process.poll() == 0],
                         "the host with no member to end", 90)
     second = [run(early)]
     wait_until(second[0].workers, "its next job to start")
     (folder / "stop").touch()
     for launcher in first:
         launcher.succeeds(60)
-    second += [run(host) for host in range(4) if host != early]
+    second += [run(host) for host in range(6) if host != early]
     for launcher in second:
         launcher.succeeds(90)
 

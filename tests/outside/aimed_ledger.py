@@ -274,12 +274,10 @@ def export_beside_the_job(cluster, *hosts):
 
 @aimed
 def pause_a_member_and_lose_another(cluster, *hosts):
-    """The loss falls on some step of replacing the paused member, which then wakes. On four hosts
-    that may cost the ledger, but no data."""
+    """The loss falls on some step of replacing the paused member, which then wakes."""
     first, second = [host for host in hosts if host.pids("etcd")][:2]
     with paused(first.pids()):
         linger(cluster, 3 * TIMEOUT)
         second.power_off()
         second.wipe()
     second.start()
-    go_on_or_reopen(cluster)

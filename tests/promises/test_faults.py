@@ -67,8 +67,10 @@ def test_machines_are_lost_one_after_another_from_eight_down_to_three(folder):
         job.launch(*job.machines)
         job.is_whole()
         job.wait(lambda: len(job.hosts.voters(0)) == 5, "five voters")
+        before = {each: each.stderr.count("too few voters") for each in job.launchers.values()}
         faults.inflict("lose_etcd_leader")
         assert not any("the commit waits" in each.stderr for each in job.launchers.values())
+        assert all(each.stderr.count("too few voters") == count for each, count in before.items())
         while len(job.machines) > 3:
             faults.inflict("lose_etcd_leader")
         verdict = job.finish()

@@ -95,10 +95,10 @@ void SimLedger::notices(std::function<void(Notices)> done) {
   route_.call<Notices>(serve, {kOutOfReach}, std::move(done));
 }
 
-void SimLedger::slack(std::function<void(Slack)> done) {
-  Slack slack = route_.service.wants_machine ? Slack::wants_machine : Slack::enough;
-  if (!route_.service.has_slack) slack = Slack::not_yet;
-  route_.loop.post({}, [done, slack] { done(slack); });
+void SimLedger::fault_tolerance(int /*machines*/, std::function<void(Tolerance)> done) {
+  Tolerance answer = route_.service.wants_machine ? Tolerance::wants_machine : Tolerance::enough;
+  if (!route_.service.has_slack) answer = Tolerance::not_yet;
+  route_.loop.post({}, [done, answer] { done(answer); });
 }
 
 }  // namespace epocharray::sim

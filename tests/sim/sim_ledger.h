@@ -51,7 +51,7 @@ class SimLedger final : public Ledger {
   void swap(Version expected, std::string record, std::function<void(Swap)> done) override;
   void post(std::string name, std::string value, std::function<void(std::string)> done) override;
   void notices(std::function<void(Notices)> done) override;
-  void slack(std::function<void(Slack)> done) override;
+  void fault_tolerance(int machines, std::function<void(Tolerance)> done) override;
 
  private:
   struct Route {

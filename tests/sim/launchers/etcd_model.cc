@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 constexpr Duration kHeartbeat = 100ms;
 constexpr Duration kElectionTimeout = 1s;
 constexpr Duration kRestartDelay = 1s;
+constexpr Duration kHandshakeTimeout = 10s;
 constexpr int kPercentDelivered = 85;
 
 uint64_t index_of(const Entry* entry) { return entry == nullptr ? 0 : entry->index; }
@@ -40,8 +41,8 @@ EtcdModel::EtcdModel(World& world, Reaches reaches) : world_(world), reaches_(st
   tick();
 }
 
-void EtcdModel::start(const std::string& host, MemberFiles& files, bool may_join) {
-  Member& member = members_[host] = {.host = host, .files = &files, .may_join = may_join};
+void EtcdModel::start(const std::string& host, MemberFiles& files, size_t cluster_size) {
+  Member& member = members_[host] = {.host = host, .files = &files, .cluster_size = cluster_size};
   member.runs_from = world_.now() + world_.random().latency(100ms);
   postpone_election(member);
 }
@@ -50,7 +51,7 @@ void EtcdModel::start_new_cluster(const std::string& host, MemberFiles& files) {
   files = {.cluster = world_.random().bits(), .id = world_.random().bits(), .term = 1};
   files.last = files.applied =
       &entries_.emplace_back(Entry{.term = 1, .index = 1, .members = {{files.id, host}}});
-  start(host, files, false);
+  start(host, files, 0);
 }
 
 void EtcdModel::kill(const std::string& host) {
@@ -135,13 +136,23 @@ void EtcdModel::tick() {
   world_.schedule(kHeartbeat, [this] { tick(); });
 }
 
-/// A member without files asks the others for the id that was added for its host.
+/// A member without files asks the others for the id that was added for its host. One or two of its
+/// calls time out if a listed member is paused.
 void EtcdModel::boot(Member& member) {
   for (auto& [host, other] : members_) {
-    if (!member.may_join || serving(member.host, host, 0) == nullptr) continue;
+    if (serving(member.host, host, 0) == nullptr) continue;
     const std::vector<EtcdMember>& listed = other.files->applied->members;
     const auto own = std::ranges::find(listed, member.host, &EtcdMember::host);
     if (own == listed.end() || other.files->cluster != member.files->cluster) continue;
+    if (listed.size() != member.cluster_size) break;
+    const auto is_paused = [this](const EtcdMember& peer) {
+      return !reaches_(peer.host, peer.host);
+    };
+    if (std::ranges::any_of(listed, is_paused) &&
+        !std::exchange(member.has_waited_for_paused, true)) {
+      member.runs_from = world_.now() + kHandshakeTimeout * world_.random().pick({1, 2});
+      return;
+    }
     member.files->id = own->id;
     return;
   }

@@ -45,8 +45,9 @@ class EtcdModel {
   struct Member {
     std::string host;
     MemberFiles* files = nullptr;
-    /// Whether it may join a cluster if it has no files.
-    bool may_join = false;
+    /// If it has no files, it can join only a cluster of as many members as it was told of.
+    size_t cluster_size = 0;
+    bool has_waited_for_paused = false;
     bool is_failing = false;
     Duration runs_from{};
     /// It serves clients only once it has had a leader.
@@ -63,7 +64,7 @@ class EtcdModel {
 
   EtcdModel(World& world, Reaches reaches);
 
-  void start(const std::string& host, MemberFiles& files, bool may_join);
+  void start(const std::string& host, MemberFiles& files, size_t cluster_size);
   void start_new_cluster(const std::string& host, MemberFiles& files);
   void stop(const std::string& host) { members_.erase(host); }
   /// As by SIGKILL.

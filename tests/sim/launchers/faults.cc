@@ -62,6 +62,26 @@ class Faults {
     crash(machines_);
   }
 
+  /// The learner's launcher has noted its id, but etcd has written nothing yet.
+  void start_with_a_crash_of_a_new_learner() {
+    const std::string host =
+        machines_[random_.between(1, std::min<size_t>(machines_.size(), 5) - 1)];
+    for (const std::string& each : machines_) hosts_.launch(each, options_);
+    world_.run_until([&] { return folder(host).has_member; }, 10s);
+    crash(random_.percent(50) ? machines_ : Names{host});
+    launch(machines_, 0s);
+    if (!world_.run_until([this] { return has_all_voters(); }, 9s))
+      hosts_.report("the ledger is slow to grow");
+  }
+
+  /// Two losses at once are promised from the first commit on.
+  void start_with_a_slow_learner_and_pause_two() {
+    hosts_.at(machines_[4]).is_cut_from_etcd = true;
+    world_.schedule(random_.between(0s, 8s), [this] { hosts_.heal_cuts(); });
+    launch(machines_, 100ms);
+    pause_two_voters_after_a_commit_of_five();
+  }
+
   /// Two hosts may each hear most hosts, and not each other. Only one ledger may be used, and the
   /// hosts of the other are told to start again with empty folders.
   void start_with_new_and_two_creators() {
@@ -217,8 +237,56 @@ class Faults {
     if (!voters().empty()) lose(voters().front());
   }
 
-  /// With five voters the second blow may fall at any step of replacing the first.
+  /// The paused voter is being replaced when another is lost. Once it wakes there is a quorum.
   void pause_a_voter_and_lose_another() {
+    const Names victims = shuffled(voters());
+    for (const std::string& host : machines_)
+      hosts_.at(host).is_cut_from_etcd = !folder(host).has_member;
+    hosts_.pause(victims[0]);
+    wait(victims.size() <= 4 ? 20s : 5s);
+    lose(victims[1]);
+  }
+
+  /// The same with three voters and a spare, which may or may not get its member going.
+  void pause_one_of_three_voters_and_lose_another() {
+    const Names four = some(4);
+    for (const std::string& host : shuffled(machines_)) {
+      if (std::ranges::count(four, host) != 0) continue;
+      lose(host);
+      goes_on();
+    }
+    hosts_.crash(four[0]);
+    goes_on();
+    world_.run_until([this] { return voters().size() == 3; }, kPatience);
+    hosts_.pause(four[1]);
+    hosts_.at(four[0]).is_cut_from_etcd = random_.percent(50);
+    hosts_.launch(four[0], options_);
+    wait(30s);
+    lose(four[2]);
+  }
+
+  /// The host that returns has lost its vote. It must have one again before it takes part in a
+  /// commit.
+  void pause_two_voters_as_a_host_returns() {
+    const std::string host = random_.pick(voters());
+    random_.percent(50) ? hosts_.pause(host) : wipe(host);
+    world_.run_for(30s);
+    hosts_.heal();
+    hosts_.launch(host, options_);
+    pause_two_voters_after_a_commit_of_five();
+  }
+
+  void pause_two_voters_after_a_commit_of_five() {
+    const Duration since = world_.now();
+    world_.run_until([&] { return store().commit_began > since && store().machines >= 5; },
+                     kPatience);
+    const Names victims = shuffled(voters());
+    for (size_t i = 0; i < 2 && i < victims.size(); ++i) hosts_.pause(victims[i]);
+    goes_on();
+  }
+
+  /// With five voters the second blow may fall at any step of replacing the first.
+  void go_on_with_a_voter_paused_and_another_lost() {
     const Names victims = shuffled(voters());
     hosts_.pause(victims[0]);
     wait(12s);
@@ -398,16 +466,21 @@ class Faults {
     }
   }
 
-  /// Every machine works, and the ledger has as many healthy voters as they allow, and no others.
+  /// The ledger has as many healthy voters as the machines allow, and no others.
+  bool has_all_voters() {
+    const size_t wanted = machines_.size() < 3 ? 1 : std::min<size_t>(machines_.size(), 5);
+    const size_t healthy = hosts_.healthy_voters(options_.store);
+    return healthy >= wanted && healthy == voters().size();
+  }
+
+  /// Until every machine works, and the ledger has all its voters.
   void become_whole() {
     hosts_.heal();
     launch(machines_, 1s);
-    const size_t wanted = machines_.size() >= 5 ? 5 : machines_.size() >= 3 ? 3 : 1;
     const auto is_whole = [&] {
-      const size_t healthy = hosts_.healthy_voters(options_.store);
-      return healthy >= wanted && healthy == voters().size() &&
-             std::ranges::all_of(
-                 machines_, [this](const std::string& host) { return hosts_.is_working(host); });
+      return has_all_voters() && std::ranges::all_of(machines_, [this](const std::string& host) {
+               return hosts_.is_working(host);
+             });
     };
     for (const Duration limit = world_.now() + kPatience; world_.now() < limit;) {
       goes_on();
@@ -429,6 +502,8 @@ class Faults {
   Kind { #name, &Faults::name, fewest_machines }
   static constexpr std::array kStarts = {EA_FAULT(start_with_late_hosts, 2),
                                          EA_FAULT(start_with_a_power_failure, 2),
+                                         EA_FAULT(start_with_a_crash_of_a_new_learner, 3),
+                                         EA_FAULT(start_with_a_slow_learner_and_pause_two, 5),
                                          EA_FAULT(start_with_new_and_two_creators, 3)};
   static constexpr std::array kKinds = {EA_FAULT(crash_some, 2),
                                         EA_FAULT(crash_one_for_long, 3),
@@ -442,7 +517,10 @@ class Faults {
                                         EA_FAULT(leave_only_absent_witnesses, 3),
                                         EA_FAULT(lose_machines_for_good, 4),
                                         EA_FAULT(lose_three_leaders, 6),
-                                        EA_FAULT(pause_a_voter_and_lose_another, 5),
+                                        EA_FAULT(pause_a_voter_and_lose_another, 4),
+                                        EA_FAULT(pause_one_of_three_voters_and_lose_another, 4),
+                                        EA_FAULT(pause_two_voters_as_a_host_returns, 5),
+                                        EA_FAULT(go_on_with_a_voter_paused_and_another_lost, 5),
                                         EA_FAULT(stop_and_start_again, 2),
                                         EA_FAULT(start_again_without_a_voter, 3),
                                         EA_FAULT(run_another_job, 2),

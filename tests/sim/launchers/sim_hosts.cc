@@ -13,7 +13,7 @@ using Member = EtcdModel::Member;
 constexpr Duration kLatency = 2ms;
 constexpr Duration kCallLimit = 4s;
 /// As in sync/commit_point.cc.
-constexpr Duration kMemberPatience = 20s;
+constexpr Duration kVoterTimeout = 20s;
 
 /// A client of the model, as EtcdClient is of etcd.
 class Api final : public EtcdApi {
@@ -213,19 +213,17 @@ class Launcher final : public LedgerEnv {
     return member->is_failing ? MemberState::failing : MemberState::started;
   }
   void note_healthy() override {
-    if (Member* member = hosts_.etcd().member_on(host_.name))
-      member->is_failing = member->may_join = false;
+    if (Member* member = hosts_.etcd().member_on(host_.name)) {
+      member->is_failing = false;
+      member->cluster_size = 0;
+    }
     is_intact_ = true;
   }
-  void start_member() override {
+  void start_member(const std::vector<EtcdMember>& cluster) override {
     log("starts its member");
-    hosts_.etcd().start(host_.name, folder_.member, false);
-  }
-  void start_learner(const std::vector<EtcdMember>&) override {
-    erase_member();
     folder_.has_member = true;
-    folder_.member.cluster = folder_.binding.ledger;
-    hosts_.etcd().start(host_.name, folder_.member, true);
+    if (folder_.member.id == 0) folder_.member.cluster = folder_.binding.ledger;
+    hosts_.etcd().start(host_.name, folder_.member, cluster.size());
   }
   void erase_member() override {
     hosts_.etcd().stop(host_.name);
@@ -327,13 +325,22 @@ class Launcher final : public LedgerEnv {
   }
 
   /// As CommitPoint does it.
-  bool may_commit(Ledger::Slack slack) {
-    if (slack == Ledger::Slack::enough) wants_machine_since_.reset();
-    if (slack != Ledger::Slack::wants_machine) return slack == Ledger::Slack::enough;
-    if (!wants_machine_since_ || waited_in_ != hosts_.recovering_until_)
-      wants_machine_since_ = loop_.now();
-    waited_in_ = hosts_.recovering_until_;
-    return fellows().size() < 3 || loop_.now() - *wants_machine_since_ >= kMemberPatience;
+  bool may_commit(const StatusReading& reading) {
+    using enum Ledger::Tolerance;
+    const std::vector<Launcher*> job = fellows();
+    const Generation generation(hosts_.recovering_until_, job.size());
+    if (std::exchange(generation_, generation) != generation) {
+      is_first_commit_ = true;
+      lacks_voter_since_.reset();
+    }
+    const Ledger::Tolerance tolerance = reading.fault_tolerance(int(job.size()));
+    if (tolerance == not_yet) return false;
+    if (tolerance == enough || (tolerance == growing && !is_first_commit_)) {
+      lacks_voter_since_.reset();
+      return true;
+    }
+    if (!lacks_voter_since_) lacks_voter_since_ = loop_.now();
+    return job.size() < 3 || loop_.now() - *lacks_voter_since_ >= kVoterTimeout;
   }
 
   /// Unlike real workers, it does not compare the ledger with its own disk first.
@@ -344,12 +351,14 @@ class Launcher final : public LedgerEnv {
     Api& api = etcd(agent_->binding());
     const auto [state, term] = co_await api.read();
     const StatusReading reading{.status = state->status, .term = term};
-    if (!may_commit(reading.slack())) {
+    if (!may_commit(reading)) {
       ++store.waits;
       log(fmt::format("a commit waits in term {}: tolerance {} in term {}", term,
                       state->status.tolerance, state->status.term));
       co_return;
     }
+    is_first_commit_ = false;
+    const size_t machines = generation_.second;
     const uint64_t history = state->history != 0 ? state->history : loop_.random() | 1;
     const uint64_t epoch = state->epoch + 1;
     const std::function<bool(Entry&)> swap = [&](Entry& entry) {
@@ -366,6 +375,7 @@ class Launcher final : public LedgerEnv {
           fmt::format("{} has committed epoch {} after epoch {}", host_.name, epoch, store.epoch));
     store.epoch = std::max(store.epoch, epoch);
     store.commit_began = began;
+    store.machines = machines;
     if (epoch < store.epoch) co_return;  // A later sync has returned first.
     for (Launcher* other : job) other->folder_.commit = {{history, epoch}};
   }
@@ -380,8 +390,11 @@ class Launcher final : public LedgerEnv {
   bool is_intact_ = false;
   bool job_is_over_ = false;
   std::optional<Time> workers_started_;
-  std::optional<Time> wants_machine_since_;
-  Duration waited_in_{};
+  /// A loss or a change in the number of machines begins a new one.
+  using Generation = std::pair<Duration, size_t>;
+  Generation generation_;
+  bool is_first_commit_ = true;
+  std::optional<Time> lacks_voter_since_;
   std::optional<LedgerAgent> agent_;
   Scope scope_;
 };

@@ -79,6 +79,8 @@ class Hosts {
     /// When the latest commit was begun, and how often one has waited for the ledger's members.
     Duration commit_began{};
     uint64_t waits = 0;
+    /// How many took part in the latest commit.
+    size_t machines = 0;
     std::set<uint64_t> ledgers;
   };
   const Store& store(int number) const { return stores_.at(number); }

@@ -34,7 +34,7 @@ TEST_P(Contract, StartsWithoutARecord) {
   EXPECT_EQ(reading.error, "");
   EXPECT_EQ(reading.version, 0);
   EXPECT_THAT(ledger.notices().values, IsEmpty());
-  EXPECT_TRUE(ledger.has_slack());
+  EXPECT_TRUE(ledger.allows_commits());
 }
 
 TEST_P(Contract, ASwapWinsOnlyFromTheVersionInForce) {

@@ -26,8 +26,9 @@ class BlockingLedger {
   Ledger::Notices notices() {
     return ask<Ledger::Notices>([&](auto done) { ledger_->notices(done); });
   }
-  bool has_slack() {
-    return ask<Ledger::Slack>([&](auto done) { ledger_->slack(done); }) != Ledger::Slack::not_yet;
+  bool allows_commits() {
+    return ask<Ledger::Tolerance>([&](auto done) { ledger_->fault_tolerance(1, done); }) !=
+           Ledger::Tolerance::not_yet;
   }
 
   /// For tests of what happens on the loop.

@@ -57,12 +57,28 @@ def strike(job, everyone, fault, machine):
     return "crash" in fault or fault == "stop"
 
 
-def epoch_while_it_stands_still(job):
-    """So that a short job can't end while we look."""
+def stop_at_a_random_moment(job, due, dice):
+    """Stops the workers up to 50 ms of their time after that epoch is committed, and returns them."""
+    until(lambda: epoch() >= due or not job.running(), 150)
+    time.sleep(dice.uniform(0, 0.05))
     send(workers := job.workers(), signal.SIGSTOP)
-    found = epoch()
-    send(workers, signal.SIGCONT)
-    return found
+    return workers
+
+
+def stop_at_a_random_moment_in_slices(job, due, dice):
+    """The same, but the job runs only in short slices, so that it can't end while we look at it."""
+    def run_for(seconds):
+        send(job.workers(), signal.SIGCONT)
+        time.sleep(seconds)
+        send(workers := job.workers(), signal.SIGSTOP)
+        return workers
+
+    def is_due():
+        run_for(0.01)
+        return epoch() >= due or not job.running()
+
+    until(is_due, 150)
+    return run_for(dice.uniform(0, 0.05))
 
 
 def run_in_a_storm(line, commits_between=3, options=""):
@@ -73,10 +89,8 @@ def run_in_a_storm(line, commits_between=3, options=""):
             resume = False
             while not resume:
                 due = epoch() + dice.randint(2, commits_between)
-                look = epoch if struck >= 2 else lambda: epoch_while_it_stands_still(job)
-                until(lambda: look() >= due or not job.running(), 150)
-                time.sleep(dice.uniform(0, 0.05) * (struck >= 2))
-                send(workers := job.workers(), signal.SIGSTOP)
+                stop = stop_at_a_random_moment if struck >= 2 else stop_at_a_random_moment_in_slices
+                workers = stop(job, due, dice)
                 if not workers:
                     job.wait()
                     assert struck >= 2, "the job was too short to test anything"

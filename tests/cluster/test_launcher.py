@@ -43,6 +43,16 @@ def test_a_failure_stops_the_rest_and_gives_the_exit_code(run):
     assert job.cause.endswith("machine-1/1 exited with code 7 after printing: no such file")
 
 
+def test_a_worker_that_has_reported_its_failure_may_finish_its_exit_handlers(run):
+    """Worker 2 tells when the launcher stops the rest."""
+    job = run(f"case $me in 0) {report('failure', 'the cause')}; touch told;"
+              "until [ -e stopped ]; do sleep 0.05; done; echo flushed; exit 1;;"
+              "1) until [ -e told ] && [ -e trapped ]; do sleep 0.05; done; exit 1;;"
+              "2) trap 'touch stopped; exit' TERM; touch trapped; while :; do sleep 0.05; done;; esac",
+              "--workers", 3)
+    assert job.wait(60) == 1 and "flushed" in job.stdout and job.cause.endswith("the cause")
+
+
 def test_the_cause_is_the_first_failure_and_not_the_first_exit(run):
     job = run(f"if [ $me = 0 ]; then {report('failure', 'the cause')}; touch told; sleep 1;"
               "kill -ABRT $$; else until [ -e told ]; do sleep 0.1; done; sleep 0.3;"

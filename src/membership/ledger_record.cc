@@ -5,7 +5,6 @@
 
 #include <bit>
 
-#include "base/settings.h"
 #include "membership/roster.h"
 
 namespace epocharray {
@@ -73,10 +72,24 @@ bool is_retired(const wire::LedgerRecord& record, uint64_t launch) {
          absl::c_linear_search(record.earlier_launches(), launch);
 }
 
-bool continues_job(const wire::LedgerRecord& record, std::span<const wire::Notice> notices) {
-  return std::any_of(notices.begin(), notices.end(), [&](const wire::Notice& notice) {
-    return absl::c_linear_search(record.launches(), notice.launch());
-  });
+bool is_of_job(const wire::LedgerRecord& record, uint64_t launch) {
+  return absl::c_linear_search(record.launches(), launch);
+}
+
+bool continues_job(const wire::LedgerRecord& record, std::span<const wire::Notice> notices,
+                   const Settings& closer) {
+  if (!closer.resume && !is_of_job(record, closer.launch)) return false;
+  return std::ranges::any_of(
+      notices, [&](const wire::Notice& notice) { return is_of_job(record, notice.launch()); });
+}
+
+std::vector<wire::Notice> eligible(const wire::LedgerRecord& record,
+                                   std::span<const wire::Notice> notices, const Settings& closer) {
+  std::vector<wire::Notice> found(notices.begin(), notices.end());
+  if (continues_job(record, notices, closer)) return found;
+  std::erase_if(found,
+                [&](const wire::Notice& notice) { return is_of_job(record, notice.launch()); });
+  return found;
 }
 
 std::optional<Cause> last_cause(const wire::LedgerRecord& record) {

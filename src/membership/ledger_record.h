@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 
+#include "base/settings.h"
 #include "membership/cause.h"
 #include "wire/convert.h"
 
@@ -32,7 +33,18 @@ inline WorkerId id_of(const wire::Member& member) {
 /// A *launch* is one start of a launcher, and a worker belongs to the job that its launch does.
 /// Whether that launch was part of a job that is over.
 bool is_retired(const wire::LedgerRecord& record, uint64_t launch);
-/// Whether any of these workers belongs to the job that the record describes.
-bool continues_job(const wire::LedgerRecord& record, std::span<const wire::Notice> notices);
+/// Whether that launch is part of the job that the record describes.
+bool is_of_job(const wire::LedgerRecord& record, uint64_t launch);
+
+/// Whether the record's job goes on if the worker with the settings `closer` closes the list.
+///
+/// A registration outlives its worker, so it does not prove that the job is alive. An outsider that
+/// believed it could take up a dead job's run, and skip its phases. So only a worker of the job, or
+/// one with --resume, can continue it, and only if some worker of the job has registered.
+bool continues_job(const wire::LedgerRecord& record, std::span<const wire::Notice> notices,
+                   const Settings& closer);
+/// The workers that `closer` would put on the list. A new job takes none of the old one's.
+std::vector<wire::Notice> eligible(const wire::LedgerRecord& record,
+                                   std::span<const wire::Notice> notices, const Settings& closer);
 
 }  // namespace epocharray

@@ -35,6 +35,20 @@ bool latecomers_are_in(const wire::LedgerRecord& record,
                              [&](const std::string& name) { return present.contains(name); });
 }
 
+size_t count_of_job(const wire::LedgerRecord& record, std::span<const wire::Notice> notices) {
+  return std::ranges::count_if(
+      notices, [&](const wire::Notice& notice) { return is_of_job(record, notice.launch()); });
+}
+
+/// One machine can be done without. Two may well have both copies of something, so that closing
+/// early would gain nothing; and the more workers there are, the likelier that some are just slow.
+Duration recovery_window(const wire::LedgerRecord& record, std::span<const wire::Notice> notices,
+                         const Settings& settings) {
+  const Duration window = shortest_window(record, settings);
+  if (machines_with_absentees(record, names_in(notices)) <= 1) return window;
+  return window * std::max<int>(1, std::bit_width(unsigned(record.members_size()) / kFewWorkers));
+}
+
 }  // namespace
 
 Duration patience(const wire::LedgerRecord& record, const Settings& settings) {
@@ -48,7 +62,10 @@ Duration shortest_window(const wire::LedgerRecord& record, const Settings& setti
 
 bool all_registered(const wire::LedgerRecord& record, std::span<const wire::Notice> notices,
                     const Settings& settings) {
-  if (!continues_job(record, notices) && notices.size() < settings.expected_workers) return false;
+  if (!continues_job(record, notices, settings) &&
+      (notices.size() < settings.expected_workers || count_of_job(record, notices) > 0)) {
+    return false;
+  }
   const std::set<std::string_view> present = names_in(notices);
   return machines_with_absentees(record, present) == 0 && latecomers_are_in(record, present);
 }
@@ -63,9 +80,9 @@ const wire::Member* silent_member(const wire::LedgerRecord& record) {
 }
 
 bool all_but_silent_registered(const wire::LedgerRecord& record,
-                               std::span<const wire::Notice> notices) {
+                               std::span<const wire::Notice> notices, const Settings& settings) {
   const wire::Member* silent = silent_member(record);
-  if (silent == nullptr || !continues_job(record, notices)) return false;
+  if (silent == nullptr || !continues_job(record, notices, settings)) return false;
   const std::set<std::string_view> present = names_in(notices);
   const std::string& machine = seat_of(record, *silent).machine();
   // If one of that machine's workers is here, the others are only slow.
@@ -86,17 +103,18 @@ Duration grace_for_silent(const Settings& settings) {
 
 Duration registration_window(const wire::LedgerRecord& record,
                              std::span<const wire::Notice> notices, const Settings& settings) {
-  const Duration window = shortest_window(record, settings);
-  if (!continues_job(record, notices)) {
-    // A list without any worker of the last job ends that job. If it has not ended by itself, its
-    // members may be alive, and get the time that they need to notice the raise.
-    if (notices.size() < settings.expected_workers) return settings.start_timeout;
-    return 2 * settings.failure_timeout + window;
-  }
-  // One machine can be done without. Two may well have both copies of something, so that closing
-  // early would gain nothing; and the more workers there are, the likelier that some are just slow.
-  if (machines_with_absentees(record, names_in(notices)) <= 1) return window;
-  return window * std::max<int>(1, std::bit_width(unsigned(record.members_size()) / kFewWorkers));
+  if (continues_job(record, notices, settings)) return recovery_window(record, notices, settings);
+  // This list would end the last job. If that job has not ended by itself, its workers may be
+  // alive, and need time to notice that the list is open.
+  const Duration to_notice = 2 * settings.failure_timeout;
+  const size_t of_job = count_of_job(record, notices);
+  const bool are_all_here = notices.size() - of_job >= settings.expected_workers;
+  const Duration window = are_all_here ? to_notice + shortest_window(record, settings)
+                                       : Duration(settings.start_timeout);
+  if (of_job == 0) return window;
+  // If those that have registered are alive, they must get to close the list first, however short
+  // this worker's start timeout is.
+  return std::max(window, to_notice + recovery_window(record, notices, settings));
 }
 
 }  // namespace epocharray

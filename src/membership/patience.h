@@ -22,7 +22,7 @@ const wire::Member* silent_member(const wire::LedgerRecord& record);
 /// timeout already, and get only `grace_for_silent` more, which lets the victim of a partial cut
 /// register.
 bool all_but_silent_registered(const wire::LedgerRecord& record,
-                               std::span<const wire::Notice> notices);
+                               std::span<const wire::Notice> notices, const Settings& settings);
 Duration grace_for_silent(const Settings& settings);
 /// How long the list stays open otherwise, if these are the workers that have registered.
 Duration registration_window(const wire::LedgerRecord& record,

@@ -35,23 +35,6 @@ std::string describe_odd_builds(std::span<const wire::Notice> notices) {
   return text;
 }
 
-/// A notice outlives its worker, so it does not show that the record's job is alive. If it is, one
-/// of its own workers will close the list. An outsider that did so might take up a dead job's run,
-/// and skip its phases, which only a resuming one may do.
-///
-/// Returns how long the outsider must leave the job's workers for that, in case they are alive.
-Duration ignore_job_unless_part_of_it(std::vector<wire::Notice>& notices, const Record& record,
-                                      const Settings& settings) {
-  const auto is_of_job = [&](uint64_t launch) {
-    return std::ranges::count(record.launches(), launch) > 0;
-  };
-  if (settings.resume || is_of_job(settings.launch)) return {};
-  const Duration window = registration_window(record, notices, settings);
-  const size_t ignored = std::erase_if(
-      notices, [&](const wire::Notice& notice) { return is_of_job(notice.launch()); });
-  return ignored > 0 ? window + 2 * settings.failure_timeout : Duration();
-}
-
 }  // namespace
 
 Task<> Registration::advance(bool has_commit) {
@@ -103,12 +86,12 @@ Duration Registration::time_to_first_look() const {
 
 Task<> Registration::try_closing() {
   const uint64_t generation = opening_.generation;
-  std::vector<wire::Notice> notices = co_await ledger_.notices(generation);
-  const Duration least_wait =
-      ignore_job_unless_part_of_it(notices, ledger_.record(), context_.settings);
+  const std::vector<wire::Notice> notices = co_await ledger_.notices(generation);
+  const Settings& settings = context_.settings;
+  const std::vector<wire::Notice> joining = eligible(ledger_.record(), notices, settings);
   const Time now = context_.loop.now();
   opening_.next_look = now + window() * closing_order() / kTurnsPerWindow;
-  if (notices.empty()) {
+  if (joining.empty()) {
     opening_.generation = 0;  // The board was out of reach or has been lost: post again.
     co_return;
   }
@@ -118,27 +101,26 @@ Task<> Registration::try_closing() {
     opening_.arrivals = notices.size();
   }
 
-  const Settings& settings = context_.settings;
-  const Duration limit =
-      std::max(least_wait, registration_window(ledger_.record(), notices, settings));
+  const Duration limit = registration_window(ledger_.record(), notices, settings);
   // While workers are still trickling in, the hosts are slow and not dead.
   const bool waited = now - opening_.since >= limit && now - opening_.last_arrival >= window() / 3;
   const bool is_complete = all_registered(ledger_.record(), notices, settings) ||
                            (now - opening_.since >= grace_for_silent(settings) &&
-                            all_but_silent_registered(ledger_.record(), notices));
+                            all_but_silent_registered(ledger_.record(), notices, settings));
   if (!waited && !is_complete) co_return;
 
-  if (!continues_job(ledger_.record(), notices) && notices.size() < settings.expected_workers) {
+  if (!continues_job(ledger_.record(), notices, settings) &&
+      joining.size() < settings.expected_workers) {
     context_.log(fmt::format("warning: only {} of {} workers joined within the start timeout",
-                             notices.size(), settings.expected_workers));
+                             joining.size(), settings.expected_workers));
   }
   const LedgerClient::Change change = [&](Record& record) {
     if (record.state() != Record::OPEN || record.generation() != generation) return false;
-    close(record, notices, settings, context_.loop.random());
+    close(record, joining, settings, context_.loop.random());
     return true;
   };
   co_await ledger_.update(change);
-  if (const std::string odd = describe_odd_builds(notices); !odd.empty()) context_.log(odd);
+  if (const std::string odd = describe_odd_builds(joining); !odd.empty()) context_.log(odd);
 }
 
 Duration Registration::window() const {

@@ -90,7 +90,7 @@ void retire_all_but_resuming_launches(wire::LedgerRecord& record) {
 }
 
 void add_launch(wire::LedgerRecord& record, uint64_t launch) {
-  if (!absl::c_linear_search(record.launches(), launch)) record.add_launches(launch);
+  if (!is_of_job(record, launch)) record.add_launches(launch);
 }
 
 /// The job is alive, so these have joined it, even if they get to close the next list alone.
@@ -100,8 +100,8 @@ void adopt_waiting_launches(wire::LedgerRecord& record) {
 
 /// Decides whether these workers go on with the record's job, or begin one of their own.
 void choose_run(wire::LedgerRecord& record, std::span<const wire::Notice> notices,
-                uint64_t random) {
-  if (!continues_job(record, notices)) {
+                const Settings& closer, uint64_t random) {
+  if (!continues_job(record, notices, closer)) {
     // Without the data they can only wait, and the unfinished job may yet come back and adopt them.
     const bool has_data =
         record.commit_epoch() == 0 || std::ranges::any_of(notices, [](const wire::Notice& notice) {
@@ -120,7 +120,7 @@ void choose_run(wire::LedgerRecord& record, std::span<const wire::Notice> notice
     record.clear_failed_attempts();
   }
   for (const wire::Notice& notice : notices) {
-    if (absl::c_linear_search(record.launches(), notice.launch())) continue;
+    if (is_of_job(record, notice.launch())) continue;
     record.add_launches(notice.launch());
     if (notice.resume()) record.add_resuming_launches(notice.launch());
   }
@@ -163,7 +163,7 @@ void close(wire::LedgerRecord& record, std::vector<wire::Notice> notices, const 
   std::sort(notices.begin(), notices.end(), [](const wire::Notice& a, const wire::Notice& b) {
     return natural_order(a.seat()) < natural_order(b.seat());
   });
-  choose_run(record, notices, random);
+  choose_run(record, notices, settings, random);
   std::vector<wire::Member> members = seat(record, notices);
   // Whoever has registered has given up its lease, even if it is now excluded.
   incur_lease_debt(record, members);

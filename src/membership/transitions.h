@@ -12,8 +12,9 @@ namespace epocharray {
 /// Opens the next generation's list. From here on the old root's swap can't succeed.
 void raise(wire::LedgerRecord& record, const Cause& cause, WorkerId accuser = WorkerId::none);
 
-/// Makes the registered workers the members, less those who are excluded. A new job gets the run id
-/// `random` unless it resumes. Strangers who lack the last commit leave an unfinished job as it is.
+/// Makes the registered workers, who must be `eligible`, the members, less those who are excluded.
+/// A new job gets the run id `random` unless it resumes. Strangers who lack the last commit leave
+/// an unfinished job as it is.
 void close(wire::LedgerRecord& record, std::vector<wire::Notice> notices, const Settings& settings,
            uint64_t random);
 

@@ -107,6 +107,26 @@ TEST(Membership, AWorkerThatWakesDoesNotTakeALaterJobsEndForItsOwn) {
   });
 }
 
+// The job's workers wait for a second machine, and the new launch's timeout ends long before
+// theirs.
+TEST(Membership, ALauncherThatIsRestartedWithAShortStartTimeoutDoesNotEndALiveJob) {
+  with_many_seeds({1, 1, 1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, computing_for(1s), rewrite, read_all});
+    script.run_to_epoch(1);
+    const wire::LedgerRecord& ledger = script.cluster.oracle.ledger();
+    const uint64_t run = ledger.run();
+    Machine& restarted = script.machine(0);
+    restarted.launch = script.cluster.world.random().bits();
+    restarted.start_timeout = script.timeout() / 5;
+    script.faults.crash(*script.machine(3).nodes[0], 5 * script.timeout());
+    script.faults.crash(*restarted.nodes[0], 1ms);
+    script.run_to_epoch(2);
+    EXPECT_EQ(ledger.run(), run);
+    EXPECT_EQ(ledger.launches_size(), 6);
+    return script.finish();
+  });
+}
+
 // Only silence can be a false alarm, so only silence is a reason to wait longer the next time.
 TEST(Membership, CrashesDoNotLengthenTheFailureTimeout) {
   with_many_seeds({1, 1, 1, 1, 1}, [](const Scenario& scenario) {

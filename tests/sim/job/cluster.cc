@@ -105,8 +105,8 @@ Settings Cluster::settings_of(const Node& node) const {
           .machine_sharing = scenario.machine_sharing,
           .scrub_bytes_per_s = scenario.scrub_bytes_per_s,
           .failure_timeout = timeout,
-          .start_timeout =
-              std::chrono::duration_cast<std::chrono::milliseconds>(scenario.start_timeout()),
+          .start_timeout = std::chrono::duration_cast<std::chrono::milliseconds>(
+              node.machine.start_timeout.value_or(scenario.start_timeout())),
           .unavailable_timeout = 24 * timeout};
 }
 

@@ -55,6 +55,8 @@ struct Machine {
   uint64_t launch = 0;
   /// The machine that its workers are on, as far as they and the audit know. Normally its own.
   MachineId home = id;
+  /// Its launcher's --start-timeout, if that is not the scenario's.
+  std::optional<Duration> start_timeout;
   bool has_power = true;
   bool is_gone = false;
   /// It has a fault that stays, so its workers need not finish.

@@ -30,7 +30,8 @@ inline std::vector<wire::Notice> notices_of(int machines, int workers_each) {
 inline void reassemble(wire::LedgerRecord& record, const std::vector<wire::Notice>& notices,
                        int accuser = 0, int accused = 0) {
   raise(record, {ErrorKind::epoch_aborted, "a test", worker(accused)}, worker(accuser));
-  close(record, notices, Settings(), record.generation() * 2);
+  const Settings closer{.launch = notices[0].launch(), .resume = notices[0].resume()};
+  close(record, notices, closer, record.generation() * 2);
 }
 
 inline wire::LedgerRecord running_record(const std::vector<wire::Notice>& notices) {

@@ -112,8 +112,8 @@ TEST_F(Transitions, ACommitOpensAListThatWaitsForTheLatecomers) {
   commit(record_, 0);
   EXPECT_EQ(record_.state(), wire::LedgerRecord::OPEN);
   EXPECT_EQ(record_.commit_epoch(), 1U);
-  EXPECT_FALSE(all_registered(record_, notices_, Settings()));
-  EXPECT_TRUE(all_registered(record_, notices_of(4, 2), Settings()));
+  EXPECT_FALSE(all_registered(record_, notices_, {.launch = kLaunch}));
+  EXPECT_TRUE(all_registered(record_, notices_of(4, 2), {.launch = kLaunch}));
 }
 
 TEST_F(Transitions, ALatecomerThatCannotReachAllDoesNotInterruptTheJob) {
@@ -131,12 +131,25 @@ TEST_F(Transitions, ALargeJobWaitsLongerOnlyIfMoreThanOneMachineIsMissing) {
   const auto windows = [](int machines, int missing_workers) {
     const std::vector<wire::Notice> all = notices_of(machines, 10);
     const wire::LedgerRecord record = running_record(all);
-    return registration_window(record, std::span(all).subspan(missing_workers), Settings()) /
+    return registration_window(record, std::span(all).subspan(missing_workers),
+                               {.launch = kLaunch}) /
            shortest_window(record, Settings());
   };
   EXPECT_EQ(windows(100, 10), 1);
   EXPECT_EQ(windows(100, 11), 6);
   EXPECT_EQ(windows(3, 11), 1);
+}
+
+TEST_F(Transitions, AnOutsiderContinuesNoJobUnlessItResumes) {
+  notices_[0].set_launch(kLaunch + 1);
+  Settings outsider{.launch = kLaunch + 1, .expected_workers = 6};
+  EXPECT_FALSE(continues_job(record_, notices_, outsider));
+  EXPECT_FALSE(all_registered(record_, notices_, outsider));
+  EXPECT_EQ(eligible(record_, notices_, outsider).size(), 1U);
+  EXPECT_EQ(registration_window(record_, notices_, outsider), outsider.start_timeout);
+  outsider.resume = true;
+  EXPECT_TRUE(all_registered(record_, notices_, outsider));
+  EXPECT_EQ(eligible(record_, notices_, outsider).size(), 6U);
 }
 
 TEST_F(Transitions, ACommitChangesOnlyTheEndOfTheRecord) {

@@ -25,7 +25,7 @@ constexpr uint64_t kRevisionsKept = 100;
 
 Controller::Controller(Loop& loop, LedgerEnv& env, const Setup& setup)
     : loop_(loop), env_(env), etcd_(env.local_etcd(setup.ledger)), setup_(setup) {
-  scope_.spawn(survey_forever());
+  scope_.spawn(poll_hosts_forever());
   scope_.spawn(reconcile_forever());
 }
 
@@ -66,7 +66,7 @@ Task<bool> Controller::reconcile() {
     compacted_at_ = last.latest_revision;
     co_await etcd_.compact(compacted_at_);
   }
-  if (has_surveyed_) co_await carry_out(change);
+  if (has_polled_hosts_) co_await carry_out(change);
   co_return status_.tentative || status_.reconfiguring || status_.tolerance < 0;
 }
 
@@ -77,14 +77,14 @@ void Controller::note_in_status(const Reconfiguration& change) {
       change.step != Step::none && (is_replacing_ || (is_voter_down && !find_spares().empty()));
   status_.tolerance = change.tolerance();
   status_.healthy_voters = change.healthy_voters;
-  status_.replacing = is_replacing_ || (is_voter_down && !has_surveyed_);
-  status_.reconfiguring = !has_surveyed_ || (change.step != Step::none && is_hopeful);
+  status_.replacing = is_replacing_ || (is_voter_down && !has_polled_hosts_);
+  status_.reconfiguring = !has_polled_hosts_ || (change.step != Step::none && is_hopeful);
   status_.term = setup_.term;
 }
 
 /// Looking for spares has a task of its own, so hosts that are long gone don't delay the news that
 /// a voter is down.
-Task<> Controller::survey_forever() {
+Task<> Controller::poll_hosts_forever() {
   while (true) {
     const std::vector<std::string> hosts = setup_.known_hosts;
     for (auto next = hosts.begin(); next != hosts.end();) {
@@ -94,7 +94,7 @@ Task<> Controller::survey_forever() {
       co_await refresh(batch);
       if (!status_.tentative && std::ssize(find_spares()) >= kSparesWanted) break;
     }
-    has_surveyed_ = true;
+    has_polled_hosts_ = true;
     co_await sleep(loop_, kRoundAtRest);
   }
 }
@@ -134,7 +134,8 @@ MemberHealth Controller::judge(const EtcdMember& member) {
     health.is_gone = !is_there && (!member.learner || host.binding.member_id == member.id);
     health.is_failing = is_there && host.member == MemberState::failing;
   }
-  // Not from when it was asked, because it may be this launcher that was paused in between.
+  // The time counts from now and not from the poll, because this launcher may have been paused
+  // since.
   const Time now = loop_.now();
   health.down_for = now - down_since_.emplace(member.id, now).first->second;
   return health;
@@ -153,7 +154,7 @@ std::vector<std::string> Controller::find_spares() const {
   return spares;
 }
 
-/// A launcher that was started since then gets a fair try of its own.
+/// The failure is held against one launcher process, so a restart gives that host another try.
 bool Controller::has_failed_before(const std::string& name) const {
   const auto failed = failed_launchers_.find(name);
   const auto host = hosts_.find(name);
@@ -177,7 +178,7 @@ void Controller::warn_of_broken_hosts(std::span<const MemberHealth> members) {
   }
 }
 
-/// Two ledgers that were made at the same time can't both get this far.
+/// With --new, two hosts may each make a ledger. Only one of the two can be joined by a majority.
 bool Controller::most_hosts_have_joined() const {
   const size_t joined = std::ranges::count_if(setup_.listed_hosts, [this](const std::string& host) {
     return hosts_.contains(host) && hosts_.at(host).binding.ledger == setup_.ledger;

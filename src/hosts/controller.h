@@ -27,7 +27,7 @@ class Controller {
   /// Returns whether a change is under way.
   Task<bool> reconcile();
   void note_in_status(const Reconfiguration& change);
-  Task<> survey_forever();
+  Task<> poll_hosts_forever();
   Task<> refresh(std::vector<std::string> hosts);
 
   /// For the members in `status_`, by the latest answers.
@@ -46,15 +46,16 @@ class Controller {
   const Setup setup_;
   const Time began_ = loop_.now();
 
-  /// The latest answer of each host that is of this store, or of none yet. Silence erases it.
+  /// The answers to the latest poll, of the hosts that belong to this store or to none yet.
   std::map<std::string, LauncherStatus> hosts_;
-  bool has_surveyed_ = false;
+  bool has_polled_hosts_ = false;
   /// From the moment that a voter is down and a spare is known, until nothing is left to change.
   bool is_replacing_ = false;
   ClusterStatus status_{.tentative = true};
   /// By member id.
   std::map<uint64_t, Time> down_since_;
-  /// By host, the launcher that could not get a member going. Commits don't wait for its next try.
+  /// By host, the launcher that failed to start a member. Commits wait only briefly for its next
+  /// try.
   std::map<std::string, uint64_t> failed_launchers_;
   /// What the hosts' disks record, and how much of that the ledger has been checked against.
   SavedEpochs saved_epochs_;

@@ -26,7 +26,7 @@ constexpr const char* kPeerSocket = "peer:0";
 constexpr const char* kProgressFile = "progress";
 
 constexpr Duration kRestartDelay = 1s;
-/// If the launcher is killed, a snapshot from so shortly before would pass for current.
+/// The rollback mark is advanced this often, so a younger snapshot of the folder goes unnoticed.
 constexpr Duration kFolderCheckPeriod = 20ms;
 constexpr int kMostCores = 4;
 constexpr int kNiceness = -5;
@@ -111,12 +111,12 @@ void EtcdProcess::save_progress(uint64_t index) const {
 
 MemberState EtcdProcess::state() const {
   if (!has_member_) return MemberState::none;
-  if (running_.empty()) return MemberState::held;
+  if (running_.empty()) return MemberState::quarantined;
   return is_failing_ ? MemberState::failing : MemberState::started;
 }
 
-/// From here on the member may be given a vote, so it must never again start without its data. With
-/// nobody to join, etcd would rather exit.
+/// From here on the member may be given a vote, so it must never again start without its data. It
+/// is therefore told of no other member, which makes etcd exit if it finds no data.
 void EtcdProcess::note_healthy() {
   cluster_flags_ = flags_to_join({});
   is_failing_ = false;
@@ -182,7 +182,8 @@ Task<> EtcdProcess::run_once() {
                      .outputs = {keep_last_word, keep_last_word},
                      .folder = folder_};
   Process process(loop_, std::move(plan));
-  // Every lease hangs on it, and it shares the cores with busy workers. Most users may not do this.
+  // Every lease depends on etcd, which shares the cores with busy workers. Unprivileged users can't
+  // raise a priority, and then this does nothing.
   setpriority(PRIO_PGRP, process.pid(), kNiceness);
   Scope watching;
   watching.spawn(watch_folder(process));
@@ -202,7 +203,8 @@ Task<> EtcdProcess::watch_folder(const Process& process) {
   }
   announce("the folder of this host's member of the ledger was removed or replaced; stopping it");
   process.signal(SIGKILL);
-  // What is in that place now may be an old copy, so the member is held like one found at a start.
+  // What is in that place now may be an old copy, so the member is quarantined like one found at a
+  // start.
   is_intact_ = false;
   is_folder_lost_ = true;
   mark_.erase();

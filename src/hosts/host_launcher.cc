@@ -31,7 +31,7 @@ constexpr Duration kLingerMargin = 5s;
 
 std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& hosts,
                                    const JobOptions& options) {
-  const int count = int(folder.settle_shape(options).size());
+  const int count = int(folder.choose_shape(options).size());
   check_range("--port", hosts.port, 1,
               UINT16_MAX + 1 - count - (hosts.first_worker_port() - hosts.port));
   check_range("--workers-per-host", count, 1, kMaxWorkers / int(hosts.hosts.size()));
@@ -52,8 +52,8 @@ std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& ho
   return workers;
 }
 
-/// Any host may be asked to take a member, and the worst time to learn that it can't is then. The
-/// children of a launcher that was killed a moment ago may still hold their ports.
+/// Checks etcd's ports too, because any host may be given a member later, in the middle of a
+/// recovery. It waits a little, because the children of a killed launcher may still hold theirs.
 void wait_for_ports(RealLoop& loop, const HostList& hosts, int last_port) {
   const Time deadline = loop.now() + kTimeToFreePorts;
   for (int port = hosts.port; port <= last_port;) {
@@ -117,7 +117,7 @@ class HostLauncher {
     finish();
   }
 
-  /// One clear message now is better than one from each worker in two minutes.
+  /// Fails at once if the site's etcd can't be used. Otherwise each worker would, minutes later.
   Task<> try_site_etcd() {
     const Settings& site = options_.worker;
     EtcdClient client(loop_,

@@ -9,8 +9,8 @@ namespace epocharray {
 namespace {
 
 constexpr size_t kAskedAtOnce = 32;
-constexpr Duration kPatience = std::chrono::seconds(2);
-constexpr uint64_t kSpareDescriptors = 64;
+constexpr Duration kTimeout = std::chrono::seconds(2);
+constexpr uint64_t kReservedDescriptors = 64;
 
 Task<> fulfil(Task<> task, std::promise<void>& done) {
   co_await task;
@@ -20,7 +20,7 @@ Task<> fulfil(Task<> task, std::promise<void>& done) {
 }  // namespace
 
 StatusClient::StatusClient(HostList hosts, const std::string& secret) : hosts_(std::move(hosts)) {
-  raise_descriptor_limit(hosts_.hosts.size() + kSpareDescriptors);
+  raise_descriptor_limit(hosts_.hosts.size() + kReservedDescriptors);
   http_.emplace(loop_, tls_from_secret(secret), hosts_.hosts.size());
 }
 
@@ -55,7 +55,7 @@ Task<> StatusClient::ask(std::string host, observe::Status& all) {
   std::optional<observe::Status> status;
   try {
     const Url url = hosts_.launcher_url(host);
-    const HttpClient::Limits limits{kPatience, kPatience};
+    const HttpClient::Limits limits{kTimeout, kTimeout};
     const HttpResponse response = co_await http_->post(url, kStatusPath, "{}", limits);
     status = observe::parse_status(response.body);
   } catch (const std::runtime_error&) {

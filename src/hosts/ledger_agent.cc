@@ -130,15 +130,16 @@ Task<std::vector<LauncherStatus>> LedgerAgent::ask(std::vector<std::string> host
   hosts.erase(std::unique(hosts.begin(), hosts.end()), hosts.end());
   const Duration asked_at = age();
   LedgerEnv::PollOptions options;
-  // Nothing waits for the later hosts, and giving a handshake up would only add to a crowd's load.
-  if (order_ >= kSeedHosts) options.patience = kSlowestPoll;
+  // Nobody waits for a host beyond the seeds, so it can afford a long timeout. If hundreds gave up
+  // their handshakes and began again, that would only add to the seeds' load.
+  if (order_ >= kSeedHosts) options.timeout = kSlowestPoll;
   std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
   some_were_silent_ = answers.size() < hosts.size();
   co_return peers_.update(hosts, std::move(answers), asked_at, self_.binding.ledger);
 }
 
-/// They are the same in every round, because a new connection costs far more than a question. Only
-/// when they are too few, or some are silent, does it try others too.
+/// A launcher asks the same hosts in every round, because a new connection costs far more than a
+/// question. It adds a random one only if too few have answered, or some were silent.
 std::vector<std::string> LedgerAgent::a_few_hosts() {
   const std::vector<std::string>& listed = options_.hosts;
   const size_t seeds = std::min(kSeedHosts, listed.size());
@@ -226,7 +227,7 @@ Task<> LedgerAgent::help_ledger_back() {
   LedgerBinding newest = peers_.best_known_ledger(self_.binding.ledger);
   newest.member_id = self_.binding.member_id;
   if (newest.revision > self_.binding.revision) co_return bind(newest);
-  if (env_.member_state() == MemberState::held && may_start_without_quorum(self_, answers)) {
+  if (env_.member_state() == MemberState::quarantined && may_start_without_quorum(self_, answers)) {
     start_member();
   }
 }
@@ -236,7 +237,7 @@ std::string LedgerAgent::silent_ledger_obstacle(const std::vector<LauncherStatus
   std::string text = fmt::format("most of its members must be up, on {}", fmt::join(hosts, ", "));
   std::erase_if(hosts,
                 [&](const std::string& host) { return find_host(answers, host) != nullptr; });
-  if (env_.member_state() != MemberState::held || hosts.empty()) return text;
+  if (env_.member_state() != MemberState::quarantined || hosts.empty()) return text;
   return fmt::format(
       "{}. This host's member may have an old disk, as after any reboot, so it waits for the "
       "launchers on {}",
@@ -268,13 +269,14 @@ Task<> LedgerAgent::check_absent_members() {
   enter(State::offering);
 }
 
-/// It runs through twice. The first plan lets a refusal change nothing. The second is used, because
-/// a host may have been restarted, and may have run a job, before it forgot the old ledger.
+/// The coordinator gathers the summaries and plans twice. The first plan is made before any host
+/// forgets the old ledger, so that a refusal changes nothing. The second is made afterwards, and is
+/// the one that is used, because a host may have been restarted and run a job in between.
 Task<> LedgerAgent::coordinate_rebuild() {
   const auto has_offered = [this](const std::string& host) { return offers_.contains(host); };
   std::vector<std::string> missing = options_.hosts;
   std::erase_if(missing, has_offered);
-  const LedgerEnv::PollOptions options{.patience = kSlowestPoll, .with_disks = true};
+  const LedgerEnv::PollOptions options{.timeout = kSlowestPoll, .with_disks = true};
   std::vector<LauncherStatus> answers = co_await env_.poll(missing, options);
   for (LauncherStatus& answer : answers) {
     if (answer.state > State::forgotten) continue;
@@ -300,7 +302,7 @@ Task<> LedgerAgent::coordinate_rebuild() {
 
 Task<> LedgerAgent::follow_rebuild() {
   const std::vector<std::string> coordinator{options_.hosts.front()};
-  const LedgerEnv::PollOptions options{.patience = kSlowestPoll};
+  const LedgerEnv::PollOptions options{.timeout = kSlowestPoll};
   const std::vector<LauncherStatus> answers = co_await env_.poll(coordinator, options);
   if (self_.state > State::forgotten) co_return;  // The new ledger has answered meanwhile.
   const LauncherStatus* first = find_host(answers, coordinator.front());
@@ -343,10 +345,11 @@ Task<> LedgerAgent::follow_ledger_forever() {
 Task<> LedgerAgent::follow_ledger() {
   const uint64_t ledger = target().ledger;
   EtcdApi& etcd = env_.etcd(target());
-  // This write comes before anything is done to a held member. Once a quorum has accepted it
+  // This write comes before anything is done to a quarantined member. Once a quorum has accepted it
   // without that member, the quorum holds all that the member may have forgotten.
-  const bool is_held = env_.member_state() == MemberState::held;
-  if (is_held || (registered_with_ != ledger && !options_.at_site)) co_await etcd.register_host();
+  const bool is_quarantined = env_.member_state() == MemberState::quarantined;
+  if (is_quarantined || (registered_with_ != ledger && !options_.at_site))
+    co_await etcd.register_host();
   registered_with_ = ledger;
   const StatusReading reading = co_await etcd.read_status();
   if (target().ledger != ledger || self_.has_failed) co_return;
@@ -354,7 +357,7 @@ Task<> LedgerAgent::follow_ledger() {
     co_return fail("etcd has lost this store's keys. " + options_.rebuild_advice);
   reading_ = reading;
   obey(reading);
-  if (is_held && env_.member_state() == MemberState::held) start_member();
+  if (is_quarantined && env_.member_state() == MemberState::quarantined) start_member();
   if (self_.binding.member_id != 0) co_await read_known_hosts(etcd);
   if (self_.state == State::ready) co_return;
 
@@ -366,10 +369,11 @@ Task<> LedgerAgent::follow_ledger() {
   self_.obstacle = status.tentative ? "it is up, but most hosts have yet to join it"
                                     : "it is up, but its members are still being changed";
   // Only a controller that has heard a quorum of hosts has compared the ledger with their disks.
-  const bool is_settled = reading.is_current() && status.tolerance >= 0 &&
-                          reading.fault_tolerance(1) != Ledger::Tolerance::not_yet;
-  if (!options_.at_site && (!is_settled || status.tentative)) co_return;
-  // A stray folder may hold a whole ledger of one member, which would seem to work.
+  const bool is_stable = reading.is_current() && status.tolerance >= 0 &&
+                         reading.fault_tolerance(1) != Ledger::Tolerance::not_yet;
+  if (!options_.at_site && (!is_stable || status.tentative)) co_return;
+  // This host's folder may be of another store, whose ledger has its only member here. That ledger
+  // would seem to work, so the other hosts must be heard first.
   if (!has_heard_enough() && !options_.rebuild) co_return;
   if (options_.rebuild) {
     const SavedEpochs commit = co_await etcd.last_commit();
@@ -440,7 +444,7 @@ void LedgerAgent::note_probe(const std::optional<EtcdApi::Probe>& probe) {
       std::exchange(self_.progress, probe->committed_index) != probe->committed_index) {
     env_.save_progress(self_.progress);
   }
-  // Without a quorum a member may well be silent. With one, it hangs.
+  // A member may be silent because it waits for a quorum. If the ledger has one, the member hangs.
   if (probe || !reading_ || env_.member_state() != MemberState::started)
     member_answered_at_ = loop_.now();
   if (loop_.now() - member_answered_at_ < 2 * kGrace) return;
@@ -478,15 +482,16 @@ void LedgerAgent::fail(std::string reason) {
   changed_.notify_all();
 }
 
-/// After that it goes by the hosts that did answer. That creates nothing and erases nothing.
+/// After the grace period a launcher goes by the hosts that did answer. That is safe, because no
+/// caller creates or erases anything on the strength of this.
 bool LedgerAgent::has_heard_enough() const { return peers_.has_sample() || age() >= kGrace; }
 
-/// The first hosts are the likeliest to be given a member. The others can afford to be slower, and
-/// must be: hundreds of them would take a good part of each member's machine.
+/// The first hosts of the list are the likeliest to be given a member, so they poll most often. If
+/// hundreds polled as often, answering them would take a good part of each member's machine.
 Duration LedgerAgent::poll_period() const {
   const bool at_rest = self_.state == State::ready && reading_ && !reading_->status.reconfiguring;
-  const Duration per_place = self_.state == State::ready ? 40ms : 2ms;
-  const Duration by_order = self_.binding.member_id != 0 ? 0ms : per_place * int64_t(order_);
+  const Duration per_host = self_.state == State::ready ? 40ms : 2ms;
+  const Duration by_order = self_.binding.member_id != 0 ? 0ms : per_host * int64_t(order_);
   return std::clamp(by_order, at_rest ? kPollAtRest : kPollInHaste, kSlowestPoll);
 }
 

@@ -22,10 +22,10 @@ enum class LauncherState {
 
 /// The states of a host's member of etcd.
 enum class MemberState {
-  none,     ///< The host has no member.
-  held,     ///< The launcher has not started it, because its disk might be an old one.
-  started,  ///< It has no leader, or does not answer.
-  failing,  ///< It has exited by itself, and has not been healthy since.
+  none,         ///< The host has no member.
+  quarantined,  ///< The launcher has not started it, because its disk might be an old one.
+  started,      ///< It has no leader, or does not answer.
+  failing,      ///< It has exited by itself, and has not been healthy since.
   healthy,
 };
 
@@ -112,7 +112,7 @@ class LedgerEnv {
   virtual void log(std::string_view message) = 0;
 
   struct PollOptions {
-    Duration patience = std::chrono::seconds(1);
+    Duration timeout = std::chrono::seconds(1);
     bool with_disks = false;
   };
   /// The status of those launchers that answer, in the order of `hosts`.

@@ -125,7 +125,7 @@ bool may_start_without_quorum(const LauncherStatus& self,
     const bool runs = peer->member == MemberState::started || peer->member == MemberState::healthy;
     const bool is_further =
         std::tie(peer->progress, peer->host) > std::tie(self.progress, self.host);
-    ahead += runs || (peer->member == MemberState::held && is_further);
+    ahead += runs || (peer->member == MemberState::quarantined && is_further);
   }
   // A learner may have been promoted since the list was made, so both readings must allow it.
   return silent_voters <= silence_allowed(voters) &&

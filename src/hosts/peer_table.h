@@ -49,8 +49,9 @@ class PeerTable {
   std::map<std::string, Entry> entries_;
 };
 
-/// Whether a held member may start although the ledger has no quorum. `self` is its launcher, with
-/// the newest list of members that it has heard of, and `answers` are fresh ones from their hosts.
+/// Whether a quarantined member may start although the ledger has no quorum. `self` is its
+/// launcher, with the newest list of members that it has heard of, and `answers` are fresh ones
+/// from their hosts.
 ///
 /// Raft counts on each member to remember what it acknowledged. A member whose disk was put back
 /// does not, and together with one that merely lags it could elect a leader that lacks a commit. So

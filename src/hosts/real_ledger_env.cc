@@ -154,7 +154,7 @@ void RealLedgerEnv::point_at(const LedgerBinding& binding, Settings& settings) c
   settings.etcd_prefix = prefix_of(settings_, binding.ledger);
   if (!member_) return;
   settings.etcd_endpoints = endpoints_of(binding);
-  // Workers begin with the first. The way there is known to work, and this launcher keeps it warm.
+  // Workers begin with the first endpoint, so that is the one which this launcher knows to answer.
   std::ranges::rotate(settings.etcd_endpoints,
                       std::ranges::find(settings.etcd_endpoints, any_voter_->endpoint_in_use()));
   settings.etcd_cluster_id = binding.ledger;
@@ -192,7 +192,7 @@ Task<> RealLedgerEnv::ask(std::string host, PollOptions options,
   try {
     const Url url = hosts_.launcher_url(host);
     const std::string path(options.with_disks ? kLauncherWithDisksPath : kLauncherPath);
-    const HttpClient::Limits limits{options.patience, options.patience};
+    const HttpClient::Limits limits{options.timeout, options.timeout};
     const HttpResponse response = co_await http_.post(url, path, "{}", limits);
     auto status = Json::parse(response.body).get<LauncherStatus>();
     // One launcher under two names must not count twice.

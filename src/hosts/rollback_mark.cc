@@ -82,7 +82,8 @@ bool RollbackMark::matches() const try {
   return false;
 }
 
-/// A mark that stayed behind would vouch for an old snapshot, so any failure erases it.
+/// If the mark in memory stopped advancing, it would match an old snapshot. So any failure erases
+/// it.
 void RollbackMark::advance() try {
   const std::string text =
       fmt::format("{}\n{:020}\n{}", folder_.string(), ++counter_, identity_of(folder_));

@@ -2,7 +2,7 @@
 //
 // Nothing on a disk can show that. So while the member runs, its launcher keeps raising a counter,
 // both in that folder and in the host's memory, and the next launcher compares the two. After a
-// reboot there is nothing to compare, which is always safe: the member is then held.
+// reboot there is nothing to compare, which is always safe: the member is then quarantined.
 #pragma once
 
 #include <filesystem>

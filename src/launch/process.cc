@@ -31,7 +31,7 @@ struct Pipe {
   Pipe() {
     std::array<int, 2> ends{};
     if (pipe2(ends.data(), O_CLOEXEC) != 0) throw_errno("make", "a pipe");
-    // Out of the way of the numbers that they are about to get in the child.
+    // The descriptor moves to a high number, because the child's dup2 calls overwrite the low ones.
     const Descriptor low_read(ends[0]), low_write(ends[1]);
     read = Descriptor(fcntl(ends[0], F_DUPFD_CLOEXEC, kLifelineDescriptor + 1));
     write = Descriptor(fcntl(ends[1], F_DUPFD_CLOEXEC, kLifelineDescriptor + 1));

@@ -80,9 +80,9 @@ void grow(std::vector<int>& shape, int workers, int machines) {
 
 /// A killed launcher keeps its lock until the kernel has closed its files, which a slow disk
 /// delays.
-std::error_code lock_patiently(const Descriptor& lock, std::chrono::seconds patience) {
+std::error_code lock_within(const Descriptor& lock, std::chrono::seconds timeout) {
   using namespace std::chrono_literals;
-  const auto deadline = std::chrono::steady_clock::now() + patience;
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
   while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
     const std::error_code error(errno, std::generic_category());
     if (errno != EWOULDBLOCK || std::chrono::steady_clock::now() >= deadline) return error;
@@ -91,7 +91,7 @@ std::error_code lock_patiently(const Descriptor& lock, std::chrono::seconds pati
   return {};
 }
 
-/// Whether the path leads to what it led to when it was first seen, which `identity` remembers.
+/// Whether the path still names the same file. The first call records that file in `identity`.
 bool is_unchanged(const fs::path& path, std::optional<std::string>& identity) try {
   if (!identity) identity = identity_of(path);
   return identity == identity_of(path);
@@ -115,22 +115,22 @@ StoreFolder::StoreFolder(const fs::path& path)
   lock(std::chrono::seconds(5));
 }
 
-void StoreFolder::lock(std::chrono::seconds patience) const {
+void StoreFolder::lock(std::chrono::seconds timeout) const {
   const UsageError in_use(fmt::format("the folder {} is in use by another job", path_.string()));
   if (!is_open_as(folder_lock_, path_)) {
     Descriptor folder(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (lock_patiently(folder, patience) == std::errc::operation_would_block) throw in_use;
+    if (lock_within(folder, timeout) == std::errc::operation_would_block) throw in_use;
     folder_lock_ = std::move(folder);
   }
   const fs::path lock_file = path_ / kLockFile;
   if (is_open_as(lock_, lock_file)) return;
   Descriptor file(open(lock_file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!file) throw_errno("open", lock_file);
-  const std::error_code error = lock_patiently(file, patience);
+  const std::error_code error = lock_within(file, timeout);
   if (error == std::errc::operation_would_block) throw in_use;
   if (error) throw std::system_error(error, "can't lock " + lock_file.string());
   lock_ = std::move(file);
-  // Only as a sign for `is_in_use`: there is no way to ask about an flock without taking it.
+  // This second lock is only for `is_in_use`, which could not test an flock without taking it.
   struct flock sign = {.l_type = F_WRLCK};
   fcntl(lock_.get(), F_OFD_SETLK, &sign);
 }
@@ -158,7 +158,7 @@ uint64_t StoreFolder::new_launch() const {
   return uint64_t{checksum(std::as_bytes(std::span(place)))} << 32 | uint32_t(random_id());
 }
 
-std::vector<int> StoreFolder::settle_shape(const JobOptions& options) const {
+std::vector<int> StoreFolder::choose_shape(const JobOptions& options) const {
   std::vector<int> shape = read_shape(path_ / kShapeFile);
   const bool is_new = shape.empty();
   const int old_workers = int(shape.size());
@@ -244,7 +244,7 @@ Descriptor keep_jobs_out_of(const fs::path& store) {
 }
 
 std::vector<Settings> lay_out_workers(const StoreFolder& folder, const JobOptions& options) {
-  const std::vector<int> shape = folder.settle_shape(options);
+  const std::vector<int> shape = folder.choose_shape(options);
   Settings common = settings_for_launch(options, int(shape.size()));
   check_range("--port", common.port, 0, UINT16_MAX + 1 - int(shape.size()));
   common.launch = folder.new_launch();

@@ -33,14 +33,14 @@ class StoreFolder {
 
   /// Each worker's machine: as remembered, and grown to what the options ask. Remembers the result.
   /// Throws UsageError if they ask for less than the store has, since that would leave data out.
-  std::vector<int> settle_shape(const JobOptions& options) const;
+  std::vector<int> choose_shape(const JobOptions& options) const;
 
   /// Makes the folder, its lock and its shape again if someone has removed them. Throws UsageError
   /// if another job has taken the folder meanwhile.
   void restore_own_files() const;
 
  private:
-  void lock(std::chrono::seconds patience) const;
+  void lock(std::chrono::seconds timeout) const;
 
   bool temporary_;
   std::filesystem::path path_;

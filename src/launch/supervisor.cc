@@ -22,7 +22,7 @@ constexpr Duration kTimeToStop = 3s;
 constexpr Duration kFolderCheckPeriod = 250ms;
 constexpr Duration kRestartDelay = 100ms;
 constexpr int kMaxRestartDoublings = 5;
-constexpr uint64_t kSpareDescriptors = 64;
+constexpr uint64_t kReservedDescriptors = 64;
 constexpr int kExitSignalBase = 128;
 
 void pass_on(int descriptor, const std::string& prefix, std::string_view line) {
@@ -49,7 +49,7 @@ Supervisor::Supervisor(RealLoop& loop, const JobOptions& options,
       options_(options),
       refresh_(std::move(refresh)),
       monitor_(loop, options.monitor, describe_job(options, folder, workers)) {
-  raise_descriptor_limit(workers.size() * Process::kDescriptorsEach + kSpareDescriptors);
+  raise_descriptor_limit(workers.size() * Process::kDescriptorsEach + kReservedDescriptors);
   std::signal(SIGCHLD, SIG_DFL);  // If our parent ignored it, exit codes would be thrown away.
   for (Settings& settings : workers) {
     Worker& worker = workers_.emplace_back();
@@ -243,8 +243,8 @@ void Supervisor::dismiss(Worker& worker, int signal) {
   worker.process->signal(SIGCONT);
 }
 
-Task<> Supervisor::stop_all_after(Duration patience) {
-  if (patience > 0s) co_await sleep(loop_, patience);
+Task<> Supervisor::stop_all_after(Duration delay) {
+  if (delay > 0s) co_await sleep(loop_, delay);
   for (Worker& worker : workers_) {
     // One that has reported a failure is ending, and its exit handlers may still be running.
     if (signalled_ || worker.reported_failure.empty()) dismiss(worker, SIGTERM);

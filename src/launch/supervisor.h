@@ -85,7 +85,7 @@ class Supervisor {
   Failure failure_of(const Worker& worker, const Exit& exit) const;
   void fail(Failure failure);
   void dismiss(Worker& worker, int signal);
-  Task<> stop_all_after(Duration patience);
+  Task<> stop_all_after(Duration delay);
   Task<> stop_stragglers();
 
   RealLoop& loop_;

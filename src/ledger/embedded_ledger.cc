@@ -15,7 +15,7 @@ namespace asio = boost::asio;
 using namespace std::chrono_literals;
 
 constexpr Duration kTimeout = 5s;
-/// So that a read, which a lease may be waiting for, can pass a slow swap or listing.
+/// There are several, so that a read, which a lease may be waiting for, can pass a slow swap.
 constexpr int kThreads = 2;
 /// Reached only if the disk hangs.
 constexpr int kMaxQueued = 256;
@@ -95,7 +95,7 @@ class EmbeddedLedger final : public Ledger {
       folder_.tidy();
       folder_.keep_reserve();
     } catch (const std::system_error&) {
-      // The next swap's turn covers these files too.
+      // These files are removed after the next swap.
     }
   }
 

@@ -59,7 +59,7 @@ Task<Json> EtcdClient::try_in_turn(std::string path, std::string body, bool repe
   const Time deadline = loop_.now() + kCallLimit;
   while (true) {
     const Duration limit =
-        std::min(std::max(try_limit_, kShortestTry + extra_patience_), kLongestTry);
+        std::min(std::max(try_limit_, kShortestTry + extra_timeout_), kLongestTry);
     if (endpoints_.empty()) throw std::runtime_error("no member of etcd is known");
     const size_t turn = turn_;
     const Url url = endpoints_[turn % endpoints_.size()];

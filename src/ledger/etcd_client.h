@@ -25,7 +25,7 @@ class EtcdClient {
   /// Otherwise it begins with any, which spreads the load.
   void begin_with_first_endpoint() { turn_ = 0; }
   /// Makes tries that much longer. To give one up costs the server a new handshake.
-  void be_patient(Duration extra) { extra_patience_ = extra; }
+  void extend_timeouts(Duration extra) { extra_timeout_ = extra; }
   /// Empty if there is none.
   std::string current_endpoint() const;
   /// Moves on to the next endpoint if the current one is on this host.
@@ -46,7 +46,7 @@ class EtcdClient {
   std::vector<Url> endpoints_;
   size_t turn_;
   Duration try_limit_{};
-  Duration extra_patience_{};
+  Duration extra_timeout_{};
   uint64_t cluster_id_ = 0;
 };
 

@@ -11,10 +11,10 @@ namespace {
 using namespace std::chrono_literals;
 
 /// Where the two parts of the record are (record_split.h), after the store's prefix.
-constexpr const char* kTipKey = "/record";
+constexpr const char* kDeltaKey = "/record";
 constexpr const char* kBaseKey = "/base";
 constexpr Duration kStatusLifetime = 1s;
-constexpr Duration kPatiencePerPlace = 10ms;
+constexpr Duration kTimeoutPerWorker = 10ms;
 constexpr Duration kLauncherLimit = 2s;
 constexpr Duration kBetweenQuestions = 500ms;
 
@@ -37,7 +37,7 @@ const Json* found_by(const Json& reply, size_t index) {
 
 Json swap_request(const std::string& prefix, Ledger::Version expected,
                   const RecordSplit::Parts& parts) {
-  Json request = etcd::put_if_unchanged(prefix + kTipKey, expected, parts.tip);
+  Json request = etcd::put_if_unchanged(prefix + kDeltaKey, expected, parts.delta);
   if (parts.base) request["success"][1]["request_put"] = etcd::put(prefix + kBaseKey, *parts.base);
   return request;
 }
@@ -47,7 +47,7 @@ class EtcdLedger final : public Ledger {
   EtcdLedger(RealLoop& loop, const Settings& settings)
       : loop_(loop),
         prefix_(settings.etcd_prefix),
-        tip_key_(settings.etcd_prefix + kTipKey),
+        delta_key_(settings.etcd_prefix + kDeltaKey),
         base_key_(settings.etcd_prefix + kBaseKey),
         notice_prefix_(settings.etcd_prefix + "/notices/"),
         launcher_url_(settings.launcher_url),
@@ -58,8 +58,9 @@ class EtcdLedger final : public Ledger {
         etcd_(loop, tls_, [this] { trouble_.notify_all(); }) {
     etcd_.set_endpoints(settings.etcd_endpoints);
     etcd_.insist_on(settings.etcd_cluster_id);
-    // Commits hang on the first workers. It is the crowd behind them that could swamp etcd.
-    etcd_.be_patient(kPatiencePerPlace * settings.start_order);
+    // Commits depend on the first workers, so those give up on a silent member soonest. The
+    // hundreds of others wait longer, because their retries could swamp etcd.
+    etcd_.extend_timeouts(kTimeoutPerWorker * settings.start_order);
     if (is_ours()) etcd_.begin_with_first_endpoint();
     if (is_ours()) background_.spawn(follow_members());
   }
@@ -90,8 +91,8 @@ class EtcdLedger final : public Ledger {
   Task<Reading> read(Version known) {
     for (const bool with_base : {known == 0, true}) {
       // A transaction that writes nothing is served as a linearizable read, with no disk I/O.
-      Json request = etcd::if_unchanged(tip_key_, known);
-      request["failure"][0]["request_range"] = etcd::get(tip_key_);
+      Json request = etcd::if_unchanged(delta_key_, known);
+      request["failure"][0]["request_range"] = etcd::get(delta_key_);
       if (with_base) request["failure"][1]["request_range"] = etcd::get(base_key_);
       const Json reply = co_await etcd_.call("kv/txn", request);
       std::optional<Reading> reading = reading_from(reply, known, with_base);
@@ -103,13 +104,13 @@ class EtcdLedger final : public Ledger {
   /// Nothing if that takes another base.
   std::optional<Reading> reading_from(const Json& reply, Version known, bool with_base) {
     if (reply.value("succeeded", false)) return Reading{.version = known};
-    const Json* tip = found_by(reply, 0);
-    if (tip == nullptr) return Reading();
-    RecordSplit::Parts parts{etcd::bytes_at(*tip, "value")};
+    const Json* delta = found_by(reply, 0);
+    if (delta == nullptr) return Reading();
+    RecordSplit::Parts parts{etcd::bytes_at(*delta, "value")};
     if (const Json* base = with_base ? found_by(reply, 1) : nullptr) {
       parts.base = etcd::bytes_at(*base, "value");
     }
-    const Version version = etcd::number_at(*tip, "mod_revision");
+    const Version version = etcd::number_at(*delta, "mod_revision");
     std::optional<std::string> record = split_.join(version, parts);
     if (!record) return std::nullopt;
     return Reading{.version = version, .record = std::move(*record)};
@@ -181,11 +182,11 @@ class EtcdLedger final : public Ledger {
 
   RealLoop& loop_;
   const std::string prefix_;
-  const std::string tip_key_;
+  const std::string delta_key_;
   const std::string base_key_;
   const std::string notice_prefix_;
   const std::string launcher_url_;
-  /// Much less than it takes a job to commit again after a loss.
+  /// How long a status is believed: much less than it takes a job to commit again after a loss.
   const Duration status_lifetime_;
   const Tls tls_;
   Signal trouble_{loop_};
@@ -220,14 +221,14 @@ Task<StatusReading> read_cluster_status(EtcdClient& client, std::string prefix) 
 
 Task<std::string> read_etcd_record(EtcdClient& client, std::string prefix) {
   Json request;
-  request["success"][0]["request_range"] = etcd::get(prefix + kTipKey);
+  request["success"][0]["request_range"] = etcd::get(prefix + kDeltaKey);
   request["success"][1]["request_range"] = etcd::get(prefix + kBaseKey);
   const Json reply = co_await client.call("kv/txn", request);
-  const Json* tip = found_by(reply, 0);
-  if (tip == nullptr) co_return "";
-  RecordSplit::Parts parts{etcd::bytes_at(*tip, "value")};
+  const Json* delta = found_by(reply, 0);
+  if (delta == nullptr) co_return "";
+  RecordSplit::Parts parts{etcd::bytes_at(*delta, "value")};
   if (const Json* base = found_by(reply, 1)) parts.base = etcd::bytes_at(*base, "value");
-  co_return RecordSplit().join(etcd::number_at(*tip, "mod_revision"), parts).value();
+  co_return RecordSplit().join(etcd::number_at(*delta, "mod_revision"), parts).value();
 }
 
 Json create_ledger_request(const std::string& prefix, const ClusterStatus& status,

@@ -8,8 +8,8 @@
 namespace epocharray {
 
 /// The ledger of a job on several hosts. The record is in two keys (record_split.h), and its
-/// version is the revision of the tip's last change. As `open_ledger`; throws UsageError for a bad
-/// URL or certificate file.
+/// version is the revision of the delta's last change. As `open_ledger`; throws UsageError for a
+/// bad URL or certificate file.
 std::unique_ptr<Ledger> open_etcd_ledger(RealLoop& loop, const Settings& settings);
 
 // For the launchers. `prefix` is that of one ledger's keys.

@@ -34,7 +34,7 @@ std::optional<std::string> unsealed(std::string_view file) {
   return std::string(bytes);
 }
 
-/// Leaves no dot, which marks a draft, and no slash.
+/// The result has no slash, and no dot, which would mark a temporary file.
 std::string file_name_for(std::string_view name) {
   std::string escaped = "@";
   for (const unsigned char c : name) {
@@ -136,11 +136,11 @@ void LedgerFolder::create() const {
   // The first head arrives inside its folder. A rename can't replace a folder that has files, so
   // this succeeds only once.
   make_private_folder(records_.parent_path());
-  std::string draft = records_.string() + ".XXXXXX";
-  if (mkdtemp(draft.data()) == nullptr) throw_errno("make the folder", draft);
-  write_file(draft / path_of(kHead, {}).filename(), "", Durability::synced);
-  sync_folder(draft);
-  if (rename(draft.c_str(), records_.c_str()) != 0) fs::remove_all(draft);
+  std::string temporary = records_.string() + ".XXXXXX";
+  if (mkdtemp(temporary.data()) == nullptr) throw_errno("make the folder", temporary);
+  write_file(temporary / path_of(kHead, {}).filename(), "", Durability::synced);
+  sync_folder(temporary);
+  if (rename(temporary.c_str(), records_.c_str()) != 0) fs::remove_all(temporary);
 }
 
 LedgerFolder::Name LedgerFolder::find_head() {

@@ -2,8 +2,8 @@
 //
 // The record lists every worker, but a commit changes only a few of its last bytes. And etcd holds
 // thousands of old values in memory. So the *base* is some earlier record, which is seldom
-// replaced, and the *tip* says how much of that still stands, and what follows. They change in one
-// transaction.
+// replaced, and the *delta* says how much of that still stands, and what follows. They change in
+// one transaction.
 #pragma once
 
 #include <cstdint>
@@ -16,10 +16,10 @@ namespace epocharray {
 /// Remembers the latest base. Does no I/O.
 class RecordSplit {
  public:
-  static constexpr size_t kMaxTipBytes = 2048;
+  static constexpr size_t kMaxDeltaBytes = 2048;
 
   struct Parts {
-    std::string tip;
+    std::string delta;
     std::optional<std::string> base;  ///< Only if it changes.
   };
 

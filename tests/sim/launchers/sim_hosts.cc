@@ -188,7 +188,7 @@ class Launcher final : public LedgerEnv {
         answers.push_back(other->status(options.with_disks));
     }
     const bool times_out = answers.size() < names.size() && random.percent(50);
-    const Duration wait = times_out ? options.patience : random.latency(kLatency);
+    const Duration wait = times_out ? options.timeout : random.latency(kLatency);
     co_await sleep(loop_, wait);
     co_return answers;
   }
@@ -209,7 +209,7 @@ class Launcher final : public LedgerEnv {
   MemberState member_state() const override {
     if (!folder_.has_member) return MemberState::none;
     const Member* member = hosts_.etcd().member_on(host_.name);
-    if (member == nullptr) return MemberState::held;
+    if (member == nullptr) return MemberState::quarantined;
     return member->is_failing ? MemberState::failing : MemberState::started;
   }
   void note_healthy() override {

@@ -12,7 +12,7 @@ TEST(RecordSplit, AChangeAtTheEndIsAllThatTravels) {
   writer.join(1, first);
   const RecordSplit::Parts second = writer.split(1, lists + "two", 20);
   EXPECT_FALSE(second.base);
-  EXPECT_LT(second.tip.size(), 30U);
+  EXPECT_LT(second.delta.size(), 30U);
 
   EXPECT_EQ(reader.join(2, second), std::nullopt);
   EXPECT_EQ(reader.join(1, first), lists + "one");

@@ -6,6 +6,13 @@
 #include "trees/gravity/tuning.h"
 
 namespace epocharray::trees::gravity {
+namespace {
+
+/// How many cells a walk may test, and how many it may ask for, before it waits for one.
+constexpr int kMostTestsAhead = 4000;
+constexpr int kMostRequestsAhead = 128;
+
+}  // namespace
 
 std::pair<double, double> pair_field(Kernel kernel, double squared, double length) {
   if (squared + length == 0) return {};
@@ -58,29 +65,51 @@ void PointWalk::add(const Cell& source) {
     met_itself_ = true;
     return;
   }
-  if (add_if_far(source)) return;
+  if (is_far(source)) return add_multipole(source);
   if (source.bunch != nullptr) return add_bunch(source);
+  path_.push_back(&source);
+  if (!cells_.is_at_hand(source)) look_ahead();
   cells_.for_each_child(source, [this](const Cell& child) { add(child); });
+  path_.pop_back();
 }
 
-bool PointWalk::add_if_far(const Cell& source) {
+/// Where pulls cancel, a walk may need thousands of distant blocks. It must add them in order, but
+/// need not wait for them one by one.
+void PointWalk::look_ahead() {
+  Allowance left{kMostTestsAhead, kMostRequestsAhead};
+  request_below(*path_.back(), left);
+  for (std::size_t depth = path_.size() - 1; depth > 0; --depth) {
+    const Cell* children = path_[depth - 1]->children;
+    if (path_[depth] == &children[0]) request_below(children[1], left);
+  }
+}
+
+void PointWalk::request_below(const Cell& source, Allowance& left) {
+  if (left.requests == 0 || --left.tests < 0 || is_far(source)) return;
+  if (!cells_.is_at_hand(source)) {
+    cells_.fetch(source);
+    --left.requests;
+  } else if (!source.is_patch()) {
+    cells_.for_each_child(source, [&](const Cell& child) { request_below(child, left); });
+  }
+}
+
+bool PointWalk::is_far(const Cell& source) const {
+  if (source.radius == 0) return true;
   const Position centre{source.centre[0], source.centre[1], source.centre[2]};
   const double squared = squared_distance(position_, centre), own = power<2>(softening_.own());
-  const double length = softening_.with(source);
-  if (source.radius == 0 && squared + length == 0) return true;
   // The test of Viewpoints::far_enough.
   const double gap = std::sqrt(squared + own) - kRimMargin * source.radius;
   const double reach = squared + own * (1 - tuning::kSofteningDiscount);
   const double need = strictness_ * source.hazard * source.spread * source.radius;
-  if (source.radius > 0 && (gap <= 0 || need > reach * gap)) return false;
-  add_multipole(source,
-                {position_[0] - centre[0], position_[1] - centre[1], position_[2] - centre[2]},
-                length);
-  return true;
+  return !(gap <= 0 || need > reach * gap);
 }
 
-void PointWalk::add_multipole(const Cell& source, const double (&separation)[3], double length) {
-  const double squared = dot(separation, separation);
+void PointWalk::add_multipole(const Cell& source) {
+  const double separation[3] = {position_[0] - source.centre[0], position_[1] - source.centre[1],
+                                position_[2] - source.centre[2]};
+  const double squared = dot(separation, separation), length = softening_.with(source);
+  if (squared + length == 0) return;  // Coincident points ignore each other.
   if (softening_.kernel == Kernel::plummer) {
     Sighting(source, separation, 1 / std::sqrt(squared + length * length)).add_field(field_.data());
   } else {

@@ -31,10 +31,16 @@ class PointWalk {
   bool met_itself() const { return met_itself_; }
 
  private:
+  struct Allowance {
+    int tests, requests;
+  };
+
   void turn_to(int image);
   void add(const Cell& source);
-  bool add_if_far(const Cell& source);
-  void add_multipole(const Cell& source, const double (&separation)[3], double length);
+  void look_ahead();
+  void request_below(const Cell& source, Allowance& left);
+  bool is_far(const Cell& source) const;
+  void add_multipole(const Cell& source);
   void add_bunch(const Cell& source);
 
   CellCache& cells_;
@@ -45,6 +51,7 @@ class PointWalk {
   // The point as the present image sees it. No other image holds the point itself.
   std::uint64_t index_ = 0;
   Position position_{};
+  std::vector<const Cell*> path_;  // The cells that are being opened, from the top down.
   Field field_{};
   bool met_itself_ = false;
 };

@@ -60,6 +60,7 @@ struct Work {
   std::uint64_t close_points = 0;        ///< Summed in float64, since a neighbour was too close.
   std::uint64_t weak_points = 0;         ///< Redone, since their force nearly cancelled.
   std::uint64_t wide_patches = 0;        ///< Solved in parts, since they have so many sources.
+  std::uint64_t split_calls = 0;         ///< The same for whole calls.
   std::uint64_t repeated_points = 0;     ///< In calls that were run twice, since most forces did.
   std::uint64_t mesh_points = 0;         ///< Solved with a mesh instead of multipoles.
   std::uint64_t overflow_bytes = 0;      ///< Of cells that had no room in the solver's memory.

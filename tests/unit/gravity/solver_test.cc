@@ -10,6 +10,7 @@
 #include "epocharray/errors.hpp"
 #include "helpers.h"
 #include "trees/gravity/direct.h"
+#include "trees/gravity/point_walk.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -352,11 +353,11 @@ class SlowTree : public MemoryTree {
   using MemoryTree::MemoryTree;
 
   void read_nodes(std::uint64_t first, std::span<Node> nodes, std::byte* summaries) override {
-    waits += here_.insert(node_block(first)).second;
+    wait_for(node_block(first));
     MemoryTree::read_nodes(first, nodes, summaries);
   }
   std::span<const SourcePoint> read_sources(const Node& leaf) override {
-    waits += here_.insert(block_of(leaf)).second;
+    wait_for(block_of(leaf));
     return MemoryTree::read_sources(leaf);
   }
   bool request_contents(const Node& node) override {
@@ -366,9 +367,17 @@ class SlowTree : public MemoryTree {
   bool has_contents(const Node& node) override { return here_.contains(block_of(node)); }
   void deliver() { here_.merge(requested_); }
 
+  int blocks_here() const { return here_.size(); }
+
   int waits = 0;
+  bool delivers_with_each_wait = false;
 
  private:
+  void wait_for(std::int64_t block) {
+    if (!here_.insert(block).second) return;
+    ++waits;
+    if (delivers_with_each_wait) deliver();
+  }
   static std::int64_t node_block(std::uint64_t index) { return -1 - std::int64_t(index / 356); }
   static std::int64_t block_of(const Node& node) {
     return node.is_leaf() ? std::int64_t(node.points.begin / 1024) : node_block(node.children);
@@ -410,23 +419,56 @@ TEST(Solver, NeitherMissingBlocksNorAFullCacheChangeAForce) {
   }
 }
 
-TEST(Solver, FarApartTargetsDoNotOpenAllTheirSourcesAtOnce) {
-  MemoryTree tree(generated(Distribution::uniform, 300'000), tree_shape());
+/// Solves for one point in every `stride`, as scattered targets, and checks some of their forces.
+Work solve_far_apart(MemoryTree& tree, std::uint64_t stride, std::uint32_t leaf_points) {
   std::vector<Point> chosen;
-  for (std::uint64_t index = 0; index < tree.points().size(); index += 1200) {
+  for (std::uint64_t index = 0; index < tree.points().size(); index += stride) {
     chosen.emplace_back(tree.points()[index]).user = index;
   }
-  MemoryTree targets(chosen, {.leaf_points = kPatchPoints});
+  MemoryTree targets(chosen, {.leaf_points = leaf_points});
   std::vector<std::uint64_t> indices;
   for (const Point& point : targets.points()) indices.push_back(point.user);
   std::vector<Force> found(indices.size(), Force{{NAN, NAN, NAN}, NAN});
   Solver solver(tree, {});
   solver.evaluate_scattered({targets.points(), indices, targets.nodes()}, found);
-  EXPECT_EQ(solver.work().wide_patches, 1);
-  EXPECT_EQ(solver.work().overflow_bytes, 0);
-  DirectSum direct(targets.points(), 0);
+
+  EXPECT_EQ(std::ranges::count_if(found, [](Force force) { return force.potential < 0; }),
+            found.size());
+  const std::size_t checked = std::min<std::size_t>(found.size(), 1000);
+  DirectSum direct(targets.points().last(checked), 0);
   direct.add(tree.points());
-  EXPECT_LE(compare(found, direct.sums()).rms, 1e-3);
+  EXPECT_LE(compare(std::span(found).last(checked), direct.sums()).rms, 1e-3);
+  EXPECT_EQ(solver.work().overflow_bytes, 0);
+  return solver.work();
+}
+
+TEST(Solver, FarApartTargetsDoNotOpenAllTheirSourcesAtOnce) {
+  MemoryTree tree(generated(Distribution::uniform, 300'000), tree_shape());
+  EXPECT_EQ(solve_far_apart(tree, 1200, kPatchPoints).wide_patches, 1);
+}
+
+TEST(Solver, ACallThatNeedsMoreNodesThanFitIsSplit) {
+  MemoryTree tree(generated(Distribution::uniform, 300'000), {16, tree_shape().summarizer});
+  EXPECT_GT(solve_far_apart(tree, 20, 8).split_calls, 0);
+}
+
+TEST(Solver, ALoneWalkOverTheWholeTreeSeldomWaitsAndStaysInItsMemory) {
+  SlowTree tree(generated(Distribution::uniform, 300'000), {16, tree_shape().summarizer});
+  tree.delivers_with_each_wait = true;
+  std::vector<std::byte> memory(CellCache::memory_bytes());
+  const auto expand = [](const Cell& patch, std::span<const SourcePoint>, const Units&, Cell* cells,
+                         Bunch*) {
+    cells[0] = patch;  // All of its mass at its centre.
+    cells[0].radius = 0;
+    cells[1] = {.node = patch.node};
+  };
+  CellCache cells(tree, {}, expand, memory);
+  const Softening softening = cells.softening_for(0);
+  PointWalk walk(cells, 0, {2, 2, 2}, softening, /*tolerance=*/0);
+  walk.add_tree(cells.start());
+  EXPECT_GT(tree.blocks_here(), 400);
+  EXPECT_LT(tree.waits, tree.blocks_here() / 3);
+  EXPECT_EQ(cells.overflow_bytes(), 0);
 }
 
 TEST(Solver, RefusesWhatFloat32CannotHold) {

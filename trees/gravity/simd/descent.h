@@ -44,14 +44,13 @@ class Descent final : public Kernels {
   }
 
   void evaluate(Range points, std::span<Force> forces, Work& work) override {
-    const std::span<const Cell> roots = cells_.start();
-    solve(evaluation_of(roots, roots[0], nullptr, points, 0, forces, work));
+    solve({cells_.start()[0], nullptr, 0, work}, points, forces);
   }
 
   void evaluate(const Targets& targets, int kind, std::span<Force> forces, Work& work) override {
     expect(targets);
-    solve(evaluation_of(cells_.start(), target_cells_.build(targets, cells_.units()), &targets,
-                        {0, forces.size()}, kind, forces, work));
+    solve({target_cells_.build(targets, cells_.units()), &targets, kind, work}, {0, forces.size()},
+          forces);
   }
 
  private:
@@ -61,9 +60,16 @@ class Descent final : public Kernels {
     std::optional<double> overestimates = std::nullopt;  // Once it is solved.
   };
 
-  Evaluation evaluation_of(std::span<const Cell> roots, const Cell& target_root,
-                           const Targets* scattered, Range wanted, int kind,
-                           std::span<Force> forces, Work& work) {
+  /// What stays the same if a call is split.
+  struct Call {
+    const Cell& target_root;
+    const Targets* scattered;
+    int kind;
+    Work& work;
+  };
+
+  Evaluation evaluation_of(std::span<const Cell> roots, const Call& call, Range wanted,
+                           std::span<Force> forces) {
     const double points = roots[0].node->points.size();
     const double share =
         cells_.images() ? tuning::periodic_share_among(points) : tuning::share_among(points);
@@ -71,23 +77,31 @@ class Descent final : public Kernels {
     const std::size_t more_points = std::max(forces.size(), kUsualCallPoints) - kUsualCallPoints;
     return {cells_,
             roots,
-            target_root,
-            scattered,
+            call.target_root,
+            call.scattered,
             wanted,
             forces,
-            cells_.softening_for(kind),
+            cells_.softening_for(call.kind),
             accuracy_,
             static_cast<float>(share * tolerance_),
             accuracy_ < float{kFineAccuracy},
-            work,
+            call.work,
             {.nodes = scaled(kMostUpperNodes + more_points / kPointsPerUpperNode)},
             {scaled(kLowerLimits.nodes), scaled(kLowerLimits.patches)}};
   }
 
-  void solve(Evaluation evaluation) {
+  void solve(const Call& call, Range wanted, std::span<Force> forces) {
+    Evaluation evaluation = evaluation_of(cells_.start(), call, wanted, forces);
     cells_.images() ? solve_periodic(evaluation, *cells_.images()) : solve_open(evaluation);
+    if (evaluation.must_be_split) {
+      ++call.work.split_calls;
+      const std::uint64_t half = wanted.size() / 2;
+      solve(call, {wanted.begin, wanted.begin + half}, forces.first(half));
+      solve(call, {wanted.begin + half, wanted.end}, forces.subspan(half));
+      return;
+    }
     patch_solver_.redo_weak_points();
-    evaluation.work.overflow_bytes = cells_.overflow_bytes();
+    call.work.overflow_bytes = cells_.overflow_bytes();
   }
 
   /// Sifts the sources for the first regions among some points, only to fetch the distant nodes
@@ -99,7 +113,7 @@ class Descent final : public Kernels {
     if (regions.empty()) return;
     regions.resize(std::min<std::size_t>(regions.size(), kLanes));
     Work unused;
-    const Evaluation evaluation = evaluation_of(roots, roots[0], nullptr, points, 0, {}, unused);
+    const Evaluation evaluation = evaluation_of(roots, {roots[0], nullptr, 0, unused}, points, {});
     Pack pack(regions, Target{&roots[0]}, *regions[0], evaluation.softening);
     const Meeting root{.source = &roots[0]};
     MeetingList seen, kept;
@@ -143,8 +157,8 @@ class Descent final : public Kernels {
     weaknesses_.assign(evaluation.forces.size(), 0);
     evaluation.weaknesses = weaknesses_;
     // What a run found may have been mostly its error.
-    for (int repeats = 0; repeats < tuning::kMostRepeats && note_weaknesses(evaluation);
-         ++repeats) {
+    for (int repeats = 0; repeats < tuning::kMostRepeats; ++repeats) {
+      if (evaluation.must_be_split || !note_weaknesses(evaluation)) return;
       evaluation.far_images =
           &images.fit_for(evaluation.found_strength(evaluation.target_root), softening);
       run(evaluation);
@@ -166,7 +180,8 @@ class Descent final : public Kernels {
     return squared_ratios > power<2>(tuning::kOverestimate) * weaknesses_.size();
   }
 
-  /// Returns by what factor the accelerations were overestimated, as an rms.
+  /// Returns by what factor the accelerations were overestimated, as an rms; or 0 if the call must
+  /// be split.
   double run(Evaluation& evaluation) {
     patches_.clear();
     patch_sources_.clear();
@@ -183,6 +198,7 @@ class Descent final : public Kernels {
     cells_.pin_for_call();
     descend(evaluation, Target{&evaluation.target_root}, everything_, kRegionPoints,
             tuning::kRegionShare, plan_region);
+    if (evaluation.must_be_split) return 0;
 
     // Unless it has been there already.
     cells_.pin_briefly();
@@ -214,7 +230,7 @@ class Descent final : public Kernels {
 
   /// Splits `parent` into wanted cells that are patches or have at most `most_points`, and calls
   /// `visit` for each, with the sources that it has to deal with further down.
-  void descend(const Evaluation& evaluation, const Target& parent, Meetings sources,
+  void descend(Evaluation& evaluation, const Target& parent, Meetings sources,
                std::uint64_t most_points, float share, const auto& visit) {
     std::vector<const Cell*> parts;
     collect(*parent.cell, evaluation.wanted, most_points, /*may_wait=*/true, parts);
@@ -226,11 +242,17 @@ class Descent final : public Kernels {
       Pack pack({&parts[first], count}, parent, *parts[first], evaluation.softening);
       seen.assign_from(sources, pack.origin(), pack.size(), cells_.shifts());
       sift_upper(evaluation, pack, seen.all(), share, kept);
+      if (sifter_.is_too_wide() && evaluation.wanted.size() > kPatchPoints) {
+        evaluation.must_be_split = true;
+      }
+      if (evaluation.must_be_split) return;
       pack.add_fields(sifter_.far(), true);
       evaluation.work.far_interactions += sifter_.far().size();
       kept.assign(sifter_.close());
       close.assign(kept.all());
-      for (int lane = 0; lane < pack.size(); ++lane) visit(pack.target(lane), close.of(lane));
+      for (int lane = 0; lane < pack.size() && !evaluation.must_be_split; ++lane) {
+        visit(pack.target(lane), close.of(lane));
+      }
     }
   }
 

@@ -33,6 +33,9 @@ struct Evaluation {
   /// `least_strength`. Empty in the first run.
   std::span<const float> weaknesses = {};
 
+  /// The upper half has reached its limit, and the call has given up.
+  bool must_be_split = false;
+
   /// The sum over a patch's points of (the acceleration that was assumed / the one found)^2.
   double overestimates = 0;
 

@@ -1,6 +1,6 @@
 # make         builds build/bin/epocharray and the libraries
 # make demo    runs the main job, small, on a local cluster, and ends with a report and a picture
-# make test    runs every test, and then those that suit them under the sanitizers
+# make test    runs every test, and then those that suit them under the sanitizers and Clang
 # make lint    checks the format, and runs clang-tidy;  make format  mends the format
 # make bench   runs our benchmarks beside other systems, and draws the comparison
 # make dist    makes dist/epocharray, which runs on a host with nothing installed
@@ -54,7 +54,7 @@ dist: all
 	scripts/make-dist build dist/epocharray
 
 clean:
-	rm -rf build build-asan build-tsan build-fuzz dist
+	rm -rf build build-asan build-tsan build-clang build-fuzz dist
 
 packages:
 	@scripts/install-packages scripts/packages.txt

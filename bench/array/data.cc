@@ -20,7 +20,8 @@ double reach(double area) { return std::pow(area * (1 - kExponent), 1 / (1 - kEx
 
 }  // namespace
 
-#ifndef __SANITIZE_THREAD__  // The loader picks the clone before TSan has started, and crashes.
+// For GCC alone. And the loader would pick the clone before TSan has started, and crash.
+#if !defined(__clang__) && !defined(__SANITIZE_THREAD__)
 [[gnu::target_clones("arch=x86-64-v4", "default"), gnu::optimize("O3")]]
 #endif
 void fill(std::span<uint64_t> words, uint64_t key, uint64_t first) {

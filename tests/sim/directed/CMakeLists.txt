@@ -1,10 +1,11 @@
 # Simulated jobs whose phases and faults are written out by hand. See script.h.
-ea_test(sim_directed_test SOURCES commits_test.cc disks_test.cc leases_test.cc membership_test.cc
+ea_test(sim_directed_test COMPUTES SHARDS 6
+        SOURCES commits_test.cc disks_test.cc leases_test.cc membership_test.cc
         reads_test.cc reopen_test.cc repair_test.cc replay_test.cc retries_test.cc recovery_test.cc script.cc
         scrub_test.cc sharing_test.cc
         writes_test.cc DEPENDS ea_sim_job)
 
-ea_test(sim_codec_test SOURCES codec_test.cc script.cc DEPENDS ea_sim_job)
+ea_test(sim_codec_test COMPUTES SOURCES codec_test.cc script.cc DEPENDS ea_sim_job)
 set(fastest_kernels _ZN10epocharray5codec15fastest_kernelsEv)
 target_compile_definitions(sim_codec_test PRIVATE FASTEST_KERNELS="${fastest_kernels}")
 target_link_options(sim_codec_test PRIVATE -Wl,--wrap=${fastest_kernels})

@@ -9,9 +9,12 @@ target_link_libraries(simulate PRIVATE ea_sim_job CLI11::CLI11)
 set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 
 if(EPOCHARRAY_SANITIZE) # It makes a seed ten times dearer.
-  add_test(NAME simulate COMMAND simulate --seeds 200 --quiet)
+  add_test(NAME simulate COMMAND simulate --seeds 200 --processes 4 --quiet)
 else()
-  add_test(NAME simulate COMMAND simulate --seeds 2000 --require-rare-paths)
+  add_test(NAME simulate COMMAND simulate --seeds 2000 --processes 4 --require-rare-paths)
   add_test(NAME simulate_replays
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replay.sh $<TARGET_FILE:simulate>)
+  set_tests_properties(simulate_replays PROPERTIES LABELS computes)
 endif()
+set_tests_properties(simulate PROPERTIES LABELS computes PROCESSORS 4)
+add_dependencies(computing_tests simulate)

@@ -6,6 +6,15 @@
 namespace epocharray::trees::gravity {
 namespace {
 
+/// As in split.h, which is not compiled for this instruction set, and so can't return a Register.
+template <std::size_t kCount>
+EA_INLINE inline Register polynomial_at(const std::array<float, kCount>& coefficients,
+                                        const Register& x) {
+  Register sum = splat(coefficients[kCount - 1]);
+  unroll<1, kCount>([&](auto i) EA_INLINE { sum = sum * x + coefficients[kCount - 1 - i]; });
+  return sum;
+}
+
 template <Kernel kKernel>
 class ShortRangeSum {
  public:

@@ -8,6 +8,12 @@ namespace {
 /// A worker may own this much more than an even share of the arrays, plus a few extents.
 constexpr double kShareSlack = 1.25;
 constexpr double kExtraExtents = 4;
+/// A partner that holds between these multiples of the partners' mean gets an even share of the new
+/// backups. A slow machine holds less than others, because they have taken over some of its work.
+/// If the backups filled its disk up to theirs, it would be slower still, and all would wait for
+/// it.
+constexpr double kLeastUsualHolding = 0.7;
+constexpr double kMostUsualHolding = 1.1;
 
 }  // namespace
 
@@ -73,8 +79,14 @@ WorkerId Placer::backup_for(WorkerId owner) {
   if (layout_.copies() == 1) return WorkerId::none;
   std::vector<WorkerId> partners = layout_.roster().partners(owner);
   // A partner has as many other workers choosing it at this moment as this one has partners.
-  const auto load = [&, crowd = static_cast<int64_t>(partners.size())](WorkerId worker) {
-    return layout_.held(worker) + crowd * chosen_.held(worker);
+  const auto crowd = static_cast<double>(partners.size());
+  double mean = 0;
+  for (const WorkerId partner : partners)
+    mean += static_cast<double>(layout_.held(partner)) / crowd;
+  const auto load = [&](WorkerId worker) {
+    const auto held = static_cast<double>(layout_.held(worker));
+    const double usual = std::clamp(held, kLeastUsualHolding * mean, kMostUsualHolding * mean);
+    return held - usual + crowd * static_cast<double>(chosen_.held(worker));
   };
   std::rotate(partners.begin(), partners.begin() + loop_.random() % partners.size(),
               partners.end());

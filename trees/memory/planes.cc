@@ -22,14 +22,11 @@ std::uint64_t buckets_below(std::span<const SamplePoint> sample, std::uint64_t b
 }
 
 /// Returns what Plane::next holds for these buckets.
-std::uint32_t cut(std::span<SamplePoint> sample, Range buckets, std::uint64_t together,
-                  std::vector<Plane>& planes) {
+std::uint32_t cut(std::span<SamplePoint> sample, Range buckets, std::vector<Plane>& planes) {
   if (buckets.size() == 1) return planes.size() + buckets.begin;
   Box box;
   for (const SamplePoint& point : sample) box.include(point.position);
-  const std::uint64_t unit = buckets.size() > together ? together : 1;
-  const std::uint64_t middle =
-      buckets.begin + unit * buckets_below(sample, buckets.size() / unit, box);
+  const std::uint64_t middle = buckets.begin + buckets_below(sample, buckets.size(), box);
   const std::size_t below = sample.size() * (middle - buckets.begin) / buckets.size();
   if (!sample.empty()) {
     const int axis = box.widest_axis();
@@ -38,18 +35,16 @@ std::uint32_t cut(std::span<SamplePoint> sample, Range buckets, std::uint64_t to
     });
     planes[middle] = {sample[below].position[axis], sample[below].id, std::uint64_t(axis)};
   }
-  planes[middle].next = {cut(sample.first(below), {buckets.begin, middle}, together, planes),
-                         cut(sample.subspan(below), {middle, buckets.end}, together, planes)};
+  planes[middle].next = {cut(sample.first(below), {buckets.begin, middle}, planes),
+                         cut(sample.subspan(below), {middle, buckets.end}, planes)};
   return middle;
 }
 
 }  // namespace
 
-std::vector<Plane> choose_planes(std::span<SamplePoint> sample, std::uint64_t buckets,
-                                 std::uint64_t together) {
-  if (buckets % together != 0) together = 1;
+std::vector<Plane> choose_planes(std::span<SamplePoint> sample, std::uint64_t buckets) {
   std::vector<Plane> planes(buckets);
-  planes[0].next.fill(cut(sample, {0, buckets}, together, planes));
+  planes[0].next.fill(cut(sample, {0, buckets}, planes));
   return planes;
 }
 

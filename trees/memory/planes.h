@@ -34,8 +34,7 @@ struct Plane {
 
 /// Planes that give every bucket an equal share of the sample, which they reorder. The boxes are
 /// as close to cubes as equal shares allow, so the tree is deeper where points are denser.
-std::vector<Plane> choose_planes(std::span<SamplePoint> sample, std::uint64_t buckets,
-                                 std::uint64_t together = 1);
+std::vector<Plane> choose_planes(std::span<SamplePoint> sample, std::uint64_t buckets);
 
 /// The planes of one tree in which each leaf of `top` is replaced by a tree from `below`. Those
 /// have equally many leaves, and lie one after another.

@@ -66,8 +66,7 @@ class Sampler {
     const Scratch memory = job.scratch((sample.size() + 1) * sizeof(SamplePoint));
     const std::span points(reinterpret_cast<SamplePoint*>(memory.get()), sample.size());
     sample.get(0, points);
-    return choose_planes(points, leaves,
-                         leaves % layout.machines == 0 ? leaves / layout.machines : 1);
+    return choose_planes(points, leaves);
   }
 
   RawArray new_district_planes() const {

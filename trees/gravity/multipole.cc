@@ -111,11 +111,7 @@ void read_parts(TreeReader& tree, int kind, std::uint64_t first, std::span<Node>
   alignas(Part) std::byte stored[2 * Settings::kMostLengths * sizeof(Part)];
   EA_CHECK(nodes.size() * bytes <= sizeof stored);
   tree.read_nodes(first, nodes, stored);
-  for (std::size_t i = 0; i < nodes.size(); ++i) {
-    const std::byte* summary = stored + i * bytes;
-    parts[i] = bytes == sizeof(Multipole) ? Part{load<Multipole>(summary), nodes[i].points.size()}
-                                          : load<Part>(summary, kind);
-  }
+  for (std::size_t i = 0; i < nodes.size(); ++i) parts[i] = load<Part>(stored + i * bytes, kind);
 }
 
 Multipole read_root(TreeReader& tree, Node& root) {
@@ -130,7 +126,7 @@ Multipole read_root(TreeReader& tree, Node& root) {
 
 void MultipoleSummarizer::of_leaf(const Node&, std::span<const Point> points,
                                   std::byte* out) const {
-  if (kinds_.count() == 1) return store(multipole_of(points), out);
+  if (kinds_.count() == 1) return store(Part{multipole_of(points), points.size()}, out);
   std::vector<Point> chosen;
   for (int kind = 0; kind < kinds_.count(); ++kind) {
     chosen.clear();
@@ -142,10 +138,6 @@ void MultipoleSummarizer::of_leaf(const Node&, std::span<const Point> points,
 
 void MultipoleSummarizer::of_parent(const Node& parent, Child first, Child second,
                                     std::byte* out) const {
-  if (kinds_.count() == 1) {
-    return store(merge(load<Multipole>(first.summary), load<Multipole>(second.summary), parent.box),
-                 out);
-  }
   for (int kind = 0; kind < kinds_.count(); ++kind) {
     store(merge(load<Part>(first.summary, kind), load<Part>(second.summary, kind), parent.box), out,
           kind);

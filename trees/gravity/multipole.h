@@ -22,12 +22,15 @@ Multipole multipole_of(std::span<const Point> points);
 /// cells from the points when it needs them, which is cheaper than storing and fetching them.
 inline constexpr std::uint32_t kPatchPoints = 256;
 
-/// A node's points of one kind. If there are several kinds, a node stores a Part for each, so that
-/// every multipole has a single softening length. Otherwise it stores only a Multipole.
+/// A node's points of one kind. A node stores a Part for each kind, so that every multipole has a
+/// single softening length.
 struct Part {
   Multipole multipole;
   std::uint64_t points = 0;
 };
+
+// The store compresses only records that fill rows of a multiple of 32 bytes, and at most 512.
+static_assert((sizeof(Node) + sizeof(Part)) % 32 == 0);
 
 /// Copies one node or two, and their parts of that kind.
 void read_parts(TreeReader& tree, int kind, std::uint64_t first, std::span<Node> nodes,
@@ -43,9 +46,7 @@ class MultipoleSummarizer : public Summarizer {
   /// Of the trees that the solver works on with those settings. This must outlive their builds.
   TreeShape shape() const { return {.leaf_points = kPatchPoints, .summarizer = this}; }
 
-  std::size_t summary_bytes() const override {
-    return kinds_.count() > 1 ? kinds_.count() * sizeof(Part) : sizeof(Multipole);
-  }
+  std::size_t summary_bytes() const override { return kinds_.count() * sizeof(Part); }
   void of_leaf(const Node& leaf, std::span<const Point> points, std::byte* out) const override;
   void of_parent(const Node& parent, Child first, Child second, std::byte* out) const override;
 

@@ -12,6 +12,8 @@ constexpr Ticks kPatience = 2 * kTicksPerCache;
 constexpr size_t kMaxExpectedBlocks = 512;
 
 constexpr size_t kMaxReviews = 256;
+/// What a miss costs if it goes to another machine, over one that this machine's disks can serve.
+constexpr float kRemoteMissCost = 8;
 
 // The queues above all that Prospects can say.
 constexpr uint8_t kQueueOfCertainHits = 187;
@@ -43,6 +45,7 @@ void Replacement::admit(FrameIndex frame, BlockId block, Arrival arrival) {
   advance_hand();
   Resident& resident = residents_[frame];
   resident.is_admitted = resident.is_busy = true;
+  resident.is_remote = false;
   resident.is_expected = expected_.recall(block).has_value();
   resident.past = {.last_use = now_, .arrival = arrival};
   if (const std::optional<Past> past = history_.recall(block)) {
@@ -137,7 +140,8 @@ uint8_t Replacement::queue_for(Resident& resident) {
   const bool is_regular =
       past.reuses == Past::kOften && past.arrival == Arrival::none && is_in_use(frame);
   const float least = is_regular ? 0.5F / past.interval : 0;
-  return queue_of_worth(std::max(prospects_.worth(past, now_), least));
+  const float cost = resident.is_remote ? kRemoteMissCost : 1;
+  return queue_of_worth(cost * std::max(prospects_.worth(past, now_), least));
 }
 
 void Replacement::offer(FrameIndex frame) {

@@ -46,6 +46,8 @@ class Replacement {
   /// Of a block that is about to be admitted: peers may be sent here for it.
   void expect_reuse(BlockId block) { expected_.remember(block, {.last_use = now_}, now_); }
   void admit(FrameIndex frame, BlockId block, Arrival arrival);
+  /// Of an admitted block: it could only be had again from another machine.
+  void note_remote(FrameIndex frame) { residents_[frame].is_remote = true; }
   void remove(FrameIndex frame, BlockId block);
   /// For a frame that was dirty, and no longer is.
   void offer(FrameIndex frame);
@@ -74,6 +76,7 @@ class Replacement {
     uint8_t queue = 0;
     bool is_admitted = false;
     bool is_expected = false;
+    bool is_remote = false;
     bool is_busy = false;  ///< It has arrived or been used since the hand last passed it.
 
     bool is_awaited() const { return awaited_link.is_linked(); }

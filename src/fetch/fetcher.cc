@@ -137,6 +137,14 @@ WorkerId Fetcher::remote_holder(BlockId block) {
   return routes_.first_choice(placement);
 }
 
+bool Fetcher::is_on_other_machines(BlockId block) const {
+  const Placement placement = layout_.at(extent_of(block));
+  const auto is_here = [&](WorkerId holder) {
+    return peers_.roster().contains(holder) && peers_.roster().same_machine(holder, peers_.self());
+  };
+  return placement && !is_here(placement.owner) && !is_here(placement.backup);
+}
+
 Duration Fetcher::hedge_delay(BlockId block) const {
   return routes_.hedge_delay({block, layout_.at(extent_of(block))});
 }

@@ -82,6 +82,20 @@ TEST_F(ReplacementTest, WhatIsNeverUsedAgainMakesRoomForWhatIs) {
   EXPECT_GE(hits / kSteps, 0.9);
 }
 
+TEST_F(ReplacementTest, BlocksOfOtherMachinesOutlastThoseThatAreUsedAsOften) {
+  double remote_hits = 0;
+  for (int pass = 0; pass < 20; ++pass) {
+    remote_hits = 0;
+    for (uint64_t block = 0; block < 3 * kFrames; ++block) {
+      const bool is_hit = read(block);
+      if (block % 6 != 0) continue;
+      remote_hits += is_hit;
+      cache.note_remote(*cache.find(BlockId{block}));
+    }
+  }
+  EXPECT_GE(remote_hits / (kFrames / 2), 0.9);
+}
+
 TEST_F(ReplacementTest, APrefetchOfACachedBlockKeepsIt) {
   read(1);
   for (uint64_t block = 5000; block < 5000 + 20 * kFrames; ++block) {

@@ -27,7 +27,7 @@ struct ArrayInfo {
 /// What a prefetch prepares for.
 enum class Intent { read, write, overwrite };
 
-/// Records, and the rank of the worker that should own them.
+/// Records, and the rank of the worker that should hold them.
 struct Home {
   Range range;
   int rank = 0;
@@ -113,6 +113,12 @@ class RawArray {
   /// write, and gives way if that worker owns more than its share. It also does what a prefetch for
   /// an overwrite does.
   void place(std::span<const Home> homes) const;
+  /// The same for extents that will be read both here and on one other machine, such as the edge of
+  /// this worker's part of a grid. Their backups go to the machines of these ranks, which then read
+  /// them from their own disks. The hint gives way if that machine holds more than its share, or if
+  /// this worker already keeps backups on eight machines beyond the usual ones. Give an extent to
+  /// this call or to `place`, not to both.
+  void place_backups(std::span<const Home> homes) const;
   /// Whether a read of `record` would return without waiting.
   bool cached(std::uint64_t record) const;
 

@@ -88,6 +88,11 @@ Checkout<std::byte> open_write(const ArrayState& array, Range range, Intent inte
   return only(open_writes(array, {&range, 1}, intent));
 }
 
+void place_copy(const ArrayState& array, Copy copy, std::span<const Home> homes) {
+  array.client->runtime().in_attempt<void>(
+      Use::writes, [&](Attempt& attempt) { return attempt.access().place(array.id, copy, homes); });
+}
+
 }  // namespace
 
 std::vector<Checkout<std::byte>> detail::open_writes(const ArrayState& array,
@@ -196,9 +201,11 @@ void RawArray::prefetch(std::span<const Range> ranges, Intent intent) const {
 }
 
 void RawArray::place(std::span<const Home> homes) const {
-  const ArrayState& array = for_access(state_);
-  array.client->runtime().in_attempt<void>(
-      Use::writes, [&](Attempt& attempt) { return attempt.access().place(array.id, homes); });
+  place_copy(for_access(state_), Copy::owner, homes);
+}
+
+void RawArray::place_backups(std::span<const Home> homes) const {
+  place_copy(for_access(state_), Copy::backup, homes);
 }
 
 bool RawArray::cached(uint64_t record) const {

@@ -30,6 +30,8 @@ namespace epocharray {
   X(blocks_flushed) X(bytes_flushed) X(disk_writes) X(merges_with_base) X(pieces_logged)          \
   X(extents_moved) X(extents_released) X(peak_disk_bytes) X(prepared_disk_bytes) X(part_messages) \
   X(extents_placed) \
+  X(backups_placed) \
+  X(backup_hints_ignored) \
   X(log_pages_read) X(log_runs_spilled) X(frames_borrowed) X(frames_recalled)                     \
   X(records_scattered) X(batches_withdrawn) X(claim_lists_asked) X(neighbourhood_loans)           \
   X(updates_sent) X(update_blocks_spilled) X(update_merges) X(network_bytes)                      \

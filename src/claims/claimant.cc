@@ -37,7 +37,7 @@ std::string Claimant::Book::pack() const {
     unreported.add(drawn(), kSelf);
     unreported.pack(packer);
   }
-  packer.number(proposal.packed()).number(raw(preferred_owner)).set(loan);
+  packer.number(proposal.packed()).number(raw(preferred_owner)).number(raw(reader)).set(loan);
   return packer.number(loan_span.begin).number(loan_span.end).finish();
 }
 
@@ -51,6 +51,7 @@ Claimant::Book Claimant::Book::unpack(std::string_view bytes) {
   book.bytes = ClaimMap::unpack(packed);
   book.proposal = Placement::unpack(packed.number());
   book.preferred_owner = static_cast<WorkerId>(packed.number());
+  book.reader = static_cast<WorkerId>(packed.number());
   book.loan = packed.set();
   book.loan_span = {packed.number(), packed.number()};
   return book;
@@ -82,10 +83,11 @@ bool Claimant::has_preferred_owner(ExtentId extent) const {
   return book != nullptr && book->preferred_owner != WorkerId::none;
 }
 
-Task<> Claimant::prefer_owner(ExtentId extent, WorkerId owner) {
+Task<> Claimant::prefer(ExtentId extent, Copy copy, WorkerId worker) {
   if (layout_.at(extent)) co_return;
   const OpenBook book = co_await books_.open(extent);
-  if (!book->asked && !book->locked) book->preferred_owner = owner;
+  if (book->asked || book->locked) co_return;
+  (copy == Copy::owner ? book->preferred_owner : book->reader) = worker;
 }
 
 Task<std::optional<Refusal>> Claimant::claim(std::span<const Claim> claims, uint32_t used_bytes) {
@@ -286,8 +288,12 @@ wire::Wish Claimant::wish_for(ExtentId extent, const Book& book) {
   wire::Wish wish;
   wish.set_extent(raw(extent));
   if (!layout_.at(extent) && !book.proposal) {
-    const Placement proposal = placer_.choose(book.preferred_owner);
+    const Placement proposal = placer_.choose(book.preferred_owner, book.reader);
     if (proposal.owner == book.preferred_owner) context_.counters.add(Counter::extents_placed);
+    if (book.reader != WorkerId::none && proposal.backup != WorkerId::none) {
+      const bool is_near = layout_.roster().same_machine(proposal.backup, book.reader);
+      context_.counters.add(is_near ? Counter::backups_placed : Counter::backup_hints_ignored);
+    }
     wish.set_proposal(proposal.packed());
   }
   return wish;

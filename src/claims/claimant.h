@@ -20,6 +20,9 @@ struct Claim {
   uint64_t extents = 1;
 };
 
+/// One of an extent's two copies.
+enum class Copy { owner, backup };
+
 /// Why a claim was refused.
 struct Refusal {
   ExtentId extent{};
@@ -51,6 +54,7 @@ class Claimant {
     Interval loan_span;
     Placement proposal;  // The one that was accepted, if nobody owns the extent.
     WorkerId preferred_owner = WorkerId::none;
+    WorkerId reader = WorkerId::none;  // Its machine should get the backup.
     bool delegated = false;
     bool asked = false;  // The arbiter has answered before, so asking for the delegation is futile.
     bool has_claimed = false;  // So `proposal` can no longer change.
@@ -79,7 +83,7 @@ class Claimant {
   /// Asks for those delegations that are free, with one request to each arbiter.
   Task<> ask_for_delegations(std::vector<ExtentId> extents);
   /// Has an effect only if this worker goes on to propose the extent's placement.
-  Task<> prefer_owner(ExtentId extent, WorkerId owner);
+  Task<> prefer(ExtentId extent, Copy copy, WorkerId worker);
   Task<> answer_recall(Incoming call);
   /// See ExtentTable::close.
   Task<> close() { return books_.close(); }

@@ -14,6 +14,8 @@ constexpr double kExtraExtents = 4;
 /// it.
 constexpr double kLeastUsualHolding = 0.7;
 constexpr double kMostUsualHolding = 1.1;
+/// A backup goes to a reader's machine only while that holds at most this much more than others.
+constexpr double kReaderSlack = 1.15;
 
 }  // namespace
 
@@ -29,25 +31,46 @@ bool Placer::has_room_for(int64_t extents) const {
   return is_within_share(extents) && !limits_.disk_is_filling();
 }
 
-Placement Placer::choose(WorkerId preferred) {
+Placement Placer::choose(WorkerId preferred, WorkerId reader) {
   if (preferred != WorkerId::none && preferred != self_ &&
       is_within_share(layout_.owned(preferred) + chosen_.owned(preferred))) {
-    if (!may_back_up(preferred)) return place_at(preferred);
+    if (!may_back_up(preferred)) return place_at(preferred, reader);
     chosen_.move({}, {preferred, self_});
     return {preferred, self_};
   }
   const bool has_room = has_room_for(layout_.owned(self_) + chosen_.owned(self_));
-  return place_at(has_room ? self_ : lighter_of_two());
+  return place_at(has_room ? self_ : lighter_of_two(), reader);
 }
 
 /// The copy that stays with the writer costs no transfer. But it is kept only if the two machines
 /// share data anyway, or the loss of both at once would lose data more often than it does now.
 bool Placer::may_back_up(WorkerId owner) {
   if (layout_.copies() == 1 || limits_.disk_is_filling()) return false;
+  return shares_data_with(layout_.roster().member(owner).machine);
+}
+
+bool Placer::shares_data_with(int machine) {
   const Roster& roster = layout_.roster();
   if (partner_machines_.empty())
     partner_machines_ = roster.partner_machines(roster.member(self_).machine);
-  return partner_machines_[roster.member(owner).machine];
+  return partner_machines_[machine];
+}
+
+/// Whether this worker may keep backups there. The extra machines are read from the map, so one
+/// makes room for another once the last extent with a backup there has been dropped.
+bool Placer::admit_machine(int machine) {
+  if (shares_data_with(machine)) return true;
+  if (!extra_machines_) {
+    extra_machines_.emplace();
+    for (const ExtentId extent : limits_.held_extents()) {
+      const auto [owner, backup] = layout_.at(extent);
+      if (owner != self_ || !layout_.roster().contains(backup)) continue;
+      const int other = layout_.roster().member(backup).machine;
+      if (!shares_data_with(other)) extra_machines_->insert(other);
+    }
+  }
+  if (extra_machines_->size() < kMaxExtraMachines) extra_machines_->insert(machine);
+  return extra_machines_->contains(machine);
 }
 
 /// What this worker owns may be going to others in this very epoch, as when all pass their parts
@@ -56,8 +79,9 @@ bool Placer::may_take_over() const {
   return has_room_for(std::max(layout_.owned(self_), chosen_.owned(self_)));
 }
 
-Placement Placer::place_at(WorkerId owner) {
-  const Placement placement{owner, backup_for(owner)};
+Placement Placer::place_at(WorkerId owner, WorkerId reader) {
+  const WorkerId near = backup_near(owner, reader);
+  const Placement placement{owner, near != WorkerId::none ? near : backup_for(owner)};
   chosen_.move({}, placement);
   return placement;
 }
@@ -73,6 +97,38 @@ WorkerId Placer::lighter_of_two() {
   const WorkerId first = another();
   const WorkerId second = another();
   return load(first) <= load(second) ? first : second;
+}
+
+/// A worker on the reader's machine: one of the owner's partners if it has any there, and otherwise
+/// the one with the owner's place, so that a machine's workers load the other's evenly. Or none.
+WorkerId Placer::backup_near(WorkerId owner, WorkerId reader) {
+  const Roster& roster = layout_.roster();
+  if (layout_.copies() == 1 || reader == WorkerId::none || roster.same_machine(owner, reader)) {
+    return WorkerId::none;
+  }
+  const std::vector<WorkerId> partners = roster.partners(owner);
+  // We take it that as many workers name this reader now as this one has readers.
+  const auto crowd = static_cast<int64_t>(std::min(kMaxExtraMachines, partners.size()));
+  const auto load = [&](WorkerId worker) {
+    return layout_.held(worker) + crowd * chosen_.held(worker);
+  };
+  WorkerId backup = WorkerId::none;
+  double mean_load = static_cast<double>(chosen_.owned(owner));
+  for (const WorkerId partner : partners) {
+    mean_load += static_cast<double>(layout_.held(partner)) / static_cast<double>(partners.size());
+    if (!roster.same_machine(partner, reader)) continue;
+    if (backup == WorkerId::none || load(partner) < load(backup)) backup = partner;
+  }
+  const int machine = roster.member(reader).machine;
+  const bool is_partner = backup != WorkerId::none;
+  if (!is_partner) {
+    const auto members = roster.members_on(machine);
+    backup = members[roster.place_on_machine(owner) % members.size()].id;
+  }
+  const bool has_room =
+      static_cast<double>(load(backup)) < mean_load * kReaderSlack + kExtraExtents * crowd;
+  const bool is_allowed = has_room && (is_partner || (owner == self_ && admit_machine(machine)));
+  return is_allowed ? backup : WorkerId::none;
 }
 
 WorkerId Placer::backup_for(WorkerId owner) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <functional>
+#include <optional>
+#include <set>
 
 #include "io/loop.h"
 #include "ownership/layout.h"
@@ -15,13 +17,20 @@ class Placer {
     /// How many extents all arrays have together, written or not.
     std::function<uint64_t()> declared_extents;
     std::function<bool()> disk_is_filling;
+    /// Those of the last commit that are on this worker's disk.
+    std::function<std::vector<ExtentId>()> held_extents = [] { return std::vector<ExtentId>(); };
   };
+
+  /// Beside the machines with which its own shares data anyway, a worker keeps backups on at most
+  /// so many. Each of those makes one more pair of machines that must not be lost at once.
+  static constexpr size_t kMaxExtraMachines = 8;
 
   Placer(Loop& loop, const Layout& layout, WorkerId self, Limits limits);
 
   /// For a new extent: this worker as the owner if it has room, or else a lightly loaded one.
-  /// A `preferred` owner comes before both, if it has room.
-  Placement choose(WorkerId preferred = WorkerId::none);
+  /// A `preferred` owner comes before both, if it has room. The backup goes to the machine of the
+  /// `reader`, if that has room and is within the bound above.
+  Placement choose(WorkerId preferred = WorkerId::none, WorkerId reader = WorkerId::none);
   /// For another worker's extent that this one rewrites.
   bool may_take_over() const;
   Placement take_over() { return place_at(self_); }
@@ -32,7 +41,10 @@ class Placer {
   bool is_within_share(int64_t extents) const;
   bool has_room_for(int64_t extents) const;
   bool may_back_up(WorkerId owner);
-  Placement place_at(WorkerId owner);
+  bool shares_data_with(int machine);
+  bool admit_machine(int machine);
+  Placement place_at(WorkerId owner, WorkerId reader = WorkerId::none);
+  WorkerId backup_near(WorkerId owner, WorkerId reader);
   WorkerId lighter_of_two();
   WorkerId backup_for(WorkerId owner);
 
@@ -42,6 +54,7 @@ class Placer {
   Limits limits_;
   Tally chosen_;
   std::vector<bool> partner_machines_;  // Of this worker's machine. Filled when first needed.
+  std::optional<std::set<int>> extra_machines_;  // Likewise.
 };
 
 }  // namespace epocharray

@@ -287,7 +287,7 @@ bool Access::prefetch(ArrayId array, std::span<const Range> ranges, Intent inten
   return false;
 }
 
-Task<> Access::place(ArrayId array, std::span<const Home> homes) {
+Task<> Access::place(ArrayId array, Copy copy, std::span<const Home> homes) {
   for (const Home& home : homes) {
     shape_of(array, {&home.range, 1});
     if (home.rank < 0 || home.rank >= roster_.size()) {
@@ -299,7 +299,7 @@ Task<> Access::place(ArrayId array, std::span<const Home> homes) {
   for (const Home& home : homes) {
     for (Range range = home.range; !range.empty() && extents.size() < cache_.frames();) {
       extents.push_back(shape.take_extent(range).first);
-      co_await claimant_.prefer_owner(extents.back(), roster_.members()[home.rank].id);
+      co_await claimant_.prefer(extents.back(), copy, roster_.members()[home.rank].id);
     }
   }
   scope_.spawn(claimant_.ask_for_delegations(std::move(extents)));

@@ -47,7 +47,7 @@ class Access {
   Task<> discard(ArrayId array, Range range);
   /// True if it has asked for only a part of a block.
   bool prefetch(ArrayId array, std::span<const Range> ranges, Intent intent);
-  Task<> place(ArrayId array, std::span<const Home> homes);
+  Task<> place(ArrayId array, Copy copy, std::span<const Home> homes);
 
   /// Whether the program has tried to write or discard any of the array in this epoch.
   bool has_written(ArrayId array) const { return written_arrays_.contains(array); }

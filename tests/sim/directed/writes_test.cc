@@ -128,6 +128,40 @@ TEST(Writes, PlacedExtentsOutliveEitherHolder) {
   }
 }
 
+/// Each writes extents whose backups are for the next rank, which may be on its own machine. All
+/// also name another reader of the last extent, and write a part of it.
+Task<> write_for_readers(Client& client) {
+  const auto rank = static_cast<uint64_t>(client.standing().rank);
+  const int size = client.standing().size, next = (client.standing().rank + 1) % size;
+  const uint64_t last = whole_array(client).end - kExtentBytes;
+  const Home contested{{last, last + kExtentBytes}, next};
+  co_await client.place(kArray, contested, Copy::backup);
+  for (uint64_t begin = rank * kExtentBytes; begin < last; begin += size * kExtentBytes) {
+    const Home home{{begin, begin + kExtentBytes}, next};
+    co_await client.place(kArray, home, Copy::backup);
+    const bool granted = co_await client.put(kArray, home.range);
+    EXPECT_TRUE(granted);
+  }
+  const Range part{last + 10 * rank, last + 10 * rank + 10};
+  const bool granted = co_await client.put(kArray, part);
+  EXPECT_TRUE(granted);
+}
+
+TEST(Writes, ExtentsWithBackupsAtTheirReadersOutliveEitherHolder) {
+  for (const uint64_t epoch : {1, 2}) {
+    auto counts = with_many_seeds({2, 1, 1, 1}, [&](const Scenario& scenario) {
+      Script script(scenario, {create_for_others, write_for_readers, read_all, rewrite, read_all});
+      script.run_to_epoch(epoch);
+      script.moments.at(Moment::drain, 0,
+                        [&](Machine& machine) { script.faults.destroy(machine); });
+      return script.finish();
+    });
+    EXPECT_GT(counts["aborts"], 0);
+    EXPECT_GT(counts["backups_placed"], 0);
+    EXPECT_GT(counts["backup_hints_ignored"], 0);  // A reader on the writer's own machine.
+  }
+}
+
 Task<> fight_over_borders(Client& client) {
   for (uint64_t border = kExtentBytes; border < whole_array(client).end; border += kExtentBytes) {
     const Range contested{border - 10, border + 10};

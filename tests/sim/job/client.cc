@@ -327,8 +327,10 @@ Task<> Client::prefetch(ArrayId array, Range range, Intent intent) {
   co_await in_attempt<void>(call);
 }
 
-Task<> Client::place(ArrayId array, Home home) {
-  const auto call = [&](Attempt& attempt) { return attempt.access().place(array, {&home, 1}); };
+Task<> Client::place(ArrayId array, Home home, Copy copy) {
+  const auto call = [&](Attempt& attempt) {
+    return attempt.access().place(array, copy, {&home, 1});
+  };
   co_await in_attempt<void>(call);
 }
 

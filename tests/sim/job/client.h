@@ -66,7 +66,7 @@ class Client {
   Task<bool> scatter(ArrayId array, std::vector<uint64_t> indices);
   Task<bool> discard(ArrayId array, Range range);
   Task<> prefetch(ArrayId array, Range range, Intent intent);
-  Task<> place(ArrayId array, Home home);
+  Task<> place(ArrayId array, Home home, Copy copy = Copy::owner);
 
   /// Collective. Returns false if it was refused. The elements are bytes.
   Task<bool> accumulate(ArrayId array, Reduce how);

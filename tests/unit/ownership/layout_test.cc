@@ -169,6 +169,50 @@ TEST_F(LayoutTest, APreferredOwnerGetsOnlyAboutItsShare) {
   EXPECT_NEAR(owned, 1.25 * kShare, 5);
 }
 
+TEST_F(LayoutTest, ABackupGoesToTheReadersMachineUntilThatHasMoreThanItsShare) {
+  Placer placer = placer_of(1);
+  EXPECT_FALSE(roster_->same_machine(placer.choose(WorkerId::none, worker(2)).backup, worker(1)));
+  std::vector<bool> is_near;
+  for (uint64_t extent = 0; extent < kShare / 2; ++extent) {
+    is_near.push_back(
+        roster_->same_machine(placer.choose(WorkerId::none, worker(5)).backup, worker(5)));
+  }
+  EXPECT_EQ(std::count(is_near.begin(), is_near.begin() + 15, true), 15);
+  EXPECT_LT(std::count(is_near.end() - 15, is_near.end(), true), 10);
+}
+
+TEST(Placer, ReadersAddOnlyAFewMachinesThatShareDataHoweverManyEpochsPass) {
+  constexpr int kMachines = 200;
+  const Roster roster(running_record(notices_of(kMachines, 1)));
+  OwnershipMap map;
+  const Layout layout(map, roster, 2);
+  sim::World world(1);
+  std::vector<ExtentId> held;
+  // One epoch, which names every machine from `first` on. Returns the strangers that got a backup.
+  const auto name_readers = [&](int first) {
+    Placer placer(world.new_loop(), layout, worker(1),
+                  {[] { return 1'000'000; }, [] { return false; }, [&] { return held; }});
+    std::vector<Placement> chosen;
+    for (int number = first; number <= kMachines; ++number) {
+      chosen.push_back(placer.choose(WorkerId::none, worker(number)));
+    }
+    std::set<WorkerId> strangers;
+    for (const Placement placement : chosen) {
+      map.set(held.emplace_back(ExtentId{held.size()}), placement);
+      if (!roster.partner_machines(0)[roster.member(placement.backup).machine]) {
+        strangers.insert(placement.backup);
+      }
+    }
+    return strangers;
+  };
+  const std::set<WorkerId> first = name_readers(2);
+  EXPECT_EQ(first.size(), Placer::kMaxExtraMachines);
+  EXPECT_EQ(name_readers(2), first);
+  EXPECT_TRUE(name_readers(100).empty());
+  for (const ExtentId extent : std::exchange(held, {})) map.set(extent, {});
+  EXPECT_EQ(name_readers(100).size(), Placer::kMaxExtraMachines);
+}
+
 TEST(Placer, PlacingMakesNoMorePairsOfMachinesShareData) {
   constexpr int kMachines = 200;
   const Roster roster(running_record(notices_of(kMachines, 1)));

@@ -27,7 +27,8 @@ ea_test(trees_test COMPUTES SHARDS 4 SOURCES trees/local_tree_test.cc trees/spac
         trees/traversal_test.cc DEPENDS ea_knn_kernels)
 ea_test(exact_sum_test SOURCES trees/exact_sum_test.cc DEPENDS ea_tree_passes)
 ea_test(tiles_test COMPUTES SOURCES trees/tiles_test.cc DEPENDS ea_fof ea_pairs)
-ea_test(sort_plan_test SOURCES trees/sort_plan_test.cc DEPENDS ea_tree_sort)
+ea_test(sort_plan_test SOURCES trees/sort_plan_test.cc trees/halo_readers_test.cc
+        DEPENDS ea_tree_sort)
 ea_test(units_test SOURCES trees/units_test.cc DEPENDS ea_tree_tables)
 ea_test(launch_test SOURCES launch/host_resources_test.cc DEPENDS ea_launcher_link)
 ea_test(base_test SOURCES base/files_test.cc base/interval_set_test.cc base/run_list_test.cc

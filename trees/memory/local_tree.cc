@@ -17,6 +17,9 @@ constexpr std::uint32_t kCellsPerAxis = 1u << kAxisBits;
 constexpr std::size_t kPrefetchAhead = 32;
 constexpr std::size_t kFarAhead = 64;  // In loops that do next to nothing with each point.
 constexpr std::uint64_t kCentreSamples = 4;
+constexpr std::uint64_t kBoxSamples = 16;
+constexpr std::uint64_t kCellPoints = 4096;
+static_assert(kCellPoints >= kMaxLeafPoints);
 
 /// Each number with two zero bits put between any two of its own.
 constexpr auto kSpread = [] {
@@ -124,20 +127,33 @@ class LocalTree::Builder {
         gathered_(shape.leaf_points),
         ordered_(shape.leaf_points) {}
 
-  void run() {
+  void run(const CellSink& cell_sink) {
     std::iota(order_.begin(), order_.end(), std::uint64_t{0});
     nodes_.clear();
     summaries_.clear();
     add_nodes(1);
     if (points_.empty()) return;
     behind_ = points_.front().position;
-    make_subtree(0, {0, points_.size()}, 0, std::nullopt);
+    std::vector<Subtree> cells;
+    std::vector<std::uint64_t> parents;
+    cut_into_cells({.range = {0, points_.size()}}, cells, parents);
+    if (cell_sink) cell_sink(describe(cells));
+    behind_ = points_.front().position;
+    for (const Subtree& cell : cells) make_subtree(cell);
+    for (const std::uint64_t parent : parents) join_children(parent);
   }
 
  private:
   struct Half {
     Range range;
     Position centre{};  // Roughly.
+  };
+  /// One that is yet to be made.
+  struct Subtree {
+    std::uint64_t index = 0;
+    Range range;  ///< Of `order_`. It is in the order of its keys, but for their lowest bits.
+    int unsorted_bits = 0;
+    std::optional<Position> ahead = {};  ///< About where the leaves go on after these, if they do.
   };
 
   /// Returns the index of the first.
@@ -148,12 +164,43 @@ class LocalTree::Builder {
   }
   std::byte* summary(std::uint64_t index) { return &summaries_[index * summary_bytes_]; }
 
-  /// `range` is of `order_`. `ahead` is about where the leaves go on after these, if they do.
-  /// The range is in the order of its keys, but for their lowest `unsorted_bits`.
-  void make_subtree(std::uint64_t index, Range range, int unsorted_bits,
-                    const std::optional<Position>& ahead) {
-    if (range.size() <= shape_.leaf_points) return make_leaf(index, range);
+  /// Each of the `parents` comes after its children.
+  void cut_into_cells(const Subtree& subtree, std::vector<Subtree>& cells,
+                      std::vector<std::uint64_t>& parents) {
+    if (subtree.range.size() <= kCellPoints) {
+      behind_ = half(subtree.range).centre;
+      return cells.push_back(subtree);
+    }
+    for (const Subtree& child : split(subtree)) cut_into_cells(child, cells, parents);
+    parents.push_back(subtree.index);
+  }
+
+  std::vector<Cell> describe(std::span<const Subtree> subtrees) const {
+    std::vector<Cell> cells;
+    std::uint64_t first = 0;
+    for (const Subtree& subtree : subtrees) {
+      const Range range = subtree.range;
+      Cell& cell = cells.emplace_back(Range{first, first + range.size()});
+      for (std::uint64_t i = 0; i < kBoxSamples; ++i) {
+        const std::uint64_t place = range.begin + range.size() * i / kBoxSamples;
+        cell.box.include(points_[index_of(order_[place])].position);
+      }
+      first = cell.points.end;
+    }
+    return cells;
+  }
+
+  void make_subtree(const Subtree& subtree) {
+    if (subtree.range.size() <= shape_.leaf_points) return make_leaf(subtree.index, subtree.range);
+    for (const Subtree& child : split(subtree)) make_subtree(child);
+    join_children(subtree.index);
+  }
+
+  /// Adds its two children.
+  std::array<Subtree, 2> split(const Subtree& subtree) {
+    const Range range = subtree.range;
     const auto entries = order_.subspan(range.begin, range.size());
+    int unsorted_bits = subtree.unsorted_bits;
     while ((key_of(entries.front()) ^ key_of(entries.back())) >> unsorted_bits == 0) {
       unsorted_bits = unsorted_bits == 0
                           ? assign_keys(entries)
@@ -162,11 +209,16 @@ class LocalTree::Builder {
     const std::uint64_t middle =
         range.begin +
         std::clamp<std::size_t>(cut(entries), min_leaf_points_, entries.size() - min_leaf_points_);
-    const std::uint64_t first = add_nodes(2), second = first + 1;
+    const std::uint64_t first = add_nodes(2);
+    nodes_[subtree.index].children = first;
     const auto [earlier, later] =
-        in_turn(half({range.begin, middle}), half({middle, range.end}), ahead);
-    make_subtree(first, earlier.range, unsorted_bits, later.centre);
-    make_subtree(second, later.range, unsorted_bits, ahead);
+        in_turn(half({range.begin, middle}), half({middle, range.end}), subtree.ahead);
+    return {Subtree{first, earlier.range, unsorted_bits, later.centre},
+            Subtree{first + 1, later.range, unsorted_bits, subtree.ahead}};
+  }
+
+  void join_children(std::uint64_t index) {
+    const std::uint64_t first = nodes_[index].children, second = first + 1;
     nodes_[index] = join_nodes(nodes_[first], nodes_[second], first);
     if (shape_.summarizer == nullptr) return;
     shape_.summarizer->of_parent(nodes_[index], {nodes_[first], summary(first)},
@@ -277,12 +329,13 @@ class LocalTree::Builder {
 };
 
 void LocalTree::build(std::span<const Point> points, std::span<std::uint64_t> workspace,
-                      const TreeShape& shape, const LeafSink& sink, std::uint32_t min_leaf_points) {
+                      const TreeShape& shape, const LeafSink& sink, std::uint32_t min_leaf_points,
+                      const CellSink& cell_sink) {
   EA_CHECK(points.size() <= std::numeric_limits<std::uint32_t>::max());
   EA_CHECK(workspace.size() >= kWorkspaceWords * points.size());
   EA_CHECK(shape.leaf_points <= kMaxLeafPoints);
   EA_CHECK(min_leaf_points >= 1 && 2 * min_leaf_points <= shape.leaf_points + 1);
-  Builder(*this, points, workspace, shape, sink, min_leaf_points).run();
+  Builder(*this, points, workspace, shape, sink, min_leaf_points).run(cell_sink);
 }
 
 Node join_nodes(const Node& first, const Node& second, std::uint64_t children) {

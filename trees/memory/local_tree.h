@@ -9,7 +9,8 @@
 namespace epocharray::trees {
 
 /// Cuts space in halves, so that cells stay close to cubes however the points cluster. Coincident
-/// points are cut by id. Children come after their parent, and a subtree's nodes are consecutive.
+/// points are cut by id. Children come after their parent. The nodes down to the Cells come first,
+/// and then those below each Cell are consecutive.
 ///
 /// One object can build many trees in turn, and then reuses its memory. Not thread-safe.
 class LocalTree {
@@ -21,10 +22,19 @@ class LocalTree {
   /// Is shown the points of each leaf in turn, and so all of them in the tree's order.
   using LeafSink = std::function<void(std::span<const Point> points)>;
 
+  /// A node of a few thousand points, before its inside has been sorted.
+  struct Cell {
+    Range points;  ///< In the tree's order.
+    Box box;       ///< Of a sample of them.
+  };
+  /// Is shown all cells, in order, before the first leaf is made.
+  using CellSink = std::function<void(std::span<const Cell> cells)>;
+
   /// Builds the nodes and their summaries. No leaf but a lone root gets fewer than
   /// `min_leaf_points`, which is at most half of the shape's.
   void build(std::span<const Point> points, std::span<std::uint64_t> workspace,
-             const TreeShape& shape, const LeafSink& sink, std::uint32_t min_leaf_points = 1);
+             const TreeShape& shape, const LeafSink& sink, std::uint32_t min_leaf_points = 1,
+             const CellSink& cell_sink = nullptr);
 
   std::span<const Node> nodes() const { return nodes_; }
   std::span<const std::byte> summaries() const { return summaries_; }

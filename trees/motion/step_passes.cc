@@ -266,13 +266,10 @@ class BucketMover {
   std::uint64_t strays_ = 0;
 };
 
-/// The owner of a bucket that this worker has taken from another machine. If the moved points
-/// stayed here, they would be an island, with a halo of its own in every later step.
-std::optional<int> distant_home(const Job& job, const Tree& tree, std::uint64_t bucket) {
+/// -1 if the bucket is empty.
+int home_of(const Tree& tree, std::uint64_t bucket) {
   const Range points = tree.buckets.points_of(bucket);
-  const int home = points.empty() ? -1 : tree.points.home_of(points.begin + points.size() / 2);
-  if (home < 0 || job.machine_of(home) == job.machine()) return std::nullopt;
-  return home;
+  return points.empty() ? -1 : tree.points.home_of(points.begin + points.size() / 2);
 }
 
 BatchPass::Cut by_buckets(const Tree& tree) {
@@ -303,7 +300,7 @@ DiskBudget StepPasses::budget() const {
 PassResults StepPasses::move_into_tree(const DiskBudget& budget, const Buckets& buckets) const {
   const Tree& old = saved.old;
   TreeWriter writer(job, {old.name, old.layout, old.space, old.shape, buckets}, old.points.name(),
-                    saved.step.next_dt);
+                    saved.step.next_dt, [&](std::uint64_t bucket) { return home_of(old, bucket); });
   const ThreadScratch scratch(job,
                               buckets.most_points() * (sizeof(Point) + LocalTree::kWorkspaceBytes));
   const Schedule schedule = budget.schedule(buckets.count());
@@ -312,15 +309,13 @@ PassResults StepPasses::move_into_tree(const DiskBudget& budget, const Buckets& 
     const std::span points = scratch.get<Point>(buckets.points_of(bucket).size());
     const std::span workspace =
         scratch.get<std::uint64_t>(points.size() * LocalTree::kWorkspaceWords, points.size_bytes());
-    const std::optional<int> home = distant_home(job, old, bucket);
-    if (!home) writer.expect(bucket);
+    writer.expect(bucket);
     BucketMover mover(*this, phase, bucket, points, workspace);
     batches.for_each_batch(phase, bucket, [&](const Batch& batch) { mover.add(batch); });
     mover.finish();
     Phase::last_safepoint();
     discard_input(*this, schedule, bucket, old.buckets.points_of(bucket));
     if (const auto next = batches.next_item()) old.migration->prefetch(*next);
-    if (home) writer.tree().points.place({buckets.points_of(bucket), *home});
     writer.write(phase, bucket, points, workspace);
   };
   PassResults results = writer.run(batches.pass(name, schedule, body));

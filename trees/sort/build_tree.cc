@@ -152,6 +152,14 @@ Runs refine_points(Job& job, const LoadedRuns& loaded) {
       {loaded.name + ".refined", *loaded.plan.districts, route, schedule, loaded.plan.groups});
 }
 
+/// Who will build each bucket: its runs' reader, or else one of the machine that gets its lane.
+TreeWriter::HomeOf first_homes(const Job& job, const LoadedRuns& loaded) {
+  return [&job, readers = loaded.runs.homes(), groups = loaded.plan.groups](std::uint64_t bucket) {
+    const std::uint64_t group = groups.group_of(bucket);
+    return readers ? readers(group) : static_cast<int>(group * job.size() / groups.count());
+  };
+}
+
 }  // namespace
 
 Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape,
@@ -169,7 +177,7 @@ Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape,
   }
   TreeWriter writer(job,
                     {loaded.name, loaded.layout, loaded.space, shape, std::move(loaded.buckets)},
-                    "", next_dt);
+                    "", next_dt, first_homes(job, loaded));
   GroupBuilder(job, writer, loaded.runs, loaded.plan).run();
   writer.tree().nodes.put_top(job, writer.tree().buckets, shape.summarizer);
   job.phase("drop the runs of " + loaded.name, [&](Phase&) { loaded.runs.drop(); });

@@ -4,7 +4,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "trees/memory/local_tree.h"
+#include <map>
+
 #include "trees/passes/arrays.h"
 
 namespace epocharray::trees {
@@ -21,6 +22,13 @@ std::uint64_t batch_blocks(const Tree& tree) {
   const std::uint64_t block_bytes = tree.points.sources().records_per_block() * sizeof(SourcePoint);
   return std::clamp<std::uint64_t>(tree.layout.thread_bytes / kMemoryOverBatch / block_bytes, 1,
                                    kMaxBatchBlocks);
+}
+
+/// A bucket of the machine whose region holds the position. A district lies on one machine, so the
+/// planes within other districts need not be fetched.
+std::uint64_t bucket_near(const Buckets& buckets, const Position& position) {
+  if (buckets.districts() == 1) return PlaneTree(buckets.planes_of(0).span()).leaf_of(position, 0);
+  return buckets.top().leaf_of(position, 0) * buckets.per_district() + buckets.per_district() / 2;
 }
 
 Tree with_new_arrays(Job& job, Tree tree, const std::string& previous) {
@@ -66,18 +74,69 @@ PassResults MigrationPass::run(Pass pass) {
 void MigrationPass::give_up() { std::exchange(migration_, nullptr)->drop(); }
 
 TreeWriter::TreeWriter(Job& job, Tree tree, const std::string& previous,
-                       std::optional<double> next_dt)
-    : tree_(with_new_arrays(job, std::move(tree), previous)), migration_(job, tree_, next_dt) {}
+                       std::optional<double> next_dt, HomeOf home_of)
+    : job_(job),
+      tree_(with_new_arrays(job, std::move(tree), previous)),
+      home_of_(std::move(home_of)),
+      migration_(job, tree_, next_dt) {}
 
+/// The home of a bucket that this worker has stolen from another machine. If its points stayed here
+/// they would be an island, with a halo of its own in every later pass.
+std::optional<int> TreeWriter::distant_home(std::uint64_t bucket) const {
+  const int home = home_of_(bucket);
+  if (home < 0 || job_.machine_of(home) == job_.machine()) return std::nullopt;
+  return home;
+}
+
+/// Those round trips also settle where the extents lie. For sources and nodes that must wait until
+/// the sort has shown which of them are near a face.
 void TreeWriter::expect(std::uint64_t bucket) const {
-  tree_.points.prefetch(tree_.buckets.points_of(bucket), Intent::overwrite);
+  if (distant_home(bucket)) return;
+  tree_.points.states().prefetch(tree_.buckets.points_of(bucket), Intent::overwrite);
+  if (!places_backups()) expect_sources_and_nodes(bucket);
+}
+
+void TreeWriter::expect_sources_and_nodes(std::uint64_t bucket) const {
+  tree_.points.sources().prefetch(tree_.buckets.points_of(bucket), Intent::overwrite);
   tree_.nodes.expect_subtree(tree_.buckets, bucket);
+}
+
+HaloReaders TreeWriter::readers_of(std::uint64_t bucket,
+                                   std::span<const LocalTree::Cell> cells) const {
+  const Buckets::Cell own(tree_.buckets, bucket);
+  std::map<std::uint64_t, int> homes;
+  return {cells, [&](Position position) -> std::optional<int> {
+            position = tree_.space.wrap(position);
+            if (own.surrounds(position)) return std::nullopt;
+            const auto [home, is_new] = homes.try_emplace(bucket_near(tree_.buckets, position));
+            if (is_new) home->second = home_of_(home->first);
+            const int machine = home->second < 0 ? job_.machine() : job_.machine_of(home->second);
+            if (machine == job_.machine()) return std::nullopt;
+            return job_.ranks_on(machine).begin;
+          }};
+}
+
+/// A stolen bucket has been placed already, and its backup stays with the thief.
+void TreeWriter::place_backups(std::uint64_t bucket, std::span<const LocalTree::Cell> cells) const {
+  if (!places_backups() || distant_home(bucket)) return;
+  const HaloReaders readers = readers_of(bucket, cells);
+  const auto place = [&](const RawArray& array, Range records) {
+    array.place_backups(readers.of_extents(records, array.records_per_extent()));
+  };
+  place(tree_.points.sources(), tree_.buckets.points_of(bucket));
+  place(tree_.nodes.array(), tree_.nodes.likely_records(tree_.buckets, bucket));
+  expect_sources_and_nodes(bucket);
 }
 
 /// The first try nearly always succeeds. Its nodes may not fit their region, though, and so it
 /// stores no migrants before that is known.
 void TreeWriter::write(Phase& phase, std::uint64_t bucket, std::span<const Point> points,
                        std::span<std::uint64_t> workspace) const {
+  if (const std::optional<int> home = distant_home(bucket)) {
+    tree_.points.place({tree_.buckets.points_of(bucket), *home});
+    const Home nodes{tree_.nodes.likely_records(tree_.buckets, bucket), *home};
+    tree_.nodes.array().place({&nodes, 1});
+  }
   expect(bucket);
   const absl::Cleanup trim = [&] {
     if (points.size() >= kTrimmedBucketPoints) malloc_trim(0);
@@ -93,7 +152,8 @@ void TreeWriter::write(Phase& phase, std::uint64_t bucket, std::span<const Point
       states.append(leaf, [](const Point& point) { return state_of(point); });
       if (migrants) migrants->add(leaf);
     };
-    local.build(points, workspace, tree_.shape, append, min_leaf_points);
+    local.build(points, workspace, tree_.shape, append, min_leaf_points,
+                [&](std::span<const LocalTree::Cell> cells) { place_backups(bucket, cells); });
     if (!tree_.nodes.fits(tree_.buckets, bucket, local)) {
       min_leaf_points = tree_.nodes.safe_leaf_points();
     } else if (!migrants || !migrants->has_overflowed()) {

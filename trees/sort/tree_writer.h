@@ -2,7 +2,9 @@
 // by the first build and by the steps.
 #pragma once
 
+#include "trees/memory/local_tree.h"
 #include "trees/passes/pass.h"
+#include "trees/sort/halo_readers.h"
 #include "trees/stored/migration.h"
 
 namespace epocharray::trees {
@@ -37,10 +39,14 @@ class MigrationPass {
 
 class TreeWriter {
  public:
+  /// The rank that should hold a bucket, or -1 if any may. Called in phases, from many threads.
+  using HomeOf = std::function<int(std::uint64_t bucket)>;
+
   /// Collective. Makes the arrays for a tree that has none yet. Their names differ from those of
   /// the tree whose points are called `previous`, so that both can exist at once. `next_dt` is as
-  /// for `build_tree`.
-  TreeWriter(Job& job, Tree tree, const std::string& previous, std::optional<double> next_dt);
+  /// for `build_tree`. Each bucket goes to the machine of its home, whoever writes it.
+  TreeWriter(Job& job, Tree tree, const std::string& previous, std::optional<double> next_dt,
+             HomeOf home_of);
   TreeWriter(const TreeWriter&) = delete;
 
   const Tree& tree() const { return tree_; }
@@ -61,7 +67,16 @@ class TreeWriter {
   PassResults run(Pass pass);
 
  private:
+  /// With two machines, each has a copy of everything.
+  bool places_backups() const { return job_.machines() > 2; }
+  std::optional<int> distant_home(std::uint64_t bucket) const;
+  void expect_sources_and_nodes(std::uint64_t bucket) const;
+  HaloReaders readers_of(std::uint64_t bucket, std::span<const LocalTree::Cell> cells) const;
+  void place_backups(std::uint64_t bucket, std::span<const LocalTree::Cell> cells) const;
+
+  Job& job_;
   Tree tree_;
+  HomeOf home_of_;
   MigrationPass migration_;
 };
 

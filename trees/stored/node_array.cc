@@ -1,11 +1,15 @@
 #include "trees/stored/node_array.h"
 
 #include "base/check.h"
+#include "trees/integers.h"
 #include "trees/memory/local_tree.h"
 #include "trees/passes/arrays.h"
 
 namespace epocharray::trees {
 namespace {
+
+/// Regions start at extents, unless they are so much smaller than those.
+constexpr std::uint64_t kMostExtentsOverRegion = 4;
 
 /// Records of a NodeArray, in memory.
 class Records {
@@ -118,6 +122,10 @@ NodeArray::NodeArray(Job& job, const std::string& name, const Buckets& buckets,
                      const TreeShape& shape)
     : NodeArray({}, shape) {
   const std::size_t bytes = sizeof(Node) + shape.summary_bytes();
+  // An extent has one backup, which should go to the readers of one bucket.
+  const std::uint64_t extent = job.block_bytes() / bytes * kExtentBlocks;
+  if (2 * buckets.most_points() / safe_leaf_points_ >= extent / kMostExtentsOverRegion)
+    region_alignment_ = std::max<std::uint64_t>(extent, 1);
   array_ = fresh_array(job, {name, region(buckets, buckets.count()), std::uint32_t(bytes)});
 }
 
@@ -131,7 +139,10 @@ std::uint64_t NodeArray::crown(const Buckets& buckets, std::uint64_t bucket) {
 }
 
 std::uint64_t NodeArray::region(const Buckets& buckets, std::uint64_t bucket) const {
-  return crown(buckets, buckets.count()) + 2 * (buckets.offset(bucket) / safe_leaf_points_);
+  const std::uint64_t earliest = crown(buckets, buckets.count()) +
+                                 2 * (buckets.offset(bucket) / safe_leaf_points_) +
+                                 bucket * (region_alignment_ - 1);
+  return ceil_div(earliest, region_alignment_) * region_alignment_;
 }
 
 void NodeArray::get(std::uint64_t first, std::span<Node> nodes, std::byte* summaries) const {
@@ -166,11 +177,15 @@ bool NodeArray::fits(const Buckets& buckets, std::uint64_t bucket, const LocalTr
          1 + kCrownNodes + region(buckets, bucket + 1) - region(buckets, bucket);
 }
 
-void NodeArray::expect_subtree(const Buckets& buckets, std::uint64_t bucket) const {
+/// The region allows for leaves that are a quarter full, and they are mostly two thirds full.
+Range NodeArray::likely_records(const Buckets& buckets, std::uint64_t bucket) const {
   const std::uint64_t start = region(buckets, bucket);
-  // Leaves are mostly twice as large as the region allows for.
+  return {start, start + buckets.points_of(bucket).size() / safe_leaf_points_ * 4 / 5};
+}
+
+void NodeArray::expect_subtree(const Buckets& buckets, std::uint64_t bucket) const {
   const Range places[] = {{crown(buckets, bucket), crown(buckets, bucket + 1)},
-                          {start, start + (region(buckets, bucket + 1) - start) / 2}};
+                          likely_records(buckets, bucket)};
   array_.prefetch(places, Intent::overwrite);
 }
 

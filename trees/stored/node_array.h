@@ -6,8 +6,9 @@
 //   With
 //                several districts, the nodes above those come first, and then each one's own;
 //   the crowns   side by side, each bucket's root and the children of its widest nodes;
-//   the regions  the rest of each bucket, depth first. They are sized for the worst case, and what
-//                is never written costs nothing.
+//   the regions  the rest of each bucket: its upper nodes, and then the subtrees of a few thousand
+//                points below those. They are sized for the worst case, and what is never written
+//                costs nothing.
 #pragma once
 
 #include "epocharray/job.hpp"
@@ -37,6 +38,8 @@ class NodeArray {
   /// Any subtree whose leaves have this many points fits.
   std::uint32_t safe_leaf_points() const { return safe_leaf_points_; }
   bool fits(const Buckets& buckets, std::uint64_t bucket, const LocalTree& subtree) const;
+  /// About the part of a bucket's region that its subtree will fill.
+  Range likely_records(const Buckets& buckets, std::uint64_t bucket) const;
   /// Starts the round trips that `put_subtree` will need.
   void expect_subtree(const Buckets& buckets, std::uint64_t bucket) const;
   void put_subtree(const Buckets& buckets, std::uint64_t bucket, const LocalTree& subtree) const;
@@ -59,6 +62,7 @@ class NodeArray {
 
   RawArray array_;
   std::uint32_t safe_leaf_points_ = 1;
+  std::uint64_t region_alignment_ = 1;  // In records. Only writers need it.
 };
 
 }  // namespace epocharray::trees

@@ -490,7 +490,7 @@ bool LedgerAgent::has_heard_enough() const { return peers_.has_sample() || age()
 /// hundreds polled as often, answering them would take a good part of each member's machine.
 Duration LedgerAgent::poll_period() const {
   const bool at_rest = self_.state == State::ready && reading_ && !reading_->status.reconfiguring;
-  const Duration per_host = self_.state == State::ready ? 40ms : 2ms;
+  const Duration per_host = at_rest ? 100ms : self_.state == State::ready ? 40ms : 2ms;
   const Duration by_order = self_.binding.member_id != 0 ? 0ms : per_host * int64_t(order_);
   return std::clamp(by_order, at_rest ? kPollAtRest : kPollInHaste, kSlowestPoll);
 }

@@ -58,6 +58,7 @@ class RealLedgerEnv::Api final : public EtcdApi {
     client_.insist_on(env_.member_ ? ledger : 0);
     return *this;
   }
+  void use_endpoint(size_t index) { client_.use_endpoint(index); }
   std::string endpoint_in_use() const { return client_.current_endpoint(); }
   Task<Json> create(const ClusterStatus& status, std::string_view record) {
     return client_.call("kv/txn", create_ledger_request(prefix_, status, record, random_id()));
@@ -279,7 +280,13 @@ Task<LedgerBinding> RealLedgerEnv::create_ledger(ClusterStatus status, std::stri
 }
 
 EtcdApi& RealLedgerEnv::etcd(const LedgerBinding& binding) {
-  return any_voter_->aim(binding.ledger, endpoints_of(binding));
+  const std::vector<std::string> endpoints = endpoints_of(binding);
+  any_voter_->aim(binding.ledger, endpoints);
+  // All launchers find a new ledger through its first member, and would go on asking only that one.
+  const bool has_grown = std::ssize(endpoints) == wanted_voters(int(hosts_.hosts.size()));
+  if (has_grown && !std::exchange(has_chosen_voter_, true) && binding.member_id == 0)
+    any_voter_->use_endpoint(hosts_.order());
+  return *any_voter_;
 }
 
 EtcdApi& RealLedgerEnv::local_etcd(uint64_t ledger) {

@@ -57,6 +57,7 @@ class RealLedgerEnv final : public LedgerEnv {
   /// Nothing if the ledger is in a site's etcd.
   std::optional<EtcdProcess> member_;
   std::unique_ptr<Api> any_voter_;
+  bool has_chosen_voter_ = false;
   std::unique_ptr<Api> own_member_;
 };
 

@@ -21,9 +21,8 @@ class EtcdClient {
   /// Takes an answer from any other etcd for a failure. A host that was given another store's
   /// folder runs one at the very address of ours. 0 takes any.
   void insist_on(uint64_t cluster_id) { cluster_id_ = cluster_id; }
-  void try_another_endpoint() { ++turn_; }
-  /// Otherwise it begins with any, which spreads the load.
-  void begin_with_first_endpoint() { turn_ = 0; }
+  /// The index wraps around. Without this call the client begins with a random endpoint.
+  void use_endpoint(size_t index) { turn_ = index; }
   /// Makes tries that much longer. To give one up costs the server a new handshake.
   void extend_timeouts(Duration extra) { extra_timeout_ = extra; }
   /// Empty if there is none.

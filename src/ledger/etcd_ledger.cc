@@ -61,7 +61,7 @@ class EtcdLedger final : public Ledger {
     // Commits depend on the first workers, so those give up on a silent member soonest. The
     // hundreds of others wait longer, because their retries could swamp etcd.
     etcd_.extend_timeouts(kTimeoutPerWorker * settings.start_order);
-    if (is_ours()) etcd_.begin_with_first_endpoint();
+    if (is_ours()) etcd_.use_endpoint(0);
     if (is_ours()) background_.spawn(follow_members());
   }
 

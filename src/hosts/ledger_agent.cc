@@ -24,6 +24,8 @@ constexpr Duration kGrace = 10s;
 /// of them and a few neighbours, because all asking all would swamp a job of hundreds.
 constexpr size_t kSeedHosts = 8;
 constexpr size_t kNeighbours = 3;
+constexpr const char* kFewHostsAnswer =
+    "there is one, but few of the listed hosts have answered yet";
 
 }  // namespace
 
@@ -167,6 +169,8 @@ Task<> LedgerAgent::search() {
                      ". This host is not part of that store; for a new one, start every host with "
                      "an empty --dir";
     changed_.notify_all();
+  } else {
+    self_.obstacle = kFewHostsAnswer;
   }
 }
 
@@ -374,6 +378,7 @@ Task<> LedgerAgent::follow_ledger() {
   if (!options_.at_site && (!is_stable || status.tentative)) co_return;
   // This host's folder may be of another store, whose ledger has its only member here. That ledger
   // would seem to work, so the other hosts must be heard first.
+  self_.obstacle = kFewHostsAnswer;
   if (!has_heard_enough() && !options_.rebuild) co_return;
   if (options_.rebuild) {
     const SavedEpochs commit = co_await etcd.last_commit();

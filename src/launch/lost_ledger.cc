@@ -22,26 +22,36 @@ namespace fs = std::filesystem;
 constexpr std::array kLedgerTroubles = {"can't reach the ledger", "the ledger is empty",
                                         "than the ledger"};
 
+/// The same for a job that has waited in vain for machines, and for one that has run out of disk.
+constexpr std::array kMachineTroubles = {"no copy is within reach", "but only machine",
+                                         "can neither work with"};
+constexpr std::array kDiskTroubles = {"out of disk"};
+
 std::string quoted_for_shell(const std::string& word) {
   const auto is_plain = boost::is_alnum() || boost::is_any_of("-_=+./,:@%");
   if (!word.empty() && boost::all(word, is_plain)) return word;
   return "'" + boost::replace_all_copy(word, "'", "'\\''") + "'";
 }
 
-/// Commands such as `knn` start a launcher too, but only `run` has the option.
-std::string own_command_with(const char* option, const JobOptions& options) {
+/// This launcher's command line, or nothing unless that is `epocharray run`. Commands such as
+/// `knn`, and Python's functions, start a launcher too.
+std::vector<std::string> own_run_command() {
   const std::string line = read_file("/proc/self/cmdline").value_or("");
   std::vector<std::string> words;
   boost::split(words, line.substr(0, line.size() - 1), boost::is_from_range('\0', '\0'));
-  if (words.size() < 2 || words[1] != "run") {
-    words = {"epocharray", "run", "--dir", options.folder, "--", "true"};
-  }
-  for (const char* flag : {"--resume", option}) {
+  if (words.size() < 2 || words[1] != "run") words.clear();
+  return words;
+}
+
+std::string own_command_with(std::string_view option, const JobOptions& options) {
+  std::vector<std::string> words = own_run_command();
+  if (words.empty()) words = {"epocharray", "run", "--dir", options.folder, "--", "true"};
+  for (const std::string_view flag : {std::string_view("--resume"), option}) {
     const auto program = std::ranges::find(words, "--");
     words.erase(std::remove(words.begin(), program, flag), program);
   }
-  if (options.worker.resume) words.insert(words.begin() + 2, "--resume");
-  words.insert(words.begin() + 2, option);
+  if (options.worker.resume && option != "--resume") words.insert(words.begin() + 2, "--resume");
+  words.emplace(words.begin() + 2, option);
   std::ranges::transform(words, words.begin(), quoted_for_shell);
   return boost::join(words, " ");
 }
@@ -81,11 +91,21 @@ std::string new_store_advice(const JobOptions& options) {
          own_command_with("--new", options);
 }
 
-std::string with_rebuild_advice(std::string cause, JobOptions options) {
+std::string with_advice(std::string cause, JobOptions options) {
   const auto is_named = [&](const char* trouble) { return boost::contains(cause, trouble); };
-  if (options.folder.empty() || std::ranges::none_of(kLedgerTroubles, is_named)) return cause;
-  options.worker.resume |= is_named(kLedgerTroubles.front());  // The job was under way.
-  return fmt::format("{}. {}", cause, rebuild_advice(options));
+  if (options.folder.empty()) return cause;
+  if (std::ranges::any_of(kLedgerTroubles, is_named)) {
+    options.worker.resume |= is_named(kLedgerTroubles.front());  // The job was under way.
+    return fmt::format("{}. {}", cause, rebuild_advice(options));
+  }
+  const bool lacks_machines = std::ranges::any_of(kMachineTroubles, is_named);
+  if (!lacks_machines && std::ranges::none_of(kDiskTroubles, is_named)) return cause;
+  return fmt::format(
+      "{}. Once {}, {}run {}", cause,
+      lacks_machines ? "the missing machines are back with their disks" : "there is room",
+      options.is_on_several_hosts ? "on each host " : "",
+      own_run_command().empty() ? "the same command again, with --resume if it has that option"
+                                : "this: " + own_command_with("--resume", options));
 }
 
 std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers) {

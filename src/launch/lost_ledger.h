@@ -15,9 +15,9 @@ std::string rebuild_advice(const JobOptions& options);
 /// The same with --new, for hosts that are all empty but for some that don't answer.
 std::string new_store_advice(const JobOptions& options);
 
-/// Adds `rebuild_advice` to the cause of a job's failure, if the cause is a lost or outdated
-/// ledger.
-std::string with_rebuild_advice(std::string cause, JobOptions options);
+/// Adds the command to run to the cause of a job's failure, if the cause is a lost or outdated
+/// ledger, missing machines or a full disk.
+std::string with_advice(std::string cause, JobOptions options);
 
 /// Reads these workers' folders. It blocks, and throws UsageError.
 std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers);

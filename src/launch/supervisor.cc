@@ -75,7 +75,7 @@ Task<Outcome> Supervisor::run() {
     const Failure unexplained{.exit_code = 1, .cause = "every worker was lost"};
     const Failure failure = failure_.value_or(first_loss_.value_or(unexplained));
     outcome.exit_code = failure.exit_code;
-    outcome.cause = with_rebuild_advice(failure.cause, options_);
+    outcome.cause = with_advice(failure.cause, options_);
   }
   monitor_.finish(outcome.exit_code, outcome.exit_code == 0 ? outcome.result : outcome.cause);
   co_return outcome;

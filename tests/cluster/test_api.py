@@ -53,6 +53,7 @@ def test_a_job_of_three_machines_does_not_commit_on_the_one_that_is_on_time(make
                 "sh", "-c", late, "sh", *programs.command_line("Driven.CheckAndWrite"),
                 env=programs.environment(write=1))
     assert job.wait() != 0 and "only machine machine-0 is here" in job.cause
+    assert "run this: " in job.cause and " run --resume " in job.cause
     assert "warning: only 1 of 3 workers joined within the start timeout" in job.stderr
 
 

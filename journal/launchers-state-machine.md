@@ -17,7 +17,8 @@ draws the present one.
 
 **The size missed its mark.** We aimed at half. Counted as the 2,800 were, it is 2,150 lines in 13 files, and has
 18 time constants. The decisions take 1,200 lines. The seam and its real side take 550, and are the price of the
-simulator.
+simulator. A later search for more to remove found only some 30 lines, and the mends below added more than that. What else could go
+is a promise: the rebuilding, a start with one host silent, or the notice of a restored disk.
 
 ## Where we departed from the plan
 
@@ -33,7 +34,7 @@ members that are behind can elect each other and overwrite the third, so we hold
 bare quorum of the furthest. The planted bug `launcher-all-held-members-start` is that rule, and the simulator catches it within 50
 seeds. In the other direction the rule is stricter than need be:
 
-- Five voters may go on with one host silent. A commit is on three, and one silent and one old disk still leave one.
+- Four or five voters may go on with one host silent. A commit is on three, and one silent and one old disk still leave one.
 - Three voters need a way to go on with one host gone, or every job after that loss would take an operator. Our first
   version vouched only for a member that had been stopped cleanly, which is exact. An independent check showed that this
   promised less than before: one host down and a launcher killed stopped the job. Hence the counter, raised every 20 ms
@@ -44,8 +45,8 @@ seeds. In the other direction the rule is stricter than need be:
 **Adding the learner before removing the silent voter** (a9005f2, taken back in d1884a7). A voter that was only paused
 could then have restored the quorum at any moment. It passed the simulator. The real etcd failed it: a new member asks
 every listed member for its version, and the learner did not start in the 10 s that it was given while one of them
-was paused. So on exactly four hosts, a pause and a loss within a second or so can still cost the ledger, though no
-data. From five hosts up they can't.
+was paused. So on exactly four hosts, a pause and a loss within a second or so could cost the ledger. It is back
+now, as the rare case of [another design](#four-hosts-and-a-ledger-that-is-still-growing).
 
 **A guard that no bug needed.** A learner could be started only by the launcher process for which it had been added. The
 planted bug that removed this guard was not caught, and it should not have been: the write that precedes any start makes
@@ -58,20 +59,51 @@ connections that stay open, they started after 18 s.
 ## The simulator
 
 `tests/sim/launchers` runs the real state machine on 2 to 12 hosts, against a model of etcd that has Raft's elections and
-commit rule, and loses commits as the real one does when members forget. Each seed is a start and six faults, of 23
+commit rule, and loses commits as the real one does when members forget. Each seed is a start and six faults, of 28
 kinds. It found these:
 
 | Seeds that failed | Cause |
 |---|---|
 | 3 in 5,600 | Commits assumed that a new term meant *one* lost member. Two leaders in a row were lost before either could report, and the third loss took the quorum. Now each term counts as a loss. |
-| 23 in 1,600 | The third voter was removed in favour of a spare that was cut off too. Now the spare must have reached the ledger since the voter went down. |
+| 23 in 1,600 | The third voter was removed in favour of a spare that was cut off too. Now the spare must have its vote first. |
 | 7 in 2,000 | A new controller reported the followers down before they had found it, so a first loss made a commit wait. |
 
-All 13 planted bugs (`tests/sim/planted/launcher-*`) are caught. Its first breaches were the model's own: two leaders in
+All 16 planted bugs (`tests/sim/planted/launcher-*`) are caught. Its first breaches were the model's own: two leaders in
 one term, and an oracle that took replies in another order for a repeated epoch.
 
 The real etcd in turn found what the simulator can't: the slow learner above, a killed etcd's socket that kept the next
 one from listening, and the handshakes.
+
+## Four hosts, and a ledger that is still growing
+
+Independent checks left two findings, which we at first only documented. Each is now a fault of the simulator, and a test in
+`tests/cluster/test_etcd_members.py`. Three of those tests fail with the real etcd at fbbf664.
+
+**A learner that could not start.** Once, a learner failed for 10 s with "cannot fetch cluster info". We blamed the crowded machine, which was wrong.
+That job begins with a power loss in its first second. If that strikes after a launcher has noted its learner, and before etcd has written its log, the next
+launcher started the member as it would a voter: without the names of the others, so that it can't come back empty. It then exited every second until
+the controller gave it up. The logs of that one run were not kept, but this gives the same message for the same 10 s. A learner is now told whom to join at every start.
+
+**Commits with fewer than five voters.** A commit waited only until the ledger would survive one loss, so two paused members could stall a job on five hosts.
+
+| Option | Judgement |
+|---|---|
+| Every commit waits for all voters | A first loss would make commits wait, which five voters are there to avoid. |
+| Launchers start their workers only once the ledger has grown | It misses a host that wakes from a pause, whose workers never stopped. It also delays the start. |
+| **A generation's first commit waits for as many voters as it has machines, up to five** | Machines join only between generations, and the root knows how many there are. A voter for which a spare host exists still counts, so a first loss makes nothing wait. |
+
+**A pause and a loss on four hosts.** With three voters, removing a paused one and then losing another lost the quorum for good.
+
+| Option | Judgement |
+|---|---|
+| Keep three voters, and add the replacement first | Safe, but a new etcd asks the listed members for their list and for their versions, and waits 10 s in each call for a paused one. No option of etcd shortens that. Every pause would hold commits back for 10 to 20 s. |
+| Keep a standing learner on the fourth host | Safe and quick, but a new kind of member at rest. Not built. |
+| **Four voters** | They survive one loss, as three do. Replacing is one removal, which leaves three healthy voters, so there is no dangerous step. Five hosts that had lost one were in this state already. |
+
+Four voters are worse than three in one case: any two hosts that are out together stop the ledger, where with three voters half of the pairs did.
+But two whole hosts that are out stop the job anyway, as they hold both copies of some blocks, and the ledger is back as soon as one of them is.
+A ledger can still have three voters and a spare, when a host arrives during a pause. It then takes the first option, and the learner gets 30 s.
+The rule that a spare must have reached the ledger lately went, since a learner that has caught up proves more.
 
 ## What it costs
 
@@ -86,12 +118,22 @@ Seconds until all workers have started, with all launchers on one busy machine:
 Without commits, on 8 hosts, etcd's leader takes 5% of a core as before, and a follower 2% (2.5% before). There are now
 four followers instead of two.
 
+On 100 hosts the leader's machine did far more at rest, and the slowest machine sets a job's pace. All launchers had found the new ledger through its first
+member, and stayed with it. Percent of a core, for launcher and etcd together, in single runs of 15 s with all launchers on one machine:
+
+| | The leader's host | A follower's |
+|---|---|---|
+| Before | 22 | 5.5 |
+| With `GOGC=100` and two threads (not kept: 25 MiB more), against 21 with `GOGC=25` | 19 | 5.2 |
+| Launchers spread over the voters | 19 | 8.8 |
+| **That, and hosts beyond the tenth poll less often** | 14 | 6.1 |
+
 ## What remains
 
 - A paused launcher now takes its member out of reach, since it keeps the member's ports.
 - After a reboot, members are ranked by an index that lags by up to 200 ms. A snapshot that young, together with lagging
   members, can take the ledger back. If every member's host has answered, the comparison with their disks then stops the
-  start. With five voters and one host silent it may not; the first design did not go on there at all. Without a reboot
+  start. With four or five voters and one host silent it may not; the first design did not go on there at all. Without a reboot
   the counter notices any snapshot of over 20 ms, as before.
 - The flood that we tested holds idle and half-open connections. One that fills the link, or that makes the launcher
   sign handshakes as fast as it can, was not tried.

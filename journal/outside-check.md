@@ -153,14 +153,11 @@ and ran `fof`, `pairs`, `match`, saved trees and `nbody` with a fault every few 
 | Let an item write through a thread of its own, and killed its worker | **The write counted twice.** Only the item's own thread was watched, so the item was suspended and its write saved. This case came from reading the code. | Mended in 289cee6 |
 | Killed a job during a recovery, and began another without `--resume`, with one worker late | **It printed the dead job's answer, and exited with 0.** That worker's predecessor had left a notice for the recovery. The newcomers took it for a sign of life, joined the dead run, and skipped its phases. | Mended in 73ffe3f |
 | Let two Python workers write the same record | Once, the last line was another worker's quotation of the cause, without the name `Overlap`. | Mended in ff2b585 |
-| Paused two members of five, a second after a new store's first commit | **The job stood still** while they were paused. A learner had failed to start for 10 s on a crowded machine, so there were not yet five voters. We did not find out why it failed. | **Not mended.** The check is unchanged, and failed so once. |
+| Paused two members of five, a second after a new store's first commit | **The job stood still** while they were paused. A learner had failed to start for 10 s on a crowded machine, so there were not yet five voters. | Mended later ([launchers-state-machine.md](launchers-state-machine.md#four-hosts-and-a-ledger-that-is-still-growing)) |
 
 The second showed by luck, as an `export` that found no array in one of 455 old cases. Its warning of different builds gave it away, since
 the notice was a Python worker's. Now a worker that neither belongs to the ledger's job nor resumes it ignores that job's notices. If the job is
 alive, one of its own workers closes the list. Probing the notice's address would not do, since the next job uses the same ports.
-
-The fourth could be narrowed by making a job's start wait for five voters. That would delay every start on five hosts or more, and would leave the same
-gap after each loss, since a commit waits only until the ledger would survive one more.
 
 Two of the new cases were wrong at first. One lost a second disk with no commit since the first, which is more than is promised. It now looks whether there
 was one, and a further case wipes a disk at each of a job's last five commits. The other ran `--rebuild-ledger` on a host that was not listed, which is rightly refused.
@@ -176,7 +173,7 @@ At 9e72297 the whole check then found no breach: 65 jobs with 667 faults of 116 
 | Change | Verdict |
 |---|---|
 | c6a76fb let the job end cleanly between an accident to a live folder and the second loss | Weaker, since the end could make up for a missing copy. The kill is back, and passed 33 times of 33. |
-| d1884a7 moved a pause with a loss from four hosts to five | Weaker, as the system is ([launchers-state-machine.md](launchers-state-machine.md)). `pause_a_member_and_lose_another` now checks that four hosts lose no data. |
+| d1884a7 moved a pause with a loss from four hosts to five | Weaker, as the system was. Both are mended ([launchers-state-machine.md](launchers-state-machine.md)), and `pause_a_member_and_lose_another` accepts no operator. |
 | e207f85 strikes the searches earlier and more often | As strict. Its one wipe comes earlier, and `test_storms.py` has later ones. |
 | 139dc88 spares a block file's labels; 8d9c25a holds back the rest of a TCP message in another way; 2f6e97e copies folders with `cp`; 679683a | As strict: they provoke the same, and assert the same. |
 | a9005f2 to 462b920, for the new launchers: a crash while the ledger is made, late and wiped hosts, a cut from etcd | As strict, or stricter. |
@@ -186,4 +183,6 @@ At 9e72297 the whole check then found no breach: 65 jobs with 667 faults of 116 
 A second review repeated the full check at 5789b84, with no breach, and then aimed at 73ffe3f. A launcher that was restarted without
 `--resume`, and with a `--start-timeout` shorter than the job's own wait for its members, ignored the notices of the live workers and closed the
 list alone. The others ended with `Fenced`. An outsider now waits for the job's own window and two failure timeouts first. Both of the reviewer's
-cases on five hosts then finish, but they are not yet among the tests. The review also found that eef729c took the jitter from a storm's first two strikes.
+cases on five hosts then finish. `Membership.ALauncherThatIsRestartedWithAShortStartTimeoutDoesNotEndALiveJob` in the simulator fails without that wait, which
+is now part of `registration_window`. The review also found that eef729c took the jitter from a storm's first two strikes. It is back: until those
+have struck, the job runs in slices of 10 ms, and then for the random time.

@@ -44,7 +44,7 @@ class Probed:
         """Until as many voters are up as these hosts allow, and there are no others."""
         def are_up():
             voters = self.voters(among[0])
-            return len(voters) >= (5 if len(among) >= 5 else 3) and voters <= set(among) and all(
+            return len(voters) >= max(3, min(len(among), 5)) and voters <= set(among) and all(
                 self.hosts.etcdctl(host, "get", "any") for host in voters)
         wait_until(are_up, f"the voters among {among}", timeout_s=90)
 

@@ -32,7 +32,8 @@ def test_leaders_are_lost_one_after_another_with_their_disks(make_job):
     job.stop()
 
 
-@pytest.mark.parametrize("count, ending", [(3, "a clean stop"), (3, "SIGKILL"), (5, "a reboot")])
+@pytest.mark.parametrize("count, ending", [(3, "a clean stop"), (3, "SIGKILL"), (4, "a reboot"),
+                                           (5, "a reboot")])
 def test_the_next_job_starts_without_a_voter_that_is_gone(make_job, count, ending):
     job = make_job(count)
     job.launch(*range(count))

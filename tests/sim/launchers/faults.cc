@@ -303,13 +303,13 @@ class Faults {
     }
   }
 
-  /// With five voters the hosts may also have been rebooted.
+  /// With four voters or more the hosts may also have been rebooted.
   void start_again_without_a_voter() {
     const Names before = voters();
     Names others = machines_;
     std::erase(others, random_.pick(before));
     for (const std::string& host : machines_) {
-      before.size() >= 5 ? hosts_.crash(host) : hosts_.stop_launcher(host);
+      before.size() >= 4 ? hosts_.crash(host) : hosts_.stop_launcher(host);
     }
     launch(others, 1s);
     goes_on();

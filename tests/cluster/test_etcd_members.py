@@ -228,7 +228,7 @@ def test_a_learner_whose_host_crashed_before_it_had_any_data_joins_when_it_is_ba
     job = make_job(5)
     job.hosts.block_port(4, 14702)
     job.launch(*range(5))
-    wait_until(lambda: job.hosts.pids(4, "etcd"), "a learner")
+    wait_until(lambda: job.hosts.member_folder(4).exists() and job.hosts.pids(4, "etcd"), "a learner")
     job.hosts.crash(4)
     job.hosts.heal()
     job.launch(4)

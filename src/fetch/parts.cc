@@ -33,7 +33,12 @@ void PartsRequest::add(BlockId block, const IntervalSet& bytes) {
 }
 
 Task<> PartsRequest::send(Context& context, Peers& peers) {
-  const Answer answer = co_await peers.call(holder_, std::move(request_));
+  // A larger reply takes its memory only when it arrives.
+  Buffer reply_space;
+  if (offsets_.back() <= kSmallReplyBytes)
+    reply_space = Buffer::of(std::string(offsets_.back(), 0));
+  const Payload none;
+  const Answer answer = co_await peers.call(holder_, std::move(request_), none, reply_space);
   const Buffer& image = answer.payload.bytes;
   bytes_.resize(offsets_.back());
   if (!is_image(image.span(), bytes_.size())) throw Malformed("parts of blocks");

@@ -24,10 +24,14 @@ struct Packet {
   Buffer payload;
   /// Of the payload as it arrived, if the network has worked that out on the way.
   std::optional<uint32_t> received_checksum;
+  /// For a request that does no harm if it is delivered twice, or long after its call has ended.
+  bool is_idempotent = false;
 };
 
 constexpr size_t kMaxHeadBytes = 16 << 20;
 constexpr size_t kMaxPayloadBytes = 256 << 20;
+/// An idempotent call on the read lane is cheaper if its `reply_space` is no larger than this.
+constexpr size_t kSmallReplyBytes = 1200;
 
 /// The way back to a caller. Destroying it unanswered fails the call.
 class Responder {
@@ -39,8 +43,9 @@ class Responder {
 
 /// Use and destroy it on the loop.
 ///
-/// A request is delivered at most once, and never sent again after a broken connection. Calls may
-/// overtake each other. They have no deadline here: a silent peer leaves them open.
+/// A request that is not idempotent is delivered at most once, and none is sent again after a
+/// broken connection. Calls may overtake each other. They have no deadline here: a silent peer
+/// leaves them open.
 class Network {
  public:
   struct Outcome {

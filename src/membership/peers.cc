@@ -170,6 +170,7 @@ Task<Network::Outcome> Peers::call_remote(WorkerId peer, const wire::Request& re
   });
 
   Packet packet{request.SerializeAsString(), std::move(payload)};
+  packet.is_idempotent = request.has_fetch_parts();
   context_.counters.add(Counter::network_bytes, bytes_on_wire(packet));
   Future<Network::Outcome> future(context_.loop);
   const auto pending = network_.call(roster_.member(peer).address, lane, std::move(packet),

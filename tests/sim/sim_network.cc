@@ -8,6 +8,8 @@ namespace epocharray::sim {
 
 using namespace std::chrono_literals;
 
+constexpr uint64_t kRepeatedOneIn = 8;
+
 SimNetwork* Fabric::listener_at(const std::string& address) const {
   const auto found = listeners_.find(address);
   return found == listeners_.end() ? nullptr : found->second;
@@ -34,6 +36,9 @@ void SimNetwork::serve(Handler handler) {
 
 std::unique_ptr<Pending> SimNetwork::call(const std::string& address, Lane lane, Packet request,
                                           Buffer reply_space, std::function<void(Outcome)> done) {
+  if (request.is_idempotent && fabric_.world().random().below(kRepeatedOneIn) == 0) {
+    repeat_later(address, lane, request.head);
+  }
   const uint64_t which = fabric_.world().random().below(fabric_.options().connections_per_lane);
   std::shared_ptr<SimSocket>& socket = outgoing_[{lane, which, address}];
   if (!socket || socket->closed()) {
@@ -44,6 +49,15 @@ std::unique_ptr<Pending> SimNetwork::call(const std::string& address, Lane lane,
     ++fabric_.connections_made;
   }
   return socket->call(std::move(request), {std::move(reply_space), std::move(done)});
+}
+
+/// As a datagram that arrives after its call was made again, perhaps epochs or generations later.
+void SimNetwork::repeat_later(const std::string& address, Lane lane, const std::string& head) {
+  const auto repeat = repeats_.emplace(repeats_.end());
+  *repeat = loop_.after(fabric_.world().random().latency(20ms), [=, this] {
+    *repeat = call(address, lane, {.head = head}, {},
+                   [this, repeat](const Outcome&) { repeats_.erase(repeat); });
+  });
 }
 
 void SimNetwork::reset() {

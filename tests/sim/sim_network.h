@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <string>
 #include <tuple>
@@ -68,6 +69,7 @@ class SimNetwork final : public Network {
   friend class SimSocket;
   std::shared_ptr<SimSocket> open_socket(Lane lane, MachineId remote_machine);
   void forget(SimSocket& socket);
+  void repeat_later(const std::string& address, Lane lane, const std::string& head);
 
   Fabric& fabric_;
   SimLoop& loop_;
@@ -78,6 +80,7 @@ class SimNetwork final : public Network {
   std::vector<std::shared_ptr<SimSocket>> sockets_;
   std::map<std::tuple<Lane, uint64_t, std::string>, std::shared_ptr<SimSocket>> outgoing_;
   std::vector<std::unique_ptr<Pending>> flushes_;
+  std::list<std::unique_ptr<Pending>> repeats_;
 };
 
 }  // namespace epocharray::sim

@@ -25,6 +25,10 @@ ea_library(io_real SOURCES
   tcp/strangers.cc
   tcp/tls_session.cc
   thread_engine.cc
+  udp/datagram.cc
+  udp/paths.cc
+  udp/port.cc
+  udp/small_reads.cc
   uring_engine.cc
   DEPENDS ea_io absl::flat_hash_map absl::flat_hash_set absl::function_ref OpenSSL::SSL Threads::Threads
           ${URING_LIBRARY})

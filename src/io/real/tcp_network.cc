@@ -9,6 +9,7 @@
 
 #include "io/real/tcp/client.h"
 #include "io/real/tcp/server.h"
+#include "io/real/udp/small_reads.h"
 
 namespace epocharray {
 namespace {
@@ -80,25 +81,41 @@ class TcpNetwork final : public Network {
       : address_(fmt::format("{}:{}", options.host, listener->local_port())),
         credentials_{.secret = options.secret, .tls = options.tls},
         client_(loop, credentials_, budget.outgoing, stripes_for(loop, options)),
-        server_(loop, listener, credentials_, budget.unproven, options.reply_hold) {}
+        server_(loop, listener, credentials_, budget.unproven, options.reply_hold) {
+    if (options.tls) return;  // Datagrams are signed, but not encrypted.
+    try {
+      const tcp::Endpoint local = tcp::listening_endpoint(options.host, listener->local_port());
+      small_reads_.emplace(loop, local, credentials_, client_);
+    } catch (const std::system_error&) {
+      // Another program has the UDP port of that number. All calls then use connections.
+    }
+  }
 
   std::string address() const override { return address_; }
-  void serve(Handler handler) override { server_.serve(std::move(handler)); }
+  void serve(Handler handler) override {
+    if (small_reads_) small_reads_->serve(handler);
+    server_.serve(std::move(handler));
+  }
   void receive_writes_into(BufferPool* pool) override { server_.receive_writes_into(pool); }
   void flush(std::function<void()> done) override { server_.flush(std::move(done)); }
 
   std::unique_ptr<Pending> call(const std::string& address, Lane lane, Packet request,
                                 Buffer reply_space, std::function<void(Outcome)> done) override {
+    if (small_reads_ && lane == Lane::read) {
+      if (auto call = small_reads_->try_call(address, request, reply_space, done)) return call;
+    }
     return client_.connection_to(address, lane)
         .call(std::move(request), std::move(reply_space), std::move(done));
   }
 
   void reset() override {
+    if (small_reads_) small_reads_->use_connections();
     client_.reset();
     server_.reset();
   }
 
   void reset_busy() override {
+    if (small_reads_) small_reads_->use_connections();
     client_.close_if([](const tcp::Outgoing& each) { return each.is_busy() || each.is_midway(); });
     server_.reset_busy();
   }
@@ -113,6 +130,7 @@ class TcpNetwork final : public Network {
   const tcp::Credentials credentials_;
   tcp::Client client_;
   tcp::Server server_;
+  std::optional<udp::SmallReads> small_reads_;
 };
 
 }  // namespace

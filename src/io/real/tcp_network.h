@@ -8,6 +8,8 @@
 //     Connection  moves frames both ways, with SendQueue and FrameReader
 //     Handshake   proves that both ends hold the secret
 //     Socket      makes the system calls, through a TlsSession if there is one
+//
+// Small reads go as datagrams where they can, which is the business of udp/.
 #pragma once
 
 #include "io/network.h"

@@ -1,6 +1,7 @@
 #include "io/real/tcp/address.h"
 
 #include <algorithm>
+#include <charconv>
 #include <system_error>
 
 #include "base/files.h"
@@ -29,6 +30,15 @@ Task<Lookup> look_up(RealLoop& loop, std::string host) {
 bool kernel_has_ipv6() { return bool(Descriptor(socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0))); }
 
 }  // namespace
+
+std::optional<HostAndPort> split_address(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  if (colon == std::string::npos) return std::nullopt;
+  HostAndPort result{.host = address.substr(0, colon)};
+  const char* end = address.data() + address.size();
+  if (std::from_chars(&address[colon + 1], end, result.port).ptr != end) return std::nullopt;
+  return result;
+}
 
 std::optional<Address> literal_address(const std::string& host) {
   if (host == "localhost") return ip::address_v4::loopback();

@@ -7,6 +7,14 @@ namespace epocharray::tcp {
 
 using Address = boost::asio::ip::address;
 
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+/// Empty unless the address has the form "host:port".
+std::optional<HostAndPort> split_address(const std::string& address);
+
 /// Empty if the host is a name that must be looked up.
 std::optional<Address> literal_address(const std::string& host);
 
@@ -14,8 +22,8 @@ std::optional<Address> literal_address(const std::string& host);
 /// the lookup itself fails.
 Task<std::vector<Address>> resolve(RealLoop& loop, std::string host);
 
-/// Where a server that its peers know as `host` listens: on that address if it is a loopback or wildcard one,
-/// and otherwise on every interface, in both families where the kernel has IPv6.
+/// Where a server that its peers know as `host` listens: on that address if it is a loopback or
+/// wildcard one, and otherwise on every interface, in both families where the kernel has IPv6.
 Endpoint listening_endpoint(const std::string& host, uint16_t port);
 
 }  // namespace epocharray::tcp

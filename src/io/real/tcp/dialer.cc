@@ -1,6 +1,5 @@
 #include "io/real/tcp/dialer.h"
 
-#include <charconv>
 #include <system_error>
 
 #include "io/real/tcp/tls_session.h"
@@ -14,32 +13,17 @@ using namespace std::chrono_literals;
 constexpr Duration kFirstBackoff = 2ms;
 constexpr Duration kLongestBackoff = 500ms;
 
-struct HostAndPort {
-  std::string host;
-  uint16_t port = 0;
-};
-
-HostAndPort split(const std::string& address) {
-  const size_t colon = address.rfind(':');
-  HostAndPort result{.host = address.substr(0, colon)};
-  const char* end = address.data() + address.size();
-  if (colon == std::string::npos ||
-      std::from_chars(&address[colon + 1], end, result.port).ptr != end) {
-    throw DialError("that is not of the form host:port");
-  }
-  return result;
-}
-
 }  // namespace
 
 Task<std::shared_ptr<Socket>> Dialer::dial(std::string address, Lane lane) {
-  const HostAndPort peer = split(address);
+  const std::optional<HostAndPort> peer = split_address(address);
+  if (!peer) throw DialError("that is not of the form host:port");
   for (Duration backoff = kFirstBackoff;; backoff = std::min(2 * backoff, kLongestBackoff)) {
     try {
-      Addresses addresses = co_await resolve(peer.host);
-      co_return co_await try_each(std::move(addresses), peer.port, lane);
+      Addresses addresses = co_await resolve(peer->host);
+      co_return co_await try_each(std::move(addresses), peer->port, lane);
     } catch (const std::system_error& error) {
-      resolved_.erase(peer.host);  // A replacement may have come up under the same name.
+      resolved_.erase(peer->host);  // A replacement may have come up under the same name.
       if (error.code() == std::errc::connection_refused) throw DialError(error.what());
     }
     co_await sleep(loop_, backoff + Duration(loop_.random() % backoff.count()));

@@ -1,0 +1,50 @@
+#include "io/real/udp/paths.h"
+
+#include <system_error>
+
+namespace epocharray::udp {
+namespace {
+
+constexpr Duration kProbeInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+std::optional<Paths::Path> Paths::take(const std::string& address) {
+  std::optional<tcp::HostAndPort> peer = tcp::split_address(address);
+  if (!peer) return std::nullopt;
+  const auto [entry, is_new] = indices_.try_emplace(peer->host, hosts_.size());
+  if (is_new) hosts_.emplace_back();
+  Host& host = hosts_[entry->second];
+  const Time now = loop_.now();
+  if (host.has_answered && now < host.awaited_since.value_or(now) + kAnswerTimeout) {
+    if (!host.awaited_since) host.awaited_since = now;
+    return Path{{host.address, peer->port}, entry->second};
+  }
+  if (now >= host.next_probe) probing_.spawn(probe(entry->second, std::move(*peer)));
+  return std::nullopt;
+}
+
+void Paths::note_answer(uint32_t host) {
+  if (host >= hosts_.size()) return;
+  hosts_[host].has_answered = true;
+  hosts_[host].awaited_since.reset();
+}
+
+/// It looks the name up each time, since a replacement may have come up under it. The host's
+/// addresses are tried in turn.
+Task<> Paths::probe(uint32_t index, tcp::HostAndPort peer) {
+  Host& host = hosts_[index];
+  host.next_probe = Time::max();
+  try {
+    const std::vector<tcp::Address> addresses = co_await tcp::resolve(loop_, peer.host);
+    if (!addresses.empty()) {
+      host.address = addresses[host.probes++ % addresses.size()];
+      port_.send({host.address, peer.port}, {.kind = Datagram::Kind::probe, .host = index});
+    }
+  } catch (const std::system_error&) {
+    // The calls go by connections, which report such trouble.
+  }
+  host.next_probe = loop_.now() + kProbeInterval;
+}
+
+}  // namespace epocharray::udp

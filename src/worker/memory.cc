@@ -59,29 +59,36 @@ size_t budget_blocks(const Settings& settings, uint32_t block_bytes) {
   return (settings.cache_bytes - others) / block_bytes;
 }
 
-/// One part in `divisor` of the budget, but at most `most` blocks for every four I/O threads.
-size_t share(const Settings& settings, uint32_t block_bytes, size_t divisor, size_t most) {
-  const size_t fours = (io_threads_for(settings) + 3) / 4;
-  return std::clamp<size_t>(budget_blocks(settings, block_bytes) / divisor, 1, most * fours);
+/// A cache of 128 MB then has two extents under way, so that one can travel while the other is
+/// being answered.
+size_t outgoing_divisor(const Settings& settings) {
+  return settings.cache_bytes < kLargeCacheBytes ? 32 : 27;
 }
 
-/// The same for flushes, with `most` for each I/O thread after the first. On a busy network each
-/// waits for tens of milliseconds, and many threads write faster than a few hundred blocks allow.
-size_t flush_share(const Settings& settings, uint32_t block_bytes, size_t divisor, size_t most) {
-  const size_t threads = std::max<size_t>(io_threads_for(settings), 2) - 1;
-  return std::clamp<size_t>(budget_blocks(settings, block_bytes) / divisor, 1, most * threads);
+/// How the limit of a reserve grows with the I/O threads. On a busy network each flush waits for
+/// tens of milliseconds, and many threads write faster than a few hundred blocks allow.
+enum class Per { four_threads, further_thread };
+
+/// One part in `divisor` of the budget, but at most `most` blocks `per` so many I/O threads.
+BufferPool reserve(Context& context, uint32_t block_bytes, size_t divisor, size_t most, Per per,
+                   size_t extra = 0) {
+  const size_t threads = io_threads_for(context.settings);
+  most *= per == Per::four_threads ? (threads + 3) / 4 : std::max<size_t>(threads, 2) - 1;
+  const size_t share = budget_blocks(context.settings, block_bytes) / divisor;
+  return {context.loop, extra + std::clamp<size_t>(share, 1, most), block_bytes};
 }
 
 }  // namespace
 
 Memory::Memory(Context& context, uint32_t block_bytes, SharedMemory& shared, uint64_t process)
     : claim_bytes(context.settings.claim_bytes + claims_share(context.settings)),
-      outgoing(context.loop, flush_share(context.settings, block_bytes, 32, 256), block_bytes),
-      incoming(context.loop, flush_share(context.settings, block_bytes, 48, 128), block_bytes),
-      merging(context.loop, share(context.settings, block_bytes, 64, 256), block_bytes),
-      log_pages(context.loop, 1 + share(context.settings, block_bytes, 96, 128), block_bytes),
-      bases(context.loop, share(context.settings, block_bytes, 96, 128), block_bytes),
-      serving(context.loop, share(context.settings, block_bytes, 48, 256), block_bytes),
+      outgoing(reserve(context, block_bytes, outgoing_divisor(context.settings), 256,
+                       Per::further_thread)),
+      incoming(reserve(context, block_bytes, 48, 128, Per::further_thread)),
+      merging(reserve(context, block_bytes, 64, 256, Per::four_threads)),
+      log_pages(reserve(context, block_bytes, 96, 128, Per::four_threads, 1)),
+      bases(reserve(context, block_bytes, 96, 128, Per::four_threads)),
+      serving(reserve(context, block_bytes, 48, 256, Per::four_threads)),
       cache(context.loop,
             budget_blocks(context.settings, block_bytes) - outgoing.count() - incoming.count() -
                 merging.count() - log_pages.count() - bases.count() - serving.count(),

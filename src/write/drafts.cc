@@ -75,6 +75,15 @@ Drafts::Draft* Drafts::next_due() {
   return is_pressed && !next.empty() ? &next.front() : nullptr;
 }
 
+size_t Drafts::due_in_extent() const {
+  size_t count = 0;
+  for (const Draft& draft : finished_) {
+    if (extent_of(draft.block) != extent_of(finished_.front().block)) break;
+    ++count;
+  }
+  return count;
+}
+
 IntervalSet Drafts::begin_flight(Draft& draft) {
   EA_CHECK(!draft.in_flight && !draft.unsent.empty() && dirty_frames_ > 0);
   dequeue(draft);

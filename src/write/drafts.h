@@ -31,7 +31,7 @@ class Drafts {
 
   struct Options {
     uint32_t block_bytes = 0;
-    /// Finished blocks go out so many at a time.
+    /// Finished blocks go out so many at a time, and so share packets, wake-ups and disk requests.
     size_t burst_blocks = 1;
     /// What the lists of unsent bytes may take of the heap.
     size_t max_heap_bytes = 0;
@@ -71,6 +71,8 @@ class Drafts {
 
   /// The draft to flush next, or null if none is due.
   Draft* next_due();
+  /// How many of the drafts that are due next belong to one extent, and so have the same holders.
+  size_t due_in_extent() const;
   /// Notified when a draft may have become due.
   Signal& became_due() { return became_due_; }
   bool is_whole(const Draft& draft) const { return draft.unsent.covers({0, options_.block_bytes}); }

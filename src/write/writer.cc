@@ -7,8 +7,6 @@
 namespace epocharray {
 namespace {
 
-/// Blocks that go out together share system calls, wake-ups and disk requests.
-constexpr size_t kBurstBlocks = 8;
 constexpr size_t kMaxParallelDiscards = 32;
 /// The draft whose flush a permit waits for may be discarded or replaced by another thread.
 constexpr Duration kRetryPause = std::chrono::milliseconds(10);
@@ -29,7 +27,7 @@ Writer::Writer(Context& context, Peers& peers, const Layout& layout, Placer& pla
       extents_(space),
       drafts_(context.loop, cache,
               {.block_bytes = block_bytes_,
-               .burst_blocks = std::min(kBurstBlocks, buffers.count() / 2),
+               .burst_blocks = std::min<size_t>(kExtentBlocks, buffers.count() / 2),
                .max_heap_bytes = space.memory_bytes,
                .is_finished = [this](BlockId block) { return is_finished(block); }}),
       outbox_(context, peers, block_bytes_,
@@ -187,6 +185,9 @@ Task<> Writer::flush_for_ever() {
       outbox_.hurry();
       co_await outbox_.changed().wait();
       continue;
+    } else if (lacks_buffers_for_burst()) {
+      co_await buffers_.released().wait();
+      continue;
     } else {
       buffer = co_await buffers_.acquire();
     }
@@ -210,9 +211,27 @@ Task<> Writer::flush_for_ever() {
   }
 }
 
+/// If each buffer were used as soon as it came back, bursts would split but never join, and in the
+/// end every block would travel alone.
+bool Writer::lacks_buffers_for_burst() const {
+  return buffers_.available() < buffers_.count() / 2 &&
+         buffers_.available() < drafts_.due_in_extent();
+}
+
+std::shared_ptr<Writer::Burst> Writer::join_burst(ExtentId extent) {
+  if (!last_burst_ || last_burst_->extent != extent || last_burst_->images_missing == 0) {
+    last_burst_ = std::make_shared<Burst>(context_.loop, extent);
+  }
+  ++last_burst_->images_missing;
+  return last_burst_;
+}
+
 Task<> Writer::flush_whole(Draft& draft, Placement target, Buffer buffer) {
+  const std::shared_ptr<Burst> burst = join_burst(extent_of(draft.block));
   wire::Request request;
   const Payload payload = co_await take_whole(draft, buffer, *request.mutable_write());
+  if (--burst->images_missing == 0) burst->ready.notify_all();
+  if (burst->images_missing > 0) co_await burst->ready.wait();
   TaskGroup sends(context_.loop);
   for (const WorkerId holder : {target.backup, target.owner}) {
     if (holder != WorkerId::none) sends.spawn(peers_.tell(holder, request, payload));

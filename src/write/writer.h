@@ -100,6 +100,14 @@ class Writer {
 
  private:
   using Draft = Drafts::Draft;
+  /// Whole blocks of one extent whose images are being made at the same time. They are sent when
+  /// the last is ready, so that they fill their packets, and the holder answers them together.
+  struct Burst {
+    Burst(Loop& loop, ExtentId extent) : extent(extent), ready(loop) {}
+    ExtentId extent;
+    size_t images_missing = 0;
+    Signal ready;
+  };
 
   void record(ExtentWrites& writes, Cache::Entry& entry, Interval bytes);
   bool is_rewritten(const ExtentWrites& writes) const;
@@ -109,6 +117,8 @@ class Writer {
   void disturb(BlockId block);
 
   Task<> flush_for_ever();
+  bool lacks_buffers_for_burst() const;
+  std::shared_ptr<Burst> join_burst(ExtentId extent);
   Task<> flush_whole(Draft& draft, Placement target, Buffer buffer);
   Task<Payload> take_whole(Draft& draft, const Buffer& buffer, wire::Write& write);
   void flush_part(Draft& draft, Placement target);
@@ -132,6 +142,7 @@ class Writer {
   std::vector<std::byte> scratch_image_;        // For posts to blocks that have no entry.
   absl::flat_hash_map<BlockId, bool> watches_;  // Whether each has been disturbed.
   Signal flushed_;
+  std::shared_ptr<Burst> last_burst_;
 };
 
 }  // namespace epocharray

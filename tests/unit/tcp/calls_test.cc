@@ -69,11 +69,11 @@ TEST_P(CallsTest, OnASlowLinkRepliesWaitForEachOtherButOnlySoManyAndSoLong) {
   ASSERT_TRUE(patient.sees([&] { return patient.served == 2; }));
   std::this_thread::sleep_for(20ms);
   EXPECT_FALSE(client.loop.enter([&] { return first->result.has_value(); }));
-  for (int more = 1; more < 16; ++more) ask("more");
+  for (int more = 1; more < 32; ++more) ask("more");
   EXPECT_EQ(client.result_of(*first).head, "first");
 
   const auto* last = ask("last");
-  ASSERT_TRUE(patient.sees([&] { return patient.served == 18; }));
+  ASSERT_TRUE(patient.sees([&] { return patient.served == 34; }));
   patient.loop.enter([&] { patient.held[0].responder->reply({}); });
   EXPECT_EQ(client.result_of(*last).head, "last");
 

@@ -5,9 +5,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kMaxHeldReplies = 16;
+constexpr size_t kMaxHeldReplies = 32;  // The writes of one extent.
 constexpr size_t kMaxHeldBytes = 256 << 10;
-constexpr int kPausesPerHold = 3;
+constexpr int kPausesPerHold = 9;
 /// On a quicker link the wait would show, and its timer would cost about what it saves.
 constexpr Duration kLongRoundTrip = 500us;
 
@@ -16,7 +16,7 @@ constexpr Duration kLongRoundTrip = 500us;
 Duration hold_for(Lane lane, Duration round_trip) {
   if (lane == Lane::control || round_trip < kLongRoundTrip) return {};
   return lane == Lane::read ? std::min<Duration>(round_trip / 2, 1ms)
-                            : std::min<Duration>(round_trip * 4, 8ms);
+                            : std::min<Duration>(round_trip * 12, 24ms);
 }
 
 class TcpResponder final : public Responder, public Recycled {

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <boost/asio/post.hpp>
+#include <fstream>
 #include <limits>
 #include <system_error>
 
@@ -14,6 +15,22 @@ namespace epocharray::tcp {
 namespace {
 
 constexpr int kFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+
+/// Linux begins each connection with a window of under 128 KiB, and widens it only under steady
+/// traffic. Among many workers most connections carry a burst now and then, so that each burst
+/// would wait for the window several times. The buffer takes memory only for bytes that are unread.
+constexpr int kReceiveBufferBytes = 768 << 10;  // Linux doubles it. More brought more ACKs.
+
+/// A size that is set is never tuned again. So where the system grants less, as older ones do by
+/// default, it is better left alone.
+bool may_widen_window() {
+  static const bool is_granted = [] {
+    int most_bytes = 0;
+    std::ifstream("/proc/sys/net/core/rmem_max") >> most_bytes;
+    return most_bytes >= kReceiveBufferBytes;
+  }();
+  return is_granted;
+}
 
 [[noreturn]] void throw_socket_error(int error = errno) {
   throw std::system_error(error, std::generic_category());
@@ -57,6 +74,9 @@ std::shared_ptr<Socket> Socket::open(RealLoop& loop, const Endpoint& endpoint) {
   socket->set_option(IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
   // On outgoing sockets too: one of them may be given the port that a restarting worker needs.
   socket->set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  if (!endpoint.address().is_loopback() && may_widen_window()) {
+    socket->set_option(SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes);  // That is inherited too.
+  }
   return socket;
 }
 

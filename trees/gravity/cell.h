@@ -67,6 +67,15 @@ struct Cell {
   void complete(const float* moments);
 };
 
+/// Starts to bring a cell's children, if it has any, into the processor's cache.
+[[gnu::always_inline]] inline void prefetch_children(const Cell& cell) {
+  const auto first = reinterpret_cast<std::uintptr_t>(cell.children ? cell.children : &cell);
+#pragma GCC unroll 5
+  for (std::size_t at = 0; at < 2 * sizeof(Cell); at += 64) {
+    __builtin_prefetch(reinterpret_cast<const void*>(first + at));
+  }
+}
+
 /// How many bunches a patch is cut into. A cell has two children or none, so the second may be
 /// empty.
 constexpr int bunches_for(int points) { return std::max(2, (points + kLanes - 1) / kLanes); }

@@ -109,6 +109,7 @@ class Sifter {
     for (int verdict = 0; verdict < kVerdicts; ++verdict) lists_[verdict].set_end(ends_[verdict]);
     children_.clear();
     for (const Meeting& parent : lists_[kOpen].all()) {  // So that any misses overlap.
+      prefetch_children(*parent.source);
       if (parent.source->children != nullptr || cells_.is_at_hand(*parent.source)) continue;
       cells_.fetch(*parent.source);
       is_complete_ = may_wait_;

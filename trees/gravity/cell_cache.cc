@@ -94,7 +94,7 @@ CellCache::CellCache(TreeReader& reader, const Settings& settings, PatchExpander
       kernel_(settings.kernel),
       expander_(expander),
       nodes_(memory.first(kNodeBytes)),
-      patches_(memory.last(kPatchBytes)) {
+      patches_(memory.subspan(kNodeBytes)) {
   EA_CHECK(memory.size() >= memory_bytes());
   if (reader.summary_bytes() != MultipoleSummarizer(settings).summary_bytes()) {
     throw UsageError("the tree was not built for gravity with these softening lengths");

@@ -29,8 +29,8 @@ class CellCache {
 
   static std::size_t memory_bytes();
 
-  /// `reader` and `memory`, which has `memory_bytes()`, must outlive this. The tree must not
-  /// change.
+  /// `reader` and `memory`, which has at least `memory_bytes()`, must outlive this. The tree must
+  /// not change.
   CellCache(TreeReader& reader, const Settings& settings, PatchExpander expander,
             std::span<std::byte> memory);
 

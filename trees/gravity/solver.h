@@ -24,7 +24,7 @@ class MeshSolver;
 /// mass repels, as in Ewald's sums. A point's potential includes that of its own images.
 class Solver {
  public:
-  /// Most of what it takes, which the caller may provide.
+  /// Most of what it takes, which the caller may provide. With more it opens leaves less often.
   static std::size_t memory_bytes();
 
   /// `tree` and any `memory` must outlive the solver. The tree must not change. This and `evaluate`

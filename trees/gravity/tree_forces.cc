@@ -13,6 +13,10 @@ namespace {
 /// cache.
 constexpr double kMostCacheShareOfOne = 0.125;
 constexpr double kMostCacheShareOfSeveral = 0.5;
+/// Where the cache can spare it, a solver gets enough to keep the leaves of the last few batches
+/// open. A step's arrivals need those again.
+constexpr std::uint64_t kAmpleSolverBytes = 20 << 20;
+constexpr std::uint64_t kCacheOverAmpleSolvers = 6;
 /// Up to here a thread makes a whole mesh in less time than the syncs of its passes would take.
 constexpr std::uint64_t kMostPointsForOwnMesh = 1 << 18;
 
@@ -39,7 +43,9 @@ TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
   if (shares_mesh_) mesh_ = store_mesh(job, tree, settings);
   const double most_share = job.threads() == 1 ? kMostCacheShareOfOne : kMostCacheShareOfSeveral;
   if (job.threads() * Solver::memory_bytes() <= most_share * job.pinnable_bytes()) {
-    scratch_.emplace(job, Solver::memory_bytes());
+    solver_bytes_ = std::clamp(job.pinnable_bytes() / kCacheOverAmpleSolvers / job.threads(),
+                               Solver::memory_bytes(), kAmpleSolverBytes);
+    scratch_.emplace(job, solver_bytes_);
   }
 }
 
@@ -59,8 +65,7 @@ std::span<const Force> TreeForces::of(const Batch& batch) {
   // keeps is a copy of committed data, which an abort does not change.
   std::unique_ptr<PerThread>& mine = threads_[Phase::thread_index()];
   if (!mine) {
-    const auto memory =
-        scratch_ ? scratch_->get<std::byte>(Solver::memory_bytes()) : std::span<std::byte>();
+    const auto memory = scratch_ ? scratch_->get<std::byte>(solver_bytes_) : std::span<std::byte>();
     auto made = std::make_unique<PerThread>(tree_, settings_, memory);
     if (shares_mesh_) made->solver.set_mesh(mesh_.get());
     mine = std::move(made);

@@ -28,6 +28,7 @@ class TreeForces {
   Settings settings_;
   bool shares_mesh_;  // Otherwise each solver decides on a mesh, and makes its own.
   std::unique_ptr<const Mesh> mesh_;
+  std::uint64_t solver_bytes_ = 0;
   std::optional<ThreadScratch> scratch_;  // For the solvers, if the cache can spare it.
   std::vector<std::unique_ptr<PerThread>> threads_;
 };

@@ -11,9 +11,7 @@
 namespace epocharray::trees {
 namespace {
 
-/// The parts of a thread's share of the cache that may be fetched for the next buckets, and that
-/// may be pinned to write a run.
-constexpr std::uint64_t kCacheOverPrefetch = 5;
+/// The part of a thread's share of the cache that may be pinned to write a run.
 constexpr std::uint64_t kCacheOverPinned = 64;
 constexpr std::uint64_t kMaxPinnedBlocks = 16;
 /// A directory is indexed if a reader would scan more bytes of it, or a larger part of its memory.
@@ -123,18 +121,24 @@ Row sort_by_comparing(const RunInMemory& run, const Grouping& turns) {
 }  // namespace
 
 Runs::Runs(Job& job, const std::string& name, const ArrayInfo& like, const Shape& shape)
+    : Runs(job, name, like, shape, nullptr) {
+  if (shape.readers == 0) return;
+  readers_ = std::make_shared<Readers>(job, name + ".readers", shape.turns, shape.readers);
+}
+
+Runs::Runs(Job& job, const std::string& name, const ArrayInfo& like, const Shape& shape,
+           std::shared_ptr<const Readers> readers)
     : job_(&job),
       shape_(shape),
       run_stride_(run_stride_for(job, shape, like.record_bytes)),
       records_(create_arrays(job, name, like, shape, run_stride_)),
       directory_(job, directory_name(name), directory_shape(shape, run_stride_)),
-      cache_blocks_(job.pinnable_bytes() / job.block_bytes() / job.threads()) {
-  if (shape.readers > 0) readers_.emplace(job, name + ".readers", shape.turns, shape.readers);
-}
+      readers_(std::move(readers)),
+      cache_blocks_(job.pinnable_bytes() / job.block_bytes() / job.threads()) {}
 
 std::function<int(std::uint64_t)> Runs::homes() const {
   if (!readers_) return nullptr;
-  return std::bind_front(&Readers::of_group, *readers_);
+  return std::bind_front(&Readers::of_group, readers_);
 }
 
 void Runs::expect(std::uint64_t run, std::uint64_t records) const {
@@ -231,12 +235,19 @@ void Runs::write_in_order(std::uint64_t first, std::span<const std::byte> record
 void Runs::index(Job& job, std::uint64_t thread_bytes) {
   const std::uint64_t most_scan_bytes = std::min(kMaxScanBytes, thread_bytes / kMemoryOverScan);
   if (shape_.runs <= 2 || directory_.most_scan_bytes() <= most_scan_bytes) return;
-  buckets_per_index_bucket_ =
-      std::clamp<std::uint64_t>(kIndexEntriesPerRead * shape_.buckets / directory_.total_pieces(),
-                                1, kMaxBucketsPerIndexBucket);
+  index_groups_ = group_for_index();
   Runs index = write_index(job, thread_bytes);
   index.index(job, thread_bytes);  // This ends, since each level has fewer runs.
   index_ = std::make_shared<Runs>(std::move(index));
+}
+
+/// If the runs are delivered, no group has buckets of two lanes.
+Grouping Runs::group_for_index() const {
+  const std::uint64_t lanes = readers_ ? shape_.turns.lanes : 1;
+  const std::uint64_t width =
+      std::clamp<std::uint64_t>(kIndexEntriesPerRead * shape_.buckets / directory_.total_pieces(),
+                                1, kMaxBucketsPerIndexBucket);
+  return {shape_.buckets, lanes, ceil_div(shape_.buckets, lanes * width)};
 }
 
 /// Each run of the index is made from some consecutive rows of the directory.
@@ -246,19 +257,23 @@ Runs Runs::write_index(Job& job, std::uint64_t thread_bytes) const {
       directory_.longest_row();
   const std::uint64_t rows =
       std::max<std::uint64_t>(2, std::min(fitting_rows, shape_.runs / kLeastIndexRuns));
-  const std::uint64_t buckets = ceil_div(shape_.buckets, buckets_per_index_bucket_);
-  const Shape shape{.runs = ceil_div(shape_.runs, rows),
-                    .run_records = rows * directory_.longest_row(),
-                    .run_pieces = std::min(buckets, rows * directory_.longest_row()),
-                    .buckets = buckets};
-  Runs index(job, records_.name() + ".index", {.record_bytes = sizeof(IndexEntry)}, shape);
+  const std::uint64_t buckets = index_groups_.count();
+  const Shape shape{
+      .runs = ceil_div(shape_.runs, rows),
+      .run_records = rows * directory_.longest_row(),
+      .run_pieces = std::min(buckets, rows * directory_.longest_row()),
+      .buckets = buckets,
+      .turns = readers_ ? Grouping{buckets, index_groups_.lanes, index_groups_.turns} : Grouping{},
+      .readers = shape_.readers};
+  Runs index(job, records_.name() + ".index", {.record_bytes = sizeof(IndexEntry)}, shape,
+             readers_);
   const RunBuffer buffer(job, shape.run_records, sizeof(IndexEntry));
   const auto body = [&](Phase& phase, std::uint64_t run) {
     const RunInMemory room = buffer.first(shape.run_records);
     std::size_t count = 0;
     const auto add = [&](std::uint32_t bucket, Range piece) {
       room.records_as<IndexEntry>()[count] = {piece.begin, bucket, std::uint32_t(piece.size())};
-      room.buckets[count++] = bucket / buckets_per_index_bucket_;
+      room.buckets[count++] = index_groups_.group_of(bucket);
     };
     directory_.for_each_piece({run * rows, std::min((run + 1) * rows, shape_.runs)}, add);
     index.write(phase, run, buffer.first(count));
@@ -290,16 +305,18 @@ void Runs::for_each_piece(Range buckets, const auto& visit) const {
   if (buckets.end > shape_.buckets) {
     throw UsageError(fmt::format("'{}' has no bucket {}", records_.name(), buckets.end - 1));
   }
-  const std::uint64_t width = index_ ? buckets_per_index_bucket_ : directory_.stripe_buckets();
+  const std::uint64_t width = directory_.stripe_buckets();
   for (std::uint64_t first = buckets.begin; first < buckets.end;) {
-    const std::uint64_t end = std::min(buckets.end, (first / width + 1) * width);
+    const std::uint64_t group = index_ ? index_groups_.group_of(first) : first / width;
+    const std::uint64_t end =
+        std::min(buckets.end, index_ ? index_groups_.buckets_of(group).end : (group + 1) * width);
     const auto visit_if_wanted = [&](std::uint64_t bucket, Range piece) {
       if (first <= bucket && bucket < end) visit(bucket, piece);
     };
     if (index_) {
-      for_each_indexed_piece(first / width, visit_if_wanted);
+      for_each_indexed_piece(group, visit_if_wanted);
     } else {
-      for (const Range runs : directory_.runs_of(first / width)) {
+      for (const Range runs : directory_.runs_of(group)) {
         directory_.for_each_piece(runs, visit_if_wanted);
       }
     }
@@ -331,16 +348,17 @@ std::uint64_t Runs::size_of(std::uint64_t bucket) const {
   return size;
 }
 
-void Runs::prefetch(Range buckets) const {
-  // With an index the pieces are small, and would gain less than a second reading of it costs.
-  if (index_) return;
+void Runs::prefetch(Range buckets, double cache_share) const {
+  const auto most_blocks = static_cast<std::size_t>(cache_share * cache_blocks_);
+  // A few of many small pieces would gain less than a second reading of the index costs.
+  if (index_ && (!readers_ || most_blocks < shape_.runs)) return;
   // Of a remote block that it shares with others, a reader fetches only its part, and so not here.
   const bool is_near = readers_ || shape_.is_local;
   std::vector<Range> blocks = blocks_of(locate(buckets), records_.records_per_block(), is_near);
   if (blocks.empty()) return;
   // If all readers began with the first run, they would all wait for the same holders.
   std::ranges::rotate(blocks, blocks.begin() + mix(buckets.begin) % blocks.size());
-  blocks.resize(std::min(blocks.size(), cache_blocks_ / kCacheOverPrefetch));
+  blocks.resize(std::min(blocks.size(), most_blocks));
   records_.prefetch(blocks);
 }
 
@@ -384,10 +402,14 @@ void Runs::discard_read(Phase& phase, int index, const PhaseOf& phase_of) const 
 }
 
 void Runs::drop() const {
+  drop_arrays();
+  if (readers_) readers_->drop();
+}
+
+void Runs::drop_arrays() const {
   records_.drop();
   directory_.drop();
-  if (readers_) readers_->drop();
-  if (index_) index_->drop();
+  if (index_) index_->drop_arrays();
 }
 
 std::uint64_t even_run_records(std::uint64_t records, std::uint64_t shares, std::uint64_t most,

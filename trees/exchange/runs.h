@@ -53,7 +53,8 @@ class Runs {
   void take_in(const PassResults& results) { directory_.take_in(results); }
   std::uint64_t total_records() const { return directory_.total_records(); }
   /// Collective. If the directory is too large for every reader to scan, this sorts its entries by
-  /// bucket. That is a small exchange of its own, which takes `thread_bytes` for each thread.
+  /// bucket. That is a small exchange of its own, which takes `thread_bytes` for each thread. The
+  /// index of delivered runs is delivered too.
   void index(Job& job, std::uint64_t thread_bytes);
 
   /// The number of records for each of the buckets. Like the reads below, it needs a phase.
@@ -62,8 +63,10 @@ class Runs {
   /// The first of those as a function, for Offsets. It refers to this object.
   Offsets::Measure measurer() const { return std::bind_front(&Runs::measure, this); }
 
-  /// Fetches as much of the buckets' records as this thread's share of the cache can keep.
-  void prefetch(Range buckets) const;
+  static constexpr double kUsualPrefetchShare = 0.2;
+  /// Fetches as much of the buckets' records as fits in `cache_share` of this thread's part of the
+  /// cache.
+  void prefetch(Range buckets, double cache_share = kUsualPrefetchShare) const;
   /// Bucket after bucket; within each, in no promised order. Reading several at once takes fewer
   /// requests, if they are neighbours in the runs.
   void read(Range buckets, std::span<std::byte> into) const;
@@ -79,10 +82,16 @@ class Runs {
   void drop() const;
 
  private:
+  /// For runs that go to readers who have been chosen already.
+  Runs(Job& job, const std::string& name, const ArrayInfo& like, const Shape& shape,
+       std::shared_ptr<const Readers> readers);
+
   void deliver(Phase& phase, std::uint64_t run, const RunInMemory& contents,
                std::span<const Directory::Piece> pieces) const;
+  void drop_arrays() const;
   void write_in_order(std::uint64_t first, std::span<const std::byte> records,
                       std::span<const std::uint32_t> order) const;
+  Grouping group_for_index() const;
   Runs write_index(Job& job, std::uint64_t thread_bytes) const;
   void for_each_piece(Range buckets, const auto& visit) const;
   void for_each_indexed_piece(std::uint64_t index_bucket, const auto& visit) const;
@@ -93,11 +102,10 @@ class Runs {
   std::uint64_t run_stride_;  // In records: room for the longest run, in whole blocks.
   RawArray records_;          // Sparse, since each run starts at a multiple of the stride.
   Directory directory_;
-  std::optional<Readers> readers_;  // If the runs are delivered.
-  std::shared_ptr<const Runs>
-      index_;  // If there is one. Each of its buckets serves a few of these.
-  std::uint64_t buckets_per_index_bucket_ = 1;
-  std::uint64_t cache_blocks_;  // One thread's share.
+  std::shared_ptr<const Readers> readers_;  // If the runs are delivered.
+  std::shared_ptr<const Runs> index_;       // If there is one.
+  Grouping index_groups_;                   // The buckets that each of the index's buckets serves.
+  std::uint64_t cache_blocks_;              // One thread's share.
 };
 
 /// The length of runs for `records` in all: whole blocks, or extents if that is many, of at most

@@ -38,7 +38,7 @@ class GroupBuilder {
     return writer_.run({.name = "build " + tree_.name,
                         .schedule = schedule,
                         .home = runs_.homes(),
-                        .ahead = [&](std::uint64_t group) { runs_.prefetch(parts_of(group)[0]); },
+                        .ahead = [&](std::uint64_t group) { prefetch(group); },
                         .gather = [&](std::uint64_t group) { collect(parts_of(group)[0]); },
                         .body = [&](Phase& phase, std::uint64_t group) { build(phase, group); },
                         .release = release});
@@ -103,6 +103,11 @@ class GroupBuilder {
     };
     return std::max(bytes_with(1),
                     std::min(bytes_with(plan_.groups.most_buckets()), thread_bytes()));
+  }
+
+  /// In a merge, most of the blocks are in the cache already.
+  void prefetch(std::uint64_t group) const {
+    runs_.prefetch(parts_of(group)[0], plan_.merges_in_cache ? 1 : Runs::kUsualPrefetchShare);
   }
 
   void collect(Range buckets) const {

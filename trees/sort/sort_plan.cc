@@ -25,6 +25,15 @@ constexpr double kLeastPieceBlocksInCrowd = 0.8;
 /// A lane's part of a delivered run ends with half a block of padding, and starts an extent.
 constexpr double kLeastDeliveredBlocks = 6;
 
+/// Short runs let a writer fill one while the last is on its way, and let fast machines take work
+/// from slow ones. They stop shrinking where their padding or their number would begin to cost.
+constexpr std::uint64_t kAmpleRunsPerThread = 16;
+constexpr std::uint64_t kFairDeliveredBlocks = 12;
+/// Each part of a delivered run takes an extent at least, and every worker has a map of them all.
+constexpr std::uint64_t kMostDeliveredParts = 1 << 21;
+/// The blocks that a merge keeps, one of each run, take at most this part of a worker's memory.
+constexpr std::uint64_t kMemoryOverOpenBlocks = 4;
+
 /// Other passes take half of the cache. A first sort reads nothing twice, so it can have nearly
 /// all: the rest is for the blocks on their way in and out.
 std::uint64_t memory_for_thread(const Layout& layout, std::uint64_t block_points) {
@@ -56,6 +65,17 @@ Grouping choose_groups(const Layout& layout, std::uint64_t thread_bytes, double 
   return groups;
 }
 
+/// The shortest runs that a lane of one worker can merge through its cache.
+std::uint64_t merged_run_points(const Layout& layout, std::uint64_t thread_bytes,
+                                std::uint64_t block_points) {
+  const std::uint64_t open_blocks = thread_bytes * layout.threads_per_lane /
+                                    (kMemoryOverOpenBlocks * block_points * sizeof(Point));
+  const std::uint64_t runs = std::min(
+      {open_blocks, kAmpleRunsPerThread * layout.threads(), kMostDeliveredParts / layout.lanes});
+  return std::max(ceil_div(layout.points, std::max<std::uint64_t>(1, runs)),
+                  kFairDeliveredBlocks * block_points * layout.lanes);
+}
+
 }  // namespace
 
 SortPlan::SortPlan(const Layout& layout, std::uint64_t block_points)
@@ -70,6 +90,13 @@ SortPlan::SortPlan(const Layout& layout, std::uint64_t block_points)
     return to.lanes > 1 && run_blocks / to.lanes >= kLeastDeliveredBlocks;
   };
   is_delivered = can_deliver(groups);
+  const std::uint64_t merged = merged_run_points(layout, thread_bytes, block_points);
+  merges_in_cache = is_delivered && layout.workers == layout.lanes && merged <= most_run_points;
+  if (merges_in_cache) {
+    most_run_points = merged;
+    groups = single_buckets(layout);
+    return;
+  }
   const bool is_crowd = layout.workers > kCrowdWorkers && !is_delivered;
   const double least = is_crowd ? kLeastPieceBlocksInCrowd : kLeastPieceBlocks;
   const Grouping first_level =

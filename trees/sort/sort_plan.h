@@ -25,6 +25,9 @@ struct SortPlan {
   std::optional<Grouping> districts;
   /// Whether the load's runs are stored on the machines that will read them (exchange/runs.h).
   bool is_delivered = false;
+  /// Whether a reader's cache keeps a block of every run from one bucket to the next. Each block is
+  /// then read once, however small the pieces are, so runs are short and groups are single buckets.
+  bool merges_in_cache = false;
 };
 
 }  // namespace epocharray::trees

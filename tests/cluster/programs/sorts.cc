@@ -110,6 +110,43 @@ TEST(Exchange, ARunMayHaveAFewOfMoreBucketsThanAReductionHolds) {
   });
 }
 
+/// The lanes have unequal numbers of buckets, and the index is so large that it needs one too.
+TEST(Exchange, TheIndexOfDeliveredRunsLiesWithTheirReaders) {
+  constexpr uint64_t kBuckets = 203, kRuns = 100, kRecords = 2 * kBuckets;
+  Job job = Job::join();
+  const uint64_t workers = job.phase("count", [](Phase& phase) { phase.sum("n", 1); }).integer("n");
+  const Grouping groups{kBuckets, workers, ceil_div(kBuckets, workers)};
+  Runs runs(job, "runs", {.record_bytes = sizeof(uint64_t)},
+            {kRuns, kRecords, kBuckets, kBuckets, groups, workers});
+  const RunBuffer buffer(job, kRecords, sizeof(uint64_t));
+  const auto send = [&](Phase& phase, uint64_t run) {
+    const RunInMemory contents = buffer.first(kRecords);
+    std::iota(contents.records_as<uint64_t>().begin(), contents.records_as<uint64_t>().end(),
+              run * kRecords);
+    for (uint64_t i = 0; i < kRecords; ++i) contents.buckets[i] = i % kBuckets;
+    runs.write(phase, run, contents);
+  };
+  runs.take_in(
+      run_pass(job, {.name = "send", .schedule = Schedule::even(kRuns, 1, 1), .body = send}));
+  runs.index(job, 64 << 10);
+  EXPECT_TRUE(job.exists("runs.index.index"));
+  job.phase("look", [&](Phase&) {
+    const Growth growth(job);
+    for (uint64_t bucket = 0; bucket < kBuckets; ++bucket) {
+      if (runs.homes()(groups.group_of(bucket)) != job.rank()) continue;
+      std::vector<uint64_t> arrived(runs.size_of(bucket)), expected;
+      runs.read({bucket, bucket + 1}, std::as_writable_bytes(std::span(arrived)));
+      for (uint64_t word = bucket; word < kRuns * kRecords; word += kBuckets) {
+        expected.push_back(word);
+      }
+      EXPECT_EQ(arrived, expected);
+    }
+    EXPECT_LE(growth["part_fetches"], 8);  // Of the last index's small directory.
+  });
+  runs.drop();
+  EXPECT_TRUE(job.arrays().empty());
+}
+
 /// The victim stops in a later phase of the second level, when a part of the first is discarded.
 TEST(Driven, ExchangeInTwoLevels) {
   Job job = Job::join();

@@ -61,6 +61,24 @@ ClusterSize cluster_of(std::uint64_t machines, std::uint64_t workers_each, std::
   return {workers, machines, workers * threads, lent, lent / threads, kBlockPoints * sizeof(Point)};
 }
 
+TEST(SortPlan, ALargeWorkerMergesShortRunsIfItsCacheHoldsABlockOfEach) {
+  const auto plan_for = [](const ClusterSize& cluster, std::uint64_t points) {
+    return SortPlan(layout_for(cluster, points), kBlockPoints);
+  };
+  const SortPlan hundred = plan_for(cluster_of(100, 1, 2, 1'280'000'000), 3'600'000'000);
+  EXPECT_TRUE(hundred.merges_in_cache);
+  EXPECT_EQ(hundred.groups.most_buckets(), 1);
+  EXPECT_GE(3'600'000'000 / hundred.most_run_points, 200 * 12);
+
+  const SortPlan full = plan_for(cluster_of(400, 1, 2, 4'000'000'000), 45'000'000'000);
+  EXPECT_TRUE(full.merges_in_cache);
+  EXPECT_LE(45'000'000'000 / full.most_run_points * 400, 1 << 21);
+
+  const SortPlan cramped = plan_for(cluster_of(16, 1, 1, 128'000'000), 1'000'000'000);
+  EXPECT_TRUE(cramped.is_delivered);
+  EXPECT_FALSE(cramped.merges_in_cache);
+}
+
 TEST(Layout, TheLargestJobsFitInSmallCachesAndWithManyThreads) {
   constexpr std::uint64_t kPoints = 45'000'000'000, kLarge = 4'000'000'000;
   const std::pair<ClusterSize, std::uint64_t> jobs[] = {

@@ -173,3 +173,35 @@ class Hosts:
 
     def _nft(self, host, script):
         subprocess.run([*self.wrapper(host), "nft", "-f", "-"], input=script, text=True, check=True)
+
+
+class LoopbackHosts(Hosts):
+    """Hosts that are only addresses of the loopback interface. They need neither root nor any
+    tool, but their links can't be cut."""
+
+    def __init__(self, count, folder, start):
+        super().__init__(count, folder, start)
+        subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}"
+        self.addresses = [f"{subnet}.{host + 1}" for host in range(count)]
+
+    def create(self):
+        pass
+
+    def remove(self):
+        pass
+
+    def wrapper(self, host):
+        return ["env", f"PRETEND_HOST={self.namespace(host)}"]
+
+    def launch(self, host, *arguments, **options):
+        """Every address is this machine's, so a launcher can't find out which one it has."""
+        which = () if "--host" in arguments else ("--host", self.addresses[host])
+        return super().launch(host, *which, *arguments, **options)
+
+    def pids(self, host, program=None):
+        mark, found = self.wrapper(host)[-1].encode(), []
+        for process in pathlib.Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if mark in (process / "environ").read_bytes().split(b"\0"):
+                    found.append(int(process.name))
+        return [pid for pid in found if not program or program_of(pid) == program]

@@ -26,6 +26,7 @@ class Shape:
     client_options: tuple = ()
     own_disks: bool = False
     tls: bool = False
+    hosts: type = namespaces.Hosts
 
     @property
     def array_mib(self):
@@ -41,7 +42,7 @@ class Job:
         self.records.mkdir(parents=True)
         self.progress = Progress(self.records)
         self._commands = []
-        self.hosts = namespaces.Hosts(shape.machines + shape.spares, folder, self._start)
+        self.hosts = shape.hosts(shape.machines + shape.spares, folder, self._start)
         self.machines = list(range(shape.machines))  # Those that belong to the job, up or down.
         self.spares = list(range(shape.machines, shape.machines + shape.spares))
         self.launchers = {}  # Of the machines that are up.

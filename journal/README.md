@@ -73,6 +73,7 @@ code that was measured, the losers included. [docs/architecture.md](../docs/arch
 | Checking | The question |
 |---|---|
 | [simulator.md](simulator.md) | Finding protocol bugs by seed |
+| [simulating-the-replay.md](simulating-the-replay.md) | Bringing the replay of phases within the simulator's reach, and asserting the invariants |
 | [testing-the-array.md](testing-the-array.md), [running-the-tests.md](running-the-tests.md) | Tests on real processes, and keeping them quick |
 | [promise-check.md](promise-check.md), [outside-check.md](outside-check.md) | Holding records of real jobs against the promises; and the same from the documents alone |
 | [soak.md](soak.md) | What grows in two hours |

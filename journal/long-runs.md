@@ -27,8 +27,8 @@ So its next phase throws `Overtaken`, which is no `std::exception`, and the loop
 on the way, so the loop goes by what the replay found, and not by the exception's type.
 
 The simulator's jobs now mark their phases as loops, and its oracle checks what a replay would get at every ordinal after every
-recovery. It catches two planted bugs within five seeds. The unwinding lies above the simulator, and is tested on real
-processes in C++ and Python (`test_loops.py`). Leaving out the jump of the catalogue fails that test.
+recovery. It catches two planted bugs within five seeds. The unwinding is tested on real processes in C++ and Python
+(`test_loops.py`), and [later in the simulator too](simulating-the-replay.md). Leaving out the jump of the catalogue fails that test.
 
 ## What `nbody` saves
 

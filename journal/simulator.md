@@ -35,7 +35,7 @@ Three choices mattered.
   and a retry, which hides bugs from a check of the results alone. That is what found the sixth bug
   below, and what catches a missing fence on generations.
 
-Not covered: `src/api` and its threads, TCP, etcd, the launchers, and a second job on one store. The
+Not covered: the threads of `src/api` (its decisions about replay [are](simulating-the-replay.md)), TCP, etcd, the launchers, and a second job on one store. The
 tests with real processes have those.
 
 ## Bugs that it found

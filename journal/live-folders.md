@@ -37,6 +37,9 @@ mends the bad ones in place from the other holder, and holds the next commit unt
   the disk counted. Each label now names the one before it, and both pages must agree.
 - A read of the check that failed was at first let pass, since it says nothing about the file. The simulator then followed an old
   copy with read errors, and a commit had one copy. Such a read is now tried eight times, and then fails the disk.
+- An unchanged allocated size was at first taken to mean no new holes. In simulator seed 16710 (f236cc9), ten free pages had been
+  punched, the worker filled them, and ten more were punched before the next check. The size was as before, and a commit had one sound copy of a block.
+  Holes are now also listed after any write to a file that takes less space than we count. A restarted worker's file does, until its old holes are used or released.
 - The periodic check is answered from the kernel's memory even when the disk hangs. Its answers must therefore not
   count as progress for the hang detector.
 
@@ -51,4 +54,5 @@ that the member is replaced as after any lost disk.
 
 A copy of the blocks file that is taken and written back in place within one epoch has the right label and no holes.
 It loses the blocks that were written in between. Like other bytes that are overwritten in place, those are found by a
-read or by the scrubber. So are holes on a file system that can't list them, if the file has its old length again.
+read or by the scrubber. So is a new hole that exactly makes up for a growth of the file system's own index of the file,
+or for filled holes that this index had hidden. So are holes on a file system that can't list them, if the file has its old length again.

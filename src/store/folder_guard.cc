@@ -131,6 +131,7 @@ Task<> FolderGuard::check_manifest(bool is_whole) {
 }
 
 Task<> FolderGuard::check_files() {
+  const uint64_t changes_before = std::exchange(changes_seen_, disk_.changes_of_blocks_file());
   const std::vector<Disk::FileState> files = co_await disk_.examine();
   const size_t manifest = raw(manifest_.file());
   const bool manifest_has_changed_size = files[manifest] != manifest_states_[manifest];
@@ -138,7 +139,10 @@ Task<> FolderGuard::check_files() {
   const int64_t before = std::exchange(unexplained_bytes_, unexplained_bytes(files));
 
   if (manifest_has_changed_size) co_await check_manifest(true);
-  if (unexplained_bytes_ == before || is_suspect_) co_return;
+  // A file that takes less space than we count has holes in its free slots, as after a restart.
+  // Filling those can make up exactly for a new hole.
+  const bool may_have_filled_holes = before < 0 && disk_.changes_of_blocks_file() != changes_before;
+  if ((unexplained_bytes_ == before && !may_have_filled_holes) || is_suspect_) co_return;
   const bool has_lost_block = co_await has_block_in_a_hole();
   if (has_lost_block) disk_.fail_for_damage(kBlocksFile, "was truncated, or has new holes");
 }

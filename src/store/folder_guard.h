@@ -30,7 +30,8 @@ bool has_label(std::span<const std::byte, kLabelSlot.bytes> start_of_file, uint6
 ///   writing our next label into the wrong file does not make that file right.
 /// - The manifest still holds the records that were written since the last check.
 /// - No block lies in a hole. A file that was truncated and then extended again has holes, but
-///   listing them is slow. That is done only if the file's allocated size is not what we expect.
+///   listing them is slow. That is done only if the file's allocated size is not what we expect,
+///   or if our own writes may have filled holes that we did not know of.
 ///
 /// A blocks file that fails these checks when the store is opened is *suspect*. It does not get
 /// the manifest's label until every block has been checked, so it stays suspect across a restart.
@@ -90,6 +91,7 @@ class FolderGuard {
   /// was from our own account of it.
   std::array<Disk::FileState, kManifestFiles> manifest_states_{};
   int64_t unexplained_bytes_ = 0;
+  uint64_t changes_seen_ = 0;  // Of the blocks file, before the last check began.
   Scope watching_;
 };
 

@@ -40,7 +40,9 @@ Task<std::vector<uint64_t>> WatchedDisk::open() {
 
 Task<std::error_code> WatchedDisk::attempt(DiskRequest request, std::function<void()> ended) {
   throw_if_failed();
-  auto [operation, done] = begin(std::move(ended));
+  const bool changes_file =
+      request.kind != DiskRequest::Kind::read && request.kind != DiskRequest::Kind::sync;
+  auto [operation, done] = begin(std::move(ended), changes_file && request.file == kBlocksFile);
   done = track_length(request, std::move(done));
   disk_.start(std::move(request), std::move(done));
   return result_of(std::move(operation));
@@ -131,12 +133,13 @@ void WatchedDisk::throw_if_failed() const {
 }
 
 std::pair<std::shared_ptr<WatchedDisk::Operation>, WatchedDisk::Callback> WatchedDisk::begin(
-    std::function<void()> ended) {
+    std::function<void()> ended, bool changes_blocks_file) {
   const auto place = under_way_.insert(under_way_.end(), make_recycled<Operation>(loop_));
   if (!watchdog_) watch();
-  return {*place, [this, alive = std::weak_ptr(alive_), place,
+  return {*place, [this, alive = std::weak_ptr(alive_), place, changes_blocks_file,
                    ended = std::move(ended)](std::error_code error) {
             if (alive.expired()) return;
+            if (changes_blocks_file) ++changes_of_blocks_file_;
             (*place)->result = error;
             (*place)->finished.notify_all();
             if (place == under_way_.begin()) idle_looks_ = 0;

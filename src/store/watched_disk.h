@@ -37,6 +37,8 @@ class WatchedDisk {
   /// it.
   Task<std::vector<Disk::FileState>> examine();
   Task<std::vector<Disk::Hole>> find_holes(FileId file);
+  /// How many requests that may change the blocks file's allocated size have ended.
+  uint64_t changes_of_blocks_file() const { return changes_of_blocks_file_; }
   /// Fails the disk, and throws.
   void fail_for_damage(FileId file, std::string_view what);
 
@@ -56,7 +58,8 @@ class WatchedDisk {
   using Callback = std::function<void(std::error_code)>;
 
   /// The operation, and the callback that ends it. That may outlive this object.
-  std::pair<std::shared_ptr<Operation>, Callback> begin(std::function<void()> ended);
+  std::pair<std::shared_ptr<Operation>, Callback> begin(std::function<void()> ended,
+                                                        bool changes_blocks_file = false);
   /// Wraps a request's callback, so that `lengths_` follows what the request does to its file.
   Callback track_length(const DiskRequest& request, Callback done);
   Task<std::error_code> result_of(std::shared_ptr<Operation> operation);
@@ -73,6 +76,7 @@ class WatchedDisk {
   /// one of our own has overlapped it.
   std::array<uint64_t, kFileNames.size()> lengths_{};
   uint64_t truncations_ = 0;
+  uint64_t changes_of_blocks_file_ = 0;
   std::unique_ptr<Pending> watchdog_;
   int idle_looks_ = 0;
   std::string failure_;

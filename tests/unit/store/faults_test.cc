@@ -217,6 +217,22 @@ TEST_F(StoreFaults, ATruncationIsFoundAlthoughOurWritesExtendTheFileAgain) {
   EXPECT_TRUE(store->is_suspect());
 }
 
+// A seed found this. The file's allocated size is the same at both checks.
+TEST_F(StoreFaults, ANewHoleIsFoundAlthoughOurWritesHaveFilledAnOldOneOfItsSize) {
+  commit_numbered(2);
+  restart();
+  const uint64_t live = store->place_of(BlockId{0}).offset;
+  const uint64_t spare = live == kLabelSlot.bytes ? live + kTestBlockBytes : kLabelSlot.bytes;
+  disk.punch_hole("blocks", spare, kTestBlockBytes);
+  commit();
+  const uint64_t allocated_bytes = disk.allocated_bytes();
+  stage(1, 1, 8);
+  disk.punch_hole("blocks", live, kTestBlockBytes);
+  ASSERT_EQ(disk.allocated_bytes(), allocated_bytes);
+  EXPECT_THAT([&] { prepare(); },
+              ThrowsMessage<DiskFailure>(HasSubstr("'blocks' was truncated, or has new holes")));
+}
+
 TEST_F(StoreFaults, AnOldBlocksFileStaysSuspectAfterOurNextLabelWasWrittenToIt) {
   commit_numbered(3);
   const sim::SimDisk old = disk;

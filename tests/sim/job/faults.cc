@@ -148,13 +148,13 @@ void Faults::leave_ledger_with(const Machine& machine) {
 
 void Faults::reopen(const Machine* absent, Duration absence) {
   operator_.reopen_somehow(absent);
-  is_reopening_ = false;
+  is_reopening_ = is_reopening_twice_ = false;
   undo_after(absence, [this] { operator_.restart_old_workers(); });
 }
 
 void Faults::lose_ledger_twice(Duration duration, const Machine& absent, Duration life,
                                const Machine& absent_next) {
-  is_reopening_ = true;
+  is_reopening_ = is_reopening_twice_ = true;
   operator_.lose_ledger();
   undo_after(duration, [=, this, &absent, &absent_next] {
     operator_.reopen_somehow(&absent);

@@ -50,6 +50,7 @@ class Faults {
   void lose_ledger_twice(Duration duration, const Machine& absent, Duration life,
                          const Machine& absent_next);
   bool is_reopening() const { return is_reopening_; }
+  bool is_reopening_twice() const { return is_reopening_twice_; }
 
   void pause(std::span<Node* const> nodes, Duration duration);
   void abort_from_program(Node& node);
@@ -85,6 +86,7 @@ class Faults {
   Cluster& cluster_;
   Operator operator_{cluster_};
   bool is_reopening_ = false;
+  bool is_reopening_twice_ = false;
   int active_ = 0;
   std::map<std::string, SimDisk> backups_;
 };

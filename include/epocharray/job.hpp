@@ -88,8 +88,18 @@ class Phase : public Accumulating {
   /// has threads of its own, they must be idle here. Once such a thread has written or contributed,
   /// no item of this worker is suspended any more.
   static void safepoint();
-  /// The same, before a last part of the item that takes longer than those between the safepoints.
-  static void last_safepoint();
+  /// The same. An item may use it to show where its writes begin.
+  static void last_safepoint() { safepoint(); }
+  /// Inside such an item: runs `work`, which mostly reads and computes. Saves neither wait for it
+  /// nor stop it, and it may hold read checkouts meanwhile. So `before_sync` may run beside it. If
+  /// a machine fails, `work` waits for the recovery and then goes on where it was, unless the item
+  /// is given to another worker. Then it gets the abort's exception, as any item does.
+  ///
+  /// A write, or a question about ranks, homes or the catalogue, waits for a save that is under
+  /// way. The next save then waits for the next safepoint, or for the item's end if that does
+  /// nothing. An item that has asked such a question, or has written since the last save, starts
+  /// again after a failure. Threads of the item's own must not ask them here.
+  static void overlap_saves(const std::function<void()>& work);
   /// Runs `writes`, which must do no harm if they are saved and the item then runs again, as when
   /// they overwrite its output. They leave the item's safepoints in force.
   static void repeatable(const std::function<void()>& writes);
@@ -217,12 +227,12 @@ class Job : public Accumulating {
   /// than 2^20 items is one phase.
   ///
   /// `describe` runs inside a phase, and again after an abort. So it may use `size`, but not for
-  /// the count. `before_sync` runs on every worker at the end of each phase. Where a save is
-  /// costly, as without safepoints, `intervals_per_phase` spaces them further.
+  /// the count. `before_sync` runs on every worker at the end of each phase. Both run on a thread
+  /// of the library's. Saves come as often as they can while costing 2% of the time, so items with
+  /// safepoints, and above all with `overlap_saves`, have less at stake.
   std::vector<Results> for_each(std::string_view name, const std::function<Items()>& describe,
                                 const std::function<void(Phase&, std::uint64_t item)>& body,
-                                const std::function<void(Phase&)>& before_sync = nullptr,
-                                int intervals_per_phase = 1);
+                                const std::function<void(Phase&)>& before_sync = nullptr);
 
   /// Collective. Ends the epoch. On return its writes are on the disks of two machines.
   Results sync();

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/hash.h"
-#include "sync/changes.h"
+#include "sync/barrier.h"
 
 namespace epocharray {
 namespace {
@@ -34,25 +34,6 @@ Accumulations::Accumulations(Context& context, Peers& peers, Rounds& rounds, con
       block_bytes_(block_bytes),
       scope_(scope) {}
 
-/// It is a round of the same kind as a sync's first one. So if one worker comes here and another
-/// goes straight to the sync, they meet and find that they are out of step, and neither hangs.
-Task<wire::Changes> Accumulations::barrier(wire::Changes mine) {
-  mine.mutable_outcome()->mutable_step()->set_kind(wire::Step::ACCUMULATE);
-  mine.set_reporter(raw(peers_.self()));
-  Task<wire::Changes> round = rounds_.exchange<wire::Changes>(
-      wire::Round::DRAIN, std::move(mine),
-      [this](wire::Changes& into, wire::Changes other) {
-        combine(into, std::move(other), peers_.roster());
-      },
-      [](wire::Changes&) -> Task<> { co_return; });
-  // An error in the round must end the attempt, and not merely reach this worker's program.
-  Future<wire::Changes> all(context_.loop);
-  scope_.spawn([](Task<wire::Changes> round, std::function<void(wire::Changes)> done) -> Task<> {
-    done(co_await round);
-  }(std::move(round), all.callback()));
-  co_return co_await all.get();
-}
-
 Task<> Accumulations::begin(wire::Array array, Combiner combiner) {
   const ArrayId id{array.id()};
   const bool is_new = !arrays_.contains(id);
@@ -70,7 +51,7 @@ Task<> Accumulations::begin(wire::Array array, Combiner combiner) {
       fmt::format("accumulating the {} in '{}'", combiner.name(), array.name()));
   if (access_.has_written(id)) mine.set_writer(raw(peers_.self()));
   access_.forbid_writes(id, true);
-  const wire::Changes all = co_await barrier(std::move(mine));
+  const wire::Changes all = co_await barrier(context_, peers_, rounds_, scope_, std::move(mine));
   if (all.writer() == 0) co_return;
 
   arrays_.erase(id);
@@ -162,7 +143,7 @@ Task<> Accumulations::apply() {
   if (arrays_.empty()) co_return;
   wire::Changes mine;
   mine.mutable_outcome()->mutable_step()->set_name("a sync after accumulating");
-  co_await barrier(std::move(mine));
+  co_await barrier(context_, peers_, rounds_, scope_, std::move(mine));
   for (auto& [id, array] : arrays_) {
     access_.forbid_writes(id, false);
     co_await apply_to(id, array);

@@ -52,7 +52,6 @@ class Accumulations {
     absl::btree_map<ExtentId, BlockMask> touched;
   };
 
-  Task<wire::Changes> barrier(wire::Changes mine);
   WorkerId collector_of(ExtentId extent) const;
   Task<> send_some(ArrayId array, const Updates& updates, WorkerId collector,
                    std::span<const uint32_t> positions);

@@ -1,7 +1,7 @@
 ea_library(api
   SOURCES accumulators.cc array.cc array_handles.cc array_state.cc checkouts.cc client.cc contribution.cc copies.cc for_each.cc
           hit_gate.cc job.cc long_loop.cc process_end.cc reductions.cc
-          rules.cc runtime.cc save_timer.cc scratch.cc
+          rules.cc runtime.cc save_gate.cc scratch.cc
   DEPENDS ea_io_real ea_launcher_link ea_ledger ea_recorder)
 
 # What programs link: the public headers, and all that stands behind them.

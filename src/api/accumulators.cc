@@ -105,6 +105,7 @@ void RawAccumulator::add(std::span<const uint64_t> indices,
   if (!state_) throw UsageError("this accumulator is empty: it did not come from accumulate");
   detail::AccumulatorState& state = *state_;
   detail::check_indices(state.info, indices, values.size());
+  state.client->runtime().save_gate().before_write();
   auto& shard = state.shards[Phase::thread_index() % state.shards.size()];
   const std::lock_guard lock(shard.mutex);
   if (!shard.is_open) state.throw_ended();

@@ -20,6 +20,7 @@ int RawArray::home_of(uint64_t record) const {
   const ArrayState& array = existing(state_);
   array.check_bounds({record, record + 1});
   const ExtentId extent = extent_of(array.block_of(record));
+  array.client->runtime().save_gate().before_looking_at_job();
   // After an abort any answer will do: the attempt's next call will throw.
   return array.client->runtime().enter([&](Worker& worker) { return worker.owner_rank(extent); });
 }
@@ -27,6 +28,7 @@ int RawArray::home_of(uint64_t record) const {
 uint64_t RawArray::owned_disk_bytes() const {
   const ArrayState& array = existing(state_);
   auto& runtime = array.client->runtime();
+  runtime.save_gate().before_looking_at_job();
   // A program may choose its way by this sum, so a failure must not change it.
   runtime.wait([](Worker& worker) -> Task<> {
     if (worker.attempt() == nullptr || !worker.term()->is_repairing()) co_return;

@@ -24,10 +24,13 @@ void ArrayHandles::update(const Catalogue& catalogue) {
     const auto state = handle.lock();
     if (!state) return true;
     const wire::Array* array = catalogue.find(state->id);
-    state->exists = array != nullptr && array->name() == state->info.name &&
-                    array->record_bytes() == state->info.record_bytes &&
-                    array->type() == state->info.type;
-    state->info.size = state->exists ? array->size() : 0;
+    const bool exists = array != nullptr && array->name() == state->info.name &&
+                        array->record_bytes() == state->info.record_bytes &&
+                        array->type() == state->info.type;
+    const uint64_t size = exists ? array->size() : 0;
+    // The items of a long loop may be reading the arrays that are unchanged.
+    if (state->exists != exists) state->exists = exists;
+    if (state->info.size != size) state->info.size = size;
     return false;
   });
 }

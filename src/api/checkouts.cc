@@ -193,7 +193,7 @@ void RawArray::prefetch(std::span<const Range> ranges, Intent intent) const {
     return;
   }
   array.client->runtime().enter([&](Worker& worker) {
-    Attempt* const attempt = worker.attempt();
+    Attempt* const attempt = intent == Intent::read ? worker.attempt_for_reads() : worker.attempt();
     if (attempt != nullptr && attempt->access().prefetch(array.id, ranges, intent)) {
       array.client->note_prefetched_part();
     }
@@ -216,9 +216,10 @@ bool RawArray::cached(uint64_t record) const {
   const auto begin =
       static_cast<uint32_t>(record % array.records_per_block * array.info.record_bytes);
   return array.client->runtime().enter([&](Worker& worker) {
-    return worker.attempt() != nullptr &&
-           worker.attempt()->scattered_reads().has_part(array.block_of(record),
-                                                        {begin, begin + array.info.record_bytes});
+    Attempt* const attempt = worker.attempt_for_reads();
+    return attempt != nullptr &&
+           attempt->scattered_reads().has_part(array.block_of(record),
+                                               {begin, begin + array.info.record_bytes});
   });
 }
 

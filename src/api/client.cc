@@ -66,9 +66,19 @@ void Client::choose(Style style, std::string_view call) {
   if (rules_.choose(style, call)) catch_up_if_replayed();
 }
 
+const Worker::Standing& Client::standing() {
+  runtime_.save_gate().before_looking_at_job();
+  return standing_;
+}
+
+const Catalogue& Client::catalogue() {
+  runtime_.save_gate().before_looking_at_job();
+  return replay_.catalogue();
+}
+
 Contribution& Client::contribution() {
   rules_.check_contribution();
-  runtime_.effects().note_contribution();
+  runtime_.save_gate().before_contribution();
   return t_held_contribution != nullptr ? *t_held_contribution : contribution_;
 }
 
@@ -94,8 +104,9 @@ Results Client::phase(std::string_view name, const std::function<void(Phase&)>& 
   }));
 }
 
-Results Client::save_phase(std::string_view name) {
-  wire::Outcome outcome = commit_phase(name, contribution_.outcome());
+Results Client::save_phase(std::string_view name, Reads reads) {
+  runtime_.record([](Recorder& recorder) { recorder.works_through_sync(); });
+  wire::Outcome outcome = commit_phase(name, contribution_.outcome(), reads);
   contribution_.clear();
   return results_of(std::move(outcome));
 }
@@ -147,16 +158,18 @@ bool Client::abort_for_current_exception(std::string_view phase) {
   return false;
 }
 
-wire::Outcome Client::commit_phase(std::string_view name, wire::Outcome contribution) {
+wire::Outcome Client::commit_phase(std::string_view name, wire::Outcome contribution, Reads reads) {
   contribution.mutable_step()->MergeFrom(replay_.step(name));
-  return commit(std::move(contribution));
+  return commit(std::move(contribution), reads);
 }
 
-wire::Outcome Client::commit(wire::Outcome contribution) {
+wire::Outcome Client::commit(wire::Outcome contribution, Reads reads) {
   wire::Outcome outcome;
   try {
     accumulators_.flush();
-    outcome = runtime_.wait([&](Worker& worker) { return worker.sync(std::move(contribution)); });
+    outcome =
+        runtime_.wait([&](Worker& worker) { return worker.sync(std::move(contribution), reads); },
+                      reads == Reads::go_on ? observe::Use::computing : observe::Use::sync);
   } catch (const Error&) {
     accumulators_.reopen();
     throw;

@@ -21,9 +21,9 @@ class Client {
   Runtime& runtime() { return runtime_; }
   Rules& rules() { return rules_; }
   /// As the program has reached it. In a replay that is behind the store's.
-  const Catalogue& catalogue() const { return replay_.catalogue(); }
+  const Catalogue& catalogue();
   ArrayHandles& handles() { return handles_; }
-  const Worker::Standing& standing() const { return standing_; }
+  const Worker::Standing& standing();
   uint32_t block_bytes() const { return block_bytes_; }
   Cache& cache() { return cache_; }
   uint64_t pinnable_bytes() const { return cache_.frames() * block_bytes_; }
@@ -51,7 +51,7 @@ class Client {
   void leave();
   /// Within a phase's body: commits the phase, and makes the rest of the body the next one, which
   /// has the same name. An abort after this runs the whole body again, as that next phase.
-  Results save_phase(std::string_view name);
+  Results save_phase(std::string_view name, Reads reads);
   /// Ends the job for everyone. `message` is used if no phase has failed.
   void fail_job(const std::string& message);
 
@@ -74,8 +74,9 @@ class Client {
   std::string iterate(const Replay::Loop& open, const PhaseLoop& loop, bool is_entry);
   std::optional<wire::Outcome> try_phase(std::string_view name, const Body& body);
   bool abort_for_current_exception(std::string_view phase);
-  wire::Outcome commit_phase(std::string_view name, wire::Outcome contribution);
-  wire::Outcome commit(wire::Outcome contribution);
+  wire::Outcome commit_phase(std::string_view name, wire::Outcome contribution,
+                             Reads reads = Reads::stop);
+  wire::Outcome commit(wire::Outcome contribution, Reads reads = Reads::stop);
   void catch_up_if_replayed();
   void edit_now(const wire::Edit& edit);
 

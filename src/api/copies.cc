@@ -95,9 +95,8 @@ void gather_window(const ArrayState& array, std::span<const uint64_t> indices, s
                         into + position * record_bytes});
     }
     rest = rest.subspan(wanted.size());
-    array.client->runtime().in_attempt<void>(Use::reads, [&](Attempt& attempt) {
-      return attempt.scattered_reads().copy(std::move(wanted));
-    });
+    array.client->runtime().in_attempt<void>(
+        Use::reads, [&](Attempt& attempt) { return attempt.scattered_reads().copy(wanted); });
   }
 }
 

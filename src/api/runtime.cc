@@ -29,7 +29,8 @@ void log_line(const std::string& message) {
 Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
     : interrupted_(std::move(interrupted)),
       loop_(io_threads_for(settings)),
-      context_{loop_, std::move(settings), log_line} {
+      context_{loop_, std::move(settings), log_line},
+      save_gate_(save_gate_options()) {
   context_.settings.build = build_id();
   if (cpu_set_t cores; sched_getaffinity(0, sizeof cores, &cores) == 0) {
     context_.settings.cores = CPU_COUNT(&cores);
@@ -66,6 +67,14 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
     tear_down();
     throw;
   }
+}
+
+SaveGate::Options Runtime::save_gate_options() {
+  SaveGate::Options options{
+      .patience = Duration(settings().failure_timeout) / 2,
+      .on_wait = [this](Duration time) { recorder_->add_wait(observe::Use::others, time); }};
+  if (interrupted_) options.while_waiting = [this] { heed_interruption(); };
+  return options;
 }
 
 Runtime::~Runtime() {

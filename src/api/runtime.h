@@ -4,8 +4,8 @@
 #include <mutex>
 #include <thread>
 
-#include "api/effects.h"
 #include "api/hit_gate.h"
+#include "api/save_gate.h"
 #include "io/real/real_loop.h"
 #include "recorder/recorder.h"
 
@@ -24,7 +24,7 @@ class Runtime {
 
   const Settings& settings() const { return context_.settings; }
   const HitGate& gate() const { return gate_; }
-  Effects& effects() { return effects_; }
+  SaveGate& save_gate() { return save_gate_; }
 
   /// Runs `action(worker)` on the loop.
   template <class Action>
@@ -35,14 +35,16 @@ class Runtime {
   /// Runs the task that `start(worker)` makes, and blocks until it ends. A task that has nothing
   /// to wait for ends in the calling thread, if the loop is free.
   template <class Start>
-  auto wait(Start&& start) {
-    return wait_for_task(start(*worker_), observe::Use::sync);
+  auto wait(Start&& start, observe::Use use = observe::Use::sync) {
+    return wait_for_task(start(*worker_), use);
   }
 
-  /// The same for Worker::in_attempt. Any time that it blocks for is put down to `use`.
+  /// The same for Worker::in_attempt. Any time that it blocks for is put down to `use`. A read
+  /// may be run more than once.
   template <class T>
   T in_attempt(observe::Use use, std::function<Task<T>(Attempt&)> operation) {
-    if (use == observe::Use::writes) effects_.note_write();
+    if (use == observe::Use::writes) save_gate_.before_write();
+    if (save_gate_.is_in_use()) return in_long_loop(use, operation);
     return wait_for_task(worker_->in_attempt<T>(std::move(operation)), use);
   }
 
@@ -51,7 +53,7 @@ class Runtime {
   template <class Action>
   bool try_in_attempt(Action&& action) {
     if (interrupted_) heed_interruption();
-    effects_.note_write();
+    save_gate_.before_write();
     return loop_.enter([&] {
       Attempt* const attempt = worker_->attempt();
       const bool has_succeeded = attempt != nullptr && gate_.is_open() && action(*attempt);
@@ -64,6 +66,9 @@ class Runtime {
   template <class Action>
   decltype(auto) record(Action&& action) {
     return loop_.enter([&]() -> decltype(auto) { return action(*recorder_); });
+  }
+  void count(Counter counter, uint64_t amount) {
+    loop_.enter([&] { context_.counters.add(counter, amount); });
   }
   /// Needs no lock.
   void add_small_call(observe::SmallCalls::Kind kind, Duration time) {
@@ -106,8 +111,27 @@ class Runtime {
     return result.take();
   }
 
+  template <class T>
+  T in_long_loop(observe::Use use, const std::function<Task<T>(Attempt&)>& operation) {
+    const bool is_read = use == observe::Use::reads;
+    if (is_read) save_gate_.before_read();
+    for (;;) {
+      try {
+        Task<T> task =
+            is_read ? worker_->read_through_syncs<T>(operation) : worker_->in_attempt<T>(operation);
+        return wait_for_task(std::move(task), use);
+      } catch (const Error& error) {
+        if (!Cause{error.kind()}.worth_retrying()) throw;
+        if (is_read && save_gate_.outlast(std::current_exception())) continue;
+        SaveGate::note_interrupted();
+        throw;
+      }
+    }
+  }
+
   /// Returns when `task` has ended the call, and throws the call's error.
   void run(Task<> task, Call& call, observe::Use use);
+  SaveGate::Options save_gate_options();
   void block_on(Latch& latch);
   void heed_interruption();
   void tear_down();
@@ -116,8 +140,8 @@ class Runtime {
   RealLoop loop_;
   Context context_;
   HitGate gate_;
-  Effects effects_;
   const std::shared_ptr<Recorder> recorder_ = std::make_shared<Recorder>(context_);
+  SaveGate save_gate_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<SharedMemory> shared_memory_;
   std::unique_ptr<Network> network_;

@@ -43,11 +43,12 @@ namespace epocharray {
   X(syncs) X(tree_neighbours) X(sync_link_bytes) X(blocks_invalidated) X(requests_held)           \
   X(requests_late) X(sync_drain_us) X(sync_prepare_us) X(sync_commit_us) X(sync_ledger_us)        \
   X(sync_confirm_us) X(steals) X(items_from_other_machines) X(checkpoints)                        \
+  X(reads_during_syncs) X(loads_held_for_commit)                                                  \
   /* Failure */                                                                                   \
   X(aborts) X(fenced) X(commits_learned_from_ledger) X(prepares_dropped) X(lease_waits)           \
   X(lease_debts_paid) X(snapshots_adopted) X(extents_repaired) X(max_repair_ms) X(seals_reused)   \
   X(exclusions) X(knocks) X(roll_calls_unanswered) X(generations_joined) X(generations_blocked)   \
-  X(machines_unreached) X(frames_kept) X(suspect_disks)
+  X(machines_unreached) X(frames_kept) X(suspect_disks) X(items_kept)
 // clang-format on
 
 enum class Counter {

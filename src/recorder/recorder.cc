@@ -96,6 +96,8 @@ void Recorder::begin(std::string_view phase) {
     committed_usage_ = usage_;
   }
   has_begun_ = true;
+  ran_out_at_.reset();
+  works_through_sync_ = false;
   if (recovery_) end_recovery();
   if (starts_afresh) epoch_began_ = read();
 }
@@ -146,6 +148,8 @@ void Recorder::committed(Epoch epoch) {
   sync_.job_account.reset();
   checkouts_.clear();
   lost_s_ = 0;
+  ran_out_at_.reset();
+  works_through_sync_ = false;
   epoch_began_ = now;
   // Peers that have left the sync earlier may have sent writes of the next epoch already.
   epoch_began_.traffic = sync_.traffic;
@@ -184,8 +188,10 @@ wire::Account Recorder::own_account() {
   sync_.traffic = now.traffic;
   wire::Account account;
   account.set_workers(1);
-  account.set_working_us((sync_.called_at - epoch_began_.at) / 1us);
-  account.set_ready_us((sync_.drained_at - epoch_began_.at) / 1us);
+  const Time stopped_at = works_through_sync_ ? now.at : ran_out_at_.value_or(sync_.called_at);
+  const Duration draining = works_through_sync_ ? Duration() : sync_.drained_at - sync_.called_at;
+  account.set_working_us((stopped_at - epoch_began_.at) / 1us);
+  account.set_ready_us(account.working_us() + draining / 1us);
   account.set_slowest_ready_us(account.ready_us());
   account.set_slowest(raw(worker_->term()->self()));
   account.set_reads_us(waited_us(Use::reads));
@@ -265,7 +271,8 @@ Stage Recorder::stage() const {
   if (term == nullptr || term->attempt() == nullptr || term->abort_cause()) {
     return has_begun_ ? Stage::recovering : Stage::starting;
   }
-  return term->is_syncing() ? sync_.stage : Stage::computing;
+  if (term->is_syncing()) return sync_.stage;
+  return ran_out_at_ ? Stage::drained : Stage::computing;
 }
 
 void Recorder::note_standing(const Term& term) {

@@ -35,6 +35,10 @@ class Recorder final : public Witness {
   void begin(std::string_view phase);
   /// The next attempt goes on with the work of the last phase, if it has the same name.
   void continue_phase() { is_continued_ = true; }
+  /// A long loop has no more items for this worker, which now only waits for the others.
+  void ran_out() { ran_out_at_ = ran_out_at_.value_or(context_.loop.now()); }
+  /// The next sync is a long loop's save. Its threads tell of their own waits for that.
+  void works_through_sync() { works_through_sync_ = true; }
   /// The program's sync has returned, and begun `epoch`.
   void committed(Epoch epoch);
   /// As in Job.
@@ -110,6 +114,8 @@ class Recorder final : public Witness {
   observe::History news_;  // What the launcher has not been told yet.
   bool has_begun_ = false;
   bool is_continued_ = false;
+  std::optional<Time> ran_out_at_;
+  bool works_through_sync_ = false;
   bool has_left_ = false;
   RunPace pace_;
   bool has_committed_since_progress_ = false;

@@ -79,6 +79,20 @@ void Hand::add(uint64_t item) {
   ++items.back().end;
 }
 
+bool Hand::has(uint64_t item) const {
+  return std::ranges::any_of(items, [&](Range run) { return run.begin <= item && item < run.end; });
+}
+
+void Hand::remove(uint64_t item) {
+  std::deque<Range> others;
+  for (const Range run : items) {
+    const uint64_t cut = run.begin <= item && item < run.end ? item : run.end;
+    if (run.begin < cut) others.push_back({run.begin, cut});
+    if (cut + 1 < run.end) others.push_back({cut + 1, run.end});
+  }
+  items = std::move(others);
+}
+
 Hand deal(uint64_t count, const std::function<int(uint64_t)>& home, int rank, int size) {
   if (!home) {
     Hand hand{.digest = scramble(count + 1)};

@@ -20,6 +20,9 @@ struct Hand {
   uint64_t finished_before = 0;
 
   void add(uint64_t item);
+  bool has(uint64_t item) const;
+  /// It must have the item.
+  void remove(uint64_t item);
 };
 
 /// Every worker computes the same deal, so nobody has to hand out the items. An item goes to its

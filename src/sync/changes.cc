@@ -7,6 +7,7 @@
 
 #include "base/run_list.h"
 #include "epocharray/errors.hpp"
+#include "sync/save_poll.h"
 
 namespace epocharray {
 namespace {
@@ -96,6 +97,7 @@ void combine(wire::Changes& into, wire::Changes other, const Roster& roster) {
   combine_by_name(*outcome.mutable_attributes(), *other.mutable_outcome()->mutable_attributes());
   check_size(outcome);
   into.set_writer(std::max(into.writer(), other.writer()));
+  if (other.has_poll()) combine(*into.mutable_poll(), other.poll());
   if (!other.blocks().empty()) into.set_blocks(merge_runs(into.blocks(), other.blocks()));
   if (!other.moves().empty()) into.set_moves(merge_runs(into.moves(), other.moves()));
 }
@@ -121,7 +123,7 @@ void check_room_to_save(const wire::Outcome& outcome, size_t saved_bytes) {
 }
 
 std::string describe(const wire::Step& step) {
-  if (step.kind() == wire::Step::ACCUMULATE) return step.name();
+  if (step.kind() == wire::Step::BARRIER) return step.name();
   std::string text = step.kind() == wire::Step::PHASE
                          ? fmt::format("phase {} '{}'", step.ordinal(), step.name())
                      : step.kind() == wire::Step::LEAVE ? "the end of the program"

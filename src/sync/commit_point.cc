@@ -53,6 +53,11 @@ Task<> CommitPoint::update_ledger(const LedgerClient::Change& change) {
   }
 }
 
+bool CommitPoint::awaits_stale_leases() const {
+  return context_.loop.now() <
+         raised_by_ + std::chrono::milliseconds(ledger_.record().lease_debt_ms());
+}
+
 /// A process that was left out of the list may be paused, and would wake to answer from its cache.
 /// Its lease dates from before the raise that opened this generation.
 Task<> CommitPoint::wait_for_stale_leases() {

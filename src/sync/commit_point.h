@@ -17,6 +17,8 @@ class CommitPoint {
   Task<> commit(Epoch prepared, uint64_t map_digest);
   /// Ends the job cleanly. Throws EpochAborted if the generation ended in some other way first.
   Task<> end_job();
+  /// Whether a commit would have to wait for them. Only a hint: it leaves out the clocks' drift.
+  bool awaits_stale_leases() const;
 
  private:
   Task<> update_ledger(const LedgerClient::Change& change);

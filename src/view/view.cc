@@ -109,6 +109,14 @@ Task<> View::load(BlockId block, std::shared_ptr<Load> load, Buffer frame) {
   try {
     if (!frame) frame = co_await allocate();
     for (;;) {
+      const int is_own = writer_.may_have_written(block) ? 1 : 0;
+      if (is_own && are_own_writes_closed_) context_.counters.add(Counter::loads_held_for_commit);
+      while (is_own && are_own_writes_closed_) co_await load->finished.wait();
+      loads_of_own_writes_ += is_own;
+      const Finally count([&] {
+        loads_of_own_writes_ -= is_own;
+        if (is_own) load_ended_.notify_all();
+      });
       Writer::Own own = co_await writer_.own_bytes(block);
       const Writer::Watch watch(writer_, block);
       frame = co_await assemble(block, std::move(own), std::move(frame));
@@ -240,6 +248,11 @@ Task<> View::prefetch_for_ever() {
 Task<> View::close() {
   prefetch_queue_.clear();
   while (!loads_.empty()) co_await load_ended_.wait();
+}
+
+Task<> View::close_own_writes() {
+  are_own_writes_closed_ = true;
+  while (loads_of_own_writes_ > 0) co_await load_ended_.wait();
 }
 
 // ---- Serving peers

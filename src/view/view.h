@@ -43,6 +43,10 @@ class View final : public CachedBlocks {
   bool prefetch(BlockId block);
   /// Ends prefetching for this epoch, and waits for the loads that are under way.
   Task<> close();
+  /// For a sync during which reads go on. From now on a load of a block that this worker has
+  /// written waits until the commit cancels it, since the holders are about to merge those bytes
+  /// with other workers'. Returns when no such load is under way.
+  Task<> close_own_writes();
 
   const std::byte* committed(BlockId block) const override;
   Task<> arrival(BlockId block) override;
@@ -82,6 +86,8 @@ class View final : public CachedBlocks {
   Scope& scope_;
   absl::flat_hash_map<BlockId, std::shared_ptr<Load>> loads_;
   std::deque<BlockId> prefetch_queue_;
+  int loads_of_own_writes_ = 0;
+  bool are_own_writes_closed_ = false;
   Signal may_prefetch_;
   Signal load_ended_;
 };

@@ -1,5 +1,7 @@
 #include "worker/attempt.h"
 
+#include "sync/barrier.h"
+
 namespace epocharray {
 namespace {
 
@@ -16,7 +18,9 @@ Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& l
                  Fetcher::Experience& experience, PartPolicy& part_policy,
                  const Scope::OnError& on_error)
     : number_(raw(peers.stamp().generation) + raw(peers.stamp().epoch)),
+      context_(context),
       peers_(peers),
+      rounds_(rounds),
       layout_(layout),
       memory_(memory),
       block_bytes_(replica.metadata().block_bytes()),
@@ -100,6 +104,10 @@ void Attempt::handle(Incoming call) {
     default:
       throw Malformed("request");
   }
+}
+
+Task<wire::Changes> Attempt::barrier(wire::Changes mine) {
+  return epocharray::barrier(context_, peers_, rounds_, scope_, std::move(mine));
 }
 
 Task<> Attempt::close_claims() {

@@ -34,6 +34,9 @@ class Attempt {
   /// See Accumulations::begin. It also refuses an array that was resized in this epoch.
   Task<> accumulate(ArrayId array, Combiner combiner);
 
+  /// As in sync/barrier.h.
+  Task<wire::Changes> barrier(wire::Changes mine);
+
   /// Once every write has reached its holders: gives back the disk space that claims took.
   Task<> close_claims();
 
@@ -53,7 +56,9 @@ class Attempt {
   uint64_t declared_extents() const;
 
   const uint64_t number_;
+  Context& context_;
   Peers& peers_;
+  Rounds& rounds_;
   const Layout& layout_;
   Memory& memory_;
   const uint32_t block_bytes_;

@@ -15,13 +15,17 @@ SyncSteps::SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Round
       run_(ledger.record().run()),
       commit_point_(context, ledger, peers.stamp().generation, peers.roster().machines()) {}
 
-Task<wire::Changes> SyncSteps::drain(Attempt& attempt, wire::Outcome contribution) {
+Task<wire::Changes> SyncSteps::drain(Attempt& attempt, wire::Outcome contribution, Reads reads) {
   attempt.work().close();
   if (contribution.step().kind() != wire::Step::LEAVE) {
     co_await wait_if_curable(attempt.accumulations().apply());
   }
-  attempt.scattered_reads().close();
-  co_await attempt.view().close();
+  if (reads == Reads::go_on) {
+    co_await attempt.view().close_own_writes();
+  } else {
+    attempt.scattered_reads().close();
+    co_await attempt.view().close();
+  }
   wire::Changes mine;
   if (contribution.step().kind() != wire::Step::LEAVE) {
     Writer::Report report = co_await attempt.writer().drain();

@@ -11,6 +11,10 @@
 
 namespace epocharray {
 
+/// What the program's other threads do during a sync. If their reads go on, each sees the epoch or
+/// its commit, so they must keep to blocks that no other worker changes.
+enum class Reads { stop, go_on };
+
 /// Lives for one generation. What a step throws must abort that generation. Up to the end of
 /// `commit` nothing has changed that a rollback could not forget: the caller then puts the commit
 /// in force.
@@ -28,12 +32,13 @@ class SyncSteps {
 
   /// Returns what all workers have changed, once all their writes have reached both holders.
   /// If the step is LEAVE, the job has then ended, and nothing follows.
-  Task<wire::Changes> drain(Attempt& attempt, wire::Outcome contribution);
+  Task<wire::Changes> drain(Attempt& attempt, wire::Outcome contribution, Reads reads);
   /// Returns the new map's digest, once the disk durably holds all that this map gives the worker.
   Task<uint64_t> prepare(Attempt& attempt, const Layout& layout, Repairs& repairs,
                          const wire::Changes& changes);
   /// Returns once all workers have prepared, and the root has made the commit in the ledger.
   Task<> commit(uint64_t map_digest);
+  bool awaits_stale_leases() const { return commit_point_.awaits_stale_leases(); }
 
  private:
   Task<> decide_on_changes(wire::Changes& changes);

@@ -195,9 +195,10 @@ void Term::begin_attempt() {
   observer_.changed();
 }
 
-void Term::begin_sync(wire::Outcome contribution) {
+void Term::begin_sync(wire::Outcome contribution, Reads reads) {
   EA_CHECK(attempt_ && !is_syncing_);
   is_syncing_ = true;
+  reads_in_sync_ = reads;
   observer_.witness.sync_called();
   observer_.changed();
   scope_.spawn(sync(std::move(contribution)));
@@ -209,7 +210,7 @@ Task<> Term::sync(wire::Outcome contribution) {
     context_.counters.add(counter,
                           (now - std::exchange(began, now)) / std::chrono::microseconds(1));
   };
-  drained_ = co_await steps_.drain(*attempt_, std::move(contribution));
+  drained_ = co_await steps_.drain(*attempt_, std::move(contribution), reads_in_sync_);
   end_step(Counter::sync_drain_us);
   const wire::Changes& changes = *drained_;
   if (changes.outcome().step().kind() == wire::Step::LEAVE) {

@@ -47,8 +47,11 @@ class Term {
 
   void handle(Incoming call);
   /// Ends in a confirmed commit of the replica, in `job_ended`, or in an abort.
-  void begin_sync(wire::Outcome contribution);
+  void begin_sync(wire::Outcome contribution, Reads reads);
   bool is_syncing() const { return is_syncing_; }
+  bool allows_reads() const { return !is_syncing_ || reads_in_sync_ == Reads::go_on; }
+  /// Whether a commit would wait for what a failure has left behind.
+  bool is_recovering() const { return is_repairing() || steps_.awaits_stale_leases(); }
   bool is_repairing() const { return repairs_.repairer && repairs_.repairer->is_running(); }
   Task<> wait_for_repairs() const {
     if (is_repairing()) co_await repairs_.repairer->wait();
@@ -92,6 +95,7 @@ class Term {
   std::optional<wire::Changes> drained_;  // All workers' changes, until the commit is applied.
   std::string obstacle_;
   bool is_syncing_ = false;
+  Reads reads_in_sync_ = Reads::stop;
   bool job_ended_ = false;
   Fetcher::Experience fetch_experience_{FetchTimes(roster_)};
   PartPolicy part_policy_{memory_.cache.frames(), replica_.metadata().block_bytes()};

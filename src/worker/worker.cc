@@ -265,15 +265,20 @@ uint64_t Worker::owned_disk_bytes(ArrayId array) {
   return bytes;
 }
 
+Attempt* Worker::attempt_for_reads() {
+  return is_running() && !verdicts_.has_verdict() && term_->allows_reads() ? term_->attempt()
+                                                                           : nullptr;
+}
+
 void Worker::on_change() {
-  hooks_.allow_hits_until(attempt() != nullptr ? term_->lease_until() : Time());
+  hooks_.allow_hits_until(attempt_for_reads() != nullptr ? term_->lease_until() : Time());
   changed_.notify_all();
 }
 
-Task<> Worker::wait_for_lease() {
+Task<> Worker::wait_for_lease(bool only_to_read) {
   for (;;) {
     verdicts_.throw_if_any();
-    if (is_running() && term_->is_syncing()) {
+    if (is_running() && (only_to_read ? !term_->allows_reads() : term_->is_syncing())) {
       throw UsageError("one thread used an array while another was in a sync");
     }
     if (is_running() && context_.loop.now() < term_->lease_until()) co_return;
@@ -328,29 +333,45 @@ Task<Worker::Standing> Worker::recover() {
                      roster.machine_starts()};
 }
 
-void Worker::begin_sync(wire::Outcome contribution) {
+bool Worker::holds_checkouts(Reads reads) const {
+  if (memory_->write_buffers.is_in_use()) return true;
+  return reads == Reads::go_on ? operations_ > reads_through_syncs_
+                               : operations_ > 0 || memory_->cache.any_pinned();
+}
+
+void Worker::begin_sync(wire::Outcome contribution, Reads reads) {
   // Hits are shut out first, so that none can slip in between the look at the pins and the sync.
-  hooks_.allow_hits_until(Time());
+  if (reads == Reads::stop) hooks_.allow_hits_until(Time());
   const bool is_leaving = contribution.step().kind() == wire::Step::LEAVE;
-  if (!is_leaving &&
-      (operations_ > 0 || memory_->write_buffers.is_in_use() || memory_->cache.any_pinned())) {
+  if (!is_leaving && holds_checkouts(reads)) {
     on_change();
     throw UsageError(
         fmt::format("worker {} came to a sync with checkouts still held", context_.settings.name));
   }
-  term_->begin_sync(std::move(contribution));
+  term_->begin_sync(std::move(contribution), reads);
 }
 
-Task<wire::Outcome> Worker::sync(wire::Outcome contribution) {
+Task<wire::Outcome> Worker::sync(wire::Outcome contribution, Reads reads) {
   co_await wait_for_lease();
   const uint64_t commits = replica_->commits();
-  begin_sync(std::move(contribution));
+  begin_sync(std::move(contribution), reads);
   while (replica_->commits() == commits) {
     verdicts_.throw_if_any();
     co_await changed_.wait();
   }
   co_await wait_for_confirmation();
   co_return replica_->last_outcome();
+}
+
+Task<wire::SavePoll> Worker::poll(std::string loop, wire::SavePoll mine) {
+  const std::function<Task<wire::Changes>(Attempt&)> meet = [&](Attempt& attempt) {
+    wire::Changes part;
+    part.mutable_outcome()->mutable_step()->set_name(fmt::format("the loop '{}'", loop));
+    *part.mutable_poll() = mine;
+    return attempt.barrier(std::move(part));
+  };
+  const wire::Changes all = co_await in_attempt<wire::Changes>(meet);
+  co_return all.poll();
 }
 
 /// The term normally confirms its commit. If it is aborted first, the next list decides.
@@ -382,7 +403,7 @@ Task<> Worker::leave() {
     co_await wait_for_lease();
     wire::Outcome farewell;
     farewell.mutable_step()->set_kind(wire::Step::LEAVE);
-    begin_sync(std::move(farewell));
+    begin_sync(std::move(farewell), Reads::stop);
     co_await wait_for_verdict();
   } catch (const Fenced&) {
     if (!job_succeeded_) throw;

@@ -56,6 +56,12 @@ class Worker {
   /// meanwhile, the operation is cancelled and the verdict thrown.
   template <class T>
   Task<T> in_attempt(std::function<Task<T>(Attempt&)> operation);
+  /// The same for an operation that only reads, and so may run during a sync that lets reads go on.
+  /// If the commit cancels it, it runs again in the next epoch.
+  template <class T>
+  Task<T> read_through_syncs(std::function<Task<T>(Attempt&)> operation);
+  /// As `attempt`, but also during such a sync.
+  Attempt* attempt_for_reads();
   /// The attempt and its layout, for what needs no wait. Null after an abort or during a sync.
   Attempt* attempt();
   const Layout& layout() const { return term_->layout(); }
@@ -67,7 +73,10 @@ class Worker {
   /// Ends the epoch. The edits are added to the step. Throws UsageError if checkouts are held.
   /// Returns once the commit is confirmed (sync/commit_confirmation.h). If a commit was made, but
   /// can't be confirmed, it throws Fenced, which leaves the outcome open.
-  Task<wire::Outcome> sync(wire::Outcome contribution);
+  /// If reads go on, read checkouts may be held.
+  Task<wire::Outcome> sync(wire::Outcome contribution, Reads reads = Reads::stop);
+  /// Collective. Adds up every worker's part, for the long loop of that name.
+  Task<wire::SavePoll> poll(std::string loop, wire::SavePoll mine);
   /// The last barrier.
   Task<> leave();
   /// Aborts the epoch everywhere, and returns the verdict: `cause`, unless another came first.
@@ -109,9 +118,10 @@ class Worker {
 
   bool is_running() const;
   void on_change();
-  Task<> wait_for_lease();
+  Task<> wait_for_lease(bool only_to_read = false);
   Task<> wait_for_verdict();
-  void begin_sync(wire::Outcome contribution);
+  bool holds_checkouts(Reads reads) const;
+  void begin_sync(wire::Outcome contribution, Reads reads);
   Task<> wait_for_confirmation();
 
   Context& context_;
@@ -130,6 +140,7 @@ class Worker {
   Generation last_list_checked_{};  // Of the latest closed list that `check_disk` has dealt with.
   std::set<uint64_t> peer_processes_;  // The members of the latest term.
   int operations_ = 0;
+  int reads_through_syncs_ = 0;  // Those among the operations.
   Verdicts verdicts_;
   bool job_succeeded_ = false;
   Scope scope_;
@@ -147,6 +158,25 @@ Task<T> Worker::in_attempt(std::function<Task<T>(Attempt&)> operation) {
   if (!state->has_finished || !term_ || served_ != generation) co_await wait_for_verdict();
   if (state->error) std::rethrow_exception(state->error);
   co_return state->result.take();
+}
+
+template <class T>
+Task<T> Worker::read_through_syncs(std::function<Task<T>(Attempt&)> operation) {
+  for (;;) {
+    co_await wait_for_lease(/*only_to_read=*/true);
+    ++operations_;
+    ++reads_through_syncs_;
+    const Finally count([this] { --operations_, --reads_through_syncs_; });
+    if (term_->is_syncing()) context_.counters.add(Counter::reads_during_syncs);
+    const Generation generation = served_;
+    const auto state = make_recycled<Operation<T>>(context_.loop);
+    attempt_for_reads()->spawn(Operation<T>::run(operation, *term_, state));
+    while (!state->has_ended) co_await state->ended.wait();
+    if (!term_ || served_ != generation) co_await wait_for_verdict();
+    if (!state->has_finished) continue;
+    if (state->error) std::rethrow_exception(state->error);
+    co_return state->result.take();
+  }
 }
 
 }  // namespace epocharray

@@ -1,5 +1,5 @@
 # One test program for each folder of src/.
-ea_test(api_test SOURCES api/save_timer_test.cc DEPENDS ea_api)
+ea_test(api_test SOURCES api/save_gate_test.cc DEPENDS ea_api)
 ea_test(cache_test SOURCES cache/cache_test.cc cache/replacement_test.cc DEPENDS ea_cache)
 ea_test(claims_test SOURCES claims/claim_map_test.cc claims/extent_table_test.cc
         claims/strides_test.cc DEPENDS ea_claims ea_sim)

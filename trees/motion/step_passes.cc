@@ -309,11 +309,11 @@ PassResults StepPasses::move_into_tree(const DiskBudget& budget, const Buckets& 
     const std::span points = scratch.get<Point>(buckets.points_of(bucket).size());
     const std::span workspace =
         scratch.get<std::uint64_t>(points.size() * LocalTree::kWorkspaceWords, points.size_bytes());
-    writer.expect(bucket);
-    BucketMover mover(*this, phase, bucket, points, workspace);
-    batches.for_each_batch(phase, bucket, [&](const Batch& batch) { mover.add(batch); });
-    mover.finish();
-    Phase::last_safepoint();
+    Phase::overlap_saves([&] {
+      BucketMover mover(*this, phase, bucket, points, workspace);
+      batches.for_each_batch(phase, bucket, [&](const Batch& batch) { mover.add(batch); });
+      mover.finish();
+    });
     discard_input(*this, schedule, bucket, old.buckets.points_of(bucket));
     if (const auto next = batches.next_item()) old.migration->prefetch(*next);
     writer.write(phase, bucket, points, workspace);

@@ -43,7 +43,7 @@ std::vector<Results> run_items(Job& job, const std::string& name, const Pass& pa
     if (pass.ahead && next) pass.ahead(*next);
     pass.body(phase, chosen[i]);
   };
-  return job.for_each(name, describe, body, pass.before_sync, pass.has_safepoints ? 1 : 2);
+  return job.for_each(name, describe, body, pass.before_sync);
 }
 
 }  // namespace

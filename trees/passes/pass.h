@@ -53,9 +53,6 @@ struct Pass {
   std::function<void(Phase& phase, int index)> release = nullptr;
   /// Runs after each of the schedule's phases, with the results so far and the share that is done.
   std::function<void(const PassResults& results, double done)> saved = nullptr;
-  /// Whether `body` calls Phase::safepoint often. Otherwise saves cost more, and are half as
-  /// frequent.
-  bool has_safepoints = false;
 };
 
 /// Collective. The phases are named "NAME 1/3", "NAME 2/3", and so on.

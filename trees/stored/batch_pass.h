@@ -24,6 +24,8 @@ class BatchPass {
   std::optional<std::uint64_t> next_item() const { return expected_[Phase::thread_index()]; }
 
  private:
+  void run_batches(Phase& phase, std::uint64_t item, const BatchBody& body);
+
   const Tree& tree_;
   Cut cut_;
   std::uint64_t batch_points_;

@@ -86,15 +86,17 @@ Pass BatchPass::pass(std::string name, Schedule schedule, ItemBody body) {
           .schedule = std::move(schedule),
           .home = home,
           .ahead = ahead,
-          .body =
-              [this, body = std::move(body)](Phase& phase, std::uint64_t item) {
-                body(phase, item);
-                expected_[Phase::thread_index()].reset();
-              },
-          .has_safepoints = true};
+          .body = [this, body = std::move(body)](Phase& phase, std::uint64_t item) {
+            body(phase, item);
+            expected_[Phase::thread_index()].reset();
+          }};
 }
 
 void BatchPass::for_each_batch(Phase& phase, std::uint64_t item, const BatchBody& body) {
+  Phase::overlap_saves([&] { run_batches(phase, item, body); });
+}
+
+void BatchPass::run_batches(Phase& phase, std::uint64_t item, const BatchBody& body) {
   const Range range = cut_(item);
   const Range next = next_item() ? cut_(*next_item()) : Range{};
   std::vector<Point> points;

@@ -1,0 +1,345 @@
+#include "api/save_gate.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "io/task.h"
+
+namespace epocharray {
+namespace {
+
+constexpr std::chrono::milliseconds kWaitingPeriod{100};
+
+Time now() { return std::chrono::steady_clock::now(); }
+double seconds_since(Time time) { return std::chrono::duration<double>(now() - time).count(); }
+
+}  // namespace
+
+thread_local SaveGate::Thread* SaveGate::t_thread = nullptr;
+thread_local bool SaveGate::t_is_saver = false;
+
+// ---- The lock
+
+bool SaveGate::is_pausing() const { return state_ != State::open || error_ || now() >= pause_at_; }
+
+void SaveGate::hold(Thread& thread) {
+  if (!thread.holds.exchange(true)) thread.since = now();
+  thread.is_waiting = false;
+}
+
+void SaveGate::release(Thread& thread) {
+  if (!thread.holds.exchange(false)) return;
+  const double held_s = seconds_since(thread.since);
+  times_.held_s += held_s;
+  times_.held_squared_s += held_s * held_s;
+  if (state_ != State::open) for_saver_.notify_one();
+}
+
+/// The saver hands the lock over, so a thread gets on in each phase, however short those are.
+void SaveGate::wait_to_hold(Lock& lock, Thread& thread) {
+  release(thread);
+  thread.is_waiting = true;
+  thread.since = now();
+  for_saver_.notify_one();
+  const auto is_over = [&] { return thread.holds || thread.must_end || !is_in_use(); };
+  while (options_.while_waiting && !for_threads_.wait_for(lock, kWaitingPeriod, is_over)) {
+    lock.unlock();
+    options_.while_waiting();
+    lock.lock();
+  }
+  for_threads_.wait(lock, is_over);
+  thread.is_waiting = false;
+  if (thread.item && !thread.holds) std::rethrow_exception(error_);
+}
+
+/// The thread may have a lock of the program's, which one that holds is waiting for. So it is let
+/// in for as long as the save has not begun.
+void SaveGate::hold_within_item(Thread& thread) {
+  if (thread.holds) return;
+  Lock lock(mutex_);
+  if (thread.holds || state_ == State::open || state_ == State::closing) return hold(thread);
+  wait_to_hold(lock, thread);
+}
+
+void SaveGate::admit_waiting_threads() {
+  for (Thread& thread : threads_) {
+    if (thread.is_waiting && !thread.has_run_out) hold(thread);
+  }
+  for_threads_.notify_all();
+}
+
+void SaveGate::throw_if_failed() const {
+  if (error_) std::rethrow_exception(error_);
+}
+
+// ---- The library's calls
+
+void SaveGate::before_read() {
+  if (t_thread == nullptr && !t_is_saver) is_helper_exposed_ = true;
+}
+
+void SaveGate::before_write() {
+  if (t_thread == nullptr) return note_helper();
+  hold_within_item(*t_thread);
+  t_thread->has_written = t_thread->has_written_in_epoch = true;
+}
+
+void SaveGate::before_contribution() {
+  if (t_thread == nullptr) note_helper();
+}
+
+void SaveGate::before_looking_at_job() {
+  if (t_thread == nullptr || !t_thread->item) return;
+  hold_within_item(*t_thread);
+  t_thread->depends_on_generation = true;
+}
+
+/// An item that waits at a safepoint is left as it is, since its helpers are idle.
+void SaveGate::note_helper() {
+  if (!is_in_use() || t_is_saver || is_helped_) return;
+  is_helper_exposed_ = true;
+  Lock lock(mutex_);
+  const auto overlaps = [](const Thread& thread) { return thread.is_in_overlap.load(); };
+  for_threads_.wait(
+      lock, [&] { return state_ != State::closed || std::ranges::none_of(threads_, overlaps); });
+  if (state_ == State::stopped && std::ranges::any_of(threads_, overlaps)) throw_if_failed();
+  is_helped_ = true;
+  for (Thread& thread : threads_) {
+    if (thread.item && (!thread.is_waiting || thread.is_in_overlap)) hold(thread);
+  }
+  for_threads_.notify_all();
+}
+
+bool SaveGate::can_outlast(const Thread& thread) const {
+  return thread.is_in_overlap && is_clean(thread) && !thread.has_written_in_epoch &&
+         !thread.depends_on_generation && !is_helper_exposed_ && !thread.must_end;
+}
+
+bool SaveGate::outlast(const std::exception_ptr& abort) {
+  if (t_thread == nullptr) return false;
+  Lock lock(mutex_);
+  if (!can_outlast(*t_thread)) return false;
+  if (!error_) error_ = abort;
+  wait_to_hold(lock, *t_thread);
+  if (is_clean(*t_thread)) release(*t_thread);
+  return true;
+}
+
+void SaveGate::note_interrupted() {
+  if (t_thread != nullptr) t_thread->depends_on_generation = true;
+}
+
+// ---- Phase's calls
+
+void SaveGate::safepoint() {
+  if (t_thread == nullptr || !t_thread->item) return;
+  Thread& thread = *t_thread;
+  SaveGate& gate = *thread.gate;
+  Lock lock(gate.mutex_);
+  if (!gate.is_clean(thread)) return;
+  const bool was_holding = thread.holds;
+  gate.release(thread);
+  if (!thread.is_in_overlap) {
+    return gate.is_pausing() ? gate.wait_to_hold(lock, thread) : gate.hold(thread);
+  }
+  // Threads that write in each stretch could otherwise keep a save out for ever, by turns.
+  if (was_holding) {
+    gate.for_threads_.wait(lock, [&] { return gate.state_ != State::closing || thread.holds; });
+  }
+  if (gate.state_ != State::stopped) return;
+  gate.wait_to_hold(lock, thread);
+  if (gate.is_clean(thread)) gate.release(thread);
+}
+
+void SaveGate::overlap(const std::function<void()>& work) {
+  if (t_thread == nullptr || !t_thread->item || t_thread->is_in_overlap) return work();
+  Thread& thread = *t_thread;
+  SaveGate& gate = *thread.gate;
+  thread.is_in_overlap = true;
+  // After an exception the thread may not hold, but does so again before it has any effect.
+  const Finally leave_overlap([&] { thread.is_in_overlap = false; });
+  safepoint();
+  work();
+  Lock lock(gate.mutex_);
+  thread.has_overlapped = gate.is_clean(thread);
+  if (!thread.holds) gate.is_pausing() ? gate.wait_to_hold(lock, thread) : gate.hold(thread);
+}
+
+void SaveGate::repeatable(const std::function<void()>& writes) {
+  const bool had_written = t_thread != nullptr && t_thread->has_written;
+  writes();
+  if (t_thread != nullptr) t_thread->has_written = had_written;
+}
+
+// ---- The threads that run items
+
+void SaveGate::enter(int index) { t_thread = &threads_[index]; }
+void SaveGate::leave() { t_thread = nullptr; }
+
+/// A thread whose items overlap begins the next one although a save is near. It will soon let go,
+/// and then has work for as long as the save waits for other workers.
+bool SaveGate::wait_for_turn() {
+  Thread& thread = *t_thread;
+  Lock lock(mutex_);
+  const bool goes_on = thread.holds && thread.has_overlapped && state_ != State::stopped && !error_;
+  if (thread.has_run_out || (is_pausing() && !goes_on)) {
+    wait_to_hold(lock, thread);
+    return thread.holds;
+  }
+  release(thread);
+  hold(thread);
+  return true;
+}
+
+void SaveGate::begin_item(uint64_t item) {
+  Thread& thread = *t_thread;
+  const Lock lock(mutex_);
+  thread.item = item;
+  thread.has_written = thread.has_written_in_epoch = false;
+  thread.depends_on_generation = thread.has_overlapped = false;
+}
+
+void SaveGate::finish_item() { hold_within_item(*t_thread); }
+
+void SaveGate::end_item() {
+  const Lock lock(mutex_);
+  t_thread->item.reset();
+  t_thread->must_end = false;
+}
+
+void SaveGate::note_ran_out() {
+  const Lock lock(mutex_);
+  t_thread->has_run_out = true;
+}
+
+void SaveGate::fail(std::exception_ptr error) {
+  const Lock lock(mutex_);
+  if (!error_) error_ = std::move(error);
+  for_saver_.notify_one();
+}
+
+// ---- The thread that saves
+
+void SaveGate::begin_loop(int threads) {
+  const Lock lock(mutex_);
+  threads_ = std::deque<Thread>(threads);
+  for (Thread& thread : threads_) thread.gate = this;
+  state_ = State::stopped;
+  error_ = nullptr;
+  is_helped_ = false;
+  is_in_use_ = true;
+}
+
+void SaveGate::enter_as_saver() { t_is_saver = true; }
+
+void SaveGate::begin_phase() {
+  const Lock lock(mutex_);
+  times_ = {};
+  for (Thread& thread : threads_) {
+    if (state_ == State::closed && thread.is_waiting && !thread.has_run_out) {
+      times_.last_wait_s += seconds_since(thread.since);
+      options_.on_wait(now() - thread.since);
+    }
+    // No thread holds, so none is writing. What they wrote before has been committed.
+    thread.has_written_in_epoch = thread.has_run_out = false;
+  }
+  state_ = State::open;
+  pause_at_ = Time::max();
+  phase_began_ = now();
+  admit_waiting_threads();
+}
+
+bool SaveGate::wait_until(Time time) {
+  Lock lock(mutex_);
+  const auto is_idle = [](const Thread& thread) { return thread.has_run_out && thread.is_waiting; };
+  for_saver_.wait_until(lock, time,
+                        [&] { return error_ || std::ranges::all_of(threads_, is_idle); });
+  throw_if_failed();
+  return std::ranges::all_of(threads_, is_idle);
+}
+
+void SaveGate::pause_at(Time time) {
+  const Lock lock(mutex_);
+  pause_at_ = time;
+}
+
+void SaveGate::reopen() {
+  const Lock lock(mutex_);
+  throw_if_failed();
+  pause_at_ = Time::max();
+  admit_waiting_threads();
+}
+
+std::vector<uint64_t> SaveGate::close() {
+  Lock lock(mutex_);
+  state_ = State::closing;
+  const auto holds = [](const Thread& thread) { return thread.holds.load(); };
+  for_saver_.wait(lock, [&] { return error_ || std::ranges::none_of(threads_, holds); });
+  throw_if_failed();
+  state_ = State::closed;
+  for_threads_.notify_all();
+  return items_under_way();
+}
+
+std::vector<uint64_t> SaveGate::items_under_way() const {
+  std::vector<uint64_t> items;
+  for (const Thread& thread : threads_) {
+    if (thread.item) items.push_back(*thread.item);
+  }
+  return items;
+}
+
+/// Returns once all threads wait, and those that do so within an item may stay.
+void SaveGate::end_items(Lock& lock, const std::function<bool(const Thread&)>& may_stay) {
+  const Time deadline = now() + options_.patience;
+  for (;;) {
+    const bool is_late = now() >= deadline;
+    for (Thread& thread : threads_) {
+      if (!thread.is_waiting || !thread.item) continue;
+      thread.must_end = is_late || !can_outlast(thread) || !may_stay(thread);
+    }
+    for_threads_.notify_all();
+    const auto is_settled = [](const Thread& thread) {
+      return thread.is_waiting && !thread.must_end;
+    };
+    if (std::ranges::all_of(threads_, is_settled)) return;
+    is_late ? for_saver_.wait(lock) : void(for_saver_.wait_until(lock, deadline));
+  }
+}
+
+void SaveGate::stop(std::exception_ptr error) {
+  Lock lock(mutex_);
+  state_ = State::stopped;
+  error_ = std::move(error);
+  end_items(lock, [](const Thread&) { return true; });
+}
+
+std::vector<uint64_t> SaveGate::resume(const std::function<bool(uint64_t)>& is_mine) {
+  Lock lock(mutex_);
+  state_ = State::stopped;
+  end_items(lock, [&](const Thread& thread) { return is_mine(*thread.item); });
+  error_ = nullptr;
+  is_helped_ = is_helper_exposed_ = false;
+  return items_under_way();
+}
+
+void SaveGate::end_loop() {
+  const Lock lock(mutex_);
+  state_ = State::stopped;
+  is_in_use_ = false;
+  for_threads_.notify_all();
+}
+
+SaveGate::Times SaveGate::times() const {
+  const Lock lock(mutex_);
+  Times times = times_;
+  times.phase_s = seconds_since(phase_began_) * static_cast<double>(threads_.size());
+  for (const Thread& thread : threads_) {
+    const double held_s = thread.holds ? seconds_since(thread.since) : 0;
+    times.held_s += held_s;
+    times.held_squared_s += held_s * held_s;
+  }
+  return times;
+}
+
+}  // namespace epocharray

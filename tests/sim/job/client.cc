@@ -338,6 +338,7 @@ Task<> Client::place(ArrayId array, Home home, Copy copy) {
 
 Task<bool> Client::accumulate(ArrayId array, Reduce how) {
   const Combiner combiner(how, "|u1", arrays().at(array).record_bytes());
+  accumulating_in_ = draft_;
   const auto call = [&](Attempt& attempt) { return attempt.accumulate(array, combiner); };
   try {
     co_await in_attempt<void>(call);

@@ -35,6 +35,8 @@ class Client {
   /// The public API recovers before each phase, and so never hears of an abort between two. After
   /// this call, the program is told of those as well.
   void hear_of_every_abort() { hears_of_every_abort_ = true; }
+  /// After this call, other tasks go on reading during some of the syncs.
+  void read_during_syncs() { reads_during_syncs_ = true; }
   /// Runs `body` and a sync, unless the phase has been saved.
   Task<wire::Outcome> phase(std::string name, Body body);
   /// Within a body: commits the phase, and makes the rest of the body the next one.
@@ -117,6 +119,11 @@ class Client {
   void check_is_at_open_epoch();
   void check_metadata();
 
+  Task<wire::Outcome> sync_beside_reads(wire::Outcome contribution);
+  Task<> read_while(const bool& goes_on);
+  Task<> read_during_sync(ArrayId array, Range range);
+  void check_is_of_either_epoch(const Piece& piece);
+
   bool is_stale();
   Task<std::vector<Piece>> check_out(ArrayId array, const std::vector<Range>& ranges);
   std::vector<Piece> try_hit(ArrayId array, const std::vector<Range>& ranges);
@@ -143,6 +150,8 @@ class Client {
   Worker::Standing standing_;
   OnError on_error_;
   bool hears_of_every_abort_ = false;
+  bool reads_during_syncs_ = false;
+  const Draft* accumulating_in_ = nullptr;
   std::optional<Replay> replay_;
   Position position_;
   wire::Outcome contribution_;

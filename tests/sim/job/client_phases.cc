@@ -134,7 +134,12 @@ Task<wire::Outcome> Client::save_phase(std::string name) {
   sum.set_name(kChecksum);  // Reductions go in the order of their names, and this is the first.
   sum.add_integers(*draft_->contribution);
   contribution.MergeFrom(std::exchange(contribution_, {}));
-  const wire::Outcome outcome = co_await worker_.sync(std::move(contribution));
+  // An owner sees the sums as it applies them, and no item may read an array that accumulates.
+  const bool overlaps =
+      reads_during_syncs_ && accumulating_in_ != draft_ && !arrays().empty() && random_.percent(30);
+  Task<wire::Outcome> sync =
+      overlaps ? sync_beside_reads(std::move(contribution)) : worker_.sync(std::move(contribution));
+  const wire::Outcome outcome = co_await sync;
 
   if (!oracle_.has_committed(*draft_)) {
     report_.fail("saved: a sync returned to " + draft_->worker + " without a commit");

@@ -86,11 +86,17 @@ class LongLoop {
     const Generation generation = standing.stamp.generation;
     if (unfinished_.count() > 0) client_.count("sim.long_loops_entered_again");
     Hand hand = unfinished_.first_share(items_, generation, standing.rank, standing.machine_starts);
-    suspended_.reset();
+    if (suspended_ && hand.has(*suspended_)) {
+      client_.count("sim.items_kept");
+      hand.remove(*suspended_);
+    } else {
+      suspended_.reset();
+    }
     for (;;) {
       co_await client_.open_long_loop(items_.count, hand);
       hand = {};
       co_await work_until_save();
+      co_await client_.worker().poll(name_, {});
       hand.items = co_await client_.withdraw_items();
       if (hand.items.empty() && !suspended_) break;
       std::vector<Range> unfinished(hand.items.begin(), hand.items.end());
@@ -162,6 +168,7 @@ Task<> run_random_program(Client& client, const Scenario& scenario) {
     const Statement slow = slow_loops(random);
     statements.insert(statements.begin() + random.below(2), slow);
   }
+  if (scenario.seed % 2 == 0) client.read_during_syncs();
   const Client::Body body = [&] { return Workload::run(client, scenario); };
   co_await client.phase("first", body);  // It makes the first array.
   co_await run_all(statements, client, scenario);

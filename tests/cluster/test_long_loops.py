@@ -1,6 +1,7 @@
 """Loops that save their work as they go, and what is left of that work after a failure."""
 
 import re
+import signal
 
 import pytest
 
@@ -27,3 +28,30 @@ def test_a_resumed_run_does_only_the_unfinished_items(make_store):
 @pytest.mark.sanitize
 def test_what_helper_threads_do_ends_the_suspending(make_store):
     make_store().passes("Driven.AnItemIsNotSuspendedAfterItsHelperHadAnEffect", *OFTEN)
+
+
+def run_overlapping(make_store, *options):
+    return make_store(workers=6, machines=3).run("Driven.ItemsGoOnThroughSavesAndAborts", *options)
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("interval", ["20ms", "300ms"])
+def test_items_read_on_through_saves_and_outlast_kills(make_store, interval):
+    job = run_overlapping(make_store, "--save-interval", interval, "--threads", 2, "--max-restarts", 9)
+    for turn, items in enumerate((30, 80, 130)):
+        job.wait_for_output("began an item", times=items)
+        job.signal_machine(f"machine-{turn}", signal.SIGKILL)
+        job.wait_for_output("restarting it", times=2 * (turn + 1))
+    totals = job.succeeds().result()
+    assert totals["items_kept"] > 0
+    assert interval != "20ms" or totals["reads_during_syncs"] > 0
+
+
+def test_a_paused_machine_drops_its_items_once_others_have_consumed_their_input(make_store):
+    job = run_overlapping(make_store, *OFTEN, "--failure-timeout", 1)
+    job.wait_for_output("began an item", times=30)
+    job.signal_machine("machine-2", signal.SIGSTOP)
+    job.wait_for_output("began an item", times=100)
+    job.signal_machine("machine-2", signal.SIGCONT)
+    assert job.succeeds().result()["items_kept"] > 0
+    assert "rolling back" in job.stderr

@@ -40,7 +40,7 @@ ea_test(ownership_test SOURCES ownership/layout_test.cc ownership/ownership_map_
         DEPENDS ea_ownership ea_sim)
 ea_test(reopen_test COMPUTES SOURCES reopen/reopen_plan_test.cc DEPENDS ea_reopen)
 ea_test(stealing_test SOURCES stealing/deal_test.cc DEPENDS ea_stealing)
-ea_test(sync_test SOURCES sync/changes_test.cc DEPENDS ea_sync)
+ea_test(sync_test SOURCES sync/changes_test.cc sync/save_poll_test.cc DEPENDS ea_sync)
 ea_test(observe_test SOURCES observe/observe_test.cc DEPENDS ea_observe ea_recorder)
 ea_test(fetch_test SOURCES fetch/hot_blocks_test.cc fetch/relay_tree_test.cc DEPENDS ea_fetch)
 ea_test(view_test SOURCES view/scatter_order_test.cc DEPENDS ea_view)

@@ -110,6 +110,93 @@ TEST(Driven, ALongLoopIsResumedInItsMiddle) {
   say(fmt::format("began {} items", begun.load()));
 }
 
+/// Items that read their input slowly in an overlap, and then consume it. The input is larger than
+/// the caches, and no worker holds all of it.
+class OverlappingItems {
+ public:
+  static constexpr uint64_t kCount = 192;
+  static constexpr uint64_t kReads = 24;
+
+  explicit OverlappingItems(Job& job)
+      : job_(job),
+        item_words_(kReads * job.block_bytes() / sizeof(uint64_t)),
+        input_(job.array<uint64_t>("input", kCount * item_words_)),
+        runs_(job.array<uint64_t>("runs", kCount)),
+        steps_(job.array<uint64_t>("steps", kCount * kReads)) {
+    job.phase("fill", [&](Phase& phase) {
+      phase.for_each(input_.chunks(), [&](Range range) { fill(input_, range, 1); });
+    });
+  }
+
+  /// An item's home is not where its input is, so that it is fetched.
+  Items describe() const {
+    return {.count = kCount, .home = [this](uint64_t item) {
+              return input_.home_of((item + kCount / 2) % kCount * item_words_);
+            }};
+  }
+
+  void run(Phase& phase, uint64_t item) const {
+    const auto count = [&] { runs_.set(item, runs_.get(item) + 1); };
+    Phase::overlap_saves([&] {
+      for (uint64_t step = 0; step < kReads; ++step) {
+        Phase::safepoint();
+        read(item, step);
+        phase.sum("reads", 1);
+        if (item % 4 == repeats_writes)
+          Phase::repeatable([&] { steps_.set(item * kReads + step, 1); });
+        if (item % 16 == writes_within && step == kReads - 3) count();
+      }
+    });
+    if (item % 16 != writes_within) count();
+    input_.discard({item * item_words_, (item + 1) * item_words_});
+  }
+
+  void check(const std::vector<Results>& phases) const {
+    int64_t reads = 0;
+    for (const Results& results : phases) reads += results.integer("reads");
+    EXPECT_EQ(reads, kCount * kReads);
+    const Results results = job_.phase("check", [&](Phase&) {
+      for (uint64_t item = 0; item < kCount; ++item) {
+        EXPECT_EQ(runs_.get(item), 1) << item;
+        for (uint64_t step = 0; step < kReads; ++step) {
+          EXPECT_EQ(steps_.get(item * kReads + step), item % 4 == repeats_writes) << item;
+        }
+      }
+      sum_counters(job_);
+    });
+    report(job_, totals_of(results));
+  }
+
+ private:
+  enum Kind { repeats_writes = 1, writes_within = 2 };
+
+  /// The checkout is held for long enough to meet saves and aborts.
+  void read(uint64_t item, uint64_t step) const {
+    const Range block = input_.block_of(item * item_words_ + step * item_words_ / kReads);
+    const auto words = input_.read(block);
+    std::this_thread::sleep_for(4ms);
+    EXPECT_EQ(words[0], word_at(block.begin, 1)) << item;
+  }
+
+  Job& job_;
+  const uint64_t item_words_;
+  const Words input_;
+  const Words runs_;
+  const Words steps_;
+};
+
+/// The test outside may kill or pause a machine after so many items have begun.
+TEST(Driven, ItemsGoOnThroughSavesAndAborts) {
+  Job job = Job::join();
+  const OverlappingItems items(job);
+  const auto body = [&](Phase& phase, uint64_t item) {
+    say("began an item");
+    items.run(phase, item);
+  };
+  items.check(job.for_each(
+      "overlap", [&] { return items.describe(); }, body));
+}
+
 /// Nobody can tell whose helper a thread is, or hold back what it does.
 TEST(Driven, AnItemIsNotSuspendedAfterItsHelperHadAnEffect) {
   Job job = Job::join();

@@ -1,0 +1,181 @@
+#include "api/save_gate.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+#include <latch>
+#include <thread>
+
+namespace epocharray {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Item = std::function<void()>;
+
+struct Abort {};
+
+/// The test's thread is the saver. Thread N runs item N, and then has no more.
+class SaveGateTest : public testing::Test {
+ protected:
+  ~SaveGateTest() override { gate.end_loop(); }
+
+  void start(const std::vector<Item>& items) {
+    gate.begin_loop(static_cast<int>(items.size()));
+    SaveGate::enter_as_saver();
+    for (int index = 0; const Item& item : items) {
+      threads_.emplace_back([this, item, index = index++] { work(index, item); });
+    }
+    resume();
+  }
+  std::vector<uint64_t> resume(bool are_mine = true) {
+    const std::vector<uint64_t> kept = gate.resume([&](uint64_t) { return are_mine; });
+    gate.begin_phase();
+    return kept;
+  }
+  void finish() { EXPECT_TRUE(gate.wait_until(std::chrono::steady_clock::now() + 60s)); }
+  /// Waits until an item has met the abort, as the saver does.
+  void stop() {
+    EXPECT_THROW(finish(), Abort);
+    gate.stop(abort);
+  }
+  void read_and_meet_abort() {
+    if (!gate.outlast(abort)) throw Abort();
+  }
+
+  const std::exception_ptr abort = std::make_exception_ptr(Abort());
+  SaveGate gate{{.patience = 200ms, .on_wait = [](Duration) {}}};
+  std::atomic<int> finished = 0;
+
+ private:
+  void work(int index, const Item& item) {
+    gate.enter(index);
+    for (bool is_first = true; gate.wait_for_turn(); is_first = false) {
+      if (!is_first) {
+        gate.note_ran_out();
+        continue;
+      }
+      try {
+        gate.begin_item(index);
+        item();
+        gate.finish_item();
+        ++finished;
+      } catch (...) {
+        gate.fail(std::current_exception());
+      }
+      gate.end_item();
+    }
+  }
+
+  std::vector<std::jthread> threads_;
+};
+
+TEST_F(SaveGateTest, AnOverlapGoesOnDuringASaveButItsWriteWaits) {
+  std::latch begun(1), closed(1), computed(1);
+  std::atomic<bool> has_written = false;
+  start({[&] {
+    SaveGate::overlap([&] {
+      begun.count_down();
+      closed.wait();
+      SaveGate::safepoint();
+      computed.count_down();
+      gate.before_write();
+      has_written = true;
+    });
+  }});
+  begun.wait();
+  EXPECT_THAT(gate.close(), ElementsAre(0));
+  closed.count_down();
+  computed.wait();
+  std::this_thread::sleep_for(20ms);
+  EXPECT_FALSE(has_written);
+  gate.begin_phase();
+  finish();
+  EXPECT_TRUE(has_written);
+}
+
+TEST_F(SaveGateTest, ASaveWaitsForAnOverlapWhoseHelperHasWritten) {
+  std::latch written(1);
+  start({[&] {
+    SaveGate::overlap([&] {
+      std::async(std::launch::async, [&] { gate.before_write(); }).get();
+      written.count_down();
+      std::this_thread::sleep_for(20ms);
+      SaveGate::safepoint();
+    });
+  }});
+  written.wait();
+  EXPECT_THAT(gate.close(), IsEmpty());
+  EXPECT_EQ(finished, 1);
+}
+
+TEST_F(SaveGateTest, AWriteUnderTheProgramsLockDoesNotDeadlockWithASave) {
+  std::mutex programs;
+  std::latch ready(2);
+  start({[&] {
+           SaveGate::overlap([&] {
+             const std::lock_guard lock(programs);
+             ready.arrive_and_wait();
+             std::this_thread::sleep_for(50ms);
+             gate.before_write();
+           });
+         },
+         [&] {
+           ready.arrive_and_wait();
+           const std::lock_guard lock(programs);
+         }});
+  ready.wait();
+  EXPECT_THAT(gate.close(), IsEmpty());
+  EXPECT_EQ(finished, 2);
+}
+
+TEST_F(SaveGateTest, OnlyAnItemThatHasLostNothingOutlastsAnAbort) {
+  std::latch ready(5);
+  const auto item = [&](Item before) {
+    return [&, before] {
+      SaveGate::overlap([&] {
+        before();
+        SaveGate::safepoint();
+        ready.arrive_and_wait();
+        read_and_meet_abort();
+      });
+    };
+  };
+  const Item write = [&] { gate.before_write(); };
+  start({item([] {}), item(write), item([&] { SaveGate::repeatable(write); }),
+         item([&] { gate.before_looking_at_job(); }), item(SaveGate::note_interrupted)});
+  stop();
+  EXPECT_THAT(resume(), ElementsAre(0));
+  finish();
+  EXPECT_EQ(finished, 1);
+}
+
+TEST_F(SaveGateTest, AnItemThatGoesToAnotherWorkerEndsEvenIfItCatchesTheAbort) {
+  start({[&] {
+    EXPECT_THROW(SaveGate::overlap([&] { read_and_meet_abort(); }), Abort);
+    EXPECT_THROW(gate.before_write(), Abort);
+  }});
+  stop();
+  EXPECT_THAT(resume(/*are_mine=*/false), IsEmpty());
+  finish();
+  EXPECT_EQ(finished, 0);
+}
+
+TEST_F(SaveGateTest, AReadUnderTheProgramsLockDoesNotDeadlockWithARecovery) {
+  std::mutex programs;
+  std::latch ready(2);
+  const Item item = [&] {
+    SaveGate::overlap([&] {
+      ready.arrive_and_wait();
+      const std::lock_guard lock(programs);
+      read_and_meet_abort();
+    });
+  };
+  start({item, item});
+  stop();
+  EXPECT_THAT(resume(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace epocharray

@@ -43,7 +43,7 @@ void add_worker_settings(CLI::App& app, Settings& worker) {
   add_time_option(app, "--failure-timeout", worker.failure_timeout,
                   "How long a silent worker is taken to be only slow");
   add_time_option(app, "--save-interval", worker.save_interval,
-                  "How often a long pass saves its work; by default 1 to 3 failure timeouts");
+                  "How often a long pass saves its work; by default as often as is cheap");
   add_time_option(app, "--start-timeout", worker.start_timeout,
                   "How long a starting job waits for all of its workers");
   add_time_option(app, "--unavailable-timeout", worker.unavailable_timeout,

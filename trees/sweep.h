@@ -30,7 +30,8 @@ struct Batch {
 };
 
 /// Called from many threads, and again after an abort. Phase::thread_index() tells them apart. It
-/// must hold no checkout when it returns, since a sync may come between any two batches.
+/// must hold no checkout when it returns, since a sync may come between any two batches. It runs in
+/// Phase::overlap_saves.
 using BatchBody = std::function<void(const Batch& batch)>;
 
 /// Runs `body` on every batch, near its data, and saves the work every few seconds. Collective.

@@ -4,6 +4,9 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+
 #include "base/build_id.h"
 #include "io/real/file_disk.h"
 #include "io/real/process_memory.h"
@@ -86,7 +89,7 @@ void Runtime::run(Task<> task, Call& call, observe::Use use) {
   if (interrupted_) heed_interruption();
   const bool is_checkout = use == observe::Use::reads || use == observe::Use::writes;
   std::optional<Time> blocked_at;
-  const bool has_begun = loop_.try_enter([&] {
+  const bool has_begun = !SaveGate::is_saver() && loop_.try_enter([&] {
     calls_.spawn(std::move(task));
     if (!call.ended.is_open()) {
       blocked_at = loop_.now();
@@ -98,8 +101,7 @@ void Runtime::run(Task<> task, Call& call, observe::Use use) {
   if (!has_begun) {
     blocked_at = loop_.now();
     call.waits_on = &loop_;
-    loop_.dispatch([this, &task] { calls_.spawn(std::move(task)); });
-    loop_.spin_for_turn(call.ended);
+    hand_over(task, call);
   }
   if (blocked_at) block_on(call.ended);
   const Duration waited = blocked_at ? loop_.now() - *blocked_at : Duration::zero();
@@ -114,6 +116,17 @@ void Runtime::run(Task<> task, Call& call, observe::Use use) {
     std::rethrow_exception(call.error);
   }
   if (is_checkout && blocked_at) recorder_->checkouts().add_wait(waited);
+}
+
+/// A long loop's saver takes no turns itself. They would bring the sync's work to its thread, and
+/// so leave 2 MiB in a heap that nothing else uses.
+void Runtime::hand_over(Task<>& task, Call& call) {
+  const auto dispatch = [this, &task] {
+    loop_.dispatch([this, &task] { calls_.spawn(std::move(task)); });
+  };
+  if (SaveGate::is_saver()) return boost::asio::post(loop_.context(), dispatch);
+  dispatch();
+  loop_.spin_for_turn(call.ended);
 }
 
 void Runtime::end(Call& call) {

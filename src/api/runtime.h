@@ -132,6 +132,7 @@ class Runtime {
   /// Returns when `task` has ended the call, and throws the call's error.
   void run(Task<> task, Call& call, observe::Use use);
   SaveGate::Options save_gate_options();
+  void hand_over(Task<>& task, Call& call);
   void block_on(Latch& latch);
   void heed_interruption();
   void tear_down();

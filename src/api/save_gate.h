@@ -82,6 +82,7 @@ class SaveGate {
   void begin_loop(int threads);
   /// Makes the calling thread the one that saves.
   static void enter_as_saver();
+  static bool is_saver() { return t_is_saver; }
   /// Lets all threads go on.
   void begin_phase();
   /// Returns then, or as soon as all threads have run out of items. Returns whether they have.

@@ -68,7 +68,7 @@ struct Settings {
   uint64_t scrub_bytes_per_s = 8 << 20;
 
   std::chrono::milliseconds failure_timeout{5'000};
-  /// How often a long loop saves its work. 0 picks a time from the job's size.
+  /// How often a long loop saves its work. 0 goes by what the saves cost.
   std::chrono::milliseconds save_interval{0};
   /// How long a starting job waits for all expected workers before it goes on without some.
   std::chrono::milliseconds start_timeout{60'000};

@@ -1,5 +1,6 @@
 #include "claims/arbiter.h"
 
+#include <bit>
 #include <list>
 
 #include "base/hash.h"
@@ -7,8 +8,10 @@
 namespace epocharray {
 namespace {
 
-/// Neighbouring new extents share an arbiter, so that one request covers several.
-constexpr uint64_t kExtentsPerHash = 8;
+/// Neighbouring new extents share an arbiter, so that one request and one connection serve several.
+/// Far into a large array these stretches are longer, since there are still enough for all workers.
+constexpr uint64_t kLeastExtentsPerHash = 8;
+constexpr uint64_t kMostExtentsPerHash = 256;
 /// Except at the start of an array. All claims in a small one would otherwise go to one worker.
 constexpr uint64_t kSpreadExtents = 32;
 
@@ -18,8 +21,10 @@ WorkerId arbiter_of(ExtentId extent, const Layout& layout) {
   if (const Placement placement = layout.at(extent)) return placement.owner;
   const auto& members = layout.roster().members();
   const uint64_t index = index_in_array(block_at(extent, 0)) / kExtentBlocks;
+  const uint64_t stretch =
+      std::clamp(std::bit_floor(index / members.size()), kLeastExtentsPerHash, kMostExtentsPerHash);
   const uint64_t place = index < kSpreadExtents ? scramble(raw(array_of(extent))) + index
-                                                : scramble(raw(extent) / kExtentsPerHash);
+                                                : scramble(raw(extent) / stretch * stretch);
   return members[place % members.size()].id;
 }
 

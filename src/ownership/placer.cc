@@ -131,9 +131,21 @@ WorkerId Placer::backup_near(WorkerId owner, WorkerId reader) {
   return is_allowed ? backup : WorkerId::none;
 }
 
+/// A worker that writes for owners everywhere would otherwise need a connection to each of their
+/// partners. This way it needs one to each machine, and the same machines share the data.
+WorkerId Placer::counterpart_beside(WorkerId partner) const {
+  const Roster& roster = layout_.roster();
+  if (roster.same_machine(partner, self_)) return partner;
+  const auto members = roster.members_on(roster.member(partner).machine);
+  return members[roster.place_on_machine(self_) % members.size()].id;
+}
+
 WorkerId Placer::backup_for(WorkerId owner) {
   if (layout_.copies() == 1) return WorkerId::none;
   std::vector<WorkerId> partners = layout_.roster().partners(owner);
+  if (owner != self_) {
+    for (WorkerId& partner : partners) partner = counterpart_beside(partner);
+  }
   // A partner has as many other workers choosing it at this moment as this one has partners.
   const auto crowd = static_cast<double>(partners.size());
   double mean = 0;

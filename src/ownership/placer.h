@@ -46,6 +46,8 @@ class Placer {
   Placement place_at(WorkerId owner, WorkerId reader = WorkerId::none);
   WorkerId backup_near(WorkerId owner, WorkerId reader);
   WorkerId lighter_of_two();
+  /// The worker that has this one's place on the partner's machine.
+  WorkerId counterpart_beside(WorkerId partner) const;
   WorkerId backup_for(WorkerId owner);
 
   Loop& loop_;

@@ -12,6 +12,9 @@ constexpr int kPhases = 3;
 /// With more, the holders would read each block too often, so the exchange takes two levels.
 constexpr std::uint64_t kMaxPiecesPerBlock = 3;
 constexpr std::uint64_t kMostLightBuckets = 1024;
+/// Each piece may cost its reader a request and a connection. So a small array is sent as a few
+/// runs of this length, although most threads then have nothing to do.
+constexpr std::uint64_t kLeastRunBytes = 4 << 20;
 constexpr std::uint64_t kReadAheadBlocks = 128;
 
 /// An item that does not fit in a thread's memory is cut into equal runs.
@@ -167,7 +170,9 @@ void Shuffle::drop() const { state_->runs.drop(); }
 Shuffle shuffle_array(Job& job, const std::string& name, const RawArray& input,
                       const Layout& layout, std::uint64_t buckets, const Router& route) {
   const std::uint32_t bytes = input.info().record_bytes;
-  const Chunks chunks{input, even_run_records(input.size(), layout.threads() * kPhases,
+  const std::uint64_t shares = std::clamp<std::uint64_t>(input.size() * bytes / kLeastRunBytes, 1,
+                                                         layout.threads() * kPhases);
+  const Chunks chunks{input, even_run_records(input.size(), shares,
                                               RunBuffer::records_in(layout.thread_bytes, bytes),
                                               input.records_per_block())};
   Shuffle shuffle(job, layout, {name, bytes, chunks.count(), chunks.records, buckets, route});

@@ -235,5 +235,23 @@ TEST(Placer, PlacingMakesNoMorePairsOfMachinesShareData) {
   EXPECT_LT(kept, kMachines / 2);
 }
 
+TEST(Placer, AWorkerThatPlacesExtentsEverywhereWritesToOneWorkerOfEachMachine) {
+  constexpr int kMachines = 100, kWorkersEach = 10, kPlace = 3;
+  const Roster roster(running_record(notices_of(kMachines, kWorkersEach)));
+  OwnershipMap map;
+  const Layout layout(map, roster, 2);
+  sim::World world(1);
+  Placer placer(world.new_loop(), layout, roster.members_on(0)[kPlace].id,
+                {[] { return 1'000'000; }, [] { return false; }});
+  int third_machines = 0;
+  for (int machine = 1; machine < kMachines; ++machine) {
+    const WorkerId backup = placer.choose(roster.members_on(machine)[kPlace].id).backup;
+    EXPECT_EQ(roster.place_on_machine(backup), kPlace);
+    EXPECT_TRUE(roster.partner_machines(machine)[roster.member(backup).machine]);
+    third_machines += roster.member(backup).machine != 0 ? 1 : 0;
+  }
+  EXPECT_GT(third_machines, 0);
+}
+
 }  // namespace
 }  // namespace epocharray

@@ -67,6 +67,7 @@ kinds. It found these:
 | 3 in 5,600 | Commits assumed that a new term meant *one* lost member. Two leaders in a row were lost before either could report, and the third loss took the quorum. Now each term counts as a loss. |
 | 23 in 1,600 | The third voter was removed in favour of a spare that was cut off too. Now the spare must have its vote first. |
 | 7 in 2,000 | A new controller reported the followers down before they had found it, so a first loss made a commit wait. |
+| 2 in 10,000 | A launcher that woke from a pause reported its new learner with the health of its old member, so the learner was counted as a voter before it ran. |
 
 All 16 planted bugs (`tests/sim/planted/launcher-*`) are caught. Its first breaches were the model's own: two leaders in
 one term, and an oracle that took replies in another order for a repeated epoch.

@@ -453,7 +453,6 @@ void LedgerAgent::note_probe(const std::optional<EtcdApi::Probe>& probe) {
   if (probe || !reading_ || env_.member_state() != MemberState::started)
     member_answered_at_ = loop_.now();
   if (loop_.now() - member_answered_at_ < 2 * kGrace) return;
-  member_answered_at_ = loop_.now();
   env_.log("this host's member of the ledger does not answer; restarting it");
   start_member();
 }
@@ -467,6 +466,9 @@ void LedgerAgent::start_member() {
   const auto own = std::ranges::find(members, self_.binding.member_id, &EtcdMember::id);
   const bool is_learner = own != members.end() && own->learner;
   env_.start_member(is_learner ? members : std::vector<EtcdMember>());
+  // What the last probe found was about another process, and after a pause it may be very old.
+  member_is_healthy_ = false;
+  member_answered_at_ = loop_.now();
 }
 
 void LedgerAgent::bind(const LedgerBinding& binding) {

@@ -59,7 +59,7 @@ connections that stay open, they started after 18 s.
 ## The simulator
 
 `tests/sim/launchers` runs the real state machine on 2 to 12 hosts, against a model of etcd that has Raft's elections and
-commit rule, and loses commits as the real one does when members forget. Each seed is a start and six faults, of 28
+commit rule, and loses commits as the real one does when members forget. Each seed is a start and six faults, of 29
 kinds. It found these:
 
 | Seeds that failed | Cause |
@@ -69,7 +69,7 @@ kinds. It found these:
 | 7 in 2,000 | A new controller reported the followers down before they had found it, so a first loss made a commit wait. |
 | 2 in 10,000 | A launcher that woke from a pause reported its new learner with the health of its old member, so the learner was counted as a voter before it ran. |
 
-All 16 planted bugs (`tests/sim/planted/launcher-*`) are caught. Its first breaches were the model's own: two leaders in
+All 17 planted bugs (`tests/sim/planted/launcher-*`) are caught. Its first breaches were the model's own: two leaders in
 one term, and an oracle that took replies in another order for a repeated epoch.
 
 The real etcd in turn found what the simulator can't: the slow learner above, a killed etcd's socket that kept the next
@@ -105,6 +105,11 @@ Four voters are worse than three in one case: any two hosts that are out togethe
 But two whole hosts that are out stop the job anyway, as they hold both copies of some blocks, and the ledger is back as soon as one of them is.
 A ledger can still have three voters and a spare, when a host arrives during a pause. It then takes the first option, and the learner gets 30 s.
 The rule that a spare must have reached the ledger lately went, since a learner that has caught up proves more.
+
+**A dead voter that still counted.** After these mends the outside check lost the ledger on four hosts, in `aimed-stores-four`. A host's folder was renamed
+away, which kills its member and its worker. The launcher reported the member healthy until its probe timed out, up to 1.2 s later. The job recovered in one
+lease, of 1 s there, and committed twice; then a second host was wiped. Three voters had the same gap. A launcher now reports a member down as soon as its process
+exits. This still rests on time: the controller, which polls every 200 ms, must report a loss within a lease.
 
 ## What it costs
 

@@ -119,6 +119,7 @@ MemberState EtcdProcess::state() const {
 /// is therefore told of no other member, which makes etcd exit if it finds no data.
 void EtcdProcess::note_healthy() {
   cluster_flags_ = flags_to_join({});
+  healthy_process_runs_ = has_process_;
   is_failing_ = false;
   is_intact_ = true;
 }
@@ -182,6 +183,8 @@ Task<> EtcdProcess::run_once() {
                      .outputs = {keep_last_word, keep_last_word},
                      .folder = folder_};
   Process process(loop_, std::move(plan));
+  has_process_ = true;
+  const Finally on_exit([this] { has_process_ = healthy_process_runs_ = false; });
   // Every lease depends on etcd, which shares the cores with busy workers. Unprivileged users can't
   // raise a priority, and then this does nothing.
   setpriority(PRIO_PGRP, process.pid(), kNiceness);

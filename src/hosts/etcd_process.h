@@ -27,6 +27,7 @@ class EtcdProcess {
 
   MemberState state() const;
   void note_healthy();
+  bool healthy_process_runs() const { return healthy_process_runs_; }
   void start(const std::vector<EtcdMember>& cluster);
   /// Erases the member that is here, and starts the only member of a new cluster.
   void start_new_cluster(uint64_t token);
@@ -48,6 +49,8 @@ class EtcdProcess {
   RollbackMark mark_;
   GuardingProxy proxy_;
   bool has_member_ = false;
+  bool has_process_ = false;
+  bool healthy_process_runs_ = false;
   bool is_intact_ = false;
   bool is_failing_ = false;
   bool is_folder_lost_ = false;

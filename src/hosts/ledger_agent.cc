@@ -83,7 +83,7 @@ Task<> LedgerAgent::wait_until_ready() {
 LauncherStatus LedgerAgent::status(bool with_disks) const {
   LauncherStatus status = self_;
   status.member = env_.member_state();
-  if (status.member == MemberState::started && member_is_healthy_)
+  if (status.member == MemberState::started && member_is_healthy_ && env_.healthy_process_runs())
     status.member = MemberState::healthy;
   status.age_ms = age() / 1ms;
   if (!with_disks) status.disks.clear();
@@ -466,7 +466,6 @@ void LedgerAgent::start_member() {
   const auto own = std::ranges::find(members, self_.binding.member_id, &EtcdMember::id);
   const bool is_learner = own != members.end() && own->learner;
   env_.start_member(is_learner ? members : std::vector<EtcdMember>());
-  // What the last probe found was about another process, and after a pause it may be very old.
   member_is_healthy_ = false;
   member_answered_at_ = loop_.now();
 }

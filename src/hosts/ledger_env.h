@@ -137,6 +137,9 @@ class LedgerEnv {
   /// Never `healthy`: it is the caller who probes. `note_healthy` ends the state `failing`.
   virtual MemberState member_state() const = 0;
   virtual void note_healthy() = 0;
+  /// Whether the process that was last noted healthy still runs. A probe needs a second to find
+  /// that it does not, and by then the job may have recovered, and committed on the strength of it.
+  virtual bool healthy_process_runs() const = 0;
   /// Starts the member with the files that it has, or restarts it. It is restarted when it dies. If
   /// it has no files, it joins the members of `cluster`, and fails if there are none.
   virtual void start_member(const std::vector<EtcdMember>& cluster) = 0;

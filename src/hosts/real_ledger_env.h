@@ -33,6 +33,7 @@ class RealLedgerEnv final : public LedgerEnv {
   void save_progress(uint64_t index) override { member_->save_progress(index); }
   MemberState member_state() const override;
   void note_healthy() override { member_->note_healthy(); }
+  bool healthy_process_runs() const override { return member_->healthy_process_runs(); }
   void start_member(const std::vector<EtcdMember>& cluster) override { member_->start(cluster); }
   void erase_member() override;
   Task<LedgerBinding> create_ledger(ClusterStatus status, std::string record) override;

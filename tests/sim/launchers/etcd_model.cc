@@ -58,7 +58,7 @@ void EtcdModel::kill(const std::string& host) {
   Member* member = member_on(host);
   if (member == nullptr) return;
   member->runs_from = world_.now() + kRestartDelay;
-  member->serves = false;
+  member->serves = member->was_noted_healthy = false;
   member->leader_id = 0;
   postpone_election(*member);
 }

@@ -49,6 +49,7 @@ class EtcdModel {
     size_t cluster_size = 0;
     bool has_waited_for_paused = false;
     bool is_failing = false;
+    bool was_noted_healthy = false;
     Duration runs_from{};
     /// It serves clients only once it has had a leader.
     bool serves = false;

@@ -128,6 +128,18 @@ class Faults {
     if (sorted(voters()) != before) hosts_.report("a short pause has changed the members");
   }
 
+  /// If a worker dies with it, the next commit comes one lease later, and must not count on it.
+  void kill_a_follower() {
+    const Names before = voters();
+    const auto reported_healthy = [&] {
+      return folder(before.front()).member.applied->status.healthy_voters;
+    };
+    hosts_.etcd().kill(before.back());
+    if (!world_.run_until([&] { return reported_healthy() < std::ssize(before); },
+                          Hosts::kFailureTimeout / 2))
+      hosts_.report("a dead voter still counts after a lease");
+  }
+
   void cut_one_off() {
     const std::string host = random_.pick(voters());
     random_.percent(50) ? isolate(host) : void(hosts_.at(host).is_cut_from_etcd = true);
@@ -509,6 +521,7 @@ class Faults {
                                         EA_FAULT(crash_one_for_long, 3),
                                         EA_FAULT(pause_some, 2),
                                         EA_FAULT(pause_briefly, 2),
+                                        EA_FAULT(kill_a_follower, 3),
                                         EA_FAULT(cut_one_off, 3),
                                         EA_FAULT(storm, 2),
                                         EA_FAULT(wipe_a_disk, 3),

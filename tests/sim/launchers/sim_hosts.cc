@@ -215,9 +215,14 @@ class Launcher final : public LedgerEnv {
   void note_healthy() override {
     if (Member* member = hosts_.etcd().member_on(host_.name)) {
       member->is_failing = false;
+      member->was_noted_healthy = hosts_.world().now() >= member->runs_from;
       member->cluster_size = 0;
     }
     is_intact_ = true;
+  }
+  bool healthy_process_runs() const override {
+    const Member* member = hosts_.etcd().member_on(host_.name);
+    return member != nullptr && member->was_noted_healthy;
   }
   void start_member(const std::vector<EtcdMember>& cluster) override {
     log("starts its member");

@@ -30,8 +30,8 @@ struct Items {
   /// The rank on which an item starts, usually some array's `home_of`. Items without one (no
   /// function, or -1) are dealt out in consecutive runs.
   std::function<int(std::uint64_t item)> home = nullptr;
-  /// Called just before an item runs, with the one that this worker expects to run next, so that
-  /// it can prefetch. That item may yet be stolen.
+  /// Called just before an item runs, with the one that this worker expects to start when that
+  /// has ended, so that it can prefetch. With n threads that is n items on. It may yet be stolen.
   std::function<void(std::uint64_t item)> ahead = nullptr;
   /// For items that read the same blocks as their neighbours do. Those without a home are dealt
   /// out in a run to each machine, whose workers take turns, and so are at work side by side.

@@ -89,7 +89,7 @@ Task<std::optional<WorkQueue::Taken>> WorkQueue::take() {
   ++taken_;
   Taken taken{items_.front().begin++};
   if (items_.front().empty()) items_.pop_front();
-  if (!items_.empty()) taken.following = items_.front().begin;
+  taken.following = peek(context_.settings.threads - 1);
   co_return taken;
 }
 
@@ -166,6 +166,14 @@ WorkQueue::Progress WorkQueue::progress() const {
   const uint64_t first_takes = std::min<uint64_t>(takes_, context_.settings.threads);
   const uint64_t done = closed_ ? taken_ : std::min(taken_, takes_ - first_takes);
   return {finished_before_ + done, finished_before_ + taken_ + size() + withdrawn_};
+}
+
+std::optional<uint64_t> WorkQueue::peek(uint64_t place) const {
+  for (const Range range : items_) {
+    if (place < range.size()) return range.begin + place;
+    place -= range.size();
+  }
+  return std::nullopt;
 }
 
 uint64_t WorkQueue::size() const {

@@ -26,6 +26,8 @@ class WorkQueue {
 
   struct Taken {
     uint64_t item = 0;
+    /// What this worker will start when the item ends, if each other thread has taken one
+    /// meanwhile.
     std::optional<uint64_t> following;
   };
   /// Nothing, once neither this worker nor those that it steals from have an item left.
@@ -48,6 +50,8 @@ class WorkQueue {
     int at_work = 0;
   };
 
+  /// The item that has so many before it in the queue.
+  std::optional<uint64_t> peek(uint64_t place) const;
   Task<> steal();
   Task<Survey> survey(std::vector<WorkerId> victims);
   Task<> add_to(Survey& survey, WorkerId victim);

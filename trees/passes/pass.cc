@@ -35,7 +35,7 @@ std::vector<Results> run_items(Job& job, const std::string& name, const Pass& pa
   };
   const auto body = [&](Phase& phase, std::uint64_t i) {
     std::optional<std::uint64_t> next = std::exchange(expected[Phase::thread_index()], {});
-    if (const auto after = pass.schedule.after(chosen[i], workers_per_lane);
+    if (const auto after = pass.schedule.after(chosen[i], workers_per_lane * expected.size());
         !next && after && pass.schedule.phase_of(*after) > index) {
       next = after;
     }

@@ -10,6 +10,9 @@ namespace {
 
 constexpr std::uint64_t kLeastChunkParts = 16;
 constexpr std::uint64_t kMostChunks = 4096;
+/// Everyone who writes to the small array needs connections to the same three workers. So an item
+/// has several chunks, up to so many parts, as long as that leaves an item for every machine.
+constexpr std::uint64_t kMostItemParts = 128;
 
 std::uint64_t chunk_parts_for(std::uint64_t parts) {
   return kLeastChunkParts * (1 + parts / (kLeastChunkParts * kMostChunks));
@@ -28,7 +31,7 @@ Offsets::Offsets(Job& job, const std::string& name, std::uint64_t parts, const M
   const Results results = job.phase("count " + name, [&](Phase& phase) {
     const auto ends = fresh_array<std::uint64_t>(job, name, parts);
     const Chunks chunks = ends.chunks(chunk_parts_);
-    phase.for_each(chunks.count(), [&](std::uint64_t chunk) {
+    const auto count = [&](std::uint64_t chunk) {
       ends.prefetch(chunks[chunk], Intent::overwrite);
       std::vector<std::uint64_t> sizes(chunks[chunk].size());
       measure(chunks[chunk], sizes);
@@ -36,7 +39,14 @@ Offsets::Offsets(Job& job, const std::string& name, std::uint64_t parts, const M
       std::partial_sum(sizes.begin(), sizes.end(), sizes.begin());
       ends.put(chunks[chunk].begin, sizes);
       phase.gather("totals", chunk, sizes.back());
-    });
+    };
+    const std::uint64_t each = std::max<std::uint64_t>(
+        1, std::min(chunks.count() / job.machines(), kMostItemParts / chunk_parts_));
+    phase.for_each({.count = ceil_div(chunks.count(), each), .by_machine = true},
+                   [&](std::uint64_t item) {
+                     const std::uint64_t end = std::min((item + 1) * each, chunks.count());
+                     for (std::uint64_t chunk = item * each; chunk < end; ++chunk) count(chunk);
+                   });
   });
   ends_ = job.open<std::uint64_t>(name);
   totals_.largest = results.integer("largest");

@@ -8,6 +8,8 @@ namespace epocharray::trees {
 namespace {
 
 constexpr std::uint64_t kMaxSamplesPerItem = 1 << 11;
+/// Items that share an extent all claim and write at the same few workers, which they hold up.
+constexpr std::uint64_t kMostSmallItems = 128;
 
 class Sampler {
  public:
@@ -31,9 +33,10 @@ class Sampler {
     const std::uint64_t count = ceil_div(layout.points, stride);
     job.phase("sample " + name, [&](Phase& phase) {
       const Sample sample = fresh_array<SamplePoint>(job, name + ".sample", count);
-      const Chunks chunks = sample.chunks(
-          std::clamp<std::uint64_t>(ceil_div(count, layout.threads()), 1, kMaxSamplesPerItem));
-      phase.for_each(chunks.count(), [&](std::uint64_t i) {
+      const std::uint64_t items = std::min(layout.threads(), kMostSmallItems);
+      const Chunks chunks =
+          sample.chunks(std::clamp<std::uint64_t>(ceil_div(count, items), 1, kMaxSamplesPerItem));
+      phase.for_each({.count = chunks.count(), .by_machine = true}, [&](std::uint64_t i) {
         sample.put(chunks[i].begin, read(stride, chunks[i]));
       });
       origin.check_unchanged();
@@ -112,7 +115,7 @@ class Sampler {
     const ThreadScratch scratch(job, most * sizeof(SamplePoint));
     job.phase("cut the districts of " + name, [&](Phase& phase) {
       const RawArray stored = new_district_planes();
-      phase.for_each(layout.districts, [&](std::uint64_t district) {
+      phase.for_each({.count = layout.districts, .by_machine = true}, [&](std::uint64_t district) {
         // Only points that can't be told apart make a district so large that its sample is cut.
         const auto points = scratch.get<SamplePoint>(std::min(most, by_district.size_of(district)));
         by_district.read_part(district, {0, points.size()}, std::as_writable_bytes(points));

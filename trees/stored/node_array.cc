@@ -228,7 +228,7 @@ void NodeArray::put_top(Job& job, const Buckets& buckets, const Summarizer* summ
     return places;
   };
   job.phase("join the buckets of " + array_.name(), [&](Phase& phase) {
-    phase.for_each(buckets.districts(), [&](std::uint64_t district) {
+    phase.for_each({.count = buckets.districts(), .by_machine = true}, [&](std::uint64_t district) {
       const std::uint64_t count = buckets.per_district();
       const auto root_of = [&](std::uint64_t i) { return crown(buckets, district * count + i); };
       join(PlaneTree(buckets.planes_of(district).span()), single_nodes(count, root_of),

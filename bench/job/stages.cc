@@ -20,7 +20,6 @@ constexpr std::array kCounters{"disk_reads",
                                "bytes_fetched",
                                "part_bytes_fetched",
                                "neighbour_copies",
-                               "neighbour_parts",
                                "neighbour_file_reads",
                                "neighbour_fetches_awaited"};
 /// With `read_misses`, these make up all checkouts.

@@ -36,10 +36,6 @@ struct Items {
   /// For items that read the same blocks as their neighbours do. Those without a home are dealt
   /// out in a run to each machine, whose workers take turns, and so are at work side by side.
   bool by_machine = false;
-  /// For items that share blocks with the next few, which should still be in some cache of the
-  /// machine. Its workers then start their items in one ascending order: each takes the earliest
-  /// that any of them has left. That costs a message to each of them for every item.
-  bool in_order = false;
 };
 
 /// This worker's part of a parallel loop, for a caller that asks for items instead of being called
@@ -52,13 +48,12 @@ class Share {
 
  private:
   friend class Phase;
-  Share(detail::Client* client, std::uint64_t loop, const Items& items)
-      : client_(client), loop_(loop), ahead_(items.ahead), in_order_(items.in_order) {}
+  Share(detail::Client* client, std::uint64_t loop, std::function<void(std::uint64_t)> ahead)
+      : client_(client), loop_(loop), ahead_(std::move(ahead)) {}
 
   detail::Client* client_;
   std::uint64_t loop_;
   std::function<void(std::uint64_t)> ahead_;
-  bool in_order_;
 };
 
 /// One attempt at a phase. Valid inside the phase's body only.

@@ -70,32 +70,29 @@ uint64_t detail::open_loop(Client& client, Hand hand) {
 }
 
 std::optional<uint64_t> detail::take_item(Client& client, uint64_t loop,
-                                          const std::function<void(uint64_t)>& ahead,
-                                          bool in_order) {
+                                          const std::function<void(uint64_t)>& ahead) {
   const auto taken = client.runtime().in_attempt<std::optional<WorkQueue::Taken>>(
-      observe::Use::others, [loop, in_order](Attempt& attempt) {
+      observe::Use::others, [loop](Attempt& attempt) {
         if (attempt.work().loop() != loop) {
           throw UsageError(
               "a share was used after the next loop had begun: loops can't be nested or "
               "interleaved");
         }
-        return attempt.work().take(in_order);
+        return attempt.work().take();
       });
   if (!taken) return std::nullopt;
   if (ahead && taken->following) ahead(*taken->following);
   return taken->item;
 }
 
-std::optional<uint64_t> Share::next() const {
-  return detail::take_item(*client_, loop_, ahead_, in_order_);
-}
+std::optional<uint64_t> Share::next() const { return detail::take_item(*client_, loop_, ahead_); }
 
 Share Phase::share(const Items& items) {
   detail::check_not_in_loop("for_each");
   client_->rules().begin_access();
   const Worker::Standing& standing = client_->standing();
   Hand hand = deal_items(items, standing.rank, standing.machine_starts);
-  return {client_, detail::open_loop(*client_, std::move(hand)), items};
+  return {client_, detail::open_loop(*client_, std::move(hand)), items.ahead};
 }
 
 Share Phase::share(const Chunks& chunks) {

@@ -164,7 +164,7 @@ void LongLoop::work() {
   const Finally leave_loop([] { SaveGate::leave(); });
   while (gate_.wait_for_turn()) {
     try {
-      const std::optional<uint64_t> item = take_item(client_, loop_, items_.ahead, items_.in_order);
+      const std::optional<uint64_t> item = take_item(client_, loop_, items_.ahead);
       item ? run_item(*item) : gate_.note_ran_out();
     } catch (...) {
       gate_.fail(std::current_exception());

@@ -10,7 +10,7 @@ uint64_t open_loop(Client& client, Hand hand);
 
 /// As Share::next.
 std::optional<uint64_t> take_item(Client& client, uint64_t loop,
-                                  const std::function<void(uint64_t)>& ahead, bool in_order);
+                                  const std::function<void(uint64_t)>& ahead);
 
 /// Runs `work` on each of the worker's threads, of which the caller is the first. It must not
 /// throw.

@@ -18,7 +18,7 @@ namespace epocharray {
   X(fetches_not_here) X(spares_asked) X(staged_blocks_restored) X(parts_prefetched)               \
   /* Sharing within a machine */                                                                  \
   X(max_neighbours) X(neighbour_copies) X(neighbour_file_reads) X(neighbour_fetches_awaited)      \
-  X(neighbour_reads_in_vain) X(neighbour_parts)                                                   \
+  X(neighbour_reads_in_vain)                                                                      \
   /* Serving */                                                                                   \
   X(blocks_sent) X(max_copies_sent) X(redirects) X(relay_misses) X(kept_for_peers) X(stampedes)   \
   X(tree_fetches) X(tree_misses) X(loads_for_children)                                            \

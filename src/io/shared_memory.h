@@ -14,21 +14,14 @@ namespace epocharray {
 /// call here waits for that process, so whatever is read must be validated.
 class Neighbour {
  public:
-  struct MemoryRange {
-    uint64_t address = 0;
-    size_t bytes = 0;
-  };
-  static constexpr size_t kMaxRanges = 128;
-
   virtual ~Neighbour() = default;
 
   /// What it got from `SharedMemory::create`. This stays mapped even if the process dies.
   virtual std::span<const uint64_t> table() const = 0;
   /// Copies words of the table, without making their pages part of this process's resident set.
   virtual bool read_table(size_t first_word, std::span<uint64_t> into) = 0;
-  /// Copies at most kMaxRanges ranges of its private memory, back to back. False if the process is
-  /// gone, or the system forbids this.
-  virtual Task<bool> read_memory(std::span<const MemoryRange> from, std::span<std::byte> into) = 0;
+  /// Copies from its private memory. False if the process is gone, or the system forbids this.
+  virtual Task<bool> read_memory(uint64_t address, std::span<std::byte> into) = 0;
   /// Reads from its file of blocks, as `Disk::start` does.
   virtual void read_blocks_file(uint64_t offset, Buffer into,
                                 std::function<void(std::error_code)> done) = 0;

@@ -1,7 +1,6 @@
 #include "sharing/directory.h"
 
 #include <atomic>
-#include <cstring>
 
 #include "base/hash.h"
 
@@ -9,16 +8,7 @@ namespace epocharray {
 namespace {
 
 // The header's words.
-enum : size_t {
-  kProcess,
-  kVersion,
-  kGeneration,
-  kEpoch,
-  kFrameSets,
-  kExtentSets,
-  kRows,
-  kChecksums
-};
+enum : size_t { kProcess, kVersion, kGeneration, kEpoch, kFrameSets, kExtentSets, kRows };
 constexpr size_t kHeaderWords = 8;
 
 // The words of a frame's slot. A key is the block or the extent plus one, and 0 marks a free slot.
@@ -58,32 +48,6 @@ void raise_version(std::span<uint64_t> table, size_t word) {
 
 uint64_t key_of(auto id) { return raw(id) + 1; }
 
-size_t frame_slot_index(size_t slot) { return (slot - kHeaderWords) / kFrameWords; }
-
-/// A frame that is too small to be cut into them all has some empty ones at its end.
-uint32_t section_bytes(size_t block_bytes) {
-  constexpr size_t kLeastBytes = 64;
-  return static_cast<uint32_t>(std::max(kLeastBytes, block_bytes / RunningChecksums().size()));
-}
-
-Interval whole_sections(Interval bytes, uint32_t block_bytes) {
-  const uint32_t section = section_bytes(block_bytes);
-  return {bytes.begin / section * section,
-          std::min(block_bytes, (bytes.end + section - 1) / section * section)};
-}
-
-RunningChecksums running_checksums(std::span<const std::byte> frame) {
-  const size_t section = section_bytes(frame.size());
-  RunningChecksums checksums;
-  for (uint32_t so_far = 0; uint32_t & next : checksums) {
-    const std::span bytes = frame.first(std::min(section, frame.size()));
-    next = so_far = checksum(bytes, so_far);
-    frame = frame.subspan(bytes.size());
-  }
-  EA_CHECK(frame.empty());
-  return checksums;
-}
-
 /// The first word of the set's slot that has this key.
 std::optional<size_t> find_slot(std::span<const uint64_t> table, size_t set, size_t ways,
                                 size_t slot_words, uint64_t key) {
@@ -117,13 +81,12 @@ size_t DirectoryShape::row(size_t index) const {
 // ---- The owner
 
 DirectoryWriter::DirectoryWriter(std::span<uint64_t> table, DirectoryShape shape, uint64_t process)
-    : table_(table), shape_(shape), checksums_(shape.frame_sets * kFrameWays) {
+    : table_(table), shape_(shape) {
   EA_CHECK(table.size() == shape.words());
   put(table_, kVersion, 1);
   put(table_, kFrameSets, shape.frame_sets);
   put(table_, kExtentSets, shape.extent_sets);
   put(table_, kRows, shape.rows);
-  put(table_, kChecksums, reinterpret_cast<uintptr_t>(checksums_.data()));
   put(table_, kProcess, process);
 }
 
@@ -139,34 +102,32 @@ void DirectoryWriter::close() {
 }
 
 void DirectoryWriter::list_frame(BlockId block, std::span<const std::byte> frame) {
-  set_frame(block, reinterpret_cast<uintptr_t>(frame.data()), running_checksums(frame));
+  set_frame(block, reinterpret_cast<uintptr_t>(frame.data()), checksum(frame));
 }
 
-void DirectoryWriter::list_fetch(BlockId block) { set_frame(block, 0, {}); }
+void DirectoryWriter::list_fetch(BlockId block) { set_frame(block, 0, 0); }
 
-void DirectoryWriter::set_frame(BlockId block, uint64_t address,
-                                const RunningChecksums& checksums) {
+void DirectoryWriter::set_frame(BlockId block, uint64_t address, uint32_t checksum) {
   const size_t set = shape_.frame_set_of(block);
   std::optional<size_t> slot = find_slot(table_, set, kFrameWays, kFrameWords, key_of(block));
   if (!slot) slot = find_slot(table_, set, kFrameWays, kFrameWords, 0);
   // In a full set it replaces some entry, since a new block is the likeliest to be wanted.
   write_frame_slot(slot.value_or(set + raw(block) % kFrameWays * kFrameWords), key_of(block),
-                   address, checksums);
+                   address, checksum);
 }
 
 void DirectoryWriter::remove_frame(BlockId block) {
   const auto slot =
       find_slot(table_, shape_.frame_set_of(block), kFrameWays, kFrameWords, key_of(block));
-  if (slot) write_frame_slot(*slot, 0, 0, {});
+  if (slot) write_frame_slot(*slot, 0, 0, 0);
 }
 
 void DirectoryWriter::write_frame_slot(size_t slot, uint64_t key, uint64_t address,
-                                       const RunningChecksums& checksums) {
+                                       uint32_t checksum) {
   raise_version(table_, slot + kFrameVersion);
   put(table_, slot + kFrameKey, key);
   put(table_, slot + kFrameAddress, address);
-  put(table_, slot + kFrameChecksum, checksums.back());
-  checksums_[frame_slot_index(slot)] = checksums;
+  put(table_, slot + kFrameChecksum, checksum);
   raise_version(table_, slot + kFrameVersion);
 }
 
@@ -252,50 +213,14 @@ std::optional<DirectoryReader::Frame> DirectoryReader::find_frame(BlockId block,
                *version};
 }
 
-bool DirectoryReader::is_unchanged(const Frame& frame) const {
-  return is_still(frame.slot + kFrameVersion, frame.slot_version) &&
-         is_still(kVersion, frame.version);
-}
-
 Task<DirectoryReader::Copy> DirectoryReader::copy(Frame frame, std::span<std::byte> into) {
-  const Neighbour::MemoryRange whole{frame.address, into.size()};
-  const bool was_read = co_await neighbour_->read_memory({&whole, 1}, into);
-  if (!is_unchanged(frame)) co_return Copy::changed;
+  const bool was_read = co_await neighbour_->read_memory(frame.address, into);
+  if (!is_still(frame.slot + kFrameVersion, frame.slot_version) ||
+      !is_still(kVersion, frame.version)) {
+    co_return Copy::changed;
+  }
   if (!was_read) co_return Copy::refused;
   co_return checksum(into) == frame.checksum ? Copy::valid : Copy::changed;
-}
-
-/// For each part, the memory gets the frame's checksums and then the sections that the part
-/// touches.
-Task<bool> DirectoryReader::copy_parts(std::span<Part> parts, uint32_t block_bytes,
-                                       std::vector<std::byte>& memory) {
-  RunningChecksums checksums;
-  std::vector<Neighbour::MemoryRange> ranges;
-  size_t total = 0;
-  for (const Part& part : parts) {
-    const Interval sections = whole_sections(part.bytes, block_bytes);
-    const uint64_t offset = frame_slot_index(part.frame.slot) * sizeof checksums;
-    ranges.push_back({load(table_, kChecksums) + offset, sizeof checksums});
-    ranges.push_back({part.frame.address + sections.begin, sections.size()});
-    total += sizeof checksums + sections.size();
-  }
-  if (memory.size() < total) memory.resize(total);
-  const bool was_read = co_await neighbour_->read_memory(ranges, std::span(memory).first(total));
-  if (!was_read) co_return false;
-
-  const uint32_t section = section_bytes(block_bytes);
-  const std::byte* next = memory.data();
-  for (Part& part : parts) {
-    const Interval sections = whole_sections(part.bytes, block_bytes);
-    std::memcpy(&checksums, next, sizeof checksums);
-    const std::span copy(next + sizeof checksums, sections.size());
-    const uint32_t before = sections.begin == 0 ? 0 : checksums[sections.begin / section - 1];
-    const bool is_sound = checksum(copy, before) == checksums[(sections.end - 1) / section];
-    const bool is_valid = is_sound && is_unchanged(part.frame);
-    part.copy = is_valid ? &copy[part.bytes.begin - sections.begin] : nullptr;
-    next = copy.data() + copy.size();
-  }
-  co_return true;
 }
 
 std::optional<DirectoryReader::Stored> DirectoryReader::find_stored(BlockId block, Stamp stamp) {

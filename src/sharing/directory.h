@@ -8,19 +8,14 @@
 // - The whole directory has a version and a stamp. The owner raises that version before a commit or
 //   an abort, and so before any slot of its file can be reused.
 // - A reader notes the versions, copies the bytes out, and then compares versions and checksum.
-// - To let readers copy a part of a frame, the owner also notes the checksum up to the end of each
-// of
-//   the frame's *sections*. Those are in its private memory, and change with the frame's version.
 //
 // A version is odd while its fields are changing, so an owner that stops or dies at any instruction
 // leaves nothing that passes for valid. The directory is a cache: what does not fit is left out.
 #pragma once
 
-#include <array>
 #include <optional>
 #include <vector>
 
-#include "base/interval_set.h"
 #include "io/shared_memory.h"
 #include "store/store.h"
 
@@ -40,9 +35,6 @@ struct DirectoryShape {
   size_t extent_sets = 0;
   size_t rows = 0;  ///< Each has the places of one extent's blocks.
 };
-
-/// The checksum of a frame's bytes up to the end of each section.
-using RunningChecksums = std::array<uint32_t, 16>;
 
 /// The owner's side. It lasts as long as the worker.
 class DirectoryWriter {
@@ -66,14 +58,12 @@ class DirectoryWriter {
   void update_all_extents(const Store& store);
 
  private:
-  void set_frame(BlockId block, uint64_t address, const RunningChecksums& checksums);
-  void write_frame_slot(size_t slot, uint64_t key, uint64_t address,
-                        const RunningChecksums& checksums);
+  void set_frame(BlockId block, uint64_t address, uint32_t checksum);
+  void write_frame_slot(size_t slot, uint64_t key, uint64_t address, uint32_t checksum);
   void remove_extent(size_t slot);
 
   std::span<uint64_t> table_;
   const DirectoryShape shape_;
-  std::vector<RunningChecksums> checksums_;  // For each slot of a frame.
   std::vector<uint32_t> free_rows_;
   uint32_t rows_used_ = 0;  // Those beyond have never been touched, and take no memory.
 };
@@ -98,17 +88,6 @@ class DirectoryReader {
   /// Unless the result is `valid`, `into` holds nothing of use.
   Task<Copy> copy(Frame frame, std::span<std::byte> into);
 
-  /// Some bytes of a frame, and afterwards their copy; or null if the frame has changed.
-  struct Part {
-    Frame frame;
-    Interval bytes;
-    const std::byte* copy = nullptr;
-  };
-  static constexpr size_t kMaxParts = Neighbour::kMaxRanges / 2;
-  /// Copies at most kMaxParts into `memory`, in one call. False if the system has refused.
-  Task<bool> copy_parts(std::span<Part> parts, uint32_t block_bytes,
-                        std::vector<std::byte>& memory);
-
   struct Stored {
     Store::Place place;
     uint64_t version = 0;
@@ -123,7 +102,6 @@ class DirectoryReader {
   DirectoryReader(std::unique_ptr<Neighbour> neighbour, DirectoryShape shape);
   std::optional<uint64_t> version_at(Stamp stamp) const;
   bool is_still(size_t word, uint64_t version) const;
-  bool is_unchanged(const Frame& frame) const;
 
   std::unique_ptr<Neighbour> neighbour_;
   std::span<const uint64_t> table_;

@@ -16,8 +16,6 @@ constexpr Duration kPollPeriod = 2ms;
 /// These are hedges, for a neighbour that is paused or dead, and for a disk that hangs.
 constexpr int kFetchWaitsPerTimeout = 20;
 constexpr int kReadWaitsPerTimeout = 5;
-/// Parts are copied in batches that stay in the processor's cache.
-constexpr size_t kPartBatchBytes = 128 << 10;
 
 }  // namespace
 
@@ -113,35 +111,6 @@ Task<bool> MachineSharing::from_caches(BlockId block, Buffer into) {
     member.has_readable_memory = copy != DirectoryReader::Copy::refused;
   }
   co_return false;
-}
-
-Task<> MachineSharing::copy_parts(std::span<Part> parts, uint32_t block_bytes,
-                                  const TakePart& take) {
-  std::vector<std::byte> memory;
-  for (Member& member : neighbours_) {
-    for (size_t next = 0; next < parts.size() && member.has_readable_memory;) {
-      std::vector<DirectoryReader::Part> batch;
-      std::vector<size_t> indices;
-      for (size_t bytes = 0; next < parts.size() && bytes < kPartBatchBytes &&
-                             batch.size() < DirectoryReader::kMaxParts;
-           ++next) {
-        if (parts[next].is_copied) continue;
-        const auto frame = member.directory.find_frame(parts[next].block, peers_.stamp());
-        if (!frame || frame->address == 0) continue;
-        batch.push_back({*frame, parts[next].bytes});
-        indices.push_back(next);
-        bytes += parts[next].bytes.size();
-      }
-      if (batch.empty()) break;
-      member.has_readable_memory = co_await member.directory.copy_parts(batch, block_bytes, memory);
-      for (size_t i = 0; i < batch.size(); ++i) {
-        const bool is_copied = parts[indices[i]].is_copied = batch[i].copy != nullptr;
-        if (is_copied) take(indices[i], batch[i].copy);
-        context_.counters.add(is_copied ? Counter::neighbour_parts
-                                        : Counter::neighbour_reads_in_vain);
-      }
-    }
-  }
 }
 
 /// If a read hangs, it keeps its buffer, and `into` becomes another.

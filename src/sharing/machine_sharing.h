@@ -28,16 +28,6 @@ class MachineSharing {
 
   /// As Fetcher::committed.
   Task<Buffer> committed(BlockId block, Buffer into, Fetcher& fetcher);
-  struct Part {
-    BlockId block{};
-    Interval bytes;
-    bool is_copied = false;
-  };
-  /// Copies those of the parts that the neighbours have in their caches, and calls `take` with the
-  /// index and the bytes of each. This worker's cache is not touched.
-  using TakePart = std::function<void(size_t index, const std::byte* bytes)>;
-  Task<> copy_parts(std::span<Part> parts, uint32_t block_bytes, const TakePart& take);
-  bool has_neighbours() const { return !neighbours_.empty(); }
   /// Whether the block can probably be had without a message.
   bool is_near(BlockId block) const;
   /// Lists a frame that holds exactly the committed bytes. The cache reports when that ends.

@@ -73,14 +73,8 @@ std::deque<Range> WorkQueue::withdraw() {
   return std::exchange(items_, {});
 }
 
-Task<std::optional<WorkQueue::Taken>> WorkQueue::take(bool in_order) {
+Task<std::optional<WorkQueue::Taken>> WorkQueue::take() {
   ++takes_;
-  if (in_order && !stealing_ && !exhausted_) {
-    stealing_ = true;
-    co_await steal_earliest();
-    stealing_ = false;
-    changed_.notify_all();
-  }
   while (items_.empty()) {
     if (exhausted_) co_return std::nullopt;
     if (stealing_) {
@@ -93,7 +87,8 @@ Task<std::optional<WorkQueue::Taken>> WorkQueue::take(bool in_order) {
     changed_.notify_all();
   }
   ++taken_;
-  Taken taken{pop_first()};
+  Taken taken{items_.front().begin++};
+  if (items_.front().empty()) items_.pop_front();
   taken.following = peek(context_.settings.threads - 1);
   co_return taken;
 }
@@ -112,7 +107,7 @@ Task<> WorkQueue::steal() {
   exhausted_ = found.most_items == 0;
   if (exhausted_) co_return;
 
-  const Answer answer = co_await ask(found.richest, wire::Steal());
+  const Answer answer = co_await ask(found.richest, false);
   const std::string& loot = answer.head.stolen().items();
   for (RunReader reader(loot); reader.peek(); reader.skip_to(reader.peek()->end)) {
     items_.push_back({reader.peek()->begin, reader.peek()->end});
@@ -120,24 +115,6 @@ Task<> WorkQueue::steal() {
   if (!items_.empty()) context_.counters.add(Counter::steals);
   if (!roster.same_machine(found.richest, peers_.self())) {
     context_.counters.add(Counter::items_from_other_machines, size());
-  }
-}
-
-/// If a neighbour's next item comes before this worker's, it takes that one. Another thief may be
-/// faster, and then it looks again. That ends, since each time some item has been started.
-Task<> WorkQueue::steal_earliest() {
-  for (;;) {
-    const Survey found = co_await survey(neighbours_of(peers_.roster(), peers_.self()));
-    const uint64_t own = items_.empty() ? UINT64_MAX : items_.front().begin;
-    if (found.earliest_item >= own) co_return;
-    wire::Steal steal;
-    steal.set_only_first_below(found.earliest_item + 1);
-    const Answer answer = co_await ask(found.furthest_behind, std::move(steal));
-    if (RunReader reader(answer.head.stolen().items()); reader.peek()) {
-      items_.push_front({reader.peek()->begin, reader.peek()->end});
-      context_.counters.add(Counter::steals);
-      co_return;
-    }
   }
 }
 
@@ -156,24 +133,18 @@ Task<WorkQueue::Survey> WorkQueue::survey(std::vector<WorkerId> victims) {
 }
 
 Task<> WorkQueue::add_to(Survey& survey, WorkerId victim) {
-  wire::Steal question;
-  question.set_only_count(true);
-  const Answer answer = co_await ask(victim, std::move(question));
+  const Answer answer = co_await ask(victim, true);
   const wire::Stolen& state = answer.head.stolen();
   if (!state.is_done()) ++survey.at_work;
-  if (state.count() > 0 && state.first() < survey.earliest_item) {
-    survey.furthest_behind = victim;
-    survey.earliest_item = state.first();
-  }
   if (state.count() <= survey.most_items) co_return;
   survey.richest = victim;
   survey.most_items = state.count();
 }
 
-Task<Answer> WorkQueue::ask(WorkerId victim, wire::Steal steal) {
-  steal.set_loop(loop_);
+Task<Answer> WorkQueue::ask(WorkerId victim, bool only_count) {
   wire::Request request;
-  *request.mutable_steal() = std::move(steal);
+  request.mutable_steal()->set_loop(loop_);
+  request.mutable_steal()->set_only_count(only_count);
   return peers_.call(victim, std::move(request));
 }
 
@@ -185,10 +156,7 @@ Task<> WorkQueue::answer(Incoming call) {
   reply.mutable_stolen()->set_is_done(loop_ != steal.loop() || exhausted_ || closed_);
   if (loop_ == steal.loop()) {
     reply.mutable_stolen()->set_count(size());
-    if (!items_.empty()) reply.mutable_stolen()->set_first(items_.front().begin);
-    if (const uint64_t limit = steal.only_first_below(); !steal.only_count()) {
-      reply.mutable_stolen()->set_items(limit > 0 ? give_first_below(limit) : give_half());
-    }
+    if (!steal.only_count()) reply.mutable_stolen()->set_items(give_half());
   }
   call.reply(std::move(reply));
 }
@@ -212,21 +180,6 @@ uint64_t WorkQueue::size() const {
   uint64_t size = 0;
   for (const Range range : items_) size += range.size();
   return size;
-}
-
-uint64_t WorkQueue::pop_first() {
-  const uint64_t item = items_.front().begin++;
-  if (items_.front().empty()) items_.pop_front();
-  return item;
-}
-
-std::string WorkQueue::give_first_below(uint64_t limit) {
-  RunWriter runs;
-  if (!items_.empty() && items_.front().begin < limit) {
-    const uint64_t item = pop_first();
-    runs.add(Run{item, item + 1});
-  }
-  return runs.finish();
 }
 
 /// The far half, so that this worker's prefetches stay good.

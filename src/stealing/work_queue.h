@@ -31,8 +31,7 @@ class WorkQueue {
     std::optional<uint64_t> following;
   };
   /// Nothing, once neither this worker nor those that it steals from have an item left.
-  /// `in_order` is as in Items.
-  Task<std::optional<Taken>> take(bool in_order = false);
+  Task<std::optional<Taken>> take();
 
   Task<> answer(Incoming call);
 
@@ -49,21 +48,16 @@ class WorkQueue {
     WorkerId richest = WorkerId::none;
     uint64_t most_items = 0;
     int at_work = 0;
-    WorkerId furthest_behind = WorkerId::none;
-    uint64_t earliest_item = UINT64_MAX;
   };
 
   /// The item that has so many before it in the queue.
   std::optional<uint64_t> peek(uint64_t place) const;
   Task<> steal();
-  Task<> steal_earliest();
   Task<Survey> survey(std::vector<WorkerId> victims);
   Task<> add_to(Survey& survey, WorkerId victim);
   bool is_crowded(const Survey& own_machine) const;
-  Task<Answer> ask(WorkerId victim, wire::Steal steal);
+  Task<Answer> ask(WorkerId victim, bool only_count);
   std::string give_half();
-  std::string give_first_below(uint64_t limit);
-  uint64_t pop_first();
 
   Context& context_;
   Peers& peers_;

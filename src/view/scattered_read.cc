@@ -9,9 +9,6 @@ namespace {
 
 constexpr size_t kMaxParallelReads = 64;
 constexpr size_t kMaxBytesUnderWay = 4 << 20;
-/// The neighbours' caches are searched for so many blocks at a time. Neighbours that read the same
-/// blocks at the same moment then find most of what the others have loaded meanwhile.
-constexpr size_t kBlocksPerSearch = 64;
 
 IntervalSet bytes_of(std::span<const WantedBytes> pieces) {
   IntervalSet bytes;
@@ -76,7 +73,7 @@ std::vector<ScatteredReads::Pieces> ScatteredReads::sort_into_blocks(
 
 Task<> ScatteredReads::copy(std::vector<WantedBytes> wanted) {
   if (wanted.empty()) co_return;
-  std::vector<Pieces> blocks = sort_into_blocks(wanted);
+  const std::vector<Pieces> blocks = sort_into_blocks(wanted);
   // Each read that is under way may need a frame after all, or a block's worth of the heap.
   const size_t window = std::clamp<size_t>(
       std::min(cache_.frames() / 8, kMaxBytesUnderWay / block_bytes_), 1, kMaxParallelReads);
@@ -89,13 +86,7 @@ Task<> ScatteredReads::copy(std::vector<WantedBytes> wanted) {
     return ++started % ((window + 1) / 2) == 0;
   };
 
-  for (size_t index = 0; index < blocks.size(); ++index) {
-    if (index % kBlocksPerSearch == 0 && view_.sharing().has_neighbours()) {
-      const size_t count = std::min(kBlocksPerSearch, blocks.size() - index);
-      co_await copy_from_neighbours(std::span(blocks).subspan(index, count), blocks.size());
-    }
-    const Pieces pieces = blocks[index];
-    if (pieces.empty()) continue;
+  for (const Pieces pieces : blocks) {
     const BlockId block = pieces[0].block;
     const WorkerId holder = part_source(block);
     const IntervalSet bytes = holder == WorkerId::none ? IntervalSet() : bytes_of(pieces);
@@ -119,28 +110,6 @@ Task<> ScatteredReads::copy(std::vector<WantedBytes> wanted) {
     if (ends_burst) co_await reads.wait(window / 2);
   }
   co_await reads.wait();
-}
-
-/// Leaves no pieces for the blocks that it has dealt with.
-Task<> ScatteredReads::copy_from_neighbours(std::span<Pieces> blocks, size_t blocks_of_call) {
-  std::vector<MachineSharing::Part> parts;
-  std::vector<Pieces*> wanted;
-  for (Pieces& pieces : blocks) {
-    const BlockId block = pieces[0].block;
-    if (!view_.must_fetch_committed(block) || !view_.is_near(block)) continue;
-    Interval span = pieces[0].bytes;
-    for (const WantedBytes& piece : pieces) span.end = std::max(span.end, piece.bytes.end);
-    if (!policy_.copy_takes_part(block, span.size(), blocks_of_call)) continue;
-    parts.push_back({block, span});
-    wanted.push_back(&pieces);
-  }
-  const MachineSharing::TakePart take = [&](size_t index, const std::byte* bytes) {
-    for (const WantedBytes& piece : std::exchange(*wanted[index], {})) {
-      std::memcpy(piece.into, bytes + (piece.bytes.begin - parts[index].bytes.begin),
-                  piece.bytes.size());
-    }
-  };
-  co_await view_.sharing().copy_parts(parts, block_bytes_, take);
 }
 
 Task<> ScatteredReads::copy_whole(Pieces pieces) {

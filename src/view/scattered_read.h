@@ -18,8 +18,8 @@ struct WantedBytes {
 };
 
 /// A block that is cached, lies on this worker's disk or has its own writes in it is read through
-/// the View. Of any other, it fetches a part if the PartPolicy says so, or copies one from the
-/// cache of another worker of this machine. It lives for one epoch, on the loop.
+/// the View. Of any other, it fetches a part if the PartPolicy says so. It lives for one epoch, on
+/// the loop.
 class ScatteredReads {
  public:
   /// The most pieces for one call of `copy`, which sorts them without a pause.
@@ -54,7 +54,6 @@ class ScatteredReads {
 
   WorkerId part_source(BlockId block);
   std::vector<Pieces> sort_into_blocks(std::vector<WantedBytes>& wanted);
-  Task<> copy_from_neighbours(std::span<Pieces> blocks, size_t blocks_of_call);
   Task<> copy_whole(Pieces pieces);
   Task<> copy_parts(Batch batch);
   Task<std::vector<std::byte>> fetch_part(BlockId block, Interval bytes);

@@ -36,7 +36,6 @@ class View final : public CachedBlocks {
   }
   /// Whether another worker of this machine has the block in its file or cache, or is fetching it.
   bool is_near(BlockId block) const { return sharing_.is_near(block); }
-  MachineSharing& sharing() { return sharing_; }
   bool is_loading(BlockId block) const { return loads_.contains(block); }
   /// Starts a load that somebody is about to wait for, if a frame can be had at once.
   void start_loading(BlockId block);

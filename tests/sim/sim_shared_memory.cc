@@ -18,13 +18,14 @@ class SimNeighbour final : public Neighbour {
     return true;
   }
 
-  Task<bool> read_memory(std::span<const MemoryRange> from, std::span<std::byte> into) override {
+  Task<bool> read_memory(uint64_t address, std::span<std::byte> into) override {
+    const auto* from = reinterpret_cast<const std::byte*>(address);  // NOLINT
     const size_t cut = loop_.random() % into.size();
     if (!table_->is_owner_alive) co_return false;
-    copy(from, into, 0, cut);
+    std::memcpy(into.data(), from, cut);
     if (loop_.random() % 4 == 0) co_await sleep(loop_, up_to(all_.longest_copy));
     if (!table_->is_owner_alive) co_return false;
-    copy(from, into, cut, into.size());
+    std::memcpy(into.data() + cut, from + cut, into.size() - cut);
     co_return true;
   }
 
@@ -34,18 +35,6 @@ class SimNeighbour final : public Neighbour {
   }
 
  private:
-  /// Fills only the bytes of `into` from `begin` to `end`.
-  static void copy(std::span<const MemoryRange> from, std::span<std::byte> into, size_t begin,
-                   size_t end) {
-    size_t start = 0;
-    for (const auto [address, bytes] : from) {
-      const size_t first = std::max(begin, start), last = std::min(end, start + bytes);
-      const auto* source = reinterpret_cast<const std::byte*>(address);  // NOLINT
-      if (first < last) std::memcpy(&into[first], source + (first - start), last - first);
-      start += bytes;
-    }
-  }
-
   Duration up_to(Duration limit) { return Duration(loop_.random() % (limit.count() + 1)); }
 
   Task<> read(uint64_t offset, Buffer into, std::function<void(std::error_code)> done) {

@@ -13,7 +13,6 @@ namespace {
 
 /// The part of a thread's share of the cache that may be pinned to write a run.
 constexpr std::uint64_t kCacheOverPinned = 64;
-constexpr std::uint64_t kCacheOverLoaded = 8;
 constexpr std::uint64_t kMaxPinnedBlocks = 16;
 /// A directory is indexed if a reader would scan more bytes of it, or a larger part of its memory.
 constexpr std::uint64_t kMaxScanBytes = 2 << 20;
@@ -365,21 +364,6 @@ void Runs::prefetch(Range buckets, double cache_share) const {
 
 void Runs::read(Range buckets, std::span<std::byte> into) const {
   records_.get_scattered(locate(buckets), into);
-}
-
-void Runs::read_in_turn(Range buckets, std::span<std::byte> into) const {
-  const std::vector<Range> pieces = locate(buckets);
-  const std::uint64_t block = records_.records_per_block();
-  std::vector<Range> shared;
-  for (const Range piece : pieces) {
-    const std::uint64_t last_start = (piece.end - 1) / block * block;
-    if (last_start >= piece.begin) shared.push_back({last_start, last_start + block});
-  }
-  const std::size_t batch = std::max<std::size_t>(1, cache_blocks_ / kCacheOverLoaded);
-  for (std::size_t first = 0; first < shared.size(); first += batch) {
-    records_.read_batch(std::span(shared).subspan(first, std::min(batch, shared.size() - first)));
-  }
-  records_.get_scattered(pieces, into);
 }
 
 void Runs::read_part(std::uint64_t bucket, Range part, std::span<std::byte> into) const {

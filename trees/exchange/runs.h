@@ -70,10 +70,6 @@ class Runs {
   /// Bucket after bucket; within each, in no promised order. Reading several at once takes fewer
   /// requests, if they are neighbours in the runs.
   void read(Range buckets, std::span<std::byte> into) const;
-  /// The same, where other workers of this machine read the buckets before and after these at about
-  /// the same time. Each block is loaded by the reader of its first record, before anything else,
-  /// and the others copy their pieces from that worker's cache.
-  void read_in_turn(Range buckets, std::span<std::byte> into) const;
   /// `part` selects among one bucket's records.
   void read_part(std::uint64_t bucket, Range part, std::span<std::byte> into) const;
 

@@ -40,7 +40,6 @@ struct Pass {
   Schedule schedule;
   /// The rank that holds the item's input, as in Items.
   std::function<int(std::uint64_t item)> home = nullptr;
-  bool in_order = false;  ///< As in Items.
   /// Starts to fetch the input of a later item, which may be in the next phase.
   std::function<void(std::uint64_t item)> ahead = nullptr;
   /// Reads the input of an item that needs all of it before it computes. Since this comes first,

@@ -38,7 +38,6 @@ class GroupBuilder {
     return writer_.run({.name = "build " + tree_.name,
                         .schedule = schedule,
                         .home = runs_.homes(),
-                        .in_order = is_shared_merge(),
                         .ahead = [&](std::uint64_t group) { prefetch(group); },
                         .gather = [&](std::uint64_t group) { collect(parts_of(group)[0]); },
                         .body = [&](Phase& phase, std::uint64_t group) { build(phase, group); },
@@ -106,13 +105,8 @@ class GroupBuilder {
                     std::min(bytes_with(plan_.groups.most_buckets()), thread_bytes()));
   }
 
-  bool is_shared_merge() const {
-    return plan_.merges_in_cache && tree_.layout.workers > tree_.layout.lanes;
-  }
-
   /// In a merge, most of the blocks are in the cache already.
   void prefetch(std::uint64_t group) const {
-    if (is_shared_merge()) return;
     runs_.prefetch(parts_of(group)[0], plan_.merges_in_cache ? 1 : Runs::kUsualPrefetchShare);
   }
 
@@ -120,8 +114,7 @@ class GroupBuilder {
     const Range place = points_of(buckets);
     for (std::uint64_t bucket = buckets.begin; bucket < buckets.end; ++bucket)
       writer_.expect(bucket);
-    const auto into = std::as_writable_bytes(scratch_.get<Point>(place.size()));
-    is_shared_merge() ? runs_.read_in_turn(buckets, into) : runs_.read(buckets, into);
+    runs_.read(buckets, std::as_writable_bytes(scratch_.get<Point>(place.size())));
   }
 
   /// The first part has been collected.

@@ -91,7 +91,7 @@ SortPlan::SortPlan(const Layout& layout, std::uint64_t block_points)
   };
   is_delivered = can_deliver(groups);
   const std::uint64_t merged = merged_run_points(layout, thread_bytes, block_points);
-  merges_in_cache = is_delivered && merged <= most_run_points;
+  merges_in_cache = is_delivered && layout.workers == layout.lanes && merged <= most_run_points;
   if (merges_in_cache) {
     most_run_points = merged;
     groups = single_buckets(layout);

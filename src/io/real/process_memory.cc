@@ -9,7 +9,6 @@
 #include <unistd.h>
 
 #include <cstring>
-#include <vector>
 
 #include "io/off_loop.h"
 #include "io/real/data_folder.h"
@@ -59,17 +58,12 @@ class Process final : public Neighbour {
            static_cast<ssize_t>(into.size_bytes());
   }
 
-  Task<bool> read_memory(std::span<const MemoryRange> from, std::span<std::byte> into) override {
+  Task<bool> read_memory(uint64_t address, std::span<std::byte> into) override {
     const iovec local{into.data(), into.size()};
-    std::vector<iovec> remote;
-    remote.reserve(from.size());
-    for (const auto [address, size] : from) {
-      remote.push_back({reinterpret_cast<void*>(address), size});  // NOLINT
-    }
+    const iovec remote{reinterpret_cast<void*>(address), into.size()};  // NOLINT
     ssize_t bytes = 0;
-    OffLoop copying(loop_, into.size(), [&] {
-      bytes = process_vm_readv(pid_, &local, 1, remote.data(), remote.size(), 0);
-    });
+    OffLoop copying(loop_, into.size(),
+                    [&] { bytes = process_vm_readv(pid_, &local, 1, &remote, 1, 0); });
     co_await copying.done();
     co_return bytes == std::ssize(into);
   }

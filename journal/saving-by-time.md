@@ -57,4 +57,4 @@ energies of `nbody` and the weights of `pairs` varied in their last digits. They
 `tests/cluster/test_long_loops.py` kills workers just after a save in which an item of theirs was suspended, and counts every item's reductions and increments.
 It fails without either of the two rules. The main job gives the same digests with saves as often as they can come and three machines killed.
 With a save forced every 3 ms, the tests of the science commands all gave right answers.
-The loop runs in the program's threads, above what the simulator holds, so no seed covers it.
+The loop's threads are above what the simulator holds, but [its list of unfinished items](simulating-the-replay.md) is not.

@@ -50,3 +50,20 @@ accelerated run at 02d3e74, 12,000 more phases took a worker from 28.1 to 31.6 M
 300 bytes a phase in memory, and as much in each of the two manifests. **Such a job misses the mark by design.** It is bounded at 1 GiB
 ([sync.md](sync.md#what-grows-with-a-run)). `nbody` saves about 34 bytes for each bucket in each step, and by our estimate would reach that
 bound after 1,400 steps at 3 TB.
+
+## A long `nbody` beside the client
+
+    tests/promises/soak.py --folder /tmp/soak --nbody
+
+The client's loop keeps no phases, so the soak said nothing about `Job::loop` or the tree codes. With `--nbody`, 17,000 bodies take steps in passes over
+the store for as long as it lasts. With each of the client's faults, one of their workers is killed, is paused until the others have forgotten its step, or loses
+its disk. The whole run is killed and resumed at the start and at the end.
+
+The energy is too weak a check: a lost kick of a few bodies hides in its drift. A reference run afterwards would double the soak's length. So a twin without
+faults runs at the same time, and every snapshot must have the twin's bytes.
+
+`make dist` carries the scripts, and they need only Python. Without root, `ip` or `nft` the hosts are loopback addresses, and none is cut off.
+Without NumPy the check of the client's record is slower.
+
+Each way was tried only for three minutes, on four cores of a busy host: 1,716 and 1,616 steps, 17 and 16 equal snapshots, and no breach.
+That is too short for the sizes to settle.

@@ -3,8 +3,8 @@
 
 #include <filesystem>
 
-#include "https/http.h"
 #include "https/credentials.h"
+#include "https/http.h"
 #include "io/real/tcp/strangers.h"
 
 namespace epocharray {

@@ -16,5 +16,5 @@ else()
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replay.sh $<TARGET_FILE:simulate>)
   set_tests_properties(simulate_replays PROPERTIES LABELS computes)
 endif()
-set_tests_properties(simulate PROPERTIES LABELS computes PROCESSORS 4)
+set_tests_properties(simulate PROPERTIES LABELS computes PROCESSORS 4 COST 1000) # So it starts first.
 add_dependencies(computing_tests simulate)

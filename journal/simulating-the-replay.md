@@ -1,0 +1,80 @@
+# Simulating the replay of phases
+
+## The problem
+
+A worker that is restarted, joins late or resumes a job runs the program from its first line, and skips the saved phases. A mistake there
+gives a wrong answer although every byte in the store is right. That logic was in `src/api`, in the program's threads, and the simulated
+client did without it: it asked for the epoch and began there. A review pointed out that 200,000 seeds therefore said nothing about it.
+
+## The options
+
+| | For | Against |
+|---|---|---|
+| Run the real `Client` in the simulator, each program on a fiber | Covers all of `api` | The `Runtime` owns the real loop, its lock and its threads, and would need a second form. Thread-local state would be shared among fibers. |
+| Make `run_phase` a coroutine on the worker's loop, which calls back into the program | One copy of the retry loop too | Every phase's body would cross threads twice, and the program's exceptions would have to pass through the loop. |
+| **A class that only decides, driven by both clients** | No I/O and no threads. The real path is as it was. | The order of the calls, about ten lines, exists twice. |
+
+Only the last was built (09aee3b). `Replay` has the ordinal, the program's catalogue, the deferred creations and the open loops.
+`UnfinishedItems` has the list of a long loop, and decides when a worker takes a new share of it.
+
+## What a seed now runs
+
+Each job's program is a random tree of plain phases, loops of phases nested two deep, and long loops that save and suspend items at random.
+Some statements leave the creation of an array to the next phase. Every process starts at the program's first line.
+
+The program remembers only how many phases it has passed, and a hash of their results. Loops save and restore just that.
+The oracle computes the same hash from the commits, and knows nothing of replay. After every phase, run or skipped, the two must agree,
+and so must the arrays and attributes. A body may run only in the epoch that the program has counted to, and each item of a long loop must
+finish in exactly one commit.
+
+2,000 seeds skip about 5,000 phases, resume 1,200 loops at their entry, and find 290 times that a sync which threw had committed. A worker that wakes
+in an iteration which the others have forgotten was rare at first, 17 times, since most jobs end before a paused worker is back. So one small job in twelve
+now has two nested loops of slow phases. That made it 26 times, of which 10 unwind an inner loop.
+
+Not covered: the count of phases that threw (a simulated program tries again after any error, as an operator would resume it), the rules of `Rules`,
+and the threads of a long loop. The tests on real processes have those.
+
+| Planted bug | First seed that failed, at f236cc9 |
+|---|---|
+| A replay begins with the present catalogue | 22 |
+| It runs the last saved phase again | 2 |
+| It skips a phase's edits; its attributes | 2; 1 |
+| An aborted edit stays in the program's catalogue | 2 |
+| A resumed loop keeps its old catalogue; its old ordinal | 10; 22 |
+| An inner loop takes an outer one's state | 92 |
+| A new generation deals out finished items too; uses an old list; leaves out a worker that had run out | 20; 250; 20 |
+
+`make test` now fails if a planted bug no longer applies to the tree. It does not build them.
+
+**The price.** A job has twice as many commits, since loops save their state in phases of their own. A seed takes 102 ms of CPU against 86, in simultaneous runs on a
+busy host. Fewer faults meet data, so the rarest paths are reached a little less often: 2 jobs in 2,000 lost data beyond the promise, against 4.
+
+**A wrong turn.** The public API recovers before each phase, and so never hears of an abort between two. When the directed tests' client did the same,
+one of them waited in vain for an error. They keep their old client's way.
+
+## Assertions
+
+Membership and ownership had none. The protocol now has about 30 more, none of them on the hit path. The most useful are at the narrow places:
+
+- Every swap that a worker asks of the ledger is checked against the record that it replaces (`check_swap`).
+- Every placement that a write goes to, or that a recovery chooses, is on two machines of the list.
+- An arbiter judges no claim while another worker may write those bytes unseen.
+- No worker prepares a commit before it has rebuilt its copies.
+
+What a peer or the ledger sends is not asserted. It ends in an abort or an error, since an operator's accident should not crash a worker.
+
+## What the seeds found
+
+@SEEDS@
+
+| Seed, at f236cc9 | What happened | Change |
+|---|---|---|
+| 16710 | A hole that was punched into the blocks file went unnoticed, and a commit had one sound copy of a block. | A fault of the store, which is [mended](live-folders.md#what-we-got-wrong) and has a directed test |
+| 21680 | One machine was cut off for good between two reopenings, and the second left out another. The job rightly waited for its data. | A fault of the simulator, which took that for one loss between commits |
+
+Neither is in the replay. The new program only gave each seed another meaning.
+
+## A test that could not fail
+
+`simulate_a_lost_wake_up` played seed 616396, in which a miss had once waited for ever. At fbbf664 it passed with the fix taken out. It is now
+a test of `Drafts`, which fails without the fix. We found no way to bring a whole job into that state on purpose any more.

@@ -98,16 +98,23 @@ void adopt_waiting_launches(wire::LedgerRecord& record) {
   for (const uint64_t launch : record.waiting_launches()) add_launch(record, launch);
 }
 
+/// They need the last commit. Before the first there is none to lack, but a job that was started on
+/// several machines still waits for a second one.
+bool can_take_over(const wire::LedgerRecord& record, std::span<const wire::Notice> notices,
+                   const Settings& closer) {
+  return std::ranges::any_of(notices, [&](const wire::Notice& notice) {
+    if (record.commit_epoch() > 0) return notice.member().has_commit();
+    return closer.expected_machines == 1 ||
+           notice.seat().machine() != notices.front().seat().machine();
+  });
+}
+
 /// Decides whether these workers go on with the record's job, or begin one of their own.
 void choose_run(wire::LedgerRecord& record, std::span<const wire::Notice> notices,
                 const Settings& closer, uint64_t random) {
   if (!continues_job(record, notices, closer)) {
-    // Without the data they can only wait, and the unfinished job may yet come back and adopt them.
-    const bool has_data =
-        record.commit_epoch() == 0 || std::ranges::any_of(notices, [](const wire::Notice& notice) {
-          return notice.member().has_commit();
-        });
-    if (!has_data && !record.launches().empty()) return;
+    // If they can only wait, the unfinished job may yet come back and adopt them.
+    if (!can_take_over(record, notices, closer) && !record.launches().empty()) return;
     const bool resume = std::ranges::any_of(notices, &wire::Notice::resume);
     if (!resume || record.run() == 0) {
       record.set_run(random | 1);

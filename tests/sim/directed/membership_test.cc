@@ -127,6 +127,22 @@ TEST(Membership, ALauncherThatIsRestartedWithAShortStartTimeoutDoesNotEndALiveJo
   });
 }
 
+// Before the first commit, a newcomer's empty disk is as good as any. Seed 38323 found this.
+TEST(Membership, ANewcomerThatCannotRunAloneDoesNotEndAJobWhoseMachinesAreDown) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {computing_for(1s), create_and_fill, read_all});
+    const wire::LedgerRecord& ledger = script.cluster.oracle.ledger();
+    script.run_until([&] { return ledger.members_size() == 3; });
+    const uint64_t run = ledger.run();
+    script.faults.add_machine(1);
+    script.faults.start_late(script.machine(3), 20 * script.timeout());
+    script.run_until([&] { return ledger.members_size() == 1; });
+    script.run_to_epoch(1);
+    EXPECT_EQ(ledger.run(), run);
+    return script.finish();
+  });
+}
+
 // Only silence can be a false alarm, so only silence is a reason to wait longer the next time.
 TEST(Membership, CrashesDoNotLengthenTheFailureTimeout) {
   with_many_seeds({1, 1, 1, 1, 1}, [](const Scenario& scenario) {

@@ -65,14 +65,15 @@ What a peer or the ledger sends is not asserted. It ends in an abort or an error
 
 ## What the seeds found
 
-@SEEDS@
+Of seeds 10,001 to 60,000, three failed. None broke an assertion.
 
 | Seed, at f236cc9 | What happened | Change |
 |---|---|---|
 | 16710 | A hole that was punched into the blocks file went unnoticed, and a commit had one sound copy of a block. | A fault of the store, which is [mended](live-folders.md#what-we-got-wrong) and has a directed test |
 | 21680 | One machine was cut off for good between two reopenings, and the second left out another. The job rightly waited for its data. | A fault of the simulator, which took that for one loss between commits |
+| 38323 | All machines were down before the first commit. A newcomer on one machine, which could only wait, took the store over and so turned them away. | It now leaves the job be, as one without the data always did. It has a directed test. Newcomers on two machines do begin a job of their own, as they must. |
 
-Neither is in the replay. The new program only gave each seed another meaning.
+None is in the replay. The new program only gave each seed another meaning.
 
 ## A test that could not fail
 

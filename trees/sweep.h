@@ -65,17 +65,12 @@ class StoredTreeReader : public TreeReader {
   bool request_contents(const Node& node) override;
   void release() { leaf_.release(); }
 
-  /// Collects the requests that `ask` makes, and sends them together when it returns. Those for one
-  /// holder then share their packets, which cost more than their bytes. `ask` should not wait.
-  void request_together(const std::function<void()>& ask);
-
  private:
   /// Calls `test(array, range)` for each part of the contents. True if all calls are.
   bool all_contents(const Node& node, auto test) const;
 
   const Tree& tree_;
   std::size_t summary_bytes_;
-  std::optional<std::vector<std::pair<const RawArray*, Range>>> held_requests_;
   bool reads_states_ = false;  // Once it has, it fetches those of the leaves too.
   Checkout<const SourcePoint> leaf_;
   std::vector<SourcePoint> straddling_leaf_;

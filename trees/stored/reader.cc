@@ -1,8 +1,4 @@
 // The StoredTreeReader of sweep.h.
-#include <absl/cleanup/cleanup.h>
-
-#include <map>
-
 #include "trees/sweep.h"
 
 namespace epocharray::trees {
@@ -55,15 +51,10 @@ bool StoredTreeReader::all_contents(const Node& node, auto test) const {
 bool StoredTreeReader::has_contents(const Node& node) { return all_contents(node, is_cached); }
 
 bool StoredTreeReader::request_contents(const Node& node) {
-  return all_contents(node, [this](const RawArray& array, Range range) {
+  return all_contents(node, [](const RawArray& array, Range range) {
     if (!is_cached(array, range)) {
       // A traversal will want the blocks' other nodes and leaves too.
-      const Range blocks{array.block_of(range.begin).begin, array.block_of(range.end - 1).end};
-      if (held_requests_) {
-        held_requests_->push_back({&array, blocks});
-      } else {
-        array.prefetch(blocks);
-      }
+      array.prefetch({array.block_of(range.begin).begin, array.block_of(range.end - 1).end});
       return false;
     }
     // A use, so that they are still there when they are wanted.
@@ -71,18 +62,6 @@ bool StoredTreeReader::request_contents(const Node& node) {
     if (!is_in_one_block(array, range)) array.read({range.end - 1, range.end});
     return true;
   });
-}
-
-void StoredTreeReader::request_together(const std::function<void()>& ask) {
-  held_requests_.emplace();
-  const absl::Cleanup stop_holding = [this] { held_requests_.reset(); };
-  ask();
-  std::map<const RawArray*, std::vector<Range>> by_array;
-  for (const auto& [array, blocks] : *held_requests_) by_array[array].push_back(blocks);
-  for (auto& [array, ranges] : by_array) {
-    std::ranges::sort(ranges, {}, &Range::begin);
-    array->prefetch(ranges);
-  }
 }
 
 }  // namespace epocharray::trees

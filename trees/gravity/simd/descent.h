@@ -25,8 +25,6 @@ constexpr std::size_t kUsualCallPoints = 1 << 14;
 constexpr std::size_t kPointsPerUpperNode = 8;
 /// The planned patches are solved once their lists have so many sources.
 constexpr std::size_t kMostPlannedSources = 1 << 15;
-/// These take a few milliseconds, as a fetch from a busy machine does.
-constexpr std::size_t kPatchesBetweenScouting = 32;
 
 class Descent final : public Kernels {
  public:
@@ -218,12 +216,8 @@ class Descent final : public Kernels {
   /// each other and with its work. No result depends on that order.
   void solve_patches(Evaluation& evaluation) {
     for (const bool may_wait : {false, true}) {
-      for (std::size_t tried = 0; auto& [target, sources, overestimates] : patches_) {
+      for (auto& [target, sources, overestimates] : patches_) {
         if (overestimates) continue;
-        if (tried++ % kPatchesBetweenScouting == 0) {
-          cells_.pin_briefly();
-          scout_.resume(evaluation.roots);
-        }
         evaluation.overestimates = 0;
         const Meetings meetings = patch_sources_.all().subspan(sources.begin, sources.size());
         if (patch_solver_.solve(evaluation, target, meetings, may_wait)) {

@@ -21,29 +21,13 @@ class Scout {
 
   /// For the bunches of scattered targets. Their patches are too thin and wide to go by.
   void explore(std::span<const Cell> roots, std::span<const Cell> bunches) {
-    unfinished_.clear();
-    explore_bunches(roots, bunches);
-  }
-
-  /// Gets further for those of the last scattered targets whose nodes had not arrived. They are
-  /// announced only once, and their sources may be three or four fetches away.
-  void resume(std::span<const Cell> roots) {
-    if (!unfinished_.empty()) explore_bunches(roots, std::exchange(unfinished_, {}));
+    roots_ = roots;
+    patches_.clear();
+    for (const Cell& bunch : bunches) patches_.push_back(&bunch);
+    explore_around_patches();
   }
 
  private:
-  void explore_bunches(std::span<const Cell> roots, std::span<const Cell> bunches) {
-    roots_ = roots;
-    for (std::size_t first = 0; first < bunches.size(); first += kLanes) {
-      const auto some =
-          bunches.subspan(first, std::min<std::size_t>(kLanes, bunches.size() - first));
-      patches_.clear();
-      for (const Cell& bunch : some) patches_.push_back(&bunch);
-      if (!explore_around_patches())
-        unfinished_.insert(unfinished_.end(), some.begin(), some.end());
-    }
-  }
-
   void explore_regions(const Cell& cell) {
     const Range range = cell.node->points;
     if (cell.scouted || range.end <= points_.begin || range.begin >= points_.end) return;
@@ -141,7 +125,6 @@ class Scout {
   std::uint64_t walks_ = 0;
   std::vector<const Cell*> patches_, generation_, children_;
   std::vector<Mask> likely_;
-  std::vector<Cell> unfinished_;  // Copies of bunches.
 
   // The patches that are being scouted for.
   const Cell* origin_ = nullptr;

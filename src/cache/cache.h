@@ -61,7 +61,7 @@ class Cache {
   /// For a block on its way here: it is to be kept for a while, since peers may be sent here for
   /// it.
   void expect_reuse(BlockId block) { replacement_.expect_reuse(block); }
-  /// The block could only be had again from another machine, so it is kept longer than others.
+  /// The block could only be had again over the network, so it is kept longer than others.
   void note_remote(const Entry& entry) { replacement_.note_remote(frame_of(entry)); }
   bool is_pinned(const Entry& entry) const;
   bool any_pinned() const { return pins_.any_pinned(); }

@@ -12,7 +12,7 @@ constexpr Ticks kPatience = 2 * kTicksPerCache;
 constexpr size_t kMaxExpectedBlocks = 512;
 
 constexpr size_t kMaxReviews = 256;
-/// What a miss costs if it goes to another machine, over one that this machine's disks can serve.
+/// What a miss costs if it goes over the network, over one that this host's disks can serve.
 constexpr float kRemoteMissCost = 8;
 
 // The queues above all that Prospects can say.

@@ -46,7 +46,7 @@ class Replacement {
   /// Of a block that is about to be admitted: peers may be sent here for it.
   void expect_reuse(BlockId block) { expected_.remember(block, {.last_use = now_}, now_); }
   void admit(FrameIndex frame, BlockId block, Arrival arrival);
-  /// Of an admitted block: it could only be had again from another machine.
+  /// Of an admitted block: it could only be had again over the network.
   void note_remote(FrameIndex frame) { residents_[frame].is_remote = true; }
   void remove(FrameIndex frame, BlockId block);
   /// For a frame that was dirty, and no longer is.

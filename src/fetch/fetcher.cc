@@ -137,10 +137,10 @@ WorkerId Fetcher::remote_holder(BlockId block) {
   return routes_.first_choice(placement);
 }
 
-bool Fetcher::is_on_other_machines(BlockId block) const {
+bool Fetcher::is_on_other_hosts(BlockId block) const {
   const Placement placement = layout_.at(extent_of(block));
   const auto is_here = [&](WorkerId holder) {
-    return peers_.roster().contains(holder) && peers_.roster().same_machine(holder, peers_.self());
+    return peers_.roster().contains(holder) && peers_.roster().same_host(holder, peers_.self());
   };
   return placement && !is_here(placement.owner) && !is_here(placement.backup);
 }

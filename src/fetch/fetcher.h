@@ -25,8 +25,8 @@ class Fetcher {
 
   /// The peer to ask first. None if the block is on this worker's disk, or was never written.
   WorkerId remote_holder(BlockId block);
-  /// Whether the block has been written, and no disk of this machine holds it.
-  bool is_on_other_machines(BlockId block) const;
+  /// Whether the block has been written, and can only be had over the network.
+  bool is_on_other_hosts(BlockId block) const;
   /// How long to wait for that peer before asking the other holder too.
   Duration hedge_delay(BlockId block) const;
 

@@ -59,6 +59,14 @@ Roster::Roster(const wire::LedgerRecord& record)
   fan_out_across_machines_ = fan_out_across(machines());
 }
 
+bool Roster::same_host(WorkerId a, WorkerId b) const {
+  const auto host_of = [&](WorkerId id) {
+    const std::string_view address = member(id).address;
+    return address.substr(0, address.rfind(':'));
+  };
+  return same_machine(a, b) || host_of(a) == host_of(b);
+}
+
 std::string Roster::describe(WorkerId id) const {
   if (id == WorkerId::none || raw(id) > seats_.size()) return "an unknown worker";
   return fmt::format("worker {} on machine {}", seats_[raw(id) - 1].name(), machine_name(id));

@@ -37,6 +37,8 @@ class Roster {
   int rank_of(WorkerId id) const { return raw(id) < ranks_.size() ? ranks_[raw(id)] : -1; }
   bool contains(WorkerId id) const { return rank_of(id) >= 0; }
   bool same_machine(WorkerId a, WorkerId b) const { return member(a).machine == member(b).machine; }
+  /// Also true of pretend machines, which reach each other without a network.
+  bool same_host(WorkerId a, WorkerId b) const;
   std::span<const Member> members_on(int machine) const {
     return {members_.begin() + machine_starts_[machine],
             members_.begin() + machine_starts_[machine + 1]};

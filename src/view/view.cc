@@ -126,7 +126,7 @@ Task<> View::load(BlockId block, std::shared_ptr<Load> load, Buffer frame) {
     const auto arrival =
         load->is_demanded || load->is_for_child ? Arrival::demand : Arrival::prefetch;
     Cache::Entry& entry = install(block, std::move(frame), arrival);
-    if (fetcher_.is_on_other_machines(block)) cache_.note_remote(entry);
+    if (fetcher_.is_on_other_hosts(block)) cache_.note_remote(entry);
     if (load->is_demanded) load->guard = Pinned(cache_.pin(entry));
   } catch (const CacheExhausted&) {
     load->error = std::current_exception();

@@ -51,6 +51,16 @@ INSTANTIATE_TEST_SUITE_P(, RosterShape,
                                          std::pair(4, 4), std::pair(2, 500), std::pair(40, 25),
                                          std::pair(100, 10), std::pair(400, 1)));
 
+TEST(Roster, PretendMachinesShareAHost) {
+  auto notices = notices_of(3, 1);
+  notices[0].mutable_member()->set_address("10.0.0.1:7000");
+  notices[1].mutable_member()->set_address("10.0.0.1:7001");
+  notices[2].mutable_member()->set_address("10.0.0.11:7000");
+  const Roster roster(running_record(notices));
+  EXPECT_TRUE(roster.same_host(worker(1), worker(2)));
+  EXPECT_FALSE(roster.same_host(worker(1), worker(3)));
+}
+
 TEST(Roster, RanksAreDenseWhileIdsLast) {
   auto notices = notices_of(3, 1);
   wire::LedgerRecord record = running_record(notices);

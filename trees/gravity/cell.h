@@ -72,6 +72,7 @@ struct Cell {
   const auto first = reinterpret_cast<std::uintptr_t>(cell.children ? cell.children : &cell);
 #pragma GCC unroll 5
   for (std::size_t at = 0; at < 2 * sizeof(Cell); at += 64) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): a pointer may not leave its object.
     __builtin_prefetch(reinterpret_cast<const void*>(first + at));
   }
 }

@@ -65,13 +65,14 @@ What a peer or the ledger sends is not asserted. It ends in an abort or an error
 
 ## What the seeds found
 
-Of seeds 10,001 to 60,000, three failed. None broke an assertion.
+Of 50,000 seeds at f236cc9 and 30,000 at 6632516, five failed. None broke an assertion.
 
-| Seed, at f236cc9 | What happened | Change |
+| Seed | What happened | Change |
 |---|---|---|
 | 16710 | A hole that was punched into the blocks file went unnoticed, and a commit had one sound copy of a block. | A fault of the store, which is [mended](live-folders.md#what-we-got-wrong) and has a directed test |
 | 21680 | One machine was cut off for good between two reopenings, and the second left out another. The job rightly waited for its data. | A fault of the simulator, which took that for one loss between commits |
-| 38323 | All machines were down before the first commit. A newcomer on one machine, which could only wait, took the store over and so turned them away. | It now leaves the job be, as one without the data always did. It has a directed test. Newcomers on two machines do begin a job of their own, as they must. |
+| 38323 | All machines were down before the first commit. A newcomer on one machine, which could only wait, took the store over and so turned them away. | It now leaves the job be, as one without the data always did. It has a directed test. |
+| 58911 and 117982 | A job's only member died before the first commit, and hosts that it had never admitted began a run of their own. | A fault of the oracle, which demanded the old run's id. Those hosts can't tell that job from an earlier one that died. It now allows this if nothing was committed, the newcomers are on two machines, and no old worker had time to register. The job must still finish. |
 
 None is in the replay. The new program only gave each seed another meaning.
 

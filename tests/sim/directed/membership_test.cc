@@ -143,6 +143,22 @@ TEST(Membership, ANewcomerThatCannotRunAloneDoesNotEndAJobWhoseMachinesAreDown) 
   });
 }
 
+TEST(Membership, NewcomersThatCanRunBeginAnewAndTheOthersJoinThem) {
+  auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {computing_for(1s), create_and_fill, computing_for(60s), read_all});
+    const wire::LedgerRecord& ledger = script.cluster.oracle.ledger();
+    script.run_until([&] { return ledger.members_size() == 3; });
+    for (size_t machine = 0; machine < 3; ++machine) {
+      script.faults.cut_power(script.machine(machine), 40 * script.timeout());
+    }
+    script.faults.add_machine(1);
+    script.faults.add_machine(1);
+    script.run_until([&] { return ledger.commit_epoch() > 0 && ledger.members_size() == 5; });
+    return script.finish();
+  });
+  EXPECT_GT(counts["sim.runs_begun_anew"], 0);
+}
+
 // Only silence can be a false alarm, so only silence is a reason to wait longer the next time.
 TEST(Membership, CrashesDoNotLengthenTheFailureTimeout) {
   with_many_seeds({1, 1, 1, 1, 1}, [](const Scenario& scenario) {

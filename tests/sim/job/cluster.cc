@@ -16,6 +16,7 @@ Process::Process(Cluster& cluster, Node& node, Settings settings, uint64_t port)
       context{loop, std::move(settings),
               [&cluster, &node](const std::string& line) { cluster.log(node.name, line); }},
       network(cluster.fabric, loop, node.machine.id, port),
+      first_generation(cluster.oracle.ledger().generation()),
       cluster_(cluster),
       node_(node),
       ledger_(cluster.world, cluster.links, cluster.ledger, loop, node.machine.id),
@@ -166,6 +167,7 @@ void Cluster::observe(const std::string& record) {
                     fmt::join(members, " "), fmt::join(now.waiting(), " "), now.cause().message()));
   }
   if (is_commit) audit_commit();
+  if (before.run() != 0 && now.run() != before.run()) relaunch_those_of(before);
   if (job_has_ended()) dismiss_strangers();
   if (on_swap) on_swap(before);
 }
@@ -200,6 +202,28 @@ void Cluster::dismiss_strangers() {
     if (std::ranges::count(oracle.ledger().ended_launches(), node.machine.launch) > 0) continue;
     if (node.process && node.process->context.counters[Counter::knocks] == 0) kill(node);
     node.has_finished = true;
+  }
+}
+
+/// The new run turns them away for good, so their operator starts them again. None may have been
+/// running since before the new run's list was opened: that one would have had time to register.
+void Cluster::relaunch_those_of(const wire::LedgerRecord& replaced_run) {
+  ++report.counts["sim.runs_begun_anew"];
+  for (Machine& machine : machines) {
+    if (machine.is_crippled || std::ranges::count(replaced_run.launches(), machine.launch) == 0) {
+      continue;
+    }
+    machine.launch = world.random().bits();
+    for (Node* node : machine.nodes) {
+      if (node->process && node->process->first_generation < replaced_run.generation()) {
+        report.fail("the job lost its run id, although " + node->name + " was alive");
+      }
+      world.schedule({}, [this, node] {
+        if (!node->process) return;
+        kill(*node);
+        start(*node);
+      });
+    }
   }
 }
 

@@ -27,6 +27,8 @@ class Process {
   SimLoop& loop;
   Context context;
   SimNetwork network;
+  /// Of the ledger, when this process started.
+  const uint64_t first_generation;
 
   /// Null until the process has first run.
   Worker* worker() { return worker_ ? &*worker_ : nullptr; }
@@ -127,6 +129,7 @@ class Cluster {
   void observe(const std::string& record);
   void audit_commit();
   void dismiss_strangers();
+  void relaunch_those_of(const wire::LedgerRecord& replaced_run);
 
   bool resume_ = false;
   size_t expected_workers_ = scenario.workers();

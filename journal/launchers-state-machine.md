@@ -70,7 +70,8 @@ kinds. It found these:
 | 2 in 10,000 | A launcher that woke from a pause reported its new learner with the health of its old member, so the learner was counted as a voter before it ran. |
 
 All 17 planted bugs (`tests/sim/planted/launcher-*`) are caught. Its first breaches were the model's own: two leaders in
-one term, and an oracle that took replies in another order for a repeated epoch.
+one term, and an oracle that took replies in another order for a repeated epoch. So was a later one: the stand-in for a root woke from a pause, lost
+its swap, and went on as if its generation had committed.
 
 The real etcd in turn found what the simulator can't: the slow learner above, a killed etcd's socket that kept the next
 one from listening, and the handshakes.

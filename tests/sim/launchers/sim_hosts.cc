@@ -362,7 +362,6 @@ class Launcher final : public LedgerEnv {
                       state->status.tolerance, state->status.term));
       co_return;
     }
-    is_first_commit_ = false;
     const size_t machines = generation_.second;
     const uint64_t history = state->history != 0 ? state->history : loop_.random() | 1;
     const uint64_t epoch = state->epoch + 1;
@@ -371,6 +370,7 @@ class Launcher final : public LedgerEnv {
       return ++entry.epoch == epoch;
     };
     co_await api.write(swap);
+    is_first_commit_ = false;  // Not sooner: a real root whose swap loses has lost its generation.
     const std::vector<Launcher*> job = fellows();
     if (job.size() < 2 || !is_root()) co_return;  // The sync would not return.
     if (saved_before != 0 && state->history == 0)

@@ -15,7 +15,7 @@ draws the present one.
 | Barred hosts and learners on trial | A member that was only cut off was replaced on its own host | It keeps its vote, and has it the moment that the cut heals. |
 | A second resolver and TLS pump, for IPv4 only | It was written apart from the workers' | Both use `tcp::Socket`, `TlsSession` and `tcp/address.h`. |
 
-**The size missed its mark.** We aimed at half. Counted as the 2,800 were, it is 2,150 lines in 13 files, and has
+**The size missed its mark.** We aimed at half. Counted as the 2,800 were, it was 2,150 lines in 13 files (2,200 in 15 with the mends below), and has
 18 time constants. The decisions take 1,200 lines. The seam and its real side take 550, and are the price of the
 simulator. A later search for more to remove found only some 30 lines, and the mends below added more than that. What else could go
 is a promise: the rebuilding, a start with one host silent, or the notice of a restored disk.

@@ -19,6 +19,7 @@ code that was measured, the losers included. [docs/architecture.md](../docs/arch
 | [read-path.md](read-path.md) | What a hit and a miss cost |
 | [hot-blocks.md](hot-blocks.md) | A block that a thousand workers want at once |
 | [remote-blocks.md](remote-blocks.md) | Why other machines' blocks are not kept on the local disk |
+| [halos.md](halos.md) | What a step fetches from other machines, and why backups go to those who read them |
 | [machine-sharing.md](machine-sharing.md) | Where a cluster's cores go, and how a machine's workers act as one |
 | [stealing.md](stealing.md) | Whose work an idle worker takes |
 | [disk-format.md](disk-format.md), [disk-io.md](disk-io.md), [compression.md](compression.md) | Surviving a power loss at any instant, at the disk's speed |

@@ -1,0 +1,33 @@
+# Small reads as datagrams
+
+## The problem
+
+Among 1,000 workers `bench mixed` made 2.3 million checkouts a second, and our mark is 4 million. One checkout in fifteen fetches a
+kilobyte from a random worker. [fewer-packets.md](fewer-packets.md) shows that on our VMs a packet costs about 0.14 ms of CPU, whatever its
+size. Each pair of workers speaks only every few seconds, so TCP can't put its acknowledgement on the next request, and such a read is three packets.
+The first between two workers is ten, and there are a million pairs.
+
+## The options
+
+| | Packets for a read | Connections of a worker | |
+|---|---|---|---|
+| A connection for each pair of workers | 3 | 2,000 | As it was |
+| Ask one worker of the holder's machine, which reads its neighbour's file | 3: a pair still speaks too seldom | 200 | Not built |
+| Pass requests through one worker of each machine | 2 to 3, and two more wake-ups | 20 | Not built |
+| **A datagram each way** | 2 | None | **Built** |
+
+Between bare sockets on 8 VMs, 1,000 such reads a second took 0.81 of a core from each machine over TCP, and 0.64 over UDP.
+
+## What keeps it safe
+
+A read of committed bytes changes nothing, so it may be lost or repeated. The simulator repeats one in eight, after a random delay. That is why
+datagrams need none of TCP's machinery, and why claims and writes can't use them.
+
+- **Loss.** A call that has no answer after 200 ms is made again on a connection. Only connections decide that a peer is dead.
+- **Congestion.** A worker has at most 128 calls under way as datagrams, and never sends one twice.
+- **Firewalls.** A host is sent requests only after it has answered a probe, and only while it goes on answering. We first meant to count calls that time
+  out. But a slow read is hedged and cancelled after 50 ms, so they would never have been counted.
+- **Strangers.** Each datagram has an HMAC, and one without gets no answer. With `--tls` there are no datagrams.
+- **Size.** Only replies of up to 1,200 bytes go this way, so that IP never has to fragment them.
+
+## Measured

@@ -22,7 +22,7 @@ if(NOT EPOCHARRAY_SANITIZE STREQUAL "thread") # These are long, and have one thr
           DEPENDS ea_store ea_sim)
 endif()
 ea_test(tcp_test SOURCES tcp/calls_test.cc tcp/connections_test.cc tcp/framing_test.cc
-        tcp/small_reads_test.cc tcp/strangers_test.cc DEPENDS ea_io_real)
+        tcp/segments.cc tcp/small_reads_test.cc tcp/strangers_test.cc DEPENDS ea_io_real)
 ea_test(trees_test COMPUTES SHARDS 4 SOURCES trees/local_tree_test.cc trees/space_test.cc
         trees/traversal_test.cc DEPENDS ea_knn_kernels)
 ea_test(exact_sum_test SOURCES trees/exact_sum_test.cc DEPENDS ea_tree_passes)

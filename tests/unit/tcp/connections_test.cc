@@ -6,6 +6,7 @@
 #include <epocharray/errors.hpp>
 
 #include "unit/tcp/raw_socket.h"
+#include "unit/tcp/segments.h"
 #include "unit/tcp/test_worker.h"
 
 namespace epocharray {
@@ -115,6 +116,18 @@ TEST_F(ConnectionsTest, WhenAllAreBusyABlockWaitsButNotForEverAndControlDoesNot)
     return third;
   });
   EXPECT_EQ(client.result_of(waiting).head, "hello");
+}
+
+TEST_F(ConnectionsTest, AFirstCallIsThreeRoundTripsOfOnePacketEachWay) {
+  // On a busy host a delayed acknowledgement may come due, so one try of several will do.
+  uint32_t fewest = UINT32_MAX;
+  for (int tries = 0; tries < 50 && fewest > 6; ++tries) {
+    TestWorker server;
+    server.serve();
+    client.call(server.address);
+    fewest = std::min(fewest, segments_of_connections_to(server.port()));
+  }
+  EXPECT_EQ(fewest, 6);
 }
 
 TEST_F(ConnectionsTest, NoSocketSurvivesAnExec) {

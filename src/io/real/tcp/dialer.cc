@@ -63,6 +63,7 @@ Task<std::shared_ptr<Socket>> Dialer::introduce(Endpoint endpoint, Lane lane) {
   const Verdict verdict = handshake.hear(greeting);
   if (verdict != Verdict::accepted) throw DialError(handshake.explain(verdict));
   greeting = handshake.say();
+  socket->cork_next_write();  // The first request follows at once, or else TLS's first message.
   co_await socket->write_all(greeting);
   if (credentials_.tls) {
     const Digest key = handshake.session_key();

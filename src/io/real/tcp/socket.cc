@@ -85,6 +85,7 @@ std::shared_ptr<Socket> Socket::connect(RealLoop& loop, const Endpoint& endpoint
   // A caller hangs up only on calls that it has given up, so it may do that by a reset. This leaves
   // no TIME_WAIT, of which a thousand workers on a host would make millions.
   socket->set_option(SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
+  socket->delay_first_acks();
   const int result = ::connect(socket->descriptor(), endpoint.data(), endpoint.size());
   if (result != 0 && errno != EINPROGRESS) throw_socket_error();
   return socket;
@@ -100,8 +101,13 @@ std::shared_ptr<Socket> Socket::listen(RealLoop& loop, const Endpoint& endpoint)
   if (::bind(socket->descriptor(), endpoint.data(), endpoint.size()) != 0) throw_socket_error();
   constexpr int kLongestBacklog = std::numeric_limits<int>::max();  // The kernel lowers it.
   if (::listen(socket->descriptor(), kLongestBacklog) != 0) throw_socket_error();
+  socket->delay_first_acks();  // Not before `listen`, which would undo it.
   return socket;
 }
+
+/// Linux acknowledges a connection's first packets at once. But ours begin with questions and
+/// answers, which can carry those acknowledgements.
+void Socket::delay_first_acks() { set_option(IPPROTO_TCP, TCP_QUICKACK, 0); }
 
 std::shared_ptr<Socket> Socket::accept() {
   const int accepted = accept4(descriptor(), nullptr, nullptr, kFlags);
@@ -154,7 +160,8 @@ Progress Socket::read_raw(std::span<const iovec> parts) {
 
 Progress Socket::write_raw(std::span<const iovec> parts) {
   const msghdr message = message_of(parts);
-  return progress_of(sendmsg(descriptor(), &message, MSG_NOSIGNAL), parts);
+  const int flags = MSG_NOSIGNAL | (std::exchange(is_corked_, false) ? MSG_MORE : 0);
+  return progress_of(sendmsg(descriptor(), &message, flags), parts);
 }
 
 Task<> Socket::read_all(std::span<std::byte> bytes) {

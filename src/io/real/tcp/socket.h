@@ -57,6 +57,9 @@ class Socket : public std::enable_shared_from_this<Socket> {
   /// Waits for at least one byte. It needs no buffer while it waits.
   Task<std::string> read_some(size_t max_bytes);
   Task<> write_all(std::span<const std::byte> bytes);
+  /// Has the bytes of the next write wait for those of the one after it, so that they share a
+  /// packet.
+  void cork_next_write() { is_corked_ = true; }
 
   void encrypt_with(std::unique_ptr<TlsSession> session);
   /// Whether TLS holds bytes that `write` took. Another `write`, even of nothing, sends them.
@@ -86,6 +89,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   static std::shared_ptr<Socket> open(RealLoop& loop, const Endpoint& endpoint);
   template <class T>
   void set_option(int level, int name, T value);
+  void delay_first_acks();
   auto make_handler(Event event, std::function<void()> callback);
   int descriptor() { return watched_->native_handle(); }
 
@@ -94,6 +98,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::optional<boost::asio::posix::basic_stream_descriptor<boost::asio::io_context::executor_type>>
       watched_;
   std::array<std::function<void()>, 2> waiters_;
+  bool is_corked_ = false;
   mutable std::mutex tls_mutex_;
   std::unique_ptr<TlsSession> tls_;
 };

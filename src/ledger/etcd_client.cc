@@ -42,9 +42,43 @@ void EtcdClient::set_endpoints(const std::vector<std::string>& urls) {
   const std::string current = current_endpoint();
   endpoints_.clear();
   for (const std::string& url : urls) endpoints_.push_back(Url::parse(url));
-  const auto kept = std::ranges::find(endpoints_, current, &Url::text);
-  if (kept == endpoints_.end()) return;
-  while (endpoints_.begin() + std::ptrdiff_t(turn_ % endpoints_.size()) != kept) ++turn_;
+  move_to(current);
+}
+
+/// Does nothing unless it is among the endpoints.
+void EtcdClient::move_to(const std::string& url) {
+  const auto found = std::ranges::find(endpoints_, url, &Url::text);
+  if (found == endpoints_.end()) return;
+  while (endpoints_.begin() + std::ptrdiff_t(turn_ % endpoints_.size()) != found) ++turn_;
+}
+
+bool EtcdClient::is_away_from(const std::string& host) const {
+  return std::ranges::find(endpoints_, host, &Url::host) != endpoints_.end() &&
+         endpoints_[turn_ % endpoints_.size()].host != host;
+}
+
+/// The read is linearizable, so only a member that is in touch with a quorum serves it.
+Task<> EtcdClient::try_to_return_to(std::string host) {
+  if (!is_away_from(host)) co_return;
+  const Url url = *std::ranges::find(endpoints_, host, &Url::host);
+  const std::string path = "/v3/kv/range";
+  const std::string body = etcd::get("any").dump();
+  const HttpClient::Limits limits{kShortestTry, kShortestTry};
+  try {
+    const HttpResponse response = co_await http_.post(url, path, body, limits);
+    parse_own_reply(response);
+    move_to(url.text());
+  } catch (const std::exception&) {
+    // The client stays where it is.
+  }
+}
+
+Json EtcdClient::parse_own_reply(const HttpResponse& response) const {
+  Json reply = etcd::parse_reply(response);
+  if (cluster_id_ != 0 && etcd::number_at(reply.at("header"), "cluster_id") != cluster_id_) {
+    throw std::runtime_error("it is another store's");
+  }
+  return reply;
 }
 
 Task<Json> EtcdClient::call(std::string method, const Json& request) {
@@ -67,10 +101,7 @@ Task<Json> EtcdClient::try_in_turn(std::string path, std::string body, bool repe
     const Time start = loop_.now();
     try {
       const HttpResponse response = co_await http_.post(url, path, body, limits);
-      Json reply = etcd::parse_reply(response);
-      if (cluster_id_ != 0 && etcd::number_at(reply.at("header"), "cluster_id") != cluster_id_) {
-        throw std::runtime_error("it is another store's");
-      }
+      Json reply = parse_own_reply(response);
       try_limit_ = 2 * (loop_.now() - start);
       co_return reply;
     } catch (const std::runtime_error& error) {

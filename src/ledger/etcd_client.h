@@ -29,6 +29,10 @@ class EtcdClient {
   std::string current_endpoint() const;
   /// Moves on to the next endpoint if the current one is on this host.
   void avoid(const std::string& host);
+  /// Whether there is an endpoint on this host, and the client uses another.
+  bool is_away_from(const std::string& host) const;
+  /// Goes back to the endpoint on this host, if that serves a read. No call waits for this.
+  Task<> try_to_return_to(std::string host);
 
   /// For a request that is harmless to repeat. `method` is such as "kv/range".
   Task<Json> call(std::string method, const Json& request);
@@ -37,6 +41,8 @@ class EtcdClient {
 
  private:
   Task<Json> try_in_turn(std::string path, std::string body, bool repeatable);
+  Json parse_own_reply(const HttpResponse& response) const;
+  void move_to(const std::string& url);
   void move_on_from(size_t turn);
 
   RealLoop& loop_;

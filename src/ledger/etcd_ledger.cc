@@ -17,6 +17,8 @@ constexpr Duration kStatusLifetime = 1s;
 constexpr Duration kTimeoutPerWorker = 10ms;
 constexpr Duration kLauncherLimit = 2s;
 constexpr Duration kBetweenQuestions = 500ms;
+constexpr Duration kFirstPauseBeforeReturn = 2s;
+constexpr Duration kLongestPauseBeforeReturn = 60s;
 
 template <class Result>
 Task<Result> catching(Task<Result> task) {
@@ -63,6 +65,7 @@ class EtcdLedger final : public Ledger {
     etcd_.extend_timeouts(kTimeoutPerWorker * settings.start_order);
     if (is_ours()) etcd_.use_endpoint(0);
     if (is_ours()) background_.spawn(follow_members());
+    if (is_ours()) background_.spawn(prefer_own_host());
   }
 
   void read(Version known, std::function<void(Reading)> done) override {
@@ -177,6 +180,19 @@ class EtcdLedger final : public Ledger {
         // The endpoints that we have must do until the next trouble.
       }
       co_await sleep(loop_, kBetweenQuestions);
+    }
+  }
+
+  /// This host's own voter saves each commit a round trip, and two if it leads. But one slow
+  /// answer, as in the rush of a start, sends the client elsewhere. A voter that is often slow is
+  /// tried ever more rarely.
+  Task<> prefer_own_host() {
+    const std::string host = Url::parse(launcher_url_).host;
+    for (Duration pause = kFirstPauseBeforeReturn;;) {
+      co_await sleep(loop_, pause);
+      if (!etcd_.is_away_from(host)) continue;
+      co_await etcd_.try_to_return_to(host);
+      pause = std::min(2 * pause, kLongestPauseBeforeReturn);
     }
   }
 

@@ -54,6 +54,38 @@ TEST(EtcdLedger, AWorkerWhoseEndpointsAreAllGoneAsksItsLauncher) {
   EXPECT_TRUE(BlockingLedger(settings).swap(0, "record").won);
 }
 
+/// Returns the endpoint that the client uses afterwards.
+std::string try_to_return(RealLoop& loop, EtcdClient& client, const std::string& url) {
+  std::promise<std::string> endpoint;
+  const auto attempt = [&]() -> Task<> {
+    co_await client.try_to_return_to(Url::parse(url).host);
+    endpoint.set_value(client.current_endpoint());
+  };
+  std::optional<Scope> scope;
+  loop.enter([&] { scope.emplace().spawn(attempt()); });
+  const Finally end([&] { loop.enter([&] { scope.reset(); }); });
+  return endpoint.get_future().get();
+}
+
+TEST(EtcdClient, ReturnsOnlyToAMemberThatServesARead) {
+  const StoreFolder folder("");
+  const LoneEtcd etcd(folder.path());
+  const SilentServer silent;
+  const Settings settings = etcd.worker_settings();
+  const std::string sound = settings.etcd_endpoints.at(0);
+  RealLoop loop;
+  std::optional<EtcdClient> client;
+  const Finally end([&] { loop.enter([&] { client.reset(); }); });
+  loop.enter([&] {
+    client.emplace(loop, tls_from_secret(settings.secret));
+    client->set_endpoints({silent.url(), sound});
+    client->use_endpoint(0);
+  });
+  // On a busy host a try may run out of time.
+  for (int tries = 0; tries < 50 && try_to_return(loop, *client, sound) != sound;) ++tries;
+  EXPECT_EQ(try_to_return(loop, *client, silent.url()), sound);
+}
+
 TEST(EtcdLedger, AnotherStoresEtcdIsNotTakenForAnEmptyLedger) {
   const StoreFolder folder("");
   const LoneEtcd etcd(folder.path());

@@ -25,7 +25,8 @@ code that was measured, the losers included. [docs/architecture.md](../docs/arch
 | [disk-format.md](disk-format.md), [disk-io.md](disk-io.md), [compression.md](compression.md) | Surviving a power loss at any instant, at the disk's speed |
 | [io-threads.md](io-threads.md) | A data path that grows with a worker's threads |
 | [combining-lock.md](combining-lock.md) | Why those threads still waited, and their memory |
-| [fewer-packets.md](fewer-packets.md) | Answering a burst of requests together, between hosts |
+| [fewer-packets.md](fewer-packets.md) | What a packet costs between hosts, and how bursts, windows and handshakes save them |
+| [datagrams.md](datagrams.md) | Small reads without connections |
 | [transport.md](transport.md), [wake-ups.md](wake-ups.md) | Sockets, and what moving a block costs in CPU |
 
 | Failures | The question |

@@ -5,7 +5,7 @@
 Among 1,000 workers `bench mixed` made 2.3 million checkouts a second, and our mark is 4 million. One checkout in fifteen fetches a
 kilobyte from a random worker. [fewer-packets.md](fewer-packets.md) shows that on our VMs a packet costs about 0.14 ms of CPU, whatever its
 size. Each pair of workers speaks only every few seconds, so TCP can't put its acknowledgement on the next request, and such a read is three packets.
-The first between two workers is ten, and there are a million pairs.
+The first between two workers was twelve, and there are a million pairs.
 
 ## The options
 
@@ -31,3 +31,15 @@ datagrams need none of TCP's machinery, and why claims and writes can't use them
 - **Size.** Only replies of up to 1,200 bytes go this way, so that IP never has to fragment them.
 
 ## Measured
+
+`bench mixed` with ten workers on each two-core VM, one run each. The later builds on 32 VMs also have the changes of fewer-packets.md.
+
+| Thousand checkouts a second for each machine | Over TCP | With datagrams (c6918b1) | ... and cheaper connections |
+|---|---|---|---|
+| 8 VMs, 20 s | 40.0 | 46.4 | |
+| 32 VMs, 40 s | 29.6 | 37.4 | 37.0 |
+| ... in its first round | 20.0 | 30.3 | 32.7 |
+| ... thousand packets sent by the first machine, with the load | 419 | 358 | |
+
+The mark needs 40 on 100 machines, where the hit rate is lower, so **it is probably still missed.** We have not run that size. Two thirds of
+the packets are now datagrams. The others are for whole blocks, claims, the writes to both holders, and the connections that those need. The syncs take an eighth of the time.

@@ -67,6 +67,21 @@ Not built: asking for the confirmation along with the prepare round, which would
 A commit drops the changed blocks from the cache by walking the list or the cache, whichever is shorter. That was decided for each run, so many short
 runs meant a lookup for every changed block of the job. It is now decided once, by their total.
 
+## Why 100 machines take 62 ms
+
+The same sync took 48 to 69 ms on 32 VMs, and 973ad02 took 50 there. Their shortest round trip is 1 ms, **but between idle VMs the median is 3 ms,** since each end must first be woken.
+Ten round trips are then 30 ms, so the mark is out of reach on these VMs without a shorter protocol. The machines were idle for 60% of the time.
+
+One step was longer than its round trips explain. The root's host led the ledger, but all its workers spoke to another member, probably since their first request timed out in the rush of the start. A plain
+`put` took 7 ms at the leader and 12 at a follower. Workers now go back to their own host's voter, once that has served a read in the background. Making it their first choice was not enough.
+
+| Means at the root, ms; alternating runs of 300 syncs | Drain | Prepare | Commit | of which the ledger | Confirm | Median; slowest 1% |
+|---|---|---|---|---|---|---|
+| Before | 19.7, 18.6 | 4.1, 4.1 | 26.8, 26.7 | 12.1, 12.4 | 5.4, 5.1 | 56, 55; 92, 94 |
+| After | 17.7, 23.6 | 4.1, 4.1 | 20.5, 25.4 | **7.8, 8.3** | 5.7, 5.8 | 48, 57; 77, 102 |
+
+The ledger's 4 ms are within the noise of the whole. Asking for the confirmation early would save about 2 ms more, and is still not built.
+
 ## When it grew with the store again
 
 A sync over 48 million blocks came to take 12 to 15 ms, against 8 to 11 over 50,000. We looked for a scan, and there was none. With `--scrub-rate 0` it fell from 14.3 ms to 10.5.

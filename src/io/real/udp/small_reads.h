@@ -6,7 +6,7 @@
 namespace epocharray::udp {
 
 /// Both ends of the calls that go as datagrams: idempotent requests with small replies. Such a call
-/// is two packets, where a seldom used connection takes four, and eleven if it has to be made.
+/// is two packets, where a seldom used connection takes three, and seven if it has to be made.
 ///
 /// Datagrams are only a short cut. A call that gets no reply in time is made again on a connection,
 /// which deals with congestion and finds out whether the peer is dead. journal/datagrams.md has the

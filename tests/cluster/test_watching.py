@@ -194,7 +194,8 @@ def test_one_host_listens_beyond_loopback_only_when_asked_to(make_hosts, make_st
     make_store().run("Driven.Watched", "--metrics", metrics, wrapper=alone).wait_for_output("holding")
     sockets = subprocess.check_output([*alone, "ss", "--no-header", "-nltu"], text=True)
     addresses = [line.split()[4] for line in sockets.splitlines()]
-    assert len(addresses) == 4 + 1
+    # Each worker has its port for both TCP and UDP.
+    assert (len(addresses), len(set(addresses))) == (2 * 4 + 1, 4 + 1)
     assert [each for each in addresses if not each.startswith("127.0.0.1:")] == beyond_loopback
 
 

@@ -162,12 +162,37 @@ TEST(SmallReads, NothingIsSentInTheClearWithTls) {
   EXPECT_TRUE(RawPort(worker.port()).is_bound);
 }
 
+uint64_t ask_for_cookie(const RawPort& port, const TestWorker& server) {
+  udp::Signer signer({.secret = kTestOptions.secret});
+  port.send(server.port(), signer.encode({.kind = Datagram::Kind::probe}));
+  return signer.decode(port.receive()).value().cookie;
+}
+
+TEST(SmallReads, ARecordedRequestGetsNoDataFromAnotherPort) {
+  TestWorker server;
+  serve_reads(server);
+  const RawPort caller;
+  const RawPort stranger;
+  udp::Signer signer({.secret = kTestOptions.secret});
+  const std::string request =
+      signer.encode({Datagram::Kind::request, 1, 0, "8", "", ask_for_cookie(caller, server)});
+  caller.send(server.port(), request);
+  EXPECT_EQ(signer.decode(caller.receive()).value().payload, pattern(8));
+
+  stranger.send(server.port(), request);
+  const std::string answer = stranger.receive();
+  EXPECT_EQ(signer.decode(answer).value().kind, Datagram::Kind::declined);
+  EXPECT_LT(answer.size(), request.size());
+  EXPECT_EQ(server.loop.enter([&] { return server.served; }), 1);
+}
+
 TEST(SmallReads, StrangersGetNoAnswer) {
   TestWorker server;
   serve_reads(server);
   const RawPort port;
   udp::Signer signer({.secret = kTestOptions.secret});
-  const Datagram forged{.kind = Datagram::Kind::request, .call = 1, .head = "8"};
+  const uint64_t cookie = ask_for_cookie(port, server);
+  const Datagram forged{Datagram::Kind::request, 1, 0, "8", "", cookie};
   port.send(server.port(), udp::Signer({.secret = "a guess"}).encode(forged));
   port.send(server.port(),
             udp::Signer({.secret = kTestOptions.secret, .version = 1}).encode(forged));
@@ -178,7 +203,7 @@ TEST(SmallReads, StrangersGetNoAnswer) {
     port.send(server.port(), changed);
     port.send(server.port(), bytes.substr(0, index));
   }
-  port.send(server.port(), signer.encode({Datagram::Kind::request, 2, 0, "8"}));
+  port.send(server.port(), signer.encode({Datagram::Kind::request, 2, 0, "8", "", cookie}));
   const Datagram first_answer = signer.decode(port.receive()).value();
   EXPECT_EQ(first_answer.call, 2);
   EXPECT_EQ(first_answer.payload, pattern(8));

@@ -9,7 +9,7 @@
 namespace epocharray::tcp {
 
 /// Raise it with every change to the frames, or to the messages in them.
-constexpr uint16_t kProtocolVersion = 6;
+constexpr uint16_t kProtocolVersion = 7;
 
 struct Credentials {
   std::string secret;

@@ -16,6 +16,7 @@ struct WireHeader {
   Datagram::Kind kind;
   boost::endian::little_uint64_t call;
   boost::endian::little_uint32_t host;
+  boost::endian::little_uint64_t cookie;
   boost::endian::little_uint16_t head_bytes;
 };
 
@@ -62,7 +63,7 @@ tcp::Digest Signer::sign(std::string_view bytes) {
 }
 
 std::string Signer::encode(const Datagram& datagram) {
-  const WireHeader header{datagram.kind, datagram.call, datagram.host,
+  const WireHeader header{datagram.kind, datagram.call, datagram.host, datagram.cookie,
                           static_cast<uint16_t>(datagram.head.size())};
   std::string bytes;
   bytes.reserve(kOverheadBytes + datagram.head.size() + datagram.payload.size());
@@ -83,9 +84,30 @@ std::optional<Datagram> Signer::decode(std::string_view bytes) {
   std::memcpy(&header, bytes.data(), sizeof header);
   const std::string_view body = signed_part.substr(sizeof header);
   if (header.head_bytes > body.size()) return std::nullopt;
-  return Datagram{header.kind, header.call, header.host,
+  return Datagram{header.kind,
+                  header.call,
+                  header.host,
                   std::string(body.substr(0, header.head_bytes)),
-                  std::string(body.substr(header.head_bytes))};
+                  std::string(body.substr(header.head_bytes)),
+                  header.cookie};
+}
+
+/// What is signed here is shorter than a header, so it can't pass for a datagram.
+uint64_t Signer::cookie_of(const tcp::Endpoint& caller) {
+  namespace ip = boost::asio::ip;
+  const ip::address& address = caller.address();
+  struct {
+    ip::address_v6::bytes_type address;
+    boost::endian::little_uint16_t port;
+  } const source{
+      (address.is_v4() ? ip::make_address_v6(ip::v4_mapped, address.to_v4()) : address.to_v6())
+          .to_bytes(),
+      caller.port()};
+  static_assert(sizeof source < sizeof(WireHeader));
+  const tcp::Digest digest = sign({reinterpret_cast<const char*>(&source), sizeof source});
+  uint64_t cookie = 0;
+  std::memcpy(&cookie, digest.data(), sizeof cookie);
+  return cookie;
 }
 
 }  // namespace epocharray::udp

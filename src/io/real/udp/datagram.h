@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "io/real/tcp/handshake.h"
+#include "io/real/tcp/socket.h"
 
 namespace epocharray::udp {
 
@@ -27,13 +28,15 @@ struct Datagram {
   uint32_t host = 0;
   std::string head;
   std::string payload;
+  /// An answer tells the caller the cookie of its address, and a request must show that.
+  uint64_t cookie = 0;
 };
 
 bool fits_in_datagram(const Packet& packet);
 
 /// Every datagram ends with an HMAC under a key that follows from the job's secret, so a stranger
-/// can neither get an answer nor forge one. One who has recorded a request can repeat it, but is
-/// told only what it could have recorded too. For one thread at a time.
+/// can neither make a request nor forge an answer. One who repeats a recorded request from another
+/// address or port has the wrong cookie. For one thread at a time.
 class Signer {
  public:
   explicit Signer(const tcp::Credentials& credentials);
@@ -41,6 +44,8 @@ class Signer {
   std::string encode(const Datagram& datagram);
   /// Nothing unless a holder of the secret, with this protocol version, has encoded these bytes.
   std::optional<Datagram> decode(std::string_view bytes);
+  /// All workers of a job give an address the same cookie.
+  uint64_t cookie_of(const tcp::Endpoint& caller);
 
  private:
   tcp::Digest sign(std::string_view bytes);

@@ -18,16 +18,18 @@ std::optional<Paths::Path> Paths::take(const std::string& address) {
   const Time now = loop_.now();
   if (host.has_answered && now < host.awaited_since.value_or(now) + kAnswerTimeout) {
     if (!host.awaited_since) host.awaited_since = now;
-    return Path{{host.address, peer->port}, entry->second};
+    return Path{{host.address, peer->port}, entry->second, host.cookie};
   }
   if (now >= host.next_probe) probing_.spawn(probe(entry->second, std::move(*peer)));
   return std::nullopt;
 }
 
-void Paths::note_answer(uint32_t host) {
-  if (host >= hosts_.size()) return;
-  hosts_[host].has_answered = true;
-  hosts_[host].awaited_since.reset();
+void Paths::note_answer(const Datagram& answer) {
+  if (answer.host >= hosts_.size()) return;
+  Host& host = hosts_[answer.host];
+  host.cookie = answer.cookie;
+  host.has_answered = true;
+  host.awaited_since.reset();
 }
 
 /// It looks the name up each time, since a replacement may have come up under it. The host's

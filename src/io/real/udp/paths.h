@@ -18,7 +18,9 @@ class Paths {
  public:
   struct Path {
     Endpoint endpoint;
-    uint32_t host = 0;  ///< For the datagram's field of that name.
+    /// For the datagram's fields of these names.
+    uint32_t host = 0;
+    uint64_t cookie = 0;
   };
 
   Paths(RealLoop& loop, Port& port) : loop_(loop), port_(port) {}
@@ -26,11 +28,12 @@ class Paths {
   /// For one request to "host:port", which the caller must then send. If there is no path, this
   /// may start a probe for later requests.
   std::optional<Path> take(const std::string& address);
-  void note_answer(uint32_t host);
+  void note_answer(const Datagram& answer);
 
  private:
   struct Host {
     tcp::Address address;
+    uint64_t cookie = 0;
     bool has_answered = false;
     /// When the first request after its last answer was sent.
     std::optional<Time> awaited_since;

@@ -14,10 +14,6 @@ using Kind = Datagram::Kind;
 constexpr size_t kMaxOpenCalls = 128;
 constexpr size_t kMaxOpenRequests = 1024;
 
-Datagram declined(const Datagram& request) {
-  return {.kind = Kind::declined, .call = request.call, .host = request.host};
-}
-
 }  // namespace
 
 struct SmallReads::Call final : Pending, Recycled {
@@ -38,11 +34,12 @@ struct SmallReads::Call final : Pending, Recycled {
 
 class SmallReads::Reply final : public Responder, public Recycled {
  public:
-  Reply(const SmallReads& owner, const Endpoint& caller, const Datagram& request)
+  /// It sends `declined`, unless it is given a reply that fits.
+  Reply(const SmallReads& owner, const Endpoint& caller, Datagram declined)
       : port_(owner.port_),
         open_requests_(owner.open_requests_),
         caller_(caller),
-        answer_(declined(request)) {
+        answer_(std::move(declined)) {
     ++*open_requests_;
   }
   ~Reply() override {
@@ -77,6 +74,7 @@ SmallReads::SmallReads(RealLoop& loop, const Endpoint& local, const tcp::Credent
       port_(std::make_shared<Port>(loop, local, credentials,
                                    std::bind_front(&SmallReads::receive, this))),
       paths_(loop, *port_),
+      cookies_(credentials),
       last_call_(loop.random()) {}
 
 SmallReads::~SmallReads() { use_connections(); }
@@ -98,7 +96,8 @@ std::unique_ptr<Pending> SmallReads::try_call(const std::string& address, Packet
   call->done = std::move(done);
   call->pending = loop_.after(kAnswerTimeout, [this, &call = *call] { use_connection(call); });
   calls_.emplace(call->id, call.get());
-  port_->send(path->endpoint, {Kind::request, call->id, path->host, call->request.head});
+  port_->send(path->endpoint,
+              {Kind::request, call->id, path->host, call->request.head, {}, path->cookie});
   return call;
 }
 
@@ -124,15 +123,20 @@ void SmallReads::receive(const Endpoint& from, Datagram datagram) {
 }
 
 void SmallReads::receive_request(const Endpoint& from, Datagram request) {
-  if (request.kind != Kind::request || !handler_ || *open_requests_ >= kMaxOpenRequests) {
-    return port_->send(from, declined(request));
+  Datagram declined{.kind = Kind::declined,
+                    .call = request.call,
+                    .host = request.host,
+                    .cookie = cookies_.cookie_of(from)};
+  if (request.kind != Kind::request || request.cookie != declined.cookie || !handler_ ||
+      *open_requests_ >= kMaxOpenRequests) {
+    return port_->send(from, std::move(declined));
   }
-  auto reply = std::make_unique<Reply>(*this, from, request);
+  auto reply = std::make_unique<Reply>(*this, from, std::move(declined));
   handler_({.head = std::move(request.head)}, std::move(reply));
 }
 
 void SmallReads::receive_answer(Datagram answer) {
-  paths_.note_answer(answer.host);
+  paths_.note_answer(answer);
   const auto found = calls_.find(answer.call);
   if (found == calls_.end()) return;
   Call& call = *found->second;

@@ -44,6 +44,7 @@ class SmallReads {
   /// Each open Reply has a weak reference to it.
   const std::shared_ptr<Port> port_;
   Paths paths_;
+  Signer cookies_;
   Network::Handler handler_;
   const std::shared_ptr<size_t> open_requests_ = std::make_shared<size_t>();
   /// Starts at random, so that no reply to an earlier process on this port is believed.

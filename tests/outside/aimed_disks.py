@@ -196,3 +196,9 @@ def fail_reads_everywhere(cluster, *hosts):
                 pass
     for host in hosts:
         host.launch("--resume")
+
+
+@aimed
+def place_backups(cluster, *_):
+    """From now on most hints are for backups, some of them for the writer's own machine."""
+    (cluster.folder / "place-backups").touch()

@@ -4,6 +4,7 @@ import signal
 import time
 
 from cluster import TIMEOUT, send, sh
+from disk_faults import misplace, wipe
 from faults import aimed, linger, paused, power_off_all, with_etcd
 
 NEW_STORE_WAIT = 14  # Seconds: more than --new waits for hosts that are silent.
@@ -55,7 +56,7 @@ def kill_every_launcher(cluster, *hosts):
 
 @aimed
 def blackout_and_a_member_stays_away(cluster, *hosts):
-    """For five hosts or more."""
+    """For four hosts or more."""
     away = with_etcd(hosts)
     power_off_all(hosts)
     with cluster.setting(start_timeout=2 * TIMEOUT):
@@ -147,3 +148,56 @@ def begin_a_new_job_after_one_died_in_a_recovery(cluster, killed, silent, late, 
     late.boot()
     late.launch(program=["sh", "-c", f'sleep {2 * TIMEOUT}; exec "$@"', "slow",
                          *cluster.client(cluster.run)])
+
+
+def pause_two_members_after_one_commit(cluster, committed):
+    cluster.wait("a first commit", committed, cluster.hosts)
+    pause_two_members(cluster, *cluster.random.sample(cluster.hosts, len(cluster.hosts)))
+
+
+@aimed
+def pause_two_members_after_a_restart(cluster, *hosts):
+    """One comes back empty, and a job's first commit must wait until it has a member again."""
+    power_off_all(hosts)
+    hosts[0].wipe()
+    committed = cluster.watch_commits(hosts[1:2], count=1)
+    for host in hosts:
+        host.start("--resume")
+    pause_two_members_after_one_commit(cluster, committed)
+
+
+@aimed
+def pause_two_members_after_a_join(cluster, *_):
+    """For four hosts, none of them lost: a lost member counts as one of the two until replaced."""
+    new = cluster.add_host()
+    committed = cluster.watch_commits([new], count=1)
+    cluster.list_hosts()
+    new.start()
+    pause_two_members_after_one_commit(cluster, committed)
+
+
+@aimed
+def pause_a_member_and_lose_another_for_good(cluster, first, second, *_):
+    """For four hosts. The one that wakes must restore the quorum, since nobody else comes back."""
+    with paused(first.pids()):
+        linger(cluster, 3 * TIMEOUT)
+        lose_for_good(cluster, second)
+        linger(cluster, 2 * TIMEOUT)
+    cluster.await_commits()
+    new = cluster.add_host()
+    cluster.list_hosts()
+    new.start()
+
+
+@aimed
+def misplace_a_members_pages(cluster, *hosts):
+    """Its database is damaged under it. If it dies of that, it must not go on to answer from it."""
+    host = with_etcd(hosts)
+    for path in host.own_folder.glob("etcd/member/snap/db"):
+        with path.open("r+b") as file:
+            misplace(file, path.stat().st_size, cluster)
+    for _ in range(2):
+        time.sleep(TIMEOUT / 2)
+        send(host.pids("client"), signal.SIGKILL)
+        cluster.await_commits(without=[host])
+    wipe(cluster, host)

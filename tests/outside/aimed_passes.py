@@ -1,10 +1,11 @@
 """Faults that strike while an item of `Job::for_each` has been suspended over a save."""
 
 import signal
+import time
 
-from cluster import send
+from cluster import TIMEOUT, send
 from disk_faults import wipe
-from faults import aimed, amid_hits, blackout, linger, stop_and_resume
+from faults import aimed, amid_hits, blackout, linger, paused, stop_and_resume
 
 
 def suspended_item(cluster):
@@ -42,3 +43,34 @@ def stop_a_suspended_item(cluster, *hosts):
 def blackout_of_a_suspended_item(cluster, *hosts):
     suspended_item(cluster)
     blackout(cluster, *hosts)
+
+
+@aimed
+def overlap_saves(cluster, *_):
+    """From now on most items compute on through saves, and one of those takes the bait."""
+    (cluster.folder / "overlap").touch()
+
+
+def worker_of_the_lingering_item(cluster, other_than=None):
+    def signs():
+        return [path for path in cluster.folder.glob("lingering.*") if path.suffix != f".{other_than}"]
+
+    for path in signs():
+        path.unlink()
+    cluster.wait("the item that lingers", signs, cluster.hosts)
+    return int(signs()[0].suffix[1:])
+
+
+@aimed
+def pause_an_item_while_another_worker_runs_it(cluster, *_):
+    """Both runs have saved some output. The item is still unfinished when the first worker is back,
+    and may be dealt to it again."""
+    (cluster.folder / "linger").touch()
+    for _ in range(3):
+        pid = worker_of_the_lingering_item(cluster)
+        time.sleep(TIMEOUT / 2)
+        with paused([pid]):
+            worker_of_the_lingering_item(cluster, other_than=pid)
+            time.sleep(TIMEOUT)
+        time.sleep(2 * TIMEOUT)
+    (cluster.folder / "linger").unlink()

@@ -17,7 +17,7 @@ namespace {
 constexpr std::string_view kPaths[] = {
     "neighbour_copies", "neighbour_file_reads",  "neighbour_reads_in_vain", "frames_kept",
     "part_fetches",     "update_blocks_spilled", "batches_withdrawn",       "log_runs_spilled",
-    "parts_prefetched", "extents_placed"};
+    "parts_prefetched", "extents_placed",        "backups_placed",          "backup_hints_ignored"};
 
 // What this process touched last, which its cache is likely to hold. It outlives attempts.
 class Recent {
@@ -71,6 +71,7 @@ class Attempt {
     job_.set_attribute("last", name_);
     ReadWhatWasPrefetched();
     ReadRecentBlocks();
+    if (fs::exists(settings_.folder / "small-reads")) ReadAndChangeTheSameParts();
     if (plan_.OneIn(2)) Accumulate(job_.open("sums"));
     for (int round = 0; round < 3; ++round) {
       while (plan_.OneIn(3)) EditCatalogue();
@@ -277,6 +278,26 @@ class Attempt {
     }
   }
 
+  // Every attempt reads the same small ranges, and changes them, so an old reply fits a new request
+  // and is wrong. Meanwhile a neighbour may have the whole block, with a write of its own in it.
+  void ReadAndChangeTheSameParts() {
+    const ea::RawArray big = job_.open("big");
+    Dice same(0), common(SideSeed(6)), own(SideSeed(7) + job_.rank());
+    for (int n = 0; n < 60; ++n) {
+      const ea::Range block = big.block_of(same.Below(big.size() - job_.block_bytes()));
+      const ea::Range part{block.begin + 64, block.begin + 192};
+      if (own.OneIn(10)) caller_.Make({kRead, big, {block}});
+      if (std::cmp_equal(common.Below(job_.size()), job_.rank())) {
+        caller_.Make({kPut, big, {part}, own.Below(1 << 20)});
+      }
+      if (n % 4) {
+        caller_.Make({n % 2 ? kGetScattered : kGet, big, {part}});
+      } else {
+        caller_.Make({kGather, big, Records(big, part, 8, own)});
+      }
+    }
+  }
+
   void ReadWhatWasPrefetched() {
     Dice dice(SideSeed(3));
     for (ea::Range part : std::exchange(left_unread, {})) ReadPart(job_.open("big"), part, dice);
@@ -319,11 +340,14 @@ class Attempt {
                                    {{home.range.end, home.range.begin}, 0},
                                    {{0, array.size() + (1 << 30)}, 0},
                                    {{0, 0}, 0}};
+    const bool backups = fs::exists(settings_.folder / "place-backups") &&
+                         home.range.begin / array.records_per_extent() % 3 != 0;
+    const auto place = backups ? &ea::RawArray::place_backups : &ea::RawArray::place;
     try {
-      if (dice.OneIn(4)) array.place({&kSenseless[dice.Below(std::size(kSenseless))], 1});
+      if (dice.OneIn(4)) (array.*place)({&kSenseless[dice.Below(std::size(kSenseless))], 1});
     } catch (const ea::UsageError&) {
     }
-    array.place({&home, 1});
+    (array.*place)({&home, 1});
   }
 
   // For work that draws nothing from the plan, and so leaves the rest of it as it is.

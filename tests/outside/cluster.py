@@ -211,8 +211,8 @@ class Cluster:
         if not met:
             raise Stuck(what)
 
-    def watch_commits(self, hosts):
-        """Returns a test of whether every worker of `hosts` has passed two more syncs."""
+    def watch_commits(self, hosts, count=2):
+        """Returns a test of whether every worker of `hosts` has passed `count` more syncs."""
         syncs = collections.defaultdict(collections.Counter)
         self.outcomes.seek(0, os.SEEK_END)
 
@@ -222,7 +222,7 @@ class Cluster:
                     event = json.loads(line)
                     if event["kind"] == "synced" and event["ran"]:
                         syncs[event["machine"]][event["worker"]] += 1
-            return all(sum(n >= 2 for n in syncs[host.address].values()) >= self.shape.workers
+            return all(sum(n >= count for n in syncs[host.address].values()) >= self.shape.workers
                        for host in hosts)
 
         return done

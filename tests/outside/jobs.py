@@ -77,6 +77,22 @@ PASSES = {
               "throw_and_resume", "lose_every_member", "add_machine_and_lose_another",
               "blackout_during_recovery", "old_disk", "pause_about_the_timeout"],
 }
+# A job's seed follows from its place in the list, so new groups go here.
+LATER_GROUPS = {
+    "replays": (["small", "five"], ["replay_datagrams"]),
+    "datagrams": (["four", "five"], ["forge_datagrams", "delay_datagrams", "drop_datagrams"]),
+    "stranger": (["small", "three"], ["stranger_sends_datagrams_as_its_own",
+                                      "stranger_floods_with_datagrams"]),
+    "overlaps": (["passes", "passes_five", "passes_lean"], [
+        "overlap_saves", *PASSES["suspended"], "kill_beside_a_suspended_item", "pause_long"]),
+    "backups": (["crowded", "five"], ["place_backups", *["wipe"] * 3, "wipe_two_in_turn"]),
+    "voters": (["four"], ["pause_a_member_and_lose_another_for_good"] * 3
+               + ["blackout_and_a_member_stays_away"]),
+    "joins": (["four", "passes_lean"], ["pause_two_members_after_a_join"]),
+    "twice": (["passes", "passes_five"],
+              ["overlap_saves", *["pause_an_item_while_another_worker_runs_it"] * 2]),
+    "pages": (["small", "five"], ["misplace_a_members_pages"] * 8),
+}
 
 
 def random_jobs(first_seed):
@@ -97,6 +113,10 @@ def aimed_jobs(seed):
     jobs += [Job("aimed-replacing-four", 0, "four", ["pause_a_member_and_lose_another"] * 3)]
     jobs += [Job(f"aimed-successor-{shape}", 0, shape,
                  ["begin_a_new_job_after_one_died_in_a_recovery"] * 2) for shape in ("five", "crowded")]
+    jobs += [Job(f"aimed-{group}-{shape}", 0, shape, faults)
+             for group, (shapes, faults) in LATER_GROUPS.items() for shape in shapes]
+    jobs += [Job(f"aimed-first-{shape}", 0, shape, ["pause_two_members_after_a_restart"] * 2,
+                 "two_members_pause") for shape in ("five", "eight")]
     return [job._replace(seed=seed + 100 + n) for n, job in enumerate(jobs)]
 
 

@@ -279,6 +279,9 @@ class Judge:
                 self.counts["faults", doing] += 1
             elif event["kind"] == "wait":
                 self.hold("the job finishes", "waits for progress", event["met"], (doing, event))
+            elif event["kind"] == "datagrams":
+                self.hold("secret", f"datagrams {event['attack']}",
+                          event["seen"] or not event["due"], "none was seen", event["seen"])
             elif event["kind"] == "exits":
                 self.hold("the job finishes", f"runs that ended well: {event['run']}",
                           not any(event["codes"]), event)

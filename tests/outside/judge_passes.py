@@ -1,6 +1,7 @@
 """Holds the record of passes.cc against the promises of `Job::for_each` and `Job::loop`."""
 
 import collections
+import math
 import zlib
 
 from judge import Judge, load, of_kind
@@ -21,6 +22,9 @@ class PassJudge(Judge):
             for event in of_kind(events, kind):
                 self.hold("loop", f"workers of a run with the same {kind}",
                           first.setdefault(event["run"], event["step"]) == event["step"], event)
+        for latest in {event["worker"]: event for event in of_kind(events, "counters")}.values():
+            for name in (name for name in latest if name.startswith("counter ")):
+                self.counts["paths taken", name] += latest[name]
         steps = collections.defaultdict(list)
         for event in (event for event in events if "step" in event):
             steps[event["step"]].append(event)
@@ -50,7 +54,11 @@ class PassJudge(Judge):
             began, wrote, ended = run["epochs"]
             self.hold("for_each", "items that were not suspended after a write", wrote == ended, run)
             self.counts["for_each", "items that were suspended"] += began != wrote
-        if not (passes := of_kind(events, "pass")):
+        passes = of_kind(events, "pass")
+        over = min((event["began"] for event in passes), default=math.inf)
+        for read in of_kind(events, "overlap"):
+            self.judge_overlap(read, over)
+        if not passes:
             return False
         self.judge_pass(passes, of_kind(events, "item"))
         self.ticks += step % 3
@@ -59,6 +67,14 @@ class PassJudge(Judge):
             self.hold("for_each", "totals that had each item's write once",
                       event["totals"] == [*self.totals, self.ticks], (self.totals, event))
         return True
+
+    def judge_overlap(self, read, over):
+        """`over` is when its pass first returned anywhere."""
+        self.hold("snapshot", "reads that overlapped saves", read["seen"] == self.crc(
+            read["token"] or self.tokens[read["of"]], *read["part"]), read)
+        self.hold("snapshot", "checkouts held through saves",
+                  read["held"] == self.crc(self.tokens[read["holds"]], 0, 1), read)
+        self.hold("no stale answers", "reads that overlapped saves", read["began"] < over, (over, read))
 
     def judge_state(self, event):
         self.hold("loop", "states equal to the model",
@@ -84,5 +100,6 @@ class PassJudge(Judge):
             self.tokens[item] = token
             self.totals[item] += token
 
-    def crc(self, token):
-        return zlib.crc32(self.pool[token:token + self.item_bytes] if token else bytes(self.item_bytes))
+    def crc(self, token, begin=0, end=None):
+        end = end or self.item_bytes
+        return zlib.crc32(self.pool[token + begin:token + end] if token else bytes(end - begin))

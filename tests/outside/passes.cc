@@ -12,6 +12,8 @@ namespace outside {
 namespace {
 
 constexpr uint64_t kItems = 120;
+// Counters that show whether items overlapped saves and aborts.
+constexpr std::string_view kPaths[] = {"items_kept", "reads_during_syncs", "loads_held_for_commit"};
 
 // What the loop saves.
 struct State {
@@ -65,7 +67,10 @@ class Passes {
     to_ = job_.create_with_next_phase({NameOfState(state_.step + 1), from_.size(), 1, ""});
     RecordResults(job_.for_each(
         "pass", [&] { return Describe(); },
-        [&](ea::Phase& phase, uint64_t item) { RunItem(phase, item); },
+        [&](ea::Phase& phase, uint64_t item) {
+          if (!Overlaps() || item % 5 == 0) return RunItem(phase, item);
+          RunOverlappingItem(phase, item);
+        },
         [&](ea::Phase& phase) { phase.sum("workers", 1), phase.max("size", job_.size()); }));
     uint64_t ticks = 0;
     job_.loop(
@@ -97,7 +102,7 @@ class Passes {
     job_.gather("runs", item, std::array{item, token});
     if (early) ea::Phase::repeatable([&] { to_.put(item * item_bytes_, bytes); });
     Linger(dice.OneIn(30) ? 150 : dice.Below(8));
-    if (job_.epoch() != began) OfferItselfAsBait();
+    if (job_.epoch() != began && !Overlaps()) OfferItselfAsBait();
     Event event("item");
     event.Add("read", CrcOf(from_, (7 * item + state_.step) % kItems));
     if (dice.OneIn(4)) ea::Phase::last_safepoint();
@@ -110,6 +115,65 @@ class Passes {
     event.Add("step", state_.step).Add("item", item).Add("token", token);
     event.Add("epochs", std::vector{began, first_write, job_.epoch()});
     log_.Append(event.Add("own", CrcOf(to_, item)));
+  }
+
+  bool Overlaps() const { return fs::exists(settings_.folder / "overlap"); }
+
+  // It asks nothing before its writes, and so may be kept over an abort, with what it has
+  // contributed and, if that was saved, with its early output.
+  void RunOverlappingItem(ea::Phase& phase, uint64_t item) {
+    Dice dice(Now() + item);
+    const uint64_t token = 1 + dice.Below(settings_.pool.size() * 3 / 4);
+    const auto bytes = std::span(settings_.pool).subspan(token, item_bytes_);
+    const auto write_output = [&] { to_.put(item * item_bytes_, bytes); };
+    const auto lingers = [&] { return item == 1 && fs::exists(settings_.folder / "linger"); };
+    const uint64_t when = lingers() ? 0 : dice.Below(3);
+    phase.sum("early", token);
+    job_.gather("runs", item, std::array{item, token});
+    if (when == 0) ea::Phase::repeatable(write_output);
+    Event event("item");
+    ea::Phase::overlap_saves([&] {
+      ReadThroughSaves(item, when == 0 ? token : 0, dice);
+      while (when == 0 && lingers()) {
+        const Log sign_of_life(settings_.folder / ("lingering." + std::to_string(getpid())));
+        ReadThroughSaves(item, token, dice);
+      }
+      if (when == 1) ea::Phase::repeatable(write_output);
+      if (dice.OneIn(2)) ea::Phase::safepoint();
+      if (dice.OneIn(2)) ReadThroughSaves(item, when < 2 ? token : 0, dice);
+      event.Add("read", CrcOf(from_, (7 * item + state_.step) % kItems));
+    });
+    AddToTotal(item, token, dice);
+    const uint64_t first_write = job_.epoch();
+    // The next save must now wait for the item's end.
+    ea::Phase::overlap_saves([&] { usleep(dice.OneIn(30) ? 120'000 : 1000); });
+    if (when == 2) write_output();
+    phase.sum("late", token);
+    event.Add("step", state_.step).Add("item", item).Add("token", token);
+    event.Add("epochs", std::vector{first_write, first_write, job_.epoch()});
+    log_.Append(event.Add("own", CrcOf(to_, item)));
+  }
+
+  // Reads parts of the pass before, large and small, while it holds another. If it has written its
+  // output, from `token`, it reads that too. One that takes the bait goes on for three timeouts.
+  void ReadThroughSaves(uint64_t item, uint64_t token, Dice& dice) const {
+    const fs::path taken = settings_.folder / ("taken." + std::to_string(getpid()));
+    const bool baited = rename((settings_.folder / "bait").c_str(), taken.c_str()) == 0;
+    const int64_t end = Now() + kMillisecond * (baited ? 6000 : dice.OneIn(30) ? 400 : 8);
+    const uint64_t at = dice.Below(kItems) * item_bytes_;
+    const auto held = from_.read({at, at + 1});
+    for (int late = 0; late<(baited ? 20 : 1); late += Now()> end) {
+      const bool own = token && dice.OneIn(3);
+      const uint64_t of = own ? item : dice.Below(kItems), size = dice.Size(item_bytes_);
+      const uint64_t offset = dice.Below(item_bytes_ - size + 1);
+      std::vector<std::byte> bytes(size);
+      Event event("overlap");
+      (own ? to_ : from_).get(of * item_bytes_ + offset, bytes);
+      event.Add("step", state_.step).Add("of", of).Add("token", own ? token : 0);
+      event.Add("part", ea::Range{offset, offset + size}).Add("seen", Crc(bytes));
+      log_.Append(event.Add("holds", at / item_bytes_).Add("held", Crc(held.span())));
+      usleep(3000);
+    }
   }
 
   // Any thread may write and contribute, and so may one that an item starts.
@@ -195,6 +259,11 @@ class Passes {
     });
     state_.stops = results.integer("stops");
     ++state_.step;
+    Event counters("counters");
+    for (const auto& [name, value] : job_.counters()) {
+      if (std::ranges::count(kPaths, name)) counters.Add("counter " + name, value);
+    }
+    log_.Append(counters);
     outcomes_.Append(Event("synced").Add("ran", ran).Add("machine", Machine()));
   }
 

@@ -2,6 +2,7 @@
 
 import time
 
+from aimed_launchers import pause_two_members_after_one_commit
 from cluster import TIMEOUT
 from faults import FAULTS, linger
 
@@ -46,5 +47,14 @@ def new_without_the_first_host(cluster):
     first.start("--new")
 
 
+def two_members_pause(cluster):
+    """For five hosts or more: a job's first commit waits until the ledger would survive that."""
+    committed = cluster.watch_commits(cluster.hosts[:1], count=1)
+    for host in cluster.hosts:
+        host.start()
+    pause_two_members_after_one_commit(cluster, committed)
+
+
 STARTS = {start.__name__: start for start in (
-    blackout_at_the_start, late_programs, late_launchers, new_without_the_first_host)}
+    blackout_at_the_start, late_programs, late_launchers, new_without_the_first_host,
+    two_members_pause)}

@@ -17,7 +17,7 @@ def honest_record():
     record, totals = {}, [0] * ITEMS
     for step in (0, 1):
         def add(name, kind, **fields):
-            record[f"{name} {step}"] = dict(kind=kind, step=step, **fields)
+            record[f"{name} {step}"] = dict(kind=kind, step=step, began=2) | fields
 
         tokens = [item + 1 + step for item in range(ITEMS)]
         add("step", "step", tokens=sum(totals), ticks=0,
@@ -27,6 +27,9 @@ def honest_record():
             add(f"item {item}", "item", item=item, token=token, epochs=[0, 1, 1],
                 read=zlib.crc32(before), own=zlib.crc32(POOL[token:token + BYTES]))
             totals[item] += token
+        add("overlap", "overlap", began=1, of=3, token=0, part=[2, 5], holds=3,
+            seen=zlib.crc32(POOL[6:9] if step else bytes(3)),
+            held=zlib.crc32(POOL[4:5] if step else bytes(1)))
         halves = [list(enumerate(tokens))[half::2] for half in (0, 1)]
         for worker in "ab":
             add(f"pass {worker}", "pass", runs=[list(sum(half, ())) for half in halves],
@@ -55,6 +58,9 @@ def test_an_honest_record_has_no_breach(tmp_path):
     ("item 5 1", "read", lambda crc: 0, "the pass before"),
     ("item 5 1", "own", lambda crc: 0, "own output"),
     ("item 5 1", "epochs", lambda epochs: [0, 1, 2], "after a write"),
+    ("overlap 1", "seen", lambda crc: 0, "reads that overlapped"),
+    ("overlap 1", "began", lambda began: 3, "reads that overlapped"),
+    ("overlap 1", "held", lambda crc: 0, "held through"),
     ("totals 1", "totals", lambda totals: [2 * totals[0], *totals[1:]], "write once"),
     ("step 1", "tokens", lambda tokens: 0, "states equal"),
     ("step 1", "catalogue", lambda arrays: [*arrays, ["state-0", 1, 1]], "catalogues"),

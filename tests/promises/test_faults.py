@@ -133,12 +133,18 @@ def test_a_third_host_that_joins_a_job_of_two_commits_only_once_the_ledger_has_g
 
 @pytest.mark.parametrize("lost", ["data", "quorum"])
 def test_two_lost_machines_give_a_precise_error_and_the_job_resumes_on_their_return(folder, lost):
-    with Job(folder, Shape(style="phases", unavailable_timeout_s=6, **SHAPE)) as job:
+    # Two of four voters take the quorum with them. A host without a vote takes six hosts.
+    shape = SHAPE | {"machines": 4 if lost == "quorum" else 6}
+    with Job(folder, Shape(style="phases", unavailable_timeout_s=6, **shape)) as job:
         job.launch(*job.machines)
         job.is_whole()
         voters = job.etcd_hosts()
-        outsider, = set(job.machines) - set(voters)
-        victims = [voters[0], voters[1] if lost == "quorum" else outsider]
+        if lost == "quorum":
+            assert len(voters) == 4
+            victims = voters[:2]
+        else:
+            outsider, = set(job.machines) - set(voters)
+            victims = [voters[0], outsider]
         job.crash(*victims)
         for launcher in job.launchers.values():
             assert launcher.wait(120) != 0

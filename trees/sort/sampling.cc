@@ -8,8 +8,6 @@ namespace epocharray::trees {
 namespace {
 
 constexpr std::uint64_t kMaxSamplesPerItem = 1 << 11;
-/// Items that share an extent all claim and write at the same few workers, which they hold up.
-constexpr std::uint64_t kMostSmallItems = 128;
 
 class Sampler {
  public:
@@ -33,9 +31,8 @@ class Sampler {
     const std::uint64_t count = ceil_div(layout.points, stride);
     job.phase("sample " + name, [&](Phase& phase) {
       const Sample sample = fresh_array<SamplePoint>(job, name + ".sample", count);
-      const std::uint64_t items = std::min(layout.threads(), kMostSmallItems);
-      const Chunks chunks =
-          sample.chunks(std::clamp<std::uint64_t>(ceil_div(count, items), 1, kMaxSamplesPerItem));
+      const Chunks chunks = sample.chunks(
+          std::clamp<std::uint64_t>(ceil_div(count, layout.threads()), 1, kMaxSamplesPerItem));
       phase.for_each({.count = chunks.count(), .by_machine = true}, [&](std::uint64_t i) {
         sample.put(chunks[i].begin, read(stride, chunks[i]));
       });

@@ -50,8 +50,9 @@ bool Drafts::is_in_flight(BlockId block) const {
 
 /// Unfinished blocks leave some of the cache to the parts that this worker collects for others.
 bool Drafts::is_overfull() const {
-  return heap_bytes_ > options_.max_heap_bytes ||
-         (finished_.empty() && dirty_frames_ > cache_.frames() / 8 * 5);
+  const size_t most_frames =
+      finished_.empty() ? cache_.frames() / 8 * 5 : options_.max_backlog_blocks;
+  return heap_bytes_ > options_.max_heap_bytes || dirty_frames_ > most_frames;
 }
 
 bool Drafts::relieve() {

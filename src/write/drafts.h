@@ -33,6 +33,8 @@ class Drafts {
     uint32_t block_bytes = 0;
     /// Finished blocks go out so many at a time, and so share packets, wake-ups and disk requests.
     size_t burst_blocks = 1;
+    /// With more drafts than this, the program waits for those that are finished.
+    size_t max_backlog_blocks = SIZE_MAX;
     /// What the lists of unsent bytes may take of the heap.
     size_t max_heap_bytes = 0;
     /// Asked of a draft that fills its block: whether there is no reason left to hold it back.

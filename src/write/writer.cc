@@ -7,6 +7,11 @@
 namespace epocharray {
 namespace {
 
+/// Finished blocks that wait for their flush may take so much, or so many times those in flight.
+/// That smooths bursts. With a whole cache of them, a machine with a slow link would take as much
+/// work as the others, and they would all wait for it at the sync.
+constexpr size_t kLeastBacklogBytes = 256 << 20;
+constexpr size_t kBacklogOverFlights = 3;
 constexpr size_t kMaxParallelDiscards = 32;
 /// The draft whose flush a permit waits for may be discarded or replaced by another thread.
 constexpr Duration kRetryPause = std::chrono::milliseconds(10);
@@ -28,6 +33,8 @@ Writer::Writer(Context& context, Peers& peers, const Layout& layout, Placer& pla
       drafts_(context.loop, cache,
               {.block_bytes = block_bytes_,
                .burst_blocks = std::min<size_t>(kExtentBlocks, buffers.count() / 2),
+               .max_backlog_blocks = std::max<size_t>(kLeastBacklogBytes / block_bytes_,
+                                                      kBacklogOverFlights * buffers.count()),
                .max_heap_bytes = space.memory_bytes,
                .is_finished = [this](BlockId block) { return is_finished(block); }}),
       outbox_(context, peers, block_bytes_,

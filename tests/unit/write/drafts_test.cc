@@ -11,6 +11,7 @@ constexpr uint32_t kBlockBytes = 64;
 constexpr Interval kWhole{0, kBlockBytes};
 constexpr size_t kFrames = 16;
 constexpr size_t kBurstBlocks = 2;
+constexpr size_t kBacklogBlocks = 12;
 
 class DraftsTest : public testing::Test {
  protected:
@@ -45,6 +46,7 @@ class DraftsTest : public testing::Test {
                 cache,
                 {.block_bytes = kBlockBytes,
                  .burst_blocks = kBurstBlocks,
+                 .max_backlog_blocks = kBacklogBlocks,
                  .max_heap_bytes = 1 << 10,
                  .is_finished = [this](BlockId) { return are_finished; }}};
   Scope misses;
@@ -60,6 +62,16 @@ TEST_F(DraftsTest, FinishedBlocksGoInBurstsThatEndWithTheirExtent) {
   write(kExtentBlocks - 1, kWhole);
   EXPECT_EQ(flush(), (Blocks{kExtentBlocks - 1}));
   EXPECT_TRUE(drafts.empty());
+}
+
+TEST_F(DraftsTest, TheProgramWaitsForFinishedBlocksBeforeTheyFillTheCache) {
+  for (uint64_t block = 0; block <= kBacklogBlocks; ++block) {
+    EXPECT_FALSE(drafts.is_overfull());
+    write(block, kWhole);
+  }
+  EXPECT_TRUE(drafts.is_overfull());
+  flush();
+  EXPECT_FALSE(drafts.is_overfull());
 }
 
 TEST_F(DraftsTest, PartsLingerUntilTheirFramesAreNeeded) {

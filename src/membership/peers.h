@@ -85,11 +85,6 @@ class Peers {
   /// whose silence was the cause, if any.
   Task<WorkerId> watch(WorkerId neighbour);
 
-  /// How many requests on the write lane that member has yet to answer.
-  int open_writes(WorkerId peer) const {
-    return health_[roster_.rank_of(peer)].urgent_calls[static_cast<size_t>(Lane::write)];
-  }
-
  private:
   /// Time is counted in ticks that this worker was awake for, so that its own pause or starvation
   /// is never held against a peer.

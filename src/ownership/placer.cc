@@ -140,23 +140,12 @@ WorkerId Placer::counterpart_beside(WorkerId partner) const {
   return members[roster.place_on_machine(self_) % members.size()].id;
 }
 
-/// Flushes to a slow partner pile up until they take all buffers, and then none goes to the others.
-/// At most a third of the partners can be left out.
-void Placer::leave_out_congested(std::vector<WorkerId>& partners) const {
-  constexpr int kLeastFlushes = 2 * kExtentBlocks, kOverMean = 3;
-  int64_t total = 0;
-  for (const WorkerId partner : partners) total += limits_.open_flushes(partner);
-  const int64_t most = std::max<int64_t>(kLeastFlushes, kOverMean * total / std::ssize(partners));
-  std::erase_if(partners, [&](WorkerId partner) { return limits_.open_flushes(partner) > most; });
-}
-
 WorkerId Placer::backup_for(WorkerId owner) {
   if (layout_.copies() == 1) return WorkerId::none;
   std::vector<WorkerId> partners = layout_.roster().partners(owner);
   if (owner != self_) {
     for (WorkerId& partner : partners) partner = counterpart_beside(partner);
   }
-  leave_out_congested(partners);
   // A partner has as many other workers choosing it at this moment as this one has partners.
   const auto crowd = static_cast<double>(partners.size());
   double mean = 0;

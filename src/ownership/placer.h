@@ -19,8 +19,6 @@ class Placer {
     std::function<bool()> disk_is_filling;
     /// Those of the last commit that are on this worker's disk.
     std::function<std::vector<ExtentId>()> held_extents = [] { return std::vector<ExtentId>(); };
-    /// How many of this worker's flushes that member has yet to answer.
-    std::function<int(WorkerId)> open_flushes = [](WorkerId) { return 0; };
   };
 
   /// Beside the machines with which its own shares data anyway, a worker keeps backups on at most
@@ -50,7 +48,6 @@ class Placer {
   WorkerId lighter_of_two();
   /// The worker that has this one's place on the partner's machine.
   WorkerId counterpart_beside(WorkerId partner) const;
-  void leave_out_congested(std::vector<WorkerId>& partners) const;
   WorkerId backup_for(WorkerId owner);
 
   Loop& loop_;

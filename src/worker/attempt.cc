@@ -36,8 +36,7 @@ Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& l
                    [&store = replica.store(), quota = context.settings.disk_bytes] {
                      return store.allocated_bytes() > quota / 10 * 9;
                    },
-               .held_extents = [&store = replica.store()] { return store.held(); },
-               .open_flushes = [&peers](WorkerId peer) { return peers.open_writes(peer); }}),
+               .held_extents = [&store = replica.store()] { return store.held(); }}),
       arbiter_(context, peers, layout, placer_, table_space_),
       claimant_(context, peers, layout, placer_, table_space_),
       fetcher_(context, peers, layout, replica.store(), memory.cache, experience,

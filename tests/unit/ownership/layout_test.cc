@@ -235,28 +235,6 @@ TEST(Placer, PlacingMakesNoMorePairsOfMachinesShareData) {
   EXPECT_LT(kept, kMachines / 2);
 }
 
-TEST(Placer, APartnerAtWhichFlushesPileUpGetsNoNewBackups) {
-  const Roster roster(running_record(notices_of(12, 1)));
-  OwnershipMap map;
-  const Layout layout(map, roster, 2);
-  sim::World world(1);
-  const auto backups_at_5 = [&](int flushes_there, int flushes_elsewhere) {
-    const auto open = [&](WorkerId peer) {
-      return peer == worker(5) ? flushes_there : flushes_elsewhere;
-    };
-    Placer placer(world.new_loop(), layout, worker(1),
-                  {.declared_extents = [] { return 1'000'000; },
-                   .disk_is_filling = [] { return false; },
-                   .open_flushes = open});
-    int count = 0;
-    for (int extent = 0; extent < 110; ++extent) count += placer.choose().backup == worker(5);
-    return count;
-  };
-  EXPECT_EQ(backups_at_5(200, 5), 0);
-  EXPECT_EQ(backups_at_5(200, 100), 10);
-  EXPECT_EQ(backups_at_5(kExtentBlocks, 0), 10);  // One burst is no pile.
-}
-
 TEST(Placer, AWorkerThatPlacesExtentsEverywhereWritesToOneWorkerOfEachMachine) {
   constexpr int kMachines = 100, kWorkersEach = 10, kPlace = 3;
   const Roster roster(running_record(notices_of(kMachines, kWorkersEach)));

@@ -88,7 +88,10 @@ class Phase : public Accumulating {
   /// has threads of its own, they must be idle here. Once such a thread has written or contributed,
   /// no item of this worker is suspended any more.
   static void safepoint();
-  /// The same. An item may use it to show where its writes begin.
+  /// The same where the thread does hold checkouts. Only if the item is about to be suspended, this
+  /// calls `release`, which must end them. Returns whether it did.
+  static bool safepoint(const std::function<void()>& release);
+  /// The same as the first. An item may use it to show where its writes begin.
   static void last_safepoint() { safepoint(); }
   /// Inside such an item: runs `work`, which mostly reads and computes. Saves neither wait for it
   /// nor stop it, and it may hold read checkouts meanwhile. So `before_sync` may run beside it. If

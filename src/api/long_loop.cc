@@ -196,6 +196,7 @@ std::vector<Results> Job::for_each(std::string_view name, const std::function<It
 }
 
 void Phase::safepoint() { SaveGate::safepoint(); }
+bool Phase::safepoint(const std::function<void()>& release) { return SaveGate::safepoint(release); }
 void Phase::overlap_saves(const std::function<void()>& work) { SaveGate::overlap(work); }
 void Phase::repeatable(const std::function<void()>& writes) { SaveGate::repeatable(writes); }
 

@@ -151,6 +151,24 @@ void SaveGate::safepoint() {
   if (gate.is_clean(thread)) gate.release(thread);
 }
 
+bool SaveGate::safepoint(const std::function<void()>& release) {
+  if (t_thread == nullptr || !t_thread->item || !t_thread->holds) return false;
+  Thread& thread = *t_thread;
+  SaveGate& gate = *thread.gate;
+  Lock lock(gate.mutex_);
+  if (!gate.is_clean(thread)) return false;
+  if (!gate.is_pausing()) {
+    gate.release(thread);  // A save could have begun here, and the times should show that.
+    gate.hold(thread);
+    return false;
+  }
+  lock.unlock();
+  release();
+  lock.lock();
+  if (gate.is_clean(thread) && gate.is_pausing()) gate.wait_to_hold(lock, thread);
+  return true;
+}
+
 void SaveGate::overlap(const std::function<void()>& work) {
   if (t_thread == nullptr || !t_thread->item || t_thread->is_in_overlap) return work();
   Thread& thread = *t_thread;

@@ -57,6 +57,7 @@ class SaveGate {
   // ---- For Phase. These throw the loop's error if the item must end.
 
   static void safepoint();
+  static bool safepoint(const std::function<void()>& release);
   static void overlap(const std::function<void()>& work);
   static void repeatable(const std::function<void()>& writes);
 

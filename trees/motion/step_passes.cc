@@ -314,9 +314,9 @@ PassResults StepPasses::move_into_tree(const DiskBudget& budget, const Buckets& 
       batches.for_each_batch(phase, bucket, [&](const Batch& batch) { mover.add(batch); });
       mover.finish();
     });
-    discard_input(*this, schedule, bucket, old.buckets.points_of(bucket));
     if (const auto next = batches.next_item()) old.migration->prefetch(*next);
     writer.write(phase, bucket, points, workspace);
+    discard_input(*this, schedule, bucket, old.buckets.points_of(bucket));
   };
   PassResults results = writer.run(batches.pass(name, schedule, body));
   saved.next = writer.tree();

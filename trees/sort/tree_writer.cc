@@ -128,16 +128,48 @@ void TreeWriter::place_backups(std::uint64_t bucket, std::span<const LocalTree::
   expect_sources_and_nodes(bucket);
 }
 
-/// The first try nearly always succeeds. Its nodes may not fit their region, though, and so it
-/// stores no migrants before that is known.
-void TreeWriter::write(Phase& phase, std::uint64_t bucket, std::span<const Point> points,
-                       std::span<std::uint64_t> workspace) const {
+void TreeWriter::place(std::uint64_t bucket) const {
   if (const std::optional<int> home = distant_home(bucket)) {
     tree_.points.place({tree_.buckets.points_of(bucket), *home});
     const Home nodes{tree_.nodes.likely_records(tree_.buckets, bucket), *home};
     tree_.nodes.array().place({&nodes, 1});
   }
   expect(bucket);
+}
+
+/// A save may come between any two leaves, since writing the points again does no harm. It ends the
+/// hints of where they should lie, so those are then given again.
+void TreeWriter::write_points(std::uint64_t bucket, const Sort& sort) const {
+  Appender sources(tree_.points.sources(), tree_.buckets.points_of(bucket), batch_blocks(tree_));
+  Appender states(tree_.points.states(), tree_.buckets.points_of(bucket), batch_blocks(tree_));
+  const std::function<void()> release = [&] {
+    sources.release();
+    states.release();
+  };
+  std::vector<LocalTree::Cell> cells;
+  const auto begin = [&](std::span<const LocalTree::Cell> all) {
+    cells.assign(all.begin(), all.end());
+    Phase::repeatable([&] { place_backups(bucket, cells); });
+  };
+  const auto append = [&](std::span<const Point> leaf) {
+    const bool was_suspended = Phase::safepoint(release);
+    Phase::repeatable([&] {
+      if (was_suspended) {
+        place(bucket);
+        place_backups(bucket, cells);
+      }
+      sources.append(leaf, [](const Point& point) { return source_of(point); });
+      states.append(leaf, [](const Point& point) { return state_of(point); });
+    });
+  };
+  sort(append, begin);
+}
+
+/// The first try nearly always succeeds. Its nodes may not fit their region, though, and so it
+/// stores no migrants before that is known.
+void TreeWriter::write(Phase& phase, std::uint64_t bucket, std::span<const Point> points,
+                       std::span<std::uint64_t> workspace) const {
+  Phase::repeatable([&] { place(bucket); });
   const absl::Cleanup trim = [&] {
     if (points.size() >= kTrimmedBucketPoints) malloc_trim(0);
   };
@@ -145,15 +177,13 @@ void TreeWriter::write(Phase& phase, std::uint64_t bucket, std::span<const Point
   std::uint32_t min_leaf_points = 1;
   for (const bool is_last_try : {false, true}) {
     std::optional<Migration::Writer> migrants = migration_.writer(phase, bucket, is_last_try);
-    Appender sources(tree_.points.sources(), tree_.buckets.points_of(bucket), batch_blocks(tree_));
-    Appender states(tree_.points.states(), tree_.buckets.points_of(bucket), batch_blocks(tree_));
-    const auto append = [&](std::span<const Point> leaf) {
-      sources.append(leaf, [](const Point& point) { return source_of(point); });
-      states.append(leaf, [](const Point& point) { return state_of(point); });
-      if (migrants) migrants->add(leaf);
-    };
-    local.build(points, workspace, tree_.shape, append, min_leaf_points,
-                [&](std::span<const LocalTree::Cell> cells) { place_backups(bucket, cells); });
+    write_points(bucket, [&](const LocalTree::LeafSink& append, const LocalTree::CellSink& begin) {
+      const auto take = [&](std::span<const Point> leaf) {
+        append(leaf);
+        if (migrants) migrants->add(leaf);
+      };
+      local.build(points, workspace, tree_.shape, take, min_leaf_points, begin);
+    });
     if (!tree_.nodes.fits(tree_.buckets, bucket, local)) {
       min_leaf_points = tree_.nodes.safe_leaf_points();
     } else if (!migrants || !migrants->has_overflowed()) {

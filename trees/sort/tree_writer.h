@@ -60,13 +60,18 @@ class TreeWriter {
   /// Starts the round trips that writing the bucket will need.
   void expect(std::uint64_t bucket) const;
   /// Sorts one bucket's points, and writes them with their subtree. `workspace` as for LocalTree.
-  /// Called from many threads.
+  /// Called from many threads. It has safepoints, so the caller must hold no checkout.
   void write(Phase& phase, std::uint64_t bucket, std::span<const Point> points,
              std::span<std::uint64_t> workspace) const;
   /// Collective. Runs a pass that writes all buckets. Then the tree lacks only NodeArray::put_top.
   PassResults run(Pass pass);
 
  private:
+  /// Shows a bucket's cells to the second function, and then its leaves to the first.
+  using Sort = std::function<void(const LocalTree::LeafSink&, const LocalTree::CellSink&)>;
+
+  void write_points(std::uint64_t bucket, const Sort& sort) const;
+  void place(std::uint64_t bucket) const;
   /// With two machines, each has a copy of everything.
   bool places_backups() const { return job_.machines() > 2; }
   std::optional<int> distant_home(std::uint64_t bucket) const;

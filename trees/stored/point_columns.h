@@ -62,6 +62,18 @@ class Appender {
     }
   }
 
+  /// Ends its checkouts. It can still append more.
+  void release() {
+    left_.begin -= room_.size();
+    for (; used_ < blocks_.size(); ++used_) {
+      left_.begin -= blocks_[used_].size();
+      blocks_[used_].cancel();
+    }
+    blocks_.clear();
+    used_ = 0;
+    room_ = {};
+  }
+
  private:
   void next_block() {
     if (used_ == blocks_.size()) {

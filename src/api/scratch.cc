@@ -61,8 +61,9 @@ Scratch detail::take_scratch(Client& client, uint64_t bytes) {
     std::shared_ptr<std::byte> memory;
   };
   const std::shared_ptr<Parts> parts(new Parts{LentFrames(client.runtime())});
-  client.retry_between_phases(
-      [&] { parts->frames.take((bytes + client.block_bytes() - 1) / client.block_bytes()); });
+  const uint64_t frames = (bytes + client.block_bytes() - 1) / client.block_bytes();
+  // It waits as a write does, but a commit saves nothing of it.
+  Phase::repeatable([&] { client.retry_between_phases([&] { parts->frames.take(frames); }); });
   parts->memory = map_memory(bytes);
   madvise(parts->memory.get(), bytes, MADV_HUGEPAGE);
   return {parts, parts->memory.get()};

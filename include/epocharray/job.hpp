@@ -96,7 +96,8 @@ class Phase : public Accumulating {
   /// Inside such an item: runs `work`, which mostly reads and computes. Saves neither wait for it
   /// nor stop it, and it may hold read checkouts meanwhile. So `before_sync` may run beside it. If
   /// a machine fails, `work` waits for the recovery and then goes on where it was, unless the item
-  /// is given to another worker. Then it gets the abort's exception, as any item does.
+  /// is given to another worker, or the job has saved without this one. Then it gets the abort's
+  /// exception, as any item does.
   ///
   /// A write, or a question about ranks, homes or the catalogue, waits for a save that is under
   /// way. The next save then waits for the next safepoint, or for the item's end if that does

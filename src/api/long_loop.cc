@@ -77,7 +77,10 @@ Hand LongLoop::deal() {
   const Worker::Standing& standing = client_.standing();
   Hand hand = unfinished_.first_share(items_, standing.stamp.generation, standing.rank,
                                       standing.machine_starts);
-  const std::vector<uint64_t> kept = gate_.resume([&](uint64_t item) { return hand.has(item); });
+  // In a commit that this worker has missed, another may have run its item and saved some output.
+  const bool has_missed_none = std::exchange(epoch_, standing.stamp.epoch) == standing.stamp.epoch;
+  const std::vector<uint64_t> kept =
+      gate_.resume([&](uint64_t item) { return has_missed_none && hand.has(item); });
   for (const uint64_t item : kept) hand.remove(item);
   client_.runtime().count(Counter::items_kept, kept.size());
   return hand;
@@ -153,6 +156,7 @@ bool LongLoop::save() {
   const std::string listing = UnfinishedItems::list(std::move(unfinished));
   phase_->gather_bytes(kUnfinished, 0, std::as_bytes(std::span(listing)));
   take_in(client_.save_phase(name_, under_way.empty() ? Reads::stop : Reads::go_on));
+  epoch_ = client_.standing().stamp.epoch;
   begin_phase(std::move(kept));
   return true;
 }

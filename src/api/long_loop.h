@@ -13,8 +13,9 @@ namespace epocharray::detail {
 ///
 /// Only a new generation reads that list, and deals its items out afresh. So an item may be run
 /// again from its start, although the epoch in which it began was committed. That is why its
-/// reductions are held back until it ends. An item that has outlasted an abort goes on only if the
-/// new deal gives it to this worker, and so still runs once.
+/// reductions are held back until it ends. An item that has outlasted an abort goes on only if
+/// nothing was committed without this worker and the new deal gives it to this worker, and so still
+/// runs once.
 class LongLoop {
  public:
   using Body = std::function<void(Phase&, uint64_t)>;
@@ -48,6 +49,7 @@ class LongLoop {
   const std::function<void(Phase&)>& before_sync_;
   std::vector<Results> results_;
   UnfinishedItems unfinished_;
+  Epoch epoch_{};  // The latest in which the items that are under way were this worker's.
   // The saver changes these only while no thread holds the gate.
   Items items_;
   uint64_t loop_ = 0;

@@ -11,6 +11,10 @@ namespace epocharray::trees {
 namespace {
 
 constexpr char kStrays[] = "motion.strays";
+/// Of the memory in which a bucket is collected and sorted.
+constexpr std::uint64_t kBytesPerPoint = sizeof(Point) + LocalTree::kWorkspaceBytes;
+/// Nine buckets in ten have at most this many times the mean number of points.
+constexpr double kUsualBucketShare = 1.15;
 /// Arrivals are read so many at a time, and kicked in batches of at most so many.
 constexpr std::uint64_t kArrivalsPerRead = 1 << 14;
 constexpr std::uint64_t kArrivalsPerBatch = 1 << 12;
@@ -301,14 +305,16 @@ PassResults StepPasses::move_into_tree(const DiskBudget& budget, const Buckets& 
   const Tree& old = saved.old;
   TreeWriter writer(job, {old.name, old.layout, old.space, old.shape, buckets}, old.points.name(),
                     saved.step.next_dt, [&](std::uint64_t bucket) { return home_of(old, bucket); });
-  const ThreadScratch scratch(job,
-                              buckets.most_points() * (sizeof(Point) + LocalTree::kWorkspaceBytes));
+  ItemScratch scratch(job, kUsualBucketShare * old.layout.points / buckets.count() * kBytesPerPoint,
+                      buckets.most_points() * kBytesPerPoint);
   const Schedule schedule = budget.schedule(buckets.count());
   BatchPass batches(job, old, by_buckets(old));
   const auto body = [&](Phase& phase, std::uint64_t bucket) {
-    const std::span points = scratch.get<Point>(buckets.points_of(bucket).size());
-    const std::span workspace =
-        scratch.get<std::uint64_t>(points.size() * LocalTree::kWorkspaceWords, points.size_bytes());
+    const std::uint64_t count = buckets.points_of(bucket).size();
+    const std::span memory = scratch.for_item(count * kBytesPerPoint);
+    const std::span points(reinterpret_cast<Point*>(memory.data()), count);
+    const std::span workspace(reinterpret_cast<std::uint64_t*>(points.data() + count),
+                              count * LocalTree::kWorkspaceWords);
     Phase::overlap_saves([&] {
       BucketMover mover(*this, phase, bucket, points, workspace);
       batches.for_each_batch(phase, bucket, [&](const Batch& batch) { mover.add(batch); });

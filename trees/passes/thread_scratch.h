@@ -33,4 +33,26 @@ class ThreadScratch {
   mutable Scratch memory_;
 };
 
+/// The same for items of unequal sizes. Each thread has only as much as its present item needs, so
+/// the largest item of a job does not shrink the caches of all workers for the whole pass.
+class ItemScratch {
+ public:
+  /// Changing the size takes milliseconds, so a thread keeps at least `usual_bytes`.
+  ItemScratch(Job& job, std::uint64_t usual_bytes, std::uint64_t most_bytes);
+
+  /// Valid until the calling thread's next call. Only inside a for_each.
+  std::span<std::byte> for_item(std::uint64_t bytes);
+
+ private:
+  struct Piece {
+    Scratch memory;
+    std::uint64_t bytes = 0;
+  };
+
+  Job& job_;
+  std::uint64_t usual_bytes_;
+  std::uint64_t most_bytes_;
+  std::vector<Piece> pieces_;  // For each thread.
+};
+
 }  // namespace epocharray::trees

@@ -36,6 +36,9 @@ struct Items {
   /// For items that read the same blocks as their neighbours do. Those without a home are dealt
   /// out in a run to each machine, whose workers take turns, and so are at work side by side.
   bool by_machine = false;
+  /// For Job::for_each, if the items mostly compute. Where a machine has far more threads than
+  /// cores, it then begins its last items a few at a time, and faster machines can take the others.
+  bool is_cpu_bound = false;
 };
 
 /// This worker's part of a parallel loop, for a caller that asks for items instead of being called

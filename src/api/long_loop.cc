@@ -168,6 +168,10 @@ void LongLoop::work() {
   const Finally leave_loop([] { SaveGate::leave(); });
   while (gate_.wait_for_turn()) {
     try {
+      if (items_.is_cpu_bound && !wait_for_core()) {
+        gate_.note_no_item();
+        continue;
+      }
       const std::optional<uint64_t> item = take_item(client_, loop_, items_.ahead);
       item ? run_item(*item) : gate_.note_ran_out();
     } catch (...) {
@@ -176,6 +180,11 @@ void LongLoop::work() {
     // Only after `fail`, or a save could take an item that has failed for finished.
     gate_.end_item();
   }
+}
+
+bool LongLoop::wait_for_core() {
+  return client_.runtime().in_attempt<bool>(
+      observe::Use::others, [](Attempt& attempt) { return attempt.work().wait_for_core(); });
 }
 
 void LongLoop::run_item(uint64_t item) {

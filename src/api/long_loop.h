@@ -38,6 +38,7 @@ class LongLoop {
   double cores_per_thread() const;
 
   void work();
+  bool wait_for_core();
   void run_item(uint64_t item);
 
   Client& client_;

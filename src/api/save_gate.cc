@@ -230,6 +230,11 @@ void SaveGate::note_ran_out() {
   t_thread->has_run_out = true;
 }
 
+void SaveGate::note_no_item() {
+  const Lock lock(mutex_);
+  t_thread->has_overlapped = false;
+}
+
 void SaveGate::fail(std::exception_ptr error) {
   const Lock lock(mutex_);
   if (!error_) error_ = std::move(error);

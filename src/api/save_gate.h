@@ -74,6 +74,8 @@ class SaveGate {
   void end_item();
   /// There is no item left for this thread in this phase.
   void note_ran_out();
+  /// The thread began no item in its turn, so it must not get another while a save is near.
+  void note_no_item();
   /// The first error counts, until `resume`.
   void fail(std::exception_ptr error);
 

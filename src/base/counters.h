@@ -42,7 +42,7 @@ namespace epocharray {
   /* Sync */                                                                                      \
   X(syncs) X(tree_neighbours) X(sync_link_bytes) X(blocks_invalidated) X(requests_held)           \
   X(requests_late) X(sync_drain_us) X(sync_prepare_us) X(sync_commit_us) X(sync_ledger_us)        \
-  X(sync_confirm_us) X(steals) X(items_from_other_machines) X(checkpoints)                        \
+  X(sync_confirm_us) X(steals) X(waits_for_core) X(items_from_other_machines) X(checkpoints)                        \
   X(reads_during_syncs) X(loads_held_for_commit)                                                  \
   /* Failure */                                                                                   \
   X(aborts) X(fenced) X(commits_learned_from_ledger) X(prepares_dropped) X(lease_waits)           \

@@ -8,10 +8,21 @@
 namespace epocharray {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr int kMaxSizeForAskingAll = 33;
 
 /// Two threads keep a core busy, since each also waits for blocks.
 constexpr int kThreadsToFillCore = 2;
+
+/// Those that wait for a core let more work at once, since stolen items wait for more blocks.
+constexpr int kThreadsBeforeWaiting = 3;
+/// A worker waits for a core before each of its last few items.
+constexpr uint64_t kLastItems = 3;
+/// A worker that waits for a core looks again after this part of the time that it has waited.
+constexpr int kWaitOverPause = 8;
+constexpr Duration kShortestPause = 1ms;
+constexpr Duration kLongestPause = 200ms;
 
 /// The others of `size` places in a ring: all in a small ring, and in a large one those at
 /// distances of 1, 2, 4, ... That takes few connections, and work still spreads everywhere in a few
@@ -53,7 +64,8 @@ WorkQueue::WorkQueue(Context& context, Peers& peers)
 void WorkQueue::open(Hand hand) {
   items_ = std::move(hand.items);
   digest_ = scramble(digest_ + hand.digest);
-  exhausted_ = false;
+  exhausted_ = is_withdrawn_ = minds_cores_ = false;
+  waiting_since_.reset();
   takes_ = taken_ = withdrawn_ = 0;
   finished_before_ = hand.finished_before;
   ++loop_;
@@ -69,6 +81,7 @@ void WorkQueue::close() {
 std::deque<Range> WorkQueue::withdraw() {
   EA_CHECK(!stealing_);
   withdrawn_ = size();
+  is_withdrawn_ = !exhausted_;
   exhausted_ = true;
   return std::exchange(items_, {});
 }
@@ -93,6 +106,28 @@ Task<std::optional<WorkQueue::Taken>> WorkQueue::take() {
   co_return taken;
 }
 
+Task<bool> WorkQueue::wait_for_core() {
+  const std::vector<WorkerId> neighbours = neighbours_of(peers_.roster(), peers_.self());
+  minds_cores_ = true;
+  const bool can_be_crowded = is_crowded(std::ssize(neighbours), kThreadsBeforeWaiting);
+  if (size() > kLastItems || exhausted_ || !can_be_crowded) co_return true;
+  Survey found = co_await survey(neighbours);
+  // Those that wait with items go first. Else their items would be stolen, and each pass would move
+  // more of the machine's data to the same few workers.
+  if (!waiting_since_ || items_.empty()) found.at_work += found.waiting_with_items;
+  if (!is_crowded(found.at_work, kThreadsBeforeWaiting)) {
+    waiting_since_.reset();
+    co_return true;
+  }
+  if (!waiting_since_) {
+    waiting_since_ = context_.loop.now();
+    context_.counters.add(Counter::waits_for_core);
+  }
+  const Duration waited = context_.loop.now() - *waiting_since_;
+  co_await sleep(context_.loop, std::clamp(waited / kWaitOverPause, kShortestPause, kLongestPause));
+  co_return false;
+}
+
 /// An item from another machine brings its blocks over the network, and its output is an island in
 /// every later pass. So a thief asks its own machine first, and while that machine's cores are busy
 /// anyway, it leaves other workers their last item.
@@ -100,7 +135,8 @@ Task<> WorkQueue::steal() {
   const Roster& roster = peers_.roster();
   Survey found = co_await survey(neighbours_of(roster, peers_.self()));
   if (found.most_items == 0) {
-    const uint64_t least_items = is_crowded(found) ? 2 : 1;
+    const uint64_t least_items =
+        !minds_cores_ && is_crowded(found.at_work, kThreadsToFillCore) ? 2 : 1;
     found = co_await survey(counterparts_of(roster, peers_.self()));
     if (found.most_items < least_items) found = {};
   }
@@ -119,9 +155,9 @@ Task<> WorkQueue::steal() {
 }
 
 /// Whether the machine's cores would be busy without this worker.
-bool WorkQueue::is_crowded(const Survey& own_machine) const {
+bool WorkQueue::is_crowded(int workers_at_work, int threads_per_core) const {
   const Settings& settings = context_.settings;
-  return own_machine.at_work * settings.threads >= kThreadsToFillCore * settings.cores;
+  return workers_at_work * settings.threads >= threads_per_core * settings.cores;
 }
 
 Task<WorkQueue::Survey> WorkQueue::survey(std::vector<WorkerId> victims) {
@@ -135,7 +171,8 @@ Task<WorkQueue::Survey> WorkQueue::survey(std::vector<WorkerId> victims) {
 Task<> WorkQueue::add_to(Survey& survey, WorkerId victim) {
   const Answer answer = co_await ask(victim, true);
   const wire::Stolen& state = answer.head.stolen();
-  if (!state.is_done()) ++survey.at_work;
+  if (!state.is_idle()) ++survey.at_work;
+  if (state.is_idle() && state.count() > 0) ++survey.waiting_with_items;
   if (state.count() <= survey.most_items) co_return;
   survey.richest = victim;
   survey.most_items = state.count();
@@ -153,7 +190,9 @@ Task<> WorkQueue::answer(Incoming call) {
   // A worker that has not reached the loop yet has all of its items left.
   while (loop_ < steal.loop() && !closed_) co_await changed_.wait();
   wire::Reply reply;
-  reply.mutable_stolen()->set_is_done(loop_ != steal.loop() || exhausted_ || closed_);
+  // Items go on through a save.
+  const bool has_ended = (exhausted_ || closed_) && !is_withdrawn_;
+  reply.mutable_stolen()->set_is_idle(loop_ != steal.loop() || has_ended || waiting_since_);
   if (loop_ == steal.loop()) {
     reply.mutable_stolen()->set_count(size());
     if (!steal.only_count()) reply.mutable_stolen()->set_items(give_half());

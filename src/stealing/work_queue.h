@@ -33,6 +33,14 @@ class WorkQueue {
   /// Nothing, once neither this worker nor those that it steals from have an item left.
   Task<std::optional<Taken>> take();
 
+  /// For items that mostly compute: whether to `take` now. If not, it has slept for a while.
+  ///
+  /// An item that has begun can't be stolen, and ten workers on two cores all take five times as
+  /// long for theirs. So while the machine's cores are busy anyway, a worker begins none of its
+  /// last few items, and steals none. A slow machine then has little under way when the fast ones
+  /// run out.
+  Task<bool> wait_for_core();
+
   Task<> answer(Incoming call);
 
   /// Of the latest loop: the items that this worker has finished, and all that it has had and kept.
@@ -48,6 +56,7 @@ class WorkQueue {
     WorkerId richest = WorkerId::none;
     uint64_t most_items = 0;
     int at_work = 0;
+    int waiting_with_items = 0;
   };
 
   /// The item that has so many before it in the queue.
@@ -55,7 +64,7 @@ class WorkQueue {
   Task<> steal();
   Task<Survey> survey(std::vector<WorkerId> victims);
   Task<> add_to(Survey& survey, WorkerId victim);
-  bool is_crowded(const Survey& own_machine) const;
+  bool is_crowded(int workers_at_work, int threads_per_core) const;
   Task<Answer> ask(WorkerId victim, bool only_count);
   std::string give_half();
 
@@ -71,6 +80,9 @@ class WorkQueue {
   bool closed_ = false;
   bool stealing_ = false;
   bool exhausted_ = false;
+  bool is_withdrawn_ = false;          // Before this worker ran out of items.
+  bool minds_cores_ = false;           // The loop calls `wait_for_core`.
+  std::optional<Time> waiting_since_;  // For a core.
   Signal changed_;
 };
 

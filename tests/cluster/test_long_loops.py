@@ -1,5 +1,6 @@
 """Loops that save their work as they go, and what is left of that work after a failure."""
 
+import os
 import re
 import signal
 
@@ -45,6 +46,14 @@ def test_items_read_on_through_saves_and_outlast_kills(make_store, interval):
     totals = job.succeeds().result()
     assert totals["items_kept"] > 0
     assert interval != "20ms" or totals["reads_during_syncs"] > 0
+
+
+def test_workers_that_wait_for_a_core_let_saves_through(make_store):
+    one_core = ("taskset", "-c", str(max(os.sched_getaffinity(0))))
+    job = make_store(workers=10, machines=2).run(
+        "Driven.ItemsGoOnThroughSavesAndAborts", "--save-interval", "20ms", "--failure-timeout", 30,
+        wrapper=one_core, cpu_bound=1).succeeds()
+    assert sum(map(int, re.findall(r"waited for a core (\d+) times", job.stdout))) > 0
 
 
 def test_a_paused_machine_drops_its_items_once_others_have_consumed_their_input(make_store):

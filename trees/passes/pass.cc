@@ -29,7 +29,8 @@ std::vector<Results> run_items(Job& job, const std::string& name, const Pass& pa
         std::max<std::uint64_t>(1, std::llround(1.0 * job.size() / pass.schedule.lanes()));
     Items items{.count = chosen.size(),
                 .ahead = [&](std::uint64_t i) { expected[Phase::thread_index()] = chosen[i]; },
-                .by_machine = workers_per_lane > 1};
+                .by_machine = workers_per_lane > 1,
+                .is_cpu_bound = pass.is_cpu_bound};
     if (pass.home) items.home = [&](std::uint64_t i) { return pass.home(chosen[i]); };
     return items;
   };

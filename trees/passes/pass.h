@@ -53,6 +53,7 @@ struct Pass {
   std::function<void(Phase& phase, int index)> release = nullptr;
   /// Runs after each of the schedule's phases, with the results so far and the share that is done.
   std::function<void(const PassResults& results, double done)> saved = nullptr;
+  bool is_cpu_bound = false;  ///< As in Items.
 };
 
 /// Collective. The phases are named "NAME 1/3", "NAME 2/3", and so on.

@@ -86,10 +86,12 @@ Pass BatchPass::pass(std::string name, Schedule schedule, ItemBody body) {
           .schedule = std::move(schedule),
           .home = home,
           .ahead = ahead,
-          .body = [this, body = std::move(body)](Phase& phase, std::uint64_t item) {
-            body(phase, item);
-            expected_[Phase::thread_index()].reset();
-          }};
+          .body =
+              [this, body = std::move(body)](Phase& phase, std::uint64_t item) {
+                body(phase, item);
+                expected_[Phase::thread_index()].reset();
+              },
+          .is_cpu_bound = true};
 }
 
 void BatchPass::for_each_batch(Phase& phase, std::uint64_t item, const BatchBody& body) {

@@ -193,8 +193,13 @@ TEST(Driven, ItemsGoOnThroughSavesAndAborts) {
     say("began an item");
     items.run(phase, item);
   };
-  items.check(job.for_each(
-      "overlap", [&] { return items.describe(); }, body));
+  const auto describe = [&] {
+    Items described = items.describe();
+    described.is_cpu_bound = parameter("CPU_BOUND");
+    return described;
+  };
+  items.check(job.for_each("overlap", describe, body));
+  say(fmt::format("waited for a core {} times", job.counters().at("waits_for_core")));
 }
 
 /// Nobody can tell whose helper a thread is, or hold back what it does.

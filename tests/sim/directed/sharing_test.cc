@@ -136,6 +136,46 @@ TEST(Sharing, WorkStaysOnItsMachineUnlessThatIsSlow) {
   }
 }
 
+/// Each machine has one core, which its items share. That of machine 0 is half as fast.
+struct SharedCores {
+  Task<> run_loop(Client& client) {
+    co_await client.open_loop(96, nullptr);
+    const int machine = client.standing().machine;
+    for (;;) {
+      for (bool has_core = !is_cpu_bound; !has_core;) has_core = co_await client.wait_for_core();
+      const std::optional<uint64_t> item = co_await client.take_item();
+      if (!item) co_return;
+      ++running[machine];
+      for (int slice = 0; slice < 10; ++slice) {
+        co_await sleep(client.loop(), running[machine] * (machine == 0 ? 100ms : 50ms));
+      }
+      --running[machine];
+      ended[machine] = world->now();
+    }
+  }
+
+  bool is_cpu_bound;
+  const World* world = nullptr;  // Each machine has a clock of its own.
+  std::array<int, 3> running{};
+  std::array<Duration, 3> ended{};
+};
+
+TEST(Sharing, CrowdedMachinesOfUnequalSpeedEndTogether) {
+  for (const bool is_cpu_bound : {false, true}) {
+    with_many_seeds({8, 8, 8}, [&](const Scenario& scenario) {
+      SharedCores cores{is_cpu_bound};
+      const Body loop = [&](Client& client) { return cores.run_loop(client); };
+      Script script(scenario, {loop, do_nothing});
+      cores.world = &script.cluster.world;
+      auto counts = script.finish();
+      const auto [first, last] = std::ranges::minmax(cores.ended);
+      EXPECT_EQ(last - first < 5s, is_cpu_bound);
+      EXPECT_EQ(counts["waits_for_core"] > 0, is_cpu_bound);
+      return counts;
+    });
+  }
+}
+
 // A worker may be waiting for the very neighbour that asks it for the block, as its parent in the
 // tree.
 TEST(Sharing, AStampedeAmongManyMachinesWaitsForNoTimeout) {

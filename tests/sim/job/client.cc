@@ -391,6 +391,11 @@ Task<std::optional<uint64_t>> Client::take_item() {
   co_return taken->item;
 }
 
+Task<bool> Client::wait_for_core() {
+  const auto call = [](Attempt& attempt) { return attempt.work().wait_for_core(); };
+  co_return co_await in_attempt<bool>(call);
+}
+
 Task<std::deque<Range>> Client::withdraw_items() {
   const auto call = [](Attempt& attempt) -> Task<std::deque<Range>> {
     co_return attempt.work().withdraw();

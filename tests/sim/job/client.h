@@ -76,6 +76,7 @@ class Client {
 
   Task<> open_loop(uint64_t count, std::function<int(uint64_t)> home);
   Task<std::optional<uint64_t>> take_item();
+  Task<bool> wait_for_core();
   /// One phase of a loop that takes several. An item of it counts only once it is finished.
   Task<> open_long_loop(uint64_t count, const Hand& hand);
   void finish_item(uint64_t item) { draft_->items_run.push_back(item); }

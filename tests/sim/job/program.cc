@@ -57,6 +57,7 @@ class LongLoop {
     array_ = shared.pick(client.catalogue().arrays()).second;
     items_.count = std::min<uint64_t>(array_.size(), shared.between(1, 4 * scenario.workers()));
     items_.by_machine = shared.percent(50);
+    items_.is_cpu_bound = seed % 2 == 0;
     if (shared.percent(50)) {
       items_.home = [&client](uint64_t item) {
         return static_cast<int>(scramble(item) % (client.standing().size + 1)) - 1;
@@ -112,6 +113,10 @@ class LongLoop {
   Task<> work_until_save() {
     for (uint64_t left = client_.random().below(4) + 3 * saves_; left > 0; --left) {
       std::optional<uint64_t> item = std::exchange(suspended_, std::nullopt);
+      if (!item && items_.is_cpu_bound) {
+        const bool has_core = co_await client_.wait_for_core();
+        if (!has_core) continue;
+      }
       if (!item) item = co_await client_.take_item();
       if (!item) break;
       if (saves_ < 2 && client_.random().percent(15)) {

@@ -13,6 +13,8 @@ namespace {
 /// cache.
 constexpr double kMostCacheShareOfOne = 0.125;
 constexpr double kMostCacheShareOfSeveral = 0.5;
+/// A cache that is too small for the solvers still gives up the share of one, unless it is tiny.
+constexpr std::uint64_t kLeastCacheToReserveFrom = 16 << 20;
 /// Where the cache can spare it, a solver gets enough to keep the leaves of the last few batches
 /// open. A step's arrivals need those again.
 constexpr std::uint64_t kAmpleSolverBytes = 20 << 20;
@@ -46,6 +48,8 @@ TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
     solver_bytes_ = std::clamp(job.pinnable_bytes() / kCacheOverAmpleSolvers / job.threads(),
                                Solver::memory_bytes(), kAmpleSolverBytes);
     scratch_.emplace(job, solver_bytes_);
+  } else if (job.pinnable_bytes() >= kLeastCacheToReserveFrom) {
+    reservation_.emplace(job, kMostCacheShareOfOne * job.pinnable_bytes() / job.threads());
   }
 }
 
@@ -65,6 +69,7 @@ std::span<const Force> TreeForces::of(const Batch& batch) {
   // keeps is a copy of committed data, which an abort does not change.
   std::unique_ptr<PerThread>& mine = threads_[Phase::thread_index()];
   if (!mine) {
+    if (reservation_) reservation_->get<std::byte>(0);
     const auto memory = scratch_ ? scratch_->get<std::byte>(solver_bytes_) : std::span<std::byte>();
     auto made = std::make_unique<PerThread>(tree_, settings_, memory);
     if (shares_mesh_) made->solver.set_mesh(mesh_.get());

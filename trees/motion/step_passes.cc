@@ -24,6 +24,9 @@ constexpr std::uint32_t kArrivalLeafPoints = 128;
 /// around all points of one leaf at once, so the leaves of those must be small.
 constexpr std::uint64_t kFewArrivals = 256;
 constexpr std::uint32_t kSparseLeafPoints = 16;
+/// If more of a bucket's points are arrivals, they come from far away, as in a core whose orbits
+/// the step does not resolve. Those that land together are then nowhere near each other.
+constexpr double kMostNearbyArrivals = 0.3;
 /// The boxes of nodes of this size leave few gaps between them, and overlap little.
 constexpr std::uint64_t kLandingPoints = 1 << 12;
 constexpr double kLandingSteps = 2;
@@ -164,7 +167,8 @@ class ArrivalBatch {
 ///
 /// The arrivals come from all around the bucket. Each is kicked soon after the batch of own points
 /// among which it will land, because it needs mostly the same sources, and those are then at hand.
-/// It waits for one more batch, while the other sources are fetched.
+/// It waits for one more batch, while the other sources are fetched. Arrivals from far away are
+/// instead kicked last, in the order of the old tree.
 class BucketMover {
  public:
   /// `points` has room for exactly those points, and `workspace` has two words for each.
@@ -181,7 +185,8 @@ class BucketMover {
         arrivals_(points.last(migration_.arrivals(bucket))),
         room_(points.first(points.size() - arrivals_.size())),
         indices_(workspace.first(arrivals_.size())),
-        waiting_(workspace.last(arrivals_.size())) {
+        waiting_(workspace.last(arrivals_.size())),
+        come_from_afar_(arrivals_.size() > kMostNearbyArrivals * points.size()) {
     read_arrivals();
   }
 
@@ -195,6 +200,7 @@ class BucketMover {
     EA_CHECK(active.size() <= room_.size());
     for (std::size_t i = 0; i < active.size(); ++i) move(batch, active[i], room_[i]);
     room_ = room_.subspan(active.size());
+    if (come_from_afar_) return;
 
     const auto landing = std::ranges::partition(waiting_, [&](std::uint64_t arrival) {
       return !lands_among(batch, arrivals_[arrival], tree_.space, migration_.dt());
@@ -204,7 +210,10 @@ class BucketMover {
   }
 
   void finish() {
-    queue_arrivals(waiting_.size(), kSparseLeafPoints);
+    if (come_from_afar_) {
+      std::ranges::sort(waiting_, {}, [&](std::uint64_t arrival) { return indices_[arrival]; });
+    }
+    queue_arrivals(waiting_.size(), come_from_afar_ ? kArrivalLeafPoints : kSparseLeafPoints);
     kick_due_before(nullptr);
     EA_CHECK(room_.empty());
     phase_.sum(kStrays, strays_);
@@ -266,6 +275,7 @@ class BucketMover {
   std::span<Point> room_;                   // What is left for the points that stay.
   const std::span<std::uint64_t> indices_;  // Of each arrival in the old tree.
   std::span<std::uint64_t> waiting_;        // The arrivals that are in no batch yet.
+  const bool come_from_afar_;
   std::unique_ptr<ArrivalBatch> due_;
   std::uint64_t strays_ = 0;
 };

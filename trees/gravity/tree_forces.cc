@@ -19,6 +19,9 @@ constexpr std::uint64_t kLeastCacheToReserveFrom = 16 << 20;
 /// open. A step's arrivals need those again.
 constexpr std::uint64_t kAmpleSolverBytes = 20 << 20;
 constexpr std::uint64_t kCacheOverAmpleSolvers = 6;
+/// A large job's connections use up what a worker may have beside its cache. So this much of that
+/// ample memory stays untouched.
+constexpr std::uint64_t kBytesPerPeer = 8 << 10;
 /// Up to here a thread makes a whole mesh in less time than the syncs of its passes would take.
 constexpr std::uint64_t kMostPointsForOwnMesh = 1 << 18;
 
@@ -45,9 +48,12 @@ TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
   if (shares_mesh_) mesh_ = store_mesh(job, tree, settings);
   const double most_share = job.threads() == 1 ? kMostCacheShareOfOne : kMostCacheShareOfSeveral;
   if (job.threads() * Solver::memory_bytes() <= most_share * job.pinnable_bytes()) {
-    solver_bytes_ = std::clamp(job.pinnable_bytes() / kCacheOverAmpleSolvers / job.threads(),
-                               Solver::memory_bytes(), kAmpleSolverBytes);
-    scratch_.emplace(job, solver_bytes_);
+    const std::uint64_t bytes =
+        std::clamp(job.pinnable_bytes() / kCacheOverAmpleSolvers / job.threads(),
+                   Solver::memory_bytes(), kAmpleSolverBytes);
+    scratch_.emplace(job, bytes);
+    const std::uint64_t for_peers = kBytesPerPeer * (job.size() - 1) / job.threads();
+    solver_bytes_ = bytes - std::min(for_peers, bytes - Solver::memory_bytes());
   } else if (job.pinnable_bytes() >= kLeastCacheToReserveFrom) {
     reservation_.emplace(job, kMostCacheShareOfOne * job.pinnable_bytes() / job.threads());
   }

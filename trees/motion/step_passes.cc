@@ -334,7 +334,9 @@ PassResults StepPasses::move_into_tree(const DiskBudget& budget, const Buckets& 
     writer.write(phase, bucket, points, workspace);
     discard_input(*this, schedule, bucket, old.buckets.points_of(bucket));
   };
-  PassResults results = writer.run(batches.pass(name, schedule, body));
+  Pass pass = batches.pass(name, schedule, body);
+  pass.is_cpu_bound = kick != nullptr;
+  PassResults results = writer.run(std::move(pass));
   saved.next = writer.tree();
   saved.stray_share = results.integer(kStrays, Reduce::sum) / (old.layout.points + 1.0);
   return results;

@@ -86,12 +86,10 @@ Pass BatchPass::pass(std::string name, Schedule schedule, ItemBody body) {
           .schedule = std::move(schedule),
           .home = home,
           .ahead = ahead,
-          .body =
-              [this, body = std::move(body)](Phase& phase, std::uint64_t item) {
-                body(phase, item);
-                expected_[Phase::thread_index()].reset();
-              },
-          .is_cpu_bound = true};
+          .body = [this, body = std::move(body)](Phase& phase, std::uint64_t item) {
+            body(phase, item);
+            expected_[Phase::thread_index()].reset();
+          }};
 }
 
 void BatchPass::for_each_batch(Phase& phase, std::uint64_t item, const BatchBody& body) {

@@ -60,7 +60,7 @@ So we sorted the job's packets by lane and size, and looked at its connections w
 2. **The receive window stayed small.** Linux starts it below 128 KiB, and widens it under steady traffic, which few of these connections have. Writers waited for it for 40 to 90% of their
    busy time, sent half-empty packets, and on some connections sent a tenth of their bytes twice. Sockets between hosts now ask for 768 KiB. Where `net.core.rmem_max` grants less, they
    are left to the kernel's tuning, as before.
-3. **A new connection and its first call took eleven packets.** Linux acknowledges the first ones at once, and the last greeting travelled alone. Now they take six. A machine makes
+3. **A new connection and its first call took eleven packets.** Linux acknowledges the first ones at once, and the last greeting travelled alone. Now they take six (e1aab14). A machine makes
    about 2,800 connections in a job of one step on 32 VMs.
 
 The job with 144 million points and one step, on 8 VMs of ten workers. The overhead is a machine's core-seconds in the kernel, interrupts, other processes and the hypervisor:
@@ -78,6 +78,9 @@ The job with 144 million points and one step, on 8 VMs of ten workers. The overh
 
 The smaller buffer brought fewer acknowledgements, we think because Linux delays them while unread bytes keep the window from growing. On 32 VMs, with 1.15 billion points, one pair of runs
 took 96.8 s before and 93.8 s after, with overheads of 90 and 83. The third change came after these runs. In `bench mixed` it saved a tenth of the packets, and no time that we could show.
+
+On one host of 32 cores any difference is within the noise. In three alternating runs of 9911afe and fcdcef0, the job with one step took 9.3 to 10.4 s and 9.7 to 10.4, and `bench write` gave 1,430 to 1,700 MB/s and
+1,330 to 1,440. Workers of several threads were not timed on separate machines.
 
 In a step the write lane is now near what bare sockets need: 94% of its data packets are full, and there are two acknowledgements for five of them.
 

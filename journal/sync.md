@@ -73,7 +73,7 @@ The same sync took 48 to 69 ms on 32 VMs, and 973ad02 took 50 there. Their short
 Ten round trips are then 30 ms, so the mark is out of reach on these VMs without a shorter protocol. The machines were idle for 60% of the time.
 
 One step was longer than its round trips explain. The root's host led the ledger, but all its workers spoke to another member, probably since their first request timed out in the rush of the start. A plain
-`put` took 7 ms at the leader and 12 at a follower. Workers now go back to their own host's voter, once that has served a read in the background. Making it their first choice was not enough.
+`put` took 7 ms at the leader and 12 at a follower. Workers now go back to their own host's voter, once that has served a read in the background (d60c2bd). Making it their first choice was not enough.
 
 | Means at the root, ms; alternating runs of 300 syncs | Drain | Prepare | Commit | of which the ledger | Confirm | Median; slowest 1% |
 |---|---|---|---|---|---|---|

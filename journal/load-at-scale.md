@@ -2,7 +2,8 @@
 
 On 100 two-core VMs they took 47 + 38 s with ten workers of 128 MB on each, and 35 + 23 s with one large worker. On 8 VMs, with the
 same work for each machine, they took 17 + 17 and 12 + 13. The aim was 40 s for both. **We did not reach it, and nothing below was run on
-100 machines.** Every figure is one run. Raw results are in [scaling/load.jsonl](scaling/load.jsonl).
+100 machines.** Every figure is one run, of a draft that stopped after the sort and so checked no answers; the tests do that. The
+accounts of these runs are in [scaling/load.jsonl](scaling/load.jsonl).
 
 Three kinds of smaller run imitate the large one, each in one respect:
 
@@ -50,9 +51,25 @@ has 7 runs for each thread where it had 3.
 together, n - 1 of those are taken at once, and nothing is fetched for the round after. Now it names the item that is n places on
 (8c42445). With two threads the change was lost in the noise: 15.5 and 16.6 s against 16.1.
 
+## A full cache hid a slow link
+
+On 12 VMs of 8 cores, one machine sent only 120 to 190 MB/s. It took as many of the load's items as the others, because its cache of 4 GB
+absorbed them, and then everyone waited about 8 s for it to drain. Now a program waits once 256 MB of finished blocks are queued, or three times those
+that may be in flight (5527e58). A slow sender then takes fewer items. The price is that a burst of writes larger than that no longer returns at once.
+
+| 12 VMs of 8 cores, in the order of each row's runs | Load, s | Sort, s |
+|---|---|---|
+| fbbf664, before all of this (from its logs) | 22.3, 20.0 | 27.4, 28.0 |
+| Short runs, and no bound (the first from its log) | 21.8, 18.9 | 31.9, 30.4 |
+| **With the bound** | 16.3, 17.1, 15.6 | 27.5, 32.9, 26.6 |
+| ... and no backups for a partner at which flushes pile up (beeeb39, removed again) | 18.0, 17.1 | 29.8, 32.1 |
+
+This was a poor set of VMs: the hypervisor took up to 80 of a machine's 260 core-seconds in a sort, and an earlier set had sorted in 15 s. The cores
+still idle for half of the sort, waiting for reads and writes, and we have not found what for.
+
 ## Connections
 
-A new connection costs about nine packets, and on these VMs a packet costs as much as a block. Counting them in the code showed where
+A new connection then cost about ten packets, and on these VMs a packet costs as much as a block. Counting them in the code showed where
 a thousand workers spent them:
 
 | | Before | Now |
@@ -88,7 +105,7 @@ times as many, so it would have gained little even without them. The groups stay
 | | Result |
 |---|---|
 | Routing through nodes of 8 bytes with float32 planes, and the exact tree for ties | 34 ns a point against 47, among 14,000 buckets. That is half a core-second for each machine, and was not kept. |
-| No stealing between machines in the sort, since a stolen bucket crosses the network twice more | 16.2 and 20.0 s, against 17.2 with stealing. Undecided, so it stays. |
+| No stealing between machines in the sort, since a stolen bucket crosses the network twice more | 16.2 and 20.0 s, against 17.2 and 18.6 with stealing. Undecided, so it stays. |
 
 ## Why the load's own time doubled
 
@@ -98,5 +115,5 @@ Routing goes from 21 ns a point among 200 buckets to 47 among 14,000, which is o
 ## Left
 
 - A point still crosses the network 2.4 to 2.9 times. We found no way to 2 that keeps two copies of the runs and the bound on which machines share data.
-- A small worker still has three items in each stage, and neither stage has safepoints. Saves are spaced to cost 2% of the time, so at this size a loss costs the stage so far.
+- A small worker still has three or four items in each stage, and the load has no safepoints. Saves are spaced to cost 2% of the time, so at this size a loss will mostly cost the load so far.
 - Small workers all collect their first groups at once, while the cores idle. Starting them in turn might save 1 to 2 s.

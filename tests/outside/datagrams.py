@@ -109,32 +109,20 @@ def strike_in_turn(cluster, *faults):
 
 @aimed
 def replay_datagrams(cluster, *_):
-    """Old ones arrive just before each new one: the latest on that link, and those that had its
-    place in earlier runs of the link, in case calls are numbered from the start again."""
-    dice, runs, places = random.Random(0), collections.defaultdict(list), collections.Counter()
-    latest = collections.defaultdict(lambda: collections.deque(maxlen=2))
+    """Old ones arrive just before each new one: the latest on that link, and any to that worker
+    that began alike, as they would if calls were numbered from the start again."""
+    alike, latest = (collections.defaultdict(lambda: collections.deque(maxlen=2)) for _ in range(2))
 
     def handle(wire, new):
-        link = new.source, new.target
-        earlier = runs[link, places[link]]
-        for old in (*earlier[-3:], *latest[link], *dice.sample(earlier, min(1, len(earlier)))):
-            wire.send(*link, old)
+        for earlier in (alike[new.target, new.data[:8]], latest[new.source, new.target]):
+            for old in earlier:
+                wire.send(new.source, new.target, old)
+            earlier.append(new.data)
         wire.send(*new)
-        earlier.append(new.data)
-        latest[link].append(new.data)
-        places[link] += 1
-
-    def and_count_afresh(strike):
-        def both(*arguments):
-            strike(*arguments)
-            places.clear()
-        both.__name__ = strike.__name__
-        return both
 
     with listening(cluster, "replayed", handle, intercept=True):
-        strike_in_turn(cluster, *map(and_count_afresh, [
-            begin_a_new_job, begin_a_new_job, FAULTS["kill_worker_on_every_host"], kill_worker,
-            FAULTS["stop_and_resume"], FAULTS["blackout"], lose_every_member]))
+        strike_in_turn(cluster, begin_a_new_job, begin_a_new_job, FAULTS["kill_worker_on_every_host"],
+                       kill_worker, FAULTS["stop_and_resume"], FAULTS["blackout"], lose_every_member)
 
 
 @aimed
@@ -191,7 +179,8 @@ def shows_a_block(data, pool):
 
 @aimed
 def stranger_sends_datagrams_as_its_own(cluster, *_):
-    """It must get no data back, and with --tls it must overhear none."""
+    """It must get no data back, even if it passes its answers on to the true callers. With --tls
+    it must overhear none."""
     overheard, answers = [], []
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as own:
         own.bind(("", PORT + 3))
@@ -203,14 +192,15 @@ def stranger_sends_datagrams_as_its_own(cluster, *_):
                     overheard.append(new.data)
                     own.sendto(new.data, new.target)
                 answers.append(own.recv(1 << 16))
+                own.sendto(answers[-1], new.source)
 
         with listening(cluster, "sent again by the stranger", handle):
             strike_in_turn(cluster, kill_worker)
     pool = (cluster.folder / "pool").read_bytes()
     for attack, datagrams in (("datagram", answers), ("listen", overheard * cluster.shape.tls)):
-        shown = sum(shows_a_block(data, pool) for data in datagrams[-100:])
+        shown = sum(shows_a_block(data, pool) for data in sorted(datagrams, key=len)[-100:])
         cluster.note("attack", attack=attack, got_in=shown > 0,
-                     detail=f"{len(datagrams)} datagrams; of the last 100, {shown} show a block")
+                     detail=f"{len(datagrams)} datagrams; of the longest 100, {shown} show a block")
 
 
 @aimed

@@ -58,6 +58,7 @@ code that was measured, the losers included. [docs/architecture.md](../docs/arch
 | [gravity-periodic.md](gravity-periodic.md), [gravity-softening.md](gravity-softening.md) | Multipoles or a mesh in a periodic box; the spline, and a length for each kind |
 | [searches.md](searches.md) | Periodic searches, pair counts, matches, groups and saved trees |
 | [scaling.md](scaling.md) | What broke between 8 machines and 400 |
+| [small-workers.md](small-workers.md) | The solver's bound on memory, what small buckets cost, and the end of a pass |
 
 | For users | The question |
 |---|---|

@@ -138,7 +138,7 @@ void EtcdProcess::start_new_cluster(uint64_t token) {
 /// The folder leaves in one step, because a part of its files could still pass for a member.
 void EtcdProcess::erase() {
   running_.clear();
-  has_member_ = is_intact_ = is_failing_ = false;
+  has_member_ = is_intact_ = is_failing_ = has_crashed_ = false;
   mark_.erase();
   const fs::path discarded = folder_.string() + ".old";
   fs::remove_all(discarded);
@@ -151,6 +151,7 @@ void EtcdProcess::erase() {
 void EtcdProcess::run_with(std::vector<std::string> cluster_flags) {
   running_.clear();
   has_member_ = true;
+  has_crashed_ = false;
   cluster_flags_ = std::move(cluster_flags);
   running_.spawn(keep_running());
 }
@@ -164,6 +165,7 @@ Task<> EtcdProcess::keep_running() {
         announce(fmt::format("this host's member of the ledger can't start: {}", error.what()));
       }
     }
+    if (has_crashed_) co_return;
     co_await sleep(loop_, kRestartDelay);
   }
 }
@@ -193,6 +195,9 @@ Task<> EtcdProcess::run_once() {
   const Exit exit = co_await process.wait();
   if (!is_failing_) announce("this host's member of the ledger " + exit.describe() + last_word);
   if (exit.signal != SIGKILL) is_failing_ = true;
+  // This is how etcd reports damage to its database. A restart would index what is left of that,
+  // and answer from it.
+  has_crashed_ = healthy_process_runs_ && exit.code != 0;
 }
 
 /// Keeps the mark fresh. If the folder is lost, it kills the member, which would otherwise go on

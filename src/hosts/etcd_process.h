@@ -10,8 +10,8 @@
 
 namespace epocharray {
 
-/// Restarts the member whenever it dies, and stops it when destroyed. Use it on the loop. The
-/// functions that LedgerEnv has too mean what they do there.
+/// Restarts the member when it dies, unless it has crashed, and stops it when destroyed. Use it on
+/// the loop. The functions that LedgerEnv has too mean what they do there.
 class EtcdProcess {
  public:
   /// Opens etcd's two ports, and starts nothing. Throws UsageError if there is no etcd program of a
@@ -28,6 +28,7 @@ class EtcdProcess {
   MemberState state() const;
   void note_healthy();
   bool healthy_process_runs() const { return healthy_process_runs_; }
+  bool has_crashed() const { return has_crashed_; }
   void start(const std::vector<EtcdMember>& cluster);
   /// Erases the member that is here, and starts the only member of a new cluster.
   void start_new_cluster(uint64_t token);
@@ -53,6 +54,7 @@ class EtcdProcess {
   bool healthy_process_runs_ = false;
   bool is_intact_ = false;
   bool is_failing_ = false;
+  bool has_crashed_ = false;
   bool is_folder_lost_ = false;
   /// What etcd is to do if it finds no data. Once it has data, it ignores them.
   std::vector<std::string> cluster_flags_;

@@ -15,6 +15,8 @@ constexpr Duration kPollInHaste = 50ms;
 constexpr Duration kPollAtRest = 1s;
 /// This is also how far the note of a member's progress can lag behind its log.
 constexpr Duration kProbePeriod = 200ms;
+/// How often a member's revision is compared with the other voters'.
+constexpr Duration kComparePeriod = 2s;
 /// Well within the time that the controller gives a learner to appear.
 constexpr Duration kSlowestPoll = 4s;
 /// How long a launcher waits for something that normally takes a moment: for most hosts to answer,
@@ -54,6 +56,7 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Options options)
   scope_.spawn(consult_peers_forever());
   scope_.spawn(follow_ledger_forever());
   if (!options_.at_site) scope_.spawn(watch_member_forever());
+  if (!options_.at_site) scope_.spawn(compare_member_forever());
 }
 
 Task<> LedgerAgent::wait_until_ready() {
@@ -352,6 +355,7 @@ Task<> LedgerAgent::follow_ledger() {
   // This write comes before anything is done to a quarantined member. Once a quorum has accepted it
   // without that member, the quorum holds all that the member may have forgotten.
   const bool is_quarantined = env_.member_state() == MemberState::quarantined;
+  const uint64_t starts = member_starts_;
   if (is_quarantined || (registered_with_ != ledger && !options_.at_site))
     co_await etcd.register_host();
   registered_with_ = ledger;
@@ -361,7 +365,7 @@ Task<> LedgerAgent::follow_ledger() {
     co_return fail("etcd has lost this store's keys. " + options_.rebuild_advice);
   reading_ = reading;
   obey(reading);
-  if (is_quarantined && env_.member_state() == MemberState::quarantined) start_member();
+  if (is_quarantined && member_starts_ == starts) end_quarantine();
   if (self_.binding.member_id != 0) co_await read_known_hosts(etcd);
   if (self_.state == State::ready) co_return;
 
@@ -401,6 +405,15 @@ void LedgerAgent::obey(const StatusReading& reading) {
   if (is_new_learner) binding.member_id = own->id;
   bind(binding);
   if (is_new_learner) start_member();
+}
+
+/// For when a quorum has accepted a write without the member. Raft mends an old log, but nothing
+/// mends a damaged database, which a crash may mean.
+void LedgerAgent::end_quarantine() {
+  if (env_.member_state() != MemberState::quarantined) return;
+  if (!env_.member_has_crashed()) return start_member();
+  env_.log("this host's member of the ledger has crashed, and may be damaged; replacing it");
+  env_.erase_member();
 }
 
 Task<> LedgerAgent::read_known_hosts(EtcdApi& etcd) {
@@ -457,6 +470,43 @@ void LedgerAgent::note_probe(const std::optional<EtcdApi::Probe>& probe) {
   start_member();
 }
 
+/// Each member applies the log to a database of its own. One that has lost a part of that still
+/// votes rightly, but answers from another state, and etcd does not notice.
+Task<> LedgerAgent::compare_member_forever() {
+  while (true) {
+    while (!member_is_healthy_) co_await sleep(loop_, kProbePeriod);
+    try {
+      const bool has_diverged = co_await has_member_diverged();
+      if (has_diverged) {
+        env_.log("this host's member of the ledger has lost revisions; replacing it");
+        env_.erase_member();
+      }
+    } catch (const std::exception&) {
+      // The disk has failed.
+    }
+    co_await sleep(loop_, kComparePeriod);
+  }
+}
+
+/// The reads are linearizable and this member is read last, so if it is sound, it is behind none of
+/// the others. Those that it is behind must be a quorum: then one damaged member can't have the
+/// sound ones erased, and the ledger can do without this one.
+Task<bool> LedgerAgent::has_member_diverged() {
+  const LedgerBinding binding = self_.binding;
+  int voters = 0;
+  std::vector<uint64_t> revisions;
+  for (const EtcdMember& member : binding.members) {
+    voters += !member.learner;
+    if (member.learner || member.host == options_.self) continue;
+    const uint64_t revision = co_await env_.revision_on(member.host, binding.ledger);
+    revisions.push_back(revision);
+  }
+  const uint64_t own = co_await env_.revision_on(options_.self, binding.ledger);
+  const auto ahead =
+      std::ranges::count_if(revisions, [own](uint64_t other) { return other > own; });
+  co_return own != 0 && 2 * ahead > voters&& self_.binding == binding;
+}
+
 // ---- Shared steps
 
 /// A learner may have no files yet, even after a restart of its host, and must be told whom to
@@ -466,6 +516,7 @@ void LedgerAgent::start_member() {
   const auto own = std::ranges::find(members, self_.binding.member_id, &EtcdMember::id);
   const bool is_learner = own != members.end() && own->learner;
   env_.start_member(is_learner ? members : std::vector<EtcdMember>());
+  ++member_starts_;
   member_is_healthy_ = false;
   member_answered_at_ = loop_.now();
 }

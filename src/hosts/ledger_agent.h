@@ -66,11 +66,14 @@ class LedgerAgent {
   Task<> follow_ledger_forever();
   Task<> follow_ledger();
   void obey(const StatusReading& reading);
+  void end_quarantine();
   Task<> read_known_hosts(EtcdApi& etcd);
 
   // Asking this host's member.
   Task<> watch_member_forever();
   void note_probe(const std::optional<EtcdApi::Probe>& probe);
+  Task<> compare_member_forever();
+  Task<bool> has_member_diverged();
 
   void start_member();
   void bind(const LedgerBinding& binding);
@@ -106,6 +109,7 @@ class LedgerAgent {
   Time known_hosts_due_{};
 
   bool member_is_healthy_ = false;
+  uint64_t member_starts_ = 0;
   Time member_answered_at_ = started_;
   std::optional<Controller> controller_;
   Signal changed_;

@@ -23,7 +23,7 @@ enum class LauncherState {
 /// The states of a host's member of etcd.
 enum class MemberState {
   none,         ///< The host has no member.
-  quarantined,  ///< The launcher has not started it, because its disk might be an old one.
+  quarantined,  ///< The launcher has not started it, because its disk might be old or damaged.
   started,      ///< It has no leader, or does not answer.
   failing,      ///< It has exited by itself, and has not been healthy since.
   healthy,
@@ -140,8 +140,11 @@ class LedgerEnv {
   /// Whether the process that was last noted healthy still runs. A probe needs a second to find
   /// that it does not, and by then the job may have recovered, and committed on the strength of it.
   virtual bool healthy_process_runs() const = 0;
-  /// Starts the member with the files that it has, or restarts it. It is restarted when it dies. If
-  /// it has no files, it joins the members of `cluster`, and fails if there are none.
+  /// Whether the member is quarantined because a healthy process has exited with an error.
+  virtual bool member_has_crashed() const = 0;
+  /// Starts the member with the files that it has, or restarts it. It is restarted when it dies,
+  /// unless it has crashed. If it has no files, it joins the members of `cluster`, and fails if
+  /// there are none.
   virtual void start_member(const std::vector<EtcdMember>& cluster) = 0;
   virtual void erase_member() = 0;
 
@@ -151,6 +154,9 @@ class LedgerEnv {
   /// The way to a ledger: through any of its voters, or only through this host's member.
   virtual EtcdApi& etcd(const LedgerBinding& binding) = 0;
   virtual EtcdApi& local_etcd(uint64_t ledger) = 0;
+  /// etcd's revision, by a linearizable read through the member on that host. 0 if there is no
+  /// answer within a second.
+  virtual Task<uint64_t> revision_on(std::string host, uint64_t ledger) = 0;
 
   /// As in reopen/reopen.h. Both throw UsageError for a refusal.
   struct Rebuilt {

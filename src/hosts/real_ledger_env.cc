@@ -293,6 +293,18 @@ EtcdApi& RealLedgerEnv::local_etcd(uint64_t ledger) {
   return own_member_->aim(ledger, {hosts_.etcd_client_url(hosts_.self).text()});
 }
 
+Task<uint64_t> RealLedgerEnv::revision_on(std::string host, uint64_t ledger) {
+  std::unique_ptr<Api>& member = single_members_[host];
+  if (!member) member = std::make_unique<Api>(*this);
+  member->aim(ledger, {hosts_.etcd_client_url(host).text()});
+  try {
+    const StatusReading reading = co_await within(loop_, kProbeLimit, member->read_status());
+    co_return reading.latest_revision;
+  } catch (const std::exception&) {
+    co_return 0;
+  }
+}
+
 std::vector<std::string> RealLedgerEnv::summarize_disks() {
   std::vector<std::string> disks;
   for (const DiskSummary& disk : summarize_workers(workers_))

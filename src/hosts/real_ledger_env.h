@@ -34,11 +34,13 @@ class RealLedgerEnv final : public LedgerEnv {
   MemberState member_state() const override;
   void note_healthy() override { member_->note_healthy(); }
   bool healthy_process_runs() const override { return member_->healthy_process_runs(); }
+  bool member_has_crashed() const override { return member_->has_crashed(); }
   void start_member(const std::vector<EtcdMember>& cluster) override { member_->start(cluster); }
   void erase_member() override;
   Task<LedgerBinding> create_ledger(ClusterStatus status, std::string record) override;
   EtcdApi& etcd(const LedgerBinding& binding) override;
   EtcdApi& local_etcd(uint64_t ledger) override;
+  Task<uint64_t> revision_on(std::string host, uint64_t ledger) override;
   std::vector<std::string> summarize_disks() override;
   Rebuilt plan_rebuild(const std::vector<std::string>& disks) override;
 
@@ -60,6 +62,8 @@ class RealLedgerEnv final : public LedgerEnv {
   std::unique_ptr<Api> any_voter_;
   bool has_chosen_voter_ = false;
   std::unique_ptr<Api> own_member_;
+  /// By host, so that each keeps its connection.
+  std::map<std::string, std::unique_ptr<Api>> single_members_;
 };
 
 }  // namespace epocharray

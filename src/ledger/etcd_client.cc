@@ -4,6 +4,7 @@
 #include <openssl/evp.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace epocharray {
 namespace {
@@ -28,6 +29,10 @@ EtcdClient::EtcdClient(RealLoop& loop, Tls tls, std::function<void()> on_trouble
       http_(loop, std::move(tls), kIdleConnections),
       on_trouble_(std::move(on_trouble)),
       turn_(loop.random() >> 1) {}
+
+void EtcdClient::insist_on(uint64_t cluster_id) {
+  if (std::exchange(cluster_id_, cluster_id) != cluster_id) revision_seen_ = 0;
+}
 
 std::string EtcdClient::current_endpoint() const {
   return endpoints_.empty() ? "" : endpoints_[turn_ % endpoints_.size()].text();
@@ -64,20 +69,27 @@ Task<> EtcdClient::try_to_return_to(std::string host) {
   const std::string path = "/v3/kv/range";
   const std::string body = etcd::get("any").dump();
   const HttpClient::Limits limits{kShortestTry, kShortestTry};
+  const uint64_t revision_seen = revision_seen_;
   try {
     const HttpResponse response = co_await http_.post(url, path, body, limits);
-    parse_own_reply(response);
+    parse_own_reply(response, revision_seen);
     move_to(url.text());
   } catch (const std::exception&) {
     // The client stays where it is.
   }
 }
 
-Json EtcdClient::parse_own_reply(const HttpResponse& response) const {
+Json EtcdClient::parse_own_reply(const HttpResponse& response, uint64_t revision_seen) {
   Json reply = etcd::parse_reply(response);
-  if (cluster_id_ != 0 && etcd::number_at(reply.at("header"), "cluster_id") != cluster_id_) {
+  if (cluster_id_ == 0) return reply;
+  if (etcd::number_at(reply.at("header"), "cluster_id") != cluster_id_) {
     throw std::runtime_error("it is another store's");
   }
+  const uint64_t revision = etcd::number_at(reply.at("header"), "revision");
+  if (revision < revision_seen && endpoints_.size() > 1) {
+    throw std::runtime_error("it has gone back to an older state");
+  }
+  revision_seen_ = std::max(revision_seen_, revision);
   return reply;
 }
 
@@ -99,9 +111,10 @@ Task<Json> EtcdClient::try_in_turn(std::string path, std::string body, bool repe
     const Url url = endpoints_[turn % endpoints_.size()];
     const HttpClient::Limits limits{limit, repeatable ? limit : std::max(limit, kOnlyAnswerLimit)};
     const Time start = loop_.now();
+    const uint64_t revision_seen = path.starts_with("/v3/kv/") ? revision_seen_ : 0;
     try {
       const HttpResponse response = co_await http_.post(url, path, body, limits);
-      Json reply = parse_own_reply(response);
+      Json reply = parse_own_reply(response, revision_seen);
       try_limit_ = 2 * (loop_.now() - start);
       co_return reply;
     } catch (const std::runtime_error& error) {

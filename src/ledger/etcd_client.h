@@ -20,7 +20,9 @@ class EtcdClient {
   void set_endpoints(const std::vector<std::string>& urls);
   /// Takes an answer from any other etcd for a failure. A host that was given another store's
   /// folder runs one at the very address of ours. 0 takes any.
-  void insist_on(uint64_t cluster_id) { cluster_id_ = cluster_id; }
+  /// With an id and several endpoints, an answer from an older revision than one that the client
+  /// had seen before it asked is a failure too. Only a member with a damaged database gives one.
+  void insist_on(uint64_t cluster_id);
   /// The index wraps around. Without this call the client begins with a random endpoint.
   void use_endpoint(size_t index) { turn_ = index; }
   /// Makes tries that much longer. To give one up costs the server a new handshake.
@@ -41,7 +43,7 @@ class EtcdClient {
 
  private:
   Task<Json> try_in_turn(std::string path, std::string body, bool repeatable);
-  Json parse_own_reply(const HttpResponse& response) const;
+  Json parse_own_reply(const HttpResponse& response, uint64_t revision_seen);
   void move_to(const std::string& url);
   void move_on_from(size_t turn);
 
@@ -53,6 +55,8 @@ class EtcdClient {
   Duration try_limit_{};
   Duration extra_timeout_{};
   uint64_t cluster_id_ = 0;
+  /// The highest in any answer of that cluster.
+  uint64_t revision_seen_ = 0;
 };
 
 /// The gateway writes keys and values in base64, 64-bit numbers as strings, and zeros not at all.

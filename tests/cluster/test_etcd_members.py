@@ -1,6 +1,7 @@
 """The etcd that launchers keep, under faults, in network namespaces, with ledger_probe for load."""
 import contextlib
 import os
+import re
 import resource
 import shutil
 import signal
@@ -436,3 +437,46 @@ def test_launchers_whose_workers_are_lost_stay_for_the_others(make_job):
         job.goes_on()
     job.stop()
     assert [launcher.wait(60) for launcher in bereft] == [128 + signal.SIGKILL] * 2
+
+
+def roll_back_the_database(job, host, old_database):
+    """As etcd finds a database that has lost its newest pages: the record is an old one, but the
+    index of the last entry applied is not, so the log mends nothing."""
+    path = job.hosts.member_folder(host) / "member/snap/db"
+    index_after_key = re.compile(rb"(?<=consistent_index).{8}", re.DOTALL)
+    newest = max(index for index in index_after_key.findall(path.read_bytes()) if not index[0])
+    damaged = path.with_name("damaged")
+    damaged.write_bytes(index_after_key.sub(lambda _: newest, old_database))
+    damaged.replace(path)
+
+
+@pytest.mark.parametrize("victim_leads, death", [(True, "SIGABRT"), (False, "SIGKILL")])
+def test_a_member_whose_database_has_lost_revisions_is_replaced(make_job, victim_leads, death):
+    """SIGABRT makes it exit as after a panic. After SIGKILL only its answers give it away."""
+    job = make_job(3)
+    job.launch(0, 1, 2)
+    job.goes_on()
+    job.wait_for_voters([0, 1, 2])
+    victim = job.leader() if victim_leads else (job.leader() + 1) % 3
+    folder, launcher = job.hosts.member_folder(victim), job.launchers[victim]
+    (folder / "marker").touch()
+    member, = job.hosts.pids(victim, "etcd")
+    os.kill(member, signal.SIGSTOP)
+    old_database = (folder / "member/snap/db").read_bytes()
+    os.kill(member, signal.SIGCONT)
+    job.goes_on()
+    time.sleep(0.5)  # etcd writes its database every 100 ms.
+    job.goes_on()
+    os.kill(member, signal.SIGSTOP)
+    roll_back_the_database(job, victim, old_database)
+    os.kill(member, getattr(signal, death))
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(member, signal.SIGCONT)
+
+    wait_until(lambda: not (folder / "marker").exists(), "its data to be erased", timeout_s=30)
+    assert ("has crashed" if death == "SIGABRT" else "has lost revisions") in launcher.stderr
+    job.goes_on()
+    job.wait_for_voters([0, 1, 2])
+    job.destroy((victim + 1) % 3)
+    job.goes_on()
+    job.stop()

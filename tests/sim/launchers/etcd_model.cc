@@ -64,6 +64,7 @@ void EtcdModel::kill(const std::string& host) {
 }
 
 void EtcdModel::exit(Member& member) {
+  member.has_crashed |= member.was_noted_healthy;
   kill(member.host);
   member.is_failing = true;
 }
@@ -74,7 +75,8 @@ EtcdModel::Member* EtcdModel::member_on(const std::string& host) {
 }
 
 bool EtcdModel::is_up(const Member& member) const {
-  return world_.now() >= member.runs_from && reaches_(member.host, member.host);
+  return !member.has_crashed && world_.now() >= member.runs_from &&
+         reaches_(member.host, member.host);
 }
 
 EtcdModel::Member* EtcdModel::peer(const Member& from, const EtcdMember& listed) {

@@ -37,11 +37,13 @@ struct MemberFiles {
   uint64_t term = 0;
   const Entry* last = nullptr;
   const Entry* applied = nullptr;
+  /// Its database has lost revisions. Its log is sound.
+  bool is_damaged = false;
 };
 
 class EtcdModel {
  public:
-  /// A process, which its launcher restarts a second after it dies.
+  /// A process, which its launcher restarts a second after it dies, unless it has crashed.
   struct Member {
     std::string host;
     MemberFiles* files = nullptr;
@@ -49,6 +51,7 @@ class EtcdModel {
     size_t cluster_size = 0;
     bool has_waited_for_paused = false;
     bool is_failing = false;
+    bool has_crashed = false;
     bool was_noted_healthy = false;
     Duration runs_from{};
     /// It serves clients only once it has had a leader.
@@ -70,6 +73,8 @@ class EtcdModel {
   void stop(const std::string& host) { members_.erase(host); }
   /// As by SIGKILL.
   void kill(const std::string& host);
+  /// As by a panic.
+  void exit(Member& member);
   /// Null if the host's launcher has started none.
   Member* member_on(const std::string& host);
 
@@ -85,7 +90,6 @@ class EtcdModel {
   void tick();
   bool is_up(const Member& member) const;
   Member* peer(const Member& from, const EtcdMember& listed);
-  void exit(Member& member);
   void boot(Member& member);
   void lead(Member& leader);
   void replicate(Member& leader, Member& follower);

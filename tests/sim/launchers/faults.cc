@@ -140,6 +140,28 @@ class Faults {
       hosts_.report("a dead voter still counts after a lease");
   }
 
+  /// The member finds the damage and exits. It must never answer from those files again.
+  void damage_a_running_member() {
+    const std::string host = random_.pick(voters());
+    folder(host).member.is_damaged = true;
+    hosts_.etcd().exit(*hosts_.etcd().member_on(host));
+    const auto is_erased_or_answers = [&] {
+      return !folder(host).member.is_damaged || hosts_.etcd().serving(host, host, 0) != nullptr;
+    };
+    world_.run_until(is_erased_or_answers, kPatience);
+    if (folder(host).member.is_damaged) hosts_.report("a member that crashed has kept its files");
+  }
+
+  /// Nothing shows the damage but the member's answers.
+  void damage_a_stopped_member() {
+    const std::string host = random_.pick(voters());
+    random_.percent(50) ? hosts_.etcd().kill(host) : crash(machines_);
+    folder(host).member.is_damaged = true;
+    launch(machines_, 1s);
+    if (!world_.run_until([&] { return !folder(host).member.is_damaged; }, 30s))
+      hosts_.report("a member that has lost revisions is not replaced");
+  }
+
   void cut_one_off() {
     const std::string host = random_.pick(voters());
     random_.percent(50) ? isolate(host) : void(hosts_.at(host).is_cut_from_etcd = true);
@@ -522,6 +544,8 @@ class Faults {
                                         EA_FAULT(pause_some, 2),
                                         EA_FAULT(pause_briefly, 2),
                                         EA_FAULT(kill_a_follower, 3),
+                                        EA_FAULT(damage_a_running_member, 3),
+                                        EA_FAULT(damage_a_stopped_member, 3),
                                         EA_FAULT(cut_one_off, 3),
                                         EA_FAULT(storm, 2),
                                         EA_FAULT(wipe_a_disk, 3),

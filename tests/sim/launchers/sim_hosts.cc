@@ -209,7 +209,7 @@ class Launcher final : public LedgerEnv {
   MemberState member_state() const override {
     if (!folder_.has_member) return MemberState::none;
     const Member* member = hosts_.etcd().member_on(host_.name);
-    if (member == nullptr) return MemberState::quarantined;
+    if (member == nullptr || member->has_crashed) return MemberState::quarantined;
     return member->is_failing ? MemberState::failing : MemberState::started;
   }
   void note_healthy() override {
@@ -223,6 +223,10 @@ class Launcher final : public LedgerEnv {
   bool healthy_process_runs() const override {
     const Member* member = hosts_.etcd().member_on(host_.name);
     return member != nullptr && member->was_noted_healthy;
+  }
+  bool member_has_crashed() const override {
+    const Member* member = hosts_.etcd().member_on(host_.name);
+    return member != nullptr && member->has_crashed;
   }
   void start_member(const std::vector<EtcdMember>& cluster) override {
     log("starts its member");
@@ -263,6 +267,15 @@ class Launcher final : public LedgerEnv {
     return any_voter_.aim(binding.ledger, hosts_of(voters));
   }
   EtcdApi& local_etcd(uint64_t ledger) override { return aim_at_own_member(ledger); }
+  Task<uint64_t> revision_on(std::string host, uint64_t ledger) override {
+    co_await sleep(loop_, hosts_.world().random().latency(kLatency));
+    const Member* member = hosts_.etcd().serving(host_.name, host, ledger);
+    const Member* leader = member == nullptr ? nullptr : hosts_.etcd().leader_for(*member);
+    if (leader != nullptr)
+      co_return 1 + leader->files->applied->revision - member->files->is_damaged;
+    co_await sleep(loop_, 1s);
+    co_return 0;
+  }
 
   std::vector<std::string> summarize_disks() override {
     return {std::to_string(folder_.commit.empty() ? 0 : folder_.commit.begin()->second)};

@@ -172,9 +172,10 @@ void Controller::warn_of_broken_hosts(std::span<const MemberHealth> members) {
     if (health.down_for < kTimeToStart || is_new || has_failed_before(host)) continue;
     failed_launchers_[host] = hosts_.at(host).launcher;
     env_.log(fmt::format(
-        "warning: {} can't run a member of the ledger so far. If that lasts, open the two ports "
-        "after --port there. Commits will go on, even if the ledger would not survive another loss",
-        host));
+        "warning: {} can't run a member of the ledger so far. Commits will go on, even if the "
+        "ledger would not survive another loss. If that lasts, open the two ports after --port "
+        "there. With firewalld, run: {}",
+        host, setup_.open_ports_command));
   }
 }
 

@@ -17,6 +17,7 @@ class Controller {
     /// The hosts of --hosts, and those together with the hosts that have joined since.
     const std::vector<std::string>& listed_hosts;
     const std::vector<std::string>& known_hosts;
+    std::string open_ports_command;
   };
   Controller(Loop& loop, LedgerEnv& env, const Setup& setup);
 

@@ -67,7 +67,8 @@ void wait_for_ports(RealLoop& loop, const HostList& hosts, int last_port) {
   }
 }
 
-LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& options) {
+LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& options,
+                                   const StoreFolder& folder) {
   return {.hosts = hosts.hosts,
           .self = hosts.self,
           .at_site = !options.worker.etcd_endpoints.empty(),
@@ -77,7 +78,11 @@ LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& opti
           .start_timeout = options.worker.start_timeout,
           .unavailable_timeout = options.worker.unavailable_timeout,
           .new_advice = new_store_advice(options),
-          .rebuild_advice = rebuild_advice(options)};
+          .rebuild_advice = rebuild_advice(options),
+          .move_aside_command = move_aside_command(folder.path()),
+          .open_ports_command = fmt::format("firewall-cmd --add-port={}-{}/tcp",
+                                            hosts.etcd_client_url(hosts.self).port,
+                                            hosts.etcd_peer_url(hosts.self).port)};
 }
 
 /// Lives on the loop.
@@ -95,7 +100,7 @@ class HostLauncher {
         signals_(loop, [this](int number) { stop(number); }),
         server_(loop, hosts.launcher_url(hosts.self), tls_from_secret(options.worker.secret),
                 [this](std::string_view path) { return answer(path); }),
-        agent_(loop, env_, agent_options(hosts, options)) {
+        agent_(loop, env_, agent_options(hosts, options, folder)) {
     supervisor_.watch_folder([this, &folder] {
       folder.restore_own_files();
       env_.restore(agent_.binding());

@@ -222,7 +222,8 @@ Task<> LedgerAgent::help_ledger_back() {
   if (self_.state == State::waiting && peers_.outvotes(self_.binding.ledger)) {
     co_return fail(
         "this host's folder is of another store than most hosts' folders are. To join them, start "
-        "it with an empty --dir");
+        "it with an empty --dir, as after: " +
+        options_.move_aside_command);
   }
   for (const LauncherStatus& answer : answers) {
     if (answer.binding.ledger == self_.binding.ledger)
@@ -453,9 +454,10 @@ void LedgerAgent::note_probe(const std::optional<EtcdApi::Probe>& probe) {
   // A member that is only slow to answer may still lead. Its controller checks that in each round.
   if (!leads && (probe || env_.member_state() != MemberState::started)) controller_.reset();
   if (leads && (!controller_ || controller_->term() != probe->term)) {
-    controller_.emplace(loop_, env_,
-                        Controller::Setup{self_.binding.ledger, probe->term,
-                                          options_.failure_timeout, options_.hosts, known_hosts_});
+    controller_.emplace(
+        loop_, env_,
+        Controller::Setup{self_.binding.ledger, probe->term, options_.failure_timeout,
+                          options_.hosts, known_hosts_, options_.open_ports_command});
   }
   if (member_is_healthy_) env_.note_healthy();
   if (member_is_healthy_ &&

@@ -27,6 +27,9 @@ class LedgerAgent {
     /// Sentences that end in the command with --new, and with --rebuild-ledger.
     std::string new_advice;
     std::string rebuild_advice;
+    /// Commands that move this host's folder away, and that open etcd's ports in a firewall.
+    std::string move_aside_command;
+    std::string open_ports_command;
   };
 
   /// Throws UsageError if this host's folder can't be used.

@@ -91,6 +91,12 @@ std::string new_store_advice(const JobOptions& options) {
          own_command_with("--new", options);
 }
 
+std::string move_aside_command(const fs::path& folder) {
+  const fs::path path = folder.has_filename() ? folder : folder.parent_path();
+  return fmt::format("mv -T {} {}", quoted_for_shell(path),
+                     quoted_for_shell(path.string() + ".old"));
+}
+
 std::string with_advice(std::string cause, JobOptions options) {
   const auto is_named = [&](const char* trouble) { return boost::contains(cause, trouble); };
   if (options.folder.empty()) return cause;

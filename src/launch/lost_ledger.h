@@ -15,6 +15,9 @@ std::string rebuild_advice(const JobOptions& options);
 /// The same with --new, for hosts that are all empty but for some that don't answer.
 std::string new_store_advice(const JobOptions& options);
 
+/// The command that moves a host's folder out of the way, with all that it holds.
+std::string move_aside_command(const std::filesystem::path& folder);
+
 /// Adds the command to run to the cause of a job's failure, if the cause is a lost or outdated
 /// ledger, missing machines or a full disk.
 std::string with_advice(std::string cause, JobOptions options);

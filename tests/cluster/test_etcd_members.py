@@ -179,6 +179,7 @@ def test_a_third_host_that_was_cut_off_from_etcd_votes_the_moment_it_no_longer_i
     for port in ports:
         job.hosts.block_port(victim, port)
     job.launchers[leader].wait_for_output(f"warning: {job.hosts.addresses[victim]} can't run a member")
+    job.launchers[leader].wait_for_output("firewall-cmd --add-port=14701-14702/tcp")
     job.goes_on(leader)
     time.sleep(3)
     job.goes_on(leader)

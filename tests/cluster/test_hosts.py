@@ -99,6 +99,7 @@ def test_a_folder_of_another_store_is_refused_and_kept(make_hosts, folder):
 
     launchers = hosts.launch_all("--", "sleep", 600)
     assert launchers[2].wait(60) == 2 and "another store" in launchers[2].stderr
+    assert f"mv -T {hosts.launcher_folder(2)} " in launchers[2].stderr
     assert json.loads(memory.read_text()) == before
 
 

@@ -59,7 +59,7 @@ connections that stay open, they started after 18 s.
 ## The simulator
 
 `tests/sim/launchers` runs the real state machine on 2 to 12 hosts, against a model of etcd that has Raft's elections and
-commit rule, and loses commits as the real one does when members forget. Each seed is a start and six faults, of 29
+commit rule, and loses commits as the real one does when members forget. Each seed is a start and six faults, of 31
 kinds. It found these:
 
 | Seeds that failed | Cause |
@@ -69,7 +69,7 @@ kinds. It found these:
 | 7 in 2,000 | A new controller reported the followers down before they had found it, so a first loss made a commit wait. |
 | 2 in 10,000 | A launcher that woke from a pause reported its new learner with the health of its old member, so the learner was counted as a voter before it ran. |
 
-All 17 planted bugs (`tests/sim/planted/launcher-*`) are caught. Its first breaches were the model's own: two leaders in
+All 19 planted bugs (`tests/sim/planted/launcher-*`) are caught. Its first breaches were the model's own: two leaders in
 one term, and an oracle that took replies in another order for a repeated epoch. So was a later one: the stand-in for a root woke from a pause, lost
 its swap, and went on as if its generation had committed.
 
@@ -112,6 +112,29 @@ away, which kills its member and its worker. The launcher reported the member he
 lease, of 1 s there, and committed twice; then a second host was wiped. Three voters had the same gap. A launcher now reports a member down as soon as its process
 exits. This still rests on time: the controller, which polls every 200 ms, must report a loss within a lease.
 
+## A member with a damaged database
+
+An independent check shuffled the blocks of one host's files, and the job stalled for good. That host's etcd exited with "range cannot find rev", and
+its launcher restarted it on the same files. etcd then rebuilds its index from what is left of the database, but replays no entry that the database claims to
+have applied. So the member had a sound log, a leader and a vote, and was reported healthy, while its keys were old. It tests each swap against its own keys,
+so it never catches up. Workers saw the old version and refused it, but asked the same member again, since the call had succeeded.
+
+It is a matter of safety too. Such a member can tell a worker that has seen nothing newer that the record is unchanged, or that a swap has won. As the
+leader it can hand its database to a learner.
+
+| Option | Judgement |
+|---|---|
+| `--experimental-initial-corrupt-check` | It compares hashes at the starting member's own revision, so one that has lost its newest revisions looks like one that lags. A sound member that starts beside a damaged one would exit. Not tried. |
+| `--experimental-corrupt-check-time` | Its alarm stops the whole cluster from serving until an operator clears it. Not tried. |
+| Confirm every answer with a second member | Closes the gap below, but adds a round trip to each commit and each lease, and a timeout when the second is paused. Not built. |
+| **Erase a member that has crashed** | It never answers from those files, if the others have a quorum. A crash for another reason costs a new member. |
+| **Compare revisions** | Finds damage that caused no crash, such as during a power loss. It takes one read of each voter every two seconds, on each voter's host. Only a quorum that is ahead counts, so one damaged member can't have the sound ones erased. |
+| **Clients refuse an older revision, and move on** | Costs nothing, and covers the time until the member is erased. |
+
+The last three are built. `test_a_member_whose_database_has_lost_revisions_is_replaced` gives a real etcd an old database with a new applied index.
+Before the mend the member stayed, and a worker's count went back from 99 to 9. The simulator has both kinds of damage, but models only the revision that a
+damaged member reports, and not its wrong answers.
+
 ## What it costs
 
 Seconds until all workers have started, with all launchers on one busy machine:
@@ -137,6 +160,10 @@ member, and stayed with it. Percent of a core, for launcher and etcd together, i
 
 ## What remains
 
+- A member that was damaged without a crash, or that had to be restarted for lack of a quorum, answers until it is compared: some two seconds,
+  or for as long as the other voters have no quorum of their own. A client that has seen nothing newer than that member has would believe it. Damage that changes
+  a value and no revision is not found at all, since etcd keeps no checksum of its values.
+- With three voters and one host away, a member that crashes waits for that host, as after a reboot.
 - A paused launcher now takes its member out of reach, since it keeps the member's ports.
 - After a reboot, members are ranked by an index that lags by up to 200 ms. A snapshot that young, together with lagging
   members, can take the ledger back. If every member's host has answered, the comparison with their disks then stops the

@@ -478,6 +478,7 @@ def test_a_member_whose_database_has_lost_revisions_is_replaced(make_job, victim
     assert ("has crashed" if death == "SIGABRT" else "has lost revisions") in launcher.stderr
     job.goes_on()
     job.wait_for_voters([0, 1, 2])
+    assert not any("went back" in each.stderr for each in job.launchers.values())
     job.destroy((victim + 1) % 3)
     job.goes_on()
     job.stop()

@@ -28,7 +28,9 @@ datagrams need none of TCP's machinery, and why claims and writes can't use them
 - **Firewalls.** A host is sent requests only after it has answered a probe, and only while it goes on answering. We first meant to count calls that time
   out. But a slow read is hedged and cancelled after 50 ms, so they would never have been counted.
 - **Strangers.** Each datagram has an HMAC, and one without gets no answer. That was not enough: an independent check repeated a recorded request from its own address, and was
-  sent the bytes. A request must now show a cookie, the HMAC of its source address and port, which the caller learns from the probe's answer. With `--tls` there are no datagrams.
+  sent the bytes. A request must now show a cookie, the HMAC of its source address and port, which the caller learns from the probe's answer.
+  The same check then had the stranger pass its own refusal on to the caller, who adopted the cookie in it. A cookie is now taken only from the port that was probed.
+  With `--tls` there are no datagrams.
 - **Size.** Only replies of up to 1,200 bytes go this way, so that IP never has to fragment them.
 
 ## Measured

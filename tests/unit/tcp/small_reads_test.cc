@@ -34,12 +34,12 @@ TestWorker::Call& start_read(TestWorker& client, const std::string& to, std::str
 /// A UDP socket of the test's own, on loopback.
 class RawPort {
  public:
-  explicit RawPort(uint16_t port = 0) : socket_(socket(AF_INET, SOCK_DGRAM, 0)) {
-    const sockaddr_in local = address_of(port);
+  explicit RawPort(uint16_t number = 0) : port(number), socket_(socket(AF_INET, SOCK_DGRAM, 0)) {
+    const sockaddr_in local = address_of(number);
     is_bound = bind(socket_.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local) == 0;
   }
-  void send(uint16_t port, const std::string& bytes) const {
-    const sockaddr_in to = address_of(port);
+  void send(uint16_t to_port, const std::string& bytes) const {
+    const sockaddr_in to = address_of(to_port);
     sendto(socket_.get(), bytes.data(), bytes.size(), 0, reinterpret_cast<const sockaddr*>(&to),
            sizeof to);
   }
@@ -49,6 +49,7 @@ class RawPort {
     return bytes;
   }
 
+  uint16_t port;
   bool is_bound = false;
 
  private:
@@ -57,6 +58,14 @@ class RawPort {
   }
   Descriptor socket_;
 };
+
+/// One whose number is free for TCP.
+RawPort port_without_worker() {
+  for (;;) {
+    const uint16_t number = TestWorker().port();
+    if (RawPort port(number); port.is_bound) return port;
+  }
+}
 
 struct SmallReadsTest : testing::Test {
   void SetUp() override {
@@ -136,21 +145,18 @@ TEST_F(SmallReadsTest, OtherRequestsAreNeverDeliveredTwice) {
 }
 
 TEST(SmallReads, AHostThatDropsDatagramsIsSentOnlyProbes) {
+  const RawPort firewall = port_without_worker();
   TcpOptions options = kTestOptions;
-  std::optional<RawPort> firewall;
-  while (!firewall || !firewall->is_bound) {
-    options.port = TestWorker().port();
-    firewall.emplace(options.port);
-  }
+  options.port = firewall.port;
   TestWorker server(options);
   serve_reads(server);
   TestWorker client;
   for (int call = 0; call < 3; ++call) {
     EXPECT_EQ(client.result_of(start_read(client, server.address, "9")).payload, pattern(9));
   }
-  firewall->send(options.port, "the end");
+  firewall.send(options.port, "the end");
   udp::Signer signer({.secret = options.secret});
-  for (std::string bytes; (bytes = firewall->receive()) != "the end";) {
+  for (std::string bytes; (bytes = firewall.receive()) != "the end";) {
     EXPECT_EQ(signer.decode(bytes).value().kind, Datagram::Kind::probe);
   }
 }
@@ -184,6 +190,22 @@ TEST(SmallReads, ARecordedRequestGetsNoDataFromAnotherPort) {
   EXPECT_EQ(signer.decode(answer).value().kind, Datagram::Kind::declined);
   EXPECT_LT(answer.size(), request.size());
   EXPECT_EQ(server.loop.enter([&] { return server.served; }), 1);
+}
+
+TEST(SmallReads, ACookieThatAStrangerPassesOnIsNotUsed) {
+  const RawPort holder = port_without_worker();
+  const std::string address = "127.0.0.1:" + std::to_string(holder.port);
+  const RawPort stranger;
+  udp::Signer signer({.secret = kTestOptions.secret});
+  TestWorker client;
+  start_read(client, address, "9");
+  ASSERT_EQ(signer.decode(holder.receive()).value().kind, Datagram::Kind::probe);
+  holder.send(client.port(), signer.encode({.kind = Datagram::Kind::declined, .cookie = 7}));
+  stranger.send(client.port(), signer.encode({.kind = Datagram::Kind::declined, .cookie = 8}));
+  ask_for_cookie(stranger, client);  // Once this is answered, the client has read the other two.
+
+  start_read(client, address, "9");
+  EXPECT_EQ(signer.decode(holder.receive()).value().cookie, 7);
 }
 
 TEST(SmallReads, StrangersGetNoAnswer) {

@@ -40,6 +40,13 @@ std::optional<HostAndPort> split_address(const std::string& address) {
   return result;
 }
 
+Endpoint as_ipv6(Endpoint endpoint) {
+  if (endpoint.address().is_v4()) {
+    endpoint.address(ip::make_address_v6(ip::v4_mapped, endpoint.address().to_v4()));
+  }
+  return endpoint;
+}
+
 std::optional<Address> literal_address(const std::string& host) {
   if (host == "localhost") return ip::address_v4::loopback();
   boost::system::error_code error;

@@ -15,6 +15,9 @@ struct HostAndPort {
 /// Empty unless the address has the form "host:port".
 std::optional<HostAndPort> split_address(const std::string& address);
 
+/// An IPv4 address as a socket of both families shows it. An IPv6 one stays as it is.
+Endpoint as_ipv6(Endpoint endpoint);
+
 /// Empty if the host is a name that must be looked up.
 std::optional<Address> literal_address(const std::string& host);
 

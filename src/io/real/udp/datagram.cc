@@ -8,6 +8,8 @@
 #include <boost/endian/arithmetic.hpp>
 #include <cstring>
 
+#include "io/real/tcp/address.h"
+
 namespace epocharray::udp {
 namespace {
 
@@ -94,15 +96,10 @@ std::optional<Datagram> Signer::decode(std::string_view bytes) {
 
 /// What is signed here is shorter than a header, so it can't pass for a datagram.
 uint64_t Signer::cookie_of(const tcp::Endpoint& caller) {
-  namespace ip = boost::asio::ip;
-  const ip::address& address = caller.address();
   struct {
-    ip::address_v6::bytes_type address;
+    boost::asio::ip::address_v6::bytes_type address;
     boost::endian::little_uint16_t port;
-  } const source{
-      (address.is_v4() ? ip::make_address_v6(ip::v4_mapped, address.to_v4()) : address.to_v6())
-          .to_bytes(),
-      caller.port()};
+  } const source{tcp::as_ipv6(caller).address().to_v6().to_bytes(), caller.port()};
   static_assert(sizeof source < sizeof(WireHeader));
   const tcp::Digest digest = sign({reinterpret_cast<const char*>(&source), sizeof source});
   uint64_t cookie = 0;

@@ -16,19 +16,21 @@ std::optional<Paths::Path> Paths::take(const std::string& address) {
   if (is_new) hosts_.emplace_back();
   Host& host = hosts_[entry->second];
   const Time now = loop_.now();
-  if (host.has_answered && now < host.awaited_since.value_or(now) + kAnswerTimeout) {
+  if (host.cookie && now < host.awaited_since.value_or(now) + kAnswerTimeout) {
     if (!host.awaited_since) host.awaited_since = now;
-    return Path{{host.address, peer->port}, entry->second, host.cookie};
+    return Path{{host.probed.address(), peer->port}, entry->second, *host.cookie};
   }
   if (now >= host.next_probe) probing_.spawn(probe(entry->second, std::move(*peer)));
   return std::nullopt;
 }
 
-void Paths::note_answer(const Datagram& answer) {
+/// A stranger who repeats one of our requests is declined with a cookie for its own address, and
+/// can pass that answer on to us. If we took that cookie, it could repeat our next request and get
+/// the data. So a cookie counts only if it comes from the very port that we have probed.
+void Paths::note_answer(const Endpoint& from, const Datagram& answer) {
   if (answer.host >= hosts_.size()) return;
   Host& host = hosts_[answer.host];
-  host.cookie = answer.cookie;
-  host.has_answered = true;
+  if (tcp::as_ipv6(from) == tcp::as_ipv6(host.probed)) host.cookie = answer.cookie;
   host.awaited_since.reset();
 }
 
@@ -40,8 +42,8 @@ Task<> Paths::probe(uint32_t index, tcp::HostAndPort peer) {
   try {
     const std::vector<tcp::Address> addresses = co_await tcp::resolve(loop_, peer.host);
     if (!addresses.empty()) {
-      host.address = addresses[host.probes++ % addresses.size()];
-      port_.send({host.address, peer.port}, {.kind = Datagram::Kind::probe, .host = index});
+      host.probed = {addresses[host.probes++ % addresses.size()], peer.port};
+      port_.send(host.probed, {.kind = Datagram::Kind::probe, .host = index});
     }
   } catch (const std::system_error&) {
     // The calls go by connections, which report such trouble.

@@ -28,13 +28,14 @@ class Paths {
   /// For one request to "host:port", which the caller must then send. If there is no path, this
   /// may start a probe for later requests.
   std::optional<Path> take(const std::string& address);
-  void note_answer(const Datagram& answer);
+  void note_answer(const Endpoint& from, const Datagram& answer);
 
  private:
   struct Host {
-    tcp::Address address;
-    uint64_t cookie = 0;
-    bool has_answered = false;
+    /// The worker that was last sent a probe.
+    Endpoint probed;
+    /// Empty until a probe has been answered.
+    std::optional<uint64_t> cookie;
     /// When the first request after its last answer was sent.
     std::optional<Time> awaited_since;
     Time next_probe{};

@@ -4,10 +4,10 @@
 
 #include <system_error>
 
+#include "io/real/tcp/address.h"
+
 namespace epocharray::udp {
 namespace {
-
-namespace ip = boost::asio::ip;
 
 constexpr size_t kDatagramsPerRead = 16;
 constexpr size_t kMaxUnsent = 1024;
@@ -57,9 +57,7 @@ Port::~Port() {
 
 void Port::send(Endpoint to, Datagram datagram) {
   if (unsent_.size() >= kMaxUnsent) return;
-  if (is_ipv6_ && to.address().is_v4()) {
-    to.address(ip::make_address_v6(ip::v4_mapped, to.address().to_v4()));
-  }
+  if (is_ipv6_) to = tcp::as_ipv6(to);
   unsent_.push_back({to, std::move(datagram)});
   send_at_end_of_turn_.schedule();
 }

@@ -115,7 +115,7 @@ void SmallReads::use_connections() {
 
 void SmallReads::receive(const Endpoint& from, Datagram datagram) {
   if (datagram.kind == Kind::reply || datagram.kind == Kind::declined) {
-    receive_answer(std::move(datagram));
+    receive_answer(from, std::move(datagram));
   } else {
     receive_request(from, std::move(datagram));
   }
@@ -135,8 +135,8 @@ void SmallReads::receive_request(const Endpoint& from, Datagram request) {
   handler_({.head = std::move(request.head)}, std::move(reply));
 }
 
-void SmallReads::receive_answer(Datagram answer) {
-  paths_.note_answer(answer);
+void SmallReads::receive_answer(const Endpoint& from, Datagram answer) {
+  paths_.note_answer(from, answer);
   const auto found = calls_.find(answer.call);
   if (found == calls_.end()) return;
   Call& call = *found->second;

@@ -37,7 +37,7 @@ class SmallReads {
   void use_connection(Call& call);
   void receive(const Endpoint& from, Datagram datagram);
   void receive_request(const Endpoint& from, Datagram request);
-  void receive_answer(Datagram answer);
+  void receive_answer(const Endpoint& from, Datagram answer);
 
   RealLoop& loop_;
   tcp::Client& connections_;

@@ -14,6 +14,9 @@ namespace {
 
 /// Below this many extents for each worker, a newcomer's share isn't worth moving.
 constexpr int64_t kMinShareToRebalance = 4;
+/// In choosing who rebuilds a copy, one that is to be rebuilt counts as much as so many on the
+/// disk.
+constexpr int64_t kWeightOfRepair = 8;
 
 using Workers = absl::InlinedVector<WorkerId, 4>;
 
@@ -139,6 +142,14 @@ int64_t Layout::fair_share() const {
   return extents * copies_ / roster_.size();
 }
 
+/// The next commit waits for the last repair. If the emptiest workers got all the copies, they
+/// would take many times as long, above all since the emptiest are often the slowest. A newcomer is
+/// filled in any case.
+int64_t Layout::burden(WorkerId worker) const {
+  const bool is_new = committed_.tally().held(worker) == 0;
+  return committed_.tally().held(worker) + (is_new ? 1 : kWeightOfRepair) * replaced_.held(worker);
+}
+
 Placement Layout::restore_copies(Placement placement, std::span<const WorkerId> sources) const {
   const WorkerId survivor = sources.front();
   if (copies_ == 1 || roster_.machines() == 1) return {survivor};
@@ -146,7 +157,7 @@ Placement Layout::restore_copies(Placement placement, std::span<const WorkerId> 
     return roster_.contains(worker) && !roster_.same_machine(worker, survivor);
   };
 
-  // Best is a second copy that exists, then the worker that lost it, then the emptiest partner.
+  // Best is a second copy that exists, then the worker that lost it, then a partner.
   WorkerId second = placement.other_than(survivor);
   if (const auto copy = std::find_if(sources.begin(), sources.end(), is_elsewhere);
       copy != sources.end()) {
@@ -154,7 +165,7 @@ Placement Layout::restore_copies(Placement placement, std::span<const WorkerId> 
   } else if (!is_elsewhere(second)) {
     const std::vector<WorkerId> partners = roster_.partners(survivor);
     second = *std::min_element(partners.begin(), partners.end(),
-                               [&](WorkerId a, WorkerId b) { return held(a) < held(b); });
+                               [&](WorkerId a, WorkerId b) { return burden(a) < burden(b); });
   }
   return second == placement.owner ? Placement{second, survivor} : Placement{survivor, second};
 }

@@ -47,6 +47,7 @@ class Layout {
  private:
   class Holdings;
 
+  int64_t burden(WorkerId worker) const;
   Placement restore_copies(Placement placement, std::span<const WorkerId> sources) const;
   Placement share_with_newcomer(Placement placement, int64_t fair_share) const;
   int64_t fair_share() const;

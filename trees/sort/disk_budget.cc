@@ -19,9 +19,12 @@ constexpr double kGrowth = 1.05;
 /// When the input alone fills the budget, the pass must still get on.
 constexpr double kSmallestPhase = 0.05;
 constexpr double kSmallestLastPhase = 0.1;
-/// Points that take less for each worker are not worth the syncs that a budget costs. A worker's
-/// manifest and spare slots take as much.
-constexpr std::uint64_t kNegligibleBytes = 2 << 20;
+
+/// Points that take far less than the workers' own allowance are not worth the syncs of a budget.
+bool are_negligible(const Layout& layout) {
+  const double each = std::min(kWorkerBytes / 4, layout.thread_bytes / 2.0);
+  return layout.points * sizeof(Point) < each * layout.workers;
+}
 
 }  // namespace
 
@@ -31,8 +34,7 @@ DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
                                                    ((layout.points + 1) * sizeof(Point)))),
       lanes_(layout.lanes),
       workers_(layout.workers),
-      is_negligible_(layout.points * sizeof(Point) <
-                     std::min(kNegligibleBytes, layout.thread_bytes / 2) * layout.workers) {
+      is_negligible_(are_negligible(layout)) {
   if (is_negligible_) return;
   const Results results = job.phase("measure the disks", [&](Phase& phase) {
     for (const RawArray& array : rewrite.consumed) phase.sum("consumed", array.owned_disk_bytes());

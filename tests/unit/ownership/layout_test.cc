@@ -84,6 +84,20 @@ TEST_F(LayoutTest, ALostMachinesCopiesAreSpreadOverAllTheOthers) {
   });
 }
 
+TEST_F(LayoutTest, AMachineThatHoldsLessDoesNotRebuildEverything) {
+  for (uint64_t extent = 0; extent < 2 * kShare; ++extent) {
+    map_.set(ExtentId{kWorkers * kShare + extent},
+             {worker(3 + int(extent % 2)), worker(5 + int(extent % 2))});
+  }
+  const Layout& layout = amended_for(notices_of(3, 2));
+  expect_sound(layout);
+  const auto rebuilt = [&](int number) {
+    return layout.held(worker(number)) - map_.tally().held(worker(number));
+  };
+  EXPECT_GT(rebuilt(1), rebuilt(3));
+  EXPECT_LT(rebuilt(1), 1.5 * rebuilt(3));
+}
+
 TEST_F(LayoutTest, AWorkerThatIsBackWithAnEmptyDiskRefillsIt) {
   holding_of(1).set_missing(extents(0, kWorkers * kShare));
   const Layout& layout = amended_for(notices_of(4, 2));

@@ -42,6 +42,7 @@ code that was measured, the losers included. [docs/architecture.md](../docs/arch
 | [recovery-at-scale.md](recovery-at-scale.md) | Starting and recovering with a thousand workers |
 | [cheap-failures.md](cheap-failures.md) | What a lost machine costs, and what a recovery keeps |
 | [saving-by-time.md](saving-by-time.md) | Keeping little work at stake, without paying for barriers |
+| [overlapping-saves.md](overlapping-saves.md) | Computing on through saves and failures, and one rule for when to save |
 | [endless-retries.md](endless-retries.md) | Failures that come back in every attempt; late starters |
 | [partial-cuts.md](partial-cuts.md) | Whom to leave out when only some links fail |
 

@@ -83,3 +83,4 @@ The wait for old leases ends 2.5 s after the raise, before the repeated phase do
 keeps a slow or half-connected machine from being dropped. The mark therefore needs less than a second at stake, and so a save every second.
 Every clean run would pay for that, and `--save-interval 1` alone does not meet the mark either. In two runs on a busy host it left 1.5 and 2.2 s to redo, and the extra time was
 12 s, and 39 s while the host's load doubled. The first save after a loss waits for the repair and for old leases, and with so short an interval the workers idle meanwhile. Making that one phase longer was not built.
+[overlapping-saves.md](overlapping-saves.md) tells what came of both.

@@ -1,5 +1,7 @@
 # Saving a pass by time
 
+[overlapping-saves.md](overlapping-saves.md) has since replaced the rules for when to stop and how often.
+
 ## The problem
 
 A failure costs the epoch so far. Passes were cut where the disk budget asked for it, and a step also by a guess at gravity's speed.

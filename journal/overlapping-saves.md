@@ -55,9 +55,19 @@ On 10 two-core VMs with ten workers each, one run each. The step is the first, w
 Against the code before, the first of these took 130.1 s for a job of two steps, and that code 130.4. Its first step alone was 5 s slower in that pair, with a long tail, which we did not explain.
 The first save came only after 12 s, because taking scratch memory counted as a write (08f3cdc).
 
-VMRESULT
+On 28 such VMs, two machines fell silent 30 s apart in the first step, the second with a member of the ledger. One run each, stopped after that step, so no digests were compared.
+On 10 VMs, with two losses, they were the same bit for bit.
 
-On a quiet host of 32 cores, three alternating runs, just before 08f3cdc landed:
+| Seconds | First loss | Second |
+|---|---|---|
+| From the last commit until work resumed; the items under way were kept | 14.2 | 9.4 |
+| ... of which the recovery | 1.1 | 1.0 |
+| The repair, beside the work | 10 | 14 |
+
+The step took 96.1 s against 61.5, which is **17 s for each loss, where the mark at 100 machines is 15.** About 1.5 s of that is the lost machine's share. We have no run of the earlier code on these machines.
+Before the first loss the last save was 7 s old. We think that the step's first save had been slow, and the rule then waited accordingly. Nothing here was run on 100 machines.
+
+On a quiet host of 32 cores, three alternating runs, with the changes up to 08f3cdc:
 
 | Seconds | | | |
 |---|---|---|---|
@@ -75,7 +85,7 @@ and noise: in the first run, 2.0 s of the extra time came before the loss.
 
 - The saver's thread first ran the sync's work itself, as any thread does that finds the loop free. That left 2 MiB in a heap of its own. It now hands its calls to an I/O thread.
 - Rebuilt copies went to the emptiest partner, and the emptiest machines are the slowest, whose work was stolen. They are now spread, with only a slight preference for
-  the emptier. We found this by reading, and **have not timed it.** The repair that prompted it took 8 s on 28 VMs.
+  the emptier. We found this by reading, and **have not timed it.** The repairs above, of 10 and 14 s, are from before it.
 - When a lost machine came back empty and another was lost 4 s later, the repair took over 40 s, with no save meanwhile. We take the refill of one machine to be the reason.
 - Not tried: the 2.7 s that 1,000 workers take to register, and overlapping the load or the gathering of the first sort. Those passes still hardly save.
 

@@ -44,7 +44,9 @@ and the threads of a long loop. The tests on real processes have those.
 | An inner loop takes an outer one's state | 92 |
 | A new generation deals out finished items too; uses an old list; leaves out a worker that had run out | 20; 250; 20 |
 
-`make test` now fails if a planted bug no longer applies to the tree. It does not build them.
+`make test` now fails if a planted bug no longer applies to the tree. It does not build them. The 41 that are neither in the replay nor in the launchers
+were planted again at 125228f. Seeds caught 31, and only directed tests the other ten. One of those, the missing wait for stale leases, had been caught by seed 505 in the first campaign.
+We did not find out whether the new program or an earlier change lost that.
 
 **The price.** A job has twice as many commits, since loops save their state in phases of their own. A seed takes 102 ms of CPU against 86, in simultaneous runs on a
 busy host. Fewer faults meet data, so the rarest paths are reached a little less often: 2 jobs in 2,000 lost data beyond the promise, against 4.
@@ -65,7 +67,7 @@ What a peer or the ledger sends is not asserted. It ends in an abort or an error
 
 ## What the seeds found
 
-Of 50,000 seeds at f236cc9 and 30,000 at 6632516, five failed. None broke an assertion.
+Of 50,000 seeds at f236cc9 and 30,000 at 6632516, five failed. None broke an assertion. Another 24,000 at 3f93af3 passed.
 
 | Seed | What happened | Change |
 |---|---|---|

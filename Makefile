@@ -11,7 +11,7 @@
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1500000); \
                   print (n < 1 ? 1 : n < cores ? n : cores) }' /proc/meminfo)
 DEMO = build/demo
-SOURCES = $(shell find $(wildcard include src trees cli bench python examples tests) \
+SOURCES = $(shell find $(wildcard include src dataflow trees cli bench python examples tests) \
             -name '*.cc' -o -name '*.h' -o -name '*.hpp')
 
 .PHONY: all demo test bench lint format dist clean packages test-packages
@@ -45,7 +45,7 @@ bench: all
 lint: test-packages build/build.ninja
 	clang-format-16 --dry-run --Werror $(SOURCES)
 	cmake --build build -j $(JOBS) --target products # clang-tidy needs the generated headers.
-	run-clang-tidy-16 -quiet -j $(JOBS) -p build '^$(CURDIR)/(src|trees|cli|bench)/'
+	run-clang-tidy-16 -quiet -j $(JOBS) -p build '^$(CURDIR)/(src|dataflow|trees|cli|bench)/'
 
 format: test-packages
 	clang-format-16 -i $(SOURCES)

@@ -5,7 +5,7 @@
 
 #include "commands.h"
 #include "epocharray/errors.hpp"
-#include "launch/launcher_link.h"
+#include "launcher/link/launcher_link.h"
 
 namespace epocharray::cli {
 namespace {

@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "epocharray/errors.hpp"
-#include "launch/job_options.h"
+#include "launcher/link/job_options.h"
 
 namespace epocharray::cli {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "commands.h"
 #include "epocharray/job.hpp"
-#include "launch/job_options.h"
+#include "launcher/link/job_options.h"
 
 namespace epocharray::cli {
 

@@ -33,20 +33,5 @@ if(EPOCHARRAY_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)
 endif()
 
-# ea_library(NAME SOURCES ... DEPENDS ...) makes the static library ea_NAME of one folder.
-function(ea_library name)
-  cmake_parse_arguments(ARG "" "" "SOURCES;DEPENDS" ${ARGN})
-  add_library(ea_${name} STATIC ${ARG_SOURCES})
-  target_include_directories(ea_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include
-                             ${PROJECT_SOURCE_DIR}/src)
-  target_link_libraries(ea_${name} PUBLIC ${ARG_DEPENDS})
-  # GCC 12's vectorizer can use a value before it is computed, in a loop that a coroutine resumes
-  # into (journal/promise-check.md). src/ is full of such loops.
-  file(RELATIVE_PATH folder ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})
-  if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND folder MATCHES "^src/")
-    target_compile_options(ea_${name} PRIVATE -fno-tree-vectorize)
-  endif()
-endfunction()
-
 # What `make` builds: all that a user needs, and no tests.
 add_custom_target(products)

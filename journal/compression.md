@@ -10,7 +10,7 @@ leave random bytes alone.
 
 ## The rivals
 
-**Bit planes** (`src/codec`). A block is taken for a table of 32-bit words. The length of a row is
+**Bit planes** (`src/storage/codec`). A block is taken for a table of 32-bit words. The length of a row is
 guessed from the first eight rows, for each of 16 candidates. Each column gets a base and a mask of the
 bits that still vary once the base is subtracted. Then 32 rows at a time are transposed, eight columns
 side by side in a vector, and only the masked bits are kept. The size is known before anything is

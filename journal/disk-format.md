@@ -14,7 +14,7 @@ can reach 10 MB, so no sync may rewrite it.
     manifest.0   head | checkpoint parts ... | log: prepare, seals, outcome, ...
     manifest.1   the same; the file whose head has the higher sequence number is in use
 
-Every record lies in a frame that starts on a 4 KiB page of its own (`src/store/frame.cc`):
+Every record lies in a frame that starts on a 4 KiB page of its own (`src/storage/store/frame.cc`):
 
 | bytes | field |
 |---|---|
@@ -83,7 +83,7 @@ its space at once; a job that creates and drops an array in turn stops doing so 
 
 ## What the tests found
 
-`tests/unit/store` runs random epochs against a model, with a power loss after every single disk
+`tests/unit/storage/store` runs random epochs against a model, with a power loss after every single disk
 request, and then crash upon crash, with cancelled tasks, tight quotas and failing syncs.
 
 - **Three commits lost.** A process truncated the manifests, to start afresh, and died before the

@@ -25,7 +25,7 @@ sharing can spare. Ten workers keep the cores busy, where one worker leaves a fi
 ## Reading what a neighbour holds
 
 [remote-blocks.md](remote-blocks.md) tried this through sockets, and the wake-ups ate the gain. Now each worker publishes a
-directory in shared memory, and readers validate what they copy (`src/sharing/directory.h`).
+directory in shared memory, and readers validate what they copy (`src/data/sharing/directory.h`).
 
 | Where the bytes come from | For | Against | |
 |---|---|---|---|
@@ -98,7 +98,7 @@ Two runs of the shape above then passed the cache by 34 and 42 MiB, so single ba
 
 ## How it was checked
 
-- `tests/unit/sharing` stops a real owner after every instruction, and finishes each lookup at every later one. All its blocks have
+- `tests/unit/data/sharing` stops a real owner after every instruction, and finishes each lookup at every later one. All its blocks have
   the same checksum, so only the versions protect it. It fails without them.
 - In the simulator a copy takes time, so frames are reused, epochs end and owners die in the middle of one. Four patches in
   `tests/sim/planted` each remove one check, and seeds catch them all.

@@ -27,7 +27,7 @@ Once there was no commit in 150 s.
 
 ## What we did
 
-The rules of exclusion did not change. They were given better evidence ([reach.h](../src/membership/reach.h)):
+The rules of exclusion did not change. They were given better evidence ([reach.h](../src/cluster/membership/reach.h)):
 
 - **A link is tried with a *probe*:** 16 KiB each way, answered only once the other side has called back. Either fault now
   fails at both ends of a link. So the bad machine misses all others, its opponent misses one, and the bad one goes at the

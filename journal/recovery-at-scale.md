@@ -28,7 +28,7 @@ drawn when the host's last worker enters the final barrier, before which no host
 ## The load on etcd
 
 - **Every commit sent the whole record,** which lists all workers, and etcd keeps 5,000 of them. Now the lists come first,
-  and only what follows the first changed byte is sent ([record_split.h](../src/ledger/record_split.h)). A raise is as
+  and only what follows the first changed byte is sent ([record_split.h](../src/ledger/backends/record_split.h)). A raise is as
   small, so a recovery reads the lists once and not twice. A second record in the seam would have had to be built
   into all three ledgers; a general delta would also shrink a closing, but needs a library that nothing else does.
 - **Everybody read all notices,** if a list stayed open for 7.5 s, and by then it could hardly be closed. Turns now come

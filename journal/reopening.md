@@ -7,7 +7,7 @@ many copies the store keeps. A two-host job that lost the host of its one etcd m
 although the other host had every byte. [The first way out](rebuilding-the-ledger.md) read etcd's private
 log, and needed one member to be left.
 
-Now the disks are enough. `src/reopen/reopen.h` makes a new ledger's first record from summaries of
+Now the disks are enough. `src/recovery/reopen/reopen.h` makes a new ledger's first record from summaries of
 the workers' folders.
 
 ## What the disks must know
@@ -15,7 +15,7 @@ the workers' folders.
 **That a commit was made.** A prepare record is on every disk before the ledger's swap, but it looks the
 same whether the epoch committed or aborted. The record of the outcome used to ride on the next prepare,
 up to 200 ms after the sync had returned. Now a sync returns only once the commit is recorded on the
-worker's own machine and on another (`sync/commit_confirmation.h`). One of those two survives any single
+worker's own machine and on another (`commit/commit_confirmation.h`). One of those two survives any single
 loss, so a reopening takes the highest commit that any remaining disk records.
 
 | Who records, and how the others learn it | Added to a sync | Verdict |

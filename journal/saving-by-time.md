@@ -52,7 +52,7 @@ On one host the passes of the main job take about one interval or less, so littl
 
 Which phase counts an item now depends on timing, as which worker ran it always did. No position or velocity depends on a sum across items. But the
 energies of `nbody` and the weights of `pairs` varied in their last digits. They are now summed as fixed-point integers, 70 for each number
-(`passes/exact_sum.h`), and rounded once. The library's own floating-point reductions still vary.
+(`dataflow/passes/exact_sum.h`), and rounded once. The library's own floating-point reductions still vary.
 
 ## How it was checked
 

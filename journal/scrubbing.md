@@ -9,7 +9,7 @@ restart is just what follows the loss of another machine.
 
 ## What we built
 
-`worker/scrubber.cc` reads the manifest's records and then every committed block, round and round. A corrupt
+`recovery/scrubber.cc` reads the manifest's records and then every committed block, round and round. A corrupt
 block is read once more through the `Fetcher`, which already replaces bad copies. A corrupt manifest is replaced
 by a checkpoint, since the tables in memory are the truth.
 

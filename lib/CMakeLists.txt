@@ -3,7 +3,7 @@ include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
 get_property(trees_libraries GLOBAL PROPERTY EA_TREES_LIBRARIES)
-set(exported ea_api ea_c_api ${trees_libraries})
+set(exported ea_api ${trees_libraries})
 add_library(epocharray_shared SHARED)
 foreach(library ${exported}) # All of its objects, not only those that something refers to.
   target_sources(epocharray_shared PRIVATE $<TARGET_OBJECTS:${library}>)

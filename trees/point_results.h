@@ -7,8 +7,8 @@
 //     }));
 #pragma once
 
+#include "dataflow/tables/dtype.h"
 #include "trees/files/output.h"
-#include "trees/tables/dtype.h"
 
 namespace epocharray::trees {
 

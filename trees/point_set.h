@@ -1,8 +1,8 @@
 // Points in an array, in no particular order.
 #pragma once
 
+#include "dataflow/passes/layout.h"
 #include "epocharray/job.hpp"
-#include "trees/passes/layout.h"
 #include "trees/space.h"
 
 namespace epocharray::trees {

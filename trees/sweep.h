@@ -1,7 +1,7 @@
 // Passes over all the points of a tree, batch by batch: where traversals run.
 #pragma once
 
-#include "trees/passes/pass.h"
+#include "dataflow/passes/pass.h"
 #include "trees/tree.h"
 
 namespace epocharray::trees {

@@ -1,8 +1,8 @@
 // A tree in arrays, and how to build one. README.md has the whole picture.
 #pragma once
 
+#include "dataflow/passes/layout.h"
 #include "trees/load.h"
-#include "trees/passes/layout.h"
 #include "trees/stored/node_array.h"
 #include "trees/stored/point_columns.h"
 

@@ -7,9 +7,9 @@
 #include <fstream>
 #include <thread>
 
-#include "launch/launcher_link.h"
-#include "launch/local_cluster.h"
-#include "launch/store_folder.h"
+#include "launcher/link/launcher_link.h"
+#include "launcher/link/store_folder.h"
+#include "launcher/local_cluster.h"
 
 namespace epocharray::bench {
 namespace {

@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "bench/job/main_job.h"
-#include "launch/job_options.h"
+#include "launcher/link/job_options.h"
 
 namespace epocharray::bench {
 

@@ -6,9 +6,9 @@
 #include <set>
 #include <unordered_map>
 
-#include "trees/integers.h"
+#include "dataflow/passes/integers.h"
+#include "dataflow/passes/pass.h"
 #include "trees/knn/search.h"
-#include "trees/passes/pass.h"
 
 namespace epocharray::bench {
 namespace {

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "observe/host_usage.h"
+#include "monitoring/status/host_usage.h"
 
 namespace epocharray::bench {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "trees/integers.h"
+#include "dataflow/passes/integers.h"
 
 namespace epocharray::bench {
 namespace {

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "bench/measure/stopwatch.h"
-#include "launch/launcher_link.h"
+#include "launcher/link/launcher_link.h"
 
 namespace epocharray::bench {
 namespace {

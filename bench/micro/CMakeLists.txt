@@ -9,6 +9,6 @@ endfunction()
 
 ea_micro_benchmark(cache_hits ea_cache)
 ea_micro_benchmark(cache_traces ea_cache)
-ea_micro_benchmark(store_io ea_io_real ea_store CLI11::CLI11)
-ea_micro_benchmark(transport ea_io_real CLI11::CLI11)
+ea_micro_benchmark(store_io ea_platform ea_store CLI11::CLI11)
+ea_micro_benchmark(transport ea_platform CLI11::CLI11)
 ea_micro_benchmark(compression ea_codec ea_io ea_tree_memory)

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "bench/measure/stopwatch.h"
-#include "unit/cache/cache_user.h"
+#include "unit/storage/cache/cache_user.h"
 
 namespace epocharray {
 namespace {

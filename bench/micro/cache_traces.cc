@@ -4,7 +4,7 @@
 #include <cmath>
 #include <random>
 
-#include "unit/cache/cache_user.h"
+#include "unit/storage/cache/cache_user.h"
 
 namespace epocharray {
 namespace {

@@ -10,9 +10,9 @@
 #include "base/hash.h"
 #include "base/settings.h"
 #include "bench/measure/stopwatch.h"
-#include "codec/image.h"
 #include "io/buffer_pool.h"
 #include "io/disk.h"
+#include "storage/codec/image.h"
 #include "trees/generate.h"
 #include "trees/memory_tree.h"
 

@@ -13,8 +13,8 @@
 #include "bench/measure/stopwatch.h"
 #include "bench/measure/usage.h"
 #include "io/buffer_pool.h"
-#include "io/real/file_disk.h"
-#include "store/store.h"
+#include "platform/disk/file_disk.h"
+#include "storage/store/store.h"
 
 namespace epocharray {
 namespace {

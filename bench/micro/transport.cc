@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "bench/measure/stopwatch.h"
-#include "io/real/tcp_network.h"
+#include "platform/tcp_network.h"
 
 namespace epocharray {
 namespace {

@@ -8,7 +8,7 @@
 #include "base/hash.h"
 #include "bench/measure/stopwatch.h"
 #include "bench/par/par.h"
-#include "io/real/contiguous_area.h"
+#include "platform/disk/contiguous_area.h"
 
 namespace epocharray::bench {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "bench/array/benchmarks.h"
 #include "bench/measure/stopwatch.h"
-#include "launch/launcher_link.h"
+#include "launcher/link/launcher_link.h"
 #include "options.h"
 #include "worker_program.h"
 

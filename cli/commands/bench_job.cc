@@ -4,7 +4,7 @@
 #include "bench/failover/failover.h"
 #include "bench/job/main_job.h"
 #include "bench/par/par.h"
-#include "launch/launcher_link.h"
+#include "launcher/link/launcher_link.h"
 #include "options.h"
 #include "worker_program.h"
 

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "inspection/visit.h"
-#include "launch/launcher_link.h"
+#include "launcher/link/launcher_link.h"
 #include "trees/files/saved_tree.h"
 #include "worker_program.h"
 

@@ -1,18 +1,18 @@
 // generate, import and export: copies between files and stored arrays.
 #include <fmt/format.h>
 
+#include "dataflow/passes/pass.h"
+#include "dataflow/tables/annotations.h"
+#include "dataflow/tables/combine.h"
+#include "dataflow/tables/dtype.h"
 #include "inspection/offline_store.h"
-#include "launch/launcher_link.h"
-#include "launch/local_cluster.h"
-#include "launch/store_folder.h"
+#include "launcher/link/launcher_link.h"
+#include "launcher/link/store_folder.h"
+#include "launcher/local_cluster.h"
 #include "options.h"
 #include "trees/files/input.h"
 #include "trees/files/output.h"
 #include "trees/generate.h"
-#include "trees/passes/pass.h"
-#include "trees/tables/annotations.h"
-#include "trees/tables/combine.h"
-#include "trees/tables/dtype.h"
 #include "worker_program.h"
 
 namespace epocharray::cli {

@@ -1,7 +1,7 @@
 // knn: the nearest neighbours of the points in a file or a stored array.
 #include <fmt/format.h>
 
-#include "launch/launcher_link.h"
+#include "launcher/link/launcher_link.h"
 #include "point_options.h"
 #include "trees/knn/search.h"
 #include "trees/tasks/tasks.h"

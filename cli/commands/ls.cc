@@ -5,7 +5,7 @@
 #include "inspection/listing.h"
 #include "inspection/offline_store.h"
 #include "inspection/visit.h"
-#include "launch/launcher_link.h"
+#include "launcher/link/launcher_link.h"
 
 namespace epocharray::cli {
 namespace {

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-#include "launch/launcher_link.h"
+#include "launcher/link/launcher_link.h"
 #include "point_options.h"
 #include "trees/tasks/tasks.h"
 #include "worker_program.h"

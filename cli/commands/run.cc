@@ -2,9 +2,9 @@
 #include <fmt/format.h>
 
 #include "epocharray/errors.hpp"
-#include "hosts/host_launcher.h"
-#include "launch/local_cluster.h"
-#include "launch/secret.h"
+#include "launcher/hosts/host_launcher.h"
+#include "launcher/link/secret.h"
+#include "launcher/local_cluster.h"
 #include "worker_program.h"
 
 namespace epocharray::cli {

@@ -6,7 +6,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "launch/launcher_link.h"
+#include "launcher/link/launcher_link.h"
 #include "point_options.h"
 #include "worker_program.h"
 

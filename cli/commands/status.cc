@@ -7,11 +7,11 @@
 
 #include "commands.h"
 #include "epocharray/errors.hpp"
-#include "hosts/job_status.h"
-#include "launch/secret.h"
-#include "launch/store_folder.h"
-#include "observe/monitor.h"
-#include "observe/views.h"
+#include "launcher/hosts/job_status.h"
+#include "launcher/link/secret.h"
+#include "launcher/link/store_folder.h"
+#include "monitoring/display/monitor.h"
+#include "monitoring/display/views.h"
 
 namespace epocharray::cli {
 namespace {

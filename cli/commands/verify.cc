@@ -2,7 +2,7 @@
 #include "commands.h"
 #include "inspection/audit.h"
 #include "inspection/listing.h"
-#include "launch/launcher_link.h"
+#include "launcher/link/launcher_link.h"
 #include "worker_program.h"
 
 namespace epocharray::cli {

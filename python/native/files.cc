@@ -1,9 +1,9 @@
+#include "dataflow/formats/hdf5.h"
+#include "dataflow/tables/annotations.h"
+#include "dataflow/tables/combine.h"
+#include "dataflow/tables/dtype.h"
 #include "options.h"
 #include "trees/files/input.h"
-#include "trees/formats/hdf5.h"
-#include "trees/tables/annotations.h"
-#include "trees/tables/combine.h"
-#include "trees/tables/dtype.h"
 
 namespace epocharray::python {
 namespace {

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "api/array_state.h"
-#include "metadata/catalogue.h"
+#include "cluster/metadata/catalogue.h"
 
 namespace epocharray {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/array_state.h"
-#include "view/open_writes.h"
+#include "data/view/open_writes.h"
 
 namespace epocharray::detail {
 

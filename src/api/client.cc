@@ -4,7 +4,7 @@
 
 #include <cstdio>
 
-#include "launch/launcher_link.h"
+#include "launcher/link/launcher_link.h"
 
 namespace epocharray::detail {
 namespace {

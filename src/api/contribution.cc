@@ -1,6 +1,6 @@
 #include "api/contribution.h"
 
-#include "sync/changes.h"
+#include "cluster/collectives/changes.h"
 
 namespace epocharray {
 

@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "epocharray/reductions.hpp"
-#include "wire/records.pb.h"
+#include "rpc/wire/records.pb.h"
 
 namespace epocharray {
 

@@ -3,7 +3,7 @@
 
 #include "api/client.h"
 #include "api/process_end.h"
-#include "launch/launcher_link.h"
+#include "launcher/link/launcher_link.h"
 
 namespace epocharray {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "sync/save_poll.h"
+#include "cluster/collectives/save_poll.h"
 
 namespace epocharray::detail {
 namespace {

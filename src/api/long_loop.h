@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/loops.h"
-#include "stealing/unfinished_items.h"
+#include "data/stealing/unfinished_items.h"
 
 namespace epocharray::detail {
 

@@ -7,7 +7,7 @@
 #include <future>
 
 #include "api/client.h"
-#include "launch/launcher_link.h"
+#include "launcher/link/launcher_link.h"
 
 namespace epocharray::detail {
 namespace {

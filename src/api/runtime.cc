@@ -8,13 +8,13 @@
 #include <boost/asio/post.hpp>
 
 #include "base/build_id.h"
-#include "io/real/file_disk.h"
-#include "io/real/process_memory.h"
-#include "io/real/tcp_network.h"
-#include "launch/launcher_link.h"
-#include "ledger/open_ledger.h"
-#include "observe/ticker.h"
-#include "store/files.h"
+#include "launcher/link/launcher_link.h"
+#include "ledger/backends/open_ledger.h"
+#include "monitoring/status/ticker.h"
+#include "platform/disk/file_disk.h"
+#include "platform/disk/process_memory.h"
+#include "platform/tcp_network.h"
+#include "storage/store/files.h"
 
 namespace epocharray {
 namespace {

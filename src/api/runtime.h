@@ -6,8 +6,8 @@
 
 #include "api/hit_gate.h"
 #include "api/save_gate.h"
-#include "io/real/real_loop.h"
-#include "recorder/recorder.h"
+#include "monitoring/recorder/recorder.h"
+#include "platform/loop/real_loop.h"
 
 namespace epocharray {
 

@@ -7,8 +7,8 @@
 #include "epocharray/errors.hpp"
 #include "inspection/disk_audit.h"
 #include "inspection/visit.h"
-#include "launch/store_folder.h"
-#include "membership/transitions.h"
+#include "launcher/link/store_folder.h"
+#include "ledger/record/transitions.h"
 
 namespace epocharray {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "base/hash.h"
 #include "base/run_list.h"
-#include "codec/image.h"
-#include "wire/convert.h"
+#include "rpc/wire/convert.h"
+#include "storage/codec/image.h"
 
 namespace epocharray {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/run_list.h"
-#include "membership/roster.h"
+#include "rpc/roster.h"
 
 namespace epocharray {
 namespace {

@@ -5,13 +5,13 @@
 #include <future>
 
 #include "epocharray/errors.hpp"
-#include "io/real/real_loop.h"
-#include "launch/store_folder.h"
-#include "ledger/ledger_folder.h"
-#include "ledger/open_ledger.h"
-#include "membership/incarnation.h"
-#include "membership/transitions.h"
-#include "wire/convert.h"
+#include "launcher/link/store_folder.h"
+#include "ledger/backends/ledger_folder.h"
+#include "ledger/backends/open_ledger.h"
+#include "ledger/record/incarnation.h"
+#include "ledger/record/transitions.h"
+#include "platform/loop/real_loop.h"
+#include "rpc/wire/convert.h"
 
 namespace epocharray {
 namespace {

@@ -5,9 +5,9 @@
 #include <optional>
 
 #include "base/settings.h"
-#include "metadata/metadata.h"
-#include "store/inspect.h"
-#include "wire/records.pb.h"
+#include "cluster/metadata/metadata.h"
+#include "rpc/wire/records.pb.h"
+#include "storage/store/inspect.h"
 
 namespace epocharray {
 

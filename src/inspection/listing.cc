@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <set>
 
-#include "launch/job_options.h"
+#include "launcher/link/job_options.h"
 
 namespace epocharray {
 namespace {

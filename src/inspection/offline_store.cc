@@ -4,9 +4,9 @@
 
 #include <set>
 
-#include "launch/store_folder.h"
-#include "reopen/reopen.h"
-#include "wire/convert.h"
+#include "launcher/link/store_folder.h"
+#include "recovery/reopen/reopen.h"
+#include "rpc/wire/convert.h"
 
 namespace epocharray {
 namespace {

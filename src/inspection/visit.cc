@@ -3,7 +3,7 @@
 #include <cstdlib>
 
 #include "epocharray/errors.hpp"
-#include "launch/launcher_link.h"
+#include "launcher/link/launcher_link.h"
 
 namespace epocharray {
 

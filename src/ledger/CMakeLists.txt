@@ -1,4 +1,14 @@
+ea_library(ledger_record
+  SOURCES record/exclusion.cc record/incarnation.cc record/ledger_client.cc record/ledger_record.cc
+          record/retry_limit.cc record/transitions.cc
+  DEPENDS ea_rpc absl::algorithm_container)
+
+# The launchers' decisions about etcd's members. They do no I/O, and also run in the simulator.
+ea_library(ledger_agent
+  SOURCES agent/controller.cc agent/ledger_agent.cc agent/peer_table.cc agent/reconfiguration.cc
+  DEPENDS ea_io)
+
 ea_library(ledger
-  SOURCES embedded_ledger.cc etcd_client.cc etcd_ledger.cc ledger_folder.cc
-          open_ledger.cc record_split.cc
-  DEPENDS ea_https ea_io_real nlohmann_json::nlohmann_json)
+  SOURCES backends/embedded_ledger.cc backends/etcd_client.cc backends/etcd_ledger.cc
+          backends/ledger_folder.cc backends/open_ledger.cc backends/record_split.cc
+  DEPENDS ea_https ea_ledger_agent nlohmann_json::nlohmann_json)

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/collectives/changes.h"
 #include "epocharray/errors.hpp"
-#include "sync/changes.h"
 
 namespace epocharray {
 namespace {

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "metadata/metadata.h"
+#include "cluster/metadata/metadata.h"
 
 namespace epocharray {
 

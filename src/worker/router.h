@@ -1,8 +1,8 @@
 // The fence by generation, through which every request from a peer comes in.
 #pragma once
 
-#include "membership/admission.h"
-#include "membership/reach.h"
+#include "cluster/membership/admission.h"
+#include "cluster/membership/reach.h"
 #include "worker/term.h"
 
 namespace epocharray {

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "membership/patience.h"
-#include "worker/muster.h"
+#include "cluster/membership/patience.h"
+#include "recovery/muster.h"
 
 namespace epocharray {
 

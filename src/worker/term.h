@@ -1,11 +1,11 @@
 // A worker's membership of one generation: from the muster, through its epochs, to the abort.
 #pragma once
 
-#include "membership/lease.h"
-#include "sync/commit_confirmation.h"
-#include "worker/catch_up.h"
-#include "worker/scrubber.h"
-#include "worker/sync_steps.h"
+#include "cluster/membership/lease.h"
+#include "commit/commit_confirmation.h"
+#include "commit/sync_steps.h"
+#include "recovery/catch_up.h"
+#include "recovery/scrubber.h"
 
 namespace epocharray {
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "membership/cause.h"
+#include "rpc/cause.h"
 
 namespace epocharray {
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "membership/transitions.h"
+#include "ledger/record/transitions.h"
 
 namespace epocharray {
 namespace {

@@ -1,7 +1,7 @@
 // One worker, as coroutines on a loop: all of epocharray but the threads and the real I/O.
 #pragma once
 
-#include "membership/admission.h"
+#include "cluster/membership/admission.h"
 #include "worker/operation.h"
 #include "worker/router.h"
 #include "worker/term.h"
@@ -71,7 +71,7 @@ class Worker {
   uint64_t owned_disk_bytes(ArrayId array);
 
   /// Ends the epoch. The edits are added to the step. Throws UsageError if checkouts are held.
-  /// Returns once the commit is confirmed (sync/commit_confirmation.h). If a commit was made, but
+  /// Returns once the commit is confirmed (commit/commit_confirmation.h). If a commit was made, but
   /// can't be confirmed, it throws Fenced, which leaves the outcome open.
   /// If reads go on, read checkouts may be held.
   Task<wire::Outcome> sync(wire::Outcome contribution, Reads reads = Reads::stop);

@@ -9,8 +9,8 @@
 #include <filesystem>
 #include <thread>
 
-#include "launch/launcher_link.h"
-#include "unit/ledger/ledger_harness.h"
+#include "launcher/link/launcher_link.h"
+#include "unit/ledger/backends/ledger_harness.h"
 
 int main(int argc, char** argv) {
   using namespace epocharray;

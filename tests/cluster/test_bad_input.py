@@ -67,7 +67,7 @@ def test_a_disk_of_an_unknown_format_is_refused_and_kept(make_store):
     manifest = store.worker_folders()[0] / "manifest.0"
     original = manifest.read_bytes()
     newer = bytearray(original)
-    body_bytes, = struct.unpack_from("<Q", newer, 16)  # The header is in src/store/frame.cc.
+    body_bytes, = struct.unpack_from("<Q", newer, 16)  # The header is in src/storage/store/frame.cc.
     struct.pack_into("<I", newer, 12, 99)
     struct.pack_into("<I", newer, 8, crc32c(newer[12:64 + body_bytes]))
     manifest.write_bytes(newer)

@@ -21,16 +21,16 @@ function(ea_fuzzer name)
   set_tests_properties(${name} PROPERTIES LABELS fuzz)
 endfunction()
 
-ea_fuzzer(framing_fuzzer SOURCES framing_fuzzer.cc DEPENDS ea_io_real)
-ea_fuzzer(handshake_fuzzer SOURCES handshake_fuzzer.cc DEPENDS ea_io_real)
+ea_fuzzer(framing_fuzzer SOURCES framing_fuzzer.cc DEPENDS ea_platform)
+ea_fuzzer(handshake_fuzzer SOURCES handshake_fuzzer.cc DEPENDS ea_platform)
 ea_fuzzer(manifest_fuzzer SOURCES manifest_fuzzer.cc DEPENDS ea_store)
 ea_fuzzer(ledger_record_fuzzer SOURCES ledger_record_fuzzer.cc DEPENDS ea_membership)
-ea_fuzzer(metadata_fuzzer SOURCES metadata_fuzzer.cc DEPENDS ea_sim ea_sync)
+ea_fuzzer(metadata_fuzzer SOURCES metadata_fuzzer.cc DEPENDS ea_sim ea_commit)
 ea_fuzzer(request_fuzzer SOURCES request_fuzzer.cc DEPENDS ea_sim ea_worker)
 ea_fuzzer(run_list_fuzzer SOURCES run_list_fuzzer.cc DEPENDS ea_base)
 ea_fuzzer(image_fuzzer SOURCES image_fuzzer.cc DEPENDS ea_codec)
 # With its few sources rather than ea_tree_files, which would bring in all of the worker.
-ea_fuzzer(csv_fuzzer SOURCES csv_fuzzer.cc ${PROJECT_SOURCE_DIR}/trees/formats/csv_text.cc
-          ${PROJECT_SOURCE_DIR}/trees/tables/file.cc ${PROJECT_SOURCE_DIR}/trees/tables/gzip.cc
+ea_fuzzer(csv_fuzzer SOURCES csv_fuzzer.cc ${PROJECT_SOURCE_DIR}/dataflow/formats/csv_text.cc
+          ${PROJECT_SOURCE_DIR}/dataflow/tables/file.cc ${PROJECT_SOURCE_DIR}/dataflow/tables/gzip.cc
           DEPENDS ea_base fmt::fmt ${ISAL_LIBRARY})
 target_include_directories(csv_fuzzer PRIVATE ${PROJECT_SOURCE_DIR})

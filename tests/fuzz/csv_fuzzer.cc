@@ -1,6 +1,6 @@
 // Any text can be split into fields, and every field fits the type that was inferred from it.
 #include "base/check.h"
-#include "trees/formats/csv_text.h"
+#include "dataflow/formats/csv_text.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace epocharray::trees::csv;

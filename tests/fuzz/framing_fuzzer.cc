@@ -2,7 +2,7 @@
 // same must come out, and first of all the good frames that it starts with.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "unit/tcp/read_frames.h"
+#include "unit/platform/tcp/read_frames.h"
 
 namespace epocharray::tcp {
 namespace {

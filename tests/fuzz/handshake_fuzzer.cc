@@ -2,7 +2,7 @@
 // only if it arrives as it was sent.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "io/real/tcp/handshake.h"
+#include "platform/tcp/handshake.h"
 
 namespace epocharray::tcp {
 namespace {

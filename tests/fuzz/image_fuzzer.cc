@@ -1,8 +1,8 @@
 // Any block comes back from its image, and any bytes, taken for an image, stay within their block.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "codec/bit_planes.h"
-#include "codec/image.h"
+#include "storage/codec/bit_planes.h"
+#include "storage/codec/image.h"
 
 namespace epocharray {
 namespace {

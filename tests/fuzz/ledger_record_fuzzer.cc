@@ -2,10 +2,10 @@
 // accepted, every transition must cope with it, and lead to a record that is accepted too.
 #include "base/check.h"
 #include "base/malformed.h"
-#include "membership/exclusion.h"
-#include "membership/patience.h"
-#include "membership/roster.h"
-#include "unit/membership/records.h"
+#include "cluster/membership/patience.h"
+#include "ledger/record/exclusion.h"
+#include "rpc/roster.h"
+#include "unit/ledger/record/records.h"
 
 namespace epocharray {
 namespace {

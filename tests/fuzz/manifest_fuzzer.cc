@@ -5,8 +5,8 @@
 #include <set>
 
 #include "epocharray/errors.hpp"
-#include "store/frame.h"
-#include "store/replay.h"
+#include "storage/store/frame.h"
+#include "storage/store/replay.h"
 
 namespace epocharray::store {
 namespace {

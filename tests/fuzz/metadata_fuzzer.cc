@@ -4,11 +4,11 @@
 
 #include "base/check.h"
 #include "base/run_list.h"
+#include "cluster/collectives/changes.h"
+#include "commit/commit_plan.h"
+#include "rpc/wire/convert.h"
 #include "sim/world.h"
-#include "sync/changes.h"
-#include "sync/commit_plan.h"
-#include "unit/membership/records.h"
-#include "wire/convert.h"
+#include "unit/ledger/record/records.h"
 
 namespace epocharray {
 namespace {

@@ -5,12 +5,12 @@
 #include <deque>
 
 #include "base/check.h"
-#include "membership/transitions.h"
+#include "ledger/record/transitions.h"
+#include "rpc/wire/convert.h"
 #include "sim/sim_disk.h"
 #include "sim/sim_ledger.h"
 #include "sim/sim_network.h"
 #include "sim/sim_shared_memory.h"
-#include "wire/convert.h"
 #include "worker/worker.h"
 
 namespace epocharray {

@@ -8,7 +8,7 @@
  * Each name that is tested with #ifdef, and not defined here, plants a bug that the search must find.
  *
  * In src/: settle is Replica::reconcile, the muster is Layout::amend, repair is Repairer, the prepare
- * is SyncSteps::prepare, and the ledger's steps are in membership/transitions.cc. */
+ * is SyncSteps::prepare, and the ledger's steps are in ledger/record/transitions.cc. */
 
 #define WORKERS 3
 #define GENERATIONS 3

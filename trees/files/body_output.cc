@@ -5,11 +5,11 @@
 #include <cstring>
 #include <filesystem>
 
+#include "dataflow/formats/file_writer.h"
+#include "dataflow/formats/hdf5.h"
+#include "dataflow/formats/snapshot_output.h"
 #include "trees/files/body_rows.h"
-#include "trees/files/file_writer.h"
 #include "trees/files/input.h"
-#include "trees/formats/hdf5.h"
-#include "trees/formats/snapshot_output.h"
 
 namespace epocharray::trees {
 namespace {

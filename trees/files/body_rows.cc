@@ -5,10 +5,10 @@
 
 #include <cstring>
 
-#include "trees/files/file_writer.h"
-#include "trees/formats/snapshot.h"
-#include "trees/formats/snapshot_kinds.h"
-#include "trees/tables/units.h"
+#include "dataflow/formats/file_writer.h"
+#include "dataflow/formats/snapshot.h"
+#include "dataflow/formats/snapshot_kinds.h"
+#include "dataflow/tables/units.h"
 
 namespace epocharray::trees {
 namespace {

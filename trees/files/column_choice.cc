@@ -7,8 +7,8 @@
 
 #include <algorithm>
 
-#include "trees/tables/dtype.h"
-#include "trees/tables/units.h"
+#include "dataflow/tables/dtype.h"
+#include "dataflow/tables/units.h"
 
 namespace epocharray::trees {
 namespace {

@@ -2,7 +2,7 @@
 // names. Where that would be a guess, these functions throw a UsageError that names the option.
 #pragma once
 
-#include "trees/tables/table.h"
+#include "dataflow/tables/table.h"
 
 namespace epocharray::trees {
 

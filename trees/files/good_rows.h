@@ -1,8 +1,8 @@
 // The rows of a table that can be used as points, as a source for a load.
 #pragma once
 
+#include "dataflow/passes/offsets.h"
 #include "trees/files/point_decoder.h"
-#include "trees/passes/offsets.h"
 
 namespace epocharray::trees {
 

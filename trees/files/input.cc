@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "dataflow/tables/annotations.h"
+#include "dataflow/tables/dtype.h"
 #include "trees/files/saved_tree.h"
 #include "trees/stored/unusable.h"
-#include "trees/tables/annotations.h"
-#include "trees/tables/dtype.h"
 
 namespace epocharray::trees {
 namespace {

@@ -2,13 +2,11 @@
 // hosts a file must be at the same path on each.
 #pragma once
 
+#include "dataflow/formats/open_file.h"
 #include "trees/files/point_decoder.h"
 
 namespace epocharray::trees {
 
-/// Collective. Opens "PATH" or "PATH:PART". Wildcards in the path make one table of many files.
-/// Throws UsageError if the run that this one continues saw the files otherwise.
-std::shared_ptr<const TableReader> open_file(Job& job, const std::string& path_and_part);
 /// Collective. The store's array of that name if there is one, and otherwise as open_file.
 std::shared_ptr<const TableReader> open_table(Job& job, const std::string& name_or_path);
 /// For a saved tree, the table that it was built from.

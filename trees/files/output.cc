@@ -4,13 +4,13 @@
 
 #include <filesystem>
 
-#include "trees/files/file_writer.h"
+#include "dataflow/formats/file_writer.h"
+#include "dataflow/formats/format.h"
+#include "dataflow/tables/annotations.h"
+#include "dataflow/tables/dtype.h"
+#include "dataflow/tables/file.h"
 #include "trees/files/input.h"
 #include "trees/files/saved_tree.h"
-#include "trees/formats/format.h"
-#include "trees/tables/annotations.h"
-#include "trees/tables/dtype.h"
-#include "trees/tables/file.h"
 
 namespace epocharray::trees {
 namespace {

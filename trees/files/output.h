@@ -2,7 +2,7 @@
 // file system that they share.
 #pragma once
 
-#include "trees/files/partial_file.h"
+#include "dataflow/formats/partial_file.h"
 #include "trees/files/row_shuffle.h"
 #include "trees/point_set.h"
 

@@ -7,8 +7,8 @@
 
 #include <cmath>
 
-#include "trees/tables/numbers.h"
-#include "trees/tables/units.h"
+#include "dataflow/tables/numbers.h"
+#include "dataflow/tables/units.h"
 
 namespace epocharray::trees {
 namespace {

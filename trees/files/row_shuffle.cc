@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "trees/files/file_writer.h"
+#include "dataflow/formats/file_writer.h"
 #include "trees/sort/sort_plan.h"
 
 namespace epocharray::trees {

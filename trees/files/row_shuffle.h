@@ -1,8 +1,8 @@
 // Records on their way back into the order of the input's rows.
 #pragma once
 
-#include "trees/passes/thread_scratch.h"
-#include "trees/shuffle.h"
+#include "dataflow/passes/thread_scratch.h"
+#include "dataflow/shuffle/shuffle.h"
 #include "trees/sweep.h"
 
 namespace epocharray::trees {

@@ -1,3 +1,3 @@
-ea_trees_library(fof
+ea_numeric_library(fof
   SOURCES entry.cc fof.cc fragments.cc links.cc local_groups.cc subtotals.cc
   DEPENDS ea_tree_stored fmt::fmt)

@@ -1,8 +1,8 @@
 // A group on its way to its place in the catalogue.
 #pragma once
 
+#include "dataflow/shuffle/sorted_records.h"
 #include "trees/fof/fof.h"
-#include "trees/sorted_records.h"
 
 namespace epocharray::trees::fof {
 

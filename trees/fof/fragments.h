@@ -8,7 +8,7 @@
 // that plus the index of the part's first point.
 #pragma once
 
-#include "trees/components.h"
+#include "dataflow/shuffle/components.h"
 #include "trees/fof/entry.h"
 
 namespace epocharray::trees::fof {

@@ -4,7 +4,7 @@
 #include <map>
 #include <unordered_map>
 
-#include "trees/components.h"
+#include "dataflow/shuffle/components.h"
 #include "trees/fof/local_groups.h"
 #include "trees/traversal.h"
 

@@ -1,7 +1,7 @@
 // Friends-of-friends among points in memory, as if space were open. It needs no job.
 #pragma once
 
-#include "trees/memory/disjoint_sets.h"
+#include "dataflow/shuffle/disjoint_sets.h"
 #include "trees/tiles.h"
 
 namespace epocharray::trees::fof {

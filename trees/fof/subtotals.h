@@ -1,7 +1,7 @@
 // Putting together the sums of the groups that may have several fragments.
 #pragma once
 
-#include "trees/components.h"
+#include "dataflow/shuffle/components.h"
 #include "trees/fof/entry.h"
 
 namespace epocharray::trees::fof {

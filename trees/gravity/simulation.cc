@@ -2,10 +2,10 @@
 
 #include <cmath>
 
+#include "dataflow/passes/arrays.h"
 #include "trees/gravity/tree_forces.h"
 #include "trees/memory_tree.h"
 #include "trees/motion.h"
-#include "trees/passes/arrays.h"
 #include "trees/stored/description.h"
 #include "trees/stored/unusable.h"
 

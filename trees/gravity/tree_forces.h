@@ -1,8 +1,8 @@
 // The solver at work on a tree in arrays.
 #pragma once
 
+#include "dataflow/passes/thread_scratch.h"
 #include "trees/gravity/solver.h"
-#include "trees/passes/thread_scratch.h"
 #include "trees/sweep.h"
 
 namespace epocharray::trees::gravity {

@@ -5,7 +5,7 @@
 
 #include <bit>
 
-#include "trees/passes/arrays.h"
+#include "dataflow/passes/arrays.h"
 
 namespace epocharray::trees {
 namespace {

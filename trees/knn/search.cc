@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "base/check.h"
-#include "trees/integers.h"
+#include "dataflow/passes/integers.h"
 #include "trees/knn/shortlist.h"
 
 namespace epocharray::trees {

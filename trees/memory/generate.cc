@@ -5,8 +5,8 @@
 #include <numbers>
 #include <string>
 
+#include "dataflow/passes/integers.h"
 #include "epocharray/errors.hpp"
-#include "trees/integers.h"
 
 namespace epocharray::trees {
 namespace {

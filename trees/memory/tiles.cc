@@ -1,6 +1,6 @@
 #include "trees/tiles.h"
 
-#include "trees/integers.h"
+#include "dataflow/passes/integers.h"
 
 namespace epocharray::trees {
 namespace {

@@ -1,3 +1,3 @@
-ea_trees_library(tree_motion
+ea_numeric_library(tree_motion
   SOURCES motion.cc step_passes.cc
   DEPENDS ea_tree_sort)

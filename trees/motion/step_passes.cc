@@ -1,8 +1,8 @@
 #include "trees/motion/step_passes.h"
 
 #include "base/check.h"
+#include "dataflow/passes/arrays.h"
 #include "trees/memory/local_tree.h"
-#include "trees/passes/arrays.h"
 #include "trees/sort/tree_writer.h"
 #include "trees/stored/batch_pass.h"
 #include "trees/stored/unusable.h"

@@ -1,3 +1,3 @@
-ea_trees_library(pairs
+ea_numeric_library(pairs
   SOURCES counts.cc matches.cc
   DEPENDS ea_tree_stored fmt::fmt)

@@ -5,7 +5,7 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "base/check.h"
-#include "trees/passes/arrays.h"
+#include "dataflow/passes/arrays.h"
 #include "trees/tiles.h"
 #include "trees/traversal.h"
 

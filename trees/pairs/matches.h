@@ -3,7 +3,7 @@
 
 #include <compare>
 
-#include "trees/passes/offsets.h"
+#include "dataflow/passes/offsets.h"
 #include "trees/sweep.h"
 
 namespace epocharray::trees {

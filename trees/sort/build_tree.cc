@@ -2,9 +2,9 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
-#include "trees/exchange/districts.h"
+#include "dataflow/passes/thread_scratch.h"
+#include "dataflow/shuffle/districts.h"
 #include "trees/memory/local_tree.h"
-#include "trees/passes/thread_scratch.h"
 #include "trees/sort/disk_budget.h"
 #include "trees/sort/loaded_runs.h"
 #include "trees/sort/tree_writer.h"

@@ -1,9 +1,9 @@
 // How much of the points may be written anew before their old copy has to go.
 #pragma once
 
+#include "dataflow/passes/layout.h"
+#include "dataflow/passes/schedule.h"
 #include "epocharray/job.hpp"
-#include "trees/passes/layout.h"
-#include "trees/passes/schedule.h"
 
 namespace epocharray::trees {
 

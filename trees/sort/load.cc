@@ -1,7 +1,7 @@
 #include "trees/load.h"
 
-#include "trees/exchange/districts.h"
-#include "trees/passes/arrays.h"
+#include "dataflow/passes/arrays.h"
+#include "dataflow/shuffle/districts.h"
 #include "trees/sort/loaded_runs.h"
 #include "trees/sort/plan_layout.h"
 #include "trees/sort/sampling.h"

@@ -1,7 +1,7 @@
 // What a load hands to the build: the inside of LoadedPoints.
 #pragma once
 
-#include "trees/exchange/runs.h"
+#include "dataflow/shuffle/runs.h"
 #include "trees/sort/sort_plan.h"
 #include "trees/space.h"
 #include "trees/stored/buckets.h"

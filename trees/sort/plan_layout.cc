@@ -5,7 +5,7 @@
 #include <bit>
 #include <numeric>
 
-#include "trees/exchange/districts.h"
+#include "dataflow/shuffle/districts.h"
 #include "trees/memory/local_tree.h"
 #include "trees/memory/planes.h"
 

@@ -1,8 +1,8 @@
 // Choosing the Layout of a set of points, from the size of the cluster.
 #pragma once
 
+#include "dataflow/passes/layout.h"
 #include "epocharray/job.hpp"
-#include "trees/passes/layout.h"
 
 namespace epocharray::trees {
 

@@ -1,8 +1,8 @@
 #include "trees/sort/sampling.h"
 
-#include "trees/passes/arrays.h"
-#include "trees/passes/thread_scratch.h"
-#include "trees/shuffle.h"
+#include "dataflow/passes/arrays.h"
+#include "dataflow/passes/thread_scratch.h"
+#include "dataflow/shuffle/shuffle.h"
 
 namespace epocharray::trees {
 namespace {

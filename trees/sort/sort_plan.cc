@@ -1,6 +1,6 @@
 #include "trees/sort/sort_plan.h"
 
-#include "trees/exchange/districts.h"
+#include "dataflow/shuffle/districts.h"
 #include "trees/memory/local_tree.h"
 
 namespace epocharray::trees {

@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "trees/exchange/grouping.h"
-#include "trees/passes/layout.h"
+#include "dataflow/passes/layout.h"
+#include "dataflow/shuffle/grouping.h"
 
 namespace epocharray::trees {
 
@@ -23,7 +23,8 @@ struct SortPlan {
   Grouping groups;
   /// Of the first level, if there are two.
   std::optional<Grouping> districts;
-  /// Whether the load's runs are stored on the machines that will read them (exchange/runs.h).
+  /// Whether the load's runs are stored on the machines that will read them
+  /// (dataflow/shuffle/runs.h).
   bool is_delivered = false;
   /// Whether a reader's cache keeps a block of every run from one bucket to the next. Each block is
   /// then read once, however small the pieces are, so runs are short and groups are single buckets.

@@ -6,7 +6,7 @@
 
 #include <map>
 
-#include "trees/passes/arrays.h"
+#include "dataflow/passes/arrays.h"
 
 namespace epocharray::trees {
 namespace {

@@ -2,8 +2,8 @@
 // by the first build and by the steps.
 #pragma once
 
+#include "dataflow/passes/pass.h"
 #include "trees/memory/local_tree.h"
-#include "trees/passes/pass.h"
 #include "trees/sort/halo_readers.h"
 #include "trees/stored/migration.h"
 

@@ -1,8 +1,8 @@
 // The top of a tree: planes that cut space into buckets of about equally many points.
 #pragma once
 
+#include "dataflow/passes/offsets.h"
 #include "trees/memory/planes.h"
-#include "trees/passes/offsets.h"
 
 namespace epocharray::trees {
 

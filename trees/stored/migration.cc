@@ -1,7 +1,7 @@
 #include "trees/stored/migration.h"
 
 #include "base/check.h"
-#include "trees/passes/arrays.h"
+#include "dataflow/passes/arrays.h"
 
 namespace epocharray::trees {
 namespace {

@@ -7,7 +7,7 @@
 // that was predicted, whose box then overlaps its neighbour's a little, until the following step.
 #pragma once
 
-#include "trees/exchange/runs.h"
+#include "dataflow/shuffle/runs.h"
 #include "trees/tree.h"
 
 namespace epocharray::trees {

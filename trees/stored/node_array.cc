@@ -1,9 +1,9 @@
 #include "trees/stored/node_array.h"
 
 #include "base/check.h"
-#include "trees/integers.h"
+#include "dataflow/passes/arrays.h"
+#include "dataflow/passes/integers.h"
 #include "trees/memory/local_tree.h"
-#include "trees/passes/arrays.h"
 
 namespace epocharray::trees {
 namespace {

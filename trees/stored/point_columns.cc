@@ -1,6 +1,6 @@
 #include "trees/stored/point_columns.h"
 
-#include "trees/passes/arrays.h"
+#include "dataflow/passes/arrays.h"
 
 namespace epocharray::trees {
 

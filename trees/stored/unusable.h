@@ -4,7 +4,7 @@
 // before it are to be undone. It is reported, and after the pass all workers clean up and throw.
 #pragma once
 
-#include "trees/passes/pass.h"
+#include "dataflow/passes/pass.h"
 #include "trees/point_set.h"
 
 namespace epocharray::trees {

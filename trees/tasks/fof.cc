@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "trees/tables/dtype.h"
+#include "dataflow/tables/dtype.h"
 #include "trees/tasks/input_trees.h"
 #include "trees/tasks/searches.h"
 

@@ -4,9 +4,9 @@
 
 #include <cmath>
 
+#include "dataflow/passes/pass.h"
+#include "dataflow/tables/units.h"
 #include "trees/files/input.h"
-#include "trees/passes/pass.h"
-#include "trees/tables/units.h"
 
 namespace epocharray::trees {
 namespace {

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
+#include "dataflow/shuffle/sorted_records.h"
 #include "trees/pairs/matches.h"
-#include "trees/sorted_records.h"
 #include "trees/tasks/input_trees.h"
 #include "trees/tasks/searches.h"
 

@@ -12,7 +12,7 @@
 
 #include "base/files.h"
 #include "base/hash.h"
-#include "launch/launcher_link.h"
+#include "launcher/link/launcher_link.h"
 
 namespace epocharray::test {
 namespace {

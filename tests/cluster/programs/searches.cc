@@ -1,11 +1,11 @@
 // The public parts under `fof` and `match`, in the cases that the commands rarely reach.
 #include <numeric>
 
+#include "dataflow/shuffle/components.h"
+#include "dataflow/shuffle/disjoint_sets.h"
+#include "dataflow/shuffle/sorted_records.h"
 #include "program.h"
-#include "trees/components.h"
 #include "trees/fof/fof.h"
-#include "trees/memory/disjoint_sets.h"
-#include "trees/sorted_records.h"
 
 namespace epocharray::test {
 namespace {

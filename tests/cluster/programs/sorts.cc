@@ -7,11 +7,11 @@
 #include <numeric>
 #include <thread>
 
+#include "dataflow/shuffle/shuffle.h"
 #include "program.h"
 #include "trees/generate.h"
 #include "trees/knn/knn.h"
 #include "trees/point_results.h"
-#include "trees/shuffle.h"
 #include "trees/sort/loaded_runs.h"
 
 namespace epocharray::test {

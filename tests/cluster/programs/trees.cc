@@ -2,6 +2,7 @@
 // the points in memory too, as the model.
 #include <cmath>
 
+#include "dataflow/passes/thread_scratch.h"
 #include "program.h"
 #include "trees/generate.h"
 #include "trees/knn/knn.h"
@@ -9,7 +10,6 @@
 #include "trees/motion.h"
 #include "trees/motion/saved_step.h"
 #include "trees/pair_counts.h"
-#include "trees/passes/thread_scratch.h"
 #include "trees/point_results.h"
 #include "trees/sort/sort_plan.h"
 

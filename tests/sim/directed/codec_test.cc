@@ -1,6 +1,6 @@
 // Jobs whose codec is faulty. The linker sends calls of `fastest_kernels` to the function below.
-#include "codec/bit_planes.h"
 #include "sim/directed/script.h"
+#include "storage/codec/bit_planes.h"
 
 namespace epocharray::sim {
 namespace {

@@ -1,7 +1,7 @@
 // Who is in the job: latecomers, and machines that can reach only some of the others.
 #include <gmock/gmock.h>
 
-#include "membership/transitions.h"
+#include "ledger/record/transitions.h"
 #include "sim/directed/script.h"
 
 namespace epocharray::sim {

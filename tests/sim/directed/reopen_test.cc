@@ -2,7 +2,7 @@
 // oracle fails any reopening that undoes a commit which some program has been told of.
 #include <gmock/gmock.h>
 
-#include "membership/ledger_record.h"
+#include "ledger/record/ledger_record.h"
 #include "sim/directed/script.h"
 
 namespace epocharray::sim {

@@ -4,9 +4,9 @@
 
 #include <fmt/format.h>
 
-#include "membership/incarnation.h"
+#include "cluster/metadata/replica.h"
+#include "ledger/record/incarnation.h"
 #include "sim/job/scenario.h"
-#include "sync/replica.h"
 
 namespace epocharray::sim {
 namespace {

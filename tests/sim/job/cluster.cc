@@ -4,7 +4,7 @@
 
 #include <fmt/format.h>
 
-#include "membership/lease.h"
+#include "cluster/membership/lease.h"
 #include "sim/job/audit.h"
 
 namespace epocharray::sim {

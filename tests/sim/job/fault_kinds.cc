@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "store/block_table.h"
-#include "store/files.h"
+#include "storage/store/block_table.h"
+#include "storage/store/files.h"
 
 namespace epocharray::sim {
 namespace {

@@ -1,7 +1,7 @@
 #include "sim/job/ledger_loss.h"
 
-#include "membership/ledger_record.h"
-#include "store/replay.h"
+#include "ledger/record/ledger_record.h"
+#include "storage/store/replay.h"
 
 namespace epocharray::sim {
 namespace {

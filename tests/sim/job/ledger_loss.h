@@ -1,7 +1,7 @@
 // The loss of every member of the ledger, and the operator who then reopens the store.
 #pragma once
 
-#include "reopen/reopen.h"
+#include "recovery/reopen/reopen.h"
 #include "sim/job/cluster.h"
 
 namespace epocharray::sim {

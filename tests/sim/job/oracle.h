@@ -11,8 +11,8 @@
 #include "base/interval_set.h"
 #include "epocharray/checkout.hpp"
 #include "epocharray/reductions.hpp"
+#include "rpc/wire/convert.h"
 #include "sim/job/report.h"
-#include "wire/convert.h"
 
 namespace epocharray::sim {
 

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "data/stealing/unfinished_items.h"
 #include "epocharray/job.hpp"
 #include "sim/job/workload.h"
-#include "stealing/unfinished_items.h"
 
 namespace epocharray::sim {
 namespace {

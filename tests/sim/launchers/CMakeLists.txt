@@ -1,4 +1,4 @@
-# The launchers' state machine (src/hosts/ledger_agent.h) against a model of etcd.
+# The launchers' state machine (src/ledger/agent/ledger_agent.h) against a model of etcd.
 add_executable(simulate_launchers etcd_model.cc faults.cc main.cc sim_hosts.cc)
 target_link_libraries(simulate_launchers PRIVATE ea_ledger_agent ea_sim CLI11::CLI11)
 set_target_properties(simulate_launchers PROPERTIES

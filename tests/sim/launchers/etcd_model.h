@@ -8,7 +8,7 @@
 #include <deque>
 #include <set>
 
-#include "hosts/ledger_env.h"
+#include "ledger/agent/ledger_env.h"
 #include "sim/world.h"
 
 namespace epocharray::sim {

@@ -12,7 +12,7 @@ using Member = EtcdModel::Member;
 
 constexpr Duration kLatency = 2ms;
 constexpr Duration kCallLimit = 4s;
-/// As in sync/commit_point.cc.
+/// As in commit/commit_point.cc.
 constexpr Duration kVoterTimeout = 20s;
 
 /// A client of the model, as EtcdClient is of etcd.

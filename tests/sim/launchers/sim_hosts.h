@@ -3,7 +3,7 @@
 // epochs never repeat.
 #pragma once
 
-#include "hosts/ledger_agent.h"
+#include "ledger/agent/ledger_agent.h"
 #include "sim/launchers/etcd_model.h"
 
 namespace epocharray::sim {

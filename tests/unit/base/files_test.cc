@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "unit/io/temporary_folder.h"
+#include "unit/temporary_folder.h"
 
 namespace epocharray {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "trees/passes/arrays.h"
+#include "dataflow/passes/arrays.h"
 #include "trees/sweep.h"
 
 namespace epocharray::trees::gravity {

@@ -1,0 +1,159 @@
+#include "dataflow/formats/csv_head.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "dataflow/tables/annotations.h"
+#include "dataflow/tables/units.h"
+
+namespace epocharray::trees::csv {
+namespace {
+
+/// Room for a long preamble of comments.
+constexpr std::uint64_t kHeadBytes = 1 << 20;
+constexpr std::uint32_t kRowsToJudgeNames = 100;
+constexpr std::uint32_t kMaxListLength = 1 << 12;
+
+bool is_text(std::string_view field) { return !is_missing(field) && !is_number(field); }
+
+/// Whether the line that `lines` is at holds names rather than values. Text above a column of
+/// numbers must be a name. Failing that, the line is a row if it has a number, or a gap in such a
+/// column. But pandas and R leave the first name empty, above their numbers of the rows.
+bool has_names(Lines lines) {
+  const std::vector<std::string_view> first = lines.fields();
+  std::vector<bool> has_number(first.size()), has_text(first.size());  // Below the line.
+  for (std::uint32_t rows = 0;
+       rows < kRowsToJudgeNames && lines.next() && lines.fields().size() == first.size(); ++rows) {
+    for (std::size_t i = 0; i < first.size(); ++i) {
+      if (is_number(lines.fields()[i])) has_number[i] = true;
+      if (is_text(lines.fields()[i])) has_text[i] = true;
+    }
+  }
+  bool any_text = false, any_value = false;
+  for (std::size_t i = 0; i < first.size(); ++i) {
+    const bool heads_numbers = has_number[i] && !has_text[i];
+    if (is_text(first[i]) && heads_numbers) return true;
+    any_text |= is_text(first[i]);
+    const bool heads_index = i == 0 && first[i].empty();
+    any_value |= is_number(first[i]) || (heads_numbers && !heads_index);
+  }
+  return any_text && !any_value;
+}
+
+/// The names in the last line of the comments, as numpy.savetxt writes its header; or nothing,
+/// unless that line has one word for each of `count` columns.
+std::vector<std::string> names_in_comment(const std::string& comments, std::size_t count) {
+  const std::vector<std::string> lines = absl::StrSplit(comments, '\n', absl::SkipEmpty());
+  if (lines.empty() || count < 2) return {};
+  std::string last = lines.back().substr(1);
+  std::ranges::replace(last, '\r', ' ');
+  std::ranges::replace(last, '\t', ',');
+  const char separator = last.find(',') != std::string::npos ? ',' : ' ';
+  std::vector<std::string> names = absl::StrSplit(last, separator, absl::SkipWhitespace());
+  for (std::string& name : names) {
+    absl::StripAsciiWhitespace(&name);
+    const bool has_unit = name.ends_with(']') || name.ends_with(')');
+    if (!is_text(name) || (name.find(' ') != std::string::npos && !has_unit)) return {};
+  }
+  const bool are_distinct = std::set(names.begin(), names.end()).size() == names.size();
+  return names.size() == count && are_distinct ? names : std::vector<std::string>();
+}
+
+char separator_of(const std::string& path, const std::string& comments) {
+  if (!comments.starts_with("# %ECSV"))
+    return absl::EndsWithIgnoreCase(std::string(without_gz(path)), ".tsv") ? '\t' : ',';
+  const std::size_t at = comments.find("\n# delimiter:");
+  return at < comments.size() && comments.find(',', at) < comments.find('\n', at + 1) ? ',' : ' ';
+}
+
+Columns named_by(const Lines& lines, bool is_named, const std::string& path) {
+  Columns columns;
+  std::set<std::string> seen;
+  for (const std::string_view field : lines.fields()) {
+    columns.push_back(
+        {is_named && !field.empty() ? std::string(field) : fmt::format("col{}", seen.size() + 1)});
+    if (!seen.insert(columns.back().name).second) {
+      throw UsageError(fmt::format("{}: line {} has the name '{}' twice", path, lines.count(),
+                                   columns.back().name));
+    }
+  }
+  return columns;
+}
+
+/// VizieR puts a line of units and a line of dashes below the names. Moves `lines` past those.
+/// `text` is what it has left.
+void take_viziers_units(std::string_view text, Lines& lines, Head& head) {
+  const std::vector<std::string> next = absl::StrSplit(std::string(text), absl::MaxSplits('\n', 2));
+  const auto is_rule = [](const std::string& line) {
+    return line.starts_with('-') && line.find("--") != std::string::npos &&
+           line.find_first_not_of("-\t\r") == std::string::npos;
+  };
+  if (head.dialect.separator != '\t' || next.size() < 2 || !is_rule(next[1])) return;
+  const std::vector<std::string> units = absl::StrSplit(next[0], '\t');
+  for (std::size_t i = 0; i < std::min(units.size(), head.columns.size()); ++i)
+    head.columns[i].unit = tidy_unit(units[i]);
+  for (const std::uint32_t rule = lines.count() + 2; lines.count() < rule;) lines.next();
+}
+
+/// A column with the subtype "float64[3]" becomes three, named as `export` names a vector's parts.
+void expand_lists(Head& head) {
+  Columns expanded;
+  const std::vector<std::string> subtypes =
+      astropy_property(head.comments, head.columns, "subtype");
+  for (std::size_t i = 0; i < subtypes.size(); ++i) {
+    const std::string_view shape = std::string_view(subtypes[i]).substr(subtypes[i].find('[') + 1);
+    std::uint32_t length = 0;
+    const char* end = std::from_chars(shape.begin(), shape.end(), length).ptr;
+    const bool is_list = length > 0 && length <= kMaxListLength &&
+                         std::string_view(end, shape.end()) == "]" &&
+                         !subtypes[i].starts_with("str");
+    head.dialect.is_list.push_back(is_list);
+    if (!is_list) expanded.push_back(head.columns[i]);
+    for (std::uint32_t part = 0; is_list && part < length; ++part) {
+      expanded.emplace_back(head.columns[i]).name += fmt::format("_{}", part);
+    }
+  }
+  head.columns = std::move(expanded);
+}
+
+}  // namespace
+
+Head read_head(const InputFile& file) {
+  const std::string& path = file.path();
+  std::string text = read_lines(file, {0, std::min(kHeadBytes, file.size())});
+  if (text.find('\n') == std::string::npos && text.find('\r') < text.find_last_not_of('\r')) {
+    throw UsageError(path + ": its lines end in CR alone; they must end in LF, or in CR and LF");
+  }
+  const std::size_t start = text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
+  std::size_t comments_end = start;
+  while (comments_end < text.size() && text[comments_end] == '#') {
+    comments_end = std::min(text.find('\n', comments_end), text.size() - 1) + 1;
+  }
+  Head head{.comments = text.substr(start, comments_end - start), .data = {start, file.size()}};
+  head.dialect.separator = separator_of(path, head.comments);
+  const std::string original = text;  // `lines` rewrites quoted fields.
+  Lines lines(std::span<char>{text}.subspan(start), head.dialect);
+  if (!lines.next() || lines.fields().empty()) {
+    throw UsageError(path + ": it does not start with a line of names or of numbers");
+  }
+  const bool is_named = head.comments.starts_with("# %ECSV") || has_names(lines);
+  head.columns = named_by(lines, is_named, path);
+  if (is_named) {
+    take_viziers_units(std::string_view(original).substr(text.size() - lines.bytes_left()), lines,
+                       head);
+    head.data.begin = text.size() - lines.bytes_left();
+    head.lines = lines.count();
+  } else {
+    const std::vector<std::string> names = names_in_comment(head.comments, head.columns.size());
+    for (std::size_t i = 0; i < names.size(); ++i) head.columns[i].name = names[i];
+  }
+  read_astropy_units(head.comments, head.columns);
+  expand_lists(head);
+  return head;
+}
+
+}  // namespace epocharray::trees::csv

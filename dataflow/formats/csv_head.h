@@ -1,0 +1,21 @@
+// What comes before the rows of a text table: comments, names, and perhaps units.
+#pragma once
+
+#include "dataflow/formats/csv_text.h"
+
+namespace epocharray::trees::csv {
+
+inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
+struct Head {
+  Dialect dialect;
+  Columns columns;          ///< Without types.
+  std::string comments;     ///< The lines before the names.
+  Range data;               ///< The bytes after it.
+  std::uint64_t lines = 0;  ///< Before those.
+};
+
+/// Knows ECSV by its first line, and TSV by the file's name.
+Head read_head(const InputFile& file);
+
+}  // namespace epocharray::trees::csv

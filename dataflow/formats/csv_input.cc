@@ -1,0 +1,212 @@
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "dataflow/formats/csv.h"
+#include "dataflow/formats/csv_head.h"
+#include "dataflow/tables/annotations.h"
+#include "dataflow/tables/combine.h"
+#include "dataflow/tables/recent.h"
+
+namespace epocharray::trees {
+namespace {
+
+using namespace csv;
+
+constexpr std::uint64_t kMinPieceBytes = 256 << 10;
+/// Their summaries must fit in one sync's results.
+constexpr std::uint64_t kMaxPieces = 1 << 16;
+constexpr std::int64_t kNowhere = INT64_MAX;
+constexpr std::size_t kEvidenceWords = sizeof(Evidence) / sizeof(std::int64_t);
+
+/// What the comments at the top of one file say of the columns that it has.
+struct Comments : TableReader {
+  Comments(const std::string& path, const Head& head) {
+    origin = path;
+    columns = head.columns;
+    decode_annotation_comment(head.comments, *this);
+  }
+  void read(const Wanted&, std::uint64_t, std::span<std::byte>) const override {}
+};
+
+/// The lines that begin in some bytes of one file.
+struct Piece {
+  std::size_t file = 0;
+  Range bytes;
+  std::uint64_t lines_before = 0;  ///< In its file. Known after the scan.
+};
+
+/// What the scan found in a piece. It stops at a bad line, which is then the last of `lines`.
+struct Summary {
+  std::uint32_t lines = 0;
+  std::uint32_t rows = 0;
+  std::int32_t fields_of_bad_line = -1;
+};
+
+class CsvReader : public TableReader {
+ public:
+  CsvReader(Job& job, std::vector<std::string> paths)
+      : paths_(std::move(paths)),
+        inputs_(job, paths_),
+        opened_(job.threads() + 1),
+        parsed_(job.threads() + 1) {
+    origin = paths_[0];
+    if (paths_.size() > 1) origin += fmt::format(" and {} more files", paths_.size() - 1);
+    const std::vector<Head> heads = read_heads();
+    cut_into_pieces(heads);
+    const Results results = job.phase("scan " + origin, [&](Phase& phase) {
+      phase.for_each(pieces_.size(), [&](std::uint64_t piece) { scan(phase, piece); });
+    });
+    count_rows(heads, results.gathered<Summary>("summaries"));
+    choose_types(results.integers("evidence"), results.integers("first_text"));
+  }
+
+  void read(const Wanted&, std::uint64_t first_row, std::span<std::byte> into) const override {
+    const std::uint64_t bytes = row_bytes(columns);
+    rows_by_piece_.read(first_row, bytes, into,
+                        [&](std::size_t piece, std::uint64_t first, std::span<std::byte> part) {
+                          const auto all = parsed_.get(piece, [&] { return parse_piece(piece); });
+                          std::memcpy(part.data(), &(*all)[first * bytes], part.size());
+                        });
+  }
+
+ private:
+  std::vector<Head> read_heads() {
+    std::vector<Head> heads;
+    for (const std::string& path : paths_) {
+      Head& head = heads.emplace_back(read_head(*inputs_.open(path)));
+      const Comments comments(path, head);
+      if (columns.empty()) {
+        columns = comments.columns;
+        header = comments.header;
+        dialect_ = head.dialect;
+      }
+      if (!std::ranges::equal(head.columns, columns, {}, &Column::name, &Column::name) ||
+          head.dialect.separator != dialect_.separator) {
+        throw UsageError(fmt::format("{}: its columns are not those of {}", path, paths_[0]));
+      }
+      head = {.data = head.data, .lines = head.lines};
+      merge_annotations(comments, *this);
+    }
+    return heads;
+  }
+
+  void cut_into_pieces(const std::vector<Head>& heads) {
+    std::uint64_t total = 0;
+    for (const Head& head : heads) total += head.data.size();
+    const std::uint64_t step = std::max(kMinPieceBytes, total / kMaxPieces);
+    for (std::size_t file = 0; file < heads.size(); ++file) {
+      const Range data = heads[file].data;
+      for (std::uint64_t begin = data.begin; begin < data.end; begin += step) {
+        pieces_.push_back({file, {begin, std::min(begin + step, data.end)}});
+      }
+    }
+  }
+
+  std::string text_of(const Piece& piece) const {
+    const auto file = opened_.get(piece.file, [&] { return inputs_.open(paths_[piece.file]); });
+    if (piece.bytes.begin != kByteOrderMark.size()) return read_lines(*file, piece.bytes);
+    // These three bytes may be a mark, which no newline follows.
+    return read_lines(*file, {0, piece.bytes.end}).substr(kByteOrderMark.size());
+  }
+
+  void scan(Phase& phase, std::uint64_t piece) const {
+    std::string text = text_of(pieces_[piece]);
+    std::vector<Evidence> evidence(columns.size());
+    std::vector<std::int64_t> text_places(columns.size(), kNowhere);
+    Summary summary;
+    Lines lines(text, dialect_);
+    for (; lines.next(); ++summary.rows) {
+      if (lines.fields().size() != columns.size()) {
+        summary.fields_of_bad_line = static_cast<std::int32_t>(lines.fields().size());
+        break;
+      }
+      for (std::size_t index = 0; index < columns.size(); ++index) {
+        evidence[index].add(lines.fields()[index]);
+        if (evidence[index].has_text != 0 && text_places[index] == kNowhere) {
+          text_places[index] = static_cast<std::int64_t>(piece << 32 | lines.count());
+        }
+      }
+    }
+    summary.lines = lines.count();
+    std::vector<std::int64_t> words(evidence.size() * kEvidenceWords);
+    std::memcpy(words.data(), evidence.data(), std::span(words).size_bytes());
+    phase.gather("summaries", piece, summary);
+    phase.reduce("evidence", Reduce::max, words);
+    phase.reduce("first_text", Reduce::min, text_places);
+  }
+
+  std::string place(const Piece& piece, std::uint64_t line) const {
+    return fmt::format("{}: line {}", paths_[piece.file], piece.lines_before + line);
+  }
+
+  void count_rows(std::vector<Head> heads, const std::vector<Summary>& summaries) {
+    if (summaries.size() != pieces_.size()) throw UsageError(origin + ": it has changed");
+    for (std::size_t index = 0; index < pieces_.size(); ++index) {
+      Piece& piece = pieces_[index];
+      const auto [lines, row_count, fields] = summaries[index];
+      piece.lines_before = std::exchange(heads[piece.file].lines, heads[piece.file].lines + lines);
+      if (fields == 0) {
+        throw UsageError(place(piece, lines) + " has a quote that does not close its field");
+      }
+      if (fields > 0) {
+        throw UsageError(
+            fmt::format("{} has {} fields, not {}", place(piece, lines), fields, columns.size()));
+      }
+      rows_by_piece_.add(row_count);
+    }
+    rows = rows_by_piece_.rows();
+  }
+
+  void choose_types(const std::vector<std::int64_t>& words,
+                    const std::vector<std::int64_t>& text_places) {
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      Evidence evidence;
+      if (!pieces_.empty()) {
+        std::memcpy(static_cast<void*>(&evidence), &words[index * kEvidenceWords], sizeof evidence);
+      }
+      columns[index].type = evidence.type();
+      if (evidence.has_text == 0) continue;
+      const std::int64_t at = text_places[index];
+      first_text[columns[index].name] = place(pieces_[at >> 32], at & UINT32_MAX);
+    }
+  }
+
+  std::shared_ptr<std::vector<std::byte>> parse_piece(std::size_t piece) const {
+    const std::vector<Placement> places = places_in_rows(0, columns);
+    std::vector<std::uint64_t> sizes;
+    for (const Column& column : columns) sizes.push_back(column.bytes());
+    const std::uint64_t bytes = row_bytes(columns);
+    auto all = std::make_shared<std::vector<std::byte>>(rows_by_piece_.rows_of(piece) * bytes);
+    std::string text = text_of(pieces_[piece]);
+    Lines lines(text, dialect_);
+    for (std::span<std::byte> rest = *all; !rest.empty(); rest = rest.subspan(bytes)) {
+      bool fits = lines.next() && lines.fields().size() == columns.size();
+      for (std::size_t i = 0; fits && i < columns.size(); ++i) {
+        fits =
+            parse(lines.fields()[i], columns[i].type[1], rest.subspan(places[i].offset, sizes[i]));
+      }
+      if (!fits) {
+        throw UsageError(place(pieces_[piece], lines.count()) + " changed while it was being read");
+      }
+    }
+    return all;
+  }
+
+  std::vector<std::string> paths_;
+  InputFiles inputs_;
+  Dialect dialect_;
+  std::vector<Piece> pieces_;
+  Pieces rows_by_piece_;
+  mutable Recent<InputFile> opened_;
+  mutable Recent<std::vector<std::byte>> parsed_;
+};
+
+}  // namespace
+
+std::shared_ptr<const TableReader> open_csv(Job& job, const Location& location) {
+  check_has_no_part(location);
+  return std::make_shared<CsvReader>(job, location.paths);
+}
+
+}  // namespace epocharray::trees

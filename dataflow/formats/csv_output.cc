@@ -1,0 +1,148 @@
+#include <fcntl.h>
+#include <fmt/compile.h>
+#include <fmt/format.h>
+
+#include <cstring>
+#include <numeric>
+
+#include "dataflow/formats/csv.h"
+#include "dataflow/tables/annotations.h"
+#include "dataflow/tables/file.h"
+#include "dataflow/tables/numbers.h"
+
+namespace epocharray::trees {
+namespace {
+
+constexpr std::uint64_t kMinPieceBytes = 512 << 10;
+/// Their lengths must fit in one sync's results.
+constexpr std::uint64_t kMaxPieces = 1 << 16;
+
+using Print = void (*)(std::span<const std::byte> element, std::string& text);
+
+/// With as many digits as give the same number back, and so that a float is not read as an integer.
+template <class Type>
+void print_number(std::span<const std::byte> element, std::string& text) {
+  const auto number = Type::load(element.data());
+  char digits[32];
+  const std::string_view printed(digits, fmt::format_to(digits, FMT_COMPILE("{}"), number));
+  text += printed;
+  if (std::is_floating_point_v<decltype(number)> &&
+      printed.find_first_of(".en") == std::string_view::npos) {
+    text += ".0";
+  }
+}
+
+void print_field(std::string_view field, std::string& text) {
+  if (!field.empty() && field.find_first_of(",\"\n\r\t #") == std::string_view::npos) {
+    text += field;
+    return;
+  }
+  text += '"';
+  for (const char c : field) text.append(c == '"' ? 2 : 1, c);
+  text += '"';
+}
+
+void print_text(std::span<const std::byte> element, std::string& text) {
+  const std::string_view padded(reinterpret_cast<const char*>(element.data()), element.size());
+  print_field(padded.substr(0, padded.find_last_not_of('\0') + 1), text);
+}
+
+/// One column of the file: a column of the table, or one element of it.
+struct Field {
+  std::string name;
+  std::uint64_t offset;
+  std::uint64_t bytes;
+  Print print;
+  const Column* column;
+};
+
+Print printer_for(const Column& column, const std::string& path) {
+  if (column.type[1] == 'S') return print_text;
+  const Print print = for_number_type(column.type == "|b1" ? "|u1" : column.type,
+                                      []<class Type>(Type) -> Print { return print_number<Type>; });
+  if (print != nullptr) return print;
+  throw UsageError(fmt::format("{}: the {} of column '{}' can't be written as CSV", path,
+                               column.type, column.name));
+}
+
+std::vector<Field> fields_of(const Columns& columns, const std::string& path) {
+  std::vector<Field> fields;
+  for (std::uint64_t end = 0; const Column& column : columns) {
+    const std::uint64_t start = std::exchange(end, end + column.bytes());
+    if (column.is_padding() && columns.size() > 1) continue;
+    const std::uint64_t bytes = column.element_bytes();
+    for (std::uint64_t index = 0; start + index * bytes < end; ++index) {
+      const std::string name = column.name.empty()    ? fmt::format("col{}", fields.size() + 1)
+                               : column.shape.empty() ? column.name
+                                                      : fmt::format("{}_{}", column.name, index);
+      fields.push_back({name, start + index * bytes, bytes, printer_for(column, path), &column});
+    }
+  }
+  return fields;
+}
+
+/// A line of its own, or nothing.
+std::string comment_for(const TableHeader& header, const std::vector<Field>& fields) {
+  Columns columns;
+  for (const Field& field : fields) columns.emplace_back(*field.column).name = field.name;
+  const std::string comment = annotation_comment(header, columns);
+  return comment.empty() ? "" : comment + '\n';
+}
+
+/// The first row comes with the line of names.
+std::string text_of(const TableReader& table, const std::vector<Field>& fields, Range range) {
+  std::string text = range.begin == 0 ? comment_for(table.header, fields) : "";
+  const auto end_field = [&](const Field& field) { text += &field == &fields.back() ? '\n' : ','; };
+  for (const Field& field : range.begin == 0 ? fields : std::span<const Field>()) {
+    print_field(field.name, text);
+    end_field(field);
+  }
+  const std::uint64_t bytes = row_bytes(table.columns);
+  std::vector<std::byte> rows(range.size() * bytes);
+  if (!rows.empty()) table.read_all(range.begin, rows);
+  for (std::uint64_t row = 0; row < rows.size(); row += bytes) {
+    for (const Field& field : fields) {
+      field.print({&rows[row + field.offset], field.bytes}, text);
+      end_field(field);
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+std::vector<Placement> create_csv(const std::string& path, std::uint64_t, const Columns& columns,
+                                  const TableHeader&) {
+  fields_of(columns, path);
+  const File empty(path, O_WRONLY | O_CREAT | O_TRUNC);
+  return {};
+}
+
+void write_csv(Job& job, const TableReader& table, const std::string& path) {
+  const std::vector<Field> fields = fields_of(table.columns, path);
+  const std::uint64_t step =
+      std::max(kMinPieceBytes / row_bytes(table.columns), table.rows / kMaxPieces) + 1;
+  const std::uint64_t pieces = table.rows / step + 1;
+  const auto text_of_piece = [&](std::uint64_t piece) {
+    return text_of(table, fields, {piece * step, std::min((piece + 1) * step, table.rows)});
+  };
+
+  const Results measured = job.phase("measure the output", [&](Phase& phase) {
+    phase.for_each(pieces, [&](std::uint64_t piece) {
+      phase.gather<std::uint64_t>("bytes", piece, text_of_piece(piece).size());
+    });
+  });
+  std::vector<std::uint64_t> offsets = measured.gathered<std::uint64_t>("bytes");
+  std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), std::uint64_t{0});
+
+  job.phase("write the output", [&](Phase& phase) {
+    const File file(path, O_WRONLY);
+    phase.for_each(pieces, [&](std::uint64_t piece) {
+      const std::string text = text_of_piece(piece);
+      file.write(offsets[piece], std::as_bytes(std::span(text)));
+    });
+    file.sync();
+  });
+}
+
+}  // namespace epocharray::trees

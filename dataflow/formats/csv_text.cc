@@ -1,0 +1,162 @@
+#include "dataflow/formats/csv_text.h"
+
+#include <fmt/format.h>
+
+#include <bit>
+#include <charconv>
+#include <cmath>
+#include <cstring>
+
+namespace epocharray::trees::csv {
+namespace {
+
+constexpr std::uint64_t kBytesPerExtension = 16 << 10;
+constexpr std::uint64_t kMaxLineBytes = 16 << 20;
+constexpr int kExactBitsOfDouble = 53;
+
+bool is_blank(char c) { return c == ' ' || c == '\t' || c == '\r'; }
+
+template <class T>
+std::optional<T> number_in(std::string_view field) {
+  if (field.starts_with('+') && !field.starts_with("+-")) field.remove_prefix(1);
+  T value{};
+  const auto [end, error] = std::from_chars(field.data(), field.data() + field.size(), value);
+  if (error != std::errc() || end != field.data() + field.size()) return std::nullopt;
+  return value;
+}
+
+template <class T>
+bool store(std::optional<T> number, std::span<std::byte> value) {
+  if (number) std::memcpy(value.data(), &*number, sizeof(T));
+  return number.has_value();
+}
+
+/// Moves the text after the quote at `at` down over it. Returns nothing if no quote closes it.
+std::optional<std::string_view> unquote(char*& at, const char* end) {
+  char *const start = at++, *to = start;
+  for (; at < end; *to++ = *at++) {
+    if (*at == '"' && (++at == end || *at != '"')) return std::string_view(start, to);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string read_lines(const InputFile& file, Range range) {
+  const std::uint64_t size = file.size();
+  std::string text;
+  const std::uint64_t first = range.begin - (range.begin > 0);  // Does a line end just before?
+  const auto extend = [&](std::uint64_t bytes) {
+    const std::size_t had = text.size();
+    text.resize(had + bytes);
+    file.read(first + had, std::as_writable_bytes(std::span(text).subspan(had)));
+  };
+  extend(range.end - first);
+  const std::size_t before = range.begin > 0 ? text.find('\n') : 0;
+  if (before == std::string::npos || text.empty()) return {};
+
+  std::size_t newline = text.find('\n', text.size() - 1);
+  while (newline == std::string::npos && first + text.size() < size) {
+    const std::size_t had = text.size();
+    if (first + had > range.end + kMaxLineBytes) {
+      throw UsageError(fmt::format("{}: the line at byte {} is longer than {} bytes", file.path(),
+                                   range.end, kMaxLineBytes));
+    }
+    extend(std::min(kBytesPerExtension, size - first - had));
+    newline = text.find('\n', had);
+  }
+  if (newline != std::string::npos) text.resize(newline + 1);
+  text.erase(0, before + (range.begin > 0));
+  return text;
+}
+
+bool Lines::next() {
+  while (!rest_.empty()) {
+    const std::string_view text(rest_.data(), rest_.size());
+    const std::size_t length = std::min(text.find('\n'), text.size());
+    char *const start = rest_.data(), *const end = start + length;
+    rest_ = rest_.subspan(std::min(length + 1, text.size()));
+    ++count_;
+    if (std::all_of(start, end, is_blank) || *start == '#') continue;
+    split(start, end);
+    return true;
+  }
+  return false;
+}
+
+void Lines::split(char* at, char* end) {
+  const char separator = dialect_->separator;
+  const auto is_padding = [separator](char c) { return is_blank(c) && c != separator; };
+  const auto is_leading = [&](char c) { return is_padding(c) || c == ' '; };
+  while (separator == ' ' && is_blank(end[-1])) --end;
+  fields_.clear();
+  for (std::size_t index = 0;; ++at, ++index) {
+    at = std::find_if_not(at, end, is_leading);
+    if (at < end && *at == '"') {
+      const std::optional<std::string_view> field = unquote(at, end);
+      at = std::find_if_not(at, end, is_padding);
+      if (!field || (at < end && *at != separator)) return fields_.clear();
+      add_field(index, *field);
+    } else {
+      char* const start = at;
+      at = std::find(at, end, separator);
+      std::string_view field(start, at);
+      while (!field.empty() && is_blank(field.back())) field.remove_suffix(1);
+      add_field(index, field);
+    }
+    if (at == end) return;
+  }
+}
+
+void Lines::add_field(std::size_t index, std::string_view field) {
+  const bool is_list = index < dialect_->is_list.size() && dialect_->is_list[index];
+  if (!is_list || !field.starts_with('[') || !field.ends_with(']')) return fields_.push_back(field);
+  field = field.substr(1, field.size() - 2);
+  for (std::size_t comma = 0; comma != std::string_view::npos; field.remove_prefix(comma + 1)) {
+    comma = field.find(',');
+    fields_.push_back(field.substr(0, comma));
+  }
+}
+
+void Evidence::add(std::string_view field) {
+  width = std::max(width, std::ssize(field));
+  if (has_text != 0) return;
+  const auto note_integer = [&](std::uint64_t magnitude) {
+    integer_bits = std::max<std::int64_t>(integer_bits, std::bit_width(magnitude));
+  };
+  if (const auto natural = number_in<std::uint64_t>(field)) {
+    note_integer(*natural);
+  } else if (const auto negative = number_in<std::int64_t>(field)) {
+    has_negative = 1;
+    note_integer(*negative < 0 ? ~*negative : 0);
+  } else {
+    (is_missing(field) || is_number(field) ? has_real : has_text) = 1;
+  }
+}
+
+std::string Evidence::type() const {
+  if (has_text == 0 && has_real == 0 && integer_bits < 64) return "<i8";
+  if (has_text == 0 && has_real == 0 && has_negative == 0) return "<u8";
+  if (has_text == 0 && integer_bits <= kExactBitsOfDouble) return "<f8";
+  return fmt::format("|S{}", width);
+}
+
+bool is_missing(std::string_view field) { return field.empty() || field == "null"; }
+
+bool is_number(std::string_view field) { return number_in<double>(field).has_value(); }
+
+bool parse(std::string_view field, char kind, std::span<std::byte> value) {
+  switch (kind) {
+    case 'i':
+      return store(number_in<std::int64_t>(field), value);
+    case 'u':
+      return store(number_in<std::uint64_t>(field), value);
+    case 'f':
+      return store(is_missing(field) ? double{NAN} : number_in<double>(field), value);
+    default:
+      std::ranges::copy(std::as_bytes(std::span(field.substr(0, value.size()))), value.begin());
+      return field.size() <= value.size();
+  }
+}
+
+}  // namespace epocharray::trees::csv

@@ -1,0 +1,64 @@
+// Lines, fields and values of CSV text.
+#pragma once
+
+#include <optional>
+
+#include "dataflow/tables/input_file.h"
+#include "dataflow/tables/table.h"
+
+namespace epocharray::trees::csv {
+
+/// The whole lines that begin within the bytes `range` of the file.
+std::string read_lines(const InputFile& file, Range range);
+
+struct Dialect {
+  /// A run of spaces counts as one.
+  char separator = ',';
+  /// Empty, or for each field as it is written, whether it is a list. ECSV writes a vector as
+  /// "[1,2,3]", which then counts as three fields.
+  std::vector<bool> is_list;
+};
+
+/// Goes through lines, and passes over those that are blank or start with '#'. A quoted field can't
+/// span lines: otherwise no piece of a file could be read without all that comes before it.
+class Lines {
+ public:
+  /// Rewrites quoted fields in `text`, which must outlive it, as must `dialect`.
+  Lines(std::span<char> text, const Dialect& dialect) : rest_(text), dialect_(&dialect) {}
+
+  bool next();
+  /// Without quotes, and without blanks around them. Empty if a quote is not closed properly.
+  const std::vector<std::string_view>& fields() const { return fields_; }
+  /// How many lines have been read, of all kinds.
+  std::uint32_t count() const { return count_; }
+  std::size_t bytes_left() const { return rest_.size(); }
+
+ private:
+  void split(char* at, char* end);
+  void add_field(std::size_t index, std::string_view field);
+
+  std::span<char> rest_;
+  const Dialect* dialect_;
+  std::vector<std::string_view> fields_;
+  std::uint32_t count_ = 0;
+};
+
+/// What has been seen in a column. Two of them combine by the maximum of each member.
+struct Evidence {
+  std::int64_t width = 1;
+  std::int64_t has_text = 0;
+  std::int64_t has_real = 0;  ///< Or a missing value, which is NaN.
+  std::int64_t has_negative = 0;
+  std::int64_t integer_bits = 0;
+
+  void add(std::string_view field);
+  /// The first of int64, uint64, float64 and text that loses no digit of an integer.
+  std::string type() const;
+};
+
+bool is_missing(std::string_view field);
+bool is_number(std::string_view field);
+/// `value` is zeros, of a type that Evidence gave. Returns false if the field does not fit it.
+bool parse(std::string_view field, char kind, std::span<std::byte> value);
+
+}  // namespace epocharray::trees::csv

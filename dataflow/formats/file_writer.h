@@ -1,0 +1,38 @@
+// Writing rows into the places that a format has made for them.
+#pragma once
+
+#include "dataflow/formats/partial_file.h"
+#include "dataflow/tables/file.h"
+
+namespace epocharray::trees {
+
+/// One thread's access to an output file.
+class FileWriter {
+ public:
+  /// In bytes, of what can be written past the page cache. So many rows are aligned too.
+  static constexpr std::uint64_t kAlignment = 4096;
+  /// Enough for a few megabytes, and aligned if that doesn't take too many.
+  static std::uint64_t rows_per_write(std::uint64_t row_bytes);
+
+  /// With `is_direct`, aligned writes pass the page cache by, if the file system allows that.
+  /// Writes through the page cache hold the file's lock, so many threads are no faster than one,
+  /// and the disk idles until the kernel starts to write them back.
+  /// The places of `columns` start at `first_place` among those of the file.
+  FileWriter(const PartialFile& partial, const Columns& columns, bool is_direct,
+             std::size_t first_place = 0);
+
+  /// `rows` are in the file's representation already.
+  void write(std::uint64_t first_row, std::span<const std::byte> rows);
+
+ private:
+  std::span<std::byte> aligned_room(std::uint64_t bytes);
+  void write_at(std::uint64_t offset, std::span<const std::byte> aligned_bytes) const;
+
+  std::span<const Placement> places_;
+  const Columns& columns_;
+  File buffered_;
+  std::unique_ptr<File> direct_;
+  std::vector<std::byte> room_;
+};
+
+}  // namespace epocharray::trees

@@ -1,0 +1,26 @@
+// Compressed FITS. CFITSIO can inflate a gzipped file or a tiled table only whole and into memory,
+// so it is given them piece by piece. Call these under `lock()`.
+#pragma once
+
+#include "dataflow/formats/fits_library.h"
+#include "dataflow/tables/input_file.h"
+
+namespace epocharray::trees::fits {
+
+/// The library reads the file's bytes through us.
+Handle open_gzipped(std::shared_ptr<const InputFile> file);
+
+/// A table that `fpack -table` has compressed. Each of its rows is a tile of the original.
+struct Tiling {
+  std::uint64_t rows = 0;  ///< Of the original.
+  std::uint64_t tile_rows = 0;
+  /// Those whose values vary in length. A tile has them too, but as zeros.
+  std::set<std::string> unread_columns;
+};
+/// Nothing if the present extension is no such table.
+std::optional<Tiling> tiling_of(fitsfile* file, const std::string& origin);
+/// An ordinary table in memory, with that tile's rows.
+Handle uncompress_tile(fitsfile* file, const Tiling& tiling, std::uint64_t tile,
+                       const std::string& origin);
+
+}  // namespace epocharray::trees::fits

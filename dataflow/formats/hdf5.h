@@ -1,0 +1,22 @@
+// HDF5 files. The parallel build of the library, and with it MPI, is not needed: every worker opens
+// an input by itself, and of an output only the empty file is made through the library.
+#pragma once
+
+#include "dataflow/formats/format.h"
+
+namespace epocharray::trees {
+
+/// The part is a dataset, or a group whose datasets become the columns. One file of a GADGET or
+/// SWIFT snapshot stands for all of them.
+std::shared_ptr<const TableReader> open_hdf5(Job& job, const Location& location);
+/// The same without a job, for that many threads to read.
+std::shared_ptr<const TableReader> open_hdf5_alone(const Location& location, int threads = 1);
+
+/// One contiguous dataset for each column. A column without a name becomes the dataset `data`.
+std::vector<Placement> create_hdf5(const std::string& path, std::uint64_t rows, const Columns&,
+                                   const TableHeader&);
+/// The same as a group of that name, in a file that exists.
+std::vector<Placement> add_hdf5_table(const std::string& path, const std::string& name,
+                                      std::uint64_t rows, const Columns&, const TableHeader&);
+
+}  // namespace epocharray::trees

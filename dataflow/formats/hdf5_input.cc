@@ -1,0 +1,229 @@
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "dataflow/formats/hdf5.h"
+#include "dataflow/formats/hdf5_dataset.h"
+#include "dataflow/formats/snapshot.h"
+#include "dataflow/formats/snapshot_kinds.h"
+#include "dataflow/tables/annotations.h"
+#include "dataflow/tables/combine.h"
+
+namespace epocharray::trees {
+namespace {
+
+using namespace hdf5;
+
+constexpr char kAllKinds[] = "all";
+/// astropy describes the columns of the dataset NAME in one called NAME and this.
+constexpr char kAstropySuffix[] = ".__table_column_meta__";
+constexpr std::uint64_t kMaxDescriptionBytes = 16 << 20;
+
+class Hdf5Reader : public TableReader {
+ public:
+  Hdf5Reader(Handle file, const std::string& path, const std::string& part,
+             const Snapshot& snapshot, int threads)
+      : file_(std::move(file)), path_(path), threads_(threads) {
+    origin = part.empty() ? path : path + ":" + part;
+    const Handle object = open_object(part);
+    if (H5Iget_type(*object) == H5I_GROUP) {
+      add_group(*object, part);
+    } else {
+      add(Dataset(*file_, path, part, threads), part, "");
+      if (columns.empty()) {
+        throw UsageError(origin + ": it is a scalar, or its values have no fixed size");
+      }
+    }
+    if (const double mass = snapshot.common_mass(part);
+        mass > 0 && std::ranges::none_of(columns, [](const Column& column) {
+          return usual_name(column.name) == kMasses;
+        })) {
+      common_mass_ = mass;
+      columns.push_back({kMasses, "<f8"});
+    }
+    snapshot.annotate(part, *this);
+    if (type_of(part) != SIZE_MAX) snapshot_file = path;
+    decode_annotations(text_attribute(*file_, "/", kHeaderAttribute), *this);
+  }
+
+  void read(const Wanted& wanted, std::uint64_t first_row,
+            std::span<std::byte> into) const override {
+    const std::uint64_t bytes = row_bytes(columns), count = into.size() / bytes;
+    std::vector<std::byte> values;
+    std::uint64_t offset = 0;
+    for (auto flags = wanted.begin(); const Dataset& dataset : datasets_) {
+      const std::uint64_t value_bytes = row_bytes(dataset.columns());
+      const auto first_flag = std::exchange(flags, flags + std::ssize(dataset.columns()));
+      if (value_bytes == bytes) return read_locked(dataset, first_row, into);
+      if (std::find(first_flag, flags, true) != flags) {
+        values.resize(count * value_bytes);
+        read_locked(dataset, first_row, values);
+        interleave(values, value_bytes, offset, into);
+      }
+      offset += value_bytes;
+    }
+    if (common_mass_ > 0) {
+      const std::vector<double> masses(count, common_mass_);
+      interleave(std::as_bytes(std::span(masses)), sizeof(double), offset, into);
+    }
+  }
+
+ private:
+  static void read_locked(const Dataset& dataset, std::uint64_t first, std::span<std::byte> into) {
+    const auto held = lock();
+    dataset.read(first, into);
+  }
+
+  Handle open_object(const std::string& name) const {
+    const hid_t object = H5Oopen(*file_, ("/" + name).c_str(), H5P_DEFAULT);
+    if (object >= 0) return Handle(object);
+    if (H5Lexists(*file_, ("/" + name).c_str(), H5P_DEFAULT) > 0) {
+      throw UsageError(fmt::format("{}: '{}' is a link to something that is missing", path_, name));
+    }
+    throw UsageError(fmt::format("{}: it has no '{}'; at its top are: {}", path_, name,
+                                 fmt::join(names_in(*file_), ", ")));
+  }
+
+  void add_group(hid_t group, const std::string& part) {
+    std::vector<std::string> names = names_in(group);
+    std::erase_if(names, [](const std::string& name) { return name.ends_with(kAstropySuffix); });
+    for (const std::string& name : names) {
+      const std::string full_name = part.empty() ? name : fmt::format("{}/{}", part, name);
+      if (H5Iget_type(*open_object(full_name)) != H5I_DATASET) {
+        left_out.push_back(name);
+        continue;
+      }
+      Dataset dataset(*file_, path_, full_name, threads_);
+      // That is how a plain array is exported, and how other programs store a table of records.
+      const bool stands_alone = names.size() == 1 && !dataset.columns().empty() &&
+                                (name == "data" || !dataset.columns()[0].name.empty());
+      add(std::move(dataset), full_name, stands_alone ? "" : name);
+    }
+    if (columns.empty()) {
+      throw UsageError(
+          fmt::format("{}: no dataset here makes rows; choose a part, as in {}:NAME, "
+                      "from: {}",
+                      origin, path_, fmt::join(names, ", ")));
+    }
+  }
+
+  /// The YAML with which astropy describes that dataset, or nothing.
+  std::string astropy_description(const std::string& name) const {
+    const std::string other = "/" + name + kAstropySuffix;
+    if (H5Lexists(*file_, other.c_str(), H5P_DEFAULT) <= 0) return "";
+    const Dataset lines(*file_, path_, other);
+    const std::uint64_t width = row_bytes(lines.columns());
+    if (width == 0 || lines.rows() > kMaxDescriptionBytes / width) return "";
+    std::string padded(lines.rows() * width, '\0'), text;
+    lines.read(0, std::as_writable_bytes(std::span(padded)));
+    for (std::size_t at = 0; at < padded.size(); at += width) {
+      text.append(padded, at, strnlen(&padded[at], width)) += '\n';
+    }
+    return text;
+  }
+
+  void add(Dataset dataset, const std::string& name, const std::string& prefix) {
+    const auto qualified = [&](const std::string& member) {
+      return prefix + (prefix.empty() || member.empty() ? "" : ".") + member;
+    };
+    if (dataset.columns().empty()) return left_out.push_back(prefix);
+    if (!columns.empty() && dataset.rows() != rows) {
+      throw UsageError(
+          fmt::format("{}: '{}' has {} rows, but '{}' has {}; choose one, as in {}:NAME", origin,
+                      columns[0].name, rows, prefix, dataset.rows(), path_));
+    }
+    rows = dataset.rows();
+    Columns added = dataset.columns();
+    read_astropy_units(astropy_description(name), added);
+    for (const Column& column : added) columns.emplace_back(column).name = qualified(column.name);
+    for (const std::string& member : dataset.left_out()) left_out.push_back(qualified(member));
+    files.insert(dataset.files().begin(), dataset.files().end());
+    datasets_.push_back(std::move(dataset));
+  }
+
+  Handle file_;
+  std::string path_;
+  int threads_;
+  std::vector<Dataset> datasets_;
+  double common_mass_ = 0;  // If above 0, it is the last column.
+};
+
+std::shared_ptr<const TableReader> open_one(const std::string& part, int threads,
+                                            const std::string& path) {
+  const auto held = lock();
+  Handle file = open_for_reading(path);
+  const Snapshot snapshot(*file);
+  if (snapshot.is_elsewhere(part)) return nullptr;
+  return std::make_shared<Hdf5Reader>(std::move(file), path, part, snapshot, threads);
+}
+
+/// "PartType1,PartType4" names several kinds, and no part names the usual ones.
+std::vector<std::string> parts_named(std::string part, const Snapshot& snapshot) {
+  part.erase(0, part.find_first_not_of('/'));
+  part.erase(part.find_last_not_of('/') + 1);
+  std::vector<std::string> groups = snapshot.groups();
+  if (part == kAllKinds && !groups.empty()) return groups;
+  if (part.empty() && !groups.empty()) {
+    return snapshot.collisionless_groups().empty() ? groups : snapshot.collisionless_groups();
+  }
+  groups = absl::StrSplit(part, ',');
+  const auto is_kind = [](const std::string& name) { return name == group_of(int(type_of(name))); };
+  if (!std::ranges::all_of(groups, is_kind)) return {part};
+  std::ranges::sort(groups, {}, type_of);
+  groups.erase(std::ranges::unique(groups).begin(), groups.end());
+  return groups;
+}
+
+/// An output of ours may record a kind's softening where the codes have no place for it.
+ParticleKind kind_of(const std::string& part, const TableReader& table, const Snapshot& snapshot) {
+  const auto type = static_cast<int>(type_of(part));
+  const auto recorded = std::ranges::find(table.header.kinds, type, &ParticleKind::type);
+  ParticleKind kind = recorded != table.header.kinds.end() ? *recorded : snapshot.kind(type);
+  const Handle file = open_for_reading(table.snapshot_file);
+  const std::vector<std::string> names =
+      names_in(*Handle(H5Oopen(*file, group_of(type).c_str(), H5P_DEFAULT)));
+  if (std::ranges::count(names, kMasses, usual_name) > 0) kind.common_mass = 0;
+  return kind;
+}
+
+}  // namespace
+
+std::shared_ptr<const TableReader> open_hdf5(Job& job, const Location& location) {
+  return open_hdf5_alone(location, job.threads());
+}
+
+std::shared_ptr<const TableReader> open_hdf5_alone(const Location& location, int threads) {
+  const auto held = lock();
+  const std::string& first = location.paths[0];
+  const Handle file = open_for_reading(first);
+  const Snapshot snapshot(*file);
+  const std::vector<std::string> paths =
+      location.paths.size() == 1 ? snapshot.files(first) : location.paths;
+  const std::vector<std::string> parts = parts_named(location.part, snapshot);
+  std::vector<std::shared_ptr<const TableReader>> tables;
+  std::vector<ParticleKind> kinds;
+  std::vector<std::string> taken, others = snapshot.groups();
+  for (const std::string& part : parts) {
+    auto table = concatenate(threads, paths, std::bind_front(open_one, part, threads));
+    snapshot.check_is_whole(part, *table);
+    if (type_of(part) == SIZE_MAX) return table;
+    // AREPO's tracers are a kind without places.
+    if (parts.size() > 1 && !find_column(table->columns, kCoordinates)) continue;
+    kinds.push_back(kind_of(part, *table, snapshot));
+    std::erase(others, taken.emplace_back(group_of(kinds.back().type)));
+    tables.push_back(std::move(table));
+  }
+  if (tables.empty()) throw UsageError(first + ": none of its kinds of particle has Coordinates");
+  TableHeader header = tables[0]->header;
+  header.kinds = std::move(kinds);
+  header.other_particles = std::move(others);
+  std::string origin = tables[0]->origin;
+  if (tables.size() > 1) {
+    origin = fmt::format("{}:{}", paths[0], fmt::join(taken, ","));
+    if (paths.size() > 1) origin += fmt::format(" and {} more files", paths.size() - 1);
+  }
+  return stack_kinds(std::move(origin), std::move(header), std::move(tables));
+}
+
+}  // namespace epocharray::trees

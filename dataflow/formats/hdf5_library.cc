@@ -1,0 +1,213 @@
+#include "dataflow/formats/hdf5_library.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "dataflow/tables/file.h"
+
+namespace epocharray::trees::hdf5 {
+namespace {
+
+Handle number_type(std::string_view code, H5T_order_t order) {
+  const std::map<std::string_view, hid_t> types = {
+      {"f4", H5T_IEEE_F32LE}, {"f8", H5T_IEEE_F64LE}, {"f2", H5T_IEEE_F32LE}, {"i1", H5T_STD_I8LE},
+      {"i2", H5T_STD_I16LE},  {"i4", H5T_STD_I32LE},  {"i8", H5T_STD_I64LE},  {"u1", H5T_STD_U8LE},
+      {"u2", H5T_STD_U16LE},  {"u4", H5T_STD_U32LE},  {"u8", H5T_STD_U64LE}};
+  Handle type(H5Tcopy(types.at(code)));
+  if (code == "f2") {  // IEEE 754 binary16, which the library does not predefine.
+    H5Tset_fields(*type, 15, 10, 5, 0, 10);
+    H5Tset_size(*type, 2);
+    H5Tset_ebias(*type, 15);
+  }
+  H5Tset_order(*type, order);
+  return type;
+}
+
+bool is_number(char kind, std::size_t bytes) {
+  const bool is_integer = kind == 'i' || kind == 'u';
+  return (is_integer && bytes == 1) ||
+         ((is_integer || kind == 'f') && (bytes == 2 || bytes == 4 || bytes == 8));
+}
+
+Handle boolean_type() {
+  Handle type(H5Tenum_create(H5T_STD_I8LE));
+  const std::int8_t no = 0, yes = 1;
+  H5Tenum_insert(*type, "FALSE", &no);
+  H5Tenum_insert(*type, "TRUE", &yes);
+  return type;
+}
+
+Handle complex_type(std::size_t bytes, H5T_order_t order) {
+  Handle type(H5Tcreate(H5T_COMPOUND, bytes));
+  const Handle part = number_type(bytes == 8 ? "f4" : "f8", order);
+  H5Tinsert(*type, "r", 0, *part);
+  H5Tinsert(*type, "i", bytes / 2, *part);
+  return type;
+}
+
+bool has_members(hid_t type, std::string_view first, std::string_view second) {
+  return H5Tget_nmembers(type) == 2 && member_name(type, 0) == first &&
+         member_name(type, 1) == second;
+}
+
+std::optional<Column> scalar(char kind, std::size_t bytes) {
+  if (!is_number(kind, bytes)) return std::nullopt;
+  return Column{"", fmt::format("{}{}{}", bytes == 1 ? '|' : '<', kind, bytes)};
+}
+
+std::optional<Column> array_column(hid_t type) {
+  std::optional<Column> column = column_for(*Handle(H5Tget_super(type)));
+  if (!column || !column->shape.empty()) return std::nullopt;
+  std::vector<hsize_t> shape(H5Tget_array_ndims(type));
+  H5Tget_array_dims2(type, shape.data());
+  column->shape.assign(shape.begin(), shape.end());
+  return column;
+}
+
+std::optional<Handle> open_attribute(hid_t place, const std::string& name, const char* attribute) {
+  if (H5Aexists_by_name(place, name.c_str(), attribute, H5P_DEFAULT) <= 0) return std::nullopt;
+  return Handle(H5Aopen_by_name(place, name.c_str(), attribute, H5P_DEFAULT, H5P_DEFAULT));
+}
+
+hssize_t elements_of(const Handle& attribute) {
+  return H5Sget_simple_extent_npoints(*Handle(H5Aget_space(*attribute)));
+}
+
+}  // namespace
+
+std::unique_lock<std::recursive_mutex> lock() {
+  static std::recursive_mutex mutex;
+  std::unique_lock held(mutex);
+  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);  // A thread-safe build keeps this for each thread.
+  return held;
+}
+
+std::string last_error() {
+  std::string reason;
+  const auto keep_innermost = [](unsigned depth, const H5E_error2_t* error, void* text) {
+    if (depth == 0 && error->desc != nullptr) *static_cast<std::string*>(text) = error->desc;
+    return herr_t{0};
+  };
+  H5Ewalk2(H5E_DEFAULT, H5E_WALK_UPWARD, keep_innermost, &reason);
+  return reason;
+}
+
+void fail(const std::string& failure) {
+  const std::string reason = last_error();
+  throw UsageError(reason.empty() ? failure : failure + ": " + reason);
+}
+
+Handle::Handle(hid_t id, const std::string& failure) : id_(id) {
+  if (id < 0) fail(failure);
+}
+
+Handle::~Handle() {
+  const auto held = lock();
+  if (id_ >= 0) H5Idec_ref(id_);
+}
+
+Handle open_for_reading(const std::string& path) {
+  const File says_why_not(path, O_RDONLY);
+  const Handle access(H5Pcreate(H5P_FILE_ACCESS));
+  H5Pset_file_locking(*access, /*use=*/true, /*ignore_when_disabled=*/true);  // As on Lustre.
+  return Handle(H5Fopen(path.c_str(), H5F_ACC_RDONLY, *access), path + ": HDF5 can't open it");
+}
+
+std::vector<std::string> names_in(hid_t group) {
+  std::vector<std::string> names;
+  const auto add = [](hid_t, const char* name, const H5L_info_t*, void* list) {
+    static_cast<std::vector<std::string>*>(list)->emplace_back(name);
+    return herr_t{0};
+  };
+  for (const H5_index_t order : {H5_INDEX_CRT_ORDER, H5_INDEX_NAME}) {
+    names.clear();
+    if (H5Literate(group, order, H5_ITER_INC, nullptr, add, &names) >= 0) return names;
+  }
+  fail("HDF5 can't list a group");
+}
+
+std::string member_name(hid_t compound, unsigned index) {
+  const std::unique_ptr<char, decltype(&H5free_memory)> name(H5Tget_member_name(compound, index),
+                                                             H5free_memory);
+  return name ? name.get() : "";
+}
+
+std::vector<double> numbers_attribute(hid_t place, const std::string& name, const char* attribute) {
+  const std::optional<Handle> opened = open_attribute(place, name, attribute);
+  if (!opened) return {};
+  std::vector<double> values(elements_of(*opened));
+  if (H5Aread(**opened, H5T_NATIVE_DOUBLE, values.data()) < 0) values.clear();
+  return values;
+}
+
+std::string text_attribute(hid_t place, const std::string& name, const char* attribute) {
+  const std::optional<Handle> opened = open_attribute(place, name, attribute);
+  if (!opened || elements_of(*opened) != 1) return "";
+  const Handle type(H5Aget_type(**opened));
+  if (H5Tget_class(*type) != H5T_STRING) return "";
+  if (H5Tis_variable_str(*type) > 0) {
+    char* text = nullptr;
+    H5Aread(**opened, *type, &text);
+    const std::unique_ptr<char, decltype(&H5free_memory)> owned(text, H5free_memory);
+    return owned ? owned.get() : "";
+  }
+  std::string text(H5Tget_size(*type), '\0');
+  H5Aread(**opened, *type, text.data());
+  return text.substr(0, text.find('\0'));
+}
+
+Handle element_type(const Column& column) {
+  const char kind = column.type[1];
+  const std::size_t bytes = column.element_bytes();
+  const H5T_order_t order = column.type[0] == '>' ? H5T_ORDER_BE : H5T_ORDER_LE;
+  if (is_number(kind, bytes)) return number_type(fmt::format("{}{}", kind, bytes), order);
+  if (kind == 'b' && bytes == 1) return boolean_type();
+  if (kind == 'c' && (bytes == 8 || bytes == 16)) return complex_type(bytes, order);
+  Handle type(H5Tcreate(kind == 'S' ? H5T_STRING : H5T_OPAQUE, bytes));
+  if (kind == 'S') H5Tset_strpad(*type, H5T_STR_NULLPAD);
+  return type;
+}
+
+std::optional<Column> column_for(hid_t type) {
+  const std::size_t bytes = H5Tget_size(type);
+  switch (H5Tget_class(type)) {
+    case H5T_INTEGER:
+      return scalar(H5Tget_sign(type) == H5T_SGN_NONE ? 'u' : 'i', bytes);
+    case H5T_FLOAT:
+      return scalar('f', bytes);
+    case H5T_ENUM:
+      if (bytes == 1 && has_members(type, "FALSE", "TRUE")) return Column{"", "|b1"};
+      return column_for(*Handle(H5Tget_super(type)));
+    case H5T_STRING:
+      if (H5Tis_variable_str(type) != 0) return std::nullopt;
+      return Column{"", fmt::format("|S{}", bytes)};
+    case H5T_OPAQUE:
+      return Column{"", fmt::format("|V{}", bytes)};
+    case H5T_COMPOUND:
+      if (!has_members(type, "r", "i") || (bytes != 8 && bytes != 16) ||
+          H5Tget_member_class(type, 0) != H5T_FLOAT) {
+        return std::nullopt;
+      }
+      return Column{"", fmt::format("<c{}", bytes)};
+    case H5T_ARRAY:
+      return array_column(type);
+    default:
+      return std::nullopt;
+  }
+}
+
+Handle memory_type(hid_t type, const Column& column) {
+  const H5T_class_t kind = H5Tget_class(type);
+  if (kind == H5T_ARRAY) {
+    const std::vector<hsize_t> shape(column.shape.begin(), column.shape.end());
+    const Handle element = memory_type(*Handle(H5Tget_super(type)), column);
+    return Handle(H5Tarray_create2(*element, shape.size(), shape.data()));
+  }
+  // The library converts neither between character sets nor between opaque types.
+  if (kind != H5T_STRING && kind != H5T_OPAQUE) return element_type(column);
+  Handle same(H5Tcopy(type));
+  if (kind == H5T_STRING) H5Tset_strpad(*same, H5T_STR_NULLPAD);
+  return same;
+}
+
+}  // namespace epocharray::trees::hdf5

@@ -1,0 +1,58 @@
+// What reading and writing HDF5 share: handles, errors, and the translation of types.
+#pragma once
+
+#include <hdf5.h>
+
+#include <mutex>
+#include <utility>
+
+#include "dataflow/tables/table.h"
+
+namespace epocharray::trees::hdf5 {
+
+/// Hold it around every call: not all builds of the library are thread-safe. It also keeps the
+/// library from printing its errors.
+std::unique_lock<std::recursive_mutex> lock();
+
+/// The library's own reason for the failure of the latest call. It may be empty.
+std::string last_error();
+/// Throws a UsageError of `failure` and that reason.
+[[noreturn]] void fail(const std::string& failure);
+
+class Handle {
+ public:
+  /// Fails if `id` is the result of a call that did.
+  explicit Handle(hid_t id, const std::string& failure = "HDF5 failed");
+  Handle(Handle&& other) noexcept : id_(std::exchange(other.id_, H5I_INVALID_HID)) {}
+  Handle& operator=(Handle&&) = delete;
+  ~Handle();
+
+  hid_t operator*() const { return id_; }
+
+ private:
+  hid_t id_;
+};
+
+Handle open_for_reading(const std::string& path);
+/// In the order of their creation, if the file records that.
+std::vector<std::string> names_in(hid_t group);
+
+/// The attribute that holds a table's header, as encode_annotations gives it.
+inline constexpr char kHeaderAttribute[] = "epocharray";
+/// The attribute in which we record a column's null value.
+inline constexpr char kNullAttribute[] = "null";
+
+/// An attribute of the object `name`, which is relative to `place`. Each is empty if the attribute
+/// is missing, or of the other kind.
+std::vector<double> numbers_attribute(hid_t place, const std::string& name, const char* attribute);
+std::string text_attribute(hid_t place, const std::string& name, const char* attribute);
+
+/// One element, as h5py would store it. What HDF5 has no type for is opaque.
+Handle element_type(const Column& column);
+/// A nameless column that holds values of `type`, if there can be one.
+std::optional<Column> column_for(hid_t type);
+/// The type that reads such values into the layout of that column.
+Handle memory_type(hid_t type, const Column& column);
+std::string member_name(hid_t compound, unsigned index);
+
+}  // namespace epocharray::trees::hdf5

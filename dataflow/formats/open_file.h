@@ -1,0 +1,13 @@
+// From a name that a user gave to a table that notices if its files change. Every worker reads its
+// own part, so on several hosts a file must be at the same path on each.
+#pragma once
+
+#include "dataflow/tables/table.h"
+
+namespace epocharray::trees {
+
+/// Collective. Opens "PATH" or "PATH:PART". Wildcards in the path make one table of many files.
+/// Throws UsageError if the run that this one continues saw the files otherwise.
+std::shared_ptr<const TableReader> open_file(Job& job, const std::string& path_and_part);
+
+}  // namespace epocharray::trees

@@ -1,0 +1,342 @@
+#include "dataflow/formats/snapshot.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <cmath>
+#include <filesystem>
+#include <numbers>
+
+#include "dataflow/tables/units.h"
+
+namespace epocharray::trees::hdf5 {
+namespace {
+
+constexpr std::string_view kGroupPrefix = "PartType";
+constexpr double kMaxFiles = 1e6;
+
+/// A redshift that a code has computed for a scale factor of 1 is no further from 0 than this.
+constexpr double kRedshiftRounding = 1e-9;
+/// Parameter files give a parsec with as few as four digits.
+constexpr double kUnitRounding = 2e-4;
+/// Of the matter. Gas has masses of its own, and the constants are rounded.
+constexpr double kLeastShareInMassTable = 0.75, kMostShareInMassTable = 1.02;
+constexpr int kGas = 0, kStars = 4, kBlackHoles = 5, kSwiftsNeutrinos = 6;
+
+std::vector<double> header_numbers(hid_t file, const char* name) {
+  return numbers_attribute(file, "Header", name);
+}
+
+/// The first number under any of these names, in any group in which one of the codes keeps them.
+std::optional<double> parameter(hid_t file, std::initializer_list<const char*> names) {
+  for (const char* name : names) {
+    for (const char* group : {"Units", "Cosmology", "Parameters", "RuntimePars", "Header"}) {
+      if (const auto values = numbers_attribute(file, group, name); !values.empty())
+        return values[0];
+    }
+  }
+  return std::nullopt;
+}
+
+bool has_attribute(hid_t file, const char* group, const char* name) {
+  return H5Aexists_by_name(file, group, name, H5P_DEFAULT) > 0;
+}
+
+/// The codes give a box to an isolated system too.
+bool is_said_to_be_open(hid_t file) {
+  const bool is_gadget4 = has_attribute(file, "Parameters", "SofteningComovingClass0");
+  return parameter(file, {"PeriodicBoundariesOn"}) == 0 ||
+         text_attribute(file, "Parameters", "InitialConditions:periodic") == "0" ||
+         has_attribute(file, "Config", "GRAVITY_NOT_PERIODIC") ||
+         (is_gadget4 && H5Lexists(file, "Config", H5P_DEFAULT) > 0 &&
+          !has_attribute(file, "Config", "PERIODIC"));
+}
+
+/// A box of size 0 is how GADGET says that there is none.
+std::optional<std::array<double, 3>> box_of(hid_t file) {
+  if (is_said_to_be_open(file)) return std::nullopt;
+  for (const char* group : {"Header", "Parameters", "/"}) {
+    for (const char* name : {"BoxSize", "boxsize", "box_size"}) {
+      const std::vector<double> lengths = numbers_attribute(file, group, name);
+      if (lengths.empty() || !(lengths[0] > 0)) continue;
+      const auto length = [&](std::size_t axis) {
+        return lengths[std::min(axis, lengths.size() - 1)];
+      };
+      return std::array{length(0), length(1), length(2)};
+    }
+  }
+  return std::nullopt;
+}
+
+/// SWIFT names a unit of time, and has neither h nor the scale factor in its units. GADGET and its
+/// descendants name a unit of velocity, and have both.
+std::optional<double> swift_time_unit(hid_t file) {
+  return parameter(file, {"Unit time in cgs (U_t)"});
+}
+
+std::optional<Cosmology> cosmology_of(hid_t file) {
+  const std::optional<double> time = parameter(file, {"Time"});
+  const std::optional<double> stated = parameter(file, {"Scale-factor", "ExpansionFactor"});
+  const double redshift = parameter(file, {"Redshift"}).value_or(1 / stated.value_or(1) - 1);
+  const bool is_today = std::abs(redshift) <= kRedshiftRounding;
+  // In GADGET's cosmological runs the time is the scale factor, with all of its digits.
+  const double exact = stated.value_or(time.value_or(1));
+  const bool agrees = std::abs(exact * (1 + redshift) - 1) <= kRedshiftRounding;
+  const double omega_matter = parameter(file, {"Omega_m", "Omega0", "Omega_Matter"}).value_or(0);
+  const std::optional<double> flag = parameter(file, {"Cosmological run", "ComovingIntegrationOn"});
+  if (flag ? *flag == 0 : is_today && (omega_matter == 0 || std::abs(exact - 1) > kUnitRounding))
+    return std::nullopt;
+  return Cosmology{is_today ? 1
+                   : agrees ? exact
+                            : 1 / (1 + redshift),
+                   parameter(file, {"h", "HubbleParam"}).value_or(1),
+                   omega_matter,
+                   parameter(file, {"Omega_lambda", "OmegaLambda", "Omega_Lambda"}).value_or(0),
+                   swift_time_unit(file) ? 0 : 0.5,
+                   0,
+                   parameter(file, {"w_0"}).value_or(-1),
+                   parameter(file, {"w_a"}).value_or(0)};
+}
+
+/// In cgs. Each is 0 if the file doesn't say.
+struct CodeUnits {
+  double length, velocity, mass;
+
+  explicit CodeUnits(hid_t file)
+      : length(
+            parameter(file, {"Unit length in cgs (U_L)", "UnitLength_in_cm", "UnitLength_In_CGS"})
+                .value_or(0)),
+        velocity(parameter(file, {"UnitVelocity_in_cm_per_s", "UnitVelocity_In_CGS"}).value_or(0)),
+        mass(parameter(file, {"Unit mass in cgs (U_M)", "UnitMass_in_g", "UnitMass_In_CGS"})
+                 .value_or(0)) {
+    if (const std::optional<double> time = swift_time_unit(file)) velocity = length / *time;
+  }
+};
+
+/// GADGET-2 and the programs that make initial conditions name no units. By custom those are km/s,
+/// 1e10 solar masses over h, and kpc/h or Mpc/h. The mean density tells which, or that it is
+/// neither.
+void infer_units(const TableHeader& header, double total_mass, CodeUnits& units) {
+  if (!header.box || !header.cosmology) return;
+  const double hubble = parse_unit("100 km/s/Mpc")->in_cgs, mass = 1.989e43;
+  const double critical =
+      3 * hubble * hubble / (8 * std::numbers::pi * kGravitationalConstant.in_cgs);
+  const auto [x, y, z] = *header.box;
+  for (const double length : {3.085678e21, 3.085678e24}) {
+    const double density = total_mass * mass / (x * y * z * std::pow(length, 3));
+    const double share = density / (header.cosmology->omega_matter * critical);
+    if (!(share >= kLeastShareInMassTable && share <= kMostShareInMassTable)) continue;
+    units.length = length;
+    units.velocity = 1e5;
+    units.mass = mass;
+  }
+}
+
+/// A run may have set its own G. Otherwise it follows from the units, in which h cancels.
+std::optional<double> gravitational_constant_of(hid_t file, const CodeUnits& units) {
+  const double own =
+      parameter(file, {"GravityConstantInternal", "Gravitational_Constant_In_Code_Inits"})
+          .value_or(0);
+  const std::vector<double> swifts = numbers_attribute(file, "PhysicalConstants/CGS", "newton_G");
+  const double in_cgs = swifts.empty() ? kGravitationalConstant.in_cgs : swifts[0];
+  const double constant =
+      own > 0 ? own : in_cgs * units.mass / (units.length * units.velocity * units.velocity);
+  return std::isnormal(constant) && constant > 0 ? std::optional(constant) : std::nullopt;
+}
+
+/// GADGET's lengths are over h, so its H0 is the same number whatever h is.
+double hubble_constant_of(hid_t file, const CodeUnits& units, const Cosmology& cosmology) {
+  if (const auto own = parameter(file, {"Hubble"})) return *own;
+  if (!(units.length > 0 && units.velocity > 0)) return 0;
+  const double in_cgs = parse_unit("100 km/s/Mpc")->in_cgs;
+  return in_cgs * units.length / units.velocity *
+         (swift_time_unit(file) ? cosmology.hubble_parameter : 1);
+}
+
+/// One of the `usual` units if it is that, and otherwise a multiple of the last.
+std::string spell_unit(double in_cgs, std::initializer_list<const char*> usual,
+                       const char* suffix) {
+  if (!std::isnormal(in_cgs) || in_cgs < 0) return "";
+  double multiple = 1;
+  for (const std::string name : usual) {
+    multiple = in_cgs / parse_unit(name)->in_cgs;
+    if (std::abs(multiple - 1) <= kUnitRounding) return name + suffix;
+  }
+  return fmt::format("{:.7g} {}{}", multiple, *std::rbegin(usual), suffix);
+}
+
+double value_at(const std::vector<double>& values, std::size_t index) {
+  return index < values.size() ? values[index] : 0;
+}
+
+/// A comoving length, and the limit on the physical one.
+using Softening = std::pair<double, double>;
+
+Softening swifts_softening(hid_t file, int type) {
+  const char* matter = type == kGas || type == kStars || type == kBlackHoles ? "baryon" : "DM";
+  const auto unit_in = [&](const char* group) {
+    return value_at(numbers_attribute(file, group, "Unit length in cgs (U_L)"), 0);
+  };
+  const double internal = unit_in("InternalCodeUnits"), stored = unit_in("Units");
+  const auto length = [&](const char* which) {
+    double found = 0;
+    for (const char* gap : {" ", "  "}) {
+      const std::string name = fmt::format(
+          "{} {} softening length (Plummer equivalent){}[internal units]", which, matter, gap);
+      found += value_at(numbers_attribute(file, "GravityScheme", name.c_str()), 0);
+    }
+    return internal > 0 && stored > 0 ? found * (internal / stored) : found;
+  };
+  return {length("Comoving"), length("Maximal physical")};
+}
+
+Softening gadgets_softening(hid_t file, int type) {
+  const auto named = [&](const std::string& name) { return parameter(file, {name.c_str()}); };
+  for (const char* word : {"Class", "Type"}) {  // GADGET-4's, and AREPO's.
+    if (const auto index = named(fmt::format("Softening{}OfPartType{}", word, type))) {
+      return {named(fmt::format("SofteningComoving{}{}", word, *index)).value_or(0),
+              named(fmt::format("SofteningMaxPhys{}{}", word, *index)).value_or(0)};
+    }
+  }
+  constexpr std::array kNames{"Gas", "Halo", "Disk", "Bulge", "Stars", "Bndry"};
+  if (type >= std::ssize(kNames)) return {};
+  return {named(fmt::format("Softening{}", kNames[type])).value_or(0),
+          named(fmt::format("Softening{}MaxPhys", kNames[type])).value_or(0)};
+}
+
+}  // namespace
+
+std::string group_of(int type) { return fmt::format("{}{}", kGroupPrefix, type); }
+
+std::string usual_name(const std::string& name) {
+  if (name == "Velocity") return kVelocities;
+  return name == "Mass" || name == "DynamicalMasses" ? kMasses : name;
+}
+
+std::size_t type_of(std::string_view part) {
+  std::size_t type = SIZE_MAX;
+  if (part.starts_with(kGroupPrefix)) {
+    std::from_chars(part.data() + kGroupPrefix.size(), part.data() + part.size(), type);
+  }
+  return type;
+}
+
+Snapshot::Snapshot(hid_t file)
+    : file_(file),
+      is_from_swift_(swift_time_unit(file).has_value()),
+      file_count_(parameter(file, {"NumFilesPerSnapshot", "NumFiles"}).value_or(1)),
+      total_(header_numbers(file, "NumPart_Total")),
+      total_high_(header_numbers(file, "NumPart_Total_HighWord")),
+      here_(header_numbers(file, "NumPart_ThisFile")),
+      masses_(header_numbers(file, "MassTable")) {
+  CodeUnits units(file);
+  has_units_ = units.length > 0;
+  header_ = {
+      .is_snapshot = !total_.empty() || !here_.empty() || !masses_.empty() || units.length > 0,
+      .box = box_of(file),
+      .cosmology = cosmology_of(file)};
+  double total_mass = 0;
+  for (std::size_t type = 0; type < total_.size(); ++type) {
+    total_mass += value_at(masses_, type) * (total_[type] + 0x1p32 * value_at(total_high_, type));
+  }
+  if (!has_units_) infer_units(header_, total_mass, units);
+  header_.gravitational_constant = gravitational_constant_of(file, units);
+  std::optional<Cosmology>& cosmology = header_.cosmology;
+  if (cosmology) cosmology->hubble_constant = hubble_constant_of(file, units, *cosmology);
+  if (!cosmology && header_.is_snapshot) header_.time = parameter(file, {"Time"});
+  const double hubble_parameter = parameter(file, {"HubbleParam"}).value_or(1);
+  const bool has_h = !swift_time_unit(file) && hubble_parameter > 0 && hubble_parameter != 1;
+  length_unit_ = spell_unit(units.length, {"pc", "kpc", "Mpc", "cm"}, has_h ? "/h" : "");
+  mass_unit_ = spell_unit(units.mass, {"g", "solMass"}, has_h ? "/h" : "");
+  if (!cosmology || cosmology->scale_factor == 1 || cosmology->velocity_exponent == 0) {
+    velocity_unit_ = spell_unit(units.velocity, {"km/s", "cm/s"}, "");
+  }
+}
+
+void Snapshot::annotate(std::string_view part, TableReader& table) const {
+  table.header = header_;
+  if (type_of(part) == SIZE_MAX) return;
+  table.header.is_snapshot = true;
+  for (Column& column : table.columns) {
+    const std::string name = usual_name(
+        column.name.empty() ? std::string(part.substr(part.rfind('/') + 1)) : column.name);
+    if (!column.unit.empty()) continue;
+    if (name == kCoordinates) column.unit = length_unit_;
+    if (name == kVelocities) column.unit = velocity_unit_;
+    if (name == kMasses) column.unit = mass_unit_;
+  }
+}
+
+void Snapshot::check_is_whole(std::string_view part, const TableReader& table) const {
+  const std::size_t type = type_of(part);
+  if (!(file_count_ > 1) || type >= total_.size()) return;
+  // Some codes give the whole total, some its low 32 bits, and some of those as a signed number.
+  if (std::fmod(total_[type] - static_cast<double>(table.rows), 0x1p32) == 0) return;
+  throw UsageError(fmt::format(
+      "{}: these files have {} such particles, but the header says {:.0f} in {} files. Name one "
+      "file, without wildcards, to read the whole snapshot",
+      table.origin, table.rows, total_[type], file_count_));
+}
+
+std::vector<std::string> Snapshot::files(const std::string& path) const {
+  const double count = file_count_;
+  if (!(count > 1)) return {path};
+  const std::string extension = std::filesystem::path(path).extension();
+  const std::size_t dot = path.find_last_not_of("0123456789", path.size() - extension.size() - 1);
+  if (dot == std::string::npos || path[dot] != '.' || count > kMaxFiles) {
+    throw UsageError(fmt::format("{}: it is one of {} files, but is not named NAME.NUMBER{}", path,
+                                 count, extension));
+  }
+  std::vector<std::string> paths;
+  for (int index = 0; index < count; ++index) {
+    paths.push_back(fmt::format("{}.{}{}", path.substr(0, dot), index, extension));
+  }
+  return paths;
+}
+
+std::vector<std::string> Snapshot::groups() const {
+  std::vector<std::string> names;
+  for (std::size_t type = 0; type < total_.size(); ++type) {
+    if (total_[type] != 0 || value_at(total_high_, type) != 0) {
+      names.push_back(group_of(int(type)));
+    }
+  }
+  return names;
+}
+
+std::vector<std::string> Snapshot::collisionless_groups() const {
+  std::vector<std::string> names = groups();
+  std::erase(names, group_of(kGas));
+  if (is_from_swift_) std::erase(names, group_of(kSwiftsNeutrinos));
+  return names;
+}
+
+ParticleKind Snapshot::kind(int type) const {
+  const auto [comoving, physical] =
+      is_from_swift_ ? swifts_softening(file_, type) : gadgets_softening(file_, type);
+  ParticleKind kind{.type = type, .common_mass = value_at(masses_, type), .softening = comoving};
+  if (header_.cosmology) {
+    kind.max_physical_softening = physical;
+  } else if (is_from_swift_) {
+    kind.softening = physical;
+  }
+  return kind;
+}
+
+bool Snapshot::is_elsewhere(std::string_view part) const {
+  if (!(file_count_ > 1) || part.empty()) return false;
+  if (const std::size_t type = type_of(part); type != SIZE_MAX) {
+    return type < here_.size() && here_[type] == 0;
+  }
+  // A file of a catalogue that has no haloes has an empty group for them.
+  const std::string group(part.substr(0, part.find('/')));
+  H5G_info_t contents{};
+  return H5Gget_info_by_name(file_, group.c_str(), &contents, H5P_DEFAULT) >= 0 &&
+         contents.nlinks == 0;
+}
+
+double Snapshot::common_mass(std::string_view group) const {
+  return group.find('/') == std::string_view::npos ? value_at(masses_, type_of(group)) : 0;
+}
+
+}  // namespace epocharray::trees::hdf5

@@ -1,0 +1,60 @@
+// The layout that GADGET, AREPO and SWIFT share: a group `Header`, and a group `PartTypeN` for each
+// kind of particle, perhaps spread over files NAME.0.hdf5, NAME.1.hdf5, ... Their catalogues of
+// haloes have such a header too, and are spread in the same way.
+#pragma once
+
+#include "dataflow/formats/hdf5_library.h"
+
+namespace epocharray::trees::hdf5 {
+
+inline constexpr char kCoordinates[] = "Coordinates";
+inline constexpr char kVelocities[] = "Velocities";
+inline constexpr char kMasses[] = "Masses";
+
+/// "PartTypeN".
+std::string group_of(int type);
+/// The N of "PartTypeN" or "PartTypeN/...". Beyond every table if there is none.
+std::size_t type_of(std::string_view part);
+/// kVelocities or kMasses for the other names that some codes give those datasets; else `name`.
+std::string usual_name(const std::string& name);
+
+/// What a file's header says. A file without one is a snapshot of no particles. Call it under
+/// `lock()`.
+class Snapshot {
+ public:
+  explicit Snapshot(hid_t file);
+
+  /// The files of the snapshot that `path` belongs to.
+  std::vector<std::string> files(const std::string& path) const;
+  /// The groups that have particles in any of those files.
+  std::vector<std::string> groups() const;
+  /// Those of them whose particles only feel gravity: not gas, and not SWIFT's neutrinos, whose
+  /// masses need weights.
+  std::vector<std::string> collisionless_groups() const;
+  const TableHeader& header() const { return header_; }
+  bool is_from_swift() const { return is_from_swift_; }
+  /// Whether the file itself names its units.
+  bool has_units() const { return has_units_; }
+  /// Without its rows. The file must still be open.
+  ParticleKind kind(int type) const;
+  /// Whether `part` is, or is in, a group that has rows only in the other files. The file must
+  /// still be open.
+  bool is_elsewhere(std::string_view part) const;
+  /// The mass that all particles of the group share, or 0.
+  double common_mass(std::string_view group) const;
+  /// Gives the table, which is that part of this file, the box, the units and the cosmology.
+  void annotate(std::string_view part, TableReader& table) const;
+  /// Throws UsageError if the snapshot has several files, and the table lacks particles or has
+  /// more.
+  void check_is_whole(std::string_view part, const TableReader& table) const;
+
+ private:
+  hid_t file_;
+  bool is_from_swift_, has_units_ = false;
+  double file_count_;
+  std::vector<double> total_, total_high_, here_, masses_;
+  TableHeader header_;
+  std::string length_unit_, velocity_unit_, mass_unit_;  // Empty if the header doesn't say.
+};
+
+}  // namespace epocharray::trees::hdf5

@@ -1,0 +1,160 @@
+#include "dataflow/formats/snapshot_kinds.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "dataflow/formats/snapshot.h"
+#include "dataflow/tables/combine.h"
+#include "dataflow/tables/numbers.h"
+
+namespace epocharray::trees::hdf5 {
+namespace {
+
+constexpr std::uint64_t kBytesPerRead = 1 << 20;
+
+std::optional<std::size_t> find_like(const Columns& columns, const Column& like) {
+  auto found = std::ranges::find(columns, like.name, &Column::name);
+  if (found == columns.end()) {
+    found = std::ranges::find_if(columns, [&](const Column& column) {
+      return usual_name(column.name) == usual_name(like.name);
+    });
+  }
+  if (found == columns.end() || found->shape != like.shape) return std::nullopt;
+  return found - columns.begin();
+}
+
+using Widen = void (*)(const std::byte* from, std::byte* to);
+
+/// To a double, or to an integer of 8 bytes. Null for a type that holds no numbers.
+Widen widener_of(const std::string& type) {
+  return for_number_type(type, []<class Type>(Type) -> Widen {
+    return [](const std::byte* from, std::byte* to) {
+      using Wide =
+          std::conditional_t<std::is_integral_v<decltype(Type::load(from))>, std::int64_t, double>;
+      // NOLINTNEXTLINE(bugprone-signed-char-misuse): an int8 is a number here.
+      const auto wide = static_cast<Wide>(Type::load(from));
+      std::memcpy(to, &wide, sizeof(wide));
+    };
+  });
+}
+
+/// Empty if there is none.
+std::string common_type(const std::string& a, const std::string& b) {
+  if (a == b) return a;
+  if (!widener_of(a) || !widener_of(b) || (a[1] == 'f') != (b[1] == 'f')) return "";
+  return a[1] == 'f' ? "<f8" : a[1] == 'u' && b[1] == 'u' ? "<u8" : "<i8";
+}
+
+class Stack : public TableReader {
+ public:
+  Stack(std::string name, TableHeader with_kinds,
+        std::vector<std::shared_ptr<const TableReader>> tables) {
+    origin = std::move(name);
+    header = std::move(with_kinds);
+    kind_tables = std::move(tables);
+    snapshot_file = kind_tables[0]->snapshot_file;
+    for (std::size_t i = 0; i < kind_tables.size(); ++i) {
+      const TableReader& table = *kind_tables[i];
+      header.kinds[i].first_row = pieces_.rows();
+      header.kinds[i].rows = table.rows;
+      pieces_.add(table.rows);
+      files.insert(table.files.begin(), table.files.end());
+    }
+    rows = pieces_.rows();
+    if (kind_tables.size() > 1) {
+      choose_columns();
+    } else {
+      columns = kind_tables[0]->columns;
+      left_out = kind_tables[0]->left_out;
+    }
+  }
+
+  void read(const Wanted& wanted, std::uint64_t first_row,
+            std::span<std::byte> into) const override {
+    if (kind_tables.size() == 1) return kind_tables[0]->read(wanted, first_row, into);
+    const std::uint64_t bytes = row_bytes(columns);
+    pieces_.read(
+        first_row, bytes, into,
+        [&](std::size_t kind, std::uint64_t first, std::span<std::byte> part) {
+          const std::uint64_t step = kBytesPerRead / row_bytes(kind_tables[kind]->columns) + 1;
+          for (std::uint64_t done = 0, count = part.size() / bytes; done < count; done += step) {
+            read_kind(wanted, kind, first + done,
+                      part.subspan(done * bytes, std::min(step, count - done) * bytes));
+          }
+        });
+  }
+
+ private:
+  void choose_columns() {
+    for (const Column& column : kind_tables[0]->columns) add_if_shared(column);
+    for (std::size_t kind = 0; kind < kind_tables.size(); ++kind) {
+      std::vector<std::string> names = kind_tables[kind]->left_out;
+      for (const Column& column : kind_tables[kind]->columns) {
+        if (!find_like(columns, column)) names.push_back(column.name);
+      }
+      for (const std::string& name : names) {
+        left_out.push_back(fmt::format("{}/{}", group_of(header.kinds[kind].type), name));
+      }
+    }
+    if (!find_column(columns, kTypeColumn)) columns.push_back({kTypeColumn, "|u1"});
+  }
+
+  void add_if_shared(Column column) {
+    std::vector<std::size_t> indices;
+    for (const auto& table : kind_tables) {
+      const std::optional<std::size_t> index = find_like(table->columns, column);
+      if (!index) return;
+      const Column& other = table->columns[*index];
+      column.type = common_type(column.type, other.type);
+      if (column.type.empty()) return;
+      if (other.unit != column.unit) column.unit = Column::kMixedUnits;
+      if (other.name != column.name) column.name = usual_name(column.name);
+      indices.push_back(*index);
+    }
+    if (find_column(columns, column.name)) return;
+    columns.push_back(std::move(column));
+    sources_.push_back(std::move(indices));
+  }
+
+  void read_kind(const Wanted& wanted, std::size_t kind, std::uint64_t first,
+                 std::span<std::byte> into) const {
+    const Columns& theirs = kind_tables[kind]->columns;
+    const std::uint64_t bytes = row_bytes(columns), count = into.size() / bytes,
+                        their_bytes = row_bytes(theirs);
+    Wanted needed(theirs.size());
+    for (std::size_t i = 0; i < sources_.size(); ++i) needed[sources_[i][kind]] = wanted[i];
+    std::vector<std::byte> source(count * their_bytes);
+    kind_tables[kind]->read(needed, first, source);
+    for (std::size_t i = 0; i < sources_.size(); ++i) {
+      if (!wanted[i]) continue;
+      const Column& column = theirs[sources_[i][kind]];
+      const Widen widen = column.type == columns[i].type ? nullptr : widener_of(column.type);
+      const std::uint64_t value_bytes = column.bytes(), element = column.element_bytes();
+      const std::byte* from = &source[offset_of(theirs, sources_[i][kind])];
+      std::byte* to = &into[offset_of(columns, i)];
+      for (std::uint64_t row = 0; row < count; ++row, from += their_bytes, to += bytes) {
+        if (!widen) std::memcpy(to, from, value_bytes);
+        for (std::uint64_t j = 0; widen && j * element < value_bytes; ++j)
+          widen(from + j * element, to + j * 8);
+      }
+    }
+    if (columns.size() == sources_.size()) return;
+    for (std::uint64_t row = 1; row <= count; ++row)
+      into[row * bytes - 1] = std::byte(header.kinds[kind].type);
+  }
+
+  Pieces pieces_;
+  /// For each column but the last, kTypeColumn: its index in each kind's table.
+  std::vector<std::vector<std::size_t>> sources_;
+};
+
+}  // namespace
+
+std::shared_ptr<const TableReader> stack_kinds(
+    std::string origin, TableHeader header,
+    std::vector<std::shared_ptr<const TableReader>> tables) {
+  return std::make_shared<Stack>(std::move(origin), std::move(header), std::move(tables));
+}
+
+}  // namespace epocharray::trees::hdf5

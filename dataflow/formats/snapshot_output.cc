@@ -1,0 +1,287 @@
+#include "dataflow/formats/snapshot_output.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "dataflow/formats/hdf5_attributes.h"
+#include "dataflow/formats/hdf5_output.h"
+#include "dataflow/formats/snapshot.h"
+#include "dataflow/tables/annotations.h"
+#include "dataflow/tables/units.h"
+
+namespace epocharray::trees {
+namespace {
+
+using namespace hdf5;
+
+constexpr std::size_t kLeastTypes = 6;
+constexpr char kSwiftsPhysicalFactor[] =
+    "Conversion factor to physical CGS (including cosmological corrections)";
+
+/// Since the big bang, in flat LCDM.
+double age_of(const Cosmology& cosmology) {
+  const double x = std::sqrt(cosmology.omega_lambda / cosmology.omega_matter *
+                             std::pow(cosmology.scale_factor, 3));
+  const double without_lambda = 2 * std::pow(cosmology.scale_factor, 1.5) /
+                                (3 * cosmology.hubble_constant * std::sqrt(cosmology.omega_matter));
+  return without_lambda * (x > 0 ? std::asinh(x) / x : 1);
+}
+
+double in_cgs(const std::string& unit) { return parse_unit(unit).value_or(Unit{0}).in_cgs; }
+
+class SnapshotMaker {
+ public:
+  SnapshotMaker(const std::string& path, const SnapshotShape& shape)
+      : path_(path), shape_(shape), header_(shape.header), file_(create(path, shape)) {}
+
+  std::vector<Placement> make() {
+    if (!shape_.source->snapshot_file.empty()) copy_groups();
+    const Snapshot copied(*file_);
+    // Only SWIFT stores peculiar velocities as they are.
+    is_swift_ = copied.is_from_swift() || (!copied.has_units() && header_.cosmology &&
+                                           header_.cosmology->velocity_exponent == 0);
+    if (!copied.has_units()) write_units();
+    write_counts();
+    write_box(copied.header());
+    write_time(copied.header());
+    if (is_swift_) {
+      complete_for_swift();
+    } else {
+      complete_for_gadget();
+    }
+    std::vector<Placement> places;
+    for (std::size_t kind = 0; kind < header_.kinds.size(); ++kind) add_kind(kind, places);
+    for (const auto& [dataset, name] : shape_.joined) join(dataset, name);
+    record_the_rest();
+    if (H5Fflush(*file_, H5F_SCOPE_GLOBAL) < 0) fail(failure_);
+    return places;
+  }
+
+ private:
+  static Handle create(const std::string& path, const SnapshotShape& shape) {
+    std::uint64_t bytes = 0;
+    for (std::size_t i = 0; i < shape.columns.size(); ++i)
+      bytes += shape.header.kinds[i].rows * row_bytes(shape.columns[i]);
+    return create_file(path, kLargeDatasetBytes, bytes);
+  }
+
+  Attributes group(const std::string& name) const { return {*file_, name}; }
+  bool exists(const char* name) const { return H5Lexists(*file_, name, H5P_DEFAULT) > 0; }
+
+  /// All but the particles, and what indexes them or was found among them.
+  void copy_groups() const {
+    const Handle source = open_for_reading(shape_.source->snapshot_file);
+    for (const std::string& name : names_in(*source)) {
+      H5L_info_t link{};
+      H5Lget_info(*source, name.c_str(), &link, H5P_DEFAULT);
+      if (link.type == H5L_TYPE_SOFT) copy_alias(*source, name, link.u.val_size);
+      const bool is_stale = name == "Cells" || name == "HashTable" || name == "FOF" ||
+                            name == "Group" || name == "Subhalo";
+      if (link.type != H5L_TYPE_HARD || is_stale || type_of(name) != SIZE_MAX) continue;
+      if (H5Iget_type(*Handle(H5Oopen(*source, name.c_str(), H5P_DEFAULT))) != H5I_GROUP) continue;
+      if (H5Ocopy(*source, name.c_str(), *file_, name.c_str(), H5P_DEFAULT, H5P_DEFAULT) < 0)
+        fail(failure_);
+    }
+  }
+
+  /// Such as SWIFT's DMParticles.
+  void copy_alias(hid_t source, const std::string& name, std::size_t bytes) const {
+    std::string target(bytes, '\0');
+    H5Lget_val(source, name.c_str(), target.data(), bytes, H5P_DEFAULT);
+    const std::size_t type =
+        type_of(std::string_view(target).substr(target.starts_with('/') ? 1 : 0));
+    if (std::ranges::count(header_.kinds, static_cast<int>(type), &ParticleKind::type) == 0) return;
+    H5Lcreate_soft(target.c_str(), *file_, name.c_str(), H5P_DEFAULT, H5P_DEFAULT);
+  }
+
+  void write_units() const {
+    const double length = in_cgs(shape_.length_unit), mass = in_cgs(shape_.mass_unit);
+    double velocity = in_cgs(shape_.velocity_unit);
+    if (velocity == 0 && header_.gravitational_constant) {  // GADGET's, with its root of a.
+      velocity = std::sqrt(kGravitationalConstant.in_cgs * mass / length /
+                           *header_.gravitational_constant);
+    }
+    if (!std::isnormal(length * mass * velocity)) return;
+    const Attributes units = group(is_swift_ ? "Units" : "Header");
+    units.set(is_swift_ ? "Unit length in cgs (U_L)" : "UnitLength_in_cm", length);
+    units.set(is_swift_ ? "Unit mass in cgs (U_M)" : "UnitMass_in_g", mass);
+    units.set(is_swift_ ? "Unit time in cgs (U_t)" : "UnitVelocity_in_cm_per_s",
+              is_swift_ ? length / velocity : velocity);
+  }
+
+  void write_counts() const {
+    const Attributes top = group("Header");
+    const std::size_t types =
+        std::max({kLeastTypes, numbers_attribute(*file_, "Header", "NumPart_Total").size(),
+                  std::size_t(header_.kinds.back().type) + 1});
+    std::vector<double> counts(types), low(types), high(types), masses(types);
+    for (const ParticleKind& kind : header_.kinds) {
+      counts[kind.type] = double(kind.rows);
+      low[kind.type] = double(kind.rows & UINT32_MAX);
+      high[kind.type] = double(kind.rows >> 32);
+      masses[kind.type] = kind.common_mass;
+    }
+    const bool has_high_words = top.has("NumPart_Total_HighWord") || !top.has("NumPart_Total");
+    top.set("NumPart_ThisFile", counts, H5T_STD_I64LE);
+    top.set("NumPart_Total", has_high_words ? low : counts, H5T_STD_I64LE);
+    if (has_high_words) top.set("NumPart_Total_HighWord", high, H5T_STD_I64LE);
+    if (top.has("TotalNumberOfParticles")) top.set("TotalNumberOfParticles", counts, H5T_STD_I64LE);
+    top.set("MassTable", masses);
+    top.set("NumFilesPerSnapshot", 1, H5T_STD_I32LE);
+    top.update("ThisFile", 0);
+    top.update("Virtual", 0);
+    if (exists("Parameters")) group("Parameters").update("NumFilesPerSnapshot", 1);
+  }
+
+  void write_box(const TableHeader& copied) const {
+    const Attributes top = group("Header");
+    if (header_.box == copied.box && top.has("BoxSize")) return;
+    const auto [x, y, z] = header_.box.value_or(std::array<double, 3>{});
+    const bool is_periodic = header_.box.has_value();
+    if (is_periodic || !is_swift_ || !top.has("BoxSize")) {
+      top.remove("BoxSize");
+      top.set("BoxSize", x == y && y == z && !is_swift_ ? std::vector{x} : std::vector{x, y, z});
+    }
+    if (is_swift_) {
+      group("RuntimePars").set("PeriodicBoundariesOn", is_periodic, H5T_STD_I32LE);
+      group("Parameters").set_text("InitialConditions:periodic", is_periodic ? "1" : "0");
+    } else if (exists("Parameters")) {
+      group("Parameters").update("BoxSize", x);
+      group("Parameters").update("PeriodicBoundariesOn", is_periodic);
+    }
+  }
+
+  void write_time(const TableHeader& copied) const {
+    const Attributes top = group("Header");
+    const std::optional<Cosmology>& cosmology = header_.cosmology;
+    if (!cosmology) {
+      top.set("Time", header_.time.value_or(0));
+      return top.add("Redshift", 0);
+    }
+    if (copied.cosmology == cosmology && top.has("Time")) return;
+    const double a = cosmology->scale_factor;
+    top.set("Redshift", 1 / a - 1);
+    top.set("Time", is_swift_ && std::isfinite(age_of(*cosmology)) ? age_of(*cosmology) : a);
+    top.update("ExpansionFactor", a);
+    if (!is_swift_) return top.update("Scale-factor", a);
+    top.set("Scale-factor", a);
+    const Attributes universe = group("Cosmology");
+    universe.set("Redshift", 1 / a - 1);
+    universe.set("Scale-factor", a);
+    for (const char* stale : {"H", "Critical density", "Universe age", "Look-back time"}) {
+      universe.remove(fmt::format("{} [internal units]", stale).c_str());
+    }
+  }
+
+  /// These two add what yt or the code itself would miss.
+  void complete_for_gadget() const {
+    const Attributes top = group("Header");
+    const Cosmology cosmology = header_.cosmology.value_or(Cosmology());
+    if (exists("Parameters") && group("Parameters").has("Omega0")) return;
+    top.add("Omega0", cosmology.omega_matter);
+    top.add("OmegaLambda", cosmology.omega_lambda);
+    top.add("HubbleParam", cosmology.hubble_parameter);
+  }
+
+  void complete_for_swift() const {
+    const int is_cosmological = header_.cosmology ? 1 : 0;
+    group("Header").set_text("Code", "SWIFT");
+    group("Header").add("Dimension", 3, H5T_STD_I32LE);
+    group("Units").add("Unit current in cgs (U_I)", 1);
+    group("Units").add("Unit temperature in cgs (U_T)", 1);
+    group("RuntimePars").add("PeriodicBoundariesOn", header_.box ? 1 : 0, H5T_STD_I32LE);
+    group("Policy").add("cosmological integration", is_cosmological, H5T_STD_I32LE);
+    group("Cosmology").add("Cosmological run", is_cosmological, H5T_STD_I32LE);
+    for (const char* name : {"HydroScheme", "SubgridScheme", "Parameters"}) group(name);
+    if (!header_.cosmology) return;
+    for (const auto& [name, value] : {std::pair{"h", header_.cosmology->hubble_parameter},
+                                      {"Omega_m", header_.cosmology->omega_matter},
+                                      {"Omega_lambda", header_.cosmology->omega_lambda}}) {
+      group("Cosmology").add(name, value);
+      const std::string parameter = fmt::format("Cosmology:{}", name);
+      if (!group("Parameters").has(parameter.c_str()))
+        group("Parameters").set_text(parameter.c_str(), fmt::format("{}", value));
+    }
+  }
+
+  void add_kind(std::size_t index, std::vector<Placement>& places) const {
+    const std::string name = group_of(header_.kinds[index].type);
+    const Handle particles(H5Gcreate2(*file_, name.c_str(), H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT),
+                           failure_);
+    for (const Column& column : shape_.columns[index]) {
+      places.push_back(add_dataset(*particles, path_, header_.kinds[index].rows, column));
+    }
+    if (shape_.source->kind_tables.empty()) return;
+    const Handle source = open_for_reading(shape_.source->kind_tables[index]->snapshot_file);
+    for (const Column& column : shape_.columns[index])
+      copy_attributes(*source, name + "/" + column.name);
+  }
+
+  void copy_attributes(hid_t source, const std::string& dataset) const {
+    if (H5Lexists(source, dataset.c_str(), H5P_DEFAULT) <= 0) return;
+    const Attributes attributes(*file_, dataset);
+    attributes.copy_from(*Handle(H5Oopen(source, dataset.c_str(), H5P_DEFAULT), failure_));
+    const std::vector<double> factor = numbers_attribute(source, dataset, kSwiftsPhysicalFactor),
+                              exponent = numbers_attribute(source, dataset, "a-scale exponent");
+    const std::optional<Cosmology>&before = shape_.source->header.cosmology,
+          &now = header_.cosmology;
+    if (factor.empty() || exponent.empty() || !before || !now) return;
+    attributes.set(kSwiftsPhysicalFactor,
+                   factor[0] * std::pow(now->scale_factor / before->scale_factor, exponent[0]));
+  }
+
+  /// A virtual dataset, which takes no room.
+  void join(const std::string& dataset, const std::string& name) const {
+    const Column& column = shape_.columns[0][find_column(shape_.columns[0], dataset).value()];
+    std::vector<hsize_t> lengths{header_.kinds.back().first_row + header_.kinds.back().rows};
+    lengths.insert(lengths.end(), column.shape.begin(), column.shape.end());
+    const int rank = static_cast<int>(lengths.size());
+    const Handle all(H5Screate_simple(rank, lengths.data(), nullptr)),
+        properties(H5Pcreate(H5P_DATASET_CREATE));
+    std::vector<hsize_t> start(rank);
+    for (const ParticleKind& kind : header_.kinds) {
+      start[0] = kind.first_row;
+      lengths[0] = kind.rows;
+      H5Sselect_hyperslab(*all, H5S_SELECT_SET, start.data(), nullptr, lengths.data(), nullptr);
+      const std::string source = fmt::format("/{}/{}", group_of(kind.type), dataset);
+      H5Pset_virtual(*properties, *all, ".", source.c_str(),
+                     *Handle(H5Screate_simple(rank, lengths.data(), nullptr)));
+    }
+    const Handle made(H5Dcreate2(*file_, name.c_str(), *element_type(column), *all, H5P_DEFAULT,
+                                 *properties, H5P_DEFAULT),
+                      failure_);
+  }
+
+  /// Such as a G that the user gave. Only that goes into our own attribute, which would otherwise
+  /// overrule a user who edits the header.
+  void record_the_rest() const {
+    const Snapshot written(*file_);
+    TableHeader known = written.header();
+    for (const ParticleKind& kind : header_.kinds) {
+      ParticleKind& read = known.kinds.emplace_back(written.kind(kind.type));
+      read.first_row = kind.first_row;
+      read.rows = kind.rows;
+    }
+    known.other_particles = header_.other_particles;
+    add_text_attribute(*file_, kHeaderAttribute, encode_difference(header_, known), failure_);
+  }
+
+  static constexpr std::uint64_t kLargeDatasetBytes = 1 << 20;
+
+  const std::string& path_;
+  const SnapshotShape& shape_;
+  const TableHeader& header_;
+  const std::string failure_ = path_ + ": HDF5 can't write this file";
+  Handle file_;
+  bool is_swift_ = false;
+};
+
+}  // namespace
+
+std::vector<Placement> create_snapshot(const std::string& path, const SnapshotShape& shape) {
+  const auto held = lock();
+  return SnapshotMaker(path, shape).make();
+}
+
+}  // namespace epocharray::trees

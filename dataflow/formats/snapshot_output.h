@@ -1,0 +1,26 @@
+// Writing a snapshot, in the layout that GADGET, AREPO and SWIFT share.
+#pragma once
+
+#include "dataflow/tables/table.h"
+
+namespace epocharray::trees {
+
+struct SnapshotShape {
+  TableHeader header;  ///< With the kinds.
+  /// The datasets of each kind.
+  std::vector<Columns> columns;
+  /// The table that the particles came from. If that is a snapshot, its header's groups and its
+  /// datasets' attributes are copied, and brought up to date.
+  const TableReader* source = nullptr;
+  /// For a header that has to be made up. Each may be empty.
+  std::string length_unit, velocity_unit, mass_unit;
+  /// Datasets that every kind has, and a name for each at the top of the file, under which those of
+  /// all kinds can be read as one.
+  std::map<std::string, std::string> joined;
+};
+
+/// Makes the file at its full size. Returns the places of the first kind's columns, then those of
+/// the second, and so on.
+std::vector<Placement> create_snapshot(const std::string& path, const SnapshotShape& shape);
+
+}  // namespace epocharray::trees

@@ -1,0 +1,19 @@
+#include "dataflow/passes/arrays.h"
+
+#include "dataflow/passes/integers.h"
+
+namespace epocharray::trees {
+
+RawArray fresh_array(Job& job, const ArrayInfo& info) {
+  if (job.exists(info.name)) job.open(info.name).drop();
+  return job.create_with_next_phase(info);
+}
+
+void discard_whole_blocks(const RawArray& array, Range range) {
+  const std::uint64_t block = array.records_per_block();
+  const Range whole{ceil_div(range.begin, block) * block,
+                    range.end == array.size() ? range.end : range.end / block * block};
+  if (whole.begin < whole.end) array.discard(whole);
+}
+
+}  // namespace epocharray::trees

@@ -1,0 +1,47 @@
+// The sizes into which work on a set of points is cut.
+#pragma once
+
+#include <algorithm>
+
+#include "dataflow/passes/integers.h"
+#include "epocharray/checkout.hpp"
+
+namespace epocharray::trees {
+
+/// A load chooses these from the size of the cluster, and saves them. So all later phases agree on
+/// them, however many workers are left to run those.
+struct Layout {
+  std::uint64_t points = 0;
+  /// One for each machine that there was at the load, or for each worker if a machine's workers
+  /// don't share their blocks. Schedule tells what a lane is.
+  std::uint64_t lanes = 1;
+  std::uint64_t machines = 1;
+  std::uint64_t workers = lanes;
+  std::uint64_t threads_per_lane = 1;
+  /// The memory that each thread may take out of the cache to sort in.
+  std::uint64_t thread_bytes = 0;
+  /// A bucket is a box of space whose points one thread sorts in memory.
+  std::uint64_t buckets = 1;
+  std::uint64_t max_bucket_points = 0;
+  /// A district is a box of space with an equal share of the buckets. Each machine, or some of its
+  /// lanes, has `district_turns` consecutive ones.
+  std::uint64_t districts = 1;
+  std::uint64_t district_turns = 1;
+  /// The size of an item of a sweep. A power of two, so that items are whole blocks or extents.
+  std::uint64_t item_points = 1;
+  /// One point in this many is sampled to choose the buckets, and to choose the districts.
+  std::uint64_t sample_stride = 1;
+  std::uint64_t district_sample_stride = 1;
+  /// How many rows of the input were left out. The points' ids then have gaps.
+  std::uint64_t skipped_rows = 0;
+
+  std::uint64_t rows() const { return points + skipped_rows; }
+  std::uint64_t threads() const { return lanes * threads_per_lane; }
+  std::uint64_t items() const { return ceil_div(points, item_points); }
+  /// The points of an item.
+  Range item(std::uint64_t index) const {
+    return {index * item_points, std::min((index + 1) * item_points, points)};
+  }
+};
+
+}  // namespace epocharray::trees

@@ -1,0 +1,33 @@
+// An exchange in two levels, for when one would take too many pieces from too many holders.
+//
+// The first level's runs have a piece for each *district*, which is some of one machine's buckets.
+// That machine's workers then each take slices of it, and store them as runs by bucket. So a worker
+// reads large pieces from a small part of the holders, and the buckets are collected off the
+// network. The price is to write the records once more.
+#pragma once
+
+#include "dataflow/shuffle/grouping.h"
+#include "dataflow/shuffle/runs.h"
+#include "dataflow/shuffle/shuffle.h"
+
+namespace epocharray::trees {
+
+/// The groups are the districts, and the lanes are the machines.
+Grouping choose_districts(const Layout& layout, std::uint64_t buckets);
+/// The shape of the runs of the first level.
+Runs::Shape shape_by_district(const Grouping& districts, std::uint64_t runs,
+                              std::uint64_t run_records);
+
+struct Refinement {
+  std::string name;  ///< Of the new runs.
+  Grouping districts;
+  Router route;  ///< To buckets.
+  /// Collective. Cuts the pass into phases. Each phase discards the input that it has used up.
+  std::function<Schedule(std::uint64_t items, std::uint64_t lanes)> schedule;
+  Grouping turns = {};  ///< As in Runs::Shape.
+};
+
+/// Collective. The second level: turns runs by district into runs by bucket. Consumes the former.
+Runs refine(Job& job, const Layout& layout, Runs by_district, const Refinement& how);
+
+}  // namespace epocharray::trees

@@ -1,0 +1,52 @@
+#include "dataflow/shuffle/readers.h"
+
+#include <utility>
+
+#include "dataflow/passes/arrays.h"
+
+namespace epocharray::trees {
+namespace {
+
+/// The part of `whole` that falls to this worker, if the workers of these ranks share it evenly.
+Range share_of(const Job& job, Range whole, Range ranks) {
+  const auto start = [&](std::uint64_t rank) {
+    return whole.begin + ceil_div((rank - ranks.begin) * whole.size(), ranks.size());
+  };
+  return {start(job.rank()), start(job.rank() + 1)};
+}
+
+/// Where there is a lane for each machine, a lane's readers are all on its machine, however many
+/// workers that has.
+Range own_marks(const Job& job, std::uint64_t lanes, std::uint64_t per_lane) {
+  if (std::cmp_not_equal(lanes, job.machines())) {
+    return share_of(job, {0, lanes * per_lane}, {0, static_cast<std::uint64_t>(job.size())});
+  }
+  const Range of_lane{job.machine() * per_lane, (job.machine() + 1) * per_lane};
+  return share_of(job, of_lane, job.ranks_on(job.machine()));
+}
+
+}  // namespace
+
+Readers::Readers(Job& job, const std::string& name, const Grouping& groups, std::uint64_t workers)
+    : groups_(groups), workers_per_lane_(ceil_div(workers, groups.lanes)) {
+  const std::uint64_t count = groups.lanes * workers_per_lane_;
+  job.phase("create " + name, [&](Phase&) {
+    const RawArray marks =
+        fresh_array(job, {name, count * kExtentBlocks, std::uint32_t(job.block_bytes()), ""});
+    const Range mine = own_marks(job, groups.lanes, workers_per_lane_);
+    for (std::uint64_t i = mine.begin; i < mine.end; ++i) {
+      std::ranges::fill(marks.overwrite({i * kExtentBlocks, i * kExtentBlocks + 1}), std::byte{1});
+    }
+  });
+  marks_ = job.open(name);
+}
+
+int Readers::of_group(std::uint64_t group) const {
+  return rank_at(group / groups_.turns, group % groups_.turns);
+}
+
+int Readers::rank_at(std::uint64_t lane, std::uint64_t turn) const {
+  return marks_.home_of((lane * workers_per_lane_ + turn % workers_per_lane_) * kExtentBlocks);
+}
+
+}  // namespace epocharray::trees

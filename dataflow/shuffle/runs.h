@@ -1,0 +1,116 @@
+// Records on their way to buckets: the all-to-all exchange under every sort.
+//
+// A writer groups its records by bucket and stores them as one *run*, on its own disk and in whole
+// blocks. A bucket's reader then pulls its *piece* of each run. So no two workers write near each
+// other, and nobody needs to know the buckets' sizes in advance.
+//
+// Long runs can instead be *delivered*: each lane's part of a run is stored on that lane's machine.
+// The transfer that makes the second copy is then also the exchange.
+#pragma once
+
+#include "dataflow/passes/offsets.h"
+#include "dataflow/shuffle/directory.h"
+#include "dataflow/shuffle/grouping.h"
+#include "dataflow/shuffle/readers.h"
+#include "dataflow/shuffle/run_buffer.h"
+
+namespace epocharray::trees {
+
+/// One pass writes the runs. Then every worker calls `take_in` and `index`, and a later pass reads
+/// them. A copy refers to the same arrays. The const functions are thread-safe.
+class Runs {
+ public:
+  struct Shape {
+    std::uint64_t runs;
+    std::uint64_t run_records;  ///< The most in one run.
+    std::uint64_t run_pieces;   ///< The most buckets that one run has records for.
+    std::uint64_t buckets;
+    /// Within a run, the buckets lie in the order of these turns, and ascend within each.
+    Grouping turns = {};
+    /// If not 0, the runs are delivered to the lanes of `turns`, which have so many workers
+    /// together. The buckets then simply ascend.
+    std::uint64_t readers = 0;
+    /// Whether most pieces are read on the machine that wrote them, as migrants are.
+    bool is_local = false;
+  };
+
+  /// Collective. Makes the arrays, for records like those of `like`.
+  Runs(Job& job, const std::string& name, const ArrayInfo& like, const Shape& shape);
+
+  const RawArray& records() const { return records_; }
+
+  /// The `home` of a Pass whose items read the groups of the shape's `turns`. Null if any will do.
+  std::function<int(std::uint64_t group)> homes() const;
+
+  /// Starts the round trips that `write` will need for a run of that many records.
+  void expect(std::uint64_t run, std::uint64_t records) const;
+  /// Stores a run, and reports it through the phase's reductions. It must fit the shape.
+  void write(Phase& phase, std::uint64_t run, const RunInMemory& contents) const;
+  /// The same; but if it does not fit, this does nothing and returns false.
+  bool try_write(Phase& phase, std::uint64_t run, const RunInMemory& contents) const;
+
+  /// Takes in what the pass that wrote the runs has reported.
+  void take_in(const PassResults& results) { directory_.take_in(results); }
+  std::uint64_t total_records() const { return directory_.total_records(); }
+  /// Collective. If the directory is too large for every reader to scan, this sorts its entries by
+  /// bucket. That is a small exchange of its own, which takes `thread_bytes` for each thread. The
+  /// index of delivered runs is delivered too.
+  void index(Job& job, std::uint64_t thread_bytes);
+
+  /// The number of records for each of the buckets. Like the reads below, it needs a phase.
+  void measure(Range buckets, std::span<std::uint64_t> sizes) const;
+  std::uint64_t size_of(std::uint64_t bucket) const;
+  /// The first of those as a function, for Offsets. It refers to this object.
+  Offsets::Measure measurer() const { return std::bind_front(&Runs::measure, this); }
+
+  static constexpr double kUsualPrefetchShare = 0.2;
+  /// Fetches as much of the buckets' records as fits in `cache_share` of this thread's part of the
+  /// cache.
+  void prefetch(Range buckets, double cache_share = kUsualPrefetchShare) const;
+  /// Bucket after bucket; within each, in no promised order. Reading several at once takes fewer
+  /// requests, if they are neighbours in the runs.
+  void read(Range buckets, std::span<std::byte> into) const;
+  /// `part` selects among one bucket's records.
+  void read_part(std::uint64_t bucket, Range part, std::span<std::byte> into) const;
+
+  /// The index of the last phase in which the reading pass needs that bucket.
+  using PhaseOf = std::function<int(std::uint64_t bucket)>;
+  /// Collective, as the `finish` of the reading pass. Discards the blocks that no later phase
+  /// needs.
+  void discard_read(Phase& phase, int index, const PhaseOf& phase_of) const;
+  /// Collective.
+  void drop() const;
+
+ private:
+  /// For runs that go to readers who have been chosen already.
+  Runs(Job& job, const std::string& name, const ArrayInfo& like, const Shape& shape,
+       std::shared_ptr<const Readers> readers);
+
+  void deliver(Phase& phase, std::uint64_t run, const RunInMemory& contents,
+               std::span<const Directory::Piece> pieces) const;
+  void drop_arrays() const;
+  void write_in_order(std::uint64_t first, std::span<const std::byte> records,
+                      std::span<const std::uint32_t> order) const;
+  Grouping group_for_index() const;
+  Runs write_index(Job& job, std::uint64_t thread_bytes) const;
+  void for_each_piece(Range buckets, const auto& visit) const;
+  void for_each_indexed_piece(std::uint64_t index_bucket, const auto& visit) const;
+  std::vector<Range> locate(Range buckets) const;
+
+  const Job* job_;
+  Shape shape_;
+  std::uint64_t run_stride_;  // In records: room for the longest run, in whole blocks.
+  RawArray records_;          // Sparse, since each run starts at a multiple of the stride.
+  Directory directory_;
+  std::shared_ptr<const Readers> readers_;  // If the runs are delivered.
+  std::shared_ptr<const Runs> index_;       // If there is one.
+  Grouping index_groups_;                   // The buckets that each of the index's buckets serves.
+  std::uint64_t cache_blocks_;              // One thread's share.
+};
+
+/// The length of runs for `records` in all: whole blocks, or extents if that is many, of at most
+/// `most` records, and such that each of `shares` gets equally many runs.
+std::uint64_t even_run_records(std::uint64_t records, std::uint64_t shares, std::uint64_t most,
+                               std::uint64_t block_records);
+
+}  // namespace epocharray::trees

@@ -1,0 +1,153 @@
+#include "dataflow/tables/annotations.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "dataflow/tables/dtype.h"
+#include "dataflow/tables/units.h"
+
+namespace epocharray::trees {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Cosmology, scale_factor, hubble_parameter,
+                                                omega_matter, omega_lambda, velocity_exponent,
+                                                hubble_constant, dark_energy_w0, dark_energy_wa)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ParticleKind, type, first_row, rows, common_mass, softening,
+                                   max_physical_softening)
+
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::string_view kCommentStart = "# epocharray: ";
+
+template <class T>
+void put(Json& json, const char* key, const std::optional<T>& value) {
+  if (value) json[key] = *value;
+}
+
+template <class T>
+void get(const Json& json, const char* key, std::optional<T>& value) {
+  if (json.contains(key)) value = json[key].get<T>();
+}
+
+/// The value of `key` in "{a: b, c: d}" or in lines of "a: b", without its quotes.
+std::string yaml_value(const std::string& mapping, const std::string& key) {
+  std::size_t at = mapping.find(key + ": ");
+  const auto starts_entry = [&] {
+    const std::size_t before = mapping.find_last_not_of(' ', at - 1);
+    return at == 0 || before == std::string::npos ||
+           std::string_view("{,\n").find(mapping[before]) != std::string_view::npos;
+  };
+  while (at != std::string::npos && !starts_entry()) at = mapping.find(key + ": ", at + 1);
+  if (at == std::string::npos) return "";
+  at += key.size() + 2;
+  const bool is_quoted = mapping[at] == '\'' || mapping[at] == '"';
+  const std::size_t end =
+      is_quoted ? mapping.find(mapping[at], at + 1) : mapping.find_first_of(",}\r\n", at);
+  return mapping.substr(at + is_quoted, end - at - is_quoted);
+}
+
+}  // namespace
+
+std::string encode_annotations(const TableHeader& header, const Columns& columns) {
+  Json json;
+  if (header.is_snapshot) json["snapshot"] = true;
+  put(json, "box", header.box);
+  put(json, "G", header.gravitational_constant);
+  put(json, "cosmology", header.cosmology);
+  put(json, "time", header.time);
+  if (!header.kinds.empty()) json["kinds"] = header.kinds;
+  if (!header.other_particles.empty()) json["other_particles"] = header.other_particles;
+  const std::vector<std::string> names = spelled_names(columns);
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    if (!columns[i].unit.empty()) json["units"][names[i]] = columns[i].unit;
+    if (columns[i].null) json["nulls"][names[i]] = *columns[i].null;
+  }
+  return json.empty() ? ""
+                      : json.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
+}
+
+std::string encode_difference(const TableHeader& header, const TableHeader& known) {
+  const auto json_of = [](const TableHeader& of) {
+    const std::string text = encode_annotations(of);
+    return text.empty() ? Json::object() : Json::parse(text);
+  };
+  const Json all = json_of(header), old = json_of(known);
+  Json changed;
+  for (const auto& [key, value] : all.items()) {
+    if (old.value(key, Json()) != value) changed[key] = value;
+  }
+  return changed.empty() ? "" : changed.dump();
+}
+
+void decode_annotations(const std::string& text, TableReader& table) try {
+  if (text.empty()) return;
+  const Json json = Json::parse(text);
+  TableHeader& header = table.header;
+  header.is_snapshot = json.value("snapshot", header.is_snapshot);
+  get(json, "box", header.box);
+  get(json, "G", header.gravitational_constant);
+  get(json, "cosmology", header.cosmology);
+  get(json, "time", header.time);
+  header.kinds = json.value("kinds", header.kinds);
+  header.other_particles = json.value("other_particles", header.other_particles);
+  const Json units = json.value("units", Json::object()),
+             nulls = json.value("nulls", Json::object());
+  const std::vector<std::string> names = spelled_names(table.columns);
+  for (std::size_t i = 0; i < names.size(); ++i) {
+    get(nulls, names[i].c_str(), table.columns[i].null);
+    table.columns[i].unit = units.value(names[i], table.columns[i].unit);
+  }
+} catch (const Json::exception& error) {
+  throw UsageError(fmt::format("{}: its record of units and of the header is malformed: {}",
+                               table.origin, error.what()));
+}
+
+std::string annotation_comment(const TableHeader& header, const Columns& columns) {
+  const auto is_not_in_degrees = [](const Column& column) {
+    return degrees_in(column.unit).value_or(0) > 1;
+  };
+  if (header == TableHeader() && std::ranges::none_of(columns, is_not_in_degrees)) return "";
+  return std::string(kCommentStart) + encode_annotations(header, columns);
+}
+
+void decode_annotation_comment(std::string_view text, TableReader& table) {
+  const std::size_t start = text.find(kCommentStart);
+  if (start == std::string_view::npos) return;
+  text.remove_prefix(start + kCommentStart.size());
+  decode_annotations(std::string(text.substr(0, text.find('\n'))), table);
+}
+
+std::vector<std::string> astropy_property(const std::string& description, const Columns& columns,
+                                          const std::string& key) {
+  // The list under `datatype:` has an item for each column, which may go on in indented lines.
+  std::vector<std::string> items;
+  bool is_in_list = false;
+  for (std::string line : std::vector<std::string>(absl::StrSplit(description, '\n'))) {
+    if (line.starts_with("# ")) line.erase(0, 2);
+    if (is_in_list && line.starts_with('-')) {
+      items.push_back(line.substr(1));
+    } else if (is_in_list && line.starts_with(' ') && !items.empty()) {
+      items.back() += '\n' + line;
+    } else {
+      is_in_list = line.starts_with("datatype:");
+    }
+  }
+  std::vector<std::string> values(columns.size());
+  for (const std::string& item : items) {
+    const auto column = std::ranges::find(columns, yaml_value(item, "name"), &Column::name);
+    if (column != columns.end()) values[column - columns.begin()] = yaml_value(item, key);
+  }
+  return values;
+}
+
+void read_astropy_units(const std::string& description, Columns& columns) {
+  const std::vector<std::string> units = astropy_property(description, columns, "unit");
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    if (!units[i].empty()) columns[i].unit = tidy_unit(units[i]);
+  }
+}
+
+}  // namespace epocharray::trees

@@ -1,0 +1,32 @@
+// A table's header, units and null values as text, for the places that have no keywords for them.
+#pragma once
+
+#include "dataflow/tables/table.h"
+
+namespace epocharray::trees {
+
+/// One line of JSON, or nothing if there is nothing to record.
+std::string encode_annotations(const TableHeader& header, const Columns& columns = {});
+/// Only what `header` has otherwise than `known`.
+std::string encode_difference(const TableHeader& header, const TableHeader& known);
+/// Sets the table's header, and the units and null values of its columns. Throws UsageError.
+void decode_annotations(const std::string& text, TableReader& table);
+
+/// The attribute in which a store keeps them for an array. It is dropped with the array.
+inline std::string annotations_attribute(const std::string& array) { return array + ":header"; }
+
+/// The comment in which a .npy or CSV file records them, without a newline. Not every program that
+/// reads such files expects a comment. So it is empty unless the numbers would be misread without
+/// it: if there is a header, or an angle in radians or hours.
+std::string annotation_comment(const TableHeader& header, const Columns& columns);
+/// Decodes such a comment, if `text` has one.
+void decode_annotation_comment(std::string_view text, TableReader& table);
+
+/// Sets the units that astropy's description of a table gives to its columns. That is YAML, at the
+/// top of an ECSV file or beside a dataset of HDF5.
+void read_astropy_units(const std::string& description, Columns& columns);
+/// What that description has under `key` for each column, or nothing.
+std::vector<std::string> astropy_property(const std::string& description, const Columns& columns,
+                                          const std::string& key);
+
+}  // namespace epocharray::trees

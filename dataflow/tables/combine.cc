@@ -1,0 +1,162 @@
+#include "dataflow/tables/combine.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "dataflow/tables/dtype.h"
+#include "dataflow/tables/recent.h"
+#include "dataflow/tables/units.h"
+
+namespace epocharray::trees {
+namespace {
+
+bool have_same_layout(const Columns& some, const Columns& others) {
+  return std::ranges::equal(some, others, [](const Column& a, const Column& b) {
+    return a.name == b.name && a.type == b.type && a.shape == b.shape;
+  });
+}
+
+class Concatenation : public TableReader {
+ public:
+  Concatenation(std::vector<std::string> paths, OpenOne open, std::size_t open_files)
+      : paths_(std::move(paths)), open_(std::move(open)), opened_(open_files) {
+    for (const std::string& path : paths_) {
+      const auto file = open_(path);
+      pieces_.add(file ? file->rows : 0);
+      if (!file) continue;
+      adopt_columns(*file);
+      files.insert(file->files.begin(), file->files.end());
+    }
+    if (columns.empty()) throw UsageError(paths_[0] + ": none of these files has that part");
+    origin += fmt::format(" and {} more files", paths_.size() - 1);
+    rows = pieces_.rows();
+  }
+
+  void read(const Wanted& wanted, std::uint64_t first_row,
+            std::span<std::byte> into) const override {
+    pieces_.read(first_row, row_bytes(columns), into,
+                 [&](std::size_t piece, std::uint64_t first, std::span<std::byte> part) {
+                   opened_.get(piece, [&] { return reopen(piece); })->read(wanted, first, part);
+                 });
+  }
+
+ private:
+  void adopt_columns(const TableReader& file) {
+    if (columns.empty()) {
+      origin = file.origin;
+      columns = file.columns;
+      header = file.header;
+      left_out = file.left_out;
+      snapshot_file = file.snapshot_file;
+    } else if (!have_same_layout(file.columns, columns)) {
+      throw UsageError(fmt::format("{}: its rows are {}, but those of {} are {}", file.origin,
+                                   record_type_of(file.columns), origin, record_type_of(columns)));
+    }
+    merge_annotations(file, *this);
+  }
+
+  std::shared_ptr<const TableReader> reopen(std::size_t piece) const {
+    auto file = open_(paths_[piece]);
+    if (!file || !have_same_layout(file->columns, columns) ||
+        file->rows != pieces_.rows_of(piece)) {
+      throw UsageError(paths_[piece] + ": the file changed while it was being read");
+    }
+    return file;
+  }
+
+  std::vector<std::string> paths_;
+  OpenOne open_;
+  Pieces pieces_;
+  mutable Recent<TableReader> opened_;
+};
+
+class Selection : public TableReader {
+ public:
+  Selection(std::shared_ptr<const TableReader> whole, const std::vector<std::string>& names)
+      : whole_(std::move(whole)), wanted_(whole_->columns.size()) {
+    origin = whole_->origin;
+    rows = whole_->rows;
+    header = whole_->header;
+    first_text = whole_->first_text;
+    snapshot_file = whole_->snapshot_file;
+    for (const std::string& name : names) {
+      const std::size_t index = column_named(*whole_, name);
+      if (wanted_[index]) throw UsageError(fmt::format("the column '{}' is named twice", name));
+      wanted_[index] = true;
+      columns.push_back(whole_->columns[index]);
+      offsets_.push_back(offset_of(whole_->columns, index));
+    }
+  }
+
+  void read(const Wanted&, std::uint64_t first_row, std::span<std::byte> into) const override {
+    const std::uint64_t narrow = row_bytes(columns), wide = row_bytes(whole_->columns);
+    const std::uint64_t count = into.size() / narrow, step = kBytesPerRead / wide + 1;
+    std::vector<std::byte> source;
+    for (std::uint64_t done = 0; done < count; done += step) {
+      source.resize(std::min(step, count - done) * wide);
+      whole_->read(wanted_, first_row + done, source);
+      for (std::size_t index = 0; index < columns.size(); ++index) {
+        const std::uint64_t bytes = columns[index].bytes();
+        std::byte* to = &into[done * narrow + offset_of(columns, index)];
+        for (std::size_t from = offsets_[index]; from < source.size(); from += wide, to += narrow) {
+          std::memcpy(to, &source[from], bytes);
+        }
+      }
+    }
+  }
+
+  void check_unchanged() const override { whole_->check_unchanged(); }
+
+ private:
+  static constexpr std::uint64_t kBytesPerRead = 1 << 20;
+
+  std::shared_ptr<const TableReader> whole_;
+  Wanted wanted_;
+  std::vector<std::uint64_t> offsets_;
+};
+
+}  // namespace
+
+void Pieces::read(std::uint64_t first_row, std::uint64_t row_bytes, std::span<std::byte> into,
+                  const Read& read_piece) const {
+  while (!into.empty()) {
+    const std::size_t piece = std::ranges::upper_bound(starts_, first_row) - starts_.begin() - 1;
+    const std::uint64_t count = std::min(starts_[piece + 1] - first_row, into.size() / row_bytes);
+    read_piece(piece, first_row - starts_[piece], into.first(count * row_bytes));
+    into = into.subspan(count * row_bytes);
+    first_row += count;
+  }
+}
+
+void merge_annotations(const TableReader& file, TableReader& whole) {
+  if (file.header != whole.header) {
+    throw UsageError(fmt::format("{}: its header has another box, time or G than that of {}",
+                                 file.origin, whole.origin));
+  }
+  for (std::size_t index = 0; index < whole.columns.size(); ++index) {
+    const Column& part = file.columns[index];
+    Column& column = whole.columns[index];
+    if (conversion_factor(part.unit, column.unit) != 1) column.unit = Column::kMixedUnits;
+    if (part.null && column.null && part.null != column.null) {
+      throw UsageError(fmt::format("{}: a missing '{}' is {} there, but {} in {}", file.origin,
+                                   part.name, *part.null, *column.null, whole.origin));
+    }
+    if (part.null) column.null = part.null;
+  }
+}
+
+std::shared_ptr<const TableReader> concatenate(int threads, std::vector<std::string> paths,
+                                               OpenOne open) {
+  if (paths.size() == 1) {
+    if (auto only = open(paths[0])) return only;
+  }
+  return std::make_shared<Concatenation>(std::move(paths), std::move(open), threads + 1);
+}
+
+std::shared_ptr<const TableReader> select_columns(std::shared_ptr<const TableReader> table,
+                                                  const std::vector<std::string>& names) {
+  return names.empty() ? table : std::make_shared<Selection>(std::move(table), names);
+}
+
+}  // namespace epocharray::trees

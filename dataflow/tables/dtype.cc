@@ -1,0 +1,168 @@
+#include "dataflow/tables/dtype.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <utility>
+
+#include "epocharray/errors.hpp"
+
+namespace epocharray::trees {
+namespace {
+
+constexpr int kMaxDepth = 8;
+
+class Parser {
+ public:
+  explicit Parser(std::string_view text) : rest_(text) {}
+
+  Literal value(int depth) {
+    skip(" \n");
+    if (rest_.empty() || depth > kMaxDepth) fail();
+    if (rest_[0] == '\'' || rest_[0] == '"') return string();
+    if (const auto bracket = std::string_view("([{").find(rest_[0]); bracket != kNone) {
+      return list(")]}"[bracket], depth);
+    }
+    const std::size_t length = std::min(rest_.find_first_of(" \n,:)]}"), rest_.size());
+    if (length == 0) fail();
+    return {Literal::Kind::word, std::string(take(length))};
+  }
+
+ private:
+  static constexpr std::size_t kNone = std::string_view::npos;
+
+  [[noreturn]] static void fail() { throw UsageError("its description of the type is malformed"); }
+  std::string_view take(std::size_t length) {
+    return std::exchange(rest_, rest_.substr(length)).substr(0, length);
+  }
+  void skip(std::string_view characters) {
+    take(std::min(rest_.find_first_not_of(characters), rest_.size()));
+  }
+
+  Literal string() {
+    const std::size_t end = rest_.find(rest_[0], 1);
+    if (end == kNone) fail();
+    return {Literal::Kind::string, std::string(take(end + 1).substr(1, end - 1))};
+  }
+
+  Literal list(char closer, int depth) {
+    take(1);
+    Literal list{Literal::Kind::list};
+    for (skip(" \n"); !rest_.starts_with(closer); skip(" \n,:")) {
+      list.items.push_back(value(depth + 1));
+    }
+    take(1);
+    return list;
+  }
+
+  std::string_view rest_;
+};
+
+Column checked(Column column) {
+  const std::string_view type = column.type;
+  if (type.size() < 3 || std::string_view("<>|").find(type[0]) == std::string_view::npos ||
+      column.element_bytes() == 0) {
+    throw UsageError(fmt::format("the type '{}' is not supported", type));
+  }
+  column.bytes();  // Throws if it is absurd.
+  return column;
+}
+
+/// A name goes between quotes and is not escaped, but a file may have any bytes in one. Those that
+/// can't stay are replaced. A name that is `taken` then gets a number, since NumPy refuses twins.
+std::string spellable(std::string name, std::set<std::string>& taken) {
+  const auto needs_escape = [](char c) { return c == '\'' || c == '\\' || c < ' ' || c > '~'; };
+  std::ranges::replace_if(name, needs_escape, '_');
+  if (name.empty()) return name;  // Padding.
+  std::string unique = name;
+  for (int number = 2; !taken.insert(unique).second; ++number) {
+    unique = fmt::format("{}_{}", name, number);
+  }
+  return unique;
+}
+
+}  // namespace
+
+bool is_plain(const Columns& columns) { return columns.size() == 1 && columns[0].name.empty(); }
+
+Literal Literal::parse(std::string_view text) { return Parser(text).value(0); }
+
+const Literal& Literal::at(std::string_view key) const {
+  for (std::size_t i = 0; i + 1 < items.size(); i += 2) {
+    if (items[i].text == key) return items[i + 1];
+  }
+  throw UsageError(fmt::format("its header has no '{}'", key));
+}
+
+std::vector<std::uint64_t> Literal::as_shape() const {
+  std::vector<std::uint64_t> shape;
+  for (const Literal& item : kind == Kind::list ? std::span(items) : std::span(this, 1)) {
+    const char* begin = item.text.data();
+    if (std::from_chars(begin, begin + item.text.size(), shape.emplace_back()).ec != std::errc()) {
+      throw UsageError(fmt::format("'{}' is no length", item.text));
+    }
+  }
+  return shape;
+}
+
+Columns columns_of(const Literal& descr) {
+  if (descr.kind == Literal::Kind::string) return {checked({"", descr.text})};
+  Columns columns;
+  for (const Literal& field : descr.items) {
+    const auto& parts = field.items;
+    if (parts.size() < 2 || parts[1].kind != Literal::Kind::string) {
+      throw UsageError("nested records are not supported");
+    }
+    columns.push_back(
+        checked({parts[0].text, parts[1].text,
+                 parts.size() > 2 ? parts[2].as_shape() : std::vector<std::uint64_t>()}));
+  }
+  return columns;
+}
+
+std::string spell_shape(const std::vector<std::uint64_t>& shape) {
+  return fmt::format("({}{})", fmt::join(shape, ", "), shape.size() == 1 ? "," : "");
+}
+
+std::vector<std::string> spelled_names(const Columns& columns) {
+  std::vector<std::string> names;
+  std::set<std::string> taken;
+  for (const Column& column : columns) names.push_back(spellable(column.name, taken));
+  return names;
+}
+
+std::string descr_of(const Columns& columns) {
+  if (is_plain(columns)) return fmt::format("'{}'", columns[0].type);
+  std::vector<std::string> fields;
+  const std::vector<std::string> names = spelled_names(columns);
+  for (const Column& column : columns) {
+    fields.push_back(fmt::format("('{}', '{}'{})", names[fields.size()], column.type,
+                                 column.shape.empty() ? "" : ", " + spell_shape(column.shape)));
+  }
+  return fmt::format("[{}]", fmt::join(fields, ", "));
+}
+
+Columns columns_of_record(const std::string& type, std::uint64_t record_bytes) {
+  if (type.empty()) return {{"", "|u1", {record_bytes}}};
+  Columns columns;
+  if (type.starts_with('[')) {
+    columns = columns_of(Literal::parse(type));
+  } else if (type.starts_with('(')) {
+    columns = {checked({"", type.substr(type.find(')') + 1), Literal::parse(type).as_shape()})};
+  } else {
+    columns = {checked({"", type})};
+  }
+  const bool is_wide = is_plain(columns) && columns[0].element_bytes() == record_bytes;
+  if (row_bytes(columns) == 0 || (row_bytes(columns) != record_bytes && !is_wide)) {
+    throw UsageError(fmt::format("the type {} does not have {} bytes", type, record_bytes));
+  }
+  return columns;
+}
+
+std::string record_type_of(const Columns& columns) {
+  if (!is_plain(columns)) return descr_of(columns);
+  return (columns[0].shape.empty() ? "" : spell_shape(columns[0].shape)) + columns[0].type;
+}
+
+}  // namespace epocharray::trees

@@ -1,0 +1,71 @@
+#include "dataflow/tables/file.h"
+
+#include <fcntl.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <system_error>
+
+#include "epocharray/errors.hpp"
+
+namespace epocharray::trees {
+
+File::File(std::string path, int flags)
+    : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, 0666)) {
+  check(descriptor_ >= 0);
+}
+
+File::~File() { ::close(descriptor_); }
+
+void File::check(bool succeeded) const {
+  const int error = errno;
+  if (!succeeded) throw UsageError(path_ + ": " + std::generic_category().message(error));
+}
+
+struct stat File::status() const {
+  struct stat status {};
+  check(::fstat(descriptor_, &status) == 0);
+  return status;
+}
+
+void File::resize(std::uint64_t bytes) const {
+  check(::ftruncate(descriptor_, static_cast<off_t>(bytes)) == 0);
+}
+
+void File::read(std::uint64_t offset, std::span<std::byte> into) const {
+  while (!into.empty()) {
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(::pread(descriptor_, into.data(), into.size(), offset));
+    check(count >= 0);
+    if (count == 0) throw UsageError(path_ + ": the file is truncated");
+    into = into.subspan(count);
+    offset += count;
+  }
+}
+
+void File::write(std::uint64_t offset, std::span<const std::byte> from) const {
+  while (!from.empty()) {
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(::pwrite(descriptor_, from.data(), from.size(), offset));
+    check(count > 0);
+    from = from.subspan(count);
+    offset += count;
+  }
+}
+
+bool File::try_write(std::uint64_t offset, std::span<const std::byte> from) const {
+  return ::pwrite(descriptor_, from.data(), from.size(), offset) == std::ssize(from);
+}
+
+// A failed fallocate keeps what it got, and so would fill the disk for everybody.
+void File::allocate() const {
+  if (struct statvfs disk{}; ::fstatvfs(descriptor_, &disk) == 0 && disk.f_blocks > 0) {
+    errno = ENOSPC;
+    check(size() / disk.f_frsize <= disk.f_bavail);
+  }
+  check(::fallocate(descriptor_, 0, 0, size()) == 0 || (errno != ENOSPC && errno != EDQUOT));
+}
+
+void File::sync() const { check(::fsync(descriptor_) == 0); }
+
+}  // namespace epocharray::trees

@@ -1,1 +1,0 @@
-ea_library(c_api SOURCES c_api.cc DEPENDS epocharray)

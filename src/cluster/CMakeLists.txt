@@ -1,0 +1,16 @@
+ea_library(membership
+  SOURCES membership/admission.cc membership/latecomer.cc membership/lease.cc membership/patience.cc
+          membership/reach.cc membership/registration.cc
+  DEPENDS ea_ledger_record)
+
+ea_library(ownership
+  SOURCES ownership/layout.cc ownership/ownership_map.cc ownership/placer.cc
+  DEPENDS ea_rpc absl::btree absl::flat_hash_map)
+
+ea_library(metadata
+  SOURCES metadata/catalogue.cc metadata/metadata.cc metadata/replica.cc metadata/saved_phases.cc
+  DEPENDS ea_ledger_record ea_ownership ea_store)
+
+ea_library(collectives
+  SOURCES collectives/barrier.cc collectives/changes.cc collectives/save_poll.cc
+  DEPENDS ea_rpc)

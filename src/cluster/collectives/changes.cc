@@ -1,0 +1,142 @@
+#include "cluster/collectives/changes.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/run_list.h"
+#include "cluster/collectives/save_poll.h"
+#include "epocharray/errors.hpp"
+
+namespace epocharray {
+namespace {
+
+template <class T>
+T reduce(wire::Reduction::Kind kind, T a, T b) {
+  // std::min and std::max keep a NaN only on the left, and which side is which is up to chance.
+  if (std::isnan(b)) return b;
+  if (kind == wire::Reduction::MIN) return std::min(a, b);
+  if (kind == wire::Reduction::MAX) return std::max(a, b);
+  if constexpr (std::is_integral_v<T>) {
+    return static_cast<T>(static_cast<uint64_t>(a) + static_cast<uint64_t>(b));
+  } else {
+    return a + b;
+  }
+}
+
+template <class Values>
+void reduce_each(wire::Reduction::Kind kind, Values& into, const Values& other) {
+  for (int index = 0; index < into.size(); ++index) {
+    into[index] = reduce(kind, into[index], other[index]);
+  }
+}
+
+/// Both lists are ordered by name, and so is the result.
+template <class List>
+void combine_by_name(List& into, List& other) {
+  List merged;
+  auto mine = into.begin();
+  auto theirs = other.begin();
+  while (mine != into.end() || theirs != other.end()) {
+    const bool take_mine =
+        theirs == other.end() || (mine != into.end() && mine->name() <= theirs->name());
+    auto& item = *merged.Add() = std::move(take_mine ? *mine++ : *theirs++);
+    if (take_mine && theirs != other.end() && theirs->name() == item.name()) {
+      combine(item, *theirs++);
+    }
+  }
+  into = std::move(merged);
+}
+
+void check_same_step(const wire::Changes& a, const wire::Changes& b, const Roster& roster) {
+  const auto who = [&](const wire::Changes& changes) {
+    return roster.describe(WorkerId{static_cast<uint16_t>(changes.reporter())});
+  };
+  const wire::Step& step = a.outcome().step();
+  if (step.SerializeAsString() != b.outcome().step().SerializeAsString()) {
+    throw UsageError(fmt::format("the workers are out of step: {} is at {}, but {} is at {}",
+                                 who(a), describe(step), who(b), describe(b.outcome().step())));
+  }
+  if (a.loops_digest() != b.loops_digest()) {
+    throw UsageError(fmt::format("in {}, {} and {} called for_each with different items",
+                                 describe(step), who(a), who(b)));
+  }
+}
+
+void check_size(const wire::Outcome& outcome) {
+  if (outcome.ByteSizeLong() > kMaxOutcomeBytes) {
+    throw UsageError(fmt::format("the reductions and attributes of {} take more than {} MiB",
+                                 describe(outcome.step()), kMaxOutcomeBytes >> 20));
+  }
+}
+
+}  // namespace
+
+void combine(wire::Reduction& into, const wire::Reduction& other) {
+  if (into.kind() != other.kind() || into.integers_size() != other.integers_size() ||
+      into.reals_size() != other.reals_size()) {
+    throw UsageError(fmt::format(
+        "the contributions to '{}' differ in their operation, type or length", into.name()));
+  }
+  reduce_each(into.kind(), *into.mutable_integers(), other.integers());
+  reduce_each(into.kind(), *into.mutable_reals(), other.reals());
+  into.mutable_parts()->MergeFrom(other.parts());
+}
+
+void combine(wire::Attribute& into, const wire::Attribute& other) {
+  if (into.value() != other.value()) {
+    throw UsageError(fmt::format("workers set attribute '{}' to different values", into.name()));
+  }
+}
+
+void combine(wire::Changes& into, wire::Changes other, const Roster& roster) {
+  check_same_step(into, other, roster);
+  wire::Outcome& outcome = *into.mutable_outcome();
+  combine_by_name(*outcome.mutable_reductions(), *other.mutable_outcome()->mutable_reductions());
+  combine_by_name(*outcome.mutable_attributes(), *other.mutable_outcome()->mutable_attributes());
+  check_size(outcome);
+  into.set_writer(std::max(into.writer(), other.writer()));
+  if (other.has_poll()) combine(*into.mutable_poll(), other.poll());
+  if (!other.blocks().empty()) into.set_blocks(merge_runs(into.blocks(), other.blocks()));
+  if (!other.moves().empty()) into.set_moves(merge_runs(into.moves(), other.moves()));
+}
+
+void finish(wire::Outcome& outcome) {
+  check_size(outcome);
+  for (wire::Reduction& reduction : *outcome.mutable_reductions()) {
+    auto& parts = *reduction.mutable_parts();
+    std::sort(parts.pointer_begin(), parts.pointer_end(), [](const auto* a, const auto* b) {
+      return a->key() != b->key() ? a->key() < b->key() : a->bytes() < b->bytes();
+    });
+  }
+}
+
+void check_room_to_save(const wire::Outcome& outcome, size_t saved_bytes) {
+  if (outcome.step().kind() != wire::Step::PHASE || outcome.step().has_loop()) return;
+  if (saved_bytes + outcome.ByteSizeLong() <= kMaxSavedBytes) return;
+  throw UsageError(fmt::format(
+      "with {}, the results that this run keeps for replay would take more than {} "
+      "MiB. The last commit stands: go on from it in a new run, without --resume. A program "
+      "that takes its steps in Job::loop keeps only the last",
+      describe(outcome.step()), kMaxSavedBytes >> 20));
+}
+
+std::string describe(const wire::Step& step) {
+  if (step.kind() == wire::Step::BARRIER) return step.name();
+  std::string text = step.kind() == wire::Step::PHASE
+                         ? fmt::format("phase {} '{}'", step.ordinal(), step.name())
+                     : step.kind() == wire::Step::LEAVE ? "the end of the program"
+                                                        : "a sync";
+  if (step.failed_before() > 0) text += fmt::format(" after {} that failed", step.failed_before());
+  for (const wire::Edit& edit : step.edits()) {
+    const wire::Array& array = edit.array();
+    text += edit.kind() == wire::Edit::DROP
+                ? fmt::format(", dropping '{}'", array.name())
+                : fmt::format(", making '{}' {} records of {} bytes", array.name(), array.size(),
+                              array.record_bytes());
+  }
+  return text;
+}
+
+}  // namespace epocharray

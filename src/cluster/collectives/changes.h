@@ -1,0 +1,27 @@
+// How what two workers bring to a sync becomes one. All of these throw UsageError if the two
+// contradict each other.
+#pragma once
+
+#include "rpc/roster.h"
+#include "rpc/wire/messages.pb.h"
+
+namespace epocharray {
+
+constexpr size_t kMaxOutcomeBytes = 4 << 20;
+/// Of all saved phases of a run. They are part of the snapshot, which can't be encoded beyond 2
+/// GiB.
+constexpr size_t kMaxSavedBytes = 1 << 30;
+
+void combine(wire::Reduction& into, const wire::Reduction& other);
+void combine(wire::Attribute& into, const wire::Attribute& other);
+void combine(wire::Changes& into, wire::Changes other, const Roster& roster);
+
+/// At the root: orders the gathered parts, and checks the size.
+void finish(wire::Outcome& outcome);
+/// Checks that a run which has saved so many bytes may save this outcome too, if it is a phase's.
+void check_room_to_save(const wire::Outcome& outcome, size_t saved_bytes);
+
+/// "phase 3 'drift'", for messages.
+std::string describe(const wire::Step& step);
+
+}  // namespace epocharray

@@ -1,0 +1,42 @@
+#include "cluster/collectives/save_poll.h"
+
+#include <algorithm>
+
+namespace epocharray {
+namespace {
+
+constexpr double kMostIdleShare = 0.02;
+
+}  // namespace
+
+void combine(wire::SavePoll& into, const wire::SavePoll& other) {
+  into.set_has_work(into.has_work() || other.has_work());
+  into.set_is_recovering(into.is_recovering() || other.is_recovering());
+  into.set_threads(into.threads() + other.threads());
+  into.set_cores(into.cores() + other.cores());
+  into.set_phase_s(into.phase_s() + other.phase_s());
+  into.set_held_s(into.held_s() + other.held_s());
+  into.set_held_squared_s(into.held_squared_s() + other.held_squared_s());
+  into.set_last_wait_s(into.last_wait_s() + other.last_wait_s());
+}
+
+/// A thread waits as long as it did at the last save, and at least as long as another takes to let
+/// the save begin. That is half a hold, and a long hold is the likelier to be under way.
+///
+/// Where threads share cores, others use the share of one that waits. That helps less the more of
+/// them wait too, and they do about as often as they hold.
+double idle_seconds_of_save(const wire::SavePoll& all) {
+  if (all.phase_s() <= 0) return 0;
+  const double wait_s =
+      std::max(all.last_wait_s() / all.threads(), all.held_squared_s() / all.phase_s() / 2);
+  return wait_s * std::max(all.cores() / all.threads(), all.held_s() / all.phase_s());
+}
+
+/// A commit would wait for the recovery, with every thread that needs to write.
+bool is_save_due(const wire::SavePoll& all) {
+  if (!all.has_work()) return true;
+  return !all.is_recovering() &&
+         idle_seconds_of_save(all) <= kMostIdleShare * all.phase_s() / all.threads();
+}
+
+}  // namespace epocharray

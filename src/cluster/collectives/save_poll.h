@@ -1,0 +1,20 @@
+// When a long loop (Job::for_each) should save its work.
+//
+// About once a second the workers are polled, while their threads go on. All get the same sums, and
+// so come to the same decision.
+#pragma once
+
+#include "rpc/wire/messages.pb.h"
+
+namespace epocharray {
+
+void combine(wire::SavePoll& into, const wire::SavePoll& other);
+
+/// For how long a save would leave the cores idle.
+double idle_seconds_of_save(const wire::SavePoll& all);
+
+/// Whether the phase should end now: because its work is done, or because it has been so long that
+/// a save costs only a small share of it.
+bool is_save_due(const wire::SavePoll& all);
+
+}  // namespace epocharray

@@ -1,0 +1,61 @@
+// How a worker gets into a generation.
+#pragma once
+
+#include "cluster/membership/latecomer.h"
+#include "cluster/membership/registration.h"
+
+namespace epocharray {
+
+/// It reads the ledger again and again, and does what the record calls for:
+///
+///   no job is running                        raises the generation, which opens a list
+///   a list is open                           registers, and may close it: Registration
+///   the job runs without this worker         asks to join: Latecomer
+///   it runs with this worker's predecessor   raises the generation
+///   it runs with this process                is done
+class Admission {
+ public:
+  /// Called with every record that is read. It settles what the worker's disk has prepared, throws
+  /// if the disk does not belong with this ledger, and says whether it has recorded the last
+  /// commit durably. It must not use the record after a wait.
+  using CheckDisk = std::function<Task<bool>(const wire::LedgerRecord&)>;
+
+  Admission(Context& context, LedgerClient& ledger, Network& network, CheckDisk check_disk);
+
+  /// Random, and new for each process.
+  uint64_t process() const { return process_; }
+  /// The generation that this worker has registered for, and is waiting to see closed.
+  Generation registered_for() const { return registration_.generation(); }
+  /// When the read began that showed this worker admitted: its first lease runs from there.
+  Time confirmed_at() const { return confirmed_at_; }
+  /// A peer says that the list is closed: look now.
+  void hurry() {
+    has_news_ = true;
+    news_.notify_all();
+  }
+
+  /// Returns true once the ledger's record lists this process in a generation that is new to it,
+  /// and false if its job is over. Throws Fenced if another process has taken its place.
+  Task<bool> join();
+  /// Going by the record as last read.
+  bool job_is_over() const;
+  /// Whether the record tells how this worker's job ended, and not how some later one did.
+  bool own_job_has_ended() const;
+
+ private:
+  Duration longest_pause() const;
+
+  Context& context_;
+  LedgerClient& ledger_;
+  CheckDisk check_disk_;
+  const uint64_t process_;
+  Registration registration_;
+  Latecomer latecomer_;
+  uint64_t run_ = 0;          // Once its launch belongs to the job.
+  uint64_t awaited_run_ = 0;  // Once it has waited for a job that had not adopted it yet.
+  Time confirmed_at_{};
+  bool has_news_ = false;
+  Signal news_;
+};
+
+}  // namespace epocharray

@@ -1,0 +1,138 @@
+#include "cluster/membership/lease.h"
+
+namespace epocharray {
+namespace {
+constexpr int kRenewalsPerLease = 10;
+constexpr int kOtherMachinesAsked = 2;
+}  // namespace
+
+Lease::Lease(Context& context, LedgerClient& ledger, Peers& peers, Abort abort,
+             std::function<void()> renewed, std::function<void()> ledger_read)
+    : context_(context),
+      ledger_(ledger),
+      peers_(peers),
+      abort_(std::move(abort)),
+      renewed_(std::move(renewed)),
+      ledger_read_(std::move(ledger_read)),
+      length_(std::chrono::milliseconds(ledger.record().lease_ms())),
+      scope_([this](const std::exception_ptr& error) { abort_(cause_of(error)); }) {
+  const Roster& roster = peers.roster();
+  const int own = roster.member(peers.self()).machine;
+  for (int step = 1; step < roster.machines() && step <= kOtherMachinesAsked; ++step) {
+    other_machines_.push_back({roster.members_on((own + step) % roster.machines()).front().id});
+  }
+}
+
+void Lease::start(Time confirmed) {
+  ledger_asked_at_ = confirmed;
+  extend(confirmed, length_);
+  const std::optional<WorkerId> parent = peers_.roster().parent(peers_.self());
+  if (parent) scope_.spawn(renew_from_parent(*parent));
+  scope_.spawn(renew_from_ledger(!parent));
+}
+
+/// A grant may lie in the socket of a stopped process, so it counts from when it was asked for.
+void Lease::extend(Time asked, Duration granted) {
+  const Time until = asked + std::chrono::duration_cast<Duration>(granted * (1 - kClockDrift));
+  EA_CHECK(until <= context_.loop.now() + length_);  // A commit waits no longer for it to end.
+  if (until <= until_) return;
+  until_ = until;
+  renewed_();
+}
+
+void Lease::extend_from_ledger() {
+  if (other_machines_.empty()) return extend(ledger_asked_at_, length_);
+  if (other_machine_asked_at_)
+    extend(std::min(ledger_asked_at_, *other_machine_asked_at_), length_);
+}
+
+Task<> Lease::hear_from_another_machine() {
+  if (!other_machines_.empty()) co_await ping_other_machine(0);
+}
+
+Task<> Lease::ping_other_machine(size_t index) {
+  wire::Request request;
+  request.mutable_ping();
+  const Time asked = context_.loop.now();
+  other_machines_[index].is_asked = true;
+  co_await peers_.call(other_machines_[index].worker, std::move(request));
+  other_machines_[index].is_asked = false;
+  other_machine_asked_at_ = std::max(other_machine_asked_at_.value_or(asked), asked);
+  extend_from_ledger();
+}
+
+void Lease::answer_ping(Incoming ping) const {
+  wire::Reply reply;
+  reply.set_lease_ns(std::max(until_ - context_.loop.now(), Duration::zero()).count());
+  ping.reply(std::move(reply));
+}
+
+Task<> Lease::renew_from_parent(WorkerId parent) {
+  for (;;) {
+    co_await sleep(context_.loop, length_ / kRenewalsPerLease);
+    wire::Request request;
+    request.mutable_ping();
+    const Time asked = context_.loop.now();
+    parent_asked_at_ = asked;
+    const Answer answer = co_await peers_.call(parent, std::move(request));
+    parent_asked_at_.reset();
+    extend(asked, Duration(std::min<uint64_t>(answer.head.lease_ns(), length_.count())));
+  }
+}
+
+/// A parent that answers, but has no lease to give, is left to see to that. Otherwise a ledger that
+/// is a little slow for the root would be asked by every worker, and become slower still.
+bool Lease::is_let_down_by_parent() const {
+  const Time now = context_.loop.now();
+  const Duration period = length_ / kRenewalsPerLease;
+  if (!parent_asked_at_) return false;
+  // A raise is now to be expected, and its announcement may not get through.
+  if (now - *parent_asked_at_ >= length_) return true;
+  // Early enough for the children to be served in time.
+  return until_ - now < 3 * period && now - *parent_asked_at_ >= period;
+}
+
+Task<> Lease::renew_from_ledger(bool is_root) {
+  const Duration period = length_ / kRenewalsPerLease;
+  std::optional<Time> failing_since;
+  for (;;) {
+    co_await sleep(context_.loop, period);
+    const Time asked = context_.loop.now();
+    if (!is_root && !is_let_down_by_parent()) {
+      failing_since.reset();
+      continue;
+    }
+    for (size_t index = 0; index < other_machines_.size(); ++index) {
+      if (!other_machines_[index].is_asked) scope_.spawn(ping_other_machine(index));
+    }
+    const bool reached = co_await ledger_.try_refresh();
+    if (!reached) {
+      // An election in the ledger's own cluster is only slowness.
+      if (!failing_since) failing_since = context_.loop.now();
+      if (asked - *failing_since < context_.settings.failure_timeout || asked < until_) continue;
+      abort_({ErrorKind::epoch_aborted,
+              context_.settings.name + " can't reach the ledger: " + ledger_.trouble()});
+    } else if (!is_running(ledger_.record(), peers_.stamp().generation)) {
+      abort_({ErrorKind::epoch_aborted, kGenerationEnded});
+    } else {
+      failing_since.reset();
+      ledger_asked_at_ = asked;
+      extend_from_ledger();
+      if (ledger_.record().roll_call() != 0 && !is_answering_) scope_.spawn(answer_roll_call());
+      ledger_read_();
+    }
+  }
+}
+
+Task<> Lease::answer_roll_call() {
+  const LedgerClient::Change answer = [this](wire::LedgerRecord& record) {
+    if (!is_running(record, peers_.stamp().generation) || record.roll_call() == 0) return false;
+    record.clear_roll_call();
+    return true;
+  };
+  is_answering_ = true;
+  co_await ledger_.update(answer);
+  is_answering_ = false;
+}
+
+}  // namespace epocharray

@@ -1,0 +1,65 @@
+// The lease: for how long this worker knows that no commit can happen without it.
+#pragma once
+
+#include "ledger/record/ledger_client.h"
+#include "rpc/peers.h"
+
+namespace epocharray {
+
+/// The most by which two machines' clocks may differ in speed.
+constexpr double kClockDrift = 0.02;
+
+/// The root renews its lease by reading the ledger, and the others by asking their parent. One
+/// whose parent is silent reads the ledger too, and so learns the verdict if there is one.
+///
+/// The ledger's word alone is not enough. An operator may have taken this machine for gone, ledger
+/// and all, and reopened the store without it. That stops the workers of all other machines first.
+/// So a lease from the ledger counts only from when another machine, too, was last heard to answer.
+class Lease {
+ public:
+  /// `renewed` is called whenever `until` has grown, and `ledger_read` after each read that found
+  /// the generation still running.
+  Lease(Context& context, LedgerClient& ledger, Peers& peers, Abort abort,
+        std::function<void()> renewed, std::function<void()> ledger_read);
+
+  /// `confirmed` is when a read of the ledger began that showed this generation running.
+  void start(Time confirmed);
+  /// Returns once a worker of another machine has answered, if there is one. The root awaits this
+  /// before it ends the muster, which backs the leases that all members started with.
+  Task<> hear_from_another_machine();
+
+  Time until() const { return until_; }
+  void answer_ping(Incoming ping) const;
+
+ private:
+  Task<> renew_from_parent(WorkerId parent);
+  bool is_let_down_by_parent() const;
+  Task<> renew_from_ledger(bool is_root);
+  Task<> ping_other_machine(size_t index);
+  void extend_from_ledger();
+  Task<> answer_roll_call();
+  void extend(Time asked, Duration granted);
+
+  Context& context_;
+  LedgerClient& ledger_;
+  Peers& peers_;
+  Abort abort_;
+  std::function<void()> renewed_;
+  std::function<void()> ledger_read_;
+  const Duration length_;
+  /// The first workers of the next two machines, so that a pause of one does not stop renewals.
+  struct OtherMachine {
+    WorkerId worker;
+    bool is_asked = false;
+  };
+  std::vector<OtherMachine> other_machines_;
+  // When the latest read of the ledger, and the latest ping that was answered, were sent.
+  Time ledger_asked_at_{};
+  std::optional<Time> other_machine_asked_at_;
+  Time until_{};
+  std::optional<Time> parent_asked_at_;  // While the answer is outstanding.
+  bool is_answering_ = false;
+  Scope scope_;
+};
+
+}  // namespace epocharray

@@ -1,0 +1,36 @@
+// Finds out which machines a worker can work with, without costing the job an abort.
+//
+// A ping would not tell: it also gets through from a machine that accepts no connections, and over
+// a link that loses large packets. So a *probe* is padded, and the other side must call back.
+#pragma once
+
+#include <set>
+
+#include "rpc/peers.h"
+
+namespace epocharray {
+
+/// Probes one of the record's members on each other machine, and returns the addresses that were
+/// silent. Only for a worker that is in no generation: it may break all connections.
+Task<std::set<std::string>> find_silent_machines(Context& context, Network& network,
+                                                 const wire::LedgerRecord& record);
+/// The same for these addresses, which get `patience` to answer.
+Task<std::set<std::string>> find_silent(Context& context, Network& network,
+                                        std::set<std::string> addresses, Duration patience);
+
+/// Answers the probes of others, whether or not this worker is in a generation.
+class ProbeServer {
+ public:
+  ProbeServer(Loop& loop, Network& network) : loop_(loop), network_(network) {}
+
+  void answer(Incoming probe);
+
+ private:
+  Task<> call_back_and_answer(Incoming probe);
+
+  Loop& loop_;
+  Network& network_;
+  Scope scope_;
+};
+
+}  // namespace epocharray

@@ -1,0 +1,124 @@
+#include "cluster/metadata/catalogue.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/malformed.h"
+#include "base/run_list.h"
+
+namespace epocharray {
+
+Geometry::Geometry(const wire::Array& array, uint32_t block_bytes) : id(ArrayId{array.id()}) {
+  if (array.record_bytes() == 0 || array.record_bytes() > block_bytes ||
+      array.id() >= kRunLimit / kMaxArrayBlocks) {
+    throw Malformed("array");
+  }
+  records_per_block = block_bytes / array.record_bytes();
+  blocks = array.size() / records_per_block + (array.size() % records_per_block != 0 ? 1 : 0);
+  extents = blocks / kExtentBlocks + (blocks % kExtentBlocks != 0 ? 1 : 0);
+}
+
+Catalogue::Catalogue(const wire::Catalogue& encoded) : last_id_(encoded.last_id()) {
+  for (const wire::Array& array : encoded.arrays()) put(array);
+  for (const wire::Attribute& attribute : encoded.attributes()) {
+    attributes_[attribute.name()] = attribute.value();
+  }
+}
+
+wire::Catalogue Catalogue::encode() const {
+  wire::Catalogue encoded;
+  encoded.set_last_id(last_id_);
+  for (const auto& [id, array] : arrays_) *encoded.add_arrays() = array;
+  for (const auto& [name, value] : attributes_) {
+    wire::Attribute& attribute = *encoded.add_attributes();
+    attribute.set_name(name);
+    attribute.set_value(value);
+  }
+  return encoded;
+}
+
+const wire::Array* Catalogue::find(ArrayId id) const {
+  const auto found = arrays_.find(id);
+  return found == arrays_.end() ? nullptr : &found->second;
+}
+
+const wire::Array* Catalogue::find(std::string_view name) const {
+  const auto found = std::find_if(arrays_.begin(), arrays_.end(),
+                                  [&](const auto& entry) { return entry.second.name() == name; });
+  return found == arrays_.end() ? nullptr : &found->second;
+}
+
+std::optional<std::string> Catalogue::attribute(std::string_view name) const {
+  const auto found = attributes_.find(name);
+  if (found == attributes_.end()) return std::nullopt;
+  return found->second;
+}
+
+void Catalogue::put(const wire::Array& array) {
+  arrays_[ArrayId{array.id()}] = array;
+  last_id_ = std::max(last_id_, array.id());
+}
+
+void Catalogue::drop_attributes_of(const std::string& array_name) {
+  std::erase_if(attributes_, [&](const auto& entry) {
+    const std::size_t colon = entry.first.rfind(':');
+    return colon != std::string::npos && entry.first.compare(0, colon, array_name) == 0;
+  });
+}
+
+void Catalogue::apply(const wire::Edit& edit) {
+  if (edit.kind() == wire::Edit::DROP) {
+    if (const wire::Array* array = find(ArrayId{edit.array().id()}))
+      drop_attributes_of(array->name());
+    arrays_.erase(ArrayId{edit.array().id()});
+  } else {
+    put(edit.array());
+  }
+}
+
+void Catalogue::apply(const wire::Outcome& outcome) {
+  for (const wire::Edit& edit : outcome.step().edits()) apply(edit);
+  for (const wire::Attribute& attribute : outcome.attributes()) {
+    if (attribute.value().empty()) {
+      attributes_.erase(attribute.name());
+    } else {
+      attributes_[attribute.name()] = attribute.value();
+    }
+  }
+}
+
+uint32_t end_of_records(const Catalogue& catalogue, uint32_t block_bytes, BlockId block) {
+  const wire::Array* array = catalogue.find(array_of(block));
+  if (array == nullptr) return 0;
+  const uint64_t records = Geometry(*array, block_bytes).records_per_block;
+  const uint64_t first = std::min(index_in_array(block) * records, array->size());
+  return static_cast<uint32_t>(std::min(records, array->size() - first)) * array->record_bytes();
+}
+
+std::string describe_blocks(const Catalogue& catalogue, uint32_t block_bytes, BlockId begin,
+                            BlockId end) {
+  const wire::Array* array = catalogue.find(array_of(begin));
+  if (array == nullptr) return "a block of a dropped array";
+  const uint64_t records = Geometry(*array, block_bytes).records_per_block;
+  const uint64_t first = index_in_array(begin) * records;
+  return fmt::format("array '{}', records [{}, {})", array->name(), first,
+                     std::min(first + (raw(end) - raw(begin)) * records, array->size()));
+}
+
+std::string describe_extents(const Catalogue& catalogue, uint32_t block_bytes,
+                             std::string_view extents) {
+  constexpr size_t kRangesToName = 8;
+  std::vector<std::string> ranges;
+  size_t count = 0;
+  for (RunReader runs(extents); runs.peek(); runs.skip_to(runs.peek()->end)) {
+    if (++count > kRangesToName) continue;
+    ranges.push_back(describe_blocks(catalogue, block_bytes,
+                                     block_at(ExtentId{runs.peek()->begin}, 0),
+                                     block_at(ExtentId{runs.peek()->end}, 0)));
+  }
+  if (count > kRangesToName) ranges.push_back(fmt::format("{} more ranges", count - kRangesToName));
+  return fmt::format("{}", fmt::join(ranges, "; "));
+}
+
+}  // namespace epocharray

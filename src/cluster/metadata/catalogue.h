@@ -1,0 +1,64 @@
+// The store's arrays and attributes, by name.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+#include "rpc/wire/records.pb.h"
+
+namespace epocharray {
+
+/// How an array's records fall into blocks.
+struct Geometry {
+  Geometry(const wire::Array& array, uint32_t block_bytes);
+
+  ArrayId id;
+  uint64_t records_per_block;
+  uint64_t blocks;
+  uint64_t extents;
+
+  ExtentId first_extent() const { return extent_of(block_at(id, 0)); }
+  ExtentId end_extent() const { return ExtentId{raw(first_extent()) + extents}; }
+};
+
+class Catalogue {
+ public:
+  Catalogue() = default;
+  /// Throws Malformed.
+  explicit Catalogue(const wire::Catalogue& encoded);
+  wire::Catalogue encode() const;
+
+  const std::map<ArrayId, wire::Array>& arrays() const { return arrays_; }
+  const wire::Array* find(ArrayId id) const;
+  const wire::Array* find(std::string_view name) const;
+  std::optional<std::string> attribute(std::string_view name) const;
+  const auto& attributes() const { return attributes_; }
+  ArrayId unused_id() const { return ArrayId{last_id_ + 1}; }
+
+  void apply(const wire::Edit& edit);
+  /// Its edits and its attributes.
+  void apply(const wire::Outcome& outcome);
+
+ private:
+  /// Those named ARRAY:KEY. They must not describe a later array of the same name.
+  void drop_attributes_of(const std::string& array_name);
+  void put(const wire::Array& array);
+
+  std::map<ArrayId, wire::Array> arrays_;
+  std::map<std::string, std::string, std::less<>> attributes_;
+  uint32_t last_id_ = 0;
+};
+
+/// Where the last record in `block` ends. The bytes from there on are zeros.
+uint32_t end_of_records(const Catalogue& catalogue, uint32_t block_bytes, BlockId block);
+
+/// "array 'stars', records [10, 20)", for messages. The blocks need not be in any array.
+std::string describe_blocks(const Catalogue& catalogue, uint32_t block_bytes, BlockId begin,
+                            BlockId end);
+/// The same for a run list of extents. Beyond the first few runs, it only counts them.
+std::string describe_extents(const Catalogue& catalogue, uint32_t block_bytes,
+                             std::string_view extents);
+
+}  // namespace epocharray

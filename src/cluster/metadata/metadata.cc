@@ -1,0 +1,119 @@
+#include "cluster/metadata/metadata.h"
+
+#include <google/protobuf/io/coded_stream.h>
+
+#include <climits>
+
+#include "base/check.h"
+#include "base/run_list.h"
+#include "rpc/wire/convert.h"
+
+namespace epocharray {
+namespace {
+
+ExtentId end_of(const wire::Array& array, uint32_t block_bytes) {
+  const Geometry geometry(array, block_bytes);
+  if (geometry.blocks > kMaxArrayBlocks) throw Malformed("size of an array");
+  return geometry.end_extent();
+}
+
+ExtentId first_of(ArrayId array) { return extent_of(block_at(array, 0)); }
+
+/// Adds a field of type `bytes` to an encoded message, just as Protocol Buffers would write it.
+void append_field(std::string& message, uint32_t number, std::string_view value) {
+  using Stream = google::protobuf::io::CodedOutputStream;
+  constexpr uint32_t kLengthDelimited = 2;
+  if (value.empty()) return;
+  std::array<uint8_t, 16> head{};
+  uint8_t* end = Stream::WriteTagToArray(number << 3 | kLengthDelimited, head.data());
+  end = Stream::WriteVarint64ToArray(value.size(), end);
+  message.append(head.data(), end).append(value);
+}
+
+}  // namespace
+
+Metadata::Metadata(uint32_t block_bytes, std::string_view snapshot) : block_bytes_(block_bytes) {
+  auto parsed = wire::parse<wire::Snapshot>(snapshot);
+  for (const wire::Catalogue* each : {&parsed.catalogue(), &parsed.catalogue_at_run_start()}) {
+    for (const wire::Array& array : each->arrays()) end_of(array, block_bytes);
+  }
+  catalogue_ = Catalogue(parsed.catalogue());
+  for_each_placement(parsed.map(), {},
+                     [this](ExtentId extent, Placement, Placement to) { map_.set(extent, to); });
+  run_ = parsed.run();
+  catalogue_at_run_start_ = Catalogue(parsed.catalogue_at_run_start());
+  phases_ = SavedPhases(std::move(*parsed.mutable_saved_phases()));
+  ledger_ = std::move(*parsed.mutable_ledger());
+}
+
+std::string Metadata::snapshot() const {
+  wire::Snapshot snapshot;
+  snapshot.set_map(map_.encode());
+  *snapshot.mutable_catalogue() = catalogue_.encode();
+  snapshot.set_run(run_);
+  *snapshot.mutable_catalogue_at_run_start() = catalogue_at_run_start_.encode();
+  *snapshot.mutable_ledger() = ledger_;
+  std::string bytes = snapshot.SerializeAsString();
+  // They can be far larger than all the rest, so they are not first copied into the message.
+  append_field(bytes, wire::Snapshot::kSavedPhasesFieldNumber, phases_.encoded());
+  EA_CHECK(bytes.size() <= INT_MAX);  // Or it could not be read again.
+  return bytes;
+}
+
+/// A few bytes can name any number of extents, so each run is held against the catalogue first.
+void Metadata::for_each_placement(std::string_view list, const Ends& new_ends,
+                                  const Visit& visit) const {
+  for (RunReader runs(list); runs.peek();) {
+    const Run run = *runs.peek();
+    const ArrayId array = array_of(ExtentId{run.begin});
+    const uint64_t first = raw(first_of(array));
+    const uint64_t end = std::min(run.end, first + kMaxArrayBlocks / kExtentBlocks);
+    const Placement placement = Placement::unpack(run.value);
+    const auto edited = new_ends.find(array);
+    const wire::Array* known = catalogue_.find(array);
+    const bool is_in_array =
+        edited != new_ends.end() || (known != nullptr && end <= raw(end_of(*known, block_bytes_)));
+    const bool is_placement = placement ? placement.owner != placement.backup : run.value == 0;
+    if (end <= run.begin || !is_in_array || !is_placement) throw Malformed("map");
+    const uint64_t kept = edited != new_ends.end() ? std::min(end, raw(edited->second)) : end;
+    for (ExtentId extent{run.begin}; raw(extent) < kept; extent = next(extent)) {
+      visit(extent, map_.at(extent), placement);
+    }
+    runs.skip_to(end);
+  }
+}
+
+void Metadata::for_each_move(const wire::Delta& delta, const Visit& visit) const {
+  Ends new_ends;
+  for (const wire::Edit& edit : delta.outcome().step().edits()) {
+    const ArrayId array{edit.array().id()};
+    const ExtentId end = end_of(edit.array(), block_bytes_);
+    new_ends[array] = edit.kind() == wire::Edit::DROP ? first_of(array) : end;
+  }
+  for_each_placement(delta.moves(), new_ends, visit);
+  for (const auto& [array, end] : new_ends) {
+    map_.for_each([&](ExtentId extent, Placement placement) { visit(extent, placement, {}); }, end,
+                  first_of(next(array)));
+  }
+}
+
+void Metadata::apply(const wire::Delta& delta) {
+  if (delta.run() != run_) {
+    run_ = delta.run();
+    catalogue_at_run_start_ = catalogue_;
+    phases_ = {};
+  }
+  for_each_move(delta, [&](ExtentId extent, Placement, Placement to) { map_.set(extent, to); });
+  catalogue_.apply(delta.outcome());
+  if (delta.outcome().step().kind() == wire::Step::PHASE) save_phase(delta.outcome());
+}
+
+/// A replay can't work the catalogue out from phases that are forgotten, so it is saved with a
+/// loop.
+void Metadata::save_phase(wire::Outcome outcome) {
+  if (!outcome.step().has_loop()) return phases_.append(std::move(outcome));
+  *outcome.mutable_step()->mutable_loop()->mutable_catalogue() = catalogue_.encode();
+  phases_.replace_loop(std::move(outcome));
+}
+
+}  // namespace epocharray

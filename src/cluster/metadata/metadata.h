@@ -1,0 +1,55 @@
+// All that a commit consists of besides the blocks. Every worker has the same copy.
+#pragma once
+
+#include <functional>
+
+#include "cluster/metadata/catalogue.h"
+#include "cluster/metadata/saved_phases.h"
+#include "cluster/ownership/ownership_map.h"
+
+namespace epocharray {
+
+/// What reads encoded bytes or deltas throws Malformed.
+class Metadata {
+ public:
+  explicit Metadata(uint32_t block_bytes, std::string_view snapshot = {});
+  std::string snapshot() const;
+
+  uint32_t block_bytes() const { return block_bytes_; }
+  const OwnershipMap& map() const { return map_; }
+  const Catalogue& catalogue() const { return catalogue_; }
+
+  /// The copy of the ledger's record, which changes between commits and not by a delta.
+  const wire::LedgerCopy& ledger() const { return ledger_; }
+  void set_ledger(wire::LedgerCopy copy) { ledger_ = std::move(copy); }
+
+  /// What a replay of `run` starts from, and skips.
+  const Catalogue& catalogue_at_start_of(uint64_t run) const {
+    return run == run_ ? catalogue_at_run_start_ : catalogue_;
+  }
+  uint64_t phases_saved_by(uint64_t run) const { return run == run_ ? phases_.count() : 0; }
+  size_t bytes_saved_by(uint64_t run) const { return run == run_ ? phases_.encoded().size() : 0; }
+  wire::Outcome saved_phase(uint64_t ordinal) const { return phases_.at(ordinal); }
+
+  /// Visits what `delta` would do to the map: its moves, less those beyond the end of an array, and
+  /// the release of all that it shrinks away or drops. An extent is visited at most once.
+  using Visit = std::function<void(ExtentId extent, Placement from, Placement to)>;
+  void for_each_move(const wire::Delta& delta, const Visit& visit) const;
+
+  void apply(const wire::Delta& delta);
+
+ private:
+  using Ends = std::map<ArrayId, ExtentId>;
+  void for_each_placement(std::string_view list, const Ends& new_ends, const Visit& visit) const;
+  void save_phase(wire::Outcome outcome);
+
+  uint32_t block_bytes_;
+  OwnershipMap map_;
+  Catalogue catalogue_;
+  uint64_t run_ = 0;
+  Catalogue catalogue_at_run_start_;
+  SavedPhases phases_;
+  wire::LedgerCopy ledger_;
+};
+
+}  // namespace epocharray

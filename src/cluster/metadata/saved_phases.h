@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+
+#include "rpc/wire/records.pb.h"
+
+namespace epocharray {
+
+/// The outcomes of one run's committed phases, for replay. They are kept encoded, and a phase that
+/// is just like the one before takes no more room, since a run may have millions.
+class SavedPhases {
+ public:
+  SavedPhases() = default;
+  /// Throws Malformed.
+  explicit SavedPhases(std::string encoded);
+  const std::string& encoded() const { return bytes_; }
+
+  uint64_t count() const { return count_; }
+  void append(wire::Outcome outcome);
+  /// Forgets the phases from the outcome's `loop.first_ordinal` on. `at` then gives this outcome
+  /// for each of their ordinals, and for one more. Throws Malformed.
+  void replace_loop(wire::Outcome outcome);
+  /// Quick for ascending ordinals.
+  wire::Outcome at(uint64_t ordinal) const;
+
+ private:
+  struct Header {
+    uint32_t repeats = 0;
+    uint32_t bytes = 0;
+  };
+  struct Cursor {
+    size_t offset = 0;
+    uint64_t ordinal = 0;
+  };
+
+  void append(const std::string& body, uint64_t repeats);
+  void truncate(uint64_t count);
+  Header header_at(size_t offset) const;
+  std::string_view body_at(size_t offset) const;
+
+  std::string bytes_;  // Header, outcome without its ordinal, header, ...
+  size_t last_offset_ = 0;
+  uint64_t count_ = 0;
+  mutable Cursor cursor_;
+};
+
+}  // namespace epocharray

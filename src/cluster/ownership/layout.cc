@@ -1,0 +1,186 @@
+#include "cluster/ownership/layout.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/malformed.h"
+#include "base/run_list.h"
+
+namespace epocharray {
+namespace {
+
+/// Below this many extents for each worker, a newcomer's share isn't worth moving.
+constexpr int64_t kMinShareToRebalance = 4;
+/// In choosing who rebuilds a copy, one that is to be rebuilt counts as much as so many on the
+/// disk.
+constexpr int64_t kWeightOfRepair = 8;
+
+using Workers = absl::InlinedVector<WorkerId, 4>;
+
+}  // namespace
+
+/// The muster, for looking up extents in ascending order.
+class Layout::Holdings {
+ public:
+  Holdings(const wire::Muster& muster, const Roster& roster, const OwnershipMap& map)
+      : roster_(roster),
+        missing_(roster.size(), RunReader({})),
+        machine_if_complete_(size_t{UINT16_MAX} + 1, kIncomplete) {
+    for (const Roster::Member& member : roster.members()) {
+      machine_if_complete_[raw(member.id)] = member.machine;
+    }
+    for (const wire::Muster::Holding& holding : muster.holdings()) {
+      const WorkerId worker{static_cast<uint16_t>(holding.worker())};
+      if (!roster.contains(worker)) throw Malformed("muster");
+      missing_[roster.rank_of(worker)] = RunReader(holding.missing());
+      if (!holding.missing().empty()) machine_if_complete_[raw(worker)] = kIncomplete;
+      for (RunReader runs(holding.extra()); runs.peek(); runs.skip_to(runs.peek()->end)) {
+        map.for_each([&](ExtentId extent, Placement) { extra_[extent].push_back(worker); },
+                     ExtentId{runs.peek()->begin}, ExtentId{runs.peek()->end});
+      }
+    }
+  }
+
+  /// A quick test that most extents pass: both holders are members on different machines, their
+  /// disks lack nothing, and nobody else has a copy.
+  bool is_plainly_sound(ExtentId extent, Placement placement) const {
+    const int owner = machine_if_complete_[raw(placement.owner)];
+    const int backup = machine_if_complete_[raw(placement.backup)];
+    return owner != kIncomplete && backup != kIncomplete && owner != backup &&
+           (extra_.empty() || !extra_.contains(extent));
+  }
+
+  /// The members that hold the extent: its owner and its backup first, if they do.
+  Workers sources(ExtentId extent, Placement placement) {
+    Workers sources;
+    for (const WorkerId worker : {placement.owner, placement.backup}) {
+      if (roster_.contains(worker) && !missing_[roster_.rank_of(worker)].contains(raw(extent))) {
+        sources.push_back(worker);
+      }
+    }
+    if (const auto extra = extra_.find(extent); extra != extra_.end()) {
+      sources.insert(sources.end(), extra->second.begin(), extra->second.end());
+    }
+    return sources;
+  }
+
+ private:
+  static constexpr int kIncomplete = -1;
+
+  const Roster& roster_;
+  std::vector<RunReader> missing_;        // By rank.
+  std::vector<int> machine_if_complete_;  // By id.
+  absl::flat_hash_map<ExtentId, Workers> extra_;
+};
+
+Layout::Layout(const OwnershipMap& committed, const Roster& roster, uint32_t copies)
+    : committed_(committed), roster_(roster), copies_(copies) {}
+
+Placement Layout::at(ExtentId extent) const {
+  const Placement amended = amendments_.at(extent);
+  return amended ? amended : committed_.at(extent);
+}
+
+bool Layout::is_safe(Placement placement) const {
+  if (!roster_.contains(placement.owner)) return false;
+  return copies_ == 1 || (roster_.contains(placement.backup) &&
+                          !roster_.same_machine(placement.owner, placement.backup));
+}
+
+void Layout::forget_amendments() {
+  amendments_ = {};
+  spares_ = {};
+  replaced_ = {};
+}
+
+void Layout::set(ExtentId extent, Placement from, Placement to) {
+  if (from == to) return;
+  amendments_.set(extent, to);
+  replaced_.move(from, to);
+}
+
+void Layout::amend(const wire::Muster& muster) {
+  const auto& members = roster_.members();
+  const int64_t share = fair_share();
+  const bool rebalance = share >= kMinShareToRebalance &&
+                         std::any_of(members.begin(), members.end(),
+                                     [&](auto& member) { return held(member.id) == 0; });
+
+  Holdings holdings(muster, roster_, committed_);
+  RunWriter unavailable;
+  committed_.scan([&](ExtentId extent, Placement placement) {
+    if (!rebalance && copies_ == 2 && holdings.is_plainly_sound(extent, placement)) return;
+    const Workers sources = holdings.sources(extent, placement);
+    if (sources.empty()) {
+      unavailable.add(raw(extent));
+      return;
+    }
+    Placement amended = restore_copies(placement, sources);
+    if (rebalance && amended == placement && sources.size() >= 2 &&
+        placement == Placement{sources[0], sources[1]}) {
+      amended = share_with_newcomer(placement, share);
+    }
+    // With one machine left the job waits, and never uses this layout.
+    EA_CHECK(is_safe(amended) || roster_.machines() == 1);
+    EA_CHECK(std::ranges::any_of(sources, [&](WorkerId one) { return amended.includes(one); }));
+    set(extent, placement, amended);
+    const auto spare = std::find_if(sources.begin(), sources.end(),
+                                    [&](WorkerId source) { return !amended.includes(source); });
+    if (spare != sources.end()) spares_.set(extent, {*spare});
+  });
+  unavailable_ = unavailable.finish();
+}
+
+int64_t Layout::fair_share() const {
+  int64_t extents = 0;
+  for (size_t id = 1; id < roster_.id_limit(); ++id) {
+    extents += committed_.tally().owned(WorkerId{static_cast<uint16_t>(id)});
+  }
+  return extents * copies_ / roster_.size();
+}
+
+/// The next commit waits for the last repair. If the emptiest workers got all the copies, they
+/// would take many times as long, above all since the emptiest are often the slowest. A newcomer is
+/// filled in any case.
+int64_t Layout::burden(WorkerId worker) const {
+  const bool is_new = committed_.tally().held(worker) == 0;
+  return committed_.tally().held(worker) + (is_new ? 1 : kWeightOfRepair) * replaced_.held(worker);
+}
+
+Placement Layout::restore_copies(Placement placement, std::span<const WorkerId> sources) const {
+  const WorkerId survivor = sources.front();
+  if (copies_ == 1 || roster_.machines() == 1) return {survivor};
+  const auto is_elsewhere = [&](WorkerId worker) {
+    return roster_.contains(worker) && !roster_.same_machine(worker, survivor);
+  };
+
+  // Best is a second copy that exists, then the worker that lost it, then a partner.
+  WorkerId second = placement.other_than(survivor);
+  if (const auto copy = std::find_if(sources.begin(), sources.end(), is_elsewhere);
+      copy != sources.end()) {
+    second = *copy;
+  } else if (!is_elsewhere(second)) {
+    const std::vector<WorkerId> partners = roster_.partners(survivor);
+    second = *std::min_element(partners.begin(), partners.end(),
+                               [&](WorkerId a, WorkerId b) { return burden(a) < burden(b); });
+  }
+  return second == placement.owner ? Placement{second, survivor} : Placement{survivor, second};
+}
+
+Placement Layout::share_with_newcomer(Placement placement, int64_t fair_share) const {
+  const WorkerId giver =
+      held(placement.owner) > held(placement.backup) ? placement.owner : placement.backup;
+  const WorkerId keeper = placement.other_than(giver);
+  if (held(giver) <= fair_share) return placement;
+  for (const WorkerId partner : roster_.partners(keeper)) {
+    if (committed_.tally().held(partner) == 0 && held(partner) < fair_share) {
+      return giver == placement.owner ? Placement{partner, keeper} : Placement{keeper, partner};
+    }
+  }
+  return placement;
+}
+
+}  // namespace epocharray

@@ -1,0 +1,65 @@
+// Where extents are during an epoch: the committed map, as amended for the present members.
+#pragma once
+
+#include <span>
+
+#include "cluster/ownership/ownership_map.h"
+#include "rpc/roster.h"
+#include "rpc/wire/messages.pb.h"
+
+namespace epocharray {
+
+/// After a change of membership some extents lack a copy, and a newcomer has none. The muster says
+/// what each disk really holds, and from that every worker computes the same amendments. They are
+/// used at once, and the next commit makes them part of the map.
+///
+/// Each amended placement names at least one worker that holds the extent already. The other one
+/// may have to rebuild it, and answers "not here" until it has.
+class Layout {
+ public:
+  /// The map and the roster must outlive it.
+  Layout(const OwnershipMap& committed, const Roster& roster, uint32_t copies);
+
+  /// Throws Malformed.
+  void amend(const wire::Muster& muster);
+  /// After a commit, which has put the amendments into the map.
+  void forget_amendments();
+
+  Placement at(ExtentId extent) const;
+  /// A member outside the placement that keeps a copy until the commit, if there is one. It is the
+  /// last resort while the new holder has no copy yet and the other one's is corrupt.
+  WorkerId spare(ExtentId extent) const { return spares_.at(extent).owner; }
+  const OwnershipMap& amendments() const { return amendments_; }
+  /// A run list of the extents of which no member has a copy.
+  const std::string& unavailable() const { return unavailable_; }
+
+  int64_t held(WorkerId worker) const {
+    return committed_.tally().held(worker) + replaced_.held(worker);
+  }
+  int64_t owned(WorkerId worker) const {
+    return committed_.tally().owned(worker) + replaced_.owned(worker);
+  }
+  /// Whether the replicas are members, and on as many machines as the store keeps copies.
+  bool is_safe(Placement placement) const;
+  uint32_t copies() const { return copies_; }
+  const Roster& roster() const { return roster_; }
+
+ private:
+  class Holdings;
+
+  int64_t burden(WorkerId worker) const;
+  Placement restore_copies(Placement placement, std::span<const WorkerId> sources) const;
+  Placement share_with_newcomer(Placement placement, int64_t fair_share) const;
+  int64_t fair_share() const;
+  void set(ExtentId extent, Placement from, Placement to);
+
+  const OwnershipMap& committed_;
+  const Roster& roster_;
+  const uint32_t copies_;
+  OwnershipMap amendments_;
+  OwnershipMap spares_;
+  Tally replaced_;  // By how much the amendments change the map's tally.
+  std::string unavailable_;
+};
+
+}  // namespace epocharray

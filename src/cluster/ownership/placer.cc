@@ -1,0 +1,165 @@
+#include "cluster/ownership/placer.h"
+
+#include <algorithm>
+
+namespace epocharray {
+namespace {
+
+/// A worker may own this much more than an even share of the arrays, plus a few extents.
+constexpr double kShareSlack = 1.25;
+constexpr double kExtraExtents = 4;
+/// A partner that holds between these multiples of the partners' mean gets an even share of the new
+/// backups. A slow machine holds less than others, because they have taken over some of its work.
+/// If the backups filled its disk up to theirs, it would be slower still, and all would wait for
+/// it.
+constexpr double kLeastUsualHolding = 0.7;
+constexpr double kMostUsualHolding = 1.1;
+/// A backup goes to a reader's machine only while that holds at most this much more than others.
+constexpr double kReaderSlack = 1.15;
+
+}  // namespace
+
+Placer::Placer(Loop& loop, const Layout& layout, WorkerId self, Limits limits)
+    : loop_(loop), layout_(layout), self_(self), limits_(std::move(limits)) {}
+
+bool Placer::is_within_share(int64_t extents) const {
+  const double share = static_cast<double>(limits_.declared_extents()) / layout_.roster().size();
+  return static_cast<double>(extents) < share * kShareSlack + kExtraExtents;
+}
+
+bool Placer::has_room_for(int64_t extents) const {
+  return is_within_share(extents) && !limits_.disk_is_filling();
+}
+
+Placement Placer::choose(WorkerId preferred, WorkerId reader) {
+  if (preferred != WorkerId::none && preferred != self_ &&
+      is_within_share(layout_.owned(preferred) + chosen_.owned(preferred))) {
+    if (!may_back_up(preferred)) return place_at(preferred, reader);
+    chosen_.move({}, {preferred, self_});
+    return {preferred, self_};
+  }
+  const bool has_room = has_room_for(layout_.owned(self_) + chosen_.owned(self_));
+  return place_at(has_room ? self_ : lighter_of_two(), reader);
+}
+
+/// The copy that stays with the writer costs no transfer. But it is kept only if the two machines
+/// share data anyway, or the loss of both at once would lose data more often than it does now.
+bool Placer::may_back_up(WorkerId owner) {
+  if (layout_.copies() == 1 || limits_.disk_is_filling()) return false;
+  return shares_data_with(layout_.roster().member(owner).machine);
+}
+
+bool Placer::shares_data_with(int machine) {
+  const Roster& roster = layout_.roster();
+  if (partner_machines_.empty())
+    partner_machines_ = roster.partner_machines(roster.member(self_).machine);
+  return partner_machines_[machine];
+}
+
+/// Whether this worker may keep backups there. The extra machines are read from the map, so one
+/// makes room for another once the last extent with a backup there has been dropped.
+bool Placer::admit_machine(int machine) {
+  if (shares_data_with(machine)) return true;
+  if (!extra_machines_) {
+    extra_machines_.emplace();
+    for (const ExtentId extent : limits_.held_extents()) {
+      const auto [owner, backup] = layout_.at(extent);
+      if (owner != self_ || !layout_.roster().contains(backup)) continue;
+      const int other = layout_.roster().member(backup).machine;
+      if (!shares_data_with(other)) extra_machines_->insert(other);
+    }
+  }
+  if (extra_machines_->size() < kMaxExtraMachines) extra_machines_->insert(machine);
+  return extra_machines_->contains(machine);
+}
+
+/// What this worker owns may be going to others in this very epoch, as when all pass their parts
+/// on. It can't know, so the old and the new are each held to the share, and not their sum.
+bool Placer::may_take_over() const {
+  return has_room_for(std::max(layout_.owned(self_), chosen_.owned(self_)));
+}
+
+Placement Placer::place_at(WorkerId owner, WorkerId reader) {
+  const WorkerId near = backup_near(owner, reader);
+  const Placement placement{owner, near != WorkerId::none ? near : backup_for(owner)};
+  chosen_.move({}, placement);
+  return placement;
+}
+
+WorkerId Placer::lighter_of_two() {
+  const auto& members = layout_.roster().members();
+  if (members.size() == 1) return self_;
+  const auto another = [&] {
+    const size_t step = 1 + loop_.random() % (members.size() - 1);
+    return members[(layout_.roster().rank_of(self_) + step) % members.size()].id;
+  };
+  const auto load = [&](WorkerId worker) { return layout_.held(worker) + chosen_.held(worker); };
+  const WorkerId first = another();
+  const WorkerId second = another();
+  return load(first) <= load(second) ? first : second;
+}
+
+/// A worker on the reader's machine: one of the owner's partners if it has any there, and otherwise
+/// the one with the owner's place, so that a machine's workers load the other's evenly. Or none.
+WorkerId Placer::backup_near(WorkerId owner, WorkerId reader) {
+  const Roster& roster = layout_.roster();
+  if (layout_.copies() == 1 || reader == WorkerId::none || roster.same_machine(owner, reader)) {
+    return WorkerId::none;
+  }
+  const std::vector<WorkerId> partners = roster.partners(owner);
+  // We take it that as many workers name this reader now as this one has readers.
+  const auto crowd = static_cast<int64_t>(std::min(kMaxExtraMachines, partners.size()));
+  const auto load = [&](WorkerId worker) {
+    return layout_.held(worker) + crowd * chosen_.held(worker);
+  };
+  WorkerId backup = WorkerId::none;
+  double mean_load = static_cast<double>(chosen_.owned(owner));
+  for (const WorkerId partner : partners) {
+    mean_load += static_cast<double>(layout_.held(partner)) / static_cast<double>(partners.size());
+    if (!roster.same_machine(partner, reader)) continue;
+    if (backup == WorkerId::none || load(partner) < load(backup)) backup = partner;
+  }
+  const int machine = roster.member(reader).machine;
+  const bool is_partner = backup != WorkerId::none;
+  if (!is_partner) {
+    const auto members = roster.members_on(machine);
+    backup = members[roster.place_on_machine(owner) % members.size()].id;
+  }
+  const bool has_room =
+      static_cast<double>(load(backup)) < mean_load * kReaderSlack + kExtraExtents * crowd;
+  const bool is_allowed = has_room && (is_partner || (owner == self_ && admit_machine(machine)));
+  return is_allowed ? backup : WorkerId::none;
+}
+
+/// A worker that writes for owners everywhere would otherwise need a connection to each of their
+/// partners. This way it needs one to each machine, and the same machines share the data.
+WorkerId Placer::counterpart_beside(WorkerId partner) const {
+  const Roster& roster = layout_.roster();
+  if (roster.same_machine(partner, self_)) return partner;
+  const auto members = roster.members_on(roster.member(partner).machine);
+  return members[roster.place_on_machine(self_) % members.size()].id;
+}
+
+WorkerId Placer::backup_for(WorkerId owner) {
+  if (layout_.copies() == 1) return WorkerId::none;
+  std::vector<WorkerId> partners = layout_.roster().partners(owner);
+  if (owner != self_) {
+    for (WorkerId& partner : partners) partner = counterpart_beside(partner);
+  }
+  // A partner has as many other workers choosing it at this moment as this one has partners.
+  const auto crowd = static_cast<double>(partners.size());
+  double mean = 0;
+  for (const WorkerId partner : partners)
+    mean += static_cast<double>(layout_.held(partner)) / crowd;
+  const auto load = [&](WorkerId worker) {
+    const auto held = static_cast<double>(layout_.held(worker));
+    const double usual = std::clamp(held, kLeastUsualHolding * mean, kMostUsualHolding * mean);
+    return held - usual + crowd * static_cast<double>(chosen_.held(worker));
+  };
+  std::rotate(partners.begin(), partners.begin() + loop_.random() % partners.size(),
+              partners.end());
+  return *std::min_element(partners.begin(), partners.end(),
+                           [&](WorkerId a, WorkerId b) { return load(a) < load(b); });
+}
+
+}  // namespace epocharray

@@ -1,0 +1,62 @@
+// Chooses the owner and backup of the extents that this worker writes first, or rewrites whole.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+
+#include "cluster/ownership/layout.h"
+#include "io/loop.h"
+
+namespace epocharray {
+
+/// Lives for one epoch. It knows the others' loads only as of the last commit.
+class Placer {
+ public:
+  struct Limits {
+    /// How many extents all arrays have together, written or not.
+    std::function<uint64_t()> declared_extents;
+    std::function<bool()> disk_is_filling;
+    /// Those of the last commit that are on this worker's disk.
+    std::function<std::vector<ExtentId>()> held_extents = [] { return std::vector<ExtentId>(); };
+  };
+
+  /// Beside the machines with which its own shares data anyway, a worker keeps backups on at most
+  /// so many. Each of those makes one more pair of machines that must not be lost at once.
+  static constexpr size_t kMaxExtraMachines = 8;
+
+  Placer(Loop& loop, const Layout& layout, WorkerId self, Limits limits);
+
+  /// For a new extent: this worker as the owner if it has room, or else a lightly loaded one.
+  /// A `preferred` owner comes before both, if it has room. The backup goes to the machine of the
+  /// `reader`, if that has room and is within the bound above.
+  Placement choose(WorkerId preferred = WorkerId::none, WorkerId reader = WorkerId::none);
+  /// For another worker's extent that this one rewrites.
+  bool may_take_over() const;
+  Placement take_over() { return place_at(self_); }
+  /// Takes back a choice that was not used.
+  void cancel(Placement placement) { chosen_.move(placement, {}); }
+
+ private:
+  bool is_within_share(int64_t extents) const;
+  bool has_room_for(int64_t extents) const;
+  bool may_back_up(WorkerId owner);
+  bool shares_data_with(int machine);
+  bool admit_machine(int machine);
+  Placement place_at(WorkerId owner, WorkerId reader = WorkerId::none);
+  WorkerId backup_near(WorkerId owner, WorkerId reader);
+  WorkerId lighter_of_two();
+  /// The worker that has this one's place on the partner's machine.
+  WorkerId counterpart_beside(WorkerId partner) const;
+  WorkerId backup_for(WorkerId owner);
+
+  Loop& loop_;
+  const Layout& layout_;
+  const WorkerId self_;
+  Limits limits_;
+  Tally chosen_;
+  std::vector<bool> partner_machines_;  // Of this worker's machine. Filled when first needed.
+  std::optional<std::set<int>> extra_machines_;  // Likewise.
+};
+
+}  // namespace epocharray

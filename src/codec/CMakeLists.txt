@@ -1,1 +1,0 @@
-ea_library(codec SOURCES bit_planes.cc image.cc DEPENDS ea_base)

@@ -1,0 +1,3 @@
+ea_library(commit
+  SOURCES commit_confirmation.cc commit_plan.cc commit_point.cc sync_steps.cc
+  DEPENDS ea_data ea_recovery)

@@ -1,0 +1,93 @@
+#include "commit/commit_plan.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/run_list.h"
+
+namespace epocharray {
+namespace {
+
+Cut end_of(const wire::Array& array, uint32_t block_bytes) {
+  const Geometry geometry(array, block_bytes);
+  return {block_at(geometry.id, array.size() / geometry.records_per_block),
+          static_cast<uint32_t>(array.size() % geometry.records_per_block * array.record_bytes())};
+}
+
+/// The arrays whose last edit shrinks them to somewhere inside an extent, by that extent.
+std::map<ExtentId, Cut> cuts_of(const wire::Step& step, uint32_t block_bytes) {
+  std::map<uint32_t, const wire::Edit*> last_edits;
+  for (const wire::Edit& edit : step.edits()) last_edits[edit.array().id()] = &edit;
+  std::map<ExtentId, Cut> cuts;
+  for (const auto& [id, edit] : last_edits) {
+    const Cut cut = end_of(edit->array(), block_bytes);
+    if (edit->kind() == wire::Edit::SHRINK &&
+        (cut.offset > 0 || position_in_extent(cut.block) > 0)) {
+      cuts[extent_of(cut.block)] = cut;
+    }
+  }
+  return cuts;
+}
+
+/// Those of a run list's blocks that are in the cache.
+std::vector<BlockId> cached_among(Cache& cache, std::string_view blocks) {
+  std::vector<BlockId> found;
+  for_each_in_both(
+      blocks, cache.frames(), [&] { return cache.blocks(); },
+      [&](BlockId block) {
+        if (cache.find(block) != nullptr) found.push_back(block);
+      });
+  return found;
+}
+
+}  // namespace
+
+CommitPlan::CommitPlan(const Metadata& metadata, const Layout& layout, const wire::Delta& delta,
+                       WorkerId self, const std::vector<ExtentId>& strays)
+    : map_digest(metadata.map().digest()) {
+  const std::map<ExtentId, Cut> all_cuts = cuts_of(delta.outcome().step(), metadata.block_bytes());
+  std::map<ExtentId, Placement> cut_placements;
+  for (const auto& [extent, cut] : all_cuts) cut_placements[extent] = layout.at(extent);
+  std::set<ExtentId> unmoved_strays(strays.begin(), strays.end());
+
+  metadata.for_each_move(delta, [&](ExtentId extent, Placement from, Placement to) {
+    map_digest += OwnershipMap::digest_of(extent, to) - OwnershipMap::digest_of(extent, from);
+    const bool was_stray = unmoved_strays.erase(extent) > 0;
+    if (to.includes(self)) {
+      arriving.push_back(extent);
+    } else if (was_stray || layout.at(extent).includes(self)) {
+      leaving.push_back(extent);
+    }
+    if (const auto cut = cut_placements.find(extent); cut != cut_placements.end()) cut->second = to;
+  });
+
+  leaving.insert(leaving.end(), unmoved_strays.begin(), unmoved_strays.end());
+  std::sort(leaving.begin(), leaving.end());
+  for (const auto& [extent, cut] : all_cuts) {
+    if (cut_placements[extent].includes(self)) cuts.push_back(cut);
+  }
+}
+
+uint64_t invalidate(Cache& cache, const wire::Changes& changes, uint32_t block_bytes,
+                    const std::function<bool(BlockId)>& is_current) {
+  uint64_t count = 0;
+  for (const BlockId block : cached_among(cache, changes.blocks())) {
+    if (is_current(block)) continue;
+    cache.erase(*cache.find(block));
+    ++count;
+  }
+  for (const wire::Edit& edit : changes.outcome().step().edits()) {
+    if (edit.kind() != wire::Edit::SHRINK && edit.kind() != wire::Edit::DROP) continue;
+    const ArrayId array{edit.array().id()};
+    const BlockId first = edit.kind() == wire::Edit::DROP ? block_at(array, 0)
+                                                          : end_of(edit.array(), block_bytes).block;
+    cache.erase_if([&](const Cache::Entry& entry) {
+      const bool is_gone = array_of(entry.block) == array && entry.block >= first;
+      count += is_gone ? 1 : 0;
+      return is_gone;
+    });
+  }
+  return count;
+}
+
+}  // namespace epocharray

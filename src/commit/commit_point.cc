@@ -1,0 +1,124 @@
+#include "commit/commit_point.h"
+
+#include "cluster/membership/lease.h"
+#include "ledger/record/transitions.h"
+
+namespace epocharray {
+namespace {
+
+using Tolerance = Ledger::Tolerance;
+
+constexpr int kMachinesForTolerance = 3;
+/// For a launcher to start a member of the ledger, and for that to catch up.
+constexpr Duration kVoterTimeout = std::chrono::seconds(20);
+constexpr Duration kQuietWait = std::chrono::seconds(2);
+constexpr Duration kLongestPoll = std::chrono::milliseconds(50);
+
+}  // namespace
+
+CommitPoint::CommitPoint(Context& context, LedgerClient& ledger, Generation generation,
+                         int machines)
+    : context_(context),
+      ledger_(ledger),
+      generation_(generation),
+      machines_(machines),
+      raised_by_(ledger.generation_seen_at()) {}
+
+Task<> CommitPoint::commit(Epoch prepared, uint64_t map_digest) {
+  co_await wait_for_stale_leases();
+  const Time began = context_.loop.now();
+  co_await wait_for_fault_tolerance();
+  const LedgerClient::Change change = [&](wire::LedgerRecord& record) {
+    if (!is_running(record, generation_) || record.commit_epoch() == raw(prepared)) return false;
+    EA_CHECK(record.commit_epoch() + 1 == raw(prepared));
+    epocharray::commit(record, map_digest);
+    return true;
+  };
+  co_await update_ledger(change);
+  context_.counters.add(Counter::sync_ledger_us,
+                        (context_.loop.now() - began) / std::chrono::microseconds(1));
+  if (!is_running(ledger_.record(), generation_)) throw EpochAborted(kGenerationEnded);
+}
+
+/// A ledger that answers reads keeps the leases alive. If it accepts no writes, nothing else would
+/// end this generation.
+Task<> CommitPoint::update_ledger(const LedgerClient::Change& change) {
+  TaskGroup updating(context_.loop);
+  updating.spawn(ledger_.update(change));
+  for (;;) {
+    const bool is_done = co_await updating.wait_for(2 * context_.settings.failure_timeout);
+    if (is_done) co_return;
+    if (ledger_.trouble().empty()) continue;
+    throw EpochAborted(context_.settings.name + " can't write to the ledger: " + ledger_.trouble());
+  }
+}
+
+bool CommitPoint::awaits_stale_leases() const {
+  return context_.loop.now() <
+         raised_by_ + std::chrono::milliseconds(ledger_.record().lease_debt_ms());
+}
+
+/// A process that was left out of the list may be paused, and would wake to answer from its cache.
+/// Its lease dates from before the raise that opened this generation.
+Task<> CommitPoint::wait_for_stale_leases() {
+  const Duration debt = std::chrono::milliseconds(ledger_.record().lease_debt_ms());
+  const Time safe = raised_by_ + std::chrono::duration_cast<Duration>(debt * (1 + 2 * kClockDrift));
+  if (debt > Duration::zero()) context_.counters.add(Counter::lease_debts_paid);
+  while (context_.loop.now() < safe) co_await sleep(context_.loop, safe - context_.loop.now());
+}
+
+Task<> CommitPoint::wait_for_fault_tolerance() {
+  const Time began = context_.loop.now();
+  const Settings& settings = context_.settings;
+  const std::string problem = "the ledger would not survive the loss of another machine";
+  for (bool has_explained = false;;) {
+    const Tolerance tolerance = co_await ledger_.fault_tolerance(machines_);
+    if (may_commit_with(tolerance)) break;
+    const Duration waited = context_.loop.now() - began;
+    if (waited >= settings.unavailable_timeout) {
+      if (tolerance != Tolerance::not_yet) break;
+      throw DataUnavailable(problem + ", so nothing is committed");
+    }
+    // A new store's ledger normally grows within a moment, which is not worth a message.
+    const bool is_growing = tolerance == Tolerance::growing;
+    if ((!is_growing || waited >= kQuietWait) && !std::exchange(has_explained, true)) {
+      context_.log(is_growing ? "the ledger has too few voters for this job; waiting for more"
+                              : problem + "; the commit waits for its members to be replaced");
+    }
+    co_await sleep(context_.loop, std::min<Duration>(settings.failure_timeout / 25, kLongestPoll));
+  }
+  is_first_commit_ = false;
+}
+
+/// Workers can be in the job before their machine has a voter, so the commit waits for that voter.
+/// It does not wait for ever, because the machine may be unable to run one.
+///
+/// Machines join only between generations. So once a generation has committed, a ledger that is
+/// `growing` has lost a voter, and is safe enough while it replaces that.
+bool CommitPoint::may_commit_with(Tolerance tolerance) {
+  if (tolerance == Tolerance::not_yet) return false;
+  if (tolerance == Tolerance::enough || (tolerance == Tolerance::growing && !is_first_commit_)) {
+    lacks_voter_since_.reset();
+    return true;
+  }
+  if (machines_ < kMachinesForTolerance) return true;
+  const Time now = context_.loop.now();
+  if (!lacks_voter_since_) lacks_voter_since_ = now;
+  const Duration unavailable_timeout = context_.settings.unavailable_timeout;
+  return now - *lacks_voter_since_ >= std::min(kVoterTimeout, unavailable_timeout / 2);
+}
+
+Task<> CommitPoint::end_job() {
+  const LedgerClient::Change change = [&](wire::LedgerRecord& record) {
+    if (!is_running(record, generation_)) return false;
+    epocharray::end_job(record, std::nullopt);
+    return true;
+  };
+  co_await update_ledger(change);
+  const wire::LedgerRecord& record = ledger_.record();
+  if (record.state() != wire::LedgerRecord::ENDED || last_cause(record)) {
+    throw EpochAborted(kGenerationEnded);
+  }
+}
+
+}  // namespace epocharray

@@ -1,0 +1,136 @@
+#include "commit/sync_steps.h"
+
+#include "base/run_list.h"
+#include "cluster/collectives/changes.h"
+
+namespace epocharray {
+
+SyncSteps::SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Rounds& rounds,
+                     Replica& replica, Absentees& absentees, Witness& witness)
+    : peers_(peers),
+      rounds_(rounds),
+      replica_(replica),
+      absentees_(absentees),
+      witness_(witness),
+      run_(ledger.record().run()),
+      commit_point_(context, ledger, peers.stamp().generation, peers.roster().machines()) {}
+
+Task<wire::Changes> SyncSteps::drain(Attempt& attempt, wire::Outcome contribution, Reads reads) {
+  attempt.work().close();
+  if (contribution.step().kind() != wire::Step::LEAVE) {
+    co_await wait_if_curable(attempt.accumulations().apply());
+  }
+  if (reads == Reads::go_on) {
+    co_await attempt.view().close_own_writes();
+  } else {
+    attempt.scattered_reads().close();
+    co_await attempt.view().close();
+  }
+  wire::Changes mine;
+  if (contribution.step().kind() != wire::Step::LEAVE) {
+    Writer::Report report = co_await attempt.writer().drain();
+    mine.set_blocks(std::move(report.blocks));
+    mine.set_moves(std::move(report.moves));
+    mine.set_loops_digest(attempt.work().digest());
+    contribution.mutable_step()->mutable_edits()->Assign(attempt.edits().begin(),
+                                                         attempt.edits().end());
+  }
+  *mine.mutable_outcome() = std::move(contribution);
+  mine.set_reporter(raw(peers_.self()));
+  witness_.drained();
+  Task<wire::Changes> all = rounds_.exchange<wire::Changes>(
+      wire::Round::DRAIN, std::move(mine),
+      [this](wire::Changes& into, wire::Changes other) {
+        combine(into, std::move(other), peers_.roster());
+      },
+      [this](wire::Changes& changes) { return decide_on_changes(changes); });
+  co_return co_await all;
+}
+
+Task<> SyncSteps::decide_on_changes(wire::Changes& changes) {
+  finish(*changes.mutable_outcome());
+  check_room_to_save(changes.outcome(), replica_.metadata().bytes_saved_by(run_));
+  if (changes.outcome().step().kind() == wire::Step::LEAVE) co_await commit_point_.end_job();
+}
+
+Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repairs& repairs,
+                                  const wire::Changes& changes) {
+  witness_.all_drained();
+  wire::Delta delta;
+  delta.set_run(run_);
+  *delta.mutable_outcome() = changes.outcome();
+  delta.set_moves(merge_runs(layout.amendments().encode(), changes.moves()));
+  CommitPlan plan(replica_.metadata(), layout, delta, peers_.self(), repairs.strays);
+
+  co_await attempt.close_claims();
+  co_await wait_if_curable(finish_blocks(attempt.merger(), repairs, plan, layout, delta));
+
+  const Store& store = replica_.store();
+  // Every copy that the recovery gave this worker is rebuilt, or it would be committed as zeros.
+  layout.amendments().scan([&](ExtentId extent, Placement placement) {
+    EA_CHECK(!placement.includes(peers_.self()) || store.holds(extent) ||
+             std::ranges::binary_search(plan.leaving, extent));
+  });
+  std::erase_if(plan.arriving, [&](ExtentId extent) { return store.holds(extent); });
+  std::erase_if(plan.leaving, [&](ExtentId extent) { return !store.holds(extent); });
+  const Stamp commit{peers_.stamp().generation, next(peers_.stamp().epoch)};
+  co_await replica_.prepare(commit, std::move(delta), std::move(plan.arriving),
+                            std::move(plan.leaving));
+  co_return plan.map_digest;
+}
+
+Task<> SyncSteps::finish_blocks(Merger& merger, Repairs& repairs, const CommitPlan& plan,
+                                const Layout& layout, const wire::Delta& delta) {
+  co_await merger.finish();
+  co_await restore_damaged_blocks(merger, plan, layout, delta);
+  for (const Cut cut : plan.cuts) co_await merger.truncate(cut.block, cut.offset);
+  if (repairs.repairer) co_await repairs.repairer->finish(plan.leaving);
+}
+
+/// Runs the step. If that lacks a block whose other copy is away, this waits for it to come back.
+Task<> SyncSteps::wait_if_curable(Task<> step) {
+  std::exception_ptr error;
+  try {
+    co_await step;
+    co_return;
+  } catch (const DataUnavailable&) {
+    error = std::current_exception();
+  }
+  co_await absentees_.wait_if_curable(error, peers_, replica_.metadata().map());
+  std::rethrow_exception(error);
+}
+
+Task<> SyncSteps::restore_damaged_blocks(Merger& merger, const CommitPlan& plan,
+                                         const Layout& layout, const wire::Delta& delta) {
+  const std::set<BlockId> damaged = merger.damaged();
+  RunReader moves(delta.moves());
+  for (const BlockId block : damaged) {
+    const ExtentId extent = extent_of(block);
+    const Placement holders =
+        moves.contains(raw(extent)) ? Placement::unpack(moves.peek()->value) : layout.at(extent);
+    if (!holders.includes(peers_.self()) || std::ranges::binary_search(plan.leaving, extent))
+      continue;
+    co_await merger.restore(block, peers_, holders.other_than(peers_.self()));
+  }
+}
+
+Task<> SyncSteps::commit(uint64_t map_digest) {
+  wire::Prepared prepared;
+  prepared.set_map_digest(map_digest);
+  if (wire::Account account = witness_.own_account(); account.workers() != 0) {
+    *prepared.mutable_account() = std::move(account);
+  }
+  Task<wire::Prepared> round = rounds_.exchange<wire::Prepared>(
+      wire::Round::PREPARE, prepared,
+      [this](wire::Prepared& mine, const wire::Prepared& theirs) {
+        EA_CHECK(mine.map_digest() == theirs.map_digest());
+        if (theirs.has_account()) witness_.add(*mine.mutable_account(), theirs.account());
+      },
+      [this](wire::Prepared& all) {
+        return commit_point_.commit(next(peers_.stamp().epoch), all.map_digest());
+      });
+  const wire::Prepared all = co_await round;
+  witness_.all_prepared(all.account());
+}
+
+}  // namespace epocharray

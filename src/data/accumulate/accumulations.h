@@ -1,0 +1,72 @@
+// Arrays into which all workers add in one epoch, without claims.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "data/accumulate/update_log.h"
+#include "data/view/access.h"
+#include "rpc/rounds.h"
+
+namespace epocharray {
+
+/// One worker collects all updates of an extent: its owner, or for a new extent a worker chosen by
+/// hash. Nothing else happens before the sync, so reads show the last commit. At the sync that
+/// worker combines the updates with the committed blocks, and writes those as a program would. The
+/// backup thus gets the owner's result, and both copies have the same bytes although a
+/// floating-point sum depends on its order.
+///
+/// It lives for one epoch, on the loop.
+class Accumulations {
+ public:
+  /// How much memory one array's updates take at a worker that sends them. Its UpdateLog takes
+  /// three times as much again.
+  static size_t buffer_bytes(const Settings& settings);
+  /// The part of that which comes out of the cache. The rest, 1 MiB by default, is beside it.
+  static size_t cache_share_bytes(const Settings& settings);
+
+  Accumulations(Context& context, Peers& peers, Rounds& rounds, const Layout& layout,
+                Access& access, SpillArea& spill, uint32_t block_bytes, Scope& scope);
+
+  /// A barrier. Throws UsageError on every worker, and changes nothing, if any has written the
+  /// array in this epoch. If the workers disagree about what to accumulate, the epoch is aborted.
+  Task<> begin(wire::Array array, Combiner combiner);
+  bool includes(ArrayId array) const { return arrays_.contains(array); }
+
+  /// Returns once the updates have reached the workers that collect them. They must lie within the
+  /// array.
+  Task<> send(ArrayId array, const Updates& updates);
+  /// Answers an Accumulate request.
+  Task<> receive(Incoming call);
+
+  /// The first step of a sync: waits until every worker has got here, and writes the results.
+  Task<> apply();
+
+ private:
+  struct Array {
+    ArrayShape shape;
+    Combiner combiner;
+    std::unique_ptr<UpdateLog> log;
+    /// The blocks that the log has updates for.
+    absl::btree_map<ExtentId, BlockMask> touched;
+  };
+
+  WorkerId collector_of(ExtentId extent) const;
+  Task<> send_some(ArrayId array, const Updates& updates, WorkerId collector,
+                   std::span<const uint32_t> positions);
+  Task<> apply_to(ArrayId id, Array& array);
+  void prefetch_next_extent(ArrayId id, Array& array);
+
+  Context& context_;
+  Peers& peers_;
+  Rounds& rounds_;
+  const Layout& layout_;
+  Access& access_;
+  SpillArea& spill_;
+  const uint32_t block_bytes_;
+  Scope& scope_;
+  std::map<ArrayId, Array> arrays_;
+};
+
+}  // namespace epocharray

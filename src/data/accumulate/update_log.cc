@@ -1,0 +1,223 @@
+#include "data/accumulate/update_log.h"
+
+#include <algorithm>
+#include <map>
+
+namespace epocharray {
+namespace {
+
+constexpr size_t kMaxFanIn = 64;
+
+}  // namespace
+
+/// Writes one run, with several blocks under way at a time.
+class UpdateLog::Appender {
+ public:
+  Appender(UpdateLog& log, int level)
+      : log_(log), run_{.level = level}, writes_(log.context_.loop) {}
+
+  Task<> append(const Updates& updates) {
+    for (std::span<const std::byte> rest = updates.bytes(); !rest.empty();) {
+      const size_t used = run_.bytes % log_.block_bytes_;
+      if (used == 0) block_ = co_await log_.write_buffers_.acquire();
+      const size_t count = std::min(rest.size(), block_.size() - used);
+      std::memcpy(block_.data() + used, rest.data(), count);
+      rest = rest.subspan(count);
+      run_.bytes += count;
+      if (used + count == block_.size()) start_write();
+    }
+  }
+
+  Task<> finish() {
+    if (block_) start_write();
+    co_await writes_.wait();
+    log_.runs_.push_back(std::move(run_));
+  }
+
+ private:
+  void start_write() {
+    writes_.spawn(write(std::exchange(block_, {}), run_.blocks.emplace_back()));
+  }
+
+  Task<> write(Buffer bytes, BlockId& place) {
+    place = co_await log_.spill_.write_block(std::move(bytes));
+    log_.context_.counters.add(Counter::update_blocks_spilled);
+  }
+
+  UpdateLog& log_;
+  Run run_;
+  Buffer block_;  // The one that is being filled.
+  TaskGroup writes_;
+};
+
+/// Reads several runs as one, and frees their blocks as it goes.
+class UpdateLog::Merge {
+ public:
+  /// `in_memory` counts as one more run.
+  Merge(UpdateLog& log, std::vector<Run> runs, Updates in_memory) : log_(log) {
+    sources_.emplace_back(log.context_.loop, Run(), std::move(in_memory));
+    for (Run& run : runs) {
+      Source& source =
+          sources_.emplace_back(log.context_.loop, std::move(run), Updates(record_bytes()));
+      source.next_block = Buffer(map_memory(log.block_bytes_), log.block_bytes_);
+      start_reading_ahead(source);
+    }
+  }
+
+  Task<> start() {
+    for (size_t number = 0; number < sources_.size(); ++number) {
+      co_await refill(sources_[number]);
+      enqueue(number);
+    }
+  }
+
+  Task<Updates> read() {
+    Updates merged(record_bytes());
+    uint64_t last = 0;
+    while (!heap_.empty()) {
+      const auto [index, number] = heap_.front();
+      Source& source = sources_[number];
+      if (!merged.empty() && index == last) {
+        log_.combiner_(merged.last_value(), source.window.value(source.next));
+      } else if (merged.bytes().size() < log_.block_bytes_) {
+        merged.append(index, source.window.value(source.next));
+        last = index;
+      } else {
+        break;
+      }
+      std::ranges::pop_heap(heap_, std::greater());
+      heap_.pop_back();
+      if (++source.next == source.window.size()) co_await refill(source);
+      enqueue(number);
+    }
+    co_return merged;
+  }
+
+ private:
+  struct Source {
+    Source(Loop& loop, Run run, Updates first)
+        : unread(std::move(run)), window(std::move(first)), reading(loop) {}
+
+    Run unread;
+    Updates window;
+    size_t next = 0;    // In the window.
+    Buffer next_block;  // The first of `unread`, once `reading` has ended.
+    TaskGroup reading;
+  };
+
+  uint32_t record_bytes() const { return log_.combiner_.record_bytes(); }
+
+  void enqueue(size_t number) {
+    const Source& source = sources_[number];
+    if (source.next == source.window.size()) return;
+    heap_.emplace_back(source.window.index(source.next), number);
+    std::ranges::push_heap(heap_, std::greater());
+  }
+
+  /// Afterwards the window has a whole update, unless the run has ended.
+  Task<> refill(Source& source) {
+    source.window.erase_first(std::exchange(source.next, 0));
+    Run& run = source.unread;
+    while (source.window.empty() && !run.blocks.empty()) {
+      co_await source.reading.wait();
+      log_.spill_.free_block(run.blocks.front());
+      run.blocks.pop_front();
+      const size_t bytes = std::min<uint64_t>(run.bytes, log_.block_bytes_);
+      source.window.append_bytes(source.next_block.span().first(bytes));
+      run.bytes -= bytes;
+      start_reading_ahead(source);
+    }
+  }
+
+  void start_reading_ahead(Source& source) {
+    if (source.unread.blocks.empty()) return;
+    source.reading.spawn(log_.spill_.read_block(source.unread.blocks.front(), source.next_block));
+  }
+
+  UpdateLog& log_;
+  std::deque<Source> sources_;
+  /// Each source's next index, with the source's number. The least is on top.
+  std::vector<std::pair<uint64_t, size_t>> heap_;
+};
+
+UpdateLog::UpdateLog(Context& context, SpillArea& spill, Scope& scope, const Combiner& combiner,
+                     uint32_t block_bytes, size_t memory_bytes)
+    : context_(context),
+      spill_(spill),
+      scope_(scope),
+      combiner_(combiner),
+      block_bytes_(block_bytes),
+      fan_in_(std::clamp<size_t>(memory_bytes / block_bytes / 2, 2, kMaxFanIn)),
+      write_buffers_(context.loop, fan_in_, block_bytes),
+      buffer_(combiner, memory_bytes),
+      changed_(context.loop) {}
+
+UpdateLog::~UpdateLog() = default;
+
+// The flags need no guards: whatever makes a task here fail or be cancelled ends the epoch.
+Task<> UpdateLog::make_room() {
+  while (is_full() && is_spilling_) co_await changed_.wait();
+  if (is_full()) scope_.spawn(spill(buffer_.take()));
+}
+
+Task<> UpdateLog::spill(Updates updates) {
+  is_spilling_ = true;
+  Appender run(*this, 0);
+  co_await run.append(updates);
+  co_await run.finish();
+  is_spilling_ = false;
+  changed_.notify_all();
+  // A merge can take seconds, and the workers that send updates must not wait for it.
+  if (!is_merging_) scope_.spawn(merge_in_background());
+}
+
+Task<> UpdateLog::merge_in_background() {
+  is_merging_ = true;
+  while (const std::optional<int> level = crowded_level()) co_await merge_runs(*level);
+  is_merging_ = false;
+  changed_.notify_all();
+}
+
+/// The lowest level that has enough runs for a merge.
+std::optional<int> UpdateLog::crowded_level() const {
+  std::optional<int> lowest;
+  std::map<int, size_t> counts;
+  for (const Run& run : runs_) {
+    if (++counts[run.level] == fan_in_) lowest = std::min(run.level, lowest.value_or(run.level));
+  }
+  return lowest;
+}
+
+/// Replaces `fan_in_` runs by one. It takes those of the lowest levels from `lowest_level` up.
+Task<> UpdateLog::merge_runs(int lowest_level) {
+  std::ranges::stable_sort(runs_, {}, &Run::level);
+  const auto first = std::ranges::lower_bound(runs_, lowest_level, {}, &Run::level);
+  const auto last = first + static_cast<ptrdiff_t>(fan_in_);
+  std::vector<Run> inputs(std::make_move_iterator(first), std::make_move_iterator(last));
+  runs_.erase(first, last);
+
+  Appender run(*this, inputs.back().level + 1);
+  Merge merge(*this, std::move(inputs), Updates(combiner_.record_bytes()));
+  co_await merge.start();
+  for (;;) {
+    const Updates updates = co_await merge.read();
+    if (updates.empty()) break;
+    co_await run.append(updates);
+  }
+  co_await run.finish();
+  context_.counters.add(Counter::update_merges);
+}
+
+Task<> UpdateLog::start_reading() {
+  while (is_spilling_ || is_merging_) co_await changed_.wait();
+  while (runs_.size() > fan_in_) co_await merge_runs(0);
+  reader_ = std::make_unique<Merge>(*this, std::exchange(runs_, {}), buffer_.take());
+  co_await reader_->start();
+}
+
+Task<Updates> UpdateLog::read() {
+  if (!reader_) co_await start_reading();
+  co_return co_await reader_->read();
+}
+
+}  // namespace epocharray

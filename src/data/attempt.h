@@ -1,0 +1,89 @@
+// All state of one attempt at one epoch. Commit and rollback alike end by destroying it.
+#pragma once
+
+#include "cluster/metadata/replica.h"
+#include "data/accumulate/accumulations.h"
+#include "data/claims/arbiter.h"
+#include "data/fetch/block_server.h"
+#include "data/memory.h"
+#include "data/stealing/work_queue.h"
+#include "data/view/access.h"
+#include "data/write/merger.h"
+
+namespace epocharray {
+
+class Attempt {
+ public:
+  Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& layout, Replica& replica,
+          Memory& memory, MachineSharing& sharing, Fetcher::Experience& experience,
+          PartPolicy& part_policy, const Scope::OnError& on_error);
+
+  /// Rises with each attempt, so that a write is only ever released in the one that opened it.
+  uint64_t number() const { return number_; }
+
+  /// Hands a peer's request to the part that answers it.
+  void handle(Incoming call);
+  /// Runs a task that ends with the attempt at the latest.
+  void spawn(Task<> task) { scope_.spawn(std::move(task)); }
+
+  /// The committed catalogue with this epoch's edits.
+  const Catalogue& catalogue() const { return catalogue_; }
+  void edit(const wire::Edit& edit);
+  const std::vector<wire::Edit>& edits() const { return edits_; }
+
+  /// See Accumulations::begin. It also refuses an array that was resized in this epoch.
+  Task<> accumulate(ArrayId array, Combiner combiner);
+
+  /// As in cluster/collectives/barrier.h.
+  Task<wire::Changes> barrier(wire::Changes mine);
+
+  /// Once every write has reached its holders: gives back the disk space that claims took.
+  Task<> close_claims();
+
+  Access& access() { return access_; }
+  Accumulations& accumulations() { return accumulations_; }
+  ScatteredReads& scattered_reads() { return scattered_; }
+  View& view() { return view_; }
+  Fetcher& fetcher() { return fetcher_; }
+  Writer& writer() { return writer_; }
+  Merger& merger() { return merger_; }
+  WorkQueue& work() { return work_; }
+
+  WorkQueue::Progress progress() const { return work_.progress(); }
+  HotBlocks::Hottest hottest_block() const { return server_.hottest(); }
+
+ private:
+  uint64_t declared_extents() const;
+
+  const uint64_t number_;
+  Context& context_;
+  Peers& peers_;
+  Rounds& rounds_;
+  const Layout& layout_;
+  Memory& memory_;
+  const uint32_t block_bytes_;
+  Catalogue catalogue_;
+  std::vector<wire::Edit> edits_;
+  Scope scope_;
+  SpillArea spill_;
+  HeapAllowance allowance_;
+  const TableSpace table_space_;
+  Placer placer_;
+  Arbiter arbiter_;
+  Claimant claimant_;
+  Fetcher fetcher_;
+  Writer writer_;
+  PieceLog pieces_;
+  Merger merger_;
+  View view_;
+  BlockServer server_;
+  PartServer part_server_;
+  ScatteredReads scattered_;
+  Access access_;
+  Accumulations accumulations_;
+  WorkQueue work_;
+  /// The parts spawn into `scope_` as they are built, but its tasks must go before any of them.
+  Finally<std::function<void()>> cancel_tasks_;
+};
+
+}  // namespace epocharray

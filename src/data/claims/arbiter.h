@@ -1,0 +1,89 @@
+// The arbiter's side of claims: who may write which bytes of an extent in this epoch.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include "cluster/ownership/placer.h"
+#include "data/claims/extent_case.h"
+#include "rpc/peers.h"
+#include "storage/spill/extent_table.h"
+
+namespace epocharray {
+
+/// The owner; or, for an extent that nobody owns, a member chosen by hash.
+WorkerId arbiter_of(ExtentId extent, const Layout& layout);
+
+/// Asks the arbiter for bytes of the block that include all of a worker's claims, and no others'.
+Task<IntervalSet> ask_for_claims(Peers& peers, const Layout& layout, BlockId block, WorkerId worker,
+                                 uint32_t block_bytes);
+
+/// An extent is *free*, then *delegated* to its first claimant, who keeps its own books. A second
+/// claimant makes the arbiter recall those books, and the extent is *contested* from then on:
+/// every claim is judged here. If the books come back empty, it is simply free again.
+///
+/// In a contested extent a claimant may get a *loan* of bytes that nobody else has or was lent:
+/// those that it expects to claim next, or a stretch in which only it has claimed so far. It draws
+/// on them without a message. A loan refuses nobody: a claim that meets it waits until the borrower
+/// has said what it drew.
+///
+/// A BatchClaim is always recorded here, even in an extent that is delegated to its sender. Batches
+/// take their extents in no order, so they could keep each other or an ordinary claim from ever
+/// finishing. Therefore a batch gives way at once to an ordinary claim that is waiting for any of
+/// its bytes, and to a batch of a worker with a lower id.
+///
+/// It lives for one epoch, on the loop.
+class Arbiter {
+ public:
+  Arbiter(Context& context, Peers& peers, const Layout& layout, Placer& placer,
+          const TableSpace& space);
+
+  /// Each answers the request of its name in rpc/wire/messages.proto.
+  Task<> delegate(Incoming call);
+  Task<> claim(Incoming call);
+  Task<> settle(Incoming call);
+  Task<> claim_batch(Incoming call);
+  Task<> settle_batch(Incoming call);
+  Task<> list_claims(Incoming call);
+
+  /// See ExtentTable::close.
+  Task<> close() { return cases_.close(); }
+
+ private:
+  /// A claim of one extent that is not judged yet. It leaves `waiting_` when it is destroyed.
+  struct Waiting : boost::intrusive::list_base_hook<
+                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    Waiting(ExtentId id, ExtentTable<ExtentCase>::Handle extent, WorkerId claimant,
+            IntervalSet bytes)
+        : id(id), extent(std::move(extent)), claimant(claimant), bytes(std::move(bytes)) {}
+
+    ExtentId id;
+    ExtentTable<ExtentCase>::Handle extent;
+    WorkerId claimant;
+    IntervalSet bytes;
+    wire::Grant* batch_grant = nullptr;  // Where the verdict goes, if it is part of a batch.
+  };
+  enum class Progress { granted, must_wait, batch_fails };
+
+  wire::Grant grant_delegation(ExtentCase& extent, const wire::Wish& wish, WorkerId claimant) const;
+  void lend(ExtentCase& extent, const Incoming& call, const IntervalSet& claimed,
+            wire::Grant& grant);
+  bool clear_the_way(ExtentId id, ExtentCase& extent, WorkerId claimant, const IntervalSet& bytes);
+  Progress try_judge(Waiting& part, uint32_t batch_id);
+  bool must_give_way(const Waiting& part) const;
+  Task<> recall(ExtentId id);
+  bool recall_loans(ExtentId id, ExtentCase& extent, WorkerId claimant, const IntervalSet& bytes);
+  Task<> recall_loan(ExtentId id, WorkerId borrower);
+  Task<IntervalSet> ask_what_was_claimed(ExtentId id, WorkerId worker);
+
+  Context& context_;
+  Peers& peers_;
+  const Layout& layout_;
+  Placer& placer_;
+  Scope& scope_;
+  const uint32_t extent_bytes_;
+  ExtentTable<ExtentCase> cases_;
+  boost::intrusive::list<Waiting, boost::intrusive::constant_time_size<false>> waiting_;
+  Signal changed_;
+};
+
+}  // namespace epocharray

@@ -1,0 +1,123 @@
+#include "data/fetch/block_server.h"
+
+#include <cstring>
+
+#include "storage/codec/image.h"
+
+namespace epocharray {
+
+BlockServer::BlockServer(Context& context, Peers& peers, Store& store, Fetcher& fetcher,
+                         Cache& cache, BufferPool& buffers, CachedBlocks& cached)
+    : context_(context),
+      store_(store),
+      fetcher_(fetcher),
+      cache_(cache),
+      buffers_(buffers),
+      cached_(cached),
+      hot_(peers.roster()) {}
+
+Task<> BlockServer::fetch(Incoming call) {
+  const BlockId block{call.request().fetch().block()};
+  const wire::Fetch::Mode mode = call.request().fetch().mode();
+  const bool is_stampede = hot_.note_request(block, context_.loop.now());
+  if (mode == wire::Fetch::RELAY || mode == wire::Fetch::TREE) {
+    co_return co_await relay(call, block);
+  }
+  // An extent that is still being rebuilt is "not here", never zeros.
+  if (!store_.holds(extent_of(block))) co_return reply_fetched(call, wire::Fetched::NOT_HERE);
+  if ((store_.stored(extent_of(block)) & mask_of(block)) == 0) {
+    co_return reply_fetched(call, wire::Fetched::ZEROS);
+  }
+  if (send_elsewhere(call, block, is_stampede)) co_return;
+  const bool is_sound = co_await send_own_copy(call, block);
+  if (is_sound) co_return;
+  reply_fetched(call, wire::Fetched::CORRUPT);
+  co_await heal(block);
+}
+
+/// False if this worker should send the block itself.
+bool BlockServer::send_elsewhere(Incoming& call, BlockId block, bool is_stampede) {
+  const wire::Fetch::Mode mode = call.request().fetch().mode();
+  if (mode == wire::Fetch::DIRECT || !context_.settings.hot_relief) return false;
+  if (mode == wire::Fetch::ANY && is_stampede) {
+    context_.counters.add(Counter::stampedes);
+    reply_fetched(call, wire::Fetched::STAMPEDE);
+    return true;
+  }
+  const std::optional<WorkerId> relay = hot_.route(block, call.from(), context_.loop.now());
+  if (!relay) return false;
+  context_.counters.add(Counter::redirects);
+  wire::Reply reply;
+  reply.mutable_fetched()->set_status(wire::Fetched::REDIRECT);
+  reply.mutable_fetched()->set_relay(raw(*relay));
+  call.reply(std::move(reply));
+  return true;
+}
+
+/// Passes on a block that this worker has fetched or is fetching. It takes its buffer only after
+/// the wait, since the workers that it waits for may need an answer from here.
+Task<> BlockServer::relay(Incoming& call, BlockId block) {
+  bool is_first_asker = false;
+  if (call.request().fetch().mode() == wire::Fetch::TREE) {
+    hot_.note_child(block, context_.loop.now());
+    fetcher_.expect_stampede(block);
+    is_first_asker = cached_.load_for_child(block);
+  }
+  co_await cached_.arrival(block);
+  const Buffer buffer = co_await buffers_.acquire();
+  if (cached_.committed(block) == nullptr) co_return reply_fetched(call, wire::Fetched::NOT_HERE);
+  Payload image = co_await make_image(context_.loop, *cache_.find(block), buffer);
+  count_copy(block);
+  wire::Reply reply;
+  reply.mutable_fetched()->set_status(wire::Fetched::DATA);
+  reply.mutable_fetched()->set_was_wanted(!is_first_asker || fetcher_.had_company(block));
+  call.reply(std::move(reply), std::move(image));
+}
+
+/// False, with the call unanswered, if that copy is corrupt. What goes out is never a frame, since
+/// the program may write to that while the socket is still reading it.
+Task<bool> BlockServer::send_own_copy(Incoming& call, BlockId block) {
+  const Buffer buffer = co_await buffers_.acquire();
+  Payload image;
+  if (cached_.committed(block) != nullptr) {
+    image = co_await make_image(context_.loop, *cache_.find(block), buffer);
+  } else {
+    const Store::Read read = co_await store_.read_image(block, Store::Version::committed, buffer);
+    context_.counters.add(Counter::disk_reads);
+    if (read.status != Store::Read::Status::data) co_return false;
+    image = {buffer.first(read.image_bytes), read.checksum};
+  }
+  if (count_copy(block) > 1) cached_.keep_for_peers(block, image.bytes);
+  reply_fetched(call, wire::Fetched::DATA, std::move(image));
+  co_return true;
+}
+
+uint32_t BlockServer::count_copy(BlockId block) {
+  const uint32_t copies = hot_.count_copy(block);
+  context_.counters.add(Counter::blocks_sent);
+  context_.counters.raise_to(Counter::max_copies_sent, copies);
+  return copies;
+}
+
+/// Reading the block as this worker's own program would has the side effect of replacing it.
+Task<> BlockServer::heal(BlockId block) {
+  const Buffer frame = cache_.try_allocate();
+  // If both copies are corrupt, each holder's attempt would start another at the other. So a block
+  // that can't be healed stays in the set.
+  if (!frame || !healing_.insert(block).second) co_return;
+  try {
+    co_await fetcher_.committed(block, frame);
+    healing_.erase(block);
+  } catch (const DataUnavailable& error) {
+    context_.log(error.what());
+  }
+}
+
+void BlockServer::list_blocks(Incoming call) const {
+  const ExtentId extent{call.request().list_blocks().extent()};
+  wire::Reply reply;
+  if (store_.holds(extent)) reply.set_stored_blocks(store_.stored(extent));
+  call.reply(std::move(reply));
+}
+
+}  // namespace epocharray

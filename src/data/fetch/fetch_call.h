@@ -1,0 +1,31 @@
+// Both ends of one Fetch: the request to one peer, and its reply.
+#pragma once
+
+#include "rpc/peers.h"
+#include "storage/cache/cache.h"
+
+namespace epocharray {
+
+/// A wire::Fetched, with the bytes that came with it.
+struct Fetched {
+  wire::Fetched::Status status{};
+  WorkerId relay{};
+  Payload image;
+  bool was_wanted = false;
+};
+
+/// Asks one peer for one block. With DATA, its image lies at the start of `into`.
+Task<Fetched> fetch_image(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
+                          Buffer into);
+/// The same, but `into` then holds the block, and of `image` only the length still counts.
+Task<Fetched> fetch_block(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
+                          Buffer into);
+
+/// The image of a block, made outside the loop in `into`, which may be where the block lies.
+Task<Payload> make_image(Loop& loop, const std::byte* block, Buffer into);
+/// The same of a cached block, as it is when the task starts.
+Task<Payload> make_image(Loop& loop, Cache::Entry& entry, Buffer into);
+
+void reply_fetched(Incoming& call, wire::Fetched::Status status, Payload payload = {});
+
+}  // namespace epocharray

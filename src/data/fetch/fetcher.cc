@@ -1,0 +1,169 @@
+#include "data/fetch/fetcher.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "storage/codec/image.h"
+
+namespace epocharray {
+namespace {
+
+void fill_with_zeros(const Buffer& buffer) { std::memset(buffer.data(), 0, buffer.size()); }
+
+/// Fetches of the same block, of which the first to find it wins. Its end cancels the others.
+class Race {
+ public:
+  explicit Race(Loop& loop)
+      : changed_(loop), fetches_([this](std::exception_ptr error) {
+          error_ = std::move(error);
+          changed_.notify_all();
+        }) {}
+
+  /// `fetch` says whether it has filled `into`.
+  void enter(Task<bool> fetch, Buffer into) { fetches_.spawn(run(std::move(fetch), into)); }
+  bool is_over() const { return winner_ || error_ || running_ == 0; }
+  Signal& changed() { return changed_; }
+  /// Empty if none has found the block. Throws instead if one has thrown.
+  Buffer winner() const {
+    if (!winner_ && error_) std::rethrow_exception(error_);
+    return winner_;
+  }
+
+ private:
+  Task<> run(Task<bool> fetch, Buffer into) {
+    ++running_;
+    const bool found = co_await fetch;
+    if (found && !winner_) winner_ = into;
+    --running_;
+    changed_.notify_all();
+  }
+
+  Signal changed_;
+  int running_ = 0;
+  Buffer winner_;
+  std::exception_ptr error_;
+  Scope fetches_;
+};
+
+}  // namespace
+
+Fetcher::Fetcher(Context& context, Peers& peers, const Layout& layout, Store& store, Cache& cache,
+                 Experience& experience, Describe describe)
+    : context_(context),
+      peers_(peers),
+      layout_(layout),
+      store_(store),
+      cache_(cache),
+      stampedes_(experience.stampedes),
+      routes_(context, peers, cache, experience),
+      describe_(std::move(describe)) {}
+
+Task<Buffer> Fetcher::committed(BlockId block, Buffer into) {
+  const Placement placement = layout_.at(extent_of(block));
+  if (!placement) {
+    fill_with_zeros(into);
+    co_return into;
+  }
+  if (!store_.holds(extent_of(block))) co_return co_await from_peers(block, placement, into);
+
+  const Store::Read read = co_await store_.read(block, Store::Version::committed, into);
+  if (read.status == Store::Read::Status::zeros) {
+    fill_with_zeros(into);
+    co_return into;
+  }
+  context_.counters.add(Counter::disk_reads);
+  if (read.status == Store::Read::Status::data) co_return into;
+
+  context_.counters.add(Counter::corrupt_blocks);
+  context_.log(describe_(block) + " is corrupt on this disk; replacing it from the other copy");
+  const Buffer sound = co_await from_peers(block, placement, into);
+  try {
+    co_await store_.heal(block, sound);
+    context_.counters.add(Counter::healed_blocks);
+  } catch (const OutOfDisk&) {
+    // The reader has its bytes. The next one will try again.
+  }
+  co_return sound;
+}
+
+Task<Buffer> Fetcher::from_peers(BlockId block, Placement placement, Buffer into) {
+  const Buffer found = co_await from_either_holder(block, placement, into);
+  if (found) co_return found;
+  if (const WorkerId spare = layout_.spare(extent_of(block));
+      spare != WorkerId::none && spare != peers_.self()) {
+    context_.counters.add(Counter::spares_asked);
+    const bool is_there = co_await routes_.from_holder(spare, block, into);
+    if (is_there) co_return into;
+  }
+  throw_unavailable(block, placement);
+}
+
+/// Empty if neither has a sound copy.
+Task<Buffer> Fetcher::from_either_holder(BlockId block, Placement placement, Buffer into) {
+  const WorkerId first = routes_.first_choice(placement);
+  const WorkerId second = placement.other_than(first);
+  if (first == peers_.self()) co_return Buffer();
+  bool second_is_left = second != WorkerId::none && second != peers_.self();
+
+  const Time start = context_.loop.now();
+  Routes::Errand errand{block, placement};
+  Race race(context_.loop);
+  race.enter(routes_.from_tree_or_holder(errand, first, into), into);
+  while (second_is_left && !race.is_over()) {
+    co_await race.changed().wait_for(routes_.hedge_delay(errand));
+    // The first fetch may still be writing to its buffer, so a hedge needs another.
+    const Buffer frame = race.is_over() ? Buffer() : cache_.try_allocate();
+    if (!frame) continue;
+    context_.counters.add(Counter::hedges);
+    second_is_left = false;
+    Task<bool> hedge = errand.has_asked_parent ? routes_.from_holder(second, block, frame)
+                                               : routes_.from_tree_or_holder(errand, second, frame);
+    race.enter(std::move(hedge), frame);
+  }
+  if (second_is_left && !race.winner()) race.enter(routes_.from_holder(second, block, into), into);
+  while (!race.is_over()) co_await race.changed().wait();
+
+  const Buffer winner = race.winner();
+  if (!winner) co_return winner;
+  if (winner.data() != into.data()) context_.counters.add(Counter::hedges_won);
+  routes_.note_arrival(context_.loop.now() - start);
+  co_return winner;
+}
+
+WorkerId Fetcher::remote_holder(BlockId block) {
+  const Placement placement = layout_.at(extent_of(block));
+  if (!placement || placement.includes(peers_.self())) return WorkerId::none;
+  return routes_.first_choice(placement);
+}
+
+bool Fetcher::is_on_other_hosts(BlockId block) const {
+  const Placement placement = layout_.at(extent_of(block));
+  const auto is_here = [&](WorkerId holder) {
+    return peers_.roster().contains(holder) && peers_.roster().same_host(holder, peers_.self());
+  };
+  return placement && !is_here(placement.owner) && !is_here(placement.backup);
+}
+
+Duration Fetcher::hedge_delay(BlockId block) const {
+  return routes_.hedge_delay({block, layout_.at(extent_of(block))});
+}
+
+void Fetcher::expect_stampede(BlockId block) {
+  const Placement placement = layout_.at(extent_of(block));
+  if (placement) stampedes_.note_guess(placement.owner, block);
+}
+
+bool Fetcher::had_company(BlockId block) const {
+  return stampedes_.had_company(layout_.at(extent_of(block)).owner, block);
+}
+
+void Fetcher::throw_unavailable(BlockId block, Placement placement) const {
+  const Roster& roster = peers_.roster();
+  std::string holders = roster.describe(placement.owner);
+  if (placement.backup != WorkerId::none) holders += " and " + roster.describe(placement.backup);
+  throw DataUnavailable(fmt::format("{} has no sound copy: it is corrupt or missing at {}",
+                                    describe_(block), holders));
+}
+
+}  // namespace epocharray

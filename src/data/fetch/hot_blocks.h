@@ -1,0 +1,74 @@
+// Spreads a block that many workers want down a tree of their caches.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "io/loop.h"
+#include "rpc/roster.h"
+
+namespace epocharray {
+
+/// Counts the requests for one block that follow each other without a pause.
+class Rush {
+ public:
+  /// Returns the count, with this request.
+  uint32_t note(Time now);
+
+ private:
+  uint32_t last_request_ms_ = 0;
+  uint32_t requests_ = 0;
+};
+
+/// A holder's memory of who has lately asked for which block. The first few get the block.
+/// Each later one is sent to an earlier one, and no earlier one is named more than a few times.
+/// It forgets the blocks that have not been asked for lately, so it stays small.
+class HotBlocks {
+ public:
+  /// A relay may have six children in the owner's tree besides, which keeps it below 16 copies.
+  static constexpr int kFanOut = 8;
+
+  explicit HotBlocks(const Roster& roster) : roster_(roster) {}
+
+  /// Notes a request, and says whether they come too fast for this worker to answer each.
+  bool note_request(BlockId block, Time now);
+  /// The block is going down the tree, which for a while is the best way for latecomers too.
+  void note_child(BlockId block, Time now) { crowd_of(block).last_child = now; }
+  /// The relay that `asker` should turn to, or nothing if the holder should send the block.
+  std::optional<WorkerId> route(BlockId block, WorkerId asker, Time now);
+  /// Counts a copy that this worker sends, as holder or relay, and returns the count so far.
+  uint32_t count_copy(BlockId block) { return ++crowd_of(block).copies; }
+
+  /// The block for which this worker has had the most requests.
+  struct Hottest {
+    BlockId block{};
+    uint32_t requests = 0;
+  };
+  Hottest hottest() const { return hottest_; }
+
+ private:
+  struct Asker {
+    WorkerId worker{};
+    uint16_t referrals = 0;  // How many later askers have been sent to it.
+    uint32_t at_ms = 0;
+    uint32_t repeats = 0;  // How often it has asked again, each time soon after the last.
+  };
+  struct Crowd {
+    std::vector<Asker> askers;
+    uint32_t copies = 0;
+    uint32_t requests = 0;
+    Rush rush;
+    std::optional<Time> last_child;  // When a child in the tree last asked.
+  };
+
+  Crowd& crowd_of(BlockId block);
+  Asker* choose_relay(Crowd& crowd, WorkerId asker, uint32_t repeats, uint32_t now_ms) const;
+
+  const Roster& roster_;
+  // When `recent_` is full it replaces `older_`, and so forgets what has not been asked for since.
+  absl::flat_hash_map<BlockId, Crowd> recent_;
+  absl::flat_hash_map<BlockId, Crowd> older_;
+  size_t recent_askers_ = 0;
+  Hottest hottest_;
+};
+
+}  // namespace epocharray

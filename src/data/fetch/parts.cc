@@ -1,0 +1,142 @@
+#include "data/fetch/parts.h"
+
+#include <cstring>
+
+#include "data/fetch/fetch_call.h"
+#include "storage/codec/image.h"
+
+namespace epocharray {
+namespace {
+
+/// More would save few bytes, and a large read would no longer be spread over several requests.
+constexpr size_t kMaxParts = 32;
+/// Less than this is not worth compressing: the request costs far more than its bytes.
+constexpr size_t kLeastCompressedBytes = 2 << 10;
+
+}  // namespace
+
+PartsRequest::PartsRequest(WorkerId holder, uint32_t block_bytes, bool is_checkout)
+    : holder_(holder), block_bytes_(block_bytes) {
+  request_.mutable_fetch_parts()->set_is_checkout(is_checkout);
+}
+
+bool PartsRequest::has_room_for(const IntervalSet& bytes) const {
+  return offsets_.size() <= kMaxParts && offsets_.back() + bytes.bytes() <= block_bytes_;
+}
+
+void PartsRequest::add(BlockId block, const IntervalSet& bytes) {
+  EA_CHECK(has_room_for(bytes));
+  wire::FetchParts::Part& part = *request_.mutable_fetch_parts()->add_parts();
+  part.set_block(raw(block));
+  *part.mutable_bytes() = wire::encode(bytes);
+  offsets_.push_back(offsets_.back() + bytes.bytes());
+}
+
+Task<> PartsRequest::send(Context& context, Peers& peers) {
+  // A larger reply takes its memory only when it arrives.
+  Buffer reply_space;
+  if (offsets_.back() <= kSmallReplyBytes)
+    reply_space = Buffer::of(std::string(offsets_.back(), 0));
+  const Payload none;
+  const Answer answer = co_await peers.call(holder_, std::move(request_), none, reply_space);
+  const Buffer& image = answer.payload.bytes;
+  bytes_.resize(offsets_.back());
+  if (!is_image(image.span(), bytes_.size())) throw Malformed("parts of blocks");
+  const bool is_sound = expand(image.span(), bytes_);
+  is_missing_.assign(offsets_.size() - 1, !is_sound);
+  for (const uint32_t position : answer.head.fetched().missing_parts()) {
+    if (position >= is_missing_.size()) throw Malformed("parts of blocks");
+    is_missing_[position] = true;
+  }
+  context.counters.add(Counter::part_fetches, std::ranges::count(is_missing_, false));
+  context.counters.add(Counter::part_bytes_fetched, image.size());
+}
+
+const std::byte* PartsRequest::bytes_of(size_t position) const {
+  return is_missing_.at(position) ? nullptr : bytes_.data() + offsets_[position];
+}
+
+PartServer::PartServer(Context& context, Store& store, size_t cache_frames, BufferPool& buffers,
+                       CachedBlocks& cached)
+    : context_(context),
+      store_(store),
+      buffers_(buffers),
+      cached_(cached),
+      requests_(cache_frames),
+      answered_(context.loop) {}
+
+Task<> PartServer::answer(Incoming call) {
+  const wire::FetchParts& request = call.request().fetch_parts();
+  std::vector<IntervalSet> parts;
+  size_t total_bytes = 0;
+  for (const wire::FetchParts::Part& part : request.parts()) {
+    total_bytes += parts.emplace_back(wire::decode(part.bytes(), store_.block_bytes())).bytes();
+  }
+  if (total_bytes == 0 || total_bytes > store_.block_bytes()) throw Malformed("request for parts");
+
+  // The parts are collected on the heap, because a task that held one buffer for the reply while it
+  // waited for others to read into could wait for ever. This bounds that memory.
+  while (answering_ >= buffers_.count()) co_await answered_.wait();
+  ++answering_;
+  const Finally count_out([this] {
+    --answering_;
+    answered_.notify_all();
+  });
+  std::vector<std::byte> collected(total_bytes);
+  std::string is_missing(parts.size(), false);
+  TaskGroup reads(context_.loop);
+  std::byte* into = collected.data();
+  for (size_t position = 0; position < parts.size(); ++position) {
+    const BlockId block{request.parts(static_cast<int>(position)).block()};
+    reads.spawn(
+        read_part(block, parts[position], request.is_checkout(), into, is_missing[position]));
+    into += parts[position].bytes();
+  }
+  co_await reads.wait();
+
+  const Buffer space = (co_await buffers_.acquire()).first(total_bytes);
+  Payload image;
+  if (total_bytes >= kLeastCompressedBytes) {
+    image = co_await make_image(context_.loop, collected.data(), space);
+  } else {
+    std::memcpy(space.data(), collected.data(), total_bytes);
+    image = Payload::of(space);
+  }
+  wire::Reply reply;
+  for (uint32_t position = 0; position < parts.size(); ++position) {
+    if (is_missing[position]) reply.mutable_fetched()->add_missing_parts(position);
+  }
+  call.reply(std::move(reply), std::move(image));
+}
+
+/// `into` holds zeros at first.
+Task<> PartServer::read_part(BlockId block, IntervalSet bytes, bool is_checkout, std::byte* into,
+                             char& is_missing) {
+  Requests& requests = requests_[block];
+  const bool is_repeated = ++requests.all > 1;
+  const bool is_hot =
+      is_checkout && requests.checkouts.note(context_.loop.now()) > HotBlocks::kFanOut;
+  // An extent that is still being rebuilt is missing, never zeros.
+  is_missing = is_hot || !store_.holds(extent_of(block));
+  if (is_missing || (store_.stored(extent_of(block)) & mask_of(block)) == 0) co_return;
+
+  Buffer buffer;
+  if (cached_.committed(block) == nullptr) buffer = co_await buffers_.acquire();
+  const std::byte* whole = cached_.committed(block);
+  if (whole != nullptr) {
+    cached_.keep_for_peers(block, {});
+  } else {
+    const Store::Read read = co_await store_.read(block, Store::Version::committed, buffer);
+    context_.counters.add(Counter::disk_reads);
+    is_missing = read.status != Store::Read::Status::data;
+    if (is_missing) co_return;
+    if (is_repeated) cached_.keep_for_peers(block, buffer);
+    whole = buffer.data();
+  }
+  for (const Interval interval : bytes) {
+    std::memcpy(into, whole + interval.begin, interval.size());
+    into += interval.size();
+  }
+}
+
+}  // namespace epocharray

@@ -1,0 +1,105 @@
+#include "data/memory.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "epocharray/errors.hpp"
+
+namespace epocharray {
+namespace {
+
+constexpr uint64_t kFreeBookkeepingBytes = 1 << 20;
+
+/// A smaller cache could not spare what follows, which then counts as the worker's own overhead.
+constexpr uint64_t kLargeCacheBytes = 64 << 20;
+/// The huge page for each direction through which blocks reach the disk.
+constexpr uint64_t kDiskTransferBytes = 4 << 20;
+
+/// Stacks and heaps, of the program's threads and of the I/O threads. One of each is overhead.
+uint64_t threads_share(const Settings& settings) {
+  constexpr uint64_t kBytesPerThread = 12 << 20;
+  if (settings.cache_bytes < kLargeCacheBytes) return 0;
+  return std::min((settings.threads - 1) * kBytesPerThread, settings.cache_bytes / 5);
+}
+
+uint64_t claims_share(const Settings& settings) {
+  return settings.cache_bytes < kLargeCacheBytes ? 0 : settings.cache_bytes / 64;
+}
+
+/// Each row of the directory describes one extent in 512 bytes.
+constexpr uint64_t kCacheBytesPerDirectoryRow = 64 << 10;
+constexpr uint64_t kLeastDirectoryRows = 256;
+
+std::optional<DirectoryShape> directory_shape(const Settings& settings, uint32_t block_bytes) {
+  if (!settings.machine_sharing || settings.expected_workers <= settings.expected_machines)
+    return {};
+  return DirectoryShape::for_room(
+      settings.cache_bytes / block_bytes,
+      std::max(settings.cache_bytes / kCacheBytesPerDirectoryRow, kLeastDirectoryRows));
+}
+
+uint64_t directory_share(const Settings& settings, uint32_t block_bytes) {
+  const std::optional<DirectoryShape> shape = directory_shape(settings, block_bytes);
+  return shape && settings.cache_bytes >= kLargeCacheBytes ? shape->words() * sizeof(uint64_t) : 0;
+}
+
+size_t budget_blocks(const Settings& settings, uint32_t block_bytes) {
+  if (settings.cache_bytes / block_bytes < kMinCacheBlocks) {
+    throw UsageError(fmt::format("a cache of {} bytes is too small: it must hold {} blocks of {}",
+                                 settings.cache_bytes, kMinCacheBlocks, block_bytes));
+  }
+  // With small blocks the cache's own tables would outgrow what a worker may use beside it.
+  const uint64_t tables = settings.cache_bytes / block_bytes * Cache::kBookkeepingBytesPerFrame;
+  const uint64_t others =
+      tables - std::min(tables, kFreeBookkeepingBytes) + threads_share(settings) +
+      claims_share(settings) + directory_share(settings, block_bytes) +
+      (settings.cache_bytes < kLargeCacheBytes ? 0
+                                               : kDiskTransferBytes * bounce_areas_for(settings));
+  return (settings.cache_bytes - others) / block_bytes;
+}
+
+/// A cache of 128 MB then has two extents under way, so that one can travel while the other is
+/// being answered.
+size_t outgoing_divisor(const Settings& settings) {
+  return settings.cache_bytes < kLargeCacheBytes ? 32 : 27;
+}
+
+/// How the limit of a reserve grows with the I/O threads. On a busy network each flush waits for
+/// tens of milliseconds, and many threads write faster than a few hundred blocks allow.
+enum class Per { four_threads, further_thread };
+
+/// One part in `divisor` of the budget, but at most `most` blocks `per` so many I/O threads.
+BufferPool reserve(Context& context, uint32_t block_bytes, size_t divisor, size_t most, Per per,
+                   size_t extra = 0) {
+  const size_t threads = io_threads_for(context.settings);
+  most *= per == Per::four_threads ? (threads + 3) / 4 : std::max<size_t>(threads, 2) - 1;
+  const size_t share = budget_blocks(context.settings, block_bytes) / divisor;
+  return {context.loop, extra + std::clamp<size_t>(share, 1, most), block_bytes};
+}
+
+}  // namespace
+
+Memory::Memory(Context& context, uint32_t block_bytes, SharedMemory& shared, uint64_t process)
+    : claim_bytes(context.settings.claim_bytes + claims_share(context.settings)),
+      outgoing(reserve(context, block_bytes, outgoing_divisor(context.settings), 256,
+                       Per::further_thread)),
+      incoming(reserve(context, block_bytes, 48, 128, Per::further_thread)),
+      merging(reserve(context, block_bytes, 64, 256, Per::four_threads)),
+      log_pages(reserve(context, block_bytes, 96, 128, Per::four_threads, 1)),
+      bases(reserve(context, block_bytes, 96, 128, Per::four_threads)),
+      serving(reserve(context, block_bytes, 48, 256, Per::four_threads)),
+      cache(context.loop,
+            budget_blocks(context.settings, block_bytes) - outgoing.count() - incoming.count() -
+                merging.count() - log_pages.count() - bases.count() - serving.count(),
+            block_bytes),
+      write_buffers(context.loop, cache, block_bytes),
+      shared(shared) {
+  const std::optional<DirectoryShape> shape = directory_shape(context.settings, block_bytes);
+  const std::span<uint64_t> table = shape ? shared.create(shape->words()) : std::span<uint64_t>();
+  if (table.empty()) return;
+  directory.emplace(table, *shape, process);
+  cache.watch_changes([this](BlockId block) { directory->remove_frame(block); });
+}
+
+}  // namespace epocharray

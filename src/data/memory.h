@@ -1,0 +1,32 @@
+// How a worker's cache budget is divided.
+#pragma once
+
+#include "data/sharing/directory.h"
+#include "data/view/write_buffers.h"
+#include "io/context.h"
+#include "storage/cache/cache.h"
+
+namespace epocharray {
+
+/// The program can pin only the cache's frames. Each kind of transfer has a reserve of its own, and
+/// waits only for reserves further down this list, so full caches never wait on each other.
+struct Memory {
+  /// Throws UsageError if the budget is too small. `process` is this worker's id in the ledger.
+  Memory(Context& context, uint32_t block_bytes, SharedMemory& shared, uint64_t process);
+
+  const size_t claim_bytes;  ///< On the heap. What does not fit goes to the disk.
+  BufferPool outgoing;       ///< Flushes of whole blocks, until both holders have answered.
+  BufferPool incoming;       ///< Others' flushes, until they are staged or logged.
+  BufferPool merging;        ///< Blocks that are being put together from parts, or read back.
+  BufferPool log_pages;      ///< The log of such parts.
+  BufferPool bases;    ///< The present bytes of such blocks; blocks being rebuilt; spilled claims.
+  BufferPool serving;  ///< Replies to fetches.
+  Cache cache;
+  WriteBuffers write_buffers;
+  size_t scratch_frames = 0;
+  SharedMemory& shared;
+  /// What the machine's other workers may read. Empty if there are none, or sharing is off.
+  std::optional<DirectoryWriter> directory;
+};
+
+}  // namespace epocharray

@@ -1,0 +1,242 @@
+#include "data/stealing/work_queue.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "base/run_list.h"
+
+namespace epocharray {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kMaxSizeForAskingAll = 33;
+
+/// Two threads keep a core busy, since each also waits for blocks.
+constexpr int kThreadsToFillCore = 2;
+
+/// Those that wait for a core let more work at once, since stolen items wait for more blocks.
+constexpr int kThreadsBeforeWaiting = 3;
+/// A worker waits for a core before each of its last few items.
+constexpr uint64_t kLastItems = 3;
+/// A worker that waits for a core looks again after this part of the time that it has waited.
+constexpr int kWaitOverPause = 8;
+constexpr Duration kShortestPause = 1ms;
+constexpr Duration kLongestPause = 200ms;
+
+/// The others of `size` places in a ring: all in a small ring, and in a large one those at
+/// distances of 1, 2, 4, ... That takes few connections, and work still spreads everywhere in a few
+/// steals.
+std::vector<int> places_to_ask(int own, int size) {
+  std::vector<int> places;
+  for (int distance = 1; 2 * distance <= size;
+       distance = size <= kMaxSizeForAskingAll ? distance + 1 : distance * 2) {
+    places.push_back((own + distance) % size);
+    if (2 * distance < size) places.push_back((own + size - distance) % size);
+  }
+  return places;
+}
+
+std::vector<WorkerId> neighbours_of(const Roster& roster, WorkerId thief) {
+  const auto members = roster.members_on(roster.member(thief).machine);
+  std::vector<WorkerId> victims;
+  for (const int place : places_to_ask(roster.place_on_machine(thief), std::ssize(members))) {
+    victims.push_back(members[place].id);
+  }
+  return victims;
+}
+
+/// The workers that have the thief's place on other machines.
+std::vector<WorkerId> counterparts_of(const Roster& roster, WorkerId thief) {
+  std::vector<WorkerId> victims;
+  for (const int machine : places_to_ask(roster.member(thief).machine, roster.machines())) {
+    const auto members = roster.members_on(machine);
+    victims.push_back(members[roster.place_on_machine(thief) % members.size()].id);
+  }
+  return victims;
+}
+
+}  // namespace
+
+WorkQueue::WorkQueue(Context& context, Peers& peers)
+    : context_(context), peers_(peers), changed_(context.loop) {}
+
+void WorkQueue::open(Hand hand) {
+  items_ = std::move(hand.items);
+  digest_ = scramble(digest_ + hand.digest);
+  exhausted_ = is_withdrawn_ = minds_cores_ = false;
+  waiting_since_.reset();
+  takes_ = taken_ = withdrawn_ = 0;
+  finished_before_ = hand.finished_before;
+  ++loop_;
+  changed_.notify_all();
+}
+
+void WorkQueue::close() {
+  closed_ = true;
+  items_.clear();
+  changed_.notify_all();
+}
+
+std::deque<Range> WorkQueue::withdraw() {
+  EA_CHECK(!stealing_);
+  withdrawn_ = size();
+  is_withdrawn_ = !exhausted_;
+  exhausted_ = true;
+  return std::exchange(items_, {});
+}
+
+Task<std::optional<WorkQueue::Taken>> WorkQueue::take() {
+  ++takes_;
+  while (items_.empty()) {
+    if (exhausted_) co_return std::nullopt;
+    if (stealing_) {
+      co_await changed_.wait();
+      continue;
+    }
+    stealing_ = true;
+    co_await steal();
+    stealing_ = false;
+    changed_.notify_all();
+  }
+  ++taken_;
+  Taken taken{items_.front().begin++};
+  if (items_.front().empty()) items_.pop_front();
+  taken.following = peek(context_.settings.threads - 1);
+  co_return taken;
+}
+
+Task<bool> WorkQueue::wait_for_core() {
+  const std::vector<WorkerId> neighbours = neighbours_of(peers_.roster(), peers_.self());
+  minds_cores_ = true;
+  const bool can_be_crowded = is_crowded(std::ssize(neighbours), kThreadsBeforeWaiting);
+  if (size() > kLastItems || exhausted_ || !can_be_crowded) co_return true;
+  Survey found = co_await survey(neighbours);
+  // Those that wait with items go first. Else their items would be stolen, and each pass would move
+  // more of the machine's data to the same few workers.
+  if (!waiting_since_ || items_.empty()) found.at_work += found.waiting_with_items;
+  if (!is_crowded(found.at_work, kThreadsBeforeWaiting)) {
+    waiting_since_.reset();
+    co_return true;
+  }
+  if (!waiting_since_) {
+    waiting_since_ = context_.loop.now();
+    context_.counters.add(Counter::waits_for_core);
+  }
+  const Duration waited = context_.loop.now() - *waiting_since_;
+  co_await sleep(context_.loop, std::clamp(waited / kWaitOverPause, kShortestPause, kLongestPause));
+  co_return false;
+}
+
+/// An item from another machine brings its blocks over the network, and its output is an island in
+/// every later pass. So a thief asks its own machine first, and while that machine's cores are busy
+/// anyway, it leaves other workers their last item.
+Task<> WorkQueue::steal() {
+  const Roster& roster = peers_.roster();
+  Survey found = co_await survey(neighbours_of(roster, peers_.self()));
+  if (found.most_items == 0) {
+    const uint64_t least_items =
+        !minds_cores_ && is_crowded(found.at_work, kThreadsToFillCore) ? 2 : 1;
+    found = co_await survey(counterparts_of(roster, peers_.self()));
+    if (found.most_items < least_items) found = {};
+  }
+  exhausted_ = found.most_items == 0;
+  if (exhausted_) co_return;
+
+  const Answer answer = co_await ask(found.richest, false);
+  const std::string& loot = answer.head.stolen().items();
+  for (RunReader reader(loot); reader.peek(); reader.skip_to(reader.peek()->end)) {
+    items_.push_back({reader.peek()->begin, reader.peek()->end});
+  }
+  if (!items_.empty()) context_.counters.add(Counter::steals);
+  if (!roster.same_machine(found.richest, peers_.self())) {
+    context_.counters.add(Counter::items_from_other_machines, size());
+  }
+}
+
+/// Whether the machine's cores would be busy without this worker.
+bool WorkQueue::is_crowded(int workers_at_work, int threads_per_core) const {
+  const Settings& settings = context_.settings;
+  return workers_at_work * settings.threads >= threads_per_core * settings.cores;
+}
+
+Task<WorkQueue::Survey> WorkQueue::survey(std::vector<WorkerId> victims) {
+  Survey survey;
+  TaskGroup questions(context_.loop);
+  for (const WorkerId victim : victims) questions.spawn(add_to(survey, victim));
+  co_await questions.wait();
+  co_return survey;
+}
+
+Task<> WorkQueue::add_to(Survey& survey, WorkerId victim) {
+  const Answer answer = co_await ask(victim, true);
+  const wire::Stolen& state = answer.head.stolen();
+  if (!state.is_idle()) ++survey.at_work;
+  if (state.is_idle() && state.count() > 0) ++survey.waiting_with_items;
+  if (state.count() <= survey.most_items) co_return;
+  survey.richest = victim;
+  survey.most_items = state.count();
+}
+
+Task<Answer> WorkQueue::ask(WorkerId victim, bool only_count) {
+  wire::Request request;
+  request.mutable_steal()->set_loop(loop_);
+  request.mutable_steal()->set_only_count(only_count);
+  return peers_.call(victim, std::move(request));
+}
+
+Task<> WorkQueue::answer(Incoming call) {
+  const wire::Steal& steal = call.request().steal();
+  // A worker that has not reached the loop yet has all of its items left.
+  while (loop_ < steal.loop() && !closed_) co_await changed_.wait();
+  wire::Reply reply;
+  // Items go on through a save.
+  const bool has_ended = (exhausted_ || closed_) && !is_withdrawn_;
+  reply.mutable_stolen()->set_is_idle(loop_ != steal.loop() || has_ended || waiting_since_);
+  if (loop_ == steal.loop()) {
+    reply.mutable_stolen()->set_count(size());
+    if (!steal.only_count()) reply.mutable_stolen()->set_items(give_half());
+  }
+  call.reply(std::move(reply));
+}
+
+/// A thread comes for an item when it has finished its last, except the first time.
+WorkQueue::Progress WorkQueue::progress() const {
+  const uint64_t first_takes = std::min<uint64_t>(takes_, context_.settings.threads);
+  const uint64_t done = closed_ ? taken_ : std::min(taken_, takes_ - first_takes);
+  return {finished_before_ + done, finished_before_ + taken_ + size() + withdrawn_};
+}
+
+std::optional<uint64_t> WorkQueue::peek(uint64_t place) const {
+  for (const Range range : items_) {
+    if (place < range.size()) return range.begin + place;
+    place -= range.size();
+  }
+  return std::nullopt;
+}
+
+uint64_t WorkQueue::size() const {
+  uint64_t size = 0;
+  for (const Range range : items_) size += range.size();
+  return size;
+}
+
+/// The far half, so that this worker's prefetches stay good.
+std::string WorkQueue::give_half() {
+  std::vector<Range> given;
+  for (uint64_t wanted = (size() + 1) / 2; wanted > 0;) {
+    Range& last = items_.back();
+    const uint64_t count = std::min(wanted, last.size());
+    given.push_back({last.end - count, last.end});
+    last.end -= count;
+    wanted -= count;
+    if (last.empty()) items_.pop_back();
+  }
+  RunWriter runs;
+  for (auto range = given.rbegin(); range != given.rend(); ++range) {
+    runs.add(Run{range->begin, range->end});
+  }
+  return runs.finish();
+}
+
+}  // namespace epocharray

@@ -1,0 +1,308 @@
+#include "data/view/access.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "data/view/scatter.h"
+
+namespace epocharray {
+namespace {
+
+constexpr size_t kMaxParallelMisses = 64;
+/// A discard of terabytes has nothing to wait for, and must not hold up the heartbeats.
+constexpr uint64_t kExtentsPerYield = 2048;
+
+}  // namespace
+
+Access::Access(Context& context, const Catalogue& catalogue, const Roster& roster,
+               uint32_t block_bytes, Cache& cache, Claimant& claimant, Writer& writer, View& view,
+               ScatteredReads& scattered, WriteBuffers& write_buffers, Scope& scope)
+    : context_(context),
+      catalogue_(catalogue),
+      roster_(roster),
+      block_bytes_(block_bytes),
+      cache_(cache),
+      claimant_(claimant),
+      writer_(writer),
+      view_(view),
+      scattered_(scattered),
+      scope_(scope),
+      read_ahead_(cache.frames() / 8, context.settings.threads),
+      open_writes_(context.loop, cache, writer, view, write_buffers) {}
+
+/// Also checks that the ranges lie in the array.
+ArrayShape Access::shape_of(ArrayId id, std::span<const Range> ranges) const {
+  const wire::Array* array = catalogue_.find(id);
+  if (array == nullptr) throw UsageError("this array has been dropped");
+  for (const Range range : ranges) check_bounds(range, array->size(), array->name());
+  return {*array, block_bytes_};
+}
+
+// ---- Checkouts
+
+Task<std::vector<Piece>> Access::read(ArrayId array, std::vector<Range> ranges) {
+  const ArrayShape shape = shape_of(array, ranges);
+  std::vector<Piece> pieces = pieces_of(shape, ranges);
+  if (pieces.size() == 1 && scattered_.checkout_takes_part(pieces[0].block, pieces[0].bytes)) {
+    context_.counters.add(Counter::read_misses);
+    pieces[0].pinned = co_await scattered_.pin_part(pieces[0].block, pieces[0].bytes);
+  } else if (pieces.size() == 1) {
+    read_ahead_if_missing(shape, pieces[0].block);
+    co_await pin(pieces[0]);
+  } else {
+    TaskGroup pins(context_.loop);
+    for (Piece& piece : pieces) {
+      pins.spawn(pin(piece));
+      co_await pins.wait(kMaxParallelMisses);
+    }
+    co_await pins.wait();
+  }
+  co_return pieces;
+}
+
+Task<std::vector<OpenWrite>> Access::write(ArrayId array, std::vector<Range> ranges,
+                                           Intent intent) {
+  const ArrayShape shape = shape_of(array, ranges);
+  const std::vector<Piece> pieces = pieces_of(shape, ranges);
+  if (pieces.size() == 1 && intent == Intent::write) {
+    read_ahead_if_missing(shape, pieces[0].block);
+    view_.start_loading(pieces[0].block);  // While the claim is on its way.
+  }
+  co_await claim_all(shape, ranges);
+  std::vector<OpenWrite> writes = co_await open_writes_.open(shape, pieces, intent);
+  context_.counters.add(Counter::write_checkouts, writes.size());
+  co_return writes;
+}
+
+std::vector<Piece> Access::pieces_of(const ArrayShape& shape, std::span<const Range> ranges) const {
+  std::vector<Piece> pieces;
+  for (Range range : ranges) {
+    if (range.empty()) continue;
+    if (raw(shape.block_of(range.end - 1)) - raw(shape.block_of(range.begin)) >= cache_.frames()) {
+      throw CacheExhausted(
+          fmt::format("records [{}, {}) span more than the {} blocks that worker {} can pin",
+                      range.begin, range.end, cache_.frames(), context_.settings.name));
+    }
+    while (!range.empty()) pieces.push_back(shape.take_block(range));
+  }
+  return pieces;
+}
+
+void Access::read_ahead_if_missing(const ArrayShape& shape, BlockId block) {
+  if (cache_.is_visible(block) || view_.is_loading(block)) return;
+  const uint64_t blocks = read_ahead_.note_miss(block, shape.end_block());
+  for (uint64_t ahead = 1; ahead <= blocks; ++ahead) view_.prefetch(BlockId{raw(block) + ahead});
+}
+
+Task<> Access::pin(Piece& piece) {
+  context_.counters.add(cache_.is_visible(piece.block) ? Counter::read_hits_on_loop
+                                                       : Counter::read_misses);
+  piece.pinned = co_await view_.pin(piece.block);
+}
+
+// ---- Claims and discards
+
+Task<> Access::claim(ArrayId array, Range range) {
+  const std::span<const Range> ranges(&range, 1);
+  const ArrayShape shape = shape_of(array, ranges);
+  co_await claim_all(shape, ranges);
+}
+
+void Access::forbid_writes(ArrayId array, bool is_forbidden) {
+  if (is_forbidden) {
+    forbidden_arrays_.insert(array);
+  } else {
+    forbidden_arrays_.erase(array);
+  }
+}
+
+void Access::begin_writing(const ArrayShape& shape) {
+  if (forbidden_arrays_.contains(shape.id())) {
+    throw UsageError(fmt::format(
+        "array '{}' accumulates in this epoch, and can't be written until the next", shape.name()));
+  }
+  written_arrays_.insert(shape.id());
+}
+
+Task<> Access::claim_all(const ArrayShape& shape, std::span<const Range> ranges) {
+  begin_writing(shape);
+  for (const Range range : ranges) open_writes_.check_not_open(shape, range);
+  const std::vector<Claim> claims = shape.claims_for({ranges.begin(), ranges.end()});
+  const Time asked = context_.loop.now();
+  const std::optional<Refusal> refusal = co_await claimant_.claim(claims, shape.used_bytes());
+  end_claim(shape, asked, refusal);
+}
+
+void Access::end_claim(const ArrayShape& shape, Time asked, const std::optional<Refusal>& refusal) {
+  context_.counters.add(Counter::claim_wait_ns, (context_.loop.now() - asked).count());
+  if (!refusal) return;
+  context_.counters.add(Counter::overlaps);
+  throw Overlap(fmt::format("{} were claimed in this epoch by {} (rank {})",
+                            shape.describe(refusal->extent, refusal->bytes),
+                            roster_.describe(refusal->rival), roster_.rank_of(refusal->rival)));
+}
+
+Task<> Access::discard(ArrayId array, Range range) {
+  const std::span<const Range> ranges(&range, 1);
+  const ArrayShape shape = shape_of(array, ranges);
+  co_await claim_all(shape, ranges);
+  while (!range.empty()) {
+    const ExtentId extent = extent_of(shape.block_of(range.begin));
+    const Writer::Permit permit = co_await writer_.permit(extent);
+    while (!range.empty() && extent_of(shape.block_of(range.begin)) == extent) {
+      const Piece piece = shape.take_block(range);
+      if (!discard_whole(shape, permit, piece)) co_await write_zeros(shape, permit, piece);
+    }
+    if (raw(next(extent)) % kExtentsPerYield == 0)
+      co_await sleep(context_.loop, std::chrono::microseconds(1));
+  }
+}
+
+/// False if the piece is only a part of its block, or the program is looking at that.
+bool Access::discard_whole(const ArrayShape& shape, const Writer::Permit& permit,
+                           const Piece& piece) {
+  if (shape.with_padding(piece.bytes).size() != block_bytes_) return false;
+  if (Cache::Entry* entry = cache_.find(piece.block)) {
+    if (!cache_.try_take(*entry)) return false;
+  }
+  writer_.discard(permit, piece.block);
+  return true;
+}
+
+Task<> Access::write_zeros(const ArrayShape& shape, const Writer::Permit& permit,
+                           const Piece& piece) {
+  const Pinned pinned = co_await view_.pin_without_loading(piece.block);
+  const std::span<std::byte> zeros(pinned.data() + piece.bytes.begin, piece.bytes.size());
+  cache_.before_write(*cache_.find(piece.block));
+  std::ranges::fill(zeros, std::byte{0});
+  writer_.write(permit, *cache_.find(piece.block), piece.bytes.begin, zeros, shape.used_bytes());
+}
+
+// ---- Copies and hints
+
+Task<> Access::put_in_block(ArrayId array, uint64_t first, std::span<const std::byte> from) {
+  const ArrayShape shape = shape_of(array, {});
+  Range range{first, first + from.size() / shape.record_bytes()};
+  co_await claim(array, range);
+  const Piece piece = shape.take_block(range);
+  EA_CHECK(piece.bytes.size() == from.size());
+  const Writer::Permit permit = co_await writer_.permit(extent_of(piece.block));
+  const Pinned pinned = co_await view_.pin_without_loading(piece.block);
+  writer_.write(permit, *cache_.find(piece.block), piece.bytes.begin, from, shape.used_bytes());
+  context_.counters.add(Counter::write_checkouts);
+}
+
+std::optional<Writer::Permit> Access::try_claim(const BlockPart& part) {
+  // An array that has been written in this epoch can't accumulate in it.
+  if (!has_written(array_of(part.block)) || open_writes_.is_open(part.block, part.bytes)) {
+    return std::nullopt;
+  }
+  const Interval place = place_in_extent(part.block, block_bytes_);
+  const Interval claimed{place.begin + part.bytes.begin, part.bytes.end == part.used_bytes
+                                                             ? place.end
+                                                             : place.begin + part.bytes.end};
+  std::optional<Writer::Permit> permit = writer_.try_permit(extent_of(part.block));
+  if (!permit || !claimant_.try_claim(extent_of(part.block), claimed, part.used_bytes))
+    return std::nullopt;
+  return permit;
+}
+
+bool Access::try_put(const BlockPart& part, std::span<const std::byte> from) {
+  Cache::Entry* const entry = cache_.find(part.block);
+  if (entry == nullptr) return false;
+  const std::optional<Writer::Permit> permit = try_claim(part);
+  if (!permit) return false;
+  cache_.note_reuse(*entry);
+  writer_.write(*permit, *entry, part.bytes.begin, from, part.used_bytes);
+  context_.counters.add(Counter::write_checkouts);
+  return true;
+}
+
+std::optional<OpenWrite> Access::try_write(const BlockPart& part, Intent intent) {
+  Cache::Entry* const entry = cache_.find(part.block);
+  if (entry == nullptr || (intent == Intent::write && !cache_.is_visible(*entry))) {
+    return std::nullopt;
+  }
+  std::optional<Writer::Permit> permit = try_claim(part);
+  if (!permit) return std::nullopt;
+  std::optional<OpenWrite> write = open_writes_.try_open(*entry, part, intent, std::move(*permit));
+  if (write) context_.counters.add(Counter::write_checkouts);
+  return write;
+}
+
+Task<> Access::scatter(ArrayId array, ScatterOrder& order, std::span<const std::byte> records) {
+  const Range highest{order.highest_index(), order.highest_index() + 1};
+  const ArrayShape shape = shape_of(array, {&highest, 1});
+  begin_writing(shape);
+  Scatter scatter({context_, claimant_, writer_, open_writes_, scope_}, shape, order, records);
+  const Time asked = context_.loop.now();
+  const std::optional<Refusal> refusal = co_await scatter.claim();
+  end_claim(shape, asked, refusal);
+  co_await scatter.write();
+  context_.counters.add(Counter::records_scattered, records.size() / shape.record_bytes());
+}
+
+Task<> Access::get_scattered(ArrayId array, std::span<const Range> ranges,
+                             std::span<std::byte> into) {
+  const ArrayShape shape = shape_of(array, ranges);
+  if (const uint64_t bytes = shape.bytes_of(ranges); bytes != into.size()) {
+    throw UsageError(
+        fmt::format("the ranges have {} bytes, but there is room for {}", bytes, into.size()));
+  }
+  std::vector<WantedBytes> wanted;
+  for (Range range : ranges) {
+    while (!range.empty()) {
+      const Piece piece = shape.take_block(range);
+      wanted.push_back({piece.block, piece.bytes, into.data()});
+      into = into.subspan(piece.bytes.size());
+      if (wanted.size() < ScatteredReads::kMaxPieces && !into.empty()) continue;
+      Task<> batch = scattered_.copy(std::exchange(wanted, {}));
+      co_await std::move(batch);
+    }
+  }
+}
+
+bool Access::prefetch(ArrayId array, std::span<const Range> ranges, Intent intent) {
+  const ArrayShape shape = shape_of(array, ranges);
+  if (intent == Intent::read && ranges.size() == 1 && !ranges[0].empty()) {
+    Range rest = ranges[0];
+    const Piece piece = shape.take_block(rest);
+    if (rest.empty() && scattered_.prefetch_part(piece.block, piece.bytes)) return true;
+  }
+  std::vector<ExtentId> extents;
+  for (Range range : ranges) {
+    while (intent != Intent::read && !range.empty() && extents.size() < cache_.frames()) {
+      extents.push_back(shape.take_extent(range).first);
+    }
+  }
+  if (!extents.empty()) scope_.spawn(claimant_.ask_for_delegations(std::move(extents)));
+  if (intent == Intent::overwrite) return false;
+  for (Range range : ranges) {
+    while (!range.empty()) {
+      if (!view_.prefetch(shape.take_block(range).block)) return false;
+    }
+  }
+  return false;
+}
+
+Task<> Access::place(ArrayId array, Copy copy, std::span<const Home> homes) {
+  for (const Home& home : homes) {
+    shape_of(array, {&home.range, 1});
+    if (home.rank < 0 || home.rank >= roster_.size()) {
+      throw UsageError(fmt::format("a job of {} has no rank {}", roster_.size(), home.rank));
+    }
+  }
+  const ArrayShape shape = shape_of(array, {});
+  std::vector<ExtentId> extents;
+  for (const Home& home : homes) {
+    for (Range range = home.range; !range.empty() && extents.size() < cache_.frames();) {
+      extents.push_back(shape.take_extent(range).first);
+      co_await claimant_.prefer(extents.back(), copy, roster_.members()[home.rank].id);
+    }
+  }
+  scope_.spawn(claimant_.ask_for_delegations(std::move(extents)));
+}
+
+}  // namespace epocharray

@@ -1,0 +1,86 @@
+// Checkouts and copies in terms of arrays and records.
+#pragma once
+
+#include <span>
+
+#include "data/view/array_shape.h"
+#include "data/view/open_writes.h"
+#include "data/view/read_ahead.h"
+#include "data/view/scatter_order.h"
+#include "data/view/scattered_read.h"
+#include "data/view/view.h"
+#include "epocharray/array.hpp"
+
+namespace epocharray {
+
+/// Where every use of an array's contents begins, but for a hit. It checks what the program asks
+/// for, has the Claimant claim it and the View pin it, and tells the Writer. It lives for one
+/// epoch, on the loop. It throws UsageError, Overlap, CacheExhausted and DataUnavailable, none of
+/// which ends the epoch.
+class Access {
+ public:
+  Access(Context& context, const Catalogue& catalogue, const Roster& roster, uint32_t block_bytes,
+         Cache& cache, Claimant& claimant, Writer& writer, View& view, ScatteredReads& scattered,
+         WriteBuffers& write_buffers, Scope& scope);
+
+  /// Checkouts: one for each block of each range. See OpenWrites for what a write holds at first.
+  Task<std::vector<Piece>> read(ArrayId array, std::vector<Range> ranges);
+  Task<std::vector<OpenWrite>> write(ArrayId array, std::vector<Range> ranges, Intent intent);
+  /// One of these two ends each write.
+  void release(OpenWrite write) { open_writes_.release(std::move(write)); }
+  void cancel(OpenWrite write) { open_writes_.cancel(std::move(write)); }
+
+  /// Writes records within one block, from record `first` on, without a checkout.
+  Task<> put_in_block(ArrayId array, uint64_t first, std::span<const std::byte> from);
+  /// `put_in_block` and `write` for records that the caller has checked, if that needs no wait and
+  /// no message. Otherwise they fail, and the caller takes the usual way.
+  bool try_put(const BlockPart& part, std::span<const std::byte> from);
+  std::optional<OpenWrite> try_write(const BlockPart& part, Intent intent);
+  /// As in RawArray. `order` has the indices.
+  Task<> scatter(ArrayId array, ScatterOrder& order, std::span<const std::byte> records);
+  /// Copies the ranges into `into`, back to back.
+  Task<> get_scattered(ArrayId array, std::span<const Range> ranges, std::span<std::byte> into);
+
+  /// Claims the range as a whole, so that checkouts within it can't be refused.
+  Task<> claim(ArrayId array, Range range);
+  /// These three are as in RawArray.
+  Task<> discard(ArrayId array, Range range);
+  /// True if it has asked for only a part of a block.
+  bool prefetch(ArrayId array, std::span<const Range> ranges, Intent intent);
+  Task<> place(ArrayId array, Copy copy, std::span<const Home> homes);
+
+  /// Whether the program has tried to write or discard any of the array in this epoch.
+  bool has_written(ArrayId array) const { return written_arrays_.contains(array); }
+  /// For an array that accumulates.
+  void forbid_writes(ArrayId array, bool is_forbidden);
+
+ private:
+  /// Comes before every claim.
+  void begin_writing(const ArrayShape& shape);
+  ArrayShape shape_of(ArrayId array, std::span<const Range> ranges) const;
+  std::vector<Piece> pieces_of(const ArrayShape& shape, std::span<const Range> ranges) const;
+  void read_ahead_if_missing(const ArrayShape& shape, BlockId block);
+  Task<> pin(Piece& piece);
+  Task<> claim_all(const ArrayShape& shape, std::span<const Range> ranges);
+  std::optional<Writer::Permit> try_claim(const BlockPart& part);
+  void end_claim(const ArrayShape& shape, Time asked, const std::optional<Refusal>& refusal);
+  bool discard_whole(const ArrayShape& shape, const Writer::Permit& permit, const Piece& piece);
+  Task<> write_zeros(const ArrayShape& shape, const Writer::Permit& permit, const Piece& piece);
+
+  Context& context_;
+  const Catalogue& catalogue_;
+  const Roster& roster_;
+  const uint32_t block_bytes_;
+  Cache& cache_;
+  Claimant& claimant_;
+  Writer& writer_;
+  View& view_;
+  ScatteredReads& scattered_;
+  Scope& scope_;
+  ReadAhead read_ahead_;
+  OpenWrites open_writes_;
+  absl::flat_hash_set<ArrayId> written_arrays_;
+  absl::flat_hash_set<ArrayId> forbidden_arrays_;
+};
+
+}  // namespace epocharray

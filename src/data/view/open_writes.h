@@ -1,0 +1,100 @@
+// Write checkouts, from when their bytes are claimed until they are released or cancelled.
+#pragma once
+
+#include <map>
+
+#include "data/view/array_shape.h"
+#include "data/view/view.h"
+#include "data/view/write_buffers.h"
+#include "epocharray/array.hpp"
+
+namespace epocharray {
+
+/// Some records of a block, but not all, described without the catalogue.
+struct BlockPart {
+  BlockId block{};
+  Interval bytes;
+  uint32_t record_bytes = 0;
+  uint32_t used_bytes = 0;  ///< Of the block, without its padding.
+};
+
+/// The loop's side of one write checkout. Destroy it on the loop.
+struct OpenWrite {
+  /// The private copy of some bytes of a block. Overlapping checkouts of one batch share one.
+  struct Copy {
+    BlockId block{};
+    Interval bytes;
+    uint32_t used_bytes = 0;  ///< Of the block, without its padding.
+    WriteBuffers::Slice memory;
+    /// The entry into which a release copies, so that it never has to wait for a frame. Empty if
+    /// `memory` is the whole block, and so can become the entry.
+    Pinned entry;
+    Arrival arrival = Arrival::overwrite;  ///< What the cache is told in that case.
+  };
+
+  std::shared_ptr<Copy> copy;
+  Interval bytes;
+
+  BlockId block() const { return copy->block; }
+  std::span<std::byte> span() const {
+    return {copy->memory.data + (bytes.begin - copy->bytes.begin), bytes.size()};
+  }
+};
+
+/// The program writes into private memory, and neither the cache nor the Writer hears of a write
+/// before its release. So no read sees an unfinished write, no flush sends one, and cancelling has
+/// nothing to undo. It lives for one epoch, on the loop.
+class OpenWrites {
+ public:
+  OpenWrites(Loop& loop, Cache& cache, Writer& writer, View& view, WriteBuffers& buffers);
+
+  /// Opens claimed pieces, all or none. With Intent::write they hold the present bytes. With
+  /// Intent::overwrite they hold leftovers of other blocks, which the program must never see.
+  Task<std::vector<OpenWrite>> open(const ArrayShape& shape, std::span<const Piece> pieces,
+                                    Intent intent);
+  /// The same for a claimed part of a block that is not open, if it needs no wait. The entry must
+  /// be visible if the intent is to write.
+  std::optional<OpenWrite> try_open(Cache::Entry& entry, const BlockPart& part, Intent intent,
+                                    Writer::Permit permit);
+  /// One of these two ends each write.
+  void release(OpenWrite write);
+  void cancel(OpenWrite write);
+
+  /// Throws UsageError if any of the records are in an open write. Two copies of the same bytes
+  /// would hide each other's changes, and the later release would undo the earlier one.
+  void check_not_open(const ArrayShape& shape, Range range) const {
+    if (!open_.empty() && !range.empty()) check_places_not_open(shape, range);
+  }
+  bool is_open(BlockId block, Interval bytes) const {
+    return !open_.empty() && find_open({block, bytes.begin}, {block, bytes.end}) != nullptr;
+  }
+
+ private:
+  using Copy = OpenWrite::Copy;
+  using Place = std::pair<BlockId, uint32_t>;
+  struct Reservation {
+    uint32_t end = 0;
+    size_t checkouts = 0;
+    std::optional<Writer::Permit> permit;
+  };
+
+  const std::pair<const Place, Reservation>* find_open(Place begin, Place end) const;
+  void check_places_not_open(const ArrayShape& shape, Range range) const;
+  void check_not_open(const ArrayShape& shape, Place begin, Place end) const;
+  std::vector<OpenWrite> reserve(const ArrayShape& shape, std::span<const Piece> pieces);
+  Task<> prepare_all(std::span<const OpenWrite> writes, uint32_t record_bytes, Intent intent);
+  Task<> prepare(Copy& copy, uint32_t record_bytes, Intent intent);
+  Task<> prepare_whole(Copy& copy, Intent intent);
+  Task<> prepare_part(Copy& copy, uint32_t record_bytes, Intent intent);
+  Reservation& reservation_of(const Copy& copy) { return open_.at({copy.block, copy.bytes.begin}); }
+
+  Loop& loop_;
+  Cache& cache_;
+  Writer& writer_;
+  View& view_;
+  WriteBuffers& buffers_;
+  /// By the first byte of each Copy. They never overlap.
+  std::map<Place, Reservation> open_;
+};
+
+}  // namespace epocharray

@@ -1,0 +1,96 @@
+#include "data/view/prefetched_parts.h"
+
+#include <algorithm>
+
+namespace epocharray {
+namespace {
+
+constexpr size_t kMaxBytes = 1 << 20;
+constexpr size_t kOverheadBytes = 192;  // For each part.
+constexpr size_t kMaxRequests = 256;
+/// Requests that go out together share wake-ups, and those for one holder share a message.
+constexpr size_t kBurstParts = 8;
+static_assert(kBurstParts <= PartPolicy::kSmallCheckoutsPerBlock, "a burst must fit in one reply");
+
+}  // namespace
+
+PrefetchedParts::PrefetchedParts(Context& context, Peers& peers, PartPolicy& policy,
+                                 uint32_t block_bytes, Scope::OnError on_error)
+    : context_(context),
+      peers_(peers),
+      policy_(policy),
+      block_bytes_(block_bytes),
+      scope_(std::move(on_error)) {}
+
+const PrefetchedParts::Part* PrefetchedParts::find(BlockId block, Interval bytes) const {
+  const auto found = parts_.find(block);
+  if (found == parts_.end()) return nullptr;
+  const Part& part = *found->second;
+  return part.bytes.begin <= bytes.begin && bytes.end <= part.bytes.end ? &part : nullptr;
+}
+
+bool PrefetchedParts::is_busy() const { return requests_ >= kMaxRequests; }
+
+void PrefetchedParts::start(BlockId block, Interval bytes, WorkerId holder) {
+  while (bytes_ >= kMaxBytes) policy_.note_unused(remove(by_age_.front().block)->block);
+  const auto part = std::make_shared<Part>(context_.loop, block, bytes, holder);
+  parts_[block] = part;
+  by_age_.push_back(*part);
+  bytes_ += bytes.size() + kOverheadBytes;
+  queued_.push_back(part);
+  context_.counters.add(Counter::parts_prefetched);
+  if (requests_ == 0 || queued_.size() >= kBurstParts) send_queued();
+}
+
+std::shared_ptr<PrefetchedParts::Part> PrefetchedParts::take(BlockId block, Interval bytes) {
+  const Part* const part = find(block, bytes);
+  if (part == nullptr) return nullptr;
+  if (!part->is_answered) send_queued();
+  return remove(block);
+}
+
+std::shared_ptr<PrefetchedParts::Part> PrefetchedParts::remove(BlockId block) {
+  std::shared_ptr<Part> part = std::move(parts_.extract(block).mapped());
+  by_age_.erase(by_age_.iterator_to(*part));
+  bytes_ -= part->bytes.size() + kOverheadBytes;
+  return part;
+}
+
+void PrefetchedParts::drop(BlockId block) {
+  if (parts_.contains(block)) remove(block);
+}
+
+void PrefetchedParts::close() {
+  queued_.clear();
+  scope_.clear();
+}
+
+void PrefetchedParts::send_queued() {
+  Parts queued = std::exchange(queued_, {});
+  std::ranges::stable_sort(queued, {}, [](const auto& part) { return part->holder; });
+  for (auto next = queued.begin(); next != queued.end();) {
+    const WorkerId holder = (*next)->holder;
+    PartsRequest request(holder, block_bytes_, true);
+    Parts parts;
+    for (; next != queued.end() && (*next)->holder == holder; ++next) {
+      request.add((*next)->block, IntervalSet((*next)->bytes));
+      parts.push_back(*next);
+    }
+    scope_.spawn(fetch(std::move(request), std::move(parts)));
+  }
+}
+
+Task<> PrefetchedParts::fetch(PartsRequest request, Parts parts) {
+  ++requests_;
+  co_await request.send(context_, peers_);
+  for (size_t position = 0; const auto& part : parts) {
+    if (const std::byte* bytes = request.bytes_of(position++)) {
+      part->data.assign(bytes, bytes + part->bytes.size());
+    }
+    part->is_answered = true;
+    part->answered.notify_all();
+  }
+  if (--requests_ == 0) send_queued();
+}
+
+}  // namespace epocharray

@@ -1,0 +1,206 @@
+#include "data/view/scattered_read.h"
+
+#include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
+#include <cstring>
+
+namespace epocharray {
+namespace {
+
+constexpr size_t kMaxParallelReads = 64;
+constexpr size_t kMaxBytesUnderWay = 4 << 20;
+
+IntervalSet bytes_of(std::span<const WantedBytes> pieces) {
+  IntervalSet bytes;
+  for (const WantedBytes& piece : pieces) bytes.add(piece.bytes);
+  return bytes;
+}
+
+/// `packed` has the bytes of all the pieces back to back, and those that several want only once.
+void hand_out(std::span<const WantedBytes> pieces, const std::byte* packed) {
+  Interval run{pieces[0].bytes.begin, pieces[0].bytes.begin};
+  for (const WantedBytes& piece : pieces) {
+    if (piece.bytes.begin > run.end) {
+      packed += run.size();
+      run = piece.bytes;
+    }
+    run.end = std::max(run.end, piece.bytes.end);
+    std::memcpy(piece.into, packed + (piece.bytes.begin - run.begin), piece.bytes.size());
+  }
+}
+
+}  // namespace
+
+ScatteredReads::ScatteredReads(Context& context, Peers& peers, Fetcher& fetcher, View& view,
+                               Cache& cache, PartPolicy& policy, uint32_t block_bytes,
+                               Scope::OnError on_error)
+    : context_(context),
+      peers_(peers),
+      fetcher_(fetcher),
+      view_(view),
+      cache_(cache),
+      block_bytes_(block_bytes),
+      policy_(policy),
+      prefetched_(context, peers, policy, block_bytes, std::move(on_error)) {}
+
+/// The holder to ask, or none if the block should come through the View.
+WorkerId ScatteredReads::part_source(BlockId block) {
+  const bool needs_message = view_.must_fetch_committed(block) && !view_.is_near(block);
+  return needs_message ? fetcher_.remote_holder(block) : WorkerId::none;
+}
+
+// ---- Copies
+
+std::vector<ScatteredReads::Pieces> ScatteredReads::sort_into_blocks(
+    std::vector<WantedBytes>& wanted) {
+  // In an exchange everybody reads a little from everybody. If all went in the same order, one
+  // holder after another would be swamped while the rest were idle.
+  const BlockId start = wanted[context_.loop.random() % wanted.size()].block;
+  const auto key = [start](const WantedBytes& piece) {
+    return __uint128_t{raw(piece.block) - raw(start)} << 32 | piece.bytes.begin;
+  };
+  boost::sort::pdqsort_branchless(wanted.begin(), wanted.end(),
+                                  [&](const auto& a, const auto& b) { return key(a) < key(b); });
+  std::vector<Pieces> blocks;
+  for (auto first = wanted.begin(); first != wanted.end();) {
+    const auto end = std::find_if(first, wanted.end(),
+                                  [&](const auto& piece) { return piece.block != first->block; });
+    blocks.emplace_back(first, end);
+    first = end;
+  }
+  return blocks;
+}
+
+Task<> ScatteredReads::copy(std::vector<WantedBytes> wanted) {
+  if (wanted.empty()) co_return;
+  const std::vector<Pieces> blocks = sort_into_blocks(wanted);
+  // Each read that is under way may need a frame after all, or a block's worth of the heap.
+  const size_t window = std::clamp<size_t>(
+      std::min(cache_.frames() / 8, kMaxBytesUnderWay / block_bytes_), 1, kMaxParallelReads);
+  TaskGroup reads(context_.loop);
+  std::vector<std::optional<Batch>> batches(peers_.roster().id_limit());
+  size_t started = 0;
+  // Requests go out in bursts, so that those to one holder share a packet, and its disk's work.
+  const auto start = [&](Task<> read) {
+    reads.spawn(std::move(read));
+    return ++started % ((window + 1) / 2) == 0;
+  };
+
+  for (const Pieces pieces : blocks) {
+    const BlockId block = pieces[0].block;
+    const WorkerId holder = part_source(block);
+    const IntervalSet bytes = holder == WorkerId::none ? IntervalSet() : bytes_of(pieces);
+    bool ends_burst = false;
+    if (holder == WorkerId::none || !policy_.copy_takes_part(block, bytes.bytes(), blocks.size())) {
+      ends_burst = start(copy_whole(pieces));
+    } else {
+      std::optional<Batch>& batch = batches[raw(holder)];
+      if (batch && !batch->request.has_room_for(bytes)) {
+        ends_burst = start(copy_parts(*std::exchange(batch, std::nullopt)));
+      }
+      if (!batch) batch = Batch{PartsRequest(holder, block_bytes_, false)};
+      batch->request.add(block, bytes);
+      batch->blocks.push_back(pieces);
+    }
+    if (ends_burst) co_await reads.wait(window / 2);
+  }
+  for (size_t step = 1; step <= batches.size(); ++step) {
+    std::optional<Batch>& batch = batches[(raw(peers_.self()) + step) % batches.size()];
+    const bool ends_burst = batch && start(copy_parts(std::move(*batch)));
+    if (ends_burst) co_await reads.wait(window / 2);
+  }
+  co_await reads.wait();
+}
+
+Task<> ScatteredReads::copy_whole(Pieces pieces) {
+  const Pinned pinned = co_await view_.pin(pieces[0].block);
+  size_t bytes = 0;
+  for (const WantedBytes& piece : pieces) bytes += piece.bytes.size();
+  OffLoop copying(context_.loop, bytes, [&] {
+    for (const WantedBytes& piece : pieces) {
+      std::memcpy(piece.into, pinned.data() + piece.bytes.begin, piece.bytes.size());
+    }
+  });
+  co_await copying.done();
+}
+
+Task<> ScatteredReads::copy_parts(Batch batch) {
+  co_await batch.request.send(context_, peers_);
+  for (size_t position = 0; position < batch.blocks.size(); ++position) {
+    if (const std::byte* packed = batch.request.bytes_of(position)) {
+      hand_out(batch.blocks[position], packed);
+    } else {
+      co_await copy_whole(batch.blocks[position]);
+    }
+  }
+}
+
+// ---- Checkouts
+
+bool ScatteredReads::checkout_takes_part(BlockId block, Interval bytes) {
+  if (prefetched_.find(block, bytes) != nullptr) return view_.must_fetch_committed(block);
+  return part_source(block) != WorkerId::none && policy_.checkout_takes_part(block, bytes.size());
+}
+
+bool ScatteredReads::prefetch_part(BlockId block, Interval bytes) {
+  prefetched_.drop(block);
+  const WorkerId holder = prefetched_.is_busy() ? WorkerId::none : part_source(block);
+  if (holder == WorkerId::none || !policy_.checkout_takes_part(block, bytes.size())) return false;
+  prefetched_.start(block, bytes, holder);
+  return true;
+}
+
+bool ScatteredReads::has_part(BlockId block, Interval bytes) const {
+  const PrefetchedParts::Part* part = prefetched_.find(block, bytes);
+  return part != nullptr && part->is_answered;
+}
+
+Task<Pinned> ScatteredReads::pin_part(BlockId block, Interval bytes) {
+  std::shared_ptr<PrefetchedParts::Part> prefetched = prefetched_.take(block, bytes);
+  Task<std::vector<std::byte>> fetch =
+      prefetched ? await_part(std::move(prefetched), bytes) : fetch_part(block, bytes);
+  const std::vector<std::byte> part = co_await fetch;
+  if (!part.empty()) {
+    free_oldest_part();
+    Pinned pinned = co_await view_.pin_without_loading(block);
+    // Another thread may have written or loaded the block meanwhile.
+    if (view_.must_fetch_committed(block)) {
+      copy_changed_bytes(part.data(), {pinned.data() + bytes.begin, bytes.size()});
+      part_entries_.push_back(block);
+      co_return pinned;
+    }
+  }
+  co_return co_await view_.pin(block);
+}
+
+/// Empty if the holder declines or is slow. The fetch of the whole block will then go on to ask the
+/// other one.
+Task<std::vector<std::byte>> ScatteredReads::fetch_part(BlockId block, Interval bytes) {
+  PartsRequest request(fetcher_.remote_holder(block), block_bytes_, true);
+  request.add(block, IntervalSet(bytes));
+  TaskGroup sending(context_.loop);
+  sending.spawn(request.send(context_, peers_));
+  const bool is_in_time = co_await sending.wait_for(fetcher_.hedge_delay(block));
+  if (!is_in_time || request.bytes_of(0) == nullptr) co_return std::vector<std::byte>();
+  co_return std::vector(request.bytes_of(0), request.bytes_of(0) + bytes.size());
+}
+
+/// The same, for one that was prefetched.
+Task<std::vector<std::byte>> ScatteredReads::await_part(std::shared_ptr<PrefetchedParts::Part> part,
+                                                        Interval bytes) {
+  if (!part->is_answered) co_await part->answered.wait_for(fetcher_.hedge_delay(part->block));
+  if (part->data.empty()) co_return std::vector<std::byte>();
+  const auto begin = part->data.begin() + (bytes.begin - part->bytes.begin);
+  co_return std::vector(begin, begin + bytes.size());
+}
+
+/// Parts reuse each other's frames, and so don't push whole blocks out of the cache.
+void ScatteredReads::free_oldest_part() {
+  if (part_entries_.size() < static_cast<size_t>(context_.settings.threads)) return;
+  const BlockId block = part_entries_.front();
+  part_entries_.pop_front();
+  Cache::Entry* entry = cache_.find(block);
+  if (entry != nullptr && view_.must_fetch_committed(block)) cache_.try_take(*entry);
+}
+
+}  // namespace epocharray

@@ -1,0 +1,75 @@
+// Reads of small pieces of blocks, which move only those pieces between workers.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "data/fetch/parts.h"
+#include "data/view/prefetched_parts.h"
+#include "data/view/view.h"
+
+namespace epocharray {
+
+/// Some bytes of a block, and where they are wanted.
+struct WantedBytes {
+  BlockId block{};
+  Interval bytes;
+  std::byte* into = nullptr;
+};
+
+/// A block that is cached, lies on this worker's disk or has its own writes in it is read through
+/// the View. Of any other, it fetches a part if the PartPolicy says so. It lives for one epoch, on
+/// the loop.
+class ScatteredReads {
+ public:
+  /// The most pieces for one call of `copy`, which sorts them without a pause.
+  static constexpr size_t kMaxPieces = 1 << 16;
+
+  ScatteredReads(Context& context, Peers& peers, Fetcher& fetcher, View& view, Cache& cache,
+                 PartPolicy& policy, uint32_t block_bytes, Scope::OnError on_error);
+
+  /// Copies them all. The pieces of one holder travel together, in whatever order they are given.
+  Task<> copy(std::vector<WantedBytes> wanted);
+
+  /// For a read checkout that has missed.
+  bool checkout_takes_part(BlockId block, Interval bytes);
+  /// Pins an entry in which at least these bytes are valid. Other reads can't find it. It is an
+  /// entry all the same, so that it shows this worker's later writes as any checkout does.
+  Task<Pinned> pin_part(BlockId block, Interval bytes);
+
+  /// For a prefetch within one block. False if it should load the block instead.
+  bool prefetch_part(BlockId block, Interval bytes);
+  /// Whether these bytes have been prefetched as a part, and a read of them would not wait.
+  bool has_part(BlockId block, Interval bytes) const;
+  /// Ends prefetching for this epoch.
+  void close() { prefetched_.close(); }
+
+ private:
+  /// The pieces of one block, in the order of their bytes.
+  using Pieces = std::span<const WantedBytes>;
+  struct Batch {
+    PartsRequest request;
+    std::vector<Pieces> blocks;
+  };
+
+  WorkerId part_source(BlockId block);
+  std::vector<Pieces> sort_into_blocks(std::vector<WantedBytes>& wanted);
+  Task<> copy_whole(Pieces pieces);
+  Task<> copy_parts(Batch batch);
+  Task<std::vector<std::byte>> fetch_part(BlockId block, Interval bytes);
+  Task<std::vector<std::byte>> await_part(std::shared_ptr<PrefetchedParts::Part> part,
+                                          Interval bytes);
+  void free_oldest_part();
+
+  Context& context_;
+  Peers& peers_;
+  Fetcher& fetcher_;
+  View& view_;
+  Cache& cache_;
+  const uint32_t block_bytes_;
+  PartPolicy& policy_;
+  PrefetchedParts prefetched_;
+  std::deque<BlockId> part_entries_;  // The latest that `pin_part` has made.
+};
+
+}  // namespace epocharray

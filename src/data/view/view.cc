@@ -1,0 +1,314 @@
+#include "data/view/view.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "storage/codec/image.h"
+
+namespace epocharray {
+namespace {
+
+/// Enough to cover a round trip of 2 ms at 2 GB/s, which is about what one I/O thread moves.
+constexpr size_t kMaxLoadsForPrefetch = 64;
+constexpr size_t kBurstPrefetches = 16;
+/// Hits are not announced to the loop, so a prefetcher that is too far ahead has to look again.
+constexpr Duration kPrefetchPause = std::chrono::milliseconds(2);
+
+}  // namespace
+
+View::View(Context& context, Peers& peers, MachineSharing& sharing, Fetcher& fetcher,
+           Writer& writer, Cache& cache, const size_t& scratch_frames,
+           const WriteBuffers& write_buffers, Scope& scope)
+    : context_(context),
+      peers_(peers),
+      sharing_(sharing),
+      fetcher_(fetcher),
+      writer_(writer),
+      cache_(cache),
+      scratch_frames_(scratch_frames),
+      write_buffers_(write_buffers),
+      scope_(scope),
+      may_prefetch_(context.loop),
+      load_ended_(context.loop) {
+  scope_.spawn(prefetch_for_ever());
+}
+
+/// Unlike the cache's own lock-free answer, this never misses a block.
+bool View::is_visible(BlockId block) const {
+  const Cache::Entry* entry = cache_.find(block);
+  return entry != nullptr && cache_.is_visible(*entry);
+}
+
+Task<Pinned> View::pin(BlockId block) {
+  while (!is_visible(block)) {
+    const auto running = loads_.find(block);
+    const std::shared_ptr<Load> load =
+        running != loads_.end() ? running->second : start_load(block, true, {});
+    load->is_demanded = true;
+    may_prefetch_.notify_all();  // What is queued may as well go out with this request.
+    while (!load->is_done) co_await load->finished.wait();
+    if (load->error) std::rethrow_exception(load->error);
+  }
+  co_return Pinned(cache_.pin(*cache_.find(block)));
+}
+
+Task<Pinned> View::pin_without_loading(BlockId block) {
+  if (cache_.find(block) == nullptr) {
+    Buffer frame = co_await allocate();
+    if (cache_.find(block) == nullptr) {
+      cache_.insert(block, std::move(frame), Arrival::overwrite);
+    }
+  }
+  co_return Pinned(cache_.pin(*cache_.find(block)));
+}
+
+Task<Buffer> View::allocate() {
+  for (;;) {
+    // While finished blocks are about to free their frames, it is better to wait than to evict what
+    // is in use. A program that writes faster than the disks would otherwise lose its working set.
+    const bool is_behind = writer_.is_behind();
+    if (Buffer frame = cache_.try_allocate(is_behind)) co_return frame;
+    if (!is_behind && !writer_.relieve()) recall_frames();
+    co_await cache_.changed().wait();
+  }
+}
+
+/// Every frame is pinned or lent. Those that the claims and the piece log have borrowed come back
+/// when they are asked for, and those of loads by themselves.
+void View::recall_frames() {
+  if (cache_.lent_frames() <= scratch_frames_ + write_buffers_.cache_frames()) {
+    throw CacheExhausted(fmt::format(
+        "worker {} has pinned all {} blocks that its cache can hold; release some checkouts, or "
+        "give it a larger --cache",
+        context_.settings.name, cache_.frames()));
+  }
+  cache_.exhausted().notify_all();
+}
+
+// ---- Loads
+
+void View::start_loading(BlockId block) {
+  if (is_visible(block) || loads_.contains(block)) return;
+  if (Buffer frame = cache_.try_allocate(writer_.is_behind())) {
+    start_load(block, false, std::move(frame));
+  }
+}
+
+/// If `frame` is empty, the load waits for one.
+std::shared_ptr<View::Load> View::start_load(BlockId block, bool is_demanded, Buffer frame) {
+  auto started = make_recycled<Load>(context_.loop);
+  started->is_demanded = is_demanded;
+  context_.counters.add(Counter::loads);
+  EA_CHECK(loads_.emplace(block, started).second);  // All who miss a block share one load.
+  scope_.spawn(load(block, started, std::move(frame)));
+  return started;
+}
+
+Task<> View::load(BlockId block, std::shared_ptr<Load> load, Buffer frame) {
+  try {
+    if (!frame) frame = co_await allocate();
+    for (;;) {
+      const int is_own = writer_.may_have_written(block) ? 1 : 0;
+      if (is_own && are_own_writes_closed_) context_.counters.add(Counter::loads_held_for_commit);
+      while (is_own && are_own_writes_closed_) co_await load->finished.wait();
+      loads_of_own_writes_ += is_own;
+      const Finally count([&] {
+        loads_of_own_writes_ -= is_own;
+        if (is_own) load_ended_.notify_all();
+      });
+      Writer::Own own = co_await writer_.own_bytes(block);
+      const Writer::Watch watch(writer_, block);
+      frame = co_await assemble(block, std::move(own), std::move(frame));
+      if (!watch.disturbed()) break;
+      context_.counters.add(Counter::loads_restarted);
+    }
+    const auto arrival =
+        load->is_demanded || load->is_for_child ? Arrival::demand : Arrival::prefetch;
+    Cache::Entry& entry = install(block, std::move(frame), arrival);
+    if (fetcher_.is_on_other_hosts(block)) cache_.note_remote(entry);
+    if (load->is_demanded) load->guard = Pinned(cache_.pin(entry));
+  } catch (const CacheExhausted&) {
+    load->error = std::current_exception();
+  } catch (const DataUnavailable&) {
+    load->error = std::current_exception();
+  }
+  EA_CHECK(load->error || is_visible(block));
+  loads_.erase(block);
+  load->is_done = true;
+  load->finished.notify_all();
+  load_ended_.notify_all();
+  if (!prefetch_queue_.empty()) may_prefetch_.notify_all();
+}
+
+/// Everything but the bytes that are still unsent. Those are in the block's entry.
+Task<Buffer> View::assemble(BlockId block, Writer::Own own, Buffer frame) {
+  if (own.discarded) {
+    std::memset(frame.data(), 0, frame.size());
+  } else if (own.holders) {
+    co_await read_back(block, own, frame);
+    apply_pieces(own.pieces_in_outbox, frame.span());
+  } else {
+    frame = co_await sharing_.committed(block, std::move(frame), fetcher_);
+  }
+  co_return frame;
+}
+
+Task<> View::read_back(BlockId block, const Writer::Own& own, Buffer into) {
+  context_.counters.add(Counter::own_writes_read_back);
+  wire::Request request;
+  request.mutable_read_back()->set_block(raw(block));
+  if (own.written) *request.mutable_read_back()->mutable_written() = wire::encode(*own.written);
+  const Payload none;
+  const WorkerId nearer = own.holders.includes(peers_.self()) ? peers_.self() : own.holders.owner;
+  for (const WorkerId holder : {nearer, own.holders.other_than(nearer)}) {
+    if (holder == WorkerId::none) continue;
+    const Answer answer = co_await peers_.call(holder, request, none, into);
+    const Buffer& bytes = answer.payload.bytes;
+    if (answer.head.fetched().status() == wire::Fetched::DATA) {
+      if (bytes.size() != into.size()) throw Malformed("block");
+      if (bytes.data() != into.data()) std::memcpy(into.data(), bytes.data(), bytes.size());
+      co_return;
+    }
+    // If the committed block is what was missing, this throws the error that names it.
+    if (answer.head.fetched().status() == wire::Fetched::NOT_HERE) {
+      co_await fetcher_.committed(block, into);
+    }
+  }
+  throw StagedBlockLost(
+      fmt::format("the disk of {} could not read back a new block, and no other "
+                  "disk has a sound copy",
+                  peers_.roster().describe(nearer)));
+}
+
+Cache::Entry& View::install(BlockId block, Buffer frame, Arrival arrival) {
+  Cache::Entry* entry = cache_.find(block);
+  if (entry == nullptr) {
+    entry = &cache_.insert(block, std::move(frame), arrival);
+    if (!writer_.may_have_written(block)) sharing_.offer(*entry);
+  } else if (cache_.is_visible(*entry)) {
+    return *entry;
+  } else {
+    // The unsent bytes are in the entry already, and nowhere else.
+    cache_.before_write(*entry);
+    const IntervalSet gaps = writer_.unsent(block).gaps(static_cast<uint32_t>(frame.size()));
+    if (!cache_.is_pinned(*entry)) {
+      copy(gaps, frame, entry->frame);
+    } else {
+      for (const Interval gap : gaps) {
+        copy_changed_bytes(frame.data() + gap.begin,
+                           entry->frame.span().subspan(gap.begin, gap.size()));
+      }
+    }
+  }
+  cache_.make_visible(*entry);
+  return *entry;
+}
+
+// ---- Prefetching
+
+bool View::prefetch(BlockId block) {
+  if (prefetch_queue_.size() >= cache_.frames()) return false;
+  if (cache_.keep(block) || is_visible(block) || loads_.contains(block)) return true;
+  prefetch_queue_.push_back(block);
+  // Otherwise the next load to end will start it, together with those that follow. Requests
+  // that go out together share system calls, packets and wake-ups, which cost more than the bytes.
+  if (loads_.empty() || prefetch_queue_.size() >= kBurstPrefetches) may_prefetch_.notify_all();
+  return true;
+}
+
+bool View::prefetches_fill_cache() {
+  const size_t limit = (cache_.frames() - scratch_frames_) / 2;
+  if (cache_.unused_prefetches() + loads_.size() < limit) return false;
+  cache_.recount_unused_prefetches();
+  return cache_.unused_prefetches() + loads_.size() >= limit;
+}
+
+Task<> View::prefetch_for_ever() {
+  const size_t max_loads =
+      std::min(kMaxLoadsForPrefetch * io_threads_for(context_.settings), cache_.frames() / 4);
+  for (;;) {
+    if (prefetch_queue_.empty()) {
+      co_await may_prefetch_.wait();
+    } else if (const BlockId block = prefetch_queue_.front();
+               is_visible(block) || loads_.contains(block)) {
+      prefetch_queue_.pop_front();
+    } else if (loads_.size() >= max_loads) {
+      while (loads_.size() > max_loads * 3 / 4) co_await load_ended_.wait();
+    } else if (Buffer frame = prefetches_fill_cache() ? Buffer() : cache_.try_allocate()) {
+      prefetch_queue_.pop_front();
+      context_.counters.add(Counter::prefetches);
+      start_load(block, false, std::move(frame));
+    } else {
+      co_await sleep(context_.loop, kPrefetchPause);
+    }
+  }
+}
+
+Task<> View::close() {
+  prefetch_queue_.clear();
+  while (!loads_.empty()) co_await load_ended_.wait();
+}
+
+Task<> View::close_own_writes() {
+  are_own_writes_closed_ = true;
+  while (loads_of_own_writes_ > 0) co_await load_ended_.wait();
+}
+
+// ---- Serving peers
+
+const std::byte* View::committed(BlockId block) const {
+  if (!is_visible(block) || writer_.may_have_written(block)) return nullptr;
+  const Cache::Entry& entry = *cache_.find(block);
+  EA_CHECK(!entry.dirty);  // Nobody else may see this worker's writes.
+  return entry.frame.data();
+}
+
+void View::keep_for_peers(BlockId block, const Buffer& image) {
+  if (Cache::Entry* entry = cache_.find(block)) return cache_.note_reuse(*entry);
+  if (loads_.contains(block) || writer_.may_have_written(block)) return;
+  if (Buffer frame = cache_.try_allocate()) {
+    scope_.spawn(expand_for_peers(block, image, std::move(frame)));
+  }
+}
+
+Task<> View::expand_for_peers(BlockId block, Buffer image, Buffer frame) {
+  bool is_sound = false;
+  OffLoop expanding(context_.loop, frame.size(),
+                    [&] { is_sound = expand(image.span(), frame.span()); });
+  co_await expanding.done();
+  // The program may have come to the block meanwhile.
+  if (!is_sound || cache_.find(block) != nullptr || loads_.contains(block) ||
+      writer_.may_have_written(block)) {
+    co_return;
+  }
+  context_.counters.add(Counter::kept_for_peers);
+  install(block, std::move(frame), Arrival::demand);
+}
+
+/// Such a load pins nothing, since the program may call a sync at any moment.
+bool View::load_for_child(BlockId block) {
+  if (Cache::Entry* entry = cache_.find(block)) {
+    cache_.note_reuse(*entry);
+    return false;
+  }
+  cache_.expect_reuse(block);
+  if (loads_.contains(block) || writer_.may_have_written(block)) return false;
+  Buffer frame = loads_.size() < cache_.frames() / 2 ? cache_.try_allocate() : Buffer();
+  if (!frame) return false;
+  context_.counters.add(Counter::loads_for_children);
+  start_load(block, false, std::move(frame))->is_for_child = true;
+  return true;
+}
+
+Task<> View::arrival(BlockId block) {
+  const auto running = loads_.find(block);
+  // A load of own writes can't be passed on, and may be waiting for the asker's merge.
+  if (running == loads_.end() || writer_.may_have_written(block)) co_return;
+  const std::shared_ptr<Load> load = running->second;
+  sharing_.stop_awaiting(block);
+  // Bounded, since the two holders' trees of relays could together form a circle.
+  co_await load->finished.wait_for(context_.settings.failure_timeout);
+}
+
+}  // namespace epocharray

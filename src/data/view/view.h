@@ -1,0 +1,95 @@
+// What this worker sees of each block: the committed bytes, with its own writes on top.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "data/fetch/block_server.h"
+#include "data/sharing/machine_sharing.h"
+#include "data/view/piece.h"
+#include "data/view/write_buffers.h"
+#include "data/write/writer.h"
+
+namespace epocharray {
+
+/// Brings blocks into the cache: on demand, ahead of it, and for peers. A *load* gets the committed
+/// bytes from a neighbour or the Fetcher, and lays over them what the Writer says that this worker
+/// has written. It lives for one epoch, on the loop.
+class View final : public CachedBlocks {
+ public:
+  /// `scratch_frames` and `write_buffers` count the frames that are lent to the program, and so
+  /// won't come back soon.
+  View(Context& context, Peers& peers, MachineSharing& sharing, Fetcher& fetcher, Writer& writer,
+       Cache& cache, const size_t& scratch_frames, const WriteBuffers& write_buffers, Scope& scope);
+
+  /// All of the block's bytes. Concurrent misses share one load.
+  Task<Pinned> pin(BlockId block);
+  /// The block's entry, whatever it holds.
+  Task<Pinned> pin_without_loading(BlockId block);
+  /// A free frame. Waits while one is sure to come free; otherwise throws CacheExhausted.
+  Task<Buffer> allocate();
+
+  /// Whether a read must fetch the block's committed bytes, and needs nothing else.
+  bool must_fetch_committed(BlockId block) const {
+    return !is_visible(block) && !is_loading(block) && !writer_.may_have_written(block);
+  }
+  /// Whether another worker of this machine has the block in its file or cache, or is fetching it.
+  bool is_near(BlockId block) const { return sharing_.is_near(block); }
+  bool is_loading(BlockId block) const { return loads_.contains(block); }
+  /// Starts a load that somebody is about to wait for, if a frame can be had at once.
+  void start_loading(BlockId block);
+  /// Queues a load. False if the queue is full.
+  bool prefetch(BlockId block);
+  /// Ends prefetching for this epoch, and waits for the loads that are under way.
+  Task<> close();
+  /// For a sync during which reads go on. From now on a load of a block that this worker has
+  /// written waits until the commit cancels it, since the holders are about to merge those bytes
+  /// with other workers'. Returns when no such load is under way.
+  Task<> close_own_writes();
+
+  const std::byte* committed(BlockId block) const override;
+  Task<> arrival(BlockId block) override;
+  bool load_for_child(BlockId block) override;
+  void keep_for_peers(BlockId block, const Buffer& image) override;
+
+ private:
+  struct Load {
+    explicit Load(Loop& loop) : finished(loop) {}
+    Signal finished;
+    bool is_done = false;
+    bool is_demanded = false;  // The program is waiting for it.
+    bool is_for_child = false;
+    std::exception_ptr error;
+    Pinned guard;  // Keeps the entry until those who waited for it have run.
+  };
+
+  void recall_frames();
+  std::shared_ptr<Load> start_load(BlockId block, bool is_demanded, Buffer frame);
+  Task<> load(BlockId block, std::shared_ptr<Load> load, Buffer frame);
+  Task<Buffer> assemble(BlockId block, Writer::Own own, Buffer frame);
+  Task<> read_back(BlockId block, const Writer::Own& own, Buffer into);
+  Task<> expand_for_peers(BlockId block, Buffer image, Buffer frame);
+  Cache::Entry& install(BlockId block, Buffer frame, Arrival arrival);
+  bool is_visible(BlockId block) const;
+  Task<> prefetch_for_ever();
+  bool prefetches_fill_cache();
+
+  Context& context_;
+  Peers& peers_;
+  MachineSharing& sharing_;
+  Fetcher& fetcher_;
+  Writer& writer_;
+  Cache& cache_;
+  const size_t& scratch_frames_;
+  const WriteBuffers& write_buffers_;
+  Scope& scope_;
+  absl::flat_hash_map<BlockId, std::shared_ptr<Load>> loads_;
+  std::deque<BlockId> prefetch_queue_;
+  int loads_of_own_writes_ = 0;
+  bool are_own_writes_closed_ = false;
+  Signal may_prefetch_;
+  Signal load_ended_;
+};
+
+}  // namespace epocharray

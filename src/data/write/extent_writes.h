@@ -1,0 +1,44 @@
+// What a worker remembers of its own writes to an extent, and what the sync is told of them.
+#pragma once
+
+#include <map>
+
+#include "base/interval_set.h"
+#include "base/run_list.h"
+#include "cluster/ownership/layout.h"
+
+namespace epocharray {
+
+/// One worker's writes to one extent in this epoch. It is a record of an ExtentTable.
+struct ExtentWrites {
+  /// Sent or not, and with the discarded blocks. It only saves asking the arbiter, and is forgotten
+  /// once it has become long.
+  std::optional<IntervalSet> written = IntervalSet();
+  BlockMask touched = 0;    ///< The blocks of which anything has been written.
+  BlockMask whole = 0;      ///< Those of which all is known to have been written.
+  BlockMask discarded = 0;  ///< The blocks that were last written by a discard of the whole.
+  BlockMask flushed = 0;    ///< The blocks of which anything has been sent.
+  Placement target;         ///< Where flushes go. The first one fixes it.
+
+  /// Notes that these bytes of the block have been written.
+  void add(BlockId block, Interval bytes, uint32_t block_bytes);
+
+  size_t heap_bytes() const { return written ? written->heap_bytes() : 0; }
+  std::string pack() const;
+  static ExtentWrites unpack(std::string_view bytes);
+};
+
+/// Sums up an epoch's writes, once all have been flushed.
+struct WriteSummary {
+  /// Extents must come in ascending order. `before` is the extent's placement in this epoch.
+  void add(ExtentId extent, const ExtentWrites& writes, Placement before);
+
+  RunWriter blocks;  ///< Those that change.
+  RunWriter moves;   ///< From extents to their new placements.
+  /// The discarded blocks, by the holder that has yet to hear of them.
+  std::map<WorkerId, RunWriter> discards;
+  /// How many extents were discarded whole. Those move to no placement, which frees them.
+  uint64_t extents_released = 0;
+};
+
+}  // namespace epocharray

@@ -1,0 +1,69 @@
+#include "data/write/fragments.h"
+
+#include <cstring>
+
+namespace epocharray {
+namespace {
+
+/// Of a piece's offset and size together.
+constexpr uint32_t kMaxPieceHeadBytes = 8;
+/// A fragment's length is written last, so it always takes this many bytes.
+constexpr size_t kLengthBytes = 3;
+
+/// Returns where the pieces begin.
+size_t begin_fragment(std::string& out, BlockId block) {
+  append_varint(out, raw(block));
+  out.append(kLengthBytes, '\0');
+  return out.size();
+}
+
+void end_fragment(std::string& out, size_t start) {
+  const size_t length = out.size() - start;
+  for (size_t index = 0; index < kLengthBytes; ++index) {
+    const size_t more = index + 1 < kLengthBytes ? 0x80 : 0;
+    out[start - kLengthBytes + index] = static_cast<char>((length >> (7 * index) & 0x7f) | more);
+  }
+}
+
+}  // namespace
+
+void append_fragments(std::string& out, BlockId block, const IntervalSet& bytes,
+                      std::span<const std::byte> image) {
+  const size_t most_bytes = max_fragment_bytes(static_cast<uint32_t>(image.size()));
+  size_t start = begin_fragment(out, block);
+  for (Interval rest : bytes) {
+    while (rest.size() > 0) {
+      if (out.size() - start + kMaxPieceHeadBytes >= most_bytes) {
+        end_fragment(out, start);
+        start = begin_fragment(out, block);
+      }
+      const size_t room = most_bytes - (out.size() - start) - kMaxPieceHeadBytes;
+      const auto size = static_cast<uint32_t>(std::min<size_t>(rest.size(), room));
+      append_varint(out, rest.begin);
+      append_varint(out, size);
+      out.append(reinterpret_cast<const char*>(image.data()) + rest.begin, size);
+      rest.begin += size;
+    }
+  }
+  end_fragment(out, start);
+}
+
+Fragment take_fragment(std::string_view& bytes, uint32_t block_bytes) {
+  const BlockId block{take_varint(bytes)};
+  const uint64_t length = take_varint(bytes);
+  if (length == 0 || length > bytes.size() || length > max_fragment_bytes(block_bytes)) {
+    throw Malformed("fragment of a block");
+  }
+  const Fragment fragment{block, bytes.substr(0, length)};
+  bytes.remove_prefix(length);
+  return fragment;
+}
+
+void apply_pieces(std::string_view pieces, std::span<std::byte> block) {
+  for_each_piece(pieces, static_cast<uint32_t>(block.size()),
+                 [&](uint32_t offset, std::string_view bytes) {
+                   std::memcpy(block.data() + offset, bytes.data(), bytes.size());
+                 });
+}
+
+}  // namespace epocharray

@@ -1,0 +1,295 @@
+#include "data/write/merger.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/run_list.h"
+#include "data/claims/arbiter.h"
+#include "storage/codec/image.h"
+
+namespace epocharray {
+namespace {
+
+constexpr size_t kMaxParallelMerges = 32;
+/// A merge of all blocks can take many seconds.
+constexpr size_t kMaxAwaitedMerges = 256;
+/// The log also shrinks when its own disk writes end, and nothing signals that here.
+constexpr Duration kRetryPause = std::chrono::milliseconds(10);
+constexpr size_t kMaxDamagedBlocks = 1024;
+constexpr const char* kNoSoundCopy =
+    "its disk could not read back a new block, and no other disk has a sound copy";
+
+}  // namespace
+
+Merger::Merger(Context& context, Store& store, const Catalogue& committed, Fetcher& fetcher,
+               PieceLog& log, BufferPool& merging, BufferPool& bases, Scope& scope)
+    : context_(context),
+      store_(store),
+      committed_(committed),
+      fetcher_(fetcher),
+      log_(log),
+      merging_(merging),
+      bases_(bases),
+      scope_(scope),
+      block_bytes_(store.block_bytes()),
+      turn_ended_(context.loop) {}
+
+// A turn needs no guard: whatever makes a task here fail or be cancelled ends the epoch.
+Task<> Merger::take_turn(BlockId block) {
+  while (!busy_.insert(block).second) co_await turn_ended_.wait();
+}
+
+void Merger::end_turn(BlockId block) {
+  EA_CHECK(busy_.erase(block) == 1);
+  turn_ended_.notify_all();
+}
+
+Task<> Merger::write(Incoming call) {
+  const BlockId block{call.request().write().block()};
+  Payload image = call.take_payload();
+  if (!is_image(image.bytes.span(), block_bytes_)) throw Malformed("write");
+  co_await take_turn(block);
+  log_.forget(block);
+  damaged_.erase(block);
+  context_.counters.add(Counter::disk_writes);
+  co_await store_.stage(block, std::move(image.bytes), image.checksum);
+  end_turn(block);
+  call.reply();
+}
+
+Task<> Merger::write_parts(Incoming call) {
+  Buffer payload = call.take_payload().bytes;
+  bool has_begun_blocks = false;
+  for (std::string_view rest = payload.view(); !rest.empty();) {
+    const Fragment fragment = take_fragment(rest, block_bytes_);
+    PieceLog::Appended outcome = log_.try_append(fragment);
+    for (; outcome == PieceLog::Appended::no_room; outcome = log_.try_append(fragment)) {
+      // The merges that are under way will free memory, and their blocks need not be spilled.
+      Task<> room = merges_from_memory_ > 0 ? turn_ended_.wait_for(kRetryPause) : log_.make_room();
+      co_await room;
+    }
+    has_begun_blocks = has_begun_blocks || outcome == PieceLog::Appended::first;
+    if (outcome == PieceLog::Appended::ripe_in_memory) {
+      scope_.spawn(merge_from_memory(fragment.block));
+    } else if (outcome == PieceLog::Appended::ripe_on_disk) {
+      merge_in_background({&fragment.block, 1});
+    }
+  }
+  co_await wait_for_room_in_log();
+  payload = {};  // The buffer is needed for other messages while this one waits.
+  if (has_begun_blocks) co_await wait_for_queued_disk_work();
+  call.reply();
+}
+
+/// A writer that begins blocks is ahead of the others, and is what makes the log grow. So it, and
+/// not the writer that completes a block, waits for this disk. That keeps writers of the same
+/// blocks close together. It never waits for another writer, or for work that is queued after it.
+Task<> Merger::wait_for_queued_disk_work() {
+  const size_t queued = merges_from_memory_ + backlog_mergers_ + backlog_.size();
+  const uint64_t due = merges_ended_ + std::min(queued, kMaxAwaitedMerges);
+  while (merges_ended_ < due) co_await turn_ended_.wait();
+  co_await log_.wait_for_spill();
+}
+
+Task<> Merger::wait_for_room_in_log() {
+  for (;;) {
+    if (backlog_mergers_ == 0 && log_.wants_merging()) merge_in_background(log_.blocks());
+    if (!log_.is_full()) co_return;
+    co_await turn_ended_.wait_for(kRetryPause);
+  }
+}
+
+Task<> Merger::merge_from_memory(BlockId block) {
+  ++merges_from_memory_;
+  co_await merge_in_turn(block);
+  --merges_from_memory_;
+}
+
+void Merger::merge_in_background(std::span<const BlockId> blocks) {
+  backlog_.insert(backlog_.end(), blocks.begin(), blocks.end());
+  while (!backlog_.empty() && backlog_mergers_ < std::min(merging_.count(), kMaxParallelMerges)) {
+    scope_.spawn(merge_backlog());
+  }
+}
+
+Task<> Merger::merge_backlog() {
+  ++backlog_mergers_;
+  while (!backlog_.empty()) {
+    const BlockId block = backlog_.front();
+    backlog_.pop_front();
+    co_await merge_in_turn(block);
+  }
+  --backlog_mergers_;
+  turn_ended_.notify_all();
+}
+
+Task<> Merger::merge_in_turn(BlockId block) {
+  co_await take_turn(block);
+  co_await merge(block);
+  ++merges_ended_;
+  end_turn(block);
+}
+
+/// If any part of the block is waiting, lays those over its present bytes and stages the result.
+Task<> Merger::merge(BlockId block) {
+  EA_CHECK(busy_.contains(block));
+  if (!log_.contains(block)) co_return;
+  const Buffer image = co_await merging_.acquire();
+  const IntervalSet gaps = co_await log_.replay(block, image);
+  if (gaps.empty()) damaged_.erase(block);
+  if (!gaps.empty()) co_await fill_gaps(block, gaps, image);
+  context_.counters.add(Counter::disk_writes);
+  co_await compress_and_stage(block, image);
+}
+
+Task<> Merger::compress_and_stage(BlockId block, const Buffer& bytes) {
+  const Payload image = co_await make_image(context_.loop, bytes.data(), bytes);
+  co_await store_.stage(block, image.bytes, image.checksum);
+}
+
+/// If the present bytes can't be had, the epoch must not commit. But only the prepare can wait for
+/// a copy that is away: here a writer is waiting, and would accuse this worker. So the gaps become
+/// zeros, and `finish` reports the error.
+Task<> Merger::fill_gaps(BlockId block, const IntervalSet& gaps, Buffer into) {
+  context_.counters.add(Counter::merges_with_base);
+  try {
+    const Buffer base = co_await present_bytes(block);
+    copy(gaps, base, into);
+  } catch (const DataUnavailable&) {
+    for (const Interval gap : gaps) std::memset(into.data() + gap.begin, 0, gap.size());
+    // Beyond the array's end that is right, so that a lost last block can be written again.
+    if (gaps.begin()->begin < end_of_records(committed_, block_bytes_, block)) {
+      missing_base_ = std::current_exception();
+    }
+  }
+}
+
+/// If this worker is still rebuilding the extent, the committed bytes come from the other holder.
+Task<Buffer> Merger::present_bytes(BlockId block) {
+  Buffer buffer = co_await bases_.acquire();
+  if (!store_.is_staged(block)) co_return co_await fetcher_.committed(block, std::move(buffer));
+  const Store::Read read = co_await store_.read(block, Store::Version::staged, buffer);
+  if (read.status == Store::Read::Status::corrupt) note_damaged(block);
+  if (read.status != Store::Read::Status::data) std::memset(buffer.data(), 0, block_bytes_);
+  co_return buffer;
+}
+
+void Merger::note_damaged(BlockId block) {
+  context_.counters.add(Counter::corrupt_blocks);
+  damaged_.insert(block);
+  if (damaged_.size() > kMaxDamagedBlocks) {
+    throw StagedBlockLost("its disk could not read back many of its new blocks");
+  }
+}
+
+Task<> Merger::restore(BlockId block, Peers& peers, WorkerId other_holder) {
+  const Buffer buffer = co_await merging_.acquire();
+  Fetched fetched;
+  if (other_holder != WorkerId::none) {
+    fetched = co_await fetch_image(peers, other_holder, block, wire::Fetch::STAGED, buffer);
+  }
+  if (fetched.status != wire::Fetched::DATA) throw StagedBlockLost(kNoSoundCopy);
+  co_await store_.stage(block, fetched.image.bytes, fetched.image.checksum);
+  damaged_.erase(block);
+  context_.counters.add(Counter::staged_blocks_restored);
+}
+
+Task<> Merger::zero(Incoming call) {
+  const std::string& blocks = call.request().zero().blocks();
+  for (RunReader reader(blocks); reader.peek(); reader.skip_to(reader.peek()->begin + 1)) {
+    // An extent that is discarded whole is released by the sync, and never named here. So a run is
+    // at most the end of one extent and the start of the next.
+    if (reader.peek()->end - reader.peek()->begin >= 2 * kExtentBlocks) throw Malformed("discard");
+    const BlockId block{reader.peek()->begin};
+    co_await take_turn(block);
+    log_.forget(block);
+    damaged_.erase(block);
+    store_.stage_zeros(block);
+    end_turn(block);
+  }
+  call.reply();
+}
+
+Task<> Merger::read_back(Incoming call, Peers& peers, const Layout& layout) {
+  const wire::ReadBack& asked = call.request().read_back();
+  const BlockId block{asked.block()};
+  IntervalSet own = wire::decode(asked.written(), block_bytes_);
+  co_await take_turn(block);
+  co_await merge(block);
+  if (!store_.is_staged(block)) {
+    own = {};
+  } else if (!asked.has_written()) {
+    // While this has the turn, no later claim's bytes can get into the staged block.
+    context_.counters.add(Counter::claim_lists_asked);
+    own = co_await ask_for_claims(peers, layout, block, call.from(), block_bytes_);
+  }
+  const Buffer staged = co_await merging_.acquire();
+  bool is_sound = true;
+  if (!own.empty()) is_sound = co_await read_staged(block, staged);
+  end_turn(block);
+  if (!is_sound) co_return reply_fetched(call, wire::Fetched::CORRUPT);
+  co_await reply_with_own_bytes(call, std::move(own), staged);
+}
+
+Task<bool> Merger::read_staged(BlockId block, Buffer into) {
+  if (damaged_.contains(block)) co_return false;
+  const Store::Read read = co_await store_.read(block, Store::Version::staged, into);
+  if (read.status == Store::Read::Status::corrupt) note_damaged(block);
+  co_return read.status == Store::Read::Status::data;
+}
+
+/// The staged block has other workers' writes too, which must not be seen yet.
+Task<> Merger::reply_with_own_bytes(Incoming& call, IntervalSet own, Buffer staged) {
+  const IntervalSet gaps = own.gaps(block_bytes_);
+  try {
+    if (!gaps.empty()) {
+      Buffer base = co_await bases_.acquire();
+      base = co_await fetcher_.committed(BlockId{call.request().read_back().block()}, base);
+      copy(gaps, base, staged);
+    }
+    reply_fetched(call, wire::Fetched::DATA, Payload::of(staged));
+  } catch (const DataUnavailable&) {
+    reply_fetched(call, wire::Fetched::NOT_HERE);
+  }
+}
+
+Task<> Merger::fetch_staged(Incoming call, BufferPool& buffers) {
+  const BlockId block{call.request().fetch().block()};
+  co_await take_turn(block);
+  co_await merge(block);
+  // Only now: a merge may need a peer, whose merges may need one of these buffers.
+  Buffer buffer = co_await buffers.acquire();
+  Store::Read read{Store::Read::Status::corrupt};
+  if (store_.is_staged(block) && !damaged_.contains(block)) {
+    read = co_await store_.read_image(block, Store::Version::staged, buffer);
+    if (read.status == Store::Read::Status::corrupt) note_damaged(block);
+  }
+  end_turn(block);
+  if (read.status != Store::Read::Status::data) {
+    co_return reply_fetched(call, wire::Fetched::CORRUPT);
+  }
+  reply_fetched(call, wire::Fetched::DATA, {buffer.first(read.image_bytes), read.checksum});
+}
+
+Task<> Merger::finish() {
+  merge_in_background(log_.blocks());
+  while (backlog_mergers_ + merges_from_memory_ > 0) co_await turn_ended_.wait();
+  // The other holder's `restore` may have begun a merge here.
+  while (!busy_.empty()) co_await turn_ended_.wait();
+  co_await log_.close();
+  if (missing_base_) std::rethrow_exception(missing_base_);
+}
+
+Task<> Merger::truncate(BlockId block, uint32_t offset) {
+  for (uint32_t position = position_in_extent(block) + (offset > 0 ? 1 : 0);
+       position < kExtentBlocks; ++position) {
+    store_.stage_zeros(block_at(extent_of(block), position));
+  }
+  if (offset == 0) co_return;
+  const Buffer bytes = co_await present_bytes(block);
+  if (damaged_.contains(block)) throw StagedBlockLost(kNoSoundCopy);
+  std::memset(bytes.data() + offset, 0, block_bytes_ - offset);
+  co_await compress_and_stage(block, bytes);
+}
+
+}  // namespace epocharray

@@ -1,0 +1,137 @@
+#include "data/write/outbox.h"
+
+#include <algorithm>
+
+namespace epocharray {
+namespace {
+
+constexpr size_t kMaxParallelHolders = 256;
+/// A slot of the hash table, with its share of the empty ones.
+constexpr size_t kHeapBytesPerBlock = 48;
+
+}  // namespace
+
+size_t Outbox::Round::heap_bytes() const {
+  return fragments.size() + parts.size() * sizeof(Part) + blocks.size() * kHeapBytesPerBlock;
+}
+
+template <class Visitor>
+void Outbox::Round::for_each_part(const Block& block, const Visitor& visit) const {
+  for (uint32_t part = block.first_part; part != kNone; part = parts[part].next) {
+    visit(std::string_view(fragments).substr(parts[part].offset, parts[part].size));
+  }
+}
+
+Outbox::Outbox(Context& context, Peers& peers, uint32_t block_bytes, size_t round_bytes,
+               Scope& scope)
+    : context_(context),
+      peers_(peers),
+      block_bytes_(block_bytes),
+      round_bytes_(round_bytes),
+      became_due_(context.loop),
+      changed_(context.loop) {
+  scope.spawn(send_for_ever());
+}
+
+void Outbox::add(BlockId block, Placement holders, const IntervalSet& bytes,
+                 const std::byte* image) {
+  const auto offset = static_cast<uint32_t>(filling_.fragments.size());
+  append_fragments(filling_.fragments, block, bytes, {image, block_bytes_});
+  const auto size = static_cast<uint32_t>(filling_.fragments.size()) - offset;
+  const auto part = static_cast<uint32_t>(filling_.parts.size());
+  filling_.parts.push_back({offset, size});
+
+  const auto [found, is_new] = filling_.blocks.try_emplace(block, Round::Block{holders, part});
+  if (!is_new) filling_.parts[found->second.last_part].next = part;
+  found->second.last_part = part;
+  found->second.bytes += size;
+  if (filling_.heap_bytes() >= round_bytes_ / 2) hurry();
+}
+
+std::string Outbox::pieces_of(BlockId block) const {
+  std::string pieces;
+  for (const Round* round : {&sending_, &filling_}) {
+    const auto found = round->blocks.find(block);
+    if (found == round->blocks.end()) continue;
+    round->for_each_part(found->second, [&](std::string_view fragments) {
+      while (!fragments.empty()) pieces += take_fragment(fragments, block_bytes_).pieces;
+    });
+  }
+  return pieces;
+}
+
+void Outbox::hurry() {
+  if (!filling_.blocks.empty() && !std::exchange(is_due_, true)) became_due_.notify_all();
+}
+
+Task<> Outbox::send_for_ever() {
+  for (;;) {
+    while (!is_due_) co_await became_due_.wait();
+    is_due_ = false;
+    std::swap(filling_, sending_);
+    changed_.notify_all();
+    TaskGroup holders(context_.loop);
+    std::map<WorkerId, Messages> round = pack_round();
+    for (auto& [holder, messages] : round) {
+      holders.spawn(deliver(holder, std::move(messages)));
+      co_await holders.wait(kMaxParallelHolders);
+    }
+    co_await holders.wait();
+    sending_.fragments.clear();
+    sending_.parts.clear();
+    sending_.blocks.clear();
+    changed_.notify_all();
+  }
+}
+
+std::map<WorkerId, Outbox::Messages> Outbox::pack_round() const {
+  // In the order of their first parts, which unlike the table's is the same in every run.
+  std::vector<const Round::Block*> blocks(sending_.parts.size());
+  for (const auto& [id, block] : sending_.blocks) blocks[block.first_part] = &block;
+  std::map<WorkerId, Messages> round;
+  for (const Round::Block* block : blocks) {
+    if (block == nullptr) continue;
+    for (const WorkerId holder : {block->holders.owner, block->holders.backup}) {
+      if (holder != WorkerId::none) pack_block(*block, round[holder]);
+    }
+  }
+  size_t messages = 0;
+  for (const auto& [holder, own] : round) messages += own.size();
+  context_.counters.add(Counter::part_messages, messages);
+  return round;
+}
+
+/// A block is split between messages only if it does not fit into one.
+void Outbox::pack_block(const Round::Block& block, Messages& messages) const {
+  if (messages.empty()) {
+    messages.emplace_back();
+  } else if (messages.back().payload.size() + block.bytes > block_bytes_) {
+    messages.emplace_back().payload.reserve(block_bytes_);
+  }
+  sending_.for_each_part(block, [&](std::string_view fragments) {
+    while (messages.back().payload.size() + fragments.size() > block_bytes_) {
+      std::string_view rest = fragments;
+      take_fragment(rest, block_bytes_);
+      const std::string_view first = fragments.substr(0, fragments.size() - rest.size());
+      if (messages.back().payload.size() + first.size() > block_bytes_) {
+        messages.push_back({.continues_block = true});
+      }
+      messages.back().payload += first;
+      fragments = rest;
+    }
+    messages.back().payload += fragments;
+  });
+}
+
+Task<> Outbox::deliver(WorkerId holder, Messages messages) {
+  wire::Request request;
+  request.mutable_write_parts();
+  TaskGroup calls(context_.loop);
+  for (Message& message : messages) {
+    if (message.continues_block) co_await calls.wait();
+    calls.spawn(peers_.tell(holder, request, Payload::of(Buffer::of(std::move(message.payload)))));
+  }
+  co_await calls.wait();
+}
+
+}  // namespace epocharray

@@ -1,0 +1,349 @@
+#include "data/write/writer.h"
+
+#include <cstring>
+
+#include "data/fetch/fetch_call.h"
+
+namespace epocharray {
+namespace {
+
+/// Finished blocks that wait for their flush may take so much, or so many times those in flight.
+/// That smooths bursts. With a whole cache of them, a machine with a slow link would take as much
+/// work as the others, and they would all wait for it at the sync.
+constexpr size_t kLeastBacklogBytes = 256 << 20;
+constexpr size_t kBacklogOverFlights = 3;
+constexpr size_t kMaxParallelDiscards = 32;
+/// The draft whose flush a permit waits for may be discarded or replaced by another thread.
+constexpr Duration kRetryPause = std::chrono::milliseconds(10);
+
+}  // namespace
+
+Writer::Writer(Context& context, Peers& peers, const Layout& layout, Placer& placer,
+               Claimant& claimant, Cache& cache, BufferPool& buffers, const TableSpace& space)
+    : context_(context),
+      peers_(peers),
+      layout_(layout),
+      placer_(placer),
+      claimant_(claimant),
+      cache_(cache),
+      buffers_(buffers),
+      scope_(space.scope),
+      block_bytes_(static_cast<uint32_t>(buffers.buffer_bytes())),
+      extents_(space),
+      drafts_(context.loop, cache,
+              {.block_bytes = block_bytes_,
+               .burst_blocks = std::min<size_t>(kExtentBlocks, buffers.count() / 2),
+               .max_backlog_blocks = std::max<size_t>(kLeastBacklogBytes / block_bytes_,
+                                                      kBacklogOverFlights * buffers.count()),
+               .max_heap_bytes = space.memory_bytes,
+               .is_finished = [this](BlockId block) { return is_finished(block); }}),
+      outbox_(context, peers, block_bytes_,
+              std::max<size_t>(space.memory_bytes / 2, 2 * block_bytes_), scope_),
+      flushed_(context.loop) {
+  scope_.spawn(flush_for_ever());
+}
+
+// ---- Writing
+
+Task<Writer::Permit> Writer::permit(ExtentId extent) {
+  while (drafts_.is_overfull() && drafts_.next_due() != nullptr) {
+    drafts_.became_due().notify_all();
+    co_await flushed_.wait_for(kRetryPause);
+  }
+  co_return co_await extents_.open(extent);
+}
+
+std::optional<Writer::Permit> Writer::try_permit(ExtentId extent) {
+  if (drafts_.is_overfull()) return std::nullopt;
+  return extents_.try_open(extent);
+}
+
+void Writer::write(const Permit& permit, Cache::Entry& entry, uint32_t offset,
+                   std::span<const std::byte> bytes, uint32_t used_bytes) {
+  cache_.before_write(entry);
+  std::byte* const frame = entry.frame.data();
+  Interval written{offset, offset + static_cast<uint32_t>(bytes.size())};
+  if (written.end == used_bytes) {
+    std::memset(frame + used_bytes, 0, block_bytes_ - used_bytes);
+    written.end = block_bytes_;
+  }
+  if ((permit->discarded & mask_of(entry.block)) != 0) {
+    // The zeros become ordinary bytes of the draft, so that they can't overtake this write.
+    if (!cache_.is_visible(entry)) std::memset(frame, 0, block_bytes_);
+    written = {0, block_bytes_};
+  }
+  std::memmove(frame + offset, bytes.data(), bytes.size());  // They may come from a read of it.
+  record(*permit, entry, written);
+}
+
+void Writer::replace(const Permit& permit, BlockId block, Buffer frame, uint32_t used_bytes,
+                     Arrival arrival) {
+  if (Cache::Entry* entry = cache_.find(block)) {
+    if (!cache_.try_take(*entry)) {
+      return write(permit, *entry, 0, frame.span().first(used_bytes), used_bytes);
+    }
+    drafts_.forget(block);
+  }
+  std::memset(frame.data() + used_bytes, 0, block_bytes_ - used_bytes);
+  record(*permit, cache_.insert(block, std::move(frame), arrival), {0, block_bytes_});
+}
+
+void Writer::record(ExtentWrites& writes, Cache::Entry& entry, Interval bytes) {
+  const bool was_rewritten = is_rewritten(writes);
+  writes.discarded &= ~mask_of(entry.block);
+  writes.add(entry.block, drafts_.add(entry, bytes) ? Interval{0, block_bytes_} : bytes,
+             block_bytes_);
+  if (!was_rewritten && is_rewritten(writes)) drafts_.reconsider(extent_of(entry.block));
+}
+
+void Writer::discard(const Permit& permit, BlockId block) {
+  permit->add(block, {0, block_bytes_}, block_bytes_);
+  permit->discarded |= mask_of(block);
+  disturb(block);
+  drafts_.forget(block);
+}
+
+// ---- Writing straight into the Outbox
+
+Task<Writer::Permit> Writer::permit_to_post(ExtentId extent) {
+  Permit writes = co_await extents_.open(extent);
+  if (!writes->target) {
+    const Claimant::OpenBook book = co_await claimant_.open(extent);
+    target_of(extent, *writes);
+  }
+  co_return std::move(writes);
+}
+
+Task<> Writer::wait_to_post(BlockId block) {
+  Signal& progress = drafts_.is_in_flight(block) ? flushed_ : outbox_.changed();
+  co_await progress.wait();
+}
+
+/// A block that is cached is kept up to date, but does not become a draft.
+std::byte* Writer::begin_post(const Permit& permit, BlockId block) {
+  Cache::Entry* entry = cache_.find(block);
+  if (entry != nullptr) {
+    cache_.before_write(*entry);
+  } else {
+    scratch_image_.resize(block_bytes_);
+  }
+  std::byte* const image = entry != nullptr ? entry->frame.data() : scratch_image_.data();
+  if ((permit->discarded & mask_of(block)) != 0 && (!entry || !cache_.is_visible(*entry))) {
+    std::memset(image, 0, block_bytes_);
+  }
+  return image;
+}
+
+void Writer::post(const Permit& permit, BlockId block, const IntervalSet& bytes,
+                  const std::byte* image) {
+  if ((permit->discarded & mask_of(block)) != 0) {
+    permit->discarded &= ~mask_of(block);
+    return post(permit, block, IntervalSet({0, block_bytes_}), image);
+  }
+  for (const Interval interval : bytes) {
+    permit->add(block, interval, block_bytes_);
+    if (!permit->written) break;
+  }
+  permit->flushed |= mask_of(block);
+  disturb(block);
+  context_.counters.add(Counter::bytes_flushed, bytes.bytes());
+  outbox_.add(block, permit->target, bytes, image);
+}
+
+// ---- When and where to flush
+
+bool Writer::is_rewritten(const ExtentWrites& writes) const { return writes.whole == kAllBlocks; }
+
+/// Whether this worker could still make itself the owner, were it to rewrite the whole extent.
+bool Writer::may_move(ExtentId extent, const ExtentWrites& writes) const {
+  return !writes.target && claimant_.is_delegated(extent) &&
+         !claimant_.has_preferred_owner(extent) &&
+         claimant_.placement_of(extent).owner != peers_.self() && placer_.may_take_over();
+}
+
+/// A block that comes back after a flush is likely to come back again. And a flush would tie the
+/// extent to its old holders, just when the program may be rewriting all of it.
+bool Writer::is_finished(BlockId block) const {
+  const ExtentWrites* writes = extents_.peek(extent_of(block));
+  return writes != nullptr && (writes->flushed & mask_of(block)) == 0 &&
+         (is_rewritten(*writes) || !may_move(extent_of(block), *writes));
+}
+
+Placement Writer::target_of(ExtentId extent, ExtentWrites& writes) {
+  if (is_rewritten(writes) && may_move(extent, writes)) {
+    writes.target = placer_.take_over();
+    context_.counters.add(Counter::extents_moved);
+  }
+  if (!writes.target) writes.target = claimant_.placement_of(extent);
+  EA_CHECK(layout_.is_safe(writes.target));
+  return writes.target;
+}
+
+// ---- Flushing
+
+Task<> Writer::flush_for_ever() {
+  for (;;) {
+    while (drafts_.next_due() == nullptr) co_await drafts_.became_due().wait();
+    Buffer buffer;
+    if (const Draft& next = *drafts_.next_due(); !drafts_.is_whole(next)) {
+      while (outbox_.is_full()) co_await outbox_.changed().wait();
+    } else if (outbox_.contains(next.block)) {
+      // A whole block must not overtake its own earlier parts.
+      outbox_.hurry();
+      co_await outbox_.changed().wait();
+      continue;
+    } else if (lacks_buffers_for_burst()) {
+      co_await buffers_.released().wait();
+      continue;
+    } else {
+      buffer = co_await buffers_.acquire();
+    }
+    // The program goes on writing during each of these waits, so the draft is chosen after them.
+    if (drafts_.next_due() == nullptr) continue;
+    const ExtentId extent = extent_of(drafts_.next_due()->block);
+    const Permit writes = co_await extents_.open(extent);
+    const Claimant::OpenBook book = co_await claimant_.open(extent);
+    Draft* draft = drafts_.next_due();
+    if (draft == nullptr || extent_of(draft->block) != extent) continue;
+    const bool is_whole = drafts_.is_whole(*draft);
+    if (is_whole ? !buffer || outbox_.contains(draft->block) : outbox_.is_full()) continue;
+
+    const Placement target = target_of(extent, *writes);
+    writes->flushed |= mask_of(draft->block);
+    if (is_whole) {
+      scope_.spawn(flush_whole(*draft, target, std::move(buffer)));
+    } else {
+      flush_part(*draft, target);
+    }
+  }
+}
+
+/// If each buffer were used as soon as it came back, bursts would split but never join, and in the
+/// end every block would travel alone.
+bool Writer::lacks_buffers_for_burst() const {
+  return buffers_.available() < buffers_.count() / 2 &&
+         buffers_.available() < drafts_.due_in_extent();
+}
+
+std::shared_ptr<Writer::Burst> Writer::join_burst(ExtentId extent) {
+  if (!last_burst_ || last_burst_->extent != extent || last_burst_->images_missing == 0) {
+    last_burst_ = std::make_shared<Burst>(context_.loop, extent);
+  }
+  ++last_burst_->images_missing;
+  return last_burst_;
+}
+
+Task<> Writer::flush_whole(Draft& draft, Placement target, Buffer buffer) {
+  const std::shared_ptr<Burst> burst = join_burst(extent_of(draft.block));
+  wire::Request request;
+  const Payload payload = co_await take_whole(draft, buffer, *request.mutable_write());
+  if (--burst->images_missing == 0) burst->ready.notify_all();
+  if (burst->images_missing > 0) co_await burst->ready.wait();
+  TaskGroup sends(context_.loop);
+  for (const WorkerId holder : {target.backup, target.owner}) {
+    if (holder != WorkerId::none) sends.spawn(peers_.tell(holder, request, payload));
+  }
+  co_await sends.wait();
+  end_flight(draft);
+}
+
+Task<Payload> Writer::take_whole(Draft& draft, const Buffer& buffer, wire::Write& write) {
+  EA_CHECK(!outbox_.contains(draft.block));  // Its earlier parts would land on top of it.
+  write.set_block(raw(draft.block));
+  begin_flight(draft);
+  Payload image = co_await make_image(context_.loop, *cache_.find(draft.block), buffer);
+  if (image.bytes.size() < block_bytes_) context_.counters.add(Counter::blocks_compressed);
+  co_return image;
+}
+
+void Writer::flush_part(Draft& draft, Placement target) {
+  outbox_.add(draft.block, target, draft.unsent, cache_.find(draft.block)->frame.data());
+  begin_flight(draft);
+  end_flight(draft);
+}
+
+void Writer::end_flight(Draft& draft) {
+  drafts_.end_flight(draft);
+  flushed_.notify_all();
+  cache_.notify();
+}
+
+IntervalSet Writer::begin_flight(Draft& draft) {
+  disturb(draft.block);
+  context_.counters.add(Counter::blocks_flushed);
+  context_.counters.add(Counter::bytes_flushed, draft.unsent.bytes());
+  return drafts_.begin_flight(draft);
+}
+
+// ---- Reading what was written
+
+Task<Writer::Own> Writer::own_bytes(BlockId block) {
+  Own own;
+  if (!extents_.may_contain(extent_of(block))) co_return own;
+  const Permit writes = co_await extents_.open(extent_of(block));
+  while (drafts_.is_in_flight(block)) co_await flushed_.wait();
+  own.discarded = (writes->discarded & mask_of(block)) != 0;
+  if (own.discarded || (writes->flushed & mask_of(block)) == 0) co_return own;
+  own.holders = writes->target;
+  own.pieces_in_outbox = outbox_.pieces_of(block);
+  if ((writes->whole & mask_of(block)) != 0) {
+    own.written = IntervalSet({0, block_bytes_});
+  } else if (writes->written) {
+    own.written = writes->written->slice(place_in_extent(block, block_bytes_));
+  }
+  co_return own;
+}
+
+bool Writer::may_have_written(BlockId block) const {
+  const ExtentWrites* writes = extents_.peek(extent_of(block));
+  if (writes == nullptr) return extents_.may_contain(extent_of(block));
+  return (writes->touched & mask_of(block)) != 0;
+}
+
+Writer::Watch::Watch(Writer& writer, BlockId block) : writer_(writer), block_(block) {
+  EA_CHECK(writer.watches_.emplace(block, false).second);
+}
+
+void Writer::disturb(BlockId block) {
+  if (const auto watch = watches_.find(block); watch != watches_.end()) watch->second = true;
+}
+
+// ---- The sync
+
+Task<Writer::Report> Writer::drain() {
+  drafts_.drain();
+  while (!drafts_.empty()) co_await flushed_.wait();
+  outbox_.hurry();
+  while (!outbox_.empty()) co_await outbox_.changed().wait();
+
+  WriteSummary summary;
+  std::optional<ExtentId> extent = co_await extents_.first_from(ExtentId{});
+  while (extent) {
+    const Permit writes = co_await extents_.open(*extent);
+    summary.add(*extent, *writes, layout_.at(*extent));
+    extent = co_await extents_.first_from(next(*extent));
+  }
+  context_.counters.add(Counter::extents_released, summary.extents_released);
+  co_await send_discards(summary.discards);
+  co_return Report{summary.blocks.finish(), summary.moves.finish()};
+}
+
+/// A discard frees nothing before the commit, so all go out together, after the last flush.
+Task<> Writer::send_discards(std::map<WorkerId, RunWriter>& by_holder) {
+  TaskGroup sends(context_.loop);
+  for (auto& [holder, blocks] : by_holder) {
+    wire::Request request;
+    request.mutable_zero()->set_blocks(blocks.finish());
+    sends.spawn(peers_.tell(holder, std::move(request)));
+    co_await sends.wait(kMaxParallelDiscards);
+  }
+  co_await sends.wait();
+}
+
+bool Writer::is_sole_writer(BlockId block) const {
+  if (claimant_.is_delegated(extent_of(block))) return true;
+  const ExtentWrites* writes = extents_.peek(extent_of(block));
+  return writes != nullptr && (writes->whole & mask_of(block)) != 0;
+}
+
+}  // namespace epocharray

@@ -1,0 +1,148 @@
+// A worker's own writes of one epoch: which bytes they are, and their way to two disks.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "data/claims/claimant.h"
+#include "data/write/drafts.h"
+#include "data/write/extent_writes.h"
+#include "data/write/outbox.h"
+
+namespace epocharray {
+
+/// Records each write, and *flushes* the Drafts as they come due: it copies their unsent bytes out
+/// of the cache, and sends them to the extent's owner and backup. Whole blocks go at once, and
+/// parts through the Outbox. It also decides who the holders are, if this worker rewrites the whole
+/// extent. It lives for one epoch, on the loop.
+class Writer {
+ public:
+  /// Flushes of whole blocks take their copies in `buffers`.
+  Writer(Context& context, Peers& peers, const Layout& layout, Placer& placer, Claimant& claimant,
+         Cache& cache, BufferPool& buffers, const TableSpace& space);
+
+  // ---- Writing
+
+  /// Keeps one extent's record in memory, so that the calls below need not wait for it.
+  using Permit = ExtentTable<ExtentWrites>::Handle;
+  /// Waits while unfinished blocks, or the record of what was written, take too much memory.
+  Task<Permit> permit(ExtentId extent);
+  /// Nothing if that might have to wait.
+  std::optional<Permit> try_permit(ExtentId extent);
+  /// Copies claimed bytes into the entry, from `offset` on. A block's records end at `used_bytes`.
+  /// A write up to there takes the padding too, so that it can be of the whole block.
+  void write(const Permit& permit, Cache::Entry& entry, uint32_t offset,
+             std::span<const std::byte> bytes, uint32_t used_bytes);
+  /// The same for a whole block in a lent frame, which becomes its entry if nobody is reading it.
+  void replace(const Permit& permit, BlockId block, Buffer frame, uint32_t used_bytes,
+               Arrival arrival);
+  /// Writes zeros over a whole claimed block that has no entry, without using a frame.
+  void discard(const Permit& permit, BlockId block);
+
+  // ---- Writing straight into the Outbox, without a frame
+
+  /// This ties the extent to its present holders.
+  Task<Permit> permit_to_post(ExtentId extent);
+  bool can_post(BlockId block) const { return !outbox_.is_full() && !drafts_.is_in_flight(block); }
+  Task<> wait_to_post(BlockId block);
+  /// Returns an image of the block, into which the caller puts claimed bytes. Without any wait, it
+  /// must then call `post` with them.
+  std::byte* begin_post(const Permit& permit, BlockId block);
+  void post(const Permit& permit, BlockId block, const IntervalSet& bytes, const std::byte* image);
+
+  /// For those who wait for a frame. See Drafts.
+  bool is_behind() const { return drafts_.is_behind(); }
+  bool relieve() { return drafts_.relieve(); }
+
+  // ---- Reading what was written
+
+  /// What a read of the block must lay over its committed bytes.
+  struct Own {
+    bool discarded = false;
+    Placement holders;  ///< Empty if nothing has left the cache.
+    /// The bytes to take from the holders. If this worker has forgotten them, the arbiter knows.
+    std::optional<IntervalSet> written;
+    std::string pieces_in_outbox;  ///< They go on top of that.
+  };
+  /// Waits for the block's flush, if one is under way.
+  Task<Own> own_bytes(BlockId block);
+  IntervalSet unsent(BlockId block) const { return drafts_.unsent(block); }
+  /// It may be true by mistake, since it does not wait for a record that is not in memory.
+  bool may_have_written(BlockId block) const;
+
+  /// Tells a load that the block was flushed or discarded under it, so that what `own_bytes` said
+  /// is out of date. A block has one at most.
+  class Watch {
+   public:
+    Watch(Writer& writer, BlockId block);
+    Watch(const Watch&) = delete;
+    Watch& operator=(const Watch&) = delete;
+    ~Watch() { writer_.watches_.erase(block_); }
+    bool disturbed() const { return writer_.watches_.at(block_); }
+
+   private:
+    Writer& writer_;
+    BlockId block_;
+  };
+
+  // ---- The sync
+
+  /// As the run lists of wire::Changes.
+  struct Report {
+    std::string blocks;
+    std::string moves;
+  };
+  /// Returns once all writes have reached their holders, with what the sync must report of them.
+  Task<Report> drain();
+  Task<> close_records() { return extents_.close(); }
+  /// Whether a visible entry of the block is what the commit will make it. It may be false by
+  /// mistake.
+  bool is_sole_writer(BlockId block) const;
+
+ private:
+  using Draft = Drafts::Draft;
+  /// Whole blocks of one extent whose images are being made at the same time. They are sent when
+  /// the last is ready, so that they fill their packets, and the holder answers them together.
+  struct Burst {
+    Burst(Loop& loop, ExtentId extent) : extent(extent), ready(loop) {}
+    ExtentId extent;
+    size_t images_missing = 0;
+    Signal ready;
+  };
+
+  void record(ExtentWrites& writes, Cache::Entry& entry, Interval bytes);
+  bool is_rewritten(const ExtentWrites& writes) const;
+  bool may_move(ExtentId extent, const ExtentWrites& writes) const;
+  bool is_finished(BlockId block) const;
+  Placement target_of(ExtentId extent, ExtentWrites& writes);
+  void disturb(BlockId block);
+
+  Task<> flush_for_ever();
+  bool lacks_buffers_for_burst() const;
+  std::shared_ptr<Burst> join_burst(ExtentId extent);
+  Task<> flush_whole(Draft& draft, Placement target, Buffer buffer);
+  Task<Payload> take_whole(Draft& draft, const Buffer& buffer, wire::Write& write);
+  void flush_part(Draft& draft, Placement target);
+  void end_flight(Draft& draft);
+  IntervalSet begin_flight(Draft& draft);
+  Task<> send_discards(std::map<WorkerId, RunWriter>& by_holder);
+
+  Context& context_;
+  Peers& peers_;
+  const Layout& layout_;
+  Placer& placer_;
+  Claimant& claimant_;
+  Cache& cache_;
+  BufferPool& buffers_;
+  Scope& scope_;
+  const uint32_t block_bytes_;
+
+  ExtentTable<ExtentWrites> extents_;
+  Drafts drafts_;
+  Outbox outbox_;
+  std::vector<std::byte> scratch_image_;        // For posts to blocks that have no entry.
+  absl::flat_hash_map<BlockId, bool> watches_;  // Whether each has been disturbed.
+  Signal flushed_;
+  std::shared_ptr<Burst> last_burst_;
+};
+
+}  // namespace epocharray

@@ -1,0 +1,14 @@
+# Workers link this part alone.
+ea_library(launcher_link
+  SOURCES link/host_resources.cc link/job_options.cc link/launcher_link.cc link/secret.cc
+          link/store_folder.cc
+  DEPENDS ea_status ea_store OpenSSL::SSL)
+
+ea_library(launch
+  SOURCES announce.cc local_cluster.cc lost_ledger.cc process.cc stop_signals.cc supervisor.cc
+  DEPENDS ea_display ea_launcher_link ea_ledger ea_reopen)
+
+ea_library(hosts
+  SOURCES hosts/etcd_process.cc hosts/host_launcher.cc hosts/host_list.cc hosts/job_status.cc
+          hosts/real_ledger_env.cc hosts/rollback_mark.cc
+  DEPENDS ea_launch ${CMAKE_DL_LIBS})

@@ -1,0 +1,255 @@
+#include "launcher/hosts/etcd_process.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <boost/algorithm/string.hpp>
+#include <csignal>
+#include <set>
+
+#include "epocharray/errors.hpp"
+#include "launcher/announce.h"
+#include "launcher/link/job_options.h"
+
+namespace epocharray {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+/// Our own files in the member's folder. etcd takes the name of a Unix socket only in the form of
+/// HOST:PORT, and makes it in its working folder.
+constexpr const char* kClientSocket = "client:0";
+constexpr const char* kPeerSocket = "peer:0";
+constexpr const char* kProgressFile = "progress";
+
+constexpr Duration kRestartDelay = 1s;
+/// The rollback mark is advanced this often, so a younger snapshot of the folder goes unnoticed.
+constexpr Duration kFolderCheckPeriod = 20ms;
+constexpr int kMostCores = 4;
+constexpr int kNiceness = -5;
+
+/// Beside this program, where `make dist` puts it, or else in PATH.
+fs::path find_etcd() {
+  std::vector<std::string> folders;
+  const char* path = getenv("PATH");
+  boost::split(folders, std::string(path ? path : "/usr/bin"), boost::is_any_of(":"));
+  folders.insert(folders.begin(), fs::read_symlink("/proc/self/exe").parent_path());
+  for (const fs::path folder : folders) {
+    if (access((folder / "etcd").c_str(), X_OK) == 0) return fs::absolute(folder / "etcd");
+  }
+  throw UsageError("etcd was not found: install etcd-server, or name the site's with --etcd");
+}
+
+/// Later minor versions keep the API and the options that we use. 3.4 was the first with learners.
+void check_version(const fs::path& program) {
+  const std::string text = output_of({program, "--version"});
+  int major = 0, minor = 0;
+  sscanf(text.c_str(), "etcd Version: %d.%d", &major, &minor);
+  if (major == 3 && minor >= 4 && minor <= 6) return;
+  throw UsageError(fmt::format(
+      "{} says '{}', and epocharray needs etcd 3.4 to 3.6. Install one (apt install etcd-server), "
+      "or use the site's with --etcd",
+      program.string(), text.substr(0, text.find('\n'))));
+}
+
+/// etcd can't listen where a killed one has left its socket.
+void remove_sockets(const fs::path& folder) {
+  std::error_code ignored;
+  for (const char* socket : {kClientSocket, kPeerSocket}) fs::remove(folder / socket, ignored);
+}
+
+/// By default Go lets its heap grow to twice what is live, and keeps a cache for every core. It
+/// would also dial the other members through a web proxy that the user has set.
+std::vector<std::string> go_settings() {
+  return {"NO_PROXY=*", "GOGC=25",
+          fmt::format("GOMAXPROCS={}", std::min(usable_cores(), kMostCores))};
+}
+
+/// The lines in which etcd says why it stops.
+bool is_last_word(std::string_view line) {
+  return line.starts_with("panic:") || boost::contains(line, " C | ") ||
+         boost::contains(line, "permanently removed");
+}
+
+}  // namespace
+
+EtcdProcess::EtcdProcess(RealLoop& loop, const HostList& hosts, const std::string& secret,
+                         fs::path folder)
+    : loop_(loop),
+      hosts_(hosts),
+      credentials_(derive_credentials(secret, hosts.self)),
+      folder_(std::move(folder)),
+      program_(find_etcd()),
+      mark_(folder_),
+      proxy_({{hosts.etcd_client_url(hosts.self), folder_ / kClientSocket},
+              {hosts.etcd_peer_url(hosts.self), folder_ / kPeerSocket}},
+             tls_from_secret(secret, hosts.self)) {
+  check_version(program_);
+  has_member_ = fs::exists(folder_);
+  is_intact_ = mark_.matches();
+}
+
+EtcdProcess::~EtcdProcess() {
+  if (running_.empty()) return;
+  running_.clear();
+  remove_sockets(folder_);
+  if (is_intact_) mark_.advance();
+}
+
+uint64_t EtcdProcess::read_progress() const try {
+  return strtoull(read_file(folder_ / kProgressFile).value_or("").c_str(), nullptr, 10);
+} catch (const std::system_error&) {
+  return 0;
+}
+
+void EtcdProcess::save_progress(uint64_t index) const {
+  replace_file(folder_ / kProgressFile, std::to_string(index), Durability::cached);
+}
+
+MemberState EtcdProcess::state() const {
+  if (!has_member_) return MemberState::none;
+  if (running_.empty()) return MemberState::quarantined;
+  return is_failing_ ? MemberState::failing : MemberState::started;
+}
+
+/// From here on the member may be given a vote, so it must never again start without its data. It
+/// is therefore told of no other member, which makes etcd exit if it finds no data.
+void EtcdProcess::note_healthy() {
+  cluster_flags_ = flags_to_join({});
+  healthy_process_runs_ = has_process_;
+  is_failing_ = false;
+  is_intact_ = true;
+}
+
+void EtcdProcess::start(const std::vector<EtcdMember>& cluster) {
+  run_with(flags_to_join(cluster));
+}
+
+void EtcdProcess::start_new_cluster(uint64_t token) {
+  erase();
+  std::vector<std::string> flags = flags_to_join({});
+  flags.back() = fmt::format("--initial-cluster-token={:x}", token);
+  run_with(std::move(flags));
+}
+
+/// The folder leaves in one step, because a part of its files could still pass for a member.
+void EtcdProcess::erase() {
+  running_.clear();
+  has_member_ = is_intact_ = is_failing_ = has_crashed_ = false;
+  mark_.erase();
+  const fs::path discarded = folder_.string() + ".old";
+  fs::remove_all(discarded);
+  if (!fs::exists(folder_)) return;
+  fs::rename(folder_, discarded);
+  sync_folder(folder_.parent_path());
+  fs::remove_all(discarded);
+}
+
+void EtcdProcess::run_with(std::vector<std::string> cluster_flags) {
+  running_.clear();
+  has_member_ = true;
+  has_crashed_ = false;
+  cluster_flags_ = std::move(cluster_flags);
+  running_.spawn(keep_running());
+}
+
+Task<> EtcdProcess::keep_running() {
+  for (is_folder_lost_ = false; !is_folder_lost_;) {
+    try {
+      co_await run_once();
+    } catch (const std::exception& error) {
+      if (!std::exchange(is_failing_, true)) {
+        announce(fmt::format("this host's member of the ledger can't start: {}", error.what()));
+      }
+    }
+    if (has_crashed_) co_return;
+    co_await sleep(loop_, kRestartDelay);
+  }
+}
+
+Task<> EtcdProcess::run_once() {
+  make_private_folder(folder_);
+  write_file(folder_ / "trusted-ca.pem", credentials_.authority, Durability::cached);
+  write_file(folder_ / "cert.pem", credentials_.certificate, Durability::cached);
+  write_file(folder_ / "key.pem", credentials_.key, Durability::cached);
+  remove_sockets(folder_);
+  std::string last_word;
+  const Process::OnLine keep_last_word = [&](std::string_view line) {
+    if (is_last_word(line)) last_word = fmt::format(": {}", line);
+  };
+  Process::Plan plan{.command = command(),
+                     .environment = go_settings(),
+                     .outputs = {keep_last_word, keep_last_word},
+                     .folder = folder_};
+  Process process(loop_, std::move(plan));
+  has_process_ = true;
+  const Finally on_exit([this] { has_process_ = healthy_process_runs_ = false; });
+  // Every lease depends on etcd, which shares the cores with busy workers. Unprivileged users can't
+  // raise a priority, and then this does nothing.
+  setpriority(PRIO_PGRP, process.pid(), kNiceness);
+  Scope watching;
+  watching.spawn(watch_folder(process));
+  const Exit exit = co_await process.wait();
+  if (!is_failing_) announce("this host's member of the ledger " + exit.describe() + last_word);
+  if (exit.signal != SIGKILL) is_failing_ = true;
+  // This is how etcd reports damage to its database. A restart would index what is left of that,
+  // and answer from it.
+  has_crashed_ = healthy_process_runs_ && exit.code != 0;
+}
+
+/// Keeps the mark fresh. If the folder is lost, it kills the member, which would otherwise go on
+/// voting with files that no restart can find.
+Task<> EtcdProcess::watch_folder(const Process& process) {
+  const fs::path key_file = folder_ / "key.pem";
+  const Descriptor key(open(key_file.c_str(), O_RDONLY | O_CLOEXEC));
+  while (is_open_as(key, key_file)) {
+    if (is_intact_) mark_.advance();
+    co_await sleep(loop_, kFolderCheckPeriod);
+  }
+  announce("the folder of this host's member of the ledger was removed or replaced; stopping it");
+  process.signal(SIGKILL);
+  // What is in that place now may be an old copy, so the member is quarantined like one found at a
+  // start.
+  is_intact_ = false;
+  is_folder_lost_ = true;
+  mark_.erase();
+}
+
+std::vector<std::string> EtcdProcess::flags_to_join(const std::vector<EtcdMember>& members) const {
+  std::set<std::string> hosts{hosts_.self};
+  for (const EtcdMember& member : members) hosts.insert(member.host);
+  std::vector<std::string> peers;
+  peers.reserve(hosts.size());
+  for (const std::string& host : hosts)
+    peers.push_back(host + "=" + hosts_.etcd_peer_url(host).text());
+  return {fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+          "--initial-cluster-state=existing"};
+}
+
+std::vector<std::string> EtcdProcess::command() const {
+  const Url client = hosts_.etcd_client_url(hosts_.self);
+  const Url peer = hosts_.etcd_peer_url(hosts_.self);
+  std::vector<std::string> command{
+      program_, "--name=" + hosts_.self, "--data-dir=" + folder_.string(),
+      fmt::format("--listen-client-urls=unix://{}", kClientSocket),
+      fmt::format("--listen-peer-urls=unix://{}", kPeerSocket),
+      "--advertise-client-urls=" + client.text(), "--initial-advertise-peer-urls=" + peer.text(),
+      // A member that was cut off must not force an election when it is back.
+      "--pre-vote",
+      // That check would hold each new member back for five seconds, and so a new store for twenty.
+      // The controller makes its own.
+      "--strict-reconfig-check=false",
+      // The defaults would keep 100,000 old records in memory and on disk.
+      "--snapshot-count=1000", "--max-snapshots=2", "--max-wals=2"};
+  // With these it dials the other members' proxies.
+  for (const char* file : {"trusted-ca", "cert", "key"}) {
+    command.push_back(fmt::format("--peer-{0}-file={0}.pem", file));
+  }
+  command.insert(command.end(), cluster_flags_.begin(), cluster_flags_.end());
+  return command;
+}
+
+}  // namespace epocharray

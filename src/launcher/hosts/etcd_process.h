@@ -1,0 +1,64 @@
+// This host's member of the launchers' own etcd, if it has one. The launcher uses etcd's command
+// line and API alone: it never reads or writes the files that etcd keeps in the member's folder.
+#pragma once
+
+#include "launcher/hosts/host_list.h"
+#include "launcher/hosts/rollback_mark.h"
+#include "launcher/process.h"
+#include "ledger/agent/ledger_env.h"
+#include "platform/https/guarded_port.h"
+
+namespace epocharray {
+
+/// Restarts the member when it dies, unless it has crashed, and stops it when destroyed. Use it on
+/// the loop. The functions that LedgerEnv has too mean what they do there.
+class EtcdProcess {
+ public:
+  /// Opens etcd's two ports, and starts nothing. Throws UsageError if there is no etcd program of a
+  /// version that we can use.
+  EtcdProcess(RealLoop& loop, const HostList& hosts, const std::string& secret,
+              std::filesystem::path folder);
+  ~EtcdProcess();
+
+  /// Whether the member's folder is known to be as the last launcher left it.
+  bool is_intact() const { return is_intact_; }
+  uint64_t read_progress() const;
+  void save_progress(uint64_t index) const;
+
+  MemberState state() const;
+  void note_healthy();
+  bool healthy_process_runs() const { return healthy_process_runs_; }
+  bool has_crashed() const { return has_crashed_; }
+  void start(const std::vector<EtcdMember>& cluster);
+  /// Erases the member that is here, and starts the only member of a new cluster.
+  void start_new_cluster(uint64_t token);
+  void erase();
+
+ private:
+  void run_with(std::vector<std::string> cluster_flags);
+  Task<> keep_running();
+  Task<> run_once();
+  Task<> watch_folder(const Process& process);
+  std::vector<std::string> flags_to_join(const std::vector<EtcdMember>& members) const;
+  std::vector<std::string> command() const;
+
+  RealLoop& loop_;
+  const HostList& hosts_;
+  const Credentials credentials_;
+  const std::filesystem::path folder_;
+  const std::filesystem::path program_;
+  RollbackMark mark_;
+  GuardingProxy proxy_;
+  bool has_member_ = false;
+  bool has_process_ = false;
+  bool healthy_process_runs_ = false;
+  bool is_intact_ = false;
+  bool is_failing_ = false;
+  bool has_crashed_ = false;
+  bool is_folder_lost_ = false;
+  /// What etcd is to do if it finds no data. Once it has data, it ignores them.
+  std::vector<std::string> cluster_flags_;
+  Scope running_;
+};
+
+}  // namespace epocharray

@@ -1,0 +1,245 @@
+#include "launcher/hosts/host_launcher.h"
+
+#include <fmt/format.h>
+
+#include <future>
+#include <thread>
+
+#include "epocharray/errors.hpp"
+#include "launcher/announce.h"
+#include "launcher/hosts/job_status.h"
+#include "launcher/hosts/real_ledger_env.h"
+#include "launcher/link/store_folder.h"
+#include "launcher/lost_ledger.h"
+#include "launcher/stop_signals.h"
+#include "launcher/supervisor.h"
+#include "ledger/agent/ledger_agent.h"
+#include "ledger/backends/etcd_ledger.h"
+#include "platform/https/http_server.h"
+
+namespace epocharray {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr Duration kTimeToFreePorts = 3s;
+constexpr std::ptrdiff_t kLingerBatch = 128;
+constexpr Duration kLingerPoll = 100ms;
+/// Beyond the time after which other launchers stop their stragglers.
+constexpr Duration kLingerMargin = 5s;
+
+std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& hosts,
+                                   const JobOptions& options) {
+  const int count = int(folder.choose_shape(options).size());
+  check_range("--port", hosts.port, 1,
+              UINT16_MAX + 1 - count - (hosts.first_worker_port() - hosts.port));
+  check_range("--workers-per-host", count, 1, kMaxWorkers / int(hosts.hosts.size()));
+  Settings common = settings_for_launch(options, count);
+  common.launch = folder.new_launch();
+  common.machine = common.host = hosts.self;
+  common.expected_workers = count * hosts.hosts.size();
+  common.expected_machines = std::max(hosts.hosts.size(), hosts.order() + 1);
+
+  std::vector<Settings> workers(count, common);
+  for (int index = 0; index < count; ++index) {
+    Settings& worker = workers[index];
+    worker.name = fmt::format("{}/{}", hosts.self, index);
+    worker.start_order = hosts.order() * count + index;
+    worker.port = hosts.first_worker_port() + index;
+    worker.data_folder = folder.path() / fmt::format("worker-{}", index);
+  }
+  return workers;
+}
+
+/// Checks etcd's ports too, because any host may be given a member later, in the middle of a
+/// recovery. It waits a little, because the children of a killed launcher may still hold theirs.
+void wait_for_ports(RealLoop& loop, const HostList& hosts, int last_port) {
+  const Time deadline = loop.now() + kTimeToFreePorts;
+  for (int port = hosts.port; port <= last_port;) {
+    try {
+      probe_port({.host = hosts.self, .port = uint16_t(port)});
+      ++port;
+    } catch (const UsageError&) {
+      if (loop.now() >= deadline) throw;
+      std::this_thread::sleep_for(20ms);
+    }
+  }
+}
+
+LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& options,
+                                   const StoreFolder& folder) {
+  return {.hosts = hosts.hosts,
+          .self = hosts.self,
+          .at_site = !options.worker.etcd_endpoints.empty(),
+          .may_be_new = options.may_be_new,
+          .rebuild = options.rebuild_ledger,
+          .failure_timeout = options.worker.failure_timeout,
+          .start_timeout = options.worker.start_timeout,
+          .unavailable_timeout = options.worker.unavailable_timeout,
+          .new_advice = new_store_advice(options),
+          .rebuild_advice = rebuild_advice(options),
+          .move_aside_command = move_aside_command(folder.path()),
+          .open_ports_command = fmt::format("firewall-cmd --add-port={}-{}/tcp",
+                                            hosts.etcd_client_url(hosts.self).port,
+                                            hosts.etcd_peer_url(hosts.self).port)};
+}
+
+/// Lives on the loop.
+class HostLauncher {
+ public:
+  HostLauncher(RealLoop& loop, const HostList& hosts, const JobOptions& options,
+               const StoreFolder& folder, const std::vector<Settings>& workers,
+               std::promise<Outcome>& outcome)
+      : loop_(loop),
+        options_(options),
+        promise_(outcome),
+        env_(loop, hosts, workers, folder.path(), options.rebuild_ledger),
+        supervisor_(loop, options, folder.path(), workers,
+                    [this](Settings& settings) { env_.point_at(agent_.binding(), settings); }),
+        signals_(loop, [this](int number) { stop(number); }),
+        server_(loop, hosts.launcher_url(hosts.self), tls_from_secret(options.worker.secret),
+                [this](std::string_view path) { return answer(path); }),
+        agent_(loop, env_, agent_options(hosts, options, folder)) {
+    supervisor_.watch_folder([this, &folder] {
+      folder.restore_own_files();
+      env_.restore(agent_.binding());
+    });
+    scope_.spawn(run());
+  }
+
+ private:
+  enum class Stage { finding_ledger, working, lingering, done };
+
+  Task<> run() {
+    if (!options_.worker.etcd_endpoints.empty()) co_await try_site_etcd();
+    co_await agent_.wait_until_ready();
+    stage_ = Stage::working;
+    workers_started_ = loop_.now();
+    outcome_ = co_await supervisor_.run();
+    stage_ = Stage::lingering;
+    if (!stopping_) co_await linger();
+    finish();
+  }
+
+  /// Fails at once if the site's etcd can't be used. Otherwise each worker would, minutes later.
+  Task<> try_site_etcd() {
+    const Settings& site = options_.worker;
+    EtcdClient client(loop_,
+                      tls_from_files(site.etcd_ca_file, site.etcd_cert_file, site.etcd_key_file));
+    client.set_endpoints(site.etcd_endpoints);
+    const Json request =
+        etcd::get(site.etcd_prefix.empty() ? "epocharray/" : site.etcd_prefix + "/");
+    co_await client.call("kv/range", request);
+  }
+
+  /// Stays while other hosts' workers of this job may need this host's member of the ledger.
+  Task<> linger() {
+    const Time since = loop_.now();
+    // If only this host's workers were lost, the job may go on for hours.
+    const Time deadline = supervisor_.job_is_over()
+                              ? since + 2 * options_.worker.failure_timeout + kLingerMargin
+                              : Time::max();
+    // Another host's workers may exit, and its next job start, well before this host's have gone.
+    const Time next_job_from =
+        supervisor_.job_is_over() ? supervisor_.last_seen_running().value_or(since) : since;
+    std::vector<std::string> unchecked = agent_.known_hosts();
+    while (!unchecked.empty() && agent_.is_needed_by_others() && loop_.now() < deadline) {
+      const auto batch = unchecked.end() - std::min(std::ssize(unchecked), kLingerBatch);
+      const std::vector<std::string> asked(batch, unchecked.end());
+      unchecked.erase(batch, unchecked.end());
+      const Time asked_at = loop_.now();
+      const LedgerEnv::PollOptions options;
+      const std::vector<LauncherStatus> answers = co_await env_.poll(asked, options);
+      const size_t before = unchecked.size();
+      for (const LauncherStatus& answer : answers) {
+        // A younger launcher is of the next job, and is itself waiting for this host.
+        const bool shares_ledger = answer.binding.ledger == agent_.binding().ledger;
+        const Time too_young = shares_ledger ? next_job_from : *workers_started_;
+        if (answer.busy && asked_at - answer.age_ms * 1ms < too_young) {
+          unchecked.push_back(answer.host);
+        }
+      }
+      if (unchecked.size() > before) co_await sleep(loop_, kLingerPoll);
+    }
+  }
+
+  void stop(int signal) {
+    stopping_ = true;
+    if (stage_ == Stage::working) return supervisor_.stop(signal);
+    if (stage_ == Stage::finding_ledger) outcome_ = stopped_by(signal, options_);
+    scope_.clear();
+    finish();
+  }
+
+  void finish() {
+    if (std::exchange(stage_, Stage::done) != Stage::done) promise_.set_value(outcome_);
+  }
+
+  HttpServer::Page answer(std::string_view path) const {
+    if (path == kStatusPath) return {to_line(supervisor_.monitor().status())};
+    if (path == kEndpointsPath) {
+      Settings settings;
+      env_.point_at(agent_.binding(), settings);
+      return {Json(settings.etcd_endpoints).dump()};
+    }
+    LauncherStatus status = agent_.status(path == kLauncherWithDisksPath);
+    status.busy = stage_ <= Stage::working;
+    status.job_is_over = supervisor_.job_is_over();
+    if (workers_started_) status.workers_age_ms = 1 + (loop_.now() - *workers_started_) / 1ms;
+    return {encode_status(status)};
+  }
+
+  RealLoop& loop_;
+  const JobOptions& options_;
+  std::promise<Outcome>& promise_;
+  std::optional<Time> workers_started_;
+  Stage stage_ = Stage::finding_ledger;
+  bool stopping_ = false;
+  Outcome outcome_;
+
+  RealLedgerEnv env_;
+  Supervisor supervisor_;
+  StopSignals signals_;
+  HttpServer server_;
+  LedgerAgent agent_;
+  Scope scope_{[this](std::exception_ptr error) {
+    stage_ = Stage::done;
+    promise_.set_exception(std::move(error));
+  }};
+};
+
+}  // namespace
+
+int run_on_host(const HostList& hosts, JobOptions options) {
+  options.default_workers = 1;
+  options.machines = 1;
+  options.is_on_several_hosts = true;
+  check_options(options);
+  if (options.rebuild_ledger && hosts.order() == hosts.hosts.size()) {
+    throw UsageError("with --rebuild-ledger, every host must be in --hosts");
+  }
+  raise_descriptor_limit(hosts.hosts.size() * 2);
+  if (!options.folder.empty() && holds_store(options.folder)) {
+    throw UsageError(
+        fmt::format("{} holds a store of one host, made without --hosts", options.folder));
+  }
+  // A folder for each host, in case --dir is on a file system that they share.
+  const StoreFolder folder(options.folder.empty() ? "" : fs::path(options.folder) / hosts.self);
+  const std::vector<Settings> workers = lay_out_host(folder, hosts, options);
+
+  if (hosts.hosts.size() == 2 && hosts.order() == 0 && options.worker.etcd_endpoints.empty()) {
+    announce("with two hosts the ledger has one member: its loss will take --rebuild-ledger");
+  }
+
+  std::promise<Outcome> outcome;
+  RealLoop loop;
+  wait_for_ports(loop, hosts, workers.back().port);
+  std::optional<HostLauncher> launcher;
+  const Finally end([&] { loop.enter([&] { launcher.reset(); }); });
+  std::future<Outcome> ended = outcome.get_future();
+  loop.enter([&] { launcher.emplace(loop, hosts, options, folder, workers, outcome); });
+  return conclude(ended.get());
+}
+
+}  // namespace epocharray

@@ -1,0 +1,30 @@
+// Asking a job's launchers what their workers are doing.
+#pragma once
+
+#include "launcher/hosts/host_list.h"
+#include "monitoring/status/status.h"
+#include "platform/https/http_client.h"
+
+namespace epocharray {
+
+constexpr const char* kStatusPath = "/status";
+
+/// Keeps its connections from one call to the next. Use it from one thread.
+class StatusClient {
+ public:
+  StatusClient(HostList hosts, const std::string& secret);
+  ~StatusClient();
+
+  /// Of all hosts that answer. If none does, it has no workers.
+  observe::Status ask_all();
+
+ private:
+  Task<> gather(observe::Status& all);
+  Task<> ask(std::string host, observe::Status& all);
+
+  const HostList hosts_;
+  RealLoop loop_;
+  std::optional<HttpClient> http_;
+};
+
+}  // namespace epocharray

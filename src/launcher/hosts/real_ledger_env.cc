@@ -1,0 +1,324 @@
+#include "launcher/hosts/real_ledger_env.h"
+
+#include <fmt/format.h>
+
+#include "epocharray/errors.hpp"
+#include "launcher/announce.h"
+#include "launcher/link/secret.h"
+#include "launcher/lost_ledger.h"
+#include "ledger/backends/etcd_ledger.h"
+#include "ledger/record/ledger_record.h"
+#include "platform/loop/awaitable.h"
+
+namespace epocharray {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerBinding, ledger, members, revision, member_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, launcher, state, binding, member, progress,
+                                   has_data, saved_epochs, obstacle, has_failed, disks, busy,
+                                   job_is_over, age_ms, workers_age_ms)
+
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+/// More handshakes at once would use up each other's time. With fewer, hosts that are slow to
+/// answer a first packet would make a poll of hundreds take a quarter of a minute.
+constexpr size_t kAskedAtOnce = 128;
+constexpr Duration kProbeLimit = 1s;
+constexpr const char* kHostsKey = "/hosts/";
+
+std::string prefix_of(const Settings& settings, uint64_t ledger) {
+  return fmt::format("{}/{:016x}",
+                     settings.etcd_prefix.empty() ? "epocharray" : settings.etcd_prefix, ledger);
+}
+
+Tls tls_for_etcd(const Settings& settings) {
+  if (settings.etcd_endpoints.empty()) return tls_from_secret(settings.secret);
+  return tls_from_files(settings.etcd_ca_file, settings.etcd_cert_file, settings.etcd_key_file);
+}
+
+uint64_t history_of(uint64_t store, const wire::Incarnation& incarnation) {
+  return store ^ incarnation.id();
+}
+
+}  // namespace
+
+std::string encode_status(const LauncherStatus& status) {
+  return Json(status).dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+class RealLedgerEnv::Api final : public EtcdApi {
+ public:
+  explicit Api(RealLedgerEnv& env) : env_(env), client_(env.loop_, tls_for_etcd(env.settings_)) {}
+
+  Api& aim(uint64_t ledger, const std::vector<std::string>& endpoints) {
+    prefix_ = prefix_of(env_.settings_, ledger);
+    client_.set_endpoints(endpoints);
+    client_.insist_on(env_.member_ ? ledger : 0);
+    return *this;
+  }
+  void use_endpoint(size_t index) { client_.use_endpoint(index); }
+  std::string endpoint_in_use() const { return client_.current_endpoint(); }
+  Task<Json> create(const ClusterStatus& status, std::string_view record) {
+    return client_.call("kv/txn", create_ledger_request(prefix_, status, record, random_id()));
+  }
+
+  Task<StatusReading> read_status() override { return read_cluster_status(client_, prefix_); }
+  Task<> write_status(uint64_t revision, ClusterStatus status) override {
+    const Json request =
+        etcd::put_if_unchanged(prefix_ + kStatusKey, revision, Json(status).dump());
+    const Json reply = co_await client_.call_once("kv/txn", request);
+    if (!reply.value("succeeded", false)) throw std::runtime_error("the status has changed");
+  }
+  Task<> register_host() override {
+    const std::string& self = env_.hosts_.self;
+    co_await client_.call("kv/put", etcd::put(prefix_ + kHostsKey + self, self));
+  }
+  Task<std::vector<std::string>> registered_hosts() override {
+    const Json reply = co_await client_.call("kv/range", etcd::get_all_under(prefix_ + kHostsKey));
+    std::vector<std::string> hosts;
+    for (const Json& entry : reply.at("kvs")) hosts.push_back(etcd::bytes_at(entry, "value"));
+    co_return hosts;
+  }
+  Task<SavedEpochs> last_commit() override {
+    const std::string bytes = co_await read_etcd_record(client_, prefix_);
+    SavedEpochs commit;
+    if (bytes.empty()) co_return commit;
+    const wire::LedgerRecord record = parse_ledger_record(bytes);
+    commit[history_of(record.store(), record.incarnation())] = record.commit_epoch();
+    co_return commit;
+  }
+
+  Task<Probe> probe() override {
+    const Json reply = co_await within(env_.loop_, kProbeLimit,
+                                       client_.call("maintenance/status", Json::object()));
+    const Probe probe{.ledger = etcd::number_at(reply.at("header"), "cluster_id"),
+                      .member_id = etcd::number_at(reply.at("header"), "member_id"),
+                      .leader_id = etcd::number_at(reply, "leader"),
+                      .term = etcd::number_at(reply, "raftTerm"),
+                      .committed_index = etcd::number_at(reply, "raftIndex")};
+    co_return probe;
+  }
+  Task<std::vector<EtcdMember>> list_members() override {
+    const Json list = co_await client_.call("cluster/member/list", Json::object());
+    std::vector<EtcdMember> members;
+    for (const Json& entry : list.at("members")) {
+      members.push_back({.id = etcd::number_at(entry, "ID"),
+                         .host = Url::parse(entry.at("peerURLs").at(0)).host,
+                         .learner = entry.value("isLearner", false)});
+    }
+    co_return members;
+  }
+
+  Task<> add_learner(std::string host) override {
+    const Json urls = Json::array({env_.hosts_.etcd_peer_url(host).text()});
+    return change("cluster/member/add", {{"peerURLs", urls}, {"isLearner", true}});
+  }
+  Task<> promote(uint64_t member_id) override {
+    return change("cluster/member/promote", {{"ID", std::to_string(member_id)}});
+  }
+  Task<> remove(uint64_t member_id) override {
+    return change("cluster/member/remove", {{"ID", std::to_string(member_id)}});
+  }
+  Task<> compact(uint64_t revision) override {
+    return change("kv/compaction", {{"revision", std::to_string(revision)}});
+  }
+
+ private:
+  Task<> change(std::string method, Json request) { co_await client_.call_once(method, request); }
+
+  RealLedgerEnv& env_;
+  EtcdClient client_;
+  std::string prefix_;
+};
+
+RealLedgerEnv::RealLedgerEnv(RealLoop& loop, const HostList& hosts,
+                             const std::vector<Settings>& workers, const fs::path& folder,
+                             bool may_discard_binding)
+    : loop_(loop),
+      hosts_(hosts),
+      workers_(workers),
+      settings_(workers.front()),
+      binding_file_(folder / "ledger.json"),
+      may_discard_binding_(may_discard_binding),
+      http_(loop, tls_from_secret(settings_.secret), kAskedAtOnce),
+      any_voter_(std::make_unique<Api>(*this)),
+      own_member_(std::make_unique<Api>(*this)) {
+  if (settings_.etcd_endpoints.empty())
+    member_.emplace(loop, hosts, settings_.secret, folder / "etcd");
+}
+
+RealLedgerEnv::~RealLedgerEnv() = default;
+
+void RealLedgerEnv::point_at(const LedgerBinding& binding, Settings& settings) const {
+  settings.etcd_prefix = prefix_of(settings_, binding.ledger);
+  if (!member_) return;
+  settings.etcd_endpoints = endpoints_of(binding);
+  // Workers begin with the first endpoint, so that is the one which this launcher knows to answer.
+  std::ranges::rotate(settings.etcd_endpoints,
+                      std::ranges::find(settings.etcd_endpoints, any_voter_->endpoint_in_use()));
+  settings.etcd_cluster_id = binding.ledger;
+  settings.launcher_url = hosts_.launcher_url(hosts_.self).text();
+}
+
+std::vector<std::string> RealLedgerEnv::endpoints_of(const LedgerBinding& binding) const {
+  std::vector<std::string> endpoints = settings_.etcd_endpoints;
+  for (const EtcdMember& member : binding.members) {
+    if (!member.learner) endpoints.push_back(hosts_.etcd_client_url(member.host).text());
+  }
+  return endpoints;
+}
+
+void RealLedgerEnv::log(std::string_view message) { announce(message); }
+
+Task<std::vector<LauncherStatus>> RealLedgerEnv::poll(std::vector<std::string> hosts,
+                                                      PollOptions options) {
+  std::vector<std::optional<LauncherStatus>> answers(hosts.size());
+  TaskGroup asking(loop_);
+  for (size_t i = 0; i < hosts.size(); ++i) {
+    co_await asking.wait(kAskedAtOnce - 1);
+    asking.spawn(ask(hosts[i], options, answers[i]));
+  }
+  co_await asking.wait();
+  std::vector<LauncherStatus> answered;
+  for (std::optional<LauncherStatus>& answer : answers) {
+    if (answer) answered.push_back(std::move(*answer));
+  }
+  co_return answered;
+}
+
+Task<> RealLedgerEnv::ask(std::string host, PollOptions options,
+                          std::optional<LauncherStatus>& answer) {
+  try {
+    const Url url = hosts_.launcher_url(host);
+    const std::string path(options.with_disks ? kLauncherWithDisksPath : kLauncherPath);
+    const HttpClient::Limits limits{options.timeout, options.timeout};
+    const HttpResponse response = co_await http_.post(url, path, "{}", limits);
+    auto status = Json::parse(response.body).get<LauncherStatus>();
+    // One launcher under two names must not count twice.
+    if (status.host == host) answer = std::move(status);
+  } catch (const std::exception&) {
+    // Down, cut off, not started yet or with another secret: all the same to the caller.
+  }
+}
+
+LedgerBinding RealLedgerEnv::read_binding() const {
+  LedgerBinding binding;
+  try {
+    if (const auto text = read_file(binding_file_))
+      binding = Json::parse(*text).get<LedgerBinding>();
+  } catch (const Json::exception& error) {
+    if (may_discard_binding_) return {};
+    throw UsageError(fmt::format("{0} is damaged ({1}). Run `rm {0}`, and start this host again",
+                                 binding_file_.string(), error.what()));
+  }
+  if (binding.ledger == 0 || binding.members.empty() == !member_ || may_discard_binding_)
+    return binding;
+  throw UsageError(fmt::format("the store in {} was made {} --etcd, and must be used so",
+                               binding_file_.parent_path().string(), member_ ? "with" : "without"));
+}
+
+LedgerEnv::Found RealLedgerEnv::examine_folder() {
+  Found found{.binding = read_binding()};
+  for (const Settings& worker : workers_) {
+    found.has_data |= has_written_files(worker.data_folder);
+    if (found.binding.member_id == 0) continue;  // Only members' hosts are asked what they record.
+    try {
+      const DiskSummary disk = summarize_folder(worker.data_folder, worker.name);
+      if (disk.store() == 0) continue;
+      uint64_t& epoch = found.saved_epochs[history_of(disk.store(), disk.ledger().incarnation())];
+      epoch = std::max(epoch, disk.committed().commit().epoch());
+    } catch (const std::exception&) {
+      // That folder's worker will report it.
+    }
+  }
+  if (member_) found.progress = member_->read_progress();
+  found.member_is_intact = member_ && member_->is_intact();
+  return found;
+}
+
+void RealLedgerEnv::save(const LedgerBinding& binding) {
+  replace_file(binding_file_, Json(binding).dump() + "\n", Durability::synced);
+}
+
+void RealLedgerEnv::restore(const LedgerBinding& binding) {
+  try {
+    if (read_file(binding_file_).value_or("").empty()) save(binding);
+  } catch (const std::system_error&) {
+    // The disk has failed, or the removal is still under way. The next call tries again.
+  }
+}
+
+MemberState RealLedgerEnv::member_state() const {
+  return member_ ? member_->state() : MemberState::none;
+}
+
+void RealLedgerEnv::erase_member() {
+  if (member_) member_->erase();
+}
+
+Task<LedgerBinding> RealLedgerEnv::create_ledger(ClusterStatus status, std::string record) {
+  LedgerBinding binding{.ledger = random_id()};
+  if (member_) member_->start_new_cluster(binding.ledger);
+  while (member_ && binding.member_id == 0) {
+    try {
+      const EtcdApi::Probe probe = co_await local_etcd(0).probe();
+      binding.ledger = probe.ledger;
+      binding.member_id = probe.member_id;
+    } catch (const std::runtime_error&) {
+      // It is still starting. The launcher gives up in the end.
+    }
+  }
+  if (member_) {
+    member_->note_healthy();
+    binding.members.push_back({.id = binding.member_id, .host = hosts_.self});
+  }
+  status.members = binding.members;
+  co_await any_voter_->aim(binding.ledger, endpoints_of(binding)).create(status, record);
+  co_return binding;
+}
+
+EtcdApi& RealLedgerEnv::etcd(const LedgerBinding& binding) {
+  const std::vector<std::string> endpoints = endpoints_of(binding);
+  any_voter_->aim(binding.ledger, endpoints);
+  // All launchers find a new ledger through its first member, and would go on asking only that one.
+  const bool has_grown = std::ssize(endpoints) == wanted_voters(int(hosts_.hosts.size()));
+  if (has_grown && !std::exchange(has_chosen_voter_, true) && binding.member_id == 0)
+    any_voter_->use_endpoint(hosts_.order());
+  return *any_voter_;
+}
+
+EtcdApi& RealLedgerEnv::local_etcd(uint64_t ledger) {
+  return own_member_->aim(ledger, {hosts_.etcd_client_url(hosts_.self).text()});
+}
+
+Task<uint64_t> RealLedgerEnv::revision_on(std::string host, uint64_t ledger) {
+  std::unique_ptr<Api>& member = single_members_[host];
+  if (!member) member = std::make_unique<Api>(*this);
+  member->aim(ledger, {hosts_.etcd_client_url(host).text()});
+  try {
+    const StatusReading reading = co_await within(loop_, kProbeLimit, member->read_status());
+    co_return reading.latest_revision;
+  } catch (const std::exception&) {
+    co_return 0;
+  }
+}
+
+std::vector<std::string> RealLedgerEnv::summarize_disks() {
+  std::vector<std::string> disks;
+  for (const DiskSummary& disk : summarize_workers(workers_))
+    disks.push_back(etcd::encode(disk.SerializeAsString()));
+  return disks;
+}
+
+LedgerEnv::Rebuilt RealLedgerEnv::plan_rebuild(const std::vector<std::string>& disks) {
+  std::vector<DiskSummary> summaries;
+  summaries.reserve(disks.size());
+  for (const std::string& disk : disks)
+    summaries.push_back(wire::parse<DiskSummary>(etcd::decode(disk)));
+  const ReopenPlan plan = epocharray::plan_rebuild(summaries, settings_);
+  return {serialize(plan.record), plan.description};
+}
+
+}  // namespace epocharray

@@ -1,0 +1,69 @@
+// The real form of the seam in ledger_env.h.
+#pragma once
+
+#include "base/settings.h"
+#include "launcher/hosts/etcd_process.h"
+#include "ledger/backends/etcd_client.h"
+
+namespace epocharray {
+
+/// What a launcher serves to other launchers: its status, without and with its disks.
+constexpr std::string_view kLauncherPath = "/launcher";
+constexpr std::string_view kLauncherWithDisksPath = "/launcher/disks";
+std::string encode_status(const LauncherStatus& status);
+
+class RealLedgerEnv final : public LedgerEnv {
+ public:
+  /// `workers` are this host's. If their settings have etcd endpoints, those are a site's. All
+  /// arguments must outlive it. Throws UsageError.
+  RealLedgerEnv(RealLoop& loop, const HostList& hosts, const std::vector<Settings>& workers,
+                const std::filesystem::path& folder, bool may_discard_binding);
+  ~RealLedgerEnv() override;
+
+  /// Tells a worker where the ledger is.
+  void point_at(const LedgerBinding& binding, Settings& settings) const;
+  /// Writes ledger.json again if someone has removed or emptied it.
+  void restore(const LedgerBinding& binding);
+
+  void log(std::string_view message) override;
+  Task<std::vector<LauncherStatus>> poll(std::vector<std::string> hosts,
+                                         PollOptions options) override;
+  Found examine_folder() override;
+  void save(const LedgerBinding& binding) override;
+  void save_progress(uint64_t index) override { member_->save_progress(index); }
+  MemberState member_state() const override;
+  void note_healthy() override { member_->note_healthy(); }
+  bool healthy_process_runs() const override { return member_->healthy_process_runs(); }
+  bool member_has_crashed() const override { return member_->has_crashed(); }
+  void start_member(const std::vector<EtcdMember>& cluster) override { member_->start(cluster); }
+  void erase_member() override;
+  Task<LedgerBinding> create_ledger(ClusterStatus status, std::string record) override;
+  EtcdApi& etcd(const LedgerBinding& binding) override;
+  EtcdApi& local_etcd(uint64_t ledger) override;
+  Task<uint64_t> revision_on(std::string host, uint64_t ledger) override;
+  std::vector<std::string> summarize_disks() override;
+  Rebuilt plan_rebuild(const std::vector<std::string>& disks) override;
+
+ private:
+  class Api;
+  Task<> ask(std::string host, PollOptions options, std::optional<LauncherStatus>& answer);
+  LedgerBinding read_binding() const;
+  std::vector<std::string> endpoints_of(const LedgerBinding& binding) const;
+
+  RealLoop& loop_;
+  const HostList& hosts_;
+  const std::vector<Settings>& workers_;
+  const Settings& settings_;
+  const std::filesystem::path binding_file_;
+  const bool may_discard_binding_;
+  HttpClient http_;
+  /// Nothing if the ledger is in a site's etcd.
+  std::optional<EtcdProcess> member_;
+  std::unique_ptr<Api> any_voter_;
+  bool has_chosen_voter_ = false;
+  std::unique_ptr<Api> own_member_;
+  /// By host, so that each keeps its connection.
+  std::map<std::string, std::unique_ptr<Api>> single_members_;
+};
+
+}  // namespace epocharray

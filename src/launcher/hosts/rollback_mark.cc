@@ -1,0 +1,97 @@
+#include "launcher/hosts/rollback_mark.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "base/files.h"
+#include "base/hash.h"
+#include "launcher/link/secret.h"
+
+namespace epocharray {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kMarkFile = "mark";
+/// A folder that can't be seen may only be unmounted, or in another launcher's container.
+constexpr auto kOrphanAfter = std::chrono::hours(24);
+
+struct Mark {
+  std::string folder;
+  /// 0 if there is no mark.
+  uint64_t counter = 0;
+  /// As `identity_of` gives it. A copy of the folder may be incomplete, so it is never vouched for.
+  std::string identity;
+};
+
+Mark read_mark(const fs::path& path) {
+  Mark mark;
+  std::ifstream file(path);
+  std::getline(std::getline(file, mark.folder) >> mark.counter >> std::ws, mark.identity, '\0');
+  return mark;
+}
+
+/// In place, because replacing a file makes ext4 write it out.
+bool overwrite(const fs::path& path, std::string_view text) {
+  const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  return file && write_all(file.get(), text);
+}
+
+/// Also removes the marks of folders that are long gone.
+fs::path place_in_memory(const fs::path& folder) {
+  // Another user who had made this folder first could forge marks.
+  const fs::path marks = fmt::format("/dev/shm/epocharray-{}", geteuid());
+  mkdir(marks.c_str(), S_IRWXU);
+  struct stat status {};
+  if (lstat(marks.c_str(), &status) != 0 || status.st_mode != (S_IFDIR | S_IRWXU) ||
+      status.st_uid != geteuid()) {
+    return {};
+  }
+  std::error_code ignored;
+  for (const fs::path& mark : fs::directory_iterator(marks, ignored)) {
+    const bool is_old =
+        fs::last_write_time(mark, ignored) < fs::file_time_type::clock::now() - kOrphanAfter;
+    if (is_old && !ignored && !fs::exists(read_mark(mark).folder, ignored))
+      fs::remove(mark, ignored);
+  }
+  return marks / fmt::format("{:08x}", checksum(std::as_bytes(std::span(folder.native()))));
+}
+
+}  // namespace
+
+RollbackMark::RollbackMark(const fs::path& folder)
+    : folder_(folder),
+      in_memory_(place_in_memory(folder)),
+      counter_(read_mark(in_memory_).counter) {
+  if (!matches()) {
+    erase();
+    counter_ = random_id() / 2;
+  }
+}
+
+bool RollbackMark::matches() const try {
+  const Mark expected = read_mark(in_memory_);
+  // The folder is one ahead if the launcher was killed between its two writes.
+  return expected.counter != 0 && expected.identity == identity_of(folder_) &&
+         read_mark(folder_ / kMarkFile).counter - expected.counter <= 1;
+} catch (const std::system_error&) {
+  return false;
+}
+
+/// If the mark in memory stopped advancing, it would match an old snapshot. So any failure erases
+/// it.
+void RollbackMark::advance() try {
+  const std::string text =
+      fmt::format("{}\n{:020}\n{}", folder_.string(), ++counter_, identity_of(folder_));
+  if (!overwrite(folder_ / kMarkFile, text) || !overwrite(in_memory_, text)) erase();
+} catch (const std::system_error&) {
+  erase();
+}
+
+void RollbackMark::erase() const { unlink(in_memory_.c_str()); }
+
+}  // namespace epocharray

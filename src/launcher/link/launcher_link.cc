@@ -1,0 +1,135 @@
+#include "launcher/link/launcher_link.h"
+
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <mutex>
+#include <nlohmann/json.hpp>
+
+#include "epocharray/errors.hpp"
+#include "launcher/link/store_folder.h"
+#include "storage/store/files.h"
+
+template <>
+struct nlohmann::adl_serializer<std::chrono::milliseconds> {
+  static void to_json(json& to, std::chrono::milliseconds time) { to = time.count(); }
+  static void from_json(const json& from, std::chrono::milliseconds& time) {
+    time = std::chrono::milliseconds(from.get<int64_t>());
+  }
+};
+
+namespace epocharray {
+
+// Everything but the secret, which has a variable of its own so that this one can be shown.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, name, machine, launch, expected_workers, start_order,
+                                   expected_machines, resume, data_folder, ledger_folder,
+                                   etcd_endpoints, etcd_prefix, etcd_cluster_id, launcher_url,
+                                   etcd_ca_file, etcd_cert_file, etcd_key_file, host, port, tls,
+                                   cache_bytes, disk_bytes, block_bytes, threads, hot_relief,
+                                   machine_sharing, scrub_bytes_per_s, failure_timeout,
+                                   save_interval, start_timeout, unavailable_timeout)
+
+namespace {
+
+constexpr const char* kSettingsVariable = "EPOCHARRAY_SETTINGS";
+constexpr const char* kSecretVariable = "EPOCHARRAY_SECRET";
+/// By Report::Kind. A constant, since reports are sent while exit() destroys static objects.
+constexpr std::array kReportKinds{"failure", "result", "leaving", "left", "update"};
+static_assert(kReportKinds.size() == size_t(Report::Kind::update) + 1);
+
+bool has_launcher() {
+  // A wrapper script may have closed the descriptor, and its number gone to one of our files.
+  struct stat status {};
+  // Asked only once, since the program may change its environment while another thread reports.
+  static const bool was_launched = getenv(kSettingsVariable) != nullptr;
+  return was_launched && fstat(kReportDescriptor, &status) == 0 && S_ISFIFO(status.st_mode);
+}
+
+/// False if there is no launcher to hear it.
+bool send(const Report& report) {
+  if (!has_launcher()) return false;
+  const nlohmann::json json{{"kind", kReportKinds.at(size_t(report.kind))}, {"text", report.text}};
+  const std::string line =
+      json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+  static std::mutex one_line_at_a_time;
+  const std::lock_guard lock(one_line_at_a_time);
+  return write_all(kReportDescriptor, line);
+}
+
+}  // namespace
+
+std::optional<Settings> settings_from_launcher() {
+  const char* text = getenv(kSettingsVariable);
+  const char* secret = getenv(kSecretVariable);
+  if (text == nullptr || secret == nullptr) return std::nullopt;
+  try {
+    auto settings = nlohmann::json::parse(text).get<Settings>();
+    settings.secret = secret;
+    return settings;
+  } catch (const nlohmann::json::exception& error) {
+    throw UsageError(
+        fmt::format("the launcher and this program are of different versions of epocharray ({})",
+                    error.what()));
+  }
+}
+
+Settings standalone_settings() {
+  static std::optional<StoreFolder> folder;  // Locked until this process ends, or asks again.
+  const char* chosen = getenv("EPOCHARRAY_DIR");
+  const char* path = chosen != nullptr && *chosen != '\0' ? chosen : "epocharray-store";
+  check_is_for_one_host(path);
+  folder.emplace(path);
+  Settings worker = lay_out_workers(*folder, {.workers = 1}).front();
+  const auto has = [&](const char* name) {
+    return std::filesystem::exists(std::filesystem::path(worker.data_folder) / name);
+  };
+  if (!std::filesystem::exists(worker.ledger_folder) &&
+      std::ranges::none_of(std::span(store::kFileNames).first(store::kManifestFiles), has)) {
+    check_has_no_blocks(worker, path);
+  }
+  return worker;
+}
+
+void report_failure(const std::string& cause) {
+  if (!send({Report::Kind::failure, cause})) fmt::print(stderr, "epocharray: {}\n", cause);
+}
+
+void report_result(const std::string& text) {
+  if (!send({Report::Kind::result, text})) fmt::print("{}\n", text);
+}
+
+void report_leaving() { send({Report::Kind::leaving}); }
+
+void report_left() { send({Report::Kind::left}); }
+
+void report_update(const std::string& line) { send({Report::Kind::update, line}); }
+
+bool launcher_has_caught_up() {
+  int unread_bytes = 0;
+  return has_launcher() && ioctl(kReportDescriptor, FIONREAD, &unread_bytes) == 0 &&
+         unread_bytes == 0;
+}
+
+std::vector<std::string> worker_environment(const Settings& settings) {
+  return {fmt::format("{}={}", kSettingsVariable, nlohmann::json(settings).dump()),
+          fmt::format("{}={}", kSecretVariable, settings.secret),
+          // For wrapper scripts, which have no JSON parser.
+          fmt::format("EPOCHARRAY_WORKER={}", settings.start_order),
+          fmt::format("EPOCHARRAY_MACHINE={}", settings.machine)};
+}
+
+std::optional<Report> parse_report(std::string_view line) {
+  try {
+    const auto json = nlohmann::json::parse(line);
+    const auto kind = std::ranges::find(kReportKinds, json.at("kind").get<std::string>());
+    if (kind == kReportKinds.end()) return std::nullopt;
+    return Report{Report::Kind(kind - kReportKinds.begin()), json.at("text")};
+  } catch (const nlohmann::json::exception&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace epocharray

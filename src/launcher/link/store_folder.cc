@@ -1,0 +1,271 @@
+#include "launcher/link/store_folder.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/hash.h"
+#include "epocharray/errors.hpp"
+#include "launcher/link/secret.h"
+#include "storage/store/files.h"
+
+namespace epocharray {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kShapeFormat = 1;
+constexpr const char* kShapeFile = "shape.json";
+constexpr const char* kLockFile = "launcher.lock";
+
+fs::path make_temporary_folder() {
+  std::string path = fs::absolute(fs::temp_directory_path()) / "epocharray-XXXXXX";
+  if (mkdtemp(path.data()) == nullptr) throw_errno("make the folder", path);
+  return path;
+}
+
+fs::path prepare_folder(const fs::path& path) {
+  make_private_folder(path);
+  // A folder that holds other things, or is shared as /tmp is, keeps its permissions. All that we
+  // put in it is private anyway.
+  if (fs::is_empty(path) &&
+      (fs::status(path).permissions() & fs::perms::sticky_bit) == fs::perms{}) {
+    std::error_code not_ours;
+    fs::permissions(path, fs::perms::owner_all, not_ours);
+  }
+  return fs::canonical(path);
+}
+
+std::vector<int> read_shape(const fs::path& file) {
+  const std::optional<std::string> text = read_file(file);
+  if (!text) return {};
+  try {
+    const auto json = nlohmann::json::parse(*text);
+    if (json.at("format") != kShapeFormat) {
+      throw UsageError(fmt::format("{} has format {}, and this version of epocharray knows only {}",
+                                   file.string(), json.at("format").dump(), kShapeFormat));
+    }
+    const std::vector<uint16_t> shape = json.at("machine_of_worker");
+    return {shape.begin(), shape.end()};
+  } catch (const nlohmann::json::exception& error) {
+    throw UsageError(
+        fmt::format("{0} is damaged ({1}). Run `rm {0}`, and start a job with the numbers of "
+                    "workers and machines that the store was made with",
+                    file.string(), error.what()));
+  }
+}
+
+/// New workers go to the machines that have the fewest, neighbours together.
+void grow(std::vector<int>& shape, int workers, int machines) {
+  std::vector<int> counts(machines);
+  for (const int machine : shape) ++counts[machine];
+  const auto old_workers = std::ssize(shape);
+  while (std::ssize(shape) < workers) {
+    const auto emptiest = std::ranges::min_element(counts);
+    ++*emptiest;
+    shape.push_back(int(emptiest - counts.begin()));
+  }
+  std::sort(shape.begin() + old_workers, shape.end());
+  if (std::ranges::min(counts) == 0) {
+    throw UsageError(fmt::format(
+        "--machines {} leaves a machine without a worker: add --workers (those that a store has "
+        "stay on their machines)",
+        machines));
+  }
+}
+
+/// A killed launcher keeps its lock until the kernel has closed its files, which a slow disk
+/// delays.
+std::error_code lock_within(const Descriptor& lock, std::chrono::seconds timeout) {
+  using namespace std::chrono_literals;
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    const std::error_code error(errno, std::generic_category());
+    if (errno != EWOULDBLOCK || std::chrono::steady_clock::now() >= deadline) return error;
+    std::this_thread::sleep_for(20ms);
+  }
+  return {};
+}
+
+/// Whether the path still names the same file. The first call records that file in `identity`.
+bool is_unchanged(const fs::path& path, std::optional<std::string>& identity) try {
+  if (!identity) identity = identity_of(path);
+  return identity == identity_of(path);
+} catch (const std::system_error& error) {
+  // If the disk is failing, the workers will say so.
+  return !identity || error.code() != std::errc::no_such_file_or_directory;
+}
+
+/// On one host the workers' folders lie within their machines'.
+bool is_a_hosts_part(const fs::path& folder) {
+  std::error_code unreadable;
+  return fs::exists(folder / kShapeFile, unreadable) &&
+         (fs::exists(folder / "worker-0", unreadable) ||
+          fs::exists(folder / "ledger.json", unreadable));
+}
+
+}  // namespace
+
+StoreFolder::StoreFolder(const fs::path& path)
+    : temporary_(path.empty()), path_(temporary_ ? make_temporary_folder() : prepare_folder(path)) {
+  lock(std::chrono::seconds(5));
+}
+
+void StoreFolder::lock(std::chrono::seconds timeout) const {
+  const UsageError in_use(fmt::format("the folder {} is in use by another job", path_.string()));
+  if (!is_open_as(folder_lock_, path_)) {
+    Descriptor folder(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (lock_within(folder, timeout) == std::errc::operation_would_block) throw in_use;
+    folder_lock_ = std::move(folder);
+  }
+  const fs::path lock_file = path_ / kLockFile;
+  if (is_open_as(lock_, lock_file)) return;
+  Descriptor file(open(lock_file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!file) throw_errno("open", lock_file);
+  const std::error_code error = lock_within(file, timeout);
+  if (error == std::errc::operation_would_block) throw in_use;
+  if (error) throw std::system_error(error, "can't lock " + lock_file.string());
+  lock_ = std::move(file);
+  // This second lock is only for `is_in_use`, which could not test an flock without taking it.
+  struct flock sign = {.l_type = F_WRLCK};
+  fcntl(lock_.get(), F_OFD_SETLK, &sign);
+}
+
+void StoreFolder::restore_own_files() const {
+  try {
+    make_private_folder(path_);
+    lock(std::chrono::seconds(0));
+    if (read_file(path_ / kShapeFile).value_or("").empty() && !shape_text_.empty()) {
+      replace_file(path_ / kShapeFile, shape_text_, Durability::synced);
+    }
+  } catch (const std::system_error&) {
+    // The disk has failed, or the removal is still under way. The next call tries again.
+  }
+}
+
+StoreFolder::~StoreFolder() {
+  std::error_code ignored;
+  if (temporary_) fs::remove_all(path_, ignored);
+}
+
+uint64_t StoreFolder::new_launch() const {
+  // The path holds the host's name, if there are several.
+  const std::string place = path_.string() + identity_of(path_ / kLockFile);
+  return uint64_t{checksum(std::as_bytes(std::span(place)))} << 32 | uint32_t(random_id());
+}
+
+std::vector<int> StoreFolder::choose_shape(const JobOptions& options) const {
+  std::vector<int> shape = read_shape(path_ / kShapeFile);
+  const bool is_new = shape.empty();
+  const int old_workers = int(shape.size());
+  const int old_machines = is_new ? 0 : std::ranges::max(shape) + 1;
+  const int workers = options.workers.value_or(
+      is_new ? std::max(options.default_workers, options.machines.value_or(1)) : old_workers);
+  const int machines = options.machines.value_or(
+      is_new ? std::min(options.default_machines, workers) : old_machines);
+  if (workers < old_workers || machines < old_machines) {
+    throw UsageError(fmt::format(
+        "the store in {} is spread over {} workers on {} machines, so {} workers on {} machines "
+        "would miss some of its data: start at least as many with `epocharray run`",
+        path_.string(), old_workers, old_machines, workers, machines));
+  }
+  grow(shape, workers, machines);
+  if (workers != old_workers) {
+    const nlohmann::json json{{"format", kShapeFormat}, {"machine_of_worker", shape}};
+    replace_file(path_ / kShapeFile, json.dump() + "\n", Durability::synced);
+  }
+  shape_text_ = read_file(path_ / kShapeFile).value_or("");
+  return shape;
+}
+
+LedgerWatch::LedgerWatch(const fs::path& ledger_folder) : folder_(ledger_folder) {
+  make_private_folder(folder_);
+  check();
+}
+
+void LedgerWatch::check() {
+  if (is_unchanged(folder_, identity_) && is_unchanged(folder_ / "record", records_identity_)) {
+    return;
+  }
+  throw std::runtime_error(
+      fmt::format("{} was removed or replaced while the job ran. If the workers' folders are "
+                  "still there, go on with --rebuild-ledger --resume",
+                  folder_.string()));
+}
+
+bool is_in_use(const fs::path& folder) {
+  const Descriptor file(open((folder / kLockFile).c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock sign = {.l_type = F_RDLCK};
+  return file && fcntl(file.get(), F_OFD_GETLK, &sign) == 0 && sign.l_type != F_UNLCK;
+}
+
+bool holds_store(const fs::path& folder) { return fs::exists(folder / kShapeFile); }
+
+void check_is_for_one_host(const fs::path& folder) {
+  if (folder.empty()) return;
+  std::error_code not_there;
+  if (is_a_hosts_part(folder) ||
+      std::ranges::any_of(fs::directory_iterator(folder, not_there), is_a_hosts_part)) {
+    throw UsageError(
+        fmt::format("{} holds part of a store on several hosts. Give this command to "
+                    "`epocharray run --hosts` as its program, or choose another --dir",
+                    folder.string()));
+  }
+}
+
+void check_has_no_blocks(const Settings& worker, std::string_view store) {
+  const fs::path blocks = fs::path(worker.data_folder) / store::name_of(store::kBlocksFile);
+  if (!fs::exists(blocks) || fs::is_empty(blocks)) return;
+  throw UsageError(fmt::format(
+      "{} has data, but the store's ledger and every manifest are missing; nothing was erased. "
+      "Put them back, or give the store up with: rm -r {}",
+      blocks.string(), store));
+}
+
+std::string machine_name(int machine) { return fmt::format("machine-{}", machine); }
+
+fs::path ledger_folder_of(const fs::path& store) { return store / "ledger"; }
+
+fs::path data_folder_of(const fs::path& store, const std::string& worker_name) {
+  const fs::path name(worker_name);
+  return store / name.parent_path() / ("worker-" + name.filename().string());
+}
+
+Descriptor keep_jobs_out_of(const fs::path& store) {
+  Descriptor lock(open((store / kLockFile).c_str(), O_RDONLY | O_CLOEXEC));
+  if (lock && flock(lock.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    throw UsageError(fmt::format("the folder {} is in use by a job", store.string()));
+  }
+  return lock;
+}
+
+std::vector<Settings> lay_out_workers(const StoreFolder& folder, const JobOptions& options) {
+  const std::vector<int> shape = folder.choose_shape(options);
+  Settings common = settings_for_launch(options, int(shape.size()));
+  check_range("--port", common.port, 0, UINT16_MAX + 1 - int(shape.size()));
+  common.launch = folder.new_launch();
+  common.expected_workers = shape.size();
+  common.expected_machines = std::ranges::max(shape) + 1;
+  // Pretend machines share one disk, and so its rate.
+  common.scrub_bytes_per_s =
+      (common.scrub_bytes_per_s + common.expected_machines - 1) / common.expected_machines;
+  common.ledger_folder = ledger_folder_of(folder.path());
+
+  std::vector<Settings> workers(shape.size(), common);
+  for (size_t index = 0; index < workers.size(); ++index) {
+    Settings& worker = workers[index];
+    worker.machine = machine_name(shape[index]);
+    worker.name = fmt::format("{}/{}", worker.machine, index);
+    worker.start_order = index;
+    worker.data_folder = data_folder_of(folder.path(), worker.name);
+    if (common.port != 0) worker.port = common.port + index;
+    make_private_folder(folder.path() / worker.machine);
+  }
+  return workers;
+}
+
+}  // namespace epocharray

@@ -1,0 +1,91 @@
+// The layout of --dir on one host:
+//
+//     shape.json             which pretend machine each worker is on
+//     status.json            what the latest job is doing, or how it ended
+//     ledger/                outside every machine, so that losing one never loses it
+//     machine-2/worker-5/    one worker's data
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <vector>
+
+#include "base/files.h"
+#include "launcher/link/job_options.h"
+
+namespace epocharray {
+
+/// A folder that this launcher has to itself for as long as the object lives.
+class StoreFolder {
+ public:
+  /// Makes it if need be. An empty path gives a temporary folder, which is removed in the end.
+  /// Throws UsageError if it is in use, and still is five seconds later.
+  explicit StoreFolder(const std::filesystem::path& path);
+  StoreFolder(const StoreFolder&) = delete;
+  StoreFolder& operator=(const StoreFolder&) = delete;
+  ~StoreFolder();
+
+  /// Absolute.
+  const std::filesystem::path& path() const { return path_; }
+
+  /// A value for Settings::launch.
+  uint64_t new_launch() const;
+
+  /// Each worker's machine: as remembered, and grown to what the options ask. Remembers the result.
+  /// Throws UsageError if they ask for less than the store has, since that would leave data out.
+  std::vector<int> choose_shape(const JobOptions& options) const;
+
+  /// Makes the folder, its lock and its shape again if someone has removed them. Throws UsageError
+  /// if another job has taken the folder meanwhile.
+  void restore_own_files() const;
+
+ private:
+  void lock(std::chrono::seconds timeout) const;
+
+  bool temporary_;
+  std::filesystem::path path_;
+  /// Both the folder and a file in it are locked. Cleaning scripts remove old files, and not every
+  /// file system can lock a folder.
+  mutable Descriptor folder_lock_;
+  mutable Descriptor lock_;
+  mutable std::string shape_text_;
+};
+
+/// Notices that the ledger of a store on one host is removed or replaced under a job. The job must
+/// then end, since restarted workers would begin a new store, or go on from an old copy.
+class LedgerWatch {
+ public:
+  explicit LedgerWatch(const std::filesystem::path& ledger_folder);
+  /// Throws std::runtime_error if the ledger is not the one that an earlier call saw.
+  void check();
+
+ private:
+  std::filesystem::path folder_;
+  std::optional<std::string> identity_;
+  std::optional<std::string> records_identity_;  ///< The first worker makes that folder.
+};
+
+/// Whether a launcher has the folder. It takes no lock, and so can't keep a job from starting.
+bool is_in_use(const std::filesystem::path& folder);
+bool holds_store(const std::filesystem::path& folder);
+/// Throws UsageError if the folder is, or directly holds, one host's part of a store on several. A
+/// job on one host would make a second store there, and so keep the first one's jobs out.
+void check_is_for_one_host(const std::filesystem::path& folder);
+
+/// For a store that has neither a ledger nor a manifest, and so looks new. Throws UsageError if the
+/// worker has blocks all the same. `store` is the store's folder, as the message should spell it.
+void check_has_no_blocks(const Settings& worker, std::string_view store);
+
+std::string machine_name(int machine);
+std::filesystem::path ledger_folder_of(const std::filesystem::path& store);
+std::filesystem::path data_folder_of(const std::filesystem::path& store,
+                                     const std::string& worker_name);
+
+/// For reading a store's files: no job can start there while the result lives. It writes nothing.
+/// Throws UsageError if one is running.
+Descriptor keep_jobs_out_of(const std::filesystem::path& store);
+
+/// The settings of each worker of a job on one host.
+std::vector<Settings> lay_out_workers(const StoreFolder& folder, const JobOptions& options);
+
+}  // namespace epocharray

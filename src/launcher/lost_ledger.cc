@@ -1,0 +1,165 @@
+#include "launcher/lost_ledger.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string.hpp>
+
+#include "base/files.h"
+#include "epocharray/errors.hpp"
+#include "launcher/announce.h"
+#include "launcher/link/secret.h"
+#include "launcher/link/store_folder.h"
+#include "ledger/backends/ledger_folder.h"
+#include "ledger/record/ledger_record.h"
+#include "storage/store/files.h"
+
+namespace epocharray {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Parts of the workers' messages about a ledger that is out of reach, empty or older than a disk.
+constexpr std::array kLedgerTroubles = {"can't reach the ledger", "the ledger is empty",
+                                        "than the ledger"};
+
+/// The same for a job that has waited in vain for machines, and for one that has run out of disk.
+constexpr std::array kMachineTroubles = {"no copy is within reach", "but only machine",
+                                         "can neither work with"};
+constexpr std::array kDiskTroubles = {"out of disk"};
+
+std::string quoted_for_shell(const std::string& word) {
+  const auto is_plain = boost::is_alnum() || boost::is_any_of("-_=+./,:@%");
+  if (!word.empty() && boost::all(word, is_plain)) return word;
+  return "'" + boost::replace_all_copy(word, "'", "'\\''") + "'";
+}
+
+/// This launcher's command line, or nothing unless that is `epocharray run`. Commands such as
+/// `knn`, and Python's functions, start a launcher too.
+std::vector<std::string> own_run_command() {
+  const std::string line = read_file("/proc/self/cmdline").value_or("");
+  std::vector<std::string> words;
+  boost::split(words, line.substr(0, line.size() - 1), boost::is_from_range('\0', '\0'));
+  if (words.size() < 2 || words[1] != "run") words.clear();
+  return words;
+}
+
+std::string own_command_with(std::string_view option, const JobOptions& options) {
+  std::vector<std::string> words = own_run_command();
+  if (words.empty()) words = {"epocharray", "run", "--dir", options.folder, "--", "true"};
+  for (const std::string_view flag : {std::string_view("--resume"), option}) {
+    const auto program = std::ranges::find(words, "--");
+    words.erase(std::remove(words.begin(), program, flag), program);
+  }
+  if (options.worker.resume && option != "--resume") words.insert(words.begin() + 2, "--resume");
+  words.emplace(words.begin() + 2, option);
+  std::ranges::transform(words, words.begin(), quoted_for_shell);
+  return boost::join(words, " ");
+}
+
+bool has_record(const fs::path& ledger_folder) {
+  try {
+    return fs::exists(ledger_folder / "record") && LedgerFolder(ledger_folder).read(0).version != 0;
+  } catch (const std::runtime_error&) {
+    return true;  // It is damaged, which the workers will report.
+  }
+}
+
+/// The old folder leaves in one step, so an interruption leaves the old ledger, none or the new
+/// one.
+void replace_ledger_folder(const fs::path& folder, const std::string& record) {
+  const fs::path discarded = folder.string() + ".old";
+  fs::remove_all(discarded);
+  if (fs::exists(folder)) fs::rename(folder, discarded);
+  EA_CHECK(LedgerFolder(folder).swap(0, record, random_id()).won);
+  sync_folder(folder.parent_path());
+  fs::remove_all(discarded);
+}
+
+}  // namespace
+
+std::string rebuild_advice(const JobOptions& options) {
+  const char* const when =
+      options.is_on_several_hosts
+          ? "If what is missing is gone for good, stop every launcher, leave the lost hosts out of "
+            "--hosts, and run this on each host that is left"
+          : "To make a new ledger from the workers' disks, run";
+  return fmt::format("{}: {}", when, own_command_with("--rebuild-ledger", options));
+}
+
+std::string new_store_advice(const JobOptions& options) {
+  return "If you are sure that it does not, run this on each host: " +
+         own_command_with("--new", options);
+}
+
+std::string move_aside_command(const fs::path& folder) {
+  const fs::path path = folder.has_filename() ? folder : folder.parent_path();
+  return fmt::format("mv -T {} {}", quoted_for_shell(path),
+                     quoted_for_shell(path.string() + ".old"));
+}
+
+std::string with_advice(std::string cause, JobOptions options) {
+  const auto is_named = [&](const char* trouble) { return boost::contains(cause, trouble); };
+  if (options.folder.empty()) return cause;
+  if (std::ranges::any_of(kLedgerTroubles, is_named)) {
+    options.worker.resume |= is_named(kLedgerTroubles.front());  // The job was under way.
+    return fmt::format("{}. {}", cause, rebuild_advice(options));
+  }
+  const bool lacks_machines = std::ranges::any_of(kMachineTroubles, is_named);
+  if (!lacks_machines && std::ranges::none_of(kDiskTroubles, is_named)) return cause;
+  return fmt::format(
+      "{}. Once {}, {}run {}", cause,
+      lacks_machines ? "the missing machines are back with their disks" : "there is room",
+      options.is_on_several_hosts ? "on each host " : "",
+      own_run_command().empty() ? "the same command again, with --resume if it has that option"
+                                : "this: " + own_command_with("--resume", options));
+}
+
+std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers) {
+  std::vector<DiskSummary> disks;
+  disks.reserve(workers.size());
+  for (const Settings& worker : workers) {
+    disks.push_back(summarize_folder(worker.data_folder,
+                                     fmt::format("{} on {}", worker.data_folder, worker.machine)));
+  }
+  return disks;
+}
+
+ReopenPlan plan_rebuild(std::span<const DiskSummary> disks, const Settings& settings) {
+  try {
+    return plan_reopening(disks, random_id(), settings.failure_timeout);
+  } catch (const std::runtime_error& error) {
+    throw UsageError(
+        fmt::format("the ledger is not rebuilt, and nothing was changed: {}", error.what()));
+  }
+}
+
+bool has_written_files(const fs::path& data_folder) {
+  return std::ranges::any_of(store::kFileNames, [&](const char* name) {
+    std::error_code error;
+    const uintmax_t bytes = fs::file_size(data_folder / name, error);
+    return error ? error != std::errc::no_such_file_or_directory : bytes > 0;
+  });
+}
+
+void prepare_local_ledger(const JobOptions& options, const std::vector<Settings>& workers) {
+  const fs::path folder = workers.front().ledger_folder;
+  if (options.rebuild_ledger) {
+    const ReopenPlan plan = plan_rebuild(summarize_workers(workers), options.worker);
+    replace_ledger_folder(folder, serialize(plan.record));
+    announce(fmt::format("the ledger is rebuilt from the workers' disks, at epoch {}",
+                         plan.record.commit_epoch()));
+    return announce(plan.description);
+  }
+  if (has_record(folder)) return;
+  for (const DiskSummary& disk : summarize_workers(workers)) {
+    if (disk.store() == 0) continue;
+    throw UsageError(
+        fmt::format("{} belongs to a store, but the ledger is empty; nothing was erased. {}",
+                    disk.name(), rebuild_advice(options)));
+  }
+  for (const Settings& worker : workers) {
+    check_has_no_blocks(worker, quoted_for_shell(folder.parent_path()));
+  }
+}
+
+}  // namespace epocharray

@@ -1,0 +1,39 @@
+// What a launcher does when a store's ledger is gone: it tells the operator how to go on, and with
+// --rebuild-ledger it makes a new ledger from the workers' disks (recovery/reopen/reopen.h).
+#pragma once
+
+#include <filesystem>
+
+#include "launcher/link/job_options.h"
+#include "recovery/reopen/reopen.h"
+
+namespace epocharray {
+
+/// Tells the operator to run this launcher's own command line with --rebuild-ledger.
+std::string rebuild_advice(const JobOptions& options);
+
+/// The same with --new, for hosts that are all empty but for some that don't answer.
+std::string new_store_advice(const JobOptions& options);
+
+/// The command that moves a host's folder out of the way, with all that it holds.
+std::string move_aside_command(const std::filesystem::path& folder);
+
+/// Adds the command to run to the cause of a job's failure, if the cause is a lost or outdated
+/// ledger, missing machines or a full disk.
+std::string with_advice(std::string cause, JobOptions options);
+
+/// Reads these workers' folders. It blocks, and throws UsageError.
+std::vector<DiskSummary> summarize_workers(const std::vector<Settings>& workers);
+
+/// As `plan_reopening`, but every refusal is a UsageError that says that nothing was changed.
+ReopenPlan plan_rebuild(std::span<const DiskSummary> disks, const Settings& settings);
+
+/// Whether a worker has written anything in its folder, be it readable or not.
+bool has_written_files(const std::filesystem::path& data_folder);
+
+/// For a store on one host, before its workers start. With `options.rebuild_ledger` it replaces the
+/// ledger's folder. Without, it throws UsageError if the workers have data and the ledger is empty,
+/// because a worker with an empty disk would otherwise begin a new store there.
+void prepare_local_ledger(const JobOptions& options, const std::vector<Settings>& workers);
+
+}  // namespace epocharray

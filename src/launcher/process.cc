@@ -1,0 +1,231 @@
+#include "launcher/process.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <csignal>
+
+#include "epocharray/errors.hpp"
+#include "platform/loop/awaitable.h"
+
+namespace epocharray {
+namespace {
+
+using namespace std::chrono_literals;
+using Stream = boost::asio::posix::stream_descriptor;
+
+/// A longer line is passed on in pieces.
+constexpr size_t kMaxLineBytes = 1 << 20;
+constexpr size_t kPipeBytes = 64 << 10;
+/// Above the descriptors that a child is given, and those that shell scripts pick.
+constexpr int kLifelineDescriptor = 19;
+
+struct Pipe {
+  Pipe() {
+    std::array<int, 2> ends{};
+    if (pipe2(ends.data(), O_CLOEXEC) != 0) throw_errno("make", "a pipe");
+    // The descriptor moves to a high number, because the child's dup2 calls overwrite the low ones.
+    const Descriptor low_read(ends[0]), low_write(ends[1]);
+    read = Descriptor(fcntl(ends[0], F_DUPFD_CLOEXEC, kLifelineDescriptor + 1));
+    write = Descriptor(fcntl(ends[1], F_DUPFD_CLOEXEC, kLifelineDescriptor + 1));
+    if (!read || !write) throw_errno("make", "a pipe");
+  }
+  Descriptor read, write;
+};
+
+std::vector<std::string> with_inherited(std::vector<std::string> variables) {
+  const size_t given = variables.size();
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view name(*entry, strcspn(*entry, "=") + 1);
+    const auto sets_it = [&](const std::string& variable) { return variable.starts_with(name); };
+    if (std::none_of(variables.begin(), variables.begin() + std::ptrdiff_t(given), sets_it)) {
+      variables.emplace_back(*entry);
+    }
+  }
+  return variables;
+}
+
+std::vector<char*> pointers_to(std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (std::string& string : strings) pointers.push_back(string.data());
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+pid_t spawn(Process::Plan& plan, const std::vector<Pipe>& outputs, const Pipe& lifeline) {
+  posix_spawn_file_actions_t actions;
+  posix_spawnattr_t attributes;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawnattr_init(&attributes);
+  const Finally clean_up([&] {
+    posix_spawn_file_actions_destroy(&actions);
+    posix_spawnattr_destroy(&attributes);
+  });
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  int number = STDOUT_FILENO;
+  for (const Pipe& pipe : outputs) {
+    posix_spawn_file_actions_adddup2(&actions, pipe.write.get(), number++);
+  }
+  posix_spawn_file_actions_adddup2(&actions, lifeline.read.get(), kLifelineDescriptor);
+  if (!plan.folder.empty()) posix_spawn_file_actions_addchdir_np(&actions, plan.folder.c_str());
+
+  sigset_t none, all;
+  sigemptyset(&none);
+  sigfillset(&all);
+  posix_spawnattr_setsigmask(&attributes, &none);
+  posix_spawnattr_setsigdefault(&attributes, &all);
+  posix_spawnattr_setflags(&attributes,
+                           POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+
+  std::vector<std::string> environment = with_inherited(plan.environment);
+  pid_t pid = 0;
+  if (const int error =
+          posix_spawnp(&pid, plan.command.front().c_str(), &actions, &attributes,
+                       pointers_to(plan.command).data(), pointers_to(environment).data())) {
+    throw UsageError(fmt::format("can't run {}: {}", plan.command.front(), strerror(error)));
+  }
+  return pid;
+}
+
+/// The kernel signals a pipe's owner when its last writer goes. With the child's group as the owner
+/// and SIGKILL as the signal, that reaches grandchildren too, which PR_SET_PDEATHSIG does not.
+void arm(const Pipe& lifeline, pid_t group) {
+  const int end = lifeline.read.get();
+  EA_CHECK(fcntl(end, F_SETOWN, -group) == 0 && fcntl(end, F_SETSIG, SIGKILL) == 0 &&
+           fcntl(end, F_SETFL, O_ASYNC) == 0);
+}
+
+double seconds(const timeval& time) { return double(time.tv_sec) + double(time.tv_usec) / 1e6; }
+
+}  // namespace
+
+class Process::LineReader {
+ public:
+  LineReader(RealLoop& loop, Descriptor pipe, OnLine on_line)
+      : stream_(loop.context(), pipe.release()), on_line_(std::move(on_line)) {
+    stream_.non_blocking(true);
+    scope_.spawn(follow(loop));
+  }
+
+  /// Passes on what the pipe still holds, without waiting for a writer that has escaped the group.
+  void finish() {
+    scope_.clear();
+    read_some();
+    if (!partial_.empty()) on_line_(std::exchange(partial_, {}));
+  }
+
+ private:
+  Task<> follow(RealLoop& loop) {
+    do co_await ready(loop, stream_, Stream::wait_read);
+    while (read_some());
+  }
+
+  /// False at the end of the stream.
+  bool read_some() {
+    std::array<char, kPipeBytes> bytes;
+    const ssize_t count = read(stream_.native_handle(), bytes.data(), bytes.size());
+    if (count <= 0) return count < 0 && (errno == EAGAIN || errno == EINTR);
+    partial_.append(bytes.data(), count);
+    size_t start = 0;
+    for (size_t end; (end = partial_.find('\n', start)) != std::string::npos; start = end + 1) {
+      on_line_(std::string_view(partial_).substr(start, end - start));
+    }
+    partial_.erase(0, start);
+    if (partial_.size() >= kMaxLineBytes) on_line_(std::exchange(partial_, {}));
+    return true;
+  }
+
+  Stream stream_;
+  OnLine on_line_;
+  std::string partial_;
+  Scope scope_;
+};
+
+std::string Exit::describe() const {
+  return signal != 0 ? fmt::format("was killed by signal {} ({})", signal, strsignal(signal))
+                     : fmt::format("exited with code {}", code);
+}
+
+Process::Process(RealLoop& loop, Plan plan) : loop_(loop) {
+  std::vector<Pipe> outputs(plan.outputs.size());
+  Pipe lifeline;
+  pid_ = spawn(plan, outputs, lifeline);
+  arm(lifeline, pid_);
+  lifeline_ = std::move(lifeline.write);
+  for (size_t i = 0; i < outputs.size(); ++i) {
+    readers_.push_back(
+        std::make_unique<LineReader>(loop, std::move(outputs[i].read), std::move(plan.outputs[i])));
+  }
+}
+
+Process::~Process() {
+  if (!reaped_) reap();
+}
+
+void Process::signal(int number) const {
+  if (!reaped_) kill(-pid_, number);
+}
+
+Task<Exit> Process::wait() {
+  if (const int handle = int(syscall(SYS_pidfd_open, pid_, 0)); handle >= 0) {
+    Stream ended(loop_.context(), handle);
+    co_await ready(loop_, ended, Stream::wait_read);
+  }
+  while (!has_ended()) co_await sleep(loop_, 100ms);  // Kernels before 5.3 have no pidfd.
+  const Exit exit = reap();
+  for (const auto& reader : readers_) reader->finish();
+  co_return exit;
+}
+
+bool Process::has_ended() const {
+  siginfo_t info{};
+  return waitid(P_PID, pid_, &info, WEXITED | WNOHANG | WNOWAIT) != 0 || info.si_pid != 0;
+}
+
+Exit Process::reap() {
+  signal(SIGKILL);  // Until the child is reaped, no other group can have its number.
+  int status = 0;
+  rusage usage{};
+  while (wait4(pid_, &status, 0, &usage) < 0) EA_CHECK(errno == EINTR);
+  reaped_ = true;
+  return {.code = WIFEXITED(status) ? WEXITSTATUS(status) : 0,
+          .signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0,
+          .peak_rss_bytes = uint64_t(usage.ru_maxrss) << 10,
+          .cpu_seconds = seconds(usage.ru_utime) + seconds(usage.ru_stime)};
+}
+
+std::string output_of(const std::vector<std::string>& command) {
+  std::vector<Pipe> outputs(1);
+  const Pipe lifeline;
+  Process::Plan plan{.command = command};
+  const pid_t pid = spawn(plan, outputs, lifeline);
+  outputs[0].write = Descriptor();
+  std::string text;
+  std::array<char, 512> bytes;
+  for (ssize_t count; (count = read(outputs[0].read.get(), bytes.data(), bytes.size())) > 0;) {
+    text.append(bytes.data(), count);
+  }
+  waitpid(pid, nullptr, 0);
+  return text;
+}
+
+void raise_descriptor_limit(uint64_t needed) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  if (limit.rlim_max >= needed) return;
+  throw UsageError(fmt::format(
+      "too few file descriptors: this job needs {} open files, and the limit (ulimit -Hn) is {}",
+      needed, limit.rlim_max));
+}
+
+}  // namespace epocharray

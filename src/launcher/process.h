@@ -1,0 +1,73 @@
+// A child process that can't outlive its launcher.
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <vector>
+
+#include "base/files.h"
+#include "platform/loop/real_loop.h"
+
+namespace epocharray {
+
+struct Exit {
+  int code = 0;
+  int signal = 0;  ///< Not 0 if that is what ended it.
+  /// As the kernel counted them.
+  uint64_t peak_rss_bytes = 0;
+  double cpu_seconds = 0;
+
+  bool ok() const { return code == 0 && signal == 0; }
+  /// "exited with code 3"
+  std::string describe() const;
+};
+
+/// The child leads a process group of its own. The whole group is killed when the child ends, when
+/// this object is destroyed, and when the launcher dies, even of SIGKILL. Use it on the loop, from
+/// a thread that outlives it.
+class Process {
+ public:
+  using OnLine = std::function<void(std::string_view)>;
+  struct Plan {
+    std::vector<std::string> command;
+    /// NAME=VALUE, on top of the launcher's own.
+    std::vector<std::string> environment;
+    /// One for each of the child's descriptors from 1 upward. Its standard input is empty.
+    std::vector<OnLine> outputs;
+    /// Its working folder. If empty, the launcher's.
+    std::string folder;
+  };
+  /// What a worker costs its launcher.
+  static constexpr int kDescriptorsEach = 5;
+
+  /// Throws UsageError if the program can't be run.
+  Process(RealLoop& loop, Plan plan);
+  ~Process();
+
+  pid_t pid() const { return pid_; }
+  /// To the whole group.
+  void signal(int number) const;
+  /// Returns after the last of its output has been passed on. Await it once.
+  Task<Exit> wait();
+
+ private:
+  class LineReader;
+  bool has_ended() const;
+  Exit reap();
+
+  RealLoop& loop_;
+  pid_t pid_ = 0;
+  bool reaped_ = false;
+  Descriptor lifeline_;
+  std::vector<std::unique_ptr<LineReader>> readers_;
+};
+
+/// Runs a short command to its end, and returns its standard output. It blocks.
+std::string output_of(const std::vector<std::string>& command);
+
+/// Lifts the limit on open files as far as it goes, for children too. Throws UsageError if that is
+/// still less than `needed`.
+void raise_descriptor_limit(uint64_t needed);
+
+}  // namespace epocharray

@@ -1,0 +1,279 @@
+#include "launcher/supervisor.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "launcher/announce.h"
+#include "launcher/link/launcher_link.h"
+#include "launcher/lost_ledger.h"
+#include "monitoring/display/console.h"
+
+namespace epocharray {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// After one worker's failure, the others normally learn of it and exit well within this.
+constexpr Duration kTimeToNotice = 2s;
+/// From SIGTERM to SIGKILL.
+constexpr Duration kTimeToStop = 3s;
+constexpr Duration kFolderCheckPeriod = 250ms;
+constexpr Duration kRestartDelay = 100ms;
+constexpr int kMaxRestartDoublings = 5;
+constexpr uint64_t kReservedDescriptors = 64;
+constexpr int kExitSignalBase = 128;
+
+void pass_on(int descriptor, const std::string& prefix, std::string_view line) {
+  observe::print_line(descriptor, fmt::format("{}{}", prefix, line));
+}
+
+observe::Monitor::Job describe_job(const JobOptions& options, const std::filesystem::path& folder,
+                                   const std::vector<Settings>& workers) {
+  std::vector<std::string> words = options.program;
+  words.front() = std::filesystem::path(words.front()).filename();
+  observe::Monitor::Job job{.program = fmt::format("{}", fmt::join(words, " ")),
+                            .workers_in_job = workers.front().expected_workers,
+                            .folder = folder};
+  for (const Settings& worker : workers) job.workers.push_back(worker.name);
+  return job;
+}
+
+}  // namespace
+
+Supervisor::Supervisor(RealLoop& loop, const JobOptions& options,
+                       const std::filesystem::path& folder, std::vector<Settings> workers,
+                       Refresh refresh)
+    : loop_(loop),
+      options_(options),
+      refresh_(std::move(refresh)),
+      monitor_(loop, options.monitor, describe_job(options, folder, workers)) {
+  raise_descriptor_limit(workers.size() * Process::kDescriptorsEach + kReservedDescriptors);
+  std::signal(SIGCHLD, SIG_DFL);  // If our parent ignored it, exit codes would be thrown away.
+  for (Settings& settings : workers) {
+    Worker& worker = workers_.emplace_back();
+    worker.settings = std::move(settings);
+    worker.index = workers_.size() - 1;
+  }
+}
+
+Task<Outcome> Supervisor::run() {
+  timers_.spawn(keep_checking_folder());
+  TaskGroup running(loop_);
+  for (Worker& worker : workers_) {
+    running.spawn(keep_running(worker));
+    co_await sleep(loop_, 0s);  // Starting a thousand takes seconds: keep listening meanwhile.
+  }
+  co_await running.wait();
+  timers_.clear();
+
+  Outcome outcome{.result = result_, .workers = status()};
+  // A job that has passed its last barrier is finished by the other hosts' workers.
+  const bool others_finish = job_left_ && workers_[0].settings.expected_workers > workers_.size();
+  if (failure_ || (!any_succeeded_ && !others_finish)) {
+    const Failure unexplained{.exit_code = 1, .cause = "every worker was lost"};
+    const Failure failure = failure_.value_or(first_loss_.value_or(unexplained));
+    outcome.exit_code = failure.exit_code;
+    outcome.cause = with_advice(failure.cause, options_);
+  }
+  monitor_.finish(outcome.exit_code, outcome.exit_code == 0 ? outcome.result : outcome.cause);
+  co_return outcome;
+}
+
+Task<> Supervisor::keep_running(Worker& worker) {
+  while (!worker.dismissed && !failure_) {
+    try {
+      start(worker);
+    } catch (const std::exception& error) {
+      fail({loop_.now(), 1, error.what()});
+      break;
+    }
+    const Exit exit = co_await worker.process->wait();
+    worker.process.reset();
+    worker.pid = 0;
+    worker.exits.push_back(exit);
+    monitor_.note_exit(worker.index);
+    if (!judge(worker, exit)) break;
+    const int doublings = std::min(int(worker.exits.size()) - 1, kMaxRestartDoublings);
+    co_await sleep(loop_, kRestartDelay * (1 << doublings));
+    if (!restarting_) break;
+  }
+}
+
+Task<> Supervisor::keep_checking_folder() {
+  while (!failure_) {
+    co_await sleep(loop_, kFolderCheckPeriod);
+    try {
+      // What a program does with its store after it has left the job is its own affair.
+      if (!job_left_) check_folder_();
+    } catch (const std::exception& error) {
+      fail({loop_.now(), 1, error.what()});
+    }
+  }
+}
+
+void Supervisor::start(Worker& worker) {
+  check_folder_();
+  if (refresh_) refresh_(worker.settings);
+  worker.last_error_line.clear();
+  worker.reported_failure.clear();
+  const std::string prefix = options_.quiet ? "" : fmt::format("[{}] ", worker.settings.name);
+  Process::Plan plan{options_.program, worker_environment(worker.settings)};
+  plan.outputs = {[prefix](std::string_view line) { pass_on(STDOUT_FILENO, prefix, line); },
+                  [prefix, &worker](std::string_view line) {
+                    pass_on(STDERR_FILENO, prefix, line);
+                    if (!line.empty()) worker.last_error_line = line.substr(0, 500);
+                  },
+                  [this, &worker](std::string_view line) { on_report(worker, line); }};
+  EA_CHECK(plan.outputs.size() == kReportDescriptor);
+  worker.process = std::make_unique<Process>(loop_, std::move(plan));
+  worker.pid = worker.process->pid();
+}
+
+void Supervisor::on_report(Worker& worker, std::string_view line) {
+  std::optional<Report> report = parse_report(line);
+  if (!report) return;
+  switch (report->kind) {
+    case Report::Kind::failure:
+      if (!worker.reported_failure.empty()) break;
+      worker.reported_failure = std::move(report->text);
+      worker.reported_at = loop_.now();
+      break;
+    case Report::Kind::result:
+      result_ = std::move(report->text);
+      break;
+    case Report::Kind::update:
+      monitor_.hear(worker.index, report->text);
+      break;
+    case Report::Kind::leaving:
+      if (!job_left_) last_seen_running_ = loop_.now();
+      break;
+    case Report::Kind::left:
+      worker.left = true;
+      restarting_ = false;
+      if (!std::exchange(job_left_, true)) timers_.spawn(stop_stragglers());
+      break;
+  }
+}
+
+bool Supervisor::judge(Worker& worker, const Exit& exit) {
+  if (exit.ok()) {
+    any_succeeded_ = true;
+    restarting_ = false;
+    return false;
+  }
+  const bool gave_a_cause = !worker.reported_failure.empty();
+  if (worker.dismissed && !(failure_ && gave_a_cause)) return false;
+
+  // An uncaught exception is reported, and then ends in SIGABRT. And what a program does after
+  // leaving the job is never redone, so a crash there is a failure too.
+  const bool crashed_for_good = gave_a_cause || (worker.left && exit.signal != SIGKILL);
+  const bool own_failure = exit.signal != 0 ? crashed_for_good : exit.code != kExitRestartMe;
+  const bool straggler = job_left_ && !worker.left;
+  const Failure failure = failure_of(worker, exit);
+  if (own_failure && !straggler) fail(failure);
+  if (failure_) return false;
+
+  if (!first_loss_) first_loss_ = failure;
+  const bool again = restarting_ && std::ssize(worker.exits) <= options_.max_restarts;
+  announce(fmt::format("{}; {}", failure.cause, again ? "restarting it" : "going on without it"));
+  return again;
+}
+
+Supervisor::Failure Supervisor::failure_of(const Worker& worker, const Exit& exit) const {
+  Failure failure{loop_.now(), exit.signal != 0 ? kExitSignalBase + exit.signal : exit.code};
+  const std::string& name = worker.settings.name;
+  if (!worker.reported_failure.empty()) {
+    failure.at = worker.reported_at;
+    failure.reporter = name;
+    if (exit.signal == 0) failure.reported = worker.reported_failure;
+    failure.cause = options_.quiet ? worker.reported_failure
+                                   : fmt::format("worker {}: {}", name, worker.reported_failure);
+    return failure;
+  }
+  failure.cause = fmt::format("worker {} {}", name, exit.describe());
+  if (exit.signal != SIGKILL && !worker.last_error_line.empty()) {
+    failure.cause += fmt::format(" after printing: {}", worker.last_error_line);
+  }
+  return failure;
+}
+
+void Supervisor::fail(Failure failure) {
+  if (!failure_) timers_.spawn(stop_all_after(kTimeToNotice));
+  // The first to fail need not be the first to exit.
+  const auto precedence = [](const Failure& of) {
+    return std::pair(of.cause.ends_with(kUnreadException), of.at);
+  };
+  // Nor need it be the first to report: the others hear of it before its program has unwound.
+  const auto quotes = [](const Failure& echo, const Failure& original) {
+    return !original.reporter.empty() && !original.cause.ends_with(kUnreadException) &&
+           echo.reported.starts_with(fmt::format("JobFailed: worker {} failed", original.reporter));
+  };
+  if (!failure_ || quotes(*failure_, failure) ||
+      (precedence(failure) < precedence(*failure_) && !quotes(failure, *failure_))) {
+    const std::optional<Failure> later = std::exchange(failure_, failure);
+    if (later) failure = *later;
+  }
+  // A worker that only heard of the failure repeats its cause, perhaps sooner, and exits with 1.
+  const bool is_same = !failure.reported.empty() && failure.reported == failure_->reported;
+  if (is_same && failure_->exit_code == 1) failure_->exit_code = failure.exit_code;
+}
+
+void Supervisor::stop(int signal) {
+  if (std::exchange(signalled_, true)) {
+    for (Worker& worker : workers_) dismiss(worker, SIGKILL);
+    return;
+  }
+  const Outcome stopped = stopped_by(signal, options_);
+  if (!failure_) failure_ = {loop_.now(), stopped.exit_code, stopped.cause};
+  timers_.spawn(stop_all_after(0s));
+}
+
+void Supervisor::abandon(const std::string& machine) {
+  for (Worker& worker : workers_) {
+    if (worker.settings.machine == machine) dismiss(worker, SIGKILL);
+  }
+}
+
+void Supervisor::dismiss(Worker& worker, int signal) {
+  worker.dismissed = true;
+  if (!worker.process) return;
+  worker.process->signal(signal);
+  worker.process->signal(SIGCONT);
+}
+
+Task<> Supervisor::stop_all_after(Duration delay) {
+  if (delay > 0s) co_await sleep(loop_, delay);
+  for (Worker& worker : workers_) {
+    // One that has reported a failure is ending, and its exit handlers may still be running.
+    if (signalled_ || worker.reported_failure.empty()) dismiss(worker, SIGTERM);
+  }
+  co_await sleep(loop_, kTimeToStop);
+  for (Worker& worker : workers_) dismiss(worker, SIGKILL);
+}
+
+Task<> Supervisor::stop_stragglers() {
+  co_await sleep(loop_, kTimeToNotice + 2 * options_.worker.failure_timeout);
+  for (Worker& worker : workers_) {
+    if (worker.left || !worker.process) continue;
+    announce(fmt::format("the job ended without worker {}; stopping it", worker.settings.name));
+    dismiss(worker, SIGKILL);
+  }
+}
+
+std::vector<WorkerStatus> Supervisor::status() const { return {workers_.begin(), workers_.end()}; }
+
+Outcome stopped_by(int signal, const JobOptions& options) {
+  std::string cause = fmt::format("stopped by signal {} ({})", signal, strsignal(signal));
+  if (!options.folder.empty()) cause += "; --resume goes on from the last saved phase";
+  return {.exit_code = kExitSignalBase + signal, .cause = cause};
+}
+
+int conclude(const Outcome& outcome) {
+  if (outcome.exit_code != 0) announce(outcome.cause);
+  if (!outcome.result.empty()) pass_on(STDOUT_FILENO, "", outcome.result);
+  return outcome.exit_code;
+}
+
+}  // namespace epocharray

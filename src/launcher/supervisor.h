@@ -1,0 +1,115 @@
+// Runs one host's workers to the end of their job, and judges how it went.
+#pragma once
+
+#include <deque>
+
+#include "launcher/link/job_options.h"
+#include "launcher/process.h"
+#include "monitoring/display/monitor.h"
+
+namespace epocharray {
+
+struct WorkerStatus {
+  Settings settings;
+  pid_t pid = 0;  ///< 0 unless it is running.
+  /// One for each process that has ended under this name, oldest first.
+  std::vector<Exit> exits;
+};
+
+struct Outcome {
+  /// 0 only if the job succeeded. Otherwise the first failed worker's code, or 128 plus a signal.
+  int exit_code = 0;
+  std::string cause;
+  /// The last text that a worker gave to `report_result`.
+  std::string result;
+  std::vector<WorkerStatus> workers;
+};
+
+/// - A worker that is killed, or asks for it, is restarted a few times, and then done without.
+/// - A worker that fails by itself fails the job. The rest get a moment to notice, and are stopped.
+/// - Once a worker has left the job, those that don't follow soon are stragglers, and are stopped.
+///
+/// Use it on the loop.
+class Supervisor {
+ public:
+  /// Called before each start of a process, for settings that change while a job runs.
+  using Refresh = std::function<void(Settings&)>;
+
+  /// `folder` is this host's. Throws UsageError if the host can't support so many workers.
+  Supervisor(RealLoop& loop, const JobOptions& options, const std::filesystem::path& folder,
+             std::vector<Settings> workers, Refresh refresh = nullptr);
+
+  /// From now on, runs `check` several times a second, and before each start of a process. What it
+  /// throws fails the job.
+  void watch_folder(std::function<void()> check) { check_folder_ = std::move(check); }
+
+  /// Returns when no worker is left. Await it once.
+  Task<Outcome> run();
+
+  /// Ends the job because the launcher got this signal. A second call ends it at once.
+  void stop(int signal);
+  /// Kills a machine's workers, and never restarts them.
+  void abandon(const std::string& machine);
+  std::vector<WorkerStatus> status() const;
+  const observe::Monitor& monitor() const { return monitor_; }
+  /// Whether the job is known to be over, well or badly, on other hosts too.
+  bool job_is_over() const { return job_left_ || failure_; }
+  /// When the last worker here came to the last barrier: no host can have finished much before.
+  std::optional<Time> last_seen_running() const { return last_seen_running_; }
+
+ private:
+  struct Worker : WorkerStatus {
+    size_t index = 0;
+    std::unique_ptr<Process> process;
+    std::string last_error_line;
+    std::string reported_failure;
+    Time reported_at;
+    bool left = false;
+    /// Its end is the launcher's doing, and so says nothing about the job.
+    bool dismissed = false;
+  };
+  struct Failure {
+    Time at;
+    int exit_code = 0;
+    std::string cause;
+    std::string reported;  ///< What the worker gave as its cause, if it then exited by itself.
+    std::string reporter;  ///< Its name, if it gave a cause.
+  };
+
+  Task<> keep_running(Worker& worker);
+  void start(Worker& worker);
+  Task<> keep_checking_folder();
+  void on_report(Worker& worker, std::string_view line);
+  /// Decides what an exit means. True if the worker should be started again.
+  bool judge(Worker& worker, const Exit& exit);
+  Failure failure_of(const Worker& worker, const Exit& exit) const;
+  void fail(Failure failure);
+  void dismiss(Worker& worker, int signal);
+  Task<> stop_all_after(Duration delay);
+  Task<> stop_stragglers();
+
+  RealLoop& loop_;
+  const JobOptions options_;
+  const Refresh refresh_;
+  std::function<void()> check_folder_ = [] {};
+  observe::Monitor monitor_;
+  std::deque<Worker> workers_;
+
+  bool restarting_ = true;
+  bool job_left_ = false;
+  std::optional<Time> last_seen_running_;
+  bool any_succeeded_ = false;
+  bool signalled_ = false;
+  std::optional<Failure> failure_;
+  /// The cause, should no worker make it to the end.
+  std::optional<Failure> first_loss_;
+  std::string result_;
+  Scope timers_;
+};
+
+Outcome stopped_by(int signal, const JobOptions& options);
+
+/// Prints the cause and the result, if any, and returns the exit code.
+int conclude(const Outcome& outcome);
+
+}  // namespace epocharray

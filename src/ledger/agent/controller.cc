@@ -1,0 +1,224 @@
+#include "ledger/agent/controller.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "ledger/agent/peer_table.h"
+
+namespace epocharray {
+namespace {
+
+using namespace std::chrono_literals;
+using Step = Reconfiguration::Step;
+
+constexpr Duration kRoundAtRest = 200ms;
+constexpr Duration kRoundInHaste = 20ms;
+/// After an election, for the voters to find the new leader. Reporting them down any sooner would
+/// make commits wait for nothing.
+constexpr Duration kTimeToFollow = 1s;
+constexpr int kSparesWanted = 5;
+constexpr int kHostsAskedAtOnce = 16;
+constexpr uint64_t kRevisionsKept = 100;
+
+}  // namespace
+
+Controller::Controller(Loop& loop, LedgerEnv& env, const Setup& setup)
+    : loop_(loop), env_(env), etcd_(env.local_etcd(setup.ledger)), setup_(setup) {
+  scope_.spawn(poll_hosts_forever());
+  scope_.spawn(reconcile_forever());
+}
+
+Task<> Controller::reconcile_forever() {
+  while (true) {
+    bool is_changing = true;
+    try {
+      is_changing = co_await reconcile();
+    } catch (const std::exception&) {
+      // An election, or a learner that has not caught up. The next round looks again.
+    }
+    co_await sleep(loop_, is_changing ? kRoundInHaste : kRoundAtRest);
+  }
+}
+
+Task<bool> Controller::reconcile() {
+  // The linearizable read comes first, so the list of members is at least as new as the status.
+  const StatusReading last = co_await etcd_.read_status();
+  if (last.term != setup_.term) co_return false;
+  const std::vector<EtcdMember> members = co_await etcd_.list_members();
+  const bool is_early = loop_.now() < began_ + kTimeToFollow;
+  co_await refresh(hosts_of(members));
+  const auto has_yet_to_follow = [this](const EtcdMember& member) {
+    return !member.learner && hosts_.contains(member.host) &&
+           hosts_.at(member.host).member == MemberState::started;
+  };
+  if (is_early && std::ranges::any_of(members, has_yet_to_follow)) co_return true;
+  const bool outdated = co_await is_outdated();
+
+  status_.members = members;
+  status_.tentative = last.status.tentative && !most_hosts_have_joined();
+  status_.outdated = last.status.outdated || outdated;
+  const Reconfiguration change = plan();
+  note_in_status(change);
+  if (status_ != last.status) co_await etcd_.write_status(last.revision, status_);
+
+  if (last.latest_revision >= compacted_at_ + kRevisionsKept) {
+    compacted_at_ = last.latest_revision;
+    co_await etcd_.compact(compacted_at_);
+  }
+  if (has_polled_hosts_) co_await carry_out(change);
+  co_return status_.tentative || status_.reconfiguring || status_.tolerance < 0;
+}
+
+void Controller::note_in_status(const Reconfiguration& change) {
+  const bool is_voter_down = change.healthy_voters < change.voters;
+  const bool is_hopeful = change.step == Step::promote || !has_failed_before(change.member.host);
+  is_replacing_ =
+      change.step != Step::none && (is_replacing_ || (is_voter_down && !find_spares().empty()));
+  status_.tolerance = change.tolerance();
+  status_.healthy_voters = change.healthy_voters;
+  status_.replacing = is_replacing_ || (is_voter_down && !has_polled_hosts_);
+  status_.reconfiguring = !has_polled_hosts_ || (change.step != Step::none && is_hopeful);
+  status_.term = setup_.term;
+}
+
+/// Looking for spares has a task of its own, so hosts that are long gone don't delay the news that
+/// a voter is down.
+Task<> Controller::poll_hosts_forever() {
+  while (true) {
+    const std::vector<std::string> hosts = setup_.known_hosts;
+    for (auto next = hosts.begin(); next != hosts.end();) {
+      const auto first = next;
+      std::ranges::advance(next, kHostsAskedAtOnce, hosts.end());
+      const std::vector<std::string> batch(first, next);
+      co_await refresh(batch);
+      if (!status_.tentative && std::ssize(find_spares()) >= kSparesWanted) break;
+    }
+    has_polled_hosts_ = true;
+    co_await sleep(loop_, kRoundAtRest);
+  }
+}
+
+Task<> Controller::refresh(std::vector<std::string> hosts) {
+  const LedgerEnv::PollOptions options;
+  const std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
+  for (const std::string& host : hosts) hosts_.erase(host);
+  for (const LauncherStatus& answer : answers) {
+    const bool belongs =
+        answer.state >= LauncherState::waiting && answer.binding.ledger == setup_.ledger;
+    if (belongs) merge_into(saved_epochs_, answer.saved_epochs);
+    if (belongs || answer.binding.ledger == 0) hosts_[answer.host] = answer;
+  }
+}
+
+Reconfiguration Controller::plan() {
+  std::vector<MemberHealth> members;
+  for (const EtcdMember& member : status_.members) members.push_back(judge(member));
+  warn_of_broken_hosts(members);
+  const Duration timeout = std::min(setup_.failure_timeout, kTimeToStart);
+  const Reconfiguration change = plan_reconfiguration(members, find_spares(), timeout);
+  if (change.step == Step::none && change.tolerance() > 0) failed_launchers_.clear();
+  return change;
+}
+
+MemberHealth Controller::judge(const EtcdMember& member) {
+  MemberHealth health{member};
+  if (const auto found = hosts_.find(member.host); found != hosts_.end()) {
+    const LauncherStatus& host = found->second;
+    const bool is_there = host.binding.member_id == member.id && host.member != MemberState::none;
+    if (is_there && host.member == MemberState::healthy) {
+      down_since_.erase(member.id);
+      return health;
+    }
+    // A new learner's launcher may simply not have heard of it yet.
+    health.is_gone = !is_there && (!member.learner || host.binding.member_id == member.id);
+    health.is_failing = is_there && host.member == MemberState::failing;
+  }
+  // The time counts from now and not from the poll, because this launcher may have been paused
+  // since.
+  const Time now = loop_.now();
+  health.down_for = now - down_since_.emplace(member.id, now).first->second;
+  return health;
+}
+
+std::vector<std::string> Controller::find_spares() const {
+  std::vector<std::string> spares;
+  for (const std::string& name : setup_.known_hosts) {
+    const auto host = hosts_.find(name);
+    if (host == hosts_.end() || !host->second.busy || host->second.job_is_over) continue;
+    if (std::ranges::count(status_.members, name, &EtcdMember::host) != 0) continue;
+    spares.push_back(name);
+  }
+  std::ranges::stable_partition(
+      spares, [this](const std::string& host) { return !has_failed_before(host); });
+  return spares;
+}
+
+/// The failure is held against one launcher process, so a restart gives that host another try.
+bool Controller::has_failed_before(const std::string& name) const {
+  const auto failed = failed_launchers_.find(name);
+  const auto host = hosts_.find(name);
+  return failed != failed_launchers_.end() && host != hosts_.end() &&
+         failed->second == host->second.launcher;
+}
+
+void Controller::warn_of_broken_hosts(std::span<const MemberHealth> members) {
+  for (const MemberHealth& health : members) {
+    const std::string& host = health.member.host;
+    if (!health.down_for) failed_launchers_.erase(host);
+    // A host that does not answer is down, not broken. One that has just come back needs a moment.
+    if (!hosts_.contains(host)) continue;
+    const bool is_new = hosts_.at(host).age_ms * 1ms < kTimeToStart;
+    if (health.down_for < kTimeToStart || is_new || has_failed_before(host)) continue;
+    failed_launchers_[host] = hosts_.at(host).launcher;
+    env_.log(fmt::format(
+        "warning: {} can't run a member of the ledger so far. Commits will go on, even if the "
+        "ledger would not survive another loss. If that lasts, open the two ports after --port "
+        "there. With firewalld, run: {}",
+        host, setup_.open_ports_command));
+  }
+}
+
+/// With --new, two hosts may each make a ledger. Only one of the two can be joined by a majority.
+bool Controller::most_hosts_have_joined() const {
+  const size_t joined = std::ranges::count_if(setup_.listed_hosts, [this](const std::string& host) {
+    return hosts_.contains(host) && hosts_.at(host).binding.ledger == setup_.ledger;
+  });
+  return 2 * joined > setup_.listed_hosts.size();
+}
+
+/// The last defence against members that had forgotten commits. The disks were read before the
+/// ledger is, so a commit in between can't raise a false alarm.
+Task<bool> Controller::is_outdated() {
+  if (saved_epochs_ == checked_epochs_) co_return false;
+  SavedEpochs on_disks = saved_epochs_;
+  const SavedEpochs in_ledger = co_await etcd_.last_commit();
+  for (const auto& [history, epoch] : in_ledger) {
+    if (on_disks.contains(history) && on_disks.at(history) > epoch) co_return true;
+  }
+  checked_epochs_ = std::move(on_disks);
+  co_return false;
+}
+
+Task<> Controller::carry_out(Reconfiguration change) {
+  if (change.step == Step::none || change.step == Step::wait) co_return;
+  // This round may have waited for a silent host, or have been paused. A change that counted on a
+  // member which was lost meanwhile could cost the quorum, so those that answered are asked again.
+  std::vector<std::string> asked = hosts_of(status_.members);
+  std::erase_if(asked, [this](const std::string& host) { return !hosts_.contains(host); });
+  co_await refresh(asked);
+  if (plan() != change) co_return;
+
+  const EtcdMember& member = change.member;
+  if (change.step == Step::add) {
+    co_await etcd_.add_learner(member.host);
+  } else if (change.step == Step::promote) {
+    co_await etcd_.promote(member.id);
+  } else {
+    co_await etcd_.remove(member.id);
+    if (down_since_.erase(member.id) == 0) co_return;
+    env_.log(fmt::format("the ledger's member on {} does not answer, and is removed", member.host));
+  }
+}
+
+}  // namespace epocharray

@@ -1,0 +1,68 @@
+// The membership controller of the launchers' own etcd. It runs in the launcher beside etcd's
+// leader, so etcd's election is the only one. It changes the list of members, and writes the status
+// key, in which the other launchers read that they are to start or to erase a member.
+#pragma once
+
+#include "ledger/agent/reconfiguration.h"
+
+namespace epocharray {
+
+/// Works in the background, for one Raft term. Use it on the loop.
+class Controller {
+ public:
+  struct Setup {
+    uint64_t ledger = 0;
+    uint64_t term = 0;
+    Duration failure_timeout{};
+    /// The hosts of --hosts, and those together with the hosts that have joined since.
+    const std::vector<std::string>& listed_hosts;
+    const std::vector<std::string>& known_hosts;
+    std::string open_ports_command;
+  };
+  Controller(Loop& loop, LedgerEnv& env, const Setup& setup);
+
+  uint64_t term() const { return setup_.term; }
+
+ private:
+  Task<> reconcile_forever();
+  /// Returns whether a change is under way.
+  Task<bool> reconcile();
+  void note_in_status(const Reconfiguration& change);
+  Task<> poll_hosts_forever();
+  Task<> refresh(std::vector<std::string> hosts);
+
+  /// For the members in `status_`, by the latest answers.
+  Reconfiguration plan();
+  MemberHealth judge(const EtcdMember& member);
+  std::vector<std::string> find_spares() const;
+  bool has_failed_before(const std::string& name) const;
+  void warn_of_broken_hosts(std::span<const MemberHealth> members);
+  bool most_hosts_have_joined() const;
+  Task<bool> is_outdated();
+  Task<> carry_out(Reconfiguration change);
+
+  Loop& loop_;
+  LedgerEnv& env_;
+  EtcdApi& etcd_;
+  const Setup setup_;
+  const Time began_ = loop_.now();
+
+  /// The answers to the latest poll, of the hosts that belong to this store or to none yet.
+  std::map<std::string, LauncherStatus> hosts_;
+  bool has_polled_hosts_ = false;
+  /// From the moment that a voter is down and a spare is known, until nothing is left to change.
+  bool is_replacing_ = false;
+  ClusterStatus status_{.tentative = true};
+  /// By member id.
+  std::map<uint64_t, Time> down_since_;
+  /// By host, the launcher that failed to start a member. Commits wait only briefly for its next
+  /// try.
+  std::map<std::string, uint64_t> failed_launchers_;
+  /// What the hosts' disks record, and how much of that the ledger has been checked against.
+  SavedEpochs saved_epochs_;
+  SavedEpochs checked_epochs_;
+  uint64_t compacted_at_ = 0;
+  Scope scope_;
+};
+
+}  // namespace epocharray

@@ -1,0 +1,557 @@
+#include "ledger/agent/ledger_agent.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "epocharray/errors.hpp"
+
+namespace epocharray {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPollInHaste = 50ms;
+constexpr Duration kPollAtRest = 1s;
+/// This is also how far the note of a member's progress can lag behind its log.
+constexpr Duration kProbePeriod = 200ms;
+/// How often a member's revision is compared with the other voters'.
+constexpr Duration kComparePeriod = 2s;
+/// Well within the time that the controller gives a learner to appear.
+constexpr Duration kSlowestPoll = 4s;
+/// How long a launcher waits for something that normally takes a moment: for most hosts to answer,
+/// for its own member to answer, or before it explains a slow start.
+constexpr Duration kGrace = 10s;
+/// The first hosts of the list ask each other, and only they may make a ledger. The others ask one
+/// of them and a few neighbours, because all asking all would swamp a job of hundreds.
+constexpr size_t kSeedHosts = 8;
+constexpr size_t kNeighbours = 3;
+constexpr const char* kFewHostsAnswer =
+    "there is one, but few of the listed hosts have answered yet";
+
+}  // namespace
+
+LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Options options)
+    : loop_(loop),
+      env_(env),
+      options_(std::move(options)),
+      order_(std::ranges::find(options_.hosts, options_.self) - options_.hosts.begin()),
+      peers_(options_.hosts),
+      known_hosts_(options_.hosts),
+      changed_(loop) {
+  LedgerEnv::Found found = env.examine_folder();
+  self_ = {.host = options_.self,
+           .launcher = loop.random() | 1,
+           .state = found.binding.ledger != 0 ? State::waiting : State::searching,
+           .binding = std::move(found.binding),
+           .progress = found.progress,
+           .has_data = found.has_data,
+           .saved_epochs = std::move(found.saved_epochs),
+           .obstacle = "no host answers"};
+  if (options_.rebuild) {
+    self_.state = State::checking;
+    self_.disks = env.summarize_disks();
+  }
+  if (self_.state == State::waiting && found.member_is_intact) start_member();
+  scope_.spawn(consult_peers_forever());
+  scope_.spawn(follow_ledger_forever());
+  if (!options_.at_site) scope_.spawn(watch_member_forever());
+  if (!options_.at_site) scope_.spawn(compare_member_forever());
+}
+
+Task<> LedgerAgent::wait_until_ready() {
+  for (Duration explain_at = kGrace; self_.state != State::ready;) {
+    const bool expects_store = !options_.rebuild && (self_.has_data || target().ledger != 0);
+    const Duration limit =
+        kGrace + (expects_store ? options_.unavailable_timeout : options_.start_timeout);
+    std::string why = self_.obstacle;
+    if (expects_store && (!reading_ || age() >= limit)) why += ". " + options_.rebuild_advice;
+    if (age() >= limit && !self_.has_failed) {
+      if (self_.state >= State::searching)
+        throw std::runtime_error("there is no ledger to use: " + why);
+      fail(why);
+    }
+    if (self_.has_failed) {
+      if (options_.rebuild) co_await sleep(loop_, kSlowestPoll);  // The others need to read why.
+      throw UsageError(self_.obstacle);
+    }
+    if (age() >= explain_at) {
+      env_.log("waiting for a ledger: " + why);
+      explain_at = 2 * age();
+    }
+    co_await changed_.wait_for(std::min(limit, explain_at) - age());
+  }
+}
+
+LauncherStatus LedgerAgent::status(bool with_disks) const {
+  LauncherStatus status = self_;
+  status.member = env_.member_state();
+  if (status.member == MemberState::started && member_is_healthy_ && env_.healthy_process_runs())
+    status.member = MemberState::healthy;
+  status.age_ms = age() / 1ms;
+  if (!with_disks) status.disks.clear();
+  return status;
+}
+
+bool LedgerAgent::is_needed_by_others() const {
+  return options_.at_site ? order_ == 0 : env_.member_state() != MemberState::none;
+}
+
+// ---- Asking other launchers
+
+Task<> LedgerAgent::consult_peers_forever() {
+  while (!self_.has_failed) {
+    try {
+      co_await consult_peers();
+    } catch (const UsageError& refusal) {
+      fail(refusal.what());
+    } catch (const std::exception& error) {
+      self_.obstacle = error.what();
+    }
+    co_await sleep(loop_, poll_period());
+  }
+}
+
+Task<> LedgerAgent::consult_peers() {
+  switch (self_.state) {
+    case State::checking:
+      co_return co_await check_absent_members();
+    case State::offering:
+    case State::forgotten:
+      if (order_ == 0) co_return co_await coordinate_rebuild();
+      co_return co_await follow_rebuild();
+    case State::searching:
+    case State::creating:
+      co_return co_await search();
+    case State::waiting:
+      co_return co_await help_ledger_back();
+    case State::ready:
+      if (!reading_ && !options_.at_site) co_await help_ledger_back();
+  }
+}
+
+Task<std::vector<LauncherStatus>> LedgerAgent::ask(std::vector<std::string> hosts) {
+  std::ranges::sort(hosts);
+  hosts.erase(std::unique(hosts.begin(), hosts.end()), hosts.end());
+  const Duration asked_at = age();
+  LedgerEnv::PollOptions options;
+  // Nobody waits for a host beyond the seeds, so it can afford a long timeout. If hundreds gave up
+  // their handshakes and began again, that would only add to the seeds' load.
+  if (order_ >= kSeedHosts) options.timeout = kSlowestPoll;
+  std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
+  some_were_silent_ = answers.size() < hosts.size();
+  co_return peers_.update(hosts, std::move(answers), asked_at, self_.binding.ledger);
+}
+
+/// A launcher asks the same hosts in every round, because a new connection costs far more than a
+/// question. It adds a random one only if too few have answered, or some were silent.
+std::vector<std::string> LedgerAgent::a_few_hosts() {
+  const std::vector<std::string>& listed = options_.hosts;
+  const size_t seeds = std::min(kSeedHosts, listed.size());
+  std::vector<std::string> hosts{options_.self, listed[order_ % seeds]};
+  for (size_t i = 0; i < seeds && order_ < seeds; ++i) hosts.push_back(listed[i]);
+  for (size_t i = 1; i <= kNeighbours; ++i) hosts.push_back(listed[(order_ + i) % listed.size()]);
+  if (some_were_silent_ || !peers_.has_sample())
+    hosts.push_back(listed[loop_.random() % listed.size()]);
+  return hosts;
+}
+
+Task<> LedgerAgent::search() {
+  const std::vector<LauncherStatus> answers = co_await ask(a_few_hosts());
+  if (self_.binding.ledger != 0) co_return;  // The ledger has answered meanwhile.
+  self_.state = State::searching;
+  const LedgerBinding best = peers_.best_known_ledger();
+  heard_of_ = {};
+  if (best.ledger == 0) co_return co_await create_if_all_are_empty();
+  if (best.members.empty() != options_.at_site) {
+    self_.obstacle = fmt::format("other hosts were started {} --etcd, unlike this one",
+                                 options_.at_site ? "without" : "with");
+  } else if (has_heard_enough()) {
+    heard_of_ = best;
+    self_.obstacle = silent_ledger_obstacle(answers) +
+                     ". This host is not part of that store; for a new one, start every host with "
+                     "an empty --dir";
+    changed_.notify_all();
+  } else {
+    self_.obstacle = kFewHostsAnswer;
+  }
+}
+
+Task<> LedgerAgent::create_if_all_are_empty() {
+  // In a site's etcd nothing would keep two creators apart, so there only the first host is one.
+  const bool may_go_without_some = options_.may_be_new && age() >= kGrace;
+  const LauncherStatus* first = peers_.first_host();
+  const bool is_first_up = first != nullptr && first->host == options_.self && order_ < kSeedHosts;
+  const bool is_creator = order_ == 0 || (may_go_without_some && is_first_up && !options_.at_site);
+  if (is_creator) co_await ask(peers_.hosts_not_known_empty());
+
+  const std::vector<std::string> missing = peers_.hosts_not_known_empty();
+  const size_t listed = options_.hosts.size();
+  first = peers_.first_host();
+  if (std::string sign = peers_.sign_of_a_store(); !sign.empty()) {
+    self_.obstacle = std::move(sign);
+  } else if (is_creator && !self_.has_data &&
+             (missing.empty() || (may_go_without_some && 2 * missing.size() < listed))) {
+    co_await create(/*tentative=*/!missing.empty(), "");
+  } else if (first != nullptr && first->host != options_.self) {
+    self_.obstacle = first->obstacle;
+  } else if (!missing.empty()) {
+    self_.obstacle = fmt::format(
+        "only {} of {} hosts answer on this port with this secret. {} does not, and may hold a "
+        "store. {}",
+        listed - missing.size(), listed, missing.front(),
+        options_.may_be_new ? "Even with --new, most hosts must answer" : options_.new_advice);
+  }
+}
+
+Task<> LedgerAgent::create(bool tentative, std::string record) {
+  enter(State::creating);
+  self_.obstacle = "a new one is being made";
+  const ClusterStatus status{.reconfiguring = true, .tentative = tentative};
+  const LedgerBinding binding = co_await env_.create_ledger(status, std::move(record));
+  self_.progress = 0;
+  bind(binding);
+}
+
+/// For a host that belongs to a ledger which may be out of reach: finds out where its members are
+/// now, and starts the member here if the ledger can't come back without it.
+Task<> LedgerAgent::help_ledger_back() {
+  std::vector<std::string> asked = a_few_hosts();
+  std::ranges::copy(hosts_of(self_.binding.members), std::back_inserter(asked));
+  const std::vector<LauncherStatus> answers = co_await ask(asked);
+  if (self_.state == State::waiting && peers_.outvotes(self_.binding.ledger)) {
+    co_return fail(
+        "this host's folder is of another store than most hosts' folders are. To join them, start "
+        "it with an empty --dir, as after: " +
+        options_.move_aside_command);
+  }
+  for (const LauncherStatus& answer : answers) {
+    if (answer.binding.ledger == self_.binding.ledger)
+      merge_into(self_.saved_epochs, answer.saved_epochs);
+  }
+  if (reading_ || options_.at_site) co_return;
+
+  self_.obstacle = silent_ledger_obstacle(answers);
+  LedgerBinding newest = peers_.best_known_ledger(self_.binding.ledger);
+  newest.member_id = self_.binding.member_id;
+  if (newest.revision > self_.binding.revision) co_return bind(newest);
+  if (env_.member_state() == MemberState::quarantined && may_start_without_quorum(self_, answers)) {
+    start_member();
+  }
+}
+
+std::string LedgerAgent::silent_ledger_obstacle(const std::vector<LauncherStatus>& answers) const {
+  std::vector<std::string> hosts = hosts_of(target().members);
+  std::string text = fmt::format("most of its members must be up, on {}", fmt::join(hosts, ", "));
+  std::erase_if(hosts,
+                [&](const std::string& host) { return find_host(answers, host) != nullptr; });
+  if (env_.member_state() != MemberState::quarantined || hosts.empty()) return text;
+  return fmt::format(
+      "{}. This host's member may have an old disk, as after any reboot, so it waits for the "
+      "launchers on {}",
+      text, fmt::join(hosts, ", "));
+}
+
+// ---- Rebuilding
+//
+// The first listed host gathers the summaries of all disks, and plans. If the plan is good, every
+// host durably forgets the old ledger, and only then is the new one made. No step writes to a
+// worker's folder, so the command may be interrupted anywhere, and run again.
+
+/// The operator vouches for the hosts that are not listed, but one that answers is plainly not
+/// gone.
+Task<> LedgerAgent::check_absent_members() {
+  std::vector<std::string> absent = hosts_of(self_.binding.members);
+  std::erase_if(absent, [this](const std::string& host) {
+    return std::ranges::count(options_.hosts, host) != 0;
+  });
+  const LedgerEnv::PollOptions options;
+  const std::vector<LauncherStatus> answers = co_await env_.poll(absent, options);
+  for (const LauncherStatus& answer : answers) {
+    if (answer.binding.ledger != self_.binding.ledger) continue;
+    co_return fail(fmt::format(
+        "the ledger is not rebuilt, and nothing was changed: a launcher runs on {} without "
+        "--rebuild-ledger. Stop it first",
+        answer.host));
+  }
+  enter(State::offering);
+}
+
+/// The coordinator gathers the summaries and plans twice. The first plan is made before any host
+/// forgets the old ledger, so that a refusal changes nothing. The second is made afterwards, and is
+/// the one that is used, because a host may have been restarted and run a job in between.
+Task<> LedgerAgent::coordinate_rebuild() {
+  const auto has_offered = [this](const std::string& host) { return offers_.contains(host); };
+  std::vector<std::string> missing = options_.hosts;
+  std::erase_if(missing, has_offered);
+  const LedgerEnv::PollOptions options{.timeout = kSlowestPoll, .with_disks = true};
+  std::vector<LauncherStatus> answers = co_await env_.poll(missing, options);
+  for (LauncherStatus& answer : answers) {
+    if (answer.state > State::forgotten) continue;
+    if (answer.has_failed) co_return fail(answer.obstacle);
+    if (answer.state >= self_.state) offers_[answer.host] = std::move(answer.disks);
+  }
+  std::erase_if(missing, has_offered);
+  if (!missing.empty()) {
+    self_.obstacle = fmt::format(
+        "{} takes no part in rebuilding the ledger. Start every host with --rebuild-ledger again, "
+        "and leave that one out of --hosts if its disk is gone for good",
+        missing.front());
+    co_return;
+  }
+  std::vector<std::string> disks;
+  for (auto& [host, offer] : std::exchange(offers_, {}))
+    std::ranges::move(offer, std::back_inserter(disks));
+  const LedgerEnv::Rebuilt plan = env_.plan_rebuild(disks);
+  if (self_.state == State::offering) co_return forget_ledger();
+  co_await create(/*tentative=*/false, plan.record);
+  env_.log(plan.description);
+}
+
+Task<> LedgerAgent::follow_rebuild() {
+  const std::vector<std::string> coordinator{options_.hosts.front()};
+  const LedgerEnv::PollOptions options{.timeout = kSlowestPoll};
+  const std::vector<LauncherStatus> answers = co_await env_.poll(coordinator, options);
+  if (self_.state > State::forgotten) co_return;  // The new ledger has answered meanwhile.
+  const LauncherStatus* first = find_host(answers, coordinator.front());
+  if (first == nullptr || (self_.state == State::offering && first->state > State::forgotten)) {
+    self_.obstacle = fmt::format(
+        "{} takes no part in rebuilding the ledger. Start every host with --rebuild-ledger again, "
+        "or this one without it if the others have rebuilt it already",
+        coordinator.front());
+    co_return;
+  }
+  if (first->has_failed) co_return fail(first->obstacle);
+  self_.obstacle = first->obstacle;
+  if (self_.state == State::offering && first->state == State::forgotten) forget_ledger();
+  heard_of_ = first->state >= State::waiting ? first->binding : LedgerBinding();
+  heard_of_.member_id = 0;
+  changed_.notify_all();
+}
+
+void LedgerAgent::forget_ledger() {
+  env_.erase_member();
+  env_.save({});
+  self_.binding = {};
+  enter(State::forgotten);
+}
+
+// ---- Asking the ledger
+
+Task<> LedgerAgent::follow_ledger_forever() {
+  while (!self_.has_failed && !(options_.at_site && self_.state == State::ready)) {
+    try {
+      if (target().ledger != 0 && self_.state >= State::forgotten) co_await follow_ledger();
+    } catch (const std::exception& error) {
+      reading_.reset();
+      if (options_.at_site) self_.obstacle = error.what();
+    }
+    co_await changed_.wait_for(poll_period());
+  }
+}
+
+Task<> LedgerAgent::follow_ledger() {
+  const uint64_t ledger = target().ledger;
+  EtcdApi& etcd = env_.etcd(target());
+  // This write comes before anything is done to a quarantined member. Once a quorum has accepted it
+  // without that member, the quorum holds all that the member may have forgotten.
+  const bool is_quarantined = env_.member_state() == MemberState::quarantined;
+  const uint64_t starts = member_starts_;
+  if (is_quarantined || (registered_with_ != ledger && !options_.at_site))
+    co_await etcd.register_host();
+  registered_with_ = ledger;
+  const StatusReading reading = co_await etcd.read_status();
+  if (target().ledger != ledger || self_.has_failed) co_return;
+  if (reading.revision == 0)
+    co_return fail("etcd has lost this store's keys. " + options_.rebuild_advice);
+  reading_ = reading;
+  obey(reading);
+  if (is_quarantined && member_starts_ == starts) end_quarantine();
+  if (self_.binding.member_id != 0) co_await read_known_hosts(etcd);
+  if (self_.state == State::ready) co_return;
+
+  const ClusterStatus& status = reading.status;
+  if (status.outdated) {
+    co_return fail("the workers' disks record later commits than the ledger does. " +
+                   options_.rebuild_advice);
+  }
+  self_.obstacle = status.tentative ? "it is up, but most hosts have yet to join it"
+                                    : "it is up, but its members are still being changed";
+  // Only a controller that has heard a quorum of hosts has compared the ledger with their disks.
+  const bool is_stable = reading.is_current() && status.tolerance >= 0 &&
+                         reading.fault_tolerance(1) != Ledger::Tolerance::not_yet;
+  if (!options_.at_site && (!is_stable || status.tentative)) co_return;
+  // This host's folder may be of another store, whose ledger has its only member here. That ledger
+  // would seem to work, so the other hosts must be heard first.
+  self_.obstacle = kFewHostsAnswer;
+  if (!has_heard_enough() && !options_.rebuild) co_return;
+  if (options_.rebuild) {
+    const SavedEpochs commit = co_await etcd.last_commit();
+    env_.log(fmt::format("the ledger is rebuilt from the workers' disks, at epoch {}",
+                         commit.empty() ? 0 : commit.begin()->second));
+  }
+  if (!self_.has_failed) enter(State::ready);
+}
+
+void LedgerAgent::obey(const StatusReading& reading) {
+  const std::vector<EtcdMember>& members = reading.status.members;
+  LedgerBinding binding{target().ledger, members, reading.revision, self_.binding.member_id};
+  const auto own = std::ranges::find(members, options_.self, &EtcdMember::host);
+  if (own == members.end() || own->id != binding.member_id) {
+    if (env_.member_state() != MemberState::none) env_.erase_member();
+    binding.member_id = self_.progress = 0;
+  }
+  // A voter whose files are lost stays down, and the controller replaces it.
+  const bool is_new_learner = own != members.end() && own->learner && binding.member_id == 0;
+  if (is_new_learner) binding.member_id = own->id;
+  bind(binding);
+  if (is_new_learner) start_member();
+}
+
+/// For when a quorum has accepted a write without the member. Raft mends an old log, but nothing
+/// mends a damaged database, which a crash may mean.
+void LedgerAgent::end_quarantine() {
+  if (env_.member_state() != MemberState::quarantined) return;
+  if (!env_.member_has_crashed()) return start_member();
+  env_.log("this host's member of the ledger has crashed, and may be damaged; replacing it");
+  env_.erase_member();
+}
+
+Task<> LedgerAgent::read_known_hosts(EtcdApi& etcd) {
+  if (loop_.now() < known_hosts_due_) co_return;
+  const std::vector<std::string> registered = co_await etcd.registered_hosts();
+  known_hosts_due_ = loop_.now() + kPollAtRest;
+  for (const std::string& host : registered) {
+    if (std::ranges::count(known_hosts_, host) == 0) known_hosts_.push_back(host);
+  }
+}
+
+// ---- Asking this host's member
+
+Task<> LedgerAgent::watch_member_forever() {
+  while (true) {
+    std::optional<EtcdApi::Probe> probe;
+    try {
+      if (self_.state >= State::waiting && env_.member_state() >= MemberState::started) {
+        probe = co_await env_.local_etcd(self_.binding.ledger).probe();
+      }
+    } catch (const std::exception&) {
+      // It is starting, paused or dead.
+    }
+    try {
+      note_probe(probe);
+    } catch (const std::exception&) {
+      member_is_healthy_ = false;  // The disk has failed.
+    }
+    co_await sleep(loop_, member_is_healthy_ ? kProbePeriod : kPollInHaste);
+  }
+}
+
+void LedgerAgent::note_probe(const std::optional<EtcdApi::Probe>& probe) {
+  member_is_healthy_ =
+      probe && probe->member_id == self_.binding.member_id && probe->leader_id != 0;
+  const bool leads = member_is_healthy_ && probe->leader_id == probe->member_id;
+  // A member that is only slow to answer may still lead. Its controller checks that in each round.
+  if (!leads && (probe || env_.member_state() != MemberState::started)) controller_.reset();
+  if (leads && (!controller_ || controller_->term() != probe->term)) {
+    controller_.emplace(
+        loop_, env_,
+        Controller::Setup{self_.binding.ledger, probe->term, options_.failure_timeout,
+                          options_.hosts, known_hosts_, options_.open_ports_command});
+  }
+  if (member_is_healthy_) env_.note_healthy();
+  if (member_is_healthy_ &&
+      std::exchange(self_.progress, probe->committed_index) != probe->committed_index) {
+    env_.save_progress(self_.progress);
+  }
+  // A member may be silent because it waits for a quorum. If the ledger has one, the member hangs.
+  if (probe || !reading_ || env_.member_state() != MemberState::started)
+    member_answered_at_ = loop_.now();
+  if (loop_.now() - member_answered_at_ < 2 * kGrace) return;
+  env_.log("this host's member of the ledger does not answer; restarting it");
+  start_member();
+}
+
+/// Each member applies the log to a database of its own. One that has lost a part of that still
+/// votes rightly, but answers from another state, and etcd does not notice.
+Task<> LedgerAgent::compare_member_forever() {
+  while (true) {
+    while (!member_is_healthy_) co_await sleep(loop_, kProbePeriod);
+    try {
+      const bool has_diverged = co_await has_member_diverged();
+      if (has_diverged) {
+        env_.log("this host's member of the ledger has lost revisions; replacing it");
+        env_.erase_member();
+      }
+    } catch (const std::exception&) {
+      // The disk has failed.
+    }
+    co_await sleep(loop_, kComparePeriod);
+  }
+}
+
+/// The reads are linearizable and this member is read last, so if it is sound, it is behind none of
+/// the others. Those that it is behind must be a quorum: then one damaged member can't have the
+/// sound ones erased, and the ledger can do without this one.
+Task<bool> LedgerAgent::has_member_diverged() {
+  const LedgerBinding binding = self_.binding;
+  int voters = 0;
+  std::vector<uint64_t> revisions;
+  for (const EtcdMember& member : binding.members) {
+    voters += !member.learner;
+    if (member.learner || member.host == options_.self) continue;
+    const uint64_t revision = co_await env_.revision_on(member.host, binding.ledger);
+    revisions.push_back(revision);
+  }
+  const uint64_t own = co_await env_.revision_on(options_.self, binding.ledger);
+  const auto ahead =
+      std::ranges::count_if(revisions, [own](uint64_t other) { return other > own; });
+  co_return own != 0 && 2 * ahead > voters&& self_.binding == binding;
+}
+
+// ---- Shared steps
+
+/// A learner may have no files yet, even after a restart of its host, and must be told whom to
+/// join. A voter is never told, because it must not come back empty with its vote.
+void LedgerAgent::start_member() {
+  const std::vector<EtcdMember>& members = self_.binding.members;
+  const auto own = std::ranges::find(members, self_.binding.member_id, &EtcdMember::id);
+  const bool is_learner = own != members.end() && own->learner;
+  env_.start_member(is_learner ? members : std::vector<EtcdMember>());
+  ++member_starts_;
+  member_is_healthy_ = false;
+  member_answered_at_ = loop_.now();
+}
+
+void LedgerAgent::bind(const LedgerBinding& binding) {
+  if (binding != self_.binding) env_.save(binding);
+  self_.binding = binding;
+  if (self_.state < State::waiting) enter(State::waiting);
+}
+
+void LedgerAgent::enter(State state) {
+  self_.state = state;
+  if (state >= State::waiting) self_.disks.clear();
+  changed_.notify_all();
+}
+
+void LedgerAgent::fail(std::string reason) {
+  if (self_.state == State::ready || std::exchange(self_.has_failed, true)) return;
+  self_.obstacle = std::move(reason);
+  changed_.notify_all();
+}
+
+/// After the grace period a launcher goes by the hosts that did answer. That is safe, because no
+/// caller creates or erases anything on the strength of this.
+bool LedgerAgent::has_heard_enough() const { return peers_.has_sample() || age() >= kGrace; }
+
+/// The first hosts of the list are the likeliest to be given a member, so they poll most often. If
+/// hundreds polled as often, answering them would take a good part of each member's machine.
+Duration LedgerAgent::poll_period() const {
+  const bool at_rest = self_.state == State::ready && reading_ && !reading_->status.reconfiguring;
+  const Duration per_host = at_rest ? 100ms : self_.state == State::ready ? 40ms : 2ms;
+  const Duration by_order = self_.binding.member_id != 0 ? 0ms : per_host * int64_t(order_);
+  return std::clamp(by_order, at_rest ? kPollAtRest : kPollInHaste, kSlowestPoll);
+}
+
+}  // namespace epocharray

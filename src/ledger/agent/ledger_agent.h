@@ -1,0 +1,122 @@
+// The state machine by which a launcher finds, makes or rebuilds its store's ledger, and looks
+// after this host's member of etcd. docs/architecture.md draws it, and tests/sim/launchers runs it
+// against a model of etcd.
+#pragma once
+
+#include "ledger/agent/controller.h"
+#include "ledger/agent/peer_table.h"
+
+namespace epocharray {
+
+/// Works in the background from construction on. Use it on the loop.
+class LedgerAgent {
+ public:
+  struct Options {
+    /// The hosts of --hosts. `self` is not among them if it joins a job that is under way.
+    std::vector<std::string> hosts;
+    std::string self;
+    /// The ledger is in a site's etcd, so there are no members to look after.
+    bool at_site = false;
+    /// The operator's word that the hosts which stay silent hold no store: --new.
+    bool may_be_new = false;
+    /// The operator's word that the hosts which are not listed are gone: --rebuild-ledger.
+    bool rebuild = false;
+    Duration failure_timeout{};
+    Duration start_timeout{};
+    Duration unavailable_timeout{};
+    /// Sentences that end in the command with --new, and with --rebuild-ledger.
+    std::string new_advice;
+    std::string rebuild_advice;
+    /// Commands that move this host's folder away, and that open etcd's ports in a firewall.
+    std::string move_aside_command;
+    std::string open_ports_command;
+  };
+
+  /// Throws UsageError if this host's folder can't be used.
+  LedgerAgent(Loop& loop, LedgerEnv& env, Options options);
+
+  /// Returns when workers may start. If that takes long it logs why, and in the end it throws.
+  Task<> wait_until_ready();
+
+  /// The launcher fills in what concerns its job.
+  LauncherStatus status(bool with_disks = false) const;
+  const LedgerBinding& binding() const { return self_.binding; }
+  /// Whether other hosts' workers may depend on this launcher.
+  bool is_needed_by_others() const;
+  /// Those listed, and on a member's host also those that have joined since.
+  const std::vector<std::string>& known_hosts() const { return known_hosts_; }
+
+ private:
+  using State = LauncherState;
+
+  // Asking other launchers.
+  Task<> consult_peers_forever();
+  Task<> consult_peers();
+  Task<std::vector<LauncherStatus>> ask(std::vector<std::string> hosts);
+  std::vector<std::string> a_few_hosts();
+  Task<> search();
+  Task<> create_if_all_are_empty();
+  Task<> create(bool tentative, std::string record);
+  Task<> help_ledger_back();
+
+  // Rebuilding.
+  Task<> check_absent_members();
+  Task<> coordinate_rebuild();
+  Task<> follow_rebuild();
+  void forget_ledger();
+
+  // Asking the ledger.
+  Task<> follow_ledger_forever();
+  Task<> follow_ledger();
+  void obey(const StatusReading& reading);
+  void end_quarantine();
+  Task<> read_known_hosts(EtcdApi& etcd);
+
+  // Asking this host's member.
+  Task<> watch_member_forever();
+  void note_probe(const std::optional<EtcdApi::Probe>& probe);
+  Task<> compare_member_forever();
+  Task<bool> has_member_diverged();
+
+  void start_member();
+  void bind(const LedgerBinding& binding);
+  void enter(State state);
+  void fail(std::string reason);
+  const LedgerBinding& target() const {
+    return self_.binding.ledger != 0 ? self_.binding : heard_of_;
+  }
+  bool has_heard_enough() const;
+  std::string silent_ledger_obstacle(const std::vector<LauncherStatus>& answers) const;
+  Duration age() const { return loop_.now() - started_; }
+  Duration poll_period() const;
+
+  Loop& loop_;
+  LedgerEnv& env_;
+  const Options options_;
+  /// This host's place in --hosts.
+  const size_t order_;
+  const Time started_ = loop_.now();
+
+  LauncherStatus self_;
+  PeerTable peers_;
+  bool some_were_silent_ = false;
+  /// A ledger that other hosts belong to. This one joins it only when the ledger itself answers.
+  LedgerBinding heard_of_;
+  /// While it coordinates a rebuilding: the summaries of the disks, by host.
+  std::map<std::string, std::vector<std::string>> offers_;
+  /// The ledger that has accepted a write from this launcher.
+  uint64_t registered_with_ = 0;
+  /// From the ledger's latest answer; nothing if the latest call failed.
+  std::optional<StatusReading> reading_;
+  std::vector<std::string> known_hosts_;
+  Time known_hosts_due_{};
+
+  bool member_is_healthy_ = false;
+  uint64_t member_starts_ = 0;
+  Time member_answered_at_ = started_;
+  std::optional<Controller> controller_;
+  Signal changed_;
+  Scope scope_;
+};
+
+}  // namespace epocharray

@@ -1,0 +1,170 @@
+// The seam between a launcher's decisions about the ledger (ledger_agent.h, controller.h) and the
+// world: the other launchers, this host's disk, its member of etcd, and etcd's API.
+#pragma once
+
+#include <map>
+
+#include "io/task.h"
+#include "ledger/agent/cluster_status.h"
+
+namespace epocharray {
+
+/// The states of a launcher. docs/architecture.md draws them.
+enum class LauncherState {
+  checking,   ///< With --rebuild-ledger: it makes sure that the members left out don't answer.
+  offering,   ///< With --rebuild-ledger: it shows the summaries of its disks.
+  forgotten,  ///< With --rebuild-ledger: it has durably given up the old ledger.
+  searching,  ///< It belongs to no ledger.
+  creating,   ///< It is making a new ledger.
+  waiting,    ///< It belongs to a ledger, which its workers may not use yet.
+  ready,      ///< Its workers may run.
+};
+
+/// The states of a host's member of etcd.
+enum class MemberState {
+  none,         ///< The host has no member.
+  quarantined,  ///< The launcher has not started it, because its disk might be old or damaged.
+  started,      ///< It has no leader, or does not answer.
+  failing,      ///< It has exited by itself, and has not been healthy since.
+  healthy,
+};
+
+/// Which ledger a host belongs to. It is kept on the host's disk, as ledger.json.
+struct LedgerBinding {
+  /// etcd's cluster id, or a random number in a site's etcd. 0 if the host belongs to no ledger.
+  uint64_t ledger = 0;
+  /// As of this revision of the status key. Empty in a site's etcd.
+  std::vector<EtcdMember> members;
+  uint64_t revision = 0;
+  /// Of the member whose files are on this host.
+  uint64_t member_id = 0;
+  bool operator==(const LedgerBinding&) const = default;
+};
+
+/// The highest epoch that some disk records as committed, by history: a store in one incarnation.
+using SavedEpochs = std::map<uint64_t, uint64_t>;
+
+/// What a launcher tells any holder of the secret who asks. Launchers send each other nothing else.
+struct LauncherStatus {
+  std::string host;
+  /// A random number that names this launcher process.
+  uint64_t launcher = 0;
+  LauncherState state = LauncherState::searching;
+  LedgerBinding binding;
+  MemberState member = MemberState::none;
+  /// The Raft index that its member was last seen to have committed.
+  uint64_t progress = 0;
+  bool has_data = false;
+  /// Of its own disks when it started, and of the disks of the hosts that it has asked.
+  SavedEpochs saved_epochs;
+  /// In words for the operator, why it is not ready. If it has failed, why it never will be.
+  std::string obstacle;
+  bool has_failed = false;
+  /// Summaries of its workers' disks, if it takes part in a rebuilding and was asked for them.
+  std::vector<std::string> disks;
+
+  /// Its workers are running, or are yet to start.
+  bool busy = true;
+  /// It knows that its job has ended or failed, though its workers may still be running.
+  bool job_is_over = false;
+  /// Since the launcher was started, and since it first started its workers (or else 0).
+  int64_t age_ms = 0;
+  int64_t workers_age_ms = 0;
+};
+
+/// The calls to one ledger's etcd. Each ends within a few seconds, or throws std::runtime_error.
+class EtcdApi {
+ public:
+  virtual ~EtcdApi() = default;
+
+  virtual Task<StatusReading> read_status() = 0;
+  /// Throws unless the key is still at `revision`.
+  virtual Task<> write_status(uint64_t revision, ClusterStatus status) = 0;
+  /// Adds this host's name to a list. A host that joins a running job is in nobody's --hosts.
+  virtual Task<> register_host() = 0;
+  virtual Task<std::vector<std::string>> registered_hosts() = 0;
+  /// From the workers' record. Empty if there is none.
+  virtual Task<SavedEpochs> last_commit() = 0;
+
+  struct Probe {
+    uint64_t ledger = 0;
+    uint64_t member_id = 0;
+    uint64_t leader_id = 0;
+    uint64_t term = 0;
+    uint64_t committed_index = 0;
+  };
+  /// These two tell what the member that answers believes, and need no quorum.
+  virtual Task<Probe> probe() = 0;
+  virtual Task<std::vector<EtcdMember>> list_members() = 0;
+
+  virtual Task<> add_learner(std::string host) = 0;
+  /// etcd refuses this until the learner has caught up.
+  virtual Task<> promote(uint64_t member_id) = 0;
+  virtual Task<> remove(uint64_t member_id) = 0;
+  virtual Task<> compact(uint64_t revision) = 0;
+};
+
+/// Use it on the loop. Calls that return no task may block on the disk, and throw if that fails.
+class LedgerEnv {
+ public:
+  virtual ~LedgerEnv() = default;
+
+  virtual void log(std::string_view message) = 0;
+
+  struct PollOptions {
+    Duration timeout = std::chrono::seconds(1);
+    bool with_disks = false;
+  };
+  /// The status of those launchers that answer, in the order of `hosts`.
+  virtual Task<std::vector<LauncherStatus>> poll(std::vector<std::string> hosts,
+                                                 PollOptions options) = 0;
+
+  /// What the host's folder held when the launcher started.
+  struct Found {
+    LedgerBinding binding;
+    bool has_data = false;
+    SavedEpochs saved_epochs;
+    uint64_t progress = 0;
+    /// The member's files are known to be exactly as its last launcher left them.
+    bool member_is_intact = false;
+  };
+  virtual Found examine_folder() = 0;
+  /// Durably.
+  virtual void save(const LedgerBinding& binding) = 0;
+  /// Beside the member's files, so that the two are put back together. Not durably.
+  virtual void save_progress(uint64_t index) = 0;
+
+  /// Never `healthy`: it is the caller who probes. `note_healthy` ends the state `failing`.
+  virtual MemberState member_state() const = 0;
+  virtual void note_healthy() = 0;
+  /// Whether the process that was last noted healthy still runs. A probe needs a second to find
+  /// that it does not, and by then the job may have recovered, and committed on the strength of it.
+  virtual bool healthy_process_runs() const = 0;
+  /// Whether the member is quarantined because a healthy process has exited with an error.
+  virtual bool member_has_crashed() const = 0;
+  /// Starts the member with the files that it has, or restarts it. It is restarted when it dies,
+  /// unless it has crashed. If it has no files, it joins the members of `cluster`, and fails if
+  /// there are none.
+  virtual void start_member(const std::vector<EtcdMember>& cluster) = 0;
+  virtual void erase_member() = 0;
+
+  /// Makes a ledger with that status, and with that record unless it is empty. Unless it is in a
+  /// site's etcd, its only member is on this host. Throws std::runtime_error.
+  virtual Task<LedgerBinding> create_ledger(ClusterStatus status, std::string record) = 0;
+  /// The way to a ledger: through any of its voters, or only through this host's member.
+  virtual EtcdApi& etcd(const LedgerBinding& binding) = 0;
+  virtual EtcdApi& local_etcd(uint64_t ledger) = 0;
+  /// etcd's revision, by a linearizable read through the member on that host. 0 if there is no
+  /// answer within a second.
+  virtual Task<uint64_t> revision_on(std::string host, uint64_t ledger) = 0;
+
+  /// As in recovery/reopen/reopen.h. Both throw UsageError for a refusal.
+  struct Rebuilt {
+    std::string record;
+    std::string description;
+  };
+  virtual std::vector<std::string> summarize_disks() = 0;
+  virtual Rebuilt plan_rebuild(const std::vector<std::string>& disks) = 0;
+};
+
+}  // namespace epocharray

@@ -1,0 +1,70 @@
+// What a launcher has heard from the other launchers, and what it may conclude from that. Nothing
+// here is concluded from silence.
+#pragma once
+
+#include "ledger/agent/ledger_env.h"
+
+namespace epocharray {
+
+/// The latest answer of each host. Does no I/O.
+class PeerTable {
+ public:
+  /// `listed` are the hosts of --hosts, and must outlive it.
+  explicit PeerTable(const std::vector<std::string>& listed) : listed_(listed) {}
+
+  /// Takes in a poll of `asked`, made when this launcher had run for `age` and belonged to
+  /// `own_ledger`, or 0. Returns the answers that can be believed: a launcher of the previous job
+  /// on these hosts says nothing about the folder that this job will use there.
+  std::vector<LauncherStatus> update(const std::vector<std::string>& asked,
+                                     std::vector<LauncherStatus> answers, Duration age,
+                                     uint64_t own_ledger);
+
+  /// Whether enough hosts have answered to tell which store most of them belong to.
+  bool has_sample() const { return count_believed() >= sample_size(); }
+  /// The ledger that most hosts belong to, with the newest list of its members that any of them
+  /// has. With `only`, no other ledger counts. Its `ledger` is 0 if there is none.
+  LedgerBinding best_known_ledger(uint64_t only = 0) const;
+  /// Whether most hosts belong to another ledger than this one.
+  bool outvotes(uint64_t ledger) const;
+
+  /// The listed hosts whose latest answer was not "I hold nothing, and am looking for a ledger".
+  std::vector<std::string> hosts_not_known_empty() const;
+  /// In words for the operator, why one of them may have a store. Empty if they are only silent.
+  std::string sign_of_a_store() const;
+  /// The first listed host that has answered, or null.
+  const LauncherStatus* first_host() const;
+
+ private:
+  struct Entry {
+    LauncherStatus status;
+    bool is_of_previous_job = false;
+    bool is_empty() const;
+    /// 0 unless this host can be believed to belong to a ledger.
+    uint64_t ledger() const;
+  };
+  size_t count_believed() const;
+  size_t sample_size() const;
+
+  const std::vector<std::string>& listed_;
+  std::map<std::string, Entry> entries_;
+};
+
+/// Whether a quarantined member may start although the ledger has no quorum. `self` is its
+/// launcher, with the newest list of members that it has heard of, and `answers` are fresh ones
+/// from their hosts.
+///
+/// Raft counts on each member to remember what it acknowledged. A member whose disk was put back
+/// does not, and together with one that merely lags it could elect a leader that lacks a commit. So
+/// no member starts until so many hosts have answered that, even if one disk is old, one of them
+/// has every commit. Then only a bare quorum starts, with the members that had got furthest. A bare
+/// quorum can't elect a leader without the vote of the best log in it.
+bool may_start_without_quorum(const LauncherStatus& self,
+                              const std::vector<LauncherStatus>& answers);
+
+/// Null if that host is not among them.
+const LauncherStatus* find_host(const std::vector<LauncherStatus>& answers,
+                                const std::string& host);
+std::vector<std::string> hosts_of(const std::vector<EtcdMember>& members);
+void merge_into(SavedEpochs& known, const SavedEpochs& more);
+
+}  // namespace epocharray

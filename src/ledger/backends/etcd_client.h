@@ -1,0 +1,83 @@
+// A client of etcd's JSON gateway.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "platform/https/http_client.h"
+
+namespace epocharray {
+
+using Json = nlohmann::json;
+
+/// Stays with one endpoint while that answers, and otherwise moves on to the next. A try is short,
+/// because etcd would keep a request that it had passed to a dead leader waiting for seven seconds.
+/// Calls may overlap, end within a few seconds, and throw std::runtime_error. Use it on the loop.
+class EtcdClient {
+ public:
+  /// `on_trouble` is called when a try fails: a good time to look for newer endpoints.
+  EtcdClient(RealLoop& loop, Tls tls, std::function<void()> on_trouble = nullptr);
+
+  void set_endpoints(const std::vector<std::string>& urls);
+  /// Takes an answer from any other etcd for a failure. A host that was given another store's
+  /// folder runs one at the very address of ours. 0 takes any.
+  /// With an id and several endpoints, an answer from an older revision than one that the client
+  /// had seen before it asked is a failure too. Only a member with a damaged database gives one.
+  void insist_on(uint64_t cluster_id);
+  /// The index wraps around. Without this call the client begins with a random endpoint.
+  void use_endpoint(size_t index) { turn_ = index; }
+  /// Makes tries that much longer. To give one up costs the server a new handshake.
+  void extend_timeouts(Duration extra) { extra_timeout_ = extra; }
+  /// Empty if there is none.
+  std::string current_endpoint() const;
+  /// Moves on to the next endpoint if the current one is on this host.
+  void avoid(const std::string& host);
+  /// Whether there is an endpoint on this host, and the client uses another.
+  bool is_away_from(const std::string& host) const;
+  /// Goes back to the endpoint on this host, if that serves a read. No call waits for this.
+  Task<> try_to_return_to(std::string host);
+
+  /// For a request that is harmless to repeat. `method` is such as "kv/range".
+  Task<Json> call(std::string method, const Json& request);
+  /// Never sends the request twice. After an exception it may or may not take effect.
+  Task<Json> call_once(std::string method, const Json& request);
+
+ private:
+  Task<Json> try_in_turn(std::string path, std::string body, bool repeatable);
+  Json parse_own_reply(const HttpResponse& response, uint64_t revision_seen);
+  void move_to(const std::string& url);
+  void move_on_from(size_t turn);
+
+  RealLoop& loop_;
+  HttpClient http_;
+  const std::function<void()> on_trouble_;
+  std::vector<Url> endpoints_;
+  size_t turn_;
+  Duration try_limit_{};
+  Duration extra_timeout_{};
+  uint64_t cluster_id_ = 0;
+  /// The highest in any answer of that cluster.
+  uint64_t revision_seen_ = 0;
+};
+
+/// The gateway writes keys and values in base64, 64-bit numbers as strings, and zeros not at all.
+namespace etcd {
+
+std::string encode(std::string_view bytes);
+std::string decode(std::string_view text);
+std::string bytes_at(const Json& object, const char* field);
+uint64_t number_at(const Json& object, const char* field);
+
+/// Requests for "kv/range" and "kv/put".
+Json get(std::string_view key);
+Json get_all_under(std::string_view prefix);
+Json put(std::string_view key, std::string_view value);
+/// For "kv/txn": a test of the key's last change, to which the caller adds success or failure.
+Json if_unchanged(std::string_view key, uint64_t revision);
+/// For "kv/txn": a put that happens only if the key last changed at `revision`, or 0 for never.
+Json put_if_unchanged(std::string_view key, uint64_t revision, std::string_view value);
+
+/// The body of a successful response. Throws etcd's message otherwise.
+Json parse_reply(const HttpResponse& response);
+
+}  // namespace etcd
+}  // namespace epocharray

@@ -1,0 +1,259 @@
+#include "ledger/backends/etcd_ledger.h"
+
+#include <map>
+
+#include "ledger/backends/calls.h"
+#include "ledger/backends/record_split.h"
+
+namespace epocharray {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Where the two parts of the record are (record_split.h), after the store's prefix.
+constexpr const char* kDeltaKey = "/record";
+constexpr const char* kBaseKey = "/base";
+constexpr Duration kStatusLifetime = 1s;
+constexpr Duration kTimeoutPerWorker = 10ms;
+constexpr Duration kLauncherLimit = 2s;
+constexpr Duration kBetweenQuestions = 500ms;
+constexpr Duration kFirstPauseBeforeReturn = 2s;
+constexpr Duration kLongestPauseBeforeReturn = 60s;
+
+template <class Result>
+Task<Result> catching(Task<Result> task) {
+  Result failed;
+  try {
+    co_return co_await task;
+  } catch (const std::exception& error) {
+    failed.error = error.what();
+  }
+  co_return failed;
+}
+
+/// The key that the `index`th request of a transaction has found, if any.
+const Json* found_by(const Json& reply, size_t index) {
+  const Json& range = reply.at("responses").at(index).at("response_range");
+  return range.contains("kvs") ? &range["kvs"].at(0) : nullptr;
+}
+
+Json swap_request(const std::string& prefix, Ledger::Version expected,
+                  const RecordSplit::Parts& parts) {
+  Json request = etcd::put_if_unchanged(prefix + kDeltaKey, expected, parts.delta);
+  if (parts.base) request["success"][1]["request_put"] = etcd::put(prefix + kBaseKey, *parts.base);
+  return request;
+}
+
+class EtcdLedger final : public Ledger {
+ public:
+  EtcdLedger(RealLoop& loop, const Settings& settings)
+      : loop_(loop),
+        prefix_(settings.etcd_prefix),
+        delta_key_(settings.etcd_prefix + kDeltaKey),
+        base_key_(settings.etcd_prefix + kBaseKey),
+        notice_prefix_(settings.etcd_prefix + "/notices/"),
+        launcher_url_(settings.launcher_url),
+        status_lifetime_(std::min<Duration>(kStatusLifetime, settings.failure_timeout / 5)),
+        tls_(is_ours() ? tls_from_secret(settings.secret)
+                       : tls_from_files(settings.etcd_ca_file, settings.etcd_cert_file,
+                                        settings.etcd_key_file)),
+        etcd_(loop, tls_, [this] { trouble_.notify_all(); }) {
+    etcd_.set_endpoints(settings.etcd_endpoints);
+    etcd_.insist_on(settings.etcd_cluster_id);
+    // Commits depend on the first workers, so those give up on a silent member soonest. The
+    // hundreds of others wait longer, because their retries could swamp etcd.
+    etcd_.extend_timeouts(kTimeoutPerWorker * settings.start_order);
+    if (is_ours()) etcd_.use_endpoint(0);
+    if (is_ours()) background_.spawn(follow_members());
+    if (is_ours()) background_.spawn(prefer_own_host());
+  }
+
+  void read(Version known, std::function<void(Reading)> done) override {
+    calls_.start(catching(read(known)), std::move(done));
+  }
+  void swap(Version expected, std::string record, std::function<void(Swap)> done) override {
+    calls_.start(catching(swap(expected, split_.split(expected, record, loop_.random()))),
+                 std::move(done));
+  }
+  void post(std::string name, std::string value, std::function<void(std::string)> done) override {
+    calls_.start<Notices>(catching(post(etcd::put(notice_prefix_ + name, value))),
+                          [done = std::move(done)](const Notices& result) { done(result.error); });
+  }
+  void notices(std::function<void(Notices)> done) override {
+    calls_.start(catching(notices()), std::move(done));
+  }
+  void avoid(const std::string& machine) override { etcd_.avoid(machine); }
+  void fault_tolerance(int machines, std::function<void(Tolerance)> done) override {
+    calls_.start(fault_tolerance(machines), std::move(done));
+  }
+
+ private:
+  /// Whether the launchers keep this etcd, and not the site.
+  bool is_ours() const { return !launcher_url_.empty(); }
+
+  Task<Reading> read(Version known) {
+    for (const bool with_base : {known == 0, true}) {
+      // A transaction that writes nothing is served as a linearizable read, with no disk I/O.
+      Json request = etcd::if_unchanged(delta_key_, known);
+      request["failure"][0]["request_range"] = etcd::get(delta_key_);
+      if (with_base) request["failure"][1]["request_range"] = etcd::get(base_key_);
+      const Json reply = co_await etcd_.call("kv/txn", request);
+      std::optional<Reading> reading = reading_from(reply, known, with_base);
+      if (reading) co_return std::move(*reading);
+    }
+    throw std::runtime_error("the base of its record is missing");
+  }
+
+  /// Nothing if that takes another base.
+  std::optional<Reading> reading_from(const Json& reply, Version known, bool with_base) {
+    if (reply.value("succeeded", false)) return Reading{.version = known};
+    const Json* delta = found_by(reply, 0);
+    if (delta == nullptr) return Reading();
+    RecordSplit::Parts parts{etcd::bytes_at(*delta, "value")};
+    if (const Json* base = with_base ? found_by(reply, 1) : nullptr) {
+      parts.base = etcd::bytes_at(*base, "value");
+    }
+    const Version version = etcd::number_at(*delta, "mod_revision");
+    std::optional<std::string> record = split_.join(version, parts);
+    if (!record) return std::nullopt;
+    return Reading{.version = version, .record = std::move(*record)};
+  }
+
+  Task<Swap> swap(Version expected, RecordSplit::Parts parts) {
+    const Json request = swap_request(prefix_, expected, parts);
+    const Json reply = co_await etcd_.call_once("kv/txn", request);
+    Swap swap{.won = reply.value("succeeded", false)};
+    if (!swap.won) co_return swap;
+    swap.version = etcd::number_at(reply.at("header"), "revision");
+    split_.join(swap.version, parts);
+    co_return swap;
+  }
+
+  Task<Notices> post(Json request) {
+    // A try that was given up could land after a later notice, and undo it.
+    co_await etcd_.call_once("kv/put", request);
+    co_return Notices();
+  }
+
+  Task<Notices> notices() {
+    Json request = etcd::get_all_under(notice_prefix_);
+    request["min_mod_revision"] = std::to_string(board_revision_ + 1);
+    const Json reply = co_await etcd_.call("kv/range", request);
+    // Of two calls that overlap, the older answer must not undo the newer.
+    if (const uint64_t revision = etcd::number_at(reply.at("header"), "revision");
+        revision > board_revision_) {
+      board_revision_ = revision;
+      for (const Json& entry : reply.value("kvs", Json::array())) {
+        board_[entry.at("key")] = etcd::bytes_at(entry, "value");
+      }
+    }
+    Notices notices;
+    for (const auto& [key, value] : board_) notices.values.push_back(value);
+    co_return notices;
+  }
+
+  Task<Tolerance> fault_tolerance(int machines) {
+    const Time asked = loop_.now();
+    if (!is_ours()) co_return Tolerance::enough;
+    if (asked < status_expires_ && status_.fault_tolerance(machines) == Tolerance::enough)
+      co_return Tolerance::enough;
+    try {
+      status_ = co_await read_cluster_status(etcd_, prefix_);
+      status_expires_ = asked + status_lifetime_;
+      co_return status_.fault_tolerance(machines);
+    } catch (const std::exception&) {
+      co_return Tolerance::not_yet;
+    }
+  }
+
+  /// Members move from host to host. This host's launcher keeps track of them all the time.
+  Task<> follow_members() {
+    HttpClient http(loop_, tls_, 0);
+    const Url launcher = Url::parse(launcher_url_);
+    const HttpClient::Limits limits{kLauncherLimit, kLauncherLimit};
+    while (true) {
+      co_await trouble_.wait();
+      try {
+        const HttpResponse response = co_await http.post(launcher, kEndpointsPath, "{}", limits);
+        etcd_.set_endpoints(Json::parse(response.body));
+      } catch (const std::exception&) {
+        // The endpoints that we have must do until the next trouble.
+      }
+      co_await sleep(loop_, kBetweenQuestions);
+    }
+  }
+
+  /// This host's own voter saves each commit a round trip, and two if it leads. But one slow
+  /// answer, as in the rush of a start, sends the client elsewhere. A voter that is often slow is
+  /// tried ever more rarely.
+  Task<> prefer_own_host() {
+    const std::string host = Url::parse(launcher_url_).host;
+    for (Duration pause = kFirstPauseBeforeReturn;;) {
+      co_await sleep(loop_, pause);
+      if (!etcd_.is_away_from(host)) continue;
+      co_await etcd_.try_to_return_to(host);
+      pause = std::min(2 * pause, kLongestPauseBeforeReturn);
+    }
+  }
+
+  RealLoop& loop_;
+  const std::string prefix_;
+  const std::string delta_key_;
+  const std::string base_key_;
+  const std::string notice_prefix_;
+  const std::string launcher_url_;
+  /// How long a status is believed: much less than it takes a job to commit again after a loss.
+  const Duration status_lifetime_;
+  const Tls tls_;
+  Signal trouble_{loop_};
+  EtcdClient etcd_;
+  StatusReading status_;
+  Time status_expires_;
+  RecordSplit split_;
+  /// The notices as of a revision, by key, so that only newer ones have to travel.
+  std::map<std::string, std::string> board_;
+  uint64_t board_revision_ = 0;
+  Scope background_;
+  Calls calls_{loop_};
+};
+
+}  // namespace
+
+std::unique_ptr<Ledger> open_etcd_ledger(RealLoop& loop, const Settings& settings) {
+  return std::make_unique<EtcdLedger>(loop, settings);
+}
+
+Task<StatusReading> read_cluster_status(EtcdClient& client, std::string prefix) {
+  const Json reply = co_await client.call("kv/range", etcd::get(prefix + kStatusKey));
+  StatusReading reading{.latest_revision = etcd::number_at(reply.at("header"), "revision"),
+                        .term = etcd::number_at(reply.at("header"), "raft_term")};
+  if (reply.contains("kvs")) {
+    const Json& entry = reply["kvs"].at(0);
+    reading.status = Json::parse(etcd::bytes_at(entry, "value")).get<ClusterStatus>();
+    reading.revision = etcd::number_at(entry, "mod_revision");
+  }
+  co_return reading;
+}
+
+Task<std::string> read_etcd_record(EtcdClient& client, std::string prefix) {
+  Json request;
+  request["success"][0]["request_range"] = etcd::get(prefix + kDeltaKey);
+  request["success"][1]["request_range"] = etcd::get(prefix + kBaseKey);
+  const Json reply = co_await client.call("kv/txn", request);
+  const Json* delta = found_by(reply, 0);
+  if (delta == nullptr) co_return "";
+  RecordSplit::Parts parts{etcd::bytes_at(*delta, "value")};
+  if (const Json* base = found_by(reply, 1)) parts.base = etcd::bytes_at(*base, "value");
+  co_return RecordSplit().join(etcd::number_at(*delta, "mod_revision"), parts).value();
+}
+
+Json create_ledger_request(const std::string& prefix, const ClusterStatus& status,
+                           std::string_view record, uint64_t random) {
+  Json request = etcd::put_if_unchanged(prefix + kStatusKey, 0, Json(status).dump());
+  if (record.empty()) return request;
+  const Json swap = swap_request(prefix, 0, RecordSplit().split(0, record, random));
+  for (const Json& put : swap.at("success")) request["success"].push_back(put);
+  return request;
+}
+
+}  // namespace epocharray

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/settings.h"
+#include "io/ledger.h"
+#include "ledger/agent/cluster_status.h"
+#include "ledger/backends/etcd_client.h"
+
+namespace epocharray {
+
+/// The ledger of a job on several hosts. The record is in two keys (record_split.h), and its
+/// version is the revision of the delta's last change. As `open_ledger`; throws UsageError for a
+/// bad URL or certificate file.
+std::unique_ptr<Ledger> open_etcd_ledger(RealLoop& loop, const Settings& settings);
+
+// For the launchers. `prefix` is that of one ledger's keys.
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, id, host, learner)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterStatus, members, tolerance, healthy_voters,
+                                                replacing, reconfiguring, tentative, outdated, term)
+constexpr const char* kStatusKey = "/status";
+/// Where a worker asks its launcher for the client URLs of etcd's voters.
+constexpr const char* kEndpointsPath = "/endpoints";
+
+Task<StatusReading> read_cluster_status(EtcdClient& client, std::string prefix);
+/// Empty if there is none.
+Task<std::string> read_etcd_record(EtcdClient& client, std::string prefix);
+/// The request for "kv/txn" that gives a new prefix its status, and its record unless that is
+/// empty. It is harmless to repeat.
+Json create_ledger_request(const std::string& prefix, const ClusterStatus& status,
+                           std::string_view record, uint64_t random);
+
+}  // namespace epocharray

@@ -1,0 +1,57 @@
+#include "ledger/backends/record_split.h"
+
+#include <algorithm>
+#include <cstring>
+#include <stdexcept>
+
+namespace epocharray {
+namespace {
+
+constexpr size_t kWordBytes = sizeof(uint64_t);
+/// The base's id, and how many of its bytes the record begins with.
+constexpr size_t kDeltaHeaderBytes = 2 * kWordBytes;
+
+std::string word(uint64_t value) { return {reinterpret_cast<const char*>(&value), kWordBytes}; }
+
+uint64_t word_at(std::string_view bytes, size_t index) {
+  if (bytes.size() < (index + 1) * kWordBytes) throw std::runtime_error("its record is cut short");
+  uint64_t value = 0;
+  std::memcpy(&value, &bytes[index * kWordBytes], kWordBytes);
+  return value;
+}
+
+std::string make_delta(uint64_t base_id, std::string_view record, size_t shared_bytes) {
+  return (word(base_id) + word(shared_bytes)).append(record.substr(shared_bytes));
+}
+
+}  // namespace
+
+RecordSplit::Parts RecordSplit::split(uint64_t expected, std::string_view record,
+                                      uint64_t random) const {
+  const bool has_base = expected == version_ && !base_.empty();
+  const std::string_view base = has_base ? std::string_view(base_).substr(kWordBytes) : "";
+  const size_t shared_bytes = std::ranges::mismatch(record, base).in1 - record.begin();
+  if (record.size() - shared_bytes <= kMaxDeltaBytes) {
+    return {make_delta(has_base ? word_at(base_, 0) : 0, record, shared_bytes)};
+  }
+  const uint64_t id = random | 1;
+  return {make_delta(id, record, record.size()), word(id).append(record)};
+}
+
+std::optional<std::string> RecordSplit::join(uint64_t version, const Parts& parts) {
+  const uint64_t id = word_at(parts.delta, 0);
+  const uint64_t shared_bytes = word_at(parts.delta, 1);
+  std::string_view base = id == 0 ? std::string_view() : parts.base ? *parts.base : base_;
+  if (id != 0 && (base.empty() || word_at(base, 0) != id)) return std::nullopt;
+  const std::string_view old_record = base.substr(std::min(base.size(), kWordBytes));
+  if (shared_bytes > old_record.size()) throw std::runtime_error("its record's base is too short");
+  std::string record(old_record.substr(0, shared_bytes));
+  record.append(parts.delta, kDeltaHeaderBytes);
+  if (version > version_) {
+    version_ = version;
+    if (base.data() != base_.data()) base_ = base;
+  }
+  return record;
+}
+
+}  // namespace epocharray

@@ -1,0 +1,167 @@
+#include "ledger/record/exclusion.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <set>
+
+namespace epocharray {
+namespace {
+
+constexpr int kAccusationsForExclusion = 3;
+constexpr int kErrorsForExclusion = 2;
+
+using Workers = std::set<uint32_t>;
+
+const std::string& machine_of(const wire::LedgerRecord& record, uint32_t worker) {
+  return record.seats(static_cast<int>(worker) - 1).machine();
+}
+
+const wire::Member* find(const std::vector<wire::Member>& members, uint32_t worker) {
+  const auto found = std::find_if(members.begin(), members.end(),
+                                  [&](auto& member) { return member.worker() == worker; });
+  return found == members.end() ? nullptr : &*found;
+}
+
+/// If an error has ended the last generation: the workers of every machine that has had several.
+/// A machine's workers share its memory and its disk. All such machines go at once, or each would
+/// rejoin at the abort that the next one causes.
+Workers machines_with_errors(const wire::LedgerRecord& record,
+                             const std::vector<wire::Member>& members) {
+  const auto& attempts = record.failed_attempts();
+  if (attempts.empty() || attempts.rbegin()->generation() != record.generation()) return {};
+  std::map<std::string, int> errors;
+  for (const wire::FailedAttempt& attempt : attempts) {
+    if (find(members, attempt.worker()) != nullptr) ++errors[machine_of(record, attempt.worker())];
+  }
+  Workers workers;
+  for (const wire::Member& member : members) {
+    if (errors[machine_of(record, member.worker())] >= kErrorsForExclusion) {
+      workers.insert(member.worker());
+    }
+  }
+  return workers;
+}
+
+/// A worker that is back as a new process after each accusation, or that its own machine accuses.
+Workers failing_worker(const wire::LedgerRecord& record, const std::vector<wire::Member>& members) {
+  std::map<uint32_t, int> counts;
+  for (const wire::Accusation& accusation : record.accusations()) {
+    const wire::Member* accused = find(members, accusation.accused());
+    if (accused == nullptr) continue;
+    const bool by_neighbour =
+        find(members, accusation.accuser()) != nullptr &&
+        machine_of(record, accusation.accuser()) == machine_of(record, accusation.accused());
+    if ((by_neighbour || accused->process() != accusation.accused_process()) &&
+        ++counts[accused->worker()] == kAccusationsForExclusion) {
+      return {accused->worker()};
+    }
+  }
+  return {};
+}
+
+/// What is known of a machine that has quarrelled.
+struct Suspect {
+  Suspect(const wire::LedgerRecord& record, const std::vector<wire::Member>& members,
+          const std::string& machine) {
+    for (const wire::Member& member : members) {
+      if (machine_of(record, member.worker()) != machine) continue;
+      workers.insert(member.worker());
+      has_commit |= member.has_commit();
+      unreached = std::max(unreached, member.unreached());
+    }
+    for (const wire::Exclusion& exclusion : record.exclusions()) {
+      if (workers.contains(exclusion.worker())) last_excluded = exclusion.generation();
+    }
+  }
+
+  /// Its count of quarrels, with more added for what else speaks against it.
+  int weigh(int quarrels) const {
+    // It has just come back, and holds nothing that the job would miss.
+    if (last_excluded != 0 && !has_commit) return quarrels + kAccusationsForExclusion - 1;
+    // It can't reach other machines either, besides the one that it quarrels with.
+    return quarrels + (unreached > 1 ? 1 : 0);
+  }
+
+  Workers workers;
+  bool has_commit = false;
+  uint32_t unreached = 0;
+  uint64_t last_excluded = 0;  // A generation.
+};
+
+/// The machine that has the most quarrels with machines that are alive and well.
+Workers cut_machine(const wire::LedgerRecord& record, const std::vector<wire::Member>& members) {
+  std::map<std::string, int> quarrels;
+  for (const wire::Accusation& accusation : record.accusations()) {
+    const wire::Member* accused = find(members, accusation.accused());
+    if (accused == nullptr || accused->process() != accusation.accused_process() ||
+        find(members, accusation.accuser()) == nullptr) {
+      continue;
+    }
+    const std::string& accusing = machine_of(record, accusation.accuser());
+    if (accusing == machine_of(record, accusation.accused())) continue;
+    ++quarrels[accusing];
+    ++quarrels[machine_of(record, accusation.accused())];
+  }
+
+  // Between two equal sides, the one that reaches fewer machines goes, and a disk that counts
+  // stays. Otherwise they take turns: if the job can't go on without one, the next exclusion tries
+  // the other.
+  std::optional<std::tuple<int, uint32_t, bool, int64_t>> worst;
+  Workers excluded;
+  for (const auto& [machine, count] : quarrels) {
+    const Suspect suspect(record, members, machine);
+    const std::tuple blame(suspect.weigh(count), suspect.unreached, !suspect.has_commit,
+                           -static_cast<int64_t>(suspect.last_excluded));
+    if (suspect.weigh(count) >= kAccusationsForExclusion && blame > worst) {
+      worst = blame;
+      excluded = suspect.workers;
+    }
+  }
+  return excluded;
+}
+
+void add_strike(wire::LedgerRecord& record, uint32_t worker, bool is_for_cut) {
+  auto& exclusions = *record.mutable_exclusions();
+  const auto found = std::find_if(exclusions.begin(), exclusions.end(),
+                                  [&](auto& exclusion) { return exclusion.worker() == worker; });
+  wire::Exclusion& exclusion = found == exclusions.end() ? *exclusions.Add() : *found;
+  exclusion.set_worker(worker);
+  exclusion.set_strikes(exclusion.strikes() + 1);
+  exclusion.set_generation(record.generation());
+  if (!is_for_cut) return;
+  exclusion.set_cuts(exclusion.cut_epoch() == record.commit_epoch() ? exclusion.cuts() + 1 : 1);
+  exclusion.set_cut_epoch(record.commit_epoch());
+}
+
+}  // namespace
+
+void exclude_troublemakers(wire::LedgerRecord& record, std::vector<wire::Member>& members) {
+  Workers excluded = machines_with_errors(record, members);
+  if (excluded.empty()) excluded = failing_worker(record, members);
+  const bool is_for_cut = excluded.empty();
+  if (is_for_cut) excluded = cut_machine(record, members);
+  if (excluded.empty() || excluded.size() == members.size()) return;
+  std::erase_if(members, [&](auto& member) { return excluded.contains(member.worker()); });
+  for (const uint32_t worker : excluded) add_strike(record, worker, is_for_cut);
+  record.clear_accusations();
+}
+
+bool is_in_repeated_quarrel(const wire::LedgerRecord& record, uint32_t worker) {
+  if (record.accusations_size() < 2) return false;
+  const wire::Accusation& latest = *record.accusations().rbegin();
+  return latest.accuser() == worker || latest.accused() == worker;
+}
+
+uint32_t strikes_against(const wire::LedgerRecord& record, const std::string& name) {
+  for (const wire::Exclusion& exclusion : record.exclusions()) {
+    const auto seat = static_cast<int>(exclusion.worker()) - 1;
+    if (exclusion.generation() == record.generation() && seat >= 0 && seat < record.seats_size() &&
+        record.seats(seat).name() == name) {
+      return exclusion.strikes();
+    }
+  }
+  return 0;
+}
+
+}  // namespace epocharray

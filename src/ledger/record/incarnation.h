@@ -1,0 +1,42 @@
+// A store's incarnations. Each reopening from the disks (recovery/reopen/reopen.h) makes a new
+// ledger, whose generations and epochs may repeat numbers that the old one gave to other commits.
+// So a commit is named by the incarnation that made it as well as by its stamp.
+#pragma once
+
+#include <string>
+
+#include "rpc/wire/convert.h"
+
+namespace epocharray {
+
+struct CommitId {
+  uint64_t incarnation = 0;
+  Stamp stamp;
+  friend bool operator==(const CommitId&, const CommitId&) = default;
+};
+
+CommitId decode(const wire::CommitId& id);
+wire::CommitId encode(CommitId id);
+
+/// The name of the commit at `stamp`, on a disk or in a ledger that belongs to `incarnation`. The
+/// commit at which the store was reopened keeps the name that it had before.
+CommitId commit_id(const wire::Incarnation& incarnation, Stamp stamp);
+inline CommitId last_commit_id(const wire::LedgerRecord& record) {
+  return commit_id(record.incarnation(), wire::last_commit(record));
+}
+
+/// Null unless `incarnation` has replaced the one with that id, directly or through others.
+const wire::Incarnation::Ancestor* find_ancestor(const wire::Incarnation& incarnation, uint64_t id);
+
+/// For a disk of incarnation `disk`, at the commit `committed`, that meets the ledger of another
+/// incarnation. Unless it holds that ledger's last commit, such a disk is erased. This returns why
+/// that could destroy saved data, as the end of a sentence about the disk, or else nothing.
+std::string why_not_replaceable(const wire::Incarnation& disk, CommitId committed,
+                                const wire::Incarnation& ledger);
+
+/// What a disk on `machine` keeps of the record.
+wire::LedgerCopy copy_for_disk(const wire::LedgerRecord& record, const std::string& machine);
+/// Whether two copies differ in more than the generation in which they were made.
+bool differ(wire::LedgerCopy a, const wire::LedgerCopy& b);
+
+}  // namespace epocharray

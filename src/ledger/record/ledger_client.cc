@@ -1,0 +1,139 @@
+#include "ledger/record/ledger_client.h"
+
+#include <algorithm>
+
+#include "ledger/record/retry_limit.h"
+#include "ledger/record/transitions.h"
+
+namespace epocharray {
+namespace {
+
+constexpr int kRetriesPerTimeout = 25;
+
+/// What holds for every swap that a worker asks for, whatever its reason.
+void check_swap(const wire::LedgerRecord& from, const wire::LedgerRecord& to) {
+  EA_CHECK(to.store() == from.store() && to.incarnation().id() == from.incarnation().id());
+  EA_CHECK(to.block_bytes() == from.block_bytes() && to.copies() >= from.copies());
+  EA_CHECK(to.generation() == from.generation() || to.generation() == from.generation() + 1);
+
+  const bool was_running = from.state() == wire::LedgerRecord::RUNNING;
+  if (to.commit_epoch() == from.commit_epoch()) {
+    EA_CHECK(to.commit_generation() == from.commit_generation());
+    EA_CHECK(to.map_digest() == from.map_digest());
+  } else {
+    // Only a running generation commits, and one epoch at a time.
+    EA_CHECK(was_running && to.commit_generation() == from.generation());
+    EA_CHECK(to.commit_epoch() == from.commit_epoch() + 1);
+  }
+  if (was_running && to.generation() == from.generation()) {
+    // A generation's members and its run are fixed.
+    EA_CHECK(to.state() == wire::LedgerRecord::RUNNING && to.run() == from.run());
+    EA_CHECK(std::ranges::equal(to.members(), from.members(), {}, &wire::Member::process,
+                                &wire::Member::process));
+  }
+}
+
+}  // namespace
+
+void LedgerClient::take(wire::LedgerRecord record, Ledger::Version version) {
+  if (record.generation() != record_.generation()) generation_seen_at_ = context_.loop.now();
+  record_ = std::move(record);
+  version_ = version;
+  write_trouble_.clear();
+}
+
+Task<bool> LedgerClient::try_refresh() {
+  Future<Ledger::Reading> future(context_.loop);
+  const Ledger::Version known = version_;
+  ledger_.read(known, future.callback());
+  const Ledger::Reading reading = co_await future.get();
+  trouble_ = reading.error;
+  if (trouble_.empty() && reading.version < known) trouble_ = "it has gone back to an older state";
+  if (!trouble_.empty()) co_return false;
+  if (reading.version > version_) {
+    wire::LedgerRecord record = parse_ledger_record(reading.record);
+    if (exists() && record.incarnation().id() != record_.incarnation().id()) {
+      throw Fenced("the store has been reopened since worker " + context_.settings.name + " began");
+    }
+    take(std::move(record), reading.version);
+  }
+  co_return true;
+}
+
+Task<> LedgerClient::refresh() {
+  for (;;) {
+    const bool reached = co_await try_refresh();
+    if (reached) co_return;
+    co_await sleep(context_.loop, Duration(context_.settings.failure_timeout) / kRetriesPerTimeout);
+  }
+}
+
+Task<> LedgerClient::update(Change change) {
+  for (;;) {
+    wire::LedgerRecord changed = record_;
+    if (!change(changed)) co_return;
+    if (exists()) check_swap(record_, changed);
+    Future<Ledger::Swap> future(context_.loop);
+    ledger_.swap(version_, serialize(changed), future.callback());
+    const Ledger::Swap swap = co_await future.get();
+    write_trouble_ = swap.error;
+    if (swap.won) {
+      if (swap.version > version_) take(std::move(changed), swap.version);
+      co_return;
+    }
+    if (!swap.error.empty()) {
+      co_await sleep(context_.loop,
+                     Duration(context_.settings.failure_timeout) / kRetriesPerTimeout);
+    }
+    co_await refresh();
+  }
+}
+
+Task<> LedgerClient::create(uint32_t block_bytes) {
+  const Change change = [&](wire::LedgerRecord& record) {
+    if (exists()) return false;
+    record = new_ledger(StoreId{context_.loop.random() | 1}, block_bytes);
+    return true;
+  };
+  co_await update(change);
+}
+
+Task<> LedgerClient::raise(Generation generation, Cause cause, WorkerId accuser) {
+  const Change change = [&](wire::LedgerRecord& record) {
+    if (record.generation() != raw(generation)) return false;
+    epocharray::raise(record, limit_retries(record, cause, accuser, context_.settings), accuser);
+    return true;
+  };
+  co_await update(change);
+}
+
+Task<bool> LedgerClient::try_post(const wire::Notice& notice) {
+  Future<std::string> future(context_.loop);
+  ledger_.post(notice.seat().name(), notice.SerializeAsString(), future.callback());
+  write_trouble_ = co_await future.get();
+  co_return write_trouble_.empty();
+}
+
+Task<std::vector<wire::Notice>> LedgerClient::notices(uint64_t generation) {
+  Future<Ledger::Notices> future(context_.loop);
+  ledger_.notices(future.callback());
+  const Ledger::Notices board = co_await future.get();
+  write_trouble_ = board.error;
+  std::vector<wire::Notice> notices;
+  for (const std::string& value : board.values) {
+    wire::Notice notice;
+    if (notice.ParseFromString(value) && notice.store() == record_.store() &&
+        notice.incarnation() == record_.incarnation().id() && notice.generation() == generation) {
+      notices.push_back(std::move(notice));
+    }
+  }
+  co_return notices;
+}
+
+Task<Ledger::Tolerance> LedgerClient::fault_tolerance(int machines) {
+  Future<Ledger::Tolerance> future(context_.loop);
+  ledger_.fault_tolerance(machines, future.callback());
+  co_return co_await future.get();
+}
+
+}  // namespace epocharray

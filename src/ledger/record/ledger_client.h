@@ -1,0 +1,58 @@
+// The ledger as a typed record, with retries.
+#pragma once
+
+#include "io/context.h"
+#include "io/ledger.h"
+#include "io/task.h"
+#include "ledger/record/ledger_record.h"
+
+namespace epocharray {
+
+class LedgerClient {
+ public:
+  LedgerClient(Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}
+
+  /// The newest record seen so far. It changes at any wait, so don't keep the reference.
+  const wire::LedgerRecord& record() const { return record_; }
+  /// When this worker first saw the record's generation, which is after that was raised.
+  Time generation_seen_at() const { return generation_seen_at_; }
+  bool exists() const { return version_ != 0; }
+  /// Why the ledger is out of reach, or can be read but not changed. Empty if all is well.
+  const std::string& trouble() const { return trouble_.empty() ? write_trouble_ : trouble_; }
+
+  /// Brings `record` up to date. Throws UsageError for an unknown format, and Fenced if the
+  /// ledger is now that of another incarnation of the store.
+  Task<bool> try_refresh();
+  /// The same, for as long as it takes.
+  Task<> refresh();
+
+  /// Calls `change` on the current record and swaps the result in, until that wins or `change`
+  /// returns false. A swap whose reply was lost may have won, so `change` must recognize its own
+  /// work. The first try uses `record` as it is, without a read.
+  using Change = std::function<bool(wire::LedgerRecord&)>;
+  Task<> update(Change change);
+
+  /// Makes the first record of a new store, unless there is one.
+  Task<> create(uint32_t block_bytes);
+  /// Ends `generation`, unless somebody else has. The record then tells whose cause came first.
+  Task<> raise(Generation generation, Cause cause, WorkerId accuser = WorkerId::none);
+
+  Task<bool> try_post(const wire::Notice& notice);
+  /// Those for this store and generation; none if the ledger is out of reach.
+  Task<std::vector<wire::Notice>> notices(uint64_t generation);
+  Task<Ledger::Tolerance> fault_tolerance(int machines);
+  void avoid(const std::string& machine) { ledger_.avoid(machine); }
+
+ private:
+  void take(wire::LedgerRecord record, Ledger::Version version);
+
+  Context& context_;
+  Ledger& ledger_;
+  Ledger::Version version_ = 0;
+  wire::LedgerRecord record_;
+  Time generation_seen_at_{};
+  std::string trouble_;        // Of the last read.
+  std::string write_trouble_;  // Of the last swap or use of the notices, until the record changes.
+};
+
+}  // namespace epocharray

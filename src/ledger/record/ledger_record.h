@@ -1,0 +1,50 @@
+// The ledger's record: its encoding, and what can be read from it. transitions.h changes it.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "base/settings.h"
+#include "rpc/cause.h"
+#include "rpc/wire/convert.h"
+
+namespace epocharray {
+
+constexpr uint32_t kLedgerFormat = 1;
+
+wire::LedgerRecord new_ledger(StoreId store, uint32_t block_bytes);
+/// The long lists come first, since a ledger may send only what follows the first change.
+std::string serialize(wire::LedgerRecord record);
+/// Throws UsageError for an unknown format, and Malformed for what no transition could have made.
+wire::LedgerRecord parse_ledger_record(std::string_view bytes);
+
+bool is_running(const wire::LedgerRecord& record, Generation generation);
+/// The cause of the last raise, or of the job's failure. Nothing after a clean end.
+std::optional<Cause> last_cause(const wire::LedgerRecord& record);
+
+/// The member of that name, or null.
+const wire::Member* find_member(const wire::LedgerRecord& record, const std::string& name);
+/// A *seat* has the name and machine of a worker that the store has known, and outlasts its jobs.
+const wire::Seat& seat_of(const wire::LedgerRecord& record, const wire::Member& member);
+inline WorkerId id_of(const wire::Member& member) {
+  return WorkerId{static_cast<uint16_t>(member.worker())};
+}
+
+/// A *launch* is one start of a launcher, and a worker belongs to the job that its launch does.
+/// Whether that launch was part of a job that is over.
+bool is_retired(const wire::LedgerRecord& record, uint64_t launch);
+/// Whether that launch is part of the job that the record describes.
+bool is_of_job(const wire::LedgerRecord& record, uint64_t launch);
+
+/// Whether the record's job goes on if the worker with the settings `closer` closes the list.
+///
+/// A registration outlives its worker, so it does not prove that the job is alive. An outsider that
+/// believed it could take up a dead job's run, and skip its phases. So only a worker of the job, or
+/// one with --resume, can continue it, and only if some worker of the job has registered.
+bool continues_job(const wire::LedgerRecord& record, std::span<const wire::Notice> notices,
+                   const Settings& closer);
+/// The workers that `closer` would put on the list. A new job takes none of the old one's.
+std::vector<wire::Notice> eligible(const wire::LedgerRecord& record,
+                                   std::span<const wire::Notice> notices, const Settings& closer);
+
+}  // namespace epocharray

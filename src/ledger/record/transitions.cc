@@ -1,0 +1,237 @@
+#include "ledger/record/transitions.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "ledger/record/exclusion.h"
+#include "ledger/record/retry_limit.h"
+
+namespace epocharray {
+namespace {
+
+constexpr size_t kMaxCauseBytes = 4096;
+constexpr int kMaxAccusations = 64;
+/// The first commit after a loss waits for a lease, while an expired one only holds up checkouts.
+constexpr int kLeasesPerTimeout = 2;
+/// The list grows by one for each launcher's folder that has left the store, or was emptied.
+constexpr size_t kMaxEarlierLaunches = 4096;
+
+void set_cause(wire::LedgerRecord& record, const Cause& cause) {
+  record.mutable_cause()->set_kind(static_cast<uint32_t>(cause.kind));
+  record.mutable_cause()->set_message(cause.message.substr(0, kMaxCauseBytes));
+}
+
+void add_failed_attempt(wire::LedgerRecord& record, WorkerId worker) {
+  if (record.failed_attempts_size() >= kMaxFailedAttempts) {
+    record.mutable_failed_attempts()->DeleteSubrange(0, 1);
+  }
+  wire::FailedAttempt& attempt = *record.add_failed_attempts();
+  attempt.set_worker(raw(worker));
+  attempt.set_generation(record.generation());
+}
+
+/// Gives each registered worker its old seat or a new one.
+std::vector<wire::Member> seat(wire::LedgerRecord& record, std::span<const wire::Notice> notices) {
+  std::map<std::string, int> seats;
+  for (int index = 0; index < record.seats_size(); ++index) {
+    seats[record.seats(index).name()] = index;
+  }
+  std::vector<wire::Member> members;
+  for (const wire::Notice& notice : notices) {
+    const auto [place, is_new] = seats.try_emplace(notice.seat().name(), record.seats_size());
+    *(is_new ? record.add_seats() : record.mutable_seats(place->second)) = notice.seat();
+    members.push_back(notice.member());
+    members.back().set_worker(place->second + 1);
+  }
+  return members;
+}
+
+/// Notes that processes which are not among `staying` may still hold leases.
+void incur_lease_debt(wire::LedgerRecord& record, std::span<const wire::Member> staying) {
+  std::set<uint64_t> processes;
+  for (const wire::Member& member : staying) processes.insert(member.process());
+  for (const wire::Member& member : record.members()) {
+    if (!processes.contains(member.process())) {
+      record.set_lease_debt_ms(std::max(record.lease_debt_ms(), record.lease_ms()));
+    }
+  }
+}
+
+/// Whatever is left of the record's job must never join a later one, however long it sleeps. Of
+/// each launcher's folder, or *place*, only the latest launch can be alive, so only that is kept.
+void retire_launches(wire::LedgerRecord& record) {
+  std::set<uint32_t> places;
+  for (const uint64_t launch : record.launches()) places.insert(place_of(launch));
+  std::vector<uint64_t> earlier(record.ended_launches().begin(), record.ended_launches().end());
+  earlier.insert(earlier.end(), record.earlier_launches().begin(), record.earlier_launches().end());
+  std::erase_if(earlier, [&](uint64_t launch) { return places.contains(place_of(launch)); });
+  earlier.resize(std::min(earlier.size(), kMaxEarlierLaunches));
+  record.mutable_earlier_launches()->Assign(earlier.begin(), earlier.end());
+  *record.mutable_ended_launches() = record.launches();
+  record.clear_launches();
+  record.clear_resuming_launches();
+}
+
+/// The hosts of a job that is being resumed come one by one, and some may be cut off again before
+/// the rest are there. They are no remnant of the job that died, and must be let back in.
+void retire_all_but_resuming_launches(wire::LedgerRecord& record) {
+  const auto resuming = record.resuming_launches();
+  auto& launches = *record.mutable_launches();
+  launches.erase(
+      std::remove_if(launches.begin(), launches.end(),
+                     [&](uint64_t each) { return absl::c_linear_search(resuming, each); }),
+      launches.end());
+  if (!launches.empty()) retire_launches(record);
+  launches = resuming;
+  *record.mutable_resuming_launches() = resuming;
+}
+
+void add_launch(wire::LedgerRecord& record, uint64_t launch) {
+  if (!is_of_job(record, launch)) record.add_launches(launch);
+}
+
+/// The job is alive, so these have joined it, even if they get to close the next list alone.
+void adopt_waiting_launches(wire::LedgerRecord& record) {
+  for (const uint64_t launch : record.waiting_launches()) add_launch(record, launch);
+}
+
+/// They need the last commit. Before the first there is none to lack, but a job that was started on
+/// several machines still waits for a second one.
+bool can_take_over(const wire::LedgerRecord& record, std::span<const wire::Notice> notices,
+                   const Settings& closer) {
+  return std::ranges::any_of(notices, [&](const wire::Notice& notice) {
+    if (record.commit_epoch() > 0) return notice.member().has_commit();
+    return closer.expected_machines == 1 ||
+           notice.seat().machine() != notices.front().seat().machine();
+  });
+}
+
+/// Decides whether these workers go on with the record's job, or begin one of their own.
+void choose_run(wire::LedgerRecord& record, std::span<const wire::Notice> notices,
+                const Settings& closer, uint64_t random) {
+  if (!continues_job(record, notices, closer)) {
+    // If they can only wait, the unfinished job may yet come back and adopt them.
+    if (!can_take_over(record, notices, closer) && !record.launches().empty()) return;
+    const bool resume = std::ranges::any_of(notices, &wire::Notice::resume);
+    if (!resume || record.run() == 0) {
+      record.set_run(random | 1);
+      record.clear_resuming_launches();
+    }
+    retire_all_but_resuming_launches(record);  // Any that are left are of a job that died.
+    record.clear_accusations();
+    record.clear_setbacks();
+    record.clear_exclusions();
+    record.clear_failed_attempts();
+  }
+  for (const wire::Notice& notice : notices) {
+    if (is_of_job(record, notice.launch())) continue;
+    record.add_launches(notice.launch());
+    if (notice.resume()) record.add_resuming_launches(notice.launch());
+  }
+}
+
+/// Shorter names first, so that worker 9 comes before worker 10.
+auto natural_order(const wire::Seat& seat) {
+  return std::tuple(seat.machine().size(), std::string_view(seat.machine()), seat.name().size(),
+                    std::string_view(seat.name()));
+}
+
+}  // namespace
+
+void raise(wire::LedgerRecord& record, const Cause& cause, WorkerId accuser) {
+  if (cause.accused != WorkerId::none && !cause.was_disconnected) {
+    record.set_setbacks(record.setbacks() + 1);
+  }
+  record.set_generation(record.generation() + 1);
+  record.set_state(wire::LedgerRecord::OPEN);
+  set_cause(record, cause);
+  if (cause.origin != Cause::Origin::cluster) {
+    add_failed_attempt(record, cause.origin == Cause::Origin::worker ? accuser : WorkerId::none);
+  }
+  for (const wire::Member& member : record.members()) {
+    if (member.worker() != raw(cause.accused)) continue;
+    if (record.accusations_size() == kMaxAccusations) {
+      record.mutable_accusations()->DeleteSubrange(0, 1);
+    }
+    wire::Accusation& accusation = *record.add_accusations();
+    accusation.set_accuser(raw(accuser));
+    accusation.set_accused(member.worker());
+    accusation.set_accused_process(member.process());
+    accusation.set_was_silent(!cause.was_disconnected);
+    accusation.set_generation(record.generation());
+  }
+}
+
+void close(wire::LedgerRecord& record, std::vector<wire::Notice> notices, const Settings& settings,
+           uint64_t random) {
+  std::sort(notices.begin(), notices.end(), [](const wire::Notice& a, const wire::Notice& b) {
+    return natural_order(a.seat()) < natural_order(b.seat());
+  });
+  choose_run(record, notices, settings, random);
+  std::vector<wire::Member> members = seat(record, notices);
+  // Whoever has registered has given up its lease, even if it is now excluded.
+  incur_lease_debt(record, members);
+  exclude_troublemakers(record, members);
+
+  record.mutable_members()->Assign(members.begin(), members.end());
+  if (seat_of(record, members.front()).machine() != seat_of(record, members.back()).machine()) {
+    record.set_copies(2);
+  }
+  record.clear_waiting();
+  record.clear_unfit();
+  record.clear_waiting_launches();
+  record.clear_roll_call();
+  record.set_lease_ms(std::max<uint32_t>(1, settings.failure_timeout.count() / kLeasesPerTimeout));
+  record.set_state(wire::LedgerRecord::RUNNING);
+}
+
+bool knock(wire::LedgerRecord& record, const Settings& settings, bool is_fit) {
+  const bool is_new = !absl::c_linear_search(record.waiting(), settings.name);
+  auto& unfit = *record.mutable_unfit();
+  const auto entry = std::find(unfit.begin(), unfit.end(), settings.name);
+  if (!is_new && (!is_fit || entry == unfit.end())) return false;
+  if (is_new) record.add_waiting(settings.name);
+  if (!absl::c_linear_search(record.waiting_launches(), settings.launch)) {
+    record.add_waiting_launches(settings.launch);
+  }
+  if (entry != unfit.end()) unfit.erase(entry);
+  if (!is_fit) record.add_unfit(settings.name);
+  return true;
+}
+
+void commit(wire::LedgerRecord& record, uint64_t map_digest) {
+  record.set_commit_generation(record.generation());
+  record.set_commit_epoch(record.commit_epoch() + 1);
+  record.set_map_digest(map_digest);
+  record.clear_lease_debt_ms();
+  record.clear_resuming_launches();
+  record.clear_accusations();
+  record.clear_setbacks();
+  record.clear_failed_attempts();
+  adopt_waiting_launches(record);
+  for (const std::string& name : record.waiting()) {
+    if (absl::c_linear_search(record.unfit(), name)) continue;
+    return raise(record, {ErrorKind::epoch_aborted, "worker " + name + " is joining"});
+  }
+}
+
+void end_job(wire::LedgerRecord& record, const std::optional<Cause>& failure) {
+  record.set_generation(record.generation() + 1);
+  record.set_state(wire::LedgerRecord::ENDED);
+  record.clear_cause();
+  if (failure) {
+    set_cause(record, *failure);
+    incur_lease_debt(record, {});
+  }
+  record.clear_members();
+  record.clear_waiting();
+  record.clear_unfit();
+  adopt_waiting_launches(record);
+  record.clear_waiting_launches();
+  retire_launches(record);
+}
+
+}  // namespace epocharray

@@ -1,0 +1,49 @@
+#include "monitoring/display/console.h"
+
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <mutex>
+
+#include "base/files.h"
+
+namespace epocharray::observe {
+namespace {
+
+constexpr const char* kEraseToEndOfLine = "\x1b[K";
+constexpr size_t kUsualColumns = 80;
+
+// A process has one terminal.
+std::mutex g_mutex;
+std::string g_bar;
+
+void draw(const std::string& bar) { write_all(STDERR_FILENO, "\r" + bar + kEraseToEndOfLine); }
+
+}  // namespace
+
+void print_line(int descriptor, std::string line) {
+  line += '\n';
+  const std::lock_guard lock(g_mutex);
+  if (!g_bar.empty()) draw("");
+  write_all(descriptor, line);
+  if (!g_bar.empty()) draw(g_bar);
+}
+
+void show_bar(std::string bar) {
+  const std::lock_guard lock(g_mutex);
+  if (bar != g_bar) draw(bar);
+  g_bar = std::move(bar);
+}
+
+std::optional<size_t> bar_columns() {
+  const char* kind = getenv("TERM");
+  winsize size{};
+  if (kind == nullptr || kind == std::string_view("dumb") ||
+      tcgetpgrp(STDERR_FILENO) != getpgrp() || ioctl(STDERR_FILENO, TIOCGWINSZ, &size) != 0) {
+    return std::nullopt;
+  }
+  // Some terminals start a new line once the last column is written.
+  return (size.ws_col != 0 ? size.ws_col : kUsualColumns) - 1;
+}
+
+}  // namespace epocharray::observe

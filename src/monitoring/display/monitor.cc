@@ -1,0 +1,186 @@
+#include "monitoring/display/monitor.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <boost/asio/ip/address_v4.hpp>
+#include <fstream>
+
+#include "base/files.h"
+#include "epocharray/errors.hpp"
+#include "monitoring/display/console.h"
+#include "monitoring/display/views.h"
+#include "monitoring/status/ticker.h"
+
+namespace epocharray::observe {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr const char* kStatusFile = "status.json";
+constexpr auto kSavePeriod = 900ms;
+constexpr auto kRateWindow = 3s;
+/// Lines get rarer as a job goes on: six a minute at first, and in the end one in five minutes.
+constexpr double kFirstLinePeriodSeconds = 10;
+constexpr double kLastLinePeriodSeconds = 300;
+constexpr double kLinePeriodOverAge = 0.01;
+
+double seconds_of(std::chrono::steady_clock::duration time) { return time / 1.0s; }
+
+/// It takes only a literal address, since the server would listen on every interface for a name.
+Url metrics_url(const std::string& option) try {
+  Url url = Url::parse((option.find(':') == std::string::npos ? "http://127.0.0.1:" : "http://") +
+                       option);
+  const auto address = boost::asio::ip::make_address_v4(url.host);
+  if (!address.is_loopback() && !address.is_unspecified()) throw UsageError("");
+  return url;
+} catch (const std::runtime_error&) {
+  throw UsageError(fmt::format(
+      "--metrics takes a PORT on loopback, or 0.0.0.0:PORT for anyone to read, not '{}'", option));
+}
+
+bool has_rank_zero(const Status& status) {
+  const WorkerState foremost = Summary(status).foremost;
+  return std::ranges::any_of(status.workers, [&](const WorkerState& worker) {
+    return worker.rank == 0 && worker.generation == foremost.generation;
+  });
+}
+
+}  // namespace
+
+Monitor::Monitor(RealLoop& loop, MonitorOptions options, Job job)
+    : options_(std::move(options)),
+      job_(std::move(job)),
+      contacts_(job_.workers.size(), {started_}) {
+  status_.program = job_.program;
+  status_.started_unix_s = unix_seconds();
+  for (const std::string& name : job_.workers) status_.workers.push_back({name});
+  if (!options_.report.empty()) {
+    const fs::path folder = fs::absolute(options_.report).parent_path();
+    if (access(folder.c_str(), W_OK) != 0) {
+      throw UsageError(fmt::format("--report: can't write in {}", folder.string()));
+    }
+  }
+  if (!options_.metrics.empty()) {
+    metrics_.emplace(loop, metrics_url(options_.metrics), Tls(), [this](std::string_view) {
+      return HttpServer::Page{metrics_text(status()), "text/plain; version=0.0.4"};
+    });
+  }
+  thread_ = start_ticker(update_period(job_.workers_in_job), [this] { show(); });
+}
+
+Monitor::~Monitor() { stop_showing(); }
+
+void Monitor::hear(size_t worker, std::string_view line) {
+  std::optional<Update> update = parse_update(line);
+  if (!update) return;
+  const std::lock_guard lock(mutex_);
+  traffic_ += update->state.traffic - contacts_[worker].counted;
+  contacts_[worker] = {Clock::now(), update->state.traffic};
+  status_.workers[worker] = std::move(update->state);
+  status_.history.add(update->news);
+}
+
+void Monitor::note_exit(size_t worker) {
+  const std::lock_guard lock(mutex_);
+  contacts_[worker].counted = {};  // A replacement counts from zero.
+  if (status_.workers[worker].stage != Stage::left) status_.workers[worker].stage = Stage::stopped;
+}
+
+Status Monitor::status() const {
+  const std::lock_guard lock(mutex_);
+  Status now = status_;
+  if (now.exit_code) return now;
+  now.seconds = seconds_of(Clock::now() - started_);
+  for (size_t worker = 0; worker < now.workers.size(); ++worker) {
+    now.workers[worker].silent_s = seconds_of(Clock::now() - contacts_[worker].heard_at);
+  }
+  return now;
+}
+
+void Monitor::finish(int exit_code, std::string outcome) {
+  stop_showing();
+  {
+    const std::lock_guard lock(mutex_);
+    status_.seconds = seconds_of(Clock::now() - started_);
+    status_.exit_code = exit_code;
+    status_.outcome = std::move(outcome);
+    status_.recent_traffic = {};
+    status_.recent_s = 0;
+  }
+  const Status last = status();
+  save(last);
+  // All hosts would write the same report, perhaps to one shared file, so only rank 0's does.
+  if (options_.report.empty() ||
+      (job_.workers.size() < job_.workers_in_job && !has_rank_zero(last))) {
+    return;
+  }
+  try {
+    write_report(options_.report, last);
+  } catch (const UsageError& error) {
+    print_line(STDERR_FILENO, fmt::format("epocharray: {}", error.what()));
+  }
+}
+
+void Monitor::show() {
+  measure_rates();
+  const Status now = status();
+  show_progress(now);
+  if (Clock::now() - saved_at_ < kSavePeriod) return;
+  save(now);
+  saved_at_ = Clock::now();
+}
+
+void Monitor::stop_showing() {
+  thread_ = {};
+  show_bar("");
+}
+
+void Monitor::measure_rates() {
+  const Clock::time_point now = Clock::now();
+  const std::lock_guard lock(mutex_);
+  samples_.emplace_back(now, traffic_);
+  while (samples_.size() > 2 && now - samples_[1].first >= kRateWindow) samples_.pop_front();
+  status_.recent_traffic = traffic_ - samples_.front().second;
+  status_.recent_s = seconds_of(now - samples_.front().first);
+}
+
+void Monitor::show_progress(const Status& now) {
+  using Progress = MonitorOptions::Progress;
+  // A program that is no client of ours, or has left the job, has the screen to itself.
+  const bool is_working = std::ranges::any_of(now.workers, [](const WorkerState& worker) {
+    return !worker.counters.empty() && worker.stage < Stage::left;
+  });
+  if (options_.progress == Progress::none || !is_working) return show_bar("");
+  const bool is_automatic = options_.progress == Progress::automatic;
+  if (const auto columns = bar_columns(); columns && is_automatic) {
+    return show_bar(progress_bar(now, *columns));
+  }
+  const double period_s =
+      std::clamp(now.seconds * kLinePeriodOverAge, kFirstLinePeriodSeconds, kLastLinePeriodSeconds);
+  if (now.seconds - logged_at_s_ < period_s || (is_automatic && !has_rank_zero(now))) return;
+  logged_at_s_ = now.seconds;
+  print_line(STDERR_FILENO, "epocharray: " + progress_line(now));
+}
+
+void Monitor::save(const Status& now) const {
+  try {
+    replace_file(job_.folder / kStatusFile, to_line(now) + "\n", Durability::cached);
+  } catch (const std::system_error&) {
+    // A job must not fail for this. If the disk is at fault, its workers will say so.
+  }
+}
+
+std::optional<Status> read_status_file(const fs::path& folder) {
+  const std::optional<std::string> line = read_file(folder / kStatusFile);
+  return line ? parse_status(*line) : std::nullopt;
+}
+
+void write_report(const fs::path& path, const Status& status, std::string_view picture_png) {
+  std::ofstream file(path);
+  file << html_report(status, picture_png) << std::flush;
+  if (!file) throw UsageError(fmt::format("can't write {}: {}", path.string(), strerror(errno)));
+}
+
+}  // namespace epocharray::observe

@@ -1,0 +1,24 @@
+// A Status as text, for people and for Prometheus. Pure functions.
+#pragma once
+
+#include "monitoring/status/status.h"
+
+namespace epocharray::observe {
+
+/// For a terminal: one line that fits `columns`, with the least important figures left out.
+std::string progress_bar(const Status& status, size_t columns);
+/// For a log: the same figures, all of them, in plain ASCII.
+std::string progress_line(const Status& status);
+
+/// What `epocharray status` prints.
+std::string status_text(const Status& status);
+/// Whom a sync is waiting for, and what they are doing. Empty if that is nobody in sight.
+std::string laggards_text(const Status& status, const Summary& summary, size_t most_names);
+
+/// In Prometheus's text format.
+std::string metrics_text(const Status& status);
+
+/// A page that needs no other file, and has no script. `picture_png` may be empty.
+std::string html_report(const Status& status, std::string_view picture_png);
+
+}  // namespace epocharray::observe

@@ -1,0 +1,26 @@
+// A worker's account says how it spent an epoch. Accounts are added up on their way up the sync's
+// tree, and the sum comes back down. These pure functions make that sum, and read it.
+#pragma once
+
+#include "monitoring/status/history.h"
+#include "rpc/wire/messages.pb.h"
+
+namespace epocharray {
+
+/// The result's size does not depend on how many workers are in it.
+void add_account(wire::Account& into, const wire::Account& other);
+
+/// `all` is the sum over the job, and `seconds` the epoch's length on this worker's clock.
+observe::Account split_time(const wire::Account& all, double seconds);
+
+/// How long after the average worker the slowest was ready.
+double delay_s(const wire::Account& all);
+
+observe::HostUsage usage_in(const wire::Account& account);
+void set_usage(wire::Account& account, const observe::HostUsage& usage);
+
+/// Between an account's checkouts and their form in memory.
+observe::CheckoutTimes checkouts_in(const wire::Account& account);
+void set_checkouts(wire::Account& account, const observe::CheckoutTimes& times);
+
+}  // namespace epocharray

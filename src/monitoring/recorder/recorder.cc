@@ -1,0 +1,313 @@
+#include "monitoring/recorder/recorder.h"
+
+#include <cmath>
+
+#include "monitoring/recorder/accounts.h"
+
+namespace epocharray {
+namespace {
+
+using namespace std::chrono_literals;
+using observe::Stage;
+using observe::Use;
+
+constexpr size_t kMaxNameBytes = 100;
+constexpr size_t kMaxCauseBytes = 500;
+/// A block that was asked for once is not hot.
+constexpr uint32_t kLeastHotRequests = 2;
+/// The kernel counts in ticks of 10 ms, so quick syncs leave their usage to a later one.
+constexpr Duration kLeastUsagePeriod = 50ms;
+
+}  // namespace
+
+Recorder::Recorder(Context& context) : context_(context), epoch_began_{context.loop.now()} {
+  state_.name = context.settings.name;
+  state_.disk_quota_bytes = context.settings.disk_bytes;
+}
+
+observe::Traffic Recorder::traffic() const {
+  if (!worker_->is_open()) return {};
+  const Counters& counters = context_.counters;
+  return {worker_->memory().cache.counters().hits + counters[Counter::read_hits_on_loop],
+          counters[Counter::read_misses], counters[Counter::disk_bytes_read],
+          counters[Counter::disk_bytes_written],
+          counters[Counter::bytes_fetched] + counters[Counter::part_bytes_fetched]};
+}
+
+Recorder::Reading Recorder::read() const {
+  Reading reading{context_.loop.now(), {}, traffic()};
+  std::ranges::copy(waited_ns_, reading.waited_ns.begin());
+  std::ranges::copy(small_calls_, reading.small_calls.begin());
+  std::ranges::copy(small_call_ns_, reading.small_call_ns.begin());
+  reading.waited_ns[static_cast<size_t>(Use::claims)] = context_.counters[Counter::claim_wait_ns];
+  return reading;
+}
+
+void Recorder::sample_checkouts() {
+  if (worker_->is_open()) checkouts_.sample(worker_->memory().cache.counters().hits);
+}
+
+void Recorder::sample_usage() {
+  usage_sampled_at_ = context_.loop.now();
+  const Term* term = worker_->term();
+  if (term != nullptr ? speaks_for_host(*term) : last_host_reading_.has_value()) {
+    const observe::HostUsage reading = observe::HostUsage::of_host();
+    host_usage_ += reading - last_host_reading_.value_or(reading);
+    last_host_reading_ = reading;
+  } else {
+    last_host_reading_.reset();
+  }
+  usage_ = observe::HostUsage::of_process();
+  usage_ += host_usage_;
+}
+
+std::map<std::string, uint64_t> Recorder::counters() {
+  std::map<std::string, uint64_t> counters = context_.counters.by_name();
+  sample_usage();
+  for (size_t field = 0; field < observe::HostUsage::kFields; ++field) {
+    counters[observe::HostUsage::kFieldNames[field]] = usage_.values[field];
+  }
+  for (const Use use : {Use::reads, Use::writes, Use::others, Use::sync}) {
+    const auto index = static_cast<size_t>(use);
+    counters[std::string("waited_for_") + observe::kUseNames[index] + "_us"] =
+        waited_ns_[index] / 1000;
+  }
+  const bool is_open = worker_->is_open();
+  const Cache::Counters cache = is_open ? worker_->memory().cache.counters() : Cache::Counters();
+  counters["read_hits"] = cache.hits + counters.extract("read_hits_on_loop").mapped();
+  counters["evictions"] = cache.evictions;
+  counters["prefetches_evicted_unused"] = cache.prefetches_evicted_unused;
+  counters["disk_bytes"] = is_open ? worker_->replica().store().allocated_bytes() : 0;
+  counters["spare_disk_bytes"] = is_open ? worker_->replica().store().spare_bytes() : 0;
+  return counters;
+}
+
+// ---- The program's progress
+
+void Recorder::begin(std::string_view phase) {
+  // A call of `recover` with nothing wrong, or one that an abort has overtaken already.
+  if (worker_->attempt() == nullptr) return;
+  note_phase(std::string(phase.substr(0, kMaxNameBytes)));
+  note_standing(*worker_->term());
+  // Otherwise the epoch's time has been running since the last commit.
+  const bool starts_afresh = !has_begun_ || recovery_;
+  if (!has_begun_) {
+    sample_usage();
+    committed_usage_ = usage_;
+  }
+  has_begun_ = true;
+  ran_out_at_.reset();
+  works_through_sync_ = false;
+  if (recovery_) end_recovery();
+  if (starts_afresh) epoch_began_ = read();
+}
+
+void Recorder::set_progress(std::string_view words, double done, double total) {
+  state_.run.words = words.substr(0, kMaxNameBytes);
+  if (!std::isfinite(done + total)) return;
+  pace_.note(context_.loop.now(), done, total,
+             !std::exchange(has_committed_since_progress_, false));
+}
+
+/// A phase's time runs on through all its parts, but leaves out the attempts that were aborted.
+void Recorder::note_phase(std::string name) {
+  const observe::PhaseName next(name);
+  const bool is_continued = std::exchange(is_continued_, false) && name == state_.phase;
+  if ((next.part == 1 && !is_continued) || next.whole != observe::PhaseName(state_.phase).whole) {
+    phase_began_ = context_.loop.now();
+  } else if (recovery_) {
+    phase_began_ += context_.loop.now() - epoch_began_.at;
+  }
+  state_.phase = std::move(name);
+}
+
+/// Tells of the abort once more, now that its cost is known.
+void Recorder::end_recovery() {
+  const Time now = context_.loop.now();
+  observe::Abort& abort = recovery_->latest_abort;
+  abort.lost_s = (now - epoch_began_.at) / 1.0s;
+  abort.recovery_s = (now - recovery_->began_at) / 1.0s;
+  lost_s_ += abort.lost_s;
+  news_.add(abort);
+  recovery_.reset();
+}
+
+void Recorder::committed(Epoch epoch) {
+  const Reading now = read();
+  if (sync_.job_account) {
+    observe::Account account = split_time(*sync_.job_account, (now.at - epoch_began_.at) / 1.0s);
+    account.phase = observe::PhaseName(state_.phase).whole;
+    account[Use::lost] = lost_s_;
+    news_.add(account);
+    news_.add(sync_.stragglers_and_hot_blocks);
+    news_.checkouts.add(checkouts_in(*sync_.job_account));
+  }
+  state_.epoch = raw(epoch);
+  has_committed_since_progress_ = true;
+  committed_usage_ = sync_.usage;
+  sync_.job_account.reset();
+  checkouts_.clear();
+  lost_s_ = 0;
+  ran_out_at_.reset();
+  works_through_sync_ = false;
+  epoch_began_ = now;
+  // Peers that have left the sync earlier may have sent writes of the next epoch already.
+  epoch_began_.traffic = sync_.traffic;
+}
+
+void Recorder::aborted(Generation ended, const std::string& cause) {
+  if (!recovery_) recovery_ = Recovery{context_.loop.now()};
+  recovery_->latest_abort = {raw(ended), observe::unix_seconds(),
+                             observe::PhaseName(state_.phase).whole,
+                             cause.substr(0, kMaxCauseBytes)};
+  news_.add(recovery_->latest_abort);
+}
+
+// ---- The sync
+
+void Recorder::sync_called() {
+  sync_.called_at = context_.loop.now();
+  sync_.stage = Stage::draining;
+  sync_.job_account.reset();
+}
+
+void Recorder::drained() {
+  sync_.drained_at = context_.loop.now();
+  sync_.stage = Stage::drained;
+}
+
+wire::Account Recorder::own_account() {
+  sync_.stage = Stage::prepared;
+  const Reading now = read();
+  const auto waited_us = [&](Use use) {
+    const auto index = static_cast<size_t>(use);
+    return (now.waited_ns[index] - epoch_began_.waited_ns[index]) / 1000 /
+           context_.settings.threads;
+  };
+  const observe::Traffic traffic = now.traffic - epoch_began_.traffic;
+  sync_.traffic = now.traffic;
+  wire::Account account;
+  account.set_workers(1);
+  const Time stopped_at = works_through_sync_ ? now.at : ran_out_at_.value_or(sync_.called_at);
+  const Duration draining = works_through_sync_ ? Duration() : sync_.drained_at - sync_.called_at;
+  account.set_working_us((stopped_at - epoch_began_.at) / 1us);
+  account.set_ready_us(account.working_us() + draining / 1us);
+  account.set_slowest_ready_us(account.ready_us());
+  account.set_slowest(raw(worker_->term()->self()));
+  account.set_reads_us(waited_us(Use::reads));
+  account.set_claims_us(waited_us(Use::claims));
+  // The waits for writes include those for claims.
+  account.set_writes_us(std::max(waited_us(Use::writes), account.claims_us()) -
+                        account.claims_us());
+  account.set_stealing_us(waited_us(Use::others));
+  account.set_hits(traffic.hits);
+  account.set_misses(traffic.misses);
+  account.set_disk_read_bytes(traffic.disk_read_bytes);
+  account.set_disk_written_bytes(traffic.disk_written_bytes);
+  account.set_fetched_bytes(traffic.fetched_bytes);
+  for (size_t kind = 0; kind < 2 && now.small_calls != epoch_began_.small_calls; ++kind) {
+    wire::Account::SmallCalls& calls = *account.add_small_calls();
+    calls.set_count(now.small_calls[kind] - epoch_began_.small_calls[kind]);
+    calls.set_us((now.small_call_ns[kind] - epoch_began_.small_call_ns[kind]) / 1000 /
+                 context_.settings.threads);
+  }
+  if (now.at - usage_sampled_at_ >= kLeastUsagePeriod) sample_usage();
+  sync_.usage = usage_;
+  if (usage_.values != committed_usage_.values) set_usage(account, usage_ - committed_usage_);
+  sample_checkouts();
+  set_checkouts(account, checkouts_.times());
+  const HotBlocks::Hottest hottest = worker_->term()->attempt()->hottest_block();
+  if (hottest.requests != 0) {
+    wire::Account::HotBlock& block = *account.add_hot_blocks();
+    block.set_block(raw(hottest.block));
+    block.set_requests(hottest.requests);
+  }
+  // A worker that learns of the commit only from the ledger never hears the sum, and then its own
+  // account has to stand for the job's.
+  all_prepared(account);
+  return account;
+}
+
+void Recorder::add(wire::Account& into, const wire::Account& other) { add_account(into, other); }
+
+/// Every worker hears the job's whole account, so only the first on each host tells its launcher.
+bool Recorder::speaks_for_host(const Term& term) const {
+  const Roster& roster = term.roster();
+  const int rank = roster.rank_of(term.self());
+  const bool machines_are_hosts = context_.settings.ledger_folder.empty();
+  return rank == 0 ||
+         (machines_are_hosts && !roster.same_machine(term.self(), roster.members()[rank - 1].id));
+}
+
+/// Names are looked up now, since the commit may drop the array or end the term.
+void Recorder::all_prepared(const wire::Account& all) {
+  const Term& term = *worker_->term();
+  if (!speaks_for_host(term)) return;
+  sync_.job_account = all;
+  sync_.stragglers_and_hot_blocks = {};
+  const WorkerId slowest{static_cast<uint16_t>(all.slowest())};
+  if (all.workers() > 1 && term.roster().contains(slowest)) {
+    sync_.stragglers_and_hot_blocks.add(observe::Straggler{
+        term.roster().name(slowest), 1, delay_s(all), term.roster().machine_name(slowest)});
+  }
+  const Metadata& metadata = worker_->replica().metadata();
+  for (const wire::Account::HotBlock& hot : all.hot_blocks()) {
+    if (hot.requests() < kLeastHotRequests) continue;
+    const BlockId block{hot.block()};
+    sync_.stragglers_and_hot_blocks.add(observe::HotBlock{
+        describe_blocks(metadata.catalogue(), metadata.block_bytes(), block, next(block)),
+        observe::PhaseName(state_.phase).whole, hot.requests()});
+  }
+}
+
+// ---- Updates
+
+Stage Recorder::stage() const {
+  const Term* term = worker_->term();
+  // The last barrier ends the term as an abort would, a little before the program hears of it.
+  if (has_left_ || worker_->job_succeeded() || (term != nullptr && term->job_ended())) {
+    return Stage::left;
+  }
+  if (term == nullptr || term->attempt() == nullptr || term->abort_cause()) {
+    return has_begun_ ? Stage::recovering : Stage::starting;
+  }
+  if (term->is_syncing()) return sync_.stage;
+  return ran_out_at_ ? Stage::drained : Stage::computing;
+}
+
+void Recorder::note_standing(const Term& term) {
+  state_.rank = term.roster().rank_of(term.self());
+  state_.members = term.roster().size();
+  state_.machines = term.roster().machines();
+  state_.generation = raw(term.stamp().generation);
+  state_.epoch = raw(term.stamp().epoch);
+  state_.copies = term.fewest_copies().value_or(state_.copies);
+}
+
+observe::Update Recorder::take_update() {
+  const Term* term = worker_->term();
+  if (term != nullptr) note_standing(*term);
+  sample_checkouts();
+  observe::WorkerState state = state_;
+  state.stage = stage();
+  state.traffic = traffic();
+  state.counters = counters();
+  state.run.fraction_done = pace_.fraction_done();
+  state.run.seconds_left = pace_.seconds_left(context_.loop.now()).value_or(-1);
+  if (has_begun_) state.phase_s = (context_.loop.now() - phase_began_) / 1.0s;
+  if (state.stage <= Stage::recovering) {
+    if (const std::optional<Cause> obstacle = worker_->obstacle()) {
+      state.trouble = obstacle->message.substr(0, kMaxCauseBytes);
+    } else if (recovery_) {
+      state.trouble = recovery_->latest_abort.cause;
+    }
+  } else if (state.stage != Stage::left) {
+    const WorkQueue::Progress loop = term->attempt()->progress();
+    state.items_done = loop.done;
+    state.items = loop.items;
+    state.repairing = term->is_repairing();
+  }
+  return {std::move(state), std::exchange(news_, {})};
+}
+
+}  // namespace epocharray

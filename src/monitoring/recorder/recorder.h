@@ -1,0 +1,129 @@
+// Keeps one worker's account of its time, and its news for the launcher. The API tells it what the
+// program does, and the protocol tells it, as its Witness, how each sync goes.
+#pragma once
+
+#include <atomic>
+
+#include "monitoring/recorder/checkout_meter.h"
+#include "monitoring/recorder/run_pace.h"
+#include "monitoring/status/status.h"
+#include "worker/worker.h"
+
+namespace epocharray {
+
+/// Nothing in a worker depends on what this does. Use it on the loop, except where noted.
+class Recorder final : public Witness {
+ public:
+  explicit Recorder(Context& context);
+  /// Call it first. The constructor can't take the worker, which is made with this as its witness.
+  void watch(Worker& worker) { worker_ = &worker; }
+
+  /// Any thread may call it. Waits for claims come under `writes`, and are told apart later.
+  void add_wait(observe::Use use, Duration time) {
+    waited_ns_[static_cast<size_t>(use)].fetch_add(time.count(), std::memory_order_relaxed);
+  }
+
+  /// Likewise.
+  void add_small_call(observe::SmallCalls::Kind kind, Duration time) {
+    small_calls_[kind].fetch_add(1, std::memory_order_relaxed);
+    small_call_ns_[kind].fetch_add(time.count(), std::memory_order_relaxed);
+  }
+
+  CheckoutMeter& checkouts() { return checkouts_; }
+
+  /// The program begins an attempt, or goes on after a recovery.
+  void begin(std::string_view phase);
+  /// The next attempt goes on with the work of the last phase, if it has the same name.
+  void continue_phase() { is_continued_ = true; }
+  /// A long loop has no more items for this worker, which now only waits for the others.
+  void ran_out() { ran_out_at_ = ran_out_at_.value_or(context_.loop.now()); }
+  /// The next sync is a long loop's save. Its threads tell of their own waits for that.
+  void works_through_sync() { works_through_sync_ = true; }
+  /// The program's sync has returned, and begun `epoch`.
+  void committed(Epoch epoch);
+  /// As in Job.
+  void set_progress(std::string_view words, double done, double total);
+  void left() { has_left_ = true; }
+
+  /// The worker's present state, and what has happened since the last call.
+  observe::Update take_update();
+  /// Those of the Context, the cache's and the disk's, the threads' waits, and the kernel's.
+  std::map<std::string, uint64_t> counters();
+
+  void sync_called() override;
+  void drained() override;
+  void all_drained() override { sync_.stage = observe::Stage::preparing; }
+  wire::Account own_account() override;
+  void add(wire::Account& into, const wire::Account& other) override;
+  void all_prepared(const wire::Account& all) override;
+  void aborted(Generation ended, const std::string& cause) override;
+
+ private:
+  /// Running totals. An epoch's figures are the difference of two of these.
+  struct Reading {
+    Time at;
+    std::array<uint64_t, observe::kUses> waited_ns{};
+    observe::Traffic traffic;
+    std::array<uint64_t, 2> small_calls{};
+    std::array<uint64_t, 2> small_call_ns{};
+  };
+  /// The sync under way.
+  struct Sync {
+    Time called_at;
+    Time drained_at;
+    observe::Stage stage = observe::Stage::computing;
+    /// What it will add to the news if it commits. Only a worker that speaks for its host has
+    /// these.
+    std::optional<wire::Account> job_account;
+    observe::History stragglers_and_hot_blocks;
+    /// Up to where this worker's account counts its traffic and its usage.
+    observe::Traffic traffic;
+    observe::HostUsage usage;
+  };
+  /// It lasts from an abort until the program goes on, through any further aborts.
+  struct Recovery {
+    Time began_at;
+    observe::Abort latest_abort;
+  };
+
+  Reading read() const;
+  observe::Traffic traffic() const;
+  void sample_checkouts();
+  void sample_usage();
+  observe::Stage stage() const;
+  void note_phase(std::string name);
+  void end_recovery();
+  void note_standing(const Term& term);
+  bool speaks_for_host(const Term& term) const;
+
+  Context& context_;
+  Worker* worker_ = nullptr;
+  std::array<std::atomic<uint64_t>, observe::kUses> waited_ns_{};
+  std::array<std::atomic<uint64_t>, 2> small_calls_{};
+  std::array<std::atomic<uint64_t>, 2> small_call_ns_{};
+  CheckoutMeter checkouts_;  // Since the last commit.
+
+  /// Of the host, only the time in which this worker spoke for it.
+  observe::HostUsage host_usage_;
+  std::optional<observe::HostUsage> last_host_reading_;
+  observe::HostUsage usage_;            // With this process's.
+  observe::HostUsage committed_usage_;  // As of the last commit.
+  Time usage_sampled_at_;
+
+  observe::WorkerState state_;
+  observe::History news_;  // What the launcher has not been told yet.
+  bool has_begun_ = false;
+  bool is_continued_ = false;
+  std::optional<Time> ran_out_at_;
+  bool works_through_sync_ = false;
+  bool has_left_ = false;
+  RunPace pace_;
+  bool has_committed_since_progress_ = false;
+  Time phase_began_;
+  Reading epoch_began_;
+  Sync sync_;
+  std::optional<Recovery> recovery_;
+  double lost_s_ = 0;  // To aborts, since the last commit.
+};
+
+}  // namespace epocharray

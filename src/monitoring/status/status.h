@@ -1,0 +1,126 @@
+// What a job is doing now. Workers tell their launcher, and launchers tell whoever asks.
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <optional>
+#include <string_view>
+
+#include "monitoring/status/history.h"
+
+namespace epocharray::observe {
+
+/// From `computing` on, in the order in which a worker passes them in an epoch.
+enum class Stage {
+  starting,
+  recovering,
+  computing,
+  draining,   ///< It has called the sync, and is sending its last writes.
+  drained,    ///< It waits for the others.
+  preparing,  ///< It is making the epoch durable on its disk.
+  prepared,   ///< It waits for the commit.
+  left,
+  stopped,  ///< Its process has ended without leaving the job.
+};
+std::string name_of(Stage stage);
+
+/// How far the whole run is, if its program says so (Job::set_progress).
+struct RunProgress {
+  std::string words;
+  double fraction_done = 0;
+  double seconds_left = -1;  ///< Negative until there is an estimate.
+};
+
+struct WorkerState {
+  std::string name;
+  Stage stage = Stage::starting;
+  double silent_s = 0;  ///< Since its launcher last heard from it.
+
+  // The job, as this worker last saw it.
+  int rank = -1;
+  int members = 0;
+  int machines = 0;
+  int copies = 0;
+  uint64_t generation = 0;
+  uint64_t epoch = 0;
+  std::string phase;
+  double phase_s = 0;   ///< Since its first part began, less what aborts have cost.
+  std::string trouble;  ///< What it is recovering from, or what keeps the job from going on.
+  bool repairing = false;
+  RunProgress run;
+
+  /// Of the present parallel loop: the items that it has finished, and those plus its remaining
+  /// ones.
+  uint64_t items_done = 0;
+  uint64_t items = 0;
+
+  uint64_t disk_quota_bytes = 0;
+  /// Since its process started.
+  Traffic traffic;
+  std::map<std::string, uint64_t> counters;
+
+  uint64_t disk_bytes() const;
+};
+
+/// What a worker sends its launcher.
+struct Update {
+  WorkerState state;
+  History news;
+};
+
+/// How often a worker sends one: more rarely in a large job, all of whose workers may be on one
+/// host.
+std::chrono::milliseconds update_period(size_t workers_in_job);
+
+/// One launcher's view, or several put together.
+struct Status {
+  std::string program;
+  double started_unix_s = 0;
+  double seconds = 0;
+  /// Once the launcher has ended.
+  std::optional<int> exit_code;
+  std::string outcome;
+
+  std::vector<WorkerState> workers;
+  std::vector<std::string> silent_hosts;  ///< Those that were asked in vain.
+  /// The hit rate and the rates of the last few seconds come from these.
+  Traffic recent_traffic;
+  double recent_s = 0;
+  /// Of the whole job. Every launcher has it all, from when its own workers joined.
+  History history;
+
+  /// Merges in the view of another launcher of the same job.
+  void add_host(Status other);
+};
+
+/// The state of the job as a whole, worked out from those of its workers.
+struct Summary {
+  explicit Summary(const Status& status);
+
+  /// starting, running, syncing, recovering, finishing, succeeded or failed.
+  std::string state;
+  /// A worker that is furthest on. The job's facts are taken from it.
+  WorkerState foremost;
+  int workers_seen = 0;  ///< Members whose states are at hand: the totals are theirs.
+  bool repairing = false;
+  /// Of the phase with all its parts, if it has a parallel loop.
+  std::optional<double> fraction_done;
+  std::optional<double> seconds_left;
+  uint64_t disk_bytes = 0;
+  uint64_t disk_quota_bytes = 0;
+  /// Those that hold up a sync, or are silent and so will, as indices into `workers`.
+  std::vector<size_t> waiting_for;
+};
+
+/// Nothing if there was no read.
+std::optional<double> hit_rate(const Traffic& traffic);
+/// Whether it has missed several updates in a row.
+bool is_silent(const WorkerState& worker);
+
+/// Each is one line of JSON. That of a Status includes its Summary.
+std::string to_line(const Update& update);
+std::string to_line(const Status& status);
+std::optional<Update> parse_update(std::string_view line);
+std::optional<Status> parse_status(std::string_view line);
+
+}  // namespace epocharray::observe

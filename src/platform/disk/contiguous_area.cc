@@ -1,0 +1,48 @@
+#include "platform/disk/contiguous_area.h"
+
+#include <sys/mman.h>
+
+#include <fstream>
+#include <string>
+
+#include "io/buffer_pool.h"
+
+namespace epocharray {
+
+bool ContiguousArea::is_available() {
+  std::ifstream file("/sys/kernel/mm/transparent_hugepage/enabled");
+  std::string choices;
+  return std::getline(file, choices) && choices.find("[never]") == std::string::npos;
+}
+
+ContiguousArea::ContiguousArea() : memory_(map_memory(2 * kBytes)) {
+  void* start = memory_.get();
+  size_t space = 2 * kBytes;
+  start_ = static_cast<std::byte*>(std::align(kBytes, kBytes, start, space));
+  madvise(start_, kBytes, MADV_HUGEPAGE);
+}
+
+ContiguousArea::Units ContiguousArea::units_of(size_t offset, size_t bytes) {
+  const size_t count = (bytes + kUnitBytes - 1) / kUnitBytes;
+  return ~(~Units() << count) << (offset / kUnitBytes);
+}
+
+std::span<std::byte> ContiguousArea::take(size_t bytes) {
+  // Doubling steps leave a bit for each unit that begins a free run of the whole length.
+  const size_t count = (bytes + kUnitBytes - 1) / kUnitBytes;
+  Units starts = ~taken_;
+  for (size_t length = 1; length < count; length += std::min(length, count - length)) {
+    starts &= starts >> std::min(length, count - length);
+  }
+  if (starts.none()) return {};
+  size_t unit = 0;
+  while (!starts[unit]) ++unit;
+  taken_ |= units_of(unit * kUnitBytes, bytes);
+  return {start_ + unit * kUnitBytes, bytes};
+}
+
+void ContiguousArea::give_back(std::span<std::byte> run) {
+  if (!run.empty()) taken_ &= ~units_of(run.data() - start_, run.size());
+}
+
+}  // namespace epocharray

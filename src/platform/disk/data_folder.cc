@@ -1,0 +1,160 @@
+#include "platform/disk/data_folder.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+
+#include "epocharray/errors.hpp"
+
+namespace epocharray {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::chrono::seconds kLongestDeath{5};
+constexpr const char* kLockName = "lock";
+
+std::error_code last_error() { return {errno, std::generic_category()}; }
+
+Descriptor open_private(const fs::path& path) {
+  return Descriptor(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+}
+
+/// False only if another process holds the lock. Some cluster file systems are mounted without
+/// locks, and are used all the same.
+bool lock(int descriptor, int how) {
+  while (flock(descriptor, how) != 0) {
+    if (errno != EINTR) return errno != EWOULDBLOCK;
+  }
+  return true;
+}
+
+/// A killed worker keeps its lock until the last of its threads has left the kernel, which can be
+/// after its launcher has died and the next one has started.
+bool lock_once_free(int descriptor) {
+  const auto deadline = std::chrono::steady_clock::now() + kLongestDeath;
+  while (!lock(descriptor, LOCK_EX | LOCK_NB)) {
+    if (std::chrono::steady_clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  return true;
+}
+
+/// Some file systems can't sync a folder, and say so with EINVAL. That is no failure.
+std::error_code sync_folder_if_possible(const fs::path& path) {
+  try {
+    sync_folder(path);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::invalid_argument) return error.code();
+  }
+  return {};
+}
+
+}  // namespace
+
+DataFolder::DataFolder(const fs::path& path) : path_(fs::absolute(path)) {
+  std::error_code error;
+  fs::create_directories(path_, error);
+  if (!error) fs::permissions(path_, fs::perms::owner_all, error);
+  if (!error && !(lock_ = open_private(path_ / kLockName))) error = last_error();
+  if (error) {
+    throw UsageError(
+        fmt::format("can't use the data folder {}: {}", path_.string(), error.message()));
+  }
+  if (!lock_once_free(lock_.get())) {
+    throw UsageError(fmt::format("the data folder {} is in use by another worker", path_.string()));
+  }
+}
+
+Descriptor DataFolder::lock_for_reading(const fs::path& path) {
+  Descriptor lock(::open((path / kLockName).c_str(), O_RDWR | O_CLOEXEC));
+  if (!lock) lock = Descriptor(::open((path / kLockName).c_str(), O_RDONLY | O_CLOEXEC));
+  if (lock && !lock_once_free(lock.get())) {
+    throw UsageError(fmt::format("a worker is still running in {}", path.string()));
+  }
+  return lock;
+}
+
+std::error_code DataFolder::open(const std::vector<std::string>& names, bool try_direct) {
+  files_.clear();
+  for (const std::string& name : names) {
+    if (const std::error_code error = open_file(name, try_direct)) return error;
+  }
+  // Nothing is written before this has succeeded, so only an empty file may lack a durable name.
+  const bool may_be_new =
+      std::ranges::any_of(files_, [](const File& file) { return file.bytes == 0; });
+  return may_be_new ? sync_names() : std::error_code();
+}
+
+std::error_code DataFolder::open_file(const std::string& name, bool try_direct) {
+  Descriptor opened = open_private(path_ / name);
+  if (!opened) return last_error();
+  const int descriptor = opened.get();
+  File& file = files_.emplace_back(File{name, std::move(opened)});
+  // A killed process's io_uring writes can outlive it, and its lock on the folder. They keep their
+  // file open, and with it this lock, so waiting here keeps them from landing among ours.
+  lock(descriptor, LOCK_EX);
+  file.is_direct = try_direct && fcntl(descriptor, F_SETFL, O_DIRECT) == 0;
+  if (!file.is_direct) posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
+  struct stat status {};
+  if (fstat(descriptor, &status) != 0) return last_error();
+  file.bytes = status.st_size;
+  return {};
+}
+
+Disk::Examined DataFolder::examine() const {
+  Disk::Examined found;
+  examine_file(kLockName, lock_.get(), found);
+  for (const File& file : files_) {
+    found.files.push_back(examine_file(file.name, file.descriptor.get(), found));
+  }
+  return found;
+}
+
+/// An inode's number is not given to another file while we hold the inode open.
+Disk::FileState DataFolder::examine_file(const std::string& name, int descriptor,
+                                         Disk::Examined& found) const {
+  constexpr uint64_t kStatBlockBytes = 512;
+  struct stat opened {};
+  struct stat named {};
+  if (fstat(descriptor, &opened) != 0 ||
+      (stat((path_ / name).c_str(), &named) != 0 && errno != ENOENT && errno != ENOTDIR)) {
+    found.error = last_error();
+  } else if (named.st_ino != opened.st_ino || named.st_dev != opened.st_dev) {
+    found.lost_name = path_ / name;
+  }
+  return {static_cast<uint64_t>(opened.st_size), opened.st_blocks * kStatBlockBytes};
+}
+
+/// All reads and writes name their offset, so it does no harm that this moves the file's own.
+std::error_code DataFolder::find_holes(FileId file, std::vector<Disk::Hole>& holes) const {
+  const int descriptor = files_.at(static_cast<size_t>(file)).descriptor.get();
+  for (off_t data = 0;;) {
+    off_t hole = lseek(descriptor, data, SEEK_HOLE);
+    if (hole < 0 && errno == EINVAL) hole = lseek(descriptor, 0, SEEK_END);
+    if (hole < 0 && errno == ENXIO) hole = data;
+    if (hole < 0) return last_error();
+    data = lseek(descriptor, hole, SEEK_DATA);
+    if (data < 0 && errno != ENXIO && errno != EINVAL) return last_error();
+    holes.push_back({static_cast<uint64_t>(hole), data < 0 ? UINT64_MAX : data});
+    if (data < 0) return {};
+  }
+}
+
+std::error_code DataFolder::sync_names() const {
+  // The folders above may be new too. Those that this user can't open are not.
+  for (fs::path above = path_.parent_path(); above.has_relative_path();
+       above = above.parent_path()) {
+    const std::error_code error = sync_folder_if_possible(above);
+    if (error && error != std::errc::permission_denied) return error;
+  }
+  return sync_folder_if_possible(path_);
+}
+
+}  // namespace epocharray

@@ -1,0 +1,116 @@
+#include "platform/disk/disk_call.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstring>
+
+namespace epocharray {
+namespace {
+
+using Kind = DiskRequest::Kind;
+
+void drop_front(std::span<iovec>& pieces, size_t bytes) {
+  for (; !pieces.empty() && bytes >= pieces.front().iov_len; pieces = pieces.subspan(1)) {
+    bytes -= pieces.front().iov_len;
+  }
+  if (pieces.empty()) return;
+  pieces.front().iov_base = static_cast<char*>(pieces.front().iov_base) + bytes;
+  pieces.front().iov_len -= bytes;
+}
+
+int transfer(const DiskCall& call) {
+  const std::span<const iovec> pieces = call.begin_transfer();
+  std::vector<iovec> copy(pieces.begin(), pieces.end());
+  std::span<iovec> left = copy;
+  for (auto offset = static_cast<off_t>(call.offset); !left.empty();) {
+    const auto function = call.kind == Kind::read ? preadv : pwritev;
+    const ssize_t bytes =
+        function(call.descriptor, left.data(), static_cast<int>(left.size()), offset);
+    if (bytes < 0) return -1;
+    drop_front(left, bytes);
+    offset += bytes;
+    if (call.kind == Kind::read && (bytes == 0 || bytes % kPageBytes != 0)) {  // The file's end.
+      for (const iovec& piece : left) std::memset(piece.iov_base, 0, piece.iov_len);
+      break;
+    }
+  }
+  call.end_transfer();
+  return 0;
+}
+
+/// Only clean pages can be dropped. The sync that must follow a write still reports its errors.
+int leave_page_cache(const DiskCall& call) {
+  const auto offset = static_cast<off_t>(call.offset);
+  const auto bytes = static_cast<off_t>(call.bytes);
+  constexpr unsigned kWriteOut =
+      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  if (call.kind == Kind::write && sync_file_range(call.descriptor, offset, bytes, kWriteOut) != 0 &&
+      errno != ENOSYS) {
+    return -1;
+  }
+  posix_fadvise(call.descriptor, offset, bytes, POSIX_FADV_DONTNEED);
+  return 0;
+}
+
+int allocate(int descriptor, off_t offset, off_t bytes) {
+  if (fallocate(descriptor, 0, offset, bytes) == 0) return 0;
+  if (errno != EOPNOTSUPP) return -1;
+  // Such a file system says that it is full only when it is written to.
+  struct stat status {};
+  if (fstat(descriptor, &status) != 0) return -1;
+  return status.st_size >= offset + bytes ? 0 : ftruncate(descriptor, offset + bytes);
+}
+
+int system_call(const DiskCall& call) {
+  const auto offset = static_cast<off_t>(call.offset);
+  const auto bytes = static_cast<off_t>(call.bytes);
+  switch (call.kind) {
+    case Kind::read:
+    case Kind::write:
+      if (transfer(call) != 0) return -1;
+      return call.is_direct ? 0 : leave_page_cache(call);
+    case Kind::sync:
+      return fdatasync(call.descriptor);
+    case Kind::allocate:
+      return allocate(call.descriptor, offset, bytes);
+    case Kind::release:
+      return fallocate(call.descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, bytes);
+    case Kind::truncate:
+      break;
+  }
+  return ftruncate(call.descriptor, offset);
+}
+
+}  // namespace
+
+std::span<const iovec> DiskCall::begin_transfer() const {
+  if (bounce_buffer.iov_len == 0) return pieces;
+  if (kind == Kind::write) {
+    void* to = bounce_buffer.iov_base;
+    for (const iovec& piece : pieces) to = mempcpy(to, piece.iov_base, piece.iov_len);
+  }
+  return {&bounce_buffer, 1};
+}
+
+void DiskCall::end_transfer() const {
+  if (bounce_buffer.iov_len == 0 || kind != Kind::read) return;
+  const char* from = static_cast<const char*>(bounce_buffer.iov_base);
+  for (const iovec& piece : pieces) {
+    std::memcpy(piece.iov_base, from, piece.iov_len);
+    from += piece.iov_len;
+  }
+}
+
+void perform_blocking(DiskCall& call) {
+  if (call.other_work) {
+    call.error = call.other_work();
+    return;
+  }
+  do {
+    call.error = {system_call(call) == 0 ? 0 : errno, std::generic_category()};
+  } while (call.error == std::errc::interrupted);
+}
+
+}  // namespace epocharray

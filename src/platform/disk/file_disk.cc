@@ -1,0 +1,356 @@
+#include "platform/disk/file_disk.h"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <climits>
+#include <cstdlib>
+#include <deque>
+#include <list>
+#include <mutex>
+#include <optional>
+
+#include "platform/disk/contiguous_area.h"
+#include "platform/disk/data_folder.h"
+#include "platform/disk/disk_call.h"
+
+namespace epocharray {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = DiskRequest::Kind;
+using Done = std::function<void(std::error_code)>;
+
+constexpr auto kStopLimit = std::chrono::seconds(2);
+/// Beyond the reads and writes, for the few syncs and changes of size that go on beside them.
+constexpr size_t kOtherDepth = 4;
+/// How many of the newest waiting calls a request is tried against for a merge.
+constexpr size_t kMergeWindow = 8;
+
+/// A call, with the requests that were merged into it. It is made and destroyed on the loop.
+struct MergedCall : DiskCall {
+  std::vector<std::pair<DiskRequest, Done>> requests;
+  std::list<MergedCall>::iterator place;
+  ContiguousArea* area = nullptr;  ///< Of its bounce buffer.
+};
+
+/// Reads don't wait behind writes, nor a sync behind either.
+constexpr size_t kQueues = 3;
+struct Queue {
+  size_t depth;
+  std::deque<MergedCall*> waiting;
+  std::vector<ContiguousArea> areas;
+};
+
+/// One I/O thread's share of the calls. That thread starts them, copies their bytes, and is told of
+/// their end.
+struct Channel {
+  std::shared_ptr<DiskEngine> threads;
+  std::shared_ptr<DiskEngine> uring;
+  std::array<size_t, kQueues> under_way{};
+};
+
+size_t queue_number(Kind kind) { return kind == Kind::read ? 0 : kind == Kind::write ? 1 : 2; }
+
+/// Queues the requests, merges neighbours, and hands the resulting calls to an engine. Handlers on
+/// the context share it, so it outlives the FileDisk, and those that come late find it closed.
+///
+/// The queues have a lock of their own, so that the I/O threads keep the disk busy without waiting
+/// for the loop. Only the requests' callbacks need that.
+class Scheduler : public std::enable_shared_from_this<Scheduler> {
+ public:
+  Scheduler(RealLoop& loop, const std::string& folder, FileDiskOptions options)
+      : loop_(loop),
+        options_(options),
+        folder_(std::make_unique<DataFolder>(folder)),
+        channels_(loop.io_threads()),
+        queues_{{{options.depth}, {options.depth}, {kOtherDepth}}} {
+    if (!options.contiguous || !ContiguousArea::is_available()) return;
+    queue_of(Kind::read).areas.resize(options.bounce_areas);
+    queue_of(Kind::write).areas.resize(options.bounce_areas);
+  }
+
+  void start_engines() {
+    const size_t depth = 2 * options_.depth + kOtherDepth;
+    const bool may_use_uring =
+        options_.io_uring && std::getenv("EPOCHARRAY_NO_IO_URING") == nullptr;
+    for (size_t index = 0; index < channels_.size(); ++index) {
+      const auto finished = [weak = weak_from_this(), index](std::span<DiskCall* const> calls) {
+        if (const auto self = weak.lock()) self->turn(self->channels_[index], calls);
+      };
+      Channel& channel = channels_[index];
+      channel.threads = make_thread_engine(loop_.context(index), finished, depth);
+      if (may_use_uring) channel.uring = make_uring_engine(loop_.context(index), finished, depth);
+    }
+  }
+
+  void open(std::vector<std::string> names, std::function<void(Disk::Opened)> done) {
+    auto work = [this, names = std::move(names)] { return folder_->open(names, options_.direct); };
+    run_on_thread(std::move(work), [this, done = std::move(done)](std::error_code error) {
+      Disk::Opened opened{error};
+      for (const DataFolder::File& file : folder_->files()) opened.file_bytes.push_back(file.bytes);
+      done(std::move(opened));
+    });
+  }
+
+  void examine(std::function<void(Disk::Examined)> done) {
+    const auto found = std::make_shared<Disk::Examined>();
+    run_on_thread([this, found] { return (*found = folder_->examine()).error; },
+                  [found, done = std::move(done)](std::error_code error) {
+                    found->error = error;
+                    done(std::move(*found));
+                  });
+  }
+
+  void find_holes(FileId file, std::function<void(std::error_code, std::vector<Disk::Hole>)> done) {
+    const auto holes = std::make_shared<std::vector<Disk::Hole>>();
+    run_on_thread(
+        [this, file, holes] { return folder_->find_holes(file, *holes); },
+        [holes, done = std::move(done)](std::error_code error) { done(error, std::move(*holes)); });
+  }
+
+  void start(DiskRequest request, Done done) {
+    const std::lock_guard lock(mutex_);
+    MergedCall* call = request.buffer ? call_ending_at(request) : nullptr;
+    append(call != nullptr ? *call : add_call(request), std::move(request), std::move(done));
+  }
+
+  void close() {
+    {
+      const std::lock_guard lock(mutex_);
+      is_closed_ = true;
+    }
+    bool have_stopped = true;
+    for (const Channel& channel : channels_) {
+      for (DiskEngine* engine : {channel.uring.get(), channel.threads.get()}) {
+        if (engine != nullptr) have_stopped &= engine->stop(have_stopped ? kStopLimit : 0s);
+      }
+    }
+    if (have_stopped) {
+      calls_.clear();
+      folder_.reset();
+      return;
+    }
+    // The disk hangs. The kernel may yet use the buffers and the files, so we keep them for good.
+    never_freed_ = shared_from_this();
+  }
+
+ private:
+  Queue& queue_of(Kind kind) { return queues_[queue_number(kind)]; }
+  const DataFolder::File& file_of(const DiskRequest& request) const {
+    if (request.foreign_file) return *request.foreign_file;
+    return folder_->files().at(static_cast<size_t>(request.file));
+  }
+
+  void run_on_thread(std::function<std::error_code()> work, Done done) {
+    const std::lock_guard lock(mutex_);
+    MergedCall& call = add_call(Kind::truncate);
+    call.other_work = std::move(work);
+    append(call, DiskRequest{}, std::move(done));
+  }
+
+  MergedCall& add_call(Kind kind) {
+    MergedCall& call = calls_.emplace_back();
+    call.place = std::prev(calls_.end());
+    call.kind = kind;
+    queue_of(kind).waiting.push_back(&call);
+    if (const auto index = claim_turn(queue_number(kind))) {
+      loop_.after_unlock([self = shared_from_this(), index] { self->post_turn(*index); });
+    }
+    return call;
+  }
+
+  /// Calls wait for a turn of an I/O thread, by which time their neighbours may have joined them.
+  /// The calling thread is best, since it need not be woken.
+  /// Returns the channel whose turn the caller must post, if any.
+  std::optional<size_t> claim_turn(size_t queue) {
+    if (is_turn_coming_) return std::nullopt;
+    const std::optional<size_t> own = loop_.own_io_thread();
+    const size_t first = own ? *own : loop_.next_io_thread();
+    for (size_t tried = 0; tried < channels_.size(); ++tried) {
+      const size_t index = (first + tried) % channels_.size();
+      if (channels_[index].under_way[queue] >= queues_[queue].depth) continue;
+      is_turn_coming_ = true;
+      return index;
+    }
+    return std::nullopt;
+  }
+
+  void post_turn(size_t index) {
+    boost::asio::post(loop_.context(index), [self = shared_from_this(), index] {
+      self->turn(self->channels_[index], {});
+    });
+  }
+
+  MergedCall& add_call(const DiskRequest& request) {
+    MergedCall& call = add_call(request.kind);
+    call.descriptor = file_of(request).descriptor.get();
+    call.is_direct = file_of(request).is_direct;
+    call.offset = request.offset;
+    call.bytes = request.bytes;
+    return call;
+  }
+
+  MergedCall* call_ending_at(const DiskRequest& request) {
+    const std::deque<MergedCall*>& waiting = queue_of(request.kind).waiting;
+    for (size_t age = 0; age < std::min(kMergeWindow, waiting.size()); ++age) {
+      MergedCall* call = waiting[waiting.size() - 1 - age];
+      if (call->descriptor == file_of(request).descriptor.get() &&
+          call->offset + call->bytes == request.offset && call->pieces.size() < IOV_MAX &&
+          call->bytes + request.buffer.size() <= options_.merge_bytes) {
+        return call;
+      }
+    }
+    return nullptr;
+  }
+
+  static void append(MergedCall& call, DiskRequest&& request, Done&& done) {
+    if (request.buffer) call.pieces.push_back({request.buffer.data(), request.buffer.size()});
+    call.bytes += request.buffer.size();
+    call.requests.emplace_back(std::move(request), std::move(done));
+  }
+
+  /// On the channel's thread, off the loop: starts what can be started, and reports what has
+  /// finished.
+  void turn(Channel& channel, std::span<DiskCall* const> finished) {
+    std::unique_lock lock(mutex_);
+    if (is_closed_) return;
+    if (finished.empty()) is_turn_coming_ = false;
+    std::vector<MergedCall*> ended;
+    for (DiskCall* each : finished) {
+      auto* const call = static_cast<MergedCall*>(each);
+      if (retire(channel, *call)) ended.push_back(call);
+    }
+    const Batch batch = take_waiting(channel);
+    lock.unlock();
+
+    if (batch.next_channel) post_turn(*batch.next_channel);
+    if (!batch.for_uring.empty()) channel.uring->start(batch.for_uring);
+    if (!batch.for_threads.empty()) channel.threads->start(batch.for_threads);
+    if (ended.empty()) return;
+    loop_.dispatch([self = shared_from_this(), ended = std::move(ended)] {
+      for (MergedCall* call : ended) {
+        if (!self->is_closed_) self->report(*call);
+      }
+    });
+  }
+
+  struct Batch {
+    std::vector<DiskCall*> for_uring;
+    std::vector<DiskCall*> for_threads;
+    std::optional<size_t> next_channel;  ///< For what this one has no room for.
+  };
+
+  Batch take_waiting(Channel& channel) {
+    Batch batch;
+    for (size_t number = 0; number < kQueues; ++number) {
+      Queue& queue = queues_[number];
+      size_t& under_way = channel.under_way[number];
+      while (under_way < queue.depth && !queue.waiting.empty() && give_bounce_buffer(queue)) {
+        MergedCall* call = queue.waiting.front();
+        queue.waiting.pop_front();
+        const bool suits_uring =
+            call->is_direct && (!call->pieces.empty() || call->kind == Kind::sync);
+        const bool is_second_try = static_cast<bool>(call->error);
+        const bool uses_uring = channel.uring && suits_uring && !is_second_try;
+        (uses_uring ? batch.for_uring : batch.for_threads).push_back(call);
+        ++under_way;
+      }
+      if (under_way == queue.depth && !queue.waiting.empty() && !batch.next_channel) {
+        batch.next_channel = claim_turn(number);
+      }
+    }
+    return batch;
+  }
+
+  /// To the first call in the queue. False if that has to wait for one.
+  static bool give_bounce_buffer(Queue& queue) {
+    MergedCall& call = *queue.waiting.front();
+    if (queue.areas.empty() || !call.is_direct || !ContiguousArea::suits(call.bytes)) return true;
+    for (ContiguousArea& area : queue.areas) {
+      const std::span<std::byte> run = area.take(call.bytes);
+      if (run.empty()) continue;
+      call.area = &area;
+      call.bounce_buffer = {run.data(), run.size()};
+      return true;
+    }
+    return false;
+  }
+
+  /// False if the call has to be made again.
+  bool retire(Channel& channel, MergedCall& call) {
+    Queue& queue = queue_of(call.kind);
+    --channel.under_way[queue_number(call.kind)];
+    if (const iovec run = std::exchange(call.bounce_buffer, {}); run.iov_len > 0) {
+      call.area->give_back({static_cast<std::byte*>(run.iov_base), run.iov_len});
+    }
+    // io_uring has done only a part of it. A thread does it again, and to its end.
+    if (call.error != std::errc::interrupted) return true;
+    queue.waiting.push_front(&call);
+    return false;
+  }
+
+  /// On the loop.
+  void report(MergedCall& call) {
+    std::error_code error = call.error ? call.error : std::error_code();
+    if (error.value() == EDQUOT || error.value() == EFBIG) error.assign(ENOSPC, error.category());
+    auto requests = std::move(call.requests);
+    calls_.erase(call.place);
+    // One bad sector should not spoil the reads that happened to be merged with it.
+    const bool retry_singly = error && requests.size() > 1 && requests[0].first.kind == Kind::read;
+    for (auto& [request, done] : requests) {
+      if (is_closed_) return;
+      if (retry_singly) {
+        const std::lock_guard lock(mutex_);
+        append(add_call(request), std::move(request), std::move(done));
+      } else {
+        done(error);
+      }
+    }
+  }
+
+  RealLoop& loop_;
+  const FileDiskOptions options_;
+  std::unique_ptr<DataFolder> folder_;
+  std::list<MergedCall> calls_;
+  std::shared_ptr<Scheduler> never_freed_;
+
+  std::mutex mutex_;  // For what follows, and for the calls that are waiting.
+  std::vector<Channel> channels_;
+  std::array<Queue, kQueues> queues_;
+  bool is_turn_coming_ = false;
+  bool is_closed_ = false;  // Set on the loop, which may therefore read it without the mutex.
+};
+
+class FileDisk final : public Disk {
+ public:
+  explicit FileDisk(std::shared_ptr<Scheduler> scheduler) : scheduler_(std::move(scheduler)) {
+    scheduler_->start_engines();
+  }
+  ~FileDisk() override { scheduler_->close(); }
+
+  void open(std::vector<std::string> names, std::function<void(Opened)> done) override {
+    scheduler_->open(std::move(names), std::move(done));
+  }
+  void start(DiskRequest request, Done done) override {
+    scheduler_->start(std::move(request), std::move(done));
+  }
+  void examine(std::function<void(Examined)> done) override {
+    scheduler_->examine(std::move(done));
+  }
+  void find_holes(FileId file,
+                  std::function<void(std::error_code, std::vector<Hole>)> done) override {
+    scheduler_->find_holes(file, std::move(done));
+  }
+
+ private:
+  std::shared_ptr<Scheduler> scheduler_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> open_file_disk(RealLoop& loop, const std::string& folder,
+                                     FileDiskOptions options) {
+  return std::make_unique<FileDisk>(std::make_shared<Scheduler>(loop, folder, options));
+}
+
+}  // namespace epocharray

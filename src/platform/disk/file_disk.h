@@ -1,0 +1,31 @@
+// The real form of the disk seam: files with direct I/O, through io_uring or a few threads.
+#pragma once
+
+#include <string>
+
+#include "io/disk.h"
+#include "platform/loop/real_loop.h"
+
+namespace epocharray {
+
+/// journal/disk-io.md has the measurements behind these.
+struct FileDiskOptions {
+  /// Each is used only where it works. EPOCHARRAY_NO_IO_URING in the environment forbids io_uring.
+  bool direct = true;
+  bool io_uring = true;
+  bool contiguous = true;   ///< Whether bytes go through a ContiguousArea.
+  size_t bounce_areas = 1;  ///< How many of those there are for reads, and for writes.
+  /// Reads under way at once on each I/O thread, and likewise writes. Further ones wait, and merge
+  /// while they do.
+  size_t depth = 16;
+  /// Requests for neighbouring bytes become one system call, up to this size.
+  uint64_t merge_bytes = 1 << 20;
+};
+
+/// Creates the folder if need be, private to its user, and locks it until the result is destroyed.
+/// Call it, use the result and destroy it on the loop. Throws UsageError if the folder is in use.
+/// Destroying it waits for the system calls under way, but not for long if the disk hangs.
+std::unique_ptr<Disk> open_file_disk(RealLoop& loop, const std::string& folder,
+                                     FileDiskOptions options = {});
+
+}  // namespace epocharray

@@ -1,0 +1,147 @@
+#include "platform/https/credentials.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+#include <openssl/hmac.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include <array>
+#include <span>
+
+#include "base/check.h"
+#include "base/hash.h"
+#include "epocharray/errors.hpp"
+#include "platform/tcp/address.h"
+
+namespace epocharray {
+namespace {
+
+template <class T, void (*Free)(T*)>
+using Owned = std::unique_ptr<T, std::integral_constant<decltype(Free), Free>>;
+using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
+using Context = std::shared_ptr<SSL_CTX>;
+using Certificate = Owned<X509, X509_free>;
+
+const unsigned char* bytes_of(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+/// Any 32 bytes are an Ed25519 key, and its signatures need no randomness.
+Key derive_key(const std::string& secret, std::string_view purpose) {
+  std::array<unsigned char, 32> seed{};
+  EA_CHECK(HMAC(EVP_sha256(), secret.data(), int(secret.size()), bytes_of(purpose), purpose.size(),
+                seed.data(), nullptr));
+  Key key(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed.data(), seed.size()));
+  EA_CHECK(key);
+  return key;
+}
+
+Certificate draft_certificate(const Key& key, std::string_view name, uint32_t serial) {
+  Certificate draft(X509_new());
+  X509_set_version(draft.get(), X509_VERSION_3);
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(draft.get()), uint64_t{serial} + 1);
+  // As good as the secret and for as long, whatever the hosts' clocks say.
+  ASN1_TIME_set_string_X509(X509_getm_notBefore(draft.get()), "19700101000000Z");
+  ASN1_TIME_set_string_X509(X509_getm_notAfter(draft.get()), "99991231235959Z");
+  X509_NAME_add_entry_by_txt(X509_get_subject_name(draft.get()), "CN", MBSTRING_ASC, bytes_of(name),
+                             int(name.size()), -1, 0);
+  X509_set_pubkey(draft.get(), key.get());
+  return draft;
+}
+
+void add_extension(const Certificate& draft, int kind, const std::string& value) {
+  const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+      X509V3_EXT_conf_nid(nullptr, nullptr, kind, value.c_str()));
+  EA_CHECK(extension && X509_add_ext(draft.get(), extension.get(), -1));
+}
+
+void sign(const Certificate& draft, const Certificate& issuer, const Key& issuer_key) {
+  X509_set_issuer_name(draft.get(), X509_get_subject_name(issuer.get()));
+  EA_CHECK(X509_sign(draft.get(), issuer_key.get(), nullptr) > 0);
+}
+
+struct Identity {
+  Identity(const std::string& secret, const std::string& host)
+      : key(derive_key(secret, "epocharray ledger holder " + host)) {
+    const Key authority_key = derive_key(secret, "epocharray ledger authority");
+    authority = draft_certificate(authority_key, "epocharray authority", 0);
+    add_extension(authority, NID_basic_constraints, "critical,CA:TRUE");
+    add_extension(authority, NID_key_usage, "critical,keyCertSign");
+    sign(authority, authority, authority_key);
+
+    const bool is_address = host != "localhost" && tcp::literal_address(host);
+    certificate = draft_certificate(key, "epocharray", checksum(std::as_bytes(std::span(host))));
+    add_extension(certificate, NID_ext_key_usage, "serverAuth,clientAuth");
+    add_extension(certificate, NID_subject_alt_name, (is_address ? "IP:" : "DNS:") + host);
+    sign(certificate, authority, authority_key);
+  }
+
+  Key key;
+  Certificate authority;
+  Certificate certificate;
+};
+
+template <class Write, class... Arguments>
+std::string pem(Write write, Arguments... arguments) {
+  const Owned<BIO, BIO_free_all> memory(BIO_new(BIO_s_mem()));
+  EA_CHECK(write(memory.get(), arguments...));
+  char* text = nullptr;
+  const size_t size = BIO_get_mem_data(memory.get(), &text);
+  return {text, size};
+}
+
+Context strict_context() {
+  Context context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  EA_CHECK(context);
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context.get(), 0);
+  return context;
+}
+
+void check_loaded(int result, const std::string& file) {
+  if (result == 1) return;
+  ERR_clear_error();
+  throw UsageError(fmt::format("'{}' is not a readable certificate, or its key, in PEM", file));
+}
+
+}  // namespace
+
+Credentials derive_credentials(const std::string& secret, const std::string& host) {
+  const Identity identity(secret, host);
+  return {.authority = pem(PEM_write_bio_X509, identity.authority.get()),
+          .certificate = pem(PEM_write_bio_X509, identity.certificate.get()),
+          .key = pem(PEM_write_bio_PrivateKey, identity.key.get(), nullptr, nullptr, 0, nullptr,
+                     nullptr)};
+}
+
+Tls tls_from_secret(const std::string& secret, const std::string& host) {
+  const Identity identity(secret, host);
+  Context context = strict_context();
+  EA_CHECK(X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), identity.authority.get()) &&
+           SSL_CTX_use_certificate(context.get(), identity.certificate.get()) &&
+           SSL_CTX_use_PrivateKey(context.get(), identity.key.get()));
+  // The peer has the authority already, and checking a second signature would cost it time.
+  SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN);
+  return {context};
+}
+
+Tls tls_from_files(const std::string& authority_file, const std::string& certificate_file,
+                   const std::string& key_file) {
+  Context context = strict_context();
+  SSL_CTX* const raw = context.get();
+  check_loaded(authority_file.empty() ? SSL_CTX_set_default_verify_dir(raw)
+                                      : SSL_CTX_load_verify_file(raw, authority_file.c_str()),
+               authority_file);
+  if (!certificate_file.empty()) {
+    check_loaded(SSL_CTX_use_certificate_chain_file(raw, certificate_file.c_str()),
+                 certificate_file);
+    check_loaded(SSL_CTX_use_PrivateKey_file(raw, key_file.c_str(), SSL_FILETYPE_PEM), key_file);
+  }
+  return {context, true};
+}
+
+}  // namespace epocharray

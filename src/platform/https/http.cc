@@ -1,0 +1,97 @@
+#include "platform/https/http.h"
+
+#include <fmt/format.h>
+
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <charconv>
+
+#include "epocharray/errors.hpp"
+
+namespace epocharray {
+namespace {
+
+namespace http = boost::beast::http;
+
+constexpr uint64_t kMaxResponseBytes = 256 << 20;
+constexpr uint64_t kMaxRequestBytes = 4 << 10;
+/// Of headers and the like, which the parser takes only when they are whole.
+constexpr size_t kMaxUnparsedBytes = 64 << 10;
+constexpr size_t kReadBytes = 16 << 10;
+
+template <class Parser>
+Task<> parse_from(tcp::Socket& socket, Parser& parser) {
+  parser.eager(true);
+  std::string unparsed;
+  while (!parser.is_done()) {
+    unparsed += co_await socket.read_some(kReadBytes);
+    boost::system::error_code error;
+    unparsed.erase(0, parser.put(boost::asio::buffer(unparsed), error));
+    if (error && (error != http::error::need_more || unparsed.size() > kMaxUnparsedBytes)) {
+      throw std::runtime_error("bad HTTP: " + error.message());
+    }
+  }
+}
+
+Task<> write_message(tcp::Socket& socket, std::string head, std::string_view body,
+                     std::string_view type) {
+  head += fmt::format("Content-Type: {}\r\nContent-Length: {}\r\n\r\n", type, body.size());
+  head += body;
+  co_await socket.write_all(std::as_bytes(std::span(head)));
+}
+
+}  // namespace
+
+Url Url::parse(const std::string& text) {
+  Url url{.secure = text.starts_with("https://")};
+  if (url.secure || text.starts_with("http://")) {
+    const size_t start = text.find("//") + 2;
+    const size_t colon = text.rfind(':');
+    const char* const end = text.data() + text.size() - text.ends_with('/');
+    if (colon > start && std::from_chars(&text[colon + 1], end, url.port).ptr == end) {
+      url.host = text.substr(start, colon - start);
+    }
+    if (url.host.starts_with('[') && url.host.ends_with(']')) {
+      url.host = url.host.substr(1, url.host.size() - 2);
+    }
+  }
+  if (url.port == 0 || url.host.empty()) {
+    throw UsageError(fmt::format("'{}' is not of the form https://HOST:PORT", text));
+  }
+  return url;
+}
+
+std::string Url::text() const { return (secure ? "https://" : "http://") + authority(); }
+
+std::string Url::authority() const {
+  const bool is_ipv6 = host.find(':') != std::string::npos;
+  return is_ipv6 ? fmt::format("[{}]:{}", host, port) : fmt::format("{}:{}", host, port);
+}
+
+Task<> write_request(tcp::Socket& socket, const Url& url, std::string_view path,
+                     std::string_view json) {
+  return write_message(socket,
+                       fmt::format("POST {} HTTP/1.1\r\nHost: {}\r\n", path, url.authority()), json,
+                       kJsonType);
+}
+
+Task<HttpResponse> read_response(tcp::Socket& socket) {
+  http::response_parser<http::string_body> parser;
+  parser.body_limit(kMaxResponseBytes);
+  co_await parse_from(socket, parser);
+  HttpResponse response{parser.get().result_int(), std::move(parser.get().body())};
+  co_return response;
+}
+
+Task<std::string> read_request_path(tcp::Socket& socket) {
+  http::request_parser<http::string_body> parser;
+  parser.body_limit(kMaxRequestBytes);
+  co_await parse_from(socket, parser);
+  co_return std::string(parser.get().target());
+}
+
+Task<> write_response(tcp::Socket& socket, std::string_view body, std::string_view type) {
+  return write_message(socket, "HTTP/1.1 200 OK\r\n", body, type);
+}
+
+}  // namespace epocharray

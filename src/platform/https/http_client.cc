@@ -1,0 +1,76 @@
+#include "platform/https/http_client.h"
+
+#include <algorithm>
+
+#include "platform/loop/awaitable.h"
+#include "platform/tcp/address.h"
+#include "platform/tcp/tls_session.h"
+
+namespace epocharray {
+namespace {
+
+using tcp::Socket;
+
+/// Whether the server has neither closed it nor sent anything, as far as is known here.
+bool is_quiet(Socket& socket) {
+  std::byte byte{};
+  const iovec part = tcp::iovec_of({&byte, 1});
+  const tcp::Progress progress = socket.read({&part, 1});
+  return progress.blocked && progress.bytes == 0;
+}
+
+Task<HttpResponse> exchange(Socket& socket, const Url& url, const std::string& path,
+                            const std::string& json) {
+  co_await write_request(socket, url, path, json);
+  co_return co_await read_response(socket);
+}
+
+}  // namespace
+
+Task<HttpResponse> HttpClient::post(Url url, std::string path, std::string json, Limits limits) {
+  std::shared_ptr<Socket> socket = take_idle(url);
+  try {
+    if (!socket) socket = co_await within(loop_, limits.connect, connect(url));
+  } catch (const std::runtime_error& error) {
+    throw NotSent(error.what());
+  }
+  HttpResponse response = co_await within(loop_, limits.answer, exchange(*socket, url, path, json));
+  idle_.push_back({url.text(), std::move(socket)});
+  if (idle_.size() > max_idle_) idle_.pop_front();
+  co_return response;
+}
+
+std::shared_ptr<Socket> HttpClient::take_idle(const Url& url) {
+  while (true) {
+    const auto found = std::ranges::find(idle_, url.text(), &Idle::url);
+    if (found == idle_.end()) return nullptr;
+    std::shared_ptr<Socket> socket = std::move(found->socket);
+    idle_.erase(found);
+    // To send on one that the server has closed would leave the outcome in needless doubt.
+    if (is_quiet(*socket)) return socket;
+  }
+}
+
+/// Throws what the last of the host's addresses came to, if none will do.
+Task<std::shared_ptr<Socket>> HttpClient::connect(const Url& url) {
+  const std::vector<tcp::Address> addresses = co_await tcp::resolve(loop_, url.host);
+  for (const tcp::Address& address : addresses) {
+    try {
+      const auto socket = Socket::connect(loop_, tcp::Endpoint(address, url.port));
+      co_await socket->until(Socket::Event::writable);
+      if (url.secure) {
+        const std::string name = tls_.checks_names ? url.host : "";
+        co_await tcp::TlsSession::start(*socket, tcp::TlsSession::Role::caller, *tls_.context,
+                                        name);
+      } else if (const int error = socket->write({}).error; error != 0) {
+        throw std::system_error(error, std::generic_category());
+      }
+      co_return socket;
+    } catch (const std::system_error&) {
+      if (&address == &addresses.back()) throw;
+    }
+  }
+  throw std::runtime_error("unknown host");
+}
+
+}  // namespace epocharray

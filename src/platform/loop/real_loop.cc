@@ -1,0 +1,368 @@
+#include "platform/loop/real_loop.h"
+
+#include <pthread.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/intrusive/set.hpp>
+#include <csignal>
+#include <ctime>
+#include <deque>
+#include <mutex>
+#include <random>
+#include <thread>
+
+#include "base/hash.h"
+
+namespace epocharray {
+namespace {
+
+namespace asio = boost::asio;
+namespace intrusive = boost::intrusive;
+
+/// How long a thread spins before it sleeps: about one read of a fast disk, with the network before
+/// and after it.
+constexpr Duration kSpinLimit = std::chrono::microseconds(250);
+/// The loop's thread spins only for this long after the program has last waited for it. A program
+/// that computes while its reads go on would gain nothing.
+constexpr Duration kSpinAfterWait = std::chrono::milliseconds(1);
+/// Most turns of other threads are over sooner than a sleep and its wake-up would be.
+constexpr Duration kSpinForTurn = std::chrono::microseconds(20);
+
+/// Offloading costs about a microsecond, and so does a checksum of this many bytes.
+constexpr size_t kLeastOffloadedBytes = 16 << 10;
+/// What one thread takes at a time. Waking a helper costs about as much as one piece.
+constexpr size_t kWorkPerRound = 8;
+/// A callback may offload more. After so many rounds a thread leaves that to an I/O thread, and
+/// returns to its program or to its other events.
+constexpr int kRoundsOfIoThread = 10;
+constexpr int kRoundsOfOtherThread = 3;
+/// Others may leave actions as fast as they are run, and the turn's system calls wait for its end.
+constexpr int kPassesOverActions = 3;
+
+/// Which loop's I/O thread this is.
+thread_local const RealLoop* t_loop = nullptr;
+thread_local size_t t_io_thread = 0;
+
+struct Timer final : Pending,
+                     Recycled,
+                     intrusive::set_base_hook<intrusive::link_mode<intrusive::auto_unlink>> {
+  Timer(Time deadline, std::function<void()> callback)
+      : deadline(deadline), callback(std::move(callback)) {}
+  friend bool operator<(const Timer& a, const Timer& b) { return a.deadline < b.deadline; }
+
+  Time deadline;
+  std::function<void()> callback;
+};
+
+/// Nearly every request sets a timer and cancels it, so they all share one alarm, which is only
+/// ever brought nearer. A cancelled timer may thus cause one idle wake-up, but no system call.
+class Timers {
+ public:
+  Timers(RealLoop& loop, asio::io_context& context) : loop_(loop), alarm_(context) {}
+
+  void add(Timer& timer) {
+    queue_.insert(queue_.end(), timer);
+    ring_by(timer.deadline);
+  }
+
+ private:
+  void ring_by(Time deadline) {
+    if (deadline >= alarm_time_) return;
+    alarm_time_ = deadline;
+    alarm_.expires_after(deadline - loop_.now());
+    alarm_.async_wait([this](boost::system::error_code replaced) {
+      if (!replaced) loop_.dispatch([this] { fire_due(); });
+    });
+  }
+
+  void fire_due() {
+    // Timers set from here on wait for the next ring, so that they can't keep sockets waiting.
+    const Time now = loop_.now();
+    alarm_time_ = Time::min();
+    while (!queue_.empty() && queue_.begin()->deadline < now) {
+      Timer& timer = *queue_.begin();
+      timer.unlink();
+      std::exchange(timer.callback, nullptr)();
+      loop_.run_ready();
+    }
+    alarm_time_ = Time::max();
+    if (!queue_.empty()) ring_by(queue_.begin()->deadline);
+  }
+
+  RealLoop& loop_;
+  intrusive::multiset<Timer, intrusive::constant_time_size<false>> queue_;
+  asio::steady_timer alarm_;
+  Time alarm_time_ = Time::max();
+};
+
+/// Offloaded work that was too much for the thread whose turn asked for it. Any thread may take
+/// some, without the loop's lock.
+class Surplus {
+ public:
+  using Work = std::shared_ptr<OffLoopWork>;
+
+  bool empty() const { return is_empty_; }
+
+  /// System calls go ahead of the rest.
+  void add(std::span<Work> calls, std::span<Work> bulk_work) {
+    if (calls.empty() && bulk_work.empty()) return;
+    const std::lock_guard lock(mutex_);
+    std::ranges::move(calls, std::back_inserter(calls_));
+    std::ranges::move(bulk_work, std::back_inserter(bulk_work_));
+    is_empty_ = false;
+  }
+
+  /// Fills `into` up to one round's worth.
+  void take(std::vector<Work>& into) {
+    if (empty() || into.size() >= kWorkPerRound) return;
+    const std::lock_guard lock(mutex_);
+    for (std::deque<Work>* queue : {&calls_, &bulk_work_}) {
+      for (; into.size() < kWorkPerRound && !queue->empty(); queue->pop_front()) {
+        into.push_back(std::move(queue->front()));
+      }
+    }
+    is_empty_ = calls_.empty() && bulk_work_.empty();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::deque<Work> calls_;
+  std::deque<Work> bulk_work_;
+  std::atomic<bool> is_empty_ = true;
+};
+
+/// Moves the first of `work` to `into`, up to one round's worth, and returns the others.
+std::span<Surplus::Work> fill_round(std::vector<Surplus::Work>& into,
+                                    std::span<Surplus::Work> work) {
+  const size_t count = std::min(work.size(), kWorkPerRound - into.size());
+  std::ranges::move(work.first(count), std::back_inserter(into));
+  return work.subspan(count);
+}
+
+uint64_t fresh_seed() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
+
+/// A new thread inherits the mask. Signals are the business of the user's threads.
+std::thread start_without_signals(std::function<void()> body) {
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  const Finally restore([&] { pthread_sigmask(SIG_SETMASK, &before, nullptr); });
+  return std::thread(std::move(body));
+}
+
+}  // namespace
+
+struct RealLoop::State {
+  struct IoThread {
+    /// The hint says that one thread runs it. Asio still locks against the others that use it.
+    asio::io_context context{1};
+    asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
+    std::thread thread;
+    std::atomic<bool> is_working = false;
+    std::atomic<bool> is_asked_for_help = false;
+  };
+
+  State(RealLoop& loop, size_t count) : io_threads(count), timers(loop, io_threads[0].context) {}
+
+  std::vector<IoThread> io_threads;
+  Timers timers;
+  Surplus surplus;
+  uint64_t random_counter = fresh_seed();
+};
+
+RealLoop::RealLoop(size_t io_threads)
+    : recycler_(io_threads), state_(std::make_unique<State>(*this, io_threads)) {
+  for (size_t index = 0; index < io_threads; ++index) {
+    state_->io_threads[index].thread = start_without_signals([this, index] {
+      pthread_setname_np(pthread_self(), "ea-loop");
+      run(index);
+    });
+  }
+}
+
+RealLoop::~RealLoop() {
+  for (State::IoThread& each : state_->io_threads) each.context.stop();
+  for (State::IoThread& each : state_->io_threads) each.thread.join();
+}
+
+void RealLoop::run(size_t io_thread) {
+  t_loop = this;
+  t_io_thread = io_thread;
+  asio::io_context& own = context(io_thread);
+  while (own.run_one() > 0) {
+    Time last_event = now();
+    while (now() < last_event + kSpinLimit && is_worth_spinning(last_event, io_thread)) {
+      if (own.poll_one() > 0) last_event = now();
+    }
+  }
+}
+
+/// With many threads there is other work to do while one of them wakes.
+bool RealLoop::is_worth_spinning(Time now, size_t io_thread) {
+  if (io_thread > 0 || now > last_wait_.load(std::memory_order_relaxed) + kSpinAfterWait) {
+    return false;
+  }
+  spare_cores_.update(now);
+  return spare_cores_.exist();
+}
+
+void RealLoop::spin_on(const Latch& latch) {
+  if (latch.is_open()) return;
+  last_wait_.store(now(), std::memory_order_relaxed);
+  if (spare_cores_.exist()) latch.spin_for(kSpinLimit);
+}
+
+Time RealLoop::now() const {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return Time(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+uint64_t RealLoop::random() {
+  constexpr uint64_t kSplitMixStep = 0x9e3779b97f4a7c15;
+  return scramble(state_->random_counter += kSplitMixStep);
+}
+
+std::unique_ptr<Pending> RealLoop::after(Duration delay, std::function<void()> callback) {
+  const Time start = now();
+  const Time deadline = start + std::clamp(delay, Duration::zero(), Time::max() - start);
+  auto timer = std::make_unique<Timer>(deadline, std::move(callback));
+  state_->timers.add(*timer);
+  return timer;
+}
+
+size_t RealLoop::io_threads() const { return state_->io_threads.size(); }
+
+asio::io_context& RealLoop::context(size_t io_thread) {
+  return state_->io_threads[io_thread].context;
+}
+
+std::optional<size_t> RealLoop::own_io_thread() const {
+  return t_loop == this ? std::optional(t_io_thread) : std::nullopt;
+}
+
+bool RealLoop::is_worth_offloading(size_t bytes) { return bytes >= kLeastOffloadedBytes; }
+
+void RealLoop::delegate(std::function<void()> action) {
+  lock_.leave_action(std::move(action));
+  if (try_lock()) leave();
+}
+
+void RealLoop::delegate_and_wait(absl::FunctionRef<void()> action) {
+  Latch done;
+  std::exception_ptr error;
+  const auto run = [&] {
+    try {
+      action();
+    } catch (...) {
+      error = std::current_exception();
+    }
+    after_unlock([&done] { done.open(); });
+  };
+  delegate(std::ref(run));
+  spin_for_turn(done);
+  done.wait();
+  if (error) std::rethrow_exception(error);
+}
+
+void RealLoop::spin_for_turn(const Latch& latch) {
+  for (const Time limit = now() + kSpinForTurn; !latch.is_open() && now() < limit; relax_cpu()) {
+    if (lock_.has_actions() && try_lock()) leave();
+  }
+}
+
+void RealLoop::leave() {
+  WorkList work;
+  unlock(&work);
+  if (!work.empty() || !state_->surplus.empty() || lock_.has_actions()) work_off(std::move(work));
+}
+
+/// Ends a turn. The caller gets its `share` of the offloaded work, unless that is null.
+void RealLoop::unlock(WorkList* share) {
+  run_ready();
+  for (int pass = 0; pass < kPassesOverActions && lock_.has_actions(); ++pass) {
+    lock_.run_actions([this] { run_ready(); });
+  }
+  finish_turn();
+  if (!calls_.empty() || !bulk_work_.empty()) {
+    std::span<Surplus::Work> calls = calls_;
+    std::span<Surplus::Work> bulk_work = bulk_work_;
+    if (share != nullptr) calls = fill_round(*share, calls);
+    // Bulk work keeps its order, or some of it could wait for ever.
+    if (share != nullptr && state_->surplus.empty()) bulk_work = fill_round(*share, bulk_work);
+    state_->surplus.add(calls, bulk_work);
+    calls_.clear();
+    bulk_work_.clear();
+  }
+  std::vector<std::function<void()>> actions;
+  if (!after_unlock_.empty()) actions.swap(after_unlock_);
+  Recycler::use(nullptr);
+  lock_.unlock();
+  for (const auto& action : actions) action();
+}
+
+/// Without the lock: runs this work, what its callbacks offload, and what other threads have left.
+void RealLoop::work_off(WorkList work) {
+  State::IoThread* const own = own_io_thread() ? &state_->io_threads[t_io_thread] : nullptr;
+  if (own != nullptr) own->is_working.store(true, std::memory_order_relaxed);
+  for (int rounds = own != nullptr ? kRoundsOfIoThread : kRoundsOfOtherThread; rounds > 0;) {
+    state_->surplus.take(work);
+    if (work.empty() && !lock_.has_actions()) break;
+    if (!state_->surplus.empty()) ask_for_help();
+    for (const auto& piece : work) piece->run();
+    if (!report(work, --rounds > 0)) break;
+    if (rounds == 0 && (lock_.has_actions() || !state_->surplus.empty())) ask_for_help();
+  }
+  if (own != nullptr) own->is_working.store(false, std::memory_order_relaxed);
+}
+
+/// Has the callbacks of finished work run, and may replace that with more. False if there was
+/// nothing to report, and another thread has taken over.
+bool RealLoop::report(WorkList& work, bool wants_more) {
+  if (try_lock()) {
+    for (const auto& piece : work) piece->finish();
+    work.clear();
+  } else if (work.empty()) {
+    return false;
+  } else {
+    lock_.leave_action([finished = std::exchange(work, {})] {
+      for (const auto& piece : finished) piece->finish();
+    });
+    if (!try_lock()) return true;
+  }
+  unlock(wants_more ? &work : nullptr);
+  return true;
+}
+
+/// The first idle thread is asked, so that a light load keeps to a few of them. If all are at work
+/// it may be this very one, once its other events have had their turn.
+void RealLoop::ask_for_help() {
+  auto helper = std::ranges::find_if(state_->io_threads, [](const State::IoThread& each) {
+    return !each.is_working.load(std::memory_order_relaxed);
+  });
+  if (helper == state_->io_threads.end()) helper = state_->io_threads.begin() + next_io_thread();
+  if (helper->is_asked_for_help.exchange(true)) return;
+  asio::post(helper->context, [this, helper] {
+    helper->is_asked_for_help = false;
+    work_off({});
+  });
+}
+
+void RealLoop::finish_turn() {
+  run_ready();
+  while (!end_of_turn_.empty()) {
+    EndOfTurn& work = end_of_turn_.front();
+    end_of_turn_.pop_front();
+    work.action_();
+    run_ready();
+  }
+}
+
+}  // namespace epocharray

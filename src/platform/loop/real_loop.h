@@ -1,0 +1,152 @@
+// The loop of a real worker.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "io/off_loop.h"
+#include "io/task.h"
+#include "platform/loop/combining_lock.h"
+#include "platform/loop/latch.h"
+#include "platform/loop/spare_cores.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace epocharray {
+
+/// Whoever holds this object's lock is "on the loop". Its own *I/O threads* take the lock for every
+/// socket event, disk event and timer. Any other thread may take it too: a checkout that needs no
+/// I/O then costs no switch of threads, and a miss sends its request itself. A thread that finds
+/// the lock taken leaves its action to the holder, so code on the loop can't rely on its thread.
+///
+/// The lock is held only for decisions. System calls and work on a block's bytes are *offloaded*:
+/// the thread whose turn asked for them releases the lock, runs them, and takes the lock again for
+/// their callbacks. So the work spreads over threads as the turns do, without waking any. Only
+/// when more is queued than one thread should take is an I/O thread woken to help.
+///
+/// `now` is CLOCK_BOOTTIME, which counts the time for which the host was suspended.
+class RealLoop final : public Loop {
+ public:
+  /// Work that is cheaper in bulk, such as a system call for everything that one turn queued. A
+  /// turn is one hold of the lock. Use and destroy it on the loop, but not from its own action.
+  class EndOfTurn : public boost::intrusive::list_base_hook<
+                        boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+   public:
+    EndOfTurn(RealLoop& loop, std::function<void()> action)
+        : loop_(loop), action_(std::move(action)) {}
+
+    /// Has the action run once, when no coroutine is ready any more.
+    void schedule() {
+      if (!is_linked()) loop_.end_of_turn_.push_back(*this);
+    }
+
+   private:
+    friend RealLoop;
+    RealLoop& loop_;
+    std::function<void()> action_;
+  };
+
+  /// Starts the I/O threads, with all signals blocked in them.
+  explicit RealLoop(size_t io_threads = 1);
+  /// Whatever was built on the loop must have been destroyed, inside `enter`.
+  ~RealLoop() override;
+
+  Time now() const override;
+  uint64_t random() override;
+  std::unique_ptr<Pending> after(Duration delay, std::function<void()> callback) override;
+  bool is_worth_offloading(size_t bytes) override;
+  void offload(std::shared_ptr<OffLoopWork> work) override {
+    bulk_work_.push_back(std::move(work));
+  }
+  /// For a system call that others are waiting for. It goes ahead of all other work.
+  void offload_call(std::shared_ptr<OffLoopWork> call) { calls_.push_back(std::move(call)); }
+  /// Has the thread that holds the lock run `action` as soon as it has released it. It is destroyed
+  /// there too.
+  void after_unlock(std::function<void()> action) { after_unlock_.push_back(std::move(action)); }
+
+  /// Runs `action` on the loop, and then whatever it made ready. Returns or throws what the action
+  /// does. Like the two below, it may also run some offloaded work, and is not reentrant.
+  template <class F>
+  std::invoke_result_t<F&> enter(F&& action) {
+    using Result = std::invoke_result_t<F&>;
+    if (try_lock()) [[likely]] {
+      const Finally unlock([this] { leave(); });
+      return action();
+    }
+    if constexpr (std::is_void_v<Result>) {
+      delegate_and_wait(std::ref(action));
+    } else {
+      std::optional<std::tuple<Result>> result;  // A tuple may hold a reference.
+      delegate_and_wait([&] { result.emplace(action()); });
+      return std::get<0>(std::move(*result));
+    }
+  }
+  /// The same if the loop is free at once. Otherwise it returns false, and does nothing.
+  template <class F>
+  bool try_enter(F&& action) {
+    if (!try_lock()) return false;
+    const Finally unlock([this] { leave(); });
+    action();
+    return true;
+  }
+  /// Never waits: the action runs now, or soon on another thread. It must not throw.
+  template <class F>
+  void dispatch(F action) {
+    if (!try_enter(action)) delegate(std::move(action));
+  }
+
+  /// For a thread whose dispatched action may open the latch: spins for about one turn.
+  void spin_for_turn(const Latch& latch);
+  /// For any thread that is about to sleep on the latch. If the host has cores to spare, this first
+  /// spins for a moment, which is often long enough.
+  void spin_on(const Latch& latch);
+
+  /// For the real seams. Each I/O thread runs one context, and the first has the timers. Their
+  /// handlers run without the lock, and call `dispatch` or `enter`.
+  size_t io_threads() const;
+  boost::asio::io_context& context(size_t io_thread = 0);
+  /// Each of them in turn.
+  size_t next_io_thread() { return io_threads_handed_out_++ % io_threads(); }
+  /// Which of them the caller is, if any.
+  std::optional<size_t> own_io_thread() const;
+
+ private:
+  struct State;
+  using WorkList = std::vector<std::shared_ptr<OffLoopWork>>;
+
+  void run(size_t io_thread);
+  bool is_worth_spinning(Time now, size_t io_thread);
+  bool try_lock() {
+    if (!lock_.try_lock()) return false;
+    Recycler::use(&recycler_);
+    return true;
+  }
+  void delegate(std::function<void()> action);
+  void delegate_and_wait(absl::FunctionRef<void()> action);
+  void leave();
+  void finish_turn();
+  void unlock(WorkList* share);
+  void work_off(WorkList work);
+  bool report(WorkList& work, bool wants_more);
+  void ask_for_help();
+
+  CombiningLock lock_;
+  Recycler recycler_;
+  SpareCores spare_cores_;
+  /// When a thread of the program last began to wait for the loop.
+  std::atomic<Time> last_wait_{};
+  boost::intrusive::list<EndOfTurn, boost::intrusive::constant_time_size<false>> end_of_turn_;
+  std::unique_ptr<State> state_;
+
+  WorkList calls_;
+  WorkList bulk_work_;
+  std::vector<std::function<void()>> after_unlock_;
+  std::atomic<size_t> io_threads_handed_out_ = 0;
+};
+
+}  // namespace epocharray

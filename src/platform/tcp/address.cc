@@ -1,0 +1,76 @@
+#include "platform/tcp/address.h"
+
+#include <algorithm>
+#include <charconv>
+#include <system_error>
+
+#include "base/files.h"
+
+namespace epocharray::tcp {
+namespace {
+
+namespace ip = boost::asio::ip;
+
+struct Lookup {
+  boost::system::error_code error;
+  ip::tcp::resolver::results_type results;
+};
+
+/// Asio runs getaddrinfo on a thread that it starts at the first use.
+Task<Lookup> look_up(RealLoop& loop, std::string host) {
+  Future<Lookup> lookup(loop);
+  ip::tcp::resolver resolver(loop.context());
+  resolver.async_resolve(
+      host, "", [&loop, report = lookup.callback()](auto error, auto results) mutable {
+        loop.enter([&] { std::exchange(report, nullptr)({error, std::move(results)}); });
+      });
+  co_return co_await lookup.get();
+}
+
+bool kernel_has_ipv6() { return bool(Descriptor(socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0))); }
+
+}  // namespace
+
+std::optional<HostAndPort> split_address(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  if (colon == std::string::npos) return std::nullopt;
+  HostAndPort result{.host = address.substr(0, colon)};
+  const char* end = address.data() + address.size();
+  if (std::from_chars(&address[colon + 1], end, result.port).ptr != end) return std::nullopt;
+  return result;
+}
+
+Endpoint as_ipv6(Endpoint endpoint) {
+  if (endpoint.address().is_v4()) {
+    endpoint.address(ip::make_address_v6(ip::v4_mapped, endpoint.address().to_v4()));
+  }
+  return endpoint;
+}
+
+std::optional<Address> literal_address(const std::string& host) {
+  if (host == "localhost") return ip::address_v4::loopback();
+  boost::system::error_code error;
+  const Address address = ip::make_address(host, error);
+  return error ? std::nullopt : std::optional(address);
+}
+
+Task<std::vector<Address>> resolve(RealLoop& loop, std::string host) {
+  if (const auto literal = literal_address(host)) co_return std::vector<Address>(1, *literal);
+  const Lookup lookup = co_await look_up(loop, host);
+  if (lookup.error && lookup.error != boost::asio::error::host_not_found) {
+    throw std::system_error(lookup.error);
+  }
+  std::vector<Address> addresses;
+  for (const auto& result : lookup.results) addresses.push_back(result.endpoint().address());
+  // Sites that publish IPv6 addresses don't always route them.
+  std::ranges::stable_partition(addresses, &Address::is_v4);
+  co_return addresses;
+}
+
+Endpoint listening_endpoint(const std::string& host, uint16_t port) {
+  const std::optional<Address> literal = literal_address(host);
+  if (literal && (literal->is_loopback() || literal->is_unspecified())) return {*literal, port};
+  return {kernel_has_ipv6() ? ip::tcp::v6() : ip::tcp::v4(), port};
+}
+
+}  // namespace epocharray::tcp

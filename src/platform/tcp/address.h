@@ -1,0 +1,32 @@
+// Names and addresses, in IPv4 and IPv6, for the workers' connections and for HTTP alike.
+#pragma once
+
+#include "platform/tcp/socket.h"
+
+namespace epocharray::tcp {
+
+using Address = boost::asio::ip::address;
+
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+/// Empty unless the address has the form "host:port".
+std::optional<HostAndPort> split_address(const std::string& address);
+
+/// An IPv4 address as a socket of both families shows it. An IPv6 one stays as it is.
+Endpoint as_ipv6(Endpoint endpoint);
+
+/// Empty if the host is a name that must be looked up.
+std::optional<Address> literal_address(const std::string& host);
+
+/// The host's addresses, best first. Empty if no host has that name. Throws std::system_error if
+/// the lookup itself fails.
+Task<std::vector<Address>> resolve(RealLoop& loop, std::string host);
+
+/// Where a server that its peers know as `host` listens: on that address if it is a loopback or
+/// wildcard one, and otherwise on every interface, in both families where the kernel has IPv6.
+Endpoint listening_endpoint(const std::string& host, uint16_t port);
+
+}  // namespace epocharray::tcp

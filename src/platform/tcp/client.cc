@@ -1,0 +1,108 @@
+#include "platform/tcp/client.h"
+
+namespace epocharray::tcp {
+namespace {
+
+/// A connection that has waited this long for its turn is dialed in spite of the bound. The busy
+/// ones may all be waiting for peers that are in turn waiting for us, so an unbounded wait could be
+/// a deadlock.
+constexpr Duration kLongestWait = std::chrono::seconds(1);
+
+constexpr size_t kMaxCallsOnStripe = 16;
+
+}  // namespace
+
+Client::Client(RealLoop& loop, const Credentials& credentials, size_t max_connections,
+               size_t stripes)
+    : loop_(loop),
+      dialer_(loop, credentials),
+      max_connections_(max_connections),
+      connections_(stripes * kLanes),
+      change_stripe_(loop, [this] { next_stripe(); }) {}
+
+Outgoing& Client::connection_to(const std::string& address, Lane lane) {
+  size_t stripe = 0;
+  if (lane != Lane::control && connections_.size() > kLanes) {
+    if (calls_on_stripe_ == kMaxCallsOnStripe) next_stripe();
+    ++calls_on_stripe_;
+    stripe = stripe_;
+    change_stripe_.schedule();
+  }
+  auto& connection = connections_[stripe * kLanes + static_cast<size_t>(lane)][address];
+  Outgoing::Owner& owner = *this;
+  if (!connection) connection = std::make_shared<Outgoing>(loop_, owner, address, lane, stripe);
+  return *connection;
+}
+
+void Client::next_stripe() {
+  stripe_ = (stripe_ + 1) % (connections_.size() / kLanes);
+  calls_on_stripe_ = 0;
+}
+
+void Client::reset() {
+  close_if([](const Outgoing&) { return true; });
+}
+
+void Client::close_if(const std::function<bool(const Outgoing&)>& condition) {
+  std::vector<std::shared_ptr<Outgoing>> chosen;
+  for (const auto& lane : connections_) {
+    for (const auto& [address, connection] : lane) {
+      if (condition(*connection)) chosen.push_back(connection);
+    }
+  }
+  // Otherwise closing one would have another dialed, which is about to be closed too.
+  for (const auto& connection : chosen) connection->unlink();
+  for (const auto& connection : chosen) connection->close("this worker broke its connections");
+}
+
+void Client::on_busy(Outgoing& connection) {
+  if (dialed_.contains(&connection)) {
+    connection.unlink();
+    if (connection.lane() != Lane::control) moving_blocks_.insert(&connection);
+  } else if (connection.lane() == Lane::control) {
+    dial(connection);
+  } else {
+    waiting_.push_back(connection);
+    dial_waiting();
+  }
+}
+
+void Client::on_idle(Outgoing& connection) {
+  moving_blocks_.erase(&connection);
+  idle_.push_back(connection);
+  dial_waiting();
+  close_surplus();
+}
+
+void Client::on_closed(Outgoing& connection) {
+  connection.unlink();
+  dialed_.erase(&connection);
+  connections_[connection.stripe() * kLanes + static_cast<size_t>(connection.lane())].erase(
+      connection.address());
+  if (moving_blocks_.erase(&connection) > 0) dial_waiting();
+}
+
+void Client::dial(Outgoing& connection) {
+  connection.unlink();
+  dialed_.insert(&connection);
+  if (connection.lane() != Lane::control) moving_blocks_.insert(&connection);
+  close_surplus();
+  connection.dial(dialer_);
+}
+
+void Client::dial_waiting() {
+  while (!waiting_.empty()) {
+    const Duration patience = waiting_.front().creation_time() + kLongestWait - loop_.now();
+    if (moving_blocks_.size() >= max_connections_ && patience > Duration::zero()) {
+      patience_ = loop_.after(patience, [this] { dial_waiting(); });
+      return;
+    }
+    dial(waiting_.front());
+  }
+}
+
+void Client::close_surplus() {
+  while (dialed_.size() > max_connections_ && !idle_.empty()) idle_.front().close("it was idle");
+}
+
+}  // namespace epocharray::tcp

@@ -1,0 +1,182 @@
+#include "platform/tcp/connection.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <system_error>
+
+namespace epocharray::tcp {
+namespace {
+
+// A read goes straight into the part under way, and then on into a buffer from which it must be
+// copied. Among small messages, a long look ahead gets many in one system call. Among blocks it
+// need only reach the next one's head, so that each costs one call and is not copied.
+constexpr size_t kLongLookaheadBytes = 16 << 10;
+constexpr size_t kShortLookaheadBytes = 1 << 10;
+
+constexpr size_t kPartsPerFrame = 3;
+constexpr size_t kPartsPerWrite = 64 * kPartsPerFrame;
+
+}  // namespace
+
+/// One system call's arguments and result.
+struct Connection::Transfer {
+  absl::InlinedVector<iovec, kPartsPerFrame> parts;
+  std::span<std::byte> lookahead;  ///< One of the next two.
+  std::array<std::byte, kShortLookaheadBytes> short_lookahead;
+  std::unique_ptr<std::byte[]> long_lookahead;
+  Progress progress;
+  bool has_backlog = false;
+};
+
+Connection::Connection(RealLoop& loop, Lane lane)
+    : loop_(loop),
+      moves_blocks_(lane != Lane::control),
+      write_at_end_of_turn_(loop, [this] { write(); }) {}
+
+void Connection::attach(std::shared_ptr<Socket> socket) {
+  socket_ = std::move(socket);
+  if (moves_blocks_) socket_->move_to_next_io_thread();
+  write_at_end_of_turn_.schedule();
+}
+
+void Connection::close(const std::string& reason) {
+  if (std::exchange(closed_, true)) return;
+  const auto keep_alive = shared_from_this();
+  let_go_of_socket();
+  unsent_.clear();
+  reader_ = {};
+  on_closed(reason);
+}
+
+void Connection::let_go_of_socket() {
+  pause_.reset();
+  if (reading_) std::exchange(reading_, nullptr)->cancel();
+  if (writing_) std::exchange(writing_, nullptr)->cancel();
+  if (socket_) std::exchange(socket_, nullptr)->forget_waiters();
+}
+
+SendQueue::Ticket Connection::send(FrameKind kind, uint64_t call, Packet packet) {
+  send_queued();
+  return queue(kind, call, std::move(packet));
+}
+
+SendQueue::Ticket Connection::queue(FrameKind kind, uint64_t call, Packet packet) {
+  return closed_ ? SendQueue::Ticket{} : unsent_.push(kind, call, std::move(packet));
+}
+
+bool Connection::is_done_through(SendQueue::Ticket ticket) const {
+  return unsent_.is_done_through(ticket) && !(is_open() && has_backlog_);
+}
+
+void Connection::write() {
+  if (!is_open() || writing_ || write_blocked_ || (unsent_.empty() && !has_backlog_)) return;
+  const auto transfer = make_recycled<Transfer>();
+  transfer->parts.resize(std::min(kPartsPerWrite, unsent_.size() * kPartsPerFrame));
+  transfer->parts.resize(unsent_.gather(transfer->parts).size());
+  const auto call = [socket = socket_.get(), transfer = transfer.get()] {
+    transfer->progress = socket->write(transfer->parts);
+    transfer->has_backlog = socket->has_backlog();
+  };
+  writing_ = make_recycled<OffLoopWork>(call, [this, transfer] { after_write(*transfer); });
+  loop_.offload_call(writing_);
+}
+
+void Connection::after_write(const Transfer& transfer) {
+  writing_.reset();
+  has_backlog_ = transfer.has_backlog && transfer.progress.error == 0;
+  if (transfer.progress.error != 0) {
+    // The peer may have replied before it went. The reader will close, once it has had that.
+    socket_->shut_down();
+    return unsent_.clear();
+  }
+  unsent_.mark_sent(transfer.progress.bytes);
+  if (!transfer.progress.blocked) return write_at_end_of_turn_.schedule();
+  write_blocked_ = true;
+  socket_->when_after_turn(Socket::Event::writable, [this] {
+    write_blocked_ = false;
+    write();
+  });
+}
+
+void Connection::resume_reading() {
+  socket_->soon(Socket::Event::readable, [this] {
+    const auto keep_alive = shared_from_this();
+    if (parse(std::exchange(read_ahead_, {}))) read();
+  });
+}
+
+/// Until the call has ended, the loop may look at the reader, but not change it.
+void Connection::read() {
+  const std::span<std::byte> space = reader_.space();
+  const auto transfer = make_recycled<Transfer>();
+  transfer->lookahead = transfer->short_lookahead;
+  if (!expects_blocks_ || space.empty()) {
+    transfer->long_lookahead = std::make_unique_for_overwrite<std::byte[]>(kLongLookaheadBytes);
+    transfer->lookahead = {transfer->long_lookahead.get(), kLongLookaheadBytes};
+  }
+  transfer->parts = {iovec_of(space), iovec_of(transfer->lookahead)};
+  const auto call = [this, transfer = transfer.get()] {
+    transfer->progress = socket_->read(transfer->parts);
+    reader_.checksum_payload(std::min(transfer->progress.bytes, transfer->parts[0].iov_len));
+  };
+  reading_ = make_recycled<OffLoopWork>(call, [this, transfer] { after_read(*transfer); });
+  loop_.offload_call(reading_);
+}
+
+void Connection::after_read(const Transfer& transfer) {
+  const auto keep_alive = shared_from_this();
+  reading_.reset();
+  const Progress& progress = transfer.progress;
+  if (progress.error != 0) return close(std::generic_category().message(progress.error));
+
+  const size_t placed_bytes = std::min(progress.bytes, transfer.parts[0].iov_len);
+  reader_.advance(placed_bytes);
+  if (!parse(transfer.lookahead.first(progress.bytes - placed_bytes))) return;
+  if (!progress.blocked) return read();
+  if (const Duration pause = pause_before_read(); pause > Duration::zero()) {
+    pause_ = loop_.after(pause, [this] { read(); });
+  } else {
+    socket_->when_after_turn(Socket::Event::readable, [this] { read(); });
+  }
+}
+
+void Connection::skip_payload() {
+  if (reading_) reading_->run();
+  reader_.skip_payload();
+}
+
+/// Feeds the reader, and delivers each frame that it completes. False if the connection has closed,
+/// or must pause until there is space for a payload.
+bool Connection::parse(std::span<const std::byte> bytes) {
+  using State = FrameReader::State;
+  while (!closed_) {
+    bytes = reader_.consume(bytes);
+    const FrameHeader header = reader_.header();
+    switch (reader_.state()) {
+      case State::reading:
+        return true;
+      case State::needs_space:
+        place_payload(header);
+        if (reader_.state() != State::needs_space) break;
+        read_ahead_.assign(bytes.begin(), bytes.end());
+        return false;
+      case State::complete:
+        expects_blocks_ = header.payload_bytes >= kLongLookaheadBytes;
+        on_frame(header, reader_.take());
+        loop_.run_ready();
+        break;
+      case State::broken:
+        close(reader_.error());
+        break;
+    }
+  }
+  return false;
+}
+
+void Connection::receive_payload_on_heap() {
+  const size_t bytes = reader_.header().payload_bytes;
+  const auto memory = std::make_shared_for_overwrite<std::byte[]>(bytes);
+  reader_.receive_payload_into(Buffer({memory, memory.get()}, bytes));
+}
+
+}  // namespace epocharray::tcp

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <vector>
+
+#include "platform/tcp/framing.h"
+#include "platform/tcp/send_queue.h"
+#include "platform/tcp/socket.h"
+
+namespace epocharray::tcp {
+
+/// Moves frames both ways over an authenticated socket: what the two ends of a call have in common.
+/// Its owner holds it by shared_ptr, as any callback may close it. Its system calls, with TLS and
+/// the payloads' checksums, are offloaded from the loop, one read and one write at a time.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  virtual ~Connection() { let_go_of_socket(); }
+
+  /// Lets go of the socket and of all buffers. Open calls fail later, not from inside this one.
+  void close(const std::string& reason);
+
+  /// Frames go out at the end of the turn, so that those of one turn share a system call.
+  SendQueue::Ticket send(FrameKind kind, uint64_t call, Packet packet);
+  SendQueue::Ticket last_ticket() const { return unsent_.last_ticket(); }
+  /// Whether the frames up to this one are all with the operating system, or lost.
+  bool is_done_through(SendQueue::Ticket ticket) const;
+  /// Whether a frame has arrived only in part, or the socket has stopped taking bytes.
+  bool is_midway() const { return write_blocked_ || reader_.header().kind != FrameKind{}; }
+
+  /// To be called once at the start, and once after each pause.
+  void resume_reading();
+
+ protected:
+  Connection(RealLoop& loop, Lane lane);
+
+  /// Frames that were sent before there was a socket go out now.
+  void attach(std::shared_ptr<Socket> socket);
+  /// The two halves of `send`. A frame that is only queued goes out with the next that is sent.
+  SendQueue::Ticket queue(FrameKind kind, uint64_t call, Packet packet);
+  void send_queued() { write_at_end_of_turn_.schedule(); }
+  RealLoop& loop() const { return loop_; }
+  bool is_open() const { return socket_ != nullptr; }
+  bool is_closed() const { return closed_; }
+  void withdraw(SendQueue::Ticket ticket) { unsent_.withdraw(ticket); }
+  const FrameHeader& header_under_way() const { return reader_.header(); }
+  /// As in FrameReader. Once `skip_payload` has returned, no more bytes reach the payload's buffer.
+  void receive_payload_into(const Buffer& buffer) { reader_.receive_payload_into(buffer); }
+  void skip_payload();
+  void receive_payload_on_heap();
+
+  /// Tells the reader where its frame's payload goes. If it doesn't, reading pauses.
+  virtual void place_payload(const FrameHeader& header) = 0;
+  virtual void on_frame(const FrameHeader& header, Packet packet) = 0;
+  /// Asked when the socket has no more to read. If it is not zero, the next read comes after so
+  /// long, and not as soon as there is something.
+  virtual Duration pause_before_read() const { return {}; }
+  virtual void on_closed(const std::string& reason) = 0;
+
+ private:
+  struct Transfer;
+
+  void let_go_of_socket();
+  void write();
+  void after_write(const Transfer& transfer);
+  void read();
+  void after_read(const Transfer& transfer);
+  bool parse(std::span<const std::byte> bytes);
+
+  RealLoop& loop_;
+  const bool moves_blocks_;
+  std::shared_ptr<Socket> socket_;
+  bool closed_ = false;
+
+  SendQueue unsent_;
+  RealLoop::EndOfTurn write_at_end_of_turn_;
+  std::shared_ptr<OffLoopWork> writing_;
+  bool write_blocked_ = false;
+  bool has_backlog_ = false;
+
+  FrameReader reader_;
+  std::shared_ptr<OffLoopWork> reading_;
+  std::unique_ptr<Pending> pause_;
+  bool expects_blocks_ = false;
+  /// What had been read ahead when reading paused.
+  std::vector<std::byte> read_ahead_;
+};
+
+}  // namespace epocharray::tcp

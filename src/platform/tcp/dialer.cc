@@ -1,0 +1,75 @@
+#include "platform/tcp/dialer.h"
+
+#include <system_error>
+
+#include "platform/tcp/tls_session.h"
+
+namespace epocharray::tcp {
+namespace {
+
+namespace ip = boost::asio::ip;
+using namespace std::chrono_literals;
+
+constexpr Duration kFirstBackoff = 2ms;
+constexpr Duration kLongestBackoff = 500ms;
+
+}  // namespace
+
+Task<std::shared_ptr<Socket>> Dialer::dial(std::string address, Lane lane) {
+  const std::optional<HostAndPort> peer = split_address(address);
+  if (!peer) throw DialError("that is not of the form host:port");
+  for (Duration backoff = kFirstBackoff;; backoff = std::min(2 * backoff, kLongestBackoff)) {
+    try {
+      Addresses addresses = co_await resolve(peer->host);
+      co_return co_await try_each(std::move(addresses), peer->port, lane);
+    } catch (const std::system_error& error) {
+      resolved_.erase(peer->host);  // A replacement may have come up under the same name.
+      if (error.code() == std::errc::connection_refused) throw DialError(error.what());
+    }
+    co_await sleep(loop_, backoff + Duration(loop_.random() % backoff.count()));
+  }
+}
+
+Task<Dialer::Addresses> Dialer::resolve(std::string host) {
+  if (const auto literal = literal_address(host)) co_return Addresses(1, *literal);
+  if (const auto known = resolved_.find(host); known != resolved_.end()) co_return known->second;
+
+  Addresses addresses = co_await tcp::resolve(loop_, host);
+  if (addresses.empty()) throw DialError("no host has that name");
+  resolved_[host] = addresses;
+  co_return addresses;
+}
+
+/// Throws what the first address came to, if none will do.
+Task<std::shared_ptr<Socket>> Dialer::try_each(Addresses addresses, uint16_t port, Lane lane) {
+  std::exception_ptr first_error;
+  for (const ip::address& address : addresses) {
+    const Endpoint endpoint(address, port);
+    try {
+      co_return co_await introduce(endpoint, lane);
+    } catch (const std::system_error&) {
+      if (!first_error) first_error = std::current_exception();
+    }
+  }
+  std::rethrow_exception(first_error);
+}
+
+Task<std::shared_ptr<Socket>> Dialer::introduce(Endpoint endpoint, Lane lane) {
+  const auto socket = Socket::connect(loop_, endpoint);
+  Handshake handshake(credentials_, lane);
+  Greeting greeting = handshake.say();
+  co_await socket->write_all(greeting);
+  co_await socket->read_all(greeting);
+  const Verdict verdict = handshake.hear(greeting);
+  if (verdict != Verdict::accepted) throw DialError(handshake.explain(verdict));
+  greeting = handshake.say();
+  socket->cork_next_write();  // The first request follows at once, or else TLS's first message.
+  co_await socket->write_all(greeting);
+  if (credentials_.tls) {
+    const Digest key = handshake.session_key();
+    co_await TlsSession::start(*socket, TlsSession::Role::caller, key);
+  }
+  co_return socket;
+}
+
+}  // namespace epocharray::tcp

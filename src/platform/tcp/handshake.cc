@@ -1,0 +1,93 @@
+#include "platform/tcp/handshake.h"
+
+#include <fmt/format.h>
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+
+#include <bit>
+#include <boost/endian/arithmetic.hpp>
+
+namespace epocharray::tcp {
+namespace {
+
+constexpr std::array<char, 8> kMagic = {'E', 'P', 'O', 'C', 'H', 'A', 'R', 'R'};
+
+struct WireGreeting {
+  std::array<char, 8> magic = kMagic;
+  boost::endian::little_uint16_t version;
+  Verdict verdict = Verdict::accepted;
+  /// Keeps a greeting from being reflected at its sender.
+  uint8_t step = 0;
+  Lane lane{};
+  uint8_t tls = 0;
+  std::array<unsigned char, 18> nonce{};
+  Digest mac{};
+};
+
+std::span<const std::byte> signed_part(const WireGreeting& greeting) {
+  return std::as_bytes(std::span(&greeting, 1)).first(offsetof(WireGreeting, mac));
+}
+
+}  // namespace
+
+Digest Handshake::sign(std::span<const std::byte> bytes) const {
+  std::string text(last_mac_.begin(), last_mac_.end());
+  text.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  Digest mac{};
+  EA_CHECK(HMAC(EVP_sha256(), credentials_.secret.data(),
+                static_cast<int>(credentials_.secret.size()),
+                reinterpret_cast<const unsigned char*>(text.data()), text.size(), mac.data(),
+                nullptr) != nullptr);
+  return mac;
+}
+
+Greeting Handshake::say() {
+  WireGreeting greeting{
+      .version = credentials_.version, .step = step_++, .lane = lane_, .tls = credentials_.tls};
+  EA_CHECK(RAND_bytes(greeting.nonce.data(), static_cast<int>(greeting.nonce.size())) == 1);
+  last_mac_ = greeting.mac = sign(signed_part(greeting));
+  return std::bit_cast<Greeting>(greeting);
+}
+
+Verdict Handshake::hear(const Greeting& bytes) {
+  const auto greeting = std::bit_cast<WireGreeting>(bytes);
+  if (greeting.magic != kMagic) return Verdict::foreign;
+  their_version_ = greeting.version;
+  if (their_version_ != credentials_.version) return Verdict::other_version;
+  if (greeting.verdict > Verdict::other_tls) return Verdict::foreign;
+  if (greeting.verdict != Verdict::accepted) return greeting.verdict;
+  if (greeting.step != step_ || greeting.lane > Lane::write) return Verdict::foreign;
+
+  const Digest mac = sign(signed_part(greeting));
+  if (CRYPTO_memcmp(mac.data(), greeting.mac.data(), mac.size()) != 0) return Verdict::other_secret;
+  if ((greeting.tls != 0) != credentials_.tls) return Verdict::other_tls;
+  last_mac_ = mac;
+  lane_ = greeting.lane;
+  ++step_;
+  return Verdict::accepted;
+}
+
+Greeting Handshake::refusal(Verdict verdict) const {
+  return std::bit_cast<Greeting>(WireGreeting{.version = credentials_.version, .verdict = verdict});
+}
+
+std::string Handshake::explain(Verdict verdict) const {
+  switch (verdict) {
+    case Verdict::other_version:
+      return fmt::format(
+          "it speaks protocol version {} and this worker speaks {}; all workers of a job must use "
+          "the same release of epocharray",
+          their_version_, credentials_.version);
+    case Verdict::other_secret:
+      return "it holds another secret, so it belongs to another job or has another --secret-file";
+    case Verdict::other_tls:
+      return "only one of the two workers was started with --tls";
+    default:
+      return "what listens there is not an epocharray worker";
+  }
+}
+
+Digest Handshake::session_key() const { return sign(std::as_bytes(std::span("session key"))); }
+
+}  // namespace epocharray::tcp

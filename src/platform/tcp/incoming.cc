@@ -1,0 +1,118 @@
+#include "platform/tcp/incoming.h"
+
+namespace epocharray::tcp {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxHeldReplies = 32;  // The writes of one extent.
+constexpr size_t kMaxHeldBytes = 256 << 10;
+constexpr int kPausesPerHold = 9;
+/// On a quicker link the wait would show, and its timer would cost about what it saves.
+constexpr Duration kLongRoundTrip = 500us;
+
+/// A thread may be waiting for a block, but seldom for the reply to a write. A burst of writes also
+/// takes longer to arrive.
+Duration hold_for(Lane lane, Duration round_trip) {
+  if (lane == Lane::control || round_trip < kLongRoundTrip) return {};
+  return lane == Lane::read ? std::min<Duration>(round_trip / 2, 1ms)
+                            : std::min<Duration>(round_trip * 12, 24ms);
+}
+
+class TcpResponder final : public Responder, public Recycled {
+ public:
+  TcpResponder(std::weak_ptr<Incoming> connection, uint64_t call)
+      : connection_(std::move(connection)), call_(call) {}
+  ~TcpResponder() override {
+    if (!connection_.expired()) answer(FrameKind::failure, {.head = "it refused the request"});
+  }
+
+  void reply(Packet packet) override { answer(FrameKind::reply, std::move(packet)); }
+
+ private:
+  void answer(FrameKind kind, Packet packet) {
+    if (const auto connection = std::exchange(connection_, {}).lock()) {
+      connection->answer(kind, call_, std::move(packet));
+    }
+  }
+
+  std::weak_ptr<Incoming> connection_;
+  uint64_t call_;
+};
+
+}  // namespace
+
+Incoming::Incoming(RealLoop& loop, const Service& service, std::shared_ptr<Socket> socket,
+                   Lane lane)
+    : Connection(loop, lane),
+      service_(service),
+      lane_(lane),
+      longest_hold_(service.reply_hold.value_or(hold_for(lane, socket->least_round_trip()))) {
+  attach(std::move(socket));
+}
+
+void Incoming::answer(FrameKind kind, uint64_t call, Packet packet) {
+  --open_requests_;
+  ++held_replies_;
+  held_bytes_ += packet.payload.size();
+  queue(kind, call, std::move(packet));
+  const bool expects_more = open_requests_ > 0 || header_under_way().kind != FrameKind{};
+  if (longest_hold_ == Duration::zero() || !expects_more || held_replies_ >= kMaxHeldReplies ||
+      held_bytes_ >= kMaxHeldBytes) {
+    return release_replies();
+  }
+  if (!hold_timer_) hold_timer_ = loop().after(longest_hold_, [this] { release_replies(); });
+}
+
+void Incoming::release_replies() {
+  held_replies_ = held_bytes_ = 0;
+  hold_timer_.reset();
+  send_queued();
+}
+
+/// In the middle of a burst of writes, the rest is on its way. Reading that in one go saves a
+/// wake-up and a request to the disk for each packet.
+Duration Incoming::pause_before_read() const {
+  const bool is_in_burst = lane_ == Lane::write && header_under_way().kind != FrameKind{} &&
+                           open_requests_ + held_replies_ > 0;
+  return is_in_burst ? longest_hold_ / kPausesPerHold : Duration::zero();
+}
+
+void Incoming::place_payload(const FrameHeader& header) {
+  if (lane_ != Lane::write) return receive_payload_on_heap();
+  BufferPool* pool = service_.write_pool;
+  if (!pool || header.payload_bytes > pool->buffer_bytes()) return skip_payload();
+  if (const Buffer buffer = pool->try_acquire()) return receive_payload_into(buffer);
+  waiting_.spawn(wait_for_buffer(*pool));
+}
+
+Task<> Incoming::wait_for_buffer(BufferPool& pool) {
+  const Buffer buffer = co_await pool.acquire();
+  receive_payload_into(buffer);
+  resume_reading();
+}
+
+void Incoming::on_new_write_pool() {
+  if (waiting_.empty()) return;
+  waiting_.clear();
+  resume_reading();
+}
+
+void Incoming::on_frame(const FrameHeader& header, Packet packet) {
+  if (header.kind != FrameKind::request) return close("it sent a reply in place of a request");
+  if (packet.payload.size() != header.payload_bytes) {
+    send(FrameKind::failure, header.call, {.head = "it has no buffer for such a write"});
+    return;
+  }
+  ++open_requests_;
+  service_.handler(std::move(packet),
+                   std::make_unique<TcpResponder>(
+                       std::static_pointer_cast<Incoming>(shared_from_this()), header.call));
+}
+
+void Incoming::on_closed(const std::string& /*reason*/) {
+  waiting_.clear();
+  service_.on_closed(*this);
+}
+
+}  // namespace epocharray::tcp

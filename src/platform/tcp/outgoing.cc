@@ -1,0 +1,122 @@
+#include "platform/tcp/outgoing.h"
+
+#include <fmt/format.h>
+
+namespace epocharray::tcp {
+namespace {
+
+constexpr size_t kMaxIdleCallSlots = 7;
+
+}  // namespace
+
+struct Outgoing::Call final : Pending, Recycled {
+  ~Call() override {
+    if (connection) connection->cancel(*this);
+  }
+
+  /// Null once the call has its outcome.
+  Outgoing* connection = nullptr;
+  uint64_t id = 0;
+  SendQueue::Ticket ticket = 0;
+  Buffer reply_space;
+  std::function<void(Network::Outcome)> done;
+  /// A failure is reported from a timer, as whoever caused it may still be on the stack.
+  std::unique_ptr<Pending> failure;
+};
+
+Outgoing::Outgoing(RealLoop& loop, Owner& owner, std::string address, Lane lane, size_t stripe)
+    : Connection(loop, lane),
+      loop_(loop),
+      owner_(owner),
+      address_(std::move(address)),
+      lane_(lane),
+      stripe_(stripe),
+      creation_time_(loop.now()) {}
+
+Task<> Outgoing::connect(Dialer& dialer) {
+  try {
+    attach(co_await dialer.dial(address_, lane_));
+    resume_reading();
+  } catch (const DialError& error) {
+    // Not from here, since closing destroys this task.
+    closing_ = loop_.after({}, [this, reason = std::string(error.what())] { close(reason); });
+  }
+}
+
+std::unique_ptr<Pending> Outgoing::call(Packet request, Buffer reply_space,
+                                        std::function<void(Network::Outcome)> done) {
+  auto call = std::make_unique<Call>();
+  call->connection = this;
+  call->id = ++last_call_;
+  call->ticket = send(FrameKind::request, call->id, std::move(request));
+  call->reply_space = std::move(reply_space);
+  call->done = std::move(done);
+  calls_.emplace(call->id, call.get());
+  if (!std::exchange(busy_, true)) owner_.on_busy(*this);
+  return call;
+}
+
+Outgoing::Call* Outgoing::find_call(uint64_t id) const {
+  const auto found = calls_.find(id);
+  return found == calls_.end() ? nullptr : found->second;
+}
+
+void Outgoing::detach(Call& call) {
+  calls_.erase(call.id);
+  call.connection = nullptr;
+  call.reply_space = {};
+}
+
+void Outgoing::cancel(Call& call) {
+  withdraw(call.ticket);
+  if (header_under_way().call == call.id) skip_payload();
+  detach(call);
+  rest_if_idle();
+}
+
+void Outgoing::fail(Call& call, const std::string& reason) {
+  detach(call);
+  call.failure = loop_.after(
+      {}, [done = std::move(call.done), error = fmt::format("{}: {}", address_, reason)] {
+        done({.error = error});
+      });
+}
+
+void Outgoing::rest_if_idle() {
+  if (is_closed() || !busy_ || !calls_.empty()) return;
+  if (!is_open()) return close("nobody wants it any more");
+  busy_ = false;
+  // One burst of calls to each of a thousand peers would otherwise leave megabytes of tables.
+  if (calls_.capacity() > kMaxIdleCallSlots) calls_.rehash(0);
+  owner_.on_idle(*this);
+}
+
+void Outgoing::place_payload(const FrameHeader& header) {
+  Call* call = find_call(header.call);
+  if (!call) return skip_payload();
+  if (!call->reply_space) return receive_payload_on_heap();
+  if (header.payload_bytes <= call->reply_space.size()) {
+    return receive_payload_into(call->reply_space);
+  }
+  fail(*call, "its reply is larger than the space for it");
+  skip_payload();
+}
+
+void Outgoing::on_frame(const FrameHeader& header, Packet packet) {
+  if (header.kind == FrameKind::request) return close("it sent a request in place of a reply");
+  if (Call* call = find_call(header.call); call && header.kind == FrameKind::failure) {
+    fail(*call, packet.head);
+  } else if (call) {
+    detach(*call);
+    std::exchange(call->done, nullptr)({.reply = std::move(packet)});
+  }
+  rest_if_idle();
+}
+
+void Outgoing::on_closed(const std::string& reason) {
+  dialing_.clear();
+  for (const auto& [id, call] : std::exchange(calls_, {})) fail(*call, reason);
+  owner_.on_closed(*this);
+}
+
+}  // namespace epocharray::tcp

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/intrusive/list.hpp>
+
+#include "platform/tcp/connection.h"
+#include "platform/tcp/dialer.h"
+
+namespace epocharray::tcp {
+
+/// The caller's end of a connection to one lane of one peer. It matches replies to open calls.
+/// The hook is for its owner's lists.
+class Outgoing final : public Connection,
+                       public boost::intrusive::list_base_hook<
+                           boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  class Owner {
+   public:
+    /// A connection is busy while it has an open call. These two alternate.
+    virtual void on_busy(Outgoing& connection) = 0;
+    virtual void on_idle(Outgoing& connection) = 0;
+    /// In place of `on_idle`, or after it.
+    virtual void on_closed(Outgoing& connection) = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  /// The owner must close it before it goes itself.
+  Outgoing(RealLoop& loop, Owner& owner, std::string address, Lane lane, size_t stripe);
+
+  /// Calls made before this wait for it.
+  void dial(Dialer& dialer) { dialing_.spawn(connect(dialer)); }
+  /// As `Network::call`. The result may outlive the connection.
+  std::unique_ptr<Pending> call(Packet request, Buffer reply_space,
+                                std::function<void(Network::Outcome)> done);
+
+  const std::string& address() const { return address_; }
+  bool is_busy() const { return busy_; }
+  Lane lane() const { return lane_; }
+  size_t stripe() const { return stripe_; }
+  Time creation_time() const { return creation_time_; }
+
+ private:
+  struct Call;
+
+  Task<> connect(Dialer& dialer);
+  Call* find_call(uint64_t id) const;
+  void detach(Call& call);
+  void cancel(Call& call);
+  void fail(Call& call, const std::string& reason);
+  void rest_if_idle();
+
+  void place_payload(const FrameHeader& header) override;
+  void on_frame(const FrameHeader& header, Packet packet) override;
+  void on_closed(const std::string& reason) override;
+
+  RealLoop& loop_;
+  Owner& owner_;
+  const std::string address_;
+  const Lane lane_;
+  const size_t stripe_;
+  const Time creation_time_;
+  bool busy_ = false;
+  uint64_t last_call_ = 0;
+  absl::flat_hash_map<uint64_t, Call*> calls_;
+  std::unique_ptr<Pending> closing_;
+  Scope dialing_;
+};
+
+}  // namespace epocharray::tcp

@@ -1,0 +1,69 @@
+#include "platform/tcp/server.h"
+
+namespace epocharray::tcp {
+namespace {
+
+/// Flushes are rare and nearly always done at the first look, so sending doesn't track them.
+constexpr Duration kFlushPollInterval = std::chrono::milliseconds(1);
+
+}  // namespace
+
+Server::Server(RealLoop& loop, std::shared_ptr<Socket> listener, const Credentials& credentials,
+               Acceptor::Limits limits, std::optional<Duration> reply_hold)
+    : loop_(loop),
+      service_{.on_closed = [this](Incoming& connection) { connections_.erase(&connection); },
+               .reply_hold = reply_hold},
+      acceptor_(loop, std::move(listener), credentials, limits,
+                std::bind_front(&Server::add, this)) {}
+
+void Server::add(std::shared_ptr<Socket> socket, Lane lane) {
+  const auto connection = std::make_shared<Incoming>(loop_, service_, std::move(socket), lane);
+  connections_.emplace(connection.get(), connection);
+  if (service_.handler) connection->resume_reading();
+}
+
+void Server::serve(Network::Handler handler) {
+  EA_CHECK(handler != nullptr);
+  if (std::exchange(service_.handler, std::move(handler))) return;
+  for (const auto& [key, connection] : connections_) connection->resume_reading();
+}
+
+void Server::receive_writes_into(BufferPool* pool) {
+  service_.write_pool = pool;
+  for (const auto& [key, connection] : connections_) connection->on_new_write_pool();
+}
+
+void Server::reset() {
+  for (const auto& [key, connection] : std::exchange(connections_, {})) connection->close("reset");
+}
+
+void Server::reset_busy() {
+  std::vector<std::shared_ptr<Incoming>> busy;
+  for (const auto& [key, connection] : connections_) {
+    if (connection->is_midway()) busy.push_back(connection);
+  }
+  for (const auto& connection : busy) connection->close("reset");
+}
+
+void Server::flush(std::function<void()> done) {
+  Flush flush{.done = std::move(done)};
+  for (const auto& [key, connection] : connections_) {
+    flush.behind.emplace_back(connection, connection->last_ticket());
+  }
+  watch(flushes_.insert(flushes_.end(), std::move(flush)), {});
+}
+
+void Server::watch(std::list<Flush>::iterator flush, Duration delay) {
+  flush->next_look = loop_.after(delay, [this, flush] {
+    std::erase_if(flush->behind, [](const auto& mark) {
+      const auto connection = mark.first.lock();
+      return !connection || connection->is_done_through(mark.second);
+    });
+    if (!flush->behind.empty()) return watch(flush, kFlushPollInterval);
+    const auto done = std::move(flush->done);
+    flushes_.erase(flush);
+    done();
+  });
+}
+
+}  // namespace epocharray::tcp

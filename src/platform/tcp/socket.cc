@@ -1,0 +1,256 @@
+#include "platform/tcp/socket.h"
+
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <boost/asio/post.hpp>
+#include <fstream>
+#include <limits>
+#include <system_error>
+
+#include "platform/tcp/round_trip.h"
+#include "platform/tcp/tls_session.h"
+
+namespace epocharray::tcp {
+namespace {
+
+constexpr int kFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+
+/// Linux begins each connection with a window of under 128 KiB, and widens it only under steady
+/// traffic. Among many workers most connections carry a burst now and then, so that each burst
+/// would wait for the window several times. The buffer takes memory only for bytes that are unread.
+constexpr int kReceiveBufferBytes = 768 << 10;  // Linux doubles it. More brought more ACKs.
+
+/// A size that is set is never tuned again. So where the system grants less, as older ones do by
+/// default, it is better left alone.
+bool may_widen_window() {
+  static const bool is_granted = [] {
+    int most_bytes = 0;
+    std::ifstream("/proc/sys/net/core/rmem_max") >> most_bytes;
+    return most_bytes >= kReceiveBufferBytes;
+  }();
+  return is_granted;
+}
+
+[[noreturn]] void throw_socket_error(int error = errno) {
+  throw std::system_error(error, std::generic_category());
+}
+
+msghdr message_of(std::span<const iovec> parts) {
+  return {.msg_iov = const_cast<iovec*>(parts.data()), .msg_iovlen = parts.size()};
+}
+
+/// A short count means the same as EAGAIN, and spares the call that would only fetch that.
+Progress progress_of(ssize_t result, std::span<const iovec> parts) {
+  if (result < 0) return errno == EAGAIN ? Progress{.blocked = true} : Progress{.error = errno};
+  size_t asked_bytes = 0;
+  for (const iovec& part : parts) asked_bytes += part.iov_len;
+  const auto bytes = static_cast<size_t>(result);
+  return {.bytes = bytes, .blocked = bytes < asked_bytes};
+}
+
+}  // namespace
+
+Socket::Socket(RealLoop& loop, int descriptor)
+    : loop_(loop), watched_(std::in_place, loop.context()) {
+  boost::system::error_code error;
+  watched_->assign(descriptor, error);
+  if (!error) return;
+  ::close(descriptor);
+  throw_socket_error(error.value());
+}
+
+Socket::~Socket() = default;
+
+template <class T>
+void Socket::set_option(int level, int name, T value) {
+  if (setsockopt(descriptor(), level, name, &value, sizeof value) != 0) throw_socket_error();
+}
+
+std::shared_ptr<Socket> Socket::open(RealLoop& loop, const Endpoint& endpoint) {
+  const int descriptor = ::socket(endpoint.protocol().family(), SOCK_STREAM | kFlags, 0);
+  if (descriptor < 0) throw_socket_error();
+  auto socket = std::make_shared<Socket>(loop, descriptor);
+  socket->set_option(IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
+  // On outgoing sockets too: one of them may be given the port that a restarting worker needs.
+  socket->set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  if (!endpoint.address().is_loopback() && may_widen_window()) {
+    socket->set_option(SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes);  // That is inherited too.
+  }
+  return socket;
+}
+
+std::shared_ptr<Socket> Socket::connect(RealLoop& loop, const Endpoint& endpoint) {
+  auto socket = open(loop, endpoint);
+  // A caller hangs up only on calls that it has given up, so it may do that by a reset. This leaves
+  // no TIME_WAIT, of which a thousand workers on a host would make millions.
+  socket->set_option(SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
+  socket->delay_first_acks();
+  const int result = ::connect(socket->descriptor(), endpoint.data(), endpoint.size());
+  if (result != 0 && errno != EINPROGRESS) throw_socket_error();
+  return socket;
+}
+
+std::shared_ptr<Socket> Socket::listen(RealLoop& loop, const Endpoint& endpoint) {
+  auto socket = open(loop, endpoint);
+  if (endpoint.address().is_v6()) socket->set_option(IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  // Accepted sockets inherit these. A machine that is gone never closes its idle connections.
+  constexpr int kIdleSecondsBeforeProbes = 600;
+  socket->set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  socket->set_option(IPPROTO_TCP, TCP_KEEPIDLE, kIdleSecondsBeforeProbes);
+  if (::bind(socket->descriptor(), endpoint.data(), endpoint.size()) != 0) throw_socket_error();
+  constexpr int kLongestBacklog = std::numeric_limits<int>::max();  // The kernel lowers it.
+  if (::listen(socket->descriptor(), kLongestBacklog) != 0) throw_socket_error();
+  socket->delay_first_acks();  // Not before `listen`, which would undo it.
+  return socket;
+}
+
+/// Linux acknowledges a connection's first packets at once. But ours begin with questions and
+/// answers, which can carry those acknowledgements.
+void Socket::delay_first_acks() { set_option(IPPROTO_TCP, TCP_QUICKACK, 0); }
+
+std::shared_ptr<Socket> Socket::accept() {
+  const int accepted = accept4(descriptor(), nullptr, nullptr, kFlags);
+  if (accepted >= 0) return std::make_shared<Socket>(loop_, accepted);
+  if (errno != EAGAIN && errno != ECONNABORTED) throw_socket_error();
+  return nullptr;
+}
+
+uint16_t Socket::local_port() {
+  Endpoint endpoint;
+  auto size = static_cast<socklen_t>(endpoint.capacity());
+  if (getsockname(descriptor(), endpoint.data(), &size) != 0) throw_socket_error();
+  return endpoint.port();
+}
+
+Duration Socket::least_round_trip() { return tcp::least_round_trip(descriptor()); }
+
+void Socket::keep_alive() {
+  constexpr int kProbePeriodSeconds = 15;
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kProbePeriodSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kProbePeriodSeconds);
+}
+
+void Socket::encrypt_with(std::unique_ptr<TlsSession> session) { tls_ = std::move(session); }
+
+bool Socket::has_backlog() const {
+  if (!tls_) return false;
+  const std::lock_guard lock(tls_mutex_);
+  return tls_->has_backlog();
+}
+
+Progress Socket::read(std::span<const iovec> parts) {
+  if (!tls_) return read_raw(parts);
+  const std::lock_guard lock(tls_mutex_);
+  return tls_->read(parts);
+}
+
+Progress Socket::write(std::span<const iovec> parts) {
+  if (!tls_) return write_raw(parts);
+  const std::lock_guard lock(tls_mutex_);
+  return tls_->write(parts);
+}
+
+Progress Socket::read_raw(std::span<const iovec> parts) {
+  msghdr message = message_of(parts);
+  const ssize_t result = recvmsg(descriptor(), &message, 0);
+  return result == 0 ? Progress{.error = ECONNRESET} : progress_of(result, parts);
+}
+
+Progress Socket::write_raw(std::span<const iovec> parts) {
+  const msghdr message = message_of(parts);
+  const int flags = MSG_NOSIGNAL | (std::exchange(is_corked_, false) ? MSG_MORE : 0);
+  return progress_of(sendmsg(descriptor(), &message, flags), parts);
+}
+
+Task<> Socket::read_all(std::span<std::byte> bytes) {
+  while (!bytes.empty()) {
+    const iovec part = iovec_of(bytes);
+    const Progress progress = read({&part, 1});
+    if (progress.error != 0) throw_socket_error(progress.error);
+    bytes = bytes.subspan(progress.bytes);
+    if (progress.blocked) co_await until(Event::readable);
+  }
+}
+
+Task<std::string> Socket::read_some(size_t max_bytes) {
+  while (true) {
+    std::string bytes(max_bytes, '\0');
+    const iovec part = iovec_of(std::as_bytes(std::span(bytes)));
+    const Progress progress = read({&part, 1});
+    if (progress.error != 0) throw_socket_error(progress.error);
+    bytes.resize(progress.bytes);
+    if (!bytes.empty()) co_return bytes;
+    bytes.shrink_to_fit();
+    if (progress.blocked) co_await until(Event::readable);
+  }
+}
+
+Task<> Socket::write_all(std::span<const std::byte> bytes) {
+  while (!bytes.empty() || has_backlog()) {
+    const iovec part = iovec_of(bytes);
+    const Progress progress = write({&part, 1});
+    if (progress.error != 0) throw_socket_error(progress.error);
+    bytes = bytes.subspan(progress.bytes);
+    if (progress.blocked) co_await until(Event::writable);
+  }
+}
+
+/// Asio destroys its handlers off the loop, so the callback itself stays here.
+auto Socket::make_handler(Event event, std::function<void()> callback) {
+  const auto index = static_cast<size_t>(event);
+  EA_CHECK(!waiters_[index]);
+  waiters_[index] = std::move(callback);
+  return [&loop = loop_, weak = weak_from_this(), index](boost::system::error_code = {}) {
+    loop.dispatch([weak, index] {
+      std::function<void()> waiter;
+      if (const auto socket = weak.lock()) waiter = std::exchange(socket->waiters_[index], nullptr);
+      if (waiter) waiter();
+    });
+  };
+}
+
+void Socket::when(Event event, std::function<void()> callback) {
+  watched_->async_wait(event == Event::readable ? watched_->wait_read : watched_->wait_write,
+                       make_handler(event, std::move(callback)));
+}
+
+void Socket::when_after_turn(Event event, std::function<void()> callback) {
+  const auto type = event == Event::readable ? watched_->wait_read : watched_->wait_write;
+  loop_.after_unlock(
+      [self = shared_from_this(), type, handler = make_handler(event, std::move(callback))] {
+        self->watched_->async_wait(type, handler);
+      });
+}
+
+void Socket::move_to_next_io_thread() {
+  if (loop_.io_threads() == 1) return;
+  const int moved = watched_->release();
+  boost::system::error_code error;
+  watched_.emplace(loop_.context(loop_.next_io_thread())).assign(moved, error);
+  if (error) ::close(moved);  // Every later call then fails, which closes the connection.
+}
+
+void Socket::soon(Event event, std::function<void()> callback) {
+  // Waking another thread is a system call.
+  loop_.after_unlock(
+      [executor = watched_->get_executor(), handler = make_handler(event, std::move(callback))] {
+        boost::asio::post(executor, handler);
+      });
+}
+
+Task<> Socket::until(Event event) {
+  Future<Event> happened(loop_);
+  when(event, [event, report = happened.callback()] { report(event); });
+  co_await happened.get();
+}
+
+void Socket::shut_down() { ::shutdown(descriptor(), SHUT_RDWR); }
+
+void Socket::close() {
+  boost::system::error_code ignored;
+  watched_->close(ignored);
+}
+
+}  // namespace epocharray::tcp

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/posix/basic_stream_descriptor.hpp>
+#include <span>
+
+#include "platform/loop/real_loop.h"
+
+namespace epocharray::tcp {
+
+class TlsSession;
+
+using Endpoint = boost::asio::ip::tcp::endpoint;
+
+/// What one attempt to move bytes came to.
+struct Progress {
+  size_t bytes = 0;
+  /// Trying again is futile until the socket is ready.
+  bool blocked = false;
+  /// An errno. The end of the stream is ECONNRESET, as the protocol has no orderly end.
+  int error = 0;
+};
+
+inline iovec iovec_of(std::span<const std::byte> bytes) {
+  return {const_cast<std::byte*>(bytes.data()), bytes.size()};
+}
+
+/// A non-blocking TCP socket. Asio only tells when it is ready; the system calls are made here, so
+/// an idle socket needs no buffer. Use it on the loop, except that one `read` and one `write` at a
+/// time may run on any thread.
+/// `read` and `write` return their errors. Everything else that can fail throws std::system_error.
+class Socket : public std::enable_shared_from_this<Socket> {
+ public:
+  enum class Event : uint8_t { readable, writable };
+
+  /// Returns at once. A failure to connect may also show at the first write.
+  static std::shared_ptr<Socket> connect(RealLoop& loop, const Endpoint& endpoint);
+  static std::shared_ptr<Socket> listen(RealLoop& loop, const Endpoint& endpoint);
+  /// Takes over the descriptor.
+  Socket(RealLoop& loop, int descriptor);
+  ~Socket();
+
+  /// Null if nobody is waiting.
+  std::shared_ptr<Socket> accept();
+  uint16_t local_port();
+  /// See round_trip.h.
+  Duration least_round_trip();
+  /// Makes an idle connection fail within a few minutes of the death of the other host.
+  void keep_alive();
+
+  Progress read(std::span<const iovec> parts);
+  Progress write(std::span<const iovec> parts);
+  Task<> read_all(std::span<std::byte> bytes);
+  /// Waits for at least one byte. It needs no buffer while it waits.
+  Task<std::string> read_some(size_t max_bytes);
+  Task<> write_all(std::span<const std::byte> bytes);
+  /// Has the bytes of the next write wait for those of the one after it, so that they share a
+  /// packet.
+  void cork_next_write() { is_corked_ = true; }
+
+  void encrypt_with(std::unique_ptr<TlsSession> session);
+  /// Whether TLS holds bytes that `write` took. Another `write`, even of nothing, sends them.
+  bool has_backlog() const;
+  /// Beneath TLS.
+  Progress read_raw(std::span<const iovec> parts);
+  Progress write_raw(std::span<const iovec> parts);
+
+  /// One waiter for each event. It is not called after the socket's destruction.
+  void when(Event event, std::function<void()> callback);
+  /// Like `when`, but makes its system call after the turn. `close` must not be used after this.
+  void when_after_turn(Event event, std::function<void()> callback);
+  void forget_waiters() { waiters_ = {}; }
+  /// Has the next I/O thread in turn watch this socket. Nobody may be waiting.
+  void move_to_next_io_thread();
+  /// Like `when`, but assumes that the event has happened: it calls back once the other sockets
+  /// have had their turn.
+  void soon(Event event, std::function<void()> callback);
+  Task<> until(Event event);
+
+  /// Makes both directions fail, but what has arrived can still be read.
+  void shut_down();
+  /// Gives up the descriptor now. Waiters wake, and whatever they try fails.
+  void close();
+
+ private:
+  static std::shared_ptr<Socket> open(RealLoop& loop, const Endpoint& endpoint);
+  template <class T>
+  void set_option(int level, int name, T value);
+  void delay_first_acks();
+  auto make_handler(Event event, std::function<void()> callback);
+  int descriptor() { return watched_->native_handle(); }
+
+  RealLoop& loop_;
+  /// Never empty. Asio can give a descriptor another context only by making it anew.
+  std::optional<boost::asio::posix::basic_stream_descriptor<boost::asio::io_context::executor_type>>
+      watched_;
+  std::array<std::function<void()>, 2> waiters_;
+  bool is_corked_ = false;
+  mutable std::mutex tls_mutex_;
+  std::unique_ptr<TlsSession> tls_;
+};
+
+}  // namespace epocharray::tcp

@@ -1,0 +1,200 @@
+#include "platform/tcp/tls_session.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+#include <cstring>
+#include <system_error>
+
+namespace epocharray::tcp {
+namespace {
+
+constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+/// A default block and its head go out in one system call.
+constexpr size_t kBytesPerWrite = 5 * kRecordBytes;
+
+}  // namespace
+
+unsigned TlsSession::copy_key(SSL* ssl, unsigned char* key, unsigned capacity) {
+  const Digest& ours = static_cast<TlsSession*>(SSL_get_app_data(ssl))->key_;
+  EA_CHECK(ours.size() <= capacity);
+  std::ranges::copy(ours, key);
+  return ours.size();
+}
+
+SSL_CTX* TlsSession::context() {
+  static SSL_CTX* const shared = [] {
+    SSL_CTX* context = SSL_CTX_new(TLS_method());
+    EA_CHECK(context && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
+    EA_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
+    SSL_CTX_set_num_tickets(context, 0);
+    SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+    SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);  // Most connections are idle.
+    SSL_CTX_set_read_ahead(context, 1);
+    SSL_CTX_set_psk_client_callback(
+        context, [](SSL* ssl, const char* /*hint*/, char* identity, unsigned identity_capacity,
+                    unsigned char* key, unsigned capacity) {
+          std::strncpy(identity, "epocharray", identity_capacity);
+          return copy_key(ssl, key, capacity);
+        });
+    SSL_CTX_set_psk_server_callback(
+        context, [](SSL* ssl, const char* /*identity*/, unsigned char* key, unsigned capacity) {
+          return copy_key(ssl, key, capacity);
+        });
+    return context;
+  }();
+  return shared;
+}
+
+/// OpenSSL's own socket BIO would raise SIGPIPE, and make a system call for each record.
+BIO* TlsSession::new_bio(TlsSession& session) {
+  static const BIO_METHOD* const shared = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "epocharray");
+    EA_CHECK(method != nullptr);
+    BIO_meth_set_read(method, [](BIO* bio, char* data, int bytes) {
+      return static_cast<TlsSession*>(BIO_get_data(bio))->receive(bio, {data, data + bytes});
+    });
+    BIO_meth_set_write(method, [](BIO* bio, const char* data, int bytes) {
+      static_cast<TlsSession*>(BIO_get_data(bio))->backlog_.append(data, bytes);
+      return bytes;
+    });
+    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) -> long {
+      return command == BIO_CTRL_FLUSH ? 1 : 0;
+    });
+    return method;
+  }();
+  BIO* bio = BIO_new(shared);
+  EA_CHECK(bio != nullptr);
+  BIO_set_data(bio, &session);
+  return bio;
+}
+
+TlsSession::TlsSession(Socket& socket, Role role, SSL_CTX& context, const Digest& key)
+    : socket_(socket), key_(key), ssl_(SSL_new(&context)) {
+  EA_CHECK(ssl_ != nullptr);
+  SSL_set_app_data(ssl_, this);
+  BIO* bio = new_bio(*this);
+  SSL_set_bio(ssl_, bio, bio);
+  role == Role::caller ? SSL_set_connect_state(ssl_) : SSL_set_accept_state(ssl_);
+}
+
+TlsSession::~TlsSession() { SSL_free(ssl_); }
+
+Task<> TlsSession::start(Socket& socket, Role role, Digest key) {
+  auto session = std::make_unique<TlsSession>(socket, role, *context(), key);
+  co_await session->shake_hands();
+  // Somebody in the middle could have offered a certificate in place of proof of the key.
+  if (SSL_session_reused(session->ssl_) != 1) {
+    throw std::system_error(EPROTO, std::generic_category());
+  }
+  socket.encrypt_with(std::move(session));
+}
+
+Task<> TlsSession::start(Socket& socket, Role role, SSL_CTX& context, std::string peer_name) {
+  auto session = std::make_unique<TlsSession>(socket, role, context, Digest());
+  if (!peer_name.empty()) SSL_set1_host(session->ssl_, peer_name.c_str());
+  co_await session->shake_hands();
+  socket.encrypt_with(std::move(session));
+}
+
+Task<> TlsSession::shake_hands() {
+  while (true) {
+    drained_ = false;
+    ERR_clear_error();
+    const int result = SSL_do_handshake(ssl_);
+    const char* const reason = ERR_reason_error_string(ERR_peek_error());
+    if (result != 1 && failure(result) != 0) {
+      if (error_ == EPROTO && reason != nullptr) {
+        throw std::system_error(error_, std::generic_category(), std::string("TLS: ") + reason);
+      }
+      throw std::system_error(error_, std::generic_category());
+    }
+    const std::string flight = std::exchange(backlog_, {});
+    co_await socket_.write_all(std::as_bytes(std::span(flight)));
+    if (result == 1) break;
+    co_await socket_.until(Socket::Event::readable);
+  }
+}
+
+int TlsSession::receive(BIO* bio, std::span<char> space) {
+  BIO_clear_retry_flags(bio);
+  if (!drained_) {
+    const iovec part = iovec_of(std::as_bytes(space));
+    const Progress progress = socket_.read_raw({&part, 1});
+    drained_ = progress.blocked;
+    error_ = progress.error;
+    if (progress.bytes > 0) return static_cast<int>(progress.bytes);
+  }
+  if (error_ == 0) BIO_set_retry_read(bio);
+  return -1;
+}
+
+/// The errno for a call that did not succeed, or 0 if it only has to wait.
+int TlsSession::failure(int result) {
+  if (error_ == 0 && SSL_get_error(ssl_, result) != SSL_ERROR_WANT_READ) error_ = EPROTO;
+  ERR_clear_error();
+  return error_;
+}
+
+Progress TlsSession::read(std::span<const iovec> parts) {
+  if (error_ != 0) return {.error = error_};
+  drained_ = false;
+  ERR_clear_error();
+  size_t total = 0;
+  for (const iovec& part : parts) {
+    for (size_t filled = 0, bytes = 0; filled < part.iov_len; filled += bytes, total += bytes) {
+      char* space = static_cast<char*>(part.iov_base) + filled;
+      if (SSL_read_ex(ssl_, space, part.iov_len - filled, &bytes) == 1) continue;
+      // What came before an error is handed over first.
+      return {.bytes = total, .blocked = failure(0) == 0};
+    }
+  }
+  return {.bytes = total};
+}
+
+/// Small parts share a record, and whole records are encrypted from where they lie.
+size_t TlsSession::encrypt(std::span<const iovec> parts) {
+  std::array<char, kRecordBytes> record;
+  size_t staged = 0;
+  size_t total = 0;
+  const auto seal = [&](const char* data, size_t bytes) {
+    if (bytes > 0 && SSL_write(ssl_, data, static_cast<int>(bytes)) <= 0) error_ = EPROTO;
+  };
+  for (const iovec& part : parts) {
+    const auto* data = static_cast<const char*>(part.iov_base);
+    const size_t bytes = std::min(part.iov_len, kBytesPerWrite - total);
+    total += bytes;
+    if (staged + bytes > record.size()) seal(record.data(), std::exchange(staged, 0));
+    if (bytes >= record.size()) {
+      seal(data, bytes);
+    } else {
+      std::copy_n(data, bytes, record.begin() + staged);
+      staged += bytes;
+    }
+    if (total == kBytesPerWrite) break;
+  }
+  seal(record.data(), staged);
+  return total;
+}
+
+Progress TlsSession::send_backlog() {
+  if (backlog_.empty()) return {};
+  const iovec part = iovec_of(std::as_bytes(std::span(backlog_)));
+  const Progress progress = socket_.write_raw({&part, 1});
+  // A new string, so that an idle connection keeps no memory.
+  backlog_.substr(progress.error == 0 ? progress.bytes : backlog_.size()).swap(backlog_);
+  return {.blocked = progress.blocked, .error = progress.error};
+}
+
+Progress TlsSession::write(std::span<const iovec> parts) {
+  if (has_backlog()) return send_backlog();
+  backlog_.reserve(kBytesPerWrite + kRecordBytes);
+  const size_t bytes = encrypt(parts);
+  Progress progress = send_backlog();
+  progress.bytes = bytes;
+  if (error_ != 0) progress.error = error_;
+  return progress;
+}
+
+}  // namespace epocharray::tcp

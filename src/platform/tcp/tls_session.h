@@ -1,0 +1,56 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <string>
+
+#include "platform/tcp/handshake.h"
+#include "platform/tcp/socket.h"
+
+namespace epocharray::tcp {
+
+/// TLS on a socket. The socket owns it, and sends its reads and writes through it.
+class TlsSession {
+ public:
+  enum class Role { caller, listener };
+
+  /// Returns with all further traffic on the socket encrypted. Throws std::system_error. This is
+  /// TLS 1.3 for ends that already share a key, as workers do, and needs no certificates.
+  static Task<> start(Socket& socket, Role role, Digest key);
+  /// The same with the certificates of `context`, for HTTP. Unless `peer_name` is empty, the other
+  /// end's certificate must bear it.
+  static Task<> start(Socket& socket, Role role, SSL_CTX& context, std::string peer_name = "");
+
+  TlsSession(Socket& socket, Role role, SSL_CTX& context, const Digest& key);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+  ~TlsSession();
+
+  Progress read(std::span<const iovec> parts);
+  /// Bytes count as written once they are encrypted. While there is a backlog it takes no more,
+  /// and it must be called again, if need be with nothing.
+  Progress write(std::span<const iovec> parts);
+  bool has_backlog() const { return !backlog_.empty(); }
+
+ private:
+  static SSL_CTX* context();
+  static BIO* new_bio(TlsSession& session);
+  static unsigned copy_key(SSL* ssl, unsigned char* key, unsigned capacity);
+
+  Task<> shake_hands();
+  int receive(BIO* bio, std::span<char> space);
+  int failure(int result);
+  size_t encrypt(std::span<const iovec> parts);
+  Progress send_backlog();
+
+  Socket& socket_;
+  const Digest key_;
+  SSL* ssl_;
+  /// Records that the socket has not taken yet: little more than a block.
+  std::string backlog_;
+  /// The socket had no more to read, earlier in this call.
+  bool drained_ = false;
+  int error_ = 0;
+};
+
+}  // namespace epocharray::tcp

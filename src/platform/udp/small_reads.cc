@@ -1,0 +1,158 @@
+#include "platform/udp/small_reads.h"
+
+#include <cstring>
+
+#include "base/hash.h"
+
+namespace epocharray::udp {
+namespace {
+
+using Kind = Datagram::Kind;
+
+/// Datagrams have no congestion control, so few may be under way. Their replies then also fit in
+/// the smallest buffer that Linux gives a socket by default.
+constexpr size_t kMaxOpenCalls = 128;
+constexpr size_t kMaxOpenRequests = 1024;
+
+}  // namespace
+
+struct SmallReads::Call final : Pending, Recycled {
+  ~Call() override {
+    if (owner != nullptr) owner->calls_.erase(id);
+  }
+
+  /// Null once it no longer waits for a datagram.
+  SmallReads* owner = nullptr;
+  uint64_t id = 0;
+  std::string address;
+  Packet request;
+  Buffer reply_space;
+  Done done;
+  /// Its timeout, and later the call on a connection.
+  std::unique_ptr<Pending> pending;
+};
+
+class SmallReads::Reply final : public Responder, public Recycled {
+ public:
+  /// It sends `declined`, unless it is given a reply that fits.
+  Reply(const SmallReads& owner, const Endpoint& caller, Datagram declined)
+      : port_(owner.port_),
+        open_requests_(owner.open_requests_),
+        caller_(caller),
+        answer_(std::move(declined)) {
+    ++*open_requests_;
+  }
+  ~Reply() override {
+    send();
+    --*open_requests_;
+  }
+
+  void reply(Packet packet) override {
+    if (fits_in_datagram(packet)) {
+      answer_.kind = Kind::reply;
+      answer_.head = std::move(packet.head);
+      answer_.payload = packet.payload.view();
+    }
+    send();
+  }
+
+ private:
+  void send() {
+    if (const auto port = std::exchange(port_, {}).lock()) port->send(caller_, std::move(answer_));
+  }
+
+  std::weak_ptr<Port> port_;
+  const std::shared_ptr<size_t> open_requests_;
+  const Endpoint caller_;
+  Datagram answer_;
+};
+
+SmallReads::SmallReads(RealLoop& loop, const Endpoint& local, const tcp::Credentials& credentials,
+                       tcp::Client& connections)
+    : loop_(loop),
+      connections_(connections),
+      port_(std::make_shared<Port>(loop, local, credentials,
+                                   std::bind_front(&SmallReads::receive, this))),
+      paths_(loop, *port_),
+      cookies_(credentials),
+      last_call_(loop.random()) {}
+
+SmallReads::~SmallReads() { use_connections(); }
+
+std::unique_ptr<Pending> SmallReads::try_call(const std::string& address, Packet& request,
+                                              Buffer& reply_space, Done& done) {
+  if (!request.is_idempotent || request.payload || !fits_in_datagram(request) || !reply_space ||
+      reply_space.size() > kSmallReplyBytes || calls_.size() >= kMaxOpenCalls) {
+    return nullptr;
+  }
+  const std::optional<Paths::Path> path = paths_.take(address);
+  if (!path) return nullptr;
+  auto call = std::make_unique<Call>();
+  call->owner = this;
+  call->id = ++last_call_;
+  call->address = address;
+  call->request = std::move(request);
+  call->reply_space = std::move(reply_space);
+  call->done = std::move(done);
+  call->pending = loop_.after(kAnswerTimeout, [this, &call = *call] { use_connection(call); });
+  calls_.emplace(call->id, call.get());
+  port_->send(path->endpoint,
+              {Kind::request, call->id, path->host, call->request.head, {}, path->cookie});
+  return call;
+}
+
+void SmallReads::use_connection(Call& call) {
+  calls_.erase(call.id);
+  call.owner = nullptr;
+  call.pending =
+      connections_.connection_to(call.address, Lane::read)
+          .call(std::move(call.request), std::move(call.reply_space), std::move(call.done));
+}
+
+void SmallReads::use_connections() {
+  for (const auto& [id, call] : std::exchange(calls_, {})) use_connection(*call);
+}
+
+void SmallReads::receive(const Endpoint& from, Datagram datagram) {
+  if (datagram.kind == Kind::reply || datagram.kind == Kind::declined) {
+    receive_answer(from, std::move(datagram));
+  } else {
+    receive_request(from, std::move(datagram));
+  }
+  loop_.run_ready();
+}
+
+void SmallReads::receive_request(const Endpoint& from, Datagram request) {
+  Datagram declined{.kind = Kind::declined,
+                    .call = request.call,
+                    .host = request.host,
+                    .cookie = cookies_.cookie_of(from)};
+  if (request.kind != Kind::request || request.cookie != declined.cookie || !handler_ ||
+      *open_requests_ >= kMaxOpenRequests) {
+    return port_->send(from, std::move(declined));
+  }
+  auto reply = std::make_unique<Reply>(*this, from, std::move(declined));
+  handler_({.head = std::move(request.head)}, std::move(reply));
+}
+
+void SmallReads::receive_answer(const Endpoint& from, Datagram answer) {
+  paths_.note_answer(from, answer);
+  const auto found = calls_.find(answer.call);
+  if (found == calls_.end()) return;
+  Call& call = *found->second;
+  if (answer.kind == Kind::declined || answer.payload.size() > call.reply_space.size()) {
+    return use_connection(call);
+  }
+  calls_.erase(found);
+  call.owner = nullptr;
+  call.pending.reset();
+  Packet reply{.head = std::move(answer.head)};
+  if (!answer.payload.empty()) {
+    reply.payload = std::exchange(call.reply_space, {}).first(answer.payload.size());
+    std::memcpy(reply.payload.data(), answer.payload.data(), answer.payload.size());
+    reply.received_checksum = checksum(reply.payload.span());
+  }
+  std::exchange(call.done, nullptr)({.reply = std::move(reply)});
+}
+
+}  // namespace epocharray::udp

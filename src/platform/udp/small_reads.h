@@ -1,0 +1,55 @@
+#pragma once
+
+#include "platform/tcp/client.h"
+#include "platform/udp/paths.h"
+
+namespace epocharray::udp {
+
+/// Both ends of the calls that go as datagrams: idempotent requests with small replies. Such a call
+/// is two packets, where a seldom used connection takes three, and seven if it has to be made.
+///
+/// Datagrams are only a short cut. A call that gets no reply in time is made again on a connection,
+/// which deals with congestion and finds out whether the peer is dead. journal/datagrams.md has the
+/// measurements. Use and destroy it on the loop.
+class SmallReads {
+ public:
+  using Done = std::function<void(Network::Outcome)>;
+
+  /// Throws std::system_error if the endpoint can't be bound. `connections` must outlive it.
+  SmallReads(RealLoop& loop, const Endpoint& local, const tcp::Credentials& credentials,
+             tcp::Client& connections);
+  ~SmallReads();
+
+  /// Until then, callers are sent to their connections.
+  void serve(Network::Handler handler) { handler_ = std::move(handler); }
+
+  /// As Network::call, on the read lane. Null if this call can't go as a datagram, and then the
+  /// arguments are as they were.
+  std::unique_ptr<Pending> try_call(const std::string& address, Packet& request,
+                                    Buffer& reply_space, Done& done);
+  /// Moves all open calls to connections, so that they fail when those are broken.
+  void use_connections();
+
+ private:
+  struct Call;
+  class Reply;
+
+  void use_connection(Call& call);
+  void receive(const Endpoint& from, Datagram datagram);
+  void receive_request(const Endpoint& from, Datagram request);
+  void receive_answer(const Endpoint& from, Datagram answer);
+
+  RealLoop& loop_;
+  tcp::Client& connections_;
+  /// Each open Reply has a weak reference to it.
+  const std::shared_ptr<Port> port_;
+  Paths paths_;
+  Signer cookies_;
+  Network::Handler handler_;
+  const std::shared_ptr<size_t> open_requests_ = std::make_shared<size_t>();
+  /// Starts at random, so that no reply to an earlier process on this port is believed.
+  uint64_t last_call_;
+  absl::flat_hash_map<uint64_t, Call*> calls_;
+};
+
+}  // namespace epocharray::udp

@@ -1,0 +1,7 @@
+ea_library(recovery
+  SOURCES absentees.cc catch_up.cc muster.cc repairer.cc scrubber.cc
+  DEPENDS ea_fetch ea_membership ea_metadata)
+
+ea_library(reopen
+  SOURCES reopen/disk_summary.cc reopen/reopen_plan.cc
+  DEPENDS ea_metadata ea_platform)

@@ -1,0 +1,48 @@
+#include "recovery/catch_up.h"
+
+namespace epocharray {
+namespace {
+
+Task<std::string> fetch_snapshot(Peers& peers, WorkerId source) {
+  std::string snapshot;
+  for (;;) {
+    wire::Request request;
+    request.mutable_get_snapshot()->set_offset(snapshot.size());
+    const Answer answer = co_await peers.call(source, std::move(request));
+    snapshot += answer.payload.bytes.view();
+    if (answer.payload.bytes.size() < kSnapshotPieceBytes) co_return snapshot;
+  }
+}
+
+}  // namespace
+
+Task<bool> catch_up(Context& context, Peers& peers, Replica& replica,
+                    const wire::LedgerRecord& record) {
+  if (replica.has_last_commit(record)) {
+    co_await replica.copy_ledger(record);
+    co_return true;
+  }
+  std::string snapshot;
+  if (record.commit_epoch() != 0) {
+    std::vector<WorkerId> sources;
+    for (const Roster::Member& member : peers.roster().members()) {
+      if (member.has_commit) sources.push_back(member.id);
+    }
+    if (sources.empty()) co_return false;
+    snapshot = co_await fetch_snapshot(peers, sources[context.loop.random() % sources.size()]);
+    context.counters.add(Counter::snapshots_adopted);
+  }
+  co_await replica.adopt(record, std::move(snapshot));
+  co_return true;
+}
+
+void SnapshotServer::answer(Incoming call) {
+  if (!snapshot_) snapshot_ = Buffer::of(replica_.metadata().snapshot());
+  const uint64_t offset = call.request().get_snapshot().offset();
+  if (offset > snapshot_.size()) throw Malformed("offset in the snapshot");
+  const Buffer rest = snapshot_.after(offset);
+  if (rest.size() < kSnapshotPieceBytes) snapshot_ = {};
+  call.reply({}, Payload::of(rest.first(std::min(rest.size(), kSnapshotPieceBytes))));
+}
+
+}  // namespace epocharray

@@ -1,0 +1,63 @@
+#include "base/run_list.h"
+#include "cluster/metadata/metadata.h"
+#include "ledger/record/incarnation.h"
+#include "platform/disk/data_folder.h"
+#include "recovery/reopen/reopen.h"
+#include "storage/store/inspect.h"
+#include "storage/store/replay.h"
+
+namespace epocharray {
+namespace {
+
+DiskSummary::State state_of(const store::Replayed& manifest, const Metadata& metadata) {
+  DiskSummary::State state;
+  *state.mutable_commit() = encode(commit_id(metadata.ledger().incarnation(), manifest.committed));
+  state.set_map_digest(metadata.map().digest());
+
+  RunWriter written;
+  metadata.map().for_each([&](ExtentId extent, Placement) { written.add(raw(extent)); });
+  state.set_written(written.finish());
+  RunWriter held;
+  for (const auto& [extent, blocks] : manifest.held) held.add(raw(extent));
+  state.set_held(held.finish());
+
+  *state.mutable_catalogue() = metadata.catalogue().encode();
+  state.mutable_catalogue()->clear_attributes();
+  return state;
+}
+
+}  // namespace
+
+DiskSummary summarize_manifest(store::Replayed manifest, std::string name) {
+  DiskSummary summary;
+  summary.set_name(std::move(name));
+  summary.set_damage(manifest.damage);
+  if (manifest.id == StoreId::none) return summary;
+  summary.set_store(raw(manifest.id));
+  summary.set_block_bytes(manifest.block_bytes);
+
+  Metadata metadata(manifest.block_bytes, manifest.metadata.snapshot);
+  for (const std::string& delta : manifest.metadata.deltas) {
+    metadata.apply(wire::parse<wire::Delta>(delta));
+  }
+  *summary.mutable_ledger() = metadata.ledger();
+  *summary.mutable_committed() = state_of(manifest, metadata);
+  if (manifest.prepared) {
+    metadata.apply(wire::parse<wire::Delta>(manifest.metadata.prepared_delta));
+    store::resolve_prepared(manifest, true);
+    *summary.mutable_prepared() = state_of(manifest, metadata);
+  }
+  return summary;
+}
+
+DiskSummary summarize_folder(const std::filesystem::path& folder, std::string name) {
+  const Descriptor lock = DataFolder::lock_for_reading(folder);
+  StoreInspector disk(folder);
+  DiskSummary summary = summarize_manifest(disk.manifest(), name);
+  // With one copy no other disk could make up for a lost block, so that must not stop a reopening.
+  if (summary.ledger().copies() < 2) return summary;
+  disk.forget_lost_extents();
+  return summarize_manifest(disk.manifest(), std::move(name));
+}
+
+}  // namespace epocharray

@@ -1,0 +1,71 @@
+// Reopening a store whose ledger is lost, from the workers' disks alone. journal/reopening.md has
+// the reasoning, and tests/model/reopen.pml checks it.
+//
+// On the operator's word that the ledger and all absent hosts are gone, the caller
+//   1. makes sure that no worker runs on the listed hosts, and that none of those hosts will follow
+//      the old ledger again;
+//   2. calls `summarize_folder` for every worker's folder on each of them;
+//   3. gathers all summaries in one place, and calls `plan_reopening`;
+//   4. writes the plan's record as the first record of a new, empty ledger. That ledger must be at
+//      a place (an etcd cluster, a key prefix or a folder) that no old worker knows, because a
+//      paused worker's compare-and-swap could otherwise match a version of the new ledger by
+//      chance;
+//   5. starts workers on the new ledger, as for any job. `--resume` continues the last run.
+//
+// The caller never writes to a worker's folder, and steps 2 and 3 change nothing. Each worker moves
+// its own disk to the new incarnation, durably, before the job runs. So the whole procedure can be
+// interrupted at any point and begun again from step 1, also with another set of hosts.
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "io/loop.h"
+#include "rpc/wire/records.pb.h"
+
+namespace epocharray {
+
+namespace store {
+struct Replayed;
+}
+
+/// What one worker's folder holds. It is a protobuf message of a few bytes for each extent on that
+/// disk, plus the list of the store's workers: send it with SerializeAsString and wire::parse.
+/// Its `store()` is 0 if the folder is empty.
+using DiskSummary = wire::DiskSummary;
+
+/// Reads a worker's folder, and changes nothing in it. `name` is how messages refer to the folder,
+/// such as "/data/worker-0 on host-a". A missing folder is an empty one. Throws UsageError if a
+/// worker is running in the folder, if its files can't be read, or if their format is unknown.
+DiskSummary summarize_folder(const std::filesystem::path& folder, std::string name);
+
+/// The same, for a manifest that has been read already. It does no I/O.
+DiskSummary summarize_manifest(store::Replayed manifest, std::string name);
+
+struct ReopenPlan {
+  /// The new ledger's first record, for `serialize` in ledger/record/ledger_record.h. No job is
+  /// running in it, and the first commit will wait until every old lease has run out.
+  wire::LedgerRecord record;
+  /// The folders, by name, that are not empty and lack that commit. Their workers join as empty.
+  std::vector<std::string> stale_disks;
+  /// The machines that the store has known, and of which no disk with that commit is here.
+  std::vector<std::string> absent_machines;
+  /// A sentence or two for the operator: the epoch, and what was left out.
+  std::string description;
+};
+
+/// Chooses the commit to go on from: the highest that any disk of the store's latest incarnation
+/// has recorded. Disks that have only prepared that commit count as holding it.
+///
+/// It is a pure function, and the order of `disks` does not matter. `random` must be new for each
+/// call, as it becomes the incarnation's id. `lease` is the failure timeout of the job to come; the
+/// longer of it and the one on the disks is waited for.
+///
+/// Throws DataUnavailable, naming the arrays' ranges and the absent machines, unless every extent
+/// of that commit has a copy on these disks. Throws UsageError if all disks are empty, if they are
+/// of different stores, or if they contradict each other. Throws Malformed for a garbled summary.
+ReopenPlan plan_reopening(std::span<const DiskSummary> disks, uint64_t random, Duration lease);
+
+}  // namespace epocharray

@@ -1,0 +1,257 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/run_list.h"
+#include "cluster/metadata/catalogue.h"
+#include "epocharray/errors.hpp"
+#include "ledger/record/incarnation.h"
+#include "ledger/record/ledger_record.h"
+#include "recovery/reopen/reopen.h"
+
+namespace epocharray {
+namespace {
+
+/// A disk that has missed more reopenings than this is refused, and must be emptied by hand.
+constexpr int kMaxAncestors = 256;
+
+/// The disks that are not empty, by name.
+using Disks = std::vector<const DiskSummary*>;
+
+const wire::Incarnation& incarnation_of(const DiskSummary& disk) {
+  return disk.ledger().incarnation();
+}
+CommitId committed(const DiskSummary& disk) { return decode(disk.committed().commit()); }
+
+Disks disks_of_one_store(std::span<const DiskSummary> summaries) {
+  Disks disks;
+  for (const DiskSummary& disk : summaries) {
+    if (disk.store() != 0) disks.push_back(&disk);
+  }
+  if (disks.empty()) throw UsageError("none of these folders holds a store");
+  std::ranges::sort(disks, {}, &DiskSummary::name);
+  for (const DiskSummary* disk : disks) {
+    if (disk->store() != disks[0]->store()) {
+      throw UsageError(
+          fmt::format("{} and {} belong to different stores", disks[0]->name(), disk->name()));
+    }
+  }
+  return disks;
+}
+
+// ---- Which commit
+
+/// For each incarnation that no other one here has replaced, its disk with the highest commit.
+/// There are several only if a reopening was abandoned after a few disks had moved to it, and the
+/// next one was made without those disks.
+Disks leading_disks(const Disks& disks) {
+  std::map<uint64_t, const DiskSummary*> leaders;
+  for (const DiskSummary* disk : disks) {
+    const DiskSummary*& leader = leaders[incarnation_of(*disk).id()];
+    if (leader == nullptr || committed(*disk).stamp.epoch > committed(*leader).stamp.epoch) {
+      leader = disk;
+    }
+  }
+  Disks leading;
+  for (const auto& [id, leader] : leaders) {
+    const auto replaces_it = [id = id](const auto& other) {
+      return find_ancestor(incarnation_of(*other.second), id) != nullptr;
+    };
+    if (std::ranges::none_of(leaders, replaces_it)) leading.push_back(leader);
+  }
+  if (leading.empty()) throw Malformed("line of incarnations");
+  return leading;
+}
+
+/// Whether the other disk's last commit was made in this disk's incarnation, or in an ancestor.
+bool knows_origin(const DiskSummary& disk, const DiskSummary& other) {
+  const uint64_t origin = committed(other).incarnation;
+  return origin == incarnation_of(disk).id() ||
+         find_ancestor(incarnation_of(disk), origin) != nullptr;
+}
+
+[[noreturn]] void refuse_separate_reopenings(const Disks& leading) {
+  std::vector<std::string> names;
+  for (const DiskSummary* disk : leading) {
+    names.push_back(fmt::format("{} (epoch {})", disk->name(), raw(committed(*disk).stamp.epoch)));
+  }
+  throw UsageError(fmt::format(
+      "{} come from separate reopenings of the store. Leave out the hosts of all but one",
+      fmt::join(names, " and ")));
+}
+
+/// The leading disks of the incarnations to go on from, which are all at one commit. An incarnation
+/// that has committed was on two machines, so every later reopening descends from it. One that does
+/// not was therefore abandoned earlier.
+Disks choose_incarnations(const Disks& disks) {
+  const Disks leading = leading_disks(disks);
+  Disks chosen;
+  for (const DiskSummary* disk : leading) {
+    const auto is_known = [&](const DiskSummary* other) { return knows_origin(*disk, *other); };
+    if (std::ranges::all_of(leading, is_known)) chosen.push_back(disk);
+  }
+  if (chosen.empty()) refuse_separate_reopenings(leading);
+  for (const DiskSummary* disk : chosen) {
+    if (committed(*disk) != committed(*chosen[0])) refuse_separate_reopenings(chosen);
+  }
+  return chosen;
+}
+
+/// The latest copy of the old ledger in the chosen incarnations.
+const wire::LedgerCopy& latest_ledger_copy(const Disks& disks, const Disks& chosen) {
+  const wire::LedgerCopy* latest = &chosen[0]->ledger();
+  for (const DiskSummary* disk : disks) {
+    const bool is_chosen = std::ranges::any_of(chosen, [&](const DiskSummary* leader) {
+      return incarnation_of(*leader).id() == incarnation_of(*disk).id();
+    });
+    if (is_chosen && disk->ledger().generation() > latest->generation()) latest = &disk->ledger();
+  }
+  return *latest;
+}
+
+/// The disk as of `commit`, if it has recorded or prepared that very commit.
+const DiskSummary::State* state_at(const DiskSummary& disk, CommitId commit) {
+  if (committed(disk) == commit) return &disk.committed();
+  const bool has_prepared = disk.has_prepared() && decode(disk.prepared().commit()) == commit;
+  return has_prepared ? &disk.prepared() : nullptr;
+}
+
+// ---- The new record
+
+wire::Incarnation next_incarnation(const Disks& disks, const Disks& chosen, uint64_t random) {
+  const CommitId base = committed(*chosen[0]);
+  wire::Incarnation incarnation;
+  incarnation.set_id(random | 1);
+  *incarnation.mutable_base() = encode(base);
+  const auto add_ancestor = [&](uint64_t id, uint64_t last_epoch) {
+    if (find_ancestor(incarnation, id) != nullptr) return;
+    if (incarnation.ancestors_size() == kMaxAncestors) return;
+    wire::Incarnation::Ancestor& ancestor = *incarnation.add_ancestors();
+    ancestor.set_id(id);
+    ancestor.set_last_epoch(last_epoch);
+  };
+  for (const DiskSummary* disk : chosen) {
+    add_ancestor(incarnation_of(*disk).id(), raw(base.stamp.epoch));
+    for (const auto& older : incarnation_of(*disk).ancestors()) {
+      add_ancestor(older.id(), older.last_epoch());
+    }
+  }
+  for (const DiskSummary* disk : disks) {
+    add_ancestor(incarnation_of(*disk).id(), raw(base.stamp.epoch));
+  }
+  return incarnation;
+}
+
+wire::LedgerRecord first_record(const Disks& disks, const Disks& chosen, uint64_t random,
+                                Duration lease) {
+  const DiskSummary& leader = *chosen[0];
+  const wire::LedgerCopy& old = latest_ledger_copy(disks, chosen);
+  wire::LedgerRecord record = new_ledger(StoreId{leader.store()}, leader.block_bytes());
+  *record.mutable_incarnation() = next_incarnation(disks, chosen, random);
+  record.set_commit_generation(leader.committed().commit().generation());
+  record.set_commit_epoch(leader.committed().commit().epoch());
+  record.set_map_digest(leader.committed().map_digest());
+  record.set_copies(old.copies());
+  *record.mutable_seats() = old.seats();
+  record.set_run(old.run());
+  // What is left of the old job must not join a new one, or start one.
+  *record.mutable_earlier_launches() = old.launches();
+
+  auto lease_ms =
+      static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(lease).count());
+  uint64_t generation = 0;
+  for (const DiskSummary* disk : disks) {
+    lease_ms = std::max(lease_ms, disk->ledger().lease_ms());
+    generation =
+        std::max({generation, disk->ledger().generation(), disk->committed().commit().generation(),
+                  disk->prepared().commit().generation()});
+  }
+  record.set_generation(generation + 1);
+  record.set_lease_debt_ms(lease_ms);
+  return parse_ledger_record(serialize(record));  // Throws if a summary was garbled.
+}
+
+// ---- Whether the disks are enough
+
+/// Refuses now what a worker would refuse later, and what no ledger could have led to.
+void check_agrees(const DiskSummary& disk, const DiskSummary& leader,
+                  const wire::LedgerRecord& record) {
+  const std::string why =
+      why_not_replaceable(incarnation_of(disk), committed(disk), record.incarnation());
+  if (!why.empty()) throw UsageError(fmt::format("{} {}", disk.name(), why));
+  const CommitId base = committed(leader);
+  const DiskSummary::State* state = state_at(disk, base);
+  const bool has_rival = committed(disk).incarnation == base.incarnation &&
+                         committed(disk).stamp.epoch == base.stamp.epoch && committed(disk) != base;
+  if (has_rival || (state != nullptr && state->map_digest() != record.map_digest())) {
+    throw UsageError(fmt::format("{} and {} contradict each other about epoch {}", leader.name(),
+                                 disk.name(), raw(base.stamp.epoch)));
+  }
+}
+
+/// The extents of `written` that are not in `held`, in words. Empty if there are none.
+std::string describe_missing(const DiskSummary& leader, std::string_view held) {
+  const Catalogue catalogue(leader.committed().catalogue());
+  RunWriter missing;
+  RunReader copies(held);
+  for_each_in(leader.committed().written(), [&](uint64_t extent, uint32_t) {
+    if (!copies.contains(extent)) missing.add(extent);
+  });
+  return describe_extents(catalogue, leader.block_bytes(), missing.finish());
+}
+
+/// Sentences about what the reopening does without. Each begins with a space.
+std::string describe_left_out(const ReopenPlan& plan, std::span<const DiskSummary> summaries) {
+  std::string text;
+  if (!plan.absent_machines.empty()) {
+    text += fmt::format(" No disk with that epoch is here from machines {}.",
+                        fmt::join(plan.absent_machines, ", "));
+  }
+  if (!plan.stale_disks.empty()) {
+    text += fmt::format(" These folders lack it, and count as empty: {}.",
+                        fmt::join(plan.stale_disks, ", "));
+  }
+  std::set<std::string> damaged;
+  for (const DiskSummary& disk : summaries) {
+    if (!disk.damage().empty()) damaged.insert(fmt::format("{} ({})", disk.name(), disk.damage()));
+  }
+  if (!damaged.empty()) text += fmt::format(" These are damaged: {}.", fmt::join(damaged, ", "));
+  return text;
+}
+
+}  // namespace
+
+ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t random, Duration lease) {
+  const Disks disks = disks_of_one_store(summaries);
+  const Disks chosen = choose_incarnations(disks);
+  const DiskSummary& leader = *chosen[0];
+  ReopenPlan plan{first_record(disks, chosen, random, lease)};
+
+  std::set<std::string> absent;
+  for (const wire::Seat& seat : plan.record.seats()) absent.insert(seat.machine());
+  std::string held;
+  for (const DiskSummary* disk : disks) {
+    check_agrees(*disk, leader, plan.record);
+    if (const DiskSummary::State* state = state_at(*disk, committed(leader))) {
+      held = merge_runs(held, state->held());
+      absent.erase(disk->ledger().own_machine());
+    } else {
+      plan.stale_disks.push_back(disk->name());
+    }
+  }
+  plan.absent_machines.assign(absent.begin(), absent.end());
+
+  const uint64_t epoch = plan.record.commit_epoch();
+  const std::string left_out = describe_left_out(plan, summaries);
+  if (const std::string missing = describe_missing(leader, held); !missing.empty()) {
+    throw DataUnavailable(
+        fmt::format("the store is at epoch {}, and these disks have no copy of {}.{}", epoch,
+                    missing, left_out));
+  }
+  plan.description = fmt::format("The store goes on from epoch {}.{}", epoch, left_out);
+  return plan;
+}
+
+}  // namespace epocharray

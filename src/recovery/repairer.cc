@@ -1,0 +1,165 @@
+#include "recovery/repairer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace epocharray {
+namespace {
+
+/// Enough to keep several sources busy, and the buffers in use while others wait for their seals.
+constexpr size_t kParallelExtents = 6;
+
+}  // namespace
+
+Repairer::Repairer(Context& context, Peers& peers, const Layout& layout, Store& store,
+                   BufferPool& buffers, Fetcher::Describe describe)
+    : context_(context),
+      peers_(peers),
+      layout_(layout),
+      store_(store),
+      buffers_(buffers),
+      describe_(std::move(describe)),
+      finished_(context.loop) {}
+
+Task<> Repairer::run(std::vector<ExtentId> extents) {
+  running_ = true;
+  const Time start = context_.loop.now();
+  // Neighbouring extents tend to have the same source.
+  for (size_t left = extents.size(); left > 1; --left) {
+    std::swap(extents[left - 1], extents[context_.loop.random() % left]);
+  }
+  if (store_.is_suspect()) co_await check_held_blocks();
+  TaskGroup rebuilds(context_.loop);
+  for (const ExtentId extent : extents) {
+    if (is_wanted(extent)) rebuilds.spawn(rebuild(extent));
+    co_await rebuilds.wait(kParallelExtents - 1);
+  }
+  co_await rebuilds.wait();
+  const Duration took = context_.loop.now() - start;
+  context_.counters.raise_to(Counter::max_repair_ms, took / std::chrono::milliseconds(1));
+  running_ = false;
+  finished_.notify_all();
+}
+
+Task<> Repairer::rebuild(ExtentId extent) {
+  const WorkerId source = layout_.at(extent).other_than(peers_.self());
+  wire::Request request;
+  request.mutable_list_blocks()->set_extent(raw(extent));
+  const Answer listing = co_await peers_.call(source, std::move(request));
+  if (!listing.head.has_stored_blocks()) throw Malformed("muster: a source lacks its extent");
+
+  std::exception_ptr failure;
+  TaskGroup copies(context_.loop);
+  for (uint32_t position = 0; position < kExtentBlocks; ++position) {
+    const BlockId block = block_at(extent, position);
+    if ((listing.head.stored_blocks() & mask_of(block)) == 0) continue;
+    Buffer buffer = co_await buffers_.acquire();
+    copies.spawn(copy_block(source, block, std::move(buffer), failure));
+  }
+  co_await copies.wait();
+  try {
+    if (failure) std::rethrow_exception(failure);
+    co_await store_.seal(extent);
+    context_.counters.add(Counter::extents_repaired);
+  } catch (const Error&) {
+    // It matters only if the program keeps the extent: it may be about to drop the array.
+    failures_[extent] = std::current_exception();
+  }
+}
+
+Task<> Repairer::copy_block(WorkerId source, BlockId block, Buffer buffer,
+                            std::exception_ptr& failure) {
+  try {
+    const Payload image = co_await fetch_copy(source, block, buffer);
+    if (!image.bytes) {
+      throw DataUnavailable(fmt::format("{} can't be rebuilt: its only copy, at {}, is corrupt",
+                                        describe_(block), peers_.roster().describe(source)));
+    }
+    co_await store_.restore(block, image.bytes, image.checksum);
+  } catch (const Error&) {
+    failure = std::current_exception();
+  }
+}
+
+/// Empty if neither the source nor a spare has a sound copy.
+Task<Payload> Repairer::fetch_copy(WorkerId source, BlockId block, Buffer buffer) {
+  for (const WorkerId peer : {source, layout_.spare(extent_of(block))}) {
+    if (peer == WorkerId::none || peer == peers_.self()) continue;
+    if (peer != source) context_.counters.add(Counter::spares_asked);
+    const Fetched fetched = co_await fetch_image(peers_, peer, block, wire::Fetch::DIRECT, buffer);
+    if (fetched.status == wire::Fetched::DATA) co_return fetched.image;
+  }
+  co_return Payload();
+}
+
+Task<> Repairer::check_held_blocks() {
+  context_.log(
+      fmt::format("the blocks file of worker {} does not match its manifest; checking "
+                  "every block against its checksum",
+                  context_.settings.name));
+  context_.counters.add(Counter::suspect_disks);
+  TaskGroup checks(context_.loop);
+  for (const ExtentId extent : store_.held()) {
+    for (uint32_t position = 0; position < kExtentBlocks; ++position) {
+      const BlockId block = block_at(extent, position);
+      if ((store_.stored(extent) & mask_of(block)) == 0) continue;
+      Buffer buffer = co_await buffers_.acquire();
+      checks.spawn(check_block(block, std::move(buffer)));
+    }
+  }
+  co_await checks.wait();
+  if (losses_.empty()) store_.clear_suspicion();
+}
+
+Task<> Repairer::check_block(BlockId block, Buffer buffer) {
+  const Store::Read read = co_await store_.read_image(block, Store::Version::committed, buffer);
+  if (read.status != Store::Read::Status::corrupt) co_return;
+  context_.counters.add(Counter::corrupt_blocks);
+  const WorkerId source = layout_.at(extent_of(block)).other_than(peers_.self());
+  try {
+    const Payload image = co_await fetch_copy(source, block, buffer);
+    bool is_mended = false;
+    if (image.bytes) is_mended = co_await store_.mend(block, image.bytes);
+    if (!is_mended) {
+      throw DataUnavailable(fmt::format("{} is lost at {}, and no sound copy is within reach",
+                                        describe_(block), peers_.roster().describe(peers_.self())));
+    }
+    context_.counters.add(Counter::healed_blocks);
+  } catch (const Error&) {
+    Loss& loss = losses_[extent_of(block)];
+    loss.blocks |= mask_of(block);
+    loss.error = std::current_exception();
+  }
+}
+
+bool Repairer::are_rewritten(ExtentId extent, BlockMask blocks) const {
+  for (; blocks != 0; blocks &= blocks - 1) {
+    if (!store_.is_staged(block_at(extent, std::countr_zero(blocks)))) return false;
+  }
+  return true;
+}
+
+bool Repairer::is_wanted(ExtentId extent) const {
+  return !std::binary_search(unwanted_.begin(), unwanted_.end(), extent);
+}
+
+Task<> Repairer::wait() const {
+  while (running_) co_await finished_.wait();
+}
+
+Task<> Repairer::finish(std::vector<ExtentId> unwanted) {
+  unwanted_ = std::move(unwanted);
+  co_await wait();
+  for (const auto& [extent, failure] : failures_) {
+    if (is_wanted(extent)) std::rethrow_exception(failure);
+  }
+  // With one copy there is nothing to wait for, and a read of a lost block will report it.
+  if (layout_.copies() == 1) co_return;
+  for (const auto& [extent, loss] : losses_) {
+    if (is_wanted(extent) && !are_rewritten(extent, loss.blocks))
+      std::rethrow_exception(loss.error);
+  }
+}
+
+}  // namespace epocharray

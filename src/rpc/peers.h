@@ -1,0 +1,124 @@
+// Calls between the members of one generation, with the fence and the failure detector.
+#pragma once
+
+#include <array>
+
+#include "io/context.h"
+#include "io/network.h"
+#include "io/task.h"
+#include "rpc/cause.h"
+#include "rpc/roster.h"
+#include "rpc/wire/convert.h"
+
+namespace epocharray {
+
+/// Bytes with their checksum, which is computed once and then travels with them.
+struct Payload {
+  Buffer bytes;
+  uint32_t checksum = 0;
+
+  static Payload of(Buffer bytes);
+  /// For a probe: more than fits into a packet, even with jumbo frames.
+  static Payload padding();
+};
+
+struct Answer {
+  wire::Reply head;
+  Payload payload;
+};
+
+/// A request that awaits its reply. If it is destroyed unanswered, its epoch is over, and the
+/// caller is told that.
+class Incoming {
+ public:
+  /// Throws Malformed, also for a payload that fails its checksum.
+  static Incoming parse(Packet packet, std::unique_ptr<Responder> responder);
+  Incoming(wire::Request request, Payload payload, std::unique_ptr<Responder> responder);
+  Incoming(Incoming&&) = default;
+  Incoming& operator=(Incoming&&) = default;
+  ~Incoming();
+
+  const wire::Request& request() const { return request_; }
+  WorkerId from() const { return WorkerId{static_cast<uint16_t>(request_.from())}; }
+  Payload take_payload() { return std::move(payload_); }
+
+  void reply(wire::Reply reply = {}, Payload payload = {});
+  /// Fails the call, as a dead process would.
+  void refuse() { responder_.reset(); }
+
+ private:
+  wire::Request request_;
+  Payload payload_;
+  std::unique_ptr<Responder> responder_;
+};
+
+/// A call either returns its answer or never returns. If the peer is dead or silent, the generation
+/// is aborted, and that cancels the caller. So the protocol above has no error paths for it.
+class Peers {
+ public:
+  using Handler = std::function<void(Incoming)>;
+
+  /// A peer that is silent for `patience` is accused. Calls to this worker itself go straight to
+  /// `handle_own`.
+  Peers(Context& context, Network& network, const Roster& roster, WorkerId self, Stamp stamp,
+        Duration patience, Abort abort, Handler handle_own);
+
+  Loop& loop() const { return context_.loop; }
+  const Roster& roster() const { return roster_; }
+  WorkerId self() const { return self_; }
+  Stamp stamp() const { return stamp_; }
+  void enter_next_epoch() { stamp_.epoch = next(stamp_.epoch); }
+
+  Task<Answer> call(WorkerId peer, wire::Request request, Payload payload, Buffer reply_space);
+  Task<Answer> call(WorkerId peer, wire::Request request) {
+    return call(peer, std::move(request), {}, {});
+  }
+  /// For calls whose answer says nothing.
+  Task<> tell(WorkerId peer, wire::Request request, Payload payload);
+  Task<> tell(WorkerId peer, wire::Request request) { return tell(peer, std::move(request), {}); }
+
+  /// Has the connection for writes made now, once in a generation. That takes two round trips,
+  /// which can then overlap with those of the claim.
+  void connect_for_writes(WorkerId holder);
+
+  /// Watches a tree neighbour. Returns when that announces the generation's end, with the worker
+  /// whose silence was the cause, if any.
+  Task<WorkerId> watch(WorkerId neighbour);
+
+ private:
+  /// Time is counted in ticks that this worker was awake for, so that its own pause or starvation
+  /// is never held against a peer.
+  struct Health {
+    int open_calls = 0;
+    int silent_ticks = 0;
+    bool pinging = false;
+    bool is_neighbour = false;
+    bool is_connected_for_writes = false;
+    /// By lane: the calls that must make progress, and for how long none has.
+    std::array<int, 3> urgent_calls{};
+    std::array<int, 3> stalled_ticks{};
+  };
+
+  Task<Network::Outcome> call_remote(WorkerId peer, const wire::Request& request, Buffer payload,
+                                     Buffer reply_space);
+  Task<Network::Outcome> call_self(wire::Request request, Payload payload);
+  Task<> monitor();
+  void examine(WorkerId peer, Health& health);
+  Task<> ping(WorkerId peer);
+  Task<> probe(WorkerId peer);
+  Cause accusation(WorkerId peer, const std::string& what) const;
+
+  Context& context_;
+  Network& network_;
+  const Roster& roster_;
+  const WorkerId self_;
+  Stamp stamp_;
+  const Duration patience_;
+  Abort abort_;
+  Handler handle_own_;
+  std::vector<Health> health_;  // By rank.
+  Signal never_;
+  Scope scope_;
+};
+
+}  // namespace epocharray

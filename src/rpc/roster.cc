@@ -1,0 +1,119 @@
+#include "rpc/roster.h"
+
+#include <fmt/format.h>
+
+#include "base/malformed.h"
+
+namespace epocharray {
+namespace {
+
+// With its parent, a machine's first worker has 1 + 15 + 16 neighbours.
+constexpr int kFanOutWithinMachine = 15;
+constexpr int kMaxFanOutAcrossMachines = 16;
+
+constexpr int kPartners = 24;
+constexpr int kMaxPartners = 32;
+
+int depth_of_tree(int nodes, int fan_out) {
+  int depth = 0;
+  for (int last = nodes - 1; last > 0; last = (last - 1) / fan_out) ++depth;
+  return depth;
+}
+
+/// The narrowest tree that is no deeper than the widest one. A parent sends to its children one
+/// after another, so at the same depth a narrower tree is faster.
+int fan_out_across(int machines) {
+  int fan_out = 1;
+  while (depth_of_tree(machines, fan_out) > depth_of_tree(machines, kMaxFanOutAcrossMachines)) {
+    ++fan_out;
+  }
+  return fan_out;
+}
+
+}  // namespace
+
+void Roster::check(const wire::LedgerRecord& record) {
+  if (record.seats_size() >= UINT16_MAX) throw Malformed("list of seats");
+  std::vector<bool> is_listed(record.seats_size() + 1);
+  for (const wire::Member& member : record.members()) {
+    if (member.worker() == 0 || member.worker() >= is_listed.size() || is_listed[member.worker()]) {
+      throw Malformed("list of members");
+    }
+    is_listed[member.worker()] = true;
+  }
+}
+
+Roster::Roster(const wire::LedgerRecord& record)
+    : seats_(record.seats().begin(), record.seats().end()), ranks_(seats_.size() + 1, -1) {
+  check(record);
+  for (const wire::Member& member : record.members()) {
+    const WorkerId id{static_cast<uint16_t>(member.worker())};
+    if (members_.empty() || machine_name(id) != machine_name(members_.back().id)) {
+      machine_starts_.push_back(size());
+    }
+    ranks_[raw(id)] = size();
+    members_.push_back({id, static_cast<int>(machine_starts_.size()) - 1, member.address(),
+                        member.process(), member.has_commit(), member.shared_memory()});
+  }
+  machine_starts_.push_back(size());
+  fan_out_across_machines_ = fan_out_across(machines());
+}
+
+bool Roster::same_host(WorkerId a, WorkerId b) const {
+  const auto host_of = [&](WorkerId id) {
+    const std::string_view address = member(id).address;
+    return address.substr(0, address.rfind(':'));
+  };
+  return same_machine(a, b) || host_of(a) == host_of(b);
+}
+
+std::string Roster::describe(WorkerId id) const {
+  if (id == WorkerId::none || raw(id) > seats_.size()) return "an unknown worker";
+  return fmt::format("worker {} on machine {}", seats_[raw(id) - 1].name(), machine_name(id));
+}
+
+std::optional<WorkerId> Roster::parent(WorkerId id) const {
+  const int machine = member(id).machine;
+  const int first = machine_starts_[machine];
+  const int place = rank_of(id) - first;
+  if (place > 0) return members_[first + (place - 1) / kFanOutWithinMachine].id;
+  if (machine > 0) return members_[machine_starts_[(machine - 1) / fan_out_across_machines_]].id;
+  return std::nullopt;
+}
+
+std::vector<WorkerId> Roster::children(WorkerId id) const {
+  std::vector<WorkerId> children;
+  for (const Member& other : members_) {
+    if (parent(other.id) == id) children.push_back(other.id);
+  }
+  return children;
+}
+
+std::vector<WorkerId> Roster::partners(WorkerId id) const {
+  const int machine = member(id).machine;
+  const int after = machine_starts_[machine + 1];
+  const int elsewhere = size() - (after - machine_starts_[machine]);
+  const int count = elsewhere <= kMaxPartners ? elsewhere : kPartners;
+  // Even steps through the other machines' workers, shifted by this worker's place on its own
+  // machine, so that everyone is the partner of about equally many.
+  const int place = rank_of(id) - machine_starts_[machine];
+  std::vector<WorkerId> partners;
+  for (int step = 0; step < count; ++step) {
+    const int offset = (place + step * elsewhere / count) % elsewhere;
+    partners.push_back(members_[(after + offset) % size()].id);
+  }
+  return partners;
+}
+
+std::vector<bool> Roster::partner_machines(int machine) const {
+  std::vector<bool> is_partner(machines());
+  for (const Member& owner : members_) {
+    for (const WorkerId backup : partners(owner.id)) {
+      if (owner.machine == machine) is_partner[member(backup).machine] = true;
+      if (member(backup).machine == machine) is_partner[owner.machine] = true;
+    }
+  }
+  return is_partner;
+}
+
+}  // namespace epocharray

@@ -1,0 +1,77 @@
+// The members of one generation, and the shapes that every worker derives from that list alike.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "rpc/wire/records.pb.h"
+
+namespace epocharray {
+
+/// It never changes, so any thread may read it.
+class Roster {
+ public:
+  struct Member {
+    WorkerId id{};
+    int machine = 0;
+    std::string address;
+    uint64_t process = 0;
+    bool has_commit = false;
+    uint64_t shared_memory = 0;
+  };
+
+  /// From a closed list, in which a machine's workers stand together. Throws Malformed.
+  explicit Roster(const wire::LedgerRecord& record);
+  /// Throws Malformed unless each member has a seat of its own.
+  static void check(const wire::LedgerRecord& record);
+
+  int size() const { return static_cast<int>(members_.size()); }
+  int machines() const { return static_cast<int>(machine_starts_.size()) - 1; }
+  /// By rank.
+  const std::vector<Member>& members() const { return members_; }
+  const Member& member(WorkerId id) const { return members_.at(rank_of(id)); }
+  /// -1 for a worker that is not a member.
+  int rank_of(WorkerId id) const { return raw(id) < ranks_.size() ? ranks_[raw(id)] : -1; }
+  bool contains(WorkerId id) const { return rank_of(id) >= 0; }
+  bool same_machine(WorkerId a, WorkerId b) const { return member(a).machine == member(b).machine; }
+  /// Also true of pretend machines, which reach each other without a network.
+  bool same_host(WorkerId a, WorkerId b) const;
+  std::span<const Member> members_on(int machine) const {
+    return {members_.begin() + machine_starts_[machine],
+            members_.begin() + machine_starts_[machine + 1]};
+  }
+  /// The first rank of each machine, and then the size.
+  const std::vector<int>& machine_starts() const { return machine_starts_; }
+  int place_on_machine(WorkerId id) const {
+    return rank_of(id) - machine_starts_[member(id).machine];
+  }
+  /// One more than the highest id that the store has given out.
+  size_t id_limit() const { return ranks_.size(); }
+
+  /// For messages, also about workers that are gone: "worker a/3 on machine a".
+  std::string describe(WorkerId id) const;
+  const std::string& name(WorkerId id) const { return seats_.at(raw(id) - 1).name(); }
+  const std::string& machine_name(WorkerId id) const { return seats_.at(raw(id) - 1).machine(); }
+
+  /// The sync tree joins a machine's workers first, and then the machines. Nobody has more than 32
+  /// neighbours. The root is rank 0.
+  std::optional<WorkerId> parent(WorkerId id) const;
+  std::vector<WorkerId> children(WorkerId id) const;
+
+  /// Where an owner's backups go: at most 32 workers, all on other machines.
+  std::vector<WorkerId> partners(WorkerId id) const;
+  /// For each machine, whether a worker there and one on this machine are partners, either way.
+  std::vector<bool> partner_machines(int machine) const;
+
+ private:
+  std::vector<wire::Seat> seats_;
+  std::vector<Member> members_;
+  std::vector<int> ranks_;
+  std::vector<int> machine_starts_;
+  int fan_out_across_machines_ = 1;
+};
+
+}  // namespace epocharray

@@ -1,0 +1,54 @@
+#include "rpc/rounds.h"
+
+namespace epocharray {
+
+Rounds::Rounds(Context& context, Peers& peers)
+    : context_(context),
+      peers_(peers),
+      parent_(peers.roster().parent(peers.self())),
+      children_(peers.roster().children(peers.self())),
+      arrival_(context.loop) {
+  context_.counters.raise_to(Counter::tree_neighbours, children_.size() + (parent_ ? 1 : 0));
+}
+
+void Rounds::receive(Incoming call) {
+  const wire::Round::Kind kind = call.request().round().kind();
+  if (!wire::Round::Kind_IsValid(kind) || peers_.roster().parent(call.from()) != peers_.self()) {
+    throw Malformed("round");
+  }
+  arrived_[kind].push_back(std::move(call));
+  arrival_.notify_all();
+}
+
+Task<Payload> Rounds::part_of(wire::Round::Kind kind, size_t arrival) {
+  while (arrived_[kind].size() <= arrival) co_await arrival_.wait();
+  co_return arrived_[kind][arrival].take_payload();
+}
+
+Task<Payload> Rounds::ask_parent(wire::Round::Kind kind, Payload part) {
+  wire::Request request;
+  request.mutable_round()->set_kind(kind);
+  const size_t bytes_up = part.bytes.size();
+  Answer answer = co_await peers_.call(*parent_, std::move(request), std::move(part), Buffer());
+  // For the counter, which sums a sync's two rounds. The request's head is not at hand, but it has
+  // the same fields as the reply's, and the addressee.
+  const size_t bytes = bytes_up + answer.payload.bytes.size() + 2 * answer.head.ByteSizeLong() + 16;
+  link_bytes_ = kind == wire::Round::PREPARE ? link_bytes_ + bytes : bytes;
+  if (kind == wire::Round::PREPARE) context_.counters.add(Counter::sync_link_bytes, link_bytes_);
+  co_return std::move(answer.payload);
+}
+
+/// Other machines come first, as their replies have further to go. And a worker of this machine
+/// that is woken may take this one's core.
+void Rounds::answer_children(wire::Round::Kind kind, const Payload& verdict) {
+  std::vector<Incoming> calls = std::exchange(arrived_[kind], {});
+  EA_CHECK(calls.size() >= children_.size());  // A round decides nothing without every worker.
+  for (const bool is_local : {false, true}) {
+    for (Incoming& call : calls) {
+      if (peers_.roster().same_machine(call.from(), peers_.self()) == is_local)
+        call.reply({}, verdict);
+    }
+  }
+}
+
+}  // namespace epocharray

@@ -1,0 +1,54 @@
+// One trip up the sync tree and back down.
+#pragma once
+
+#include <array>
+
+#include "rpc/peers.h"
+
+namespace epocharray {
+
+/// A child's part is a request to its parent, and the verdict is the reply.
+class Rounds {
+ public:
+  Rounds(Context& context, Peers& peers);
+
+  const std::vector<WorkerId>& children() const { return children_; }
+  std::optional<WorkerId> parent() const { return parent_; }
+
+  /// Keeps a child's request until this worker gets to that round.
+  void receive(Incoming call);
+
+  /// Merges the parts of the whole tree, lets the root `decide`, and returns to everyone what the
+  /// root made of it.
+  template <class Part>
+  Task<Part> exchange(wire::Round::Kind kind, Part part, std::function<void(Part&, Part)> merge,
+                      std::function<Task<>(Part&)> decide) {
+    for (size_t child = 0; child < children_.size(); ++child) {
+      const Payload payload = co_await part_of(kind, child);
+      merge(part, wire::parse<Part>(payload.bytes.view()));
+    }
+    if (!parent_) co_await decide(part);
+    Payload payload = Payload::of(Buffer::of(part.SerializeAsString()));
+    if (parent_) {
+      part.Clear();
+      payload = co_await ask_parent(kind, std::move(payload));
+    }
+    answer_children(kind, payload);
+    co_return wire::parse<Part>(payload.bytes.view());
+  }
+
+ private:
+  Task<Payload> part_of(wire::Round::Kind kind, size_t arrival);
+  Task<Payload> ask_parent(wire::Round::Kind kind, Payload part);
+  void answer_children(wire::Round::Kind kind, const Payload& verdict);
+
+  Context& context_;
+  Peers& peers_;
+  const std::optional<WorkerId> parent_;
+  const std::vector<WorkerId> children_;
+  std::array<std::vector<Incoming>, wire::Round::Kind_ARRAYSIZE> arrived_;
+  uint64_t link_bytes_ = 0;
+  Signal arrival_;
+};
+
+}  // namespace epocharray

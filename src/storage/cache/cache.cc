@@ -1,0 +1,154 @@
+#include "storage/cache/cache.h"
+
+namespace epocharray {
+
+Cache::Cache(Loop& loop, size_t frames, size_t block_bytes)
+    : tags_(frames),
+      entries_(frames),
+      pool_(loop, frames, block_bytes),
+      index_(frames),
+      pins_(frames),
+      replacement_(frames),
+      exhausted_(loop) {
+  for (std::atomic<BlockId>& tag : tags_) tag.store(kHidden, std::memory_order_relaxed);
+}
+
+Cache::Entry* Cache::find(BlockId block) {
+  const FrameIndex frame =
+      index_.find(block, [&](FrameIndex candidate) { return entries_[candidate].block == block; });
+  return frame == kNoFrame ? nullptr : &entries_[frame];
+}
+
+Cache::Pin Cache::pin(Entry& entry) {
+  const FrameIndex frame = frame_of(entry);
+  replacement_.note_use(frame);
+  return {pool_.address_of(frame), &pins_.own_stripe().pin(frame)};
+}
+
+bool Cache::keep(BlockId block) {
+  const FrameIndex frame = find_visible(block);
+  if (frame != kNoFrame) replacement_.note_reuse(frame);
+  return frame != kNoFrame;
+}
+
+bool Cache::is_pinned(const Entry& entry) const { return pins_.is_pinned(frame_of(entry)); }
+
+Buffer Cache::try_allocate(bool spare_reused) {
+  if (pool_.available() == 0) {
+    std::erase_if(erased_but_pinned_,
+                  [&](const Buffer& frame) { return !pins_.is_pinned(pool_.index_of(frame)); });
+  }
+  // An eviction frees nothing yet if a disk or socket operation shares the entry's buffer.
+  while (pool_.available() == 0 && evict_one(spare_reused)) continue;
+  return pool_.try_acquire();
+}
+
+Replacement::Obstacle Cache::obstacle_of(FrameIndex frame) const {
+  using enum Replacement::Obstacle;
+  return entries_[frame].dirty ? dirty : pins_.is_pinned(frame) ? pinned : none;
+}
+
+/// False if the frame is pinned, and then it stays as it was.
+bool Cache::try_hide(FrameIndex frame) {
+  const BlockId tag = tags_[frame].exchange(kHidden);
+  if (!pins_.is_pinned(frame)) return true;
+  tags_[frame] = tag;
+  return false;
+}
+
+bool Cache::evict_one(bool spare_reused) {
+  while (true) {
+    const FrameIndex victim =
+        replacement_.choose_victim([this](FrameIndex frame) { return obstacle_of(frame); });
+    if (victim == kNoFrame) return false;
+    // To evict a block that is about to be compressed, the loop would have to do that itself.
+    if (spare_reused && (replacement_.is_in_use(victim) || !entries_[victim].reader.expired())) {
+      return false;
+    }
+    if (!try_hide(victim)) continue;  // A reader got in between.
+    ++counters_.evictions;
+    if (replacement_.is_unused_prefetch(victim)) ++counters_.prefetches_evicted_unused;
+    remove(victim);
+    return true;
+  }
+}
+
+Cache::Entry& Cache::insert(BlockId block, Buffer frame, Arrival arrival) {
+  const size_t index = pool_.index_of(frame);
+  EA_CHECK(index < entries_.size() && !entries_[index].frame && !find(block));
+  entries_[index] = {.block = block, .frame = std::move(frame)};
+  ++entry_count_;
+  index_.insert(block, index);
+  replacement_.admit(index, block, arrival);
+  notify();
+  return entries_[index];
+}
+
+void Cache::make_visible(Entry& entry) {
+  tags_[frame_of(entry)].store(entry.block, std::memory_order_release);
+}
+
+bool Cache::is_visible(const Entry& entry) const { return tags_[frame_of(entry)] != kHidden; }
+
+void Cache::make_clean(Entry& entry) {
+  entry.dirty = false;
+  replacement_.offer(frame_of(entry));
+  notify();
+}
+
+void Cache::read_off_loop(Entry& entry, const std::shared_ptr<OffLoopWork>& work) {
+  // Only one is remembered. Whoever asks for the block again so soon does the earlier one's work.
+  if (!work) return;
+  if (const auto earlier = std::exchange(entry.reader, work).lock()) earlier->run();
+}
+
+void Cache::before_write(const Entry& entry) const {
+  if (const auto work = entry.reader.lock()) work->run();
+  if (watcher_) watcher_(entry.block);
+}
+
+Buffer Cache::remove(FrameIndex frame) {
+  before_write(entries_[frame]);
+  Entry entry = std::exchange(entries_[frame], {});
+  --entry_count_;
+  index_.erase(entry.block, frame);
+  replacement_.remove(frame, entry.block);
+  return std::move(entry.frame);
+}
+
+Buffer Cache::try_take(Entry& entry) {
+  return try_hide(frame_of(entry)) ? remove(frame_of(entry)) : Buffer();
+}
+
+void Cache::erase(Entry& entry) {
+  const FrameIndex frame = frame_of(entry);
+  tags_[frame] = kHidden;
+  Buffer buffer = remove(frame);
+  if (pins_.is_pinned(frame)) erased_but_pinned_.push_back(std::move(buffer));
+}
+
+void Cache::erase_if(const std::function<bool(const Entry&)>& condition) {
+  for (Entry& entry : entries_) {
+    if (entry.frame && condition(entry)) erase(entry);
+  }
+}
+
+std::vector<BlockId> Cache::blocks() const {
+  std::vector<BlockId> blocks;
+  for (const Entry& entry : entries_) {
+    if (entry.frame) blocks.push_back(entry.block);
+  }
+  return blocks;
+}
+
+size_t Cache::lent_frames() const {
+  return frames() - pool_.available() - entry_count_ - erased_but_pinned_.size();
+}
+
+Cache::Counters Cache::counters() const {
+  Counters counters = counters_;
+  counters.hits = pins_.hits();
+  return counters;
+}
+
+}  // namespace epocharray

@@ -1,0 +1,157 @@
+// The block cache: frames, the index over them, pins and eviction. It does no I/O.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <vector>
+
+#include "base/ids.h"
+#include "io/buffer_pool.h"
+#include "io/off_loop.h"
+#include "storage/cache/pin_table.h"
+#include "storage/cache/replacement.h"
+#include "storage/cache/set_index.h"
+
+namespace epocharray {
+
+/// A frame is free, *lent* (allocated, and being filled or used for something else), or holds an
+/// entry. Everything runs on the loop, except `try_pin`, `is_visible`, `keep` and `unpin`.
+class Cache {
+ public:
+  /// Keeps a frame's memory in place until `unpin`, even if its entry is erased.
+  struct Pin {
+    std::byte* data = nullptr;
+    std::atomic<uint32_t>* count = nullptr;
+    explicit operator bool() const { return data != nullptr; }
+  };
+
+  struct Entry {
+    BlockId block{};
+    Buffer frame;
+    /// It holds bytes that exist nowhere else, so it can't be evicted until `make_clean`.
+    bool dirty = false;
+    std::weak_ptr<OffLoopWork> reader;  ///< See `read_off_loop`.
+  };
+
+  struct Counters {
+    uint64_t hits = 0;  ///< Successful calls of `try_pin`.
+    uint64_t evictions = 0;
+    uint64_t prefetches_evicted_unused = 0;
+  };
+
+  /// About what a frame costs beside its block, with 16 threads. It matters for small blocks.
+  static constexpr size_t kBookkeepingBytesPerFrame = 448;
+
+  Cache(Loop& loop, size_t frames, size_t block_bytes);
+
+  /// The hit path, for any thread: takes no lock, and writes no cache line that other threads
+  /// write. It finds only visible entries, and may miss one that overflowed its set.
+  Pin try_pin(BlockId block);
+  bool is_visible(BlockId block) const { return find_visible(block) != kNoFrame; }
+  /// For a prefetch: whether the block is visible. If so, that counts as in `note_reuse`.
+  bool keep(BlockId block);
+  static void unpin(std::atomic<uint32_t>* count) { detail::unpin(count); }
+
+  /// Entries stay at their address until they are erased or evicted. This is not a use.
+  Entry* find(BlockId block);
+  /// Pins an entry, visible or not, and counts that as a use.
+  Pin pin(Entry& entry);
+  /// Counts a use without a pin, unless the entry still awaits the one that it was prefetched for.
+  void note_reuse(const Entry& entry) { replacement_.note_reuse(frame_of(entry)); }
+  /// For a block on its way here: it is to be kept for a while, since peers may be sent here for
+  /// it.
+  void expect_reuse(BlockId block) { replacement_.expect_reuse(block); }
+  /// The block could only be had again over the network, so it is kept longer than others.
+  void note_remote(const Entry& entry) { replacement_.note_remote(frame_of(entry)); }
+  bool is_pinned(const Entry& entry) const;
+  bool any_pinned() const { return pins_.any_pinned(); }
+
+  /// Lends a frame, evicting for it if need be. Empty if every frame is pinned, dirty or lent.
+  /// Dropping the buffer frees the frame.
+  /// With `spare_reused`, also empty rather than evict a block that is in regular use.
+  Buffer try_allocate(bool spare_reused = false);
+  /// Turns a lent frame into the entry of a block that has none. It is not yet visible.
+  Entry& insert(BlockId block, Buffer frame, Arrival arrival);
+  /// Shows the entry to `try_pin`, once all of its bytes are valid.
+  void make_visible(Entry& entry);
+  bool is_visible(const Entry& entry) const;
+  void make_clean(Entry& entry);
+  /// `work`, if not null, reads the entry's bytes outside the loop. Should they be about to change
+  /// first, the cache has the work done at once.
+  static void read_off_loop(Entry& entry, const std::shared_ptr<OffLoopWork>& work);
+
+  /// `watcher` is told of each entry before it is evicted or erased, and of each `before_write`.
+  void watch_changes(std::function<void(BlockId)> watcher) { watcher_ = std::move(watcher); }
+  /// Call it before changing the bytes of an entry: others may be reading them.
+  void before_write(const Entry& entry) const;
+
+  /// Erases the entry and lends its frame, with its bytes. Empty if the entry is pinned.
+  Buffer try_take(Entry& entry);
+  /// If the entry is pinned, its frame is freed only after that ends.
+  void erase(Entry& entry);
+  void erase_if(const std::function<bool(const Entry&)>& condition);
+
+  /// Those that have an entry, in no order.
+  std::vector<BlockId> blocks() const;
+  size_t frames() const { return pool_.count(); }
+  size_t lent_frames() const;
+  /// Entries that arrived by prefetch and have not been used. May lag behind, on the high side,
+  /// until calls of `recount_unused_prefetches` have got round to them, a few hundred each.
+  size_t unused_prefetches() const { return replacement_.awaited(); }
+  void recount_unused_prefetches() { replacement_.review_awaited(); }
+  Counters counters() const;
+
+  /// Notified when a lent frame comes back or becomes an entry, and by `notify`.
+  Signal& changed() { return pool_.released(); }
+  /// Notified by whoever needs a frame while all are pinned or lent, so that borrowers repay.
+  Signal& exhausted() { return exhausted_; }
+  void notify() { changed().notify_all(); }
+
+ private:
+  /// The tag of a frame that shows no block.
+  static constexpr BlockId kHidden{~uint64_t{0}};
+
+  FrameIndex find_visible(BlockId block) const {
+    return index_.find_in_set(block, [&](FrameIndex frame) { return tags_[frame] == block; });
+  }
+  FrameIndex frame_of(const Entry& entry) const {
+    return static_cast<FrameIndex>(&entry - entries_.data());
+  }
+  Replacement::Obstacle obstacle_of(FrameIndex frame) const;
+  bool try_hide(FrameIndex frame);
+  bool evict_one(bool spare_reused);
+  Buffer remove(FrameIndex frame);
+
+  // By frame. A tag is the block that `try_pin` may find there; an entry without a buffer is
+  // unused.
+  std::vector<std::atomic<BlockId>> tags_;
+  std::vector<Entry> entries_;
+  BufferPool pool_;
+  SetIndex index_;
+  PinTable pins_;
+  Replacement replacement_;
+  size_t entry_count_ = 0;
+  /// The frames of erased entries, which were pinned when last seen.
+  std::vector<Buffer> erased_but_pinned_;
+  Counters counters_;
+  std::function<void(BlockId)> watcher_;
+  Signal exhausted_;
+};
+
+inline Cache::Pin Cache::try_pin(BlockId block) {
+  const FrameIndex frame = find_visible(block);
+  if (frame == kNoFrame) [[unlikely]]
+    return {};
+  const PinTable::Stripe stripe = pins_.own_stripe();
+  PinTable::Count& count = stripe.pin(frame);
+  // The loop hides a frame before it looks for pins. So either it sees this pin, or we see that.
+  if (tags_[frame] != block) [[unlikely]] {
+    unpin(&count);
+    return {};
+  }
+  stripe.count_hit();
+  replacement_.note_use(frame);
+  return {pool_.address_of(frame), &count};
+}
+
+}  // namespace epocharray

@@ -1,0 +1,89 @@
+#include "storage/cache/prospects.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <utility>
+
+namespace epocharray {
+namespace {
+
+/// Where each span of ages begins, and where the last one is taken to end.
+constexpr std::array<Ticks, 17> kSpanEdges = {0,  2,  3,  4,  6,   8,   11,  16,      23,
+                                              32, 45, 64, 84, 112, 148, 196, kHorizon};
+constexpr auto kSpanOfAge = [] {
+  std::array<uint8_t, kHorizon> spans{};
+  for (uint8_t span = 0; span + 1U < kSpanEdges.size(); ++span) {
+    std::fill(spans.begin() + kSpanEdges[span], spans.end(), span);
+  }
+  return spans;
+}();
+
+constexpr Ticks kTicksPerLesson = 4;
+/// Evidence fades with this time constant.
+constexpr float kMemoryTicks = 32 * kTicksPerCache;
+
+}  // namespace
+
+void Past::add_use(Ticks now, Arrival how) {
+  if (const auto age = static_cast<uint16_t>(std::min(now - last_use, kHorizon)); age > 1) {
+    interval = reuses == 0 ? age : std::midpoint(interval, age);
+    if (reuses < kOften) ++reuses;
+    arrival = how;
+  }
+  last_use = now;
+}
+
+Prospects::Prospects() {
+  static_assert(kSpanEdges.size() == kSpans + 1);
+  for (size_t kind = 0; kind < kKinds; ++kind) learn(kind);
+}
+
+size_t Prospects::span_of(Ticks age) { return kSpanOfAge[std::min(age, kHorizon - 1)]; }
+
+size_t Prospects::kind_of(const Past& past) {
+  const size_t pace = past.reuses == 0 ? 0 : span_of(past.interval) / kSpansPerHabit;
+  return static_cast<size_t>(past.arrival) * kHabits + pace * Past::kOften + past.reuses;
+}
+
+Ticks Prospects::typical_interval(size_t kind) {
+  const size_t habit = kind % kHabits;
+  if (habit == 0) return kHorizon;
+  return kSpanEdges[(habit - 1) / Past::kOften * kSpansPerHabit + kSpansPerHabit / 2];
+}
+
+void Prospects::end_tick() {
+  if (++ticks_ % kTicksPerLesson != 0) return;
+  for (size_t kind = 0; kind < kKinds; ++kind) {
+    if (std::exchange(has_news_[kind], false)) learn(kind);
+  }
+}
+
+void Prospects::learn(size_t kind) {
+  // For a block that enters a span: the chance of a use within it, and its mean stay there.
+  std::array<float, kSpans> chance{};
+  std::array<float, kSpans> stay{};
+  for (size_t span = 0; span < kSpans; ++span) {
+    Cell& cell = cells_[kind][span];
+    // Half an imagined use stands in while there is no evidence: young and often used is better.
+    const auto imagined_wait = static_cast<float>(kSpanEdges[span + 1] + typical_interval(kind));
+    const float rate = (cell.uses + 0.5F) / (cell.waited + imagined_wait);
+    chance[span] = -std::expm1(-rate * static_cast<float>(kSpanEdges[span + 1] - kSpanEdges[span]));
+    stay[span] = chance[span] / rate;
+    cell.uses *= 1 - kTicksPerLesson / kMemoryTicks;
+    cell.waited *= 1 - kTicksPerLesson / kMemoryTicks;
+  }
+  for (size_t first = 0; first < kSpans; ++first) {
+    float unused = 1;
+    float ticks = 0;
+    float best = 0;
+    for (size_t last = first; last < kSpans; ++last) {
+      ticks += unused * stay[last];
+      unused *= 1 - chance[last];
+      best = std::max(best, (1 - unused) / ticks);
+    }
+    cells_[kind][first].worth = std::min(best, 1.0F);
+  }
+}
+
+}  // namespace epocharray

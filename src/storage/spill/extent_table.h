@@ -1,0 +1,223 @@
+// What a worker must remember about each extent until the sync, in a fixed amount of memory.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+
+#include "storage/spill/heap_allowance.h"
+#include "storage/spill/packed_records.h"
+
+namespace epocharray {
+
+/// What the tables of one attempt have in common.
+struct TableSpace {
+  Context& context;
+  SpillArea& spill;
+  /// Only tasks of this scope write to the disk, so a failure to do so ends the attempt.
+  Scope& scope;
+  size_t memory_bytes = 0;  ///< For each table.
+  size_t block_bytes = 0;
+  HeapAllowance& allowance;
+};
+
+/// Claims can't be refused for want of memory, and can't be forgotten before the sync. So when the
+/// *open* records outgrow their half of the memory, a sweep packs those that were used least
+/// lately. A record stays open, and at its address, while there is a Handle of it.
+///
+/// A table that has had to unpack records is too small for the way in which it is used. Before its
+/// next sweep it asks for twice that much more memory. One that is used in order never asks.
+///
+/// A Record has `size_t heap_bytes() const`, `std::string pack() const`, which is empty for a new
+/// one, and `static Record unpack(std::string_view)`.
+template <class Record>
+class ExtentTable {
+  struct Slot {
+    Record record;
+    size_t bytes = 0;  // As last counted.
+    uint64_t last_use = 0;
+    int handles = 0;
+  };
+
+ public:
+  class Handle {
+   public:
+    Handle(ExtentTable& table, Slot& slot) : table_(&table), slot_(&slot) { ++slot.handles; }
+    Handle(Handle&& other) noexcept
+        : table_(other.table_), slot_(std::exchange(other.slot_, nullptr)) {}
+    Handle& operator=(Handle&&) = delete;
+    ~Handle() {
+      if (slot_ != nullptr) table_->release(*slot_);
+    }
+    Record& operator*() const { return slot_->record; }
+    Record* operator->() const { return &slot_->record; }
+
+   private:
+    ExtentTable* table_;
+    Slot* slot_;
+  };
+
+  explicit ExtentTable(const TableSpace& space)
+      : context_(space.context),
+        allowance_(space.allowance),
+        allowed_bytes_(space.allowance.open_account()),
+        packed_(space.spill, space.memory_bytes / 2,
+                std::min(space.block_bytes, space.memory_bytes / 8 + 1)),
+        kept_bytes_(space.memory_bytes / 4),
+        limit_bytes_(2 * kept_bytes_),
+        changed_(space.context.loop),
+        overfull_(space.context.loop) {
+    space.scope.spawn(sweep_for_ever());
+  }
+
+  /// Makes the record if there is none. It waits for nothing but this worker's disk.
+  Task<Handle> open(ExtentId extent) {
+    while (!open_.contains(extent) && (is_busy_ || is_overfull())) {
+      overfull_.notify_all();  // The allowance may have ended, and that wakes no sweep.
+      co_await changed_.wait();
+    }
+    auto found = open_.find(extent);
+    if (found == open_.end()) {
+      std::optional<PackedRecords::Record> packed;
+      if (packed_.may_contain(extent)) packed = co_await search(extent);
+      found = open_.emplace(extent, Slot()).first;
+      if (packed && packed->extent == extent) {
+        found->second.record = Record::unpack(packed->bytes);
+        unpacked_bytes_ += kSlotBytes + found->second.record.heap_bytes();
+      }
+    }
+    co_return Handle(*this, found->second);
+  }
+  /// Nothing unless the record is open already.
+  std::optional<Handle> try_open(ExtentId extent) {
+    const auto found = open_.find(extent);
+    if (found == open_.end()) return std::nullopt;
+    return Handle(*this, found->second);
+  }
+
+  /// The first extent from this one on that has a record.
+  Task<std::optional<ExtentId>> first_from(ExtentId extent) {
+    while (is_busy_) co_await changed_.wait();
+    const std::optional<PackedRecords::Record> packed = co_await search(extent);
+    const auto open = open_.lower_bound(extent);
+    if (packed && (open == open_.end() || packed->extent < open->first)) co_return packed->extent;
+    if (open == open_.end()) co_return std::nullopt;
+    co_return open->first;
+  }
+
+  /// Null unless it is open. Valid until the caller's next wait.
+  const Record* peek(ExtentId extent) const {
+    const auto found = open_.find(extent);
+    return found == open_.end() ? nullptr : &found->second.record;
+  }
+  /// False only if there is no such record.
+  bool may_contain(ExtentId extent) const {
+    return open_.contains(extent) || (was_swept_ && (is_busy_ || packed_.may_contain(extent)));
+  }
+
+  /// Gives the disk space back, before the store prepares. From then on only open records can be
+  /// had: a late request for another waits until the commit cancels it.
+  Task<> close() {
+    while (is_busy_) co_await changed_.wait();
+    is_busy_ = true;
+    packed_.clear();
+  }
+
+ private:
+  /// The map's node, and what malloc adds to it.
+  static constexpr size_t kSlotBytes = sizeof(Slot) + 56;
+
+  bool is_overfull() const { return open_bytes_ > limit_bytes_ + allowed_bytes_; }
+  /// What a sweep leaves open on top of `kept_bytes_`.
+  size_t kept_of_allowance() const { return allowed_bytes_ / 8 * 7; }
+
+  void release(Slot& slot) {
+    const bool was_overfull = is_overfull();
+    --slot.handles;
+    slot.last_use = ++uses_;
+    open_bytes_ -= slot.bytes;
+    slot.bytes = kSlotBytes + slot.record.heap_bytes();
+    open_bytes_ += slot.bytes;
+    if (is_overfull()) overfull_.notify_all();
+    // A record may shrink before the sweep begins. Then no sweep comes to wake those who wait.
+    if (was_overfull && !is_overfull()) changed_.notify_all();
+  }
+
+  /// Ends a use of `packed_`, but only a successful one. A table whose disk has failed it may have
+  /// lost records, and must give no more answers while the abort is under way.
+  void end_turn() {
+    is_busy_ = false;
+    changed_.notify_all();
+  }
+
+  Task<std::optional<PackedRecords::Record>> search(ExtentId extent) {
+    is_busy_ = true;
+    std::optional<PackedRecords::Record> found = co_await packed_.lower_bound(extent);
+    end_turn();
+    co_return found;
+  }
+
+  Task<> sweep_for_ever() {
+    for (;;) {
+      while (!is_overfull()) co_await overfull_.wait();
+      while (is_busy_) co_await changed_.wait();
+      allowance_.raise(allowed_bytes_, 2 * std::exchange(unpacked_bytes_, 0));
+      if (!is_overfull()) {
+        changed_.notify_all();
+        continue;
+      }
+      is_busy_ = true;
+      was_swept_ = true;
+      context_.counters.add(Counter::claim_sweeps);
+      co_await packed_.update(pack_unused());
+      // A claim of terabytes may have nothing else to wait for, and must not hold up heartbeats.
+      co_await sleep(context_.loop, std::chrono::microseconds(1));
+      end_turn();
+    }
+  }
+
+  /// Records that were last used then or earlier are to be packed. The one that crosses the limit
+  /// stays open, so that a single huge record is not packed after each of its uses.
+  uint64_t latest_use_to_pack() const {
+    std::vector<std::pair<uint64_t, size_t>> uses;
+    for (const auto& [extent, slot] : open_) uses.emplace_back(slot.last_use, slot.bytes);
+    std::ranges::sort(uses, std::greater());
+    size_t newer_bytes = 0;
+    for (const auto& [use, bytes] : uses) {
+      if (newer_bytes >= kept_bytes_ + kept_of_allowance()) return use;
+      newer_bytes += bytes;
+    }
+    return 0;
+  }
+
+  std::vector<PackedRecords::Record> pack_unused() {
+    const uint64_t latest_use = latest_use_to_pack();
+    std::vector<PackedRecords::Record> records;
+    std::erase_if(open_, [&](const auto& entry) {
+      const auto& [extent, slot] = entry;
+      if (slot.handles > 0 || slot.last_use > latest_use) return false;
+      records.push_back({extent, slot.record.pack()});
+      open_bytes_ -= slot.bytes;
+      return true;
+    });
+    // Whatever had to stay, there is room now.
+    limit_bytes_ = open_bytes_ - std::min(open_bytes_, kept_of_allowance()) + kept_bytes_;
+    return records;
+  }
+
+  Context& context_;
+  HeapAllowance& allowance_;
+  size_t& allowed_bytes_;
+  std::map<ExtentId, Slot> open_;
+  PackedRecords packed_;     // Of a record that is open too, this has an older form.
+  const size_t kept_bytes_;  // What a sweep leaves open.
+  size_t limit_bytes_;       // The next sweep begins beyond this and the allowance.
+  size_t open_bytes_ = 0;
+  size_t unpacked_bytes_ = 0;  // Since the last sweep.
+  uint64_t uses_ = 0;
+  bool is_busy_ = false;  // Somebody is using `packed_`.
+  bool was_swept_ = false;
+  Signal changed_;
+  Signal overfull_;
+};
+
+}  // namespace epocharray

@@ -1,0 +1,94 @@
+#include "storage/store/block_table.h"
+
+#include <utility>
+
+namespace epocharray::store {
+namespace {
+
+constexpr BlockMask bit(uint32_t position) { return BlockMask{1} << position; }
+
+void merge(const ExtentBlocks& changes, ExtentBlocks& into, SlotVisitor unused) {
+  for_each_position(changes.stored() | changes.zeroed(), [&](uint32_t position) {
+    const auto location = changes.find(position);
+    const auto before = location ? into.put(position, *location) : into.erase(position);
+    if (before) unused(*before);
+  });
+}
+
+}  // namespace
+
+size_t ExtentBlocks::index_of(uint32_t position) const {
+  return std::popcount(stored_ & (bit(position) - 1));
+}
+
+std::optional<Location> ExtentBlocks::find(uint32_t position) const {
+  if ((stored_ & bit(position)) == 0) return std::nullopt;
+  return locations_[index_of(position)];
+}
+
+std::optional<Slot> ExtentBlocks::put(uint32_t position, Location location) {
+  const auto place = locations_.begin() + index_of(position);
+  if ((stored_ & bit(position)) != 0) return std::exchange(*place, location).slot;
+  locations_.insert(place, location);
+  stored_ |= bit(position);
+  zeroed_ &= ~bit(position);
+  return std::nullopt;
+}
+
+std::optional<Slot> ExtentBlocks::erase(uint32_t position) {
+  const auto before = find(position);
+  if (!before) return std::nullopt;
+  locations_.erase(locations_.begin() + index_of(position));
+  stored_ &= ~bit(position);
+  if (stored_ == 0) locations_.clear();  // Unlike `erase`, this frees the memory.
+  return before->slot;
+}
+
+std::optional<Slot> ExtentBlocks::put_zeros(uint32_t position) {
+  zeroed_ |= bit(position);
+  return erase(position);
+}
+
+void apply_changes(const Changes& changes, BlockTable& held, SlotVisitor unused) {
+  for (const ExtentId extent : changes.dropped) {
+    const auto found = held.find(extent);
+    if (found == held.end()) continue;
+    for_each_slot(found->second, unused);
+    held.erase(found);
+  }
+  for (const ExtentId extent : changes.gained) held.try_emplace(extent);
+  for (const auto& [extent, staged] : changes.staged) {
+    if (const auto found = held.find(extent); found != held.end()) {
+      merge(staged, found->second, unused);
+    } else {
+      for_each_slot(staged, unused);
+    }
+  }
+}
+
+std::vector<ExtentId> extents_in(const BlockTable& table) {
+  std::vector<ExtentId> extents;
+  extents.reserve(table.size());
+  for (const auto& [extent, blocks] : table) extents.push_back(extent);
+  return extents;
+}
+
+BlockMask stored_in(const BlockTable& table, ExtentId extent) {
+  const auto found = table.find(extent);
+  return found == table.end() ? 0 : found->second.stored();
+}
+
+std::optional<Location> locate(const BlockTable& table, BlockId block) {
+  const auto found = table.find(extent_of(block));
+  return found == table.end() ? std::nullopt : found->second.find(position_in_extent(block));
+}
+
+void for_each_slot(const ExtentBlocks& blocks, SlotVisitor visit) {
+  for (const Location& location : blocks.locations()) visit(location.slot);
+}
+
+void for_each_slot(const BlockTable& table, SlotVisitor visit) {
+  for (const auto& [extent, blocks] : table) for_each_slot(blocks, visit);
+}
+
+}  // namespace epocharray::store

@@ -1,0 +1,93 @@
+// Which slot holds which block: twelve bytes of memory for each, and about fifty for an extent.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <bit>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+#include "io/disk.h"
+#include "storage/store/page_runs.h"
+
+namespace epocharray::store {
+
+/// The blocks file has no more: 16 TiB.
+constexpr uint32_t kMaxPages = UINT32_MAX;
+
+/// The place of one block's image in the blocks file. It has its last page to itself.
+struct Slot {
+  uint32_t first_page = 0;
+  uint32_t bytes = 0;
+
+  uint64_t offset() const { return first_page * kPageBytes; }
+  PageRun run() const {
+    return {first_page, static_cast<uint32_t>(round_up_to_page(bytes) / kPageBytes)};
+  }
+  friend auto operator<=>(const Slot&, const Slot&) = default;
+};
+
+/// The blocks file begins with pages that tell which manifest it belongs to (folder_guard.h).
+constexpr size_t kLabelPages = 2;
+constexpr Slot kLabelSlot{0, kLabelPages* kPageBytes};
+
+struct Location {
+  Slot slot;
+  uint32_t checksum = 0;
+  friend bool operator==(const Location&, const Location&) = default;
+};
+
+/// The blocks of one extent, or an epoch's changes to them.
+class ExtentBlocks {
+ public:
+  BlockMask stored() const { return stored_; }
+  /// Only changes have these: the blocks that become zeros.
+  BlockMask zeroed() const { return zeroed_; }
+  /// Of the stored blocks, in their order.
+  std::span<const Location> locations() const { return locations_; }
+
+  std::optional<Location> find(uint32_t position) const;
+  /// Each of these returns the slot that the block had before.
+  std::optional<Slot> put(uint32_t position, Location location);
+  std::optional<Slot> erase(uint32_t position);
+  std::optional<Slot> put_zeros(uint32_t position);
+
+ private:
+  size_t index_of(uint32_t position) const;
+
+  BlockMask stored_ = 0;
+  BlockMask zeroed_ = 0;
+  absl::InlinedVector<Location, 1> locations_;
+};
+
+/// Ordered, so that the same history always gives the same files.
+using BlockTable = absl::btree_map<ExtentId, ExtentBlocks>;
+using SlotVisitor = absl::FunctionRef<void(Slot)>;
+
+/// What one epoch does to the held extents, in the order in which it is done.
+struct Changes {
+  std::vector<ExtentId> dropped;
+  std::vector<ExtentId> gained;
+  BlockTable staged;
+};
+
+/// Both a commit and the replay of its record come here. `unused` gets every slot, old or staged,
+/// that `held` does not name afterwards.
+void apply_changes(const Changes& changes, BlockTable& held, SlotVisitor unused);
+
+std::vector<ExtentId> extents_in(const BlockTable& table);
+BlockMask stored_in(const BlockTable& table, ExtentId extent);
+std::optional<Location> locate(const BlockTable& table, BlockId block);
+void for_each_slot(const ExtentBlocks& blocks, SlotVisitor visit);
+void for_each_slot(const BlockTable& table, SlotVisitor visit);
+
+template <class F>
+void for_each_position(BlockMask mask, F visit) {
+  for (; mask != 0; mask &= mask - 1) visit(static_cast<uint32_t>(std::countr_zero(mask)));
+}
+
+}  // namespace epocharray::store

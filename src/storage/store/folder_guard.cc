@@ -1,0 +1,188 @@
+#include "storage/store/folder_guard.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "base/hash.h"
+
+namespace epocharray::store {
+namespace {
+
+using Kind = DiskRequest::Kind;
+
+using LabelPages = std::array<LabelPage, kLabelPages>;
+
+LabelPages label_pages_in(std::span<const std::byte> bytes) {
+  LabelPages pages;
+  for (size_t page = 0; page < kLabelPages; ++page) {
+    std::memcpy(&pages[page], bytes.data() + page * kPageBytes, sizeof(LabelPage));
+  }
+  return pages;
+}
+
+DiskRequest read_of_labels() {
+  return {Kind::read, kBlocksFile, 0, 0, page_buffer(kLabelSlot.bytes)};
+}
+
+/// `holes` ascend.
+bool touches_a_hole(Slot slot, const std::vector<Disk::Hole>& holes) {
+  const auto hole = std::ranges::upper_bound(holes, slot.offset(), {}, &Disk::Hole::end);
+  return hole != holes.end() && hole->begin < slot.offset() + slot.bytes;
+}
+
+}  // namespace
+
+/// One page must have the label, and the other one the label before it or after it.
+bool has_label(std::span<const std::byte, kLabelSlot.bytes> start_of_file, uint64_t label) {
+  if (label == 0) return true;
+  auto [own, other] = label_pages_in(start_of_file);
+  if (own.label != label) std::swap(own, other);
+  return own.label == label && (other.label == own.previous_label || other.previous_label == label);
+}
+
+FolderGuard::FolderGuard(Loop& loop, WatchedDisk& disk, Quota& quota, SlotPool& slots,
+                         ManifestWriter& manifest, const Contents& contents)
+    : loop_(loop),
+      disk_(disk),
+      quota_(quota),
+      slots_(slots),
+      manifest_(manifest),
+      contents_(contents),
+      // Only a failed disk throws there, and that is kept for whoever comes next.
+      watching_([](const std::exception_ptr&) {}) {}
+
+Task<> FolderGuard::resume(uint64_t label) {
+  label_ = label;
+  if (contents_.id == StoreId::none) co_return;
+  const std::vector<Disk::FileState> files = co_await disk_.examine();
+  std::copy_n(files.begin(), kManifestFiles, manifest_states_.begin());
+  unexplained_bytes_ = unexplained_bytes(files);
+
+  const DiskRequest request = read_of_labels();
+  const std::error_code error = co_await disk_.attempt(request);
+  const LabelPages pages = label_pages_in(request.buffer.span());
+  pages_ = {pages[0], pages[1]};
+  newest_page_ = label != 0 && pages[1].label == label ? 1 : 0;
+  is_suspect_ = error || !has_label(request.buffer.span().first<kLabelSlot.bytes>(), label);
+  if (!is_suspect_) is_suspect_ = co_await has_block_in_a_hole();
+  if (!is_suspect_) co_return;
+  // Mending fills the holes, and some file systems never report any. So the label has to go.
+  co_await write_unrecorded_label();
+  co_await disk_.sync(kBlocksFile);
+}
+
+Task<> FolderGuard::reset() {
+  label_ = 0;
+  is_suspect_ = lacks_label_ = false;
+  return write_unrecorded_label();
+}
+
+void FolderGuard::clear_suspicion() { lacks_label_ |= std::exchange(is_suspect_, false); }
+
+/// No manifest names this label. It only serves to notice a change of file before the next one.
+Task<> FolderGuard::write_unrecorded_label() {
+  const LabelPage first{loop_.random() | 1};
+  newest_page_ = 0;
+  co_await write_label_page(0, first);
+  co_await write_label_page(1, LabelPage());
+}
+
+Task<> FolderGuard::write_new_label() {
+  label_ = loop_.random() | 1;
+  lacks_label_ = false;
+  if (is_suspect_) co_return;
+  const LabelPage contents{label_, pages_[newest_page_].value_or(LabelPage()).label};
+  newest_page_ = 1 - newest_page_;
+  co_await write_label_page(newest_page_, contents);
+}
+
+Task<> FolderGuard::write_label_page(size_t page, LabelPage contents) {
+  const DiskRequest request{Kind::write, kBlocksFile, page * kPageBytes, 0,
+                            page_buffer(kPageBytes)};
+  std::memcpy(request.buffer.data(), &contents, sizeof contents);
+  // The page has no space only if the file was truncated. A missing label makes it suspect again.
+  const bool is_written = co_await disk_.take_space(request);
+  pages_[page] = is_written ? std::optional(contents) : std::nullopt;
+}
+
+Task<> FolderGuard::check() {
+  TaskGroup checks(loop_);
+  checks.spawn(check_files());
+  checks.spawn(check_label());
+  checks.spawn(check_manifest(false));
+  co_await checks.wait();
+}
+
+Task<> FolderGuard::check_label() {
+  const DiskRequest request = read_of_labels();
+  co_await disk_.read_or_fail(request);
+  const LabelPages found = label_pages_in(request.buffer.span());
+  for (size_t page = 0; page < kLabelPages; ++page) {
+    if (pages_[page] && pages_[page] != found[page]) {
+      disk_.fail_for_damage(kBlocksFile, "was overwritten or truncated");
+    }
+  }
+}
+
+Task<> FolderGuard::check_manifest(bool is_whole) {
+  const bool is_intact = co_await manifest_.reads_back(is_whole);
+  if (!is_intact) disk_.fail_for_damage(manifest_.file(), "was overwritten or truncated");
+}
+
+Task<> FolderGuard::check_files() {
+  const uint64_t changes_before = std::exchange(changes_seen_, disk_.changes_of_blocks_file());
+  const std::vector<Disk::FileState> files = co_await disk_.examine();
+  const size_t manifest = raw(manifest_.file());
+  const bool manifest_has_changed_size = files[manifest] != manifest_states_[manifest];
+  std::copy_n(files.begin(), kManifestFiles, manifest_states_.begin());
+  const int64_t before = std::exchange(unexplained_bytes_, unexplained_bytes(files));
+
+  if (manifest_has_changed_size) co_await check_manifest(true);
+  // A file that takes less space than we count has holes in its free slots, as after a restart.
+  // Filling those can make up exactly for a new hole.
+  const bool may_have_filled_holes = before < 0 && disk_.changes_of_blocks_file() != changes_before;
+  if ((unexplained_bytes_ == before && !may_have_filled_holes) || is_suspect_) co_return;
+  const bool has_lost_block = co_await has_block_in_a_hole();
+  if (has_lost_block) disk_.fail_for_damage(kBlocksFile, "was truncated, or has new holes");
+}
+
+/// This also changes for harmless reasons, as when the file system's own index of the file grows.
+int64_t FolderGuard::unexplained_bytes(const std::vector<Disk::FileState>& files) const {
+  return static_cast<int64_t>(files[raw(kBlocksFile)].allocated_bytes - quota_.slot_bytes);
+}
+
+/// A hole alone proves nothing, since some file systems and copying tools make holes of zeros.
+Task<bool> FolderGuard::has_block_in_a_hole() {
+  const std::vector<Disk::Hole> holes = co_await disk_.find_holes(kBlocksFile);
+  for (const BlockTable* table : {&contents_.held, &contents_.changes.staged}) {
+    for (const auto& [extent, blocks] : *table) {
+      for (const Location location : blocks.locations()) {
+        if (!touches_a_hole(location.slot, holes)) continue;
+        const bool is_sound = co_await is_intact(location);
+        if (!is_sound) co_return true;
+      }
+    }
+  }
+  co_return false;
+}
+
+Task<bool> FolderGuard::is_intact(Location location) {
+  const Slot slot = location.slot;
+  const DiskRequest request{Kind::read, kBlocksFile, slot.offset(), 0,
+                            page_buffer(round_up_to_page(slot.bytes))};
+  auto unpin = slots_.pin(slot);
+  const std::error_code error = co_await disk_.attempt(request, std::move(unpin));
+  co_return !error && checksum(request.buffer.span().first(slot.bytes)) == location.checksum;
+}
+
+void FolderGuard::start_watching(Duration period) { watching_.spawn(watch(period)); }
+
+Task<> FolderGuard::watch(Duration period) {
+  for (;;) {
+    co_await sleep(loop_, period);
+    co_await disk_.examine();
+  }
+}
+
+}  // namespace epocharray::store

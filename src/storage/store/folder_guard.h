@@ -1,0 +1,98 @@
+// Finds out whether a worker's files are still the ones that it wrote.
+#pragma once
+
+#include <array>
+
+#include "storage/store/contents.h"
+#include "storage/store/manifest_writer.h"
+#include "storage/store/slot_pool.h"
+
+namespace epocharray::store {
+
+/// The start of each of the blocks file's first two pages.
+struct LabelPage {
+  uint64_t label = 0;
+  uint64_t previous_label = 0;
+  friend bool operator==(const LabelPage&, const LabelPage&) = default;
+};
+
+/// Whether a blocks file that begins with these bytes belongs to a manifest that names `label`.
+bool has_label(std::span<const std::byte, kLabelSlot.bytes> start_of_file, uint64_t label);
+
+/// Writes and fsyncs go on succeeding after someone has removed, replaced or truncated a file, so
+/// the store has to look. Reading every block back would cost too much, and the guard checks this:
+///
+/// - Each file's name still leads to the open file, and the file is as long as we made it.
+/// - The blocks file has the right *label*. That is a random number, which is drawn anew for each
+///   manifest record that names new blocks, and is written to both. So an older or foreign blocks
+///   file has the wrong one. The last two labels alternate between the file's first two pages,
+///   because a crash can come between a label and its record. Each names the one before it, so
+///   writing our next label into the wrong file does not make that file right.
+/// - The manifest still holds the records that were written since the last check.
+/// - No block lies in a hole. A file that was truncated and then extended again has holes, but
+///   listing them is slow. That is done only if the file's allocated size is not what we expect,
+///   or if our own writes may have filled holes that we did not know of.
+///
+/// A blocks file that fails these checks when the store is opened is *suspect*. It does not get
+/// the manifest's label until every block has been checked, so it stays suspect across a restart.
+class FolderGuard {
+ public:
+  FolderGuard(Loop& loop, WatchedDisk& disk, Quota& quota, SlotPool& slots,
+              ManifestWriter& manifest, const Contents& contents);
+
+  /// After the manifest has been read, and has named this label.
+  Task<> resume(uint64_t label);
+  /// For a blocks file that has just been emptied.
+  Task<> reset();
+
+  bool is_suspect() const { return is_suspect_; }
+  void clear_suspicion();
+
+  /// Zero if no block has ever been recorded.
+  uint64_t label() const { return label_; }
+  /// Whether the next record needs a new label even if it names no blocks.
+  bool lacks_label() const { return lacks_label_; }
+  /// Call it when all the blocks of the next record have been written. It does not sync the file: a
+  /// label that a power loss takes away only makes the file suspect.
+  Task<> write_new_label();
+
+  /// Each of these fails the disk if it finds damage. The contents must not change during `check`.
+  Task<> check();
+  Task<> check_label();
+  /// Checks names and lengths once in each period, so that a long epoch need not end first.
+  void start_watching(Duration period);
+  void stop_watching() { watching_.clear(); }
+
+ private:
+  Task<> check_files();
+  Task<> check_manifest(bool is_whole);
+  Task<> watch(Duration period);
+  Task<bool> has_block_in_a_hole();
+  Task<bool> is_intact(Location location);
+  Task<> write_unrecorded_label();
+  Task<> write_label_page(size_t page, LabelPage contents);
+  int64_t unexplained_bytes(const std::vector<Disk::FileState>& files) const;
+
+  Loop& loop_;
+  WatchedDisk& disk_;
+  Quota& quota_;
+  SlotPool& slots_;
+  ManifestWriter& manifest_;
+  const Contents& contents_;
+
+  uint64_t label_ = 0;
+  /// What the label pages should hold. It is empty for a page that could not be written.
+  std::array<std::optional<LabelPage>, kLabelPages> pages_;
+  size_t newest_page_ = 0;
+  bool is_suspect_ = false;
+  bool lacks_label_ = false;
+
+  /// As of the last check: the manifest files' sizes, and how far the blocks file's allocated size
+  /// was from our own account of it.
+  std::array<Disk::FileState, kManifestFiles> manifest_states_{};
+  int64_t unexplained_bytes_ = 0;
+  uint64_t changes_seen_ = 0;  // Of the blocks file, before the last check began.
+  Scope watching_;
+};
+
+}  // namespace epocharray::store

@@ -1,0 +1,55 @@
+// A manifest file is a run of frames. Each starts on a page of its own, so that writing one can't
+// tear another, and holds one record under one checksum, so that it counts wholly or not at all.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "base/buffer.h"
+#include "base/ids.h"
+#include "storage/store/block_table.h"
+#include "storage/store/manifest.pb.h"
+
+namespace epocharray::store {
+
+constexpr uint32_t kFormatVersion = 3;
+
+struct FrameLabel {
+  uint32_t format_version = kFormatVersion;
+  StoreId store{};
+  /// Drawn anew for each checkpoint. Files are overwritten in place, and this is what tells their
+  /// present frames from earlier ones, and from users' bytes that look like frames.
+  uint64_t salt = 0;
+  /// The commit that the store was at.
+  Stamp stamp;
+  /// The frame's own place in its file.
+  uint64_t offset = 0;
+};
+
+struct Frame {
+  FrameLabel label;
+  std::string_view body;
+  uint64_t end_offset = 0;  ///< Where the next frame starts.
+};
+
+/// Whole pages.
+uint64_t frame_bytes(const record::Record& record);
+/// Aligned for the disk, and followed by `padding_bytes` of zeros.
+Buffer encode_frame(const FrameLabel& label, const record::Record& record,
+                    uint64_t padding_bytes = 0);
+/// Empty unless an intact frame that was written for `offset` lies there.
+std::optional<Frame> decode_frame(std::string_view file, uint64_t offset);
+/// The same, given only the file's bytes from `offset` on.
+std::optional<Frame> decode_frame_from(std::string_view bytes, uint64_t offset);
+/// How long a frame is by its first page, which nothing has verified yet.
+uint64_t stated_frame_bytes(std::string_view first_page);
+
+void encode_extent(ExtentId extent, const ExtentBlocks& blocks, record::Extent& into);
+/// Adds the extents to `into`. False if one makes no sense or is there already.
+bool decode_extents(const google::protobuf::RepeatedPtrField<record::Extent>& extents,
+                    BlockTable& into);
+
+/// Zeros, aligned for the disk.
+Buffer page_buffer(uint64_t bytes);
+
+}  // namespace epocharray::store

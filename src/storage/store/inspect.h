@@ -1,0 +1,66 @@
+// Looks into a worker's folder without a loop, a lock or any change to it.
+#pragma once
+
+#include <filesystem>
+#include <fstream>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "storage/store/store.h"
+
+namespace epocharray {
+
+namespace store {
+struct Replayed;
+}
+
+/// The manifest is read once, at construction. If the folder's worker is running and commits after
+/// that, blocks that it has replaced may read as corrupt. For one thread at a time.
+class StoreInspector {
+ public:
+  /// Where a block's image lies.
+  struct Place {
+    std::filesystem::path file;
+    uint64_t offset = 0;
+    uint32_t bytes = 0;
+    uint32_t checksum = 0;
+  };
+
+  /// A folder that is missing or empty has the id `none`. A worker that was killed may not have
+  /// recorded its last commit: if `ledger_commit` is the one that it prepared, that counts as
+  /// committed. Throws UsageError for an unknown format or files that can't be read.
+  explicit StoreInspector(const std::filesystem::path& folder,
+                          std::optional<Stamp> ledger_commit = std::nullopt);
+  ~StoreInspector();
+
+  /// These mean what they do in Store.
+  StoreId id() const;
+  uint32_t block_bytes() const;
+  Stamp committed() const;
+  std::optional<Stamp> prepared() const;
+  const std::string& damage() const;
+  const Store::Metadata& metadata() const;
+  bool holds(ExtentId extent) const;
+  /// All of the above, and what a prepared epoch would change.
+  const store::Replayed& manifest() const { return *found_; }
+  /// If the blocks file is short or does not belong to the manifest, this reads all of it, and
+  /// forgets each extent of which it has lost a block.
+  void forget_lost_extents();
+
+  /// Empty if the block is zeros, or its extent not held.
+  std::optional<Place> place_of(BlockId block) const;
+  /// Reads and verifies a committed block of a held extent. Zeros are filled in too.
+  Store::Read read(BlockId block, std::span<std::byte> into);
+
+ private:
+  bool has_suspect_blocks_file();
+  bool read_bytes(uint64_t offset, std::span<std::byte> into);
+
+  std::filesystem::path folder_;
+  std::unique_ptr<store::Replayed> found_;
+  std::ifstream blocks_;
+};
+
+}  // namespace epocharray

@@ -1,0 +1,299 @@
+#include "storage/store/manifest_recorder.h"
+
+namespace epocharray::store {
+namespace {
+
+/// An outcome that can wait rides on the next prepare, so a job that syncs often pays for one
+/// fdatasync an epoch. An epoch that retires many slots should not have to wait for them.
+constexpr auto kOutcomeDelay = std::chrono::milliseconds(200);
+constexpr size_t kFewRetiredSlots = 16;
+/// Stands in for the label while a record's room is being found.
+constexpr uint64_t kLongestLabel = UINT64_MAX;
+
+record::Record seals_record(const BlockTable& extents) {
+  record::Record record;
+  record::Seals& seals = *record.mutable_seals();
+  for (const auto& [extent, blocks] : extents) encode_extent(extent, blocks, *seals.add_extents());
+  return record;
+}
+
+record::Record prepare_record(Stamp commit, const Changes& changes, const BlockTable& held,
+                              std::string delta) {
+  record::Record record;
+  record::Prepare& prepare = *record.mutable_prepare();
+  prepare.set_generation(raw(commit.generation));
+  prepare.set_epoch(raw(commit.epoch));
+  prepare.set_delta(std::move(delta));
+  for (const ExtentId extent : changes.dropped) {
+    if (held.contains(extent)) prepare.add_dropped(raw(extent));
+  }
+  for (const ExtentId extent : changes.gained) prepare.add_gained(raw(extent));
+  for (const auto& [extent, blocks] : changes.staged) {
+    const bool stays =
+        held.contains(extent) && !std::ranges::binary_search(changes.dropped, extent);
+    if (stays || std::ranges::binary_search(changes.gained, extent)) {
+      encode_extent(extent, blocks, *prepare.add_staged());
+    }
+  }
+  return record;
+}
+
+bool stores_blocks(const record::Prepare& prepare) {
+  return std::ranges::any_of(prepare.staged(), [](const auto& staged) { return staged.stored(); });
+}
+
+}  // namespace
+
+ManifestRecorder::ManifestRecorder(Loop& loop, WatchedDisk& disk, Quota& quota, SlotPool& slots,
+                                   Contents& contents, uint64_t min_log_bytes)
+    : loop_(loop),
+      disk_(disk),
+      quota_(quota),
+      slots_(slots),
+      contents_(contents),
+      manifest_(loop, disk, quota, min_log_bytes),
+      guard_(loop, disk, quota, slots, manifest_, contents),
+      recorded_(loop) {}
+
+// ---- What callers ask for
+
+Task<> ManifestRecorder::adopt(StoreId id, uint32_t block_bytes, Stamp commit,
+                               std::string snapshot) {
+  adopting_ = std::make_shared<AdoptJob>();
+  *adopting_ = {{}, id, block_bytes, commit, std::move(snapshot)};
+  co_await result_of(adopting_);
+}
+
+Task<> ManifestRecorder::seal(ExtentId extent, BlockTable& restored) {
+  auto job = seal_job_of(extent);
+  if (!job) {
+    if (!next_sealing_) next_sealing_ = std::make_shared<SealJob>();
+    job = next_sealing_;
+    job->extents[extent] = std::move(restored[extent]);
+    restored.erase(extent);
+  }
+  co_await result_of(job);
+}
+
+std::shared_ptr<ManifestRecorder::SealJob> ManifestRecorder::seal_job_of(ExtentId extent) const {
+  if (sealing_ && sealing_->extents.contains(extent)) return sealing_;
+  return next_sealing_ && next_sealing_->extents.contains(extent) ? next_sealing_ : nullptr;
+}
+
+std::vector<ExtentId> ManifestRecorder::being_sealed() const {
+  std::vector<ExtentId> extents;
+  for (const auto& job : {sealing_, next_sealing_}) {
+    if (!job) continue;
+    for (const auto& [extent, blocks] : job->extents) extents.push_back(extent);
+  }
+  return extents;
+}
+
+Task<> ManifestRecorder::prepare(Stamp commit, std::string delta) {
+  preparing_ = std::make_shared<PrepareJob>();
+  *preparing_ = {{}, commit, std::move(delta)};
+  co_await result_of(preparing_);
+}
+
+void ManifestRecorder::record_outcome_soon() {
+  outcome_ = Outcome::can_wait;
+  if (slots_.retired_count() > kFewRetiredSlots) return record_outcome_now();
+  outcome_timer_ = loop_.after(kOutcomeDelay, [this] { record_outcome_now(); });
+}
+
+void ManifestRecorder::record_outcome_now() {
+  if (outcome_ != Outcome::can_wait) return;
+  outcome_ = Outcome::wanted;
+  wake();
+}
+
+Task<> ManifestRecorder::record_outcome_and_wait() {
+  record_outcome_now();
+  disk_.throw_if_failed();
+  while (outcome_ != Outcome::recorded) {
+    co_await recorded_.wait();
+    disk_.throw_if_failed();
+  }
+}
+
+bool ManifestRecorder::wants_checkpoint() const {
+  return !checkpoint_snapshot_ && manifest_.wants_checkpoint(contents_.held.size());
+}
+
+void ManifestRecorder::checkpoint(std::string snapshot) {
+  if (checkpoint_snapshot_) return;
+  checkpoint_snapshot_ = std::move(snapshot);
+  wake();
+}
+
+Task<> ManifestRecorder::checkpoint_and_wait(std::string snapshot) {
+  co_await settle();
+  const uint64_t snapshot_bytes = snapshot.size();
+  checkpoint(std::move(snapshot));
+  co_await settle();
+  if (!last_checkpoint_had_room_) throw quota_.refusal(manifest_.missing_bytes(snapshot_bytes));
+}
+
+Task<> ManifestRecorder::result_of(std::shared_ptr<const Job> job) {
+  wake();
+  while (!job->done) {
+    disk_.throw_if_failed();
+    co_await recorded_.wait();
+  }
+  if (job->refusal) std::rethrow_exception(job->refusal);
+}
+
+Task<> ManifestRecorder::settle() {
+  disk_.throw_if_failed();
+  while (is_running_) {
+    co_await recorded_.wait();
+    disk_.throw_if_failed();
+  }
+}
+
+// ---- The recorder's own task
+
+void ManifestRecorder::wake() {
+  if (!is_running_) scope_.spawn(run());
+}
+
+Task<> ManifestRecorder::run() {
+  is_running_ = true;
+  try {
+    while (true) {
+      if (adopting_) {
+        co_await finish(*adopting_, record_adoption(*adopting_));
+        adopting_.reset();
+      } else if (checkpoint_snapshot_) {
+        co_await record_checkpoint();
+      } else if (next_sealing_) {
+        sealing_ = std::move(next_sealing_);
+        co_await finish(*sealing_, record_seals(*sealing_));
+        for_each_slot(sealing_->extents, [this](Slot slot) { slots_.free(slot); });
+        sealing_.reset();
+      } else if (preparing_) {
+        co_await finish(*preparing_, record_prepare(*preparing_));
+        preparing_.reset();
+      } else if (outcome_ == Outcome::wanted) {
+        co_await record_outcome();
+      } else {
+        break;
+      }
+    }
+  } catch (const DiskFailure&) {
+    preparing_.reset();  // The disk keeps the failure for every caller. They may still roll back.
+  }
+  is_running_ = false;
+  recorded_.notify_all();
+}
+
+Task<> ManifestRecorder::finish(Job& job, Task<> work) {
+  try {
+    co_await work;
+  } catch (const OutOfDisk&) {
+    job.refusal = std::current_exception();
+  }
+  job.done = true;
+  recorded_.notify_all();
+}
+
+Task<> ManifestRecorder::record_adoption(const AdoptJob& job) {
+  co_await manifest_.erase();
+  outcome_is_recorded();
+  co_await slots_.quiet();
+  slots_.reset(job.block_bytes, 0);
+  co_await disk_.truncate(kBlocksFile, 0);
+  const DiskRequest room_for_labels{DiskRequest::Kind::allocate, kBlocksFile, 0, kLabelSlot.bytes};
+  const bool has_room = co_await disk_.take_space(room_for_labels);
+  if (!has_room) throw quota_.refusal(kLabelSlot.bytes);
+  slots_.mark_taken(kLabelSlot);
+  co_await guard_.reset();
+
+  const ManifestWriter::Checkpoint empty{job.id,         job.block_bytes, job.commit,
+                                         contents_.held, job.snapshot,    guard_.label()};
+  if (!co_await manifest_.write_checkpoint(empty)) {
+    throw quota_.refusal(manifest_.missing_bytes(job.snapshot.size() + 2 * kPageBytes));
+  }
+  contents_.id = job.id;
+  contents_.block_bytes = job.block_bytes;
+  contents_.committed = job.commit;
+}
+
+Task<> ManifestRecorder::record_checkpoint() {
+  const ManifestWriter::Checkpoint now{contents_.id,   contents_.block_bytes, contents_.committed,
+                                       contents_.held, *checkpoint_snapshot_, guard_.label()};
+  last_checkpoint_had_room_ = co_await manifest_.write_checkpoint(now);
+  if (last_checkpoint_had_room_) outcome_is_recorded();
+  checkpoint_snapshot_.reset();
+}
+
+Task<> ManifestRecorder::record_seals(SealJob& job) {
+  record::Record record = seals_record(job.extents);
+  record.set_blocks_label(kLongestLabel);
+  const uint64_t reserve =
+      ManifestWriter::drop_reserve_bytes(contents_.held.size() + job.extents.size());
+  co_await make_room(frame_bytes(record), reserve, false);
+  co_await sync_blocks();
+  co_await append(record);
+  co_await guard_.check_label();  // Two more labels would hide a change of file.
+  contents_.held.merge(job.extents);
+}
+
+Task<> ManifestRecorder::record_prepare(PrepareJob& job) {
+  record::Record record =
+      prepare_record(job.commit, contents_.changes, contents_.held, std::move(job.delta));
+  record.set_blocks_label(kLongestLabel);
+  const bool has_blocks = stores_blocks(record.prepare());
+  const uint64_t reserve =
+      ManifestWriter::drop_reserve_bytes(contents_.held.size() + contents_.changes.gained.size());
+  // One page more, for the outcome.
+  co_await make_room(frame_bytes(record) + kPageBytes, reserve,
+                     !has_blocks && contents_.changes.gained.empty());
+  if (has_blocks || has_mended_blocks_ || guard_.lacks_label()) co_await sync_blocks();
+  co_await append(record);
+  // Last of all, so that the commit rests on files that were in place when all was durable.
+  co_await guard_.check();
+  contents_.prepared = job.commit;
+}
+
+Task<> ManifestRecorder::record_outcome() {
+  record::Record record;
+  record.mutable_outcome();
+  co_await append(record);
+}
+
+Task<> ManifestRecorder::make_room(uint64_t bytes, uint64_t reserve_bytes, bool may_use_reserve) {
+  bool has_room = co_await manifest_.make_room(bytes + reserve_bytes);
+  if (has_room) co_return;
+  if (outcome_ != Outcome::recorded) co_await record_outcome();  // That frees the retired slots.
+  co_await slots_.release_spare(quota_.slot_bytes);
+  has_room = co_await manifest_.make_room(bytes + reserve_bytes);
+  if (!has_room && may_use_reserve) has_room = co_await manifest_.make_room(bytes);
+  if (!has_room) throw quota_.refusal(manifest_.missing_bytes(bytes + reserve_bytes));
+}
+
+Task<> ManifestRecorder::sync_blocks() {
+  if (!std::exchange(has_unsynced_blocks_, false) && !guard_.lacks_label()) co_return;
+  has_mended_blocks_ = false;
+  TaskGroup both(loop_);
+  both.spawn(guard_.write_new_label());
+  both.spawn(disk_.sync(kBlocksFile));
+  co_await both.wait();
+}
+
+Task<> ManifestRecorder::append(record::Record& record) {
+  record.set_blocks_label(guard_.label());
+  co_await manifest_.append(contents_.committed, record);
+  outcome_is_recorded();
+}
+
+/// Every record names the commit that the store is at, and so settles the prepare before it. No
+/// other prepare can have been settled since the record was begun, as only the recorder makes them.
+void ManifestRecorder::outcome_is_recorded() {
+  outcome_ = Outcome::recorded;
+  outcome_timer_.reset();
+  slots_.free_retired();
+  recorded_.notify_all();
+}
+
+}  // namespace epocharray::store

@@ -1,0 +1,125 @@
+// Decides what goes into the manifest, and in which order.
+#pragma once
+
+#include "storage/store/contents.h"
+#include "storage/store/folder_guard.h"
+
+namespace epocharray::store {
+
+/// Callers hand their records to one task of this object's own and wait for it, so a caller that is
+/// cancelled never leaves a record half written. When a record is durable, that task changes
+/// `contents` to match. The held blocks change only between its steps, which lets it write a
+/// checkpoint without copying them.
+///
+/// Each wait may throw DiskFailure, and OutOfDisk if the record found no room.
+class ManifestRecorder {
+ public:
+  ManifestRecorder(Loop& loop, WatchedDisk& disk, Quota& quota, SlotPool& slots, Contents& contents,
+                   uint64_t min_log_bytes);
+  /// Goes on from what the files were found to hold.
+  void resume(const Replayed& found, std::span<const uint64_t> file_bytes,
+              const ManifestBytes& files) {
+    manifest_.resume(found, file_bytes);
+    manifest_.note_loaded(files[raw(found.position.file)]);
+  }
+  FolderGuard& guard() { return guard_; }
+  const FolderGuard& guard() const { return guard_; }
+
+  /// The blocks file must be synced before another record names a block.
+  void note_unsynced_blocks() { has_unsynced_blocks_ = true; }
+  /// It must be synced before the next prepare, even one that names no block.
+  void note_mended_block() { has_unsynced_blocks_ = has_mended_blocks_ = true; }
+
+  /// Empties all files, and writes a first checkpoint.
+  Task<> adopt(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot);
+
+  /// Moves the extent from `restored` to the held ones. If its seal is under way, joins that wait.
+  Task<> seal(ExtentId extent, BlockTable& restored);
+  std::vector<ExtentId> being_sealed() const;
+
+  /// Records the contents' changes, which must stay as they are until the epoch has ended.
+  Task<> prepare(Stamp commit, std::string delta);
+  bool is_preparing() const { return preparing_ != nullptr; }
+
+  /// The prepared epoch was committed or rolled back. The slots that this retired are freed when
+  /// some record says so, which is usually the next prepare.
+  void record_outcome_soon();
+  /// Does not leave it to the next prepare, if the outcome has yet to be recorded.
+  void record_outcome_now();
+  Task<> record_outcome_and_wait();
+
+  Task<Store::ManifestCheck> check_next_record() { return manifest_.check_next_record(); }
+  bool wants_checkpoint() const;
+  /// Works in the background. Does nothing while another checkpoint is under way.
+  void checkpoint(std::string snapshot);
+  /// Waits for any other checkpoint, and then for this one.
+  Task<> checkpoint_and_wait(std::string snapshot);
+
+  /// Waits until nothing is left to record.
+  Task<> settle();
+  /// For when the disk has failed.
+  void wake_waiters() { recorded_.notify_all(); }
+
+ private:
+  /// Shared with the callers, who may go away.
+  struct Job {
+    bool done = false;
+    std::exception_ptr refusal;
+  };
+  struct AdoptJob : Job {
+    StoreId id{};
+    uint32_t block_bytes = 0;
+    Stamp commit;
+    std::string snapshot;
+  };
+  struct SealJob : Job {
+    BlockTable extents;
+  };
+  struct PrepareJob : Job {
+    Stamp commit;
+    std::string delta;
+  };
+  enum class Outcome { recorded, can_wait, wanted };
+
+  std::shared_ptr<SealJob> seal_job_of(ExtentId extent) const;
+  Task<> result_of(std::shared_ptr<const Job> job);
+
+  void wake();
+  Task<> run();
+  Task<> finish(Job& job, Task<> work);
+  Task<> record_adoption(const AdoptJob& job);
+  Task<> record_checkpoint();
+  Task<> record_seals(SealJob& job);
+  Task<> record_prepare(PrepareJob& job);
+  Task<> record_outcome();
+  Task<> make_room(uint64_t bytes, uint64_t reserve_bytes, bool may_use_reserve);
+  Task<> sync_blocks();
+  Task<> append(record::Record& record);
+  void outcome_is_recorded();
+
+  Loop& loop_;
+  WatchedDisk& disk_;
+  Quota& quota_;
+  SlotPool& slots_;
+  Contents& contents_;
+  ManifestWriter manifest_;
+  FolderGuard guard_;
+  bool has_unsynced_blocks_ = false;
+  bool last_checkpoint_had_room_ = true;
+  bool has_mended_blocks_ = false;
+
+  // The work, in the order in which it is taken up.
+  std::shared_ptr<AdoptJob> adopting_;
+  std::optional<std::string> checkpoint_snapshot_;
+  std::shared_ptr<SealJob> sealing_;
+  std::shared_ptr<SealJob> next_sealing_;  ///< Gathers seals while the disk is busy.
+  std::shared_ptr<PrepareJob> preparing_;
+  Outcome outcome_ = Outcome::recorded;
+  std::unique_ptr<Pending> outcome_timer_;
+
+  bool is_running_ = false;
+  Signal recorded_;
+  Scope scope_;
+};
+
+}  // namespace epocharray::store

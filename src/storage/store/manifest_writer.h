@@ -1,0 +1,90 @@
+#pragma once
+
+#include <string_view>
+
+#include "storage/store/frame.h"
+#include "storage/store/quota.h"
+#include "storage/store/replay.h"
+#include "storage/store/watched_disk.h"
+
+namespace epocharray::store {
+
+/// Writes the two manifest files. One holds a checkpoint and the log after it; the next checkpoint
+/// overwrites the other. Both keep the same space allocated, so that on a full disk the log can
+/// still be replaced by a checkpoint. One task at a time may use it, and must run to its end.
+class ManifestWriter {
+ public:
+  struct Checkpoint {
+    StoreId store;
+    uint32_t block_bytes;
+    Stamp commit;
+    /// Must not change while it is being written.
+    const BlockTable& held;
+    std::string_view snapshot;
+    uint64_t blocks_label;
+  };
+
+  ManifestWriter(Loop& loop, WatchedDisk& disk, Quota& quota, uint64_t min_log_bytes);
+  /// Goes on from what the files were found to hold. Writes nothing yet.
+  void resume(const Replayed& found, std::span<const uint64_t> file_bytes);
+
+  /// What an epoch that drops all of so many extents may need in the log, its caller's delta too.
+  static uint64_t drop_reserve_bytes(size_t held_extents);
+
+  /// Whether so many bytes can be appended, if need be after growing the files.
+  Task<bool> make_room(uint64_t bytes);
+  uint64_t missing_bytes(uint64_t bytes) const;
+  /// Durably. `stamp` is the commit that the store is at.
+  Task<> append(Stamp stamp, const record::Record& record);
+
+  /// Unlike the other tasks, this one may run beside them, and may be cancelled.
+  Task<Store::ManifestCheck> check_next_record();
+
+  bool wants_checkpoint(size_t held_extents) const;
+  /// False if there is no room. The log then goes on as it was.
+  Task<bool> write_checkpoint(const Checkpoint& checkpoint);
+
+  /// The file in use.
+  FileId file() const { return position_.file; }
+  /// Takes note of what that file held when it was opened.
+  void note_loaded(std::string_view bytes);
+  /// Whether the file still holds what was written to it: all of that, or only the last page that
+  /// the previous call saw and what has followed. Two calls may run side by side.
+  Task<bool> reads_back(bool is_whole);
+
+  /// Durably makes the disk an empty one.
+  Task<> erase();
+
+ private:
+  uint64_t log_allowance_bytes() const;
+  void note_pages(FileId file, uint64_t offset, std::string_view pages);
+  void set_capacity(uint64_t bytes);
+  Task<bool> grow_to(uint64_t bytes);
+  Task<bool> reserve_up_to(uint64_t offset);
+  Task<> fit_capacity(size_t held_extents);
+  Task<> cut(FileId file, uint64_t bytes);
+  Task<> remove_damage();
+  Task<std::optional<uint64_t>> read_back(ManifestPosition position, uint64_t offset);
+  Task<> write_frame(ManifestPosition& position, StoreId store, Stamp stamp,
+                     const record::Record& record);
+
+  Loop& loop_;
+  WatchedDisk& disk_;
+  Quota& quota_;
+  uint64_t min_log_bytes_;
+  StoreId store_ = StoreId::none;
+  ManifestPosition position_;
+  bool is_damaged_ = false;
+  /// How far the file with this salt has been read back, and whether it was corrupt.
+  struct {
+    uint64_t salt = 0;
+    uint64_t offset = 0;
+    bool is_corrupt = false;
+  } checked_;
+  uint64_t capacity_bytes_ = 0;  ///< Of each file.
+  std::array<uint64_t, kManifestFiles> written_bytes_{};
+  std::array<std::vector<uint32_t>, kManifestFiles> page_checksums_;
+  uint64_t read_back_from_ = 0;  ///< An offset in the file in use.
+};
+
+}  // namespace epocharray::store

@@ -1,0 +1,37 @@
+// Tells a disk with a bad block from a disk that can no longer be read.
+#pragma once
+
+#include "storage/store/slot_pool.h"
+
+namespace epocharray::store {
+
+/// One unreadable block is healed from its other copy. But a disk that accepts writes and can't
+/// return them must not go on counting as a copy of anything, so it is failed.
+class ReadBack {
+ public:
+  /// A test is tried a few times, with `pause` in between, so that a hiccup does not fail the disk.
+  ReadBack(Loop& loop, WatchedDisk& disk, SlotPool& slots, Duration pause);
+
+  /// Writes a page to a free slot and reads it back. Does nothing if there is no room for it.
+  Task<> test_disk();
+  /// The same in the background, unless a test is running.
+  void start_test();
+  void cancel_test() { background_.clear(); }
+
+  /// Whether the disk returns the image that was written to the slot.
+  Task<bool> is_readable(Slot slot, uint32_t image_checksum);
+  /// Fails the disk unless it does so within a few tries.
+  Task<> require_readable(Slot slot, uint32_t image_checksum);
+
+ private:
+  Task<bool> page_comes_back();
+  void fail_disk();
+
+  Loop& loop_;
+  WatchedDisk& disk_;
+  SlotPool& slots_;
+  const Duration pause_;
+  Scope background_;
+};
+
+}  // namespace epocharray::store

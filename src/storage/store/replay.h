@@ -1,0 +1,41 @@
+// Reads the manifest. It does no I/O, and takes any bytes at all.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "storage/store/contents.h"
+#include "storage/store/files.h"
+#include "storage/store/store.h"
+
+namespace epocharray::store {
+
+/// The manifest file in use, and where its log goes on.
+struct ManifestPosition {
+  FileId file{1};
+  uint64_t sequence = 0;
+  uint64_t salt = 0;
+  uint64_t log_offset = 0;
+  uint64_t end_offset = 0;
+};
+
+/// A store as its manifest describes it. No two of its blocks share a page.
+struct Replayed : Contents {
+  Store::Metadata metadata;
+  /// Empty if a crash could have left the files like this.
+  std::string damage;
+  ManifestPosition position;
+  uint64_t blocks_label = 0;
+};
+
+using ManifestBytes = std::array<std::string_view, kManifestFiles>;
+
+/// Throws UsageError for an unknown format. `whose` names the files' owner in that message.
+Replayed replay(const ManifestBytes& files, std::string_view whose);
+
+/// What a commit does to a store that is `prepared`, and what a rollback does.
+void resolve_prepared(Replayed& store, bool committed);
+
+}  // namespace epocharray::store

@@ -1,0 +1,338 @@
+#include "storage/store/shadow_store.h"
+
+#include "base/hash.h"
+#include "base/settings.h"
+#include "io/off_loop.h"
+#include "storage/codec/image.h"
+
+namespace epocharray {
+
+Task<std::unique_ptr<Store>> Store::open(Loop& loop, Disk& disk, Options options) {
+  auto store = std::make_unique<store::ShadowStore>(loop, disk, std::move(options));
+  co_await store->load();
+  co_return store;
+}
+
+}  // namespace epocharray
+
+namespace epocharray::store {
+namespace {
+
+using Kind = DiskRequest::Kind;
+
+/// The pause between two tries to read something back is this part of the hang timeout.
+constexpr int kPausesPerHang = 100;
+
+Task<Buffer> read_durably(WatchedDisk& disk, FileId file, uint64_t bytes) {
+  // The last process may have died before its sync. What is acted on must outlast a power loss,
+  // even if it is only that the file is empty.
+  co_await disk.sync(file);
+  if (bytes == 0) co_return Buffer();
+  const DiskRequest request{Kind::read, file, 0, 0, page_buffer(round_up_to_page(bytes))};
+  co_await disk.require(request);
+  co_return request.buffer;
+}
+
+DiskRequest request_for(Kind kind, Slot slot, const Buffer& buffer) {
+  return {kind, kBlocksFile, slot.offset(), 0, buffer.resized(round_up_to_page(slot.bytes))};
+}
+
+std::optional<Location> any_location(const BlockTable& table) {
+  for (const auto& [extent, blocks] : table) {
+    if (!blocks.locations().empty()) return blocks.locations().front();
+  }
+  return std::nullopt;
+}
+
+void sort_without_repeats(std::vector<ExtentId>& extents) {
+  std::ranges::sort(extents);
+  extents.erase(std::unique(extents.begin(), extents.end()), extents.end());
+}
+
+}  // namespace
+
+ShadowStore::ShadowStore(Loop& loop, Disk& disk, Options options)
+    : loop_(loop),
+      counters_(options.counters),
+      watch_period_(options.watch_period),
+      quota_{options.worker_name, options.quota_bytes},
+      disk_(loop, disk, options.worker_name, options.hang_timeout),
+      slots_(loop, disk_, quota_, [this] { recorder_.record_outcome_now(); }),
+      recorder_(loop, disk_, quota_, slots_, contents_, options.log_bytes),
+      read_back_(loop, disk_, slots_, options.hang_timeout / kPausesPerHang) {
+  disk_.on_failure([this, tell = options.on_failure](const std::string& why) {
+    recorder_.wake_waiters();
+    slots_.wake_waiters();
+    if (tell) tell(DiskFailure(why));
+  });
+}
+
+Task<> ShadowStore::load() {
+  const std::vector<uint64_t> file_bytes = co_await disk_.open();
+  const Buffer first = co_await read_durably(disk_, FileId{0}, file_bytes[0]);
+  const Buffer second = co_await read_durably(disk_, FileId{1}, file_bytes[1]);
+  const ManifestBytes manifests{first.view(), second.view()};
+  Replayed found = replay(manifests, "worker " + quota_.worker_name);
+  recorder_.resume(found, file_bytes, manifests);
+  damage_ = std::move(found.damage);
+  metadata_ = std::move(found.metadata);
+  contents_ = std::move(static_cast<Contents&>(found));
+
+  slots_.reset(std::max(contents_.block_bytes, kMinBlockBytes), file_bytes[raw(kBlocksFile)]);
+  const auto mark_taken = [this](Slot slot) { slots_.mark_taken(slot); };
+  if (contents_.id != StoreId::none) mark_taken(kLabelSlot);
+  for_each_slot(contents_.held, mark_taken);
+  for_each_slot(contents_.changes.staged, mark_taken);
+  co_await recorder_.guard().resume(found.blocks_label);
+  if (watch_period_ > Duration::zero()) recorder_.guard().start_watching(watch_period_);
+  // The account can be over the quota, which may have been lowered, and the file's holes count as
+  // spare until they are released. A damaged store releases nothing, though: the slots that look
+  // spare there may be all that is left of some data.
+  if (quota_.used_bytes() > quota_.limit_bytes && damage_.empty()) {
+    co_await slots_.release_spare(quota_.used_bytes() - quota_.limit_bytes);
+  }
+  if (damage_.empty()) co_await test_disk_if_unreadable();
+}
+
+/// Keeps a worker that was restarted for an unreadable disk from joining the job again. A disk that
+/// can read a block is not written to: it may be failing, and still have the only copy of some.
+Task<> ShadowStore::test_disk_if_unreadable() {
+  std::optional<Location> sample = any_location(contents_.held);
+  if (!sample) sample = any_location(contents_.changes.staged);
+  if (!sample) co_return;
+  const bool is_readable = co_await read_back_.is_readable(sample->slot, sample->checksum);
+  if (!is_readable) co_await read_back_.test_disk();
+}
+
+uint64_t ShadowStore::stored_bytes(ExtentId extent) const {
+  uint64_t bytes = 0;
+  for_each_slot(contents_.held.at(extent),
+                [&](Slot slot) { bytes += round_up_to_page(slot.bytes); });
+  return bytes;
+}
+
+std::optional<BlockId> ShadowStore::next_stored(BlockId block) const {
+  const ExtentId first = extent_of(block);
+  for (auto held = contents_.held.lower_bound(first); held != contents_.held.end(); ++held) {
+    const uint32_t skipped = held->first == first ? position_in_extent(block) : 0;
+    const BlockMask candidates = held->second.stored() & (kAllBlocks << skipped);
+    if (candidates != 0) return block_at(held->first, std::countr_zero(candidates));
+  }
+  return std::nullopt;
+}
+
+Store::Place ShadowStore::place_of(BlockId block) const {
+  const auto location = locate(contents_.held, block);
+  if (!location) return {};
+  return {location->slot.offset(), location->slot.bytes, location->checksum};
+}
+
+std::vector<ExtentId> ShadowStore::prepared_extents() const {
+  const Changes& changes = contents_.changes;
+  std::vector<ExtentId> extents = extents_in(changes.staged);
+  extents.insert(extents.end(), changes.gained.begin(), changes.gained.end());
+  extents.insert(extents.end(), changes.dropped.begin(), changes.dropped.end());
+  return extents;
+}
+
+bool ShadowStore::is_staged(BlockId block) const {
+  const auto found = contents_.changes.staged.find(extent_of(block));
+  return found != contents_.changes.staged.end() &&
+         ((found->second.stored() | found->second.zeroed()) & mask_of(block)) != 0;
+}
+
+Task<Store::Read> ShadowStore::read(BlockId block, Version version, Buffer into) {
+  return read_and_verify(block, version, std::move(into), Form::expanded);
+}
+
+Task<Store::Read> ShadowStore::read_image(BlockId block, Version version, Buffer into) {
+  return read_and_verify(block, version, std::move(into), Form::image);
+}
+
+Task<Store::Read> ShadowStore::read_and_verify(BlockId block, Version version, Buffer into,
+                                               Form form) {
+  disk_.throw_if_failed();
+  const bool is_committed = version == Version::committed;
+  EA_CHECK(is_committed ? holds(extent_of(block)) : is_staged(block));
+  EA_CHECK(into.size() == contents_.block_bytes);
+  const auto location = locate(is_committed ? contents_.held : contents_.changes.staged, block);
+  if (!location) co_return Read{Read::Status::zeros};
+
+  const Slot slot = location->slot;
+  const DiskRequest request = request_for(Kind::read, slot, into);
+  if (counters_ != nullptr) counters_->add(Counter::disk_bytes_read, request.buffer.size());
+  auto unpin = slots_.pin(slot);
+  const std::error_code error = co_await disk_.attempt(request, std::move(unpin));
+  bool is_intact = false;
+  OffLoop verifying(loop_, slot.bytes, [&] {
+    is_intact = !error && checksum(into.span().first(slot.bytes)) == location->checksum &&
+                (form == Form::image || expand(into.span(), slot.bytes));
+  });
+  co_await verifying.done();
+  if (!is_intact) read_back_.start_test();
+  co_return Read{is_intact ? Read::Status::data : Read::Status::corrupt, location->checksum,
+                 slot.bytes};
+}
+
+Task<> ShadowStore::write_image(Slot slot, Buffer image) {
+  const DiskRequest request = request_for(Kind::write, slot, image);
+  // What the buffer held before, perhaps of an array that was dropped, is not to reach the disk.
+  std::ranges::fill(request.buffer.span().subspan(slot.bytes), std::byte{0});
+  if (counters_ != nullptr) counters_->add(Counter::disk_bytes_written, request.buffer.size());
+  auto unpin = slots_.pin(slot);
+  if (!co_await disk_.take_space(request, std::move(unpin))) throw quota_.refusal(0);
+}
+
+Task<> ShadowStore::write_block(BlockTable& table, BlockId block, Buffer image, uint32_t checksum) {
+  disk_.throw_if_failed();
+  EA_CHECK(contents_.id != StoreId::none && image.size() > 0 &&
+           image.size() <= contents_.block_bytes);
+  const uint64_t attempt = attempt_;
+  std::optional<Slot> unused = co_await slots_.take(static_cast<uint32_t>(image.size()));
+  const Finally free_unused([&] {
+    if (unused) slots_.free(*unused);
+  });
+
+  const Slot slot = *unused;
+  co_await write_image(slot, std::move(image));
+  if (attempt != attempt_) co_return;
+  recorder_.note_unsynced_blocks();
+  unused = table[extent_of(block)].put(position_in_extent(block), {slot, checksum});
+}
+
+Task<> ShadowStore::stage(BlockId block, Buffer image, uint32_t checksum) {
+  EA_CHECK(!is_epoch_ending());
+  ++stages_under_way_;
+  const Finally count_out([this] { --stages_under_way_; });
+  co_await write_block(contents_.changes.staged, block, std::move(image), checksum);
+}
+
+void ShadowStore::stage_zeros(BlockId block) {
+  EA_CHECK(!is_epoch_ending());
+  const auto before =
+      contents_.changes.staged[extent_of(block)].put_zeros(position_in_extent(block));
+  if (before) slots_.free(*before);
+}
+
+Task<> ShadowStore::restore(BlockId block, Buffer image, uint32_t checksum) {
+  return write_block(restored_, block, std::move(image), checksum);
+}
+
+Task<> ShadowStore::heal(BlockId block, Buffer bytes) {
+  disk_.throw_if_failed();
+  const auto location = locate(contents_.held, block);
+  if (!location) co_return;
+  Buffer image = bytes;
+  if (location->slot.bytes < contents_.block_bytes) {
+    image = compress(bytes.data(), page_buffer(contents_.block_bytes));
+  }
+  const bool is_written = co_await mend(block, std::move(image));
+  if (!is_written) co_return;
+  co_await disk_.sync(kBlocksFile);
+  if (locate(contents_.held, block) != location) co_return;
+  co_await read_back_.require_readable(location->slot, location->checksum);
+}
+
+Task<bool> ShadowStore::mend(BlockId block, Buffer image) {
+  disk_.throw_if_failed();
+  const auto location = locate(contents_.held, block);
+  if (!location || image.size() != location->slot.bytes ||
+      checksum(image.span()) != location->checksum) {
+    co_return false;
+  }
+  // In place: these are the bytes that the manifest says are there, so a torn write loses nothing.
+  co_await write_image(location->slot, std::move(image));
+  recorder_.note_mended_block();
+  co_return true;
+}
+
+Task<> ShadowStore::adopt(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot) {
+  EA_CHECK(id != StoreId::none && block_bytes > 0 && block_bytes % kPageBytes == 0);
+  read_back_.cancel_test();
+  co_await settle();
+  forget_attempt();
+  contents_.id = StoreId::none;
+  contents_.committed = {};
+  contents_.held.clear();
+  co_await recorder_.adopt(id, block_bytes, commit, std::move(snapshot));
+}
+
+Task<> ShadowStore::seal(ExtentId extent) {
+  disk_.throw_if_failed();
+  EA_CHECK(contents_.id != StoreId::none);
+  if (holds(extent) || is_epoch_ending()) co_return;
+  co_await recorder_.seal(extent, restored_);
+}
+
+Task<> ShadowStore::prepare(Prepare prepare) {
+  disk_.throw_if_failed();
+  EA_CHECK(contents_.id != StoreId::none && !is_epoch_ending() && stages_under_way_ == 0);
+  EA_CHECK(prepare.commit != contents_.committed);
+  sort_without_repeats(prepare.dropped);
+  std::erase_if(prepare.gained, [&](ExtentId extent) {
+    return holds(extent) || std::ranges::binary_search(prepare.dropped, extent);
+  });
+  // The caller takes an extent whose seal is still under way for one that is not held, and so does
+  // not keep it up to date. It is good for this commit, but must not pass into the next.
+  for (const ExtentId extent : recorder_.being_sealed()) prepare.dropped.push_back(extent);
+  sort_without_repeats(prepare.dropped);
+  sort_without_repeats(prepare.gained);
+  contents_.changes.dropped = std::move(prepare.dropped);
+  contents_.changes.gained = std::move(prepare.gained);
+  co_await recorder_.prepare(prepare.commit, std::move(prepare.delta));
+}
+
+Task<> ShadowStore::close() {
+  read_back_.cancel_test();
+  recorder_.guard().stop_watching();
+  recorder_.record_outcome_now();
+  co_await settle();
+  co_await slots_.finish_releasing();
+  co_await slots_.quiet();
+}
+
+void ShadowStore::commit() {
+  EA_CHECK(contents_.prepared.has_value() && !recorder_.is_preparing());
+  uint64_t written_pages = 0;
+  for_each_slot(contents_.changes.staged, [&](Slot slot) { written_pages += slot.run().pages; });
+  const uint64_t retired_before = slots_.retired_pages();
+  apply_changes(contents_.changes, contents_.held, [this](Slot slot) { slots_.retire(slot); });
+  const uint64_t freed_pages = slots_.retired_pages() - retired_before;
+  contents_.committed = *contents_.prepared;
+  forget_attempt();
+  recorder_.record_outcome_soon();
+  slots_.after_commit(written_pages, freed_pages);
+}
+
+void ShadowStore::rollback() {
+  EA_CHECK(!recorder_.is_preparing());
+  const bool was_prepared = contents_.prepared.has_value();
+  for_each_slot(contents_.changes.staged,
+                [&](Slot slot) { was_prepared ? slots_.retire(slot) : slots_.free(slot); });
+  forget_attempt();
+  if (was_prepared) recorder_.record_outcome_soon();
+}
+
+void ShadowStore::forget_attempt() {
+  for_each_slot(restored_, [this](Slot slot) { slots_.free(slot); });
+  restored_.clear();
+  contents_.changes = {};
+  contents_.prepared.reset();
+  ++attempt_;
+}
+
+bool ShadowStore::wants_checkpoint() const {
+  return contents_.id != StoreId::none && recorder_.wants_checkpoint();
+}
+
+void ShadowStore::checkpoint(std::string snapshot) {
+  if (contents_.id != StoreId::none && !is_epoch_ending())
+    recorder_.checkpoint(std::move(snapshot));
+}
+
+Task<> ShadowStore::replace_snapshot(std::string snapshot) {
+  EA_CHECK(contents_.id != StoreId::none && !is_epoch_ending());
+  return recorder_.checkpoint_and_wait(std::move(snapshot));
+}
+
+}  // namespace epocharray::store

@@ -1,0 +1,88 @@
+// The one implementation of Store. It is apart so that users of store.h need none of its headers.
+#pragma once
+
+#include "storage/store/manifest_recorder.h"
+#include "storage/store/read_back.h"
+#include "storage/store/slot_pool.h"
+#include "storage/store/store.h"
+
+namespace epocharray::store {
+
+/// Moves blocks between buffers and slots, and keeps the tables that say which block is where. New
+/// versions go to free slots, so the committed ones stay intact. SlotPool finds the space, and
+/// ManifestRecorder makes the tables durable.
+class ShadowStore final : public Store {
+ public:
+  ShadowStore(Loop& loop, Disk& disk, Options options);
+  Task<> load();
+
+  StoreId id() const override { return contents_.id; }
+  uint32_t block_bytes() const override { return contents_.block_bytes; }
+  Stamp committed() const override { return contents_.committed; }
+  std::optional<Stamp> prepared() const override { return contents_.prepared; }
+  std::string damage() const override { return damage_; }
+  bool is_suspect() const override { return recorder_.guard().is_suspect(); }
+  void clear_suspicion() override { recorder_.guard().clear_suspicion(); }
+  Metadata take_metadata() override { return std::exchange(metadata_, {}); }
+
+  bool holds(ExtentId extent) const override { return contents_.held.contains(extent); }
+  std::vector<ExtentId> held() const override { return extents_in(contents_.held); }
+  BlockMask stored(ExtentId extent) const override { return stored_in(contents_.held, extent); }
+  uint64_t stored_bytes(ExtentId extent) const override;
+  std::optional<BlockId> next_stored(BlockId block) const override;
+  Place place_of(BlockId block) const override;
+  std::vector<ExtentId> prepared_extents() const override;
+  bool is_staged(BlockId block) const override;
+  uint64_t allocated_bytes() const override { return quota_.used_bytes(); }
+  uint64_t spare_bytes() const override { return slots_.spare_pages() * kPageBytes; }
+
+  Task<Read> read(BlockId block, Version version, Buffer into) override;
+  Task<Read> read_image(BlockId block, Version version, Buffer into) override;
+  Task<> stage(BlockId block, Buffer image, uint32_t checksum) override;
+  void stage_zeros(BlockId block) override;
+  Task<> restore(BlockId block, Buffer image, uint32_t checksum) override;
+  Task<> heal(BlockId block, Buffer bytes) override;
+  Task<bool> mend(BlockId block, Buffer image) override;
+
+  Task<> adopt(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot) override;
+  Task<> seal(ExtentId extent) override;
+  Task<> prepare(Prepare prepare) override;
+  Task<> settle() override { return recorder_.settle(); }
+  void commit() override;
+  Task<> record_commit() override { return recorder_.record_outcome_and_wait(); }
+  void rollback() override;
+  Task<ManifestCheck> check_manifest_record() override { return recorder_.check_next_record(); }
+  bool wants_checkpoint() const override;
+  void checkpoint(std::string snapshot) override;
+  Task<> replace_snapshot(std::string snapshot) override;
+  Task<> close() override;
+
+ private:
+  Task<> test_disk_if_unreadable();
+  enum class Form { image, expanded };
+  Task<Read> read_and_verify(BlockId block, Version version, Buffer into, Form form);
+  Task<> write_image(Slot slot, Buffer image);
+  Task<> write_block(BlockTable& table, BlockId block, Buffer image, uint32_t checksum);
+  bool is_epoch_ending() const { return recorder_.is_preparing() || contents_.prepared; }
+  void forget_attempt();
+
+  Loop& loop_;
+  Counters* counters_;
+  Duration watch_period_;
+  Contents contents_;
+  std::string damage_;
+  Metadata metadata_;
+
+  /// Counts commits and rollbacks, so that a write can tell that its epoch is over.
+  uint64_t attempt_ = 0;
+  BlockTable restored_;  ///< Blocks of extents that are being rebuilt, and have no seal yet.
+  uint64_t stages_under_way_ = 0;
+
+  Quota quota_;
+  WatchedDisk disk_;
+  SlotPool slots_;
+  ManifestRecorder recorder_;
+  ReadBack read_back_;
+};
+
+}  // namespace epocharray::store

@@ -1,0 +1,264 @@
+#include "storage/store/slot_pool.h"
+
+#include "storage/store/files.h"
+
+namespace epocharray::store {
+namespace {
+
+/// Taking space stalls the file's other requests, so the steps lengthen while an epoch goes on
+/// growing. They start small again with each epoch, so that a steady store stays its size.
+constexpr uint64_t kMinStepPages = (256 << 10) / kPageBytes;
+constexpr uint64_t kMaxStepPages = (64 << 20) / kPageBytes;
+constexpr uint64_t kStepDivisor = 8;
+
+/// Giving space back stalls them too, and nearly as long for a short run as for a long one. So
+/// short runs go back slowly while the file is in use. Most are taken again before their turn.
+constexpr uint64_t kLongRunPages = (1 << 20) / kPageBytes;
+constexpr auto kReleasePause = std::chrono::milliseconds(100);
+/// A program that drops a large array often goes on to write another. So a large release starts
+/// only after this long, and what is taken again by then is spared both steps.
+constexpr uint64_t kLargeReleasePages = (32 << 20) / kPageBytes;
+constexpr auto kLargeReleaseDelay = std::chrono::seconds(5);
+
+/// For each block's worth of slots, this much of the quota is left to the manifest that names them.
+constexpr uint64_t kManifestBytesPerBlock = 64;
+
+DiskRequest request_for(DiskRequest::Kind kind, PageRun run) {
+  return {kind, kBlocksFile, run.first * kPageBytes, run.pages * kPageBytes};
+}
+
+}  // namespace
+
+SlotPool::SlotPool(Loop& loop, WatchedDisk& disk, Quota& quota, std::function<void()> record_soon)
+    : loop_(loop),
+      disk_(disk),
+      quota_(quota),
+      record_soon_(std::move(record_soon)),
+      changed_(loop),
+      // Only a failed disk throws there, and that is kept for whoever comes next.
+      background_([](const std::exception_ptr&) {}) {}
+
+void SlotPool::reset(uint32_t block_bytes, uint64_t file_bytes) {
+  EA_CHECK(!resizing_ && pins_.empty());
+  block_pages_ = block_bytes / kPageBytes;
+  spare_ = holes_ = {};
+  retired_ = {};
+  policy_ = {};
+  pages_to_keep_.reset();
+  end_page_ = 0;
+  retired_pages_ = grown_this_epoch_ = quota_.slot_bytes = 0;
+  // Holes of an earlier process are not known. They pass for spare until a commit releases them.
+  const uint64_t file_pages = std::min<uint64_t>(file_bytes / kPageBytes, kMaxPages);
+  count_as_spare({0, static_cast<uint32_t>(file_pages)});
+}
+
+/// For pages of a hole, or those that begin at the file's end.
+void SlotPool::count_as_spare(PageRun run) {
+  if (run.first < end_page_) holes_.erase(run);
+  end_page_ = std::max(end_page_, run.end());
+  spare_.insert(run);
+  quota_.slot_bytes += run.pages * kPageBytes;
+}
+
+void SlotPool::mark_taken(Slot slot) {
+  // A file that was cut short has lost blocks, but their slots stay theirs to be healed in.
+  if (slot.run().end() > end_page_) count_as_spare({end_page_, slot.run().end() - end_page_});
+  spare_.erase(slot.run());
+}
+
+Task<Slot> SlotPool::take(uint32_t bytes) {
+  Slot slot{.bytes = bytes};
+  const uint32_t pages = slot.run().pages;
+  wanted_pages_ += pages;
+  const Finally count_out([this, pages] { wanted_pages_ -= pages; });
+  uint64_t refusals_before = refusals_;
+  bool has_released_gaps = false;
+  while (!spare_.best_fit(pages)) {
+    disk_.throw_if_failed();
+    if (!retired_.empty()) {
+      record_soon_();
+    } else if (resizing_ || freed_but_pinned_pages_ > 0) {
+      // Either may bring a run that is long enough.
+    } else if (pages_to_be_had() >= pages && refusals_ == refusals_before) {
+      background_.spawn(grow(pages));
+    } else if (!spare_.empty() && can_release_ && !std::exchange(has_released_gaps, true)) {
+      co_await release_spare(quota_.slot_bytes);
+      refusals_before = refusals_;
+      continue;
+    } else {
+      // Counted as `pages_to_be_had` does, so that the error can tell whether the quota is to
+      // blame.
+      const uint64_t blocks = whole_blocks(allocated_pages() + pages) / block_pages_;
+      throw quota_.refusal(blocks * quota_bytes_per_block() - quota_.slot_bytes);
+    }
+    co_await changed_.wait();
+  }
+  slot.first_page = spare_.best_fit(pages)->first;
+  EA_CHECK(!pins_.contains(slot.first_page));  // No request to the disk still uses it.
+  spare_.erase(slot.run());
+  co_return slot;
+}
+
+void SlotPool::free(Slot slot) {
+  if (const auto pin = pins_.find(slot.first_page); pin != pins_.end()) {
+    EA_CHECK(!pin->second.freed);
+    pin->second.freed = true;
+    freed_but_pinned_pages_ += slot.run().pages;
+    return;
+  }
+  spare_.insert(slot.run());
+  changed_.notify_all();
+}
+
+void SlotPool::retire(Slot slot) {
+  retired_.push_back(slot);
+  retired_pages_ += slot.run().pages;
+}
+
+void SlotPool::free_retired() {
+  for (const Slot slot : std::exchange(retired_, {})) free(slot);
+  retired_pages_ = 0;
+  start_releasing();
+}
+
+std::function<void()> SlotPool::pin(Slot slot) {
+  ++requests_;
+  ++pins_[slot.first_page].requests;
+  return [this, slot] { unpin(slot); };
+}
+
+void SlotPool::unpin(Slot slot) {
+  const auto pin = pins_.find(slot.first_page);
+  EA_CHECK(pin != pins_.end());
+  if (--pin->second.requests > 0) return;
+  const bool freed = pin->second.freed;
+  pins_.erase(pin);
+  freed_but_pinned_pages_ -= freed ? slot.run().pages : 0;
+  if (freed) free(slot);
+  if (pins_.empty()) changed_.notify_all();
+}
+
+Task<> SlotPool::quiet() {
+  while (resizing_ || !pins_.empty()) {
+    disk_.throw_if_failed();
+    co_await changed_.wait();
+  }
+}
+
+uint64_t SlotPool::quota_bytes_per_block() const {
+  return block_pages_ * kPageBytes + kManifestBytesPerBlock;
+}
+
+uint64_t SlotPool::pages_to_be_had() const {
+  const uint64_t for_slots =
+      quota_.limit_bytes - std::min(quota_.limit_bytes, quota_.manifest_bytes);
+  const uint64_t most = for_slots / quota_bytes_per_block() * block_pages_;
+  return std::min<uint64_t>(most - std::min(most, allocated_pages()), room_to_grow().pages);
+}
+
+/// Rounded up. While no block is compressed, that keeps the file free of gaps.
+uint64_t SlotPool::whole_blocks(uint64_t pages) const {
+  return (pages + block_pages_ - 1) / block_pages_ * block_pages_;
+}
+
+PageRun SlotPool::room_to_grow() const {
+  const PageRun hole = holes_.longest();
+  return hole.pages >= block_pages_ ? hole : PageRun{end_page_, kMaxPages - end_page_};
+}
+
+Task<> SlotPool::grow(uint32_t least_pages) {
+  resizing_ = true;
+  pages_to_keep_.reset();
+  const uint64_t step = whole_blocks(std::clamp(
+      std::max(grown_this_epoch_ / kStepDivisor, wanted_pages_), kMinStepPages, kMaxStepPages));
+  PageRun run = room_to_grow();
+  run.pages = static_cast<uint32_t>(std::min<uint64_t>(step, pages_to_be_had()));
+  for (; run.pages >= least_pages; run.pages /= 2) {
+    // Counted in advance, so that the manifest can't take the same room meanwhile.
+    quota_.slot_bytes += run.pages * kPageBytes;
+    const DiskRequest request = request_for(DiskRequest::Kind::allocate, run);
+    const bool is_granted = co_await disk_.take_space(request);
+    quota_.slot_bytes -= run.pages * kPageBytes;
+    if (is_granted) break;
+  }
+  if (run.pages >= least_pages) {
+    count_as_spare(run);
+    grown_this_epoch_ += run.pages;
+  } else {
+    ++refusals_;
+  }
+  resizing_ = false;
+  changed_.notify_all();
+  start_releasing();
+}
+
+void SlotPool::after_commit(uint64_t written_pages, uint64_t freed_pages) {
+  const uint64_t spare = spare_pages();
+  const SparePolicy::Commit commit{written_pages, freed_pages, allocated_pages() - spare, spare};
+  const uint64_t excess = policy_.pages_to_release(commit, whole_blocks(kMinStepPages));
+  if (!pages_to_keep_ && excess >= kLargeReleasePages)
+    release_from_ = loop_.now() + kLargeReleaseDelay;
+  pages_to_keep_ = excess > 0 ? std::optional(allocated_pages() - excess) : std::nullopt;
+  grown_this_epoch_ = 0;
+  if (excess == 0) return;
+  if (retired_.empty()) return start_releasing();
+  record_soon_();
+}
+
+Task<> SlotPool::release_spare(uint64_t bytes) {
+  const uint64_t pages = std::min(spare_.pages(), whole_blocks(bytes / kPageBytes + 1));
+  pages_to_keep_ = allocated_pages() - pages;
+  co_await finish_releasing();
+  // The room is about to be taken elsewhere, and a power loss must not leave it taken twice.
+  if (pages > 0) co_await disk_.sync(kBlocksFile);
+}
+
+Task<> SlotPool::finish_releasing() {
+  ++impatient_;
+  const Finally count_out([this] { --impatient_; });
+  start_releasing();
+  while (resizing_) {
+    disk_.throw_if_failed();
+    co_await changed_.wait();
+  }
+}
+
+void SlotPool::start_releasing() {
+  if (resizing_ || next_to_release().pages == 0) return;
+  if (impatient_ > 0 || loop_.now() >= release_from_) return background_.spawn(release());
+  pause_ = loop_.after(release_from_ - loop_.now(), [this] { start_releasing(); });
+}
+
+/// The end of the longest spare run.
+PageRun SlotPool::next_to_release() const {
+  if (!can_release_ || !pages_to_keep_ || allocated_pages() <= *pages_to_keep_) return {};
+  const PageRun longest = spare_.longest();
+  const auto pages = static_cast<uint32_t>(
+      std::min<uint64_t>({longest.pages, allocated_pages() - *pages_to_keep_, kMaxStepPages}));
+  return {longest.end() - pages, pages};
+}
+
+Task<> SlotPool::release() {
+  resizing_ = true;
+  for (PageRun run = next_to_release(); run.pages > 0; run = next_to_release()) {
+    const uint64_t requests_before = requests_;
+    spare_.erase(run);
+    const DiskRequest request = request_for(DiskRequest::Kind::release, run);
+    const std::error_code error = co_await disk_.attempt(request);
+    can_release_ = error != std::errc::operation_not_supported;
+    (error ? spare_ : holes_).insert(run);
+    if (error) break;
+    quota_.slot_bytes -= run.pages * kPageBytes;
+
+    const bool is_in_the_way = requests_ != requests_before || !pins_.empty();
+    if (is_in_the_way && run.pages < kLongRunPages && impatient_ == 0) {
+      pause_ = loop_.after(kReleasePause, [this] { start_releasing(); });
+      break;
+    }
+  }
+  if (next_to_release().pages == 0 && retired_.empty()) pages_to_keep_.reset();
+  resizing_ = false;
+  changed_.notify_all();
+}
+
+}  // namespace epocharray::store

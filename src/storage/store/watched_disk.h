@@ -1,0 +1,86 @@
+#pragma once
+
+#include <list>
+#include <optional>
+#include <string>
+
+#include "io/disk.h"
+#include "io/task.h"
+#include "storage/store/files.h"
+
+namespace epocharray::store {
+
+/// The disk as tasks see it. Once it has failed or hung, every wait here throws DiskFailure, and
+/// nothing more is sent to it: after a failed fsync, a later one that succeeds proves nothing.
+class WatchedDisk {
+ public:
+  /// A `hang_timeout` of zero waits for ever.
+  WatchedDisk(Loop& loop, Disk& disk, std::string worker_name, Duration hang_timeout);
+
+  /// Returns the files' sizes.
+  Task<std::vector<uint64_t>> open();
+  /// Starts at once. `ended` runs when the disk is done with the request, even if the task was
+  /// cancelled.
+  Task<std::error_code> attempt(DiskRequest request, std::function<void()> ended = nullptr);
+  /// False if the file system is full. Any other error fails the disk.
+  Task<bool> take_space(DiskRequest request, std::function<void()> ended = nullptr);
+  /// Any error fails the disk.
+  Task<> require(DiskRequest request, std::function<void()> ended = nullptr);
+  /// For a read that a decision depends on. It is tried a few times before it fails the disk.
+  Task<> read_or_fail(DiskRequest request);
+  Task<> sync(FileId file) { return require({DiskRequest::Kind::sync, file}); }
+  Task<> truncate(FileId file, uint64_t bytes) {
+    return require({DiskRequest::Kind::truncate, file, bytes});
+  }
+
+  /// Fails the disk if a file was removed or replaced, or is shorter than our requests have made
+  /// it.
+  Task<std::vector<Disk::FileState>> examine();
+  Task<std::vector<Disk::Hole>> find_holes(FileId file);
+  /// How many requests that may change the blocks file's allocated size have ended.
+  uint64_t changes_of_blocks_file() const { return changes_of_blocks_file_; }
+  /// Fails the disk, and throws.
+  void fail_for_damage(FileId file, std::string_view what);
+
+  void fail(std::string_view what);
+  void throw_if_failed() const;
+  /// For waking tasks that wait for the disk at second hand.
+  void on_failure(std::function<void(const std::string& why)> action) {
+    on_failure_ = std::move(action);
+  }
+
+ private:
+  struct Operation {
+    explicit Operation(Loop& loop) : finished(loop) {}
+    Signal finished;
+    std::optional<std::error_code> result;
+  };
+  using Callback = std::function<void(std::error_code)>;
+
+  /// The operation, and the callback that ends it. That may outlive this object.
+  std::pair<std::shared_ptr<Operation>, Callback> begin(std::function<void()> ended,
+                                                        bool changes_blocks_file = false);
+  /// Wraps a request's callback, so that `lengths_` follows what the request does to its file.
+  Callback track_length(const DiskRequest& request, Callback done);
+  Task<std::error_code> result_of(std::shared_ptr<Operation> operation);
+  void watch();
+  void look_for_progress(Time too_late);
+
+  Loop& loop_;
+  Disk& disk_;
+  std::string worker_name_;
+  Duration hang_timeout_;
+  std::list<std::shared_ptr<Operation>> under_way_;
+  std::shared_ptr<void> alive_ = std::make_shared<char>();
+  /// The least that each file's length can be. The number of truncations tells an `examine` that
+  /// one of our own has overlapped it.
+  std::array<uint64_t, kFileNames.size()> lengths_{};
+  uint64_t truncations_ = 0;
+  uint64_t changes_of_blocks_file_ = 0;
+  std::unique_ptr<Pending> watchdog_;
+  int idle_looks_ = 0;
+  std::string failure_;
+  std::function<void(const std::string&)> on_failure_;
+};
+
+}  // namespace epocharray::store

@@ -1,0 +1,129 @@
+#include "cluster/collectives/changes.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "base/run_list.h"
+#include "unit/ledger/record/records.h"
+
+namespace epocharray {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class Changes : public testing::Test {
+ protected:
+  Changes() {
+    mine_.set_reporter(1);
+    theirs_.set_reporter(2);
+  }
+
+  static wire::Reduction& add(wire::Changes& changes, const char* name, wire::Reduction::Kind kind,
+                              std::initializer_list<int64_t> integers = {}) {
+    wire::Reduction& reduction = *changes.mutable_outcome()->add_reductions();
+    reduction.set_name(name);
+    reduction.set_kind(kind);
+    reduction.mutable_integers()->Assign(integers.begin(), integers.end());
+    return reduction;
+  }
+
+  wire::Changes combined() const {
+    wire::Changes all = mine_;
+    combine(all, theirs_, roster_);
+    finish(*all.mutable_outcome());
+    return all;
+  }
+
+  const Roster roster_{running_record(notices_of(2, 1))};
+  wire::Changes mine_;
+  wire::Changes theirs_;
+};
+
+TEST_F(Changes, ReductionsMeetByNameAndIntegersWrap) {
+  add(mine_, "a", wire::Reduction::MIN, {1, 5});
+  add(theirs_, "a", wire::Reduction::MIN, {2, -5});
+  add(theirs_, "b", wire::Reduction::MAX, {-7});
+  add(mine_, "c", wire::Reduction::SUM, {INT64_MAX});
+  add(theirs_, "c", wire::Reduction::SUM, {1});
+  add(mine_, "d", wire::Reduction::SUM, {4});
+  std::vector<std::vector<int64_t>> values;
+  const wire::Changes all = combined();
+  for (const wire::Reduction& reduction : all.outcome().reductions()) {
+    values.emplace_back(reduction.integers().begin(), reduction.integers().end());
+  }
+  EXPECT_THAT(values, ElementsAre(ElementsAre(1, -5), ElementsAre(-7), ElementsAre(INT64_MIN),
+                                  ElementsAre(4)));
+}
+
+TEST_F(Changes, ANanWinsWhoeverGivesIt) {
+  for (const auto kind : {wire::Reduction::MIN, wire::Reduction::MAX}) {
+    add(mine_, kind == wire::Reduction::MIN ? "a" : "b", kind).add_reals(1);
+    add(theirs_, kind == wire::Reduction::MIN ? "a" : "b", kind).add_reals(std::nan(""));
+  }
+  for (int order = 0; order < 2; ++order, std::swap(mine_, theirs_)) {
+    const wire::Changes all = combined();
+    EXPECT_THAT(all.outcome().reductions(0).reals(), ElementsAre(testing::IsNan()));
+    EXPECT_THAT(all.outcome().reductions(1).reals(), ElementsAre(testing::IsNan()));
+  }
+}
+
+TEST_F(Changes, AGatherDoesNotDependOnWhoArrivesFirst) {
+  const auto give = [](wire::Reduction& reduction, uint64_t key, const char* bytes) {
+    wire::Reduction::Part& part = *reduction.add_parts();
+    part.set_key(key);
+    part.set_bytes(bytes);
+  };
+  wire::Reduction& first = add(mine_, "g", wire::Reduction::GATHER);
+  give(first, 2, "z");
+  give(first, 1, "x");
+  give(add(theirs_, "g", wire::Reduction::GATHER), 2, "y");
+  for (int order = 0; order < 2; ++order, std::swap(mine_, theirs_)) {
+    std::string joined;
+    const wire::Changes all = combined();
+    for (const auto& part : all.outcome().reductions(0).parts()) joined += part.bytes();
+    EXPECT_EQ(joined, "xyz");
+  }
+}
+
+TEST_F(Changes, ChangedBlocksAreUnited) {
+  const auto blocks = [](uint64_t begin, uint64_t end) {
+    RunWriter runs;
+    runs.add({begin, end});
+    return runs.finish();
+  };
+  mine_.set_blocks(blocks(5, 10));
+  theirs_.set_blocks(blocks(8, 20));
+  EXPECT_EQ(combined().blocks(), blocks(5, 20));
+}
+
+TEST_F(Changes, ContributionsOfDifferentLengthsAreRefused) {
+  add(mine_, "a", wire::Reduction::SUM, {1, 2});
+  add(theirs_, "a", wire::Reduction::SUM, {1});
+  EXPECT_THAT([&] { combined(); }, ThrowsMessage<UsageError>(HasSubstr("'a'")));
+}
+
+TEST_F(Changes, OnlyPhasesAreRefusedWhenTheRunHasSavedTooMuch) {
+  wire::Outcome& outcome = *mine_.mutable_outcome();
+  EXPECT_NO_THROW(check_room_to_save(outcome, kMaxSavedBytes + 1));
+  outcome.mutable_step()->set_kind(wire::Step::PHASE);
+  outcome.mutable_step()->set_name("drift");
+  const size_t room_for_it = kMaxSavedBytes - outcome.ByteSizeLong();
+  EXPECT_NO_THROW(check_room_to_save(outcome, room_for_it));
+  EXPECT_THAT([&] { check_room_to_save(outcome, room_for_it + 1); },
+              ThrowsMessage<UsageError>(HasSubstr("'drift'")));
+}
+
+TEST_F(Changes, WorkersAtDifferentStepsAreBothNamed) {
+  theirs_.mutable_outcome()->mutable_step()->set_kind(wire::Step::LEAVE);
+  EXPECT_THAT([&] { combined(); },
+              ThrowsMessage<UsageError>(AllOf(HasSubstr("w1 on machine m0 is at a sync"),
+                                              HasSubstr("w2 on machine m1 is at the end"))));
+}
+
+}  // namespace
+}  // namespace epocharray

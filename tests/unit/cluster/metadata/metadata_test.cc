@@ -1,0 +1,153 @@
+#include "cluster/metadata/metadata.h"
+
+#include <gtest/gtest.h>
+
+#include "base/malformed.h"
+#include "base/run_list.h"
+
+namespace epocharray {
+namespace {
+
+constexpr uint32_t kBlockBytes = 4096;
+constexpr uint64_t kExtentBytes = uint64_t{kBlockBytes} * kExtentBlocks;
+constexpr Placement kPlacement{WorkerId{1}, WorkerId{2}};
+const uint64_t kFirst = raw(extent_of(block_at(ArrayId{1}, 0)));
+
+wire::Outcome phase_named(const std::string& name) {
+  wire::Outcome outcome;
+  outcome.mutable_step()->set_kind(wire::Step::PHASE);
+  outcome.mutable_step()->set_name(name);
+  return outcome;
+}
+
+wire::Delta editing(wire::Edit::Kind kind, uint64_t bytes, uint64_t run = 1) {
+  wire::Delta delta;
+  delta.set_run(run);
+  *delta.mutable_outcome() = phase_named("edit");
+  wire::Edit& edit = *delta.mutable_outcome()->mutable_step()->add_edits();
+  edit.set_kind(kind);
+  edit.mutable_array()->set_id(1);
+  edit.mutable_array()->set_name("a");
+  edit.mutable_array()->set_record_bytes(1);
+  edit.mutable_array()->set_size(bytes);
+  return delta;
+}
+
+wire::Delta moving(wire::Delta delta, uint64_t begin, uint64_t end, Placement to = kPlacement) {
+  RunWriter moves;
+  moves.add({begin, end, to.packed()});
+  delta.set_moves(moves.finish());
+  return delta;
+}
+
+class MetadataTest : public testing::Test {
+ protected:
+  MetadataTest() {
+    metadata_.apply(moving(editing(wire::Edit::CREATE, 10 * kExtentBytes), kFirst, kFirst + 8));
+  }
+  int64_t owned() const { return metadata_.map().tally().owned(kPlacement.owner); }
+
+  Metadata metadata_{kBlockBytes};
+};
+
+TEST_F(MetadataTest, AShrinkOrADropReleasesWhatIsCutOffEvenIfItWasJustWritten) {
+  metadata_.apply(
+      moving(editing(wire::Edit::SHRINK, 2 * kExtentBytes + 1), kFirst + 8, kFirst + 10));
+  EXPECT_EQ(owned(), 3);
+  metadata_.apply(editing(wire::Edit::DROP, 0));
+  EXPECT_TRUE(metadata_.map().empty());
+  EXPECT_EQ(metadata_.catalogue().find("a"), nullptr);
+  EXPECT_EQ(metadata_.catalogue().unused_id(), ArrayId{2});
+}
+
+TEST_F(MetadataTest, AnArraysOwnAttributesAreDroppedWithIt) {
+  wire::Delta setting = editing(wire::Edit::GROW, 11 * kExtentBytes);
+  for (const char* name : {"a", "a:unit", "ab:unit", "a:b:unit"}) {
+    wire::Attribute& attribute = *setting.mutable_outcome()->add_attributes();
+    attribute.set_name(name);
+    attribute.set_value("rad");
+  }
+  metadata_.apply(setting);
+  metadata_.apply(editing(wire::Edit::DROP, 0));
+  EXPECT_FALSE(metadata_.catalogue().attribute("a:unit"));
+  EXPECT_EQ(metadata_.catalogue().attributes().size(), 3U);
+}
+
+TEST_F(MetadataTest, ANewRunForgetsThePhasesAndStartsFromThePresentCatalogue) {
+  EXPECT_EQ(metadata_.catalogue_at_start_of(1).find("a"), nullptr);
+  metadata_.apply(editing(wire::Edit::GROW, 11 * kExtentBytes, 2));
+  const Metadata copy(kBlockBytes, metadata_.snapshot());
+  EXPECT_EQ(copy.phases_saved_by(1), 0U);
+  EXPECT_EQ(copy.phases_saved_by(2), 1U);
+  EXPECT_EQ(copy.catalogue_at_start_of(2).find("a")->size(), 10 * kExtentBytes);
+  EXPECT_EQ(copy.catalogue().find("a")->size(), 11 * kExtentBytes);
+  EXPECT_EQ(copy.map().digest(), metadata_.map().digest());
+}
+
+TEST_F(MetadataTest, ALoopsStateReplacesItsEarlierPhasesAndHasTheCatalogue) {
+  const auto save_loop = [&](uint64_t first_ordinal) {
+    wire::Delta delta;
+    delta.set_run(1);
+    *delta.mutable_outcome() = phase_named("loop");
+    delta.mutable_outcome()->mutable_step()->mutable_loop()->set_first_ordinal(first_ordinal);
+    metadata_.apply(delta);
+  };
+  for (uint64_t step = 0; step < 1000; ++step) {
+    save_loop(1);
+    metadata_.apply(editing(wire::Edit::GROW, 11 * kExtentBytes + step));
+  }
+  const Metadata copy(kBlockBytes, metadata_.snapshot());
+  EXPECT_LT(copy.bytes_saved_by(1), 200U);
+  EXPECT_EQ(copy.phases_saved_by(1), 2001U);
+  EXPECT_EQ(copy.saved_phase(0).step().name(), "edit");
+  EXPECT_EQ(copy.saved_phase(2000).step().name(), "edit");
+  const wire::LoopMark loop = copy.saved_phase(500).step().loop();
+  EXPECT_EQ(loop.last_ordinal(), 1999U);
+  EXPECT_EQ(loop.catalogue().arrays(0).size(), 11 * kExtentBytes + 998);
+  EXPECT_THROW(save_loop(2002), Malformed);
+}
+
+TEST_F(MetadataTest, ASnapshotIsEncodedAsProtocolBuffersWouldDoIt) {
+  const std::string bytes = metadata_.snapshot();
+  wire::Snapshot snapshot;
+  ASSERT_TRUE(snapshot.ParseFromString(bytes));
+  EXPECT_NE(snapshot.saved_phases(), "");
+  EXPECT_EQ(snapshot.SerializeAsString(), bytes);
+}
+
+TEST_F(MetadataTest, MovesOutsideEveryArrayAreMalformed) {
+  EXPECT_THROW(metadata_.apply(moving({}, kFirst, kFirst + 11)), Malformed);
+  EXPECT_THROW(metadata_.apply(moving({}, 0, kRunLimit)), Malformed);
+  EXPECT_THROW(metadata_.apply(moving({}, kFirst, kFirst + 1, {WorkerId{1}, WorkerId{1}})),
+               Malformed);
+  EXPECT_THROW(metadata_.apply(editing(wire::Edit::GROW, UINT64_MAX)), Malformed);
+  EXPECT_EQ(owned(), 8);
+}
+
+TEST(SavedPhases, ReturnsEachInAnyOrderAndStoresRepeatsOnce) {
+  SavedPhases phases;
+  const auto name_of = [](uint64_t ordinal) { return ordinal % 1000 == 0 ? "save" : "step"; };
+  for (uint64_t ordinal = 0; ordinal < 5000; ++ordinal) {
+    wire::Outcome outcome = phase_named(name_of(ordinal));
+    outcome.mutable_step()->set_ordinal(ordinal);
+    phases.append(outcome);
+    if (ordinal == 2500) phases = SavedPhases(phases.encoded());
+  }
+  EXPECT_EQ(phases.count(), 5000U);
+  EXPECT_LT(phases.encoded().size(), 300U);
+  for (const uint64_t ordinal : {0, 1, 999, 1000, 4999, 3000, 2999, 0}) {
+    EXPECT_EQ(phases.at(ordinal).step().name(), name_of(ordinal));
+    EXPECT_EQ(phases.at(ordinal).step().ordinal(), ordinal);
+  }
+}
+
+TEST(SavedPhases, ACutListIsMalformed) {
+  SavedPhases phases;
+  phases.append(phase_named("step"));
+  for (size_t size = 1; size < phases.encoded().size(); ++size) {
+    EXPECT_THROW(SavedPhases(phases.encoded().substr(0, size)), Malformed);
+  }
+}
+
+}  // namespace
+}  // namespace epocharray

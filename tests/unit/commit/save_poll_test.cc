@@ -1,0 +1,46 @@
+#include "cluster/collectives/save_poll.h"
+
+#include <gtest/gtest.h>
+
+namespace epocharray {
+namespace {
+
+/// Ten workers of one thread, each of which has held for `hold_s` in every `cycle_s`.
+wire::SavePoll poll_after(double phase_s, double hold_s, double cycle_s, double cores_each = 1) {
+  wire::SavePoll one, all;
+  one.set_has_work(true);
+  one.set_threads(1);
+  one.set_cores(cores_each);
+  one.set_phase_s(phase_s);
+  one.set_held_s(phase_s / cycle_s * hold_s);
+  one.set_held_squared_s(phase_s / cycle_s * hold_s * hold_s);
+  for (int worker = 0; worker < 10; ++worker) combine(all, one);
+  return all;
+}
+
+TEST(SavePoll, ItemsThatHoldThroughoutWaitHalfAnItemEvenOnSharedCores) {
+  EXPECT_DOUBLE_EQ(idle_seconds_of_save(poll_after(8, 4, 4)), 2);
+  EXPECT_DOUBLE_EQ(idle_seconds_of_save(poll_after(8, 4, 4, 0.25)), 2);
+  EXPECT_FALSE(is_save_due(poll_after(90, 4, 4)));
+  EXPECT_TRUE(is_save_due(poll_after(110, 4, 4)));
+}
+
+TEST(SavePoll, ItemsThatOverlapSaveOftenUnlessTheLastSaveWasCostly) {
+  wire::SavePoll all = poll_after(1, 1, 8, 0.25);
+  EXPECT_TRUE(is_save_due(all));
+  all.set_last_wait_s(10 * 0.5);
+  EXPECT_DOUBLE_EQ(idle_seconds_of_save(all), 0.125);
+  EXPECT_FALSE(is_save_due(all));
+}
+
+TEST(SavePoll, ARecoveryPutsOffEverySaveButTheLast) {
+  wire::SavePoll all = poll_after(100, 0, 1), recovering;
+  recovering.set_is_recovering(true);
+  combine(all, recovering);
+  EXPECT_FALSE(is_save_due(all));
+  all.set_has_work(false);
+  EXPECT_TRUE(is_save_due(all));
+}
+
+}  // namespace
+}  // namespace epocharray

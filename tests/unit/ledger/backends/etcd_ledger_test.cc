@@ -1,0 +1,106 @@
+// What the etcd ledger does when the server misbehaves, or the client is a stranger.
+#include <gmock/gmock.h>
+
+#include <boost/asio/io_context.hpp>
+
+#include "launcher/link/store_folder.h"
+#include "ledger_harness.h"
+#include "lone_etcd.h"
+
+namespace epocharray {
+namespace {
+
+using boost::asio::ip::tcp;
+using testing::HasSubstr;
+
+/// Accepts connections, as the kernel does for a paused process, and never answers.
+class SilentServer {
+ public:
+  std::string url() const {
+    return fmt::format("http://127.0.0.1:{}", acceptor_.local_endpoint().port());
+  }
+  int connections() {
+    acceptor_.non_blocking(true);
+    int count = 0;
+    for (boost::system::error_code none; acceptor_.accept(none), !none;) ++count;
+    return count;
+  }
+
+ private:
+  boost::asio::io_context context_;
+  tcp::acceptor acceptor_{context_, {boost::asio::ip::address_v4::loopback(), 0}};
+};
+
+TEST(EtcdLedger, ASwapWithoutAnAnswerIsUnknownAndNotSentAgain) {
+  SilentServer first, second;
+  BlockingLedger ledger({.etcd_endpoints = {first.url(), second.url()}});
+  EXPECT_THAT(ledger.swap(0, "record").error, HasSubstr("no answer in time"));
+  EXPECT_EQ(first.connections() + second.connections(), 1);
+}
+
+TEST(EtcdLedger, AReadTriesEveryEndpointAndThenGivesUp) {
+  SilentServer first, second;
+  BlockingLedger ledger({.etcd_endpoints = {first.url(), second.url()}});
+  EXPECT_THAT(ledger.read().error, HasSubstr("no answer in time"));
+  EXPECT_GE(first.connections(), 1);
+  EXPECT_GE(second.connections(), 1);
+}
+
+TEST(EtcdLedger, AWorkerWhoseEndpointsAreAllGoneAsksItsLauncher) {
+  const StoreFolder folder("");
+  const LoneEtcd etcd(folder.path());
+  Settings settings = etcd.worker_settings();
+  settings.etcd_endpoints = {"https://127.0.0.1:1"};
+  EXPECT_TRUE(BlockingLedger(settings).swap(0, "record").won);
+}
+
+/// Returns the endpoint that the client uses afterwards.
+std::string try_to_return(RealLoop& loop, EtcdClient& client, const std::string& url) {
+  std::promise<std::string> endpoint;
+  const auto attempt = [&]() -> Task<> {
+    co_await client.try_to_return_to(Url::parse(url).host);
+    endpoint.set_value(client.current_endpoint());
+  };
+  std::optional<Scope> scope;
+  loop.enter([&] { scope.emplace().spawn(attempt()); });
+  const Finally end([&] { loop.enter([&] { scope.reset(); }); });
+  return endpoint.get_future().get();
+}
+
+TEST(EtcdClient, ReturnsOnlyToAMemberThatServesARead) {
+  const StoreFolder folder("");
+  const LoneEtcd etcd(folder.path());
+  const SilentServer silent;
+  const Settings settings = etcd.worker_settings();
+  const std::string sound = settings.etcd_endpoints.at(0);
+  RealLoop loop;
+  std::optional<EtcdClient> client;
+  const Finally end([&] { loop.enter([&] { client.reset(); }); });
+  loop.enter([&] {
+    client.emplace(loop, tls_from_secret(settings.secret));
+    client->set_endpoints({silent.url(), sound});
+    client->use_endpoint(0);
+  });
+  // On a busy host a try may run out of time.
+  for (int tries = 0; tries < 50 && try_to_return(loop, *client, sound) != sound;) ++tries;
+  EXPECT_EQ(try_to_return(loop, *client, silent.url()), sound);
+}
+
+TEST(EtcdLedger, AnotherStoresEtcdIsNotTakenForAnEmptyLedger) {
+  const StoreFolder folder("");
+  const LoneEtcd etcd(folder.path());
+  Settings settings = etcd.worker_settings();
+  settings.etcd_cluster_id = 1;
+  EXPECT_THAT(BlockingLedger(settings).read().error, HasSubstr("another store"));
+}
+
+TEST(EtcdLedger, AnotherSecretGetsNowhere) {
+  const StoreFolder folder("");
+  const LoneEtcd etcd(folder.path());
+  Settings settings = etcd.worker_settings();
+  settings.secret = generate_secret();
+  EXPECT_THAT(BlockingLedger(settings).swap(0, "record").error, HasSubstr("TLS"));
+}
+
+}  // namespace
+}  // namespace epocharray

@@ -1,0 +1,72 @@
+// A real etcd of one member, kept as a launcher keeps it, on a loopback address of its own.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <future>
+
+#include "launcher/hosts/real_ledger_env.h"
+#include "launcher/link/secret.h"
+#include "ledger/agent/ledger_agent.h"
+#include "ledger/backends/etcd_ledger.h"
+#include "platform/https/http_server.h"
+
+namespace epocharray {
+
+class LoneEtcd {
+ public:
+  explicit LoneEtcd(const std::filesystem::path& folder) {
+    const uint64_t bits = random_id();
+    hosts_.self =
+        fmt::format("127.{}.{}.{}", bits % 250 + 1, (bits >> 8) % 250, (bits >> 16) % 250);
+    hosts_.hosts = {hosts_.self};
+    settings_.secret = generate_secret();
+    settings_.data_folder = folder / "worker-0";
+    std::promise<void> usable;
+    loop_.enter([&] { parts_.emplace(*this, folder, usable); });
+    usable.get_future().wait();
+  }
+  ~LoneEtcd() {
+    loop_.enter([&] { parts_.reset(); });
+  }
+
+  Settings worker_settings() const { return settings_; }
+
+ private:
+  struct Parts {
+    Parts(LoneEtcd& etcd, const std::filesystem::path& folder, std::promise<void>& usable)
+        : workers{etcd.settings_},
+          env(etcd.loop_, etcd.hosts_, workers, folder, false),
+          server(etcd.loop_, etcd.hosts_.launcher_url(etcd.hosts_.self),
+                 tls_from_secret(etcd.settings_.secret),
+                 [this, &etcd](std::string_view path) -> HttpServer::Page {
+                   if (path == kEndpointsPath) return {Json(etcd.settings_.etcd_endpoints).dump()};
+                   return {encode_status(agent.status())};
+                 }),
+          agent(etcd.loop_, env,
+                {.hosts = etcd.hosts_.hosts,
+                 .self = etcd.hosts_.self,
+                 .start_timeout = etcd.settings_.start_timeout,
+                 .unavailable_timeout = etcd.settings_.unavailable_timeout}) {
+      scope.spawn(tell_when(etcd.settings_, usable));
+    }
+    Task<> tell_when(Settings& settings, std::promise<void>& usable) {
+      co_await agent.wait_until_ready();
+      env.point_at(agent.binding(), settings);
+      usable.set_value();
+    }
+
+    std::vector<Settings> workers;
+    RealLedgerEnv env;
+    HttpServer server;
+    LedgerAgent agent;
+    Scope scope;
+  };
+
+  HostList hosts_;
+  Settings settings_;
+  RealLoop loop_;
+  std::optional<Parts> parts_;
+};
+
+}  // namespace epocharray

@@ -1,0 +1,25 @@
+#include "ledger/backends/record_split.h"
+
+#include <gtest/gtest.h>
+
+namespace epocharray {
+namespace {
+
+TEST(RecordSplit, AChangeAtTheEndIsAllThatTravels) {
+  const std::string lists(100'000, 'x');
+  RecordSplit writer, reader;
+  const RecordSplit::Parts first = writer.split(0, lists + "one", 10);
+  writer.join(1, first);
+  const RecordSplit::Parts second = writer.split(1, lists + "two", 20);
+  EXPECT_FALSE(second.base);
+  EXPECT_LT(second.delta.size(), 30U);
+
+  EXPECT_EQ(reader.join(2, second), std::nullopt);
+  EXPECT_EQ(reader.join(1, first), lists + "one");
+  EXPECT_EQ(reader.join(2, second), lists + "two");
+  EXPECT_TRUE(reader.split(3, lists + "three", 30).base) << "another may have changed the base";
+  EXPECT_THROW(reader.join(3, {"short"}), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace epocharray

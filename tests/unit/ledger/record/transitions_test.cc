@@ -1,0 +1,244 @@
+#include <gtest/gtest.h>
+
+#include "base/malformed.h"
+#include "cluster/membership/patience.h"
+#include "ledger/record/exclusion.h"
+#include "unit/ledger/record/records.h"
+
+namespace epocharray {
+namespace {
+
+class Transitions : public testing::Test {
+ protected:
+  bool is_member(const char* name) const { return find_member(record_, name) != nullptr; }
+
+  void restart(int number) {
+    wire::Member& member = *notices_[number - 1].mutable_member();
+    member.set_process(member.process() + 100);
+  }
+
+  void launch_anew(uint64_t launch, bool resume) {
+    for (wire::Notice& notice : notices_) {
+      notice.set_launch(launch);
+      notice.set_resume(resume);
+    }
+    reassemble(record_, notices_);
+  }
+
+  std::vector<wire::Notice> notices_ = notices_of(3, 2);
+  wire::LedgerRecord record_ = running_record(notices_);
+};
+
+TEST_F(Transitions, ARaiseEndsTheGenerationAndKeepsTheCommit) {
+  commit(record_, 99);
+  const Generation generation{record_.generation()};
+  ASSERT_TRUE(is_running(record_, generation));
+  raise(record_, {ErrorKind::out_of_disk, "full"});
+  EXPECT_FALSE(is_running(record_, generation) || is_running(record_, next(generation)));
+  EXPECT_EQ(last_cause(record_)->kind, ErrorKind::out_of_disk);
+  EXPECT_EQ(record_.commit_generation(), raw(generation));
+  EXPECT_EQ(record_.commit_epoch(), 1U);
+  EXPECT_EQ(record_.map_digest(), 99U);
+}
+
+TEST_F(Transitions, AStoreKeepsTwoCopiesOnceItHasHadTwoMachines) {
+  EXPECT_EQ(running_record(notices_of(1, 2)).copies(), 1U);
+  reassemble(record_, notices_of(1, 2));
+  EXPECT_EQ(record_.copies(), 2U);
+}
+
+TEST_F(Transitions, AProcessThatIsLeftOutIsOwedItsLeaseUntilACommit) {
+  reassemble(record_, notices_);
+  EXPECT_EQ(record_.lease_debt_ms(), 0U);
+  restart(1);
+  reassemble(record_, notices_);
+  reassemble(record_, notices_);
+  EXPECT_EQ(record_.lease_debt_ms(), record_.lease_ms());
+  commit(record_, 0);
+  EXPECT_EQ(record_.lease_debt_ms(), 0U);
+}
+
+TEST_F(Transitions, OnlyAJobThatFailedLeavesADebtToTheNext) {
+  wire::LedgerRecord failed = record_;
+  end_job(failed, Cause{ErrorKind::job_failed, "oops"});
+  end_job(record_, std::nullopt);
+  EXPECT_GT(failed.lease_debt_ms(), 0U);
+  EXPECT_EQ(last_cause(failed)->message, "oops");
+  EXPECT_FALSE(last_cause(record_));
+  launch_anew(501, false);
+  EXPECT_EQ(record_.lease_debt_ms(), 0U);
+}
+
+TEST_F(Transitions, OnlyReplacementsAndResumesKeepTheRun) {
+  const uint64_t run = record_.run();
+  restart(1);
+  reassemble(record_, notices_);
+  EXPECT_EQ(record_.run(), run);
+  launch_anew(501, true);
+  EXPECT_EQ(record_.run(), run);
+  launch_anew(502, false);
+  EXPECT_NE(record_.run(), run);
+}
+
+TEST_F(Transitions, HostsThatResumeOneAfterTheOtherAreOneJobUntilItsFirstCommit) {
+  const auto host = [](uint64_t place) { return place << 32 | 1; };
+  launch_anew(host(1), true);
+  launch_anew(host(2), true);  // While the first is cut off.
+  EXPECT_TRUE(is_retired(record_, kLaunch));
+  EXPECT_FALSE(is_retired(record_, host(1)));
+
+  commit(record_, 0);
+  launch_anew(host(3), true);
+  EXPECT_TRUE(is_retired(record_, host(1)));
+  EXPECT_TRUE(is_retired(record_, host(2)));
+  launch_anew(host(4), false);
+  EXPECT_TRUE(is_retired(record_, host(3)));
+}
+
+TEST_F(Transitions, ALaunchStaysRetiredUntilItsPlaceHasHadAnother) {
+  const uint64_t elsewhere = uint64_t{1} << 32;
+  for (uint64_t job = 1; job <= 9; ++job) launch_anew(elsewhere + job, false);
+  EXPECT_TRUE(is_retired(record_, kLaunch));
+  EXPECT_FALSE(is_retired(record_, elsewhere + 9));
+  EXPECT_EQ(record_.earlier_launches_size(), 1);
+  launch_anew(kLaunch + 1, false);
+  end_job(record_, std::nullopt);
+  EXPECT_TRUE(is_retired(record_, elsewhere + 9));
+  EXPECT_FALSE(is_retired(record_, kLaunch));
+}
+
+TEST_F(Transitions, ACommitOpensAListThatWaitsForTheLatecomers) {
+  record_.add_waiting("w7");
+  commit(record_, 0);
+  EXPECT_EQ(record_.state(), wire::LedgerRecord::OPEN);
+  EXPECT_EQ(record_.commit_epoch(), 1U);
+  EXPECT_FALSE(all_registered(record_, notices_, {.launch = kLaunch}));
+  EXPECT_TRUE(all_registered(record_, notices_of(4, 2), {.launch = kLaunch}));
+}
+
+TEST_F(Transitions, ALatecomerThatCannotReachAllDoesNotInterruptTheJob) {
+  const Settings latecomer{.name = "w7"};
+  EXPECT_TRUE(knock(record_, latecomer, false));
+  EXPECT_FALSE(knock(record_, latecomer, false));
+  commit(record_, 0);
+  EXPECT_EQ(record_.state(), wire::LedgerRecord::RUNNING);
+  EXPECT_TRUE(knock(record_, latecomer, true));
+  commit(record_, 0);
+  EXPECT_EQ(record_.state(), wire::LedgerRecord::OPEN);
+}
+
+TEST_F(Transitions, ALargeJobWaitsLongerOnlyIfMoreThanOneMachineIsMissing) {
+  const auto windows = [](int machines, int missing_workers) {
+    const std::vector<wire::Notice> all = notices_of(machines, 10);
+    const wire::LedgerRecord record = running_record(all);
+    return registration_window(record, std::span(all).subspan(missing_workers),
+                               {.launch = kLaunch}) /
+           shortest_window(record, Settings());
+  };
+  EXPECT_EQ(windows(100, 10), 1);
+  EXPECT_EQ(windows(100, 11), 6);
+  EXPECT_EQ(windows(3, 11), 1);
+}
+
+TEST_F(Transitions, AnOutsiderContinuesNoJobUnlessItResumes) {
+  notices_[0].set_launch(kLaunch + 1);
+  Settings outsider{.launch = kLaunch + 1, .expected_workers = 6};
+  EXPECT_FALSE(continues_job(record_, notices_, outsider));
+  EXPECT_FALSE(all_registered(record_, notices_, outsider));
+  EXPECT_EQ(eligible(record_, notices_, outsider).size(), 1U);
+  EXPECT_EQ(registration_window(record_, notices_, outsider), outsider.start_timeout);
+  outsider.resume = true;
+  EXPECT_TRUE(all_registered(record_, notices_, outsider));
+  EXPECT_EQ(eligible(record_, notices_, outsider).size(), 6U);
+}
+
+TEST_F(Transitions, ACommitChangesOnlyTheEndOfTheRecord) {
+  record_ = running_record(notices_of(100, 10));
+  const std::string before = serialize(record_);
+  commit(record_, 99);
+  raise(record_, {ErrorKind::epoch_aborted, "a test", worker(1)}, worker(2));
+  const std::string after = serialize(record_);
+  EXPECT_LT(after.end() - std::ranges::mismatch(after, before).in1, 100);
+  EXPECT_EQ(parse_ledger_record(after).SerializeAsString(), record_.SerializeAsString());
+}
+
+TEST_F(Transitions, AMachineThatComesBackEmptyIsExcludedAgainAtItsFirstQuarrel) {
+  for (const int accused : {1, 5, 2}) reassemble(record_, notices_, 3, accused);
+  commit(record_, 0);
+  for (const int index : {2, 3}) notices_[index].mutable_member()->set_has_commit(false);
+  reassemble(record_, notices_);
+  ASSERT_TRUE(is_member("w3"));
+  reassemble(record_, notices_, 3, 1);
+  EXPECT_EQ(strikes_against(record_, "w3"), 2U);
+  EXPECT_TRUE(is_member("w1"));
+}
+
+TEST_F(Transitions, AWorkerInACrashLoopIsExcludedAlone) {
+  for (int crash = 0; crash < 3; ++crash) {
+    EXPECT_TRUE(is_member("w3"));
+    restart(3);
+    reassemble(record_, notices_, 1, 3);
+  }
+  EXPECT_FALSE(is_member("w3"));
+  EXPECT_EQ(record_.members_size(), 5);
+  EXPECT_EQ(strikes_against(record_, "w3"), 1U);
+  EXPECT_EQ(strikes_against(record_, "w4"), 0U);
+}
+
+TEST_F(Transitions, PatienceGrowsWhileNothingIsCommitted) {
+  const Settings settings;
+  const auto abort_times = [&](int times) {
+    for (int abort = 0; abort < times; ++abort) reassemble(record_, notices_, 1, 3);
+    return patience(record_, settings) / settings.failure_timeout;
+  };
+  EXPECT_EQ(abort_times(2), 1);
+  record_.clear_accusations();
+  EXPECT_EQ(abort_times(2), 2);
+  record_.set_setbacks(1000);
+  EXPECT_EQ(abort_times(0), 8);
+  commit(record_, 0);
+  EXPECT_EQ(abort_times(0), 1);
+}
+
+TEST_F(Transitions, ACommitForgivesAccusations) {
+  for (int crash = 0; crash < 10; ++crash) {
+    restart(3);
+    reassemble(record_, notices_, 1, 3);
+    commit(record_, 0);
+  }
+  EXPECT_EQ(record_.members_size(), 6);
+}
+
+TEST_F(Transitions, TheMachineThatQuarrelsWithAllIsExcludedEvenIfItIsTheAccuser) {
+  for (const int accused : {1, 5, 2}) reassemble(record_, notices_, 3, accused);
+  EXPECT_FALSE(is_member("w3") || is_member("w4"));
+  EXPECT_EQ(record_.members_size(), 4);
+}
+
+TEST_F(Transitions, TwoSidesOfACutTakeTurnsAtBeingExcluded) {
+  const auto first_side_stays = [&] {
+    reassemble(record_, notices_);
+    for (int round = 0; round < 3; ++round) reassemble(record_, notices_, 1, 3);
+    EXPECT_NE(is_member("w1"), is_member("w3"));
+    return is_member("w1");
+  };
+  const bool at_first = first_side_stays();
+  EXPECT_NE(first_side_stays(), at_first);
+}
+
+TEST_F(Transitions, ARecordIsCheckedBeforeItIsBelieved) {
+  const auto parse_with = [&](auto set, uint32_t value) {
+    wire::LedgerRecord changed = record_;
+    (changed.*set)(value);
+    return parse_ledger_record(changed.SerializeAsString());
+  };
+  EXPECT_EQ(parse_with(&wire::LedgerRecord::set_copies, 1).members_size(), 6);
+  EXPECT_THROW(parse_with(&wire::LedgerRecord::set_format, kLedgerFormat + 1), UsageError);
+  EXPECT_THROW(parse_with(&wire::LedgerRecord::set_copies, 3), Malformed);
+  EXPECT_THROW(parse_with(&wire::LedgerRecord::set_block_bytes, 0), Malformed);
+  EXPECT_THROW(parse_with(&wire::LedgerRecord::set_lease_ms, 0), Malformed);
+  EXPECT_THROW(parse_ledger_record("\xff"), Malformed);
+}
+
+}  // namespace
+}  // namespace epocharray

@@ -1,0 +1,195 @@
+#include "platform/disk/file_disk.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <latch>
+
+#include "base/hash.h"
+#include "epocharray/errors.hpp"
+#include "io/buffer_pool.h"
+#include "unit/platform/disk/disk_modes.h"
+#include "unit/temporary_folder.h"
+
+namespace epocharray {
+namespace {
+
+namespace fs = std::filesystem;
+using Kind = DiskRequest::Kind;
+using testing::Each;
+
+constexpr uint64_t kMiB = 1 << 20;
+
+Buffer filled(uint64_t bytes, char value) {
+  Buffer buffer(map_memory(bytes), bytes);
+  std::ranges::fill(buffer.span(), static_cast<std::byte>(value));
+  return buffer;
+}
+
+class FileDiskTest : public testing::TestWithParam<FileDiskOptions> {
+ protected:
+  void SetUp() override { reopen(); }
+  void TearDown() override {
+    loop.enter([&] { disk.reset(); });
+  }
+
+  uint64_t reopen() {
+    std::latch done(1);
+    Disk::Opened opened;
+    loop.enter([&] {
+      disk.reset();
+      disk = open_file_disk(loop, folder, GetParam());
+      disk->open({"file"}, [&](Disk::Opened result) {
+        opened = std::move(result);
+        done.count_down();
+      });
+    });
+    done.wait();
+    EXPECT_FALSE(opened.error);
+    return opened.file_bytes.at(0);
+  }
+
+  /// Starts them in one turn of the loop, so that neighbours merge.
+  std::vector<std::error_code> run(const std::vector<DiskRequest>& requests) {
+    std::vector<std::error_code> errors(requests.size());
+    std::latch done(std::ssize(requests));
+    loop.enter([&] {
+      for (size_t index = 0; index < requests.size(); ++index) {
+        disk->start(requests[index], [&, index](std::error_code error) {
+          errors[index] = error;
+          done.count_down();
+        });
+      }
+    });
+    done.wait();
+    return loop.enter([&] { return errors; });
+  }
+  void succeed(const std::vector<DiskRequest>& requests) {
+    EXPECT_THAT(run(requests), Each(std::error_code()));
+  }
+
+  uint64_t allocated_bytes() const {
+    struct stat status {};
+    EXPECT_EQ(stat(file.c_str(), &status), 0);
+    return status.st_blocks * S_BLKSIZE;
+  }
+
+  TemporaryFolder parent;
+  const fs::path folder = fs::path(parent.path()) / "machine" / "worker";
+  const fs::path file = folder / "file";
+  RealLoop loop;
+  std::unique_ptr<Disk> disk;
+};
+
+TEST_P(FileDiskTest, MergedRequestsKeepTheirOwnBytesAndReadZerosPastTheEnd) {
+  constexpr uint64_t kPages = 600;
+  const auto value_of = [](uint64_t page) {
+    return page < kPages && page % 7 ? 1 + page % 100 : 0;
+  };
+  std::vector<DiskRequest> writes;
+  std::vector<DiskRequest> reads;
+  for (uint64_t page = 0; page < kPages + 10; ++page) {
+    const Buffer bytes = filled(kPageBytes, static_cast<char>(value_of(page)));
+    if (value_of(page) != 0) writes.push_back({Kind::write, {}, page * kPageBytes, 0, bytes});
+    reads.push_back({Kind::read, {}, page * kPageBytes, 0, filled(kPageBytes, 'x')});
+  }
+  succeed(writes);
+  succeed({{Kind::sync}});
+  EXPECT_EQ(reopen(), kPages * kPageBytes);
+  succeed(reads);
+  for (uint64_t page = 0; page < reads.size(); ++page) {
+    EXPECT_EQ(reads[page].buffer.view().find_first_not_of(static_cast<char>(value_of(page))),
+              std::string_view::npos)
+        << "page " << page;
+  }
+}
+
+TEST_P(FileDiskTest, RequestsOfAllSizesShareTheContiguousArea) {
+  std::vector<DiskRequest> writes;
+  std::vector<DiskRequest> reads;
+  uint64_t offset = 0;
+  for (uint64_t index = 0; index < 100; ++index) {
+    const uint64_t bytes = index == 50 ? 3 * kMiB : (1 + scramble(index) % 70) * kPageBytes;
+    writes.push_back({Kind::write, {}, offset, 0, filled(bytes, static_cast<char>(index))});
+    reads.push_back({Kind::read, {}, offset, 0, filled(bytes, 'x')});
+    offset += bytes + (index % 3 == 0 ? kPageBytes : 0);
+  }
+  succeed(writes);
+  succeed(reads);
+  for (size_t index = 0; index < reads.size(); ++index) {
+    EXPECT_TRUE(reads[index].buffer.view() == writes[index].buffer.view()) << "request " << index;
+  }
+}
+
+TEST_P(FileDiskTest, TakesSpaceAndGivesItBack) {
+  succeed({{Kind::allocate, {}, 0, 8 * kMiB}});
+  EXPECT_GE(allocated_bytes(), 8 * kMiB);
+  succeed({{Kind::release, {}, kMiB, 6 * kMiB}});
+  EXPECT_LT(allocated_bytes(), 3 * kMiB);
+  EXPECT_EQ(reopen(), 8 * kMiB);
+  succeed({{Kind::truncate, {}, kMiB}});
+  EXPECT_EQ(reopen(), kMiB);
+}
+
+TEST_P(FileDiskTest, LeavesNothingInThePageCache) {
+  struct statfs file_system {};
+  statfs(file.c_str(), &file_system);
+  if (file_system.f_type == TMPFS_MAGIC) GTEST_SKIP() << "tmpfs is nothing but page cache";
+  succeed({{Kind::write, {}, 0, 0, filled(4 * kMiB, 'a')}});
+  succeed({{Kind::read, {}, kMiB, 0, filled(kMiB, 'x')}});
+
+  const int descriptor = open(file.c_str(), O_RDONLY);
+  void* mapped = mmap(nullptr, 4 * kMiB, PROT_READ, MAP_SHARED, descriptor, 0);
+  std::vector<unsigned char> is_cached(4 * kMiB / getpagesize());
+  ASSERT_EQ(mincore(mapped, 4 * kMiB, is_cached.data()), 0);
+  EXPECT_EQ(std::ranges::count(is_cached, 1), 0);
+  munmap(mapped, 4 * kMiB);
+  close(descriptor);
+}
+
+TEST_P(FileDiskTest, ALimitOnFileSizeIsAFullDisk) {
+  rlimit before{};
+  getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit small{kMiB, before.rlim_max};
+  setrlimit(RLIMIT_FSIZE, &small);
+  const auto errors =
+      run({{Kind::allocate, {}, 0, 2 * kMiB}, {Kind::write, {}, kMiB / 2, 0, filled(kMiB, 'a')}});
+  setrlimit(RLIMIT_FSIZE, &before);
+  EXPECT_THAT(errors, Each(std::errc::no_space_on_device));
+}
+
+TEST_P(FileDiskTest, DestroyingItDropsCallbacksAndLetsGoOfBuffers) {
+  BufferPool pool(loop, 200, kPageBytes);
+  std::latch first_done(1);
+  int callbacks = 0;
+  loop.enter([&] {
+    for (uint64_t page = 0; page < pool.count(); ++page) {
+      disk->start({Kind::write, {}, 2 * page * kPageBytes, 0, pool.try_acquire()}, [&](auto) {
+        disk.reset();
+        if (++callbacks == 1) first_done.count_down();
+      });
+    }
+  });
+  first_done.wait();
+  reopen();
+  EXPECT_EQ(callbacks, 1);
+  EXPECT_EQ(pool.available(), pool.count());
+}
+
+TEST_P(FileDiskTest, TheFolderIsPrivateAndHasOneUser) {
+  EXPECT_EQ(fs::status(folder).permissions(), fs::perms::owner_all);
+  EXPECT_THAT([&] { loop.enter([&] { open_file_disk(loop, folder); }); },
+              testing::ThrowsMessage<UsageError>(testing::HasSubstr("in use")));
+  EXPECT_THROW(loop.enter([&] { open_file_disk(loop, file / "below_a_file"); }), UsageError);
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, FileDiskTest, all_disk_modes(), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace epocharray

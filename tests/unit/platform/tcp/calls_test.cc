@@ -1,0 +1,317 @@
+// The promises of io/network.h, between two well-behaved workers.
+#include <gmock/gmock.h>
+
+#include "unit/platform/tcp/test_worker.h"
+
+namespace epocharray {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr size_t kBlockBytes = 64 << 10;
+/// More than the kernel buffers for a connection that is not being read.
+constexpr size_t kHugeBytes = 24 << 20;
+
+/// By whether TLS is on.
+struct CallsTest : testing::TestWithParam<bool> {
+  static TcpOptions options() {
+    TcpOptions options = kTestOptions;
+    options.tls = GetParam();
+    return options;
+  }
+  void SetUp() override { server.serve(); }
+  void wait_until_held(size_t count) {
+    ASSERT_TRUE(server.sees([&] { return server.held.size() == count; }));
+  }
+
+  TestWorker server{options()};
+  TestWorker client{options()};
+};
+INSTANTIATE_TEST_SUITE_P(Tls, CallsTest, testing::Bool());
+
+TEST_P(CallsTest, PacketsOfAllSizesCrossEveryLaneIntactWhenSentAtOnce) {
+  server.use_pool(3, 1 << 20);
+  const std::vector<size_t> sizes = {0, 1, 995, 996, 1024, 16384, kBlockBytes, 1 << 20};
+  for (const Lane lane : {Lane::control, Lane::read, Lane::write}) {
+    for (const size_t head : sizes) {
+      for (const size_t payload : sizes) {
+        client.start(server.address, lane, pattern(head, payload), pattern(payload, head));
+      }
+    }
+  }
+  for (size_t i = 0; i < client.calls.size(); ++i) {
+    const size_t head = sizes[i / sizes.size() % sizes.size()];
+    const size_t payload = sizes[i % sizes.size()];
+    const auto result = client.result_of(client.calls[i]);
+    ASSERT_EQ(result.error, "");
+    ASSERT_TRUE(result.head == pattern(head, payload) && result.payload == pattern(payload, head));
+  }
+}
+
+TEST_P(CallsTest, ALaterCallOvertakesOneThatIsHeld) {
+  const auto& first = client.start(server.address, Lane::read, "hold");
+  EXPECT_EQ(client.call(server.address, Lane::read, "second").head, "second");
+  server.loop.enter([&] { server.held[0].responder->reply({.head = "first"}); });
+  EXPECT_EQ(client.result_of(first).head, "first");
+}
+
+TEST_P(CallsTest, OnASlowLinkRepliesWaitForEachOtherButOnlySoManyAndSoLong) {
+  using namespace std::chrono_literals;
+  TcpOptions slow = options();
+  slow.reply_hold = 1h;
+  TestWorker patient(slow);
+  patient.serve();
+  const auto ask = [&](const char* head) {
+    return &client.start(patient.address, Lane::read, head);
+  };
+  ask("hold");
+  const auto* first = ask("first");
+  ASSERT_TRUE(patient.sees([&] { return patient.served == 2; }));
+  std::this_thread::sleep_for(20ms);
+  EXPECT_FALSE(client.loop.enter([&] { return first->result.has_value(); }));
+  for (int more = 1; more < 32; ++more) ask("more");
+  EXPECT_EQ(client.result_of(*first).head, "first");
+
+  const auto* last = ask("last");
+  ASSERT_TRUE(patient.sees([&] { return patient.served == 34; }));
+  patient.loop.enter([&] { patient.held[0].responder->reply({}); });
+  EXPECT_EQ(client.result_of(*last).head, "last");
+
+  slow.reply_hold = 5ms;
+  TestWorker brisk(slow);
+  brisk.serve();
+  client.start(brisk.address, Lane::read, "hold");
+  EXPECT_EQ(client.call(brisk.address, Lane::read, "alone").head, "alone");
+}
+
+TEST_P(CallsTest, OnASlowLinkABurstOfWritesIsReadToItsEnd) {
+  TcpOptions slow = options();
+  slow.reply_hold = std::chrono::milliseconds(1);
+  TestWorker holder(slow);
+  holder.serve();
+  holder.use_pool(2, kHugeBytes);
+  client.start(holder.address, Lane::write, "hold", "open all along");
+  // This one can't arrive in one piece, so the holder pauses between its reads.
+  const std::string payload = pattern(kHugeBytes);
+  EXPECT_TRUE(client.call(holder.address, Lane::write, "", payload).payload == payload);
+}
+
+TEST_P(CallsTest, AReplyLandsInItsSpaceOrFailsAloneIfItDoesNotFit) {
+  const auto fetch_into = [&](const Buffer& space) {
+    return client.result_of(client.loop.enter([&]() -> TestWorker::Call& {
+      return client.start_on_loop(server.address, Lane::read,
+                                  {"", Buffer::of(pattern(kBlockBytes))}, space);
+    }));
+  };
+  const auto& bystander = client.start(server.address, Lane::read, "hold");
+  EXPECT_THAT(fetch_into(Buffer::of("small")).error, HasSubstr("larger than the space"));
+  const Buffer space = Buffer::of(std::string(2 * kBlockBytes, 0));
+  EXPECT_EQ(fetch_into(space).payload.size(), kBlockBytes);
+  EXPECT_TRUE(space.view().starts_with(pattern(kBlockBytes)));
+  EXPECT_TRUE(client.sees([&] { return !bystander.result; }));
+}
+
+TEST_P(CallsTest, ARequestThatIsDroppedFailsItsCall) {
+  EXPECT_THAT(client.call(server.address, Lane::control, "drop").error, HasSubstr("refused"));
+}
+
+TEST_P(CallsTest, RequestsWaitUntilTheyAreServed) {
+  TestWorker late(options());
+  const auto& call = client.start(late.address, Lane::control, "early");
+  client.call(server.address);
+  late.serve();
+  EXPECT_EQ(client.result_of(call).head, "early");
+}
+
+TEST_P(CallsTest, WritesWaitForThePoolWithoutHoldingUpOtherLanes) {
+  server.use_pool(2, kBlockBytes);
+  for (int i = 0; i < 3; ++i) client.start(server.address, Lane::write, "hold", pattern(100, i));
+  wait_until_held(2);
+  EXPECT_EQ(client.call(server.address).error, "");
+  wait_until_held(2);
+  server.loop.enter([&] { server.held[0].packet = {}; });
+  wait_until_held(3);
+  EXPECT_EQ(server.held[2].packet.payload.view(), pattern(100, 2));
+}
+
+TEST_P(CallsTest, AWriteFailsWithoutAPoolOrIfItIsTooLarge) {
+  EXPECT_THAT(client.call(server.address, Lane::write, "", "x").error, HasSubstr("no buffer"));
+  server.use_pool(1, 4096);
+  EXPECT_NE(client.call(server.address, Lane::write, "", pattern(kBlockBytes)).error, "");
+  EXPECT_EQ(client.call(server.address, Lane::write, "", "x").payload, "x");
+}
+
+TEST_P(CallsTest, AWaitingWriteMovesToANewPool) {
+  server.use_pool(1, 4096);
+  client.start(server.address, Lane::write, "hold", "x");
+  const auto& waiting = client.start(server.address, Lane::write, "", "y");
+  wait_until_held(1);
+  server.use_pool(1, 4096);
+  EXPECT_EQ(client.result_of(waiting).payload, "y");
+}
+
+TEST_P(CallsTest, ACancelledCallIsNotSentIfItHasNotBegun) {
+  client.call(server.address);
+  client.loop.enter(
+      [&] { client.start_on_loop(server.address, Lane::control, {}).pending.reset(); });
+  client.call(server.address);
+  EXPECT_EQ(server.loop.enter([&] { return server.served; }), 2);
+}
+
+TEST_P(CallsTest, ARequestCancelledHalfwayStillLeavesTheStreamInOrder) {
+  client.call(server.address);
+  server.loop.enter([&] {  // Keeps the server from reading.
+    auto& call = client.start(server.address, Lane::control, "", pattern(kHugeBytes));
+    client.loop.enter([&] { call.pending.reset(); });
+  });
+  EXPECT_EQ(client.call(server.address).head, "hello");
+  EXPECT_EQ(server.loop.enter([&] { return server.served; }), 3);
+}
+
+/// Scheduled after a send, it runs `action` straight after the first system call of that, and so
+/// keeps the rest from being sent meanwhile.
+RealLoop::EndOfTurn after_first_write(RealLoop& loop, const std::function<void()>& action) {
+  return {loop,
+          [&loop, action] { loop.offload_call(std::make_shared<OffLoopWork>(action, [] {})); }};
+}
+
+/// The socket may be writing to it at this moment.
+__attribute__((no_sanitize_thread, noinline)) std::byte peek(const volatile std::byte* byte) {
+  return *byte;
+}
+
+TEST_P(CallsTest, AReplyCancelledHalfwayLetsGoOfItsSpace) {
+  auto& call = client.loop.enter([&]() -> TestWorker::Call& {
+    client.pool = std::make_unique<BufferPool>(client.loop, 1, kHugeBytes);
+    return client.start_on_loop(server.address, Lane::read, {"hold"}, client.pool->try_acquire());
+  });
+  wait_until_held(1);
+  const auto cancel = [&] {
+    EXPECT_TRUE(client.sees([&] { return peek(client.pool->address_of(0)) == std::byte{'x'}; }));
+    client.loop.enter([&] {
+      call.pending.reset();
+      EXPECT_EQ(client.pool->available(), 1);
+    });
+  };
+  RealLoop::EndOfTurn cancel_once_begun = after_first_write(server.loop, cancel);
+  server.loop.enter([&] {
+    server.held[0].responder->reply({"", Buffer::of(std::string(kHugeBytes, 'x'))});
+    cancel_once_begun.schedule();
+  });
+  EXPECT_EQ(client.call(server.address, Lane::read).head, "hello");
+}
+
+TEST_P(CallsTest, ManyThreadsCallAndCancelOverSeveralConnections) {
+  constexpr size_t kThreads = 4;
+  TestWorker big_server(options(), kThreads);
+  TestWorker big_client(options(), kThreads);
+  big_server.serve();
+  big_server.use_pool(3, kBlockBytes);
+  const size_t descriptors_before = open_descriptors();
+  const auto call_and_cancel = [&](size_t seed) {
+    for (size_t round = 0; round < 100; ++round) {
+      const Lane lane = round % 2 == 0 ? Lane::read : Lane::write;
+      const std::string payload = pattern(kBlockBytes, seed + round);
+      TestWorker::Call& unwanted = big_client.start(big_server.address, lane, "", payload);
+      const TestWorker::Call& wanted = big_client.start(big_server.address, lane, "", payload);
+      big_client.loop.enter([&] { unwanted.pending.reset(); });
+      EXPECT_TRUE(big_client.result_of(wanted).payload == payload);
+    }
+  };
+  std::vector<std::jthread> callers;
+  for (size_t thread = 0; thread < kThreads; ++thread)
+    callers.emplace_back(call_and_cancel, thread);
+  callers.clear();
+  EXPECT_GT(open_descriptors(), descriptors_before + 2 * kThreads);
+}
+
+TEST_P(CallsTest, AResetAtEitherEndFailsOpenCallsAndLaterOnesWork) {
+  size_t held = 0;
+  for (TestWorker* worker : {&client, &server}) {
+    const auto& call = client.start(server.address, Lane::control, "hold");
+    wait_until_held(++held);
+    worker->loop.enter([&] { worker->network->reset(); });
+    EXPECT_NE(client.result_of(call).error, "");
+    server.loop.enter([&] { server.held.back().responder->reply({.head = "too late"}); });
+    EXPECT_EQ(client.call(server.address).head, "hello");
+  }
+}
+
+TEST_P(CallsTest, AResetOfBusyConnectionsKeepsTheIdleOnesAndTheRepliesThatAreQueued) {
+  client.call(server.address, Lane::read);
+  const auto& answered = client.start(server.address, Lane::control, "hold");
+  wait_until_held(1);
+  const size_t descriptors = open_descriptors();
+  server.loop.enter([&] {
+    server.held[0].responder->reply({.head = "farewell"});
+    server.network->reset_busy();
+  });
+  EXPECT_EQ(client.result_of(answered).head, "farewell");
+  EXPECT_EQ(open_descriptors(), descriptors);
+
+  const auto& open = client.start(server.address, Lane::control, "hold");
+  wait_until_held(2);
+  client.loop.enter([&] { client.network->reset_busy(); });
+  EXPECT_NE(client.result_of(open).error, "");
+  EXPECT_TRUE(eventually([&] { return open_descriptors() == descriptors - 2; }));
+
+  client.loop.enter([&] { client.network->keep_only({server.address}); });
+  EXPECT_EQ(open_descriptors(), descriptors - 2);
+  client.loop.enter([&] { client.network->keep_only({}); });
+  EXPECT_TRUE(eventually([&] { return open_descriptors() == descriptors - 4; }));
+}
+
+TEST_P(CallsTest, AResetOfBusyConnectionsFreesTheBufferOfAWriteThatHasStalled) {
+  server.use_pool(1, kHugeBytes);
+  client.call(server.address, Lane::write);
+  const auto reset = [&] {
+    EXPECT_TRUE(server.sees([&] { return server.pool->available() == 0; }));
+    server.loop.enter([&] { server.network->reset_busy(); });
+    EXPECT_TRUE(server.sees([&] { return server.pool->available() == 1; }));
+  };
+  RealLoop::EndOfTurn reset_once_begun = after_first_write(client.loop, reset);
+  const auto& call = client.loop.enter([&]() -> TestWorker::Call& {
+    auto& started =
+        client.start_on_loop(server.address, Lane::write, {"", Buffer::of(pattern(kHugeBytes))});
+    reset_once_begun.schedule();
+    return started;
+  });
+  EXPECT_NE(client.result_of(call).error, "");
+}
+
+TEST_P(CallsTest, ACallbackMayDestroyItsOwnNetwork) {
+  std::unique_ptr<Pending> last;
+  const auto& open = client.start(server.address, Lane::control, "hold");
+  client.loop.enter([&] {
+    last = client.network->call(server.address, Lane::control, {}, {}, [&](const auto&) {
+      client.network.reset();
+      last.reset();
+    });
+  });
+  EXPECT_NE(client.result_of(open).error, "");
+}
+
+TEST_P(CallsTest, AReplyArrivesIfItsWorkerStopsAfterAFlush) {
+  const auto& call = client.start(server.address, Lane::read, "hold");
+  wait_until_held(1);
+  server.loop.enter([&] {
+    server.held[0].responder->reply({"", Buffer::of(pattern(kHugeBytes))});
+    server.network->flush([&] { server.network.reset(); });
+  });
+  EXPECT_TRUE(client.result_of(call).payload == pattern(kHugeBytes));
+}
+
+TEST_P(CallsTest, ManyThreadsMayCallThroughOneLoop) {
+  std::vector<std::jthread> threads;
+  for (size_t thread = 0; thread < 4; ++thread) {
+    threads.emplace_back([&, thread] {
+      for (size_t i = 0; i < 200; ++i) {
+        const std::string payload = pattern(i * 300, thread);
+        ASSERT_TRUE(client.call(server.address, Lane::read, "", payload).payload == payload);
+      }
+    });
+  }
+}
+
+}  // namespace
+}  // namespace epocharray

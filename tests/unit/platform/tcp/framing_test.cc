@@ -1,0 +1,61 @@
+#include "platform/tcp/framing.h"
+
+#include <gmock/gmock.h>
+
+#include "platform/tcp/send_queue.h"
+#include "unit/platform/tcp/read_frames.h"
+
+namespace epocharray::tcp {
+namespace {
+
+using testing::ElementsAre;
+
+/// Takes at most `limit` bytes out of the queue.
+std::string drain(SendQueue& queue, size_t limit = SIZE_MAX) {
+  std::string stream;
+  while (!queue.empty() && stream.size() < limit) {
+    std::array<iovec, 2> parts;
+    const iovec part = queue.gather(parts).front();
+    const size_t bytes = std::min(part.iov_len, limit - stream.size());
+    stream.append(static_cast<const char*>(part.iov_base), bytes);
+    queue.mark_sent(bytes);
+  }
+  return stream;
+}
+
+TEST(FramingTest, FramesComeOutAsTheyWentInHoweverTheStreamIsCut) {
+  SendQueue queue;
+  queue.push(FrameKind::request, 1, {"head", Buffer::of("payload")});
+  queue.push(FrameKind::reply, 2, {"", Buffer::of("p")});
+  queue.push(FrameKind::failure, 3, {"h"});
+  queue.push(FrameKind::reply, 4, {});
+  const std::string stream = drain(queue);
+  for (size_t bytes = 1; bytes <= stream.size(); ++bytes) {
+    ASSERT_THAT(read_frames(stream, bytes), ElementsAre("1/head/payload", "2//p", "3/h/", "4//"));
+  }
+}
+
+TEST(FramingTest, EveryFlippedBitOfAHeaderOrHeadIsCaught) {
+  SendQueue queue;
+  queue.push(FrameKind::request, 1, {"head"});
+  const std::string stream = drain(queue);
+  for (size_t bit = 0; bit < 8 * stream.size(); ++bit) {
+    std::string damaged = stream;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ 1 << bit % 8);
+    ASSERT_THAT(read_frames(damaged, 7), ElementsAre(testing::ContainsRegex("garbage|checksum")));
+  }
+}
+
+TEST(FramingTest, OnlyAFrameThatHasNotBegunCanBeWithdrawn) {
+  SendQueue queue;
+  const auto begun = queue.push(FrameKind::request, 1, {"a"});
+  const auto waiting = queue.push(FrameKind::request, 2, {"b"});
+  queue.push(FrameKind::request, 3, {"c"});
+  const std::string start = drain(queue, 1);
+  queue.withdraw(begun);
+  queue.withdraw(waiting);
+  EXPECT_THAT(read_frames(start + drain(queue), 1000), ElementsAre("1/a/", "3/c/"));
+}
+
+}  // namespace
+}  // namespace epocharray::tcp

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstring>
+#include <vector>
+
+#include "base/hash.h"
+#include "platform/tcp/framing.h"
+
+namespace epocharray::tcp {
+
+/// Makes an altered header pass its own checksum again.
+inline void mend_checksum(EncodedHeader& header) {
+  const uint32_t sum = checksum(std::span(header).first(header.size() - sizeof sum));
+  std::memcpy(&header[header.size() - sizeof sum], &sum, sizeof sum);
+}
+
+/// Each frame of a stream as "call/head/payload", and then the error if there is one. A payload
+/// that can't fit in the stream is skipped.
+inline std::vector<std::string> read_frames(const std::string& stream, size_t bytes_per_read) {
+  using State = FrameReader::State;
+  std::vector<std::string> frames;
+  FrameReader reader;
+  auto rest = std::as_bytes(std::span(stream));
+  while (reader.state() != State::broken) {
+    const FrameHeader header = reader.header();
+    if (reader.state() == State::needs_space && header.payload_bytes > stream.size()) {
+      reader.skip_payload();
+    } else if (reader.state() == State::needs_space) {
+      reader.receive_payload_into(Buffer::of(std::string(header.payload_bytes, 0)));
+    } else if (reader.state() == State::complete) {
+      const Packet packet = reader.take();
+      frames.push_back(fmt::format("{}/{}/{}", header.call, packet.head, packet.payload.view()));
+    } else if (rest.empty()) {
+      return frames;
+    } else {
+      const auto piece = rest.first(std::min(bytes_per_read, rest.size()));
+      rest = rest.subspan(piece.size() - reader.consume(piece).size());
+    }
+  }
+  frames.emplace_back(reader.error());
+  return frames;
+}
+
+}  // namespace epocharray::tcp

@@ -1,0 +1,131 @@
+// The choices that only unusual histories lead to. tests/sim has the usual ones, on real disks.
+#include <gmock/gmock.h>
+
+#include "base/run_list.h"
+#include "epocharray/errors.hpp"
+#include "ledger/record/incarnation.h"
+#include "platform/disk/data_folder.h"
+#include "recovery/reopen/reopen.h"
+
+namespace epocharray {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+
+/// A disk that holds the store's only extent, in generation 1.
+DiskSummary disk(const std::string& name, uint64_t epoch, wire::Incarnation incarnation = {}) {
+  DiskSummary summary;
+  summary.set_name(name);
+  summary.set_store(7);
+  summary.set_block_bytes(4096);
+  summary.mutable_ledger()->set_copies(2);
+  summary.mutable_ledger()->set_lease_ms(5000);
+  RunWriter extents;
+  extents.add(0);
+  DiskSummary::State& state = *summary.mutable_committed();
+  state.set_written(extents.finish());
+  state.set_held(state.written());
+  *state.mutable_commit() = encode(commit_id(incarnation, {Generation{1}, Epoch{epoch}}));
+  *summary.mutable_ledger()->mutable_incarnation() = std::move(incarnation);
+  return summary;
+}
+
+ReopenPlan plan(const std::vector<DiskSummary>& disks, Duration lease = 1s) {
+  static uint64_t random = 0;
+  return plan_reopening(disks, random += 2, lease);
+}
+
+wire::Incarnation reopened_from(const DiskSummary& disk) {
+  return plan({disk}).record.incarnation();
+}
+
+auto is_refused_as(const std::string& words) { return ThrowsMessage<UsageError>(HasSubstr(words)); }
+
+TEST(ReopenPlan, RefusesEmptyFoldersAndMixedStores) {
+  EXPECT_THAT([] { plan({DiskSummary()}); }, is_refused_as("none of these folders"));
+  DiskSummary foreign = disk("b", 3);
+  foreign.set_store(8);
+  EXPECT_THAT([&] { plan({disk("a", 3), foreign}); }, is_refused_as("a and b belong to different"));
+}
+
+TEST(ReopenPlan, WaitsForTheLongerOfTheOldLeaseAndTheNew) {
+  EXPECT_EQ(plan({disk("a", 3)}, 1s).record.lease_debt_ms(), 5000);
+  EXPECT_EQ(plan({disk("a", 3)}, 9s).record.lease_debt_ms(), 9000);
+}
+
+TEST(ReopenPlan, TakesTheRunAndTheSeatsFromTheLatestCopyOfTheLedger) {
+  DiskSummary later = disk("b", 3);
+  later.mutable_ledger()->set_generation(9);
+  later.mutable_ledger()->set_run(5);
+  later.mutable_ledger()->add_seats()->set_machine("gone");
+  const ReopenPlan chosen = plan({disk("a", 3), later, disk("c", 3)});
+  EXPECT_EQ(chosen.record.run(), 5);
+  EXPECT_GT(chosen.record.generation(), 9);
+  EXPECT_THAT(chosen.absent_machines, ElementsAre("gone"));
+}
+
+TEST(ReopenPlan, AnOldDiskCountsOnlyForTheCommitAtWhichTheStoreWasReopened) {
+  const wire::Incarnation second = reopened_from(disk("a", 3));
+  EXPECT_THAT(plan({disk("a", 3, second), disk("b", 3)}).stale_disks, IsEmpty());
+  DiskSummary lacking = disk("a", 4, second);
+  lacking.mutable_committed()->clear_held();
+  EXPECT_THROW(plan({lacking, disk("b", 4)}), DataUnavailable);
+}
+
+TEST(ReopenPlan, RefusesToGiveUpADiskWithSavedEpochsThatAReopeningMissed) {
+  const wire::Incarnation second = reopened_from(disk("a", 3));
+  EXPECT_THAT(plan({disk("a", 9, second), disk("b", 4)}).stale_disks, ElementsAre("b"));
+  EXPECT_THAT(
+      [&] {
+        plan({disk("a", 9, second), disk("b", 5)});
+      },
+      is_refused_as("b is at epoch 5, but the store was reopened without it at epoch 3"));
+}
+
+TEST(ReopenPlan, AbandonedReopeningsNeverOutrankOneThatHasCommitted) {
+  DiskSummary abandoned = disk("a", 4);
+  for (int times = 0; times < 3; ++times) abandoned = disk("a", 4, reopened_from(abandoned));
+  const ReopenPlan chosen = plan({abandoned, disk("b", 8, reopened_from(disk("b", 3)))});
+  EXPECT_EQ(chosen.record.commit_epoch(), 8);
+  EXPECT_THAT(chosen.stale_disks, ElementsAre("a"));
+}
+
+TEST(ReopenPlan, SeparateReopeningsAreJoinedOnlyIfTheyAreAtTheSameCommit) {
+  const wire::Incarnation first = reopened_from(disk("a", 3));
+  const wire::Incarnation second = reopened_from(disk("b", 3));
+  EXPECT_THAT(plan({disk("a", 3, first), disk("b", 3, second)}).stale_disks, IsEmpty());
+  EXPECT_THAT(
+      [&] {
+        plan({disk("a", 4, first), disk("b", 4, second)});
+      },
+      is_refused_as("separate reopenings"));
+  EXPECT_THAT(
+      [&] {
+        plan({disk("a", 3, first), disk("b", 4, reopened_from(disk("b", 4)))});
+      },
+      is_refused_as("separate reopenings"));
+}
+
+TEST(ReopenPlan, ADiskThatHasMovedOnRefusesTheOldLedger) {
+  const wire::Incarnation second = reopened_from(disk("a", 3));
+  EXPECT_THAT(why_not_replaceable(second, decode(second.base()), {}), HasSubstr("newer ledger"));
+}
+
+TEST(DiskSummary, AMissingFolderIsEmptyAndStaysMissingAndALiveOneIsRefused) {
+  const auto folder =
+      std::filesystem::path(testing::TempDir()) / ("reopen-test-" + std::to_string(getpid()));
+  EXPECT_EQ(summarize_folder(folder, "a").store(), 0);
+  EXPECT_FALSE(std::filesystem::exists(folder));
+  {
+    const DataFolder in_use(folder);
+    EXPECT_THAT([&] { summarize_folder(folder, "a"); }, is_refused_as("still running"));
+  }
+  std::filesystem::remove_all(folder);
+}
+
+}  // namespace
+}  // namespace epocharray

@@ -1,0 +1,85 @@
+#include "rpc/roster.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <set>
+
+#include "base/malformed.h"
+#include "unit/ledger/record/records.h"
+
+namespace epocharray {
+namespace {
+
+/// Machines, and workers on each.
+class RosterShape : public testing::TestWithParam<std::pair<int, int>> {
+ protected:
+  const Roster roster_{running_record(notices_of(GetParam().first, GetParam().second))};
+};
+
+TEST_P(RosterShape, TheTreeIsShallowAndNarrowAndCrossesEachMachinesEdgeOnce) {
+  int links_between_machines = 0;
+  for (const Roster::Member& member : roster_.members()) {
+    const std::optional<WorkerId> parent = roster_.parent(member.id);
+    ASSERT_EQ(parent.has_value(), roster_.rank_of(member.id) > 0);
+    EXPECT_LE(roster_.children(member.id).size() + (parent ? 1 : 0), 32U);
+    if (parent && !roster_.same_machine(*parent, member.id)) ++links_between_machines;
+    int depth = 0;
+    for (auto above = parent; above; above = roster_.parent(*above)) ASSERT_LE(++depth, 4);
+  }
+  EXPECT_EQ(links_between_machines, roster_.machines() - 1);
+}
+
+TEST_P(RosterShape, PartnersAreFewAndElsewhereAndEvenlyChosen) {
+  std::map<WorkerId, size_t> chosen;
+  const size_t elsewhere = roster_.size() - GetParam().second;
+  for (const Roster::Member& member : roster_.members()) {
+    const std::vector<WorkerId> partners = roster_.partners(member.id);
+    EXPECT_EQ(std::set(partners.begin(), partners.end()).size(), partners.size());
+    EXPECT_GE(partners.size(), std::min<size_t>(16, elsewhere));
+    EXPECT_LE(partners.size(), 32U);
+    for (const WorkerId partner : partners) {
+      EXPECT_FALSE(roster_.same_machine(partner, member.id));
+      ++chosen[partner];
+    }
+  }
+  for (const auto& [partner, times] : chosen) EXPECT_LE(times, 32U);
+}
+
+INSTANTIATE_TEST_SUITE_P(, RosterShape,
+                         testing::Values(std::pair(1, 1), std::pair(1, 40), std::pair(2, 1),
+                                         std::pair(4, 4), std::pair(2, 500), std::pair(40, 25),
+                                         std::pair(100, 10), std::pair(400, 1)));
+
+TEST(Roster, PretendMachinesShareAHost) {
+  auto notices = notices_of(3, 1);
+  notices[0].mutable_member()->set_address("10.0.0.1:7000");
+  notices[1].mutable_member()->set_address("10.0.0.1:7001");
+  notices[2].mutable_member()->set_address("10.0.0.11:7000");
+  const Roster roster(running_record(notices));
+  EXPECT_TRUE(roster.same_host(worker(1), worker(2)));
+  EXPECT_FALSE(roster.same_host(worker(1), worker(3)));
+}
+
+TEST(Roster, RanksAreDenseWhileIdsLast) {
+  auto notices = notices_of(3, 1);
+  wire::LedgerRecord record = running_record(notices);
+  notices.erase(notices.begin());
+  reassemble(record, notices);
+  const Roster roster(record);
+  EXPECT_EQ(roster.rank_of(worker(1)), -1);
+  EXPECT_EQ(roster.rank_of(worker(3)), 1);
+  EXPECT_FALSE(roster.contains(worker(9)));
+  EXPECT_EQ(roster.describe(worker(1)), "worker w1 on machine m0");
+}
+
+TEST(Roster, AMemberWithoutASeatOfItsOwnIsMalformed) {
+  for (const uint32_t id : {0, 2, 3}) {
+    wire::LedgerRecord record = running_record(notices_of(2, 1));
+    record.mutable_members(0)->set_worker(id);
+    EXPECT_THROW(Roster{record}, Malformed);
+  }
+}
+
+}  // namespace
+}  // namespace epocharray

@@ -13,7 +13,15 @@ ea_install_headers(
   sort/plan_layout.h stored/description.h tasks/input_trees.h tasks/inputs.h tasks/searches.h
   tasks/tasks.h
 
-  files/column_choice.h files/point_decoder.h files/row_shuffle.h gravity/expansion.h
+  dataflow.h files/column_choice.h files/point_decoder.h files/row_shuffle.h gravity/expansion.h
   gravity/indices.h gravity/kernels.h gravity/kinds.h gravity/leapfrog.h gravity/multipole.h
   gravity/settings.h memory/planes.h memory/sources.h simd/instruction_set.h stored/buckets.h
   stored/node_array.h stored/point_columns.h)
+
+# These four were once at the top of trees/, and programs may still include them from there.
+foreach(header components.h sample.h shuffle.h sorted_records.h)
+  file(CONFIGURE OUTPUT forwarding/${header}
+       CONTENT "#include \"dataflow/shuffle/${header}\"\n#include \"trees/dataflow.h\"\n")
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/forwarding/${header}
+          DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/epocharray/trees)
+endforeach()

@@ -7,6 +7,8 @@
 #include <limits>
 #include <span>
 
+#include "trees/dataflow.h"
+
 namespace epocharray::trees {
 
 using Position = std::array<double, 3>;

@@ -13,7 +13,7 @@
 namespace epocharray::bench {
 namespace {
 
-using trees::mix;
+using dataflow::mix;
 using trees::Point;
 
 constexpr std::uint64_t kScanPoints = 1 << 10;
@@ -50,7 +50,7 @@ class Tally {
     phase.reduce("census", Reduce::sum, sums);
   }
 
-  static Census census(const trees::PassResults& results, std::size_t expected) {
+  static Census census(const dataflow::PassResults& results, std::size_t expected) {
     std::array<std::uint64_t, kSums> sums{};
     for (const Results& phase : results.phases) {
       for (std::size_t i = 0; const std::int64_t sum : phase.integers("census")) sums[i++] += sum;
@@ -67,7 +67,7 @@ class Tally {
 
 /// Where a scan finds the points.
 struct Input {
-  const trees::Layout& layout;
+  const dataflow::Layout& layout;
   const RawArray& homes;
   std::function<void(Range range)> prefetch;
   std::function<void(std::uint64_t first, std::span<Point> into)> get;
@@ -86,8 +86,8 @@ Input sources_of(const trees::Tree& tree) {
 
 /// Shows all points to checkers, one for each item. A checker has add(first, points) and
 /// report(phase, item).
-trees::PassResults scan(Job& job, const Input& input, const auto& make_checker) {
-  const trees::Layout& layout = input.layout;
+dataflow::PassResults scan(Job& job, const Input& input, const auto& make_checker) {
+  const dataflow::Layout& layout = input.layout;
   const auto home = [&](std::uint64_t item) {
     return input.homes.home_of(layout.item(item).begin);
   };
@@ -105,9 +105,9 @@ trees::PassResults scan(Job& job, const Input& input, const auto& make_checker) 
     }
     checker.report(phase, item);
   };
-  return trees::run_pass(
+  return dataflow::run_pass(
       job, {.name = "check",
-            .schedule = trees::Schedule::even(layout.items(), layout.lanes, 1).backwards(),
+            .schedule = dataflow::Schedule::even(layout.items(), layout.lanes, 1).backwards(),
             .home = home,
             .body = body});
 }
@@ -207,7 +207,7 @@ Census take_census(Job& job, const trees::PointSet& set, const Expectation& expe
 
 std::uint64_t count_wrong_neighbours(Job& job, const trees::Tree& tree, int k,
                                      std::span<const Point> probes) {
-  const trees::PassResults found =
+  const dataflow::PassResults found =
       scan(job, sources_of(tree), [&] { return CandidateCollector{probes}; });
   std::vector<std::vector<trees::Neighbour>> lists(probes.size());
   for (const Candidate& candidate : found.gathered<Candidate>("candidates")) {
@@ -230,7 +230,7 @@ trees::gravity::ForceErrors check_forces(Job& job, const trees::Tree& tree, doub
     points.push_back(probe.point);
     forces.push_back(probe.force);
   }
-  const trees::PassResults summed =
+  const dataflow::PassResults summed =
       scan(job, sources_of(tree), [&] { return ForceSummer(points, softening); });
   return trees::gravity::compare(forces, summed.reals("forces", Reduce::sum));
 }

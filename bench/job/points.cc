@@ -39,11 +39,11 @@ JobPoints::JobPoints(std::uint64_t count, std::uint64_t seed, bool unkind)
     : generator_(trees::Distribution::clustered, count, seed), seed_(seed), unkind_(unkind) {}
 
 std::uint64_t JobPoints::user_of(std::uint64_t id) const {
-  return unkind_ ? trees::mix(trees::mix(seed_) + id) : 0;
+  return unkind_ ? dataflow::mix(dataflow::mix(seed_) + id) : 0;
 }
 
 float JobPoints::mass_of(std::uint64_t id) const {
-  const double factor = unkind_ ? mass_factor(trees::mix(user_of(id))) : 1;
+  const double factor = unkind_ ? mass_factor(dataflow::mix(user_of(id))) : 1;
   return static_cast<float>(factor / generator_.count());
 }
 

@@ -4,7 +4,7 @@
 
 #include "dataflow/formats/format.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// Runs a phase that checks every line, and infers each column's type from all of its values.
 std::shared_ptr<const TableReader> open_csv(Job& job, const Location& location);
@@ -14,4 +14,4 @@ std::vector<Placement> create_csv(const std::string& path, std::uint64_t rows, c
                                   const TableHeader&);
 void write_csv(Job& job, const TableReader& table, const std::string& path);
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

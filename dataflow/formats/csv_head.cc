@@ -10,7 +10,7 @@
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/units.h"
 
-namespace epocharray::trees::csv {
+namespace epocharray::dataflow::csv {
 namespace {
 
 /// Room for a long preamble of comments.
@@ -156,4 +156,4 @@ Head read_head(const InputFile& file) {
   return head;
 }
 
-}  // namespace epocharray::trees::csv
+}  // namespace epocharray::dataflow::csv

@@ -3,7 +3,7 @@
 
 #include "dataflow/formats/csv_text.h"
 
-namespace epocharray::trees::csv {
+namespace epocharray::dataflow::csv {
 
 inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
@@ -18,4 +18,4 @@ struct Head {
 /// Knows ECSV by its first line, and TSV by the file's name.
 Head read_head(const InputFile& file);
 
-}  // namespace epocharray::trees::csv
+}  // namespace epocharray::dataflow::csv

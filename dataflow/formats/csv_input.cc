@@ -8,7 +8,7 @@
 #include "dataflow/tables/combine.h"
 #include "dataflow/tables/recent.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 using namespace csv;
@@ -209,4 +209,4 @@ std::shared_ptr<const TableReader> open_csv(Job& job, const Location& location) 
   return std::make_shared<CsvReader>(job, location.paths);
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -10,7 +10,7 @@
 #include "dataflow/tables/file.h"
 #include "dataflow/tables/numbers.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 constexpr std::uint64_t kMinPieceBytes = 512 << 10;
@@ -145,4 +145,4 @@ void write_csv(Job& job, const TableReader& table, const std::string& path) {
   });
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

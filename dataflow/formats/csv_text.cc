@@ -7,7 +7,7 @@
 #include <cmath>
 #include <cstring>
 
-namespace epocharray::trees::csv {
+namespace epocharray::dataflow::csv {
 namespace {
 
 constexpr std::uint64_t kBytesPerExtension = 16 << 10;
@@ -159,4 +159,4 @@ bool parse(std::string_view field, char kind, std::span<std::byte> value) {
   }
 }
 
-}  // namespace epocharray::trees::csv
+}  // namespace epocharray::dataflow::csv

@@ -6,7 +6,7 @@
 #include "dataflow/tables/input_file.h"
 #include "dataflow/tables/table.h"
 
-namespace epocharray::trees::csv {
+namespace epocharray::dataflow::csv {
 
 /// The whole lines that begin within the bytes `range` of the file.
 std::string read_lines(const InputFile& file, Range range);
@@ -61,4 +61,4 @@ bool is_number(std::string_view field);
 /// `value` is zeros, of a type that Evidence gave. Returns false if the field does not fit it.
 bool parse(std::string_view field, char kind, std::span<std::byte> value);
 
-}  // namespace epocharray::trees::csv
+}  // namespace epocharray::dataflow::csv

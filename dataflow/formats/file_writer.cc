@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "dataflow/passes/integers.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 constexpr std::uint64_t kBytesPerWrite = 2 << 20;
@@ -68,4 +68,4 @@ void FileWriter::write_at(std::uint64_t offset, std::span<const std::byte> align
   buffered_.write(offset, aligned_bytes);
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -4,7 +4,7 @@
 #include "dataflow/formats/partial_file.h"
 #include "dataflow/tables/file.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// One thread's access to an output file.
 class FileWriter {
@@ -35,4 +35,4 @@ class FileWriter {
   std::vector<std::byte> room_;
 };
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

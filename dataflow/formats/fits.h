@@ -3,7 +3,7 @@
 
 #include "dataflow/formats/format.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// A binary or ASCII table, with TSCAL and TZERO applied. The part is an extension's name or
 /// number, and by default the first table.
@@ -14,4 +14,4 @@ std::vector<Placement> create_fits(const std::string& path, std::uint64_t rows, 
                                    const TableHeader&);
 void encode_fits(const Columns& columns, std::span<std::byte> rows);
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

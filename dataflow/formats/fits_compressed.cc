@@ -6,7 +6,7 @@ extern "C" {
 #include <fitsio2.h>
 }
 
-namespace epocharray::trees::fits {
+namespace epocharray::dataflow::fits {
 namespace {
 
 constexpr char kScheme[] = "epocharray://";
@@ -160,4 +160,4 @@ Handle uncompress_tile(fitsfile* file, const Tiling& tiling, std::uint64_t tile,
   return plain;
 }
 
-}  // namespace epocharray::trees::fits
+}  // namespace epocharray::dataflow::fits

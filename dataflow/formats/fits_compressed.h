@@ -5,7 +5,7 @@
 #include "dataflow/formats/fits_library.h"
 #include "dataflow/tables/input_file.h"
 
-namespace epocharray::trees::fits {
+namespace epocharray::dataflow::fits {
 
 /// The library reads the file's bytes through us.
 Handle open_gzipped(std::shared_ptr<const InputFile> file);
@@ -23,4 +23,4 @@ std::optional<Tiling> tiling_of(fitsfile* file, const std::string& origin);
 Handle uncompress_tile(fitsfile* file, const Tiling& tiling, std::uint64_t tile,
                        const std::string& origin);
 
-}  // namespace epocharray::trees::fits
+}  // namespace epocharray::dataflow::fits

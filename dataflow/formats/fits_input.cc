@@ -11,7 +11,7 @@
 #include "dataflow/tables/recent.h"
 #include "dataflow/tables/units.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 using namespace fits;
@@ -354,4 +354,4 @@ std::shared_ptr<const TableReader> open_fits(Job& job, const Location& location)
       std::bind_front(open_one, InputFiles(job, location.paths), location.part, job.threads()));
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -9,7 +9,7 @@
 
 #include "dataflow/tables/table.h"
 
-namespace epocharray::trees::fits {
+namespace epocharray::dataflow::fits {
 
 /// Hold it around every call. Handles of the same file share their buffers inside the library.
 inline std::unique_lock<std::recursive_mutex> lock() {
@@ -56,4 +56,4 @@ inline constexpr ElementType kElementTypes[] = {
     {"u8", TULONGLONG, 'W'},  {"f4", TFLOAT, 'E'}, {"f8", TDOUBLE, 'D'}, {"c8", TCOMPLEX, 'C'},
     {"c16", TDBLCOMPLEX, 'M'}};
 
-}  // namespace epocharray::trees::fits
+}  // namespace epocharray::dataflow::fits

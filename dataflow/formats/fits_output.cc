@@ -9,7 +9,7 @@
 #include "dataflow/tables/dtype.h"
 #include "dataflow/tables/file.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 using namespace fits;
@@ -119,4 +119,4 @@ void encode_fits(const Columns& columns, std::span<std::byte> rows) {
   }
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

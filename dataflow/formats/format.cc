@@ -8,7 +8,7 @@
 #include "dataflow/formats/hdf5.h"
 #include "dataflow/formats/npy.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 std::span<const Format> formats() {
@@ -72,4 +72,4 @@ const Format& format_of(const std::string& path, Use use) {
                                fmt::join(known, ", ")));
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

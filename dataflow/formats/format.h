@@ -3,7 +3,7 @@
 
 #include "dataflow/tables/table.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// "snap.hdf5:PartType1", taken apart. The rows of several files follow one another.
 struct Location {
@@ -53,4 +53,4 @@ enum class Use { input, output };
 /// Throws UsageError instead, which lists the extensions that would do.
 const Format& format_of(const std::string& path, Use use = Use::output);
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

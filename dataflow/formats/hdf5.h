@@ -4,7 +4,7 @@
 
 #include "dataflow/formats/format.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// The part is a dataset, or a group whose datasets become the columns. One file of a GADGET or
 /// SWIFT snapshot stands for all of them.
@@ -19,4 +19,4 @@ std::vector<Placement> create_hdf5(const std::string& path, std::uint64_t rows, 
 std::vector<Placement> add_hdf5_table(const std::string& path, const std::string& name,
                                       std::uint64_t rows, const Columns&, const TableHeader&);
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-namespace epocharray::trees::hdf5 {
+namespace epocharray::dataflow::hdf5 {
 namespace {
 
 std::vector<std::string> attribute_names(hid_t object) {
@@ -76,4 +76,4 @@ void Attributes::copy_from(hid_t source) const {
   }
 }
 
-}  // namespace epocharray::trees::hdf5
+}  // namespace epocharray::dataflow::hdf5

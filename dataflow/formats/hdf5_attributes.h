@@ -3,7 +3,7 @@
 
 #include "dataflow/formats/hdf5_library.h"
 
-namespace epocharray::trees::hdf5 {
+namespace epocharray::dataflow::hdf5 {
 
 /// The attributes of one group or dataset.
 class Attributes {
@@ -33,4 +33,4 @@ class Attributes {
   Handle object_;
 };
 
-}  // namespace epocharray::trees::hdf5
+}  // namespace epocharray::dataflow::hdf5

@@ -8,7 +8,7 @@
 
 #include "dataflow/tables/units.h"
 
-namespace epocharray::trees::hdf5 {
+namespace epocharray::dataflow::hdf5 {
 namespace {
 
 /// Chunks below the first are left to the library's cache.
@@ -172,4 +172,4 @@ void Dataset::read_from_file(std::uint64_t first_row, std::span<std::byte> into)
   }
 }
 
-}  // namespace epocharray::trees::hdf5
+}  // namespace epocharray::dataflow::hdf5

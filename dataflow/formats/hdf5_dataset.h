@@ -4,7 +4,7 @@
 #include "dataflow/formats/hdf5_library.h"
 #include "dataflow/tables/recent.h"
 
-namespace epocharray::trees::hdf5 {
+namespace epocharray::dataflow::hdf5 {
 
 /// One dataset as a table: its first dimension counts the rows. Call it under `lock()`.
 class Dataset {
@@ -39,4 +39,4 @@ class Dataset {
   std::unique_ptr<Recent<std::vector<std::byte>>> windows_;
 };
 
-}  // namespace epocharray::trees::hdf5
+}  // namespace epocharray::dataflow::hdf5

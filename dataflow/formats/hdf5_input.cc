@@ -10,7 +10,7 @@
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/combine.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 using namespace hdf5;
@@ -226,4 +226,4 @@ std::shared_ptr<const TableReader> open_hdf5_alone(const Location& location, int
   return stack_kinds(std::move(origin), std::move(header), std::move(tables));
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

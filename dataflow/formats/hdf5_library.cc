@@ -5,7 +5,7 @@
 
 #include "dataflow/tables/file.h"
 
-namespace epocharray::trees::hdf5 {
+namespace epocharray::dataflow::hdf5 {
 namespace {
 
 Handle number_type(std::string_view code, H5T_order_t order) {
@@ -210,4 +210,4 @@ Handle memory_type(hid_t type, const Column& column) {
   return same;
 }
 
-}  // namespace epocharray::trees::hdf5
+}  // namespace epocharray::dataflow::hdf5

@@ -8,7 +8,7 @@
 
 #include "dataflow/tables/table.h"
 
-namespace epocharray::trees::hdf5 {
+namespace epocharray::dataflow::hdf5 {
 
 /// Hold it around every call: not all builds of the library are thread-safe. It also keeps the
 /// library from printing its errors.
@@ -55,4 +55,4 @@ std::optional<Column> column_for(hid_t type);
 Handle memory_type(hid_t type, const Column& column);
 std::string member_name(hid_t compound, unsigned index);
 
-}  // namespace epocharray::trees::hdf5
+}  // namespace epocharray::dataflow::hdf5

@@ -7,7 +7,7 @@
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/file.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace hdf5 {
 
 void add_text_attribute(hid_t object, const char* name, const std::string& text,
@@ -92,4 +92,4 @@ std::vector<Placement> add_hdf5_table(const std::string& path, const std::string
   return places;
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -3,7 +3,7 @@
 
 #include "dataflow/formats/hdf5_library.h"
 
-namespace epocharray::trees::hdf5 {
+namespace epocharray::dataflow::hdf5 {
 
 /// If its `bytes` of data are many, every dataset of at least `rows` bytes starts on a page.
 Handle create_file(const std::string& path, std::uint64_t rows, std::uint64_t bytes);
@@ -14,4 +14,4 @@ Placement add_dataset(hid_t group, const std::string& path, std::uint64_t rows,
 void add_text_attribute(hid_t object, const char* name, const std::string& text,
                         const std::string& failure);
 
-}  // namespace epocharray::trees::hdf5
+}  // namespace epocharray::dataflow::hdf5

@@ -6,7 +6,7 @@
 #include "base/hash.h"
 #include "dataflow/tables/file.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 constexpr std::uint64_t kSampledPages = 16;
@@ -70,4 +70,4 @@ std::string InputStamp::describe() const {
   return fmt::format("{} or one of {} more files", paths_[0], paths_.size() - 1);
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

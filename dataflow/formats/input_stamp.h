@@ -6,7 +6,7 @@
 
 #include "epocharray/job.hpp"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// Some files as the run first saw them: their lengths, and the times at which the file system last
 /// changed their contents and their inodes. No program can set the second back. So this costs one
@@ -28,4 +28,4 @@ class InputStamp {
   std::uint64_t stamp_;
 };
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -10,7 +10,7 @@
 #include "dataflow/tables/dtype.h"
 #include "dataflow/tables/file.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 constexpr std::string_view kMagic = "\x93NUMPY";
@@ -121,4 +121,4 @@ std::vector<Placement> create_npy(const std::string& path, std::uint64_t rows,
   return places_in_rows(header.size(), columns);
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -3,11 +3,11 @@
 
 #include "dataflow/formats/format.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 std::shared_ptr<const TableReader> open_npy(Job& job, const Location& location);
 /// Several columns, or a named one, make an array of records.
 std::vector<Placement> create_npy(const std::string& path, std::uint64_t rows, const Columns&,
                                   const TableHeader&);
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -8,7 +8,7 @@
 #include "dataflow/formats/format.h"
 #include "dataflow/formats/input_stamp.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 /// In the order of `ls -v`, which puts part.10 after part.9.
@@ -75,4 +75,4 @@ std::shared_ptr<const TableReader> open_file(Job& job, const std::string& path_a
   return std::make_shared<StampedTable>(job, format, location);
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

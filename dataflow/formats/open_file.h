@@ -4,10 +4,10 @@
 
 #include "dataflow/tables/table.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// Collective. Opens "PATH" or "PATH:PART". Wildcards in the path make one table of many files.
 /// Throws UsageError if the run that this one continues saw the files otherwise.
 std::shared_ptr<const TableReader> open_file(Job& job, const std::string& path_and_part);
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -9,7 +9,7 @@
 
 #include "dataflow/tables/file.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 namespace fs = std::filesystem;
@@ -105,4 +105,4 @@ void check_still_exists(const std::string& name) {
   }
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

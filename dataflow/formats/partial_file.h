@@ -11,7 +11,7 @@
 
 #include "dataflow/tables/table.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 class PartialFile {
  public:
@@ -46,4 +46,4 @@ class PartialFile {
 /// For an output whose writing was replayed. Throws UsageError if it has been removed since.
 void check_still_exists(const std::string& name);
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

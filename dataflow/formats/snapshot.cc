@@ -9,7 +9,7 @@
 
 #include "dataflow/tables/units.h"
 
-namespace epocharray::trees::hdf5 {
+namespace epocharray::dataflow::hdf5 {
 namespace {
 
 constexpr std::string_view kGroupPrefix = "PartType";
@@ -339,4 +339,4 @@ double Snapshot::common_mass(std::string_view group) const {
   return group.find('/') == std::string_view::npos ? value_at(masses_, type_of(group)) : 0;
 }
 
-}  // namespace epocharray::trees::hdf5
+}  // namespace epocharray::dataflow::hdf5

@@ -5,7 +5,7 @@
 
 #include "dataflow/formats/hdf5_library.h"
 
-namespace epocharray::trees::hdf5 {
+namespace epocharray::dataflow::hdf5 {
 
 inline constexpr char kCoordinates[] = "Coordinates";
 inline constexpr char kVelocities[] = "Velocities";
@@ -57,4 +57,4 @@ class Snapshot {
   std::string length_unit_, velocity_unit_, mass_unit_;  // Empty if the header doesn't say.
 };
 
-}  // namespace epocharray::trees::hdf5
+}  // namespace epocharray::dataflow::hdf5

@@ -8,7 +8,7 @@
 #include "dataflow/tables/combine.h"
 #include "dataflow/tables/numbers.h"
 
-namespace epocharray::trees::hdf5 {
+namespace epocharray::dataflow::hdf5 {
 namespace {
 
 constexpr std::uint64_t kBytesPerRead = 1 << 20;
@@ -157,4 +157,4 @@ std::shared_ptr<const TableReader> stack_kinds(
   return std::make_shared<Stack>(std::move(origin), std::move(header), std::move(tables));
 }
 
-}  // namespace epocharray::trees::hdf5
+}  // namespace epocharray::dataflow::hdf5

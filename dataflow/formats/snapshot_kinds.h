@@ -3,7 +3,7 @@
 
 #include "dataflow/tables/table.h"
 
-namespace epocharray::trees::hdf5 {
+namespace epocharray::dataflow::hdf5 {
 
 /// The column that tells the kinds apart, if there are several.
 inline constexpr char kTypeColumn[] = "PartType";
@@ -14,4 +14,4 @@ inline constexpr char kTypeColumn[] = "PartType";
 std::shared_ptr<const TableReader> stack_kinds(
     std::string origin, TableHeader header, std::vector<std::shared_ptr<const TableReader>> tables);
 
-}  // namespace epocharray::trees::hdf5
+}  // namespace epocharray::dataflow::hdf5

@@ -10,7 +10,7 @@
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/units.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 using namespace hdf5;
@@ -284,4 +284,4 @@ std::vector<Placement> create_snapshot(const std::string& path, const SnapshotSh
   return SnapshotMaker(path, shape).make();
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -3,7 +3,7 @@
 
 #include "dataflow/tables/table.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 struct SnapshotShape {
   TableHeader header;  ///< With the kinds.
@@ -23,4 +23,4 @@ struct SnapshotShape {
 /// the second, and so on.
 std::vector<Placement> create_snapshot(const std::string& path, const SnapshotShape& shape);
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

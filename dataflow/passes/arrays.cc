@@ -2,7 +2,7 @@
 
 #include "dataflow/passes/integers.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 RawArray fresh_array(Job& job, const ArrayInfo& info) {
   if (job.exists(info.name)) job.open(info.name).drop();
@@ -16,4 +16,4 @@ void discard_whole_blocks(const RawArray& array, Range range) {
   if (whole.begin < whole.end) array.discard(whole);
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

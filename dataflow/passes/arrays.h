@@ -3,7 +3,7 @@
 
 #include "epocharray/job.hpp"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// The blocks of an extent, for sizing an array that does not exist yet.
 inline constexpr std::uint64_t kExtentBlocks = 32;
@@ -19,4 +19,4 @@ Array<T> fresh_array(Job& job, std::string name, std::uint64_t size) {
 /// Discards the range, except for the blocks at its ends if they hold other records too.
 void discard_whole_blocks(const RawArray& array, Range range);
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

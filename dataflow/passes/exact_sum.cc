@@ -5,7 +5,7 @@
 #include <cmath>
 #include <limits>
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 using Limits = std::numeric_limits<double>;
@@ -73,4 +73,4 @@ std::vector<double> from_fixed_point(std::span<const std::int64_t> digits) {
   return sums;
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 constexpr std::uint64_t ceil_div(std::uint64_t a, std::uint64_t b) { return (a + b - 1) / b; }
 
@@ -15,4 +15,4 @@ constexpr std::uint64_t mix(std::uint64_t x) {
   return x ^ x >> 31;
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

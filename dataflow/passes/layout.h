@@ -6,7 +6,7 @@
 #include "dataflow/passes/integers.h"
 #include "epocharray/checkout.hpp"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// A load chooses these from the size of the cluster, and saves them. So all later phases agree on
 /// them, however many workers are left to run those.
@@ -44,4 +44,4 @@ struct Layout {
   }
 };
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -5,7 +5,7 @@
 #include "dataflow/passes/arrays.h"
 #include "dataflow/passes/integers.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 constexpr std::uint64_t kLeastChunkParts = 16;
@@ -72,4 +72,4 @@ std::uint64_t Offsets::holding(std::uint64_t index) const {
   return left.begin;
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -3,7 +3,7 @@
 
 #include "epocharray/job.hpp"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// There may be millions, so they lie in an array and are read through the cache. A worker keeps
 /// only a few thousand totals of its own. A copy refers to the same array. Thread-safe.
@@ -46,4 +46,4 @@ class Offsets {
   Totals totals_;
 };
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

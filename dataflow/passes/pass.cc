@@ -6,7 +6,7 @@
 
 #include "dataflow/passes/exact_sum.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 template <class T>
@@ -104,4 +104,4 @@ void declare_task(Job& job, const std::string& description) {
   }
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -6,7 +6,7 @@
 #include "dataflow/passes/schedule.h"
 #include "epocharray/job.hpp"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// The results of a pass's phases, combined.
 struct PassResults {
@@ -64,4 +64,4 @@ PassResults run_pass(Job& job, const Pass& pass);
 /// that by itself, since it compares only the phases' names.
 void declare_task(Job& job, const std::string& description);
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

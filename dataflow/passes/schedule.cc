@@ -5,7 +5,7 @@
 
 #include "dataflow/passes/integers.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 Schedule::Schedule(std::uint64_t items, std::uint64_t lanes, const std::vector<double>& ends)
     : items_(items), lanes_(std::max<std::uint64_t>(1, std::min(lanes, items))) {
@@ -61,4 +61,4 @@ std::uint64_t Schedule::lane_start(std::uint64_t lane) const {
   return ceil_div(lane * items_, lanes_);
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

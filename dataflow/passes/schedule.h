@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// The items are divided into *lanes* of consecutive ones, a lane for each machine, and each phase
 /// takes the same stretch of every lane. So every phase has work for every machine, and a machine
@@ -41,4 +41,4 @@ class Schedule {
   bool backwards_ = false;
 };
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

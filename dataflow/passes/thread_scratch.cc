@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 /// A thread's memory shrinks once it is this much larger than needed.
@@ -53,4 +53,4 @@ std::span<std::byte> ItemScratch::for_item(std::uint64_t bytes) {
   return {mine.memory.get(), bytes};
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

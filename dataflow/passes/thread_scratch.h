@@ -5,7 +5,7 @@
 
 #include "epocharray/job.hpp"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// An equal piece of the cache's memory for each compute thread. Thread-safe.
 ///
@@ -55,4 +55,4 @@ class ItemScratch {
   std::vector<Piece> pieces_;  // For each thread.
 };
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -5,7 +5,7 @@
 #include "dataflow/passes/arrays.h"
 #include "dataflow/shuffle/disjoint_sets.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 constexpr std::uint64_t kRegionsPerRegion = 16;
@@ -132,4 +132,4 @@ std::vector<std::uint64_t> Components::roots_of(Range vertices) const {
   return roots;
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -3,7 +3,7 @@
 
 #include "dataflow/shuffle/shuffle.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// The vertices are numbers below the layout's `points`. It is fast if most edges join numbers that
 /// are close to each other, as those of neighbours in a tree's order are.
@@ -50,4 +50,4 @@ class Components {
   Array<std::uint64_t> parents_;
 };
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

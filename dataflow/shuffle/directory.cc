@@ -2,7 +2,7 @@
 
 #include "dataflow/passes/arrays.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 constexpr std::uint64_t kLeastStripeBuckets = 16;
@@ -94,4 +94,4 @@ std::uint64_t Directory::most_scan_bytes() const {
          sizeof(Piece);
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -4,7 +4,7 @@
 #include "dataflow/passes/integers.h"
 #include "dataflow/passes/pass.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// An array with a row for each run, which lists the run's pieces in order.
 ///
@@ -82,4 +82,4 @@ void Directory::for_each_piece(Range runs, const auto& visit) const {
   }
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// Sets of the numbers from 0 on. The root of a set is its lowest member. Not thread-safe.
 class DisjointSets {
@@ -51,4 +51,4 @@ class DisjointSets {
   std::vector<std::uint32_t> parents_;
 };
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 /// A machine's districts are refined and discarded in turn. With three of them, the disks need room
@@ -128,4 +128,4 @@ Runs refine(Job& job, const Layout& layout, Runs by_district, const Refinement& 
   return runs;
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

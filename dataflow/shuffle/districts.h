@@ -10,7 +10,7 @@
 #include "dataflow/shuffle/runs.h"
 #include "dataflow/shuffle/shuffle.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// The groups are the districts, and the lanes are the machines.
 Grouping choose_districts(const Layout& layout, std::uint64_t buckets);
@@ -30,4 +30,4 @@ struct Refinement {
 /// Collective. The second level: turns runs by district into runs by bucket. Consumes the former.
 Runs refine(Job& job, const Layout& layout, Runs by_district, const Refinement& how);
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -4,7 +4,7 @@
 #include "dataflow/passes/integers.h"
 #include "epocharray/checkout.hpp"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// Divides the buckets into nearly equal groups of consecutive ones. Each lane has `turns`
 /// consecutive groups, and works on one of them in each turn.
@@ -24,4 +24,4 @@ struct Grouping {
   std::uint64_t turn_of(std::uint64_t bucket) const { return group_of(bucket) % turns; }
 };
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -4,7 +4,7 @@
 
 #include "dataflow/passes/arrays.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 /// The part of `whole` that falls to this worker, if the workers of these ranks share it evenly.
@@ -49,4 +49,4 @@ int Readers::rank_at(std::uint64_t lane, std::uint64_t turn) const {
   return marks_.home_of((lane * workers_per_lane_ + turn % workers_per_lane_) * kExtentBlocks);
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

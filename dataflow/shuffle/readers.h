@@ -4,7 +4,7 @@
 #include "dataflow/shuffle/grouping.h"
 #include "epocharray/job.hpp"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// Each lane's groups are read by the workers of that lane in turn. Ranks change when a machine is
 /// lost, so a worker is remembered by an extent that it owns, in a small array. If it is lost
@@ -30,4 +30,4 @@ class Readers {
   RawArray marks_;  // A record for each block, and an extent for each worker of each lane.
 };
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -4,7 +4,7 @@
 #include "dataflow/passes/integers.h"
 #include "dataflow/passes/thread_scratch.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 struct RunInMemory {
   std::span<std::byte> records;        ///< In any order.
@@ -54,4 +54,4 @@ class RunBuffer {
   ThreadScratch scratch_;
 };
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

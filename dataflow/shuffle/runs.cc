@@ -8,7 +8,7 @@
 #include "dataflow/passes/arrays.h"
 #include "dataflow/passes/integers.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 /// The part of a thread's share of the cache that may be pinned to write a run.
@@ -423,4 +423,4 @@ std::uint64_t even_run_records(std::uint64_t records, std::uint64_t shares, std:
   return ceil_div(units, rounds) * unit;
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -14,7 +14,7 @@
 #include "dataflow/shuffle/readers.h"
 #include "dataflow/shuffle/run_buffer.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// One pass writes the runs. Then every worker calls `take_in` and `index`, and a later pass reads
 /// them. A copy refers to the same arrays. The const functions are thread-safe.
@@ -113,4 +113,4 @@ class Runs {
 std::uint64_t even_run_records(std::uint64_t records, std::uint64_t shares, std::uint64_t most,
                                std::uint64_t block_records);
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

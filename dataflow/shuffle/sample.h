@@ -5,7 +5,7 @@
 #include "dataflow/passes/layout.h"
 #include "dataflow/passes/pass.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// Each item of one pass picks a few of its records. A sample that is only roughly like the records
 /// costs time, and never a wrong order. A copy refers to the same array.
@@ -79,4 +79,4 @@ class Sample {
   Array<Pick> picks_;
 };
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

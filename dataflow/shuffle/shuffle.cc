@@ -4,7 +4,7 @@
 
 #include "dataflow/shuffle/districts.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 /// Each phase of a pass that consumes its input gives back the disk of what it has read.
@@ -197,4 +197,4 @@ Shuffle shuffle_array(Job& job, const std::string& name, const RawArray& input,
   return shuffle;
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -16,7 +16,7 @@
 #include "dataflow/passes/layout.h"
 #include "dataflow/passes/pass.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// Tells the bucket of each record. Called from many threads, and perhaps twice for a record.
 using Router =
@@ -92,4 +92,4 @@ class Shuffle {
 Shuffle shuffle_array(Job& job, const std::string& name, const RawArray& input,
                       const Layout& layout, std::uint64_t buckets, const Router& route);
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -6,7 +6,7 @@
 #include "dataflow/shuffle/sample.h"
 #include "dataflow/shuffle/shuffle.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// The records are sent to buckets of consecutive ones, and a bucket is sorted when it is read.
 /// They are ordered by T's `<`, by which no two may be equal. If T has a static `sort` of a span,
@@ -158,4 +158,4 @@ class SortedRecords {
   std::optional<ThreadScratch> scratch_;
 };
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

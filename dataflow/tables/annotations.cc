@@ -8,7 +8,7 @@
 #include "dataflow/tables/dtype.h"
 #include "dataflow/tables/units.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Cosmology, scale_factor, hubble_parameter,
                                                 omega_matter, omega_lambda, velocity_exponent,
@@ -150,4 +150,4 @@ void read_astropy_units(const std::string& description, Columns& columns) {
   }
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -3,7 +3,7 @@
 
 #include "dataflow/tables/table.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// One line of JSON, or nothing if there is nothing to record.
 std::string encode_annotations(const TableHeader& header, const Columns& columns = {});
@@ -29,4 +29,4 @@ void read_astropy_units(const std::string& description, Columns& columns);
 std::vector<std::string> astropy_property(const std::string& description, const Columns& columns,
                                           const std::string& key);
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -8,7 +8,7 @@
 #include "dataflow/tables/recent.h"
 #include "dataflow/tables/units.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 bool have_same_layout(const Columns& some, const Columns& others) {
@@ -159,4 +159,4 @@ std::shared_ptr<const TableReader> select_columns(std::shared_ptr<const TableRea
   return names.empty() ? table : std::make_shared<Selection>(std::move(table), names);
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -3,7 +3,7 @@
 
 #include "dataflow/tables/table.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// Row numbers of a table that is cut into consecutive pieces, some of which may be empty.
 class Pieces {
@@ -38,4 +38,4 @@ std::shared_ptr<const TableReader> concatenate(int threads, std::vector<std::str
 std::shared_ptr<const TableReader> select_columns(std::shared_ptr<const TableReader> table,
                                                   const std::vector<std::string>& names);
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

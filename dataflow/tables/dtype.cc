@@ -8,7 +8,7 @@
 
 #include "epocharray/errors.hpp"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 constexpr int kMaxDepth = 8;
@@ -165,4 +165,4 @@ std::string record_type_of(const Columns& columns) {
   return (columns[0].shape.empty() ? "" : spell_shape(columns[0].shape)) + columns[0].type;
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

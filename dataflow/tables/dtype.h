@@ -3,7 +3,7 @@
 
 #include "dataflow/tables/table.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// The part of Python's syntax that those need. Tuples and lists are alike, and a dict is a list of
 /// its keys and values in turn.
@@ -34,4 +34,4 @@ std::string spell_shape(const std::vector<std::uint64_t>& shape);
 Columns columns_of_record(const std::string& type, std::uint64_t record_bytes);
 std::string record_type_of(const Columns& columns);
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -8,7 +8,7 @@
 
 #include "epocharray/errors.hpp"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 File::File(std::string path, int flags)
     : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, 0666)) {
@@ -68,4 +68,4 @@ void File::allocate() const {
 
 void File::sync() const { check(::fsync(descriptor_) == 0); }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

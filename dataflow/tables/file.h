@@ -7,7 +7,7 @@
 #include <span>
 #include <string>
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// An open file, for reads and writes at given offsets from any thread. Every failure is a
 /// UsageError that names it.
@@ -39,4 +39,4 @@ class File {
   int descriptor_;
 };
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -8,7 +8,7 @@
 #include "dataflow/passes/integers.h"
 #include "epocharray/errors.hpp"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 constexpr std::uint64_t kInputBytes = 64 << 10;
@@ -143,4 +143,4 @@ void GzipReader::read(std::uint64_t offset, std::span<std::byte> into) const {
   if (idle_.size() > most_cursors_) idle_.pop_back();
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -11,7 +11,7 @@
 
 #include "dataflow/tables/file.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// Thread-safe. Every failure is a UsageError that names the file.
 class GzipReader {
@@ -40,4 +40,4 @@ class GzipReader {
   mutable std::list<std::unique_ptr<Cursor>> idle_;    // The latest first.
 };
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

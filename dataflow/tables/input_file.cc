@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 std::string_view without_gz(std::string_view path) {
   if (path.ends_with(".gz") || path.ends_with(".GZ")) path.remove_suffix(3);
@@ -37,4 +37,4 @@ std::shared_ptr<const InputFile> InputFiles::open(const std::string& path) const
       path, found == inflated_sizes_.end() ? std::nullopt : std::optional(found->second), threads_);
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -7,7 +7,7 @@
 #include "dataflow/tables/gzip.h"
 #include "epocharray/job.hpp"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// `path` without a final ".gz", in either case.
 std::string_view without_gz(std::string_view path);
@@ -43,4 +43,4 @@ class InputFiles {
   std::map<std::string, std::uint64_t> inflated_sizes_;
 };
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

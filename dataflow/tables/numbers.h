@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <string_view>
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 template <class T, bool kBigEndian>
 struct NumberType {
@@ -39,4 +39,4 @@ auto for_number_type(std::string_view type, auto choose) {
   return chosen;
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

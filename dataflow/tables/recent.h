@@ -6,7 +6,7 @@
 #include <memory>
 #include <mutex>
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// The last few of some numbered things that are costly to make and too many to keep. Thread-safe.
 template <class T>
@@ -38,4 +38,4 @@ class Recent {
   std::list<Entry> entries_;  // The latest first.
 };
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -8,7 +8,7 @@
 
 #include "dataflow/tables/dtype.h"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 /// Far above any real row, and low enough that sums of sizes can't overflow.
@@ -97,4 +97,4 @@ std::uint64_t offset_of(const Columns& columns, std::size_t index) {
   return offset;
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -13,7 +13,7 @@
 
 #include "epocharray/job.hpp"
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 struct Column {
   /// The `unit` of a column that several files give different units.
@@ -161,4 +161,4 @@ struct Placement {
   std::uint64_t stride = 0;  ///< 0 for a column that is not stored.
 };
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -11,7 +11,7 @@
 #include <numbers>
 #include <vector>
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 constexpr Dimension kLength{1, 0, 0, 0}, kMass{0, 1, 0, 0}, kTime{0, 0, 1, 0};
@@ -195,4 +195,4 @@ std::string tidy_unit(std::string_view text) {
   return look_up(kNoUnit, unit) ? "" : unit;
 }
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 /// Powers of length, mass, time, and the Hubble parameter h.
 using Dimension = std::array<int, 4>;
@@ -44,4 +44,4 @@ std::optional<double> conversion_factor(std::string_view from, std::string_view 
 /// Without surrounding blanks, and empty if it is one of the ways in which files say "no unit".
 std::string tidy_unit(std::string_view text);
 
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -3,7 +3,7 @@
 #include "dataflow/formats/csv_text.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  using namespace epocharray::trees::csv;
+  using namespace epocharray::dataflow::csv;
   std::vector<char> text(data, data + size);
   std::vector<std::string_view> column;
   Evidence evidence;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "dataflow/tables/table.h"
+#include "trees/dataflow.h"
 
 namespace epocharray::trees {
 

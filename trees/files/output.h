@@ -6,9 +6,11 @@
 #include "trees/files/row_shuffle.h"
 #include "trees/point_set.h"
 
-namespace epocharray::trees {
-
+namespace epocharray::dataflow {
 struct Format;
+}
+
+namespace epocharray::trees {
 
 struct Destination {
   std::string name;       ///< A path.

@@ -4,6 +4,7 @@
 #include "dataflow/passes/layout.h"
 #include "dataflow/passes/schedule.h"
 #include "epocharray/job.hpp"
+#include "trees/dataflow.h"
 
 namespace epocharray::trees {
 

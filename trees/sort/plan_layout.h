@@ -3,6 +3,7 @@
 
 #include "dataflow/passes/layout.h"
 #include "epocharray/job.hpp"
+#include "trees/dataflow.h"
 
 namespace epocharray::trees {
 

@@ -5,6 +5,7 @@
 
 #include "dataflow/passes/layout.h"
 #include "dataflow/shuffle/grouping.h"
+#include "trees/dataflow.h"
 
 namespace epocharray::trees {
 

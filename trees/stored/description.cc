@@ -5,7 +5,7 @@
 #include <bit>
 #include <nlohmann/json.hpp>
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Layout, points, lanes, machines, workers, threads_per_lane,
                                    thread_bytes, buckets, max_bucket_points, districts,
@@ -14,6 +14,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Layout, points, lanes, machines, workers, thr
 static_assert(sizeof(Layout) == 14 * sizeof(std::uint64_t), "list the new member above");
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Offsets::Totals, chunk_starts, largest)
 
+}  // namespace epocharray::dataflow
+
+namespace epocharray::trees {
 namespace {
 
 using nlohmann::json;

@@ -7,7 +7,7 @@
 #include <cmath>
 #include <random>
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 double sum_of(const std::vector<double>& terms) {
@@ -44,4 +44,4 @@ TEST(ExactSum, InfinitiesAndNaNsActAsInAnOrdinarySum) {
 }
 
 }  // namespace
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace epocharray::trees {
+namespace epocharray::dataflow {
 namespace {
 
 TEST(Units, TheSpellingsOfFitsCdsAndAstropyAgree) {
@@ -24,4 +24,4 @@ TEST(Units, WhatIsUnknownOrAmbiguousConvertsToNothingElse) {
 }
 
 }  // namespace
-}  // namespace epocharray::trees
+}  // namespace epocharray::dataflow

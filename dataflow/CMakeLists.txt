@@ -13,16 +13,15 @@ ea_numeric_library(shuffle
   DEPENDS ea_passes)
 
 ea_numeric_library(tables
-  SOURCES tables/annotations.cc tables/combine.cc tables/dtype.cc tables/file.cc tables/gzip.cc
+  SOURCES tables/annotations.cc tables/combine.cc tables/dtype.cc tables/file.cc
           tables/input_file.cc tables/table.cc tables/units.cc
   DEPENDS ea_passes absl::strings nlohmann_json::nlohmann_json)
 
 ea_numeric_library(formats
   SOURCES formats/csv_head.cc formats/csv_input.cc formats/csv_output.cc formats/csv_text.cc
           formats/file_writer.cc formats/fits_compressed.cc formats/fits_input.cc
-          formats/fits_output.cc formats/format.cc formats/hdf5_attributes.cc
-          formats/hdf5_dataset.cc formats/hdf5_input.cc formats/hdf5_library.cc
-          formats/hdf5_output.cc formats/input_stamp.cc formats/npy.cc formats/open_file.cc
+          formats/fits_output.cc formats/format.cc formats/hdf5_dataset.cc formats/hdf5_input.cc
+          formats/hdf5_library.cc formats/hdf5_output.cc formats/npy.cc formats/open_file.cc
           formats/partial_file.cc formats/snapshot.cc formats/snapshot_kinds.cc
           formats/snapshot_output.cc
   DEPENDS ea_tables HDF5::HDF5 ${CFITSIO_LIBRARY})

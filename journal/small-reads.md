@@ -11,7 +11,7 @@ fetching the blocks once. Each call was right for one pattern and a cliff for th
 
 Nobody knows whether a block will be wanted again, so this is the problem of renting or buying, and its usual rule
 needs no knowledge of the pattern: **fetch parts of a block until they have cost as much as the whole.** A table with
-one slot for each frame of the cache remembers what has been spent (`data/view/part_policy.h`). A block that returns only
+one slot for each frame of the cache remembers what has been spent (`data/view/prefetched_parts.h`). A block that returns only
 after the table has forgotten it would have been evicted too.
 
 - A call's round trip is priced as one block, shared among the blocks that the call misses. So the second small

@@ -13,7 +13,7 @@ ea_install_headers(
   sort/plan_layout.h stored/description.h tasks/input_trees.h tasks/inputs.h tasks/searches.h
   tasks/tasks.h
 
-  dataflow.h files/column_choice.h files/point_decoder.h files/row_shuffle.h gravity/expansion.h
+  dataflow.h files/column_choice.h files/point_decoder.h files/row_shuffle.h
   gravity/indices.h gravity/kernels.h gravity/kinds.h gravity/leapfrog.h gravity/multipole.h
   gravity/settings.h memory/planes.h memory/sources.h simd/instruction_set.h stored/buckets.h
   stored/node_array.h stored/point_columns.h)

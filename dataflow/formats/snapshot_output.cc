@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "dataflow/formats/hdf5_attributes.h"
+#include "dataflow/formats/hdf5_library.h"
 #include "dataflow/formats/hdf5_output.h"
 #include "dataflow/formats/snapshot.h"
 #include "dataflow/tables/annotations.h"

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include "api/client.h"
-#include "api/small_call.h"
 
 namespace epocharray {
 

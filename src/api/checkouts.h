@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/array_state.h"
+#include "api/client.h"
 #include "data/view/open_writes.h"
 
 namespace epocharray::detail {
@@ -27,5 +28,29 @@ inline std::optional<BlockPart> as_block_part(const ArrayState& array, Range ran
 /// The caller must fill all of it.
 std::vector<Checkout<std::byte>> open_writes(const ArrayState& array, std::span<const Range> ranges,
                                              Intent intent);
+
+/// Times a single read or write of a few records that was not a hit, so that the report can say
+/// when a batch would have been faster. It does nothing for a larger range.
+class SmallCall {
+ public:
+  SmallCall(const ArrayState& array, uint64_t records, observe::SmallCalls::Kind kind)
+      : runtime_(records * kSmallRangesPerBlock <= array.records_per_block
+                     ? &array.client->runtime()
+                     : nullptr),
+        kind_(kind),
+        began_(runtime_ != nullptr ? Time::clock::now() : Time()) {}
+  SmallCall(const SmallCall&) = delete;
+  SmallCall& operator=(const SmallCall&) = delete;
+  ~SmallCall() {
+    if (runtime_ != nullptr) runtime_->add_small_call(kind_, Time::clock::now() - began_);
+  }
+
+ private:
+  static constexpr uint64_t kSmallRangesPerBlock = 16;
+
+  Runtime* const runtime_;
+  const observe::SmallCalls::Kind kind_;
+  const Time began_;
+};
 
 }  // namespace epocharray::detail

@@ -7,7 +7,6 @@
 
 #include "api/checkouts.h"
 #include "api/client.h"
-#include "api/small_call.h"
 
 namespace epocharray {
 namespace {

@@ -1,8 +1,8 @@
 // Phase's parallel loops: a worker's threads take items from its WorkQueue.
+#include "api/for_each.h"
+
 #include <bit>
 #include <thread>
-
-#include "api/loops.h"
 
 namespace epocharray {
 namespace {

@@ -1,7 +1,7 @@
 // Job::for_each: a parallel loop that takes as many phases as its time asks for.
 #pragma once
 
-#include "api/loops.h"
+#include "api/for_each.h"
 #include "data/stealing/unfinished_items.h"
 
 namespace epocharray::detail {

@@ -1,13 +1,17 @@
 #include "api/runtime.h"
 
+#include <dlfcn.h>
 #include <fmt/format.h>
+#include <link.h>
 #include <sched.h>
 #include <unistd.h>
-
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 
-#include "base/build_id.h"
+#include <algorithm>
+#include <cstdint>
+
+#include "base/hash.h"
 #include "launcher/link/launcher_link.h"
 #include "ledger/backends/open_ledger.h"
 #include "monitoring/status/ticker.h"
@@ -19,6 +23,43 @@
 namespace epocharray {
 namespace {
 
+/// Twice the longest tick that Linux can be built with.
+constexpr Duration kCoarseness = std::chrono::milliseconds(20);
+
+using ReadClock = int (*)(clockid_t, timespec*);
+
+/// The kernel's own function, where it has this name. The C library's wrapper costs a nanosecond.
+ReadClock fastest_clock_gettime() {
+  void* const vdso = dlopen("linux-vdso.so.1", RTLD_LAZY | RTLD_NOLOAD);
+  void* const function = vdso != nullptr ? dlsym(vdso, "__vdso_clock_gettime") : nullptr;
+  return function != nullptr && sizeof(void*) == 8 ? reinterpret_cast<ReadClock>(function)
+                                                   : &clock_gettime;
+}
+
+int digest_if_own(dl_phdr_info* module, size_t /*size*/, void* result) {
+  const std::span segments(module->dlpi_phdr, module->dlpi_phnum);
+  const uintptr_t own_code = reinterpret_cast<uintptr_t>(&digest_if_own) - module->dlpi_addr;
+  const auto holds_own_code = [&](const auto& segment) {
+    return segment.p_type == PT_LOAD && own_code - segment.p_vaddr < segment.p_memsz;
+  };
+  if (std::ranges::none_of(segments, holds_own_code)) return 0;
+  uint32_t& digest = *static_cast<uint32_t*>(result);
+  for (const auto& segment : segments) {
+    // NOLINTNEXTLINE(*-no-int-to-ptr): the loader gives its addresses as integers.
+    const auto* start = reinterpret_cast<const std::byte*>(module->dlpi_addr + segment.p_vaddr);
+    if (segment.p_type == PT_NOTE) digest = checksum({start, segment.p_memsz}, digest);
+  }
+  return 1;
+}
+
+/// Tells builds apart: a checksum of the linker's notes, which hold the build id, in the program or
+/// shared library that this code is part of.
+uint32_t build_id() {
+  uint32_t digest = 0;
+  dl_iterate_phdr(digest_if_own, &digest);
+  return digest;
+}
+
 constexpr std::chrono::milliseconds kInterruptionPeriod{100};
 
 /// One write, and no lock: it runs on the loop, and the program may hold stdio's.
@@ -28,6 +69,17 @@ void log_line(const std::string& message) {
 }
 
 }  // namespace
+
+HitGate::HitGate() : read_clock_(fastest_clock_gettime()) {}
+
+void HitGate::open_until(Time until, const Loop& loop) {
+  // In this order, so that a pause between the readings can only shorten the time.
+  const int64_t monotonic_ns = now_ns(CLOCK_MONOTONIC_COARSE);
+  const int64_t wall_ns = now_ns(CLOCK_REALTIME_COARSE);
+  const int64_t left_ns = (until - loop.now() - kCoarseness).count();
+  wall_until_ns_.store(wall_ns + left_ns, std::memory_order_relaxed);
+  monotonic_until_ns_.store(left_ns > 0 ? monotonic_ns + left_ns : 0);
+}
 
 Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
     : interrupted_(std::move(interrupted)),

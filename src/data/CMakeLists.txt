@@ -16,13 +16,13 @@ ea_library(write
   DEPENDS ea_claims ea_fetch ea_metadata absl::node_hash_map)
 
 ea_library(view
-  SOURCES view/access.cc view/array_shape.cc view/open_writes.cc view/part_policy.cc
-          view/prefetched_parts.cc view/read_ahead.cc view/scatter.cc view/scatter_order.cc
-          view/scattered_read.cc view/view.cc view/write_buffers.cc
+  SOURCES view/access.cc view/array_shape.cc view/open_writes.cc view/prefetched_parts.cc
+          view/scatter.cc view/scatter_order.cc view/scattered_read.cc view/view.cc
+          view/write_buffers.cc
   DEPENDS ea_sharing ea_write)
 
 ea_library(accumulate
-  SOURCES accumulate/accumulations.cc accumulate/update_log.cc accumulate/updates.cc
+  SOURCES accumulate/accumulations.cc accumulate/update_log.cc
   DEPENDS ea_collectives ea_view)
 
 ea_library(stealing

@@ -1,5 +1,7 @@
 #include "inspection/audit.h"
 
+#include <fmt/format.h>
+
 #include <atomic>
 #include <future>
 
@@ -9,9 +11,121 @@
 #include "inspection/visit.h"
 #include "launcher/link/store_folder.h"
 #include "ledger/record/transitions.h"
+#include "rpc/roster.h"
 
 namespace epocharray {
 namespace {
+
+constexpr size_t kMaxProblemsNamed = 100;
+
+/// How many numbers a run list has.
+uint64_t size_of(std::string_view list) {
+  uint64_t size = 0;
+  for (RunReader runs(list); runs.peek(); runs.skip_to(runs.peek()->end)) {
+    size += runs.peek()->end - runs.peek()->begin;
+  }
+  return size;
+}
+
+std::string blocks_of(std::string_view extents) {
+  RunWriter blocks;
+  for_each_in(extents, [&](uint64_t extent, uint32_t) {
+    blocks.add(Run{extent * kExtentBlocks, (extent + 1) * kExtentBlocks});
+  });
+  return blocks.finish();
+}
+
+/// Counts what the audits found, and compares the two holders of each extent.
+class Verdict {
+ public:
+  Verdict(const LastCommit& commit, const std::vector<DiskAudit>& audits)
+      : commit_(commit), roster_(commit.ledger) {
+    for (const DiskAudit& audit : audits) audits_[audit.worker] = &audit;
+    for (const DiskAudit& audit : audits) add(audit);
+    commit.metadata.map().for_each([this](ExtentId extent, Placement placement) {
+      if (commit_.ledger.copies() == 1 || spans_two_machines(placement)) return;
+      ++on_one_machine_;
+      complain(describe(raw(block_at(extent, 0)), kExtentBlocks) + " is on one machine only");
+    });
+  }
+
+  Findings findings() const {
+    // A block has two holders, so one that two disks lack has no copy left.
+    const uint64_t lost =
+        commit_.ledger.copies() == 1 ? unsound_copies_ : unsound_copies_ - size_of(unsound_blocks_);
+    return {{"ok", problems_.empty()},
+            {"epoch", commit_.ledger.commit_epoch()},
+            {"copies", commit_.ledger.copies()},
+            {"disks", audits_.size()},
+            {"block_copies_read", blocks_read_},
+            {"corrupt_copies", corrupt_},
+            {"missing_extent_copies", missing_},
+            {"extents_on_one_machine", on_one_machine_},
+            {"disagreeing_pairs", disagreeing_},
+            {"blocks_without_a_sound_copy", lost},
+            {"problems", problems_}};
+  }
+
+ private:
+  void add(const DiskAudit& audit) {
+    const std::string who = roster_.describe(audit.worker);
+    const uint64_t missing = size_of(audit.missing_extents);
+    blocks_read_ += audit.blocks_read;
+    corrupt_ += size_of(audit.corrupt_blocks);
+    missing_ += missing;
+    if (missing > 0) {
+      complain(fmt::format("the disk of {} lacks {} extents{}{}", who, missing,
+                           audit.trouble.empty() ? "" : ": ", audit.trouble));
+    }
+    for (RunReader runs(audit.corrupt_blocks); runs.peek(); runs.skip_to(runs.peek()->end)) {
+      const Run run = *runs.peek();
+      complain(describe(run.begin, run.end - run.begin) + " is corrupt at " + who);
+    }
+    const std::string unsound = merge_runs(audit.corrupt_blocks, blocks_of(audit.missing_extents));
+    unsound_copies_ += size_of(unsound);
+    unsound_blocks_ = merge_runs(unsound_blocks_, unsound);
+    compare_with_backups(audit);
+  }
+
+  void compare_with_backups(const DiskAudit& audit) {
+    for (const auto& [packed, digest] : audit.digests) {
+      const Placement placement = Placement::unpack(packed);
+      if (placement.owner != audit.worker || placement.backup == WorkerId::none) continue;
+      const DiskAudit& backup = *audits_.at(placement.backup);
+      if (!audit.missing_extents.empty() || !backup.missing_extents.empty()) continue;
+      if (backup.digests.at(packed) == digest) continue;
+      ++disagreeing_;
+      complain(fmt::format("{} and {} hold different bytes for some block",
+                           roster_.describe(audit.worker), roster_.describe(backup.worker)));
+    }
+  }
+
+  bool spans_two_machines(Placement placement) const {
+    return placement.backup != WorkerId::none &&
+           roster_.machine_name(placement.owner) != roster_.machine_name(placement.backup);
+  }
+
+  std::string describe(uint64_t first_block, uint64_t count) const {
+    return describe_blocks(commit_.metadata.catalogue(), commit_.ledger.block_bytes(),
+                           BlockId{first_block}, BlockId{first_block + count});
+  }
+
+  void complain(std::string problem) {
+    if (problems_.size() < kMaxProblemsNamed) problems_.push_back(std::move(problem));
+  }
+
+  const LastCommit& commit_;
+  const Roster roster_;
+  std::map<WorkerId, const DiskAudit*> audits_;
+  uint64_t blocks_read_ = 0;
+  uint64_t corrupt_ = 0;
+  uint64_t missing_ = 0;
+  uint64_t on_one_machine_ = 0;
+  uint64_t disagreeing_ = 0;
+  uint64_t unsound_copies_ = 0;
+  std::string unsound_blocks_;  // A run list.
+  std::vector<std::string> problems_;
+};
 
 /// The disks of one host are often one device, which a few readers keep busy.
 constexpr int kParallelDisks = 8;
@@ -36,6 +150,32 @@ void read_to_heal(Job& job, const Catalogue& catalogue, std::string_view blocks)
 }
 
 }  // namespace
+
+Findings findings_of(const LastCommit& commit, const std::vector<DiskAudit>& audits) {
+  return Verdict(commit, audits).findings();
+}
+
+std::string format_findings(const Findings& findings) {
+  const auto count = [&](const char* key) { return findings.value(key, uint64_t{0}); };
+  std::string text;
+  for (const std::string problem : findings["problems"]) text += problem + "\n";
+  if (count("corrupt_copies_replaced") + count("extent_copies_rebuilt") > 0) {
+    text += fmt::format("replaced {} corrupt copies of blocks, and rebuilt {} copies of extents\n",
+                        count("corrupt_copies_replaced"), count("extent_copies_rebuilt"));
+  }
+  text += fmt::format("read {} copies of blocks on {} disks: ", count("block_copies_read"),
+                      count("disks"));
+  if (findings["ok"]) {
+    return text + (count("copies") == 1 ? "all are intact, but this store keeps only one copy"
+                                        : "every block is intact on two machines");
+  }
+  if (const uint64_t lost = count("blocks_without_a_sound_copy"); lost > 0) {
+    return text + fmt::format("{} blocks have NO sound copy here", lost);
+  }
+  return text + (count("disagreeing_pairs") > 0
+                     ? "some copies differ, and nothing says which is right"
+                     : "every block has a sound copy, from which --repair can mend the other");
+}
 
 Findings audit_folder(const std::filesystem::path& store_folder) {
   const Descriptor lock = keep_jobs_out_of(store_folder);

@@ -1,12 +1,25 @@
 // What `epocharray verify` does: checks every copy of every block.
 #pragma once
 
+#include <nlohmann/json.hpp>
+
 #include <filesystem>
+#include <string>
+#include <vector>
 
 #include "base/settings.h"
-#include "inspection/findings.h"
+#include "inspection/disk_audit.h"
 
 namespace epocharray {
+
+/// The findings have `ok`, some counts, and `problems`, each a sentence.
+using Findings = nlohmann::ordered_json;
+
+/// `audits` must include that of every worker that holds an extent.
+Findings findings_of(const LastCommit& commit, const std::vector<DiskAudit>& audits);
+
+/// The same for people.
+std::string format_findings(const Findings& findings);
 
 /// Audits the store in a launcher's --dir on one host, which it leaves untouched. Throws UsageError
 /// if a job is running there.

@@ -10,7 +10,7 @@
 #include "launcher/announce.h"
 #include "launcher/link/store_folder.h"
 #include "launcher/lost_ledger.h"
-#include "launcher/stop_signals.h"
+#include "launcher/process.h"
 
 namespace epocharray {
 namespace {

@@ -6,10 +6,10 @@
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
-
-#include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
+
+#include <algorithm>
 #include <csignal>
 
 #include "epocharray/errors.hpp"
@@ -226,6 +226,24 @@ void raise_descriptor_limit(uint64_t needed) {
   throw UsageError(fmt::format(
       "too few file descriptors: this job needs {} open files, and the limit (ulimit -Hn) is {}",
       needed, limit.rlim_max));
+}
+
+StopSignals::StopSignals(RealLoop& loop, std::function<void(int)> on_signal)
+    : signals_(loop.context(), SIGTERM, SIGINT) {
+  struct sigaction hangup {};
+  sigaction(SIGHUP, nullptr, &hangup);
+  if (hangup.sa_handler != SIG_IGN) signals_.add(SIGHUP);  // Under nohup it must stay ignored.
+  scope_.spawn(listen(loop, std::move(on_signal)));
+}
+
+Task<> StopSignals::listen(RealLoop& loop, std::function<void(int)> on_signal) {
+  while (true) {
+    Future<int> caught(loop);
+    signals_.async_wait([&loop, done = caught.callback()](const auto& cancelled, int number) {
+      if (!cancelled) loop.enter([&] { done(number); });
+    });
+    on_signal(co_await caught.get());
+  }
 }
 
 }  // namespace epocharray

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <boost/asio/signal_set.hpp>
 
 #include <string>
 #include <vector>
@@ -69,5 +70,18 @@ std::string output_of(const std::vector<std::string>& command);
 /// Lifts the limit on open files as far as it goes, for children too. Throws UsageError if that is
 /// still less than `needed`.
 void raise_descriptor_limit(uint64_t needed);
+
+/// While it lives, SIGTERM, SIGINT and SIGHUP call `on_signal` on the loop instead of ending the
+/// process. Make and destroy it on the loop.
+class StopSignals {
+ public:
+  StopSignals(RealLoop& loop, std::function<void(int)> on_signal);
+
+ private:
+  Task<> listen(RealLoop& loop, std::function<void(int)> on_signal);
+
+  boost::asio::signal_set signals_;
+  Scope scope_;
+};
 
 }  // namespace epocharray

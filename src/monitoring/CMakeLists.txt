@@ -1,13 +1,11 @@
 # What is known about a job.
 ea_library(status
   SOURCES status/checkout_times.cc status/history.cc status/host_usage.cc status/status.cc
-          status/status_json.cc status/ticker.cc
+          status/ticker.cc
   DEPENDS ea_base nlohmann_json::nlohmann_json)
 
 # How a worker finds that out.
-ea_library(recorder
-  SOURCES recorder/accounts.cc recorder/checkout_meter.cc recorder/recorder.cc
-  DEPENDS ea_status ea_worker)
+ea_library(recorder SOURCES recorder/accounts.cc recorder/recorder.cc DEPENDS ea_status ea_worker)
 
 # The ways to show it. Workers don't link this part.
 ea_library(display

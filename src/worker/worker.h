@@ -1,13 +1,88 @@
 // One worker, as coroutines on a loop: all of epocharray but the threads and the real I/O.
 #pragma once
 
+#include <optional>
+
 #include "cluster/membership/admission.h"
-#include "worker/operation.h"
+#include "rpc/cause.h"
 #include "worker/router.h"
 #include "worker/term.h"
-#include "worker/verdicts.h"
 
 namespace epocharray {
+
+/// One call of the program's. It runs as a task of the attempt, so an abort cancels it, while its
+/// caller waits outside and survives that. The two share this object.
+template <class T>
+struct Operation {
+  explicit Operation(Loop& loop) : ended(loop) {}
+
+  /// Errors that are the program's business go to the caller. Others escape, and end the attempt.
+  static Task<> run(std::function<Task<T>(Attempt&)> body, Term& term,
+                    std::shared_ptr<Operation> operation) {
+    const Finally end([&] {
+      operation->has_ended = true;
+      operation->ended.notify_all();
+    });
+    try {
+      if constexpr (std::is_void_v<T>) {
+        co_await body(*term.attempt());
+      } else {
+        operation->result.return_value(co_await body(*term.attempt()));
+      }
+    } catch (const EpochAborted&) {
+      throw;
+    } catch (const Error&) {
+      operation->error = std::current_exception();
+    }
+    if (operation->error) co_await term.wait_if_curable(operation->error);
+    operation->has_finished = true;
+  }
+
+  Signal ended;
+  bool has_ended = false;     ///< In any way.
+  bool has_finished = false;  ///< With a result or an error, and not by an abort.
+  task_detail::Result<T> result;
+  std::exception_ptr error;
+};
+
+/// What a worker's program must be told before it may go on. A *verdict* says why the generation
+/// that the program was in has ended, and stands until the program has recovered. A *stop* is for
+/// good.
+class Verdicts {
+ public:
+  bool has_verdict() const { return verdict_.has_value(); }
+  bool is_stopped() const { return stopped_by_ != nullptr; }
+  std::string why_stopped() const { return cause_of(stopped_by_).message; }
+
+  /// It replaces the last one, unless that must not be retried and the program has yet to see it.
+  void pass(Cause verdict) {
+    if (has_unseen_failure()) return;
+    verdict_ = std::move(verdict);
+    was_thrown_ = false;
+  }
+  void stop(std::exception_ptr error) { stopped_by_ = std::move(error); }
+
+  void throw_if_any() {
+    if (stopped_by_) std::rethrow_exception(stopped_by_);
+    if (!verdict_) return;
+    was_thrown_ = true;
+    throw_error(verdict_->kind, verdict_->message);
+  }
+  /// Throws only what a recovery must not pass over.
+  void throw_unless_recoverable() {
+    if (stopped_by_ || has_unseen_failure()) throw_if_any();
+  }
+  void recovered() { verdict_.reset(); }
+
+ private:
+  bool has_unseen_failure() const {
+    return verdict_ && !was_thrown_ && !verdict_->worth_retrying();
+  }
+
+  std::optional<Cause> verdict_ = Cause{ErrorKind::fenced, "this worker has not joined yet"};
+  bool was_thrown_ = true;
+  std::exception_ptr stopped_by_;
+};
 
 /// It joins the job's generations one after another, for as long as the job lasts, whatever the
 /// program is doing. The program must acknowledge each change with `recover`; until it has, its

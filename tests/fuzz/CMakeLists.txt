@@ -31,6 +31,6 @@ ea_fuzzer(run_list_fuzzer SOURCES run_list_fuzzer.cc DEPENDS ea_base)
 ea_fuzzer(image_fuzzer SOURCES image_fuzzer.cc DEPENDS ea_codec)
 # With its few sources rather than ea_tree_files, which would bring in all of the worker.
 ea_fuzzer(csv_fuzzer SOURCES csv_fuzzer.cc ${PROJECT_SOURCE_DIR}/dataflow/formats/csv_text.cc
-          ${PROJECT_SOURCE_DIR}/dataflow/tables/file.cc ${PROJECT_SOURCE_DIR}/dataflow/tables/gzip.cc
+          ${PROJECT_SOURCE_DIR}/dataflow/tables/file.cc ${PROJECT_SOURCE_DIR}/dataflow/tables/input_file.cc
           DEPENDS ea_base fmt::fmt ${ISAL_LIBRARY})
 target_include_directories(csv_fuzzer PRIVATE ${PROJECT_SOURCE_DIR})

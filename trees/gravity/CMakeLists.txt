@@ -2,10 +2,10 @@
 ea_numeric_library(gravity_kernels FAST
   SOURCES cell.cc cell_cache.cc direct.cc ewald.cc far_images.cc images.cc kinds.cc
           multipole.cc point_walk.cc solver.cc target_cells.cc mesh/mesh.cc
-          mesh/mesh_solver.cc mesh/near_nodes.cc mesh/shape.cc mesh/split.cc mesh/stages.cc
+          mesh/mesh_solver.cc mesh/shape.cc mesh/split.cc mesh/stages.cc
   KERNELS simd/direct_kernel.cc simd/kernels.cc simd/mesh_kernels.cc
   DEPENDS ea_tree_memory absl::cleanup Boost::headers fmt::fmt)
 
 ea_numeric_library(gravity
-  SOURCES expansion.cc leapfrog.cc simulation.cc tree_forces.cc mesh/stored_mesh.cc
+  SOURCES leapfrog.cc simulation.cc tree_forces.cc mesh/stored_mesh.cc
   DEPENDS ea_gravity_kernels ea_tree_motion absl::cleanup fmt::fmt)

@@ -1,6 +1,7 @@
 #include "trees/gravity/leapfrog.h"
 
 #include <fmt/format.h>
+#include <boost/math/quadrature/gauss.hpp>
 
 #include <cmath>
 #include <utility>
@@ -9,6 +10,15 @@
 
 namespace epocharray::trees::gravity {
 namespace {
+
+/// Of dt / a^power.
+double integral(const Expansion& expansion, int power, double scale_factor, double length) {
+  const auto integrand = [&](double share) {
+    const double a = scale_factor * std::exp(share * length);
+    return 1 / (std::pow(a, power) * expansion.hubble_rate(a));
+  };
+  return length * boost::math::quadrature::gauss<double, 15>::integrate(integrand, 0.0, 1.0);
+}
 
 /// Of a chosen step in ln a, at the default accuracy of steps. While the accelerations are small,
 /// this keeps the error of linear growth near a part in 10,000 for each factor e of expansion.
@@ -24,6 +34,18 @@ double softening_of(const Settings& settings, std::uint64_t id) {
 }
 
 }  // namespace
+
+double Expansion::hubble_rate(double scale_factor) const {
+  return hubble_constant * std::sqrt(omega_matter / std::pow(scale_factor, 3) + (1 - omega_matter));
+}
+
+double Expansion::kick(double scale_factor, double length) const {
+  return integral(*this, 1, scale_factor, length);
+}
+
+double Expansion::drift(double scale_factor, double length) const {
+  return integral(*this, 2, scale_factor, length);
+}
 
 // ---- The length of a step
 

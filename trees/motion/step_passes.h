@@ -1,10 +1,20 @@
 // The passes that a step can be made of.
 #pragma once
 
-#include "trees/motion/saved_step.h"
+#include "trees/motion.h"
 #include "trees/sort/disk_budget.h"
 
 namespace epocharray::trees {
+
+/// Mostly the kick has written the moved points itself, as `next` or as `settled`. If it has not,
+/// it has changed the velocities in `old`, and the drift is still to be done.
+struct SavedStep {
+  Step step;
+  Tree old;
+  std::optional<Tree> next;  ///< It lacks its top.
+  std::optional<PointSet> settled;
+  double stray_share = 0;  ///< Of the points in `next`.
+};
 
 /// Each of its calls is collective, runs one pass over the tree, and returns that pass's results.
 /// A pass discards what it has read of the states, and without a kick of the sources too.

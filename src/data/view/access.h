@@ -1,17 +1,39 @@
 // Checkouts and copies in terms of arrays and records.
 #pragma once
 
+#include <cstddef>
 #include <span>
+#include <vector>
 
+#include "base/ids.h"
 #include "data/view/array_shape.h"
 #include "data/view/open_writes.h"
-#include "data/view/read_ahead.h"
 #include "data/view/scatter_order.h"
 #include "data/view/scattered_read.h"
 #include "data/view/view.h"
 #include "epocharray/array.hpp"
 
 namespace epocharray {
+
+/// Follows a few *streams*: misses of consecutive blocks. From a stream's third miss on it names
+/// blocks to prefetch, and twice as many with each further one, up to an extent's worth.
+class ReadAhead {
+ public:
+  ReadAhead(uint64_t max_blocks, int threads);
+
+  /// Returns how many of the blocks after `missed` to prefetch. `end` is the end of its array.
+  uint64_t note_miss(BlockId missed, BlockId end);
+
+ private:
+  struct Stream {
+    BlockId expected{};
+    uint32_t misses = 0;
+  };
+
+  const uint64_t max_blocks_;
+  std::vector<Stream> streams_;
+  size_t oldest_ = 0;
+};
 
 /// Where every use of an array's contents begins, but for a hit. It checks what the program asks
 /// for, has the Claimant claim it and the View pin it, and tells the Writer. It lives for one

@@ -6,7 +6,7 @@
 #include "launcher/hosts/rollback_mark.h"
 #include "launcher/process.h"
 #include "ledger/agent/ledger_env.h"
-#include "platform/https/guarded_port.h"
+#include "platform/https/http_server.h"
 
 namespace epocharray {
 

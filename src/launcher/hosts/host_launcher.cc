@@ -11,7 +11,7 @@
 #include "launcher/hosts/real_ledger_env.h"
 #include "launcher/link/store_folder.h"
 #include "launcher/lost_ledger.h"
-#include "launcher/stop_signals.h"
+#include "launcher/process.h"
 #include "launcher/supervisor.h"
 #include "ledger/agent/ledger_agent.h"
 #include "ledger/backends/etcd_ledger.h"

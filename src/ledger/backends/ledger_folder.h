@@ -14,6 +14,7 @@
 #include <optional>
 
 #include "io/ledger.h"
+#include "platform/loop/real_loop.h"
 
 namespace epocharray {
 
@@ -59,5 +60,8 @@ class LedgerFolder {
   mutable std::mutex mutex_;
   std::optional<Name> last_head_;
 };
+
+/// The ledger of a job on one host: a LedgerFolder, worked by threads of its own. As `open_ledger`.
+std::unique_ptr<Ledger> open_embedded_ledger(RealLoop& loop, const std::filesystem::path& folder);
 
 }  // namespace epocharray

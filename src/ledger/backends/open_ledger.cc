@@ -1,7 +1,7 @@
 #include "ledger/backends/open_ledger.h"
 
-#include "ledger/backends/embedded_ledger.h"
 #include "ledger/backends/etcd_ledger.h"
+#include "ledger/backends/ledger_folder.h"
 
 namespace epocharray {
 

@@ -1,8 +1,10 @@
 #include "monitoring/recorder/recorder.h"
 
 #include <cmath>
+#include <utility>
 
 #include "monitoring/recorder/accounts.h"
+#include "monitoring/status/history.h"
 
 namespace epocharray {
 namespace {
@@ -19,6 +21,30 @@ constexpr uint32_t kLeastHotRequests = 2;
 constexpr Duration kLeastUsagePeriod = 50ms;
 
 }  // namespace
+
+using namespace std::chrono_literals;
+using observe::CheckoutSlice;
+
+void CheckoutMeter::add_wait(Duration time) {
+  waits_[CheckoutSlice::bin_of(time / 1.0s)].fetch_add(1, std::memory_order_relaxed);
+}
+
+void CheckoutMeter::add_interrupted(Duration time) {
+  ++latest_.interrupted;
+  latest_.longest_interrupted_s = std::max<double>(latest_.longest_interrupted_s, time / 1.0s);
+}
+
+void CheckoutMeter::sample(uint64_t hits) {
+  CheckoutSlice slice = std::exchange(latest_, {});
+  slice.unix_s = static_cast<int64_t>(observe::unix_seconds());
+  for (int bin = 0; bin < CheckoutSlice::kBins; ++bin) {
+    if (waits_[bin].load(std::memory_order_relaxed) != 0) {
+      slice.waits[bin] = waits_[bin].exchange(0);
+    }
+  }
+  slice.checkouts = slice.waited() + std::exchange(prompt_, 0) + hits - std::exchange(hits_, hits);
+  times_.add(slice);
+}
 
 Recorder::Recorder(Context& context) : context_(context), epoch_began_{context.loop.now()} {
   state_.name = context.settings.name;

@@ -2,14 +2,74 @@
 // program does, and the protocol tells it, as its Witness, how each sync goes.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <atomic>
+#include <optional>
 
-#include "monitoring/recorder/checkout_meter.h"
-#include "monitoring/recorder/run_pace.h"
+#include "io/context.h"
+#include "io/loop.h"
+#include "monitoring/status/checkout_times.h"
 #include "monitoring/status/status.h"
 #include "worker/worker.h"
 
 namespace epocharray {
+
+/// Use it on the loop, except where noted.
+class CheckoutMeter {
+ public:
+  /// For each checkout that is not a lock-free hit, and was served without a wait.
+  void add_prompt() { ++prompt_; }
+  /// Any thread may call it.
+  void add_wait(Duration time);
+  /// For a checkout that ended in an abort.
+  void add_interrupted(Duration time);
+
+  /// Books the checkouts that have ended since the last call under the present time of day.
+  /// `hits` is the running total of lock-free hits.
+  void sample(uint64_t hits);
+  const observe::CheckoutTimes& times() const { return times_; }
+  void clear() { times_ = {}; }
+
+ private:
+  std::array<std::atomic<uint32_t>, observe::CheckoutSlice::kBins> waits_{};
+  uint64_t prompt_ = 0;
+  uint64_t hits_ = 0;
+  observe::CheckoutSlice latest_;
+  observe::CheckoutTimes times_;
+};
+
+/// Estimates the rest of a run from what its program says it has done. Recent work counts most,
+/// since the steps of a simulation get slower or faster as it goes on.
+class RunPace {
+ public:
+  /// Work that was only replayed took no time, and says nothing about the rest.
+  void note(Time now, double done, double total, bool was_replayed) {
+    if (noted_at_ && !was_replayed && done > done_) {
+      recent_s_ = kMemory * recent_s_ + (now - *noted_at_) / std::chrono::duration<double>(1);
+      recent_work_ = kMemory * recent_work_ + (done - done_);
+    }
+    noted_at_ = now;
+    done_ = done;
+    total_ = total;
+  }
+
+  double fraction_done() const { return total_ > 0 ? std::clamp(done_ / total_, 0.0, 1.0) : 0; }
+  std::optional<double> seconds_left(Time now) const {
+    if (recent_work_ == 0) return std::nullopt;
+    const double since_s = (now - *noted_at_) / std::chrono::duration<double>(1);
+    return std::max(0.0, (total_ - done_) * recent_s_ / recent_work_ - since_s);
+  }
+
+ private:
+  static constexpr double kMemory = 0.98;
+
+  std::optional<Time> noted_at_;
+  double done_ = 0;
+  double total_ = 0;
+  double recent_s_ = 0;
+  double recent_work_ = 0;
+};
 
 /// Nothing in a worker depends on what this does. Use it on the loop, except where noted.
 class Recorder final : public Witness {

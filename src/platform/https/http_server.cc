@@ -1,6 +1,141 @@
 #include "platform/https/http_server.h"
 
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <sys/un.h>
+
+#include "base/files.h"
+#include "epocharray/errors.hpp"
+#include "platform/tcp/address.h"
+#include "platform/tcp/tls_session.h"
+
 namespace epocharray {
+namespace {
+
+namespace fs = std::filesystem;
+using tcp::Socket;
+
+constexpr Duration kHandshakeLimit = std::chrono::seconds(10);
+constexpr size_t kMaxUnproven = 2048;
+/// A launcher has up to four ports, each with two sets of unproven sockets. So strangers can hold
+/// at most half of its descriptors.
+constexpr size_t kSharesOfDescriptors = 16;
+constexpr size_t kCopyBytes = 16 << 10;
+
+size_t unproven_limit() {
+  rlimit limit{};
+  EA_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  return std::clamp<size_t>(limit.rlim_cur / kSharesOfDescriptors, 1, kMaxUnproven);
+}
+
+[[noreturn]] void throw_port_in_use(const Url& url, const std::string& reason) {
+  throw UsageError(fmt::format("can't listen on port {}: {}; choose another with {}", url.port,
+                               reason, url.secure ? "--port" : "--metrics"));
+}
+
+std::shared_ptr<Socket> listen_at(RealLoop& loop, const Url& url) {
+  try {
+    return Socket::listen(loop, tcp::listening_endpoint(url.host, url.port));
+  } catch (const std::system_error& error) {
+    throw_port_in_use(url, error.code().message());
+  }
+}
+
+/// A socket's address holds only 108 bytes, so the path goes through a descriptor of its folder.
+std::shared_ptr<Socket> connect_to_unix_socket(RealLoop& loop, const fs::path& path) {
+  const Descriptor folder(open(path.parent_path().c_str(), O_PATH | O_CLOEXEC));
+  Descriptor handle(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to_n(address.sun_path, sizeof address.sun_path - 1, "/proc/self/fd/{}/{}",
+                   folder.get(), path.filename().string());
+  if (connect(handle.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+    throw_errno("connect to", path);
+  }
+  return std::make_shared<Socket>(loop, handle.release());
+}
+
+/// Ends by throwing, when either side has closed.
+Task<> copy_bytes(Socket& from, Socket& to) {
+  while (true) {
+    const std::string bytes = co_await from.read_some(kCopyBytes);
+    co_await to.write_all(std::as_bytes(std::span(bytes)));
+  }
+}
+
+Task<> forward(RealLoop& loop, Socket& client, fs::path unix_socket) {
+  const std::shared_ptr<Socket> server = connect_to_unix_socket(loop, unix_socket);
+  client.keep_alive();
+  TaskGroup copying(loop);
+  copying.spawn(copy_bytes(client, *server));
+  copying.spawn(copy_bytes(*server, client));
+  co_await copying.wait();
+}
+
+}  // namespace
+
+void probe_port(const Url& url) {
+  // Not a loop's context: a thread in epoll_wait can keep a socket listening after its close.
+  boost::asio::io_context unwatched;
+  try {
+    const boost::asio::ip::tcp::acceptor probe(unwatched,
+                                               tcp::listening_endpoint(url.host, url.port));
+  } catch (const boost::system::system_error& error) {
+    throw_port_in_use(url, error.code().message());
+  }
+}
+
+GuardedPort::GuardedPort(RealLoop& loop, const Url& url, Tls tls, Serve serve)
+    : loop_(loop),
+      secure_(url.secure),
+      tls_(std::move(tls)),
+      serve_(std::move(serve)),
+      listener_(listen_at(loop, url)),
+      silent_(unproven_limit()),
+      shaking_hands_(unproven_limit()) {
+  scope_.spawn(tcp::accept_forever(loop, *listener_, [this](std::shared_ptr<Socket> socket) {
+    scope_.spawn(handle(std::move(socket)));
+  }));
+}
+
+Task<> GuardedPort::handle(std::shared_ptr<Socket> socket) {
+  try {
+    co_await admit(*socket);
+    // Without TLS nobody ever proves anything.
+    std::optional<tcp::UnprovenSockets::Entry> entry;
+    if (!secure_) entry.emplace(shaking_hands_, *socket);
+    co_await serve_(*socket);
+  } catch (const std::runtime_error&) {
+    // Every connection ends so: closed, idle, garbled or from a stranger.
+  }
+}
+
+Task<> GuardedPort::admit(Socket& socket) {
+  const auto deadline = loop_.after(kHandshakeLimit, [&socket] { socket.close(); });
+  std::optional<tcp::UnprovenSockets::Entry> entry(std::in_place, silent_, socket);
+  co_await socket.until(Socket::Event::readable);
+  if (!secure_) co_return;
+  entry.emplace(shaking_hands_, socket);
+  co_await tcp::TlsSession::start(socket, tcp::TlsSession::Role::listener, *tls_.context);
+}
+
+GuardingProxy::GuardingProxy(const std::vector<Route>& routes, const Tls& tls) {
+  loop_.enter([&] {
+    std::vector<std::unique_ptr<GuardedPort>> ports;
+    for (const Route& route : routes) {
+      const auto serve = [this, path = route.unix_socket](Socket& client) {
+        return forward(loop_, client, path);
+      };
+      ports.push_back(std::make_unique<GuardedPort>(loop_, route.url, tls, serve));
+    }
+    ports_ = std::move(ports);
+  });
+}
+
+GuardingProxy::~GuardingProxy() {
+  loop_.enter([this] { ports_.clear(); });
+}
+
 namespace {
 constexpr Duration kIdleLimit = std::chrono::seconds(10);
 }

@@ -1,8 +1,61 @@
+// Ports that only holders of the secret get past, and that a stranger's flood can't close to them.
 #pragma once
 
-#include "platform/https/guarded_port.h"
+#include <filesystem>
+
+#include "platform/https/credentials.h"
+#include "platform/https/http.h"
+#include "platform/tcp/strangers.h"
 
 namespace epocharray {
+
+/// Throws UsageError if the port is in use. Otherwise it is free again on return.
+void probe_port(const Url& url);
+
+/// Listens, and serves each client that TLS admits, or every client if the URL is not secure. Use
+/// it on the loop.
+class GuardedPort {
+ public:
+  /// The connection is closed when this returns, or throws std::runtime_error.
+  using Serve = std::function<Task<>(tcp::Socket&)>;
+
+  /// Throws UsageError if the port is in use.
+  GuardedPort(RealLoop& loop, const Url& url, Tls tls, Serve serve);
+
+ private:
+  Task<> handle(std::shared_ptr<tcp::Socket> socket);
+  Task<> admit(tcp::Socket& socket);
+
+  RealLoop& loop_;
+  const bool secure_;
+  const Tls tls_;
+  const Serve serve_;
+  const std::shared_ptr<tcp::Socket> listener_;
+  /// A real client speaks at once, so silent ones are kept apart, where they only displace each
+  /// other.
+  tcp::UnprovenSockets silent_;
+  tcp::UnprovenSockets shaking_hands_;
+  Scope scope_;
+};
+
+/// Puts guarded ports in front of a server that listens on Unix sockets, without TLS. It has a
+/// thread of its own, so that its owner may block.
+class GuardingProxy {
+ public:
+  struct Route {
+    Url url;
+    /// Its path may be of any length. While nothing listens there, clients are turned away.
+    std::filesystem::path unix_socket;
+  };
+
+  /// Throws UsageError if a port is in use.
+  GuardingProxy(const std::vector<Route>& routes, const Tls& tls);
+  ~GuardingProxy();
+
+ private:
+  RealLoop loop_;
+  std::vector<std::unique_ptr<GuardedPort>> ports_;
+};
 
 /// Serves pages to the clients that TLS admits, or to all if the URL is not secure. A request can
 /// only choose its page: there is no way to command it. Use it on the loop.

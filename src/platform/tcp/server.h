@@ -4,10 +4,46 @@
 
 #include <list>
 
-#include "platform/tcp/acceptor.h"
+#include "platform/tcp/handshake.h"
 #include "platform/tcp/incoming.h"
+#include "platform/tcp/strangers.h"
 
 namespace epocharray::tcp {
+
+/// Accepts connections, and hands over those whose other end proves that it holds the secret. The
+/// others cost a descriptor and a kilobyte for a short while, and their number is bounded.
+class Acceptor {
+ public:
+  struct Limits {
+    /// Connections that have yet to send a valid greeting. A real peer that is dropped here has
+    /// sent no request, and dials again.
+    size_t strangers = 0;
+    /// How long each of those may take.
+    Duration silence{};
+    /// Connections that have greeted us, and owe the answer to our challenge. Dropping a real one
+    /// would fail its calls, so they have no deadline and don't compete with strangers.
+    size_t challenged = 0;
+  };
+  using OnPeer = std::function<void(std::shared_ptr<Socket>, Lane)>;
+
+  /// The credentials must outlive it. `on_peer` must not destroy it.
+  Acceptor(RealLoop& loop, std::shared_ptr<Socket> listener, const Credentials& credentials,
+           Limits limits, OnPeer on_peer);
+
+ private:
+  Task<> admit(std::shared_ptr<Socket> socket);
+  Task<bool> hear_greeting(Socket& socket, Handshake& handshake);
+  Task<bool> challenge(Socket& socket, Handshake& handshake);
+
+  RealLoop& loop_;
+  const std::shared_ptr<Socket> listener_;
+  const Credentials& credentials_;
+  const Limits limits_;
+  const OnPeer on_peer_;
+  UnprovenSockets strangers_;
+  UnprovenSockets challenged_;
+  Scope scope_;
+};
 
 /// A worker's incoming connections, at most three for each peer. The caller closes them when they
 /// are idle, as only it can know that no request is on its way. The methods are those of Network.

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "storage/cache/frame.h"
-#include "storage/cache/history.h"
+#include "storage/cache/prospects.h"
 
 namespace epocharray {
 

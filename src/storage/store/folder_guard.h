@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "storage/store/contents.h"
+#include "storage/store/block_table.h"
 #include "storage/store/manifest_writer.h"
 #include "storage/store/slot_pool.h"
 

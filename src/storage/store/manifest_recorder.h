@@ -1,7 +1,7 @@
 // Decides what goes into the manifest, and in which order.
 #pragma once
 
-#include "storage/store/contents.h"
+#include "storage/store/block_table.h"
 #include "storage/store/folder_guard.h"
 
 namespace epocharray::store {

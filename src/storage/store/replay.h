@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "storage/store/contents.h"
+#include "storage/store/block_table.h"
 #include "storage/store/files.h"
 #include "storage/store/store.h"
 

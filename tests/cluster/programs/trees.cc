@@ -8,7 +8,7 @@
 #include "trees/knn/knn.h"
 #include "trees/memory_tree.h"
 #include "trees/motion.h"
-#include "trees/motion/saved_step.h"
+#include "trees/motion/step_passes.h"
 #include "trees/pair_counts.h"
 #include "trees/point_results.h"
 #include "trees/sort/sort_plan.h"

@@ -3,7 +3,7 @@
 
 #include "trees/gravity/kinds.h"
 #include "trees/gravity/mesh/mesh.h"
-#include "trees/gravity/mesh/near_nodes.h"
+#include "trees/gravity/mesh/stages.h"
 
 namespace epocharray::trees::gravity {
 

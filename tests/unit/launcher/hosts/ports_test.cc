@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
-#include "platform/https/guarded_port.h"
+#include "platform/https/http_server.h"
 
 namespace epocharray {
 namespace {

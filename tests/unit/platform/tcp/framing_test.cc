@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "platform/tcp/send_queue.h"
+#include "platform/tcp/connection.h"
 #include "unit/platform/tcp/read_frames.h"
 
 namespace epocharray::tcp {

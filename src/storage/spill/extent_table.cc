@@ -1,4 +1,4 @@
-#include "storage/spill/heap_allowance.h"
+#include "storage/spill/extent_table.h"
 
 #include <malloc.h>
 #include <sys/mman.h>

@@ -1,0 +1,212 @@
+#include "trees/tasks/searches.h"
+
+#include <fmt/format.h>
+
+#include "dataflow/shuffle/sorted_records.h"
+#include "dataflow/tables/dtype.h"
+#include "trees/fof/fof.h"
+#include "trees/pairs/matches.h"
+#include "trees/tasks/input_trees.h"
+
+namespace epocharray::trees {
+namespace {
+
+constexpr char kCatalogue[] = "groups";
+
+Columns catalogue_columns(const PointDecoder::Units& units) {
+  Columns columns = columns_of_record(fof::Group::kRecordType, sizeof(fof::Group));
+  columns[*find_column(columns, "mass")].unit = units.mass;
+  columns[*find_column(columns, "centre")].unit = units.length;
+  columns[*find_column(columns, "velocity")].unit = units.velocity;
+  return columns;
+}
+
+/// What the input has left in doubt becomes NaN.
+void write_catalogue(fof::Groups& groups, const PointDecoder& input, const OutputTable& output) {
+  const auto produce = [&](Phase& phase, std::uint64_t item, const OutputTable::Sink& sink) {
+    groups.list(phase, item, [&](std::uint64_t first, std::span<fof::Group> some) {
+      for (fof::Group& group : some) {
+        group.mass *= input.doubts().mass ? NAN : input.mass_scale();
+        for (int axis = 0; input.doubts().velocity && axis < 3; ++axis) group.velocity[axis] = NAN;
+      }
+      sink(first, std::as_writable_bytes(some));
+    });
+  };
+  groups.finish(output.write(groups.schedule(), produce));
+}
+
+/// Of the tree it needs only the layout.
+void write_numbers(Job& job, const fof::Groups& groups, const Tree& tree,
+                   const OutputTable& output) {
+  RowShuffle by_row(job, "_fof.results", tree, sizeof(std::int64_t));
+  const PassResults sent = groups.visit_points(
+      "number the points", [&](Phase& phase, std::uint64_t first, auto ids, auto numbers) {
+        by_row.add(phase, first, ids, std::as_bytes(numbers));
+      });
+  job.phase("drop the groups", [&](Phase&) { groups.drop(); });
+  by_row.finish(sent);
+  output.write_rows(by_row, [](const std::byte* record, std::byte* row) {
+    std::memcpy(row, record + sizeof(Point::id), sizeof(std::int64_t));
+  });
+}
+
+/// So that the catalogue's centres can be the input of another command in the same space.
+TableHeader header_for(const OpenedInputs& inputs) {
+  TableHeader header;
+  if (inputs.space.periodic()) header.box = inputs.space.lengths();
+  return header;
+}
+
+constexpr std::size_t kRowsPerWrite = 1 << 16;
+
+struct Row {
+  std::uint64_t row, reference_row;
+  double distance;
+};
+
+void write_rows(std::uint64_t first, std::span<const Match> matches, const Distances& distances,
+                const OutputTable::Sink& sink) {
+  std::vector<Row> rows;
+  for (std::size_t done = 0; done < matches.size(); done += rows.size()) {
+    rows.clear();
+    for (const Match& match :
+         matches.subspan(done, std::min(kRowsPerWrite, matches.size() - done))) {
+      rows.push_back({match.id, match.reference_id, distances.for_user(match.squared_distance)});
+    }
+    sink(first + done, std::as_writable_bytes(std::span(rows)));
+  }
+}
+
+void write_bins(Job& job, const PairsTask& task, const PairTotals& totals,
+                const std::string& unit) {
+  const bool weighted = !totals.weights.empty();
+  Columns columns{{"lower", "<f8", {}, unit}, {"upper", "<f8", {}, unit}};
+  if (weighted) columns.push_back({"counts", "<f8"});
+  columns.push_back({weighted ? "unweighted" : "counts", "<i8"});
+  std::vector<std::int64_t> words;
+  for (std::size_t bin = 0; bin < totals.pairs.size(); ++bin) {
+    words.push_back(std::bit_cast<std::int64_t>(task.edges[bin]));
+    words.push_back(std::bit_cast<std::int64_t>(task.edges[bin + 1]));
+    if (weighted) words.push_back(std::bit_cast<std::int64_t>(totals.weights[bin]));
+    words.push_back(totals.pairs[bin]);
+  }
+  OutputTable(job, task.output, totals.pairs.size(), columns)
+      .write(Schedule::even(1, 1, 1), [&](Phase&, std::uint64_t, const OutputTable::Sink& sink) {
+        std::vector<std::int64_t> copy = words;
+        sink(0, std::as_writable_bytes(std::span(copy)));
+      });
+}
+
+}  // namespace
+
+FofOutcome run_fof(Job& job, const FofTask& task) {
+  if (!(task.link >= 0)) throw UsageError(fmt::format("--link can't be {}", task.link));
+  const OpenedInputs inputs =
+      open_inputs(job, task.points, {}, task.input, PointDecoder::Dynamics::if_clear);
+  const PointDecoder& input = inputs.points();
+  check_spares_input(task.output, input.table());
+  check_spares_input(companion_of(task.output, kCatalogue), input.table());
+  begin_task(job,
+             fmt::format("fof of '{}' into '{}' (link {}, at least {} members)", task.points.name,
+                         task.output.name, task.link, task.min_members),
+             inputs.explanation, task.input.explain);
+  check_writable(job, task.output);
+
+  const InputTrees trees(job, "_fof", inputs, kSearchTreeShape);
+  fof::Groups groups(job, "_fof", trees.points(),
+                     {Distances(inputs).in_tree(task.link), task.min_members});
+  trees.drop();
+  const OutputTable output(job, task.output, input.table().rows, {{"group", "<i8"}},
+                           header_for(inputs),
+                           Companion{kCatalogue, groups.size(), catalogue_columns(input.units())});
+  write_catalogue(groups, input, output.companion());
+  write_numbers(job, groups, trees.points(), output);
+  return {input.table().rows, groups.size(), groups.largest(), *inputs.skipped_rows};
+}
+
+MatchOutcome run_match(Job& job, const MatchTask& task) {
+  if (!(task.radius >= 0)) throw UsageError(fmt::format("--radius can't be {}", task.radius));
+  const OpenedInputs inputs = open_inputs(job, task.points, task.references, task.input);
+  const Distances distances(inputs);
+  for (const PointDecoder& input : inputs.sets) check_spares_input(task.output, input.table());
+  begin_task(job,
+             fmt::format("match of '{}' with '{}' into '{}' (radius {})", task.points.name,
+                         task.references.name, task.output.name, task.radius),
+             inputs.explanation, task.input.explain);
+  check_writable(job, task.output);
+
+  const InputTrees trees(job, "_match", inputs, kSearchTreeShape);
+  const Matches matches(job, "_match.pairs", trees.points(),
+                        trees.has_references() ? &trees.references() : nullptr,
+                        distances.in_tree(task.radius));
+  if (task.input.explain) {
+    task.input.explain(
+        fmt::format("there are {} pairs, of {} bytes each", matches.size(), sizeof(Row)));
+  }
+  if (const double bytes = 1.0 * matches.size() * sizeof(Row); !has_room(job, task.output, bytes)) {
+    matches.abandon();
+    trees.drop();
+    throw UsageError(fmt::format(
+        "{}: {} pairs take {:.3g} GB, for which its disk has no room. Is --radius right?",
+        task.output.name, matches.size(), bytes / 1e9));
+  }
+  const OutputTable output(
+      job, task.output, matches.size(),
+      {{"row", "<i8"}, {"reference_row", "<i8"}, {"distance", "<f8", {}, distances.unit()}});
+  const Array<Match> found = matches.store();
+  trees.drop();
+
+  SortedRecords<Match> sorted(job, found, trees.points().layout);
+  output.write(sorted.schedule(), [&](Phase&, std::uint64_t bucket, const OutputTable::Sink& sink) {
+    sorted.read(bucket, [&](std::uint64_t first, std::span<const Match> some) {
+      write_rows(first, some, distances, sink);
+    });
+  });
+  sorted.drop();
+  return {matches.size(), *inputs.skipped_rows};
+}
+
+PairsOutcome run_pairs(Job& job, const PairsTask& task) {
+  PairBins bins{task.edges};
+  bins.check();
+  const OpenedInputs inputs = open_inputs(job, task.points, task.references, task.input);
+  const Distances distances(inputs);
+  for (double& edge : bins.edges) edge = distances.in_tree(edge);
+  bins.weighted = inputs.points().has_weights();
+  for (const PointDecoder& input : inputs.sets) check_spares_input(task.output, input.table());
+  begin_task(job,
+             fmt::format("pairs of '{}' and '{}' into '{}' (edges {})", task.points.name,
+                         task.references.name, task.output.name, fmt::join(task.edges, ",")),
+             inputs.explanation, task.input.explain);
+  if (!task.output.name.empty()) check_writable(job, task.output);
+
+  const InputTrees trees(job, "_pairs", inputs,
+                         {kSearchTreeShape.leaf_points, bins.weighted ? &weight_sums() : nullptr});
+  const PairTotals totals = trees.has_references()
+                                ? count_pairs(job, trees.points(), trees.references(), bins)
+                                : count_pairs(job, trees.points(), bins);
+  trees.drop();
+  const std::string& unit =
+      task.input.length_unit.empty() ? distances.unit() : task.input.length_unit;
+  if (!task.output.name.empty()) write_bins(job, task, totals, unit);
+  return {totals, trees.points().layout.points, trees.references().layout.points, inputs.space,
+          *inputs.skipped_rows};
+}
+
+TreeOutcome run_tree(Job& job, const TreeTask& task) {
+  const std::string stem = prepare_to_save(job, task.name);
+  const OpenedInputs inputs =
+      open_inputs(job, task.points, {}, task.input, PointDecoder::Dynamics::if_clear);
+  const PointDecoder& input = inputs.points();
+  begin_task(job, fmt::format("a tree of '{}' called '{}'", task.points.name, task.name),
+             inputs.explanation, task.input.explain);
+  const Tree tree =
+      build_tree(job, load_points(job, stem, input),
+                 {kSearchTreeShape.leaf_points, input.has_weights() ? &weight_sums() : nullptr});
+  save_tree(job, task.name, tree, input.shared_table(),
+            {inputs.origins[0].columns, inputs.options.box, inputs.options.open,
+             input.on_skipped() != nullptr, input.units().length});
+  return {tree.layout.points, *inputs.skipped_rows};
+}
+
+}  // namespace epocharray::trees

@@ -50,8 +50,8 @@ void add_worker_settings(CLI::App& app, Settings& worker) {
                   "How long to wait for lost data or a lost ledger");
 }
 
-void add_monitor_options(CLI::App& app, observe::MonitorOptions& monitor) {
-  using Progress = observe::MonitorOptions::Progress;
+void add_monitor_options(CLI::App& app, monitoring::MonitorOptions& monitor) {
+  using Progress = monitoring::MonitorOptions::Progress;
   static const std::map<std::string, Progress> kProgress{
       {"auto", Progress::automatic}, {"lines", Progress::lines}, {"none", Progress::none}};
   app.option_defaults()->group("Watching");

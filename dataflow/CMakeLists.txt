@@ -8,7 +8,7 @@ ea_numeric_library(passes
   DEPENDS epocharray)
 
 ea_numeric_library(shuffle
-  SOURCES shuffle/components.cc shuffle/directory.cc shuffle/districts.cc shuffle/readers.cc
+  SOURCES shuffle/components.cc shuffle/directory.cc shuffle/partitions.cc shuffle/readers.cc
           shuffle/runs.cc shuffle/shuffle.cc
   DEPENDS ea_passes)
 

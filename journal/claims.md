@@ -47,7 +47,7 @@ nobody who would not have been refused. Round trips in the interleaved case fell
 Unlike a delegate, a borrower may be waiting at the arbiter when its recall comes, and two of them can wait for each
 other's loans. So every claim also ends its sender's loan, and a claim waits for a loan's end, not for the recall's
 reply. That leaves stale recalls, and a borrower gets no new loan until its recall is answered. Without that rule
-seed 62 grants an overlap (`loan-during-recall.patch`). The simulator also found a lost wake-up in the first form,
+seed 62 grants an overlap (`lock-ahead-during-recall.patch`). The simulator also found a lost wake-up in the first form,
 when the arbiter recalled its own loan.
 
 ## Claims in a fixed memory

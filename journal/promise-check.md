@@ -177,7 +177,7 @@ to 81 MiB afterwards. The reason was found later:
 | no-wait-for-stale-leases | a read 699 ms late, with a failure timeout of 10 s; nothing with 2 s |
 | slot-freed-at-prepare, no-fsync-of-blocks | blocks without a sound copy |
 | both-copies-on-one-machine, recall-overtakes-claim | a job that stops committing |
-| lease-from-receipt, no-fence-on-commit, no-fence-on-generation, prepare-dropped-before-raise, no-fsync-of-manifest, no-fsync-before-seal | **not caught** |
+| lease-from-receipt, no-fence-on-commit, no-fence-on-generation, prepare-dropped-before-view-change, no-fsync-of-manifest, no-fsync-before-seal | **not caught** |
 
 The last six need a fault within a very short window, or a disk whose own cache forgets. Real
 processes rarely give the first, and a loop device never gives the second: they are the simulator's.

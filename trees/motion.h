@@ -13,7 +13,7 @@ struct Motion {
   PassResults results;                    ///< With the kick's own reductions.
   /// The share of the points that change their bucket, if a rebuild is to follow. If there are too
   /// many, the counting stops early, and this is an estimate.
-  double leaver_share = 0;
+  double migrant_share = 0;
 };
 
 /// A step would have given some points coordinates that are not usable. The old velocities of the

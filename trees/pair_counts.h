@@ -23,7 +23,7 @@ class PairCounts {
     for (const double radius : radii) squared_radii_.push_back(radius * radius);
   }
 
-  Verdict judge(std::uint32_t query, const Source& source) {
+  Verdict score(std::uint32_t query, const Source& source) {
     const Node &a = nodes_[query], &b = source.node;
     const std::size_t bin = bin_of(space_.squared_gap(a.box, b.box));
     if (bin == bin_of(space_.squared_span(a.box, b.box))) {
@@ -33,7 +33,7 @@ class PairCounts {
     return open_the_larger(a, b);
   }
 
-  void meet(std::uint32_t query, const Source&, std::span<const Point> sources) {
+  void base_case(std::uint32_t query, const Source&, std::span<const Point> sources) {
     const Range range = nodes_[query].points;
     for (const Point& point : points_.subspan(range.begin, range.size())) {
       for (const Point& source : sources) {

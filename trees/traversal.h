@@ -11,7 +11,7 @@ namespace epocharray::trees {
 /// A rule's answer for a pair of a query node and a source node.
 enum class Verdict {
   done,         ///< The rule has dealt with the pair: pruned it, or used the source's summary.
-  open_source,  ///< Go on with the source's children; or, for a leaf, `meet` its points.
+  open_source,  ///< Go on with the source's children; or, for a leaf, `base_case` its points.
   open_query,   ///< Go on with the query's children. For a query leaf it means open_source.
 };
 
@@ -23,30 +23,33 @@ inline Verdict open_the_larger(const Node& query, const Node& source) {
 }
 
 template <class R, class P>
-concept Meets = requires(R rule, std::uint32_t query, const Source& source,
-                         std::span<const P> points) { rule.meet(query, source, points); };
+concept HasBaseCase =
+    requires(R rule, std::uint32_t query, const Source& source, std::span<const P> points) {
+      rule.base_case(query, source, points);
+    };
 
-/// Every pair of a query point and a source point is covered by exactly one `done` or one `meet`.
-/// `query` is an index into the query tree's nodes. The pairs come in no promised order: one whose
-/// blocks are still in flight is put off, and then judged again, so only `done` may have effects.
+/// Every pair of a query point and a source point is covered by exactly one `done` or one
+/// `base_case`. `query` is an index into the query tree's nodes. The pairs come in no promised
+/// order: one whose blocks are still in flight is put off, and then scored again, so only `done`
+/// may have effects.
 ///
-/// `meet` takes a span of Points, or of SourcePoints if those will do: they are half as many bytes
-/// to fetch, and they can be read during a step.
+/// `base_case` takes a span of Points, or of SourcePoints if those will do: they are half as many
+/// bytes to fetch, and they can be read during a step.
 ///
 /// That holds in a periodic box too. A rule that measures with the tree's Space, and so between
 /// nearest images, is right in both kinds of space and for any radius.
 ///
 /// A rule may also have:
-///   double urgency(query, source)  at a query leaf, sources with lower values go first;
+///   double priority(query, source)  at a query leaf, sources with lower values go first;
 ///   bool can_wait(query)           false keeps the query's pairs from being put off.
 template <class R>
 concept Rule = requires(R rule, std::uint32_t query, const Source& source) {
-  { rule.judge(query, source) } -> std::same_as<Verdict>;
-} && (Meets<R, Point> || Meets<R, SourcePoint>);
+  { rule.score(query, source) } -> std::same_as<Verdict>;
+} && (HasBaseCase<R, Point> || HasBaseCase<R, SourcePoint>);
 
 template <class R>
 concept Searches =
-    requires(R rule, std::uint32_t query, const Source& source) { rule.urgency(query, source); };
+    requires(R rule, std::uint32_t query, const Source& source) { rule.priority(query, source); };
 
 /// Walks down the query tree, which is in memory, with the list of the sources that are still
 /// undecided. Only queries get results, so each result has one writer.
@@ -74,7 +77,7 @@ class Traversal {
 
  private:
   static constexpr std::size_t kMaxWaitingPairs = 1 << 15;
-  /// Of one query leaf in one round, for a rule with `urgency`.
+  /// Of one query leaf in one round, for a rule with `priority`.
   static constexpr std::size_t kMaxRequests = 6;
 
   struct Pair {
@@ -108,7 +111,7 @@ class Traversal {
   /// At an inner query node: appends to `lists_` what is left of `source` for its children.
   template <class R>
   void sift(std::uint32_t query, Source& source, R& rule) {
-    const Verdict verdict = rule.judge(query, source);
+    const Verdict verdict = rule.score(query, source);
     if (verdict == Verdict::done) return;
     const bool no_room = !source.node.is_leaf() && !source.children && sources_.full();
     if (verdict == Verdict::open_query || no_room) return lists_.push_back(&source);
@@ -117,7 +120,7 @@ class Traversal {
       if (!can_wait(query, rule)) return lists_.push_back(&source);
       if (put_off(query, source)) return request(waiting_.back());
     }
-    if (source.node.is_leaf()) return meet(query, source, rule);
+    if (source.node.is_leaf()) return base_case(query, source, rule);
     Source* children = sources_.children(source);
     sift(query, children[0], rule);
     sift(query, children[1], rule);
@@ -132,7 +135,7 @@ class Traversal {
       // sort would.
       const auto most_urgent = std::ranges::min_element(
           lists_.begin() + first, lists_.end(), {},
-          [&](const Source* source) { return rule.urgency(query, *source); });
+          [&](const Source* source) { return rule.priority(query, *source); });
       descend(query, **most_urgent, rule);
       for (auto it = lists_.begin() + first; it != lists_.end(); ++it) {
         if (it != most_urgent) descend(query, **it, rule);
@@ -151,12 +154,12 @@ class Traversal {
     std::size_t count = waiting_.size() - first;
     if constexpr (Searches<R>) {
       const auto is_done = [&](const Pair& pair) {
-        return rule.judge(pair.query, *pair.source) == Verdict::done;
+        return rule.score(pair.query, *pair.source) == Verdict::done;
       };
       waiting_.erase(std::remove_if(waiting_.begin() + first, waiting_.end(), is_done),
                      waiting_.end());
       std::ranges::sort(waiting_.begin() + first, waiting_.end(), {},
-                        [&](const Pair& pair) { return rule.urgency(pair.query, *pair.source); });
+                        [&](const Pair& pair) { return rule.priority(pair.query, *pair.source); });
       count = std::min(waiting_.size() - first, kMaxRequests);
     }
     for (Pair& pair : std::span(waiting_).subspan(first, count)) request(pair);
@@ -170,18 +173,18 @@ class Traversal {
   /// At a query leaf: settles it against all of `source`.
   template <class R>
   void descend(std::uint32_t query, Source& source, R& rule) {
-    if (rule.judge(query, source) != Verdict::done) open(query, source, rule);
+    if (rule.score(query, source) != Verdict::done) open(query, source, rule);
   }
 
   template <class R>
   void open(std::uint32_t query, Source& source, R& rule) {
     if (!sources_.is_ready(source) && can_wait(query, rule) && put_off(query, source)) return;
-    if (source.node.is_leaf()) return meet(query, source, rule);
+    if (source.node.is_leaf()) return base_case(query, source, rule);
     const bool borrowed = !source.children && sources_.full();
     Source* children = sources_.children(source);
     bool second_first = false;
     if constexpr (Searches<R>) {
-      second_first = rule.urgency(query, children[1]) < rule.urgency(query, children[0]);
+      second_first = rule.priority(query, children[1]) < rule.priority(query, children[0]);
     }
     descend(query, children[second_first], rule);
     descend(query, children[!second_first], rule);
@@ -189,11 +192,11 @@ class Traversal {
   }
 
   template <class R>
-  void meet(std::uint32_t query, const Source& leaf, R& rule) {
-    if constexpr (!Meets<R, Point>) {
-      rule.meet(query, leaf, sources_.source_points(leaf));
+  void base_case(std::uint32_t query, const Source& leaf, R& rule) {
+    if constexpr (!HasBaseCase<R, Point>) {
+      rule.base_case(query, leaf, sources_.source_points(leaf));
     } else {
-      rule.meet(query, leaf, sources_.points(leaf));
+      rule.base_case(query, leaf, sources_.points(leaf));
     }
   }
 

@@ -107,7 +107,7 @@ dataflow::PassResults scan(Job& job, const Input& input, const auto& make_checke
   };
   return dataflow::run_pass(
       job, {.name = "check",
-            .schedule = dataflow::Schedule::even(layout.items(), layout.lanes, 1).backwards(),
+            .schedule = dataflow::Schedule::even(layout.items(), layout.shards, 1).backwards(),
             .home = home,
             .body = body});
 }

@@ -9,8 +9,8 @@
 namespace epocharray::bench {
 namespace {
 
+using monitoring::HostUsage;
 using nlohmann::ordered_json;
-using observe::HostUsage;
 
 constexpr const char* kReduction = "core_usage";
 constexpr std::array kWaits{"reads", "writes", "others", "sync"};
@@ -37,8 +37,8 @@ struct Row {
   ordered_json core_seconds() const {
     ordered_json by_use;
     const auto seconds = usage.core_seconds();
-    for (size_t use = 0; use < observe::kCoreUses; ++use) {
-      by_use[observe::kCoreUseNames[use]] = rounded(seconds[use]);
+    for (size_t use = 0; use < monitoring::kCoreUses; ++use) {
+      by_use[monitoring::kCoreUseNames[use]] = rounded(seconds[use]);
     }
     return by_use;
   }

@@ -164,7 +164,7 @@ class MainJob {
       };
       motion = kick_and_drift(job_, name, tree_, plan, kick);
     });
-    if (drift_of(step)) leaver_shares_.push_back(motion.leaver_share);
+    if (drift_of(step)) migrant_shares_.push_back(motion.migrant_share);
     search_seconds_ +=
         motion.results.real("search seconds", Reduce::sum) / stages_.first().integer("threads");
     stages_.check("check " + name,
@@ -223,7 +223,7 @@ class MainJob {
   std::vector<Point> expected_;  // The last step's probes, where it should have put them.
   std::vector<trees::gravity::ForceErrors> force_errors_;
   std::vector<double> median_moves_;
-  std::vector<double> leaver_shares_;
+  std::vector<double> migrant_shares_;
   std::vector<std::string> failures_;
 };
 
@@ -283,7 +283,7 @@ ordered_json MainJob::figures() const {
       {"force_rms_error", worst(&trees::gravity::ForceErrors::rms)},
       {"force_p99_error", worst(&trees::gravity::ForceErrors::p99)},
       {"median_move_over_kth_distance", median_moves_},
-      {"leaver_shares", leaver_shares_},
+      {"migrant_shares", migrant_shares_},
       {"neighbour_digest", fmt::format("{:016x}", census_->neighbour_digest)},
       {"neighbour_digest_compared", known_digest_.has_value()},
       {"motion_digest", fmt::format("{:016x}", census_->motion_digest)},

@@ -12,7 +12,7 @@
 #include "bench/measure/stopwatch.h"
 #include "io/buffer_pool.h"
 #include "io/disk.h"
-#include "storage/codec/image.h"
+#include "storage/codec/encoded_block.h"
 #include "trees/generate.h"
 #include "trees/memory_tree.h"
 
@@ -28,14 +28,15 @@ constexpr size_t kNumbers = 16 << 20;
 struct Codec {
   const char* name;
   std::function<size_t(const std::byte* block, const Buffer& into)> compress;
-  std::function<void(const Buffer& image, const Buffer& into)> expand;
+  std::function<void(const Buffer& encoded, const Buffer& into)> expand;
 };
 
 Codec bit_planes() {
-  return {
-      "bit planes",
-      [](const std::byte* block, const Buffer& into) { return compress(block, into).size(); },
-      [](const Buffer& image, const Buffer& into) { EA_CHECK(expand(image.span(), into.span())); }};
+  return {"bit planes",
+          [](const std::byte* block, const Buffer& into) { return compress(block, into).size(); },
+          [](const Buffer& encoded, const Buffer& into) {
+            EA_CHECK(expand(encoded.span(), into.span()));
+          }};
 }
 
 Codec plain_copy() {
@@ -44,8 +45,8 @@ Codec plain_copy() {
             std::memcpy(into.data(), block, kBlockBytes);
             return kBlockBytes;
           },
-          [](const Buffer& image, const Buffer& into) {
-            std::memcpy(into.data(), image.data(), kBlockBytes);
+          [](const Buffer& encoded, const Buffer& into) {
+            std::memcpy(into.data(), encoded.data(), kBlockBytes);
           }};
 }
 
@@ -55,12 +56,13 @@ double microseconds_of(const std::function<void()>& work) {
   return watch.seconds() * 1e6;
 }
 
-/// Each block comes from memory, as a frame does, and its image stays in the processor's cache.
+/// Each block comes from memory, as a frame does, and its encoded form stays in the processor's
+/// cache.
 template <class Record>
 void measure(const char* name, const std::vector<Record>& records) {
   constexpr size_t kPerBlock = kBlockBytes / sizeof(Record);
   const size_t blocks = records.size() / kPerBlock - 1;
-  const Buffer image(map_memory(kBlockBytes), kBlockBytes);
+  const Buffer encoded(map_memory(kBlockBytes), kBlockBytes);
   const Buffer frame(map_memory(kBlockBytes), kBlockBytes);
   fmt::print("{}\n", name);
   for (const Codec& codec : {bit_planes(), plain_copy()}) {
@@ -68,8 +70,8 @@ void measure(const char* name, const std::vector<Record>& records) {
     for (size_t index = 0; index < blocks; ++index) {
       const auto* block = reinterpret_cast<const std::byte*>(&records[index * kPerBlock]);
       size_t bytes = 0;
-      compress_us += microseconds_of([&] { bytes = codec.compress(block, image); });
-      expand_us += microseconds_of([&] { codec.expand(image.first(bytes), frame); });
+      compress_us += microseconds_of([&] { bytes = codec.compress(block, encoded); });
+      expand_us += microseconds_of([&] { codec.expand(encoded.first(bytes), frame); });
       EA_CHECK(std::memcmp(frame.data(), block, kBlockBytes) == 0);
       sent_bytes += static_cast<double>(bytes);
       stored_bytes += static_cast<double>(round_up_to_page(bytes));

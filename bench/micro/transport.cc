@@ -37,7 +37,8 @@ struct Board {
   void meet() { pthread_barrier_wait(&barrier); }
 };
 
-/// Without `mesh`, each even worker fetches from the next. With it, all call all on every lane.
+/// Without `mesh`, each even worker fetches from the next. With it, all call all on every traffic
+/// class.
 class Worker {
  public:
   Worker(const Plan& plan, Board& board, size_t rank) : plan_(plan), board_(board), rank_(rank) {}
@@ -78,15 +79,15 @@ class Worker {
     const Buffer space = Buffer::of(std::string(plan_.bytes, 0));
     size_t answered = 0;
     while (started_ < calls) {
-      const size_t step = plan_.mesh ? started_ : 3 + static_cast<size_t>(Lane::read);
+      const size_t step = plan_.mesh ? started_ : 3 + static_cast<size_t>(TrafficClass::read);
       ++started_;
-      const auto lane = static_cast<Lane>(step % 3);
+      const auto traffic_class = static_cast<TrafficClass>(step % 3);
       const Packet request = {std::string(32, 'h'),
-                              lane == Lane::write ? random_block() : Buffer()};
+                              traffic_class == TrafficClass::write ? random_block() : Buffer()};
       const char* peer = board_.addresses[(rank_ + step / 3) % plan_.workers].data();
       Future<Network::Outcome> outcome(loop_);
       const auto deadline = loop_.after(std::chrono::seconds(5), [] {});
-      const auto pending = network_->call(peer, lane, request, space, outcome.callback());
+      const auto pending = network_->call(peer, traffic_class, request, space, outcome.callback());
       const Network::Outcome result = co_await outcome.get();
       result.error.empty() ? ++answered : ++board_.failed;
     }

@@ -17,7 +17,7 @@ namespace epocharray::cli {
 namespace {
 
 namespace fs = std::filesystem;
-using observe::Status;
+using monitoring::Status;
 
 constexpr std::chrono::seconds kWatchPeriod{1};
 constexpr const char* kClearScreen = "\x1b[H\x1b[J";
@@ -37,7 +37,7 @@ constexpr const char* kReportExamples = R"(Examples:
 Status status_in(const fs::path& folder) {
   // In this order, since a launcher writes its last status before it lets go of the folder.
   const bool is_running = is_in_use(folder);
-  std::optional<Status> status = observe::read_status_file(folder);
+  std::optional<Status> status = monitoring::read_status_file(folder);
   if (!status) return {};
   if (!is_running && !status->exit_code) {
     status->exit_code = kExitKilled;
@@ -138,7 +138,7 @@ Action define_report(CLI::App& app) {
   app.footer(kReportExamples);
   return [source, options] {
     const std::string picture = options->picture.empty() ? "" : read_file(options->picture).value();
-    observe::write_report(options->output, source->get(), picture);
+    monitoring::write_report(options->output, source->get(), picture);
     fmt::print("wrote {}\n", options->output);
     return 0;
   };

@@ -13,9 +13,9 @@ namespace {
 
 using namespace csv;
 
-constexpr std::uint64_t kMinPieceBytes = 256 << 10;
+constexpr std::uint64_t kMinChunkBytes = 256 << 10;
 /// Their summaries must fit in one sync's results.
-constexpr std::uint64_t kMaxPieces = 1 << 16;
+constexpr std::uint64_t kMaxChunks = 1 << 16;
 constexpr std::int64_t kNowhere = INT64_MAX;
 constexpr std::size_t kEvidenceWords = sizeof(Evidence) / sizeof(std::int64_t);
 
@@ -30,13 +30,13 @@ struct Comments : TableReader {
 };
 
 /// The lines that begin in some bytes of one file.
-struct Piece {
+struct Chunk {
   std::size_t file = 0;
   Range bytes;
   std::uint64_t lines_before = 0;  ///< In its file. Known after the scan.
 };
 
-/// What the scan found in a piece. It stops at a bad line, which is then the last of `lines`.
+/// What the scan found in a chunk. It stops at a bad line, which is then the last of `lines`.
 struct Summary {
   std::uint32_t lines = 0;
   std::uint32_t rows = 0;
@@ -53,9 +53,9 @@ class CsvReader : public TableReader {
     origin = paths_[0];
     if (paths_.size() > 1) origin += fmt::format(" and {} more files", paths_.size() - 1);
     const std::vector<Head> heads = read_heads();
-    cut_into_pieces(heads);
+    cut_into_chunks(heads);
     const Results results = job.phase("scan " + origin, [&](Phase& phase) {
-      phase.for_each(pieces_.size(), [&](std::uint64_t piece) { scan(phase, piece); });
+      phase.for_each(chunks_.size(), [&](std::uint64_t chunk) { scan(phase, chunk); });
     });
     count_rows(heads, results.gathered<Summary>("summaries"));
     choose_types(results.integers("evidence"), results.integers("first_text"));
@@ -63,9 +63,9 @@ class CsvReader : public TableReader {
 
   void read(const Wanted&, std::uint64_t first_row, std::span<std::byte> into) const override {
     const std::uint64_t bytes = row_bytes(columns);
-    rows_by_piece_.read(first_row, bytes, into,
-                        [&](std::size_t piece, std::uint64_t first, std::span<std::byte> part) {
-                          const auto all = parsed_.get(piece, [&] { return parse_piece(piece); });
+    rows_by_chunk_.read(first_row, bytes, into,
+                        [&](std::size_t chunk, std::uint64_t first, std::span<std::byte> part) {
+                          const auto all = parsed_.get(chunk, [&] { return parse_chunk(chunk); });
                           std::memcpy(part.data(), &(*all)[first * bytes], part.size());
                         });
   }
@@ -91,27 +91,27 @@ class CsvReader : public TableReader {
     return heads;
   }
 
-  void cut_into_pieces(const std::vector<Head>& heads) {
+  void cut_into_chunks(const std::vector<Head>& heads) {
     std::uint64_t total = 0;
     for (const Head& head : heads) total += head.data.size();
-    const std::uint64_t step = std::max(kMinPieceBytes, total / kMaxPieces);
+    const std::uint64_t step = std::max(kMinChunkBytes, total / kMaxChunks);
     for (std::size_t file = 0; file < heads.size(); ++file) {
       const Range data = heads[file].data;
       for (std::uint64_t begin = data.begin; begin < data.end; begin += step) {
-        pieces_.push_back({file, {begin, std::min(begin + step, data.end)}});
+        chunks_.push_back({file, {begin, std::min(begin + step, data.end)}});
       }
     }
   }
 
-  std::string text_of(const Piece& piece) const {
-    const auto file = opened_.get(piece.file, [&] { return inputs_.open(paths_[piece.file]); });
-    if (piece.bytes.begin != kByteOrderMark.size()) return read_lines(*file, piece.bytes);
+  std::string text_of(const Chunk& chunk) const {
+    const auto file = opened_.get(chunk.file, [&] { return inputs_.open(paths_[chunk.file]); });
+    if (chunk.bytes.begin != kByteOrderMark.size()) return read_lines(*file, chunk.bytes);
     // These three bytes may be a mark, which no newline follows.
-    return read_lines(*file, {0, piece.bytes.end}).substr(kByteOrderMark.size());
+    return read_lines(*file, {0, chunk.bytes.end}).substr(kByteOrderMark.size());
   }
 
-  void scan(Phase& phase, std::uint64_t piece) const {
-    std::string text = text_of(pieces_[piece]);
+  void scan(Phase& phase, std::uint64_t chunk) const {
+    std::string text = text_of(chunks_[chunk]);
     std::vector<Evidence> evidence(columns.size());
     std::vector<std::int64_t> text_places(columns.size(), kNowhere);
     Summary summary;
@@ -124,61 +124,61 @@ class CsvReader : public TableReader {
       for (std::size_t index = 0; index < columns.size(); ++index) {
         evidence[index].add(lines.fields()[index]);
         if (evidence[index].has_text != 0 && text_places[index] == kNowhere) {
-          text_places[index] = static_cast<std::int64_t>(piece << 32 | lines.count());
+          text_places[index] = static_cast<std::int64_t>(chunk << 32 | lines.count());
         }
       }
     }
     summary.lines = lines.count();
     std::vector<std::int64_t> words(evidence.size() * kEvidenceWords);
     std::memcpy(words.data(), evidence.data(), std::span(words).size_bytes());
-    phase.gather("summaries", piece, summary);
+    phase.gather("summaries", chunk, summary);
     phase.reduce("evidence", Reduce::max, words);
     phase.reduce("first_text", Reduce::min, text_places);
   }
 
-  std::string place(const Piece& piece, std::uint64_t line) const {
-    return fmt::format("{}: line {}", paths_[piece.file], piece.lines_before + line);
+  std::string place(const Chunk& chunk, std::uint64_t line) const {
+    return fmt::format("{}: line {}", paths_[chunk.file], chunk.lines_before + line);
   }
 
   void count_rows(std::vector<Head> heads, const std::vector<Summary>& summaries) {
-    if (summaries.size() != pieces_.size()) throw UsageError(origin + ": it has changed");
-    for (std::size_t index = 0; index < pieces_.size(); ++index) {
-      Piece& piece = pieces_[index];
+    if (summaries.size() != chunks_.size()) throw UsageError(origin + ": it has changed");
+    for (std::size_t index = 0; index < chunks_.size(); ++index) {
+      Chunk& chunk = chunks_[index];
       const auto [lines, row_count, fields] = summaries[index];
-      piece.lines_before = std::exchange(heads[piece.file].lines, heads[piece.file].lines + lines);
+      chunk.lines_before = std::exchange(heads[chunk.file].lines, heads[chunk.file].lines + lines);
       if (fields == 0) {
-        throw UsageError(place(piece, lines) + " has a quote that does not close its field");
+        throw UsageError(place(chunk, lines) + " has a quote that does not close its field");
       }
       if (fields > 0) {
         throw UsageError(
-            fmt::format("{} has {} fields, not {}", place(piece, lines), fields, columns.size()));
+            fmt::format("{} has {} fields, not {}", place(chunk, lines), fields, columns.size()));
       }
-      rows_by_piece_.add(row_count);
+      rows_by_chunk_.add(row_count);
     }
-    rows = rows_by_piece_.rows();
+    rows = rows_by_chunk_.rows();
   }
 
   void choose_types(const std::vector<std::int64_t>& words,
                     const std::vector<std::int64_t>& text_places) {
     for (std::size_t index = 0; index < columns.size(); ++index) {
       Evidence evidence;
-      if (!pieces_.empty()) {
+      if (!chunks_.empty()) {
         std::memcpy(static_cast<void*>(&evidence), &words[index * kEvidenceWords], sizeof evidence);
       }
       columns[index].type = evidence.type();
       if (evidence.has_text == 0) continue;
       const std::int64_t at = text_places[index];
-      first_text[columns[index].name] = place(pieces_[at >> 32], at & UINT32_MAX);
+      first_text[columns[index].name] = place(chunks_[at >> 32], at & UINT32_MAX);
     }
   }
 
-  std::shared_ptr<std::vector<std::byte>> parse_piece(std::size_t piece) const {
+  std::shared_ptr<std::vector<std::byte>> parse_chunk(std::size_t chunk) const {
     const std::vector<Placement> places = places_in_rows(0, columns);
     std::vector<std::uint64_t> sizes;
     for (const Column& column : columns) sizes.push_back(column.bytes());
     const std::uint64_t bytes = row_bytes(columns);
-    auto all = std::make_shared<std::vector<std::byte>>(rows_by_piece_.rows_of(piece) * bytes);
-    std::string text = text_of(pieces_[piece]);
+    auto all = std::make_shared<std::vector<std::byte>>(rows_by_chunk_.rows_of(chunk) * bytes);
+    std::string text = text_of(chunks_[chunk]);
     Lines lines(text, dialect_);
     for (std::span<std::byte> rest = *all; !rest.empty(); rest = rest.subspan(bytes)) {
       bool fits = lines.next() && lines.fields().size() == columns.size();
@@ -187,7 +187,7 @@ class CsvReader : public TableReader {
             parse(lines.fields()[i], columns[i].type[1], rest.subspan(places[i].offset, sizes[i]));
       }
       if (!fits) {
-        throw UsageError(place(pieces_[piece], lines.count()) + " changed while it was being read");
+        throw UsageError(place(chunks_[chunk], lines.count()) + " changed while it was being read");
       }
     }
     return all;
@@ -196,8 +196,8 @@ class CsvReader : public TableReader {
   std::vector<std::string> paths_;
   InputFiles inputs_;
   Dialect dialect_;
-  std::vector<Piece> pieces_;
-  Pieces rows_by_piece_;
+  std::vector<Chunk> chunks_;
+  RowRanges rows_by_chunk_;
   mutable Recent<InputFile> opened_;
   mutable Recent<std::vector<std::byte>> parsed_;
 };

@@ -144,7 +144,7 @@ class Stack : public TableReader {
       into[row * bytes - 1] = std::byte(header.kinds[kind].type);
   }
 
-  Pieces pieces_;
+  RowRanges pieces_;
   /// For each column but the last, kTypeColumn: its index in each kind's table.
   std::vector<std::vector<std::size_t>> sources_;
 };

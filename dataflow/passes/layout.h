@@ -13,30 +13,30 @@ namespace epocharray::dataflow {
 struct Layout {
   std::uint64_t points = 0;
   /// One for each machine that there was at the load, or for each worker if a machine's workers
-  /// don't share their blocks. Schedule tells what a lane is.
-  std::uint64_t lanes = 1;
+  /// don't share their blocks. Schedule tells what a shard is.
+  std::uint64_t shards = 1;
   std::uint64_t machines = 1;
-  std::uint64_t workers = lanes;
-  std::uint64_t threads_per_lane = 1;
+  std::uint64_t workers = shards;
+  std::uint64_t threads_per_shard = 1;
   /// The memory that each thread may take out of the cache to sort in.
   std::uint64_t thread_bytes = 0;
   /// A bucket is a box of space whose points one thread sorts in memory.
   std::uint64_t buckets = 1;
   std::uint64_t max_bucket_points = 0;
-  /// A district is a box of space with an equal share of the buckets. Each machine, or some of its
-  /// lanes, has `district_turns` consecutive ones.
-  std::uint64_t districts = 1;
-  std::uint64_t district_turns = 1;
+  /// A partition is a box of space with an equal share of the buckets. Each machine, or some of its
+  /// shards, has `partition_waves` consecutive ones.
+  std::uint64_t partitions = 1;
+  std::uint64_t partition_waves = 1;
   /// The size of an item of a sweep. A power of two, so that items are whole blocks or extents.
   std::uint64_t item_points = 1;
-  /// One point in this many is sampled to choose the buckets, and to choose the districts.
+  /// One point in this many is sampled to choose the buckets, and to choose the partitions.
   std::uint64_t sample_stride = 1;
-  std::uint64_t district_sample_stride = 1;
+  std::uint64_t partition_sample_stride = 1;
   /// How many rows of the input were left out. The points' ids then have gaps.
   std::uint64_t skipped_rows = 0;
 
   std::uint64_t rows() const { return points + skipped_rows; }
-  std::uint64_t threads() const { return lanes * threads_per_lane; }
+  std::uint64_t threads() const { return shards * threads_per_shard; }
   std::uint64_t items() const { return ceil_div(points, item_points); }
   /// The points of an item.
   Range item(std::uint64_t index) const {

@@ -23,20 +23,20 @@ void combine(std::vector<T>& total, const std::vector<T>& part, Reduce how) {
 std::vector<Results> run_items(Job& job, const std::string& name, const Pass& pass, int index) {
   const std::vector<std::uint64_t> chosen = pass.schedule.items_of(index);
   std::vector<std::optional<std::uint64_t>> expected(job.threads());
-  std::uint64_t workers_per_lane = 1;
+  std::uint64_t workers_per_shard = 1;
   const auto describe = [&] {
-    workers_per_lane =
-        std::max<std::uint64_t>(1, std::llround(1.0 * job.size() / pass.schedule.lanes()));
+    workers_per_shard =
+        std::max<std::uint64_t>(1, std::llround(1.0 * job.size() / pass.schedule.shards()));
     Items items{.count = chosen.size(),
                 .ahead = [&](std::uint64_t i) { expected[Phase::thread_index()] = chosen[i]; },
-                .by_machine = workers_per_lane > 1,
+                .by_machine = workers_per_shard > 1,
                 .is_cpu_bound = pass.is_cpu_bound};
     if (pass.home) items.home = [&](std::uint64_t i) { return pass.home(chosen[i]); };
     return items;
   };
   const auto body = [&](Phase& phase, std::uint64_t i) {
     std::optional<std::uint64_t> next = std::exchange(expected[Phase::thread_index()], {});
-    if (const auto after = pass.schedule.after(chosen[i], workers_per_lane * expected.size());
+    if (const auto after = pass.schedule.after(chosen[i], workers_per_shard * expected.size());
         !next && after && pass.schedule.phase_of(*after) > index) {
       next = after;
     }

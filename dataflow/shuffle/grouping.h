@@ -6,22 +6,22 @@
 
 namespace epocharray::dataflow {
 
-/// Divides the buckets into nearly equal groups of consecutive ones. Each lane has `turns`
-/// consecutive groups, and works on one of them in each turn.
+/// Divides the buckets into nearly equal groups of consecutive ones. Each shard has `waves`
+/// consecutive groups, and works on one of them in each wave.
 struct Grouping {
   std::uint64_t buckets = 1;
-  std::uint64_t lanes = 1;
-  std::uint64_t turns = 1;
+  std::uint64_t shards = 1;
+  std::uint64_t waves = 1;
 
-  std::uint64_t count() const { return lanes * turns; }
+  std::uint64_t count() const { return shards * waves; }
   std::uint64_t most_buckets() const { return ceil_div(buckets, count()); }
   std::uint64_t group_of(std::uint64_t bucket) const { return bucket * count() / buckets; }
   Range buckets_of(std::uint64_t group) const {
     return {ceil_div(group * buckets, count()), ceil_div((group + 1) * buckets, count())};
   }
 
-  /// Runs whose buckets lie in the order of their turns can be discarded from their start.
-  std::uint64_t turn_of(std::uint64_t bucket) const { return group_of(bucket) % turns; }
+  /// Runs whose buckets lie in the order of their waves can be discarded from their start.
+  std::uint64_t wave_of(std::uint64_t bucket) const { return group_of(bucket) % waves; }
 };
 
 }  // namespace epocharray::dataflow

@@ -15,25 +15,25 @@ Range share_of(const Job& job, Range whole, Range ranks) {
   return {start(job.rank()), start(job.rank() + 1)};
 }
 
-/// Where there is a lane for each machine, a lane's readers are all on its machine, however many
+/// Where there is a shard for each machine, a shard's readers are all on its machine, however many
 /// workers that has.
-Range own_marks(const Job& job, std::uint64_t lanes, std::uint64_t per_lane) {
-  if (std::cmp_not_equal(lanes, job.machines())) {
-    return share_of(job, {0, lanes * per_lane}, {0, static_cast<std::uint64_t>(job.size())});
+Range own_marks(const Job& job, std::uint64_t shards, std::uint64_t per_shard) {
+  if (std::cmp_not_equal(shards, job.machines())) {
+    return share_of(job, {0, shards * per_shard}, {0, static_cast<std::uint64_t>(job.size())});
   }
-  const Range of_lane{job.machine() * per_lane, (job.machine() + 1) * per_lane};
-  return share_of(job, of_lane, job.ranks_on(job.machine()));
+  const Range of_shard{job.machine() * per_shard, (job.machine() + 1) * per_shard};
+  return share_of(job, of_shard, job.ranks_on(job.machine()));
 }
 
 }  // namespace
 
 Readers::Readers(Job& job, const std::string& name, const Grouping& groups, std::uint64_t workers)
-    : groups_(groups), workers_per_lane_(ceil_div(workers, groups.lanes)) {
-  const std::uint64_t count = groups.lanes * workers_per_lane_;
+    : groups_(groups), workers_per_shard_(ceil_div(workers, groups.shards)) {
+  const std::uint64_t count = groups.shards * workers_per_shard_;
   job.phase("create " + name, [&](Phase&) {
     const RawArray marks =
         fresh_array(job, {name, count * kExtentBlocks, std::uint32_t(job.block_bytes()), ""});
-    const Range mine = own_marks(job, groups.lanes, workers_per_lane_);
+    const Range mine = own_marks(job, groups.shards, workers_per_shard_);
     for (std::uint64_t i = mine.begin; i < mine.end; ++i) {
       std::ranges::fill(marks.overwrite({i * kExtentBlocks, i * kExtentBlocks + 1}), std::byte{1});
     }
@@ -42,11 +42,11 @@ Readers::Readers(Job& job, const std::string& name, const Grouping& groups, std:
 }
 
 int Readers::of_group(std::uint64_t group) const {
-  return rank_at(group / groups_.turns, group % groups_.turns);
+  return rank_at(group / groups_.waves, group % groups_.waves);
 }
 
-int Readers::rank_at(std::uint64_t lane, std::uint64_t turn) const {
-  return marks_.home_of((lane * workers_per_lane_ + turn % workers_per_lane_) * kExtentBlocks);
+int Readers::rank_at(std::uint64_t shard, std::uint64_t wave) const {
+  return marks_.home_of((shard * workers_per_shard_ + wave % workers_per_shard_) * kExtentBlocks);
 }
 
 }  // namespace epocharray::dataflow

@@ -26,7 +26,7 @@ constexpr std::uint64_t kIndexEntriesPerRead = 1 << 15;
 constexpr std::uint64_t kMaxBucketsPerIndexBucket = 16;
 /// A run whose buckets lie further apart than this is sorted by comparing, and not by counting.
 constexpr std::uint32_t kMaxCountedBuckets = 1 << 16;
-/// So many blocks of a delivered run go to one lane at a time.
+/// So many blocks of a delivered run go to one shard at a time.
 constexpr std::uint64_t kBurstBlocks = 16;
 constexpr std::size_t kCopyAhead = 16;
 
@@ -37,9 +37,9 @@ struct IndexEntry {
   std::uint32_t records;
 };
 
-/// A lane's part of a delivered run is followed by a gap, up to the next extent.
+/// A shard's part of a delivered run is followed by a gap, up to the next extent.
 std::uint64_t most_gaps(const Runs::Shape& shape) {
-  return shape.readers > 0 ? shape.turns.lanes : 0;
+  return shape.readers > 0 ? shape.waves.shards : 0;
 }
 
 std::uint64_t run_stride_for(const Job& job, const Runs::Shape& shape, std::uint64_t record_bytes) {
@@ -87,7 +87,7 @@ using Row = std::vector<Directory::Piece>;
 
 /// These two put the indices of the run's records into its workspace, in the order in which they
 /// are to be stored, and return the pieces that this gives.
-Row sort_by_counting(const RunInMemory& run, const Grouping& turns, Range buckets) {
+Row sort_by_counting(const RunInMemory& run, const Grouping& waves, Range buckets) {
   // It first counts each bucket's records, and then says where its next one goes.
   std::vector<std::uint32_t> next(buckets.size());
   for (const std::uint32_t bucket : run.buckets) ++next[bucket - buckets.begin];
@@ -95,7 +95,7 @@ Row sort_by_counting(const RunInMemory& run, const Grouping& turns, Range bucket
   for (std::uint32_t i = 0; i < next.size(); ++i) {
     if (next[i] > 0) row.push_back({std::uint32_t(buckets.begin + i), next[i]});
   }
-  std::ranges::stable_sort(row, {}, [&](const auto& piece) { return turns.turn_of(piece.bucket); });
+  std::ranges::stable_sort(row, {}, [&](const auto& piece) { return waves.wave_of(piece.bucket); });
   for (std::uint32_t start = 0; const Directory::Piece& piece : row) {
     next[piece.bucket - buckets.begin] = std::exchange(start, start + piece.records);
   }
@@ -105,10 +105,10 @@ Row sort_by_counting(const RunInMemory& run, const Grouping& turns, Range bucket
   return row;
 }
 
-Row sort_by_comparing(const RunInMemory& run, const Grouping& turns) {
+Row sort_by_comparing(const RunInMemory& run, const Grouping& waves) {
   std::iota(run.workspace.begin(), run.workspace.end(), 0u);
   std::ranges::sort(run.workspace, {}, [&](std::uint32_t i) {
-    return std::tuple(turns.turn_of(run.buckets[i]), run.buckets[i], i);
+    return std::tuple(waves.wave_of(run.buckets[i]), run.buckets[i], i);
   });
   Row row;
   for (const std::uint32_t i : run.workspace) {
@@ -123,7 +123,7 @@ Row sort_by_comparing(const RunInMemory& run, const Grouping& turns) {
 Runs::Runs(Job& job, const std::string& name, const ArrayInfo& like, const Shape& shape)
     : Runs(job, name, like, shape, nullptr) {
   if (shape.readers == 0) return;
-  readers_ = std::make_shared<Readers>(job, name + ".readers", shape.turns, shape.readers);
+  readers_ = std::make_shared<Readers>(job, name + ".readers", shape.waves, shape.readers);
 }
 
 Runs::Runs(Job& job, const std::string& name, const ArrayInfo& like, const Shape& shape,
@@ -154,10 +154,10 @@ void Runs::write(Phase& phase, std::uint64_t run, const RunInMemory& contents) c
 bool Runs::try_write(Phase& phase, std::uint64_t run, const RunInMemory& contents) const {
   if (contents.buckets.empty()) return true;
   const auto [least, most] = std::ranges::minmax(contents.buckets);
-  const Grouping turns = readers_ ? Grouping{} : shape_.turns;
+  const Grouping waves = readers_ ? Grouping{} : shape_.waves;
   const Row row = most - least < kMaxCountedBuckets
-                      ? sort_by_counting(contents, turns, {least, most + std::uint64_t{1}})
-                      : sort_by_comparing(contents, turns);
+                      ? sort_by_counting(contents, waves, {least, most + std::uint64_t{1}})
+                      : sort_by_comparing(contents, waves);
   if (contents.buckets.size() > shape_.run_records || row.size() > shape_.run_pieces) return false;
 
   if (readers_) {
@@ -172,8 +172,8 @@ bool Runs::try_write(Phase& phase, std::uint64_t run, const RunInMemory& content
 
 void Runs::deliver(Phase& phase, std::uint64_t run, const RunInMemory& contents,
                    std::span<const Directory::Piece> pieces) const {
-  const auto lane_of = [&](const Directory::Piece& piece) {
-    return shape_.turns.group_of(piece.bucket) / shape_.turns.turns;
+  const auto shard_of = [&](const Directory::Piece& piece) {
+    return shape_.waves.group_of(piece.bucket) / shape_.waves.waves;
   };
   const std::uint64_t extent = records_.records_per_extent();
   Row row;
@@ -181,21 +181,21 @@ void Runs::deliver(Phase& phase, std::uint64_t run, const RunInMemory& contents,
   std::vector<std::span<const std::uint32_t>> orders;
   std::uint64_t place = run * run_stride_, done = 0;
   for (std::size_t i = 0; i < pieces.size();) {
-    const std::uint64_t lane = lane_of(pieces[i]);
+    const std::uint64_t shard = shard_of(pieces[i]);
     std::uint64_t count = 0;
-    for (; i < pieces.size() && lane_of(pieces[i]) == lane; ++i) {
+    for (; i < pieces.size() && shard_of(pieces[i]) == shard; ++i) {
       count += row.emplace_back(pieces[i]).records;
     }
     // After an abort there is no reader, and the next call throws.
-    homes.push_back({{place, place + count}, std::max(0, readers_->of_lane(lane, job_->rank()))});
+    homes.push_back({{place, place + count}, std::max(0, readers_->of_shard(shard, job_->rank()))});
     orders.push_back(contents.workspace.subspan(std::exchange(done, done + count), count));
     const std::uint64_t gap = ceil_div(count, extent) * extent - count;
     if (gap > 0) row.push_back({Directory::Piece::kGap, std::uint32_t(gap)});
     place += count + gap;
   }
   records_.place(homes);
-  // One link is slower than many, so the lanes take turns. And if all writers began with the first,
-  // they would all wait for the same machine.
+  // One link is slower than many, so the shards take turns. And if all writers began with the
+  // first, they would all wait for the same machine.
   const std::uint64_t burst = kBurstBlocks * records_.records_per_block();
   const std::uint64_t longest = std::ranges::max(orders, {}, std::ranges::size).size();
   for (std::uint64_t first = 0; first < longest; first += burst) {
@@ -241,13 +241,13 @@ void Runs::index(Job& job, std::uint64_t thread_bytes) {
   index_ = std::make_shared<Runs>(std::move(index));
 }
 
-/// If the runs are delivered, no group has buckets of two lanes.
+/// If the runs are delivered, no group has buckets of two shards.
 Grouping Runs::group_for_index() const {
-  const std::uint64_t lanes = readers_ ? shape_.turns.lanes : 1;
+  const std::uint64_t shards = readers_ ? shape_.waves.shards : 1;
   const std::uint64_t width =
       std::clamp<std::uint64_t>(kIndexEntriesPerRead * shape_.buckets / directory_.total_pieces(),
                                 1, kMaxBucketsPerIndexBucket);
-  return {shape_.buckets, lanes, ceil_div(shape_.buckets, lanes * width)};
+  return {shape_.buckets, shards, ceil_div(shape_.buckets, shards * width)};
 }
 
 /// Each run of the index is made from some consecutive rows of the directory.
@@ -263,7 +263,7 @@ Runs Runs::write_index(Job& job, std::uint64_t thread_bytes) const {
       .run_records = rows * directory_.longest_row(),
       .run_pieces = std::min(buckets, rows * directory_.longest_row()),
       .buckets = buckets,
-      .turns = readers_ ? Grouping{buckets, index_groups_.lanes, index_groups_.turns} : Grouping{},
+      .waves = readers_ ? Grouping{buckets, index_groups_.shards, index_groups_.waves} : Grouping{},
       .readers = shape_.readers};
   Runs index(job, records_.name() + ".index", {.record_bytes = sizeof(IndexEntry)}, shape,
              readers_);

@@ -4,8 +4,8 @@
 // blocks. A bucket's reader then pulls its *piece* of each run. So no two workers write near each
 // other, and nobody needs to know the buckets' sizes in advance.
 //
-// Long runs can instead be *delivered*: each lane's part of a run is stored on that lane's machine.
-// The transfer that makes the second copy is then also the exchange.
+// Long runs can instead be *delivered*: each shard's part of a run is stored on that shard's
+// machine. The transfer that makes the second copy is then also the exchange.
 #pragma once
 
 #include "dataflow/passes/integers.h"
@@ -75,9 +75,9 @@ class Runs {
     std::uint64_t run_records;  ///< The most in one run.
     std::uint64_t run_pieces;   ///< The most buckets that one run has records for.
     std::uint64_t buckets;
-    /// Within a run, the buckets lie in the order of these turns, and ascend within each.
-    Grouping turns = {};
-    /// If not 0, the runs are delivered to the lanes of `turns`, which have so many workers
+    /// Within a run, the buckets lie in the order of these waves, and ascend within each.
+    Grouping waves = {};
+    /// If not 0, the runs are delivered to the shards of `waves`, which have so many workers
     /// together. The buckets then simply ascend.
     std::uint64_t readers = 0;
     /// Whether most pieces are read on the machine that wrote them, as migrants are.
@@ -89,7 +89,7 @@ class Runs {
 
   const RawArray& records() const { return records_; }
 
-  /// The `home` of a Pass whose items read the groups of the shape's `turns`. Null if any will do.
+  /// The `home` of a Pass whose items read the groups of the shape's `waves`. Null if any will do.
   std::function<int(std::uint64_t group)> homes() const;
 
   /// Starts the round trips that `write` will need for a run of that many records.

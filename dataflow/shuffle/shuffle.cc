@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "dataflow/shuffle/districts.h"
+#include "dataflow/shuffle/partitions.h"
 
 namespace epocharray::dataflow {
 namespace {
@@ -25,16 +25,16 @@ std::uint64_t run_records_for(const Layout& layout, const Shuffle::Shape& shape)
   return ceil_div(records, ceil_div(records, fitting));
 }
 
-std::optional<Grouping> districts_for(const Job& job, const Layout& layout,
-                                      const Shuffle::Shape& shape, std::uint64_t run_records) {
+std::optional<Grouping> partitions_for(const Job& job, const Layout& layout,
+                                       const Shuffle::Shape& shape, std::uint64_t run_records) {
   if (shape.is_light && shape.buckets <= kMostLightBuckets) return std::nullopt;
   const std::uint64_t most =
       Shuffle::most_buckets_in_one_level(job, layout, run_records * shape.record_bytes);
-  const Grouping districts = choose_districts(layout, shape.buckets);
-  if (shape.buckets <= std::max(most, 2 * districts.count())) {
+  const Grouping partitions = choose_partitions(layout, shape.buckets);
+  if (shape.buckets <= std::max(most, 2 * partitions.count())) {
     return std::nullopt;
   }
-  return districts;
+  return partitions;
 }
 
 void read_ahead(const RawArray& input, Range range) {
@@ -50,12 +50,12 @@ struct Shuffle::State {
         shape(shape),
         run_records(run_records_for(layout, shape)),
         runs_per_item(ceil_div(shape.item_records, run_records)),
-        districts(districts_for(job, layout, shape, run_records)),
-        runs(job, districts ? shape.name + ".by_district" : shape.name,
+        partitions(partitions_for(job, layout, shape, run_records)),
+        runs(job, partitions ? shape.name + ".by_district" : shape.name,
              {.record_bytes = shape.record_bytes},
-             districts ? shape_by_district(*districts, shape.items * runs_per_item, run_records)
-                       : Runs::Shape{shape.items * runs_per_item, run_records, shape.buckets,
-                                     shape.buckets}),
+             partitions ? shape_by_partition(*partitions, shape.items * runs_per_item, run_records)
+                        : Runs::Shape{shape.items * runs_per_item, run_records, shape.buckets,
+                                      shape.buckets}),
         buffer(std::in_place, job, run_records, shape.record_bytes) {}
 
   void write(Phase& phase, std::uint64_t run, std::uint64_t records) const {
@@ -66,7 +66,7 @@ struct Shuffle::State {
         throw UsageError(fmt::format("'{}' has {} buckets, but a record was sent to bucket {}",
                                      shape.name, shape.buckets, bucket));
       }
-      if (districts) bucket = districts->group_of(bucket);
+      if (partitions) bucket = partitions->group_of(bucket);
     }
     runs.write(phase, run, contents);
   }
@@ -75,7 +75,7 @@ struct Shuffle::State {
   Shape shape;
   const std::uint64_t run_records;
   const std::uint64_t runs_per_item;
-  const std::optional<Grouping> districts;  // Of the first level, if there are two.
+  const std::optional<Grouping> partitions;  // Of the first level, if there are two.
   Runs runs;
   std::optional<RunBuffer> buffer;  // Until `finish`.
 };
@@ -142,12 +142,12 @@ void Shuffle::finish(Job& job, const PassResults& results) {
   State& state = *state_;
   state.buffer.reset();
   state.runs.take_in(results);
-  if (state.districts) {
-    const auto schedule = [](std::uint64_t items, std::uint64_t lanes) {
-      return Schedule::even(items, lanes, kPhases);
+  if (state.partitions) {
+    const auto schedule = [](std::uint64_t items, std::uint64_t shards) {
+      return Schedule::even(items, shards, kPhases);
     };
     state.runs = refine(job, state.layout, state.runs,
-                        {state.shape.name, *state.districts, state.shape.route, schedule});
+                        {state.shape.name, *state.partitions, state.shape.route, schedule});
   }
   state.runs.index(job, state.layout.thread_bytes);
   state.shape.route = nullptr;  // It may refer to the caller's variables.
@@ -189,7 +189,7 @@ Shuffle shuffle_array(Job& job, const std::string& name, const RawArray& input,
   };
   const PassResults results =
       run_pass(job, {.name = "scatter " + input.name(),
-                     .schedule = Schedule::even(chunks.count(), layout.lanes, kPhases).backwards(),
+                     .schedule = Schedule::even(chunks.count(), layout.shards, kPhases).backwards(),
                      .home = [&](std::uint64_t item) { return input.home_of(chunks[item].begin); },
                      .body = body});
   input.drop();

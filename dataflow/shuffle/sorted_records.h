@@ -51,7 +51,7 @@ class SortedRecords {
   std::uint64_t buckets() const { return buckets_; }
   std::uint64_t largest_bucket() const { return offsets_.largest(); }
   /// For a pass that reads the buckets.
-  Schedule schedule() const { return Schedule::even(buckets_, layout_.lanes, 1); }
+  Schedule schedule() const { return Schedule::even(buckets_, layout_.shards, 1); }
 
   /// In that pass. Calls `visit` once, unless a poor sample has made the bucket larger than the
   /// thread's memory. Then it is read several times, each time for the lowest that are left.

@@ -67,7 +67,7 @@ class Concatenation : public TableReader {
 
   std::vector<std::string> paths_;
   OpenOne open_;
-  Pieces pieces_;
+  RowRanges pieces_;
   mutable Recent<TableReader> opened_;
 };
 
@@ -118,8 +118,8 @@ class Selection : public TableReader {
 
 }  // namespace
 
-void Pieces::read(std::uint64_t first_row, std::uint64_t row_bytes, std::span<std::byte> into,
-                  const Read& read_piece) const {
+void RowRanges::read(std::uint64_t first_row, std::uint64_t row_bytes, std::span<std::byte> into,
+                     const Read& read_piece) const {
   while (!into.empty()) {
     const std::size_t piece = std::ranges::upper_bound(starts_, first_row) - starts_.begin() - 1;
     const std::uint64_t count = std::min(starts_[piece + 1] - first_row, into.size() / row_bytes);

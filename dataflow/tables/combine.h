@@ -6,7 +6,7 @@
 namespace epocharray::dataflow {
 
 /// Row numbers of a table that is cut into consecutive pieces, some of which may be empty.
-class Pieces {
+class RowRanges {
  public:
   void add(std::uint64_t rows) { starts_.push_back(starts_.back() + rows); }
   std::uint64_t rows() const { return starts_.back(); }

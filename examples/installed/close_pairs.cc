@@ -16,7 +16,7 @@ struct ClosePairs {
   double squared_radius;
   std::int64_t count = 0;
 
-  Verdict judge(std::uint32_t query, const Source& source) {
+  Verdict score(std::uint32_t query, const Source& source) {
     const Node &a = batch.nodes[query], &b = source.node;
     if (squared_gap(a.box, b.box) > squared_radius) return Verdict::done;  // No pair is close.
     Box both = a.box;
@@ -29,7 +29,7 @@ struct ClosePairs {
     return source_is_larger && !b.is_leaf() ? Verdict::open_source : Verdict::open_query;
   }
 
-  void meet(std::uint32_t query, const Source&, std::span<const Point> sources) {
+  void base_case(std::uint32_t query, const Source&, std::span<const Point> sources) {
     const Range range = batch.nodes[query].points;
     for (const Point& point : batch.points.subspan(range.begin, range.size())) {
       for (const Point& source : sources) {

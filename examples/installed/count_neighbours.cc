@@ -17,13 +17,13 @@ struct CountNeighbours {
   std::vector<std::int64_t> counts =
       std::vector<std::int64_t>(batch.points.size(), -1);  // Not itself.
 
-  Verdict judge(std::uint32_t query, const Source& source) const {
+  Verdict score(std::uint32_t query, const Source& source) const {
     const Node &a = batch.nodes[query], &b = source.node;
     if (squared_gap(a.box, b.box) > squared_radius) return Verdict::done;
     return a.is_leaf() ? Verdict::open_source : Verdict::open_query;
   }
 
-  void meet(std::uint32_t query, const Source&, const auto& sources) {
+  void base_case(std::uint32_t query, const Source&, const auto& sources) {
     const Range range = batch.nodes[query].points;
     for (std::uint64_t i = range.begin; i < range.end; ++i) {
       for (const auto& source : sources) {

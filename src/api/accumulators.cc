@@ -28,7 +28,7 @@ struct detail::AccumulatorState {
   /// With the shard's mutex held.
   void send(Shard& shard) const {
     const Updates updates = shard.buffer.take();
-    client->runtime().in_attempt<void>(observe::Use::writes, [&](Attempt& current) -> Task<> {
+    client->runtime().in_attempt<void>(monitoring::Use::writes, [&](Attempt& current) -> Task<> {
       if (current.number() != attempt) throw_ended();
       return current.accumulations().send(array, updates);
     });
@@ -61,7 +61,7 @@ RawAccumulator detail::Accumulators::begin(const ArrayState& array, Reduce how,
       client, earlier == open_.end() ? 4 * Accumulations::cache_share_bytes(settings) : 0);
 
   uint64_t attempt_number = 0;
-  client.runtime().in_attempt<void>(observe::Use::sync, [&](Attempt& attempt) {
+  client.runtime().in_attempt<void>(monitoring::Use::sync, [&](Attempt& attempt) {
     attempt_number = attempt.number();
     return attempt.accumulate(array.id, combiner);
   });

@@ -31,8 +31,9 @@ uint64_t RawArray::owned_disk_bytes() const {
   runtime.save_gate().before_looking_at_job();
   // A program may choose its way by this sum, so a failure must not change it.
   runtime.wait([](Worker& worker) -> Task<> {
-    if (worker.attempt() == nullptr || !worker.term()->is_repairing()) co_return;
-    co_await worker.in_attempt<void>([&](Attempt&) { return worker.term()->wait_for_repairs(); });
+    if (worker.attempt() == nullptr || !worker.generation_state()->is_repairing()) co_return;
+    co_await worker.in_attempt<void>(
+        [&](Attempt&) { return worker.generation_state()->wait_for_repairs(); });
   });
   return runtime.enter([&](Worker& worker) { return worker.owned_disk_bytes(array.id); });
 }

@@ -18,7 +18,7 @@ namespace {
 
 using detail::ArrayState;
 using detail::Hold;
-using observe::Use;
+using monitoring::Use;
 
 /// Spares a prefetch the loop's lock, in the common case that it has nothing to do.
 bool keep_if_one_cached_block(const ArrayState& array, Range range) {
@@ -30,15 +30,15 @@ bool keep_if_one_cached_block(const ArrayState& array, Range range) {
 
 std::vector<Checkout<const std::byte>> open_reads(const ArrayState& array,
                                                   std::span<const Range> ranges) {
-  std::vector<Piece> pieces =
-      array.client->runtime().in_attempt<std::vector<Piece>>(Use::reads, [&](Attempt& attempt) {
+  std::vector<Segment> segments =
+      array.client->runtime().in_attempt<std::vector<Segment>>(Use::reads, [&](Attempt& attempt) {
         return attempt.access().read(array.id, {ranges.begin(), ranges.end()});
       });
   std::vector<Checkout<const std::byte>> checkouts;
-  checkouts.reserve(pieces.size());
-  for (Piece& piece : pieces) {
+  checkouts.reserve(segments.size());
+  for (Segment& segment : segments) {
     checkouts.emplace_back(
-        Hold{piece.span().data(), piece.bytes.size(), piece.pinned.give_up().count});
+        Hold{segment.span().data(), segment.bytes.size(), segment.pinned.give_up().count});
   }
   return checkouts;
 }
@@ -72,7 +72,7 @@ Checkout<Byte> only(std::vector<Checkout<Byte>> checkouts) {
 /// Most small writes find their block in the cache and need no message, and so need no task either.
 Checkout<std::byte> open_write(const ArrayState& array, Range range, Intent intent) {
   check_in_one_block(array, range);
-  const detail::SmallCall timed(array, range.size(), observe::SmallCalls::writes);
+  const detail::SmallCall timed(array, range.size(), monitoring::SmallCalls::writes);
   const std::optional<BlockPart> part = as_block_part(array, range);
   std::optional<OpenWrite> write;
   uint64_t attempt_number = 0;
@@ -158,7 +158,7 @@ Checkout<const std::byte> RawArray::read(Range range) const {
     return Checkout<const std::byte>({hit.data, bytes, hit.pin});
   }
   check_in_one_block(for_access(state_), range);
-  const detail::SmallCall timed(*state_, range.size(), observe::SmallCalls::reads);
+  const detail::SmallCall timed(*state_, range.size(), monitoring::SmallCalls::reads);
   return only(open_reads(*state_, {&range, 1}));
 }
 

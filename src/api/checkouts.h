@@ -33,7 +33,7 @@ std::vector<Checkout<std::byte>> open_writes(const ArrayState& array, std::span<
 /// when a batch would have been faster. It does nothing for a larger range.
 class SmallCall {
  public:
-  SmallCall(const ArrayState& array, uint64_t records, observe::SmallCalls::Kind kind)
+  SmallCall(const ArrayState& array, uint64_t records, monitoring::SmallCalls::Kind kind)
       : runtime_(records * kSmallRangesPerBlock <= array.records_per_block
                      ? &array.client->runtime()
                      : nullptr),
@@ -49,7 +49,7 @@ class SmallCall {
   static constexpr uint64_t kSmallRangesPerBlock = 16;
 
   Runtime* const runtime_;
-  const observe::SmallCalls::Kind kind_;
+  const monitoring::SmallCalls::Kind kind_;
   const Time began_;
 };
 

@@ -18,13 +18,13 @@ bool job_succeeded(Runtime& runtime) {
   return runtime.enter([](Worker& worker) { return worker.job_succeeded(); });
 }
 
-Worker::Standing wait_until_running(Runtime& runtime) {
+Worker::RankInfo wait_until_running(Runtime& runtime) {
   return runtime.wait([](Worker& worker) { return worker.recover(); });
 }
 
 /// A worker that was cut off, or came late, may find that the others have finished the program.
 /// There is then nothing to return to, and nothing has gone wrong.
-Worker::Standing recover_or_retire(Runtime& runtime) try {
+Worker::RankInfo recover_or_retire(Runtime& runtime) try {
   return wait_until_running(runtime);
 } catch (const Fenced&) {
   if (!job_succeeded(runtime)) throw;
@@ -46,12 +46,12 @@ Cause cause_of_current_exception() try { throw; } catch (const Error& error) {
 
 Client::Client(Settings settings, std::function<bool()> interrupted)
     : runtime_(std::move(settings), std::move(interrupted)),
-      standing_(recover_or_retire(runtime_)),
+      rank_info_(recover_or_retire(runtime_)),
       block_bytes_(runtime_.enter([](Worker& worker) { return worker.metadata().block_bytes(); })),
       cache_(runtime_.enter([](Worker& worker) -> Cache& { return worker.memory().cache; })),
       handles_(this, block_bytes_),
       replay_(runtime_.enter([this](Worker& worker) {
-        return Replay(standing_.run, worker.metadata(),
+        return Replay(rank_info_.run, worker.metadata(),
                       [this](const Catalogue& catalogue) { handles_.update(catalogue); });
       })) {
   catch_up_if_replayed();
@@ -66,9 +66,9 @@ void Client::choose(Style style, std::string_view call) {
   if (rules_.choose(style, call)) catch_up_if_replayed();
 }
 
-const Worker::Standing& Client::standing() {
+const Worker::RankInfo& Client::rank_info() {
   runtime_.save_gate().before_looking_at_job();
-  return standing_;
+  return rank_info_;
 }
 
 const Catalogue& Client::catalogue() {
@@ -114,7 +114,7 @@ Results Client::save_phase(std::string_view name, Reads reads) {
 /// Each round looks for a saved phase first: the attempt that was aborted here may have committed.
 wire::Outcome Client::run_phase(std::string_view name, const Body& body) {
   for (;;) {
-    replay_.count_failure_of([&] { standing_ = recover_or_retire(runtime_); });
+    replay_.count_failure_of([&] { rank_info_ = recover_or_retire(runtime_); });
     failure_.reset();
     // Its refusal is not counted, or it could pass for the failure that the saved run had there.
     std::optional<wire::Outcome> outcome = skip_if_saved(name);
@@ -151,10 +151,10 @@ bool Client::abort_for_current_exception(std::string_view phase) {
     cause = {ErrorKind::job_failed, fmt::format("worker {} failed in phase '{}': {}",
                                                 runtime_.settings().name, phase, cause.message)};
   }
-  const Cause verdict = runtime_.wait([&](Worker& worker) { return worker.abort(cause); });
-  if (verdict.worth_retrying()) return true;
-  failure_ = verdict;
-  if (was_interruption) throw_error(verdict.kind, verdict.message);
+  const Cause abort_cause = runtime_.wait([&](Worker& worker) { return worker.abort(cause); });
+  if (abort_cause.worth_retrying()) return true;
+  failure_ = abort_cause;
+  if (was_interruption) throw_error(abort_cause.kind, abort_cause.message);
   return false;
 }
 
@@ -169,7 +169,7 @@ wire::Outcome Client::commit(wire::Outcome contribution, Reads reads) {
     accumulators_.flush();
     outcome =
         runtime_.wait([&](Worker& worker) { return worker.sync(std::move(contribution), reads); },
-                      reads == Reads::go_on ? observe::Use::computing : observe::Use::sync);
+                      reads == Reads::go_on ? monitoring::Use::computing : monitoring::Use::sync);
   } catch (const Error&) {
     accumulators_.reopen();
     throw;
@@ -177,8 +177,8 @@ wire::Outcome Client::commit(wire::Outcome contribution, Reads reads) {
   accumulators_.clear();
   has_prefetched_parts_ = false;
   replay_.committed(outcome);
-  standing_.stamp.epoch = next(standing_.stamp.epoch);
-  runtime_.record([&](Recorder& recorder) { recorder.committed(standing_.stamp.epoch); });
+  rank_info_.stamp.epoch = next(rank_info_.stamp.epoch);
+  runtime_.record([&](Recorder& recorder) { recorder.committed(rank_info_.stamp.epoch); });
   return outcome;
 }
 
@@ -200,7 +200,7 @@ std::string Client::iterate(const Replay::Loop& open, const PhaseLoop& loop, boo
   const wire::Outcome outcome = run_phase(open.phase_name, [&] {
     contribution_.clear();
     rules_.enter_phase();
-    if (standing_.rank == 0) {
+    if (rank_info_.rank == 0) {
       const std::string state = loop.save();
       Phase(this).gather_bytes(kLoopState, 0, std::as_bytes(std::span(state)));
     }
@@ -230,7 +230,7 @@ void Client::catch_up_if_replayed() {
 }
 
 void Client::edit_now(const wire::Edit& edit) {
-  runtime_.in_attempt<void>(observe::Use::others,
+  runtime_.in_attempt<void>(monitoring::Use::others,
                             [&](Attempt& attempt) -> Task<> { co_return attempt.edit(edit); });
   replay_.edit(edit);
 }
@@ -267,7 +267,7 @@ void Client::retry_between_phases(const std::function<void()>& action) {
       if (rules_.has_left() || !rules_.has_nothing_to_lose()) throw;
       if (!Cause{error.kind()}.worth_retrying()) throw;
     }
-    standing_ = recover_or_retire(runtime_);
+    rank_info_ = recover_or_retire(runtime_);
     catch_up_if_replayed();
   }
 }
@@ -283,10 +283,10 @@ Results Client::sync() {
 
 void Client::recover() {
   choose(Style::own_loop, "recover");
-  const Generation before = standing_.stamp.generation;
-  standing_ = wait_until_running(runtime_);
+  const Generation before = rank_info_.stamp.generation;
+  rank_info_ = wait_until_running(runtime_);
   note_attempt(kNoPhase);
-  if (standing_.stamp.generation == before) return;
+  if (rank_info_.stamp.generation == before) return;
   contribution_.clear();
   accumulators_.clear();
   catch_up_if_replayed();

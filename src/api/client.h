@@ -23,7 +23,7 @@ class Client {
   /// As the program has reached it. In a replay that is behind the store's.
   const Catalogue& catalogue();
   ArrayHandles& handles() { return handles_; }
-  const Worker::Standing& standing();
+  const Worker::RankInfo& rank_info();
   uint32_t block_bytes() const { return block_bytes_; }
   Cache& cache() { return cache_; }
   uint64_t pinnable_bytes() const { return cache_.frames() * block_bytes_; }
@@ -81,7 +81,7 @@ class Client {
   void edit_now(const wire::Edit& edit);
 
   Runtime runtime_;
-  Worker::Standing standing_;
+  Worker::RankInfo rank_info_;
   const uint32_t block_bytes_;
   Cache& cache_;
   ArrayHandles handles_;

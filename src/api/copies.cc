@@ -12,7 +12,7 @@ namespace epocharray {
 namespace {
 
 using detail::ArrayState;
-using observe::Use;
+using monitoring::Use;
 
 /// How far `get` prefetches, and how many blocks `put` pins at once, if the cache is big enough.
 constexpr uint64_t kGetAheadBlocks = 128;
@@ -44,7 +44,7 @@ void put_in_block(const ArrayState& array, uint64_t first, const BlockPart& part
       [&](Attempt& attempt) { return attempt.access().try_put(part, from); });
   if (is_done) return;
   const detail::SmallCall timed(array, from.size() / array.info.record_bytes,
-                                observe::SmallCalls::writes);
+                                monitoring::SmallCalls::writes);
   runtime.in_attempt<void>(Use::writes, [&](Attempt& attempt) {
     return attempt.access().put_in_block(array.id, first, from);
   });
@@ -83,10 +83,11 @@ void gather_window(const ArrayState& array, std::span<const uint64_t> indices, s
     detail::unpin(hit.pin);
   }
   // The loop takes them in slices. In the caller's order, every slice could read every block.
-  if (misses.size() > ScatteredReads::kMaxPieces) group_by_index(misses, indices);
+  if (misses.size() > ScatteredReads::kMaxSegments) group_by_index(misses, indices);
   for (std::span<const uint32_t> rest = misses; !rest.empty();) {
     std::vector<WantedBytes> wanted;
-    for (const uint32_t position : rest.first(std::min(rest.size(), ScatteredReads::kMaxPieces))) {
+    for (const uint32_t position :
+         rest.first(std::min(rest.size(), ScatteredReads::kMaxSegments))) {
       const uint64_t index = indices[position];
       const auto begin = static_cast<uint32_t>(index % array.records_per_block * record_bytes);
       wanted.push_back({array.block_of(index),

@@ -61,18 +61,18 @@ void detail::run_on_threads(Client& client, const std::function<void()>& work) {
   run(0);
 }
 
-uint64_t detail::open_loop(Client& client, Hand hand) {
+uint64_t detail::open_loop(Client& client, Assignment assignment) {
   const auto open = [&](Attempt& attempt) -> Task<uint64_t> {
-    attempt.work().open(std::move(hand));
+    attempt.work().open(std::move(assignment));
     co_return attempt.work().loop();
   };
-  return client.runtime().in_attempt<uint64_t>(observe::Use::others, open);
+  return client.runtime().in_attempt<uint64_t>(monitoring::Use::others, open);
 }
 
 std::optional<uint64_t> detail::take_item(Client& client, uint64_t loop,
                                           const std::function<void(uint64_t)>& ahead) {
   const auto taken = client.runtime().in_attempt<std::optional<WorkQueue::Taken>>(
-      observe::Use::others, [loop](Attempt& attempt) {
+      monitoring::Use::others, [loop](Attempt& attempt) {
         if (attempt.work().loop() != loop) {
           throw UsageError(
               "a share was used after the next loop had begun: loops can't be nested or "
@@ -90,9 +90,9 @@ std::optional<uint64_t> Share::next() const { return detail::take_item(*client_,
 Share Phase::share(const Items& items) {
   detail::check_not_in_loop("for_each");
   client_->rules().begin_access();
-  const Worker::Standing& standing = client_->standing();
-  Hand hand = deal_items(items, standing.rank, standing.machine_starts);
-  return {client_, detail::open_loop(*client_, std::move(hand)), items.ahead};
+  const Worker::RankInfo& rank_info = client_->rank_info();
+  Assignment assignment = assignment_for(items, rank_info.rank, rank_info.machine_starts);
+  return {client_, detail::open_loop(*client_, std::move(assignment)), items.ahead};
 }
 
 Share Phase::share(const Chunks& chunks) {
@@ -102,7 +102,7 @@ Share Phase::share(const Chunks& chunks) {
 
 Chunks Phase::large_chunks(const RawArray& array) const {
   const Chunks blocks = array.chunks();
-  return array.chunks(blocks.records * chunks_per_task(blocks, client_->standing().size));
+  return array.chunks(blocks.records * chunks_per_task(blocks, client_->rank_info().size));
 }
 
 void Phase::for_each(const Items& items, const std::function<void(uint64_t)>& body) {
@@ -117,7 +117,7 @@ void Phase::for_each(const Items& items, const std::function<void(uint64_t)>& bo
 
 void Phase::for_each(const Chunks& chunks, const std::function<void(Range)>& body) {
   const uint64_t count = chunks.count();
-  const uint64_t per_task = chunks_per_task(chunks, client_->standing().size);
+  const uint64_t per_task = chunks_per_task(chunks, client_->rank_info().size);
   const Items tasks{(count + per_task - 1) / per_task, [&](uint64_t task) {
                       return chunks.array.home_of(chunks[task * per_task].begin);
                     }};

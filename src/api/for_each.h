@@ -6,7 +6,7 @@
 namespace epocharray::detail {
 
 /// Begins the epoch's next loop, and returns its number.
-uint64_t open_loop(Client& client, Hand hand);
+uint64_t open_loop(Client& client, Assignment assignment);
 
 /// As Share::next.
 std::optional<uint64_t> take_item(Client& client, uint64_t loop,

@@ -153,16 +153,16 @@ void Job::set_progress(std::string_view words, double done, double total) {
 Results Job::sync() { return client_->sync(); }
 void Job::recover() { client_->recover(); }
 
-int Job::rank() const { return client_->standing().rank; }
-int Job::size() const { return client_->standing().size; }
-int Job::machine() const { return client_->standing().machine; }
-int Job::machines() const { return client_->standing().machines; }
+int Job::rank() const { return client_->rank_info().rank; }
+int Job::size() const { return client_->rank_info().size; }
+int Job::machine() const { return client_->rank_info().machine; }
+int Job::machines() const { return client_->rank_info().machines; }
 
 int Job::machine_of(int rank) const {
   if (rank < 0 || rank >= size()) {
     throw UsageError(fmt::format("a job of {} workers has no rank {}", size(), rank));
   }
-  const std::vector<int>& starts = client_->standing().machine_starts;
+  const std::vector<int>& starts = client_->rank_info().machine_starts;
   return static_cast<int>(std::ranges::upper_bound(starts, rank) - starts.begin()) - 1;
 }
 
@@ -170,12 +170,12 @@ Range Job::ranks_on(int machine) const {
   if (machine < 0 || machine >= machines()) {
     throw UsageError(fmt::format("a job on {} machines has no machine {}", machines(), machine));
   }
-  const std::vector<int>& starts = client_->standing().machine_starts;
+  const std::vector<int>& starts = client_->rank_info().machine_starts;
   return {static_cast<uint64_t>(starts[machine]), static_cast<uint64_t>(starts[machine + 1])};
 }
 
-uint64_t Job::epoch() const { return raw(client_->standing().stamp.epoch); }
-uint64_t Job::generation() const { return raw(client_->standing().stamp.generation); }
+uint64_t Job::epoch() const { return raw(client_->rank_info().stamp.epoch); }
+uint64_t Job::generation() const { return raw(client_->rank_info().stamp.generation); }
 
 int Job::threads() const { return client_->runtime().settings().threads; }
 uint64_t Job::block_bytes() const { return client_->block_bytes(); }

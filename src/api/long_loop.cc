@@ -62,36 +62,37 @@ void LongLoop::take_in(Results results) {
 void LongLoop::run_attempt(const Phase& phase) try {
   if (!phase_) phase_.emplace(phase);
   items_ = describe_();
-  begin_phase(deal());
+  begin_phase(assign_items());
   do {
     wait_until_save_is_due();
   } while (save());
-  unfinished_.note_ran_out(client_.standing().stamp.generation);
+  unfinished_.note_ran_out(client_.rank_info().stamp.generation);
 } catch (...) {
   gate_.stop(std::current_exception());
   throw;
 }
 
 /// This worker's queue. Items that have outlasted an abort are not in it, if they are to go on.
-Hand LongLoop::deal() {
-  const Worker::Standing& standing = client_.standing();
-  Hand hand = unfinished_.first_share(items_, standing.stamp.generation, standing.rank,
-                                      standing.machine_starts);
+Assignment LongLoop::assign_items() {
+  const Worker::RankInfo& rank_info = client_.rank_info();
+  Assignment assignment = unfinished_.first_share(items_, rank_info.stamp.generation,
+                                                  rank_info.rank, rank_info.machine_starts);
   // In a commit that this worker has missed, another may have run its item and saved some output.
-  const bool has_missed_none = std::exchange(epoch_, standing.stamp.epoch) == standing.stamp.epoch;
+  const bool has_missed_none =
+      std::exchange(epoch_, rank_info.stamp.epoch) == rank_info.stamp.epoch;
   const std::vector<uint64_t> kept =
-      gate_.resume([&](uint64_t item) { return has_missed_none && hand.has(item); });
-  for (const uint64_t item : kept) hand.remove(item);
+      gate_.resume([&](uint64_t item) { return has_missed_none && assignment.has(item); });
+  for (const uint64_t item : kept) assignment.remove(item);
   client_.runtime().count(Counter::items_kept, kept.size());
-  return hand;
+  return assignment;
 }
 
-void LongLoop::begin_phase(Hand hand) {
-  const Worker::Standing& standing = client_.standing();
+void LongLoop::begin_phase(Assignment assignment) {
+  const Worker::RankInfo& rank_info = client_.rank_info();
   const uint64_t finished = results_.empty() ? 0 : items_.count - unfinished_.count();
-  hand.finished_before =
-      finished * (standing.rank + 1) / standing.size - finished * standing.rank / standing.size;
-  loop_ = open_loop(client_, std::move(hand));
+  assignment.finished_before =
+      finished * (rank_info.rank + 1) / rank_info.size - finished * rank_info.rank / rank_info.size;
+  loop_ = open_loop(client_, std::move(assignment));
   gate_.begin_phase();
 }
 
@@ -126,28 +127,29 @@ wire::SavePoll LongLoop::poll(bool has_work) {
     mine.set_held_s(times.held_s);
     mine.set_held_squared_s(times.held_squared_s);
     mine.set_last_wait_s(times.last_wait_s);
-    mine.set_is_recovering(client_.runtime().enter(
-        [](Worker& worker) { return worker.term() != nullptr && worker.term()->is_recovering(); }));
+    mine.set_is_recovering(client_.runtime().enter([](Worker& worker) {
+      return worker.generation_state() != nullptr && worker.generation_state()->is_recovering();
+    }));
   }
   return client_.runtime().wait(
       [&](Worker& worker) { return worker.poll(std::string(name_), mine); },
-      has_work ? observe::Use::computing : observe::Use::sync);
+      has_work ? monitoring::Use::computing : monitoring::Use::sync);
 }
 
 double LongLoop::cores_per_thread() const {
-  const Worker::Standing& standing = client_.standing();
+  const Worker::RankInfo& rank_info = client_.rank_info();
   const int workers =
-      standing.machine_starts[standing.machine + 1] - standing.machine_starts[standing.machine];
+      rank_info.machine_starts[rank_info.machine + 1] - rank_info.machine_starts[rank_info.machine];
   return std::min(1.0, 1.0 * settings_.cores / workers / settings_.threads);
 }
 
 /// False, without a sync, if this worker has nothing unfinished.
 bool LongLoop::save() {
   const std::vector<uint64_t> under_way = gate_.close();
-  Hand kept{.items = client_.runtime().in_attempt<std::deque<Range>>(
-                observe::Use::others, [](Attempt& attempt) -> Task<std::deque<Range>> {
-                  co_return attempt.work().withdraw();
-                })};
+  Assignment kept{.items = client_.runtime().in_attempt<std::deque<Range>>(
+                      monitoring::Use::others, [](Attempt& attempt) -> Task<std::deque<Range>> {
+                        co_return attempt.work().withdraw();
+                      })};
   if (before_sync_) before_sync_(*phase_);
   if (kept.items.empty() && under_way.empty()) return false;
 
@@ -156,7 +158,7 @@ bool LongLoop::save() {
   const std::string listing = UnfinishedItems::list(std::move(unfinished));
   phase_->gather_bytes(kUnfinished, 0, std::as_bytes(std::span(listing)));
   take_in(client_.save_phase(name_, under_way.empty() ? Reads::stop : Reads::go_on));
-  epoch_ = client_.standing().stamp.epoch;
+  epoch_ = client_.rank_info().stamp.epoch;
   begin_phase(std::move(kept));
   return true;
 }
@@ -184,7 +186,7 @@ void LongLoop::work() {
 
 bool LongLoop::wait_for_core() {
   return client_.runtime().in_attempt<bool>(
-      observe::Use::others, [](Attempt& attempt) { return attempt.work().wait_for_core(); });
+      monitoring::Use::others, [](Attempt& attempt) { return attempt.work().wait_for_core(); });
 }
 
 void LongLoop::run_item(uint64_t item) {

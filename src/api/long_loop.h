@@ -29,8 +29,8 @@ class LongLoop {
  private:
   void run_phases();
   void run_attempt(const Phase& phase);
-  Hand deal();
-  void begin_phase(Hand hand);
+  Assignment assign_items();
+  void begin_phase(Assignment assignment);
   void wait_until_save_is_due();
   wire::SavePoll poll(bool has_work);
   bool save();

@@ -98,7 +98,7 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
             report_failure(failure.what());
             _exit(kExitRestartMe);
           },
-      .witness = recorder_};
+      .sync_observer = recorder_};
   try {
     loop_.enter([&] {
       disk_ = open_file_disk(loop_, given.data_folder, {.bounce_areas = bounce_areas_for(given)});
@@ -115,7 +115,7 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
           context_, Worker::Seams{*network_, *disk_, *ledger_, *shared_memory_}, hooks);
       recorder_->watch(*worker_);
     });
-    updater_ = observe::start_ticker(observe::update_period(given.expected_workers), [this] {
+    updater_ = monitoring::start_ticker(monitoring::update_period(given.expected_workers), [this] {
       if (launcher_has_caught_up()) send_update();
     });
   } catch (...) {
@@ -126,8 +126,8 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
 
 SaveGate::Options Runtime::save_gate_options() {
   SaveGate::Options options{
-      .patience = Duration(settings().failure_timeout) / 2,
-      .on_wait = [this](Duration time) { recorder_->add_wait(observe::Use::others, time); }};
+      .timeout = Duration(settings().failure_timeout) / 2,
+      .on_wait = [this](Duration time) { recorder_->add_wait(monitoring::Use::others, time); }};
   if (interrupted_) options.while_waiting = [this] { heed_interruption(); };
   return options;
 }
@@ -137,9 +137,9 @@ Runtime::~Runtime() {
   tear_down();
 }
 
-void Runtime::run(Task<> task, Call& call, observe::Use use) {
+void Runtime::run(Task<> task, Call& call, monitoring::Use use) {
   if (interrupted_) heed_interruption();
-  const bool is_checkout = use == observe::Use::reads || use == observe::Use::writes;
+  const bool is_checkout = use == monitoring::Use::reads || use == monitoring::Use::writes;
   std::optional<Time> blocked_at;
   const bool has_begun = !SaveGate::is_saver() && loop_.try_enter([&] {
     calls_.spawn(std::move(task));

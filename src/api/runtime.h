@@ -80,15 +80,15 @@ class Runtime {
   /// Runs the task that `start(worker)` makes, and blocks until it ends. A task that has nothing
   /// to wait for ends in the calling thread, if the loop is free.
   template <class Start>
-  auto wait(Start&& start, observe::Use use = observe::Use::sync) {
+  auto wait(Start&& start, monitoring::Use use = monitoring::Use::sync) {
     return wait_for_task(start(*worker_), use);
   }
 
   /// The same for Worker::in_attempt. Any time that it blocks for is put down to `use`. A read
   /// may be run more than once.
   template <class T>
-  T in_attempt(observe::Use use, std::function<Task<T>(Attempt&)> operation) {
-    if (use == observe::Use::writes) save_gate_.before_write();
+  T in_attempt(monitoring::Use use, std::function<Task<T>(Attempt&)> operation) {
+    if (use == monitoring::Use::writes) save_gate_.before_write();
     if (save_gate_.is_in_use()) return in_long_loop(use, operation);
     return wait_for_task(worker_->in_attempt<T>(std::move(operation)), use);
   }
@@ -116,7 +116,7 @@ class Runtime {
     loop_.enter([&] { context_.counters.add(counter, amount); });
   }
   /// Needs no lock.
-  void add_small_call(observe::SmallCalls::Kind kind, Duration time) {
+  void add_small_call(monitoring::SmallCalls::Kind kind, Duration time) {
     recorder_->add_small_call(kind, time);
   }
   /// Tells the launcher now what it would otherwise hear within an update period.
@@ -149,7 +149,7 @@ class Runtime {
   static void end(Call& call);
 
   template <class T>
-  T wait_for_task(Task<T> task, observe::Use use) {
+  T wait_for_task(Task<T> task, monitoring::Use use) {
     Call call;
     task_detail::Result<T> result;
     run(complete(std::move(task), result, call), call, use);
@@ -157,8 +157,8 @@ class Runtime {
   }
 
   template <class T>
-  T in_long_loop(observe::Use use, const std::function<Task<T>(Attempt&)>& operation) {
-    const bool is_read = use == observe::Use::reads;
+  T in_long_loop(monitoring::Use use, const std::function<Task<T>(Attempt&)>& operation) {
+    const bool is_read = use == monitoring::Use::reads;
     if (is_read) save_gate_.before_read();
     for (;;) {
       try {
@@ -175,7 +175,7 @@ class Runtime {
   }
 
   /// Returns when `task` has ended the call, and throws the call's error.
-  void run(Task<> task, Call& call, observe::Use use);
+  void run(Task<> task, Call& call, monitoring::Use use);
   SaveGate::Options save_gate_options();
   void hand_over(Task<>& task, Call& call);
   void block_on(Latch& latch);

@@ -314,7 +314,7 @@ std::vector<uint64_t> SaveGate::items_under_way() const {
 
 /// Returns once all threads wait, and those that do so within an item may stay.
 void SaveGate::end_items(Lock& lock, const std::function<bool(const Thread&)>& may_stay) {
-  const Time deadline = now() + options_.patience;
+  const Time deadline = now() + options_.timeout;
   for (;;) {
     const bool is_late = now() >= deadline;
     for (Thread& thread : threads_) {

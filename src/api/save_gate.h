@@ -28,7 +28,7 @@ class SaveGate {
   struct Options {
     /// How long items get to stop after a failure. Then none may outlast it, since one that waits
     /// may have a lock of the program's own that another needs in order to stop.
-    Duration patience{};
+    Duration timeout{};
     /// Told of each wait of a thread for a save.
     std::function<void(Duration)> on_wait;
     /// If set, a thread that waits calls it ten times a second.

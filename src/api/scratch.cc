@@ -26,7 +26,7 @@ class LentFrames {
   /// Goes on from where an abort interrupted the last call.
   void take(size_t count) {
     Memory& memory = runtime_.enter([](Worker& worker) -> Memory& { return worker.memory(); });
-    runtime_.in_attempt<void>(observe::Use::writes, [&](Attempt& attempt) -> Task<> {
+    runtime_.in_attempt<void>(monitoring::Use::writes, [&](Attempt& attempt) -> Task<> {
       while (frames_.size() < count) {
         Buffer frame = co_await attempt.view().allocate();
         frames_.push_back(std::move(frame));

@@ -15,7 +15,7 @@ namespace epocharray {
   X(read_misses) X(loads) X(read_hits_on_loop) X(disk_reads) X(peer_fetches) X(part_fetches)      \
   X(part_bytes_fetched) X(prefetches) X(hedges) X(hedges_won) X(owners_avoided)                   \
   X(own_writes_read_back) X(loads_restarted) X(corrupt_blocks) X(healed_blocks)                   \
-  X(fetches_not_here) X(spares_asked) X(staged_blocks_restored) X(parts_prefetched)               \
+  X(fetches_not_here) X(third_copies_asked) X(staged_blocks_restored) X(parts_prefetched)               \
   /* Sharing within a machine */                                                                  \
   X(max_neighbours) X(neighbour_copies) X(neighbour_file_reads) X(neighbour_fetches_awaited)      \
   X(neighbour_reads_in_vain)                                                                      \
@@ -25,15 +25,15 @@ namespace epocharray {
   /* Claims */                                                                                    \
   X(write_checkouts) X(claim_round_trips) X(recalls) X(recalls_delayed) X(redelegations)          \
   X(tentative_waits) X(claims_withdrawn) X(overlaps) X(claim_sweeps) X(claim_blocks_spilled)      \
-  X(claim_blocks_read) X(claim_wait_ns) X(loans) X(loans_recalled) X(claims_on_loan)              \
+  X(claim_blocks_read) X(claim_wait_ns) X(lock_aheads) X(lock_aheads_recalled) X(claims_locked_ahead)              \
   /* Writing */                                                                                   \
-  X(blocks_flushed) X(bytes_flushed) X(disk_writes) X(merges_with_base) X(pieces_logged)          \
+  X(blocks_flushed) X(bytes_flushed) X(disk_writes) X(merges_with_base) X(parts_logged)          \
   X(extents_moved) X(extents_released) X(peak_disk_bytes) X(prepared_disk_bytes) X(part_messages) \
   X(extents_placed) \
   X(backups_placed) \
   X(backup_hints_ignored) \
   X(log_pages_read) X(log_runs_spilled) X(frames_borrowed) X(frames_recalled)                     \
-  X(records_scattered) X(batches_withdrawn) X(claim_lists_asked) X(neighbourhood_loans)           \
+  X(records_scattered) X(batches_withdrawn) X(claim_lists_asked) X(neighbourhood_lock_aheads)           \
   X(updates_sent) X(update_blocks_spilled) X(update_merges) X(network_bytes)                      \
   /* The disk, and compression */                                                                 \
   X(disk_bytes_read) X(disk_bytes_written) X(blocks_compressed) X(bytes_fetched)                  \
@@ -46,8 +46,8 @@ namespace epocharray {
   X(reads_during_syncs) X(loads_held_for_commit)                                                  \
   /* Failure */                                                                                   \
   X(aborts) X(fenced) X(commits_learned_from_ledger) X(prepares_dropped) X(lease_waits)           \
-  X(lease_debts_paid) X(snapshots_adopted) X(extents_repaired) X(max_repair_ms) X(seals_reused)   \
-  X(exclusions) X(knocks) X(roll_calls_unanswered) X(generations_joined) X(generations_blocked)   \
+  X(old_lease_waits) X(snapshots_installed) X(extents_repaired) X(max_repair_ms) X(seals_reused)   \
+  X(exclusions) X(join_requests) X(liveness_probes_unanswered) X(generations_joined) X(generations_blocked)   \
   X(machines_unreached) X(frames_kept) X(suspect_disks) X(items_kept)
 // clang-format on
 

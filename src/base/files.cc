@@ -57,12 +57,12 @@ void write_file(const fs::path& path, std::string_view bytes, Durability durabil
 }
 
 void replace_file(const fs::path& path, std::string_view bytes, Durability durability) {
-  const fs::path draft = fmt::format("{}.{}.draft", path.string(), gettid());
+  const fs::path temporary = fmt::format("{}.{}.draft", path.string(), gettid());
   try {
-    write_file(draft, bytes, durability);
-    if (rename(draft.c_str(), path.c_str()) != 0) throw_errno("replace", path);
+    write_file(temporary, bytes, durability);
+    if (rename(temporary.c_str(), path.c_str()) != 0) throw_errno("replace", path);
   } catch (const std::system_error&) {
-    unlink(draft.c_str());
+    unlink(temporary.c_str());
     throw;
   }
   if (durability == Durability::synced) sync_folder(fs::absolute(path).parent_path());

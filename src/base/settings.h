@@ -15,7 +15,7 @@ struct Settings {
   std::string name;
   /// What fails together.
   std::string machine;
-  /// Shared by all processes that one launcher starts, replacements included. See `place_of`.
+  /// Shared by all processes that one launcher starts, replacements included. See `launcher_id_of`.
   uint64_t launch = 0;
   /// How many workers the whole job starts with, and this one's place among them.
   uint32_t expected_workers = 1;
@@ -78,7 +78,7 @@ struct Settings {
 
 /// A launch's lower half is random, and its upper half stands for the folder that its launcher has
 /// locked. So of the launches of one place, only the latest can still have workers.
-constexpr uint32_t place_of(uint64_t launch) { return static_cast<uint32_t>(launch >> 32); }
+constexpr uint32_t launcher_id_of(uint64_t launch) { return static_cast<uint32_t>(launch >> 32); }
 
 /// How many threads serve a worker's sockets and disk: one for each of the program's, as separate
 /// workers would have. A small cache has too few buffers to keep many busy.

@@ -1,6 +1,6 @@
 ea_library(membership
-  SOURCES membership/admission.cc membership/latecomer.cc membership/lease.cc membership/patience.cc
-          membership/reach.cc membership/registration.cc
+  SOURCES membership/admission.cc membership/joiner.cc membership/lease.cc membership/reach.cc
+          membership/registrar.cc membership/timeouts.cc
   DEPENDS ea_ledger_record)
 
 ea_library(ownership
@@ -8,7 +8,8 @@ ea_library(ownership
   DEPENDS ea_rpc absl::btree absl::flat_hash_map)
 
 ea_library(metadata
-  SOURCES metadata/catalogue.cc metadata/metadata.cc metadata/replica.cc metadata/saved_phases.cc
+  SOURCES metadata/catalogue.cc metadata/durable_state.cc metadata/metadata.cc
+          metadata/saved_phases.cc
   DEPENDS ea_ledger_record ea_ownership ea_store)
 
 ea_library(collectives

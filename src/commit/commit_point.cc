@@ -22,7 +22,7 @@ CommitPoint::CommitPoint(Context& context, LedgerClient& ledger, Generation gene
       ledger_(ledger),
       generation_(generation),
       machines_(machines),
-      raised_by_(ledger.generation_seen_at()) {}
+      view_change_started_by_(ledger.generation_seen_at()) {}
 
 Task<> CommitPoint::commit(Epoch prepared, uint64_t map_digest) {
   co_await wait_for_stale_leases();
@@ -55,15 +55,16 @@ Task<> CommitPoint::update_ledger(const LedgerClient::Change& change) {
 
 bool CommitPoint::awaits_stale_leases() const {
   return context_.loop.now() <
-         raised_by_ + std::chrono::milliseconds(ledger_.record().lease_debt_ms());
+         view_change_started_by_ + std::chrono::milliseconds(ledger_.record().old_lease_ms());
 }
 
 /// A process that was left out of the list may be paused, and would wake to answer from its cache.
-/// Its lease dates from before the raise that opened this generation.
+/// Its lease dates from before the view change that opened this generation.
 Task<> CommitPoint::wait_for_stale_leases() {
-  const Duration debt = std::chrono::milliseconds(ledger_.record().lease_debt_ms());
-  const Time safe = raised_by_ + std::chrono::duration_cast<Duration>(debt * (1 + 2 * kClockDrift));
-  if (debt > Duration::zero()) context_.counters.add(Counter::lease_debts_paid);
+  const Duration old_lease = std::chrono::milliseconds(ledger_.record().old_lease_ms());
+  const Time safe = view_change_started_by_ +
+                    std::chrono::duration_cast<Duration>(old_lease * (1 + 2 * kClockDrift));
+  if (old_lease > Duration::zero()) context_.counters.add(Counter::old_lease_waits);
   while (context_.loop.now() < safe) co_await sleep(context_.loop, safe - context_.loop.now());
 }
 

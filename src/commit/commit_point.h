@@ -30,7 +30,7 @@ class CommitPoint {
   LedgerClient& ledger_;
   const Generation generation_;
   const int machines_;
-  const Time raised_by_;  // The generation was raised no later than this.
+  const Time view_change_started_by_;  // The view change started no later than this.
   bool is_first_commit_ = true;
   std::optional<Time> lacks_voter_since_;
 };

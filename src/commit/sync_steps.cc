@@ -6,12 +6,13 @@
 namespace epocharray {
 
 SyncSteps::SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Rounds& rounds,
-                     Replica& replica, Absentees& absentees, Witness& witness)
+                     DurableState& durable_state, DownReplicas& down_replicas,
+                     SyncObserver& sync_observer)
     : peers_(peers),
       rounds_(rounds),
-      replica_(replica),
-      absentees_(absentees),
-      witness_(witness),
+      durable_state_(durable_state),
+      down_replicas_(down_replicas),
+      sync_observer_(sync_observer),
       run_(ledger.record().run()),
       commit_point_(context, ledger, peers.stamp().generation, peers.roster().machines()) {}
 
@@ -37,7 +38,7 @@ Task<wire::Changes> SyncSteps::drain(Attempt& attempt, wire::Outcome contributio
   }
   *mine.mutable_outcome() = std::move(contribution);
   mine.set_reporter(raw(peers_.self()));
-  witness_.drained();
+  sync_observer_.drained();
   Task<wire::Changes> all = rounds_.exchange<wire::Changes>(
       wire::Round::DRAIN, std::move(mine),
       [this](wire::Changes& into, wire::Changes other) {
@@ -49,23 +50,23 @@ Task<wire::Changes> SyncSteps::drain(Attempt& attempt, wire::Outcome contributio
 
 Task<> SyncSteps::decide_on_changes(wire::Changes& changes) {
   finish(*changes.mutable_outcome());
-  check_room_to_save(changes.outcome(), replica_.metadata().bytes_saved_by(run_));
+  check_room_to_save(changes.outcome(), durable_state_.metadata().bytes_saved_by(run_));
   if (changes.outcome().step().kind() == wire::Step::LEAVE) co_await commit_point_.end_job();
 }
 
 Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repairs& repairs,
                                   const wire::Changes& changes) {
-  witness_.all_drained();
+  sync_observer_.all_drained();
   wire::Delta delta;
   delta.set_run(run_);
   *delta.mutable_outcome() = changes.outcome();
   delta.set_moves(merge_runs(layout.amendments().encode(), changes.moves()));
-  CommitPlan plan(replica_.metadata(), layout, delta, peers_.self(), repairs.strays);
+  CommitPlan plan(durable_state_.metadata(), layout, delta, peers_.self(), repairs.strays);
 
   co_await attempt.close_claims();
   co_await wait_if_curable(finish_blocks(attempt.merger(), repairs, plan, layout, delta));
 
-  const Store& store = replica_.store();
+  const Store& store = durable_state_.store();
   // Every copy that the recovery gave this worker is rebuilt, or it would be committed as zeros.
   layout.amendments().scan([&](ExtentId extent, Placement placement) {
     EA_CHECK(!placement.includes(peers_.self()) || store.holds(extent) ||
@@ -74,8 +75,8 @@ Task<uint64_t> SyncSteps::prepare(Attempt& attempt, const Layout& layout, Repair
   std::erase_if(plan.arriving, [&](ExtentId extent) { return store.holds(extent); });
   std::erase_if(plan.leaving, [&](ExtentId extent) { return !store.holds(extent); });
   const Stamp commit{peers_.stamp().generation, next(peers_.stamp().epoch)};
-  co_await replica_.prepare(commit, std::move(delta), std::move(plan.arriving),
-                            std::move(plan.leaving));
+  co_await durable_state_.prepare(commit, std::move(delta), std::move(plan.arriving),
+                                  std::move(plan.leaving));
   co_return plan.map_digest;
 }
 
@@ -96,7 +97,7 @@ Task<> SyncSteps::wait_if_curable(Task<> step) {
   } catch (const DataUnavailable&) {
     error = std::current_exception();
   }
-  co_await absentees_.wait_if_curable(error, peers_, replica_.metadata().map());
+  co_await down_replicas_.wait_if_curable(error, peers_, durable_state_.metadata().map());
   std::rethrow_exception(error);
 }
 
@@ -106,31 +107,31 @@ Task<> SyncSteps::restore_damaged_blocks(Merger& merger, const CommitPlan& plan,
   RunReader moves(delta.moves());
   for (const BlockId block : damaged) {
     const ExtentId extent = extent_of(block);
-    const Placement holders =
+    const Placement replicas =
         moves.contains(raw(extent)) ? Placement::unpack(moves.peek()->value) : layout.at(extent);
-    if (!holders.includes(peers_.self()) || std::ranges::binary_search(plan.leaving, extent))
+    if (!replicas.includes(peers_.self()) || std::ranges::binary_search(plan.leaving, extent))
       continue;
-    co_await merger.restore(block, peers_, holders.other_than(peers_.self()));
+    co_await merger.restore(block, peers_, replicas.other_than(peers_.self()));
   }
 }
 
 Task<> SyncSteps::commit(uint64_t map_digest) {
   wire::Prepared prepared;
   prepared.set_map_digest(map_digest);
-  if (wire::Account account = witness_.own_account(); account.workers() != 0) {
+  if (wire::Account account = sync_observer_.own_account(); account.workers() != 0) {
     *prepared.mutable_account() = std::move(account);
   }
   Task<wire::Prepared> round = rounds_.exchange<wire::Prepared>(
       wire::Round::PREPARE, prepared,
       [this](wire::Prepared& mine, const wire::Prepared& theirs) {
         EA_CHECK(mine.map_digest() == theirs.map_digest());
-        if (theirs.has_account()) witness_.add(*mine.mutable_account(), theirs.account());
+        if (theirs.has_account()) sync_observer_.add(*mine.mutable_account(), theirs.account());
       },
       [this](wire::Prepared& all) {
         return commit_point_.commit(next(peers_.stamp().epoch), all.map_digest());
       });
   const wire::Prepared all = co_await round;
-  witness_.all_prepared(all.account());
+  sync_observer_.all_prepared(all.account());
 }
 
 }  // namespace epocharray

@@ -7,7 +7,7 @@
 #include "commit/commit_plan.h"
 #include "commit/commit_point.h"
 #include "data/attempt.h"
-#include "recovery/absentees.h"
+#include "recovery/down_replicas.h"
 #include "recovery/repairer.h"
 #include "rpc/rounds.h"
 #include "rpc/wire/messages.pb.h"
@@ -16,9 +16,9 @@ namespace epocharray {
 
 /// An account rides up the tree with the prepare round and its sum comes back down, but no
 /// decision depends on it and it is never saved. This base class sends none, and hears nothing.
-class Witness {
+class SyncObserver {
  public:
-  virtual ~Witness() = default;
+  virtual ~SyncObserver() = default;
 
   virtual void sync_called() {}
   virtual void drained() {}
@@ -39,17 +39,17 @@ enum class Reads { stop, go_on };
 /// in force.
 class SyncSteps {
  public:
-  /// What the muster has left for a generation's first sync to see to.
+  /// What the block report has left for a generation's first sync to see to.
   struct Repairs {
     std::optional<Repairer> repairer;  ///< If this worker has extents to rebuild.
     std::vector<ExtentId> strays;      ///< On its disk, but given to others.
   };
 
   /// Make it when the generation's list has been seen closed.
-  SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Rounds& rounds, Replica& replica,
-            Absentees& absentees, Witness& witness);
+  SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Rounds& rounds,
+            DurableState& durable_state, DownReplicas& down_replicas, SyncObserver& sync_observer);
 
-  /// Returns what all workers have changed, once all their writes have reached both holders.
+  /// Returns what all workers have changed, once all their writes have reached both replicas.
   /// If the step is LEAVE, the job has then ended, and nothing follows.
   Task<wire::Changes> drain(Attempt& attempt, wire::Outcome contribution, Reads reads);
   /// Returns the new map's digest, once the disk durably holds all that this map gives the worker.
@@ -69,9 +69,9 @@ class SyncSteps {
 
   Peers& peers_;
   Rounds& rounds_;
-  Replica& replica_;
-  Absentees& absentees_;
-  Witness& witness_;
+  DurableState& durable_state_;
+  DownReplicas& down_replicas_;
+  SyncObserver& sync_observer_;
   const uint64_t run_;
   CommitPoint commit_point_;
 };

@@ -1,6 +1,6 @@
 ea_library(claims
   SOURCES claims/arbiter.cc claims/batch_claim.cc claims/claim_map.cc claims/claimant.cc
-          claims/extent_case.cc claims/strides.cc
+          claims/extent_claims.cc claims/strides.cc
   DEPENDS ea_ownership ea_spill)
 
 ea_library(fetch
@@ -11,8 +11,8 @@ ea_library(fetch
 ea_library(sharing SOURCES sharing/directory.cc sharing/machine_sharing.cc DEPENDS ea_fetch)
 
 ea_library(write
-  SOURCES write/drafts.cc write/extent_writes.cc write/fragments.cc write/log_pages.cc
-          write/merger.cc write/outbox.cc write/piece_log.cc write/writer.cc
+  SOURCES write/dirty_blocks.cc write/extent_writes.cc write/fragments.cc write/log_pages.cc
+          write/merger.cc write/outbox.cc write/part_log.cc write/writer.cc
   DEPENDS ea_claims ea_fetch ea_metadata absl::node_hash_map)
 
 ea_library(view
@@ -26,7 +26,7 @@ ea_library(accumulate
   DEPENDS ea_collectives ea_view)
 
 ea_library(stealing
-  SOURCES stealing/deal.cc stealing/unfinished_items.cc stealing/work_queue.cc
+  SOURCES stealing/assignment.cc stealing/unfinished_items.cc stealing/work_queue.cc
   DEPENDS ea_rpc)
 
 ea_library(data SOURCES attempt.cc memory.cc DEPENDS ea_accumulate ea_stealing)

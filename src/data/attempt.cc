@@ -5,7 +5,7 @@
 namespace epocharray {
 namespace {
 
-/// The arbiter's, the claimant's and the writer's, and the drafts' lists of unsent bytes.
+/// The arbiter's, the claimant's and the writer's, and the dirty blocks' lists of unsent bytes.
 constexpr size_t kClaimTables = 4;
 /// With frames borrowed from the cache, the tables may grow to this many times their own memory.
 constexpr size_t kMaxClaimGrowth = 16;
@@ -14,8 +14,8 @@ constexpr size_t kMinLogIndexBytes = 2 << 20;
 }  // namespace
 
 Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& layout,
-                 Replica& replica, Memory& memory, MachineSharing& sharing,
-                 Fetcher::Experience& experience, PartPolicy& part_policy,
+                 DurableState& durable_state, Memory& memory, MachineSharing& sharing,
+                 Fetcher::PeerStats& peer_stats, PartPolicy& part_policy,
                  const Scope::OnError& on_error)
     : number_(raw(peers.stamp().generation) + raw(peers.stamp().epoch)),
       context_(context),
@@ -23,36 +23,36 @@ Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& l
       rounds_(rounds),
       layout_(layout),
       memory_(memory),
-      block_bytes_(replica.metadata().block_bytes()),
-      catalogue_(replica.metadata().catalogue()),
+      block_bytes_(durable_state.metadata().block_bytes()),
+      catalogue_(durable_state.metadata().catalogue()),
       scope_(on_error),
-      spill_(context, replica.store(), memory.bases),
+      spill_(context, durable_state.store(), memory.bases),
       allowance_(context, memory.cache, block_bytes_, kMaxClaimGrowth * memory.claim_bytes, scope_),
       table_space_{context,      spill_,    scope_, memory.claim_bytes / kClaimTables,
                    block_bytes_, allowance_},
       placer_(context.loop, layout, peers.self(),
               {.declared_extents = [this] { return declared_extents(); },
                .disk_is_filling =
-                   [&store = replica.store(), quota = context.settings.disk_bytes] {
+                   [&store = durable_state.store(), quota = context.settings.disk_bytes] {
                      return store.allocated_bytes() > quota / 10 * 9;
                    },
-               .held_extents = [&store = replica.store()] { return store.held(); }}),
+               .held_extents = [&store = durable_state.store()] { return store.held(); }}),
       arbiter_(context, peers, layout, placer_, table_space_),
       claimant_(context, peers, layout, placer_, table_space_),
-      fetcher_(context, peers, layout, replica.store(), memory.cache, experience,
+      fetcher_(context, peers, layout, durable_state.store(), memory.cache, peer_stats,
                [this](BlockId block) {
                  return describe_blocks(catalogue_, block_bytes_, block, next(block));
                }),
       writer_(context, peers, layout, placer_, claimant_, memory.cache, memory.outgoing,
               table_space_),
-      pieces_(context, spill_, memory.log_pages, memory.cache,
-              std::max(kMinLogIndexBytes, memory.claim_bytes / 2), scope_),
-      merger_(context, replica.store(), replica.metadata().catalogue(), fetcher_, pieces_,
-              memory.merging, memory.bases, scope_),
+      part_log_(context, spill_, memory.log_pages, memory.cache,
+                std::max(kMinLogIndexBytes, memory.claim_bytes / 2), scope_),
+      merger_(context, durable_state.store(), durable_state.metadata().catalogue(), fetcher_,
+              part_log_, memory.merging, memory.bases, scope_),
       view_(context, peers, sharing, fetcher_, writer_, memory.cache, memory.scratch_frames,
             memory.write_buffers, scope_),
-      server_(context, peers, replica.store(), fetcher_, memory.cache, memory.serving, view_),
-      part_server_(context, replica.store(), memory.cache.frames(), memory.serving, view_),
+      server_(context, peers, durable_state.store(), fetcher_, memory.cache, memory.serving, view_),
+      part_server_(context, durable_state.store(), memory.cache.frames(), memory.serving, view_),
       scattered_(context, peers, fetcher_, view_, memory.cache, part_policy, block_bytes_,
                  on_error),
       access_(context, catalogue_, peers.roster(), block_bytes_, memory.cache, claimant_, writer_,
@@ -70,12 +70,12 @@ void Attempt::handle(Incoming call) {
       return spawn(arbiter_.delegate(std::move(call)));
     case wire::Request::kClaim:
       return spawn(arbiter_.claim(std::move(call)));
-    case wire::Request::kSettle:
-      return spawn(arbiter_.settle(std::move(call)));
+    case wire::Request::kResolve:
+      return spawn(arbiter_.resolve(std::move(call)));
     case wire::Request::kClaimBatch:
       return spawn(arbiter_.claim_batch(std::move(call)));
-    case wire::Request::kSettleBatch:
-      return spawn(arbiter_.settle_batch(std::move(call)));
+    case wire::Request::kResolveBatch:
+      return spawn(arbiter_.resolve_batch(std::move(call)));
     case wire::Request::kListClaims:
       return spawn(arbiter_.list_claims(std::move(call)));
     case wire::Request::kRecall:
@@ -136,7 +136,7 @@ void Attempt::edit(const wire::Edit& edit) {
     throw UsageError("array '" + edit.array().name() + "' would have more than 2^32 blocks");
   }
   for (const wire::Edit& earlier : edits_) {
-    // The holders zero a tail only when they prepare.
+    // The replicas zero a tail only when they prepare.
     if (edit.kind() == wire::Edit::GROW && earlier.kind() == wire::Edit::SHRINK &&
         earlier.array().id() == edit.array().id()) {
       throw UsageError("array '" + edit.array().name() +

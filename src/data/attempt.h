@@ -1,7 +1,7 @@
 // All state of one attempt at one epoch. Commit and rollback alike end by destroying it.
 #pragma once
 
-#include "cluster/metadata/replica.h"
+#include "cluster/metadata/durable_state.h"
 #include "data/accumulate/accumulations.h"
 #include "data/claims/arbiter.h"
 #include "data/fetch/block_server.h"
@@ -14,9 +14,9 @@ namespace epocharray {
 
 class Attempt {
  public:
-  Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& layout, Replica& replica,
-          Memory& memory, MachineSharing& sharing, Fetcher::Experience& experience,
-          PartPolicy& part_policy, const Scope::OnError& on_error);
+  Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& layout,
+          DurableState& durable_state, Memory& memory, MachineSharing& sharing,
+          Fetcher::PeerStats& peer_stats, PartPolicy& part_policy, const Scope::OnError& on_error);
 
   /// Rises with each attempt, so that a write is only ever released in the one that opened it.
   uint64_t number() const { return number_; }
@@ -37,7 +37,7 @@ class Attempt {
   /// As in cluster/collectives/barrier.h.
   Task<wire::Changes> barrier(wire::Changes mine);
 
-  /// Once every write has reached its holders: gives back the disk space that claims took.
+  /// Once every write has reached its replicas: gives back the disk space that claims took.
   Task<> close_claims();
 
   Access& access() { return access_; }
@@ -73,7 +73,7 @@ class Attempt {
   Claimant claimant_;
   Fetcher fetcher_;
   Writer writer_;
-  PieceLog pieces_;
+  PartLog part_log_;
   Merger merger_;
   View view_;
   BlockServer server_;

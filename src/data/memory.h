@@ -15,7 +15,7 @@ struct Memory {
   Memory(Context& context, uint32_t block_bytes, SharedMemory& shared, uint64_t process);
 
   const size_t claim_bytes;  ///< On the heap. What does not fit goes to the disk.
-  BufferPool outgoing;       ///< Flushes of whole blocks, until both holders have answered.
+  BufferPool outgoing;       ///< Flushes of whole blocks, until both replicas have answered.
   BufferPool incoming;       ///< Others' flushes, until they are staged or logged.
   BufferPool merging;        ///< Blocks that are being put together from parts, or read back.
   BufferPool log_pages;      ///< The log of such parts.

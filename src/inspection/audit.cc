@@ -35,10 +35,10 @@ std::string blocks_of(std::string_view extents) {
   return blocks.finish();
 }
 
-/// Counts what the audits found, and compares the two holders of each extent.
-class Verdict {
+/// Counts what the audits found, and compares the two replicas of each extent.
+class Comparison {
  public:
-  Verdict(const LastCommit& commit, const std::vector<DiskAudit>& audits)
+  Comparison(const LastCommit& commit, const std::vector<DiskAudit>& audits)
       : commit_(commit), roster_(commit.ledger) {
     for (const DiskAudit& audit : audits) audits_[audit.worker] = &audit;
     for (const DiskAudit& audit : audits) add(audit);
@@ -50,7 +50,7 @@ class Verdict {
   }
 
   Findings findings() const {
-    // A block has two holders, so one that two disks lack has no copy left.
+    // A block has two replicas, so one that two disks lack has no copy left.
     const uint64_t lost =
         commit_.ledger.copies() == 1 ? unsound_copies_ : unsound_copies_ - size_of(unsound_blocks_);
     return {{"ok", problems_.empty()},
@@ -136,7 +136,7 @@ DiskAudit audit_own_disk(const Settings& worker, const LastCommit& commit) {
   return audit_disk(worker.data_folder, WorkerId{static_cast<uint16_t>(member->worker())}, commit);
 }
 
-/// A holder that reads a corrupt block of its own replaces it from the other copy.
+/// A replica that reads a corrupt block of its own replaces it from the other copy.
 void read_to_heal(Job& job, const Catalogue& catalogue, std::string_view blocks) {
   for_each_in(blocks, [&](uint64_t number, uint32_t) {
     const BlockId block{number};
@@ -152,7 +152,7 @@ void read_to_heal(Job& job, const Catalogue& catalogue, std::string_view blocks)
 }  // namespace
 
 Findings findings_of(const LastCommit& commit, const std::vector<DiskAudit>& audits) {
-  return Verdict(commit, audits).findings();
+  return Comparison(commit, audits).findings();
 }
 
 std::string format_findings(const Findings& findings) {
@@ -180,13 +180,13 @@ std::string format_findings(const Findings& findings) {
 Findings audit_folder(const std::filesystem::path& store_folder) {
   const Descriptor lock = keep_jobs_out_of(store_folder);
   const LastCommit commit = last_commit_in(store_folder);
-  const auto& seats = commit.ledger.seats();
-  std::vector<DiskAudit> audits(seats.size());
-  std::atomic<int> next_seat = 0;
+  const auto& identities = commit.ledger.identities();
+  std::vector<DiskAudit> audits(identities.size());
+  std::atomic<int> next_identity = 0;
   const auto audit_some = [&] {
-    for (int seat = next_seat++; seat < seats.size(); seat = next_seat++) {
-      audits[seat] = audit_disk(data_folder_of(store_folder, seats[seat].name()),
-                                WorkerId{static_cast<uint16_t>(seat + 1)}, commit);
+    for (int identity = next_identity++; identity < identities.size(); identity = next_identity++) {
+      audits[identity] = audit_disk(data_folder_of(store_folder, identities[identity].name()),
+                                    WorkerId{static_cast<uint16_t>(identity + 1)}, commit);
     }
   };
   std::vector<std::future<void>> readers(kParallelDisks);

@@ -5,15 +5,15 @@
 #include "base/hash.h"
 #include "base/run_list.h"
 #include "rpc/wire/convert.h"
-#include "storage/codec/image.h"
+#include "storage/codec/encoded_block.h"
 
 namespace epocharray {
 namespace {
 
-/// After a fault in the codec, one holder may keep a block uncompressed that the other compressed.
+/// After a fault in the codec, one replica may keep a block uncompressed that the other compressed.
 uint32_t comparable_checksum(const Store::Read& read, const Buffer& block) {
   const bool is_uncompressed =
-      read.status == Store::Read::Status::data && read.image_bytes == block.size();
+      read.status == Store::Read::Status::data && read.encoded_bytes == block.size();
   return is_uncompressed ? checksum(compress(block.data(), block).span()) : read.checksum;
 }
 
@@ -28,7 +28,7 @@ DiskAudit audit_disk(const std::filesystem::path& data_folder, WorkerId worker,
   StoreInspector disk(data_folder, wire::last_commit(commit.ledger));
   DiskAudit audit{.worker = worker, .trouble = why_not_current(disk, commit.ledger)};
   const Buffer bytes = Buffer::of(std::string(commit.ledger.block_bytes(), '\0'));
-  // One holder may store a block of zeros for which the other has no slot.
+  // One replica may store a block of zeros for which the other has no slot.
   const Buffer zeros = Buffer::of(std::string(bytes.size(), '\0'));
   const uint32_t checksum_of_zeros = checksum(compress(zeros.data(), zeros).span());
   RunWriter corrupt;

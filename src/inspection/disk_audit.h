@@ -17,8 +17,8 @@ struct DiskAudit {
   uint64_t blocks_read = 0;
   std::string corrupt_blocks;   ///< A run list.
   std::string missing_extents;  ///< A run list.
-  /// For each pair of holders (a packed Placement) of which this worker is one, a digest of all the
-  /// blocks that they share. The other holder must come to the same digest.
+  /// For each pair of replicas (a packed Placement) of which this worker is one, a digest of all
+  /// the blocks that they share. The other replica must come to the same digest.
   std::map<uint32_t, uint64_t> digests;
 };
 

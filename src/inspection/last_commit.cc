@@ -84,8 +84,8 @@ LastCommit last_commit_in(const fs::path& store_folder) {
     if (reading.version == 0) throw UsageError("no job has run in " + store_folder.string());
     const wire::LedgerRecord ledger = parse_ledger_record(reading.record);
     if (ledger.commit_epoch() == 0) return {ledger, Metadata(ledger.block_bytes())};
-    for (const wire::Seat& seat : ledger.seats()) {
-      if (auto metadata = metadata_in(data_folder_of(store_folder, seat.name()), ledger)) {
+    for (const wire::Identity& identity : ledger.identities()) {
+      if (auto metadata = metadata_in(data_folder_of(store_folder, identity.name()), ledger)) {
         return {ledger, std::move(*metadata)};
       }
     }

@@ -90,7 +90,7 @@ std::string format_arrays(const Json& arrays) {
 Json list_store(const LastCommit& commit) {
   const auto& [ledger, metadata] = commit;
   std::set<std::string> machines;
-  for (const wire::Seat& seat : ledger.seats()) machines.insert(seat.machine());
+  for (const wire::Identity& identity : ledger.identities()) machines.insert(identity.machine());
   const wire::Catalogue catalogue = metadata.catalogue().encode();
   Json arrays = Json::array();
   for (const wire::Array& array : catalogue.arrays()) arrays.push_back(list_array(array, metadata));
@@ -105,7 +105,7 @@ Json list_store(const LastCommit& commit) {
           {"saved_phase_bytes", metadata.bytes_saved_by(ledger.run())},
           {"block_bytes", ledger.block_bytes()},
           {"copies", ledger.copies()},
-          {"workers", ledger.seats_size()},
+          {"workers", ledger.identities_size()},
           {"machines", machines.size()},
           {"arrays", arrays},
           {"trees", trees},

@@ -22,7 +22,7 @@ constexpr uint64_t round_up_to_page(uint64_t bytes) {
 /// A file's place in the list that was given to `Disk::open`.
 enum class FileId : uint8_t {};
 
-/// Another worker's file, open for reading. Only the real disk has these (real/process_memory.h).
+/// Another worker's file, open for reading. Only the real disk has these (process_memory.h).
 struct ForeignFile;
 
 struct DiskRequest {

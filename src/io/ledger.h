@@ -1,4 +1,4 @@
-// The seam for the ledger: one small durable record, and a notice board beside it.
+// The seam for the ledger: one small durable record, and a list of registrations beside it.
 #pragma once
 
 #include <cstdint>
@@ -27,7 +27,7 @@ class Ledger {
     bool won = false;
     Version version = 0;  ///< The new version, if it won.
   };
-  struct Notices {
+  struct Registrations {
     std::string error;
     std::vector<std::string> values;
   };
@@ -46,11 +46,11 @@ class Ledger {
   /// Replaces the record if it is still at `expected`.
   virtual void swap(Version expected, std::string record, std::function<void(Swap)> done) = 0;
 
-  /// Workers register for a generation here. A notice replaces the last one of the same name. It
-  /// need not survive a power loss.
+  /// Workers register for a generation here. A registration replaces the last one of the same name.
+  /// It need not survive a power loss.
   virtual void post(std::string name, std::string value,
                     std::function<void(std::string error)> done) = 0;
-  virtual void notices(std::function<void(Notices)> done) = 0;
+  virtual void registrations(std::function<void(Registrations)> done) = 0;
 
   /// A hint that this machine has fallen silent, so a server of the ledger there is best not asked.
   virtual void avoid(const std::string& /*machine*/) {}

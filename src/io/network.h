@@ -11,8 +11,9 @@
 
 namespace epocharray {
 
-/// Each lane has its own connections, so that nothing waits behind another lane's bytes.
-enum class Lane : uint8_t {
+/// Each traffic class has its own connections, so that nothing waits behind another traffic class's
+/// bytes.
+enum class TrafficClass : uint8_t {
   control,  ///< Heartbeats, claims, stealing, and the sync's rounds.
   read,     ///< Fetches: blocks come back in the replies.
   write,    ///< Dirty ranges: blocks go out in the requests.
@@ -30,7 +31,8 @@ struct Packet {
 
 constexpr size_t kMaxHeadBytes = 16 << 20;
 constexpr size_t kMaxPayloadBytes = 256 << 20;
-/// An idempotent call on the read lane is cheaper if its `reply_space` is no larger than this.
+/// An idempotent call on the read traffic class is cheaper if its `reply_space` is no larger than
+/// this.
 constexpr size_t kSmallReplyBytes = 1200;
 
 /// The way back to a caller. Destroying it unanswered fails the call.
@@ -61,14 +63,15 @@ class Network {
 
   /// Starts handing over requests. Until then they wait.
   virtual void serve(Handler handler) = 0;
-  /// Payloads on the write lane land in buffers of this pool; while it has none, their connection
-  /// is not read. Without a pool such requests fail. Other payloads land on the heap.
+  /// Payloads on the write traffic class land in buffers of this pool; while it has none, their
+  /// connection is not read. Without a pool such requests fail. Other payloads land on the heap.
   virtual void receive_writes_into(BufferPool* pool) = 0;
 
   /// The reply's payload lands at the start of `reply_space` if there is one; if it does not fit,
   /// the call fails.
-  [[nodiscard]] virtual std::unique_ptr<Pending> call(const std::string& address, Lane lane,
-                                                      Packet request, Buffer reply_space,
+  [[nodiscard]] virtual std::unique_ptr<Pending> call(const std::string& address,
+                                                      TrafficClass traffic_class, Packet request,
+                                                      Buffer reply_space,
                                                       std::function<void(Outcome)> done) = 0;
 
   /// Breaks all connections, in both directions, and lets go of their buffers. Open calls fail at

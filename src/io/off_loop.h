@@ -44,7 +44,7 @@ class OffLoopWork {
 
 /// Lets a task wait for work that handles about so many bytes:
 ///
-///     OffLoop expanding(loop, block.size(), [&] { is_sound = expand(block, image_bytes); });
+///     OffLoop expanding(loop, block.size(), [&] { is_sound = expand(block, encoded_bytes); });
 ///     co_await expanding.done();
 ///
 /// Cancelling the task cancels the work, so the work may use locals that were declared before it.

@@ -8,7 +8,7 @@
 namespace epocharray {
 
 void announce(std::string_view message) {
-  observe::print_line(STDERR_FILENO, fmt::format("epocharray: {}", message));
+  monitoring::print_line(STDERR_FILENO, fmt::format("epocharray: {}", message));
 }
 
 }  // namespace epocharray

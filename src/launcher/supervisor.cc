@@ -26,16 +26,17 @@ constexpr uint64_t kReservedDescriptors = 64;
 constexpr int kExitSignalBase = 128;
 
 void pass_on(int descriptor, const std::string& prefix, std::string_view line) {
-  observe::print_line(descriptor, fmt::format("{}{}", prefix, line));
+  monitoring::print_line(descriptor, fmt::format("{}{}", prefix, line));
 }
 
-observe::Monitor::Job describe_job(const JobOptions& options, const std::filesystem::path& folder,
-                                   const std::vector<Settings>& workers) {
+monitoring::Monitor::Job describe_job(const JobOptions& options,
+                                      const std::filesystem::path& folder,
+                                      const std::vector<Settings>& workers) {
   std::vector<std::string> words = options.program;
   words.front() = std::filesystem::path(words.front()).filename();
-  observe::Monitor::Job job{.program = fmt::format("{}", fmt::join(words, " ")),
-                            .workers_in_job = workers.front().expected_workers,
-                            .folder = folder};
+  monitoring::Monitor::Job job{.program = fmt::format("{}", fmt::join(words, " ")),
+                               .workers_in_job = workers.front().expected_workers,
+                               .folder = folder};
   for (const Settings& worker : workers) job.workers.push_back(worker.name);
   return job;
 }

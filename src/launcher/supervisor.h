@@ -51,7 +51,7 @@ class Supervisor {
   /// Kills a machine's workers, and never restarts them.
   void abandon(const std::string& machine);
   std::vector<WorkerStatus> status() const;
-  const observe::Monitor& monitor() const { return monitor_; }
+  const monitoring::Monitor& monitor() const { return monitor_; }
   /// Whether the job is known to be over, well or badly, on other hosts too.
   bool job_is_over() const { return job_left_ || failure_; }
   /// When the last worker here came to the last barrier: no host can have finished much before.
@@ -92,7 +92,7 @@ class Supervisor {
   const JobOptions options_;
   const Refresh refresh_;
   std::function<void()> check_folder_ = [] {};
-  observe::Monitor monitor_;
+  monitoring::Monitor monitor_;
   std::deque<Worker> workers_;
 
   bool restarting_ = true;

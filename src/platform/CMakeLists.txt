@@ -1,10 +1,10 @@
 ea_library(platform
   SOURCES disk/contiguous_area.cc disk/data_folder.cc disk/disk_call.cc disk/file_disk.cc
           disk/process_memory.cc disk/thread_engine.cc disk/uring_engine.cc loop/combining_lock.cc
-          loop/latch.cc loop/real_loop.cc loop/spare_cores.cc tcp/address.cc tcp/client.cc
+          loop/idle_cores.cc loop/latch.cc loop/real_loop.cc tcp/address.cc tcp/client.cc
           tcp/connection.cc tcp/dialer.cc tcp/framing.cc tcp/handshake.cc tcp/incoming.cc
-          tcp/outgoing.cc tcp/round_trip.cc tcp/server.cc tcp/socket.cc tcp/strangers.cc
-          tcp/tls_session.cc tcp_network.cc udp/datagram.cc udp/paths.cc udp/port.cc
+          tcp/outgoing.cc tcp/round_trip.cc tcp/server.cc tcp/socket.cc tcp/tls_session.cc
+          tcp/unproven_sockets.cc tcp_network.cc udp/datagram.cc udp/paths.cc udp/port.cc
           udp/small_reads.cc
   DEPENDS ea_io absl::flat_hash_map absl::flat_hash_set absl::function_ref OpenSSL::SSL
           Threads::Threads ${URING_LIBRARY})

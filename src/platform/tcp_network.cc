@@ -21,14 +21,15 @@ constexpr size_t kConnectionsBetweenHosts = 2048;
 /// OpenSSL keeps 14 KB for each end.
 constexpr size_t kTlsConnections = 512;
 /// Connections in the two stages of a handshake: see Acceptor::Limits.
-constexpr size_t kMaxStrangers = 1024;
+constexpr size_t kMaxUnauthenticated = 1024;
 constexpr size_t kMaxChallenged = 4096;
 
-/// Three lanes in, and the control lane out, which never waits for another connection to close.
+/// Three traffic classes in, and the control traffic class out, which never waits for another
+/// connection to close.
 constexpr size_t kDescriptorsPerPeer = 4;
 /// For the store, the ledger and the user's program.
 constexpr size_t kOtherDescriptors = 64;
-constexpr size_t kMinSpareDescriptors = 32;
+constexpr size_t kMinFreeDescriptors = 32;
 
 /// Returns the soft limit that is then in force.
 size_t raise_descriptor_limit(size_t wanted) {
@@ -51,19 +52,19 @@ Budget share_descriptors(const TcpOptions& options, bool loopback) {
   if (loopback) outgoing = kLoopbackConnections;
   if (options.max_connections != 0) outgoing = options.max_connections;
   const size_t reserved = kDescriptorsPerPeer * options.workers + kOtherDescriptors;
-  const size_t wanted_share = std::max(outgoing, 2 * kMaxStrangers);
+  const size_t wanted_share = std::max(outgoing, 2 * kMaxUnauthenticated);
   const size_t limit = raise_descriptor_limit(2 * (reserved + wanted_share));
-  if (limit < reserved + kMinSpareDescriptors) {
+  if (limit < reserved + kMinFreeDescriptors) {
     throw UsageError(fmt::format(
         "too few file descriptors: a worker in a job of {} needs {}, and the limit is {}; raise it "
         "with ulimit -n",
-        options.workers, reserved + kMinSpareDescriptors, limit));
+        options.workers, reserved + kMinFreeDescriptors, limit));
   }
   const size_t share = (limit - reserved) / 2;
   // All peers may be in their handshakes at once, and none of them must be dropped.
   const size_t challenged = std::max(reserved, std::min(kMaxChallenged, share / 2));
   return {.outgoing = std::min(outgoing, share),
-          .unproven = {.strangers = std::min(kMaxStrangers, share / 2),
+          .unproven = {.unauthenticated = std::min(kMaxUnauthenticated, share / 2),
                        .silence = options.max_silence,
                        .challenged = challenged}};
 }
@@ -99,12 +100,13 @@ class TcpNetwork final : public Network {
   void receive_writes_into(BufferPool* pool) override { server_.receive_writes_into(pool); }
   void flush(std::function<void()> done) override { server_.flush(std::move(done)); }
 
-  std::unique_ptr<Pending> call(const std::string& address, Lane lane, Packet request,
-                                Buffer reply_space, std::function<void(Outcome)> done) override {
-    if (small_reads_ && lane == Lane::read) {
+  std::unique_ptr<Pending> call(const std::string& address, TrafficClass traffic_class,
+                                Packet request, Buffer reply_space,
+                                std::function<void(Outcome)> done) override {
+    if (small_reads_ && traffic_class == TrafficClass::read) {
       if (auto call = small_reads_->try_call(address, request, reply_space, done)) return call;
     }
-    return client_.connection_to(address, lane)
+    return client_.connection_to(address, traffic_class)
         .call(std::move(request), std::move(reply_space), std::move(done));
   }
 

@@ -1,5 +1,5 @@
 ea_library(recovery
-  SOURCES absentees.cc catch_up.cc muster.cc repairer.cc scrubber.cc
+  SOURCES block_report.cc catch_up.cc down_replicas.cc repairer.cc scrubber.cc
   DEPENDS ea_fetch ea_membership ea_metadata)
 
 ea_library(reopen

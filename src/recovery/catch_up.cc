@@ -10,16 +10,16 @@ Task<std::string> fetch_snapshot(Peers& peers, WorkerId source) {
     request.mutable_get_snapshot()->set_offset(snapshot.size());
     const Answer answer = co_await peers.call(source, std::move(request));
     snapshot += answer.payload.bytes.view();
-    if (answer.payload.bytes.size() < kSnapshotPieceBytes) co_return snapshot;
+    if (answer.payload.bytes.size() < kSnapshotChunkBytes) co_return snapshot;
   }
 }
 
 }  // namespace
 
-Task<bool> catch_up(Context& context, Peers& peers, Replica& replica,
+Task<bool> catch_up(Context& context, Peers& peers, DurableState& durable_state,
                     const wire::LedgerRecord& record) {
-  if (replica.has_last_commit(record)) {
-    co_await replica.copy_ledger(record);
+  if (durable_state.has_last_commit(record)) {
+    co_await durable_state.copy_ledger(record);
     co_return true;
   }
   std::string snapshot;
@@ -30,19 +30,19 @@ Task<bool> catch_up(Context& context, Peers& peers, Replica& replica,
     }
     if (sources.empty()) co_return false;
     snapshot = co_await fetch_snapshot(peers, sources[context.loop.random() % sources.size()]);
-    context.counters.add(Counter::snapshots_adopted);
+    context.counters.add(Counter::snapshots_installed);
   }
-  co_await replica.adopt(record, std::move(snapshot));
+  co_await durable_state.install_snapshot(record, std::move(snapshot));
   co_return true;
 }
 
 void SnapshotServer::answer(Incoming call) {
-  if (!snapshot_) snapshot_ = Buffer::of(replica_.metadata().snapshot());
+  if (!snapshot_) snapshot_ = Buffer::of(durable_state_.metadata().snapshot());
   const uint64_t offset = call.request().get_snapshot().offset();
   if (offset > snapshot_.size()) throw Malformed("offset in the snapshot");
   const Buffer rest = snapshot_.after(offset);
-  if (rest.size() < kSnapshotPieceBytes) snapshot_ = {};
-  call.reply({}, Payload::of(rest.first(std::min(rest.size(), kSnapshotPieceBytes))));
+  if (rest.size() < kSnapshotChunkBytes) snapshot_ = {};
+  call.reply({}, Payload::of(rest.first(std::min(rest.size(), kSnapshotChunkBytes))));
 }
 
 }  // namespace epocharray

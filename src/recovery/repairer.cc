@@ -71,24 +71,25 @@ Task<> Repairer::rebuild(ExtentId extent) {
 Task<> Repairer::copy_block(WorkerId source, BlockId block, Buffer buffer,
                             std::exception_ptr& failure) {
   try {
-    const Payload image = co_await fetch_copy(source, block, buffer);
-    if (!image.bytes) {
+    const Payload encoded = co_await fetch_copy(source, block, buffer);
+    if (!encoded.bytes) {
       throw DataUnavailable(fmt::format("{} can't be rebuilt: its only copy, at {}, is corrupt",
                                         describe_(block), peers_.roster().describe(source)));
     }
-    co_await store_.restore(block, image.bytes, image.checksum);
+    co_await store_.restore(block, encoded.bytes, encoded.checksum);
   } catch (const Error&) {
     failure = std::current_exception();
   }
 }
 
-/// Empty if neither the source nor a spare has a sound copy.
+/// Empty if neither the source nor a third copy has a sound copy.
 Task<Payload> Repairer::fetch_copy(WorkerId source, BlockId block, Buffer buffer) {
-  for (const WorkerId peer : {source, layout_.spare(extent_of(block))}) {
+  for (const WorkerId peer : {source, layout_.third_copy(extent_of(block))}) {
     if (peer == WorkerId::none || peer == peers_.self()) continue;
-    if (peer != source) context_.counters.add(Counter::spares_asked);
-    const Fetched fetched = co_await fetch_image(peers_, peer, block, wire::Fetch::DIRECT, buffer);
-    if (fetched.status == wire::Fetched::DATA) co_return fetched.image;
+    if (peer != source) context_.counters.add(Counter::third_copies_asked);
+    const Fetched fetched =
+        co_await fetch_encoded(peers_, peer, block, wire::Fetch::DIRECT, buffer);
+    if (fetched.status == wire::Fetched::DATA) co_return fetched.encoded;
   }
   co_return Payload();
 }
@@ -113,14 +114,14 @@ Task<> Repairer::check_held_blocks() {
 }
 
 Task<> Repairer::check_block(BlockId block, Buffer buffer) {
-  const Store::Read read = co_await store_.read_image(block, Store::Version::committed, buffer);
+  const Store::Read read = co_await store_.read_encoded(block, Store::Version::committed, buffer);
   if (read.status != Store::Read::Status::corrupt) co_return;
   context_.counters.add(Counter::corrupt_blocks);
   const WorkerId source = layout_.at(extent_of(block)).other_than(peers_.self());
   try {
-    const Payload image = co_await fetch_copy(source, block, buffer);
+    const Payload encoded = co_await fetch_copy(source, block, buffer);
     bool is_mended = false;
-    if (image.bytes) is_mended = co_await store_.mend(block, image.bytes);
+    if (encoded.bytes) is_mended = co_await store_.mend(block, encoded.bytes);
     if (!is_mended) {
       throw DataUnavailable(fmt::format("{} is lost at {}, and no sound copy is within reach",
                                         describe_(block), peers_.roster().describe(peers_.self())));

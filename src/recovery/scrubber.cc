@@ -14,9 +14,9 @@ constexpr Duration kShortestPass = 10s;
 
 }  // namespace
 
-Scrubber::Scrubber(Context& context, Replica& replica, BufferPool& buffers)
+Scrubber::Scrubber(Context& context, DurableState& durable_state, BufferPool& buffers)
     : context_(context),
-      replica_(replica),
+      durable_state_(durable_state),
       buffers_(buffers),
       next_read_at_(context.loop.now() + context.settings.failure_timeout),
       next_pass_at_(next_read_at_ + kShortestPass) {}
@@ -38,17 +38,18 @@ Task<> Scrubber::run(Fetcher& fetcher, size_t workers_on_machine) {
 
 /// Returns how many bytes it has read, as `check_block` does.
 Task<uint64_t> Scrubber::check_manifest_record() {
-  const Store::ManifestCheck check = co_await replica_.store().check_manifest_record();
+  const Store::ManifestCheck check = co_await durable_state_.store().check_manifest_record();
   if (check.is_corrupt) {
     context_.counters.add(Counter::corrupt_manifests);
     context_.log("the manifest is corrupt on this disk; writing it anew");
-    replica_.checkpoint_if_wanted();
+    durable_state_.checkpoint_if_wanted();
   }
   if (!check.is_last) co_return check.bytes_read;
 
   // Jobs that are shorter than a pass would otherwise all check the same blocks.
-  const std::vector<ExtentId> starts =
-      std::exchange(is_first_pass_, false) ? replica_.store().held() : std::vector<ExtentId>();
+  const std::vector<ExtentId> starts = std::exchange(is_first_pass_, false)
+                                           ? durable_state_.store().held()
+                                           : std::vector<ExtentId>();
   const ExtentId start =
       starts.empty() ? ExtentId{} : starts[context_.loop.random() % starts.size()];
   next_block_ = block_at(start, 0);
@@ -57,21 +58,21 @@ Task<uint64_t> Scrubber::check_manifest_record() {
 }
 
 Task<uint64_t> Scrubber::check_block(Fetcher& fetcher) {
-  Store& store = replica_.store();
+  Store& store = durable_state_.store();
   const Buffer buffer = co_await buffers_.acquire();
   const std::optional<BlockId> block = store.next_stored(*next_block_);
   if (!block) {
     end_pass();
     co_return 0;
   }
-  const Store::Read read = co_await store.read_image(*block, Store::Version::committed, buffer);
+  const Store::Read read = co_await store.read_encoded(*block, Store::Version::committed, buffer);
   bool is_healed = false;
   if (read.status == Store::Read::Status::corrupt) {
     is_healed = co_await heal(fetcher, *block, buffer);
   }
   next_block_ = next(*block);
   // Damage tends to come in runs, and mending it is more urgent than keeping to the rate.
-  co_return is_healed ? 0 : round_up_to_page(read.image_bytes);
+  co_return is_healed ? 0 : round_up_to_page(read.encoded_bytes);
 }
 
 /// Reading the block as the program would has the side effect of replacing it.

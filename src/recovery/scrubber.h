@@ -2,7 +2,7 @@
 // needed.
 #pragma once
 
-#include "cluster/metadata/replica.h"
+#include "cluster/metadata/durable_state.h"
 #include "data/fetch/fetcher.h"
 
 namespace epocharray {
@@ -15,7 +15,7 @@ namespace epocharray {
 /// that attempt ends, because a block may only be fetched within one epoch.
 class Scrubber {
  public:
-  Scrubber(Context& context, Replica& replica, BufferPool& buffers);
+  Scrubber(Context& context, DurableState& durable_state, BufferPool& buffers);
 
   /// Never returns, unless scrubbing is turned off. Cancel it, and call it again to go on.
   Task<> run(Fetcher& fetcher, size_t workers_on_machine);
@@ -27,7 +27,7 @@ class Scrubber {
   void end_pass();
 
   Context& context_;
-  Replica& replica_;
+  DurableState& durable_state_;
   BufferPool& buffers_;
   /// Empty while the manifest is being checked.
   std::optional<BlockId> next_block_;

@@ -20,9 +20,9 @@ struct Cause {
 
   ErrorKind kind = ErrorKind::epoch_aborted;
   std::string message;
-  WorkerId accused = WorkerId::none;
+  WorkerId suspected = WorkerId::none;
   Origin origin = Origin::cluster;
-  /// Whether the accused has been restarted, or its connection has failed. If not, it was silent.
+  /// Whether the suspect has been restarted, or its connection has failed. If not, it was silent.
   bool was_disconnected = false;
 
   /// Whether another attempt at the same epoch may fare better.

@@ -17,14 +17,14 @@ constexpr int kTimeoutsForOneOfManyLinks = 3;
 constexpr int kFewMachines = 16;
 constexpr size_t kPaddingBytes = 16 << 10;
 
-Lane lane_of(const wire::Request& request) {
-  if (request.ping().on_write_lane()) return Lane::write;
+TrafficClass traffic_class_of(const wire::Request& request) {
+  if (request.ping().on_write_traffic_class()) return TrafficClass::write;
   if (request.has_write() || request.has_accumulate() || request.has_write_parts())
-    return Lane::write;
+    return TrafficClass::write;
   if (request.has_fetch() || request.has_read_back() || request.has_fetch_parts() ||
       request.has_get_snapshot())
-    return Lane::read;
-  return Lane::control;
+    return TrafficClass::read;
+  return TrafficClass::control;
 }
 
 size_t bytes_on_wire(const Packet& packet) {
@@ -94,13 +94,13 @@ void Incoming::reply(wire::Reply reply, Payload payload) {
 }
 
 Peers::Peers(Context& context, Network& network, const Roster& roster, WorkerId self, Stamp stamp,
-             Duration patience, Abort abort, Handler handle_own)
+             Duration timeout, Abort abort, Handler handle_own)
     : context_(context),
       network_(network),
       roster_(roster),
       self_(self),
       stamp_(stamp),
-      patience_(patience),
+      timeout_(timeout),
       abort_(std::move(abort)),
       handle_own_(std::move(handle_own)),
       health_(roster.size()),
@@ -138,7 +138,7 @@ Task<Answer> Peers::call(WorkerId peer, wire::Request request, Payload payload,
     outcome.error = error.what();
   }
   if (!outcome.error.empty()) {
-    Cause cause = accusation(peer, "was lost (" + outcome.error + ")");
+    Cause cause = suspicion(peer, "was lost (" + outcome.error + ")");
     cause.was_disconnected = true;
     abort_(std::move(cause));
   }
@@ -158,36 +158,36 @@ Task<Network::Outcome> Peers::call_self(wire::Request request, Payload payload) 
 
 Task<Network::Outcome> Peers::call_remote(WorkerId peer, const wire::Request& request,
                                           Buffer payload, Buffer reply_space) {
-  const Lane lane = lane_of(request);
-  const auto lane_index = static_cast<size_t>(lane);
+  const TrafficClass traffic_class = traffic_class_of(request);
+  const auto traffic_class_index = static_cast<size_t>(traffic_class);
   const int urgent = may_wait_for_ever(request) ? 0 : 1;
   Health& health = health_[roster_.rank_of(peer)];
   ++health.open_calls;
-  health.urgent_calls[lane_index] += urgent;
+  health.urgent_calls[traffic_class_index] += urgent;
   const Finally close([&] {
     --health.open_calls;
-    health.urgent_calls[lane_index] -= urgent;
+    health.urgent_calls[traffic_class_index] -= urgent;
   });
 
   Packet packet{request.SerializeAsString(), std::move(payload)};
   packet.is_idempotent = request.has_fetch_parts();
   context_.counters.add(Counter::network_bytes, bytes_on_wire(packet));
   Future<Network::Outcome> future(context_.loop);
-  const auto pending = network_.call(roster_.member(peer).address, lane, std::move(packet),
+  const auto pending = network_.call(roster_.member(peer).address, traffic_class, std::move(packet),
                                      std::move(reply_space), future.callback());
   Network::Outcome outcome = co_await future.get();
   context_.counters.add(Counter::network_bytes, bytes_on_wire(outcome.reply));
   health.silent_ticks = 0;
-  if (!is_heartbeat(request)) health.stalled_ticks[lane_index] = 0;
+  if (!is_heartbeat(request)) health.stalled_ticks[traffic_class_index] = 0;
   co_return outcome;
 }
 
-void Peers::connect_for_writes(WorkerId holder) {
-  if (holder == self_ || !roster_.contains(holder)) return;
-  if (std::exchange(health_[roster_.rank_of(holder)].is_connected_for_writes, true)) return;
+void Peers::connect_for_writes(WorkerId replica) {
+  if (replica == self_ || !roster_.contains(replica)) return;
+  if (std::exchange(health_[roster_.rank_of(replica)].is_connected_for_writes, true)) return;
   wire::Request request;
-  request.mutable_ping()->set_on_write_lane(true);
-  scope_.spawn(tell(holder, std::move(request)));
+  request.mutable_ping()->set_on_write_traffic_class(true);
+  scope_.spawn(tell(replica, std::move(request)));
 }
 
 Task<WorkerId> Peers::watch(WorkerId neighbour) {
@@ -199,7 +199,7 @@ Task<WorkerId> Peers::watch(WorkerId neighbour) {
 }
 
 Task<> Peers::monitor() {
-  const Duration tick = patience_ / kTicksPerTimeout;
+  const Duration tick = timeout_ / kTicksPerTimeout;
   for (;;) {
     co_await sleep(context_.loop, tick);
     for (int rank = 0; rank < roster_.size(); ++rank) {
@@ -209,22 +209,22 @@ Task<> Peers::monitor() {
 }
 
 void Peers::examine(WorkerId peer, Health& health) {
-  const double timeout_s = std::chrono::duration<double>(patience_).count();
+  const double timeout_s = std::chrono::duration<double>(timeout_).count();
   health.silent_ticks = health.open_calls > 0 ? health.silent_ticks + 1 : 0;
   if (health.silent_ticks >= kTicksBeforePing && !health.pinging) scope_.spawn(ping(peer));
   const int timeouts =
       health.is_neighbour || roster_.machines() <= kFewMachines ? 1 : kTimeoutsForOneOfManyLinks;
   if (health.silent_ticks > kTicksBeforePing + timeouts * kTicksPerTimeout) {
-    abort_(accusation(peer, fmt::format("was silent for {} s", timeouts * timeout_s)));
+    abort_(suspicion(peer, fmt::format("was silent for {} s", timeouts * timeout_s)));
   }
-  for (size_t lane = 0; lane < health.urgent_calls.size(); ++lane) {
-    int& stalled = health.stalled_ticks[lane];
-    stalled = health.urgent_calls[lane] > 0 ? stalled + 1 : 0;
+  for (size_t traffic_class = 0; traffic_class < health.urgent_calls.size(); ++traffic_class) {
+    int& stalled = health.stalled_ticks[traffic_class];
+    stalled = health.urgent_calls[traffic_class] > 0 ? stalled + 1 : 0;
     if (stalled == kTicksPerTimeout && !roster_.same_machine(self_, peer)) {
       scope_.spawn(probe(peer));
     }
     if (stalled > kTimeoutsForProgress * kTicksPerTimeout) {
-      abort_(accusation(
+      abort_(suspicion(
           peer, fmt::format("answered no request for {} s", kTimeoutsForProgress * timeout_s)));
     }
   }
@@ -240,15 +240,15 @@ Task<> Peers::ping(WorkerId peer) {
 }
 
 /// Tells a link that loses large packets from a peer that is busy, which answers at once. On such a
-/// link the probe holds up the pings behind it, and the peer is accused of silence, long before
-/// those who only wait for this worker lose their patience with it.
+/// link the probe holds up the pings behind it, and the peer is suspected of silence, long before
+/// those who only wait for this worker give up with it.
 Task<> Peers::probe(WorkerId peer) {
   wire::Request request;
   request.mutable_probe();
   return tell(peer, std::move(request), Payload::padding());
 }
 
-Cause Peers::accusation(WorkerId peer, const std::string& what) const {
+Cause Peers::suspicion(WorkerId peer, const std::string& what) const {
   return {ErrorKind::epoch_aborted,
           fmt::format("{} {}, says {}", roster_.describe(peer), what, context_.settings.name),
           peer};

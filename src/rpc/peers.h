@@ -58,10 +58,10 @@ class Peers {
  public:
   using Handler = std::function<void(Incoming)>;
 
-  /// A peer that is silent for `patience` is accused. Calls to this worker itself go straight to
+  /// A peer that is silent for `timeout` is suspected. Calls to this worker itself go straight to
   /// `handle_own`.
   Peers(Context& context, Network& network, const Roster& roster, WorkerId self, Stamp stamp,
-        Duration patience, Abort abort, Handler handle_own);
+        Duration timeout, Abort abort, Handler handle_own);
 
   Loop& loop() const { return context_.loop; }
   const Roster& roster() const { return roster_; }
@@ -79,7 +79,7 @@ class Peers {
 
   /// Has the connection for writes made now, once in a generation. That takes two round trips,
   /// which can then overlap with those of the claim.
-  void connect_for_writes(WorkerId holder);
+  void connect_for_writes(WorkerId replica);
 
   /// Watches a tree neighbour. Returns when that announces the generation's end, with the worker
   /// whose silence was the cause, if any.
@@ -94,7 +94,7 @@ class Peers {
     bool pinging = false;
     bool is_neighbour = false;
     bool is_connected_for_writes = false;
-    /// By lane: the calls that must make progress, and for how long none has.
+    /// By traffic class: the calls that must make progress, and for how long none has.
     std::array<int, 3> urgent_calls{};
     std::array<int, 3> stalled_ticks{};
   };
@@ -106,14 +106,14 @@ class Peers {
   void examine(WorkerId peer, Health& health);
   Task<> ping(WorkerId peer);
   Task<> probe(WorkerId peer);
-  Cause accusation(WorkerId peer, const std::string& what) const;
+  Cause suspicion(WorkerId peer, const std::string& what) const;
 
   Context& context_;
   Network& network_;
   const Roster& roster_;
   const WorkerId self_;
   Stamp stamp_;
-  const Duration patience_;
+  const Duration timeout_;
   Abort abort_;
   Handler handle_own_;
   std::vector<Health> health_;  // By rank.

@@ -33,8 +33,8 @@ int fan_out_across(int machines) {
 }  // namespace
 
 void Roster::check(const wire::LedgerRecord& record) {
-  if (record.seats_size() >= UINT16_MAX) throw Malformed("list of seats");
-  std::vector<bool> is_listed(record.seats_size() + 1);
+  if (record.identities_size() >= UINT16_MAX) throw Malformed("list of seats");
+  std::vector<bool> is_listed(record.identities_size() + 1);
   for (const wire::Member& member : record.members()) {
     if (member.worker() == 0 || member.worker() >= is_listed.size() || is_listed[member.worker()]) {
       throw Malformed("list of members");
@@ -44,7 +44,8 @@ void Roster::check(const wire::LedgerRecord& record) {
 }
 
 Roster::Roster(const wire::LedgerRecord& record)
-    : seats_(record.seats().begin(), record.seats().end()), ranks_(seats_.size() + 1, -1) {
+    : identities_(record.identities().begin(), record.identities().end()),
+      ranks_(identities_.size() + 1, -1) {
   check(record);
   for (const wire::Member& member : record.members()) {
     const WorkerId id{static_cast<uint16_t>(member.worker())};
@@ -68,8 +69,8 @@ bool Roster::same_host(WorkerId a, WorkerId b) const {
 }
 
 std::string Roster::describe(WorkerId id) const {
-  if (id == WorkerId::none || raw(id) > seats_.size()) return "an unknown worker";
-  return fmt::format("worker {} on machine {}", seats_[raw(id) - 1].name(), machine_name(id));
+  if (id == WorkerId::none || raw(id) > identities_.size()) return "an unknown worker";
+  return fmt::format("worker {} on machine {}", identities_[raw(id) - 1].name(), machine_name(id));
 }
 
 std::optional<WorkerId> Roster::parent(WorkerId id) const {

@@ -25,7 +25,7 @@ class Roster {
 
   /// From a closed list, in which a machine's workers stand together. Throws Malformed.
   explicit Roster(const wire::LedgerRecord& record);
-  /// Throws Malformed unless each member has a seat of its own.
+  /// Throws Malformed unless each member has an identity of its own.
   static void check(const wire::LedgerRecord& record);
 
   int size() const { return static_cast<int>(members_.size()); }
@@ -53,8 +53,10 @@ class Roster {
 
   /// For messages, also about workers that are gone: "worker a/3 on machine a".
   std::string describe(WorkerId id) const;
-  const std::string& name(WorkerId id) const { return seats_.at(raw(id) - 1).name(); }
-  const std::string& machine_name(WorkerId id) const { return seats_.at(raw(id) - 1).machine(); }
+  const std::string& name(WorkerId id) const { return identities_.at(raw(id) - 1).name(); }
+  const std::string& machine_name(WorkerId id) const {
+    return identities_.at(raw(id) - 1).machine();
+  }
 
   /// The sync tree joins a machine's workers first, and then the machines. Nobody has more than 32
   /// neighbours. The root is rank 0.
@@ -67,7 +69,7 @@ class Roster {
   std::vector<bool> partner_machines(int machine) const;
 
  private:
-  std::vector<wire::Seat> seats_;
+  std::vector<wire::Identity> identities_;
   std::vector<Member> members_;
   std::vector<int> ranks_;
   std::vector<int> machine_starts_;

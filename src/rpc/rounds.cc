@@ -40,13 +40,13 @@ Task<Payload> Rounds::ask_parent(wire::Round::Kind kind, Payload part) {
 
 /// Other machines come first, as their replies have further to go. And a worker of this machine
 /// that is woken may take this one's core.
-void Rounds::answer_children(wire::Round::Kind kind, const Payload& verdict) {
+void Rounds::answer_children(wire::Round::Kind kind, const Payload& decision) {
   std::vector<Incoming> calls = std::exchange(arrived_[kind], {});
   EA_CHECK(calls.size() >= children_.size());  // A round decides nothing without every worker.
   for (const bool is_local : {false, true}) {
     for (Incoming& call : calls) {
       if (peers_.roster().same_machine(call.from(), peers_.self()) == is_local)
-        call.reply({}, verdict);
+        call.reply({}, decision);
     }
   }
 }

@@ -7,7 +7,7 @@
 
 namespace epocharray {
 
-/// A child's part is a request to its parent, and the verdict is the reply.
+/// A child's part is a request to its parent, and the decision is the reply.
 class Rounds {
  public:
   Rounds(Context& context, Peers& peers);
@@ -40,7 +40,7 @@ class Rounds {
  private:
   Task<Payload> part_of(wire::Round::Kind kind, size_t arrival);
   Task<Payload> ask_parent(wire::Round::Kind kind, Payload part);
-  void answer_children(wire::Round::Kind kind, const Payload& verdict);
+  void answer_children(wire::Round::Kind kind, const Payload& decision);
 
   Context& context_;
   Peers& peers_;

@@ -1,7 +1,7 @@
-ea_library(codec SOURCES codec/bit_planes.cc codec/image.cc DEPENDS ea_base)
+ea_library(codec SOURCES codec/bit_planes.cc codec/encoded_block.cc DEPENDS ea_base)
 
 ea_library(cache
-  SOURCES cache/cache.cc cache/pin_table.cc cache/prospects.cc cache/replacement.cc
+  SOURCES cache/cache.cc cache/hit_density.cc cache/pin_table.cc cache/replacement.cc
           cache/set_index.cc
   DEPENDS ea_io absl::flat_hash_map absl::function_ref)
 

@@ -18,14 +18,14 @@ Router::~Router() {
   network_.serve([](const Packet&, std::unique_ptr<Responder>) {});
 }
 
-void Router::connect(Term& term) {
-  term_ = &term;
-  served_ = term.stamp().generation;
+void Router::connect(GenerationState& generation_state) {
+  generation_state_ = &generation_state;
+  served_ = generation_state.stamp().generation;
   for (Incoming& call : std::exchange(held_, {})) route(std::move(call));
 }
 
 void Router::disconnect() {
-  term_ = nullptr;
+  generation_state_ = nullptr;
   held_.clear();
 }
 
@@ -40,9 +40,10 @@ void Router::receive(Packet packet, std::unique_ptr<Responder> responder) try {
 void Router::route(Incoming call) {
   const Generation generation{call.request().generation()};
   if (call.request().to() != admission_.process()) return call.refuse();
-  if (term_ != nullptr && generation == served_) return term_->handle(std::move(call));
+  if (generation_state_ != nullptr && generation == served_)
+    return generation_state_->handle(std::move(call));
   const bool is_awaited = generation == admission_.registered_for() && generation > served_;
-  if (term_ != nullptr || !holds_requests_ || !is_awaited) return call.refuse();
+  if (generation_state_ != nullptr || !holds_requests_ || !is_awaited) return call.refuse();
   hold(std::move(call));
 }
 

@@ -26,30 +26,30 @@ Worker::Worker(Context& context, Seams seams, Hooks hooks)
       admission_(context, ledger_, seams.network,
                  [this](const wire::LedgerRecord& record) { return check_disk(record); }),
       router_(context, seams.network, admission_),
-      absentees_(context, ledger_),
+      down_replicas_(context, ledger_),
       scope_([this](const std::exception_ptr& error) { stop_for(error); }) {
   scope_.spawn(live());
 }
 
 Worker::~Worker() {
   scope_.clear();
-  end_term();
+  end_generation();
   seams_.network.receive_writes_into(nullptr);
 }
 
 // ---- The worker's own life
 
 Task<> Worker::live() {
-  const Finally fall_silent([this] { end_term(); });
+  const Finally fall_silent([this] { end_generation(); });
   co_await open();
-  while (!admission_.job_is_over() && !job_succeeded_ && !verdicts_.is_stopped()) {
+  while (!admission_.job_is_over() && !job_succeeded_ && !abort_state_.is_stopped()) {
     const bool admitted = co_await admission_.join();
-    if (admitted) co_await serve_term();
+    if (admitted) co_await serve_generation();
   }
-  end_term();
-  co_await replica_->store().settle();
-  if (!replica_->store().prepared()) replica_->store().rollback();
-  co_await replica_->store().close();
+  end_generation();
+  co_await durable_state_->store().quiesce();
+  if (!durable_state_->store().prepared()) durable_state_->store().rollback();
+  co_await durable_state_->store().close();
   throw_end_of_job();
 }
 
@@ -82,38 +82,40 @@ Task<> Worker::open() {
   memory_.emplace(context_, block_bytes, seams_.shared_memory, admission_.process());
   context_.settings.shared_memory = seams_.shared_memory.handle();
   seams_.network.receive_writes_into(&memory_->incoming);
-  replica_.emplace(context_, std::move(store), block_bytes);
-  scrubber_.emplace(context_, *replica_, memory_->bases);
+  durable_state_.emplace(context_, std::move(store), block_bytes);
+  scrubber_.emplace(context_, *durable_state_, memory_->bases);
 }
 
-Task<> Worker::serve_term() {
-  Term::Observer observer{[this] { on_change(); },
-                          [this](const std::exception_ptr& error) { stop_for(error); },
-                          *hooks_.witness};
+Task<> Worker::serve_generation() {
+  GenerationState::Observer observer{[this] { on_change(); },
+                                     [this](const std::exception_ptr& error) { stop_for(error); },
+                                     *hooks_.sync_observer};
   // A disk at the last commit has prepared every commit so far, and each has purged the cache.
-  if (!replica_->has_last_commit(ledger_.record())) {
+  if (!durable_state_->has_last_commit(ledger_.record())) {
     memory_->cache.erase_if([](const Cache::Entry&) { return true; });
   }
-  drop_connections_to_leavers();
-  term_ = std::make_unique<Term>(context_, seams_.network, ledger_, *replica_, *memory_, *scrubber_,
-                                 absentees_, observer);
-  served_ = term_->stamp().generation;
-  term_->start(admission_.confirmed_at());
-  router_.connect(*term_);
-  while (!term_->abort_cause() && !term_->job_ended() && !verdicts_.is_stopped()) {
+  drop_connections_to_former_members();
+  generation_state_ =
+      std::make_unique<GenerationState>(context_, seams_.network, ledger_, *durable_state_,
+                                        *memory_, *scrubber_, down_replicas_, observer);
+  served_ = generation_state_->stamp().generation;
+  generation_state_->start(admission_.confirmed_at());
+  router_.connect(*generation_state_);
+  while (!generation_state_->abort_cause() && !generation_state_->job_ended() &&
+         !abort_state_.is_stopped()) {
     co_await changed_.wait();
   }
-  if (verdicts_.is_stopped()) co_return;
-  if (term_->job_ended()) {
+  if (abort_state_.is_stopped()) co_return;
+  if (generation_state_->job_ended()) {
     co_await flush_replies();
     job_succeeded_ = true;
   } else {
-    co_await roll_back(*term_->abort_cause());
+    co_await roll_back(*generation_state_->abort_cause());
   }
 }
 
 /// A new process may listen at an old address, on a machine that never closed our connections.
-void Worker::drop_connections_to_leavers() {
+void Worker::drop_connections_to_former_members() {
   std::set<uint64_t> processes;
   std::set<std::string> staying;
   for (const wire::Member& member : ledger_.record().members()) {
@@ -124,27 +126,27 @@ void Worker::drop_connections_to_leavers() {
   peer_processes_ = std::move(processes);
 }
 
-/// Ends the term, settles its last epoch by the ledger, and has the program told.
+/// Ends the generation state, settles its last epoch by the ledger, and has the program told.
 Task<> Worker::roll_back(Cause cause) {
-  // The raise comes before the connections are broken, or the peers would race it with a cause of
-  // their own: that this worker is lost.
-  TaskGroup raising(context_.loop);
-  raising.spawn(raise_generation(cause, term_->self()));
-  const bool raised = co_await raising.wait_for(context_.settings.failure_timeout);
-  if (raised) term_->announce_end();
-  term_->keep_only_committed_frames();
+  // The view change comes before the connections are broken, or the peers would race it with a
+  // cause of their own: that this worker is lost.
+  TaskGroup view_change(context_.loop);
+  view_change.spawn(start_view_change(cause, generation_state_->self()));
+  const bool has_started = co_await view_change.wait_for(context_.settings.failure_timeout);
+  if (has_started) generation_state_->announce_end();
+  generation_state_->keep_only_committed_frames();
   // Repeated silence suggests a cut. Telling which side has it takes new connections.
-  end_term(raised && ledger_.record().setbacks() < 2 ? Connections::keep_idle
-                                                     : Connections::break_all);
-  if (!raised) {
+  end_generation(has_started && ledger_.record().timeout_aborts() < 2 ? Connections::keep_idle
+                                                                      : Connections::break_all);
+  if (!has_started) {
     // A request that is still under way has left no error.
     const std::string why = ledger_.trouble().empty() ? "no answer in time" : ledger_.trouble();
     interrupt({ErrorKind::fenced, fmt::format("worker {} can't reach the ledger ({}) after: {}",
                                               context_.settings.name, why, cause.message)});
-    co_await raising.wait();
+    co_await view_change.wait();
   }
-  co_await replica_->store().settle();
-  pass_verdict(replica_->reconcile(ledger_.record()));
+  co_await durable_state_->store().quiesce();
+  set_abort_cause(durable_state_->reconcile(ledger_.record()));
 }
 
 /// Bounded, since a machine that has just died takes no bytes. Whoever misses the last reply learns
@@ -155,10 +157,10 @@ Task<> Worker::flush_replies() {
   co_await flushed->wait_for(context_.settings.failure_timeout);
 }
 
-Task<> Worker::raise_generation(Cause cause, WorkerId self) {
+Task<> Worker::start_view_change(Cause cause, WorkerId self) {
   // Most workers only hear of another's raise, and a read costs the ledger less than a lost swap.
   if (cause.worth_retrying()) co_await ledger_.refresh();
-  co_await ledger_.raise(served_, cause, self);
+  co_await ledger_.start_view_change(served_, cause, self);
   const std::optional<Cause> recorded = last_cause(ledger_.record());
   if (cause.worth_retrying() && recorded && recorded->message == cause.message) {
     context_.log("rolling back to the last commit: " + cause.message);
@@ -166,47 +168,48 @@ Task<> Worker::raise_generation(Cause cause, WorkerId self) {
 }
 
 Task<bool> Worker::check_disk(const wire::LedgerRecord& record) {
-  const bool has_commit = replica_->reconcile(record);
-  const Stamp commit = replica_->store().committed();
+  const bool has_commit = durable_state_->reconcile(record);
+  const Stamp commit = durable_state_->store().committed();
   const bool is_confirmed = shows_confirmed(record, commit, context_.settings.machine);
   const Generation generation{record.generation()};
   const bool is_closed = record.state() == wire::LedgerRecord::RUNNING;
-  co_await replica_->store().record_commit();
-  if (is_confirmed) replica_->note_confirmed();
+  co_await durable_state_->store().record_commit();
+  if (is_confirmed) durable_state_->note_confirmed();
   if (is_closed) last_list_checked_ = generation;
   changed_.notify_all();
   co_return has_commit;
 }
 
-void Worker::end_term(Connections connections) {
+void Worker::end_generation(Connections connections) {
   connections == Connections::keep_idle ? seams_.network.reset_busy() : seams_.network.reset();
   router_.disconnect();
-  term_.reset();
+  generation_state_.reset();
   on_change();
 }
 
-void Worker::pass_verdict(bool has_commit) {
+void Worker::set_abort_cause(bool has_commit) {
   if (admission_.job_is_over()) return;
   const wire::LedgerRecord& record = ledger_.record();
-  Cause verdict = last_cause(record).value_or(Cause());
+  Cause abort_cause = last_cause(record).value_or(Cause());
   if (!has_commit) {
-    verdict = {ErrorKind::fenced, fmt::format("the job has gone on to epoch {} without worker {}",
-                                              record.commit_epoch(), context_.settings.name)};
+    abort_cause = {ErrorKind::fenced,
+                   fmt::format("the job has gone on to epoch {} without worker {}",
+                               record.commit_epoch(), context_.settings.name)};
   } else {
     context_.counters.add(Counter::aborts);
     // The cause of a later generation's end is no reason not to try this one's epoch again.
-    if (record.generation() != raw(served_) + 1) verdict.kind = ErrorKind::epoch_aborted;
+    if (record.generation() != raw(served_) + 1) abort_cause.kind = ErrorKind::epoch_aborted;
   }
-  interrupt(std::move(verdict));
+  interrupt(std::move(abort_cause));
 }
 
-void Worker::interrupt(Cause verdict) {
-  hooks_.witness->aborted(served_, verdict.message);
-  if (verdict.kind == ErrorKind::fenced) {
+void Worker::interrupt(Cause abort_cause) {
+  hooks_.sync_observer->aborted(served_, abort_cause.message);
+  if (abort_cause.kind == ErrorKind::fenced) {
     context_.counters.add(Counter::fenced);
-    context_.log(verdict.message);
+    context_.log(abort_cause.message);
   }
-  verdicts_.pass(std::move(verdict));
+  abort_state_.pass(std::move(abort_cause));
   on_change();
 }
 
@@ -224,8 +227,8 @@ void Worker::throw_end_of_job() {
 }
 
 void Worker::stop_for(const std::exception_ptr& error) {
-  if (verdicts_.is_stopped()) return;
-  verdicts_.stop(error);
+  if (abort_state_.is_stopped()) return;
+  abort_state_.stop(error);
   router_.hold_no_more();
   on_change();
   try {
@@ -240,13 +243,15 @@ void Worker::stop_for(const std::exception_ptr& error) {
 // ---- What the program calls
 
 bool Worker::is_running() const {
-  return !verdicts_.is_stopped() && term_ && term_->attempt() != nullptr && !term_->abort_cause() &&
-         !term_->job_ended();
+  return !abort_state_.is_stopped() && generation_state_ &&
+         generation_state_->attempt() != nullptr && !generation_state_->abort_cause() &&
+         !generation_state_->job_ended();
 }
 
 Attempt* Worker::attempt() {
-  return is_running() && !verdicts_.has_verdict() && !term_->is_syncing() ? term_->attempt()
-                                                                          : nullptr;
+  return is_running() && !abort_state_.has_abort_cause() && !generation_state_->is_syncing()
+             ? generation_state_->attempt()
+             : nullptr;
 }
 
 int Worker::owner_rank(ExtentId extent) {
@@ -255,10 +260,10 @@ int Worker::owner_rank(ExtentId extent) {
 
 uint64_t Worker::owned_disk_bytes(ArrayId array) {
   if (attempt() == nullptr) return 0;
-  const Store& store = replica_->store();
+  const Store& store = durable_state_->store();
   uint64_t bytes = 0;
   for (const ExtentId extent : store.held()) {
-    if (array_of(extent) == array && layout().at(extent).owner == term_->self()) {
+    if (array_of(extent) == array && layout().at(extent).owner == generation_state_->self()) {
       bytes += store.stored_bytes(extent);
     }
   }
@@ -266,50 +271,53 @@ uint64_t Worker::owned_disk_bytes(ArrayId array) {
 }
 
 Attempt* Worker::attempt_for_reads() {
-  return is_running() && !verdicts_.has_verdict() && term_->allows_reads() ? term_->attempt()
-                                                                           : nullptr;
+  return is_running() && !abort_state_.has_abort_cause() && generation_state_->allows_reads()
+             ? generation_state_->attempt()
+             : nullptr;
 }
 
 void Worker::on_change() {
-  hooks_.allow_hits_until(attempt_for_reads() != nullptr ? term_->lease_until() : Time());
+  hooks_.allow_hits_until(attempt_for_reads() != nullptr ? generation_state_->lease_until()
+                                                         : Time());
   changed_.notify_all();
 }
 
 Task<> Worker::wait_for_lease(bool only_to_read) {
   for (;;) {
-    verdicts_.throw_if_any();
-    if (is_running() && (only_to_read ? !term_->allows_reads() : term_->is_syncing())) {
+    abort_state_.throw_if_any();
+    if (is_running() &&
+        (only_to_read ? !generation_state_->allows_reads() : generation_state_->is_syncing())) {
       throw UsageError("one thread used an array while another was in a sync");
     }
-    if (is_running() && context_.loop.now() < term_->lease_until()) co_return;
+    if (is_running() && context_.loop.now() < generation_state_->lease_until()) co_return;
     if (is_running()) context_.counters.add(Counter::lease_waits);
     co_await changed_.wait();
   }
 }
 
-Task<> Worker::wait_for_verdict() {
+Task<> Worker::wait_for_abort_cause() {
   for (;;) {
-    verdicts_.throw_if_any();
+    abort_state_.throw_if_any();
     co_await changed_.wait();
   }
 }
 
 std::optional<Cause> Worker::obstacle() const {
-  if (term_ && !term_->obstacle().empty()) {
-    return Cause{ErrorKind::data_unavailable, term_->obstacle()};
+  if (generation_state_ && !generation_state_->obstacle().empty()) {
+    return Cause{ErrorKind::data_unavailable, generation_state_->obstacle()};
   }
   if (ledger_.trouble().empty()) return std::nullopt;
   return Cause{ErrorKind::fenced, fmt::format("worker {} can't reach the ledger: {}",
                                               context_.settings.name, ledger_.trouble())};
 }
 
-Task<Worker::Standing> Worker::recover() {
+Task<Worker::RankInfo> Worker::recover() {
   const Settings& settings = context_.settings;
   Time stuck_since{};
   std::optional<Time> last_stuck;
   for (;;) {
-    verdicts_.throw_unless_recoverable();
-    if (is_running() && operations_ == 0 && replica_->is_confirmed()) break;
+    abort_state_.throw_unless_recoverable();
+    if (is_running() && operations_ == 0 && durable_state_->is_confirmed()) break;
     if (const std::optional<Cause> cause = obstacle()) {
       const Time now = context_.loop.now();
       // A new list that is stuck like the last one does not restart the wait.
@@ -321,15 +329,15 @@ Task<Worker::Standing> Worker::recover() {
     }
     co_await changed_.wait_for(Duration(settings.failure_timeout) / 10);
   }
-  verdicts_.recovered();
+  abort_state_.recovered();
   on_change();
-  const Roster& roster = term_->roster();
-  co_return Standing{roster.rank_of(term_->self()),
+  const Roster& roster = generation_state_->roster();
+  co_return RankInfo{roster.rank_of(generation_state_->self()),
                      roster.size(),
                      roster.machines(),
-                     term_->stamp(),
-                     term_->run(),
-                     roster.member(term_->self()).machine,
+                     generation_state_->stamp(),
+                     generation_state_->run(),
+                     roster.member(generation_state_->self()).machine,
                      roster.machine_starts()};
 }
 
@@ -348,19 +356,19 @@ void Worker::begin_sync(wire::Outcome contribution, Reads reads) {
     throw UsageError(
         fmt::format("worker {} came to a sync with checkouts still held", context_.settings.name));
   }
-  term_->begin_sync(std::move(contribution), reads);
+  generation_state_->begin_sync(std::move(contribution), reads);
 }
 
 Task<wire::Outcome> Worker::sync(wire::Outcome contribution, Reads reads) {
   co_await wait_for_lease();
-  const uint64_t commits = replica_->commits();
+  const uint64_t commits = durable_state_->commits();
   begin_sync(std::move(contribution), reads);
-  while (replica_->commits() == commits) {
-    verdicts_.throw_if_any();
+  while (durable_state_->commits() == commits) {
+    abort_state_.throw_if_any();
     co_await changed_.wait();
   }
   co_await wait_for_confirmation();
-  co_return replica_->last_outcome();
+  co_return durable_state_->last_outcome();
 }
 
 Task<wire::SavePoll> Worker::poll(std::string loop, wire::SavePoll mine) {
@@ -374,22 +382,23 @@ Task<wire::SavePoll> Worker::poll(std::string loop, wire::SavePoll mine) {
   co_return all.poll();
 }
 
-/// The term normally confirms its commit. If it is aborted first, the next list decides.
+/// The generation state normally confirms its commit. If it is aborted first, the next list
+/// decides.
 Task<> Worker::wait_for_confirmation() {
   const Duration timeout = context_.settings.failure_timeout;
-  const Stamp commit = replica_->store().committed();
+  const Stamp commit = durable_state_->store().committed();
   Time ledger_seen = context_.loop.now();
   std::string problem;
-  while (!replica_->is_confirmed()) {
+  while (!durable_state_->is_confirmed()) {
     if (!problem.empty()) {
       context_.counters.add(Counter::fenced);
       throw Fenced(fmt::format("worker {} can't confirm that epoch {} is saved: {}",
                                context_.settings.name, raw(commit.epoch), problem));
     }
-    if (!verdicts_.is_stopped()) co_await changed_.wait_for(timeout / 10);
-    if (term_ || ledger_.trouble().empty()) ledger_seen = context_.loop.now();
-    if (verdicts_.is_stopped()) {
-      problem = verdicts_.why_stopped();
+    if (!abort_state_.is_stopped()) co_await changed_.wait_for(timeout / 10);
+    if (generation_state_ || ledger_.trouble().empty()) ledger_seen = context_.loop.now();
+    if (abort_state_.is_stopped()) {
+      problem = abort_state_.why_stopped();
     } else if (last_list_checked_ > commit.generation) {
       problem = "no other machine that is here has recorded it";
     } else if (context_.loop.now() - ledger_seen >= timeout) {
@@ -404,7 +413,7 @@ Task<> Worker::leave() {
     wire::Outcome farewell;
     farewell.mutable_step()->set_kind(wire::Step::LEAVE);
     begin_sync(std::move(farewell), Reads::stop);
-    co_await wait_for_verdict();
+    co_await wait_for_abort_cause();
   } catch (const Fenced&) {
     if (!job_succeeded_) throw;
   }
@@ -412,9 +421,9 @@ Task<> Worker::leave() {
 
 Task<Cause> Worker::abort(Cause cause) {
   if (cause.worth_retrying()) cause.origin = Cause::Origin::program;
-  if (is_running() && !verdicts_.has_verdict()) term_->abort(cause);
+  if (is_running() && !abort_state_.has_abort_cause()) generation_state_->abort(cause);
   try {
-    co_await wait_for_verdict();
+    co_await wait_for_abort_cause();
   } catch (const std::exception&) {
     cause = cause_of(std::current_exception());
   }

@@ -5,8 +5,8 @@
 
 #include "cluster/membership/admission.h"
 #include "rpc/cause.h"
+#include "worker/generation_state.h"
 #include "worker/router.h"
-#include "worker/term.h"
 
 namespace epocharray {
 
@@ -17,7 +17,7 @@ struct Operation {
   explicit Operation(Loop& loop) : ended(loop) {}
 
   /// Errors that are the program's business go to the caller. Others escape, and end the attempt.
-  static Task<> run(std::function<Task<T>(Attempt&)> body, Term& term,
+  static Task<> run(std::function<Task<T>(Attempt&)> body, GenerationState& generation_state,
                     std::shared_ptr<Operation> operation) {
     const Finally end([&] {
       operation->has_ended = true;
@@ -25,16 +25,16 @@ struct Operation {
     });
     try {
       if constexpr (std::is_void_v<T>) {
-        co_await body(*term.attempt());
+        co_await body(*generation_state.attempt());
       } else {
-        operation->result.return_value(co_await body(*term.attempt()));
+        operation->result.return_value(co_await body(*generation_state.attempt()));
       }
     } catch (const EpochAborted&) {
       throw;
     } catch (const Error&) {
       operation->error = std::current_exception();
     }
-    if (operation->error) co_await term.wait_if_curable(operation->error);
+    if (operation->error) co_await generation_state.wait_if_curable(operation->error);
     operation->has_finished = true;
   }
 
@@ -45,51 +45,51 @@ struct Operation {
   std::exception_ptr error;
 };
 
-/// What a worker's program must be told before it may go on. A *verdict* says why the generation
-/// that the program was in has ended, and stands until the program has recovered. A *stop* is for
-/// good.
-class Verdicts {
+/// What a worker's program must be told before it may go on. An *abort cause* says why the
+/// generation that the program was in has ended, and stands until the program has recovered. A
+/// *stop* is for good.
+class AbortState {
  public:
-  bool has_verdict() const { return verdict_.has_value(); }
+  bool has_abort_cause() const { return abort_cause_.has_value(); }
   bool is_stopped() const { return stopped_by_ != nullptr; }
   std::string why_stopped() const { return cause_of(stopped_by_).message; }
 
   /// It replaces the last one, unless that must not be retried and the program has yet to see it.
-  void pass(Cause verdict) {
+  void pass(Cause abort_cause) {
     if (has_unseen_failure()) return;
-    verdict_ = std::move(verdict);
+    abort_cause_ = std::move(abort_cause);
     was_thrown_ = false;
   }
   void stop(std::exception_ptr error) { stopped_by_ = std::move(error); }
 
   void throw_if_any() {
     if (stopped_by_) std::rethrow_exception(stopped_by_);
-    if (!verdict_) return;
+    if (!abort_cause_) return;
     was_thrown_ = true;
-    throw_error(verdict_->kind, verdict_->message);
+    throw_error(abort_cause_->kind, abort_cause_->message);
   }
   /// Throws only what a recovery must not pass over.
   void throw_unless_recoverable() {
     if (stopped_by_ || has_unseen_failure()) throw_if_any();
   }
-  void recovered() { verdict_.reset(); }
+  void recovered() { abort_cause_.reset(); }
 
  private:
   bool has_unseen_failure() const {
-    return verdict_ && !was_thrown_ && !verdict_->worth_retrying();
+    return abort_cause_ && !was_thrown_ && !abort_cause_->worth_retrying();
   }
 
-  std::optional<Cause> verdict_ = Cause{ErrorKind::fenced, "this worker has not joined yet"};
+  std::optional<Cause> abort_cause_ = Cause{ErrorKind::fenced, "this worker has not joined yet"};
   bool was_thrown_ = true;
   std::exception_ptr stopped_by_;
 };
 
 /// It joins the job's generations one after another, for as long as the job lasts, whatever the
 /// program is doing. The program must acknowledge each change with `recover`; until it has, its
-/// calls throw the verdict on the generation that it was in.
+/// calls throw the abort cause on the generation that it was in.
 ///
 ///   Worker   the process's life: ledger, disk, cache
-///     Term     one generation: peers, lease, layout, repair, syncs
+///     GenerationState     one generation: peers, lease, layout, repair, syncs
 ///       Attempt  one epoch: claims, drafts, merges, fetches
 ///
 /// Use it on the loop only.
@@ -106,11 +106,11 @@ class Worker {
     std::function<void(Time)> allow_hits_until;
     /// The process should exit now. If it doesn't, the worker stays silent.
     std::function<void(const DiskFailure&)> disk_failed;
-    std::shared_ptr<Witness> witness = std::make_shared<Witness>();
+    std::shared_ptr<SyncObserver> sync_observer = std::make_shared<SyncObserver>();
   };
 
   /// What is known to the program, and stays the same until its next sync or `recover`.
-  struct Standing {
+  struct RankInfo {
     int rank = 0;
     int size = 0;
     int machines = 0;
@@ -123,12 +123,12 @@ class Worker {
   Worker(Context& context, Seams seams, Hooks hooks);
   ~Worker();
 
-  /// Waits until the job runs; the first call joins it. Throws what makes that impossible, or a
-  /// verdict that must not be retried and has not been thrown yet.
-  Task<Standing> recover();
+  /// Waits until the job runs; the first call joins it. Throws what makes that impossible, or an
+  /// abort cause that must not be retried and has not been thrown yet.
+  Task<RankInfo> recover();
 
   /// Runs `operation(attempt)` under a valid lease, and returns its result. If the generation ends
-  /// meanwhile, the operation is cancelled and the verdict thrown.
+  /// meanwhile, the operation is cancelled and the abort cause thrown.
   template <class T>
   Task<T> in_attempt(std::function<Task<T>(Attempt&)> operation);
   /// The same for an operation that only reads, and so may run during a sync that lets reads go on.
@@ -139,7 +139,7 @@ class Worker {
   Attempt* attempt_for_reads();
   /// The attempt and its layout, for what needs no wait. Null after an abort or during a sync.
   Attempt* attempt();
-  const Layout& layout() const { return term_->layout(); }
+  const Layout& layout() const { return generation_state_->layout(); }
   /// -1 if the extent has no owner, or there is no attempt.
   int owner_rank(ExtentId extent);
   /// What the extents of this array that this worker owns take on its disk. 0 without an attempt.
@@ -154,7 +154,7 @@ class Worker {
   Task<wire::SavePoll> poll(std::string loop, wire::SavePoll mine);
   /// The last barrier.
   Task<> leave();
-  /// Aborts the epoch everywhere, and returns the verdict: `cause`, unless another came first.
+  /// Aborts the epoch everywhere, and returns the abort cause: `cause`, unless another came first.
   Task<Cause> abort(Cause cause);
   /// Ends the job as failed, if this worker is still one of its members.
   Task<> fail_job(Cause cause);
@@ -166,35 +166,35 @@ class Worker {
   /// What keeps the job from running, if that is more than a recovery under way.
   std::optional<Cause> obstacle() const;
 
-  /// Whether `memory`, `replica` and `metadata` exist. They do after the first `recover`.
-  bool is_open() const { return replica_.has_value(); }
+  /// Whether `memory`, `durable_state` and `metadata` exist. They do after the first `recover`.
+  bool is_open() const { return durable_state_.has_value(); }
   Memory& memory() { return *memory_; }
-  Replica& replica() { return *replica_; }
-  const Metadata& metadata() const { return replica_->metadata(); }
+  DurableState& durable_state() { return *durable_state_; }
+  const Metadata& metadata() const { return durable_state_->metadata(); }
   /// Null between generations.
-  const Term* term() const { return term_.get(); }
+  const GenerationState* generation_state() const { return generation_state_.get(); }
 
  private:
   enum class Connections { keep_idle, break_all };
 
   Task<> live();
   Task<> open();
-  Task<> serve_term();
+  Task<> serve_generation();
   Task<> flush_replies();
   Task<> roll_back(Cause cause);
-  Task<> raise_generation(Cause cause, WorkerId self);
+  Task<> start_view_change(Cause cause, WorkerId self);
   Task<bool> check_disk(const wire::LedgerRecord& record);
-  void drop_connections_to_leavers();
-  void end_term(Connections connections = Connections::break_all);
-  void pass_verdict(bool has_commit);
-  void interrupt(Cause verdict);
+  void drop_connections_to_former_members();
+  void end_generation(Connections connections = Connections::break_all);
+  void set_abort_cause(bool has_commit);
+  void interrupt(Cause abort_cause);
   [[noreturn]] void throw_end_of_job();
   void stop_for(const std::exception_ptr& error);
 
   bool is_running() const;
   void on_change();
   Task<> wait_for_lease(bool only_to_read = false);
-  Task<> wait_for_verdict();
+  Task<> wait_for_abort_cause();
   bool holds_checkouts(Reads reads) const;
   void begin_sync(wire::Outcome contribution, Reads reads);
   Task<> wait_for_confirmation();
@@ -206,17 +206,17 @@ class Worker {
   LedgerClient ledger_;
   Admission admission_;
   Router router_;
-  Absentees absentees_;
-  std::optional<Replica> replica_;
+  DownReplicas down_replicas_;
+  std::optional<DurableState> durable_state_;
   std::optional<Memory> memory_;
   std::optional<Scrubber> scrubber_;
-  std::unique_ptr<Term> term_;
-  Generation served_{};             // That of the latest term.
+  std::unique_ptr<GenerationState> generation_state_;
+  Generation served_{};             // That of the latest generation state.
   Generation last_list_checked_{};  // Of the latest closed list that `check_disk` has dealt with.
-  std::set<uint64_t> peer_processes_;  // The members of the latest term.
+  std::set<uint64_t> peer_processes_;  // The members of the latest generation state.
   int operations_ = 0;
   int reads_through_syncs_ = 0;  // Those among the operations.
-  Verdicts verdicts_;
+  AbortState abort_state_;
   bool job_succeeded_ = false;
   Scope scope_;
 };
@@ -228,9 +228,10 @@ Task<T> Worker::in_attempt(std::function<Task<T>(Attempt&)> operation) {
   const Finally count([this] { --operations_; });
   const Generation generation = served_;
   const auto state = make_recycled<Operation<T>>(context_.loop);
-  attempt()->spawn(Operation<T>::run(std::move(operation), *term_, state));
+  attempt()->spawn(Operation<T>::run(std::move(operation), *generation_state_, state));
   while (!state->has_ended) co_await state->ended.wait();
-  if (!state->has_finished || !term_ || served_ != generation) co_await wait_for_verdict();
+  if (!state->has_finished || !generation_state_ || served_ != generation)
+    co_await wait_for_abort_cause();
   if (state->error) std::rethrow_exception(state->error);
   co_return state->result.take();
 }
@@ -242,12 +243,12 @@ Task<T> Worker::read_through_syncs(std::function<Task<T>(Attempt&)> operation) {
     ++operations_;
     ++reads_through_syncs_;
     const Finally count([this] { --operations_, --reads_through_syncs_; });
-    if (term_->is_syncing()) context_.counters.add(Counter::reads_during_syncs);
+    if (generation_state_->is_syncing()) context_.counters.add(Counter::reads_during_syncs);
     const Generation generation = served_;
     const auto state = make_recycled<Operation<T>>(context_.loop);
-    attempt_for_reads()->spawn(Operation<T>::run(operation, *term_, state));
+    attempt_for_reads()->spawn(Operation<T>::run(operation, *generation_state_, state));
     while (!state->has_ended) co_await state->ended.wait();
-    if (!term_ || served_ != generation) co_await wait_for_verdict();
+    if (!generation_state_ || served_ != generation) co_await wait_for_abort_cause();
     if (!state->has_finished) continue;
     if (state->error) std::rethrow_exception(state->error);
     co_return state->result.take();

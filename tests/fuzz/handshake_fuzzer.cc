@@ -18,21 +18,23 @@ Greeting tamper(FuzzedDataProvider& input, Greeting greeting) {
 void check(FuzzedDataProvider input) {
   const Credentials credentials{.secret = input.ConsumeRandomLengthString(100),
                                 .tls = input.ConsumeBool()};
-  const Lane lane = input.PickValueInArray({Lane::control, Lane::read, Lane::write});
-  Handshake caller(credentials, lane);
+  const TrafficClass traffic_class =
+      input.PickValueInArray({TrafficClass::control, TrafficClass::read, TrafficClass::write});
+  Handshake caller(credentials, traffic_class);
   Handshake listener(credentials);
   for (Handshake* speaker : {&caller, &listener, &caller}) {
     Handshake& hearer = speaker == &caller ? listener : caller;
     const Greeting sent = speaker->say();
     const Greeting received = tamper(input, sent);
-    const Verdict verdict = hearer.hear(received);
-    EA_CHECK((verdict == Verdict::accepted) == (received == sent));
-    if (verdict == Verdict::accepted) continue;
-    EA_CHECK(!hearer.explain(verdict).empty());
-    EA_CHECK(speaker->hear(tamper(input, hearer.refusal(verdict))) != Verdict::accepted);
+    const HandshakeResult result = hearer.hear(received);
+    EA_CHECK((result == HandshakeResult::accepted) == (received == sent));
+    if (result == HandshakeResult::accepted) continue;
+    EA_CHECK(!hearer.explain(result).empty());
+    EA_CHECK(speaker->hear(tamper(input, hearer.refusal(result))) != HandshakeResult::accepted);
     return;
   }
-  EA_CHECK(listener.lane() == lane && listener.session_key() == caller.session_key());
+  EA_CHECK(listener.traffic_class() == traffic_class &&
+           listener.session_key() == caller.session_key());
 }
 
 }  // namespace

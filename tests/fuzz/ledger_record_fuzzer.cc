@@ -2,7 +2,7 @@
 // accepted, every transition must cope with it, and lead to a record that is accepted too.
 #include "base/check.h"
 #include "base/malformed.h"
-#include "cluster/membership/patience.h"
+#include "cluster/membership/timeouts.h"
 #include "ledger/record/exclusion.h"
 #include "rpc/roster.h"
 #include "unit/ledger/record/records.h"
@@ -17,12 +17,12 @@ void walk(const Roster& roster) {
   }
 }
 
-void live_on(wire::LedgerRecord record, const std::vector<wire::Notice>& notices) {
+void live_on(wire::LedgerRecord record, const std::vector<wire::Registration>& registrations) {
   walk(Roster(record));
   last_cause(record);
-  strikes_against(record, "w1");
-  all_registered(record, notices, Settings());
-  reassemble(record, notices, 1, 3);
+  backoffs_of(record, "w1");
+  all_registered(record, registrations, Settings());
+  reassemble(record, registrations, 1, 3);
   walk(Roster(parse_ledger_record(record.SerializeAsString())));
   commit(record, 0);
   end_job(record, std::nullopt);
@@ -30,16 +30,16 @@ void live_on(wire::LedgerRecord record, const std::vector<wire::Notice>& notices
 }
 
 void try_record(std::string_view changes) {
-  const std::vector<wire::Notice> notices = notices_of(3, 2);
+  const std::vector<wire::Registration> registrations = registrations_of(3, 2);
   wire::LedgerRecord record;
   try {
-    record = parse_ledger_record(running_record(notices).SerializeAsString().append(changes));
+    record = parse_ledger_record(running_record(registrations).SerializeAsString().append(changes));
   } catch (const Malformed&) {
     return;
   } catch (const UsageError&) {
     return;
   }
-  live_on(std::move(record), notices);
+  live_on(std::move(record), registrations);
 }
 
 }  // namespace

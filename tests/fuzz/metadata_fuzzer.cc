@@ -1,5 +1,5 @@
-// What a disk or the sync tree hands a worker: a snapshot, a muster, two subtrees' changes. Each is
-// a sound one with any bytes after it. They are taken through a commit, or found malformed.
+// What a disk or the sync tree hands a worker: a snapshot, a block report, two subtrees' changes.
+// Each is a sound one with any bytes after it. They are taken through a commit, or found malformed.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "base/check.h"
@@ -59,9 +59,9 @@ void commit_with(FuzzedDataProvider& input) {
     metadata.saved_phase(saved - 1);
   }
 
-  static const Roster roster(running_record(notices_of(3, 1)));
+  static const Roster roster(running_record(registrations_of(3, 1)));
   Layout layout(metadata.map(), roster, 2);
-  layout.amend(wire::parse<wire::Muster>(input.ConsumeRandomLengthString()));
+  layout.amend(wire::parse<wire::BlockReport>(input.ConsumeRandomLengthString()));
 
   const std::string both = sound_changes().SerializeAsString() + input.ConsumeRandomLengthString();
   auto changes = wire::parse<wire::Changes>(both);

@@ -95,15 +95,16 @@ std::string any_fragments(FuzzedDataProvider& input) {
   if (input.ConsumeBool()) return input.ConsumeRandomLengthString(127);
   const auto begin = input.ConsumeIntegralInRange<uint32_t>(0, kMinBlockBytes - 1);
   const auto end = input.ConsumeIntegralInRange<uint32_t>(begin + 1, kMinBlockBytes);
-  const std::vector<std::byte> image(kMinBlockBytes);
+  const std::vector<std::byte> encoded(kMinBlockBytes);
   std::string fragments;
   append_fragments(fragments, BlockId{input.ConsumeIntegral<uint8_t>()}, IntervalSet({begin, end}),
-                   image);
+                   encoded);
   return fragments;
 }
 
 /// By chance alone, few would get past the fence and the checksum, or bring the right payload.
-Packet forge(FuzzedDataProvider& input, const wire::LedgerRecord& record, Lane& lane) {
+Packet forge(FuzzedDataProvider& input, const wire::LedgerRecord& record,
+             TrafficClass& traffic_class) {
   const std::string head = any_head(input);
   wire::Request request;
   if (!request.ParseFromString(head)) return {head, {}};
@@ -117,7 +118,8 @@ Packet forge(FuzzedDataProvider& input, const wire::LedgerRecord& record, Lane& 
   request.set_to(record.members(0).process());
   request.set_from(1 + request.from() % 3);
   request.set_payload_checksum(payload.checksum);
-  lane = request.has_write() || request.has_write_parts() ? Lane::write : Lane::control;
+  traffic_class = request.has_write() || request.has_write_parts() ? TrafficClass::write
+                                                                   : TrafficClass::control;
   return {request.SerializeAsString(), payload.bytes};
 }
 
@@ -137,9 +139,9 @@ void attack(FuzzedDataProvider& input) {
   sim::SimNetwork network(site.fabric, loop, sim::MachineId{kWorkers}, 1);
   std::vector<std::unique_ptr<Pending>> calls;
   while (input.remaining_bytes() > 0 && calls.size() < 16) {
-    Lane lane = Lane::control;
-    Packet packet = forge(input, record, lane);
-    calls.push_back(network.call(record.members(0).address(), lane, std::move(packet), {},
+    TrafficClass traffic_class = TrafficClass::control;
+    Packet packet = forge(input, record, traffic_class);
+    calls.push_back(network.call(record.members(0).address(), traffic_class, std::move(packet), {},
                                  [](const Network::Outcome&) {}));
   }
   site.world.run_for(50ms);

@@ -1,13 +1,13 @@
 /* Commit, generations and repair, for one extent and a worker on each machine.
  *
- * Any worker may raise the generation at any moment, and any may stand still for any time, which
- * covers pauses, cuts and false accusations. Workers also crash, and come back with or without their
+ * Any worker may start a view change at any moment, and any may stand still for any time, which
+ * covers pauses, cuts and false suspicions. Workers also crash, and come back with or without their
  * disk. The trees are left out: a round's result is visible from when its last report was sent, and
  * stays so however stale it gets.
  *
  * Each name that is tested with #ifdef, and not defined here, plants a bug that the search must find.
  *
- * In src/: settle is Replica::reconcile, the muster is Layout::amend, repair is Repairer, the prepare
+ * In src/: settle is DurableState::reconcile, the block report is Layout::amend, repair is Repairer, the prepare
  * is SyncSteps::prepare, and the ledger's steps are in ledger/record/transitions.cc. */
 
 #define WORKERS 3
@@ -42,7 +42,7 @@ typedef Worker {
   byte epoch;
   byte commit = FIRST; /* Ahead of the disk's until the commit record is written. */
   short contents;
-  short restored; /* Copied from the other holder, but not sealed. */
+  short restored; /* Copied from the other replica, but not sealed. */
   short staged;
   byte holders = 3 /* The owner and the backup in this generation. */
 };
@@ -51,7 +51,7 @@ Worker worker[WORKERS];
 
 byte generation = 1, epoch = 0, last_commit = FIRST, members = EVERYONE; /* The ledger. */
 bool closed = true;
-byte registered, sources; /* Who has posted a notice, and who reported a copy at the muster. */
+byte registered, sources; /* Who has posted a notice, and who reported a copy at the block report. */
 
 short writes_sent;        /* Stamps whose write is under way. It may arrive at any later time. */
 short votes[WORKERS];     /* Stamps for which a worker has reported that it is prepared. */
@@ -109,7 +109,7 @@ inline drop_prepared() {
   my_disk.prepared_contents = 0
 }
 
-/* Having seen the raise, a worker lets the ledger say what became of its disk's last epoch. */
+/* Having seen the view change, a worker lets the ledger say what became of its disk's last epoch. */
 inline settle() {
   if
   :: my_disk.prepared == last_commit -> record_commit()
@@ -146,7 +146,7 @@ inline forget_memory() {
   crashes++
 }
 
-/* A holder that is still rebuilding the extent merges into what the other holder serves. */
+/* A replica that is still rebuilding the extent merges into what the other replica serves. */
 inline receive_write(stamp) {
 #ifndef NO_FENCE_ON_WRITES
   stamp == ATTEMPT &&
@@ -228,7 +228,7 @@ end:
               closed = true;
               members = registered;
               registered = 0 }
-  /* The muster: all members compute the same pair from the same reports. Without a copy they wait. */
+  /* The block report: all members compute the same pair from the same reports. Without a copy they wait. */
   :: d_step { me.state == registering && me.generation == generation && closed && sources ->
               me.holders = LOWEST(sources);
               me.holders = me.holders | (sources != me.holders -> LOWEST(sources & ~me.holders)

@@ -1,10 +1,10 @@
 /* Leases, in discrete time: a root that reads the ledger, and a child that does so too, or gets what
  * is left of the root's lease. Both belong to generation 1, and may stand still for any time, with a grant waiting in
- * their socket. The others raise the generation, close the list with or without them, and commit.
+ * their socket. The others start a view change, finish the view change with or without them, and commit.
  *
  * Each -D that is tested with #ifdef plants one bug, which the search must find.
  *
- * In src/: Lease, CommitPoint::wait_for_stale_leases, and the ledger's lease_debt_ms for must_wait. */
+ * In src/: Lease, CommitPoint::wait_for_stale_leases, and the ledger's old_lease_ms for must_wait. */
 
 #define LEASE 5
 #ifdef NO_DRIFT_ALLOWANCE
@@ -23,7 +23,7 @@ typedef Holder {
   byte age;   /* Of the request, by the holder's clock. */
   byte grant;
   byte lease; /* What is left of it, by the holder's clock. */
-  bool left;  /* It has seen the raise, and answers no more checkouts from generation 1. */
+  bool left;  /* It has seen the view change, and answers no more checkouts from generation 1. */
   bool listed = true
 };
 Holder holder[2];

@@ -8,7 +8,7 @@
  *
  * Each name that is tested with #ifdef, and not defined here, plants a bug that the search must find.
  *
- * In src/: the plan is plan_reopening, a worker's first steps are Replica::reconcile and catch_up,
+ * In src/: the plan is plan_reopening, a worker's first steps are DurableState::reconcile and catch_up,
  * and a sync's return is CommitConfirmation, or shows_confirmed after an abort. */
 
 #define MACHINES 3
@@ -126,7 +126,7 @@ active proctype Job() {
   d_step { history[0] = 1; holders[0] = EVERYONE };
 end:
   do
-  /* The muster is over, and the programs go on from the last commit. */
+  /* The block report is over, and the programs go on from the last commit. */
   :: d_step { !is_lost && !running && ready == members ->
               running = true;
               told = told | BIT(last_commit);

@@ -19,9 +19,9 @@ from model import Model, chain, fold, stamp_of
 ARRAY_NAMES = {"b": "bulk", "c": "contested", "p": "passing", "z": "packed"}
 ITEMS_PER_THREAD = {"item": 1, "chore": 4}
 # Counters that show which paths a run has taken. They are reported, and judge nothing.
-PATHS = ["blocks_compressed", "claims_on_loan", "neighbour_copies", "neighbour_file_reads",
+PATHS = ["blocks_compressed", "claims_locked_ahead", "neighbour_copies", "neighbour_file_reads",
          "extents_moved", "extents_repaired",
-         "frames_recalled", "healed_blocks", "hedges_won", "loads_for_children", "loans_recalled",
+         "frames_recalled", "healed_blocks", "hedges_won", "loads_for_children", "lock_aheads_recalled",
          "merges_with_base", "own_writes_read_back", "part_fetches", "part_messages", "prefetches",
          "redirects", "log_pages_read", "steals", "tree_fetches", "records_scattered"]
 Claim = collections.namedtuple("Claim", "array begin end rank")

@@ -30,7 +30,7 @@ def test_promises_hold_under_faults(folder, style, kinds):
         verdict = job.finish()
     assert not verdict.breaches, verdict
     assert verdict.counts["attempts"] > verdict.counts["commits"] and verdict.counts["refusals"] > 0
-    assert verdict.counts["reached_blocks_compressed"] and verdict.counts["reached_claims_on_loan"]
+    assert verdict.counts["reached_blocks_compressed"] and verdict.counts["reached_claims_locked_ahead"]
     assert verdict.counts["hit_runs_stalled_for_1s"] > 0 or "pause_amid_hits" not in kinds
 
 

@@ -21,11 +21,13 @@ class SimSeams : public testing::Test {
     });
   }
 
-  void call(const std::string& head, Lane lane = Lane::control, size_t payload_bytes = 0) {
+  void call(const std::string& head, TrafficClass traffic_class = TrafficClass::control,
+            size_t payload_bytes = 0) {
     const Packet request{head, Buffer::of(std::string(payload_bytes, 'x'))};
-    calls.push_back(client.call("m1:1", lane, request, {}, [this](Network::Outcome outcome) {
-      outcomes.push_back(outcome.error + outcome.reply.head);
-    }));
+    calls.push_back(
+        client.call("m1:1", traffic_class, request, {}, [this](Network::Outcome outcome) {
+          outcomes.push_back(outcome.error + outcome.reply.head);
+        }));
   }
 
   using Strings = std::vector<std::string>;
@@ -80,9 +82,9 @@ TEST_F(SimSeams, ADeadMachineIsSilentAndADeadProcessRefuses) {
 }
 
 TEST_F(SimSeams, ACallOfAnUnknownAddressFails) {
-  const auto pending = client.call("nowhere", Lane::control, {}, {}, [&](Network::Outcome outcome) {
-    outcomes.push_back(outcome.error);
-  });
+  const auto pending =
+      client.call("nowhere", TrafficClass::control, {}, {},
+                  [&](Network::Outcome outcome) { outcomes.push_back(outcome.error); });
   world.run_for(1s);
   EXPECT_EQ(outcomes, Strings{"connection refused"});
 }
@@ -96,11 +98,11 @@ TEST_F(SimSeams, AResetFailsTheCallsOfTheOtherEnd) {
   EXPECT_EQ(outcomes, Strings{"connection reset by peer"});
 }
 
-TEST_F(SimSeams, AnEmptyPoolStopsTheWriteLaneAlone) {
+TEST_F(SimSeams, AnEmptyPoolStopsTheWriteTrafficClassAlone) {
   BufferPool pool(server_loop, 1, 4096);
   server->receive_writes_into(&pool);
-  call("a", Lane::write, 4096);
-  call("b", Lane::write, 4096);
+  call("a", TrafficClass::write, 4096);
+  call("b", TrafficClass::write, 4096);
   world.run_for(1s);
   call("c");
   world.run_for(1s);

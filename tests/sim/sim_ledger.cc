@@ -80,24 +80,24 @@ void SimLedger::swap(Version expected, std::string record, std::function<void(Sw
 void SimLedger::post(std::string name, std::string value, std::function<void(std::string)> done) {
   const auto serve = [name = std::move(name), value = std::move(value)](LedgerService& service) {
     if (service.is_read_only) return std::string(kNoSpace);
-    service.notices[name] = value;
+    service.registrations[name] = value;
     return std::string();
   };
   route_.call<std::string>(serve, kOutOfReach, std::move(done));
 }
 
-void SimLedger::notices(std::function<void(Notices)> done) {
+void SimLedger::registrations(std::function<void(Registrations)> done) {
   const auto serve = [](LedgerService& service) {
-    Notices all;
-    for (const auto& [name, value] : service.notices) all.values.push_back(value);
+    Registrations all;
+    for (const auto& [name, value] : service.registrations) all.values.push_back(value);
     return all;
   };
-  route_.call<Notices>(serve, {kOutOfReach}, std::move(done));
+  route_.call<Registrations>(serve, {kOutOfReach}, std::move(done));
 }
 
 void SimLedger::fault_tolerance(int /*machines*/, std::function<void(Tolerance)> done) {
   Tolerance answer = route_.service.wants_machine ? Tolerance::wants_machine : Tolerance::enough;
-  if (!route_.service.has_slack) answer = Tolerance::not_yet;
+  if (!route_.service.has_fault_tolerance) answer = Tolerance::not_yet;
   route_.loop.post({}, [done, answer] { done(answer); });
 }
 

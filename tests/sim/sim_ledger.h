@@ -12,7 +12,7 @@ namespace epocharray::sim {
 struct LedgerService {
   Ledger::Version version = 0;
   std::string record;
-  std::map<std::string, std::string> notices;
+  std::map<std::string, std::string> registrations;
   /// Called at the instant at which a swap takes effect, outside any process.
   std::function<void(const std::string& record)> on_swap;
 
@@ -33,7 +33,7 @@ struct LedgerService {
   bool has_quorum = true;
   /// As when its disk is full: reads work, but swaps and posts fail.
   bool is_read_only = false;
-  bool has_slack = true;
+  bool has_fault_tolerance = true;
   bool wants_machine = false;
   uint64_t lost_reply_percent = 0;
   /// Swaps that fail at the caller and take effect afterwards, if they still can.
@@ -50,7 +50,7 @@ class SimLedger final : public Ledger {
   void read(Version known, std::function<void(Reading)> done) override;
   void swap(Version expected, std::string record, std::function<void(Swap)> done) override;
   void post(std::string name, std::string value, std::function<void(std::string)> done) override;
-  void notices(std::function<void(Notices)> done) override;
+  void registrations(std::function<void(Registrations)> done) override;
   void fault_tolerance(int machines, std::function<void(Tolerance)> done) override;
 
  private:

@@ -34,17 +34,20 @@ void SimNetwork::serve(Handler handler) {
   for (const auto& socket : sockets_) socket->read_soon();
 }
 
-std::unique_ptr<Pending> SimNetwork::call(const std::string& address, Lane lane, Packet request,
-                                          Buffer reply_space, std::function<void(Outcome)> done) {
+std::unique_ptr<Pending> SimNetwork::call(const std::string& address, TrafficClass traffic_class,
+                                          Packet request, Buffer reply_space,
+                                          std::function<void(Outcome)> done) {
   if (request.is_idempotent && fabric_.world().random().below(kRepeatedOneIn) == 0) {
-    repeat_later(address, lane, request.head);
+    repeat_later(address, traffic_class, request.head);
   }
-  const uint64_t which = fabric_.world().random().below(fabric_.options().connections_per_lane);
-  std::shared_ptr<SimSocket>& socket = outgoing_[{lane, which, address}];
+  const uint64_t which =
+      fabric_.world().random().below(fabric_.options().connections_per_traffic_class);
+  std::shared_ptr<SimSocket>& socket = outgoing_[{traffic_class, which, address}];
   if (!socket || socket->closed()) {
     // A call of an address that nobody has ever had must fail too. This machine refuses it.
     const auto known = fabric_.machine_of_.find(address);
-    socket = open_socket(lane, known != fabric_.machine_of_.end() ? known->second : machine_);
+    socket =
+        open_socket(traffic_class, known != fabric_.machine_of_.end() ? known->second : machine_);
     socket->connect(address);
     ++fabric_.connections_made;
   }
@@ -52,10 +55,11 @@ std::unique_ptr<Pending> SimNetwork::call(const std::string& address, Lane lane,
 }
 
 /// As a datagram that arrives after its call was made again, perhaps epochs or generations later.
-void SimNetwork::repeat_later(const std::string& address, Lane lane, const std::string& head) {
+void SimNetwork::repeat_later(const std::string& address, TrafficClass traffic_class,
+                              const std::string& head) {
   const auto repeat = repeats_.emplace(repeats_.end());
   *repeat = loop_.after(fabric_.world().random().latency(20ms), [=, this] {
-    *repeat = call(address, lane, {.head = head}, {},
+    *repeat = call(address, traffic_class, {.head = head}, {},
                    [this, repeat](const Outcome&) { repeats_.erase(repeat); });
   });
 }
@@ -89,8 +93,9 @@ void SimNetwork::break_a_connection() {
   loop_.post({}, [victim] { victim->close("connection reset"); });
 }
 
-std::shared_ptr<SimSocket> SimNetwork::open_socket(Lane lane, MachineId remote_machine) {
-  return sockets_.emplace_back(std::make_shared<SimSocket>(*this, lane, remote_machine));
+std::shared_ptr<SimSocket> SimNetwork::open_socket(TrafficClass traffic_class,
+                                                   MachineId remote_machine) {
+  return sockets_.emplace_back(std::make_shared<SimSocket>(*this, traffic_class, remote_machine));
 }
 
 void SimNetwork::forget(SimSocket& socket) {

@@ -19,7 +19,7 @@ class Fabric {
     /// How much a sender can have under way on one connection before it has to wait.
     size_t window_bytes = 64 << 10;
     /// With more than one, calls overtake each other.
-    uint64_t connections_per_lane = 1;
+    uint64_t connections_per_traffic_class = 1;
   };
 
   Fabric(World& world, Links& links, Options options)
@@ -55,8 +55,9 @@ class SimNetwork final : public Network {
   std::string address() const override { return address_; }
   void serve(Handler handler) override;
   void receive_writes_into(BufferPool* pool) override { write_pool_ = pool; }
-  std::unique_ptr<Pending> call(const std::string& address, Lane lane, Packet request,
-                                Buffer reply_space, std::function<void(Outcome)> done) override;
+  std::unique_ptr<Pending> call(const std::string& address, TrafficClass traffic_class,
+                                Packet request, Buffer reply_space,
+                                std::function<void(Outcome)> done) override;
   void reset() override;
   void reset_busy() override;
   void keep_only(const std::set<std::string>& addresses) override;
@@ -67,9 +68,10 @@ class SimNetwork final : public Network {
 
  private:
   friend class SimSocket;
-  std::shared_ptr<SimSocket> open_socket(Lane lane, MachineId remote_machine);
+  std::shared_ptr<SimSocket> open_socket(TrafficClass traffic_class, MachineId remote_machine);
   void forget(SimSocket& socket);
-  void repeat_later(const std::string& address, Lane lane, const std::string& head);
+  void repeat_later(const std::string& address, TrafficClass traffic_class,
+                    const std::string& head);
 
   Fabric& fabric_;
   SimLoop& loop_;
@@ -78,7 +80,7 @@ class SimNetwork final : public Network {
   Handler handler_;
   BufferPool* write_pool_ = nullptr;
   std::vector<std::shared_ptr<SimSocket>> sockets_;
-  std::map<std::tuple<Lane, uint64_t, std::string>, std::shared_ptr<SimSocket>> outgoing_;
+  std::map<std::tuple<TrafficClass, uint64_t, std::string>, std::shared_ptr<SimSocket>> outgoing_;
   std::vector<std::unique_ptr<Pending>> flushes_;
   std::list<std::unique_ptr<Pending>> repeats_;
 };

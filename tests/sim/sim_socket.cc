@@ -54,12 +54,12 @@ class SimSocket::CallHandle final : public Pending {
   uint64_t call_;
 };
 
-SimSocket::SimSocket(SimNetwork& network, Lane lane, MachineId remote_machine)
+SimSocket::SimSocket(SimNetwork& network, TrafficClass traffic_class, MachineId remote_machine)
     : network_(&network),
       world_(network.fabric_.world()),
       links_(network.fabric_.links()),
       loop_(network.loop_),
-      lane_(lane),
+      traffic_class_(traffic_class),
       machine_(network.machine_),
       remote_machine_(remote_machine) {}
 
@@ -78,7 +78,7 @@ void SimSocket::connect(const std::string& address) {
   later(2 * links_.latency(machine_, remote_machine_), [address](SimSocket& self) {
     SimNetwork* const listener = self.network_->fabric_.listener_at(address);
     if (!listener) return self.close("connection refused");
-    self.peer_ = listener->open_socket(self.lane_, self.machine_);
+    self.peer_ = listener->open_socket(self.traffic_class_, self.machine_);
     self.peer_->peer_ = self.shared_from_this();
     self.write();
   });
@@ -178,7 +178,8 @@ bool SimSocket::ready_for(const Message& message) {
   if (message.kind != Message::Kind::request) return true;
   if (!network_->handler_) return false;
   BufferPool* const pool = network_->write_pool_;
-  if (lane_ != Lane::write || !message.packet.payload || !pool || landing_) return true;
+  if (traffic_class_ != TrafficClass::write || !message.packet.payload || !pool || landing_)
+    return true;
   if (landing_wait_.empty()) landing_wait_.spawn(wait_for_landing(*pool));
   return false;
 }
@@ -191,7 +192,7 @@ Task<> SimSocket::wait_for_landing(BufferPool& pool) {
 void SimSocket::take_request(Message message) {
   auto responder = std::make_unique<SocketResponder>(weak_from_this(), message.call);
   Buffer& payload = message.packet.payload;
-  if (lane_ == Lane::write && payload) {
+  if (traffic_class_ == TrafficClass::write && payload) {
     const Buffer landing = std::exchange(landing_, {});
     if (landing.size() < payload.size()) return;
     payload = copy_into(landing, payload);

@@ -26,7 +26,7 @@ class SimSocket : public std::enable_shared_from_this<SimSocket> {
     std::function<void(Network::Outcome)> done;
   };
 
-  SimSocket(SimNetwork& network, Lane lane, MachineId remote_machine);
+  SimSocket(SimNetwork& network, TrafficClass traffic_class, MachineId remote_machine);
 
   /// Keeps trying while either direction is cut.
   void connect(const std::string& address);
@@ -63,7 +63,7 @@ class SimSocket : public std::enable_shared_from_this<SimSocket> {
   World& world_;
   Links& links_;
   SimLoop& loop_;
-  Lane lane_;
+  TrafficClass traffic_class_;
   MachineId machine_;
   MachineId remote_machine_;
   /// Closing drops this, which ends the cycle.
@@ -77,7 +77,7 @@ class SimSocket : public std::enable_shared_from_this<SimSocket> {
 
   uint64_t last_call_ = 0;
   std::map<uint64_t, OpenCall> calls_;
-  Buffer landing_;  ///< For the payload of the next request on the write lane.
+  Buffer landing_;  ///< For the payload of the next request on the write traffic class.
   Scope landing_wait_;
 };
 

@@ -4,7 +4,7 @@ ea_test(cache_test SOURCES storage/cache/cache_test.cc storage/cache/replacement
         DEPENDS ea_cache)
 ea_test(claims_test SOURCES data/claims/claim_map_test.cc storage/spill/extent_table_test.cc
         data/claims/strides_test.cc DEPENDS ea_claims ea_sim)
-ea_test(codec_test COMPUTES SOURCES storage/codec/image_test.cc DEPENDS ea_codec)
+ea_test(codec_test COMPUTES SOURCES storage/codec/encoded_block_test.cc DEPENDS ea_codec)
 ea_test(file_disk_test SOURCES platform/disk/file_disk_test.cc DEPENDS ea_platform)
 ea_test(io_test SOURCES io/buffer_pool_test.cc platform/loop/real_loop_test.cc io/task_test.cc
         DEPENDS ea_platform)
@@ -26,7 +26,7 @@ if(NOT EPOCHARRAY_SANITIZE STREQUAL "thread") # These are long, and have one thr
 endif()
 ea_test(tcp_test SOURCES platform/tcp/calls_test.cc platform/tcp/connections_test.cc
         platform/tcp/framing_test.cc platform/tcp/segments.cc platform/udp/small_reads_test.cc
-        platform/tcp/strangers_test.cc DEPENDS ea_platform)
+        platform/tcp/unproven_sockets_test.cc DEPENDS ea_platform)
 ea_test(trees_test COMPUTES SHARDS 4 SOURCES trees/local_tree_test.cc trees/space_test.cc
         trees/traversal_test.cc DEPENDS ea_knn_kernels)
 ea_test(exact_sum_test SOURCES dataflow/passes/exact_sum_test.cc DEPENDS ea_passes)
@@ -43,14 +43,14 @@ ea_test(metadata_test SOURCES cluster/metadata/metadata_test.cc DEPENDS ea_metad
 ea_test(ownership_test SOURCES cluster/ownership/layout_test.cc
         cluster/ownership/ownership_map_test.cc DEPENDS ea_ownership ea_sim ea_ledger_record)
 ea_test(reopen_test COMPUTES SOURCES recovery/reopen/reopen_plan_test.cc DEPENDS ea_reopen)
-ea_test(stealing_test SOURCES data/stealing/deal_test.cc DEPENDS ea_stealing)
+ea_test(stealing_test SOURCES data/stealing/assignment_test.cc DEPENDS ea_stealing)
 ea_test(sync_test SOURCES cluster/collectives/changes_test.cc commit/save_poll_test.cc
         DEPENDS ea_commit)
 ea_test(observe_test SOURCES monitoring/observe_test.cc DEPENDS ea_display ea_recorder)
 ea_test(fetch_test SOURCES data/fetch/hot_blocks_test.cc data/fetch/relay_tree_test.cc
         DEPENDS ea_fetch ea_ledger_record)
 ea_test(view_test SOURCES data/view/scatter_order_test.cc DEPENDS ea_view)
-ea_test(write_test SOURCES data/write/drafts_test.cc DEPENDS ea_write)
+ea_test(write_test SOURCES data/write/dirty_blocks_test.cc DEPENDS ea_write)
 if(NOT EPOCHARRAY_SANITIZE) # It steps through every instruction of a process.
   ea_test(sharing_test SOURCES data/sharing/directory_test.cc DEPENDS ea_platform ea_sharing ea_sim)
 endif()

@@ -21,7 +21,7 @@ constexpr char kPassName[] = "write the output";
 
 }  // namespace
 
-void check_spares_input(const Destination& output, const TableReader& input) {
+void check_keeps_input(const Destination& output, const TableReader& input) {
   if (output.is_array) return;
   for (const std::string& path : input.files) {
     std::error_code ignored;  // Mostly, the output does not exist yet.

@@ -18,7 +18,7 @@ struct Destination {
 };
 
 /// Throws UsageError if writing to `output` would replace a file of `input`.
-void check_spares_input(const Destination& output, const TableReader& input);
+void check_keeps_input(const Destination& output, const TableReader& input);
 
 /// The columns whose unit or null value a file of that name will not record.
 std::vector<std::string> annotations_lost_in(const std::string& path, const TableReader& table);

@@ -25,11 +25,11 @@ constexpr double kLeastPlainMass = 1e-25, kMostPlainMass = 1e28;
 constexpr double kLeastScaledMass = 1e-15, kMostScaledMass = 1e24;
 
 /// These return what is wrong with a number, or null.
-const char* judge_coordinate(double x) {
+const char* check_coordinate(double x) {
   return std::abs(x) <= kMaxCoordinate ? nullptr : "is not within 1e150 of 0";
 }
 
-const char* judge_sky(std::size_t index, double value, bool is_parallax) {
+const char* check_sky(std::size_t index, double value, bool is_parallax) {
   if (index == 0)
     return std::abs(value) <= 360 * kAngleSlack ? nullptr
                                                 : "is not within 360 degrees of 0 (see --units)";
@@ -38,21 +38,21 @@ const char* judge_sky(std::size_t index, double value, bool is_parallax) {
                ? nullptr
                : "is not within 90 degrees of the equator (see --units)";
   if (is_parallax) return value >= 1 / kMaxCoordinate ? nullptr : "gives no distance as a parallax";
-  return value < 0 ? "is a distance below 0" : judge_coordinate(value);
+  return value < 0 ? "is a distance below 0" : check_coordinate(value);
 }
 
-const char* judge_velocity(double v) {
+const char* check_velocity(double v) {
   return std::isfinite(float(v)) ? nullptr : "is beyond float32";
 }
 
 /// A mass that float32 would round to 0, or to a few digits, must not pass for a good one.
-const char* judge_mass(double scaled) {
+const char* check_mass(double scaled) {
   if (scaled < 0) return "is a mass below 0";
   return scaled == 0 || std::isnormal(float(scaled)) ? nullptr
                                                      : "is beyond float32 beside the other masses";
 }
 
-const char* judge_weight(double weight) {
+const char* check_weight(double weight) {
   return std::isfinite(weight) ? nullptr : "is not finite";
 }
 
@@ -102,7 +102,7 @@ Position PointDecoder::position_in(const std::byte* row) const {
   std::array<double, 3> sky{0, 0, 1};
   for (std::size_t i = 0; i < sky_.size(); ++i) {
     sky[i] = sky_[i].in(row);
-    if (judge_sky(i, sky[i], has_parallax_) != nullptr) return {NAN, NAN, NAN};
+    if (check_sky(i, sky[i], has_parallax_) != nullptr) return {NAN, NAN, NAN};
   }
   const double ra = sky[0] * kDegree, dec = sky[1] * kDegree;
   const double distance = has_parallax_ ? 1 / sky[2] : sky[2], in_plane = distance * std::cos(dec);
@@ -122,16 +122,16 @@ void PointDecoder::decode(std::uint64_t first_row, std::span<const std::byte> ro
     const double mass = mass_in(row) * per_mass;
     Point& point = points[i];
     point = {.id = first_row + i, .position = position_in(row), .mass = float(mass)};
-    bool is_good = judge_mass(mass) == nullptr;
+    bool is_good = check_mass(mass) == nullptr;
     for (std::size_t axis = 0; axis < velocity_.size(); ++axis) {
       const double velocity = velocity_[axis].in(row);
       point.velocity[axis] = float(velocity);
-      is_good &= judge_velocity(velocity) == nullptr;
+      is_good &= check_velocity(velocity) == nullptr;
     }
     point.user = std::bit_cast<std::uint64_t>(common_weight_.value_or(0));
     for (const Field& field : weight_) {
       point.user = std::bit_cast<std::uint64_t>(field.in(row));
-      is_good &= judge_weight(field.in(row)) == nullptr;
+      is_good &= check_weight(field.in(row)) == nullptr;
     }
     if (!is_good) point.position[0] = NAN;
   }
@@ -141,7 +141,7 @@ std::string PointDecoder::fault_of(std::uint64_t number) const {
   std::vector<std::byte> row(row_bytes(columns_));
   table_->read(wanted_, number, row);
   std::string fault;
-  const auto judge = [&](const Field& field, const char* wrong) {
+  const auto check = [&](const Field& field, const char* wrong) {
     if (wrong == nullptr || !fault.empty()) return;
     const double stored = field.convert(&row[field.offset]);
     const std::string& name = columns_[field.column].name;
@@ -152,12 +152,12 @@ std::string PointDecoder::fault_of(std::uint64_t number) const {
             ? fmt::format("has {}{}, which is masked or stands for a missing value", stored, place)
             : fmt::format("has {}{}, which {}", stored, place, wrong);
   };
-  for (const Field& field : position_) judge(field, judge_coordinate(field.in(row.data())));
+  for (const Field& field : position_) check(field, check_coordinate(field.in(row.data())));
   for (std::size_t i = 0; i < sky_.size(); ++i)
-    judge(sky_[i], judge_sky(i, sky_[i].in(row.data()), has_parallax_));
-  for (const Field& field : velocity_) judge(field, judge_velocity(field.in(row.data())));
-  for (const Field& field : mass_) judge(field, judge_mass(field.in(row.data()) / mass_scale_));
-  for (const Field& field : weight_) judge(field, judge_weight(field.in(row.data())));
+    check(sky_[i], check_sky(i, sky_[i].in(row.data()), has_parallax_));
+  for (const Field& field : velocity_) check(field, check_velocity(field.in(row.data())));
+  for (const Field& field : mass_) check(field, check_mass(field.in(row.data()) / mass_scale_));
+  for (const Field& field : weight_) check(field, check_weight(field.in(row.data())));
   return fault;
 }
 

@@ -134,7 +134,8 @@ void RowShuffle::finish(const PassResults& results) { shuffle_.finish(job_, resu
 
 Schedule RowShuffle::schedule() const {
   const std::uint64_t phases = buckets() / (layout_.threads() * kBucketsPerThreadAndPhase);
-  return Schedule::even(buckets(), layout_.lanes, std::clamp<std::uint64_t>(phases, 1, kMaxPhases));
+  return Schedule::even(buckets(), layout_.shards,
+                        std::clamp<std::uint64_t>(phases, 1, kMaxPhases));
 }
 
 void RowShuffle::read(std::uint64_t bucket, std::span<const std::byte> missing_row,

@@ -83,10 +83,10 @@ Tree open_saved_tree(Job& job, const std::string& name) {
   if (!saved) throw UsageError(fmt::format("the store has no saved tree called '{}'", name));
   Tree tree = tree_described_by(job, saved->at("tree"), nullptr);
   const Layout now = plan_layout(job, name, tree.layout.points);
-  tree.layout.lanes = now.lanes;
+  tree.layout.shards = now.shards;
   tree.layout.machines = now.machines;
   tree.layout.workers = now.workers;
-  tree.layout.threads_per_lane = now.threads_per_lane;
+  tree.layout.threads_per_shard = now.threads_per_shard;
   tree.layout.thread_bytes = now.thread_bytes;
   tree.layout.item_points = now.item_points;
   return tree;

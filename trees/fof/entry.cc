@@ -53,7 +53,7 @@ Array<Entry> estimate_splitters(Job& job, const std::string& name, const Tree& t
   const auto ahead = [&](std::uint64_t item) { tree.prefetch(stretch_of(layout, item)); };
   return sample.into_splitters(
       job, run_pass(job, {.name = "sample the groups of " + name,
-                          .schedule = Schedule::even(layout.items(), layout.lanes, 1),
+                          .schedule = Schedule::even(layout.items(), layout.shards, 1),
                           .ahead = ahead,
                           .body = pick}));
 }

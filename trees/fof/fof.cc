@@ -110,7 +110,7 @@ void Groups::finish(const PassResults& results) {
                               state.layout.item_points * (sizeof(std::uint64_t) + sizeof(Number)));
   run_pass(state.job,
            {.name = "store the numbers of " + state.name,
-            .schedule = Schedule::even(state.layout.items(), state.layout.lanes, 1),
+            .schedule = Schedule::even(state.layout.items(), state.layout.shards, 1),
             .ahead = [&](std::uint64_t item) { state.returns.prefetch(item); },
             .body = [&](Phase&, std::uint64_t item) { state.store_numbers(item, scratch); }});
   state.job.phase("drop " + state.name + ".returns", [&](Phase&) { state.returns.drop(); });
@@ -166,7 +166,7 @@ PassResults Groups::visit_points(const std::string& name, const PointVisit& visi
   };
   return run_pass(state.job,
                   {.name = name,
-                   .schedule = Schedule::even(state.layout.items(), state.layout.lanes, 1),
+                   .schedule = Schedule::even(state.layout.items(), state.layout.shards, 1),
                    .home = home,
                    .ahead = prefetch,
                    .gather = prefetch,

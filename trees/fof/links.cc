@@ -43,20 +43,20 @@ Linker::Member Linker::find_sole_labels(std::uint64_t index) {
   return sole_labels_[index] = find_sole_labels(node.children + 1) == first ? first : kSeveral;
 }
 
-Verdict Linker::judge(std::uint32_t query, const Source& source) {
+Verdict Linker::score(std::uint32_t query, const Source& source) {
   const Node &a = nodes_[query], &b = source.node;
   const bool is_own = b.points.begin >= own_.begin && b.points.end <= own_.end;
   if (is_own && !space_.may_wrap(a.box, b.box)) return Verdict::done;
   if (space_.squared_gap(a.box, b.box) > limit_) return Verdict::done;
-  if (b.points.begin >= own_.end) return judge_later(query, b);
-  if (b.box.squared_diagonal() <= limit_) return judge_clique(query, b);
+  if (b.points.begin >= own_.end) return score_later(query, b);
+  if (b.box.squared_diagonal() <= limit_) return score_clique(query, b);
   const Neighbour& known = neighbours_[source.index % neighbours_.size()];
   if (known.index == source.index && are_joined(sole_labels_[query], known.sole))
     return Verdict::done;
   return open_the_larger(a, b);
 }
 
-Verdict Linker::judge_later(std::uint32_t query, const Node& source) {
+Verdict Linker::score_later(std::uint32_t query, const Node& source) {
   const Node& node = nodes_[query];
   if (sole_labels_[query] != kSeveral) {
     found_.may_go_on[sole_labels_[query]] = true;
@@ -74,7 +74,7 @@ Verdict Linker::judge_later(std::uint32_t query, const Node& source) {
 
 // The points of a source that is narrower than the link are all friends. Each of them is joined to
 // the first when its own part has its turn, so one link to that point stands for all.
-Verdict Linker::judge_clique(std::uint32_t query, const Node& source) {
+Verdict Linker::score_clique(std::uint32_t query, const Node& source) {
   const Member first = clique_around(source).member, label = sole_labels_[query];
   if (label == kSeveral) return open_the_larger(nodes_[query], source);
   if (are_joined(label, first)) return Verdict::done;
@@ -93,7 +93,8 @@ Linker::Clique& Linker::clique_around(const Node& source) {
   return cliques_[source.points.end] = {source.points.begin, new_member(source.points.begin)};
 }
 
-void Linker::meet(std::uint32_t query, const Source& source, std::span<const SourcePoint> points) {
+void Linker::base_case(std::uint32_t query, const Source& source,
+                       std::span<const SourcePoint> points) {
   Neighbour& neighbour = neighbours_[source.index % neighbours_.size()];
   if (neighbour.index != source.index) {
     neighbour.index = source.index;

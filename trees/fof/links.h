@@ -29,8 +29,8 @@ class Linker {
   const PartLinks& run(std::uint64_t first, std::span<const Node> nodes, const LocalGroups& local,
                        TreeReader& sources);
 
-  Verdict judge(std::uint32_t query, const Source& source);
-  void meet(std::uint32_t query, const Source& source, std::span<const SourcePoint> points);
+  Verdict score(std::uint32_t query, const Source& source);
+  void base_case(std::uint32_t query, const Source& source, std::span<const SourcePoint> points);
 
  private:
   /// A number in `sets_`: a label, or after those one for a point that a link may end at.
@@ -52,8 +52,8 @@ class Linker {
   };
 
   Member find_sole_labels(std::uint64_t node);
-  Verdict judge_later(std::uint32_t query, const Node& source);
-  Verdict judge_clique(std::uint32_t query, const Node& source);
+  Verdict score_later(std::uint32_t query, const Node& source);
+  Verdict score_clique(std::uint32_t query, const Node& source);
   Clique& clique_around(const Node& source);
   void find_members(Neighbour& neighbour, const Source& leaf);
   Member new_member(std::uint64_t point);

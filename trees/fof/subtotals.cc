@@ -110,7 +110,7 @@ PassResults join_subtotals(Job& job, const std::string& name, const Tree& tree,
                            const std::function<EntryWriter(Phase&, std::uint64_t)>& writer) {
   const auto for_items = [&](const std::string& verb, const Shuffle& input, auto body) {
     return run_pass(job, {.name = verb + " the subtotals of " + name,
-                          .schedule = Schedule::even(tree.layout.items(), tree.layout.lanes, 1),
+                          .schedule = Schedule::even(tree.layout.items(), tree.layout.shards, 1),
                           .ahead = [&](std::uint64_t item) { input.prefetch(item); },
                           .body = body});
   };

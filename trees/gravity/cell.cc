@@ -40,9 +40,9 @@ void Cell::complete(const float* __restrict moments) {
     third_traces[i] =
         (moments[kMoment<i, 0, 0>] + moments[kMoment<i, 1, 1>] + moments[kMoment<i, 2, 2>]) * 1.5f;
   });
-  divisible = bunch == nullptr && radius > 0;
+  divisible = group == nullptr && radius > 0;
   spread = radius * std::sqrt(trace);
-  hazard = std::sqrt(mass) * shape_penalty(moments, trace);
+  error_coefficient = std::sqrt(mass) * shape_penalty(moments, trace);
 }
 
 }  // namespace epocharray::trees::gravity

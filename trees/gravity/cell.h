@@ -1,6 +1,6 @@
 // The solver's working copy of the tree, in float32.
 //
-// A *patch* is a leaf of the stored tree. Opening one cuts its points into *bunches* of at most one
+// Opening a leaf of the stored tree cuts its points into *groups* of at most one
 // vector's worth, with a small tree of cells above them.
 #pragma once
 
@@ -11,7 +11,7 @@ namespace epocharray::trees::gravity {
 
 inline constexpr int kLanes = kGroupPoints;
 
-/// A *region* has at most this many points, and so mostly no more than 16 patches.
+/// A *region* has at most this many points, and so mostly no more than 16 leaves.
 inline constexpr std::uint64_t kRegionPoints = 2800;
 
 /// A distance between two float32 positions is trusted down to this share of their magnitude.
@@ -30,10 +30,10 @@ struct Units {
 };
 
 /// Points, relative to their cell's centre. Spare lanes are massless copies of the last.
-struct alignas(64) Bunch {
+struct alignas(64) Group {
   float position[3][kLanes];
   float mass[kLanes];
-  int first_place;   ///< Of its points in their patch.
+  int first_place;   ///< Of its points in their leaf.
   float resolution;  ///< Rounding has spoiled distances shorter than this.
   bool unit_masses;  ///< Every lane has a mass of exactly 1, as in any set of equal masses.
   /// Only if there are several kinds: the place of each point in its leaf.
@@ -44,26 +44,28 @@ struct Cell {
   double centre[3];
   float radius;
   float mass;
-  float hazard;  ///< The root of the mass, and more for a thin shape: scales the error estimate.
-  float spread;  ///< The rms distance of the mass from the centre.
-  std::uint16_t patch_points;  ///< How many it holds, or 0 if it is above the patches.
-  bool divisible;              ///< Opening it would give smaller cells.
-  bool stored;                 ///< It is a node of the stored tree.
-  mutable bool scouted;        ///< It is a region, and what lies around it has been prefetched.
-  std::uint8_t kind;           ///< Each kind has a tree of cells to itself, over the same nodes.
+  /// The root of the mass, and more for a thin shape: scales the error estimate.
+  float error_coefficient;
+  float spread;               ///< The rms distance of the mass from the centre.
+  std::uint16_t leaf_points;  ///< How many it holds, or 0 if it is above the leaves.
+  bool divisible;             ///< Opening it would give smaller cells.
+  bool stored;                ///< It is a node of the stored tree.
+  /// It is a region, and what lies around it has been prefetched.
+  mutable bool neighbours_requested;
+  std::uint8_t kind;  ///< Each kind has a tree of cells to itself, over the same nodes.
   mutable std::uint64_t last_use;  ///< By the clock of its CellCache.
-  mutable const Cell* children;    ///< Two in a row. Null until opened, and for a bunch.
-  const Bunch* bunch;              ///< Null unless it is one.
-  const Node* node;                ///< Its own, or that of the patch that it is part of.
+  mutable const Cell* children;    ///< Two in a row. Null until opened, and for a group.
+  const Group* group;              ///< Null unless it is one.
+  const Node* node;                ///< Its own, or that of the leaf that it is part of.
   /// With the factors that fields.h would otherwise apply in every interaction: the second moments
   /// times 3, and the third times -15 / 2.
   float weighted[kMoments];
   float trace;            ///< Of the second moments.
   float third_traces[3];  ///< Times 3 / 2.
 
-  bool is_patch() const { return stored && patch_points > 0; }
+  bool is_leaf() const { return stored && leaf_points > 0; }
 
-  /// Sets what follows from the mass, the radius, `bunch` and these.
+  /// Sets what follows from the mass, the radius, `group` and these.
   void complete(const float* moments);
 };
 
@@ -77,13 +79,13 @@ struct Cell {
   }
 }
 
-/// How many bunches a patch is cut into. A cell has two children or none, so the second may be
+/// How many groups a leaf is cut into. A cell has two children or none, so the second may be
 /// empty.
-constexpr int bunches_for(int points) { return std::max(2, (points + kLanes - 1) / kLanes); }
+constexpr int groups_for(int points) { return std::max(2, (points + kLanes - 1) / kLanes); }
 
-/// Makes the cells below `patch` from its points: 2 x bunches_for() - 2 of them, of which the first
+/// Makes the cells below `leaf` from its points: 2 x groups_for() - 2 of them, of which the first
 /// two are its children.
-using PatchExpander = void (*)(const Cell& patch, std::span<const SourcePoint> points,
-                               const Units& units, Cell* cells, Bunch* bunches);
+using LeafExpander = void (*)(const Cell& leaf, std::span<const SourcePoint> points,
+                              const Units& units, Cell* cells, Group* groups);
 
 }  // namespace epocharray::trees::gravity

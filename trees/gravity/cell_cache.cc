@@ -12,9 +12,9 @@ namespace epocharray::trees::gravity {
 namespace {
 
 constexpr std::size_t kNodeBytes = 5 << 20;
-constexpr std::size_t kPatchBytes = 13 << 19;
+constexpr std::size_t kLeafBytes = 13 << 19;
 constexpr int kTreeRadiusLog2 = 30;
-/// In the solver's units. Below it, the cube of a distance inside a patch could underflow.
+/// In the solver's units. Below it, the cube of a distance inside a leaf could underflow.
 constexpr double kSmallestRadius = 0x1p-30;
 /// Forces are stored as float32, which loses digits below 1e-38.
 constexpr double kWeakestPull = 1e-36;
@@ -46,11 +46,11 @@ void require_resolvable(const Multipole& cell, const Units& units, double soften
 
 Cell cell_from(const Node& node, const Part& part, int kind, const Units& units) {
   const Multipole& multipole = part.multipole;
-  // A part without points passes for a patch of one massless point, which nothing opens.
-  const std::uint64_t patch_points = part.points == 0 ? 1 : node.is_leaf() ? part.points : 0;
+  // A part without points passes for a leaf of one massless point, which nothing opens.
+  const std::uint64_t leaf_points = part.points == 0 ? 1 : node.is_leaf() ? part.points : 0;
   Cell cell{.radius = static_cast<float>(multipole.radius * units.length),
             .mass = static_cast<float>(multipole.mass * units.mass),
-            .patch_points = static_cast<std::uint16_t>(patch_points),
+            .leaf_points = static_cast<std::uint16_t>(leaf_points),
             .stored = true,
             .kind = static_cast<std::uint8_t>(kind),
             .node = &node};
@@ -65,17 +65,17 @@ void allow_for_faces(const Lattice& lattice, std::span<Cell> cells) {
     if (cell.spread > tuning::kWidestCutClump * lattice.longest()) continue;
     for (int axis = 0; axis < 3; ++axis) {
       const double depth = std::min(cell.centre[axis], lattice.lengths[axis] - cell.centre[axis]);
-      if (depth <= cell.spread) cell.hazard *= tuning::kFaceWeight;
+      if (depth <= cell.spread) cell.error_coefficient *= tuning::kFaceWeight;
     }
   }
 }
 
-/// Adds what a PatchExpander does not know of. `points` are as Kinds::select gives them.
+/// Adds what a LeafExpander does not know of. `points` are as Kinds::select gives them.
 void note_kind(int kind, std::span<const SourcePoint> points, std::span<Cell> cells,
-               std::span<Bunch> bunches) {
+               std::span<Group> groups) {
   for (Cell& cell : cells) cell.kind = kind;
   for (std::size_t i = 0; i < points.size(); ++i)
-    bunches[i / kLanes].places[i % kLanes] = points[i].id;
+    groups[i / kLanes].places[i % kLanes] = points[i].id;
 }
 
 }  // namespace
@@ -83,18 +83,18 @@ void note_kind(int kind, std::span<const SourcePoint> points, std::span<Cell> ce
 std::size_t CellCache::memory_bytes() {
   // With room for the paths of lone walks, and for the slots that a pool leaves unused.
   static_assert(kNodeBytes / sizeof(NodeSlot) > kRoom.nodes * 17 / 16);
-  static_assert(kPatchBytes / sizeof(PatchSlot) > kRoom.patches * 17 / 16);
-  return kNodeBytes + kPatchBytes;
+  static_assert(kLeafBytes / sizeof(LeafSlot) > kRoom.leaves * 17 / 16);
+  return kNodeBytes + kLeafBytes;
 }
 
-CellCache::CellCache(TreeReader& reader, const Settings& settings, PatchExpander expander,
+CellCache::CellCache(TreeReader& reader, const Settings& settings, LeafExpander expander,
                      std::span<std::byte> memory)
     : reader_(reader),
       kinds_(settings),
       kernel_(settings.kernel),
       expander_(expander),
       nodes_(memory.first(kNodeBytes)),
-      patches_(memory.subspan(kNodeBytes)) {
+      leaves_(memory.subspan(kNodeBytes)) {
   EA_CHECK(memory.size() >= memory_bytes());
   if (reader.summary_bytes() != MultipoleSummarizer(settings).summary_bytes()) {
     throw UsageError("the tree was not built for gravity with these softening lengths");
@@ -137,7 +137,7 @@ std::span<const Cell> CellCache::start() {
 void CellCache::close(const Cell& cell) {
   const Cell* children = std::exchange(cell.children, nullptr);
   if (children == nullptr) return;
-  if (cell.is_patch()) return patches_.release(children);
+  if (cell.is_leaf()) return leaves_.release(children);
   close(children[0]);
   close(children[1]);
   nodes_.release(children);
@@ -145,7 +145,7 @@ void CellCache::close(const Cell& cell) {
 
 /// Both kinds read before they take a slot, since the reader may throw.
 const Cell* CellCache::load_children(const Cell& cell) {
-  if (cell.is_patch()) return cell.children = expand(cell);
+  if (cell.is_leaf()) return cell.children = expand(cell);
   Node nodes[2];
   Cell cells[2];
   load_nodes(cell.kind, cell.node->children, nodes, cells);
@@ -159,14 +159,14 @@ const Cell* CellCache::load_children(const Cell& cell) {
   return cell.children = slot.cells;
 }
 
-const Cell* CellCache::expand(const Cell& patch) {
-  EA_CHECK(patch.node->points.size() <= kPatchPoints);
-  const std::span<const SourcePoint> points = patch_points(patch);
-  make_room(patches_);
-  PatchSlot& slot = patches_.take(patch);
-  expander_(patch, points, units_, slot.cells, slot.bunches);
-  const std::span cells = std::span(slot.cells).first(2 * bunches_for(patch.patch_points) - 2);
-  if (kinds_.count() > 1) note_kind(patch.kind, points, cells, slot.bunches);
+const Cell* CellCache::expand(const Cell& leaf) {
+  EA_CHECK(leaf.node->points.size() <= kLeafPoints);
+  const std::span<const SourcePoint> points = leaf_points(leaf);
+  make_room(leaves_);
+  LeafSlot& slot = leaves_.take(leaf);
+  expander_(leaf, points, units_, slot.cells, slot.groups);
+  const std::span cells = std::span(slot.cells).first(2 * groups_for(leaf.leaf_points) - 2);
+  if (kinds_.count() > 1) note_kind(leaf.kind, points, cells, slot.groups);
   if (images_) allow_for_faces(images_->lattice(), cells);
   return slot.cells;
 }

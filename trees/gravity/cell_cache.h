@@ -12,10 +12,10 @@
 
 namespace epocharray::trees::gravity {
 
-/// So many cells above the patches, and so many patches.
+/// So many cells above the leaves, and so many leaves.
 struct CellCounts {
   std::size_t nodes = 0;
-  std::size_t patches = 0;
+  std::size_t leaves = 0;
 };
 
 /// Reads nodes and points through a TreeReader when a cell is first opened. Not thread-safe.
@@ -31,7 +31,7 @@ class CellCache {
 
   /// `reader` and `memory`, which has at least `memory_bytes()`, must outlive this. The tree must
   /// not change.
-  CellCache(TreeReader& reader, const Settings& settings, PatchExpander expander,
+  CellCache(TreeReader& reader, const Settings& settings, LeafExpander expander,
             std::span<std::byte> memory);
 
   /// Begins a call, which unpins all cells. Returns the root of each kind.
@@ -41,7 +41,7 @@ class CellCache {
   void pin_for_call() { pin_until(++now_ | kEndOfCall); }
   /// The cells that are pinned in the present way. That does not depend on what was open before.
   const CellCounts& pinned() const { return pinned_[pinned_until_ != now_]; }
-  std::size_t overflow_bytes() const { return nodes_.overflow_bytes() + patches_.overflow_bytes(); }
+  std::size_t overflow_bytes() const { return nodes_.overflow_bytes() + leaves_.overflow_bytes(); }
 
   const Units& units() const { return units_; }
   Softening softening_for(int kind) const;
@@ -50,12 +50,12 @@ class CellCache {
   /// Where the tree and its near images lie. In open space there is only the first.
   std::span<const Position> shifts() const { return shifts_; }
 
-  /// The two children of a cell that is not a bunch.
+  /// The two children of a cell that is not a group.
   const Cell* open(const Cell& cell) {
     const bool is_new = cell.stored & (cell.last_use < pinned_until_);
     CellCounts& pinned = pinned_[pinned_until_ != now_];
-    pinned.nodes += is_new & (cell.patch_points == 0);
-    pinned.patches += is_new & (cell.patch_points > 0);
+    pinned.nodes += is_new & (cell.leaf_points == 0);
+    pinned.leaves += is_new & (cell.leaf_points > 0);
     cell.last_use = std::max(cell.last_use, pinned_until_);
     return cell.children ? cell.children : load_children(cell);
   }
@@ -68,14 +68,14 @@ class CellCache {
     visit(children[0]);
     visit(children[1]);
   }
-  /// The points of the patch that `cell` is or lies in, until the next call on this cache. If
+  /// The points of the leaf that `cell` is or lies in, until the next call on this cache. If
   /// there are several kinds, they are as Kinds::select gives them.
-  std::span<const SourcePoint> patch_points(const Cell& cell) {
+  std::span<const SourcePoint> leaf_points(const Cell& cell) {
     if (kinds_.count() == 1) return reader_.read_sources(*cell.node);
     kinds_.select(reader_.read_sources(*cell.node), cell.kind, selected_);
     return selected_;
   }
-  /// The children of a cell above the patches. Null if they are being fetched, or have no room.
+  /// The children of a cell above the leaves. Null if they are being fetched, or have no room.
   const Cell* open_if_resident(const Cell& cell) {
     const bool can_open =
         cell.children || (reader_.request_contents(*cell.node) && make_room(nodes_));
@@ -85,11 +85,11 @@ class CellCache {
   bool is_at_hand(const Cell& cell) { return cell.children || reader_.has_contents(*cell.node); }
   /// Starts to fetch what opening a stored cell will need.
   void fetch(const Cell& cell) { reader_.request_contents(*cell.node); }
-  /// The same for a patch, unless it is open, or has been asked for or used lately.
-  void request(const Cell& patch) {
-    if (patch.children || patch.last_use + kCallsBetweenRequests * kTicksPerCall > now_) return;
-    patch.last_use = now_;
-    fetch(patch);
+  /// The same for a leaf, unless it is open, or has been asked for or used lately.
+  void request(const Cell& leaf) {
+    if (leaf.children || leaf.last_use + kCallsBetweenRequests * kTicksPerCall > now_) return;
+    leaf.last_use = now_;
+    fetch(leaf);
   }
 
  private:
@@ -103,10 +103,10 @@ class CellCache {
     Node nodes[2];
     const Cell* parent;
   };
-  struct PatchSlot {
-    Cell cells[2 * bunches_for(kPatchPoints) - 2];
+  struct LeafSlot {
+    Cell cells[2 * groups_for(kLeafPoints) - 2];
     const Cell* parent;
-    Bunch bunches[bunches_for(kPatchPoints)];
+    Group groups[groups_for(kLeafPoints)];
   };
 
   void pin_until(std::uint64_t tick) {
@@ -117,19 +117,19 @@ class CellCache {
     return pool.make_room(now_, [this](const Cell& cell) { close(cell); });
   }
   void close(const Cell& cell);
-  const Cell* expand(const Cell& patch);
+  const Cell* expand(const Cell& leaf);
   const Cell* load_children(const Cell& cell);
   void load_nodes(int kind, std::uint64_t first, std::span<Node> nodes, Cell* cells);
 
   TreeReader& reader_;
   const Kinds kinds_;
   const Kernel kernel_;
-  PatchExpander expander_;
+  LeafExpander expander_;
   Units units_;
   std::optional<Images> images_;
   std::vector<Position> shifts_{Position{}};
   SlotPool<NodeSlot> nodes_;
-  SlotPool<PatchSlot> patches_;
+  SlotPool<LeafSlot> leaves_;
   Node root_nodes_[Settings::kMostLengths];
   std::vector<Cell> roots_;
   /// A cell is pinned while its last use is not before now. None was used later than its parent.

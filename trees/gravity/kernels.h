@@ -12,7 +12,7 @@ namespace epocharray::trees::gravity {
 struct Targets {
   std::span<const Point> points;
   std::span<const std::uint64_t> indices;  ///< Of each point in the solver's tree.
-  /// A tree over `points`, with tight boxes and leaves of at most kPatchPoints.
+  /// A tree over `points`, with tight boxes and leaves of at most kLeafPoints.
   std::span<const Node> nodes;
 };
 

@@ -20,7 +20,7 @@ Multipole multipole_of(std::span<const Point> points);
 
 /// The most points that a leaf of the tree may hold, and also the best size. The solver makes finer
 /// cells from the points when it needs them, which is cheaper than storing and fetching them.
-inline constexpr std::uint32_t kPatchPoints = 256;
+inline constexpr std::uint32_t kLeafPoints = 256;
 
 /// A node's points of one kind. A node stores a Part for each kind, so that every multipole has a
 /// single softening length.
@@ -44,7 +44,7 @@ class MultipoleSummarizer : public Summarizer {
   explicit MultipoleSummarizer(const Settings& settings = {}) : kinds_(settings) {}
 
   /// Of the trees that the solver works on with those settings. This must outlive their builds.
-  TreeShape shape() const { return {.leaf_points = kPatchPoints, .summarizer = this}; }
+  TreeShape shape() const { return {.leaf_points = kLeafPoints, .summarizer = this}; }
 
   std::size_t summary_bytes() const override { return kinds_.count() * sizeof(Part); }
   void of_leaf(const Node& leaf, std::span<const Point> points, std::byte* out) const override;

@@ -36,13 +36,13 @@ PointWalk::PointWalk(CellCache& cells, std::uint64_t index, const Position& posi
 }
 
 void PointWalk::add(const Cell& source, int image) {
-  turn_to(image);
+  switch_to(image);
   add(source);
 }
 
 void PointWalk::add_tree(std::span<const Cell> roots) {
   for (std::size_t image = 0; image < cells_.shifts().size(); ++image) {
-    turn_to(image);
+    switch_to(image);
     for (const Cell& root : roots) add(root);
   }
 }
@@ -51,7 +51,7 @@ void PointWalk::add(const FarImages& far) {
   far.add_field<double>(own_position_.data(), {0.0, 0.0, 0.0}, field_.data());
 }
 
-void PointWalk::turn_to(int image) {
+void PointWalk::switch_to(int image) {
   index_ = image == 0 ? own_index_ : ~std::uint64_t{0};
   for (int axis = 0; axis < 3; ++axis) {
     position_[axis] = own_position_[axis] - cells_.shifts()[image][axis];
@@ -60,13 +60,13 @@ void PointWalk::turn_to(int image) {
 
 void PointWalk::add(const Cell& source) {
   const Range range = source.node->points;
-  if (source.is_patch() && source.patch_points == 1 && source.kind == softening_.kind &&
+  if (source.is_leaf() && source.leaf_points == 1 && source.kind == softening_.kind &&
       index_ >= range.begin && index_ < range.end) {
     met_itself_ = true;
     return;
   }
   if (is_far(source)) return add_multipole(source);
-  if (source.bunch != nullptr) return add_bunch(source);
+  if (source.group != nullptr) return add_group(source);
   path_.push_back(&source);
   if (!cells_.is_at_hand(source)) look_ahead();
   cells_.for_each_child(source, [this](const Cell& child) { add(child); });
@@ -89,7 +89,7 @@ void PointWalk::request_below(const Cell& source, Allowance& left) {
   if (!cells_.is_at_hand(source)) {
     cells_.fetch(source);
     --left.requests;
-  } else if (!source.is_patch()) {
+  } else if (!source.is_leaf()) {
     cells_.for_each_child(source, [&](const Cell& child) { request_below(child, left); });
   }
 }
@@ -101,7 +101,7 @@ bool PointWalk::is_far(const Cell& source) const {
   // The test of Viewpoints::far_enough.
   const double gap = std::sqrt(squared + own) - kRimMargin * source.radius;
   const double reach = squared + own * (1 - tuning::kSofteningDiscount);
-  const double need = strictness_ * source.hazard * source.spread * source.radius;
+  const double need = strictness_ * source.error_coefficient * source.spread * source.radius;
   return !(gap <= 0 || need > reach * gap);
 }
 
@@ -118,11 +118,11 @@ void PointWalk::add_multipole(const Cell& source) {
   }
 }
 
-void PointWalk::add_bunch(const Cell& source) {
-  const std::span<const SourcePoint> points = cells_.patch_points(source);
+void PointWalk::add_group(const Cell& source) {
+  const std::span<const SourcePoint> points = cells_.leaf_points(source);
   const Units& units = cells_.units();
-  const int first = source.bunch->first_place;
-  for (int place = first; place < first + source.patch_points; ++place) {
+  const int first = source.group->first_place;
+  for (int place = first; place < first + source.leaf_points; ++place) {
     if (source.node->points.begin + (softening_.has_kinds ? points[place].id : place) == index_) {
       met_itself_ = true;
       continue;

@@ -35,13 +35,13 @@ class PointWalk {
     int tests, requests;
   };
 
-  void turn_to(int image);
+  void switch_to(int image);
   void add(const Cell& source);
   void look_ahead();
   void request_below(const Cell& source, Allowance& left);
   bool is_far(const Cell& source) const;
   void add_multipole(const Cell& source);
-  void add_bunch(const Cell& source);
+  void add_group(const Cell& source);
 
   CellCache& cells_;
   std::uint64_t own_index_;

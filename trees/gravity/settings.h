@@ -53,13 +53,13 @@ struct Force {
 
 /// How much a solver has done. An interaction serves up to 16 targets at once.
 struct Work {
-  std::uint64_t far_interactions = 0;    ///< Multipole to local, for patches and larger cells.
-  std::uint64_t near_interactions = 0;   ///< Multipole to local, for bunches.
+  std::uint64_t far_interactions = 0;    ///< Multipole to local, for leaves and larger cells.
+  std::uint64_t near_interactions = 0;   ///< Multipole to local, for groups.
   std::uint64_t point_interactions = 0;  ///< Multipole to point.
-  std::uint64_t bunch_pairs = 0;         ///< Point to point.
+  std::uint64_t group_pairs = 0;         ///< Point to point.
   std::uint64_t close_points = 0;        ///< Summed in float64, since a neighbour was too close.
   std::uint64_t weak_points = 0;         ///< Redone, since their force nearly cancelled.
-  std::uint64_t wide_patches = 0;        ///< Solved in parts, since they have so many sources.
+  std::uint64_t wide_leaves = 0;         ///< Solved in parts, since they have so many sources.
   std::uint64_t split_calls = 0;         ///< The same for whole calls.
   std::uint64_t repeated_points = 0;     ///< In calls that were run twice, since most forces did.
   std::uint64_t mesh_points = 0;         ///< Solved with a mesh instead of multipoles.

@@ -102,7 +102,7 @@ void Solver::evaluate_by_kind(std::span<const Point> points, const auto& index_o
       if (kinds_.of(points[place].id) == kind) chosen.emplace_back(points[place]).user = place;
     }
     if (chosen.empty()) continue;
-    MemoryTree targets(chosen, {.leaf_points = kPatchPoints});
+    MemoryTree targets(chosen, {.leaf_points = kLeafPoints});
     std::vector<std::uint64_t> indices;
     for (const Point& point : targets.points()) indices.push_back(index_of(point.user));
     std::vector<Force> found(indices.size());

@@ -7,14 +7,14 @@
 namespace epocharray::trees::gravity {
 
 const Cell& TargetCells::build(const Targets& targets, const Units& units) {
-  std::size_t bunches = 0;
+  std::size_t groups = 0;
   for (const Node& node : targets.nodes) {
-    if (node.is_leaf()) bunches += bunches_for(node.points.size());
+    if (node.is_leaf()) groups += groups_for(node.points.size());
   }
-  cells_.resize(std::max(cells_.size(), targets.nodes.size() + 2 * bunches));
-  bunches_.resize(std::max(bunches_.size(), bunches));
+  cells_.resize(std::max(cells_.size(), targets.nodes.size() + 2 * groups));
+  groups_.resize(std::max(groups_.size(), groups));
   used_cells_ = targets.nodes.size();
-  used_bunches_ = 0;
+  used_groups_ = 0;
   make(0, targets, units);
   return cells_[0];
 }
@@ -50,8 +50,8 @@ void TargetCells::make(std::uint64_t index, const Targets& targets, const Units&
     return;
   }
 
-  EA_CHECK(!node.points.empty() && node.points.size() <= kPatchPoints);
-  SourcePoint points[kPatchPoints];
+  EA_CHECK(!node.points.empty() && node.points.size() <= kLeafPoints);
+  SourcePoint points[kLeafPoints];
   double farthest = 0;
   for (std::size_t i = 0; i < node.points.size(); ++i) {
     const Point& point = targets.points[node.points.begin + i];
@@ -59,13 +59,13 @@ void TargetCells::make(std::uint64_t index, const Targets& targets, const Units&
     points[i] = source_of(point);
   }
   cell.radius = static_cast<float>(std::sqrt(farthest) * units.length);
-  cell.patch_points = static_cast<std::uint16_t>(node.points.size());
-  const int bunches = bunches_for(cell.patch_points);
+  cell.leaf_points = static_cast<std::uint16_t>(node.points.size());
+  const int groups = groups_for(cell.leaf_points);
   cell.children = &cells_[used_cells_];
   expander_(cell, {points, node.points.size()}, units, &cells_[used_cells_],
-            &bunches_[used_bunches_]);
-  used_cells_ += 2 * bunches - 2;
-  used_bunches_ += bunches;
+            &groups_[used_groups_]);
+  used_cells_ += 2 * groups - 2;
+  used_groups_ += groups;
 }
 
 }  // namespace epocharray::trees::gravity

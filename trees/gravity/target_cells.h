@@ -11,23 +11,23 @@ namespace epocharray::trees::gravity {
 /// moments. Not thread-safe; reuses its memory.
 class TargetCells {
  public:
-  explicit TargetCells(PatchExpander expander) : expander_(expander) {}
+  explicit TargetCells(LeafExpander expander) : expander_(expander) {}
 
   /// Returns the root, which is valid until the next call and for as long as `targets` is.
   const Cell& build(const Targets& targets, const Units& units);
-  /// Only a centre and a radius for each bunch, which is enough to scout for. Valid until the next
-  /// call of this function.
+  /// Only a centre and a radius for each group, which is enough to prefetcher for. Valid until the
+  /// next call of this function.
   std::span<const Cell> outline(const Targets& targets, const Units& units);
 
  private:
   void make(std::uint64_t index, const Targets& targets, const Units& units);
 
-  PatchExpander expander_;
-  std::vector<Cell> cells_;  // First one for each node, then those inside the patches.
-  std::vector<Bunch> bunches_;
+  LeafExpander expander_;
+  std::vector<Cell> cells_;  // First one for each node, then those inside the leaves.
+  std::vector<Group> groups_;
   std::vector<Cell> outline_;
   std::size_t used_cells_ = 0;
-  std::size_t used_bunches_ = 0;
+  std::size_t used_groups_ = 0;
 };
 
 }  // namespace epocharray::trees::gravity

@@ -23,16 +23,16 @@ inline double room_for(double accuracy) { return std::sqrt(1e-3 / accuracy); }
 // The estimated error that one interaction may have, in units of tolerance x |acceleration|, for
 // each level of targets. The estimate is far above the typical error, hence factors above 1.
 inline constexpr float kRegionShare = 2.0f;
-inline constexpr float kPatchShare = 8.0f;
-inline constexpr float kBunchShare = 21.0f;
+inline constexpr float kLeafShare = 8.0f;
+inline constexpr float kGroupShare = 21.0f;
 inline constexpr float kPointShare = 8.0f;
-/// The same, if the distance is that to the box of a bunch and not to its points.
+/// The same, if the distance is that to the box of a group and not to its points.
 inline constexpr float kBoxShare = 24.0f;
-/// Sources below this share of a bunch's radius are tested against its points too.
+/// Sources below this share of a group's radius are tested against its points too.
 inline constexpr float kSmallBesideBox = 0.5f;
-/// In a PointWalk, where no nearer point of a bunch has sources opened for the others as well.
+/// In a PointWalk, where no nearer point of a group has sources opened for the others as well.
 inline constexpr float kLonePointShare = 0.5f;
-/// A factor for the bunches of a patch that is solved in parts. Their points lie so far apart that
+/// A factor for the groups of a leaf that is solved in parts. Their points lie so far apart that
 /// one estimate of the acceleration serves them badly.
 inline constexpr float kWideShare = 0.25f;
 /// Coincident points all have one error, so the rms does not average it out: they get this part.
@@ -86,7 +86,7 @@ inline constexpr double kCoarseFarShare = 0.02;
 inline constexpr double kFarShare = 0.2;
 /// The tide of the far images and the background, over the mean density.
 inline constexpr float kFarTide = 8;
-/// The part of the allowed error that may go to taking their field as uniform across a bunch.
+/// The part of the allowed error that may go to taking their field as uniform across a group.
 inline constexpr float kUniformFarShare = 1;
 inline int far_degree_for(double precision) { return std::ceil(-1.8 * std::log10(precision)); }
 /// The largest radius of a cell that counts by its multipole, over the longest side.
@@ -121,15 +121,17 @@ inline constexpr double kMostCrowding = 8;
 /// By how much squared Plummer lengths may differ, over the accuracy and the squared mean spacing.
 inline constexpr double kNeglectedSoftening = 1;
 
-// The scout expects a source to be opened for a patch if they are closer than kScoutOwnReach radii
-// of the patch plus kScoutReach of the source. Sizes are those of the source over the patch's.
-inline constexpr float kScoutOwnReach = 0.6f;
-inline constexpr float kScoutReach = 1.7f;
-inline constexpr float kScoutSmallest = 0.25f;
-/// From this size on, the reach is kScoutLargeReach, or kScoutFarReach in one walk of a period.
-inline constexpr float kScoutLarge = 5.0f;
-inline constexpr float kScoutLargeReach = 1.1f;
-inline constexpr float kScoutFarReach = 2.7f;
-inline constexpr int kScoutFarPeriod = 16;
+// The prefetcher expects a source to be opened for a leaf if they are closer than kPrefetchOwnReach
+// radii of the leaf plus kPrefetchReach of the source. Sizes are those of the source over the
+// leaf's.
+inline constexpr float kPrefetchOwnReach = 0.6f;
+inline constexpr float kPrefetchReach = 1.7f;
+inline constexpr float kPrefetchSmallest = 0.25f;
+/// From this size on, the reach is kPrefetchLargeReach, or kPrefetchFarReach in one walk of a
+/// period.
+inline constexpr float kPrefetchLarge = 5.0f;
+inline constexpr float kPrefetchLargeReach = 1.1f;
+inline constexpr float kPrefetchFarReach = 2.7f;
+inline constexpr int kPrefetchFarPeriod = 16;
 
 }  // namespace epocharray::trees::gravity::tuning

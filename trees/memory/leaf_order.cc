@@ -51,17 +51,17 @@ void select_lowest(std::span<const Packed> points, std::size_t count, std::span<
                    [=](const Packed& a, const Packed& b) { return a[axis] < b[axis]; });
 }
 
-/// `packed` stands for some of `points`, and `spare` is as long.
-void split_into_groups(std::span<Packed> packed, std::span<Packed> spare, const Point* points,
+/// `packed` stands for some of `points`, and `scratch` is as long.
+void split_into_groups(std::span<Packed> packed, std::span<Packed> scratch, const Point* points,
                        Point* into) {
   if (packed.size() <= kGroupPoints) {
     for (const Packed point : packed) *into++ = points[point[kIndexField]];
     return;
   }
   const std::size_t half = first_half(packed.size());
-  select_lowest(packed, half, spare);
-  split_into_groups(spare.first(half), packed.first(half), points, into);
-  split_into_groups(spare.subspan(half), packed.subspan(half), points, into + half);
+  select_lowest(packed, half, scratch);
+  split_into_groups(scratch.first(half), packed.first(half), points, into);
+  split_into_groups(scratch.subspan(half), packed.subspan(half), points, into + half);
 }
 
 }  // namespace
@@ -72,14 +72,14 @@ void order_leaf(std::span<const Point> points, const Box& box, std::span<Point> 
     std::ranges::copy(points, into.begin());
     return;
   }
-  std::array<Packed, kMaxLeafPoints> packed, spare;
+  std::array<Packed, kMaxLeafPoints> packed, scratch;
   for (std::size_t i = 0; i < points.size(); ++i) {
     const auto field = [&](int axis) {
       return static_cast<std::int16_t>((points[i].position[axis] - box.low[axis]) * scale);
     };
     packed[i] = Packed{field(0), field(1), field(2), static_cast<std::int16_t>(i)};
   }
-  split_into_groups(std::span(packed).first(points.size()), std::span(spare).first(points.size()),
+  split_into_groups(std::span(packed).first(points.size()), std::span(scratch).first(points.size()),
                     points.data(), into.data());
 }
 

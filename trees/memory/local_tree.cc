@@ -90,7 +90,7 @@ std::uint32_t index_of(std::uint64_t entry) { return static_cast<std::uint32_t>(
 
 /// Entries whose keys differ only in their lowest `bits` are sorted by some of those, the highest
 /// first: about as many as will leave a leaf's worth with each value. Returns how many are left.
-int sort_by_next_bits(std::span<std::uint64_t> entries, int bits, std::span<std::uint64_t> spare,
+int sort_by_next_bits(std::span<std::uint64_t> entries, int bits, std::span<std::uint64_t> scratch,
                       std::vector<std::uint32_t>& next) {
   const int left = std::max(0, bits - std::clamp<int>(std::bit_width(entries.size()) - 3, 3, 15));
   const std::uint32_t mask = (1u << (bits - left)) - 1;
@@ -98,8 +98,8 @@ int sort_by_next_bits(std::span<std::uint64_t> entries, int bits, std::span<std:
   next.assign(mask + 1, 0);
   for (const std::uint64_t entry : entries) ++next[digit(entry)];
   std::exclusive_scan(next.begin(), next.end(), next.begin(), 0u);
-  for (const std::uint64_t entry : entries) spare[next[digit(entry)]++] = entry;
-  std::ranges::copy(spare.first(entries.size()), entries.begin());
+  for (const std::uint64_t entry : entries) scratch[next[digit(entry)]++] = entry;
+  std::ranges::copy(scratch.first(entries.size()), entries.begin());
   return left;
 }
 
@@ -119,7 +119,7 @@ class LocalTree::Builder {
         summaries_(tree.summaries_),
         points_(points),
         order_(workspace.first(points.size())),
-        spare_(workspace.subspan(points.size())),
+        scratch_(workspace.subspan(points.size())),
         shape_(shape),
         sink_(sink),
         min_leaf_points_(min_leaf_points),
@@ -204,7 +204,7 @@ class LocalTree::Builder {
     while ((key_of(entries.front()) ^ key_of(entries.back())) >> unsorted_bits == 0) {
       unsorted_bits = unsorted_bits == 0
                           ? assign_keys(entries)
-                          : sort_by_next_bits(entries, unsorted_bits, spare_, counts_);
+                          : sort_by_next_bits(entries, unsorted_bits, scratch_, counts_);
     }
     const std::uint64_t middle =
         range.begin +
@@ -316,7 +316,7 @@ class LocalTree::Builder {
   const std::span<const Point> points_;
   // Each entry has a cell's key in its high half, and a point's index in the low one.
   const std::span<std::uint64_t> order_;
-  const std::span<std::uint64_t> spare_;
+  const std::span<std::uint64_t> scratch_;
   const TreeShape& shape_;
   const LeafSink& sink_;
   const std::uint32_t min_leaf_points_;

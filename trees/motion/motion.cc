@@ -66,10 +66,10 @@ Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, const
   Motion motion{saved};
   if (std::optional<PassResults> results = try_one_pass(passes)) {
     motion.results = std::move(*results);
-    if (old.migration) motion.leaver_share = old.migration->share();
+    if (old.migration) motion.migrant_share = old.migration->share();
   } else {
     old.drop_migration();
-    motion.results = passes.kick_in_place(motion.leaver_share);
+    motion.results = passes.kick_in_place(motion.migrant_share);
   }
 
   try {

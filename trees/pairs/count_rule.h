@@ -59,7 +59,7 @@ class CountRule {
     if constexpr (kWeighted) sum_weights(0);
   }
 
-  Verdict judge(std::uint32_t query, const Source& source) {
+  Verdict score(std::uint32_t query, const Source& source) {
     const Node &a = nodes_[query], &b = source.node;
     if (own_first_ && b.points.begin >= *own_first_ + a.points.end) return Verdict::done;
     const Range places = places_for(a.box, b.box);
@@ -70,17 +70,17 @@ class CountRule {
     return Verdict::done;
   }
 
-  void meet(std::uint32_t query, const Source& source, std::span<const P> sources) {
+  void base_case(std::uint32_t query, const Source& source, std::span<const P> sources) {
     const Node& node = nodes_[query];
     const auto own = points_.subspan(node.points.begin, node.points.size());
     const TiledLeaf& a = query_tiles_.get(query, [&](TiledLeaf& leaf) { fill(leaf, own); });
     if (!overlap(node, source.node)) {
-      return meet(a, source_tiles_.get(source.index, [&](TiledLeaf& b) { fill(b, sources); }));
+      return base_case(a, source_tiles_.get(source.index, [&](TiledLeaf& b) { fill(b, sources); }));
     }
     // The queries are this leaf, or a part of it at the end of a batch.
     fill(earlier_, sources.first(*own_first_ + node.points.begin - source.node.points.begin));
-    if (earlier_.size() > 0) meet(a, earlier_);
-    meet(a, a);
+    if (earlier_.size() > 0) base_case(a, earlier_);
+    base_case(a, a);
     for (std::size_t first = 0; first < own.size(); first += Tile::kPoints) {
       count_within_tile(own.subspan(first, a[first / Tile::kPoints].size));
     }
@@ -117,7 +117,7 @@ class CountRule {
   }
 
   /// A leaf that meets itself pairs each tile with those before it.
-  void meet(const TiledLeaf& a, const TiledLeaf& b) {
+  void base_case(const TiledLeaf& a, const TiledLeaf& b) {
     TileKernels::Bounds bounds;
     for (std::size_t i = 0; i < a.size(); ++i) {
       const Range places = places_for(a[i].box, b.box());

@@ -60,7 +60,7 @@ class MatchRule {
     return count_;
   }
 
-  Verdict judge(std::uint32_t query, const Source& source) {
+  Verdict score(std::uint32_t query, const Source& source) {
     const Node &a = batch_.nodes[query], &b = source.node;
     if (within_one_set_ && b.points.begin >= batch_.first + a.points.end) return Verdict::done;
     if (references_.space.squared_gap(a.box, b.box) > limit_) return Verdict::done;
@@ -72,7 +72,7 @@ class MatchRule {
     return Verdict::done;
   }
 
-  void meet(std::uint32_t query, const Source& source, std::span<const SourcePoint> sources) {
+  void base_case(std::uint32_t query, const Source& source, std::span<const SourcePoint> sources) {
     const Range range = batch_.nodes[query].points;
     const auto own = batch_.points.subspan(range.begin, range.size());
     const TiledLeaf& a = query_tiles_.get(query, [&](TiledLeaf& leaf) { leaf.assign(own); });

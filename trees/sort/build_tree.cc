@@ -3,7 +3,7 @@
 
 #include "base/check.h"
 #include "dataflow/passes/thread_scratch.h"
-#include "dataflow/shuffle/districts.h"
+#include "dataflow/shuffle/partitions.h"
 #include "trees/memory/local_tree.h"
 #include "trees/sort/disk_budget.h"
 #include "trees/sort/loaded_runs.h"
@@ -146,18 +146,18 @@ Runs refine_points(Job& job, const LoadedRuns& loaded) {
   const auto route = [&](std::span<const std::byte> records, std::span<std::uint32_t> to) {
     loaded.buckets.route({reinterpret_cast<const Point*>(records.data()), to.size()}, to);
   };
-  const auto schedule = [&](std::uint64_t items, std::uint64_t lanes) {
+  const auto schedule = [&](std::uint64_t items, std::uint64_t shards) {
     Layout layout = loaded.layout;
-    layout.lanes = lanes;
+    layout.shards = shards;
     const DiskBudget budget(job, layout, {.consumed = {loaded.runs.records()}});
-    return budget.has_room_for_both() ? Schedule::even(items, lanes, 1) : budget.schedule(items);
+    return budget.has_room_for_both() ? Schedule::even(items, shards, 1) : budget.schedule(items);
   };
   return refine(
       job, loaded.layout, loaded.runs,
-      {loaded.name + ".refined", *loaded.plan.districts, route, schedule, loaded.plan.groups});
+      {loaded.name + ".refined", *loaded.plan.partitions, route, schedule, loaded.plan.groups});
 }
 
-/// Who will build each bucket: its runs' reader, or else one of the machine that gets its lane.
+/// Who will build each bucket: its runs' reader, or else one of the machine that gets its shard.
 TreeWriter::HomeOf first_homes(const Job& job, const LoadedRuns& loaded) {
   return [&job, readers = loaded.runs.homes(), groups = loaded.plan.groups](std::uint64_t bucket) {
     const std::uint64_t group = groups.group_of(bucket);
@@ -170,7 +170,7 @@ TreeWriter::HomeOf first_homes(const Job& job, const LoadedRuns& loaded) {
 Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape,
                 std::optional<double> next_dt) {
   LoadedRuns loaded = *points.contents;
-  if (loaded.plan.districts) loaded.runs = refine_points(job, loaded);
+  if (loaded.plan.partitions) loaded.runs = refine_points(job, loaded);
   loaded.runs.index(job, loaded.layout.thread_bytes);
   loaded.buckets = loaded.buckets.with_sizes(job, loaded.runs.measurer());
   // A directory that disagreed with the load would lose points silently.

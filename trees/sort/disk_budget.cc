@@ -32,7 +32,7 @@ DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
     : least_phases_(rewrite.is_guess ? 2 : 1),
       budget_(std::max(kLeastBudget, kBudget - kWorkerBytes * layout.workers /
                                                    ((layout.points + 1) * sizeof(Point)))),
-      lanes_(layout.lanes),
+      shards_(layout.shards),
       workers_(layout.workers),
       is_negligible_(are_negligible(layout)) {
   if (is_negligible_) return;
@@ -59,20 +59,20 @@ bool DiskBudget::is_possible() const {
 }
 
 Schedule DiskBudget::schedule(std::uint64_t items) const {
-  if (is_negligible_) return Schedule::even(items, lanes_, 1);
+  if (is_negligible_) return Schedule::even(items, shards_, 1);
   // A phase has a whole number of items for each worker.
-  const auto turns = static_cast<double>(std::max<std::uint64_t>(1, ceil_div(items, workers_)));
-  const double phases = std::max<double>(least_phases_, cut(turns, turns).size());
-  return {items, lanes_, cut(turns, std::ceil(turns / phases))};
+  const auto waves = static_cast<double>(std::max<std::uint64_t>(1, ceil_div(items, workers_)));
+  const double phases = std::max<double>(least_phases_, cut(waves, waves).size());
+  return {items, shards_, cut(waves, std::ceil(waves / phases))};
 }
 
-std::vector<double> DiskBudget::cut(double turns, double most) const {
+std::vector<double> DiskBudget::cut(double waves, double most) const {
   std::vector<double> ends;
-  for (double done = 0; done < turns;) {
-    const double held = kept_ + input_ + (output_ - input_) * done / turns;
+  for (double done = 0; done < waves;) {
+    const double held = kept_ + input_ + (output_ - input_) * done / waves;
     const double share = std::max((budget_ - held) / output_, kSmallestPhase);
-    done += std::clamp(std::floor(turns * share), 1.0, most);
-    ends.push_back(done / turns);
+    done += std::clamp(std::floor(waves * share), 1.0, most);
+    ends.push_back(done / waves);
   }
   return ends;
 }

@@ -35,12 +35,12 @@ class DiskBudget {
   Schedule schedule(std::uint64_t items) const;
 
  private:
-  /// The share that is done after each phase, if none has more than `most` of the `turns`.
-  std::vector<double> cut(double turns, double most) const;
+  /// The share that is done after each phase, if none has more than `most` of the `waves`.
+  std::vector<double> cut(double waves, double most) const;
 
   double least_phases_;
   double budget_;
-  std::uint64_t lanes_;
+  std::uint64_t shards_;
   std::uint64_t workers_;
   bool is_negligible_;
   // One copy of each, as a share of the points before compression.

@@ -1,7 +1,7 @@
 #include "trees/load.h"
 
 #include "dataflow/passes/arrays.h"
-#include "dataflow/shuffle/districts.h"
+#include "dataflow/shuffle/partitions.h"
 #include "trees/sort/loaded_runs.h"
 #include "trees/sort/plan_layout.h"
 #include "trees/sort/sampling.h"
@@ -58,9 +58,9 @@ class Load {
   }
 
  private:
-  /// Reads the rows and finds their buckets, or their districts. False if a point is not usable.
+  /// Reads the rows and finds their buckets, or their partitions. False if a point is not usable.
   bool fill(Phase& phase, Range rows, const Buckets& buckets, const RunInMemory& run) const {
-    const std::vector<Plane> planes = plan.districts ? std::vector<Plane>() : buckets.all_planes();
+    const std::vector<Plane> planes = plan.partitions ? std::vector<Plane>() : buckets.all_planes();
     for (std::uint64_t done = 0; done < rows.size(); done += kPointsPerCall) {
       const auto some =
           run.records_as<Point>().subspan(done, std::min(kPointsPerCall, rows.size() - done));
@@ -74,10 +74,10 @@ class Load {
   void route(const Buckets& buckets, std::span<const Plane> all_planes,
              std::span<const Point> points, std::span<std::uint32_t> to) const {
     if (!all_planes.empty()) return PlaneTree(all_planes).route(points, to);
-    if (plan.districts && layout.districts > 1) return buckets.top().route(points, to);
+    if (plan.partitions && layout.partitions > 1) return buckets.top().route(points, to);
     buckets.route(points, to);
-    if (!plan.districts) return;
-    for (std::uint32_t& bucket : to) bucket = plan.districts->group_of(bucket);
+    if (!plan.partitions) return;
+    for (std::uint32_t& bucket : to) bucket = plan.partitions->group_of(bucket);
   }
 
   int count_phases() const { return consume ? kConsumingPhases : 1; }
@@ -88,7 +88,7 @@ class Load {
                          job.block_bytes() / sizeof(Point));
     const std::uint64_t runs = ceil_div(layout.points, points);
     Runs::Shape shape{runs, points, layout.buckets, layout.buckets, plan.groups};
-    if (plan.districts) shape = shape_by_district(*plan.districts, runs, points);
+    if (plan.partitions) shape = shape_by_partition(*plan.partitions, runs, points);
     if (plan.is_delivered) shape.readers = layout.workers;
     return shape;
   }
@@ -109,7 +109,7 @@ class Load {
     };
     const PassResults results =
         run_pass(job, {.name = "load " + name,
-                       .schedule = Schedule::even(shape.runs, layout.lanes, count_phases()),
+                       .schedule = Schedule::even(shape.runs, layout.shards, count_phases()),
                        .body = body,
                        .before_sync = [&](Phase&) { origin.check_unchanged(); }});
     throw_if_unusable(results, origin.name, [&] {

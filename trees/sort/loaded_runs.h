@@ -14,7 +14,7 @@ struct LoadedRuns {
   Space space;
   SortPlan plan;
   Buckets buckets;  ///< Without their sizes.
-  Runs runs;        ///< By bucket or, if the plan has two levels, by district.
+  Runs runs;        ///< By bucket or, if the plan has two levels, by partition.
 
   /// Collective.
   void drop() const {

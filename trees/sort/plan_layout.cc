@@ -5,7 +5,7 @@
 #include <bit>
 #include <numeric>
 
-#include "dataflow/shuffle/districts.h"
+#include "dataflow/shuffle/partitions.h"
 #include "trees/memory/local_tree.h"
 #include "trees/memory/planes.h"
 
@@ -25,14 +25,14 @@ constexpr std::uint64_t kMaxBucketPoints = 1 << 21;
 constexpr std::uint64_t kMinItemPoints = 1 << 10;
 /// With these, a bucket gets 2.5 times its share of the points less than once in 10^9 times.
 constexpr std::uint64_t kSamplesPerBucket = 128;
-constexpr std::uint64_t kLeastSamplesPerDistrict = 256;
-constexpr std::uint64_t kMostSamplesPerDistrict = 1024;
+constexpr std::uint64_t kLeastSamplesPerPartition = 256;
+constexpr std::uint64_t kMostSamplesPerPartition = 1024;
 constexpr double kBucketHeadroom = 2.5;
-/// A district has more than this times its share of the points just as rarely.
-constexpr double kDistrictHeadroom = 1.5;
+/// A partition has more than this times its share of the points just as rarely.
+constexpr double kPartitionHeadroom = 1.5;
 /// These bound what one thread does alone: it cuts no more planes than this from one sample.
-constexpr std::uint64_t kMostBucketsPerDistrict = 2048;
-constexpr std::uint64_t kMostDistricts = 8192;
+constexpr std::uint64_t kMostBucketsPerPartition = 2048;
+constexpr std::uint64_t kMostPartitions = 8192;
 /// To give every worker equally many buckets, their number may grow by this part.
 constexpr std::uint64_t kBucketsOverRounding = 8;
 
@@ -61,31 +61,31 @@ std::uint64_t planes_from(double bytes, std::uint64_t samples_per_plane) {
       layout.points, layout.thread_bytes));
 }
 
-/// Leaves space as one district if one thread can cut all of its planes, and they fit in a block.
-/// Otherwise this rounds the number of buckets up, so that all districts have equally many.
-void divide_into_districts(Layout& layout, const ClusterSize& cluster) {
+/// Leaves space as one partition if one thread can cut all of its planes, and they fit in a block.
+/// Otherwise this rounds the number of buckets up, so that all partitions have equally many.
+void divide_into_partitions(Layout& layout, const ClusterSize& cluster) {
   const std::uint64_t in_a_block =
-      std::min(kMostBucketsPerDistrict, cluster.block_bytes / sizeof(Plane));
+      std::min(kMostBucketsPerPartition, cluster.block_bytes / sizeof(Plane));
   if (layout.buckets <= std::min(in_a_block, planes_from(cluster.worker_bytes, kSamplesPerBucket)))
     return;
-  const std::uint64_t most_buckets =
-      std::min(in_a_block, planes_from(layout.thread_bytes / kDistrictHeadroom, kSamplesPerBucket));
-  const std::uint64_t most_districts =
-      std::min(kMostDistricts, planes_from(cluster.worker_bytes, kLeastSamplesPerDistrict));
-  if (layout.buckets > most_buckets * most_districts) refuse(layout);
+  const std::uint64_t most_buckets = std::min(
+      in_a_block, planes_from(layout.thread_bytes / kPartitionHeadroom, kSamplesPerBucket));
+  const std::uint64_t most_partitions =
+      std::min(kMostPartitions, planes_from(cluster.worker_bytes, kLeastSamplesPerPartition));
+  if (layout.buckets > most_buckets * most_partitions) refuse(layout);
 
-  Grouping districts = choose_districts(layout, layout.buckets);
-  districts.turns =
-      std::max(districts.turns, ceil_div(layout.buckets, districts.lanes * most_buckets));
-  if (districts.count() > most_districts) districts = {layout.buckets, 1, most_districts};
-  layout.districts = districts.count();
-  layout.district_turns = districts.turns;
+  Grouping partitions = choose_partitions(layout, layout.buckets);
+  partitions.waves =
+      std::max(partitions.waves, ceil_div(layout.buckets, partitions.shards * most_buckets));
+  if (partitions.count() > most_partitions) partitions = {layout.buckets, 1, most_partitions};
+  layout.partitions = partitions.count();
+  layout.partition_waves = partitions.waves;
 
-  const std::uint64_t each = ceil_div(layout.buckets, layout.districts);
-  const std::uint64_t multiple = layout.workers / std::gcd(layout.workers, layout.districts);
+  const std::uint64_t each = ceil_div(layout.buckets, layout.partitions);
+  const std::uint64_t multiple = layout.workers / std::gcd(layout.workers, layout.partitions);
   const std::uint64_t rounded = ceil_div(each, multiple) * multiple;
   const bool may_round = rounded <= std::min(most_buckets, each + each / kBucketsOverRounding);
-  layout.buckets = layout.districts * (may_round ? rounded : each);
+  layout.buckets = layout.partitions * (may_round ? rounded : each);
 }
 
 std::uint64_t stride_for(const Layout& layout, std::uint64_t samples) {
@@ -96,21 +96,21 @@ std::uint64_t stride_for(const Layout& layout, std::uint64_t samples) {
 
 Layout layout_for(const ClusterSize& cluster, std::uint64_t points) {
   Layout layout{.points = points,
-                .lanes = cluster.machines_act_as_one ? cluster.machines : cluster.workers,
+                .shards = cluster.machines_act_as_one ? cluster.machines : cluster.workers,
                 .machines = cluster.machines,
                 .workers = cluster.workers};
-  layout.threads_per_lane = ceil_div(cluster.threads, layout.lanes);
+  layout.threads_per_shard = ceil_div(cluster.threads, layout.shards);
   layout.thread_bytes = std::min(cluster.thread_bytes, kMaxThreadBytes);
   layout.max_bucket_points = layout.thread_bytes / kSortBytesPerPoint;
   layout.buckets = count_buckets(layout, cluster.threads);
-  divide_into_districts(layout, cluster);
+  divide_into_partitions(layout, cluster);
   layout.item_points = std::bit_floor(
       std::max(std::min(points / (cluster.threads * kItemsPerThread), points / layout.buckets),
                kMinItemPoints));
   layout.sample_stride = stride_for(layout, layout.buckets * kSamplesPerBucket);
-  layout.district_sample_stride =
-      stride_for(layout, std::min({layout.districts * kMostSamplesPerDistrict,
-                                   kMostDistricts * kLeastSamplesPerDistrict,
+  layout.partition_sample_stride =
+      stride_for(layout, std::min({layout.partitions * kMostSamplesPerPartition,
+                                   kMostPartitions * kLeastSamplesPerPartition,
                                    cluster.worker_bytes / sizeof(SamplePoint)}));
   return layout;
 }

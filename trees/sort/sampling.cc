@@ -18,9 +18,9 @@ class Sampler {
   const PointOrigin& origin;
 
   Buckets choose_buckets() const {
-    if (layout.districts == 1) return cut_whole(take(layout.sample_stride));
-    const std::vector<Plane> top = cut_into_districts(take(layout.district_sample_stride));
-    return cut_districts(top, take(layout.sample_stride));
+    if (layout.partitions == 1) return cut_whole(take(layout.sample_stride));
+    const std::vector<Plane> top = cut_into_partitions(take(layout.partition_sample_stride));
+    return cut_partitions(top, take(layout.sample_stride));
   }
 
  private:
@@ -69,16 +69,16 @@ class Sampler {
     return choose_planes(points, leaves);
   }
 
-  RawArray new_district_planes() const {
+  RawArray new_partition_planes() const {
     const auto bytes =
-        static_cast<std::uint32_t>(layout.buckets / layout.districts * sizeof(Plane));
-    return fresh_array(job, {name + ".planes", layout.districts, bytes});
+        static_cast<std::uint32_t>(layout.buckets / layout.partitions * sizeof(Plane));
+    return fresh_array(job, {name + ".planes", layout.partitions, bytes});
   }
 
-  /// For space that is one district.
+  /// For space that is one partition.
   Buckets cut_whole(const Sample& sample) const {
     job.phase("cut " + name, [&](Phase& phase) {
-      const RawArray stored = new_district_planes();
+      const RawArray stored = new_partition_planes();
       phase.for_each(1, [&](std::uint64_t) {
         const std::vector<Plane> planes = planes_from(sample, layout.buckets);
         stored.put(0, std::as_bytes(std::span(planes)));
@@ -88,10 +88,10 @@ class Sampler {
     return {choose_planes({}, 1), job.open(name + ".planes")};
   }
 
-  std::vector<Plane> cut_into_districts(const Sample& sample) const {
+  std::vector<Plane> cut_into_partitions(const Sample& sample) const {
     const Results results = job.phase("cut " + name, [&](Phase& phase) {
       phase.for_each(1, [&](std::uint64_t) {
-        const std::vector<Plane> planes = planes_from(sample, layout.districts);
+        const std::vector<Plane> planes = planes_from(sample, layout.partitions);
         phase.gather_bytes("planes", 0, std::as_bytes(std::span(planes)));
       });
     });
@@ -99,28 +99,32 @@ class Sampler {
     return results.gathered<Plane>("planes");
   }
 
-  /// The sample is shuffled by district, and all threads then cut districts side by side.
-  Buckets cut_districts(const std::vector<Plane>& top, const Sample& sample) const {
+  /// The sample is shuffled by partition, and all threads then cut partitions side by side.
+  Buckets cut_partitions(const std::vector<Plane>& top, const Sample& sample) const {
     const auto route = [&](std::span<const std::byte> records, std::span<std::uint32_t> to) {
       PlaneTree(top).route(
           std::span(reinterpret_cast<const SamplePoint*>(records.data()), to.size()), to);
     };
     const std::uint64_t most = std::min<std::uint64_t>(
-        layout.thread_bytes / sizeof(SamplePoint), 4 * ceil_div(sample.size(), layout.districts));
-    const Shuffle by_district =
-        shuffle_array(job, name + ".sample_by_district", sample, layout, layout.districts, route);
+        layout.thread_bytes / sizeof(SamplePoint), 4 * ceil_div(sample.size(), layout.partitions));
+    const Shuffle by_partition =
+        shuffle_array(job, name + ".sample_by_district", sample, layout, layout.partitions, route);
     const ThreadScratch scratch(job, most * sizeof(SamplePoint));
     job.phase("cut the districts of " + name, [&](Phase& phase) {
-      const RawArray stored = new_district_planes();
-      phase.for_each({.count = layout.districts, .by_machine = true}, [&](std::uint64_t district) {
-        // Only points that can't be told apart make a district so large that its sample is cut.
-        const auto points = scratch.get<SamplePoint>(std::min(most, by_district.size_of(district)));
-        by_district.read_part(district, {0, points.size()}, std::as_writable_bytes(points));
-        const std::vector<Plane> planes = choose_planes(points, layout.buckets / layout.districts);
-        stored.put(district, std::as_bytes(std::span(planes)));
-      });
+      const RawArray stored = new_partition_planes();
+      phase.for_each(
+          {.count = layout.partitions, .by_machine = true}, [&](std::uint64_t partition) {
+            // Only points that can't be told apart make a partition so large that its sample is
+            // cut.
+            const auto points =
+                scratch.get<SamplePoint>(std::min(most, by_partition.size_of(partition)));
+            by_partition.read_part(partition, {0, points.size()}, std::as_writable_bytes(points));
+            const std::vector<Plane> planes =
+                choose_planes(points, layout.buckets / layout.partitions);
+            stored.put(partition, std::as_bytes(std::span(planes)));
+          });
     });
-    job.phase("drop the sample of " + name, [&](Phase&) { by_district.drop(); });
+    job.phase("drop the sample of " + name, [&](Phase&) { by_partition.drop(); });
     return {top, job.open(name + ".planes")};
   }
 };

@@ -1,6 +1,6 @@
 #include "trees/sort/sort_plan.h"
 
-#include "dataflow/shuffle/districts.h"
+#include "dataflow/shuffle/partitions.h"
 #include "trees/memory/local_tree.h"
 
 namespace epocharray::trees {
@@ -19,10 +19,10 @@ constexpr std::uint64_t kLeastGroupsPerThread = 3;
 constexpr double kLeastPieceBlocks = 0.2;
 /// Among more workers than this, each small piece also has a connection of its own, and every
 /// reader waits for the slowest machine. So a second level pays sooner.
-constexpr std::uint64_t kCrowdWorkers = 256;
-constexpr double kLeastPieceBlocksInCrowd = 0.8;
+constexpr std::uint64_t kManyWorkers = 256;
+constexpr double kLeastPieceBlocksAmongMany = 0.8;
 
-/// A lane's part of a delivered run ends with half a block of padding, and starts an extent.
+/// A shard's part of a delivered run ends with half a block of padding, and starts an extent.
 constexpr double kLeastDeliveredBlocks = 6;
 
 /// Short runs let a writer fill one while the last is on its way, and let fast machines take work
@@ -43,10 +43,10 @@ std::uint64_t memory_for_thread(const Layout& layout, std::uint64_t block_points
   return all - std::min(left, layout.thread_bytes);
 }
 
-/// Some groups are empty, if the lanes can't have equally many buckets.
+/// Some groups are empty, if the shards can't have equally many buckets.
 Grouping single_buckets(const Layout& layout) {
-  if (layout.buckets < layout.lanes) return {layout.buckets, layout.buckets, 1};
-  return {layout.buckets, layout.lanes, ceil_div(layout.buckets, layout.lanes)};
+  if (layout.buckets < layout.shards) return {layout.buckets, layout.buckets, 1};
+  return {layout.buckets, layout.shards, ceil_div(layout.buckets, layout.shards)};
 }
 
 /// `piece_blocks` is for a single bucket.
@@ -57,23 +57,23 @@ Grouping choose_groups(const Layout& layout, std::uint64_t thread_bytes, double 
   const auto group_buckets = static_cast<std::uint64_t>(
       std::max(1.0, std::min(kFairPieceBlocks / piece_blocks + 0.5, fitting)));
   Grouping groups = single_buckets(layout);
-  const std::uint64_t workers_per_lane = ceil_div(layout.workers, layout.lanes);
+  const std::uint64_t workers_per_shard = ceil_div(layout.workers, layout.shards);
   const std::uint64_t wanted =
-      ceil_div(groups.turns, group_buckets * workers_per_lane) * workers_per_lane;
-  groups.turns =
-      std::min(groups.turns, std::max(wanted, kLeastGroupsPerThread * layout.threads_per_lane));
+      ceil_div(groups.waves, group_buckets * workers_per_shard) * workers_per_shard;
+  groups.waves =
+      std::min(groups.waves, std::max(wanted, kLeastGroupsPerThread * layout.threads_per_shard));
   return groups;
 }
 
-/// The shortest runs that a lane of one worker can merge through its cache.
+/// The shortest runs that a shard of one worker can merge through its cache.
 std::uint64_t merged_run_points(const Layout& layout, std::uint64_t thread_bytes,
                                 std::uint64_t block_points) {
-  const std::uint64_t open_blocks = thread_bytes * layout.threads_per_lane /
+  const std::uint64_t open_blocks = thread_bytes * layout.threads_per_shard /
                                     (kMemoryOverOpenBlocks * block_points * sizeof(Point));
   const std::uint64_t runs = std::min(
-      {open_blocks, kAmpleRunsPerThread * layout.threads(), kMostDeliveredParts / layout.lanes});
+      {open_blocks, kAmpleRunsPerThread * layout.threads(), kMostDeliveredParts / layout.shards});
   return std::max(ceil_div(layout.points, std::max<std::uint64_t>(1, runs)),
-                  kFairDeliveredBlocks * block_points * layout.lanes);
+                  kFairDeliveredBlocks * block_points * layout.shards);
 }
 
 }  // namespace
@@ -87,25 +87,25 @@ SortPlan::SortPlan(const Layout& layout, std::uint64_t block_points)
   groups = choose_groups(layout, thread_bytes, run_blocks / layout.buckets);
 
   const auto can_deliver = [&](const Grouping& to) {
-    return to.lanes > 1 && run_blocks / to.lanes >= kLeastDeliveredBlocks;
+    return to.shards > 1 && run_blocks / to.shards >= kLeastDeliveredBlocks;
   };
   is_delivered = can_deliver(groups);
   const std::uint64_t merged = merged_run_points(layout, thread_bytes, block_points);
-  merges_in_cache = is_delivered && layout.workers == layout.lanes && merged <= most_run_points;
+  merges_in_cache = is_delivered && layout.workers == layout.shards && merged <= most_run_points;
   if (merges_in_cache) {
     most_run_points = merged;
     groups = single_buckets(layout);
     return;
   }
-  const bool is_crowd = layout.workers > kCrowdWorkers && !is_delivered;
-  const double least = is_crowd ? kLeastPieceBlocksInCrowd : kLeastPieceBlocks;
+  const bool has_many_workers = layout.workers > kManyWorkers && !is_delivered;
+  const double least = has_many_workers ? kLeastPieceBlocksAmongMany : kLeastPieceBlocks;
   const Grouping first_level =
-      layout.districts > 1 ? Grouping{layout.buckets, layout.districts / layout.district_turns,
-                                      layout.district_turns}
-                           : choose_districts(layout, layout.buckets);
+      layout.partitions > 1 ? Grouping{layout.buckets, layout.partitions / layout.partition_waves,
+                                       layout.partition_waves}
+                            : choose_partitions(layout, layout.buckets);
   if (run_blocks / groups.count() < least && 2 * first_level.count() < groups.count()) {
     groups = single_buckets(layout);
-    districts = first_level;
+    partitions = first_level;
     is_delivered = can_deliver(first_level);
   }
 }

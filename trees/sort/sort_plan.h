@@ -23,7 +23,7 @@ struct SortPlan {
   /// The buckets that the build collects at once.
   Grouping groups;
   /// Of the first level, if there are two.
-  std::optional<Grouping> districts;
+  std::optional<Grouping> partitions;
   /// Whether the load's runs are stored on the machines that will read them
   /// (dataflow/shuffle/runs.h).
   bool is_delivered = false;

@@ -24,11 +24,11 @@ std::uint64_t batch_blocks(const Tree& tree) {
                                    kMaxBatchBlocks);
 }
 
-/// A bucket of the machine whose region holds the position. A district lies on one machine, so the
-/// planes within other districts need not be fetched.
+/// A bucket of the machine whose region holds the position. A partition lies on one machine, so the
+/// planes within other partitions need not be fetched.
 std::uint64_t bucket_near(const Buckets& buckets, const Position& position) {
-  if (buckets.districts() == 1) return PlaneTree(buckets.planes_of(0).span()).leaf_of(position, 0);
-  return buckets.top().leaf_of(position, 0) * buckets.per_district() + buckets.per_district() / 2;
+  if (buckets.partitions() == 1) return PlaneTree(buckets.planes_of(0).span()).leaf_of(position, 0);
+  return buckets.top().leaf_of(position, 0) * buckets.per_partition() + buckets.per_partition() / 2;
 }
 
 Tree with_new_arrays(Job& job, Tree tree, const std::string& previous) {

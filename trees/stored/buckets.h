@@ -6,30 +6,30 @@
 
 namespace epocharray::trees {
 
-/// Space is cut in two levels: into districts, and each of those into equally many buckets. Every
-/// worker has the planes between the districts, which are a few thousand at most. The planes within
-/// them, and the buckets' sizes, lie in arrays. So the functions that are marked read the cache,
-/// and work only inside a phase. A copy refers to the same arrays. The const functions are
+/// Space is cut in two levels: into partitions, and each of those into equally many buckets. Every
+/// worker has the planes between the partitions, which are a few thousand at most. The planes
+/// within them, and the buckets' sizes, lie in arrays. So the functions that are marked read the
+/// cache, and work only inside a phase. A copy refers to the same arrays. The const functions are
 /// thread-safe.
 class Buckets {
  public:
   Buckets() = default;
-  /// `district_planes` has a record for each district, with a plane for each of its buckets.
-  Buckets(std::vector<Plane> top_planes, RawArray district_planes,
+  /// `partition_planes` has a record for each partition, with a plane for each of its buckets.
+  Buckets(std::vector<Plane> top_planes, RawArray partition_planes,
           std::optional<Offsets> offsets = std::nullopt);
 
   /// What it is made of.
   const std::vector<Plane>& top_planes() const { return top_planes_; }
-  const RawArray& district_planes() const { return district_planes_; }
+  const RawArray& partition_planes() const { return partition_planes_; }
   const Offsets& offsets() const { return *offsets_; }
 
-  std::uint64_t count() const { return districts() * per_district(); }
-  std::uint64_t districts() const { return top_planes_.size(); }
-  std::uint64_t per_district() const { return per_district_; }
-  /// Its leaves are the districts.
+  std::uint64_t count() const { return partitions() * per_partition(); }
+  std::uint64_t partitions() const { return top_planes_.size(); }
+  std::uint64_t per_partition() const { return per_partition_; }
+  /// Its leaves are the partitions.
   PlaneTree top() const { return PlaneTree(top_planes_); }
-  /// In a phase. For a PlaneTree whose leaves are the district's buckets.
-  Checkout<const Plane> planes_of(std::uint64_t district) const;
+  /// In a phase. For a PlaneTree whose leaves are the partition's buckets.
+  Checkout<const Plane> planes_of(std::uint64_t partition) const;
 
   /// In a phase. Finds the bucket in whose box each point lies.
   void route(std::span<const Point> points, std::span<std::uint32_t> buckets) const;
@@ -53,7 +53,7 @@ class Buckets {
 
   /// Collective. The first drops only the sizes, since another object may have the same planes.
   void drop_offsets() const;
-  void drop_planes() const { district_planes_.drop(); }
+  void drop_planes() const { partition_planes_.drop(); }
   void drop() const;
 
   /// One bucket's box. It answers faster than `route` for points that are mostly inside it. In a
@@ -85,8 +85,8 @@ class Buckets {
   std::uint32_t bucket_of(const Point& point) const;
 
   std::vector<Plane> top_planes_;
-  RawArray district_planes_;
-  std::uint64_t per_district_ = 0;
+  RawArray partition_planes_;
+  std::uint64_t per_partition_ = 0;
   std::optional<Offsets> offsets_;
 };
 

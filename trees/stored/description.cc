@@ -7,11 +7,34 @@
 
 namespace epocharray::dataflow {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Layout, points, lanes, machines, workers, threads_per_lane,
-                                   thread_bytes, buckets, max_bucket_points, districts,
-                                   district_turns, item_points, sample_stride,
-                                   district_sample_stride, skipped_rows)
-static_assert(sizeof(Layout) == 14 * sizeof(std::uint64_t), "list the new member above");
+/// The keys are part of the format on disk, so some of them keep an older name.
+constexpr std::pair<const char*, std::uint64_t Layout::*> kLayoutKeys[] = {
+    {"points", &Layout::points},
+    {"lanes", &Layout::shards},
+    {"machines", &Layout::machines},
+    {"workers", &Layout::workers},
+    {"threads_per_lane", &Layout::threads_per_shard},
+    {"thread_bytes", &Layout::thread_bytes},
+    {"buckets", &Layout::buckets},
+    {"max_bucket_points", &Layout::max_bucket_points},
+    {"districts", &Layout::partitions},
+    {"district_turns", &Layout::partition_waves},
+    {"item_points", &Layout::item_points},
+    {"sample_stride", &Layout::sample_stride},
+    {"district_sample_stride", &Layout::partition_sample_stride},
+    {"skipped_rows", &Layout::skipped_rows},
+};
+static_assert(sizeof(Layout) == std::size(kLayoutKeys) * sizeof(std::uint64_t),
+              "list the new member above");
+
+void to_json(nlohmann::json& to, const Layout& layout) {
+  for (const auto& [key, member] : kLayoutKeys) to[key] = layout.*member;
+}
+
+void from_json(const nlohmann::json& from, Layout& layout) {
+  for (const auto& [key, member] : kLayoutKeys) layout.*member = from.at(key);
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Offsets::Totals, chunk_starts, largest)
 
 }  // namespace epocharray::dataflow
@@ -50,7 +73,7 @@ std::string description_of(const Tree& tree) {
            {"node_bytes", tree.node_bytes},
            {"points", tree.points.name()},
            {"nodes", tree.nodes.array().name()},
-           {"planes", buckets.district_planes().name()},
+           {"planes", buckets.partition_planes().name()},
            {"top_planes", encode(buckets.top_planes())},
            {"offsets", buckets.offsets().name()},
            {"offset_totals", buckets.offsets().totals()}};

@@ -35,18 +35,18 @@ class Records {
   std::vector<std::byte> bytes_;
 };
 
-/// A new order of a subtree's nodes: the root, the crown, and the rest as it was. Returns the new
-/// place of each.
-std::vector<std::uint64_t> crown_first(std::span<const Node> nodes, std::size_t crown_nodes) {
+/// A new order of a subtree's nodes: the root, the upper levels, and the rest as it was. Returns
+/// the new place of each.
+std::vector<std::uint64_t> upper_first(std::span<const Node> nodes, std::size_t upper_nodes) {
   std::vector<const Node*> parents;
   for (const Node& node : nodes) {
     if (!node.is_leaf()) parents.push_back(&node);
   }
-  const auto crown_end =
-      parents.begin() + std::ptrdiff_t(std::min(crown_nodes / 2, parents.size()));
-  std::ranges::nth_element(parents, crown_end, std::greater(),
+  const auto upper_end =
+      parents.begin() + std::ptrdiff_t(std::min(upper_nodes / 2, parents.size()));
+  std::ranges::nth_element(parents, upper_end, std::greater(),
                            [](const Node* parent) { return parent->box.squared_diagonal(); });
-  std::ranges::sort(crown_end, parents.end(), {}, &Node::children);
+  std::ranges::sort(upper_end, parents.end(), {}, &Node::children);
   std::vector<std::uint64_t> places(nodes.size());
   for (std::uint64_t place = 1; const Node* parent : parents) {
     places[parent->children] = place++;
@@ -55,7 +55,7 @@ std::vector<std::uint64_t> crown_first(std::span<const Node> nodes, std::size_t 
   return places;
 }
 
-/// Makes the nodes above some buckets, or above the districts, from their roots. Every traversal
+/// Makes the nodes above some buckets, or above the partitions, from their roots. Every traversal
 /// needs the upper ones, so those come first, in a block or two that stay in every cache. The rest
 /// lie depth first.
 class Top {
@@ -129,17 +129,17 @@ NodeArray::NodeArray(Job& job, const std::string& name, const Buckets& buckets,
   array_ = fresh_array(job, {name, region(buckets, buckets.count()), std::uint32_t(bytes)});
 }
 
-std::uint64_t NodeArray::district_top(const Buckets& buckets, std::uint64_t district) {
-  return (buckets.districts() > 1 ? 2 * buckets.districts() : 0) +
-         2 * district * buckets.per_district();
+std::uint64_t NodeArray::partition_top(const Buckets& buckets, std::uint64_t partition) {
+  return (buckets.partitions() > 1 ? 2 * buckets.partitions() : 0) +
+         2 * partition * buckets.per_partition();
 }
 
-std::uint64_t NodeArray::crown(const Buckets& buckets, std::uint64_t bucket) {
-  return district_top(buckets, buckets.districts()) + bucket * (1 + kCrownNodes);
+std::uint64_t NodeArray::upper(const Buckets& buckets, std::uint64_t bucket) {
+  return partition_top(buckets, buckets.partitions()) + bucket * (1 + kUpperNodes);
 }
 
 std::uint64_t NodeArray::region(const Buckets& buckets, std::uint64_t bucket) const {
-  const std::uint64_t earliest = crown(buckets, buckets.count()) +
+  const std::uint64_t earliest = upper(buckets, buckets.count()) +
                                  2 * (buckets.offset(bucket) / safe_leaf_points_) +
                                  bucket * (region_alignment_ - 1);
   return ceil_div(earliest, region_alignment_) * region_alignment_;
@@ -174,7 +174,7 @@ Node NodeArray::get(std::uint64_t index) const {
 
 bool NodeArray::fits(const Buckets& buckets, std::uint64_t bucket, const LocalTree& subtree) const {
   return subtree.nodes().size() <=
-         1 + kCrownNodes + region(buckets, bucket + 1) - region(buckets, bucket);
+         1 + kUpperNodes + region(buckets, bucket + 1) - region(buckets, bucket);
 }
 
 /// The region allows for leaves that are a quarter full, and they are mostly two thirds full.
@@ -184,7 +184,7 @@ Range NodeArray::likely_records(const Buckets& buckets, std::uint64_t bucket) co
 }
 
 void NodeArray::expect_subtree(const Buckets& buckets, std::uint64_t bucket) const {
-  const Range places[] = {{crown(buckets, bucket), crown(buckets, bucket + 1)},
+  const Range places[] = {{upper(buckets, bucket), upper(buckets, bucket + 1)},
                           likely_records(buckets, bucket)};
   array_.prefetch(places, Intent::overwrite);
 }
@@ -192,14 +192,14 @@ void NodeArray::expect_subtree(const Buckets& buckets, std::uint64_t bucket) con
 void NodeArray::put_subtree(const Buckets& buckets, std::uint64_t bucket,
                             const LocalTree& subtree) const {
   EA_CHECK(fits(buckets, bucket, subtree));
-  const std::uint64_t root = crown(buckets, bucket);
+  const std::uint64_t root = upper(buckets, bucket);
   const std::uint64_t first_point = buckets.offset(bucket);
-  const std::vector<std::uint64_t> places = crown_first(subtree.nodes(), kCrownNodes);
+  const std::vector<std::uint64_t> places = upper_first(subtree.nodes(), kUpperNodes);
   const auto index_of = [&](std::uint64_t place) {
-    return place <= kCrownNodes ? root + place : region(buckets, bucket) + place - 1 - kCrownNodes;
+    return place <= kUpperNodes ? root + place : region(buckets, bucket) + place - 1 - kUpperNodes;
   };
 
-  const std::size_t count = std::max<std::size_t>(places.size(), 1 + kCrownNodes);
+  const std::size_t count = std::max<std::size_t>(places.size(), 1 + kUpperNodes);
   Records records(count, summary_bytes());
   for (std::size_t i = 0; i < places.size(); ++i) {
     Node node = subtree.nodes()[i];
@@ -209,8 +209,8 @@ void NodeArray::put_subtree(const Buckets& buckets, std::uint64_t bucket,
     std::ranges::copy(subtree.summaries().subspan(i * summary_bytes(), summary_bytes()),
                       records.summary(places[i]));
   }
-  array_.put(root, records.bytes({0, 1 + kCrownNodes}));
-  array_.put(region(buckets, bucket), records.bytes({1 + kCrownNodes, count}));
+  array_.put(root, records.bytes({0, 1 + kUpperNodes}));
+  array_.put(region(buckets, bucket), records.bytes({1 + kUpperNodes, count}));
 }
 
 void NodeArray::join(const PlaneTree& planes, std::span<const Range> places, std::uint64_t first,
@@ -228,18 +228,23 @@ void NodeArray::put_top(Job& job, const Buckets& buckets, const Summarizer* summ
     return places;
   };
   job.phase("join the buckets of " + array_.name(), [&](Phase& phase) {
-    phase.for_each({.count = buckets.districts(), .by_machine = true}, [&](std::uint64_t district) {
-      const std::uint64_t count = buckets.per_district();
-      const auto root_of = [&](std::uint64_t i) { return crown(buckets, district * count + i); };
-      join(PlaneTree(buckets.planes_of(district).span()), single_nodes(count, root_of),
-           district_top(buckets, district), summarizer);
-    });
+    phase.for_each(
+        {.count = buckets.partitions(), .by_machine = true}, [&](std::uint64_t partition) {
+          const std::uint64_t count = buckets.per_partition();
+          const auto root_of = [&](std::uint64_t i) {
+            return upper(buckets, partition * count + i);
+          };
+          join(PlaneTree(buckets.planes_of(partition).span()), single_nodes(count, root_of),
+               partition_top(buckets, partition), summarizer);
+        });
   });
-  if (buckets.districts() == 1) return;
+  if (buckets.partitions() == 1) return;
   job.phase("join the districts of " + array_.name(), [&](Phase& phase) {
     phase.for_each(1, [&](std::uint64_t) {
-      const auto root_of = [&](std::uint64_t district) { return district_top(buckets, district); };
-      join(buckets.top(), single_nodes(buckets.districts(), root_of), 0, summarizer);
+      const auto root_of = [&](std::uint64_t partition) {
+        return partition_top(buckets, partition);
+      };
+      join(buckets.top(), single_nodes(buckets.partitions(), root_of), 0, summarizer);
     });
   });
 }

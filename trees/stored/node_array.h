@@ -4,8 +4,8 @@
 // the array has three parts, and a record holds a node together with its summary:
 //   the top      two nodes for each bucket: those above the buckets, and copies of their roots.
 //   With
-//                several districts, the nodes above those come first, and then each one's own;
-//   the crowns   side by side, each bucket's root and the children of its widest nodes;
+//                several partitions, the nodes above those come first, and then each one's own;
+//   the upper levels   side by side, each bucket's root and the children of its widest nodes;
 //   the regions  the rest of each bucket: its upper nodes, and then the subtrees of a few thousand
 //                points below those. They are sized for the worst case, and what is never written
 //                costs nothing.
@@ -43,20 +43,20 @@ class NodeArray {
   /// Starts the round trips that `put_subtree` will need.
   void expect_subtree(const Buckets& buckets, std::uint64_t bucket) const;
   void put_subtree(const Buckets& buckets, std::uint64_t bucket, const LocalTree& subtree) const;
-  /// Collective, once all subtrees are saved. Makes the nodes above them: those of each district,
-  /// and in a second phase those above the districts, if there are several.
+  /// Collective, once all subtrees are saved. Makes the nodes above them: those of each partition,
+  /// and in a second phase those above the partitions, if there are several.
   void put_top(Job& job, const Buckets& buckets, const Summarizer* summarizer) const;
 
  private:
-  static constexpr std::uint64_t kCrownNodes = 64;
+  static constexpr std::uint64_t kUpperNodes = 64;
 
   /// Joins the subtrees whose roots are at `roots`. The new nodes start at `first`, with their
   /// root.
   void join(const PlaneTree& planes, std::span<const Range> roots, std::uint64_t first,
             const Summarizer* summarizer) const;
-  /// Where the nodes above a district's buckets start.
-  static std::uint64_t district_top(const Buckets& buckets, std::uint64_t district);
-  static std::uint64_t crown(const Buckets& buckets, std::uint64_t bucket);
+  /// Where the nodes above a partition's buckets start.
+  static std::uint64_t partition_top(const Buckets& buckets, std::uint64_t partition);
+  static std::uint64_t upper(const Buckets& buckets, std::uint64_t bucket);
   /// Where a bucket's region starts; or, for the number of buckets, where the last one ends.
   std::uint64_t region(const Buckets& buckets, std::uint64_t bucket) const;
 

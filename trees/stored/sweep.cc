@@ -124,7 +124,7 @@ PassResults sweep_items(Job& job, const std::string& name, const Tree& tree,
                         std::uint64_t batch_points) {
   const Layout& layout = tree.layout;
   BatchPass batches(job, tree, std::bind_front(&Layout::item, &layout), batch_points);
-  const Schedule schedule = Schedule::even(layout.items(), layout.lanes, 1).backwards();
+  const Schedule schedule = Schedule::even(layout.items(), layout.shards, 1).backwards();
   return run_pass(job, batches.pass(name, schedule, [&](Phase& phase, std::uint64_t item) {
     body({phase, item, [&](const BatchBody& each) { batches.for_each_batch(phase, item, each); }});
   }));

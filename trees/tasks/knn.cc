@@ -103,7 +103,7 @@ KnnOutcome run_knn(Job& job, const KnnTask& task) {
   KnnOutcome outcome{inputs.front().table().rows, inputs.front().is_on_sky()};
   const TableReader& references = inputs.back().table();
   check_k(settings_of(task), outcome.rows > 0 ? references.rows : UINT64_MAX, references.origin);
-  for (const PointDecoder& input : inputs) check_spares_input(task.output, input.table());
+  for (const PointDecoder& input : inputs) check_keeps_input(task.output, input.table());
 
   begin_task(
       job,

@@ -23,14 +23,14 @@ Destination snapshot_of(const Destination& output, std::uint64_t step) {
 }
 
 /// A run may well start from a snapshot that an earlier one wrote under the same name.
-void check_snapshots_spare_input(const NbodyTask& task, const TableReader& input) {
+void check_snapshots_keep_input(const NbodyTask& task, const TableReader& input) {
   if (task.snapshot_every == 0) return;
   for (const fs::path path : input.files) {
     const std::string stem = path.stem(), digits = stem.substr(stem.rfind('_') + 1);
     std::uint64_t step = 0;
     std::from_chars(digits.data(), digits.data() + digits.size(), step);
     if (step > 0 && step % task.snapshot_every == 0)
-      check_spares_input(snapshot_of(task.output, step), input);
+      check_keeps_input(snapshot_of(task.output, step), input);
   }
 }
 
@@ -115,7 +115,7 @@ class Run {
   void weigh() {
     const Tree& tree = simulation_->tree();
     const auto line =
-        setup_.settle_hubble_constant(total_mass(job_, tree) * input_.mass_scale(), tree.space);
+        setup_.derive_hubble_constant(total_mass(job_, tree) * input_.mass_scale(), tree.space);
     if (line && task_.input.explain) task_.input.explain(*line);
   }
 
@@ -224,8 +224,8 @@ NbodyOutcome run_nbody(Job& job, const NbodyTask& task) {
   if (input.is_on_sky()) {
     throw UsageError(input.table().origin + ": bodies need positions, and it has only directions");
   }
-  check_spares_input(task.output, input.table());
-  check_snapshots_spare_input(task, input.table());
+  check_keeps_input(task.output, input.table());
+  check_snapshots_keep_input(task, input.table());
   NbodySetup setup(task, opened);
   begin_task(job, fmt::format("nbody of '{}' ({})", task.bodies.name, describe(setup.physics)),
              setup.explanation, task.input.explain);

@@ -167,7 +167,7 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened)
   }
 }
 
-std::optional<std::string> NbodySetup::settle_hubble_constant(double total_mass,
+std::optional<std::string> NbodySetup::derive_hubble_constant(double total_mass,
                                                               const Space& space) {
   auto& [hubble_constant, omega_matter] = *physics.expansion;
   const double density = total_mass / (space.length(0) * space.length(1) * space.length(2));

@@ -11,7 +11,7 @@ struct NbodySetup {
 
   /// For a comoving run, once the bodies are loaded. If the header's units did not give H0, it
   /// follows from their density. Returns what the user should be told, if anything.
-  std::optional<std::string> settle_hubble_constant(double total_mass, const Space& space);
+  std::optional<std::string> derive_hubble_constant(double total_mass, const Space& space);
 
   gravity::Physics physics;
   gravity::Goal goal;

@@ -104,8 +104,8 @@ FofOutcome run_fof(Job& job, const FofTask& task) {
   const OpenedInputs inputs =
       open_inputs(job, task.points, {}, task.input, PointDecoder::Dynamics::if_clear);
   const PointDecoder& input = inputs.points();
-  check_spares_input(task.output, input.table());
-  check_spares_input(companion_of(task.output, kCatalogue), input.table());
+  check_keeps_input(task.output, input.table());
+  check_keeps_input(companion_of(task.output, kCatalogue), input.table());
   begin_task(job,
              fmt::format("fof of '{}' into '{}' (link {}, at least {} members)", task.points.name,
                          task.output.name, task.link, task.min_members),
@@ -128,7 +128,7 @@ MatchOutcome run_match(Job& job, const MatchTask& task) {
   if (!(task.radius >= 0)) throw UsageError(fmt::format("--radius can't be {}", task.radius));
   const OpenedInputs inputs = open_inputs(job, task.points, task.references, task.input);
   const Distances distances(inputs);
-  for (const PointDecoder& input : inputs.sets) check_spares_input(task.output, input.table());
+  for (const PointDecoder& input : inputs.sets) check_keeps_input(task.output, input.table());
   begin_task(job,
              fmt::format("match of '{}' with '{}' into '{}' (radius {})", task.points.name,
                          task.references.name, task.output.name, task.radius),
@@ -173,7 +173,7 @@ PairsOutcome run_pairs(Job& job, const PairsTask& task) {
   const Distances distances(inputs);
   for (double& edge : bins.edges) edge = distances.in_tree(edge);
   bins.weighted = inputs.points().has_weights();
-  for (const PointDecoder& input : inputs.sets) check_spares_input(task.output, input.table());
+  for (const PointDecoder& input : inputs.sets) check_keeps_input(task.output, input.table());
   begin_task(job,
              fmt::format("pairs of '{}' and '{}' into '{}' (edges {})", task.points.name,
                          task.references.name, task.output.name, fmt::join(task.edges, ",")),

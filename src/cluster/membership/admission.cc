@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cluster/membership/patience.h"
+#include "cluster/membership/timeouts.h"
 
 namespace epocharray {
 
@@ -16,14 +16,14 @@ Admission::Admission(Context& context, LedgerClient& ledger, Network& network, C
       ledger_(ledger),
       check_disk_(std::move(check_disk)),
       process_(context.loop.random()),
-      registration_(context, ledger, network, process_),
-      latecomer_(context, ledger, network),
+      registrar_(context, ledger, network, process_),
+      joiner_(context, ledger, network),
       news_(context.loop) {}
 
 Task<bool> Admission::join() {
   const std::string& name = context_.settings.name;
   const Duration first_pause =
-      std::min<Duration>(1ms + 5ms * registration_.closing_order(), longest_pause());
+      std::min<Duration>(1ms + 5ms * registrar_.closing_order(), longest_pause());
   for (Duration pause = first_pause;; pause = std::min(pause * 3 / 2, longest_pause())) {
     has_news_ = false;
     confirmed_at_ = context_.loop.now();
@@ -35,15 +35,15 @@ Task<bool> Admission::join() {
     if (job_is_over()) co_return false;
 
     const wire::Member* listed = find_member(record, name);
-    Cause cause;  // For a raise, if only that can get this worker onto a list.
+    Cause cause;  // For a view change, if only that can get this worker onto a list.
     if (record.state() == Record::ENDED) {
       cause.message = "a job is starting";
     } else if (record.state() == Record::OPEN) {
-      if (!latecomer_.is_backing_off()) co_await registration_.advance(has_commit);
+      if (!joiner_.is_backing_off()) co_await registrar_.advance(has_commit);
     } else if (listed == nullptr) {
       awaited_run_ = record.run();
-      co_await latecomer_.ask_to_join();
-      const bool are_gone = co_await latecomer_.members_are_gone(pause);
+      co_await joiner_.ask_to_join();
+      const bool are_gone = co_await joiner_.members_are_gone(pause);
       if (are_gone) cause.message = "no member of the job answers any more";
     } else if (listed->process() == process_) {
       const bool is_own_job = std::ranges::count(record.launches(), context_.settings.launch) > 0;
@@ -53,13 +53,13 @@ Task<bool> Admission::join() {
       throw Fenced(fmt::format("another process has taken the place of worker {}", name));
     } else {
       cause.message = fmt::format("worker {} was restarted", name);
-      cause.accused = id_of(*listed);
+      cause.suspected = id_of(*listed);
       cause.was_disconnected = true;
     }
 
     if (!cause.message.empty()) {
       const Generation seen{ledger_.record().generation()};
-      co_await ledger_.raise(seen, cause);
+      co_await ledger_.start_view_change(seen, cause);
     } else if (!is_running(ledger_.record(), registered_for())) {
       if (!has_news_) co_await news_.wait_for(pause);
     } else if (find_member(ledger_.record(), name) == nullptr) {
@@ -71,7 +71,7 @@ Task<bool> Admission::join() {
 bool Admission::own_job_has_ended() const {
   const Record& record = ledger_.record();
   if (record.state() != Record::ENDED) return false;
-  // A latecomer that the job never admitted must not go on to start a job of its own.
+  // A joiner that the job never admitted must not go on to start a job of its own.
   if (run_ == 0 && awaited_run_ != 0 && awaited_run_ == record.run()) return true;
   return std::ranges::count(record.ended_launches(), context_.settings.launch) > 0;
 }
@@ -83,12 +83,12 @@ bool Admission::job_is_over() const {
          (run_ != 0 && run_ != record.run()) || is_retired(record, context_.settings.launch);
 }
 
-/// Only those that may have to close the list need to ask the ledger often. The others hear from
-/// their neighbours in the tree that it is closed.
+/// Only those that may have to finish the view change need to ask the ledger often. The others hear
+/// from their neighbours in the tree that it is closed.
 Duration Admission::longest_pause() const {
   const Duration window = shortest_window(ledger_.record(), context_.settings);
   if (ledger_.record().state() == Record::RUNNING) return window / 8;
-  return std::min<Duration>(10ms * (2 + registration_.closing_order()), window / 3);
+  return std::min<Duration>(10ms * (2 + registrar_.closing_order()), window / 3);
 }
 
 }  // namespace epocharray

@@ -1,17 +1,17 @@
 // How a worker gets into a generation.
 #pragma once
 
-#include "cluster/membership/latecomer.h"
-#include "cluster/membership/registration.h"
+#include "cluster/membership/joiner.h"
+#include "cluster/membership/registrar.h"
 
 namespace epocharray {
 
 /// It reads the ledger again and again, and does what the record calls for:
 ///
-///   no job is running                        raises the generation, which opens a list
+///   no job is running                        starts a view change, which opens a list
 ///   a list is open                           registers, and may close it: Registration
-///   the job runs without this worker         asks to join: Latecomer
-///   it runs with this worker's predecessor   raises the generation
+///   the job runs without this worker         asks to join: Joiner
+///   it runs with this worker's predecessor   starts a view change
 ///   it runs with this process                is done
 class Admission {
  public:
@@ -25,7 +25,7 @@ class Admission {
   /// Random, and new for each process.
   uint64_t process() const { return process_; }
   /// The generation that this worker has registered for, and is waiting to see closed.
-  Generation registered_for() const { return registration_.generation(); }
+  Generation registered_for() const { return registrar_.generation(); }
   /// When the read began that showed this worker admitted: its first lease runs from there.
   Time confirmed_at() const { return confirmed_at_; }
   /// A peer says that the list is closed: look now.
@@ -49,8 +49,8 @@ class Admission {
   LedgerClient& ledger_;
   CheckDisk check_disk_;
   const uint64_t process_;
-  Registration registration_;
-  Latecomer latecomer_;
+  Registrar registrar_;
+  Joiner joiner_;
   uint64_t run_ = 0;          // Once its launch belongs to the job.
   uint64_t awaited_run_ = 0;  // Once it has waited for a job that had not adopted it yet.
   Time confirmed_at_{};

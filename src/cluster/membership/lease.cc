@@ -86,7 +86,7 @@ bool Lease::is_let_down_by_parent() const {
   const Time now = context_.loop.now();
   const Duration period = length_ / kRenewalsPerLease;
   if (!parent_asked_at_) return false;
-  // A raise is now to be expected, and its announcement may not get through.
+  // A view change is now to be expected, and its announcement may not get through.
   if (now - *parent_asked_at_ >= length_) return true;
   // Early enough for the children to be served in time.
   return until_ - now < 3 * period && now - *parent_asked_at_ >= period;
@@ -118,16 +118,18 @@ Task<> Lease::renew_from_ledger(bool is_root) {
       failing_since.reset();
       ledger_asked_at_ = asked;
       extend_from_ledger();
-      if (ledger_.record().roll_call() != 0 && !is_answering_) scope_.spawn(answer_roll_call());
+      if (ledger_.record().liveness_probe() != 0 && !is_answering_)
+        scope_.spawn(answer_liveness_probe());
       ledger_read_();
     }
   }
 }
 
-Task<> Lease::answer_roll_call() {
+Task<> Lease::answer_liveness_probe() {
   const LedgerClient::Change answer = [this](wire::LedgerRecord& record) {
-    if (!is_running(record, peers_.stamp().generation) || record.roll_call() == 0) return false;
-    record.clear_roll_call();
+    if (!is_running(record, peers_.stamp().generation) || record.liveness_probe() == 0)
+      return false;
+    record.clear_liveness_probe();
     return true;
   };
   is_answering_ = true;

@@ -25,7 +25,7 @@ class Lease {
   /// `confirmed` is when a read of the ledger began that showed this generation running.
   void start(Time confirmed);
   /// Returns once a worker of another machine has answered, if there is one. The root awaits this
-  /// before it ends the muster, which backs the leases that all members started with.
+  /// before it ends the block report, which backs the leases that all members started with.
   Task<> hear_from_another_machine();
 
   Time until() const { return until_; }
@@ -37,7 +37,7 @@ class Lease {
   Task<> renew_from_ledger(bool is_root);
   Task<> ping_other_machine(size_t index);
   void extend_from_ledger();
-  Task<> answer_roll_call();
+  Task<> answer_liveness_probe();
   void extend(Time asked, Duration granted);
 
   Context& context_;

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "cluster/membership/patience.h"
+#include "cluster/membership/timeouts.h"
 
 namespace epocharray {
 namespace {
@@ -14,7 +14,7 @@ constexpr int kTriesPerProbe = 8;
 /// Returns once `address` has answered. A try may fail although the link works, as when the other
 /// worker breaks its connections between two generations.
 Task<> probe_until_answered(Loop& loop, Network& network, std::string address, wire::Probe probe,
-                            Duration patience) {
+                            Duration timeout) {
   const Payload padding = Payload::padding();
   wire::Request request;
   *request.mutable_probe() = std::move(probe);
@@ -22,20 +22,20 @@ Task<> probe_until_answered(Loop& loop, Network& network, std::string address, w
   for (;;) {
     Future<Network::Outcome> future(loop);
     const auto pending =
-        network.call(address, Lane::control, {request.SerializeAsString(), padding.bytes}, Buffer(),
-                     future.callback());
+        network.call(address, TrafficClass::control, {request.SerializeAsString(), padding.bytes},
+                     Buffer(), future.callback());
     const Network::Outcome outcome = co_await future.get();
     if (outcome.error.empty()) co_return;
-    co_await sleep(loop, patience / kTriesPerProbe);
+    co_await sleep(loop, timeout / kTriesPerProbe);
   }
 }
 
-Task<> try_link(Loop& loop, Network& network, std::string address, Duration patience,
+Task<> try_link(Loop& loop, Network& network, std::string address, Duration timeout,
                 std::set<std::string>& silent) {
   wire::Probe probe;
   probe.set_call_back(network.address());
-  probe.set_patience_ms(std::chrono::ceil<milliseconds>(patience).count());
-  co_await probe_until_answered(loop, network, address, std::move(probe), patience);
+  probe.set_timeout_ms(std::chrono::ceil<milliseconds>(timeout).count());
+  co_await probe_until_answered(loop, network, address, std::move(probe), timeout);
   silent.erase(address);
 }
 
@@ -44,7 +44,7 @@ std::set<std::string> one_on_each_machine(const wire::LedgerRecord& record,
   std::map<std::string, std::string> by_machine;
   for (const wire::Member& member : record.members()) {
     // The last, as a machine's first worker has the most connections already.
-    by_machine[seat_of(record, member).machine()] = member.address();
+    by_machine[worker_id_of(record, member).machine()] = member.address();
   }
   by_machine.erase(own_machine);
   std::set<std::string> addresses;
@@ -61,13 +61,13 @@ Task<std::set<std::string>> find_silent_machines(Context& context, Network& netw
 }
 
 Task<std::set<std::string>> find_silent(Context& context, Network& network,
-                                        std::set<std::string> addresses, Duration patience) {
+                                        std::set<std::string> addresses, Duration timeout) {
   std::set<std::string> silent = addresses;
   TaskGroup calling(context.loop);
   for (const std::string& address : addresses) {
-    calling.spawn(try_link(context.loop, network, address, patience, silent));
+    calling.spawn(try_link(context.loop, network, address, timeout, silent));
   }
-  co_await calling.wait_for(patience);
+  co_await calling.wait_for(timeout);
   context.counters.add(Counter::machines_unreached, silent.size());
   // TCP tries ever more seldom, so a connection that hangs now would go on hanging after a cure.
   if (!silent.empty()) network.reset();
@@ -82,10 +82,10 @@ void ProbeServer::answer(Incoming probe) {
 /// It gives up when the prober does, so that the next probe is not left to a connection that hangs.
 Task<> ProbeServer::call_back_and_answer(Incoming probe) {
   const wire::Probe& asked = probe.request().probe();
-  const Duration patience = milliseconds(asked.patience_ms());
+  const Duration timeout = milliseconds(asked.timeout_ms());
   TaskGroup calling(loop_);
-  calling.spawn(probe_until_answered(loop_, network_, asked.call_back(), wire::Probe(), patience));
-  const bool answered = co_await calling.wait_for(patience);
+  calling.spawn(probe_until_answered(loop_, network_, asked.call_back(), wire::Probe(), timeout));
+  const bool answered = co_await calling.wait_for(timeout);
   if (!answered) co_return probe.refuse();
   probe.reply({}, probe.take_payload());
 }

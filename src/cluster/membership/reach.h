@@ -14,9 +14,9 @@ namespace epocharray {
 /// silent. Only for a worker that is in no generation: it may break all connections.
 Task<std::set<std::string>> find_silent_machines(Context& context, Network& network,
                                                  const wire::LedgerRecord& record);
-/// The same for these addresses, which get `patience` to answer.
+/// The same for these addresses, which get `timeout` to answer.
 Task<std::set<std::string>> find_silent(Context& context, Network& network,
-                                        std::set<std::string> addresses, Duration patience);
+                                        std::set<std::string> addresses, Duration timeout);
 
 /// Answers the probes of others, whether or not this worker is in a generation.
 class ProbeServer {

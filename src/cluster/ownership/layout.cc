@@ -22,17 +22,17 @@ using Workers = absl::InlinedVector<WorkerId, 4>;
 
 }  // namespace
 
-/// The muster, for looking up extents in ascending order.
+/// The block report, for looking up extents in ascending order.
 class Layout::Holdings {
  public:
-  Holdings(const wire::Muster& muster, const Roster& roster, const OwnershipMap& map)
+  Holdings(const wire::BlockReport& block_report, const Roster& roster, const OwnershipMap& map)
       : roster_(roster),
         missing_(roster.size(), RunReader({})),
         machine_if_complete_(size_t{UINT16_MAX} + 1, kIncomplete) {
     for (const Roster::Member& member : roster.members()) {
       machine_if_complete_[raw(member.id)] = member.machine;
     }
-    for (const wire::Muster::Holding& holding : muster.holdings()) {
+    for (const wire::BlockReport::Holding& holding : block_report.holdings()) {
       const WorkerId worker{static_cast<uint16_t>(holding.worker())};
       if (!roster.contains(worker)) throw Malformed("muster");
       missing_[roster.rank_of(worker)] = RunReader(holding.missing());
@@ -44,7 +44,7 @@ class Layout::Holdings {
     }
   }
 
-  /// A quick test that most extents pass: both holders are members on different machines, their
+  /// A quick test that most extents pass: both replicas are members on different machines, their
   /// disks lack nothing, and nobody else has a copy.
   bool is_plainly_sound(ExtentId extent, Placement placement) const {
     const int owner = machine_if_complete_[raw(placement.owner)];
@@ -92,7 +92,7 @@ bool Layout::is_safe(Placement placement) const {
 
 void Layout::forget_amendments() {
   amendments_ = {};
-  spares_ = {};
+  third_copies_ = {};
   replaced_ = {};
 }
 
@@ -102,14 +102,14 @@ void Layout::set(ExtentId extent, Placement from, Placement to) {
   replaced_.move(from, to);
 }
 
-void Layout::amend(const wire::Muster& muster) {
+void Layout::amend(const wire::BlockReport& block_report) {
   const auto& members = roster_.members();
   const int64_t share = fair_share();
   const bool rebalance = share >= kMinShareToRebalance &&
                          std::any_of(members.begin(), members.end(),
                                      [&](auto& member) { return held(member.id) == 0; });
 
-  Holdings holdings(muster, roster_, committed_);
+  Holdings holdings(block_report, roster_, committed_);
   RunWriter unavailable;
   committed_.scan([&](ExtentId extent, Placement placement) {
     if (!rebalance && copies_ == 2 && holdings.is_plainly_sound(extent, placement)) return;
@@ -127,9 +127,9 @@ void Layout::amend(const wire::Muster& muster) {
     EA_CHECK(is_safe(amended) || roster_.machines() == 1);
     EA_CHECK(std::ranges::any_of(sources, [&](WorkerId one) { return amended.includes(one); }));
     set(extent, placement, amended);
-    const auto spare = std::find_if(sources.begin(), sources.end(),
-                                    [&](WorkerId source) { return !amended.includes(source); });
-    if (spare != sources.end()) spares_.set(extent, {*spare});
+    const auto third_copy = std::find_if(
+        sources.begin(), sources.end(), [&](WorkerId source) { return !amended.includes(source); });
+    if (third_copy != sources.end()) third_copies_.set(extent, {*third_copy});
   });
   unavailable_ = unavailable.finish();
 }
@@ -173,11 +173,12 @@ Placement Layout::restore_copies(Placement placement, std::span<const WorkerId> 
 Placement Layout::share_with_newcomer(Placement placement, int64_t fair_share) const {
   const WorkerId giver =
       held(placement.owner) > held(placement.backup) ? placement.owner : placement.backup;
-  const WorkerId keeper = placement.other_than(giver);
+  const WorkerId remaining = placement.other_than(giver);
   if (held(giver) <= fair_share) return placement;
-  for (const WorkerId partner : roster_.partners(keeper)) {
+  for (const WorkerId partner : roster_.partners(remaining)) {
     if (committed_.tally().held(partner) == 0 && held(partner) < fair_share) {
-      return giver == placement.owner ? Placement{partner, keeper} : Placement{keeper, partner};
+      return giver == placement.owner ? Placement{partner, remaining}
+                                      : Placement{remaining, partner};
     }
   }
   return placement;

@@ -9,9 +9,9 @@
 
 namespace epocharray {
 
-/// After a change of membership some extents lack a copy, and a newcomer has none. The muster says
-/// what each disk really holds, and from that every worker computes the same amendments. They are
-/// used at once, and the next commit makes them part of the map.
+/// After a change of membership some extents lack a copy, and a newcomer has none. The block report
+/// says what each disk really holds, and from that every worker computes the same amendments. They
+/// are used at once, and the next commit makes them part of the map.
 ///
 /// Each amended placement names at least one worker that holds the extent already. The other one
 /// may have to rebuild it, and answers "not here" until it has.
@@ -21,14 +21,14 @@ class Layout {
   Layout(const OwnershipMap& committed, const Roster& roster, uint32_t copies);
 
   /// Throws Malformed.
-  void amend(const wire::Muster& muster);
+  void amend(const wire::BlockReport& block_report);
   /// After a commit, which has put the amendments into the map.
   void forget_amendments();
 
   Placement at(ExtentId extent) const;
   /// A member outside the placement that keeps a copy until the commit, if there is one. It is the
-  /// last resort while the new holder has no copy yet and the other one's is corrupt.
-  WorkerId spare(ExtentId extent) const { return spares_.at(extent).owner; }
+  /// last resort while the new replica has no copy yet and the other one's is corrupt.
+  WorkerId third_copy(ExtentId extent) const { return third_copies_.at(extent).owner; }
   const OwnershipMap& amendments() const { return amendments_; }
   /// A run list of the extents of which no member has a copy.
   const std::string& unavailable() const { return unavailable_; }
@@ -57,7 +57,7 @@ class Layout {
   const Roster& roster_;
   const uint32_t copies_;
   OwnershipMap amendments_;
-  OwnershipMap spares_;
+  OwnershipMap third_copies_;
   Tally replaced_;  // By how much the amendments change the map's tally.
   std::string unavailable_;
 };

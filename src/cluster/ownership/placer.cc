@@ -108,9 +108,9 @@ WorkerId Placer::backup_near(WorkerId owner, WorkerId reader) {
   }
   const std::vector<WorkerId> partners = roster.partners(owner);
   // We take it that as many workers name this reader now as this one has readers.
-  const auto crowd = static_cast<int64_t>(std::min(kMaxExtraMachines, partners.size()));
+  const auto weight = static_cast<int64_t>(std::min(kMaxExtraMachines, partners.size()));
   const auto load = [&](WorkerId worker) {
-    return layout_.held(worker) + crowd * chosen_.held(worker);
+    return layout_.held(worker) + weight * chosen_.held(worker);
   };
   WorkerId backup = WorkerId::none;
   double mean_load = static_cast<double>(chosen_.owned(owner));
@@ -126,7 +126,7 @@ WorkerId Placer::backup_near(WorkerId owner, WorkerId reader) {
     backup = members[roster.place_on_machine(owner) % members.size()].id;
   }
   const bool has_room =
-      static_cast<double>(load(backup)) < mean_load * kReaderSlack + kExtraExtents * crowd;
+      static_cast<double>(load(backup)) < mean_load * kReaderSlack + kExtraExtents * weight;
   const bool is_allowed = has_room && (is_partner || (owner == self_ && admit_machine(machine)));
   return is_allowed ? backup : WorkerId::none;
 }
@@ -147,14 +147,14 @@ WorkerId Placer::backup_for(WorkerId owner) {
     for (WorkerId& partner : partners) partner = counterpart_beside(partner);
   }
   // A partner has as many other workers choosing it at this moment as this one has partners.
-  const auto crowd = static_cast<double>(partners.size());
+  const auto weight = static_cast<double>(partners.size());
   double mean = 0;
   for (const WorkerId partner : partners)
-    mean += static_cast<double>(layout_.held(partner)) / crowd;
+    mean += static_cast<double>(layout_.held(partner)) / weight;
   const auto load = [&](WorkerId worker) {
     const auto held = static_cast<double>(layout_.held(worker));
     const double usual = std::clamp(held, kLeastUsualHolding * mean, kMostUsualHolding * mean);
-    return held - usual + crowd * static_cast<double>(chosen_.held(worker));
+    return held - usual + weight * static_cast<double>(chosen_.held(worker));
   };
   std::rotate(partners.begin(), partners.begin() + loop_.random() % partners.size(),
               partners.end());

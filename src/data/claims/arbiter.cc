@@ -36,94 +36,95 @@ Arbiter::Arbiter(Context& context, Peers& peers, const Layout& layout, Placer& p
       placer_(placer),
       scope_(space.scope),
       extent_bytes_(static_cast<uint32_t>(space.block_bytes) * kExtentBlocks),
-      cases_(space),
+      entries_(space),
       changed_(context.loop) {}
 
-wire::Grant Arbiter::grant_delegation(ExtentCase& extent, const wire::Wish& wish,
+wire::Grant Arbiter::grant_delegation(ExtentClaims& extent,
+                                      const wire::ExtentRequest& extent_request,
                                       WorkerId claimant) const {
-  if (extent.is_free() && !layout_.at(ExtentId{wish.extent()})) {
-    extent.proposal = Placement::unpack(wish.proposal());
+  if (extent.is_free() && !layout_.at(ExtentId{extent_request.extent()})) {
+    extent.proposal = Placement::unpack(extent_request.proposal());
   }
   extent.delegate = claimant;
   wire::Grant grant;
-  grant.set_verdict(wire::Grant::DELEGATED);
+  grant.set_decision(wire::Grant::DELEGATED);
   grant.set_placement(extent.proposal.packed());
   return grant;
 }
 
 Task<> Arbiter::delegate(Incoming call) {
   wire::Reply reply;
-  for (const wire::Wish& wish : call.request().delegate().wishes()) {
+  for (const wire::ExtentRequest& extent_request : call.request().delegate().extent_requests()) {
     wire::Grant& grant = *reply.mutable_grants()->add_grants();
-    const auto extent = co_await cases_.open(ExtentId{wish.extent()});
+    const auto extent = co_await entries_.open(ExtentId{extent_request.extent()});
     if (extent->may_be_delegated_to(call.from()))
-      grant = grant_delegation(*extent, wish, call.from());
+      grant = grant_delegation(*extent, extent_request, call.from());
   }
   call.reply(std::move(reply));
 }
 
 Task<> Arbiter::claim(Incoming call) {
   const wire::Claim& claim = call.request().claim();
-  const ExtentId id{claim.wish().extent()};
-  auto open_case = co_await cases_.open(id);
-  Waiting waiting(id, std::move(open_case), call.from(),
+  const ExtentId id{claim.extent_request().extent()};
+  auto open_entry = co_await entries_.open(id);
+  Waiting waiting(id, std::move(open_entry), call.from(),
                   wire::decode(claim.bytes(), extent_bytes_));
   waiting_.push_back(waiting);
-  ExtentCase& extent = *waiting.extent;
+  ExtentClaims& extent = *waiting.extent;
   const IntervalSet& bytes = waiting.bytes;
-  // Before any wait: a recall of this loan can't be answered until this claim has been.
-  if (claim.has_drawn()) {
-    extent.end_loan(call.from(), wire::decode(claim.drawn(), extent_bytes_), false);
+  // Before any wait: a recall of this lock-ahead can't be answered until this claim has been.
+  if (claim.has_used()) {
+    extent.end_lock_ahead(call.from(), wire::decode(claim.used(), extent_bytes_), false);
     changed_.notify_all();
   }
 
   const auto tentative_id =
-      claim.tentative() ? std::optional(ExtentCase::kOrdinaryClaim) : std::nullopt;
+      claim.tentative() ? std::optional(ExtentClaims::kOrdinaryClaim) : std::nullopt;
   std::optional<wire::Grant> grant;
   while (!grant) {
     if (!clear_the_way(id, extent, call.from(), bytes)) {
       co_await changed_.wait();
     } else if (extent.may_be_delegated_to(call.from())) {
-      grant = grant_delegation(extent, claim.wish(), call.from());
-    } else if (grant = extent.judge(call.from(), bytes, tentative_id); !grant) {
+      grant = grant_delegation(extent, claim.extent_request(), call.from());
+    } else if (grant = extent.decide(call.from(), bytes, tentative_id); !grant) {
       context_.counters.add(Counter::tentative_waits);
       co_await changed_.wait();
     }
   }
-  if (grant->verdict() == wire::Grant::GRANTED) lend(extent, call, bytes, *grant);
+  if (grant->decision() == wire::Grant::GRANTED) grant_ahead(extent, call, bytes, *grant);
   wire::Reply reply;
   *reply.mutable_grant() = std::move(*grant);
   call.reply(std::move(reply));
 }
 
-void Arbiter::lend(ExtentCase& extent, const Incoming& call, const IntervalSet& claimed,
-                   wire::Grant& grant) {
+void Arbiter::grant_ahead(ExtentClaims& extent, const Incoming& call, const IntervalSet& claimed,
+                          wire::Grant& grant) {
   const wire::Claim& claim = call.request().claim();
   if (claim.has_wanted()) {
     const IntervalSet wanted = wire::decode(claim.wanted(), extent_bytes_);
-    grant.set_lent_below(extent.lend(call.from(), wanted, extent_bytes_));
-    if (wanted.intersects({0, grant.lent_below()})) context_.counters.add(Counter::loans);
+    grant.set_ahead_below(extent.grant_ahead(call.from(), wanted, extent_bytes_));
+    if (wanted.intersects({0, grant.ahead_below()})) context_.counters.add(Counter::lock_aheads);
   } else if (claimed.count() == 1 && !claim.tentative()) {
-    const Interval lent = extent.lend_neighbourhood(call.from(), *claimed.begin(), extent_bytes_);
-    grant.set_lent_from(lent.begin);
-    grant.set_lent_below(lent.end);
-    if (lent.size() > 0) context_.counters.add(Counter::neighbourhood_loans);
+    const Interval ahead = extent.grant_neighbourhood(call.from(), *claimed.begin(), extent_bytes_);
+    grant.set_ahead_from(ahead.begin);
+    grant.set_ahead_below(ahead.end);
+    if (ahead.size() > 0) context_.counters.add(Counter::neighbourhood_lock_aheads);
   }
 }
 
 /// Starts the recalls that a claim needs, and says whether it can be judged now.
-bool Arbiter::clear_the_way(ExtentId id, ExtentCase& extent, WorkerId claimant,
+bool Arbiter::clear_the_way(ExtentId id, ExtentClaims& extent, WorkerId claimant,
                             const IntervalSet& bytes) {
   if (extent.delegate != WorkerId::none && extent.delegate != claimant && !extent.recalling) {
     scope_.spawn(recall(id));
   }
-  return !extent.recalling && !recall_loans(id, extent, claimant, bytes);
+  return !extent.recalling && !recall_lock_aheads(id, extent, claimant, bytes);
 }
 
 /// The record must be open. Leaves the extent contested, or free if nothing was claimed in it.
 Task<> Arbiter::recall(ExtentId id) {
   context_.counters.add(Counter::recalls);
-  const auto extent = *cases_.try_open(id);
+  const auto extent = *entries_.try_open(id);
   extent->recalling = true;
   const IntervalSet claimed = co_await ask_what_was_claimed(id, extent->delegate);
   extent->end_delegation(claimed);
@@ -131,31 +132,31 @@ Task<> Arbiter::recall(ExtentId id) {
   changed_.notify_all();
 }
 
-/// Recalls the loans that the claim meets, and says whether it must wait for any. It then waits for
-/// the loan's end, not for the recall's reply: the borrower may be busy with a claim of its own,
-/// which has ended its loan and waits here for this claimant's.
-bool Arbiter::recall_loans(ExtentId id, ExtentCase& extent, WorkerId claimant,
-                           const IntervalSet& bytes) {
-  const auto is_met = [&](const ExtentCase::Loan& loan) {
-    return loan.worker != claimant && loan.bytes.first_overlap(bytes);
+/// Recalls the lock-aheads that the claim meets, and says whether it must wait for any. It then
+/// waits for the lock-ahead's end, not for the recall's reply: the grantee may be busy with a claim
+/// of its own, which has ended its lock-ahead and waits here for this claimant's.
+bool Arbiter::recall_lock_aheads(ExtentId id, ExtentClaims& extent, WorkerId claimant,
+                                 const IntervalSet& bytes) {
+  const auto is_met = [&](const ExtentClaims::LockAhead& lock_ahead) {
+    return lock_ahead.worker != claimant && lock_ahead.bytes.first_overlap(bytes);
   };
-  std::vector<WorkerId> borrowers;
-  bool meets_loan = false;
-  for (ExtentCase::Loan& loan : extent.loans) {
-    if (!is_met(loan)) continue;
-    meets_loan = true;
-    if (!std::exchange(loan.recalling, true)) borrowers.push_back(loan.worker);
+  std::vector<WorkerId> grantees;
+  bool overlaps_lock_ahead = false;
+  for (ExtentClaims::LockAhead& lock_ahead : extent.lock_aheads) {
+    if (!is_met(lock_ahead)) continue;
+    overlaps_lock_ahead = true;
+    if (!std::exchange(lock_ahead.recalling, true)) grantees.push_back(lock_ahead.worker);
   }
-  for (const WorkerId borrower : borrowers) scope_.spawn(recall_loan(id, borrower));
-  // If the borrower is this worker itself, the recall may have ended already.
-  return meets_loan && std::ranges::any_of(extent.loans, is_met);
+  for (const WorkerId grantee : grantees) scope_.spawn(recall_lock_ahead(id, grantee));
+  // If the grantee is this worker itself, the recall may have ended already.
+  return overlaps_lock_ahead && std::ranges::any_of(extent.lock_aheads, is_met);
 }
 
-Task<> Arbiter::recall_loan(ExtentId id, WorkerId borrower) {
-  context_.counters.add(Counter::loans_recalled);
-  const auto extent = co_await cases_.open(id);
-  const IntervalSet drawn = co_await ask_what_was_claimed(id, borrower);
-  extent->end_loan(borrower, drawn, true);
+Task<> Arbiter::recall_lock_ahead(ExtentId id, WorkerId grantee) {
+  context_.counters.add(Counter::lock_aheads_recalled);
+  const auto extent = co_await entries_.open(id);
+  const IntervalSet used = co_await ask_what_was_claimed(id, grantee);
+  extent->end_lock_ahead(grantee, used, true);
   changed_.notify_all();
 }
 
@@ -166,25 +167,25 @@ Task<IntervalSet> Arbiter::ask_what_was_claimed(ExtentId id, WorkerId worker) {
   co_return wire::decode(answer.head.claimed(), extent_bytes_);
 }
 
-Task<> Arbiter::settle(Incoming call) {
-  const wire::Settle& settle = call.request().settle();
-  const auto extent = co_await cases_.open(ExtentId{settle.extent()});
-  extent->settle(call.from(), ExtentCase::kOrdinaryClaim, settle.keep());
+Task<> Arbiter::resolve(Incoming call) {
+  const wire::Resolve& resolve = call.request().resolve();
+  const auto extent = co_await entries_.open(ExtentId{resolve.extent()});
+  extent->resolve(call.from(), ExtentClaims::kOrdinaryClaim, resolve.keep());
   changed_.notify_all();
   call.reply();
 }
 
 // ---- Batches
 
-/// A part that is neither granted nor refused stays without a verdict.
+/// A part that is neither granted nor refused stays without a decision.
 Task<> Arbiter::claim_batch(Incoming call) {
   const wire::ClaimBatch& batch = call.request().claim_batch();
-  if (batch.id() == ExtentCase::kOrdinaryClaim) throw Malformed("batch of claims");
+  if (batch.id() == ExtentClaims::kOrdinaryClaim) throw Malformed("batch of claims");
   wire::Reply reply;
   std::list<Waiting> parts;
   bool has_failed = false;
   const auto is_over = [&](Waiting& part) {
-    const Progress progress = has_failed ? Progress::batch_fails : try_judge(part, batch.id());
+    const Progress progress = has_failed ? Progress::batch_fails : try_decide(part, batch.id());
     has_failed = progress == Progress::batch_fails;
     return progress != Progress::must_wait;
   };
@@ -192,14 +193,14 @@ Task<> Arbiter::claim_batch(Incoming call) {
     wire::Grant* const grant = reply.mutable_grants()->add_grants();
     if (has_failed) continue;
     const ExtentId id{wanted.extent()};
-    auto extent = co_await cases_.open(id);
+    auto extent = co_await entries_.open(id);
     Waiting& part = parts.emplace_back(id, std::move(extent), call.from(),
                                        wire::decode(wanted.bytes(), extent_bytes_));
     part.batch_grant = grant;
     waiting_.push_back(part);
     if (is_over(part)) parts.pop_back();
   }
-  const Time deadline = context_.loop.now() + std::chrono::microseconds(batch.patience_us());
+  const Time deadline = context_.loop.now() + std::chrono::microseconds(batch.timeout_us());
   for (parts.remove_if(is_over); !parts.empty() && !has_failed && context_.loop.now() < deadline;
        parts.remove_if(is_over)) {
     co_await changed_.wait_for(deadline - context_.loop.now());
@@ -208,19 +209,19 @@ Task<> Arbiter::claim_batch(Incoming call) {
 }
 
 /// This worker chooses the place of a new extent, since no one writer has a claim to it.
-Arbiter::Progress Arbiter::try_judge(Waiting& part, uint32_t batch_id) {
-  ExtentCase& extent = *part.extent;
+Arbiter::Progress Arbiter::try_decide(Waiting& part, uint32_t batch_id) {
+  ExtentClaims& extent = *part.extent;
   if (must_give_way(part)) return Progress::batch_fails;
   if (!clear_the_way(part.id, extent, part.claimant, part.bytes)) return Progress::must_wait;
   if (extent.is_free() && !layout_.at(part.id)) extent.proposal = placer_.choose();
-  std::optional<wire::Grant> grant = extent.judge(part.claimant, part.bytes, batch_id);
+  std::optional<wire::Grant> grant = extent.decide(part.claimant, part.bytes, batch_id);
   if (!grant) {
-    return extent.meets_batch_of_lower_id(part.claimant, part.bytes) ? Progress::batch_fails
-                                                                     : Progress::must_wait;
+    return extent.overlaps_batch_of_lower_id(part.claimant, part.bytes) ? Progress::batch_fails
+                                                                        : Progress::must_wait;
   }
   *part.batch_grant = std::move(*grant);
-  return part.batch_grant->verdict() == wire::Grant::GRANTED ? Progress::granted
-                                                             : Progress::batch_fails;
+  return part.batch_grant->decision() == wire::Grant::GRANTED ? Progress::granted
+                                                              : Progress::batch_fails;
 }
 
 bool Arbiter::must_give_way(const Waiting& part) const {
@@ -231,11 +232,11 @@ bool Arbiter::must_give_way(const Waiting& part) const {
   });
 }
 
-Task<> Arbiter::settle_batch(Incoming call) {
-  const wire::SettleBatch& batch = call.request().settle_batch();
+Task<> Arbiter::resolve_batch(Incoming call) {
+  const wire::ResolveBatch& batch = call.request().resolve_batch();
   for (const uint64_t id : batch.extents()) {
-    const auto extent = co_await cases_.open(ExtentId{id});
-    extent->settle(call.from(), batch.id(), batch.keep());
+    const auto extent = co_await entries_.open(ExtentId{id});
+    extent->resolve(call.from(), batch.id(), batch.keep());
     changed_.notify_all();
   }
   call.reply();
@@ -256,7 +257,7 @@ Task<IntervalSet> ask_for_claims(Peers& peers, const Layout& layout, BlockId blo
 Task<> Arbiter::list_claims(Incoming call) {
   const wire::ListClaims& asked = call.request().list_claims();
   const BlockId block{asked.block()};
-  const auto extent = co_await cases_.open(extent_of(block));
+  const auto extent = co_await entries_.open(extent_of(block));
   const Interval window = place_in_extent(block, extent_bytes_ / kExtentBlocks);
   wire::Reply reply;
   *reply.mutable_claimed() =

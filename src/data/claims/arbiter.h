@@ -4,7 +4,7 @@
 #include <boost/intrusive/list.hpp>
 
 #include "cluster/ownership/placer.h"
-#include "data/claims/extent_case.h"
+#include "data/claims/extent_claims.h"
 #include "rpc/peers.h"
 #include "storage/spill/extent_table.h"
 
@@ -17,14 +17,15 @@ WorkerId arbiter_of(ExtentId extent, const Layout& layout);
 Task<IntervalSet> ask_for_claims(Peers& peers, const Layout& layout, BlockId block, WorkerId worker,
                                  uint32_t block_bytes);
 
-/// An extent is *free*, then *delegated* to its first claimant, who keeps its own books. A second
-/// claimant makes the arbiter recall those books, and the extent is *contested* from then on:
-/// every claim is judged here. If the books come back empty, it is simply free again.
+/// An extent is *free*, then *delegated* to its first claimant, who keeps its own claim states. A
+/// second claimant makes the arbiter recall those claim states, and the extent is *contested* from
+/// then on: every claim is judged here. If the claim states come back empty, it is simply free
+/// again.
 ///
-/// In a contested extent a claimant may get a *loan* of bytes that nobody else has or was lent:
-/// those that it expects to claim next, or a stretch in which only it has claimed so far. It draws
-/// on them without a message. A loan refuses nobody: a claim that meets it waits until the borrower
-/// has said what it drew.
+/// In a contested extent a claimant may get a *lock-ahead* of bytes that nobody else has or was
+/// lent: those that it expects to claim next, or a stretch in which only it has claimed so far. It
+/// draws on them without a message. A lock-ahead refuses nobody: a claim that meets it waits until
+/// the grantee has said what it drew.
 ///
 /// A BatchClaim is always recorded here, even in an extent that is delegated to its sender. Batches
 /// take their extents in no order, so they could keep each other or an ordinary claim from ever
@@ -40,39 +41,42 @@ class Arbiter {
   /// Each answers the request of its name in rpc/wire/messages.proto.
   Task<> delegate(Incoming call);
   Task<> claim(Incoming call);
-  Task<> settle(Incoming call);
+  Task<> resolve(Incoming call);
   Task<> claim_batch(Incoming call);
-  Task<> settle_batch(Incoming call);
+  Task<> resolve_batch(Incoming call);
   Task<> list_claims(Incoming call);
 
   /// See ExtentTable::close.
-  Task<> close() { return cases_.close(); }
+  Task<> close() { return entries_.close(); }
 
  private:
   /// A claim of one extent that is not judged yet. It leaves `waiting_` when it is destroyed.
   struct Waiting : boost::intrusive::list_base_hook<
                        boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-    Waiting(ExtentId id, ExtentTable<ExtentCase>::Handle extent, WorkerId claimant,
+    Waiting(ExtentId id, ExtentTable<ExtentClaims>::Handle extent, WorkerId claimant,
             IntervalSet bytes)
         : id(id), extent(std::move(extent)), claimant(claimant), bytes(std::move(bytes)) {}
 
     ExtentId id;
-    ExtentTable<ExtentCase>::Handle extent;
+    ExtentTable<ExtentClaims>::Handle extent;
     WorkerId claimant;
     IntervalSet bytes;
-    wire::Grant* batch_grant = nullptr;  // Where the verdict goes, if it is part of a batch.
+    wire::Grant* batch_grant = nullptr;  // Where the decision goes, if it is part of a batch.
   };
   enum class Progress { granted, must_wait, batch_fails };
 
-  wire::Grant grant_delegation(ExtentCase& extent, const wire::Wish& wish, WorkerId claimant) const;
-  void lend(ExtentCase& extent, const Incoming& call, const IntervalSet& claimed,
-            wire::Grant& grant);
-  bool clear_the_way(ExtentId id, ExtentCase& extent, WorkerId claimant, const IntervalSet& bytes);
-  Progress try_judge(Waiting& part, uint32_t batch_id);
+  wire::Grant grant_delegation(ExtentClaims& extent, const wire::ExtentRequest& extent_request,
+                               WorkerId claimant) const;
+  void grant_ahead(ExtentClaims& extent, const Incoming& call, const IntervalSet& claimed,
+                   wire::Grant& grant);
+  bool clear_the_way(ExtentId id, ExtentClaims& extent, WorkerId claimant,
+                     const IntervalSet& bytes);
+  Progress try_decide(Waiting& part, uint32_t batch_id);
   bool must_give_way(const Waiting& part) const;
   Task<> recall(ExtentId id);
-  bool recall_loans(ExtentId id, ExtentCase& extent, WorkerId claimant, const IntervalSet& bytes);
-  Task<> recall_loan(ExtentId id, WorkerId borrower);
+  bool recall_lock_aheads(ExtentId id, ExtentClaims& extent, WorkerId claimant,
+                          const IntervalSet& bytes);
+  Task<> recall_lock_ahead(ExtentId id, WorkerId grantee);
   Task<IntervalSet> ask_what_was_claimed(ExtentId id, WorkerId worker);
 
   Context& context_;
@@ -81,7 +85,7 @@ class Arbiter {
   Placer& placer_;
   Scope& scope_;
   const uint32_t extent_bytes_;
-  ExtentTable<ExtentCase> cases_;
+  ExtentTable<ExtentClaims> entries_;
   boost::intrusive::list<Waiting, boost::intrusive::constant_time_size<false>> waiting_;
   Signal changed_;
 };

@@ -7,12 +7,12 @@ namespace {
 
 constexpr size_t kMaxParallelRequests = 256;
 /// Enough for a recall between machines. It doubles with each try, up to about a second.
-constexpr uint32_t kFirstPatienceUs = 8'000;
+constexpr uint32_t kFirstTimeoutUs = 8'000;
 constexpr int kMaxDoublings = 6;
 
 /// Random, so that batches which have failed together don't come back together.
-uint32_t draw_patience_us(Loop& loop, int tries) {
-  const uint32_t least_us = kFirstPatienceUs << std::min(tries, kMaxDoublings);
+uint32_t draw_timeout_us(Loop& loop, int tries) {
+  const uint32_t least_us = kFirstTimeoutUs << std::min(tries, kMaxDoublings);
   return least_us + static_cast<uint32_t>(loop.random() % least_us);
 }
 
@@ -25,7 +25,7 @@ BatchClaim::BatchClaim(Context& context, Peers& peers, const Layout& layout, Cla
       layout_(layout),
       claimant_(claimant),
       id_(id),
-      patience_us_(draw_patience_us(context.loop, tries)) {}
+      timeout_us_(draw_timeout_us(context.loop, tries)) {}
 
 Task<> BatchClaim::add(std::span<const Claim> claims) {
   std::map<WorkerId, wire::Request> requests;
@@ -51,7 +51,7 @@ Task<> BatchClaim::add(std::span<const Claim> claims) {
 Task<> BatchClaim::ask(WorkerId arbiter, wire::Request request) {
   wire::ClaimBatch& batch = *request.mutable_claim_batch();
   batch.set_id(id_);
-  batch.set_patience_us(patience_us_);
+  batch.set_timeout_us(timeout_us_);
   std::vector<ExtentId> extents;
   for (const wire::ClaimBatch::Part& part : batch.parts()) {
     extents.push_back(ExtentId{part.extent()});
@@ -61,28 +61,28 @@ Task<> BatchClaim::ask(WorkerId arbiter, wire::Request request) {
   if (grants.size() != std::ssize(extents)) throw Malformed("grants");
   for (int index = 0; index < grants.size(); ++index) {
     const wire::Grant& grant = grants[index];
-    has_failed_ = has_failed_ || grant.verdict() != wire::Grant::GRANTED;
-    if (grant.verdict() == wire::Grant::REFUSED) refusal_ = Refusal::of(extents[index], grant);
+    has_failed_ = has_failed_ || grant.decision() != wire::Grant::GRANTED;
+    if (grant.decision() == wire::Grant::REFUSED) refusal_ = Refusal::of(extents[index], grant);
     if (grant.placement() == 0) continue;
     co_await claimant_.note_placement(extents[index], Placement::unpack(grant.placement()));
   }
 }
 
-Task<> BatchClaim::settle(bool keep) {
+Task<> BatchClaim::resolve(bool keep) {
   if (!keep) context_.counters.add(Counter::batches_withdrawn);
-  wire::SettleBatch settlement;
-  settlement.set_id(id_);
-  settlement.set_keep(keep);
-  return send_settlements(context_.loop, peers_, std::move(extents_), std::move(settlement));
+  wire::ResolveBatch resolution;
+  resolution.set_id(id_);
+  resolution.set_keep(keep);
+  return send_resolutions(context_.loop, peers_, std::move(extents_), std::move(resolution));
 }
 
-Task<> BatchClaim::send_settlements(Loop& loop, Peers& peers, ExtentsByArbiter extents,
-                                    wire::SettleBatch settlement) {
+Task<> BatchClaim::send_resolutions(Loop& loop, Peers& peers, ExtentsByArbiter extents,
+                                    wire::ResolveBatch resolution) {
   TaskGroup calls(loop);
   for (const auto& [arbiter, own] : extents) {
     wire::Request request;
-    *request.mutable_settle_batch() = settlement;
-    for (const ExtentId extent : own) request.mutable_settle_batch()->add_extents(raw(extent));
+    *request.mutable_resolve_batch() = resolution;
+    for (const ExtentId extent : own) request.mutable_resolve_batch()->add_extents(raw(extent));
     calls.spawn(peers.tell(arbiter, std::move(request)));
     co_await calls.wait(kMaxParallelRequests);
   }

@@ -11,10 +11,11 @@ namespace epocharray {
 /// An ordinary claim visits its extents one after another, so that claims can wait for each other
 /// without deadlock. A batch asks all of its arbiters at once. They grant it tentatively, and let
 /// it wait for others only for a short while. If that runs out, or if it has to give way to another
-/// claim, the batch is withdrawn. Its owner pauses, and tries again with more patience. Only
+/// claim, the batch is withdrawn. Its owner pauses, and tries again with a longer timeout. Only
 /// batches that really overlap, or that meet a recall, ever wait.
 ///
-/// It needs no delegation and locks no book: the arbiters record all of it. Use it on the loop.
+/// It needs no delegation and locks no claim state: the arbiters record all of it. Use it on the
+/// loop.
 class BatchClaim {
  public:
   /// See Claimant::begin_batch.
@@ -29,23 +30,23 @@ class BatchClaim {
 
   /// Keeps or withdraws all of it. Nobody needs to wait for the task, which does not use this
   /// object: a claim that meets these bytes meanwhile waits at the arbiter.
-  Task<> settle(bool keep);
+  Task<> resolve(bool keep);
   /// How long to wait before the next try.
-  Duration pause() const { return std::chrono::microseconds(patience_us_) / 8; }
+  Duration pause() const { return std::chrono::microseconds(timeout_us_) / 8; }
 
  private:
   using ExtentsByArbiter = std::map<WorkerId, std::set<ExtentId>>;
 
   Task<> ask(WorkerId arbiter, wire::Request request);
-  static Task<> send_settlements(Loop& loop, Peers& peers, ExtentsByArbiter extents,
-                                 wire::SettleBatch settlement);
+  static Task<> send_resolutions(Loop& loop, Peers& peers, ExtentsByArbiter extents,
+                                 wire::ResolveBatch resolution);
 
   Context& context_;
   Peers& peers_;
   const Layout& layout_;
   Claimant& claimant_;
   const uint32_t id_;
-  const uint32_t patience_us_;
+  const uint32_t timeout_us_;
   ExtentsByArbiter extents_;
   bool has_failed_ = false;
   std::optional<Refusal> refusal_;

@@ -9,9 +9,9 @@
 namespace epocharray {
 namespace {
 
-constexpr size_t kMaxWishesAtOnce = 4096;
+constexpr size_t kMaxExtentRequestsAtOnce = 4096;
 constexpr size_t kMaxParallelRequests = 32;
-/// A book's ClaimMap has only one claimant.
+/// A claim state's ClaimMap has only one claimant.
 constexpr ClaimMap::Claimant kSelf = 1;
 constexpr size_t kMaxPackedHintBytes = 1 << 10;
 
@@ -21,40 +21,40 @@ ExtentId extent_at(const Claim& claim, uint64_t index) {
 
 }  // namespace
 
-bool Claimant::Book::allows(Interval wanted) const {
-  return delegated || loan.covers(wanted) || bytes.covers(wanted, kSelf);
+bool Claimant::ClaimState::allows(Interval wanted) const {
+  return delegated || lock_ahead.covers(wanted) || bytes.covers(wanted, kSelf);
 }
 
-IntervalSet Claimant::Book::drawn() const { return bytes.bytes_of(kSelf, loan_span); }
+IntervalSet Claimant::ClaimState::used() const { return bytes.bytes_of(kSelf, lock_ahead_span); }
 
-std::string Claimant::Book::pack() const {
+std::string Claimant::ClaimState::pack() const {
   Packer packer;
   packer.number(delegated).number(asked).number(has_claimed).number(locked).number(tentative);
   if (delegated || bytes.heap_bytes() <= kMaxPackedHintBytes) {
     bytes.pack(packer);
   } else {
     ClaimMap unreported;
-    unreported.add(drawn(), kSelf);
+    unreported.add(used(), kSelf);
     unreported.pack(packer);
   }
-  packer.number(proposal.packed()).number(raw(preferred_owner)).number(raw(reader)).set(loan);
-  return packer.number(loan_span.begin).number(loan_span.end).finish();
+  packer.number(proposal.packed()).number(raw(preferred_owner)).number(raw(reader)).set(lock_ahead);
+  return packer.number(lock_ahead_span.begin).number(lock_ahead_span.end).finish();
 }
 
-Claimant::Book Claimant::Book::unpack(std::string_view bytes) {
+Claimant::ClaimState Claimant::ClaimState::unpack(std::string_view bytes) {
   Unpacker packed(bytes);
-  Book book;
+  ClaimState state;
   for (bool* flag :
-       {&book.delegated, &book.asked, &book.has_claimed, &book.locked, &book.tentative}) {
+       {&state.delegated, &state.asked, &state.has_claimed, &state.locked, &state.tentative}) {
     *flag = packed.flag();
   }
-  book.bytes = ClaimMap::unpack(packed);
-  book.proposal = Placement::unpack(packed.number());
-  book.preferred_owner = static_cast<WorkerId>(packed.number());
-  book.reader = static_cast<WorkerId>(packed.number());
-  book.loan = packed.set();
-  book.loan_span = {packed.number(), packed.number()};
-  return book;
+  state.bytes = ClaimMap::unpack(packed);
+  state.proposal = Placement::unpack(packed.number());
+  state.preferred_owner = static_cast<WorkerId>(packed.number());
+  state.reader = static_cast<WorkerId>(packed.number());
+  state.lock_ahead = packed.set();
+  state.lock_ahead_span = {packed.number(), packed.number()};
+  return state;
 }
 
 Claimant::Claimant(Context& context, Peers& peers, const Layout& layout, Placer& placer,
@@ -64,35 +64,35 @@ Claimant::Claimant(Context& context, Peers& peers, const Layout& layout, Placer&
       layout_(layout),
       placer_(placer),
       strides_(static_cast<uint32_t>(space.block_bytes)),
-      books_(space),
+      states_(space),
       unlocked_(context.loop) {}
 
 Placement Claimant::placement_of(ExtentId extent) const {
-  const Book* book = books_.peek(extent);
-  EA_CHECK(book != nullptr);
-  return book->proposal ? book->proposal : layout_.at(extent);
+  const ClaimState* state = states_.peek(extent);
+  EA_CHECK(state != nullptr);
+  return state->proposal ? state->proposal : layout_.at(extent);
 }
 
 bool Claimant::is_delegated(ExtentId extent) const {
-  const Book* book = books_.peek(extent);
-  return book != nullptr && book->delegated;
+  const ClaimState* state = states_.peek(extent);
+  return state != nullptr && state->delegated;
 }
 
 bool Claimant::has_preferred_owner(ExtentId extent) const {
-  const Book* book = books_.peek(extent);
-  return book != nullptr && book->preferred_owner != WorkerId::none;
+  const ClaimState* state = states_.peek(extent);
+  return state != nullptr && state->preferred_owner != WorkerId::none;
 }
 
 Task<> Claimant::prefer(ExtentId extent, Copy copy, WorkerId worker) {
   if (layout_.at(extent)) co_return;
-  const OpenBook book = co_await books_.open(extent);
-  if (book->asked || book->locked) co_return;
-  (copy == Copy::owner ? book->preferred_owner : book->reader) = worker;
+  const OpenClaimState state = co_await states_.open(extent);
+  if (state->asked || state->locked) co_return;
+  (copy == Copy::owner ? state->preferred_owner : state->reader) = worker;
 }
 
 Task<std::optional<Refusal>> Claimant::claim(std::span<const Claim> claims, uint32_t used_bytes) {
   // A claim over several extents first asks for all their delegations at once, to save round trips.
-  // A claim of one interval may be the next of a stride, and then asks for a loan.
+  // A claim of one interval may be the next of a stride, and then asks for a lock-ahead.
   Strides::Guess guess;
   if (claims.size() > 1 || (!claims.empty() && claims.front().extents > 1)) {
     co_await ask_for_delegations(claims);
@@ -113,10 +113,10 @@ Task<std::optional<Refusal>> Claimant::claim(std::span<const Claim> claims, uint
 }
 
 bool Claimant::try_claim(ExtentId extent, Interval bytes, uint32_t used_bytes) {
-  const std::optional<OpenBook> book = books_.try_open(extent);
-  if (!book || (*book)->locked || !(*book)->allows(bytes)) return false;
-  if (!(*book)->delegated) strides_.note(extent, bytes, used_bytes);
-  enter(**book, bytes);
+  const std::optional<OpenClaimState> state = states_.try_open(extent);
+  if (!state || (*state)->locked || !(*state)->allows(bytes)) return false;
+  if (!(*state)->delegated) strides_.note(extent, bytes, used_bytes);
+  enter(**state, bytes);
   return true;
 }
 
@@ -125,95 +125,96 @@ BatchClaim Claimant::begin_batch(int tries) {
 }
 
 Task<> Claimant::note_placement(ExtentId extent, Placement placement) {
-  const OpenBook book = co_await books_.open(extent);
-  book->proposal = placement;
-  book->has_claimed = true;
+  const OpenClaimState state = co_await states_.open(extent);
+  state->proposal = placement;
+  state->has_claimed = true;
 }
 
-/// Leaves the book locked, whatever the answer.
+/// Leaves the claim state locked, whatever the answer.
 Task<std::optional<Refusal>> Claimant::lock(ExtentId extent, const IntervalSet& bytes, bool is_last,
                                             Strides::Guess guess) {
-  const OpenBook book = co_await books_.open(extent);
-  while (book->locked) co_await unlocked_.wait();
-  book->locked = true;
-  const auto is_allowed = [&](Interval wanted) { return book->allows(wanted); };
+  const OpenClaimState state = co_await states_.open(extent);
+  while (state->locked) co_await unlocked_.wait();
+  state->locked = true;
+  const auto is_allowed = [&](Interval wanted) { return state->allows(wanted); };
   if (std::ranges::all_of(bytes, is_allowed)) co_return std::nullopt;
-  co_return co_await ask_arbiter(extent, *book, bytes, is_last, guess);
+  co_return co_await ask_arbiter(extent, *state, bytes, is_last, guess);
 }
 
-/// The same request ends the last loan, and asks for the next. The last extent of a claim is not
-/// tentative, since its verdict is that of the whole.
-Task<std::optional<Refusal>> Claimant::ask_arbiter(ExtentId extent, Book& book,
+/// The same request ends the last lock-ahead, and asks for the next. The last extent of a claim is
+/// not tentative, since its decision is that of the whole.
+Task<std::optional<Refusal>> Claimant::ask_arbiter(ExtentId extent, ClaimState& state,
                                                    const IntervalSet& bytes, bool is_last,
                                                    Strides::Guess guess) {
-  EA_CHECK(book.locked && !book.delegated);
-  const wire::Wish wish = wish_for(extent, book);
+  EA_CHECK(state.locked && !state.delegated);
+  const wire::ExtentRequest extent_request = extent_request_for(extent, state);
   const IntervalSet wanted = strides_.bytes_of(guess, *bytes.begin());
   wire::Request request;
   wire::Claim& claim = *request.mutable_claim();
-  *claim.mutable_wish() = wish;
+  *claim.mutable_extent_request() = extent_request;
   *claim.mutable_bytes() = wire::encode(bytes);
   claim.set_tentative(!is_last);
-  if (book.loan_span.size() > 0) *claim.mutable_drawn() = wire::encode(book.drawn());
+  if (state.lock_ahead_span.size() > 0) *claim.mutable_used() = wire::encode(state.used());
   if (!wanted.empty()) *claim.mutable_wanted() = wire::encode(wanted);
 
-  const Placement holders = layout_.at(extent);
-  for (const WorkerId holder : {holders.owner, holders.backup}) peers_.connect_for_writes(holder);
+  const Placement replicas = layout_.at(extent);
+  for (const WorkerId replica : {replicas.owner, replicas.backup})
+    peers_.connect_for_writes(replica);
   const WorkerId arbiter = arbiter_of(extent, layout_);
   count_round_trip(arbiter);
   const Answer answer = co_await peers_.call(arbiter, std::move(request));
   const wire::Grant& grant = answer.head.grant();
-  if (grant.verdict() == wire::Grant::NONE) throw Malformed("grant");
-  note_grant(book, wish, grant);
-  if (grant.lent_from() > grant.lent_below()) throw Malformed("loan");
-  book.loan = wanted.empty() ? IntervalSet({grant.lent_from(), grant.lent_below()})
-                             : wanted.slice({0, grant.lent_below()});
-  book.loan_span = book.loan.span();
-  book.tentative = grant.verdict() == wire::Grant::GRANTED && !is_last;
-  if (grant.verdict() != wire::Grant::REFUSED) co_return std::nullopt;
+  if (grant.decision() == wire::Grant::NONE) throw Malformed("grant");
+  note_grant(state, extent_request, grant);
+  if (grant.ahead_from() > grant.ahead_below()) throw Malformed("loan");
+  state.lock_ahead = wanted.empty() ? IntervalSet({grant.ahead_from(), grant.ahead_below()})
+                                    : wanted.slice({0, grant.ahead_below()});
+  state.lock_ahead_span = state.lock_ahead.span();
+  state.tentative = grant.decision() == wire::Grant::GRANTED && !is_last;
+  if (grant.decision() != wire::Grant::REFUSED) co_return std::nullopt;
   co_return Refusal::of(extent, grant);
 }
 
-/// Enters or withdraws the claim, and unlocks its books.
+/// Enters or withdraws the claim, and unlocks its claim states.
 Task<> Claimant::conclude(std::span<const Claim> claims, std::optional<ExtentId> refused_at) {
   TaskGroup calls(context_.loop);
   for (const Claim& claim : claims) {
     for (uint64_t index = 0; index < claim.extents; ++index) {
       const ExtentId extent = extent_at(claim, index);
       if (refused_at && extent > *refused_at) break;
-      OpenBook book = co_await books_.open(extent);
+      OpenClaimState state = co_await states_.open(extent);
       for (const Interval bytes : claim.bytes) {
-        if (!refused_at) enter(*book, bytes);
+        if (!refused_at) enter(*state, bytes);
       }
-      if (std::exchange(book->tentative, false)) {
-        calls.spawn(settle(extent, std::move(book), !refused_at));
+      if (std::exchange(state->tentative, false)) {
+        calls.spawn(resolve(extent, std::move(state), !refused_at));
         co_await calls.wait(kMaxParallelRequests);
       } else {
-        unlock(*book);
+        unlock(*state);
       }
     }
   }
   co_await calls.wait();
 }
 
-void Claimant::enter(Book& book, Interval bytes) {
-  book.bytes.add(bytes, kSelf);
-  book.has_claimed = true;
-  if (book.loan.covers(bytes)) context_.counters.add(Counter::claims_on_loan);
+void Claimant::enter(ClaimState& state, Interval bytes) {
+  state.bytes.add(bytes, kSelf);
+  state.has_claimed = true;
+  if (state.lock_ahead.covers(bytes)) context_.counters.add(Counter::claims_locked_ahead);
 }
 
-Task<> Claimant::settle(ExtentId extent, OpenBook book, bool keep) {
+Task<> Claimant::resolve(ExtentId extent, OpenClaimState state, bool keep) {
   if (!keep) context_.counters.add(Counter::claims_withdrawn);
   wire::Request request;
-  request.mutable_settle()->set_extent(raw(extent));
-  request.mutable_settle()->set_keep(keep);
+  request.mutable_resolve()->set_extent(raw(extent));
+  request.mutable_resolve()->set_keep(keep);
   co_await peers_.tell(arbiter_of(extent, layout_), std::move(request));
-  unlock(*book);
+  unlock(*state);
 }
 
-void Claimant::unlock(Book& book) {
-  EA_CHECK(book.locked && !book.tentative);
-  book.locked = false;
+void Claimant::unlock(ClaimState& state) {
+  EA_CHECK(state.locked && !state.tentative);
+  state.locked = false;
   unlocked_.notify_all();
 }
 
@@ -222,7 +223,7 @@ Task<> Claimant::ask_for_delegations(std::span<const Claim> claims) {
   for (const Claim& claim : claims) {
     for (uint64_t index = 0; index < claim.extents; ++index) {
       extents.push_back(extent_at(claim, index));
-      if (extents.size() < kMaxWishesAtOnce) continue;
+      if (extents.size() < kMaxExtentRequestsAtOnce) continue;
       co_await ask_for_delegations(std::exchange(extents, {}));
     }
   }
@@ -232,7 +233,7 @@ Task<> Claimant::ask_for_delegations(std::span<const Claim> claims) {
 Task<> Claimant::ask_for_delegations(std::vector<ExtentId> extents) {
   for (std::span rest(extents); !rest.empty();) {
     std::map<WorkerId, std::vector<ExtentId>> by_arbiter;
-    for (size_t count = 0; count < kMaxWishesAtOnce && !rest.empty(); ++count) {
+    for (size_t count = 0; count < kMaxExtentRequestsAtOnce && !rest.empty(); ++count) {
       by_arbiter[arbiter_of(rest.front(), layout_)].push_back(rest.front());
       rest = rest.subspan(1);
     }
@@ -247,63 +248,66 @@ Task<> Claimant::ask_for_delegations(std::vector<ExtentId> extents) {
 
 /// Takes its locks out of order, which is safe because neither it nor the arbiter waits for any.
 Task<> Claimant::ask_one_arbiter(WorkerId arbiter, std::vector<ExtentId> extents) {
-  wire::Delegate wishes;
-  std::vector<OpenBook> books;
+  wire::Delegate extent_requests;
+  std::vector<OpenClaimState> states;
   for (const ExtentId extent : extents) {
-    OpenBook book = co_await books_.open(extent);
-    if (book->asked || book->locked) continue;
-    book->locked = true;
-    *wishes.add_wishes() = wish_for(extent, *book);
-    books.push_back(std::move(book));
+    OpenClaimState state = co_await states_.open(extent);
+    if (state->asked || state->locked) continue;
+    state->locked = true;
+    *extent_requests.add_extent_requests() = extent_request_for(extent, *state);
+    states.push_back(std::move(state));
   }
-  if (books.empty()) co_return;
+  if (states.empty()) co_return;
   wire::Request request;
-  *request.mutable_delegate() = wishes;
+  *request.mutable_delegate() = extent_requests;
   count_round_trip(arbiter);
   const Answer answer = co_await peers_.call(arbiter, std::move(request));
-  if (answer.head.grants().grants_size() != wishes.wishes_size()) throw Malformed("grants");
-  for (int index = 0; index < wishes.wishes_size(); ++index) {
-    note_grant(*books[index], wishes.wishes(index), answer.head.grants().grants(index));
-    unlock(*books[index]);
+  if (answer.head.grants().grants_size() != extent_requests.extent_requests_size())
+    throw Malformed("grants");
+  for (int index = 0; index < extent_requests.extent_requests_size(); ++index) {
+    note_grant(*states[index], extent_requests.extent_requests(index),
+               answer.head.grants().grants(index));
+    unlock(*states[index]);
   }
 }
 
 Task<> Claimant::answer_recall(Incoming call) {
-  const OpenBook book = co_await books_.open(ExtentId{call.request().recall().extent()});
+  const OpenClaimState state = co_await states_.open(ExtentId{call.request().recall().extent()});
   // The lock also covers a recall that has overtaken its own delegation.
-  if (book->locked) context_.counters.add(Counter::recalls_delayed);
-  while (book->locked) co_await unlocked_.wait();
-  const bool was_delegated = std::exchange(book->delegated, false);
-  book->loan.clear();
+  if (state->locked) context_.counters.add(Counter::recalls_delayed);
+  while (state->locked) co_await unlocked_.wait();
+  const bool was_delegated = std::exchange(state->delegated, false);
+  state->lock_ahead.clear();
   // If nothing was claimed, the extent goes to the other, together with the choice of its
   // placement.
-  if (!book->has_claimed) placer_.cancel(std::exchange(book->proposal, {}));
+  if (!state->has_claimed) placer_.cancel(std::exchange(state->proposal, {}));
   wire::Reply reply;
   *reply.mutable_claimed() =
-      wire::encode(was_delegated ? book->bytes.bytes_of(kSelf, {0, UINT32_MAX}) : book->drawn());
+      wire::encode(was_delegated ? state->bytes.bytes_of(kSelf, {0, UINT32_MAX}) : state->used());
   call.reply(std::move(reply));
 }
 
-wire::Wish Claimant::wish_for(ExtentId extent, const Book& book) {
-  wire::Wish wish;
-  wish.set_extent(raw(extent));
-  if (!layout_.at(extent) && !book.proposal) {
-    const Placement proposal = placer_.choose(book.preferred_owner, book.reader);
-    if (proposal.owner == book.preferred_owner) context_.counters.add(Counter::extents_placed);
-    if (book.reader != WorkerId::none && proposal.backup != WorkerId::none) {
-      const bool is_near = layout_.roster().same_machine(proposal.backup, book.reader);
+wire::ExtentRequest Claimant::extent_request_for(ExtentId extent, const ClaimState& state) {
+  wire::ExtentRequest extent_request;
+  extent_request.set_extent(raw(extent));
+  if (!layout_.at(extent) && !state.proposal) {
+    const Placement proposal = placer_.choose(state.preferred_owner, state.reader);
+    if (proposal.owner == state.preferred_owner) context_.counters.add(Counter::extents_placed);
+    if (state.reader != WorkerId::none && proposal.backup != WorkerId::none) {
+      const bool is_near = layout_.roster().same_machine(proposal.backup, state.reader);
       context_.counters.add(is_near ? Counter::backups_placed : Counter::backup_hints_ignored);
     }
-    wish.set_proposal(proposal.packed());
+    extent_request.set_proposal(proposal.packed());
   }
-  return wish;
+  return extent_request;
 }
 
-void Claimant::note_grant(Book& book, const wire::Wish& wish, const wire::Grant& grant) {
-  book.asked = true;
-  book.delegated = grant.verdict() == wire::Grant::DELEGATED;
-  if (!book.delegated) placer_.cancel(Placement::unpack(wish.proposal()));
-  if (grant.placement() != 0) book.proposal = Placement::unpack(grant.placement());
+void Claimant::note_grant(ClaimState& state, const wire::ExtentRequest& extent_request,
+                          const wire::Grant& grant) {
+  state.asked = true;
+  state.delegated = grant.decision() == wire::Grant::DELEGATED;
+  if (!state.delegated) placer_.cancel(Placement::unpack(extent_request.proposal()));
+  if (grant.placement() != 0) state.proposal = Placement::unpack(grant.placement());
 }
 
 void Claimant::count_round_trip(WorkerId arbiter) {

@@ -35,23 +35,25 @@ struct Refusal {
   }
 };
 
-/// It keeps a *book* for each extent. A claim is settled in that book alone if the extent is
-/// delegated to this worker, or the bytes are on loan to it; otherwise it goes to the Arbiter.
+/// It keeps a *claim state* for each extent. A claim is resolved in that claim state alone if the
+/// extent is delegated to this worker, or the bytes are locked ahead by it; otherwise it goes to
+/// the Arbiter.
 ///
-/// A claim takes its extents in ascending order, and keeps each book locked until it has them all.
-/// Until then it is tentative: a recall waits for the lock, and a rival at the arbiter waits for
-/// the claim to be settled. Since every wait is for a higher extent, none can be circular.
+/// A claim takes its extents in ascending order, and keeps each claim state locked until it has
+/// them all. Until then it is tentative: a recall waits for the lock, and a rival at the arbiter
+/// waits for the claim to be resolved. Since every wait is for a higher extent, none can be
+/// circular.
 ///
 /// It lives for one epoch, on the loop.
 class Claimant {
-  struct Book {
+  struct ClaimState {
     /// What this worker has claimed, batches aside. What the arbiter knows too only saves
     /// messages, and is not packed if it is much.
     ClaimMap bytes;
-    IntervalSet loan;
+    IntervalSet lock_ahead;
     /// The arbiter has yet to hear of the claims in here. That outlasts a recall, since the next
     /// claim may overtake the recall's reply, and so has to say it again.
-    Interval loan_span;
+    Interval lock_ahead_span;
     Placement proposal;  // The one that was accepted, if nobody owns the extent.
     WorkerId preferred_owner = WorkerId::none;
     WorkerId reader = WorkerId::none;  // Its machine should get the backup.
@@ -63,14 +65,14 @@ class Claimant {
 
     /// Whether these bytes can be claimed without a message.
     bool allows(Interval wanted) const;
-    IntervalSet drawn() const;
-    size_t heap_bytes() const { return bytes.heap_bytes() + loan.heap_bytes(); }
+    IntervalSet used() const;
+    size_t heap_bytes() const { return bytes.heap_bytes() + lock_ahead.heap_bytes(); }
     std::string pack() const;
-    static Book unpack(std::string_view bytes);
+    static ClaimState unpack(std::string_view bytes);
   };
 
  public:
-  using OpenBook = ExtentTable<Book>::Handle;
+  using OpenClaimState = ExtentTable<ClaimState>::Handle;
 
   Claimant(Context& context, Peers& peers, const Layout& layout, Placer& placer,
            const TableSpace& space);
@@ -86,18 +88,18 @@ class Claimant {
   Task<> prefer(ExtentId extent, Copy copy, WorkerId worker);
   Task<> answer_recall(Incoming call);
   /// See ExtentTable::close.
-  Task<> close() { return books_.close(); }
+  Task<> close() { return states_.close(); }
 
   /// `tries` is how often the same batch has been withdrawn before.
   BatchClaim begin_batch(int tries);
   /// A batch was granted bytes in an extent that nobody owns yet, and that will lie there.
   Task<> note_placement(ExtentId extent, Placement placement);
 
-  /// Keeps the extent's book in memory, for the three calls below.
-  Task<OpenBook> open(ExtentId extent) { return books_.open(extent); }
-  /// Of an extent in which this worker has claimed something, and whose book is open.
+  /// Keeps the extent's claim state in memory, for the three calls below.
+  Task<OpenClaimState> open(ExtentId extent) { return states_.open(extent); }
+  /// Of an extent in which this worker has claimed something, and whose claim state is open.
   Placement placement_of(ExtentId extent) const;
-  /// If so, nobody else has claimed anything in it. False if its book is not open.
+  /// If so, nobody else has claimed anything in it. False if its claim state is not open.
   bool is_delegated(ExtentId extent) const;
   bool has_preferred_owner(ExtentId extent) const;
 
@@ -106,14 +108,16 @@ class Claimant {
   Task<> ask_one_arbiter(WorkerId arbiter, std::vector<ExtentId> extents);
   Task<std::optional<Refusal>> lock(ExtentId extent, const IntervalSet& bytes, bool is_last,
                                     Strides::Guess guess);
-  Task<std::optional<Refusal>> ask_arbiter(ExtentId extent, Book& book, const IntervalSet& bytes,
-                                           bool is_last, Strides::Guess guess);
+  Task<std::optional<Refusal>> ask_arbiter(ExtentId extent, ClaimState& state,
+                                           const IntervalSet& bytes, bool is_last,
+                                           Strides::Guess guess);
   Task<> conclude(std::span<const Claim> claims, std::optional<ExtentId> refused_at);
-  Task<> settle(ExtentId extent, OpenBook book, bool keep);
-  void enter(Book& book, Interval bytes);
-  void unlock(Book& book);
-  wire::Wish wish_for(ExtentId extent, const Book& book);
-  void note_grant(Book& book, const wire::Wish& wish, const wire::Grant& grant);
+  Task<> resolve(ExtentId extent, OpenClaimState state, bool keep);
+  void enter(ClaimState& state, Interval bytes);
+  void unlock(ClaimState& state);
+  wire::ExtentRequest extent_request_for(ExtentId extent, const ClaimState& state);
+  void note_grant(ClaimState& state, const wire::ExtentRequest& extent_request,
+                  const wire::Grant& grant);
   void count_round_trip(WorkerId arbiter);
 
   Context& context_;
@@ -121,7 +125,7 @@ class Claimant {
   const Layout& layout_;
   Placer& placer_;
   Strides strides_;
-  ExtentTable<Book> books_;
+  ExtentTable<ClaimState> states_;
   Signal unlocked_;
   uint32_t batches_ = 0;
 };

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "storage/codec/image.h"
+#include "storage/codec/encoded_block.h"
 
 namespace epocharray {
 
@@ -57,38 +57,38 @@ bool BlockServer::send_elsewhere(Incoming& call, BlockId block, bool is_stampede
 /// Passes on a block that this worker has fetched or is fetching. It takes its buffer only after
 /// the wait, since the workers that it waits for may need an answer from here.
 Task<> BlockServer::relay(Incoming& call, BlockId block) {
-  bool is_first_asker = false;
+  bool is_first_requester = false;
   if (call.request().fetch().mode() == wire::Fetch::TREE) {
     hot_.note_child(block, context_.loop.now());
     fetcher_.expect_stampede(block);
-    is_first_asker = cached_.load_for_child(block);
+    is_first_requester = cached_.load_for_child(block);
   }
   co_await cached_.arrival(block);
   const Buffer buffer = co_await buffers_.acquire();
   if (cached_.committed(block) == nullptr) co_return reply_fetched(call, wire::Fetched::NOT_HERE);
-  Payload image = co_await make_image(context_.loop, *cache_.find(block), buffer);
+  Payload encoded = co_await encode_block(context_.loop, *cache_.find(block), buffer);
   count_copy(block);
   wire::Reply reply;
   reply.mutable_fetched()->set_status(wire::Fetched::DATA);
-  reply.mutable_fetched()->set_was_wanted(!is_first_asker || fetcher_.had_company(block));
-  call.reply(std::move(reply), std::move(image));
+  reply.mutable_fetched()->set_was_wanted(!is_first_requester || fetcher_.was_in_demand(block));
+  call.reply(std::move(reply), std::move(encoded));
 }
 
 /// False, with the call unanswered, if that copy is corrupt. What goes out is never a frame, since
 /// the program may write to that while the socket is still reading it.
 Task<bool> BlockServer::send_own_copy(Incoming& call, BlockId block) {
   const Buffer buffer = co_await buffers_.acquire();
-  Payload image;
+  Payload encoded;
   if (cached_.committed(block) != nullptr) {
-    image = co_await make_image(context_.loop, *cache_.find(block), buffer);
+    encoded = co_await encode_block(context_.loop, *cache_.find(block), buffer);
   } else {
-    const Store::Read read = co_await store_.read_image(block, Store::Version::committed, buffer);
+    const Store::Read read = co_await store_.read_encoded(block, Store::Version::committed, buffer);
     context_.counters.add(Counter::disk_reads);
     if (read.status != Store::Read::Status::data) co_return false;
-    image = {buffer.first(read.image_bytes), read.checksum};
+    encoded = {buffer.first(read.encoded_bytes), read.checksum};
   }
-  if (count_copy(block) > 1) cached_.keep_for_peers(block, image.bytes);
-  reply_fetched(call, wire::Fetched::DATA, std::move(image));
+  if (count_copy(block) > 1) cached_.keep_for_peers(block, encoded.bytes);
+  reply_fetched(call, wire::Fetched::DATA, std::move(encoded));
   co_return true;
 }
 
@@ -102,7 +102,7 @@ uint32_t BlockServer::count_copy(BlockId block) {
 /// Reading the block as this worker's own program would has the side effect of replacing it.
 Task<> BlockServer::heal(BlockId block) {
   const Buffer frame = cache_.try_allocate();
-  // If both copies are corrupt, each holder's attempt would start another at the other. So a block
+  // If both copies are corrupt, each replica's attempt would start another at the other. So a block
   // that can't be healed stays in the set.
   if (!frame || !healing_.insert(block).second) co_return;
   try {

@@ -19,16 +19,16 @@ class CachedBlocks {
   /// Starts to bring the block in, for a child in the tree of relays. False if it is here or on its
   /// way, or could not be passed on, or there is no room.
   virtual bool load_for_child(BlockId block) = 0;
-  /// For a committed image that more than one peer has asked for. Their reads count as uses of the
-  /// block, so that the caches together hold what the job reads most. For a block that is
-  /// cached already, `image` may be empty. Otherwise its bytes must not change any more.
-  virtual void keep_for_peers(BlockId block, const Buffer& image) = 0;
+  /// For a committed encoded block that more than one peer has asked for. Their reads count as uses
+  /// of the block, so that the caches together hold what the job reads most. For a block that is
+  /// cached already, `encoded` may be empty. Otherwise its bytes must not change any more.
+  virtual void keep_for_peers(BlockId block, const Buffer& encoded) = 0;
 
  protected:
   ~CachedBlocks() = default;
 };
 
-/// As a holder it sends a block from the cache or the disk, unless HotBlocks sends the asker
+/// As a replica it sends a block from the cache or the disk, unless HotBlocks sends the requester
 /// elsewhere. As a relay it sends only from the cache. It lives for one epoch, on the loop.
 class BlockServer {
  public:

@@ -10,21 +10,21 @@ namespace epocharray {
 struct Fetched {
   wire::Fetched::Status status{};
   WorkerId relay{};
-  Payload image;
+  Payload encoded;
   bool was_wanted = false;
 };
 
-/// Asks one peer for one block. With DATA, its image lies at the start of `into`.
-Task<Fetched> fetch_image(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
-                          Buffer into);
-/// The same, but `into` then holds the block, and of `image` only the length still counts.
+/// Asks one peer for one block. With DATA, its encoded form lies at the start of `into`.
+Task<Fetched> fetch_encoded(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
+                            Buffer into);
+/// The same, but `into` then holds the block, and of `encoded` only the length still counts.
 Task<Fetched> fetch_block(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
                           Buffer into);
 
-/// The image of a block, made outside the loop in `into`, which may be where the block lies.
-Task<Payload> make_image(Loop& loop, const std::byte* block, Buffer into);
+/// The encoded form of a block, made outside the loop in `into`, which may be where the block lies.
+Task<Payload> encode_block(Loop& loop, const std::byte* block, Buffer into);
 /// The same of a cached block, as it is when the task starts.
-Task<Payload> make_image(Loop& loop, Cache::Entry& entry, Buffer into);
+Task<Payload> encode_block(Loop& loop, Cache::Entry& entry, Buffer into);
 
 void reply_fetched(Incoming& call, wire::Fetched::Status status, Payload payload = {});
 

@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "storage/codec/image.h"
+#include "storage/codec/encoded_block.h"
 
 namespace epocharray {
 namespace {
@@ -49,14 +49,14 @@ class Race {
 }  // namespace
 
 Fetcher::Fetcher(Context& context, Peers& peers, const Layout& layout, Store& store, Cache& cache,
-                 Experience& experience, Describe describe)
+                 PeerStats& peer_stats, Describe describe)
     : context_(context),
       peers_(peers),
       layout_(layout),
       store_(store),
       cache_(cache),
-      stampedes_(experience.stampedes),
-      routes_(context, peers, cache, experience),
+      stampedes_(peer_stats.stampedes),
+      routes_(context, peers, cache, peer_stats),
       describe_(std::move(describe)) {}
 
 Task<Buffer> Fetcher::committed(BlockId block, Buffer into) {
@@ -88,40 +88,41 @@ Task<Buffer> Fetcher::committed(BlockId block, Buffer into) {
 }
 
 Task<Buffer> Fetcher::from_peers(BlockId block, Placement placement, Buffer into) {
-  const Buffer found = co_await from_either_holder(block, placement, into);
+  const Buffer found = co_await from_either_replica(block, placement, into);
   if (found) co_return found;
-  if (const WorkerId spare = layout_.spare(extent_of(block));
-      spare != WorkerId::none && spare != peers_.self()) {
-    context_.counters.add(Counter::spares_asked);
-    const bool is_there = co_await routes_.from_holder(spare, block, into);
+  if (const WorkerId third_copy = layout_.third_copy(extent_of(block));
+      third_copy != WorkerId::none && third_copy != peers_.self()) {
+    context_.counters.add(Counter::third_copies_asked);
+    const bool is_there = co_await routes_.from_replica(third_copy, block, into);
     if (is_there) co_return into;
   }
   throw_unavailable(block, placement);
 }
 
 /// Empty if neither has a sound copy.
-Task<Buffer> Fetcher::from_either_holder(BlockId block, Placement placement, Buffer into) {
+Task<Buffer> Fetcher::from_either_replica(BlockId block, Placement placement, Buffer into) {
   const WorkerId first = routes_.first_choice(placement);
   const WorkerId second = placement.other_than(first);
   if (first == peers_.self()) co_return Buffer();
   bool second_is_left = second != WorkerId::none && second != peers_.self();
 
   const Time start = context_.loop.now();
-  Routes::Errand errand{block, placement};
+  Routes::FetchContext fetch_context{block, placement};
   Race race(context_.loop);
-  race.enter(routes_.from_tree_or_holder(errand, first, into), into);
+  race.enter(routes_.from_tree_or_replica(fetch_context, first, into), into);
   while (second_is_left && !race.is_over()) {
-    co_await race.changed().wait_for(routes_.hedge_delay(errand));
+    co_await race.changed().wait_for(routes_.hedge_delay(fetch_context));
     // The first fetch may still be writing to its buffer, so a hedge needs another.
     const Buffer frame = race.is_over() ? Buffer() : cache_.try_allocate();
     if (!frame) continue;
     context_.counters.add(Counter::hedges);
     second_is_left = false;
-    Task<bool> hedge = errand.has_asked_parent ? routes_.from_holder(second, block, frame)
-                                               : routes_.from_tree_or_holder(errand, second, frame);
+    Task<bool> hedge = fetch_context.has_asked_parent
+                           ? routes_.from_replica(second, block, frame)
+                           : routes_.from_tree_or_replica(fetch_context, second, frame);
     race.enter(std::move(hedge), frame);
   }
-  if (second_is_left && !race.winner()) race.enter(routes_.from_holder(second, block, into), into);
+  if (second_is_left && !race.winner()) race.enter(routes_.from_replica(second, block, into), into);
   while (!race.is_over()) co_await race.changed().wait();
 
   const Buffer winner = race.winner();
@@ -131,7 +132,7 @@ Task<Buffer> Fetcher::from_either_holder(BlockId block, Placement placement, Buf
   co_return winner;
 }
 
-WorkerId Fetcher::remote_holder(BlockId block) {
+WorkerId Fetcher::remote_replica(BlockId block) {
   const Placement placement = layout_.at(extent_of(block));
   if (!placement || placement.includes(peers_.self())) return WorkerId::none;
   return routes_.first_choice(placement);
@@ -139,8 +140,8 @@ WorkerId Fetcher::remote_holder(BlockId block) {
 
 bool Fetcher::is_on_other_hosts(BlockId block) const {
   const Placement placement = layout_.at(extent_of(block));
-  const auto is_here = [&](WorkerId holder) {
-    return peers_.roster().contains(holder) && peers_.roster().same_host(holder, peers_.self());
+  const auto is_here = [&](WorkerId replica) {
+    return peers_.roster().contains(replica) && peers_.roster().same_host(replica, peers_.self());
   };
   return placement && !is_here(placement.owner) && !is_here(placement.backup);
 }
@@ -154,16 +155,16 @@ void Fetcher::expect_stampede(BlockId block) {
   if (placement) stampedes_.note_guess(placement.owner, block);
 }
 
-bool Fetcher::had_company(BlockId block) const {
-  return stampedes_.had_company(layout_.at(extent_of(block)).owner, block);
+bool Fetcher::was_in_demand(BlockId block) const {
+  return stampedes_.was_in_demand(layout_.at(extent_of(block)).owner, block);
 }
 
 void Fetcher::throw_unavailable(BlockId block, Placement placement) const {
   const Roster& roster = peers_.roster();
-  std::string holders = roster.describe(placement.owner);
-  if (placement.backup != WorkerId::none) holders += " and " + roster.describe(placement.backup);
+  std::string replicas = roster.describe(placement.owner);
+  if (placement.backup != WorkerId::none) replicas += " and " + roster.describe(placement.backup);
   throw DataUnavailable(fmt::format("{} has no sound copy: it is corrupt or missing at {}",
-                                    describe_(block), holders));
+                                    describe_(block), replicas));
 }
 
 }  // namespace epocharray

@@ -6,7 +6,7 @@
 
 namespace epocharray {
 
-/// It tries this worker's own disk, then the holder that Routes prefers, and the other holder too
+/// It tries this worker's own disk, then the replica that Routes prefers, and the other replica too
 /// if that one is slow (a *hedge*) or has no sound copy. A corrupt copy on this disk is replaced on
 /// the way. It lives for one epoch, on the loop, so nothing that it fetched can be taken for a
 /// later one.
@@ -14,31 +14,31 @@ class Fetcher {
  public:
   /// Names a block for the user, in messages.
   using Describe = std::function<std::string(BlockId)>;
-  using Experience = Routes::Experience;
+  using PeerStats = Routes::PeerStats;
 
   Fetcher(Context& context, Peers& peers, const Layout& layout, Store& store, Cache& cache,
-          Experience& experience, Describe describe);
+          PeerStats& peer_stats, Describe describe);
 
   /// Returns the buffer that holds the block: `into`, or a frame of the cache if a hedge won.
   /// Throws DataUnavailable if no copy is sound.
   Task<Buffer> committed(BlockId block, Buffer into);
 
   /// The peer to ask first. None if the block is on this worker's disk, or was never written.
-  WorkerId remote_holder(BlockId block);
+  WorkerId remote_replica(BlockId block);
   /// Whether the block has been written, and can only be had over the network.
   bool is_on_other_hosts(BlockId block) const;
-  /// How long to wait for that peer before asking the other holder too.
+  /// How long to wait for that peer before asking the other replica too.
   Duration hedge_delay(BlockId block) const;
 
   /// For a block that a child in the tree has asked for: this worker is to ask its own parent,
   /// whatever it would have guessed.
   void expect_stampede(BlockId block);
   /// Once that block has come: whether others had asked for it further up the tree.
-  bool had_company(BlockId block) const;
+  bool was_in_demand(BlockId block) const;
 
  private:
   Task<Buffer> from_peers(BlockId block, Placement placement, Buffer into);
-  Task<Buffer> from_either_holder(BlockId block, Placement placement, Buffer into);
+  Task<Buffer> from_either_replica(BlockId block, Placement placement, Buffer into);
   [[noreturn]] void throw_unavailable(BlockId block, Placement placement) const;
 
   Context& context_;

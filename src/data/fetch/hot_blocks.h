@@ -9,7 +9,7 @@
 namespace epocharray {
 
 /// Counts the requests for one block that follow each other without a pause.
-class Rush {
+class RequestBurst {
  public:
   /// Returns the count, with this request.
   uint32_t note(Time now);
@@ -19,7 +19,7 @@ class Rush {
   uint32_t requests_ = 0;
 };
 
-/// A holder's memory of who has lately asked for which block. The first few get the block.
+/// A replica's memory of who has lately asked for which block. The first few get the block.
 /// Each later one is sent to an earlier one, and no earlier one is named more than a few times.
 /// It forgets the blocks that have not been asked for lately, so it stays small.
 class HotBlocks {
@@ -31,12 +31,12 @@ class HotBlocks {
 
   /// Notes a request, and says whether they come too fast for this worker to answer each.
   bool note_request(BlockId block, Time now);
-  /// The block is going down the tree, which for a while is the best way for latecomers too.
-  void note_child(BlockId block, Time now) { crowd_of(block).last_child = now; }
-  /// The relay that `asker` should turn to, or nothing if the holder should send the block.
-  std::optional<WorkerId> route(BlockId block, WorkerId asker, Time now);
-  /// Counts a copy that this worker sends, as holder or relay, and returns the count so far.
-  uint32_t count_copy(BlockId block) { return ++crowd_of(block).copies; }
+  /// The block is going down the tree, which for a while is the best way for late requesters too.
+  void note_child(BlockId block, Time now) { stats_of(block).last_child = now; }
+  /// The relay that `requester` should turn to, or nothing if the replica should send the block.
+  std::optional<WorkerId> route(BlockId block, WorkerId requester, Time now);
+  /// Counts a copy that this worker sends, as replica or relay, and returns the count so far.
+  uint32_t count_copy(BlockId block) { return ++stats_of(block).copies; }
 
   /// The block for which this worker has had the most requests.
   struct Hottest {
@@ -46,28 +46,29 @@ class HotBlocks {
   Hottest hottest() const { return hottest_; }
 
  private:
-  struct Asker {
+  struct Requester {
     WorkerId worker{};
-    uint16_t referrals = 0;  // How many later askers have been sent to it.
+    uint16_t referrals = 0;  // How many later requesters have been sent to it.
     uint32_t at_ms = 0;
     uint32_t repeats = 0;  // How often it has asked again, each time soon after the last.
   };
-  struct Crowd {
-    std::vector<Asker> askers;
+  struct BlockStats {
+    std::vector<Requester> requesters;
     uint32_t copies = 0;
     uint32_t requests = 0;
-    Rush rush;
+    RequestBurst burst;
     std::optional<Time> last_child;  // When a child in the tree last asked.
   };
 
-  Crowd& crowd_of(BlockId block);
-  Asker* choose_relay(Crowd& crowd, WorkerId asker, uint32_t repeats, uint32_t now_ms) const;
+  BlockStats& stats_of(BlockId block);
+  Requester* choose_relay(BlockStats& stats, WorkerId requester, uint32_t repeats,
+                          uint32_t now_ms) const;
 
   const Roster& roster_;
   // When `recent_` is full it replaces `older_`, and so forgets what has not been asked for since.
-  absl::flat_hash_map<BlockId, Crowd> recent_;
-  absl::flat_hash_map<BlockId, Crowd> older_;
-  size_t recent_askers_ = 0;
+  absl::flat_hash_map<BlockId, BlockStats> recent_;
+  absl::flat_hash_map<BlockId, BlockStats> older_;
+  size_t recent_requesters_ = 0;
   Hottest hottest_;
 };
 

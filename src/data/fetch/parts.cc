@@ -3,7 +3,7 @@
 #include <cstring>
 
 #include "data/fetch/fetch_call.h"
-#include "storage/codec/image.h"
+#include "storage/codec/encoded_block.h"
 
 namespace epocharray {
 namespace {
@@ -15,8 +15,8 @@ constexpr size_t kLeastCompressedBytes = 2 << 10;
 
 }  // namespace
 
-PartsRequest::PartsRequest(WorkerId holder, uint32_t block_bytes, bool is_checkout)
-    : holder_(holder), block_bytes_(block_bytes) {
+PartsRequest::PartsRequest(WorkerId replica, uint32_t block_bytes, bool is_checkout)
+    : replica_(replica), block_bytes_(block_bytes) {
   request_.mutable_fetch_parts()->set_is_checkout(is_checkout);
 }
 
@@ -38,18 +38,18 @@ Task<> PartsRequest::send(Context& context, Peers& peers) {
   if (offsets_.back() <= kSmallReplyBytes)
     reply_space = Buffer::of(std::string(offsets_.back(), 0));
   const Payload none;
-  const Answer answer = co_await peers.call(holder_, std::move(request_), none, reply_space);
-  const Buffer& image = answer.payload.bytes;
+  const Answer answer = co_await peers.call(replica_, std::move(request_), none, reply_space);
+  const Buffer& encoded = answer.payload.bytes;
   bytes_.resize(offsets_.back());
-  if (!is_image(image.span(), bytes_.size())) throw Malformed("parts of blocks");
-  const bool is_sound = expand(image.span(), bytes_);
+  if (!is_encoded_block(encoded.span(), bytes_.size())) throw Malformed("parts of blocks");
+  const bool is_sound = expand(encoded.span(), bytes_);
   is_missing_.assign(offsets_.size() - 1, !is_sound);
   for (const uint32_t position : answer.head.fetched().missing_parts()) {
     if (position >= is_missing_.size()) throw Malformed("parts of blocks");
     is_missing_[position] = true;
   }
   context.counters.add(Counter::part_fetches, std::ranges::count(is_missing_, false));
-  context.counters.add(Counter::part_bytes_fetched, image.size());
+  context.counters.add(Counter::part_bytes_fetched, encoded.size());
 }
 
 const std::byte* PartsRequest::bytes_of(size_t position) const {
@@ -95,18 +95,18 @@ Task<> PartServer::answer(Incoming call) {
   co_await reads.wait();
 
   const Buffer space = (co_await buffers_.acquire()).first(total_bytes);
-  Payload image;
+  Payload encoded;
   if (total_bytes >= kLeastCompressedBytes) {
-    image = co_await make_image(context_.loop, collected.data(), space);
+    encoded = co_await encode_block(context_.loop, collected.data(), space);
   } else {
     std::memcpy(space.data(), collected.data(), total_bytes);
-    image = Payload::of(space);
+    encoded = Payload::of(space);
   }
   wire::Reply reply;
   for (uint32_t position = 0; position < parts.size(); ++position) {
     if (is_missing[position]) reply.mutable_fetched()->add_missing_parts(position);
   }
-  call.reply(std::move(reply), std::move(image));
+  call.reply(std::move(reply), std::move(encoded));
 }
 
 /// `into` holds zeros at first.

@@ -1,4 +1,4 @@
-// Both ends of a FetchParts: some bytes of several committed blocks, from one holder.
+// Both ends of a FetchParts: some bytes of several committed blocks, from one replica.
 #pragma once
 
 #include <vector>
@@ -60,19 +60,19 @@ class RecentBlocks {
 /// One request, as the worker that asks builds it.
 class PartsRequest {
  public:
-  /// `is_checkout` lets the holder decline a hot block, which is better fetched whole.
-  PartsRequest(WorkerId holder, uint32_t block_bytes, bool is_checkout);
+  /// `is_checkout` lets the replica decline a hot block, which is better fetched whole.
+  PartsRequest(WorkerId replica, uint32_t block_bytes, bool is_checkout);
 
   bool has_room_for(const IntervalSet& bytes) const;
   void add(BlockId block, const IntervalSet& bytes);
 
   Task<> send(Context& context, Peers& peers);
   /// Afterwards: the bytes of the part that was added at `position`, back to back. Null if the
-  /// holder did not send them. Fetching the whole block then deals with whatever the reason was.
+  /// replica did not send them. Fetching the whole block then deals with whatever the reason was.
   const std::byte* bytes_of(size_t position) const;
 
  private:
-  WorkerId holder_;
+  WorkerId replica_;
   uint32_t block_bytes_;
   wire::Request request_;
   std::vector<uint32_t> offsets_{0};
@@ -80,7 +80,7 @@ class PartsRequest {
   std::vector<std::byte> bytes_;
 };
 
-/// The holder verifies each whole block, and sends only the parts. A block that is asked for again
+/// The replica verifies each whole block, and sends only the parts. A block that is asked for again
 /// stays in its cache, so that it is not read from the disk for every part. It lives for one epoch,
 /// on the loop.
 class PartServer {
@@ -94,7 +94,7 @@ class PartServer {
  private:
   struct Requests {
     uint32_t all = 0;
-    Rush checkouts;
+    RequestBurst checkouts;
   };
 
   Task<> read_part(BlockId block, IntervalSet bytes, bool is_checkout, std::byte* into,

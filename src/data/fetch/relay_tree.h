@@ -22,28 +22,28 @@ struct Uplink {
   int depth = 0;
 };
 
-/// An asker's guess of which blocks everybody else is asking for too, so that it can go straight to
-/// its parent. It has to guess, since telling a thousand workers of each block would take the owner
-/// longer than the tree takes to serve them. A wrong guess sends a block through several machines
-/// for nothing, so the evidence fades unless guesses keep coming true. It has at most one entry for
-/// each member, and outlives the epochs.
+/// A requester's guess of which blocks everybody else is asking for too, so that it can go straight
+/// to its parent. It has to guess, since telling a thousand workers of each block would take the
+/// owner longer than the tree takes to serve them. A wrong guess sends a block through several
+/// machines for nothing, so the evidence fades unless guesses keep coming true. It has at most one
+/// entry for each member, and outlives the epochs.
 class Stampedes {
  public:
   bool is_likely(WorkerId owner, BlockId block) const;
-  /// Whether this is the owner's block that last had company.
-  bool had_company(WorkerId owner, BlockId block) const;
+  /// Whether this is the owner's block that last was in demand.
+  bool was_in_demand(WorkerId owner, BlockId block) const;
 
   /// Others wanted this block at about the same time.
-  void note_company(WorkerId owner, BlockId block);
+  void note_demand(WorkerId owner, BlockId block);
   /// Nobody else did.
-  void note_solitude(WorkerId owner);
+  void note_lone_request(WorkerId owner);
   /// A child has guessed so of this block. It is followed, but is no evidence: wrong guesses would
   /// otherwise confirm each other.
   void note_guess(WorkerId owner, BlockId block) { by_owner_[owner].asked_for = block; }
 
  private:
   struct Evidence {
-    std::optional<BlockId> latest;     // The last block that had company.
+    std::optional<BlockId> latest;     // The last block that was in demand.
     std::optional<BlockId> asked_for;  // A child's last guess.
     int weight = 0;
   };

@@ -5,11 +5,11 @@
 namespace epocharray {
 namespace {
 
-/// A hedge is for a holder in trouble, not for the tail of a busy one: it doubles the traffic.
+/// A hedge is for a replica in trouble, not for the tail of a busy one: it doubles the traffic.
 constexpr int kHedgeAfterTypicalWaits = 8;
 constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(50);
-/// A relay with a full cache may have evicted the block already. Its askers try other relays first,
-/// or they would all fall on the holder.
+/// A relay with a full cache may have evicted the block already. Its requesters try other relays
+/// first, or they would all fall on the replica.
 constexpr int kMaxRelaysTried = 3;
 
 bool gives_block(wire::Fetched::Status status) {
@@ -18,12 +18,12 @@ bool gives_block(wire::Fetched::Status status) {
 
 }  // namespace
 
-Routes::Routes(Context& context, Peers& peers, Cache& cache, Experience& experience)
+Routes::Routes(Context& context, Peers& peers, Cache& cache, PeerStats& peer_stats)
     : context_(context),
       peers_(peers),
       cache_(cache),
-      times_(experience.times),
-      stampedes_(experience.stampedes) {}
+      times_(peer_stats.times),
+      stampedes_(peer_stats.stampedes) {}
 
 /// The owner, unless that is this worker, or the backup is on this machine or answers much sooner.
 WorkerId Routes::first_choice(Placement placement) {
@@ -38,34 +38,37 @@ WorkerId Routes::first_choice(Placement placement) {
 }
 
 /// In a tree those just below the trouble hedge first, which cures it for all who are below them.
-Duration Routes::hedge_delay(const Errand& errand) const {
-  const WorkerId owner = errand.placement.owner;
+Duration Routes::hedge_delay(const FetchContext& fetch_context) const {
+  const WorkerId owner = fetch_context.placement.owner;
   const Duration delay = std::max(kMinHedgeDelay, times_.typical() * kHedgeAfterTypicalWaits);
-  if (!stampedes_.is_likely(owner, errand.block)) return delay;
+  if (!stampedes_.is_likely(owner, fetch_context.block)) return delay;
   return delay * Uplink::of(peers_.roster(), owner, peers_.self()).depth;
 }
 
-Task<bool> Routes::from_tree_or_holder(Errand& errand, WorkerId holder, Buffer into) {
-  const BlockId block = errand.block;
-  const WorkerId owner = errand.placement.owner;
-  // A holder that asks is healing or rebuilding its copy, and those below it may be waiting for it.
-  if (errand.placement.includes(peers_.self())) co_return co_await from_holder(holder, block, into);
+Task<bool> Routes::from_tree_or_replica(FetchContext& fetch_context, WorkerId replica,
+                                        Buffer into) {
+  const BlockId block = fetch_context.block;
+  const WorkerId owner = fetch_context.placement.owner;
+  // A replica that asks is healing or rebuilding its copy, and those below it may be waiting for
+  // it.
+  if (fetch_context.placement.includes(peers_.self()))
+    co_return co_await from_replica(replica, block, into);
   if (!stampedes_.is_likely(owner, block)) {
-    const auto status = co_await ask_holder(holder, block, wire::Fetch::ANY, into);
+    const auto status = co_await ask_replica(replica, block, wire::Fetch::ANY, into);
     if (status != wire::Fetched::STAMPEDE) {
-      stampedes_.note_solitude(owner);
+      stampedes_.note_lone_request(owner);
       co_return gives_block(status);
     }
-    stampedes_.note_company(owner, block);
+    stampedes_.note_demand(owner, block);
   }
-  if (std::exchange(errand.has_asked_parent, true)) {
-    // The fetch from the other holder has gone to the parent already. This one becomes its hedge.
-    co_await sleep(context_.loop, hedge_delay(errand));
+  if (std::exchange(fetch_context.has_asked_parent, true)) {
+    // The fetch from the other replica has gone to the parent already. This one becomes its hedge.
+    co_await sleep(context_.loop, hedge_delay(fetch_context));
   } else {
     const bool found = co_await from_parent(block, owner, into);
     if (found) co_return true;
   }
-  co_return co_await from_holder(holder, block, into);
+  co_return co_await from_replica(replica, block, into);
 }
 
 Task<bool> Routes::from_parent(BlockId block, WorkerId owner, Buffer into) {
@@ -73,45 +76,45 @@ Task<bool> Routes::from_parent(BlockId block, WorkerId owner, Buffer into) {
   const Fetched fetched = co_await fetch_block(peers_, parent, block, wire::Fetch::TREE, into);
   const bool found = fetched.status == wire::Fetched::DATA;
   if (found && fetched.was_wanted) {
-    stampedes_.note_company(owner, block);
+    stampedes_.note_demand(owner, block);
   } else {
-    stampedes_.note_solitude(owner);
+    stampedes_.note_lone_request(owner);
   }
   context_.counters.add(found ? Counter::tree_fetches : Counter::tree_misses);
   if (found) context_.counters.add(Counter::peer_fetches);
-  context_.counters.add(Counter::bytes_fetched, fetched.image.bytes.size());
+  context_.counters.add(Counter::bytes_fetched, fetched.encoded.bytes.size());
   co_return found;
 }
 
-Task<bool> Routes::from_holder(WorkerId holder, BlockId block, Buffer into) {
-  const auto status = co_await ask_holder(holder, block, wire::Fetch::NO_TREE, into);
+Task<bool> Routes::from_replica(WorkerId replica, BlockId block, Buffer into) {
+  const auto status = co_await ask_replica(replica, block, wire::Fetch::NO_TREE, into);
   co_return gives_block(status);
 }
 
-/// Follows the holder's redirects, so the answer is never REDIRECT.
-Task<wire::Fetched::Status> Routes::ask_holder(WorkerId holder, BlockId block,
-                                               wire::Fetch::Mode mode, Buffer into) {
+/// Follows the replica's redirects, so the answer is never REDIRECT.
+Task<wire::Fetched::Status> Routes::ask_replica(WorkerId replica, BlockId block,
+                                                wire::Fetch::Mode mode, Buffer into) {
   Fetched fetched;
   {
     // The time counts also if a hedge wins, and cancels this fetch.
     const Time start = context_.loop.now();
-    const Finally record([&] { times_.record_answer(holder, context_.loop.now() - start); });
-    fetched = co_await fetch_block(peers_, holder, block, mode, into);
+    const Finally record([&] { times_.record_answer(replica, context_.loop.now() - start); });
+    fetched = co_await fetch_block(peers_, replica, block, mode, into);
   }
-  // The holder has noted this worker as a relay for later askers.
+  // The replica has noted this worker as a relay for later requesters.
   if (fetched.status == wire::Fetched::REDIRECT) cache_.expect_reuse(block);
   for (int relays = 1; fetched.status == wire::Fetched::REDIRECT; ++relays) {
     fetched = co_await fetch_block(peers_, fetched.relay, block, wire::Fetch::RELAY, into);
     if (fetched.status == wire::Fetched::DATA) break;
     context_.counters.add(Counter::relay_misses);
-    // This worker's parent may be one of those later askers, so the tree is closed to it now.
+    // This worker's parent may be one of those later requesters, so the tree is closed to it now.
     mode = relays < kMaxRelaysTried ? wire::Fetch::NO_TREE : wire::Fetch::DIRECT;
-    fetched = co_await fetch_block(peers_, holder, block, mode, into);
+    fetched = co_await fetch_block(peers_, replica, block, mode, into);
   }
   if (fetched.status == wire::Fetched::ZEROS) std::memset(into.data(), 0, into.size());
   if (fetched.status == wire::Fetched::DATA) context_.counters.add(Counter::peer_fetches);
   if (fetched.status == wire::Fetched::NOT_HERE) context_.counters.add(Counter::fetches_not_here);
-  context_.counters.add(Counter::bytes_fetched, fetched.image.bytes.size());
+  context_.counters.add(Counter::bytes_fetched, fetched.encoded.bytes.size());
   co_return fetched.status;
 }
 

@@ -144,10 +144,10 @@ void DirectoryWriter::update_extent(ExtentId extent, const Store& store) {
   const size_t row = free_rows_.back();
   free_rows_.pop_back();
   for (uint32_t position = 0; position < kExtentBlocks; ++position) {
-    const Store::Place place = store.place_of(block_at(extent, position));
+    const Store::FileRange place = store.place_of(block_at(extent, position));
     const size_t word = shape_.row(row) + position * kPlaceWords;
     table_[word + kPlaceOffset] = place.offset;
-    table_[word + kPlaceBytesAndChecksum] = uint64_t{place.image_bytes} << 32 | place.checksum;
+    table_[word + kPlaceBytesAndChecksum] = uint64_t{place.encoded_bytes} << 32 | place.checksum;
   }
   put(table_, *slot + kExtentRow, row);
   put(table_, *slot + kExtentKey, key_of(extent));
@@ -240,8 +240,8 @@ std::optional<DirectoryReader::Stored> DirectoryReader::find_stored(BlockId bloc
       *version};
 }
 
-bool DirectoryReader::is_valid(const Stored& stored, std::span<const std::byte> image) const {
-  return is_still(kVersion, stored.version) && checksum(image) == stored.place.checksum;
+bool DirectoryReader::is_valid(const Stored& stored, std::span<const std::byte> encoded) const {
+  return is_still(kVersion, stored.version) && checksum(encoded) == stored.place.checksum;
 }
 
 }  // namespace epocharray

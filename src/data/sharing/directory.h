@@ -89,12 +89,12 @@ class DirectoryReader {
   Task<Copy> copy(Frame frame, std::span<std::byte> into);
 
   struct Stored {
-    Store::Place place;
+    Store::FileRange place;
     uint64_t version = 0;
   };
   std::optional<Stored> find_stored(BlockId block, Stamp stamp);
-  /// Whether `image`, which has been read from that place, is the block's.
-  bool is_valid(const Stored& stored, std::span<const std::byte> image) const;
+  /// Whether `encoded`, which has been read from that place, is the block's.
+  bool is_valid(const Stored& stored, std::span<const std::byte> encoded) const;
 
   Neighbour& neighbour() { return *neighbour_; }
 

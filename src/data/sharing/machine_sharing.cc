@@ -4,7 +4,7 @@
 
 #include "io/disk.h"
 #include "io/off_loop.h"
-#include "storage/codec/image.h"
+#include "storage/codec/encoded_block.h"
 
 namespace epocharray {
 namespace {
@@ -118,8 +118,8 @@ Task<bool> MachineSharing::from_file(BlockId block, Placement placement, Buffer&
   for (Member& member : neighbours_) {
     if (!placement.includes(member.id) || member.is_slow_to_read) continue;
     const auto stored = member.directory.find_stored(block, peers_.stamp());
-    if (!stored || stored->place.image_bytes > into.size()) continue;
-    if (stored->place.image_bytes == 0) {
+    if (!stored || stored->place.encoded_bytes > into.size()) continue;
+    if (stored->place.encoded_bytes == 0) {
       std::memset(into.data(), 0, into.size());
       co_return true;
     }
@@ -138,11 +138,11 @@ Task<bool> MachineSharing::read_file(Member& member, DirectoryReader::Stored sto
     std::optional<std::error_code> result;
   };
   const auto read = std::make_shared<Read>(context_.loop);
-  const uint32_t image_bytes = stored.place.image_bytes;
+  const uint32_t encoded_bytes = stored.place.encoded_bytes;
   context_.counters.add(Counter::disk_reads);
-  context_.counters.add(Counter::disk_bytes_read, round_up_to_page(image_bytes));
+  context_.counters.add(Counter::disk_bytes_read, round_up_to_page(encoded_bytes));
   member.directory.neighbour().read_blocks_file(stored.place.offset,
-                                                into.first(round_up_to_page(image_bytes)),
+                                                into.first(round_up_to_page(encoded_bytes)),
                                                 [read](std::error_code error) {
                                                   read->result = error;
                                                   read->ended.notify_all();
@@ -158,10 +158,10 @@ Task<bool> MachineSharing::read_file(Member& member, DirectoryReader::Stored sto
     }
   }
   bool is_sound = false;
-  OffLoop verifying(context_.loop, image_bytes, [&] {
+  OffLoop verifying(context_.loop, encoded_bytes, [&] {
     is_sound = !*read->result &&
-               member.directory.is_valid(stored, into.span().first(image_bytes)) &&
-               expand(into.span(), image_bytes);
+               member.directory.is_valid(stored, into.span().first(encoded_bytes)) &&
+               expand(into.span(), encoded_bytes);
   });
   co_await verifying.done();
   co_return is_sound;

@@ -31,20 +31,21 @@ void UnfinishedItems::note_saved(std::string_view lists) {
   EA_CHECK(std::ranges::adjacent_find(items) == items.end());  // No item is with two workers.
 }
 
-Hand UnfinishedItems::first_share(const Items& items, Generation generation, int rank,
-                                  std::span<const int> machine_starts) {
+Assignment UnfinishedItems::first_share(const Items& items, Generation generation, int rank,
+                                        std::span<const int> machine_starts) {
   // The others have kept their queues, so this worker can only steal from them.
   if (std::exchange(ran_out_in_, std::nullopt) == generation) return {};
-  if (!saved_) return deal_items(items, rank, machine_starts);
+  if (!saved_) return assignment_for(items, rank, machine_starts);
 
   const std::vector<uint32_t>& unfinished = *saved_;
   Items places{.count = unfinished.size(), .by_machine = items.by_machine};
   if (items.home) places.home = [&](uint64_t place) { return items.home(unfinished[place]); };
-  Hand hand = deal_items(places, rank, machine_starts);
-  for (const Range range : std::exchange(hand.items, {})) {
-    for (uint64_t place = range.begin; place < range.end; ++place) hand.add(unfinished[place]);
+  Assignment assignment = assignment_for(places, rank, machine_starts);
+  for (const Range range : std::exchange(assignment.items, {})) {
+    for (uint64_t place = range.begin; place < range.end; ++place)
+      assignment.add(unfinished[place]);
   }
-  return hand;
+  return assignment;
 }
 
 }  // namespace epocharray

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "data/stealing/deal.h"
+#include "data/stealing/assignment.h"
 
 namespace epocharray {
 
@@ -27,8 +27,8 @@ class UnfinishedItems {
   /// will enter the body again in the next phase.
   void note_ran_out(Generation generation) { ran_out_in_ = generation; }
   /// This worker's items when it enters the body. `machine_starts` is as in Roster.
-  Hand first_share(const Items& items, Generation generation, int rank,
-                   std::span<const int> machine_starts);
+  Assignment first_share(const Items& items, Generation generation, int rank,
+                         std::span<const int> machine_starts);
 
  private:
   std::optional<std::vector<uint32_t>> saved_;  // In ascending order.

@@ -61,13 +61,13 @@ std::vector<WorkerId> counterparts_of(const Roster& roster, WorkerId thief) {
 WorkQueue::WorkQueue(Context& context, Peers& peers)
     : context_(context), peers_(peers), changed_(context.loop) {}
 
-void WorkQueue::open(Hand hand) {
-  items_ = std::move(hand.items);
-  digest_ = scramble(digest_ + hand.digest);
+void WorkQueue::open(Assignment assignment) {
+  items_ = std::move(assignment.items);
+  digest_ = scramble(digest_ + assignment.digest);
   exhausted_ = is_withdrawn_ = minds_cores_ = false;
   waiting_since_.reset();
   takes_ = taken_ = withdrawn_ = 0;
-  finished_before_ = hand.finished_before;
+  finished_before_ = assignment.finished_before;
   ++loop_;
   changed_.notify_all();
 }
@@ -111,7 +111,7 @@ Task<bool> WorkQueue::wait_for_core() {
   minds_cores_ = true;
   const bool can_be_crowded = is_crowded(std::ssize(neighbours), kThreadsBeforeWaiting);
   if (size() > kLastItems || exhausted_ || !can_be_crowded) co_return true;
-  Survey found = co_await survey(neighbours);
+  QueueSizes found = co_await poll(neighbours);
   // Those that wait with items go first. Else their items would be stolen, and each pass would move
   // more of the machine's data to the same few workers.
   if (!waiting_since_ || items_.empty()) found.at_work += found.waiting_with_items;
@@ -133,19 +133,19 @@ Task<bool> WorkQueue::wait_for_core() {
 /// anyway, it leaves other workers their last item.
 Task<> WorkQueue::steal() {
   const Roster& roster = peers_.roster();
-  Survey found = co_await survey(neighbours_of(roster, peers_.self()));
+  QueueSizes found = co_await poll(neighbours_of(roster, peers_.self()));
   if (found.most_items == 0) {
     const uint64_t least_items =
         !minds_cores_ && is_crowded(found.at_work, kThreadsToFillCore) ? 2 : 1;
-    found = co_await survey(counterparts_of(roster, peers_.self()));
+    found = co_await poll(counterparts_of(roster, peers_.self()));
     if (found.most_items < least_items) found = {};
   }
   exhausted_ = found.most_items == 0;
   if (exhausted_) co_return;
 
   const Answer answer = co_await ask(found.richest, false);
-  const std::string& loot = answer.head.stolen().items();
-  for (RunReader reader(loot); reader.peek(); reader.skip_to(reader.peek()->end)) {
+  const std::string& stolen_items = answer.head.stolen().items();
+  for (RunReader reader(stolen_items); reader.peek(); reader.skip_to(reader.peek()->end)) {
     items_.push_back({reader.peek()->begin, reader.peek()->end});
   }
   if (!items_.empty()) context_.counters.add(Counter::steals);
@@ -160,22 +160,22 @@ bool WorkQueue::is_crowded(int workers_at_work, int threads_per_core) const {
   return workers_at_work * settings.threads >= threads_per_core * settings.cores;
 }
 
-Task<WorkQueue::Survey> WorkQueue::survey(std::vector<WorkerId> victims) {
-  Survey survey;
+Task<WorkQueue::QueueSizes> WorkQueue::poll(std::vector<WorkerId> victims) {
+  QueueSizes poll;
   TaskGroup questions(context_.loop);
-  for (const WorkerId victim : victims) questions.spawn(add_to(survey, victim));
+  for (const WorkerId victim : victims) questions.spawn(add_to(poll, victim));
   co_await questions.wait();
-  co_return survey;
+  co_return poll;
 }
 
-Task<> WorkQueue::add_to(Survey& survey, WorkerId victim) {
+Task<> WorkQueue::add_to(QueueSizes& poll, WorkerId victim) {
   const Answer answer = co_await ask(victim, true);
   const wire::Stolen& state = answer.head.stolen();
-  if (!state.is_idle()) ++survey.at_work;
-  if (state.is_idle() && state.count() > 0) ++survey.waiting_with_items;
-  if (state.count() <= survey.most_items) co_return;
-  survey.richest = victim;
-  survey.most_items = state.count();
+  if (!state.is_idle()) ++poll.at_work;
+  if (state.is_idle() && state.count() > 0) ++poll.waiting_with_items;
+  if (state.count() <= poll.most_items) co_return;
+  poll.richest = victim;
+  poll.most_items = state.count();
 }
 
 Task<Answer> WorkQueue::ask(WorkerId victim, bool only_count) {

@@ -1,7 +1,7 @@
 // The items of a parallel loop that this worker has yet to start, and the stealing of others'.
 #pragma once
 
-#include "data/stealing/deal.h"
+#include "data/stealing/assignment.h"
 #include "rpc/peers.h"
 
 namespace epocharray {
@@ -13,7 +13,7 @@ class WorkQueue {
   WorkQueue(Context& context, Peers& peers);
 
   /// Begins the epoch's next loop.
-  void open(Hand hand);
+  void open(Assignment assignment);
   /// How many loops the epoch has begun.
   uint64_t loop() const { return loop_; }
   /// There will be no more loops in this epoch.
@@ -52,7 +52,7 @@ class WorkQueue {
 
  private:
   /// What some workers have left.
-  struct Survey {
+  struct QueueSizes {
     WorkerId richest = WorkerId::none;
     uint64_t most_items = 0;
     int at_work = 0;
@@ -62,8 +62,8 @@ class WorkQueue {
   /// The item that has so many before it in the queue.
   std::optional<uint64_t> peek(uint64_t place) const;
   Task<> steal();
-  Task<Survey> survey(std::vector<WorkerId> victims);
-  Task<> add_to(Survey& survey, WorkerId victim);
+  Task<QueueSizes> poll(std::vector<WorkerId> victims);
+  Task<> add_to(QueueSizes& poll, WorkerId victim);
   bool is_crowded(int workers_at_work, int threads_per_core) const;
   Task<Answer> ask(WorkerId victim, bool only_count);
   std::string give_half();

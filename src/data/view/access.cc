@@ -68,42 +68,44 @@ ArrayShape Access::shape_of(ArrayId id, std::span<const Range> ranges) const {
 
 // ---- Checkouts
 
-Task<std::vector<Piece>> Access::read(ArrayId array, std::vector<Range> ranges) {
+Task<std::vector<Segment>> Access::read(ArrayId array, std::vector<Range> ranges) {
   const ArrayShape shape = shape_of(array, ranges);
-  std::vector<Piece> pieces = pieces_of(shape, ranges);
-  if (pieces.size() == 1 && scattered_.checkout_takes_part(pieces[0].block, pieces[0].bytes)) {
+  std::vector<Segment> segments = segments_of(shape, ranges);
+  if (segments.size() == 1 &&
+      scattered_.checkout_takes_part(segments[0].block, segments[0].bytes)) {
     context_.counters.add(Counter::read_misses);
-    pieces[0].pinned = co_await scattered_.pin_part(pieces[0].block, pieces[0].bytes);
-  } else if (pieces.size() == 1) {
-    read_ahead_if_missing(shape, pieces[0].block);
-    co_await pin(pieces[0]);
+    segments[0].pinned = co_await scattered_.pin_part(segments[0].block, segments[0].bytes);
+  } else if (segments.size() == 1) {
+    read_ahead_if_missing(shape, segments[0].block);
+    co_await pin(segments[0]);
   } else {
     TaskGroup pins(context_.loop);
-    for (Piece& piece : pieces) {
-      pins.spawn(pin(piece));
+    for (Segment& segment : segments) {
+      pins.spawn(pin(segment));
       co_await pins.wait(kMaxParallelMisses);
     }
     co_await pins.wait();
   }
-  co_return pieces;
+  co_return segments;
 }
 
 Task<std::vector<OpenWrite>> Access::write(ArrayId array, std::vector<Range> ranges,
                                            Intent intent) {
   const ArrayShape shape = shape_of(array, ranges);
-  const std::vector<Piece> pieces = pieces_of(shape, ranges);
-  if (pieces.size() == 1 && intent == Intent::write) {
-    read_ahead_if_missing(shape, pieces[0].block);
-    view_.start_loading(pieces[0].block);  // While the claim is on its way.
+  const std::vector<Segment> segments = segments_of(shape, ranges);
+  if (segments.size() == 1 && intent == Intent::write) {
+    read_ahead_if_missing(shape, segments[0].block);
+    view_.start_loading(segments[0].block);  // While the claim is on its way.
   }
   co_await claim_all(shape, ranges);
-  std::vector<OpenWrite> writes = co_await open_writes_.open(shape, pieces, intent);
+  std::vector<OpenWrite> writes = co_await open_writes_.open(shape, segments, intent);
   context_.counters.add(Counter::write_checkouts, writes.size());
   co_return writes;
 }
 
-std::vector<Piece> Access::pieces_of(const ArrayShape& shape, std::span<const Range> ranges) const {
-  std::vector<Piece> pieces;
+std::vector<Segment> Access::segments_of(const ArrayShape& shape,
+                                         std::span<const Range> ranges) const {
+  std::vector<Segment> segments;
   for (Range range : ranges) {
     if (range.empty()) continue;
     if (raw(shape.block_of(range.end - 1)) - raw(shape.block_of(range.begin)) >= cache_.frames()) {
@@ -111,9 +113,9 @@ std::vector<Piece> Access::pieces_of(const ArrayShape& shape, std::span<const Ra
           fmt::format("records [{}, {}) span more than the {} blocks that worker {} can pin",
                       range.begin, range.end, cache_.frames(), context_.settings.name));
     }
-    while (!range.empty()) pieces.push_back(shape.take_block(range));
+    while (!range.empty()) segments.push_back(shape.take_block(range));
   }
-  return pieces;
+  return segments;
 }
 
 void Access::read_ahead_if_missing(const ArrayShape& shape, BlockId block) {
@@ -122,10 +124,10 @@ void Access::read_ahead_if_missing(const ArrayShape& shape, BlockId block) {
   for (uint64_t ahead = 1; ahead <= blocks; ++ahead) view_.prefetch(BlockId{raw(block) + ahead});
 }
 
-Task<> Access::pin(Piece& piece) {
-  context_.counters.add(cache_.is_visible(piece.block) ? Counter::read_hits_on_loop
-                                                       : Counter::read_misses);
-  piece.pinned = co_await view_.pin(piece.block);
+Task<> Access::pin(Segment& segment) {
+  context_.counters.add(cache_.is_visible(segment.block) ? Counter::read_hits_on_loop
+                                                         : Counter::read_misses);
+  segment.pinned = co_await view_.pin(segment.block);
 }
 
 // ---- Claims and discards
@@ -178,32 +180,33 @@ Task<> Access::discard(ArrayId array, Range range) {
     const ExtentId extent = extent_of(shape.block_of(range.begin));
     const Writer::Permit permit = co_await writer_.permit(extent);
     while (!range.empty() && extent_of(shape.block_of(range.begin)) == extent) {
-      const Piece piece = shape.take_block(range);
-      if (!discard_whole(shape, permit, piece)) co_await write_zeros(shape, permit, piece);
+      const Segment segment = shape.take_block(range);
+      if (!discard_whole(shape, permit, segment)) co_await write_zeros(shape, permit, segment);
     }
     if (raw(next(extent)) % kExtentsPerYield == 0)
       co_await sleep(context_.loop, std::chrono::microseconds(1));
   }
 }
 
-/// False if the piece is only a part of its block, or the program is looking at that.
+/// False if the segment is only a part of its block, or the program is looking at that.
 bool Access::discard_whole(const ArrayShape& shape, const Writer::Permit& permit,
-                           const Piece& piece) {
-  if (shape.with_padding(piece.bytes).size() != block_bytes_) return false;
-  if (Cache::Entry* entry = cache_.find(piece.block)) {
+                           const Segment& segment) {
+  if (shape.with_padding(segment.bytes).size() != block_bytes_) return false;
+  if (Cache::Entry* entry = cache_.find(segment.block)) {
     if (!cache_.try_take(*entry)) return false;
   }
-  writer_.discard(permit, piece.block);
+  writer_.discard(permit, segment.block);
   return true;
 }
 
 Task<> Access::write_zeros(const ArrayShape& shape, const Writer::Permit& permit,
-                           const Piece& piece) {
-  const Pinned pinned = co_await view_.pin_without_loading(piece.block);
-  const std::span<std::byte> zeros(pinned.data() + piece.bytes.begin, piece.bytes.size());
-  cache_.before_write(*cache_.find(piece.block));
+                           const Segment& segment) {
+  const Pinned pinned = co_await view_.pin_without_loading(segment.block);
+  const std::span<std::byte> zeros(pinned.data() + segment.bytes.begin, segment.bytes.size());
+  cache_.before_write(*cache_.find(segment.block));
   std::ranges::fill(zeros, std::byte{0});
-  writer_.write(permit, *cache_.find(piece.block), piece.bytes.begin, zeros, shape.used_bytes());
+  writer_.write(permit, *cache_.find(segment.block), segment.bytes.begin, zeros,
+                shape.used_bytes());
 }
 
 // ---- Copies and hints
@@ -212,11 +215,11 @@ Task<> Access::put_in_block(ArrayId array, uint64_t first, std::span<const std::
   const ArrayShape shape = shape_of(array, {});
   Range range{first, first + from.size() / shape.record_bytes()};
   co_await claim(array, range);
-  const Piece piece = shape.take_block(range);
-  EA_CHECK(piece.bytes.size() == from.size());
-  const Writer::Permit permit = co_await writer_.permit(extent_of(piece.block));
-  const Pinned pinned = co_await view_.pin_without_loading(piece.block);
-  writer_.write(permit, *cache_.find(piece.block), piece.bytes.begin, from, shape.used_bytes());
+  const Segment segment = shape.take_block(range);
+  EA_CHECK(segment.bytes.size() == from.size());
+  const Writer::Permit permit = co_await writer_.permit(extent_of(segment.block));
+  const Pinned pinned = co_await view_.pin_without_loading(segment.block);
+  writer_.write(permit, *cache_.find(segment.block), segment.bytes.begin, from, shape.used_bytes());
   context_.counters.add(Counter::write_checkouts);
 }
 
@@ -280,10 +283,10 @@ Task<> Access::get_scattered(ArrayId array, std::span<const Range> ranges,
   std::vector<WantedBytes> wanted;
   for (Range range : ranges) {
     while (!range.empty()) {
-      const Piece piece = shape.take_block(range);
-      wanted.push_back({piece.block, piece.bytes, into.data()});
-      into = into.subspan(piece.bytes.size());
-      if (wanted.size() < ScatteredReads::kMaxPieces && !into.empty()) continue;
+      const Segment segment = shape.take_block(range);
+      wanted.push_back({segment.block, segment.bytes, into.data()});
+      into = into.subspan(segment.bytes.size());
+      if (wanted.size() < ScatteredReads::kMaxSegments && !into.empty()) continue;
       Task<> batch = scattered_.copy(std::exchange(wanted, {}));
       co_await std::move(batch);
     }
@@ -294,8 +297,8 @@ bool Access::prefetch(ArrayId array, std::span<const Range> ranges, Intent inten
   const ArrayShape shape = shape_of(array, ranges);
   if (intent == Intent::read && ranges.size() == 1 && !ranges[0].empty()) {
     Range rest = ranges[0];
-    const Piece piece = shape.take_block(rest);
-    if (rest.empty() && scattered_.prefetch_part(piece.block, piece.bytes)) return true;
+    const Segment segment = shape.take_block(rest);
+    if (rest.empty() && scattered_.prefetch_part(segment.block, segment.bytes)) return true;
   }
   std::vector<ExtentId> extents;
   for (Range range : ranges) {

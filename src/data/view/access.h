@@ -46,7 +46,7 @@ class Access {
          WriteBuffers& write_buffers, Scope& scope);
 
   /// Checkouts: one for each block of each range. See OpenWrites for what a write holds at first.
-  Task<std::vector<Piece>> read(ArrayId array, std::vector<Range> ranges);
+  Task<std::vector<Segment>> read(ArrayId array, std::vector<Range> ranges);
   Task<std::vector<OpenWrite>> write(ArrayId array, std::vector<Range> ranges, Intent intent);
   /// One of these two ends each write.
   void release(OpenWrite write) { open_writes_.release(std::move(write)); }
@@ -80,14 +80,14 @@ class Access {
   /// Comes before every claim.
   void begin_writing(const ArrayShape& shape);
   ArrayShape shape_of(ArrayId array, std::span<const Range> ranges) const;
-  std::vector<Piece> pieces_of(const ArrayShape& shape, std::span<const Range> ranges) const;
+  std::vector<Segment> segments_of(const ArrayShape& shape, std::span<const Range> ranges) const;
   void read_ahead_if_missing(const ArrayShape& shape, BlockId block);
-  Task<> pin(Piece& piece);
+  Task<> pin(Segment& segment);
   Task<> claim_all(const ArrayShape& shape, std::span<const Range> ranges);
   std::optional<Writer::Permit> try_claim(const BlockPart& part);
   void end_claim(const ArrayShape& shape, Time asked, const std::optional<Refusal>& refusal);
-  bool discard_whole(const ArrayShape& shape, const Writer::Permit& permit, const Piece& piece);
-  Task<> write_zeros(const ArrayShape& shape, const Writer::Permit& permit, const Piece& piece);
+  bool discard_whole(const ArrayShape& shape, const Writer::Permit& permit, const Segment& segment);
+  Task<> write_zeros(const ArrayShape& shape, const Writer::Permit& permit, const Segment& segment);
 
   Context& context_;
   const Catalogue& catalogue_;

@@ -32,8 +32,8 @@ std::pair<ExtentId, Interval> ArrayShape::take_extent(Range& range) const {
   const uint64_t end = std::min(range.end, (range.begin / records + 1) * records);
   Range first{range.begin, range.begin + 1};
   Range last{end - 1, end};
-  const Piece low = take_block(first);
-  const Piece high = take_block(last);
+  const Segment low = take_block(first);
+  const Segment high = take_block(last);
   range.begin = end;
   return {extent_of(low.block),
           {position_in_extent(low.block) * block_bytes_ + low.bytes.begin,

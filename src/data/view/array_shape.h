@@ -3,7 +3,7 @@
 
 #include "cluster/metadata/catalogue.h"
 #include "data/claims/claimant.h"
-#include "data/view/piece.h"
+#include "data/view/segment.h"
 #include "epocharray/checkout.hpp"
 
 namespace epocharray {
@@ -39,14 +39,14 @@ class ArrayShape {
   }
 
   /// Cuts the first block's records off `range`.
-  Piece take_block(Range& range) const {
+  Segment take_block(Range& range) const {
     const uint64_t place = range.begin % geometry_.records_per_block;
     const uint64_t count = std::min(range.size(), geometry_.records_per_block - place);
-    Piece piece{block_of(range.begin),
-                {static_cast<uint32_t>(place * array_.record_bytes()),
-                 static_cast<uint32_t>((place + count) * array_.record_bytes())}};
+    Segment segment{block_of(range.begin),
+                    {static_cast<uint32_t>(place * array_.record_bytes()),
+                     static_cast<uint32_t>((place + count) * array_.record_bytes())}};
     range.begin += count;
-    return piece;
+    return segment;
   }
 
   /// Cuts the first extent's records off `range`. Their bytes come with the padding.

@@ -18,20 +18,20 @@ OpenWrites::OpenWrites(Loop& loop, Cache& cache, Writer& writer, View& view, Wri
 
 void OpenWrites::check_places_not_open(const ArrayShape& shape, Range range) const {
   Range last_record{range.end - 1, range.end};
-  const Piece first = shape.take_block(range);
-  const Piece last = shape.take_block(last_record);
+  const Segment first = shape.take_block(range);
+  const Segment last = shape.take_block(last_record);
   check_not_open(shape, {first.block, first.bytes.begin}, {last.block, last.bytes.end});
 }
 
-auto OpenWrites::find_open(Place begin, Place end) const
-    -> const std::pair<const Place, Reservation>* {
+auto OpenWrites::find_open(PartKey begin, PartKey end) const
+    -> const std::pair<const PartKey, Reservation>* {
   const auto after = open_.lower_bound(end);
   if (after == open_.begin()) return nullptr;
   const auto& last = *std::prev(after);
-  return Place(last.first.first, last.second.end) > begin ? &last : nullptr;
+  return PartKey(last.first.first, last.second.end) > begin ? &last : nullptr;
 }
 
-void OpenWrites::check_not_open(const ArrayShape& shape, Place begin, Place end) const {
+void OpenWrites::check_not_open(const ArrayShape& shape, PartKey begin, PartKey end) const {
   const auto* found = find_open(begin, end);
   if (found == nullptr) return;
   const auto& [place, reservation] = *found;
@@ -41,8 +41,8 @@ void OpenWrites::check_not_open(const ArrayShape& shape, Place begin, Place end)
 }
 
 Task<std::vector<OpenWrite>> OpenWrites::open(const ArrayShape& shape,
-                                              std::span<const Piece> pieces, Intent intent) {
-  std::vector<OpenWrite> writes = reserve(shape, pieces);
+                                              std::span<const Segment> segments, Intent intent) {
+  std::vector<OpenWrite> writes = reserve(shape, segments);
   try {
     co_await prepare_all(writes, shape.record_bytes(), intent);
   } catch (const Error&) {
@@ -59,34 +59,35 @@ std::optional<OpenWrite> OpenWrites::try_open(Cache::Entry& entry, const BlockPa
   if (intent == Intent::write) {
     std::memcpy(memory.data, entry.frame.data() + part.bytes.begin, part.bytes.size());
   }
-  open_.emplace(Place(part.block, part.bytes.begin),
+  open_.emplace(PartKey(part.block, part.bytes.begin),
                 Reservation{part.bytes.end, 1, std::move(permit)});
   return OpenWrite{make_recycled<Copy>(Copy{part.block, part.bytes, part.used_bytes,
                                             std::move(memory), Pinned(cache_.pin(entry))}),
                    part.bytes};
 }
 
-/// Gives each piece its Copy, as yet without memory.
-std::vector<OpenWrite> OpenWrites::reserve(const ArrayShape& shape, std::span<const Piece> pieces) {
-  for (const Piece& piece : pieces) {
-    check_not_open(shape, {piece.block, piece.bytes.begin}, {piece.block, piece.bytes.end});
+/// Gives each segment its Copy, as yet without memory.
+std::vector<OpenWrite> OpenWrites::reserve(const ArrayShape& shape,
+                                           std::span<const Segment> segments) {
+  for (const Segment& segment : segments) {
+    check_not_open(shape, {segment.block, segment.bytes.begin}, {segment.block, segment.bytes.end});
   }
-  absl::InlinedVector<size_t, 16> order(pieces.size());
+  absl::InlinedVector<size_t, 16> order(segments.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::sort(order, {},
-                    [&](size_t i) { return Place(pieces[i].block, pieces[i].bytes.begin); });
+                    [&](size_t i) { return PartKey(segments[i].block, segments[i].bytes.begin); });
 
-  std::vector<OpenWrite> writes(pieces.size());
+  std::vector<OpenWrite> writes(segments.size());
   std::shared_ptr<Copy> copy;
   for (const size_t index : order) {
-    const Piece& piece = pieces[index];
-    if (!copy || copy->block != piece.block || copy->bytes.end <= piece.bytes.begin) {
-      copy = make_recycled<Copy>(Copy{piece.block, piece.bytes, shape.used_bytes()});
+    const Segment& segment = segments[index];
+    if (!copy || copy->block != segment.block || copy->bytes.end <= segment.bytes.begin) {
+      copy = make_recycled<Copy>(Copy{segment.block, segment.bytes, shape.used_bytes()});
     }
     Reservation& reservation = open_[{copy->block, copy->bytes.begin}];
-    reservation.end = copy->bytes.end = std::max(copy->bytes.end, piece.bytes.end);
+    reservation.end = copy->bytes.end = std::max(copy->bytes.end, segment.bytes.end);
     ++reservation.checkouts;
-    writes[index] = {copy, piece.bytes};
+    writes[index] = {copy, segment.bytes};
   }
   return writes;
 }

@@ -48,9 +48,9 @@ class OpenWrites {
  public:
   OpenWrites(Loop& loop, Cache& cache, Writer& writer, View& view, WriteBuffers& buffers);
 
-  /// Opens claimed pieces, all or none. With Intent::write they hold the present bytes. With
+  /// Opens claimed segments, all or none. With Intent::write they hold the present bytes. With
   /// Intent::overwrite they hold leftovers of other blocks, which the program must never see.
-  Task<std::vector<OpenWrite>> open(const ArrayShape& shape, std::span<const Piece> pieces,
+  Task<std::vector<OpenWrite>> open(const ArrayShape& shape, std::span<const Segment> segments,
                                     Intent intent);
   /// The same for a claimed part of a block that is not open, if it needs no wait. The entry must
   /// be visible if the intent is to write.
@@ -71,17 +71,17 @@ class OpenWrites {
 
  private:
   using Copy = OpenWrite::Copy;
-  using Place = std::pair<BlockId, uint32_t>;
+  using PartKey = std::pair<BlockId, uint32_t>;
   struct Reservation {
     uint32_t end = 0;
     size_t checkouts = 0;
     std::optional<Writer::Permit> permit;
   };
 
-  const std::pair<const Place, Reservation>* find_open(Place begin, Place end) const;
+  const std::pair<const PartKey, Reservation>* find_open(PartKey begin, PartKey end) const;
   void check_places_not_open(const ArrayShape& shape, Range range) const;
-  void check_not_open(const ArrayShape& shape, Place begin, Place end) const;
-  std::vector<OpenWrite> reserve(const ArrayShape& shape, std::span<const Piece> pieces);
+  void check_not_open(const ArrayShape& shape, PartKey begin, PartKey end) const;
+  std::vector<OpenWrite> reserve(const ArrayShape& shape, std::span<const Segment> segments);
   Task<> prepare_all(std::span<const OpenWrite> writes, uint32_t record_bytes, Intent intent);
   Task<> prepare(Copy& copy, uint32_t record_bytes, Intent intent);
   Task<> prepare_whole(Copy& copy, Intent intent);
@@ -94,7 +94,7 @@ class OpenWrites {
   View& view_;
   WriteBuffers& buffers_;
   /// By the first byte of each Copy. They never overlap.
-  std::map<Place, Reservation> open_;
+  std::map<PartKey, Reservation> open_;
 };
 
 }  // namespace epocharray

@@ -14,7 +14,7 @@ constexpr double kHighestReturnRate = 0.3;
 constexpr size_t kMaxBytes = 1 << 20;
 constexpr size_t kOverheadBytes = 192;  // For each part.
 constexpr size_t kMaxRequests = 256;
-/// Requests that go out together share wake-ups, and those for one holder share a message.
+/// Requests that go out together share wake-ups, and those for one replica share a message.
 constexpr size_t kBurstParts = 8;
 static_assert(kBurstParts <= PartPolicy::kSmallCheckoutsPerBlock, "a burst must fit in one reply");
 
@@ -29,22 +29,22 @@ bool PartPolicy::copy_takes_part(BlockId block, uint32_t bytes, size_t blocks) {
 
 bool PartPolicy::checkout_takes_part(BlockId block, uint32_t bytes) {
   Misses& misses = misses_[block];
-  Habit& habit = habit_of(block);
-  if (std::exchange(misses.is_on_trial, false)) habit.returns += 1;
+  ArrayStats& stats = stats_of(block);
+  if (std::exchange(misses.is_on_trial, false)) stats.returns += 1;
   const bool is_repeated = std::exchange(misses.spent_bytes, block_bytes_) >= block_bytes_;
   if (is_repeated || bytes > block_bytes_ / kSmallCheckoutsPerBlock) return false;
   const bool is_sampled = scramble(raw(block)) % kSampledOneIn == 0;
-  if (!is_sampled && habit.returns > kHighestReturnRate * habit.trials) return false;
-  habit.trials = habit.trials * kFading + 1;
-  habit.returns *= kFading;
+  if (!is_sampled && stats.returns > kHighestReturnRate * stats.trials) return false;
+  stats.trials = stats.trials * kFading + 1;
+  stats.returns *= kFading;
   misses.is_on_trial = true;
   return true;
 }
 
-PartPolicy::Habit& PartPolicy::habit_of(BlockId block) {
-  Habit& habit = habits_[raw(array_of(block)) % habits_.size()];
-  if (habit.array != array_of(block)) habit = {array_of(block)};
-  return habit;
+PartPolicy::ArrayStats& PartPolicy::stats_of(BlockId block) {
+  ArrayStats& stats = stats_by_array_[raw(array_of(block)) % stats_by_array_.size()];
+  if (stats.array != array_of(block)) stats = {array_of(block)};
+  return stats;
 }
 
 PrefetchedParts::PrefetchedParts(Context& context, Peers& peers, PartPolicy& policy,
@@ -64,9 +64,9 @@ const PrefetchedParts::Part* PrefetchedParts::find(BlockId block, Interval bytes
 
 bool PrefetchedParts::is_busy() const { return requests_ >= kMaxRequests; }
 
-void PrefetchedParts::start(BlockId block, Interval bytes, WorkerId holder) {
+void PrefetchedParts::start(BlockId block, Interval bytes, WorkerId replica) {
   while (bytes_ >= kMaxBytes) policy_.note_unused(remove(by_age_.front().block)->block);
-  const auto part = std::make_shared<Part>(context_.loop, block, bytes, holder);
+  const auto part = std::make_shared<Part>(context_.loop, block, bytes, replica);
   parts_[block] = part;
   by_age_.push_back(*part);
   bytes_ += bytes.size() + kOverheadBytes;
@@ -100,12 +100,12 @@ void PrefetchedParts::close() {
 
 void PrefetchedParts::send_queued() {
   Parts queued = std::exchange(queued_, {});
-  std::ranges::stable_sort(queued, {}, [](const auto& part) { return part->holder; });
+  std::ranges::stable_sort(queued, {}, [](const auto& part) { return part->replica; });
   for (auto next = queued.begin(); next != queued.end();) {
-    const WorkerId holder = (*next)->holder;
-    PartsRequest request(holder, block_bytes_, true);
+    const WorkerId replica = (*next)->replica;
+    PartsRequest request(replica, block_bytes_, true);
     Parts parts;
-    for (; next != queued.end() && (*next)->holder == holder; ++next) {
+    for (; next != queued.end() && (*next)->replica == replica; ++next) {
       request.add((*next)->block, IntervalSet((*next)->bytes));
       parts.push_back(*next);
     }

@@ -34,7 +34,7 @@ class PartPolicy {
   /// takes all of it too, except in a sample of blocks that shows whether that is still so.
   bool checkout_takes_part(BlockId block, uint32_t bytes);
   /// A part that was prefetched has served no read. That counts as much against parts as a return.
-  void note_unused(BlockId block) { habit_of(block).returns += 1; }
+  void note_unused(BlockId block) { stats_of(block).returns += 1; }
 
   /// Takes a run list of the blocks that a commit has changed. Buying those would not have paid.
   void forget(std::string_view blocks) { misses_.forget(blocks); }
@@ -46,17 +46,17 @@ class PartPolicy {
   };
   /// Of the latest checkouts that took a part of one array: how many there were, and how many of
   /// their blocks were missed again. Both fade with each new one.
-  struct Habit {
+  struct ArrayStats {
     ArrayId array{};
     double trials = 1;
     double returns = 1;
   };
 
-  Habit& habit_of(BlockId block);
+  ArrayStats& stats_of(BlockId block);
 
   const uint32_t block_bytes_;
   RecentBlocks<Misses> misses_;
-  std::array<Habit, 64> habits_{};
+  std::array<ArrayStats, 64> stats_by_array_{};
 };
 
 /// Each part holds committed bytes, waits on the heap for one read, and is then forgotten. It lives
@@ -64,15 +64,15 @@ class PartPolicy {
 class PrefetchedParts {
  public:
   struct Part : boost::intrusive::list_base_hook<> {
-    Part(Loop& loop, BlockId block, Interval bytes, WorkerId holder)
-        : block(block), bytes(bytes), holder(holder), answered(loop) {}
+    Part(Loop& loop, BlockId block, Interval bytes, WorkerId replica)
+        : block(block), bytes(bytes), replica(replica), answered(loop) {}
 
     const BlockId block;
     const Interval bytes;
-    const WorkerId holder;
+    const WorkerId replica;
     bool is_answered = false;
     Signal answered;
-    std::vector<std::byte> data;  ///< Stays empty if the holder does not send it.
+    std::vector<std::byte> data;  ///< Stays empty if the replica does not send it.
   };
 
   /// `policy` is told of the parts that nobody reads.
@@ -84,7 +84,7 @@ class PrefetchedParts {
   /// Whether so many requests are under way that no more should be started.
   bool is_busy() const;
   /// The block must have no part yet.
-  void start(BlockId block, Interval bytes, WorkerId holder);
+  void start(BlockId block, Interval bytes, WorkerId replica);
   /// As `find`, for the read. The part's request goes out now, if it has not yet.
   std::shared_ptr<Part> take(BlockId block, Interval bytes);
   void drop(BlockId block);

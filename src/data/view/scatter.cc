@@ -37,15 +37,15 @@ Task<std::optional<Refusal>> Scatter::claim() {
     try {
       co_await add_claims(batch);
     } catch (const UsageError&) {
-      parts_.scope.spawn(batch.settle(false));
+      parts_.scope.spawn(batch.resolve(false));
       throw;
     }
-    Task<> settlement = batch.settle(!batch.has_failed());
+    Task<> resolution = batch.resolve(!batch.has_failed());
     if (!batch.has_failed() || batch.refusal()) {
-      parts_.scope.spawn(std::move(settlement));
+      parts_.scope.spawn(std::move(resolution));
       co_return batch.refusal();
     }
-    co_await settlement;
+    co_await resolution;
     co_await sleep(parts_.context.loop, batch.pause());
   }
 }
@@ -100,17 +100,17 @@ Task<> Scatter::write_slice(Items items) {
     while (!items.empty() && extent_of(shape_.block_of(items.front().index)) == extent) {
       const BlockId block = shape_.block_of(items.front().index);
       while (!writer.can_post(block)) co_await writer.wait_to_post(block);
-      std::byte* const image = writer.begin_post(permit, block);
+      std::byte* const encoded = writer.begin_post(permit, block);
       written.erase_all();
       take_block(items, [&](const ScatterOrder::Item& item, Interval bytes) {
         __builtin_prefetch(record_at(items[std::min(kPrefetchDistance, items.size() - 1)]));
-        std::memcpy(image + bytes.begin, record_at(item), record_bytes);
+        std::memcpy(encoded + bytes.begin, record_at(item), record_bytes);
         if (bytes.size() > record_bytes) {
-          std::memset(image + bytes.begin + record_bytes, 0, bytes.size() - record_bytes);
+          std::memset(encoded + bytes.begin + record_bytes, 0, bytes.size() - record_bytes);
         }
         written.add(bytes);
       });
-      writer.post(permit, block, written, image);
+      writer.post(permit, block, written, encoded);
     }
   }
 }

@@ -21,8 +21,8 @@ constexpr size_t kDigits = 1 << kDigitBits;
 constexpr size_t kMinRadixItems = 256;
 
 /// A stable sort, by the distance of each index from `lowest`, which has at most `bits` bits.
-void radix_sort(std::vector<Item>& items, std::vector<Item>& spare, uint64_t lowest, int bits) {
-  spare.resize(items.size());
+void radix_sort(std::vector<Item>& items, std::vector<Item>& scratch, uint64_t lowest, int bits) {
+  scratch.resize(items.size());
   for (int shift = 0; shift < bits; shift += kDigitBits) {
     const auto digit_of = [&](const Item& item) {
       return (item.index - lowest) >> shift & (kDigits - 1);
@@ -30,8 +30,8 @@ void radix_sort(std::vector<Item>& items, std::vector<Item>& spare, uint64_t low
     std::array<size_t, kDigits> starts{};
     for (const Item& item : items) ++starts[digit_of(item)];
     std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), size_t{0});
-    for (const Item& item : items) spare[starts[digit_of(item)]++] = item;
-    items.swap(spare);
+    for (const Item& item : items) scratch[starts[digit_of(item)]++] = item;
+    items.swap(scratch);
   }
 }
 
@@ -104,7 +104,7 @@ void ScatterOrder::sort_items() {
     std::ranges::stable_sort(items_, {}, &Item::index);
   } else if (!std::ranges::is_sorted(items_, {}, &Item::index)) {
     const auto [lowest, highest] = std::ranges::minmax(items_, {}, &Item::index);
-    radix_sort(items_, spare_, lowest.index,
+    radix_sort(items_, scratch_, lowest.index,
                static_cast<int>(std::bit_width(highest.index - lowest.index)));
   }
   size_t kept = 0;

@@ -45,7 +45,7 @@ class ScatterOrder {
   size_t group_ = 0;
   size_t position_ = 0;  // How far the scan for this group has come.
   std::vector<Item> items_;
-  std::vector<Item> spare_;
+  std::vector<Item> scratch_;
   bool is_handed_out_ = false;
 };
 

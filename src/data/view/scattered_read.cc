@@ -10,22 +10,22 @@ namespace {
 constexpr size_t kMaxParallelReads = 64;
 constexpr size_t kMaxBytesUnderWay = 4 << 20;
 
-IntervalSet bytes_of(std::span<const WantedBytes> pieces) {
+IntervalSet bytes_of(std::span<const WantedBytes> segments) {
   IntervalSet bytes;
-  for (const WantedBytes& piece : pieces) bytes.add(piece.bytes);
+  for (const WantedBytes& segment : segments) bytes.add(segment.bytes);
   return bytes;
 }
 
-/// `packed` has the bytes of all the pieces back to back, and those that several want only once.
-void hand_out(std::span<const WantedBytes> pieces, const std::byte* packed) {
-  Interval run{pieces[0].bytes.begin, pieces[0].bytes.begin};
-  for (const WantedBytes& piece : pieces) {
-    if (piece.bytes.begin > run.end) {
+/// `packed` has the bytes of all the segments back to back, and those that several want only once.
+void hand_out(std::span<const WantedBytes> segments, const std::byte* packed) {
+  Interval run{segments[0].bytes.begin, segments[0].bytes.begin};
+  for (const WantedBytes& segment : segments) {
+    if (segment.bytes.begin > run.end) {
       packed += run.size();
-      run = piece.bytes;
+      run = segment.bytes;
     }
-    run.end = std::max(run.end, piece.bytes.end);
-    std::memcpy(piece.into, packed + (piece.bytes.begin - run.begin), piece.bytes.size());
+    run.end = std::max(run.end, segment.bytes.end);
+    std::memcpy(segment.into, packed + (segment.bytes.begin - run.begin), segment.bytes.size());
   }
 }
 
@@ -43,28 +43,28 @@ ScatteredReads::ScatteredReads(Context& context, Peers& peers, Fetcher& fetcher,
       policy_(policy),
       prefetched_(context, peers, policy, block_bytes, std::move(on_error)) {}
 
-/// The holder to ask, or none if the block should come through the View.
+/// The replica to ask, or none if the block should come through the View.
 WorkerId ScatteredReads::part_source(BlockId block) {
   const bool needs_message = view_.must_fetch_committed(block) && !view_.is_near(block);
-  return needs_message ? fetcher_.remote_holder(block) : WorkerId::none;
+  return needs_message ? fetcher_.remote_replica(block) : WorkerId::none;
 }
 
 // ---- Copies
 
-std::vector<ScatteredReads::Pieces> ScatteredReads::sort_into_blocks(
+std::vector<ScatteredReads::Segments> ScatteredReads::sort_into_blocks(
     std::vector<WantedBytes>& wanted) {
   // In an exchange everybody reads a little from everybody. If all went in the same order, one
-  // holder after another would be swamped while the rest were idle.
+  // replica after another would be swamped while the rest were idle.
   const BlockId start = wanted[context_.loop.random() % wanted.size()].block;
-  const auto key = [start](const WantedBytes& piece) {
-    return __uint128_t{raw(piece.block) - raw(start)} << 32 | piece.bytes.begin;
+  const auto key = [start](const WantedBytes& segment) {
+    return __uint128_t{raw(segment.block) - raw(start)} << 32 | segment.bytes.begin;
   };
   boost::sort::pdqsort_branchless(wanted.begin(), wanted.end(),
                                   [&](const auto& a, const auto& b) { return key(a) < key(b); });
-  std::vector<Pieces> blocks;
+  std::vector<Segments> blocks;
   for (auto first = wanted.begin(); first != wanted.end();) {
-    const auto end = std::find_if(first, wanted.end(),
-                                  [&](const auto& piece) { return piece.block != first->block; });
+    const auto end = std::find_if(
+        first, wanted.end(), [&](const auto& segment) { return segment.block != first->block; });
     blocks.emplace_back(first, end);
     first = end;
   }
@@ -73,34 +73,35 @@ std::vector<ScatteredReads::Pieces> ScatteredReads::sort_into_blocks(
 
 Task<> ScatteredReads::copy(std::vector<WantedBytes> wanted) {
   if (wanted.empty()) co_return;
-  const std::vector<Pieces> blocks = sort_into_blocks(wanted);
+  const std::vector<Segments> blocks = sort_into_blocks(wanted);
   // Each read that is under way may need a frame after all, or a block's worth of the heap.
   const size_t window = std::clamp<size_t>(
       std::min(cache_.frames() / 8, kMaxBytesUnderWay / block_bytes_), 1, kMaxParallelReads);
   TaskGroup reads(context_.loop);
   std::vector<std::optional<Batch>> batches(peers_.roster().id_limit());
   size_t started = 0;
-  // Requests go out in bursts, so that those to one holder share a packet, and its disk's work.
+  // Requests go out in bursts, so that those to one replica share a packet, and its disk's work.
   const auto start = [&](Task<> read) {
     reads.spawn(std::move(read));
     return ++started % ((window + 1) / 2) == 0;
   };
 
-  for (const Pieces pieces : blocks) {
-    const BlockId block = pieces[0].block;
-    const WorkerId holder = part_source(block);
-    const IntervalSet bytes = holder == WorkerId::none ? IntervalSet() : bytes_of(pieces);
+  for (const Segments segments : blocks) {
+    const BlockId block = segments[0].block;
+    const WorkerId replica = part_source(block);
+    const IntervalSet bytes = replica == WorkerId::none ? IntervalSet() : bytes_of(segments);
     bool ends_burst = false;
-    if (holder == WorkerId::none || !policy_.copy_takes_part(block, bytes.bytes(), blocks.size())) {
-      ends_burst = start(copy_whole(pieces));
+    if (replica == WorkerId::none ||
+        !policy_.copy_takes_part(block, bytes.bytes(), blocks.size())) {
+      ends_burst = start(copy_whole(segments));
     } else {
-      std::optional<Batch>& batch = batches[raw(holder)];
+      std::optional<Batch>& batch = batches[raw(replica)];
       if (batch && !batch->request.has_room_for(bytes)) {
         ends_burst = start(copy_parts(*std::exchange(batch, std::nullopt)));
       }
-      if (!batch) batch = Batch{PartsRequest(holder, block_bytes_, false)};
+      if (!batch) batch = Batch{PartsRequest(replica, block_bytes_, false)};
       batch->request.add(block, bytes);
-      batch->blocks.push_back(pieces);
+      batch->blocks.push_back(segments);
     }
     if (ends_burst) co_await reads.wait(window / 2);
   }
@@ -112,13 +113,13 @@ Task<> ScatteredReads::copy(std::vector<WantedBytes> wanted) {
   co_await reads.wait();
 }
 
-Task<> ScatteredReads::copy_whole(Pieces pieces) {
-  const Pinned pinned = co_await view_.pin(pieces[0].block);
+Task<> ScatteredReads::copy_whole(Segments segments) {
+  const Pinned pinned = co_await view_.pin(segments[0].block);
   size_t bytes = 0;
-  for (const WantedBytes& piece : pieces) bytes += piece.bytes.size();
+  for (const WantedBytes& segment : segments) bytes += segment.bytes.size();
   OffLoop copying(context_.loop, bytes, [&] {
-    for (const WantedBytes& piece : pieces) {
-      std::memcpy(piece.into, pinned.data() + piece.bytes.begin, piece.bytes.size());
+    for (const WantedBytes& segment : segments) {
+      std::memcpy(segment.into, pinned.data() + segment.bytes.begin, segment.bytes.size());
     }
   });
   co_await copying.done();
@@ -144,9 +145,9 @@ bool ScatteredReads::checkout_takes_part(BlockId block, Interval bytes) {
 
 bool ScatteredReads::prefetch_part(BlockId block, Interval bytes) {
   prefetched_.drop(block);
-  const WorkerId holder = prefetched_.is_busy() ? WorkerId::none : part_source(block);
-  if (holder == WorkerId::none || !policy_.checkout_takes_part(block, bytes.size())) return false;
-  prefetched_.start(block, bytes, holder);
+  const WorkerId replica = prefetched_.is_busy() ? WorkerId::none : part_source(block);
+  if (replica == WorkerId::none || !policy_.checkout_takes_part(block, bytes.size())) return false;
+  prefetched_.start(block, bytes, replica);
   return true;
 }
 
@@ -173,10 +174,10 @@ Task<Pinned> ScatteredReads::pin_part(BlockId block, Interval bytes) {
   co_return co_await view_.pin(block);
 }
 
-/// Empty if the holder declines or is slow. The fetch of the whole block will then go on to ask the
-/// other one.
+/// Empty if the replica declines or is slow. The fetch of the whole block will then go on to ask
+/// the other one.
 Task<std::vector<std::byte>> ScatteredReads::fetch_part(BlockId block, Interval bytes) {
-  PartsRequest request(fetcher_.remote_holder(block), block_bytes_, true);
+  PartsRequest request(fetcher_.remote_replica(block), block_bytes_, true);
   request.add(block, IntervalSet(bytes));
   TaskGroup sending(context_.loop);
   sending.spawn(request.send(context_, peers_));

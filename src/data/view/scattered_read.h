@@ -1,4 +1,4 @@
-// Reads of small pieces of blocks, which move only those pieces between workers.
+// Reads of small segments of blocks, which move only those segments between workers.
 #pragma once
 
 #include <deque>
@@ -22,13 +22,14 @@ struct WantedBytes {
 /// the loop.
 class ScatteredReads {
  public:
-  /// The most pieces for one call of `copy`, which sorts them without a pause.
-  static constexpr size_t kMaxPieces = 1 << 16;
+  /// The most segments for one call of `copy`, which sorts them without a pause.
+  static constexpr size_t kMaxSegments = 1 << 16;
 
   ScatteredReads(Context& context, Peers& peers, Fetcher& fetcher, View& view, Cache& cache,
                  PartPolicy& policy, uint32_t block_bytes, Scope::OnError on_error);
 
-  /// Copies them all. The pieces of one holder travel together, in whatever order they are given.
+  /// Copies them all. The segments of one replica travel together, in whatever order they are
+  /// given.
   Task<> copy(std::vector<WantedBytes> wanted);
 
   /// For a read checkout that has missed.
@@ -45,16 +46,16 @@ class ScatteredReads {
   void close() { prefetched_.close(); }
 
  private:
-  /// The pieces of one block, in the order of their bytes.
-  using Pieces = std::span<const WantedBytes>;
+  /// The segments of one block, in the order of their bytes.
+  using Segments = std::span<const WantedBytes>;
   struct Batch {
     PartsRequest request;
-    std::vector<Pieces> blocks;
+    std::vector<Segments> blocks;
   };
 
   WorkerId part_source(BlockId block);
-  std::vector<Pieces> sort_into_blocks(std::vector<WantedBytes>& wanted);
-  Task<> copy_whole(Pieces pieces);
+  std::vector<Segments> sort_into_blocks(std::vector<WantedBytes>& wanted);
+  Task<> copy_whole(Segments segments);
   Task<> copy_parts(Batch batch);
   Task<std::vector<std::byte>> fetch_part(BlockId block, Interval bytes);
   Task<std::vector<std::byte>> await_part(std::shared_ptr<PrefetchedParts::Part> part,

@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "storage/codec/image.h"
+#include "storage/codec/encoded_block.h"
 
 namespace epocharray {
 namespace {
@@ -74,7 +74,7 @@ Task<Buffer> View::allocate() {
   }
 }
 
-/// Every frame is pinned or lent. Those that the claims and the piece log have borrowed come back
+/// Every frame is pinned or lent. Those that the claims and the part log have borrowed come back
 /// when they are asked for, and those of loads by themselves.
 void View::recall_frames() {
   if (cache_.lent_frames() <= scratch_frames_ + write_buffers_.cache_frames()) {
@@ -145,9 +145,9 @@ Task<> View::load(BlockId block, std::shared_ptr<Load> load, Buffer frame) {
 Task<Buffer> View::assemble(BlockId block, Writer::Own own, Buffer frame) {
   if (own.discarded) {
     std::memset(frame.data(), 0, frame.size());
-  } else if (own.holders) {
+  } else if (own.replicas) {
     co_await read_back(block, own, frame);
-    apply_pieces(own.pieces_in_outbox, frame.span());
+    apply_parts(own.parts_in_outbox, frame.span());
   } else {
     frame = co_await sharing_.committed(block, std::move(frame), fetcher_);
   }
@@ -160,10 +160,10 @@ Task<> View::read_back(BlockId block, const Writer::Own& own, Buffer into) {
   request.mutable_read_back()->set_block(raw(block));
   if (own.written) *request.mutable_read_back()->mutable_written() = wire::encode(*own.written);
   const Payload none;
-  const WorkerId nearer = own.holders.includes(peers_.self()) ? peers_.self() : own.holders.owner;
-  for (const WorkerId holder : {nearer, own.holders.other_than(nearer)}) {
-    if (holder == WorkerId::none) continue;
-    const Answer answer = co_await peers_.call(holder, request, none, into);
+  const WorkerId nearer = own.replicas.includes(peers_.self()) ? peers_.self() : own.replicas.owner;
+  for (const WorkerId replica : {nearer, own.replicas.other_than(nearer)}) {
+    if (replica == WorkerId::none) continue;
+    const Answer answer = co_await peers_.call(replica, request, none, into);
     const Buffer& bytes = answer.payload.bytes;
     if (answer.head.fetched().status() == wire::Fetched::DATA) {
       if (bytes.size() != into.size()) throw Malformed("block");
@@ -264,18 +264,18 @@ const std::byte* View::committed(BlockId block) const {
   return entry.frame.data();
 }
 
-void View::keep_for_peers(BlockId block, const Buffer& image) {
+void View::keep_for_peers(BlockId block, const Buffer& encoded) {
   if (Cache::Entry* entry = cache_.find(block)) return cache_.note_reuse(*entry);
   if (loads_.contains(block) || writer_.may_have_written(block)) return;
   if (Buffer frame = cache_.try_allocate()) {
-    scope_.spawn(expand_for_peers(block, image, std::move(frame)));
+    scope_.spawn(expand_for_peers(block, encoded, std::move(frame)));
   }
 }
 
-Task<> View::expand_for_peers(BlockId block, Buffer image, Buffer frame) {
+Task<> View::expand_for_peers(BlockId block, Buffer encoded, Buffer frame) {
   bool is_sound = false;
   OffLoop expanding(context_.loop, frame.size(),
-                    [&] { is_sound = expand(image.span(), frame.span()); });
+                    [&] { is_sound = expand(encoded.span(), frame.span()); });
   co_await expanding.done();
   // The program may have come to the block meanwhile.
   if (!is_sound || cache_.find(block) != nullptr || loads_.contains(block) ||
@@ -303,11 +303,11 @@ bool View::load_for_child(BlockId block) {
 
 Task<> View::arrival(BlockId block) {
   const auto running = loads_.find(block);
-  // A load of own writes can't be passed on, and may be waiting for the asker's merge.
+  // A load of own writes can't be passed on, and may be waiting for the requester's merge.
   if (running == loads_.end() || writer_.may_have_written(block)) co_return;
   const std::shared_ptr<Load> load = running->second;
   sharing_.stop_awaiting(block);
-  // Bounded, since the two holders' trees of relays could together form a circle.
+  // Bounded, since the two replicas' trees of relays could together form a circle.
   co_await load->finished.wait_for(context_.settings.failure_timeout);
 }
 

@@ -7,7 +7,7 @@
 
 #include "data/fetch/block_server.h"
 #include "data/sharing/machine_sharing.h"
-#include "data/view/piece.h"
+#include "data/view/segment.h"
 #include "data/view/write_buffers.h"
 #include "data/write/writer.h"
 
@@ -44,14 +44,14 @@ class View final : public CachedBlocks {
   /// Ends prefetching for this epoch, and waits for the loads that are under way.
   Task<> close();
   /// For a sync during which reads go on. From now on a load of a block that this worker has
-  /// written waits until the commit cancels it, since the holders are about to merge those bytes
+  /// written waits until the commit cancels it, since the replicas are about to merge those bytes
   /// with other workers'. Returns when no such load is under way.
   Task<> close_own_writes();
 
   const std::byte* committed(BlockId block) const override;
   Task<> arrival(BlockId block) override;
   bool load_for_child(BlockId block) override;
-  void keep_for_peers(BlockId block, const Buffer& image) override;
+  void keep_for_peers(BlockId block, const Buffer& encoded) override;
 
  private:
   struct Load {
@@ -69,7 +69,7 @@ class View final : public CachedBlocks {
   Task<> load(BlockId block, std::shared_ptr<Load> load, Buffer frame);
   Task<Buffer> assemble(BlockId block, Writer::Own own, Buffer frame);
   Task<> read_back(BlockId block, const Writer::Own& own, Buffer into);
-  Task<> expand_for_peers(BlockId block, Buffer image, Buffer frame);
+  Task<> expand_for_peers(BlockId block, Buffer encoded, Buffer frame);
   Cache::Entry& install(BlockId block, Buffer frame, Arrival arrival);
   bool is_visible(BlockId block) const;
   Task<> prefetch_for_ever();

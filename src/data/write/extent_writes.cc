@@ -44,8 +44,8 @@ void WriteSummary::add(ExtentId extent, const ExtentWrites& writes, Placement be
     if ((writes.touched & mask_of(block)) == 0) continue;
     blocks.add(raw(block));
     if (is_released || (writes.discarded & mask_of(block)) == 0) continue;
-    for (const WorkerId holder : {target.owner, target.backup}) {
-      if (holder != WorkerId::none) discards[holder].add(raw(block));
+    for (const WorkerId replica : {target.owner, target.backup}) {
+      if (replica != WorkerId::none) discards[replica].add(raw(block));
     }
   }
   if (is_released) {

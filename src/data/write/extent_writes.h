@@ -35,7 +35,7 @@ struct WriteSummary {
 
   RunWriter blocks;  ///< Those that change.
   RunWriter moves;   ///< From extents to their new placements.
-  /// The discarded blocks, by the holder that has yet to hear of them.
+  /// The discarded blocks, by the replica that has yet to hear of them.
   std::map<WorkerId, RunWriter> discards;
   /// How many extents were discarded whole. Those move to no placement, which frees them.
   uint64_t extents_released = 0;

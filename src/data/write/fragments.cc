@@ -5,12 +5,12 @@
 namespace epocharray {
 namespace {
 
-/// Of a piece's offset and size together.
-constexpr uint32_t kMaxPieceHeadBytes = 8;
+/// Of a part's offset and size together.
+constexpr uint32_t kMaxPartHeadBytes = 8;
 /// A fragment's length is written last, so it always takes this many bytes.
 constexpr size_t kLengthBytes = 3;
 
-/// Returns where the pieces begin.
+/// Returns where the parts begin.
 size_t begin_fragment(std::string& out, BlockId block) {
   append_varint(out, raw(block));
   out.append(kLengthBytes, '\0');
@@ -28,20 +28,20 @@ void end_fragment(std::string& out, size_t start) {
 }  // namespace
 
 void append_fragments(std::string& out, BlockId block, const IntervalSet& bytes,
-                      std::span<const std::byte> image) {
-  const size_t most_bytes = max_fragment_bytes(static_cast<uint32_t>(image.size()));
+                      std::span<const std::byte> encoded) {
+  const size_t most_bytes = max_fragment_bytes(static_cast<uint32_t>(encoded.size()));
   size_t start = begin_fragment(out, block);
   for (Interval rest : bytes) {
     while (rest.size() > 0) {
-      if (out.size() - start + kMaxPieceHeadBytes >= most_bytes) {
+      if (out.size() - start + kMaxPartHeadBytes >= most_bytes) {
         end_fragment(out, start);
         start = begin_fragment(out, block);
       }
-      const size_t room = most_bytes - (out.size() - start) - kMaxPieceHeadBytes;
+      const size_t room = most_bytes - (out.size() - start) - kMaxPartHeadBytes;
       const auto size = static_cast<uint32_t>(std::min<size_t>(rest.size(), room));
       append_varint(out, rest.begin);
       append_varint(out, size);
-      out.append(reinterpret_cast<const char*>(image.data()) + rest.begin, size);
+      out.append(reinterpret_cast<const char*>(encoded.data()) + rest.begin, size);
       rest.begin += size;
     }
   }
@@ -59,11 +59,11 @@ Fragment take_fragment(std::string_view& bytes, uint32_t block_bytes) {
   return fragment;
 }
 
-void apply_pieces(std::string_view pieces, std::span<std::byte> block) {
-  for_each_piece(pieces, static_cast<uint32_t>(block.size()),
-                 [&](uint32_t offset, std::string_view bytes) {
-                   std::memcpy(block.data() + offset, bytes.data(), bytes.size());
-                 });
+void apply_parts(std::string_view parts, std::span<std::byte> block) {
+  for_each_part(parts, static_cast<uint32_t>(block.size()),
+                [&](uint32_t offset, std::string_view bytes) {
+                  std::memcpy(block.data() + offset, bytes.data(), bytes.size());
+                });
 }
 
 }  // namespace epocharray

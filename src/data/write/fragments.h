@@ -1,7 +1,7 @@
-// The form in which parts of blocks travel, and in which they wait at their holders.
+// The form in which parts of blocks travel, and in which they wait at their replicas.
 //
-// A *piece* is an offset in a block, a size, and that many bytes. A *fragment* is a block's number,
-// a length, and that many bytes of pieces. All numbers are varints. Pieces apply in their order, so
+// A *part* is an offset in a block, a size, and that many bytes. A *fragment* is a block's number,
+// a length, and that many bytes of parts. All numbers are varints. Parts apply in their order, so
 // those of one block can be joined by putting them back to back.
 #pragma once
 
@@ -13,37 +13,37 @@
 
 namespace epocharray {
 
-/// The most bytes of pieces in one fragment. Fragments are never split, so they must be small
+/// The most bytes of parts in one fragment. Fragments are never split, so they must be small
 /// enough to fill a message or a page with little waste.
 constexpr uint32_t max_fragment_bytes(uint32_t block_bytes) { return block_bytes / 4 - 16; }
 
 struct Fragment {
   BlockId block{};
-  std::string_view pieces;
+  std::string_view parts;
 };
 
-/// Appends as many fragments as it takes to hold these bytes of a block's `image`.
+/// Appends as many fragments as it takes to hold these bytes of a block's `encoded`.
 void append_fragments(std::string& out, BlockId block, const IntervalSet& bytes,
-                      std::span<const std::byte> image);
+                      std::span<const std::byte> encoded);
 
 /// Cuts the first fragment off `bytes`. Throws Malformed.
 Fragment take_fragment(std::string_view& bytes, uint32_t block_bytes);
 
-/// Calls `visit(offset, bytes)` for each piece. Throws Malformed.
+/// Calls `visit(offset, bytes)` for each part. Throws Malformed.
 template <class Visitor>
-void for_each_piece(std::string_view pieces, uint32_t block_bytes, const Visitor& visit) {
-  while (!pieces.empty()) {
-    const uint64_t offset = take_varint(pieces);
-    const uint64_t size = take_varint(pieces);
-    if (size > pieces.size() || offset > block_bytes || size > block_bytes - offset) {
+void for_each_part(std::string_view parts, uint32_t block_bytes, const Visitor& visit) {
+  while (!parts.empty()) {
+    const uint64_t offset = take_varint(parts);
+    const uint64_t size = take_varint(parts);
+    if (size > parts.size() || offset > block_bytes || size > block_bytes - offset) {
       throw Malformed("piece of a block");
     }
-    visit(static_cast<uint32_t>(offset), pieces.substr(0, size));
-    pieces.remove_prefix(size);
+    visit(static_cast<uint32_t>(offset), parts.substr(0, size));
+    parts.remove_prefix(size);
   }
 }
 
-/// Copies the pieces into the block.
-void apply_pieces(std::string_view pieces, std::span<std::byte> block);
+/// Copies the parts into the block.
+void apply_parts(std::string_view parts, std::span<std::byte> block);
 
 }  // namespace epocharray

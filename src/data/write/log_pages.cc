@@ -59,8 +59,8 @@ std::optional<LogPages::Id> LogPages::try_make_fresh() {
 
 bool LogPages::try_borrow(Page& page, size_t most_frames) {
   if (borrowed_frames_ >= most_frames || context_.loop.now() < borrows_from_) return false;
-  const bool spares_reused = page.is_fresh && fresh_pages_ >= cache_.frames() / kEvictingDivisor;
-  page.buffer = cache_.try_allocate(spares_reused);
+  const bool keep_reused = page.is_fresh && fresh_pages_ >= cache_.frames() / kEvictingDivisor;
+  page.buffer = cache_.try_allocate(keep_reused);
   if (!page.buffer) return false;
   page.is_borrowed = true;
   ++borrowed_frames_;

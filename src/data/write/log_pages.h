@@ -1,4 +1,4 @@
-// The memory and the disk behind the PieceLog.
+// The memory and the disk behind the PartLog.
 #pragma once
 
 #include <absl/container/node_hash_map.h>

@@ -5,7 +5,7 @@
 
 #include "base/run_list.h"
 #include "data/claims/arbiter.h"
-#include "storage/codec/image.h"
+#include "storage/codec/encoded_block.h"
 
 namespace epocharray {
 namespace {
@@ -22,7 +22,7 @@ constexpr const char* kNoSoundCopy =
 }  // namespace
 
 Merger::Merger(Context& context, Store& store, const Catalogue& committed, Fetcher& fetcher,
-               PieceLog& log, BufferPool& merging, BufferPool& bases, Scope& scope)
+               PartLog& log, BufferPool& merging, BufferPool& bases, Scope& scope)
     : context_(context),
       store_(store),
       committed_(committed),
@@ -32,28 +32,28 @@ Merger::Merger(Context& context, Store& store, const Catalogue& committed, Fetch
       bases_(bases),
       scope_(scope),
       block_bytes_(store.block_bytes()),
-      turn_ended_(context.loop) {}
+      block_unlocked_(context.loop) {}
 
 // A turn needs no guard: whatever makes a task here fail or be cancelled ends the epoch.
-Task<> Merger::take_turn(BlockId block) {
-  while (!busy_.insert(block).second) co_await turn_ended_.wait();
+Task<> Merger::lock_block(BlockId block) {
+  while (!busy_.insert(block).second) co_await block_unlocked_.wait();
 }
 
-void Merger::end_turn(BlockId block) {
+void Merger::unlock_block(BlockId block) {
   EA_CHECK(busy_.erase(block) == 1);
-  turn_ended_.notify_all();
+  block_unlocked_.notify_all();
 }
 
 Task<> Merger::write(Incoming call) {
   const BlockId block{call.request().write().block()};
-  Payload image = call.take_payload();
-  if (!is_image(image.bytes.span(), block_bytes_)) throw Malformed("write");
-  co_await take_turn(block);
+  Payload encoded = call.take_payload();
+  if (!is_encoded_block(encoded.bytes.span(), block_bytes_)) throw Malformed("write");
+  co_await lock_block(block);
   log_.forget(block);
   damaged_.erase(block);
   context_.counters.add(Counter::disk_writes);
-  co_await store_.stage(block, std::move(image.bytes), image.checksum);
-  end_turn(block);
+  co_await store_.stage(block, std::move(encoded.bytes), encoded.checksum);
+  unlock_block(block);
   call.reply();
 }
 
@@ -62,16 +62,17 @@ Task<> Merger::write_parts(Incoming call) {
   bool has_begun_blocks = false;
   for (std::string_view rest = payload.view(); !rest.empty();) {
     const Fragment fragment = take_fragment(rest, block_bytes_);
-    PieceLog::Appended outcome = log_.try_append(fragment);
-    for (; outcome == PieceLog::Appended::no_room; outcome = log_.try_append(fragment)) {
+    PartLog::Appended outcome = log_.try_append(fragment);
+    for (; outcome == PartLog::Appended::no_room; outcome = log_.try_append(fragment)) {
       // The merges that are under way will free memory, and their blocks need not be spilled.
-      Task<> room = merges_from_memory_ > 0 ? turn_ended_.wait_for(kRetryPause) : log_.make_room();
+      Task<> room =
+          merges_from_memory_ > 0 ? block_unlocked_.wait_for(kRetryPause) : log_.make_room();
       co_await room;
     }
-    has_begun_blocks = has_begun_blocks || outcome == PieceLog::Appended::first;
-    if (outcome == PieceLog::Appended::ripe_in_memory) {
+    has_begun_blocks = has_begun_blocks || outcome == PartLog::Appended::first;
+    if (outcome == PartLog::Appended::complete_in_memory) {
       scope_.spawn(merge_from_memory(fragment.block));
-    } else if (outcome == PieceLog::Appended::ripe_on_disk) {
+    } else if (outcome == PartLog::Appended::complete_on_disk) {
       merge_in_background({&fragment.block, 1});
     }
   }
@@ -87,7 +88,7 @@ Task<> Merger::write_parts(Incoming call) {
 Task<> Merger::wait_for_queued_disk_work() {
   const size_t queued = merges_from_memory_ + backlog_mergers_ + backlog_.size();
   const uint64_t due = merges_ended_ + std::min(queued, kMaxAwaitedMerges);
-  while (merges_ended_ < due) co_await turn_ended_.wait();
+  while (merges_ended_ < due) co_await block_unlocked_.wait();
   co_await log_.wait_for_spill();
 }
 
@@ -95,13 +96,13 @@ Task<> Merger::wait_for_room_in_log() {
   for (;;) {
     if (backlog_mergers_ == 0 && log_.wants_merging()) merge_in_background(log_.blocks());
     if (!log_.is_full()) co_return;
-    co_await turn_ended_.wait_for(kRetryPause);
+    co_await block_unlocked_.wait_for(kRetryPause);
   }
 }
 
 Task<> Merger::merge_from_memory(BlockId block) {
   ++merges_from_memory_;
-  co_await merge_in_turn(block);
+  co_await lock_and_merge(block);
   --merges_from_memory_;
 }
 
@@ -117,38 +118,38 @@ Task<> Merger::merge_backlog() {
   while (!backlog_.empty()) {
     const BlockId block = backlog_.front();
     backlog_.pop_front();
-    co_await merge_in_turn(block);
+    co_await lock_and_merge(block);
   }
   --backlog_mergers_;
-  turn_ended_.notify_all();
+  block_unlocked_.notify_all();
 }
 
-Task<> Merger::merge_in_turn(BlockId block) {
-  co_await take_turn(block);
+Task<> Merger::lock_and_merge(BlockId block) {
+  co_await lock_block(block);
   co_await merge(block);
   ++merges_ended_;
-  end_turn(block);
+  unlock_block(block);
 }
 
 /// If any part of the block is waiting, lays those over its present bytes and stages the result.
 Task<> Merger::merge(BlockId block) {
   EA_CHECK(busy_.contains(block));
   if (!log_.contains(block)) co_return;
-  const Buffer image = co_await merging_.acquire();
-  const IntervalSet gaps = co_await log_.replay(block, image);
+  const Buffer encoded = co_await merging_.acquire();
+  const IntervalSet gaps = co_await log_.replay(block, encoded);
   if (gaps.empty()) damaged_.erase(block);
-  if (!gaps.empty()) co_await fill_gaps(block, gaps, image);
+  if (!gaps.empty()) co_await fill_gaps(block, gaps, encoded);
   context_.counters.add(Counter::disk_writes);
-  co_await compress_and_stage(block, image);
+  co_await compress_and_stage(block, encoded);
 }
 
 Task<> Merger::compress_and_stage(BlockId block, const Buffer& bytes) {
-  const Payload image = co_await make_image(context_.loop, bytes.data(), bytes);
-  co_await store_.stage(block, image.bytes, image.checksum);
+  const Payload encoded = co_await encode_block(context_.loop, bytes.data(), bytes);
+  co_await store_.stage(block, encoded.bytes, encoded.checksum);
 }
 
 /// If the present bytes can't be had, the epoch must not commit. But only the prepare can wait for
-/// a copy that is away: here a writer is waiting, and would accuse this worker. So the gaps become
+/// a copy that is away: here a writer is waiting, and would suspect this worker. So the gaps become
 /// zeros, and `finish` reports the error.
 Task<> Merger::fill_gaps(BlockId block, const IntervalSet& gaps, Buffer into) {
   context_.counters.add(Counter::merges_with_base);
@@ -164,7 +165,7 @@ Task<> Merger::fill_gaps(BlockId block, const IntervalSet& gaps, Buffer into) {
   }
 }
 
-/// If this worker is still rebuilding the extent, the committed bytes come from the other holder.
+/// If this worker is still rebuilding the extent, the committed bytes come from the other replica.
 Task<Buffer> Merger::present_bytes(BlockId block) {
   Buffer buffer = co_await bases_.acquire();
   if (!store_.is_staged(block)) co_return co_await fetcher_.committed(block, std::move(buffer));
@@ -182,14 +183,14 @@ void Merger::note_damaged(BlockId block) {
   }
 }
 
-Task<> Merger::restore(BlockId block, Peers& peers, WorkerId other_holder) {
+Task<> Merger::restore(BlockId block, Peers& peers, WorkerId other_replica) {
   const Buffer buffer = co_await merging_.acquire();
   Fetched fetched;
-  if (other_holder != WorkerId::none) {
-    fetched = co_await fetch_image(peers, other_holder, block, wire::Fetch::STAGED, buffer);
+  if (other_replica != WorkerId::none) {
+    fetched = co_await fetch_encoded(peers, other_replica, block, wire::Fetch::STAGED, buffer);
   }
   if (fetched.status != wire::Fetched::DATA) throw StagedBlockLost(kNoSoundCopy);
-  co_await store_.stage(block, fetched.image.bytes, fetched.image.checksum);
+  co_await store_.stage(block, fetched.encoded.bytes, fetched.encoded.checksum);
   damaged_.erase(block);
   context_.counters.add(Counter::staged_blocks_restored);
 }
@@ -201,11 +202,11 @@ Task<> Merger::zero(Incoming call) {
     // at most the end of one extent and the start of the next.
     if (reader.peek()->end - reader.peek()->begin >= 2 * kExtentBlocks) throw Malformed("discard");
     const BlockId block{reader.peek()->begin};
-    co_await take_turn(block);
+    co_await lock_block(block);
     log_.forget(block);
     damaged_.erase(block);
     store_.stage_zeros(block);
-    end_turn(block);
+    unlock_block(block);
   }
   call.reply();
 }
@@ -214,7 +215,7 @@ Task<> Merger::read_back(Incoming call, Peers& peers, const Layout& layout) {
   const wire::ReadBack& asked = call.request().read_back();
   const BlockId block{asked.block()};
   IntervalSet own = wire::decode(asked.written(), block_bytes_);
-  co_await take_turn(block);
+  co_await lock_block(block);
   co_await merge(block);
   if (!store_.is_staged(block)) {
     own = {};
@@ -226,7 +227,7 @@ Task<> Merger::read_back(Incoming call, Peers& peers, const Layout& layout) {
   const Buffer staged = co_await merging_.acquire();
   bool is_sound = true;
   if (!own.empty()) is_sound = co_await read_staged(block, staged);
-  end_turn(block);
+  unlock_block(block);
   if (!is_sound) co_return reply_fetched(call, wire::Fetched::CORRUPT);
   co_await reply_with_own_bytes(call, std::move(own), staged);
 }
@@ -255,27 +256,27 @@ Task<> Merger::reply_with_own_bytes(Incoming& call, IntervalSet own, Buffer stag
 
 Task<> Merger::fetch_staged(Incoming call, BufferPool& buffers) {
   const BlockId block{call.request().fetch().block()};
-  co_await take_turn(block);
+  co_await lock_block(block);
   co_await merge(block);
   // Only now: a merge may need a peer, whose merges may need one of these buffers.
   Buffer buffer = co_await buffers.acquire();
   Store::Read read{Store::Read::Status::corrupt};
   if (store_.is_staged(block) && !damaged_.contains(block)) {
-    read = co_await store_.read_image(block, Store::Version::staged, buffer);
+    read = co_await store_.read_encoded(block, Store::Version::staged, buffer);
     if (read.status == Store::Read::Status::corrupt) note_damaged(block);
   }
-  end_turn(block);
+  unlock_block(block);
   if (read.status != Store::Read::Status::data) {
     co_return reply_fetched(call, wire::Fetched::CORRUPT);
   }
-  reply_fetched(call, wire::Fetched::DATA, {buffer.first(read.image_bytes), read.checksum});
+  reply_fetched(call, wire::Fetched::DATA, {buffer.first(read.encoded_bytes), read.checksum});
 }
 
 Task<> Merger::finish() {
   merge_in_background(log_.blocks());
-  while (backlog_mergers_ + merges_from_memory_ > 0) co_await turn_ended_.wait();
-  // The other holder's `restore` may have begun a merge here.
-  while (!busy_.empty()) co_await turn_ended_.wait();
+  while (backlog_mergers_ + merges_from_memory_ > 0) co_await block_unlocked_.wait();
+  // The other replica's `restore` may have begun a merge here.
+  while (!busy_.empty()) co_await block_unlocked_.wait();
   co_await log_.close();
   if (missing_base_) std::rethrow_exception(missing_base_);
 }

@@ -1,4 +1,4 @@
-// The holder's side of writes: turns the ranges that arrive into staged blocks.
+// The replica's side of writes: turns the ranges that arrive into staged blocks.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -8,25 +8,25 @@
 
 #include "cluster/metadata/catalogue.h"
 #include "data/fetch/fetcher.h"
-#include "data/write/piece_log.h"
+#include "data/write/part_log.h"
 
 namespace epocharray {
 
 /// The owner and the backup each merge for themselves. A whole block goes straight to the disk.
-/// Parts wait in the PieceLog, in the hope that the rest will follow. Only what never comes is
+/// Parts wait in the PartLog, in the hope that the rest will follow. Only what never comes is
 /// taken from the block's present bytes. It lives for one epoch, on the loop.
 class Merger {
  public:
   /// Blocks are put together in `merging`, and `bases` holds their present bytes meanwhile.
-  Merger(Context& context, Store& store, const Catalogue& committed, Fetcher& fetcher,
-         PieceLog& log, BufferPool& merging, BufferPool& bases, Scope& scope);
+  Merger(Context& context, Store& store, const Catalogue& committed, Fetcher& fetcher, PartLog& log,
+         BufferPool& merging, BufferPool& bases, Scope& scope);
 
   /// Each answers the request of its name in rpc/wire/messages.proto.
   Task<> write(Incoming call);
   Task<> write_parts(Incoming call);
   Task<> zero(Incoming call);
   Task<> read_back(Incoming call, Peers& peers, const Layout& layout);
-  /// Answers the other holder's `restore`, in one of `buffers`.
+  /// Answers the other replica's `restore`, in one of `buffers`.
   Task<> fetch_staged(Incoming call, BufferPool& buffers);
 
   /// Stages all that is still in the log. Throws DataUnavailable if any merge of the epoch lacked
@@ -34,16 +34,16 @@ class Merger {
   Task<> finish();
   /// The staged blocks that this disk could not read back. They must be restored before a commit.
   const std::set<BlockId>& damaged() const { return damaged_; }
-  /// After `finish`, when both holders have all of the block's writes: stages the other holder's
+  /// After `finish`, when both replicas have all of the block's writes: stages the other replica's
   /// copy in place of a damaged one. Throws StagedBlockLost if that is damaged too.
-  Task<> restore(BlockId block, Peers& peers, WorkerId other_holder);
+  Task<> restore(BlockId block, Peers& peers, WorkerId other_replica);
   /// After `finish`: zeroes everything from byte `offset` of `block` to the end of its extent.
   Task<> truncate(BlockId block, uint32_t offset);
 
  private:
   /// While a task has a block's turn, nobody else stages it.
-  Task<> take_turn(BlockId block);
-  void end_turn(BlockId block);
+  Task<> lock_block(BlockId block);
+  void unlock_block(BlockId block);
 
   Task<> wait_for_room_in_log();
   Task<> wait_for_queued_disk_work();
@@ -52,7 +52,7 @@ class Merger {
   Task<> merge_backlog();
   Task<bool> read_staged(BlockId block, Buffer into);
   Task<> reply_with_own_bytes(Incoming& call, IntervalSet own, Buffer staged);
-  Task<> merge_in_turn(BlockId block);
+  Task<> lock_and_merge(BlockId block);
   Task<> merge(BlockId block);
   Task<> compress_and_stage(BlockId block, const Buffer& bytes);
   Task<> fill_gaps(BlockId block, const IntervalSet& gaps, Buffer into);
@@ -63,16 +63,16 @@ class Merger {
   Store& store_;
   const Catalogue& committed_;
   Fetcher& fetcher_;
-  PieceLog& log_;
+  PartLog& log_;
   BufferPool& merging_;
   BufferPool& bases_;
   Scope& scope_;
   const uint32_t block_bytes_;
   absl::flat_hash_set<BlockId> busy_;
-  Signal turn_ended_;
+  Signal block_unlocked_;
   size_t merges_from_memory_ = 0;
   uint64_t merges_ended_ = 0;
-  /// Blocks whose pieces have to be read from the disk.
+  /// Blocks whose parts have to be read from the disk.
   std::deque<BlockId> backlog_;
   size_t backlog_mergers_ = 0;
   std::set<BlockId> damaged_;

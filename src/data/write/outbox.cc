@@ -5,7 +5,7 @@
 namespace epocharray {
 namespace {
 
-constexpr size_t kMaxParallelHolders = 256;
+constexpr size_t kMaxParallelReplicas = 256;
 /// A slot of the hash table, with its share of the empty ones.
 constexpr size_t kHeapBytesPerBlock = 48;
 
@@ -33,31 +33,31 @@ Outbox::Outbox(Context& context, Peers& peers, uint32_t block_bytes, size_t roun
   scope.spawn(send_for_ever());
 }
 
-void Outbox::add(BlockId block, Placement holders, const IntervalSet& bytes,
-                 const std::byte* image) {
+void Outbox::add(BlockId block, Placement replicas, const IntervalSet& bytes,
+                 const std::byte* encoded) {
   const auto offset = static_cast<uint32_t>(filling_.fragments.size());
-  append_fragments(filling_.fragments, block, bytes, {image, block_bytes_});
+  append_fragments(filling_.fragments, block, bytes, {encoded, block_bytes_});
   const auto size = static_cast<uint32_t>(filling_.fragments.size()) - offset;
   const auto part = static_cast<uint32_t>(filling_.parts.size());
   filling_.parts.push_back({offset, size});
 
-  const auto [found, is_new] = filling_.blocks.try_emplace(block, Round::Block{holders, part});
+  const auto [found, is_new] = filling_.blocks.try_emplace(block, Round::Block{replicas, part});
   if (!is_new) filling_.parts[found->second.last_part].next = part;
   found->second.last_part = part;
   found->second.bytes += size;
   if (filling_.heap_bytes() >= round_bytes_ / 2) hurry();
 }
 
-std::string Outbox::pieces_of(BlockId block) const {
-  std::string pieces;
+std::string Outbox::parts_of(BlockId block) const {
+  std::string parts;
   for (const Round* round : {&sending_, &filling_}) {
     const auto found = round->blocks.find(block);
     if (found == round->blocks.end()) continue;
     round->for_each_part(found->second, [&](std::string_view fragments) {
-      while (!fragments.empty()) pieces += take_fragment(fragments, block_bytes_).pieces;
+      while (!fragments.empty()) parts += take_fragment(fragments, block_bytes_).parts;
     });
   }
-  return pieces;
+  return parts;
 }
 
 void Outbox::hurry() {
@@ -70,13 +70,13 @@ Task<> Outbox::send_for_ever() {
     is_due_ = false;
     std::swap(filling_, sending_);
     changed_.notify_all();
-    TaskGroup holders(context_.loop);
+    TaskGroup replicas(context_.loop);
     std::map<WorkerId, Messages> round = pack_round();
-    for (auto& [holder, messages] : round) {
-      holders.spawn(deliver(holder, std::move(messages)));
-      co_await holders.wait(kMaxParallelHolders);
+    for (auto& [replica, messages] : round) {
+      replicas.spawn(deliver(replica, std::move(messages)));
+      co_await replicas.wait(kMaxParallelReplicas);
     }
-    co_await holders.wait();
+    co_await replicas.wait();
     sending_.fragments.clear();
     sending_.parts.clear();
     sending_.blocks.clear();
@@ -91,12 +91,12 @@ std::map<WorkerId, Outbox::Messages> Outbox::pack_round() const {
   std::map<WorkerId, Messages> round;
   for (const Round::Block* block : blocks) {
     if (block == nullptr) continue;
-    for (const WorkerId holder : {block->holders.owner, block->holders.backup}) {
-      if (holder != WorkerId::none) pack_block(*block, round[holder]);
+    for (const WorkerId replica : {block->replicas.owner, block->replicas.backup}) {
+      if (replica != WorkerId::none) pack_block(*block, round[replica]);
     }
   }
   size_t messages = 0;
-  for (const auto& [holder, own] : round) messages += own.size();
+  for (const auto& [replica, own] : round) messages += own.size();
   context_.counters.add(Counter::part_messages, messages);
   return round;
 }
@@ -123,13 +123,13 @@ void Outbox::pack_block(const Round::Block& block, Messages& messages) const {
   });
 }
 
-Task<> Outbox::deliver(WorkerId holder, Messages messages) {
+Task<> Outbox::deliver(WorkerId replica, Messages messages) {
   wire::Request request;
   request.mutable_write_parts();
   TaskGroup calls(context_.loop);
   for (Message& message : messages) {
     if (message.continues_block) co_await calls.wait();
-    calls.spawn(peers_.tell(holder, request, Payload::of(Buffer::of(std::move(message.payload)))));
+    calls.spawn(peers_.tell(replica, request, Payload::of(Buffer::of(std::move(message.payload)))));
   }
   co_await calls.wait();
 }

@@ -1,4 +1,4 @@
-// Parts of blocks on their way to their holders.
+// Parts of blocks on their way to their replicas.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -11,8 +11,8 @@ namespace epocharray {
 
 /// A part is copied in here, and needs no frame of the cache from then on. Parts leave in *rounds*:
 /// one is being filled while the one before is being delivered. A round packs all that it has for
-/// a holder into as few messages as possible, whichever blocks and extents they are of. So the cost
-/// of a part does not depend on the order of the writes, and a block's parts arrive in order.
+/// a replica into as few messages as possible, whichever blocks and extents they are of. So the
+/// cost of a part does not depend on the order of the writes, and a block's parts arrive in order.
 ///
 /// It lives for one epoch, on the loop.
 class Outbox {
@@ -22,15 +22,15 @@ class Outbox {
 
   /// Whether the caller must wait for `changed` before it adds more.
   bool is_full() const { return filling_.heap_bytes() >= round_bytes_; }
-  /// `image` is the whole block.
-  void add(BlockId block, Placement holders, const IntervalSet& bytes, const std::byte* image);
+  /// `encoded` is the whole block.
+  void add(BlockId block, Placement replicas, const IntervalSet& bytes, const std::byte* encoded);
 
   /// Whether any part of the block has yet to be acknowledged.
   bool contains(BlockId block) const {
     return filling_.blocks.contains(block) || sending_.blocks.contains(block);
   }
-  /// Those parts, as pieces.
-  std::string pieces_of(BlockId block) const;
+  /// Those parts, as parts.
+  std::string parts_of(BlockId block) const;
   bool empty() const { return filling_.blocks.empty() && sending_.blocks.empty(); }
 
   /// Has all that it holds now sent, without waiting for more.
@@ -48,7 +48,7 @@ class Outbox {
       uint32_t next = kNone;
     };
     struct Block {
-      Placement holders;
+      Placement replicas;
       uint32_t first_part = 0;
       uint32_t last_part = 0;
       uint32_t bytes = 0;
@@ -71,7 +71,7 @@ class Outbox {
   Task<> send_for_ever();
   std::map<WorkerId, Messages> pack_round() const;
   void pack_block(const Round::Block& block, Messages& messages) const;
-  Task<> deliver(WorkerId holder, Messages messages);
+  Task<> deliver(WorkerId replica, Messages messages);
 
   Context& context_;
   Peers& peers_;

@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kLeastBacklogBytes = 256 << 20;
 constexpr size_t kBacklogOverFlights = 3;
 constexpr size_t kMaxParallelDiscards = 32;
-/// The draft whose flush a permit waits for may be discarded or replaced by another thread.
+/// The dirty block whose flush a permit waits for may be discarded or replaced by another thread.
 constexpr Duration kRetryPause = std::chrono::milliseconds(10);
 
 }  // namespace
@@ -30,13 +30,13 @@ Writer::Writer(Context& context, Peers& peers, const Layout& layout, Placer& pla
       scope_(space.scope),
       block_bytes_(static_cast<uint32_t>(buffers.buffer_bytes())),
       extents_(space),
-      drafts_(context.loop, cache,
-              {.block_bytes = block_bytes_,
-               .burst_blocks = std::min<size_t>(kExtentBlocks, buffers.count() / 2),
-               .max_backlog_blocks = std::max<size_t>(kLeastBacklogBytes / block_bytes_,
-                                                      kBacklogOverFlights * buffers.count()),
-               .max_heap_bytes = space.memory_bytes,
-               .is_finished = [this](BlockId block) { return is_finished(block); }}),
+      dirty_blocks_(context.loop, cache,
+                    {.block_bytes = block_bytes_,
+                     .burst_blocks = std::min<size_t>(kExtentBlocks, buffers.count() / 2),
+                     .max_backlog_blocks = std::max<size_t>(kLeastBacklogBytes / block_bytes_,
+                                                            kBacklogOverFlights * buffers.count()),
+                     .max_heap_bytes = space.memory_bytes,
+                     .is_finished = [this](BlockId block) { return is_finished(block); }}),
       outbox_(context, peers, block_bytes_,
               std::max<size_t>(space.memory_bytes / 2, 2 * block_bytes_), scope_),
       flushed_(context.loop) {
@@ -46,15 +46,15 @@ Writer::Writer(Context& context, Peers& peers, const Layout& layout, Placer& pla
 // ---- Writing
 
 Task<Writer::Permit> Writer::permit(ExtentId extent) {
-  while (drafts_.is_overfull() && drafts_.next_due() != nullptr) {
-    drafts_.became_due().notify_all();
+  while (dirty_blocks_.is_overfull() && dirty_blocks_.next_due() != nullptr) {
+    dirty_blocks_.became_due().notify_all();
     co_await flushed_.wait_for(kRetryPause);
   }
   co_return co_await extents_.open(extent);
 }
 
 std::optional<Writer::Permit> Writer::try_permit(ExtentId extent) {
-  if (drafts_.is_overfull()) return std::nullopt;
+  if (dirty_blocks_.is_overfull()) return std::nullopt;
   return extents_.try_open(extent);
 }
 
@@ -68,7 +68,7 @@ void Writer::write(const Permit& permit, Cache::Entry& entry, uint32_t offset,
     written.end = block_bytes_;
   }
   if ((permit->discarded & mask_of(entry.block)) != 0) {
-    // The zeros become ordinary bytes of the draft, so that they can't overtake this write.
+    // The zeros become ordinary bytes of the dirty block, so that they can't overtake this write.
     if (!cache_.is_visible(entry)) std::memset(frame, 0, block_bytes_);
     written = {0, block_bytes_};
   }
@@ -82,7 +82,7 @@ void Writer::replace(const Permit& permit, BlockId block, Buffer frame, uint32_t
     if (!cache_.try_take(*entry)) {
       return write(permit, *entry, 0, frame.span().first(used_bytes), used_bytes);
     }
-    drafts_.forget(block);
+    dirty_blocks_.forget(block);
   }
   std::memset(frame.data() + used_bytes, 0, block_bytes_ - used_bytes);
   record(*permit, cache_.insert(block, std::move(frame), arrival), {0, block_bytes_});
@@ -91,16 +91,16 @@ void Writer::replace(const Permit& permit, BlockId block, Buffer frame, uint32_t
 void Writer::record(ExtentWrites& writes, Cache::Entry& entry, Interval bytes) {
   const bool was_rewritten = is_rewritten(writes);
   writes.discarded &= ~mask_of(entry.block);
-  writes.add(entry.block, drafts_.add(entry, bytes) ? Interval{0, block_bytes_} : bytes,
+  writes.add(entry.block, dirty_blocks_.add(entry, bytes) ? Interval{0, block_bytes_} : bytes,
              block_bytes_);
-  if (!was_rewritten && is_rewritten(writes)) drafts_.reconsider(extent_of(entry.block));
+  if (!was_rewritten && is_rewritten(writes)) dirty_blocks_.reconsider(extent_of(entry.block));
 }
 
 void Writer::discard(const Permit& permit, BlockId block) {
   permit->add(block, {0, block_bytes_}, block_bytes_);
   permit->discarded |= mask_of(block);
   disturb(block);
-  drafts_.forget(block);
+  dirty_blocks_.forget(block);
 }
 
 // ---- Writing straight into the Outbox
@@ -108,37 +108,37 @@ void Writer::discard(const Permit& permit, BlockId block) {
 Task<Writer::Permit> Writer::permit_to_post(ExtentId extent) {
   Permit writes = co_await extents_.open(extent);
   if (!writes->target) {
-    const Claimant::OpenBook book = co_await claimant_.open(extent);
+    const Claimant::OpenClaimState state = co_await claimant_.open(extent);
     target_of(extent, *writes);
   }
   co_return std::move(writes);
 }
 
 Task<> Writer::wait_to_post(BlockId block) {
-  Signal& progress = drafts_.is_in_flight(block) ? flushed_ : outbox_.changed();
+  Signal& progress = dirty_blocks_.is_in_flight(block) ? flushed_ : outbox_.changed();
   co_await progress.wait();
 }
 
-/// A block that is cached is kept up to date, but does not become a draft.
+/// A block that is cached is kept up to date, but does not become a dirty block.
 std::byte* Writer::begin_post(const Permit& permit, BlockId block) {
   Cache::Entry* entry = cache_.find(block);
   if (entry != nullptr) {
     cache_.before_write(*entry);
   } else {
-    scratch_image_.resize(block_bytes_);
+    scratch_encoding_.resize(block_bytes_);
   }
-  std::byte* const image = entry != nullptr ? entry->frame.data() : scratch_image_.data();
+  std::byte* const encoded = entry != nullptr ? entry->frame.data() : scratch_encoding_.data();
   if ((permit->discarded & mask_of(block)) != 0 && (!entry || !cache_.is_visible(*entry))) {
-    std::memset(image, 0, block_bytes_);
+    std::memset(encoded, 0, block_bytes_);
   }
-  return image;
+  return encoded;
 }
 
 void Writer::post(const Permit& permit, BlockId block, const IntervalSet& bytes,
-                  const std::byte* image) {
+                  const std::byte* encoded) {
   if ((permit->discarded & mask_of(block)) != 0) {
     permit->discarded &= ~mask_of(block);
-    return post(permit, block, IntervalSet({0, block_bytes_}), image);
+    return post(permit, block, IntervalSet({0, block_bytes_}), encoded);
   }
   for (const Interval interval : bytes) {
     permit->add(block, interval, block_bytes_);
@@ -147,7 +147,7 @@ void Writer::post(const Permit& permit, BlockId block, const IntervalSet& bytes,
   permit->flushed |= mask_of(block);
   disturb(block);
   context_.counters.add(Counter::bytes_flushed, bytes.bytes());
-  outbox_.add(block, permit->target, bytes, image);
+  outbox_.add(block, permit->target, bytes, encoded);
 }
 
 // ---- When and where to flush
@@ -162,7 +162,7 @@ bool Writer::may_move(ExtentId extent, const ExtentWrites& writes) const {
 }
 
 /// A block that comes back after a flush is likely to come back again. And a flush would tie the
-/// extent to its old holders, just when the program may be rewriting all of it.
+/// extent to its old replicas, just when the program may be rewriting all of it.
 bool Writer::is_finished(BlockId block) const {
   const ExtentWrites* writes = extents_.peek(extent_of(block));
   return writes != nullptr && (writes->flushed & mask_of(block)) == 0 &&
@@ -183,9 +183,9 @@ Placement Writer::target_of(ExtentId extent, ExtentWrites& writes) {
 
 Task<> Writer::flush_for_ever() {
   for (;;) {
-    while (drafts_.next_due() == nullptr) co_await drafts_.became_due().wait();
+    while (dirty_blocks_.next_due() == nullptr) co_await dirty_blocks_.became_due().wait();
     Buffer buffer;
-    if (const Draft& next = *drafts_.next_due(); !drafts_.is_whole(next)) {
+    if (const DirtyBlock& next = *dirty_blocks_.next_due(); !dirty_blocks_.is_whole(next)) {
       while (outbox_.is_full()) co_await outbox_.changed().wait();
     } else if (outbox_.contains(next.block)) {
       // A whole block must not overtake its own earlier parts.
@@ -198,22 +198,23 @@ Task<> Writer::flush_for_ever() {
     } else {
       buffer = co_await buffers_.acquire();
     }
-    // The program goes on writing during each of these waits, so the draft is chosen after them.
-    if (drafts_.next_due() == nullptr) continue;
-    const ExtentId extent = extent_of(drafts_.next_due()->block);
+    // The program goes on writing during each of these waits, so the dirty block is chosen after
+    // them.
+    if (dirty_blocks_.next_due() == nullptr) continue;
+    const ExtentId extent = extent_of(dirty_blocks_.next_due()->block);
     const Permit writes = co_await extents_.open(extent);
-    const Claimant::OpenBook book = co_await claimant_.open(extent);
-    Draft* draft = drafts_.next_due();
-    if (draft == nullptr || extent_of(draft->block) != extent) continue;
-    const bool is_whole = drafts_.is_whole(*draft);
-    if (is_whole ? !buffer || outbox_.contains(draft->block) : outbox_.is_full()) continue;
+    const Claimant::OpenClaimState state = co_await claimant_.open(extent);
+    DirtyBlock* dirty = dirty_blocks_.next_due();
+    if (dirty == nullptr || extent_of(dirty->block) != extent) continue;
+    const bool is_whole = dirty_blocks_.is_whole(*dirty);
+    if (is_whole ? !buffer || outbox_.contains(dirty->block) : outbox_.is_full()) continue;
 
     const Placement target = target_of(extent, *writes);
-    writes->flushed |= mask_of(draft->block);
+    writes->flushed |= mask_of(dirty->block);
     if (is_whole) {
-      scope_.spawn(flush_whole(*draft, target, std::move(buffer)));
+      scope_.spawn(flush_whole(*dirty, target, std::move(buffer)));
     } else {
-      flush_part(*draft, target);
+      flush_part(*dirty, target);
     }
   }
 }
@@ -222,7 +223,7 @@ Task<> Writer::flush_for_ever() {
 /// end every block would travel alone.
 bool Writer::lacks_buffers_for_burst() const {
   return buffers_.available() < buffers_.count() / 2 &&
-         buffers_.available() < drafts_.due_in_extent();
+         buffers_.available() < dirty_blocks_.due_in_extent();
 }
 
 std::shared_ptr<Writer::Burst> Writer::join_burst(ExtentId extent) {
@@ -233,46 +234,46 @@ std::shared_ptr<Writer::Burst> Writer::join_burst(ExtentId extent) {
   return last_burst_;
 }
 
-Task<> Writer::flush_whole(Draft& draft, Placement target, Buffer buffer) {
-  const std::shared_ptr<Burst> burst = join_burst(extent_of(draft.block));
+Task<> Writer::flush_whole(DirtyBlock& dirty, Placement target, Buffer buffer) {
+  const std::shared_ptr<Burst> burst = join_burst(extent_of(dirty.block));
   wire::Request request;
-  const Payload payload = co_await take_whole(draft, buffer, *request.mutable_write());
+  const Payload payload = co_await take_whole(dirty, buffer, *request.mutable_write());
   if (--burst->images_missing == 0) burst->ready.notify_all();
   if (burst->images_missing > 0) co_await burst->ready.wait();
   TaskGroup sends(context_.loop);
-  for (const WorkerId holder : {target.backup, target.owner}) {
-    if (holder != WorkerId::none) sends.spawn(peers_.tell(holder, request, payload));
+  for (const WorkerId replica : {target.backup, target.owner}) {
+    if (replica != WorkerId::none) sends.spawn(peers_.tell(replica, request, payload));
   }
   co_await sends.wait();
-  end_flight(draft);
+  end_flight(dirty);
 }
 
-Task<Payload> Writer::take_whole(Draft& draft, const Buffer& buffer, wire::Write& write) {
-  EA_CHECK(!outbox_.contains(draft.block));  // Its earlier parts would land on top of it.
-  write.set_block(raw(draft.block));
-  begin_flight(draft);
-  Payload image = co_await make_image(context_.loop, *cache_.find(draft.block), buffer);
-  if (image.bytes.size() < block_bytes_) context_.counters.add(Counter::blocks_compressed);
-  co_return image;
+Task<Payload> Writer::take_whole(DirtyBlock& dirty, const Buffer& buffer, wire::Write& write) {
+  EA_CHECK(!outbox_.contains(dirty.block));  // Its earlier parts would land on top of it.
+  write.set_block(raw(dirty.block));
+  begin_flight(dirty);
+  Payload encoded = co_await encode_block(context_.loop, *cache_.find(dirty.block), buffer);
+  if (encoded.bytes.size() < block_bytes_) context_.counters.add(Counter::blocks_compressed);
+  co_return encoded;
 }
 
-void Writer::flush_part(Draft& draft, Placement target) {
-  outbox_.add(draft.block, target, draft.unsent, cache_.find(draft.block)->frame.data());
-  begin_flight(draft);
-  end_flight(draft);
+void Writer::flush_part(DirtyBlock& dirty, Placement target) {
+  outbox_.add(dirty.block, target, dirty.unsent, cache_.find(dirty.block)->frame.data());
+  begin_flight(dirty);
+  end_flight(dirty);
 }
 
-void Writer::end_flight(Draft& draft) {
-  drafts_.end_flight(draft);
+void Writer::end_flight(DirtyBlock& dirty) {
+  dirty_blocks_.end_flight(dirty);
   flushed_.notify_all();
   cache_.notify();
 }
 
-IntervalSet Writer::begin_flight(Draft& draft) {
-  disturb(draft.block);
+IntervalSet Writer::begin_flight(DirtyBlock& dirty) {
+  disturb(dirty.block);
   context_.counters.add(Counter::blocks_flushed);
-  context_.counters.add(Counter::bytes_flushed, draft.unsent.bytes());
-  return drafts_.begin_flight(draft);
+  context_.counters.add(Counter::bytes_flushed, dirty.unsent.bytes());
+  return dirty_blocks_.begin_flight(dirty);
 }
 
 // ---- Reading what was written
@@ -281,11 +282,11 @@ Task<Writer::Own> Writer::own_bytes(BlockId block) {
   Own own;
   if (!extents_.may_contain(extent_of(block))) co_return own;
   const Permit writes = co_await extents_.open(extent_of(block));
-  while (drafts_.is_in_flight(block)) co_await flushed_.wait();
+  while (dirty_blocks_.is_in_flight(block)) co_await flushed_.wait();
   own.discarded = (writes->discarded & mask_of(block)) != 0;
   if (own.discarded || (writes->flushed & mask_of(block)) == 0) co_return own;
-  own.holders = writes->target;
-  own.pieces_in_outbox = outbox_.pieces_of(block);
+  own.replicas = writes->target;
+  own.parts_in_outbox = outbox_.parts_of(block);
   if ((writes->whole & mask_of(block)) != 0) {
     own.written = IntervalSet({0, block_bytes_});
   } else if (writes->written) {
@@ -311,8 +312,8 @@ void Writer::disturb(BlockId block) {
 // ---- The sync
 
 Task<Writer::Report> Writer::drain() {
-  drafts_.drain();
-  while (!drafts_.empty()) co_await flushed_.wait();
+  dirty_blocks_.drain();
+  while (!dirty_blocks_.empty()) co_await flushed_.wait();
   outbox_.hurry();
   while (!outbox_.empty()) co_await outbox_.changed().wait();
 
@@ -329,12 +330,12 @@ Task<Writer::Report> Writer::drain() {
 }
 
 /// A discard frees nothing before the commit, so all go out together, after the last flush.
-Task<> Writer::send_discards(std::map<WorkerId, RunWriter>& by_holder) {
+Task<> Writer::send_discards(std::map<WorkerId, RunWriter>& by_replica) {
   TaskGroup sends(context_.loop);
-  for (auto& [holder, blocks] : by_holder) {
+  for (auto& [replica, blocks] : by_replica) {
     wire::Request request;
     request.mutable_zero()->set_blocks(blocks.finish());
-    sends.spawn(peers_.tell(holder, std::move(request)));
+    sends.spawn(peers_.tell(replica, std::move(request)));
     co_await sends.wait(kMaxParallelDiscards);
   }
   co_await sends.wait();

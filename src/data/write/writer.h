@@ -4,16 +4,16 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "data/claims/claimant.h"
-#include "data/write/drafts.h"
+#include "data/write/dirty_blocks.h"
 #include "data/write/extent_writes.h"
 #include "data/write/outbox.h"
 
 namespace epocharray {
 
-/// Records each write, and *flushes* the Drafts as they come due: it copies their unsent bytes out
-/// of the cache, and sends them to the extent's owner and backup. Whole blocks go at once, and
-/// parts through the Outbox. It also decides who the holders are, if this worker rewrites the whole
-/// extent. It lives for one epoch, on the loop.
+/// Records each write, and *flushes* the DirtyBlocks as they come due: it copies their unsent bytes
+/// out of the cache, and sends them to the extent's owner and backup. Whole blocks go at once, and
+/// parts through the Outbox. It also decides who the replicas are, if this worker rewrites the
+/// whole extent. It lives for one epoch, on the loop.
 class Writer {
  public:
   /// Flushes of whole blocks take their copies in `buffers`.
@@ -40,32 +40,35 @@ class Writer {
 
   // ---- Writing straight into the Outbox, without a frame
 
-  /// This ties the extent to its present holders.
+  /// This ties the extent to its present replicas.
   Task<Permit> permit_to_post(ExtentId extent);
-  bool can_post(BlockId block) const { return !outbox_.is_full() && !drafts_.is_in_flight(block); }
+  bool can_post(BlockId block) const {
+    return !outbox_.is_full() && !dirty_blocks_.is_in_flight(block);
+  }
   Task<> wait_to_post(BlockId block);
-  /// Returns an image of the block, into which the caller puts claimed bytes. Without any wait, it
-  /// must then call `post` with them.
+  /// Returns an encoded block of the block, into which the caller puts claimed bytes. Without any
+  /// wait, it must then call `post` with them.
   std::byte* begin_post(const Permit& permit, BlockId block);
-  void post(const Permit& permit, BlockId block, const IntervalSet& bytes, const std::byte* image);
+  void post(const Permit& permit, BlockId block, const IntervalSet& bytes,
+            const std::byte* encoded);
 
-  /// For those who wait for a frame. See Drafts.
-  bool is_behind() const { return drafts_.is_behind(); }
-  bool relieve() { return drafts_.relieve(); }
+  /// For those who wait for a frame. See DirtyBlocks.
+  bool is_behind() const { return dirty_blocks_.is_behind(); }
+  bool relieve() { return dirty_blocks_.relieve(); }
 
   // ---- Reading what was written
 
   /// What a read of the block must lay over its committed bytes.
   struct Own {
     bool discarded = false;
-    Placement holders;  ///< Empty if nothing has left the cache.
-    /// The bytes to take from the holders. If this worker has forgotten them, the arbiter knows.
+    Placement replicas;  ///< Empty if nothing has left the cache.
+    /// The bytes to take from the replicas. If this worker has forgotten them, the arbiter knows.
     std::optional<IntervalSet> written;
-    std::string pieces_in_outbox;  ///< They go on top of that.
+    std::string parts_in_outbox;  ///< They go on top of that.
   };
   /// Waits for the block's flush, if one is under way.
   Task<Own> own_bytes(BlockId block);
-  IntervalSet unsent(BlockId block) const { return drafts_.unsent(block); }
+  IntervalSet unsent(BlockId block) const { return dirty_blocks_.unsent(block); }
   /// It may be true by mistake, since it does not wait for a record that is not in memory.
   bool may_have_written(BlockId block) const;
 
@@ -91,7 +94,7 @@ class Writer {
     std::string blocks;
     std::string moves;
   };
-  /// Returns once all writes have reached their holders, with what the sync must report of them.
+  /// Returns once all writes have reached their replicas, with what the sync must report of them.
   Task<Report> drain();
   Task<> close_records() { return extents_.close(); }
   /// Whether a visible entry of the block is what the commit will make it. It may be false by
@@ -99,9 +102,10 @@ class Writer {
   bool is_sole_writer(BlockId block) const;
 
  private:
-  using Draft = Drafts::Draft;
-  /// Whole blocks of one extent whose images are being made at the same time. They are sent when
-  /// the last is ready, so that they fill their packets, and the holder answers them together.
+  using DirtyBlock = DirtyBlocks::DirtyBlock;
+  /// Whole blocks of one extent whose encoded blocks are being made at the same time. They are sent
+  /// when the last is ready, so that they fill their packets, and the replica answers them
+  /// together.
   struct Burst {
     Burst(Loop& loop, ExtentId extent) : extent(extent), ready(loop) {}
     ExtentId extent;
@@ -119,12 +123,12 @@ class Writer {
   Task<> flush_for_ever();
   bool lacks_buffers_for_burst() const;
   std::shared_ptr<Burst> join_burst(ExtentId extent);
-  Task<> flush_whole(Draft& draft, Placement target, Buffer buffer);
-  Task<Payload> take_whole(Draft& draft, const Buffer& buffer, wire::Write& write);
-  void flush_part(Draft& draft, Placement target);
-  void end_flight(Draft& draft);
-  IntervalSet begin_flight(Draft& draft);
-  Task<> send_discards(std::map<WorkerId, RunWriter>& by_holder);
+  Task<> flush_whole(DirtyBlock& dirty, Placement target, Buffer buffer);
+  Task<Payload> take_whole(DirtyBlock& dirty, const Buffer& buffer, wire::Write& write);
+  void flush_part(DirtyBlock& dirty, Placement target);
+  void end_flight(DirtyBlock& dirty);
+  IntervalSet begin_flight(DirtyBlock& dirty);
+  Task<> send_discards(std::map<WorkerId, RunWriter>& by_replica);
 
   Context& context_;
   Peers& peers_;
@@ -137,9 +141,9 @@ class Writer {
   const uint32_t block_bytes_;
 
   ExtentTable<ExtentWrites> extents_;
-  Drafts drafts_;
+  DirtyBlocks dirty_blocks_;
   Outbox outbox_;
-  std::vector<std::byte> scratch_image_;        // For posts to blocks that have no entry.
+  std::vector<std::byte> scratch_encoding_;     // For posts to blocks that have no entry.
   absl::flat_hash_map<BlockId, bool> watches_;  // Whether each has been disturbed.
   Signal flushed_;
   std::shared_ptr<Burst> last_burst_;

@@ -28,21 +28,21 @@ StatusClient::~StatusClient() {
   loop_.enter([this] { http_.reset(); });
 }
 
-observe::Status StatusClient::ask_all() {
-  observe::Status all;
+monitoring::Status StatusClient::ask_all() {
+  monitoring::Status all;
   std::promise<void> done;
   Scope scope;
   loop_.enter([&] { scope.spawn(fulfil(gather(all), done)); });
   done.get_future().wait();
   loop_.enter([&] { scope.clear(); });
   std::ranges::sort(all.silent_hosts);
-  std::ranges::stable_sort(all.workers, {}, [](const observe::WorkerState& worker) {
+  std::ranges::stable_sort(all.workers, {}, [](const monitoring::WorkerState& worker) {
     return worker.name.substr(0, worker.name.find('/'));
   });
   return all;
 }
 
-Task<> StatusClient::gather(observe::Status& all) {
+Task<> StatusClient::gather(monitoring::Status& all) {
   TaskGroup asking(loop_);
   for (const std::string& host : hosts_.hosts) {
     co_await asking.wait(kAskedAtOnce - 1);
@@ -51,13 +51,13 @@ Task<> StatusClient::gather(observe::Status& all) {
   co_await asking.wait();
 }
 
-Task<> StatusClient::ask(std::string host, observe::Status& all) {
-  std::optional<observe::Status> status;
+Task<> StatusClient::ask(std::string host, monitoring::Status& all) {
+  std::optional<monitoring::Status> status;
   try {
     const Url url = hosts_.launcher_url(host);
     const HttpClient::Limits limits{kTimeout, kTimeout};
     const HttpResponse response = co_await http_->post(url, kStatusPath, "{}", limits);
-    status = observe::parse_status(response.body);
+    status = monitoring::parse_status(response.body);
   } catch (const std::runtime_error&) {
     // Down, cut off, or of a job with another secret.
   }

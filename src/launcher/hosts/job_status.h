@@ -16,11 +16,11 @@ class StatusClient {
   ~StatusClient();
 
   /// Of all hosts that answer. If none does, it has no workers.
-  observe::Status ask_all();
+  monitoring::Status ask_all();
 
  private:
-  Task<> gather(observe::Status& all);
-  Task<> ask(std::string host, observe::Status& all);
+  Task<> gather(monitoring::Status& all);
+  Task<> ask(std::string host, monitoring::Status& all);
 
   const HostList hosts_;
   RealLoop loop_;

@@ -43,7 +43,7 @@ struct JobOptions {
   bool quiet = false;
   /// Say how many workers, threads and bytes of cache there are, even if quiet.
   bool announces_resources = false;
-  observe::MonitorOptions monitor;
+  monitoring::MonitorOptions monitor;
 };
 
 /// Throws UsageError, naming the option, if no job could run like this.

@@ -36,7 +36,7 @@ void report_leaving();
 /// restarted, and workers that don't get there soon are stragglers, whose fate doesn't count.
 void report_left();
 
-/// Hands the launcher an observe::Update, if there is one to hear it.
+/// Hands the launcher a monitoring::Update, if there is one to hear it.
 void report_update(const std::string& line);
 /// Whether there is a launcher, and it has read every report. One that is paused gets no more
 /// updates, so that they never fill the pipe.

@@ -28,19 +28,19 @@ EtcdClient::EtcdClient(RealLoop& loop, Tls tls, std::function<void()> on_trouble
     : loop_(loop),
       http_(loop, std::move(tls), kIdleConnections),
       on_trouble_(std::move(on_trouble)),
-      turn_(loop.random() >> 1) {}
+      cursor_(loop.random() >> 1) {}
 
 void EtcdClient::insist_on(uint64_t cluster_id) {
   if (std::exchange(cluster_id_, cluster_id) != cluster_id) revision_seen_ = 0;
 }
 
 std::string EtcdClient::current_endpoint() const {
-  return endpoints_.empty() ? "" : endpoints_[turn_ % endpoints_.size()].text();
+  return endpoints_.empty() ? "" : endpoints_[cursor_ % endpoints_.size()].text();
 }
 
 void EtcdClient::avoid(const std::string& host) {
-  if (!endpoints_.empty() && endpoints_[turn_ % endpoints_.size()].host == host)
-    move_on_from(turn_);
+  if (!endpoints_.empty() && endpoints_[cursor_ % endpoints_.size()].host == host)
+    move_on_from(cursor_);
 }
 
 void EtcdClient::set_endpoints(const std::vector<std::string>& urls) {
@@ -54,12 +54,12 @@ void EtcdClient::set_endpoints(const std::vector<std::string>& urls) {
 void EtcdClient::move_to(const std::string& url) {
   const auto found = std::ranges::find(endpoints_, url, &Url::text);
   if (found == endpoints_.end()) return;
-  while (endpoints_.begin() + std::ptrdiff_t(turn_ % endpoints_.size()) != found) ++turn_;
+  while (endpoints_.begin() + std::ptrdiff_t(cursor_ % endpoints_.size()) != found) ++cursor_;
 }
 
 bool EtcdClient::is_away_from(const std::string& host) const {
   return std::ranges::find(endpoints_, host, &Url::host) != endpoints_.end() &&
-         endpoints_[turn_ % endpoints_.size()].host != host;
+         endpoints_[cursor_ % endpoints_.size()].host != host;
 }
 
 /// The read is linearizable, so only a member that is in touch with a quorum serves it.
@@ -94,21 +94,21 @@ Json EtcdClient::parse_own_reply(const HttpResponse& response, uint64_t revision
 }
 
 Task<Json> EtcdClient::call(std::string method, const Json& request) {
-  return try_in_turn("/v3/" + method, request.dump(), true);
+  return try_each_endpoint("/v3/" + method, request.dump(), true);
 }
 
 Task<Json> EtcdClient::call_once(std::string method, const Json& request) {
-  return try_in_turn("/v3/" + method, request.dump(), false);
+  return try_each_endpoint("/v3/" + method, request.dump(), false);
 }
 
-Task<Json> EtcdClient::try_in_turn(std::string path, std::string body, bool repeatable) {
+Task<Json> EtcdClient::try_each_endpoint(std::string path, std::string body, bool repeatable) {
   const Time deadline = loop_.now() + kCallLimit;
   while (true) {
     const Duration limit =
         std::min(std::max(try_limit_, kShortestTry + extra_timeout_), kLongestTry);
     if (endpoints_.empty()) throw std::runtime_error("no member of etcd is known");
-    const size_t turn = turn_;
-    const Url url = endpoints_[turn % endpoints_.size()];
+    const size_t cursor = cursor_;
+    const Url url = endpoints_[cursor % endpoints_.size()];
     const HttpClient::Limits limits{limit, repeatable ? limit : std::max(limit, kOnlyAnswerLimit)};
     const Time start = loop_.now();
     const uint64_t revision_seen = path.starts_with("/v3/kv/") ? revision_seen_ : 0;
@@ -118,7 +118,7 @@ Task<Json> EtcdClient::try_in_turn(std::string path, std::string body, bool repe
       try_limit_ = 2 * (loop_.now() - start);
       co_return reply;
     } catch (const std::runtime_error& error) {
-      move_on_from(turn);
+      move_on_from(cursor);
       if (loop_.now() - start >= limit) try_limit_ = limit + limit / 2;
       const bool sent = dynamic_cast<const NotSent*>(&error) == nullptr;
       if ((sent && !repeatable) || loop_.now() >= deadline) {
@@ -129,9 +129,9 @@ Task<Json> EtcdClient::try_in_turn(std::string path, std::string body, bool repe
   }
 }
 
-void EtcdClient::move_on_from(size_t turn) {
+void EtcdClient::move_on_from(size_t cursor) {
   // Calls that fail side by side must move on by one endpoint, not by one each.
-  if (turn == turn_) ++turn_;
+  if (cursor == cursor_) ++cursor_;
   if (on_trouble_) on_trouble_();
 }
 

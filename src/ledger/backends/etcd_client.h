@@ -24,7 +24,7 @@ class EtcdClient {
   /// had seen before it asked is a failure too. Only a member with a damaged database gives one.
   void insist_on(uint64_t cluster_id);
   /// The index wraps around. Without this call the client begins with a random endpoint.
-  void use_endpoint(size_t index) { turn_ = index; }
+  void use_endpoint(size_t index) { cursor_ = index; }
   /// Makes tries that much longer. To give one up costs the server a new handshake.
   void extend_timeouts(Duration extra) { extra_timeout_ = extra; }
   /// Empty if there is none.
@@ -42,16 +42,16 @@ class EtcdClient {
   Task<Json> call_once(std::string method, const Json& request);
 
  private:
-  Task<Json> try_in_turn(std::string path, std::string body, bool repeatable);
+  Task<Json> try_each_endpoint(std::string path, std::string body, bool repeatable);
   Json parse_own_reply(const HttpResponse& response, uint64_t revision_seen);
   void move_to(const std::string& url);
-  void move_on_from(size_t turn);
+  void move_on_from(size_t cursor);
 
   RealLoop& loop_;
   HttpClient http_;
   const std::function<void()> on_trouble_;
   std::vector<Url> endpoints_;
-  size_t turn_;
+  size_t cursor_;
   Duration try_limit_{};
   Duration extra_timeout_{};
   uint64_t cluster_id_ = 0;

@@ -51,7 +51,7 @@ class EtcdLedger final : public Ledger {
         prefix_(settings.etcd_prefix),
         delta_key_(settings.etcd_prefix + kDeltaKey),
         base_key_(settings.etcd_prefix + kBaseKey),
-        notice_prefix_(settings.etcd_prefix + "/notices/"),
+        registration_prefix_(settings.etcd_prefix + "/notices/"),
         launcher_url_(settings.launcher_url),
         status_lifetime_(std::min<Duration>(kStatusLifetime, settings.failure_timeout / 5)),
         tls_(is_ours() ? tls_from_secret(settings.secret)
@@ -76,11 +76,12 @@ class EtcdLedger final : public Ledger {
                  std::move(done));
   }
   void post(std::string name, std::string value, std::function<void(std::string)> done) override {
-    calls_.start<Notices>(catching(post(etcd::put(notice_prefix_ + name, value))),
-                          [done = std::move(done)](const Notices& result) { done(result.error); });
+    calls_.start<Registrations>(
+        catching(post(etcd::put(registration_prefix_ + name, value))),
+        [done = std::move(done)](const Registrations& result) { done(result.error); });
   }
-  void notices(std::function<void(Notices)> done) override {
-    calls_.start(catching(notices()), std::move(done));
+  void registrations(std::function<void(Registrations)> done) override {
+    calls_.start(catching(registrations()), std::move(done));
   }
   void avoid(const std::string& machine) override { etcd_.avoid(machine); }
   void fault_tolerance(int machines, std::function<void(Tolerance)> done) override {
@@ -129,27 +130,27 @@ class EtcdLedger final : public Ledger {
     co_return swap;
   }
 
-  Task<Notices> post(Json request) {
+  Task<Registrations> post(Json request) {
     // A try that was given up could land after a later notice, and undo it.
     co_await etcd_.call_once("kv/put", request);
-    co_return Notices();
+    co_return Registrations();
   }
 
-  Task<Notices> notices() {
-    Json request = etcd::get_all_under(notice_prefix_);
-    request["min_mod_revision"] = std::to_string(board_revision_ + 1);
+  Task<Registrations> registrations() {
+    Json request = etcd::get_all_under(registration_prefix_);
+    request["min_mod_revision"] = std::to_string(registry_revision_ + 1);
     const Json reply = co_await etcd_.call("kv/range", request);
     // Of two calls that overlap, the older answer must not undo the newer.
     if (const uint64_t revision = etcd::number_at(reply.at("header"), "revision");
-        revision > board_revision_) {
-      board_revision_ = revision;
+        revision > registry_revision_) {
+      registry_revision_ = revision;
       for (const Json& entry : reply.value("kvs", Json::array())) {
-        board_[entry.at("key")] = etcd::bytes_at(entry, "value");
+        registry_[entry.at("key")] = etcd::bytes_at(entry, "value");
       }
     }
-    Notices notices;
-    for (const auto& [key, value] : board_) notices.values.push_back(value);
-    co_return notices;
+    Registrations registrations;
+    for (const auto& [key, value] : registry_) registrations.values.push_back(value);
+    co_return registrations;
   }
 
   Task<Tolerance> fault_tolerance(int machines) {
@@ -200,7 +201,7 @@ class EtcdLedger final : public Ledger {
   const std::string prefix_;
   const std::string delta_key_;
   const std::string base_key_;
-  const std::string notice_prefix_;
+  const std::string registration_prefix_;
   const std::string launcher_url_;
   /// How long a status is believed: much less than it takes a job to commit again after a loss.
   const Duration status_lifetime_;
@@ -210,9 +211,9 @@ class EtcdLedger final : public Ledger {
   StatusReading status_;
   Time status_expires_;
   RecordSplit split_;
-  /// The notices as of a revision, by key, so that only newer ones have to travel.
-  std::map<std::string, std::string> board_;
-  uint64_t board_revision_ = 0;
+  /// The registrations as of a revision, by key, so that only newer ones have to travel.
+  std::map<std::string, std::string> registry_;
+  uint64_t registry_revision_ = 0;
   Scope background_;
   Calls calls_{loop_};
 };

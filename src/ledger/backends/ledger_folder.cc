@@ -24,7 +24,7 @@ constexpr std::string_view kRecord = "record";
 constexpr std::string_view kFormat = "epocharray ledger 1";
 /// A listing can miss a head that is being renamed, but not this often in a row.
 constexpr int kMaxTries = 1000;
-/// A page for the notice of each of a hundred workers, and a few records.
+/// A page for the registration of each of a hundred workers, and a few records.
 constexpr size_t kReserveBytes = 512 << 10;
 
 std::string header_for(std::string_view bytes) {
@@ -79,15 +79,17 @@ class EmbeddedLedger final : public Ledger {
   void post(std::string name, std::string value, std::function<void(std::string)> done) override {
     auto work = [this, name = std::move(name), value = std::move(value)] {
       folder_.post(name, value);
-      return Notices();
+      return Registrations();
     };
-    calls_.start<Notices>(run(in_order_, std::move(work)),
-                          [done = std::move(done)](const Notices& result) { done(result.error); });
+    calls_.start<Registrations>(
+        run(in_order_, std::move(work)),
+        [done = std::move(done)](const Registrations& result) { done(result.error); });
   }
 
-  void notices(std::function<void(Notices)> done) override {
-    calls_.start(run(in_order_, [this] { return Notices{.values = folder_.notices()}; }),
-                 std::move(done));
+  void registrations(std::function<void(Registrations)> done) override {
+    calls_.start(
+        run(in_order_, [this] { return Registrations{.values = folder_.registrations()}; }),
+        std::move(done));
   }
 
   void fault_tolerance(int /*machines*/, std::function<void(Tolerance)> done) override {
@@ -147,7 +149,9 @@ class EmbeddedLedger final : public Ledger {
 }  // namespace
 
 LedgerFolder::LedgerFolder(const fs::path& folder)
-    : records_(folder / "record"), notices_(folder / "notices"), reserve_(folder / "reserve") {}
+    : records_(folder / "record"),
+      registrations_(folder / "notices"),
+      reserve_(folder / "reserve") {}
 
 Ledger::Reading LedgerFolder::read(Ledger::Version known) {
   for (int tries = 0; tries < kMaxTries; ++tries) {
@@ -200,20 +204,20 @@ void LedgerFolder::keep_reserve() const {
 void LedgerFolder::release_reserve() const noexcept { unlink(reserve_.c_str()); }
 
 void LedgerFolder::post(std::string_view name, std::string_view value) {
-  make_private_folder(notices_);
-  replace_file(notices_ / file_name_for(name), sealed(value), Durability::cached);
+  make_private_folder(registrations_);
+  replace_file(registrations_ / file_name_for(name), sealed(value), Durability::cached);
 }
 
-std::vector<std::string> LedgerFolder::notices() const {
-  if (!fs::exists(notices_)) return {};
-  std::vector<fs::path> files(fs::directory_iterator(notices_), {});
+std::vector<std::string> LedgerFolder::registrations() const {
+  if (!fs::exists(registrations_)) return {};
+  std::vector<fs::path> files(fs::directory_iterator(registrations_), {});
   // A listing may show a name twice if its file is replaced meanwhile.
   std::ranges::sort(files, {}, &fs::path::native);
   files.erase(std::unique(files.begin(), files.end()), files.end());
   std::vector<std::string> values;
   for (const fs::path& file : files) {
     if (file.has_extension()) continue;
-    // A notice that a power loss has torn is as good as one that it has erased.
+    // A registration that a power loss has torn is as good as one that it has erased.
     if (auto value = unsealed(read_file(file).value_or(""))) values.push_back(std::move(*value));
   }
   return values;

@@ -37,7 +37,7 @@ class LedgerFolder {
   void release_reserve() const noexcept;
 
   void post(std::string_view name, std::string_view value);
-  std::vector<std::string> notices() const;
+  std::vector<std::string> registrations() const;
 
  private:
   struct Name {
@@ -55,7 +55,7 @@ class LedgerFolder {
   void remember(Name head);
 
   const std::filesystem::path records_;
-  const std::filesystem::path notices_;
+  const std::filesystem::path registrations_;
   const std::filesystem::path reserve_;
   mutable std::mutex mutex_;
   std::optional<Name> last_head_;

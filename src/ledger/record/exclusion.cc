@@ -8,13 +8,13 @@
 namespace epocharray {
 namespace {
 
-constexpr int kAccusationsForExclusion = 3;
+constexpr int kSuspicionsForExclusion = 3;
 constexpr int kErrorsForExclusion = 2;
 
 using Workers = std::set<uint32_t>;
 
 const std::string& machine_of(const wire::LedgerRecord& record, uint32_t worker) {
-  return record.seats(static_cast<int>(worker) - 1).machine();
+  return record.identities(static_cast<int>(worker) - 1).machine();
 }
 
 const wire::Member* find(const std::vector<wire::Member>& members, uint32_t worker) {
@@ -43,18 +43,18 @@ Workers machines_with_errors(const wire::LedgerRecord& record,
   return workers;
 }
 
-/// A worker that is back as a new process after each accusation, or that its own machine accuses.
+/// A worker that is back as a new process after each suspicion, or that its own machine suspects.
 Workers failing_worker(const wire::LedgerRecord& record, const std::vector<wire::Member>& members) {
   std::map<uint32_t, int> counts;
-  for (const wire::Accusation& accusation : record.accusations()) {
-    const wire::Member* accused = find(members, accusation.accused());
-    if (accused == nullptr) continue;
+  for (const wire::Suspicion& suspicion : record.suspicions()) {
+    const wire::Member* suspected = find(members, suspicion.suspected());
+    if (suspected == nullptr) continue;
     const bool by_neighbour =
-        find(members, accusation.accuser()) != nullptr &&
-        machine_of(record, accusation.accuser()) == machine_of(record, accusation.accused());
-    if ((by_neighbour || accused->process() != accusation.accused_process()) &&
-        ++counts[accused->worker()] == kAccusationsForExclusion) {
-      return {accused->worker()};
+        find(members, suspicion.reporter()) != nullptr &&
+        machine_of(record, suspicion.reporter()) == machine_of(record, suspicion.suspected());
+    if ((by_neighbour || suspected->process() != suspicion.suspected_process()) &&
+        ++counts[suspected->worker()] == kSuspicionsForExclusion) {
+      return {suspected->worker()};
     }
   }
   return {};
@@ -75,12 +75,12 @@ struct Suspect {
     }
   }
 
-  /// Its count of quarrels, with more added for what else speaks against it.
-  int weigh(int quarrels) const {
+  /// Its count of partial partitions, with more added for what else speaks against it.
+  int weigh(int partial_partitions) const {
     // It has just come back, and holds nothing that the job would miss.
-    if (last_excluded != 0 && !has_commit) return quarrels + kAccusationsForExclusion - 1;
-    // It can't reach other machines either, besides the one that it quarrels with.
-    return quarrels + (unreached > 1 ? 1 : 0);
+    if (last_excluded != 0 && !has_commit) return partial_partitions + kSuspicionsForExclusion - 1;
+    // It can't reach other machines either, besides the one that it is cut off from.
+    return partial_partitions + (unreached > 1 ? 1 : 0);
   }
 
   Workers workers;
@@ -89,19 +89,19 @@ struct Suspect {
   uint64_t last_excluded = 0;  // A generation.
 };
 
-/// The machine that has the most quarrels with machines that are alive and well.
+/// The machine that has the most is cut off from machines that are alive and well.
 Workers cut_machine(const wire::LedgerRecord& record, const std::vector<wire::Member>& members) {
-  std::map<std::string, int> quarrels;
-  for (const wire::Accusation& accusation : record.accusations()) {
-    const wire::Member* accused = find(members, accusation.accused());
-    if (accused == nullptr || accused->process() != accusation.accused_process() ||
-        find(members, accusation.accuser()) == nullptr) {
+  std::map<std::string, int> partial_partitions;
+  for (const wire::Suspicion& suspicion : record.suspicions()) {
+    const wire::Member* suspected = find(members, suspicion.suspected());
+    if (suspected == nullptr || suspected->process() != suspicion.suspected_process() ||
+        find(members, suspicion.reporter()) == nullptr) {
       continue;
     }
-    const std::string& accusing = machine_of(record, accusation.accuser());
-    if (accusing == machine_of(record, accusation.accused())) continue;
-    ++quarrels[accusing];
-    ++quarrels[machine_of(record, accusation.accused())];
+    const std::string& accusing = machine_of(record, suspicion.reporter());
+    if (accusing == machine_of(record, suspicion.suspected())) continue;
+    ++partial_partitions[accusing];
+    ++partial_partitions[machine_of(record, suspicion.suspected())];
   }
 
   // Between two equal sides, the one that reaches fewer machines goes, and a disk that counts
@@ -109,11 +109,11 @@ Workers cut_machine(const wire::LedgerRecord& record, const std::vector<wire::Me
   // the other.
   std::optional<std::tuple<int, uint32_t, bool, int64_t>> worst;
   Workers excluded;
-  for (const auto& [machine, count] : quarrels) {
+  for (const auto& [machine, count] : partial_partitions) {
     const Suspect suspect(record, members, machine);
     const std::tuple blame(suspect.weigh(count), suspect.unreached, !suspect.has_commit,
                            -static_cast<int64_t>(suspect.last_excluded));
-    if (suspect.weigh(count) >= kAccusationsForExclusion && blame > worst) {
+    if (suspect.weigh(count) >= kSuspicionsForExclusion && blame > worst) {
       worst = blame;
       excluded = suspect.workers;
     }
@@ -121,13 +121,13 @@ Workers cut_machine(const wire::LedgerRecord& record, const std::vector<wire::Me
   return excluded;
 }
 
-void add_strike(wire::LedgerRecord& record, uint32_t worker, bool is_for_cut) {
+void add_backoff(wire::LedgerRecord& record, uint32_t worker, bool is_for_cut) {
   auto& exclusions = *record.mutable_exclusions();
   const auto found = std::find_if(exclusions.begin(), exclusions.end(),
                                   [&](auto& exclusion) { return exclusion.worker() == worker; });
   wire::Exclusion& exclusion = found == exclusions.end() ? *exclusions.Add() : *found;
   exclusion.set_worker(worker);
-  exclusion.set_strikes(exclusion.strikes() + 1);
+  exclusion.set_backoffs(exclusion.backoffs() + 1);
   exclusion.set_generation(record.generation());
   if (!is_for_cut) return;
   exclusion.set_cuts(exclusion.cut_epoch() == record.commit_epoch() ? exclusion.cuts() + 1 : 1);
@@ -143,22 +143,22 @@ void exclude_troublemakers(wire::LedgerRecord& record, std::vector<wire::Member>
   if (is_for_cut) excluded = cut_machine(record, members);
   if (excluded.empty() || excluded.size() == members.size()) return;
   std::erase_if(members, [&](auto& member) { return excluded.contains(member.worker()); });
-  for (const uint32_t worker : excluded) add_strike(record, worker, is_for_cut);
-  record.clear_accusations();
+  for (const uint32_t worker : excluded) add_backoff(record, worker, is_for_cut);
+  record.clear_suspicions();
 }
 
-bool is_in_repeated_quarrel(const wire::LedgerRecord& record, uint32_t worker) {
-  if (record.accusations_size() < 2) return false;
-  const wire::Accusation& latest = *record.accusations().rbegin();
-  return latest.accuser() == worker || latest.accused() == worker;
+bool is_in_repeated_partition(const wire::LedgerRecord& record, uint32_t worker) {
+  if (record.suspicions_size() < 2) return false;
+  const wire::Suspicion& latest = *record.suspicions().rbegin();
+  return latest.reporter() == worker || latest.suspected() == worker;
 }
 
-uint32_t strikes_against(const wire::LedgerRecord& record, const std::string& name) {
+uint32_t backoffs_of(const wire::LedgerRecord& record, const std::string& name) {
   for (const wire::Exclusion& exclusion : record.exclusions()) {
-    const auto seat = static_cast<int>(exclusion.worker()) - 1;
-    if (exclusion.generation() == record.generation() && seat >= 0 && seat < record.seats_size() &&
-        record.seats(seat).name() == name) {
-      return exclusion.strikes();
+    const auto identity = static_cast<int>(exclusion.worker()) - 1;
+    if (exclusion.generation() == record.generation() && identity >= 0 &&
+        identity < record.identities_size() && record.identities(identity).name() == name) {
+      return exclusion.backoffs();
     }
   }
   return 0;

@@ -1,5 +1,6 @@
-// What to do about workers that keep registering, and keep breaking the generation. A *quarrel* is
-// an accusation between two machines that both register again, so it tells of a cut between them.
+// What to do about workers that keep registering, and keep breaking the generation. A *partial
+// partition* is a suspicion between two machines that both register again, so it tells of a cut
+// between them.
 #pragma once
 
 #include <vector>
@@ -8,19 +9,20 @@
 
 namespace epocharray {
 
-/// An excluded worker stays away for the failure timeout, doubled for each strike up to this many.
+/// An excluded worker stays away for the failure timeout, doubled for each back-off up to this
+/// many.
 constexpr uint32_t kMaxBackOffDoublings = 3;
 
 /// Removes from `members` the machines on which errors repeat, a worker in a crash loop, or one
 /// side of a one-way or partial cut, if the record of the failures since the last commit shows any
-/// of those. Records that, with a strike for the backoff.
+/// of those. Records that, and lengthens their back-off.
 void exclude_troublemakers(wire::LedgerRecord& record, std::vector<wire::Member>& members);
 
 /// Whether this worker should say, when it registers, how many machines it can't reach. That takes
-/// time, so it is not asked for after a first accusation, which is mostly of a dead machine.
-bool is_in_repeated_quarrel(const wire::LedgerRecord& record, uint32_t worker);
+/// time, so it is not asked for after a first suspicion, which is mostly of a dead machine.
+bool is_in_repeated_partition(const wire::LedgerRecord& record, uint32_t worker);
 
-/// How many strikes a worker has, if the closing of the record's generation excluded it; else 0.
-uint32_t strikes_against(const wire::LedgerRecord& record, const std::string& name);
+/// How many back-offs a worker has, if the closing of the record's generation excluded it; else 0.
+uint32_t backoffs_of(const wire::LedgerRecord& record, const std::string& name);
 
 }  // namespace epocharray

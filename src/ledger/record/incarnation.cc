@@ -51,7 +51,7 @@ wire::LedgerCopy copy_for_disk(const wire::LedgerRecord& record, const std::stri
   *copy.mutable_incarnation() = record.incarnation();
   copy.set_generation(record.generation());
   copy.set_copies(record.copies());
-  *copy.mutable_seats() = record.seats();
+  *copy.mutable_identities() = record.identities();
   copy.set_run(record.run());
   *copy.mutable_launches() = record.launches();
   copy.set_lease_ms(record.lease_ms());

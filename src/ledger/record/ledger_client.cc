@@ -98,36 +98,38 @@ Task<> LedgerClient::create(uint32_t block_bytes) {
   co_await update(change);
 }
 
-Task<> LedgerClient::raise(Generation generation, Cause cause, WorkerId accuser) {
+Task<> LedgerClient::start_view_change(Generation generation, Cause cause, WorkerId reporter) {
   const Change change = [&](wire::LedgerRecord& record) {
     if (record.generation() != raw(generation)) return false;
-    epocharray::raise(record, limit_retries(record, cause, accuser, context_.settings), accuser);
+    epocharray::start_view_change(record, limit_retries(record, cause, reporter, context_.settings),
+                                  reporter);
     return true;
   };
   co_await update(change);
 }
 
-Task<bool> LedgerClient::try_post(const wire::Notice& notice) {
+Task<bool> LedgerClient::try_post(const wire::Registration& registration) {
   Future<std::string> future(context_.loop);
-  ledger_.post(notice.seat().name(), notice.SerializeAsString(), future.callback());
+  ledger_.post(registration.identity().name(), registration.SerializeAsString(), future.callback());
   write_trouble_ = co_await future.get();
   co_return write_trouble_.empty();
 }
 
-Task<std::vector<wire::Notice>> LedgerClient::notices(uint64_t generation) {
-  Future<Ledger::Notices> future(context_.loop);
-  ledger_.notices(future.callback());
-  const Ledger::Notices board = co_await future.get();
-  write_trouble_ = board.error;
-  std::vector<wire::Notice> notices;
-  for (const std::string& value : board.values) {
-    wire::Notice notice;
-    if (notice.ParseFromString(value) && notice.store() == record_.store() &&
-        notice.incarnation() == record_.incarnation().id() && notice.generation() == generation) {
-      notices.push_back(std::move(notice));
+Task<std::vector<wire::Registration>> LedgerClient::registrations(uint64_t generation) {
+  Future<Ledger::Registrations> future(context_.loop);
+  ledger_.registrations(future.callback());
+  const Ledger::Registrations registry = co_await future.get();
+  write_trouble_ = registry.error;
+  std::vector<wire::Registration> registrations;
+  for (const std::string& value : registry.values) {
+    wire::Registration registration;
+    if (registration.ParseFromString(value) && registration.store() == record_.store() &&
+        registration.incarnation() == record_.incarnation().id() &&
+        registration.generation() == generation) {
+      registrations.push_back(std::move(registration));
     }
   }
-  co_return notices;
+  co_return registrations;
 }
 
 Task<Ledger::Tolerance> LedgerClient::fault_tolerance(int machines) {

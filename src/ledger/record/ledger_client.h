@@ -35,11 +35,11 @@ class LedgerClient {
   /// Makes the first record of a new store, unless there is one.
   Task<> create(uint32_t block_bytes);
   /// Ends `generation`, unless somebody else has. The record then tells whose cause came first.
-  Task<> raise(Generation generation, Cause cause, WorkerId accuser = WorkerId::none);
+  Task<> start_view_change(Generation generation, Cause cause, WorkerId reporter = WorkerId::none);
 
-  Task<bool> try_post(const wire::Notice& notice);
+  Task<bool> try_post(const wire::Registration& registration);
   /// Those for this store and generation; none if the ledger is out of reach.
-  Task<std::vector<wire::Notice>> notices(uint64_t generation);
+  Task<std::vector<wire::Registration>> registrations(uint64_t generation);
   Task<Ledger::Tolerance> fault_tolerance(int machines);
   void avoid(const std::string& machine) { ledger_.avoid(machine); }
 
@@ -51,8 +51,9 @@ class LedgerClient {
   Ledger::Version version_ = 0;
   wire::LedgerRecord record_;
   Time generation_seen_at_{};
-  std::string trouble_;        // Of the last read.
-  std::string write_trouble_;  // Of the last swap or use of the notices, until the record changes.
+  std::string trouble_;  // Of the last read.
+  // Of the last swap or use of the registrations, until the record changes.
+  std::string write_trouble_;
 };
 
 }  // namespace epocharray

@@ -21,7 +21,7 @@ wire::LedgerRecord new_ledger(StoreId store, uint32_t block_bytes) {
 std::string serialize(wire::LedgerRecord record) {
   // Two messages, one after the other, are read as one.
   wire::LedgerRecord lists;
-  lists.mutable_seats()->Swap(record.mutable_seats());
+  lists.mutable_identities()->Swap(record.mutable_identities());
   lists.mutable_members()->Swap(record.mutable_members());
   lists.mutable_exclusions()->Swap(record.mutable_exclusions());
   lists.mutable_launches()->Swap(record.mutable_launches());
@@ -53,16 +53,16 @@ bool is_running(const wire::LedgerRecord& record, Generation generation) {
   return record.state() == wire::LedgerRecord::RUNNING && record.generation() == raw(generation);
 }
 
-const wire::Seat& seat_of(const wire::LedgerRecord& record, const wire::Member& member) {
-  if (member.worker() == 0 || member.worker() > static_cast<uint32_t>(record.seats_size())) {
+const wire::Identity& worker_id_of(const wire::LedgerRecord& record, const wire::Member& member) {
+  if (member.worker() == 0 || member.worker() > static_cast<uint32_t>(record.identities_size())) {
     throw Malformed("list of members");
   }
-  return record.seats(static_cast<int>(member.worker()) - 1);
+  return record.identities(static_cast<int>(member.worker()) - 1);
 }
 
 const wire::Member* find_member(const wire::LedgerRecord& record, const std::string& name) {
   for (const wire::Member& member : record.members()) {
-    if (seat_of(record, member).name() == name) return &member;
+    if (worker_id_of(record, member).name() == name) return &member;
   }
   return nullptr;
 }
@@ -76,19 +76,22 @@ bool is_of_job(const wire::LedgerRecord& record, uint64_t launch) {
   return absl::c_linear_search(record.launches(), launch);
 }
 
-bool continues_job(const wire::LedgerRecord& record, std::span<const wire::Notice> notices,
-                   const Settings& closer) {
+bool continues_job(const wire::LedgerRecord& record,
+                   std::span<const wire::Registration> registrations, const Settings& closer) {
   if (!closer.resume && !is_of_job(record, closer.launch)) return false;
-  return std::ranges::any_of(
-      notices, [&](const wire::Notice& notice) { return is_of_job(record, notice.launch()); });
+  return std::ranges::any_of(registrations, [&](const wire::Registration& registration) {
+    return is_of_job(record, registration.launch());
+  });
 }
 
-std::vector<wire::Notice> eligible(const wire::LedgerRecord& record,
-                                   std::span<const wire::Notice> notices, const Settings& closer) {
-  std::vector<wire::Notice> found(notices.begin(), notices.end());
-  if (continues_job(record, notices, closer)) return found;
-  std::erase_if(found,
-                [&](const wire::Notice& notice) { return is_of_job(record, notice.launch()); });
+std::vector<wire::Registration> eligible(const wire::LedgerRecord& record,
+                                         std::span<const wire::Registration> registrations,
+                                         const Settings& closer) {
+  std::vector<wire::Registration> found(registrations.begin(), registrations.end());
+  if (continues_job(record, registrations, closer)) return found;
+  std::erase_if(found, [&](const wire::Registration& registration) {
+    return is_of_job(record, registration.launch());
+  });
   return found;
 }
 

@@ -24,8 +24,9 @@ std::optional<Cause> last_cause(const wire::LedgerRecord& record);
 
 /// The member of that name, or null.
 const wire::Member* find_member(const wire::LedgerRecord& record, const std::string& name);
-/// A *seat* has the name and machine of a worker that the store has known, and outlasts its jobs.
-const wire::Seat& seat_of(const wire::LedgerRecord& record, const wire::Member& member);
+/// An *identity* has the name and machine of a worker that the store has known, and outlasts its
+/// jobs.
+const wire::Identity& worker_id_of(const wire::LedgerRecord& record, const wire::Member& member);
 inline WorkerId id_of(const wire::Member& member) {
   return WorkerId{static_cast<uint16_t>(member.worker())};
 }
@@ -36,15 +37,17 @@ bool is_retired(const wire::LedgerRecord& record, uint64_t launch);
 /// Whether that launch is part of the job that the record describes.
 bool is_of_job(const wire::LedgerRecord& record, uint64_t launch);
 
-/// Whether the record's job goes on if the worker with the settings `closer` closes the list.
+/// Whether the record's job goes on if the worker with the settings `closer` finishes the view
+/// change.
 ///
 /// A registration outlives its worker, so it does not prove that the job is alive. An outsider that
 /// believed it could take up a dead job's run, and skip its phases. So only a worker of the job, or
 /// one with --resume, can continue it, and only if some worker of the job has registered.
-bool continues_job(const wire::LedgerRecord& record, std::span<const wire::Notice> notices,
-                   const Settings& closer);
+bool continues_job(const wire::LedgerRecord& record,
+                   std::span<const wire::Registration> registrations, const Settings& closer);
 /// The workers that `closer` would put on the list. A new job takes none of the old one's.
-std::vector<wire::Notice> eligible(const wire::LedgerRecord& record,
-                                   std::span<const wire::Notice> notices, const Settings& closer);
+std::vector<wire::Registration> eligible(const wire::LedgerRecord& record,
+                                         std::span<const wire::Registration> registrations,
+                                         const Settings& closer);
 
 }  // namespace epocharray

@@ -16,11 +16,13 @@ uint32_t cuts_to_give_up(const Settings& settings) {
   return kLeastCutsToGiveUp + settings.unavailable_timeout / longest_back_off;
 }
 
-/// The exclusion of `accused` or `accuser` that has been repeated too often in this epoch, or null.
-const wire::Exclusion* find_lasting_cut(const wire::LedgerRecord& record, WorkerId accused,
-                                        WorkerId accuser, const Settings& settings) {
+/// The exclusion of `suspected` or `reporter` that has been repeated too often in this epoch, or
+/// null.
+const wire::Exclusion* find_lasting_cut(const wire::LedgerRecord& record, WorkerId suspected,
+                                        WorkerId reporter, const Settings& settings) {
   for (const wire::Exclusion& exclusion : record.exclusions()) {
-    const bool is_party = exclusion.worker() == raw(accused) || exclusion.worker() == raw(accuser);
+    const bool is_party =
+        exclusion.worker() == raw(suspected) || exclusion.worker() == raw(reporter);
     if (is_party && exclusion.cut_epoch() == record.commit_epoch() &&
         exclusion.cuts() >= cuts_to_give_up(settings)) {
       return &exclusion;
@@ -47,14 +49,14 @@ Cause limit_retries(const wire::LedgerRecord& record, Cause cause, WorkerId repo
     cause.kind = ErrorKind::job_failed;
     cause.message = fmt::format("{} attempts at epoch {} have ended in errors. The last: {}",
                                 kMaxFailedAttempts, record.commit_epoch(), cause.message);
-  } else if (cause.accused != WorkerId::none) {
-    const wire::Exclusion* cut = find_lasting_cut(record, cause.accused, reporter, settings);
+  } else if (cause.suspected != WorkerId::none) {
+    const wire::Exclusion* cut = find_lasting_cut(record, cause.suspected, reporter, settings);
     if (cut == nullptr) return cause;
     cause.kind = ErrorKind::data_unavailable;
     cause.message = fmt::format(
         "the job can neither work with machine {} nor commit without it: it was excluded {} times "
         "in epoch {}. The last failure: {}",
-        record.seats(static_cast<int>(cut->worker()) - 1).machine(), cut->cuts(),
+        record.identities(static_cast<int>(cut->worker()) - 1).machine(), cut->cuts(),
         record.commit_epoch(), cause.message);
   }
   return cause;

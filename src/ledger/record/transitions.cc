@@ -13,7 +13,7 @@ namespace epocharray {
 namespace {
 
 constexpr size_t kMaxCauseBytes = 4096;
-constexpr int kMaxAccusations = 64;
+constexpr int kMaxSuspicions = 64;
 /// The first commit after a loss waits for a lease, while an expired one only holds up checkouts.
 constexpr int kLeasesPerTimeout = 2;
 /// The list grows by one for each launcher's folder that has left the store, or was emptied.
@@ -33,29 +33,32 @@ void add_failed_attempt(wire::LedgerRecord& record, WorkerId worker) {
   attempt.set_generation(record.generation());
 }
 
-/// Gives each registered worker its old seat or a new one.
-std::vector<wire::Member> seat(wire::LedgerRecord& record, std::span<const wire::Notice> notices) {
-  std::map<std::string, int> seats;
-  for (int index = 0; index < record.seats_size(); ++index) {
-    seats[record.seats(index).name()] = index;
+/// Gives each registered worker its old identity or a new one.
+std::vector<wire::Member> identity(wire::LedgerRecord& record,
+                                   std::span<const wire::Registration> registrations) {
+  std::map<std::string, int> identities;
+  for (int index = 0; index < record.identities_size(); ++index) {
+    identities[record.identities(index).name()] = index;
   }
   std::vector<wire::Member> members;
-  for (const wire::Notice& notice : notices) {
-    const auto [place, is_new] = seats.try_emplace(notice.seat().name(), record.seats_size());
-    *(is_new ? record.add_seats() : record.mutable_seats(place->second)) = notice.seat();
-    members.push_back(notice.member());
+  for (const wire::Registration& registration : registrations) {
+    const auto [place, is_new] =
+        identities.try_emplace(registration.identity().name(), record.identities_size());
+    *(is_new ? record.add_identities() : record.mutable_identities(place->second)) =
+        registration.identity();
+    members.push_back(registration.member());
     members.back().set_worker(place->second + 1);
   }
   return members;
 }
 
 /// Notes that processes which are not among `staying` may still hold leases.
-void incur_lease_debt(wire::LedgerRecord& record, std::span<const wire::Member> staying) {
+void note_old_leases(wire::LedgerRecord& record, std::span<const wire::Member> staying) {
   std::set<uint64_t> processes;
   for (const wire::Member& member : staying) processes.insert(member.process());
   for (const wire::Member& member : record.members()) {
     if (!processes.contains(member.process())) {
-      record.set_lease_debt_ms(std::max(record.lease_debt_ms(), record.lease_ms()));
+      record.set_old_lease_ms(std::max(record.old_lease_ms(), record.lease_ms()));
     }
   }
 }
@@ -63,11 +66,12 @@ void incur_lease_debt(wire::LedgerRecord& record, std::span<const wire::Member> 
 /// Whatever is left of the record's job must never join a later one, however long it sleeps. Of
 /// each launcher's folder, or *place*, only the latest launch can be alive, so only that is kept.
 void retire_launches(wire::LedgerRecord& record) {
-  std::set<uint32_t> places;
-  for (const uint64_t launch : record.launches()) places.insert(place_of(launch));
+  std::set<uint32_t> launcher_ids;
+  for (const uint64_t launch : record.launches()) launcher_ids.insert(launcher_id_of(launch));
   std::vector<uint64_t> earlier(record.ended_launches().begin(), record.ended_launches().end());
   earlier.insert(earlier.end(), record.earlier_launches().begin(), record.earlier_launches().end());
-  std::erase_if(earlier, [&](uint64_t launch) { return places.contains(place_of(launch)); });
+  std::erase_if(earlier,
+                [&](uint64_t launch) { return launcher_ids.contains(launcher_id_of(launch)); });
   earlier.resize(std::min(earlier.size(), kMaxEarlierLaunches));
   record.mutable_earlier_launches()->Assign(earlier.begin(), earlier.end());
   *record.mutable_ended_launches() = record.launches();
@@ -100,95 +104,97 @@ void adopt_waiting_launches(wire::LedgerRecord& record) {
 
 /// They need the last commit. Before the first there is none to lack, but a job that was started on
 /// several machines still waits for a second one.
-bool can_take_over(const wire::LedgerRecord& record, std::span<const wire::Notice> notices,
-                   const Settings& closer) {
-  return std::ranges::any_of(notices, [&](const wire::Notice& notice) {
-    if (record.commit_epoch() > 0) return notice.member().has_commit();
+bool can_take_over(const wire::LedgerRecord& record,
+                   std::span<const wire::Registration> registrations, const Settings& closer) {
+  return std::ranges::any_of(registrations, [&](const wire::Registration& registration) {
+    if (record.commit_epoch() > 0) return registration.member().has_commit();
     return closer.expected_machines == 1 ||
-           notice.seat().machine() != notices.front().seat().machine();
+           registration.identity().machine() != registrations.front().identity().machine();
   });
 }
 
 /// Decides whether these workers go on with the record's job, or begin one of their own.
-void choose_run(wire::LedgerRecord& record, std::span<const wire::Notice> notices,
+void choose_run(wire::LedgerRecord& record, std::span<const wire::Registration> registrations,
                 const Settings& closer, uint64_t random) {
-  if (!continues_job(record, notices, closer)) {
+  if (!continues_job(record, registrations, closer)) {
     // If they can only wait, the unfinished job may yet come back and adopt them.
-    if (!can_take_over(record, notices, closer) && !record.launches().empty()) return;
-    const bool resume = std::ranges::any_of(notices, &wire::Notice::resume);
+    if (!can_take_over(record, registrations, closer) && !record.launches().empty()) return;
+    const bool resume = std::ranges::any_of(registrations, &wire::Registration::resume);
     if (!resume || record.run() == 0) {
       record.set_run(random | 1);
       record.clear_resuming_launches();
     }
     retire_all_but_resuming_launches(record);  // Any that are left are of a job that died.
-    record.clear_accusations();
-    record.clear_setbacks();
+    record.clear_suspicions();
+    record.clear_timeout_aborts();
     record.clear_exclusions();
     record.clear_failed_attempts();
   }
-  for (const wire::Notice& notice : notices) {
-    if (is_of_job(record, notice.launch())) continue;
-    record.add_launches(notice.launch());
-    if (notice.resume()) record.add_resuming_launches(notice.launch());
+  for (const wire::Registration& registration : registrations) {
+    if (is_of_job(record, registration.launch())) continue;
+    record.add_launches(registration.launch());
+    if (registration.resume()) record.add_resuming_launches(registration.launch());
   }
 }
 
 /// Shorter names first, so that worker 9 comes before worker 10.
-auto natural_order(const wire::Seat& seat) {
-  return std::tuple(seat.machine().size(), std::string_view(seat.machine()), seat.name().size(),
-                    std::string_view(seat.name()));
+auto natural_order(const wire::Identity& identity) {
+  return std::tuple(identity.machine().size(), std::string_view(identity.machine()),
+                    identity.name().size(), std::string_view(identity.name()));
 }
 
 }  // namespace
 
-void raise(wire::LedgerRecord& record, const Cause& cause, WorkerId accuser) {
-  if (cause.accused != WorkerId::none && !cause.was_disconnected) {
-    record.set_setbacks(record.setbacks() + 1);
+void start_view_change(wire::LedgerRecord& record, const Cause& cause, WorkerId reporter) {
+  if (cause.suspected != WorkerId::none && !cause.was_disconnected) {
+    record.set_timeout_aborts(record.timeout_aborts() + 1);
   }
   record.set_generation(record.generation() + 1);
   record.set_state(wire::LedgerRecord::OPEN);
   set_cause(record, cause);
   if (cause.origin != Cause::Origin::cluster) {
-    add_failed_attempt(record, cause.origin == Cause::Origin::worker ? accuser : WorkerId::none);
+    add_failed_attempt(record, cause.origin == Cause::Origin::worker ? reporter : WorkerId::none);
   }
   for (const wire::Member& member : record.members()) {
-    if (member.worker() != raw(cause.accused)) continue;
-    if (record.accusations_size() == kMaxAccusations) {
-      record.mutable_accusations()->DeleteSubrange(0, 1);
+    if (member.worker() != raw(cause.suspected)) continue;
+    if (record.suspicions_size() == kMaxSuspicions) {
+      record.mutable_suspicions()->DeleteSubrange(0, 1);
     }
-    wire::Accusation& accusation = *record.add_accusations();
-    accusation.set_accuser(raw(accuser));
-    accusation.set_accused(member.worker());
-    accusation.set_accused_process(member.process());
-    accusation.set_was_silent(!cause.was_disconnected);
-    accusation.set_generation(record.generation());
+    wire::Suspicion& suspicion = *record.add_suspicions();
+    suspicion.set_reporter(raw(reporter));
+    suspicion.set_suspected(member.worker());
+    suspicion.set_suspected_process(member.process());
+    suspicion.set_was_silent(!cause.was_disconnected);
+    suspicion.set_generation(record.generation());
   }
 }
 
-void close(wire::LedgerRecord& record, std::vector<wire::Notice> notices, const Settings& settings,
-           uint64_t random) {
-  std::sort(notices.begin(), notices.end(), [](const wire::Notice& a, const wire::Notice& b) {
-    return natural_order(a.seat()) < natural_order(b.seat());
-  });
-  choose_run(record, notices, settings, random);
-  std::vector<wire::Member> members = seat(record, notices);
+void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registration> registrations,
+                        const Settings& settings, uint64_t random) {
+  std::sort(registrations.begin(), registrations.end(),
+            [](const wire::Registration& a, const wire::Registration& b) {
+              return natural_order(a.identity()) < natural_order(b.identity());
+            });
+  choose_run(record, registrations, settings, random);
+  std::vector<wire::Member> members = identity(record, registrations);
   // Whoever has registered has given up its lease, even if it is now excluded.
-  incur_lease_debt(record, members);
+  note_old_leases(record, members);
   exclude_troublemakers(record, members);
 
   record.mutable_members()->Assign(members.begin(), members.end());
-  if (seat_of(record, members.front()).machine() != seat_of(record, members.back()).machine()) {
+  if (worker_id_of(record, members.front()).machine() !=
+      worker_id_of(record, members.back()).machine()) {
     record.set_copies(2);
   }
   record.clear_waiting();
   record.clear_unfit();
   record.clear_waiting_launches();
-  record.clear_roll_call();
+  record.clear_liveness_probe();
   record.set_lease_ms(std::max<uint32_t>(1, settings.failure_timeout.count() / kLeasesPerTimeout));
   record.set_state(wire::LedgerRecord::RUNNING);
 }
 
-bool knock(wire::LedgerRecord& record, const Settings& settings, bool is_fit) {
+bool request_to_join(wire::LedgerRecord& record, const Settings& settings, bool is_fit) {
   const bool is_new = !absl::c_linear_search(record.waiting(), settings.name);
   auto& unfit = *record.mutable_unfit();
   const auto entry = std::find(unfit.begin(), unfit.end(), settings.name);
@@ -206,15 +212,15 @@ void commit(wire::LedgerRecord& record, uint64_t map_digest) {
   record.set_commit_generation(record.generation());
   record.set_commit_epoch(record.commit_epoch() + 1);
   record.set_map_digest(map_digest);
-  record.clear_lease_debt_ms();
+  record.clear_old_lease_ms();
   record.clear_resuming_launches();
-  record.clear_accusations();
-  record.clear_setbacks();
+  record.clear_suspicions();
+  record.clear_timeout_aborts();
   record.clear_failed_attempts();
   adopt_waiting_launches(record);
   for (const std::string& name : record.waiting()) {
     if (absl::c_linear_search(record.unfit(), name)) continue;
-    return raise(record, {ErrorKind::epoch_aborted, "worker " + name + " is joining"});
+    return start_view_change(record, {ErrorKind::epoch_aborted, "worker " + name + " is joining"});
   }
 }
 
@@ -224,7 +230,7 @@ void end_job(wire::LedgerRecord& record, const std::optional<Cause>& failure) {
   record.clear_cause();
   if (failure) {
     set_cause(record, *failure);
-    incur_lease_debt(record, {});
+    note_old_leases(record, {});
   }
   record.clear_members();
   record.clear_waiting();

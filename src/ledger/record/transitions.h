@@ -10,19 +10,20 @@
 namespace epocharray {
 
 /// Opens the next generation's list. From here on the old root's swap can't succeed.
-void raise(wire::LedgerRecord& record, const Cause& cause, WorkerId accuser = WorkerId::none);
+void start_view_change(wire::LedgerRecord& record, const Cause& cause,
+                       WorkerId reporter = WorkerId::none);
 
 /// Makes the registered workers, who must be `eligible`, the members, less those who are excluded.
 /// A new job gets the run id `random` unless it resumes. Strangers who lack the last commit leave
 /// an unfinished job as it is.
-void close(wire::LedgerRecord& record, std::vector<wire::Notice> notices, const Settings& settings,
-           uint64_t random);
+void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registration> registrations,
+                        const Settings& settings, uint64_t random);
 
-/// A latecomer asks to join. One that is not fit, as it can't reach all members, is let in only if
+/// A joiner asks to join. One that is not fit, as it can't reach all members, is let in only if
 /// the job can't go on without it. Returns whether that is news.
-bool knock(wire::LedgerRecord& record, const Settings& settings, bool is_fit);
+bool request_to_join(wire::LedgerRecord& record, const Settings& settings, bool is_fit);
 
-/// The commit point. If latecomers are waiting and fit, the same write opens a list for them.
+/// The commit point. If joiners are waiting and fit, the same write opens a list for them.
 void commit(wire::LedgerRecord& record, uint64_t map_digest);
 
 /// Ends the job: cleanly, with all members at the last barrier, or else for `failure`.

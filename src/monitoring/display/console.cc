@@ -7,7 +7,7 @@
 
 #include "base/files.h"
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 namespace {
 
 constexpr const char* kEraseToEndOfLine = "\x1b[K";
@@ -46,4 +46,4 @@ std::optional<size_t> bar_columns() {
   return (size.ws_col != 0 ? size.ws_col : kUsualColumns) - 1;
 }
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

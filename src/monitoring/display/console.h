@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 
 /// Prints a line above the bar.
 void print_line(int descriptor, std::string line);
@@ -17,4 +17,4 @@ void show_bar(std::string bar);
 /// this process in its foreground.
 std::optional<size_t> bar_columns();
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

@@ -11,7 +11,7 @@
 #include "monitoring/display/units.h"
 #include "monitoring/display/views.h"
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 namespace {
 
 constexpr std::array<const char*, kUses> kUseLabels{
@@ -288,4 +288,4 @@ std::string html_report(const Status& status, std::string_view picture_png) {
       escaped(status.program), kReportStyle, body);
 }
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

@@ -5,7 +5,7 @@
 
 #include "monitoring/display/views.h"
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 namespace {
 
 std::string label(const char* name, std::string value) {
@@ -115,4 +115,4 @@ std::string metrics_text(const Status& status) {
   return page.text();
 }
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

@@ -12,7 +12,7 @@
 #include "monitoring/display/views.h"
 #include "monitoring/status/ticker.h"
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 namespace {
 
 namespace fs = std::filesystem;
@@ -183,4 +183,4 @@ void write_report(const fs::path& path, const Status& status, std::string_view p
   if (!file) throw UsageError(fmt::format("can't write {}: {}", path.string(), strerror(errno)));
 }
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

@@ -11,7 +11,7 @@
 #include "monitoring/status/status.h"
 #include "platform/https/http_server.h"
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 
 /// It only listens: nothing that it does or is asked reaches a worker. The terminal and the files
 /// are written by a thread of its own, so that a slow disk never holds up the launcher. Use it on
@@ -75,4 +75,4 @@ std::optional<Status> read_status_file(const std::filesystem::path& folder);
 void write_report(const std::filesystem::path& path, const Status& status,
                   std::string_view picture_png = {});
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

@@ -5,13 +5,13 @@
 #include "monitoring/display/units.h"
 #include "monitoring/display/views.h"
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 namespace {
 
 constexpr size_t kNameColumns = 18;
 constexpr size_t kBarColumns = 20;
 /// The others always wait a little for the last worker, which is no news.
-constexpr double kPatienceSeconds = 3;
+constexpr double kTimeoutSeconds = 3;
 
 /// What a program says of its whole run takes the place of its phases.
 std::optional<double> fraction_of(const Summary& summary) {
@@ -37,7 +37,7 @@ std::vector<std::string> figures_of(const Status& status, const Summary& summary
     figures.push_back(end_text(job.run.seconds_left));
   }
   if (summary.repairing) figures.emplace_back("rebuilding copies");
-  if (job.phase_s > kPatienceSeconds && !summary.waiting_for.empty() &&
+  if (job.phase_s > kTimeoutSeconds && !summary.waiting_for.empty() &&
       summary.waiting_for.size() <= size_t(summary.workers_seen) / 4 + 1) {
     figures.push_back("waiting for " + laggards_text(status, summary, 1));
   }
@@ -100,4 +100,4 @@ std::string progress_line(const Status& status) {
                                fmt::join(figures_of(status, summary), ", ")));
 }
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

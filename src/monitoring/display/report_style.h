@@ -1,7 +1,7 @@
 // The style sheet of the HTML report.
 #pragma once
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 
 /// The colours of the uses are Okabe and Ito's, which the colour-blind can tell apart.
 constexpr const char* kReportStyle = R"(
@@ -64,4 +64,4 @@ tr > :first-child { padding-left: 0; text-align: left }
 .phases td:nth-child(2) { width: 40%; min-width: 120px }
 )";
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

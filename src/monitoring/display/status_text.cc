@@ -5,7 +5,7 @@
 #include "monitoring/display/units.h"
 #include "monitoring/display/views.h"
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 namespace {
 
 constexpr size_t kMaxWorkerRows = 32;
@@ -134,4 +134,4 @@ std::string status_text(const Status& status) {
   return text + "\n" + worker_table(status, summary);
 }
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

@@ -5,7 +5,7 @@
 
 #include <cmath>
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 
 std::string bytes_text(double bytes) {
   for (const char* unit : {"B", "kB", "MB", "GB", "TB"}) {
@@ -39,4 +39,4 @@ std::string count_text(size_t count, const std::string& noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 
 /// "1.25 GB"
 std::string bytes_text(double bytes);
@@ -17,4 +17,4 @@ std::string percent_text(std::optional<double> fraction);
 /// "1 worker", "2 workers"
 std::string count_text(size_t count, const std::string& noun);
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

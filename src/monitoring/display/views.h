@@ -3,7 +3,7 @@
 
 #include "monitoring/status/status.h"
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 
 /// For a terminal: one line that fits `columns`, with the least important figures left out.
 std::string progress_bar(const Status& status, size_t columns);
@@ -21,4 +21,4 @@ std::string metrics_text(const Status& status);
 /// A page that needs no other file, and has no script. `picture_png` may be empty.
 std::string html_report(const Status& status, std::string_view picture_png);
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

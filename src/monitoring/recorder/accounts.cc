@@ -5,7 +5,7 @@
 namespace epocharray {
 namespace {
 
-using observe::Use;
+using monitoring::Use;
 
 constexpr int kMaxHotBlocks = 3;
 
@@ -31,12 +31,12 @@ void add_hot_blocks(wire::Account& into, const wire::Account& other) {
 
 }  // namespace
 
-observe::CheckoutTimes checkouts_in(const wire::Account& account) {
-  observe::CheckoutTimes times;
+monitoring::CheckoutTimes checkouts_in(const wire::Account& account) {
+  monitoring::CheckoutTimes times;
   for (const wire::Account::Checkouts& sent : account.checkouts()) {
-    observe::CheckoutSlice slice{sent.unix_s(),      sent.seconds(),
-                                 sent.count(),       {},
-                                 sent.interrupted(), sent.longest_interrupted_s()};
+    monitoring::CheckoutSlice slice{sent.unix_s(),      sent.seconds(),
+                                    sent.count(),       {},
+                                    sent.interrupted(), sent.longest_interrupted_s()};
     for (int i = 0; i < std::min(sent.bins_size(), sent.waits_size()); ++i) {
       slice.waits[static_cast<int>(sent.bins(i))] = sent.waits(i);
     }
@@ -45,9 +45,9 @@ observe::CheckoutTimes checkouts_in(const wire::Account& account) {
   return times;
 }
 
-void set_checkouts(wire::Account& account, const observe::CheckoutTimes& times) {
+void set_checkouts(wire::Account& account, const monitoring::CheckoutTimes& times) {
   account.clear_checkouts();
-  for (const observe::CheckoutSlice& slice : times.slices) {
+  for (const monitoring::CheckoutSlice& slice : times.slices) {
     wire::Account::Checkouts& sent = *account.add_checkouts();
     sent.set_unix_s(slice.unix_s);
     sent.set_seconds(slice.seconds);
@@ -61,14 +61,14 @@ void set_checkouts(wire::Account& account, const observe::CheckoutTimes& times) 
   }
 }
 
-observe::HostUsage usage_in(const wire::Account& account) {
-  observe::HostUsage usage;
+monitoring::HostUsage usage_in(const wire::Account& account) {
+  monitoring::HostUsage usage;
   std::copy_n(account.usage().begin(), std::min<size_t>(account.usage_size(), usage.values.size()),
               usage.values.begin());
   return usage;
 }
 
-void set_usage(wire::Account& account, const observe::HostUsage& usage) {
+void set_usage(wire::Account& account, const monitoring::HostUsage& usage) {
   account.mutable_usage()->Assign(usage.values.begin(), usage.values.end());
 }
 
@@ -97,7 +97,7 @@ void add_account(wire::Account& into, const wire::Account& other) {
     calls.set_us(calls.us() + other.small_calls(kind).us());
   }
   add_hot_blocks(into, other);
-  observe::CheckoutTimes times = checkouts_in(into);
+  monitoring::CheckoutTimes times = checkouts_in(into);
   times.add(checkouts_in(other));
   set_checkouts(into, times);
 }
@@ -106,11 +106,11 @@ double delay_s(const wire::Account& all) {
   return std::max(0.0, double(all.slowest_ready_us()) / 1e6 - mean_s(all, all.ready_us()));
 }
 
-observe::Account split_time(const wire::Account& all, double seconds) {
-  observe::Account account{.epochs = 1,
-                           .traffic = {all.hits(), all.misses(), all.disk_read_bytes(),
-                                       all.disk_written_bytes(), all.fetched_bytes()},
-                           .usage = usage_in(all)};
+monitoring::Account split_time(const wire::Account& all, double seconds) {
+  monitoring::Account account{.epochs = 1,
+                              .traffic = {all.hits(), all.misses(), all.disk_read_bytes(),
+                                          all.disk_written_bytes(), all.fetched_bytes()},
+                              .usage = usage_in(all)};
   // Workers don't begin an epoch at the same instant, and a program may have more threads than it
   // has declared. So each use gets at most what is left.
   double left_s = seconds;

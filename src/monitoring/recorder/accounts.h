@@ -11,16 +11,16 @@ namespace epocharray {
 void add_account(wire::Account& into, const wire::Account& other);
 
 /// `all` is the sum over the job, and `seconds` the epoch's length on this worker's clock.
-observe::Account split_time(const wire::Account& all, double seconds);
+monitoring::Account split_time(const wire::Account& all, double seconds);
 
 /// How long after the average worker the slowest was ready.
 double delay_s(const wire::Account& all);
 
-observe::HostUsage usage_in(const wire::Account& account);
-void set_usage(wire::Account& account, const observe::HostUsage& usage);
+monitoring::HostUsage usage_in(const wire::Account& account);
+void set_usage(wire::Account& account, const monitoring::HostUsage& usage);
 
 /// Between an account's checkouts and their form in memory.
-observe::CheckoutTimes checkouts_in(const wire::Account& account);
-void set_checkouts(wire::Account& account, const observe::CheckoutTimes& times);
+monitoring::CheckoutTimes checkouts_in(const wire::Account& account);
+void set_checkouts(wire::Account& account, const monitoring::CheckoutTimes& times);
 
 }  // namespace epocharray

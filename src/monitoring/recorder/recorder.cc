@@ -10,8 +10,8 @@ namespace epocharray {
 namespace {
 
 using namespace std::chrono_literals;
-using observe::Stage;
-using observe::Use;
+using monitoring::Stage;
+using monitoring::Use;
 
 constexpr size_t kMaxNameBytes = 100;
 constexpr size_t kMaxCauseBytes = 500;
@@ -23,7 +23,7 @@ constexpr Duration kLeastUsagePeriod = 50ms;
 }  // namespace
 
 using namespace std::chrono_literals;
-using observe::CheckoutSlice;
+using monitoring::CheckoutSlice;
 
 void CheckoutMeter::add_wait(Duration time) {
   waits_[CheckoutSlice::bin_of(time / 1.0s)].fetch_add(1, std::memory_order_relaxed);
@@ -36,7 +36,7 @@ void CheckoutMeter::add_interrupted(Duration time) {
 
 void CheckoutMeter::sample(uint64_t hits) {
   CheckoutSlice slice = std::exchange(latest_, {});
-  slice.unix_s = static_cast<int64_t>(observe::unix_seconds());
+  slice.unix_s = static_cast<int64_t>(monitoring::unix_seconds());
   for (int bin = 0; bin < CheckoutSlice::kBins; ++bin) {
     if (waits_[bin].load(std::memory_order_relaxed) != 0) {
       slice.waits[bin] = waits_[bin].exchange(0);
@@ -51,7 +51,7 @@ Recorder::Recorder(Context& context) : context_(context), epoch_began_{context.l
   state_.disk_quota_bytes = context.settings.disk_bytes;
 }
 
-observe::Traffic Recorder::traffic() const {
+monitoring::Traffic Recorder::traffic() const {
   if (!worker_->is_open()) return {};
   const Counters& counters = context_.counters;
   return {worker_->memory().cache.counters().hits + counters[Counter::read_hits_on_loop],
@@ -75,27 +75,28 @@ void Recorder::sample_checkouts() {
 
 void Recorder::sample_usage() {
   usage_sampled_at_ = context_.loop.now();
-  const Term* term = worker_->term();
-  if (term != nullptr ? speaks_for_host(*term) : last_host_reading_.has_value()) {
-    const observe::HostUsage reading = observe::HostUsage::of_host();
+  const GenerationState* generation_state = worker_->generation_state();
+  if (generation_state != nullptr ? speaks_for_host(*generation_state)
+                                  : last_host_reading_.has_value()) {
+    const monitoring::HostUsage reading = monitoring::HostUsage::of_host();
     host_usage_ += reading - last_host_reading_.value_or(reading);
     last_host_reading_ = reading;
   } else {
     last_host_reading_.reset();
   }
-  usage_ = observe::HostUsage::of_process();
+  usage_ = monitoring::HostUsage::of_process();
   usage_ += host_usage_;
 }
 
 std::map<std::string, uint64_t> Recorder::counters() {
   std::map<std::string, uint64_t> counters = context_.counters.by_name();
   sample_usage();
-  for (size_t field = 0; field < observe::HostUsage::kFields; ++field) {
-    counters[observe::HostUsage::kFieldNames[field]] = usage_.values[field];
+  for (size_t field = 0; field < monitoring::HostUsage::kFields; ++field) {
+    counters[monitoring::HostUsage::kFieldNames[field]] = usage_.values[field];
   }
   for (const Use use : {Use::reads, Use::writes, Use::others, Use::sync}) {
     const auto index = static_cast<size_t>(use);
-    counters[std::string("waited_for_") + observe::kUseNames[index] + "_us"] =
+    counters[std::string("waited_for_") + monitoring::kUseNames[index] + "_us"] =
         waited_ns_[index] / 1000;
   }
   const bool is_open = worker_->is_open();
@@ -103,8 +104,8 @@ std::map<std::string, uint64_t> Recorder::counters() {
   counters["read_hits"] = cache.hits + counters.extract("read_hits_on_loop").mapped();
   counters["evictions"] = cache.evictions;
   counters["prefetches_evicted_unused"] = cache.prefetches_evicted_unused;
-  counters["disk_bytes"] = is_open ? worker_->replica().store().allocated_bytes() : 0;
-  counters["spare_disk_bytes"] = is_open ? worker_->replica().store().spare_bytes() : 0;
+  counters["disk_bytes"] = is_open ? worker_->durable_state().store().allocated_bytes() : 0;
+  counters["unused_disk_bytes"] = is_open ? worker_->durable_state().store().unused_bytes() : 0;
   return counters;
 }
 
@@ -114,7 +115,7 @@ void Recorder::begin(std::string_view phase) {
   // A call of `recover` with nothing wrong, or one that an abort has overtaken already.
   if (worker_->attempt() == nullptr) return;
   note_phase(std::string(phase.substr(0, kMaxNameBytes)));
-  note_standing(*worker_->term());
+  note_rank_info(*worker_->generation_state());
   // Otherwise the epoch's time has been running since the last commit.
   const bool starts_afresh = !has_begun_ || recovery_;
   if (!has_begun_) {
@@ -137,9 +138,10 @@ void Recorder::set_progress(std::string_view words, double done, double total) {
 
 /// A phase's time runs on through all its parts, but leaves out the attempts that were aborted.
 void Recorder::note_phase(std::string name) {
-  const observe::PhaseName next(name);
+  const monitoring::PhaseName next(name);
   const bool is_continued = std::exchange(is_continued_, false) && name == state_.phase;
-  if ((next.part == 1 && !is_continued) || next.whole != observe::PhaseName(state_.phase).whole) {
+  if ((next.part == 1 && !is_continued) ||
+      next.whole != monitoring::PhaseName(state_.phase).whole) {
     phase_began_ = context_.loop.now();
   } else if (recovery_) {
     phase_began_ += context_.loop.now() - epoch_began_.at;
@@ -150,7 +152,7 @@ void Recorder::note_phase(std::string name) {
 /// Tells of the abort once more, now that its cost is known.
 void Recorder::end_recovery() {
   const Time now = context_.loop.now();
-  observe::Abort& abort = recovery_->latest_abort;
+  monitoring::Abort& abort = recovery_->latest_abort;
   abort.lost_s = (now - epoch_began_.at) / 1.0s;
   abort.recovery_s = (now - recovery_->began_at) / 1.0s;
   lost_s_ += abort.lost_s;
@@ -161,8 +163,8 @@ void Recorder::end_recovery() {
 void Recorder::committed(Epoch epoch) {
   const Reading now = read();
   if (sync_.job_account) {
-    observe::Account account = split_time(*sync_.job_account, (now.at - epoch_began_.at) / 1.0s);
-    account.phase = observe::PhaseName(state_.phase).whole;
+    monitoring::Account account = split_time(*sync_.job_account, (now.at - epoch_began_.at) / 1.0s);
+    account.phase = monitoring::PhaseName(state_.phase).whole;
     account[Use::lost] = lost_s_;
     news_.add(account);
     news_.add(sync_.stragglers_and_hot_blocks);
@@ -183,8 +185,8 @@ void Recorder::committed(Epoch epoch) {
 
 void Recorder::aborted(Generation ended, const std::string& cause) {
   if (!recovery_) recovery_ = Recovery{context_.loop.now()};
-  recovery_->latest_abort = {raw(ended), observe::unix_seconds(),
-                             observe::PhaseName(state_.phase).whole,
+  recovery_->latest_abort = {raw(ended), monitoring::unix_seconds(),
+                             monitoring::PhaseName(state_.phase).whole,
                              cause.substr(0, kMaxCauseBytes)};
   news_.add(recovery_->latest_abort);
 }
@@ -210,7 +212,7 @@ wire::Account Recorder::own_account() {
     return (now.waited_ns[index] - epoch_began_.waited_ns[index]) / 1000 /
            context_.settings.threads;
   };
-  const observe::Traffic traffic = now.traffic - epoch_began_.traffic;
+  const monitoring::Traffic traffic = now.traffic - epoch_began_.traffic;
   sync_.traffic = now.traffic;
   wire::Account account;
   account.set_workers(1);
@@ -219,7 +221,7 @@ wire::Account Recorder::own_account() {
   account.set_working_us((stopped_at - epoch_began_.at) / 1us);
   account.set_ready_us(account.working_us() + draining / 1us);
   account.set_slowest_ready_us(account.ready_us());
-  account.set_slowest(raw(worker_->term()->self()));
+  account.set_slowest(raw(worker_->generation_state()->self()));
   account.set_reads_us(waited_us(Use::reads));
   account.set_claims_us(waited_us(Use::claims));
   // The waits for writes include those for claims.
@@ -242,7 +244,7 @@ wire::Account Recorder::own_account() {
   if (usage_.values != committed_usage_.values) set_usage(account, usage_ - committed_usage_);
   sample_checkouts();
   set_checkouts(account, checkouts_.times());
-  const HotBlocks::Hottest hottest = worker_->term()->attempt()->hottest_block();
+  const HotBlocks::Hottest hottest = worker_->generation_state()->attempt()->hottest_block();
   if (hottest.requests != 0) {
     wire::Account::HotBlock& block = *account.add_hot_blocks();
     block.set_block(raw(hottest.block));
@@ -257,64 +259,68 @@ wire::Account Recorder::own_account() {
 void Recorder::add(wire::Account& into, const wire::Account& other) { add_account(into, other); }
 
 /// Every worker hears the job's whole account, so only the first on each host tells its launcher.
-bool Recorder::speaks_for_host(const Term& term) const {
-  const Roster& roster = term.roster();
-  const int rank = roster.rank_of(term.self());
+bool Recorder::speaks_for_host(const GenerationState& generation_state) const {
+  const Roster& roster = generation_state.roster();
+  const int rank = roster.rank_of(generation_state.self());
   const bool machines_are_hosts = context_.settings.ledger_folder.empty();
-  return rank == 0 ||
-         (machines_are_hosts && !roster.same_machine(term.self(), roster.members()[rank - 1].id));
+  return rank == 0 || (machines_are_hosts && !roster.same_machine(generation_state.self(),
+                                                                  roster.members()[rank - 1].id));
 }
 
-/// Names are looked up now, since the commit may drop the array or end the term.
+/// Names are looked up now, since the commit may drop the array or end the generation state.
 void Recorder::all_prepared(const wire::Account& all) {
-  const Term& term = *worker_->term();
-  if (!speaks_for_host(term)) return;
+  const GenerationState& generation_state = *worker_->generation_state();
+  if (!speaks_for_host(generation_state)) return;
   sync_.job_account = all;
   sync_.stragglers_and_hot_blocks = {};
   const WorkerId slowest{static_cast<uint16_t>(all.slowest())};
-  if (all.workers() > 1 && term.roster().contains(slowest)) {
-    sync_.stragglers_and_hot_blocks.add(observe::Straggler{
-        term.roster().name(slowest), 1, delay_s(all), term.roster().machine_name(slowest)});
+  if (all.workers() > 1 && generation_state.roster().contains(slowest)) {
+    sync_.stragglers_and_hot_blocks.add(
+        monitoring::Straggler{generation_state.roster().name(slowest), 1, delay_s(all),
+                              generation_state.roster().machine_name(slowest)});
   }
-  const Metadata& metadata = worker_->replica().metadata();
+  const Metadata& metadata = worker_->durable_state().metadata();
   for (const wire::Account::HotBlock& hot : all.hot_blocks()) {
     if (hot.requests() < kLeastHotRequests) continue;
     const BlockId block{hot.block()};
-    sync_.stragglers_and_hot_blocks.add(observe::HotBlock{
+    sync_.stragglers_and_hot_blocks.add(monitoring::HotBlock{
         describe_blocks(metadata.catalogue(), metadata.block_bytes(), block, next(block)),
-        observe::PhaseName(state_.phase).whole, hot.requests()});
+        monitoring::PhaseName(state_.phase).whole, hot.requests()});
   }
 }
 
 // ---- Updates
 
 Stage Recorder::stage() const {
-  const Term* term = worker_->term();
-  // The last barrier ends the term as an abort would, a little before the program hears of it.
-  if (has_left_ || worker_->job_succeeded() || (term != nullptr && term->job_ended())) {
+  const GenerationState* generation_state = worker_->generation_state();
+  // The last barrier ends the generation state as an abort would, a little before the program hears
+  // of it.
+  if (has_left_ || worker_->job_succeeded() ||
+      (generation_state != nullptr && generation_state->job_ended())) {
     return Stage::left;
   }
-  if (term == nullptr || term->attempt() == nullptr || term->abort_cause()) {
+  if (generation_state == nullptr || generation_state->attempt() == nullptr ||
+      generation_state->abort_cause()) {
     return has_begun_ ? Stage::recovering : Stage::starting;
   }
-  if (term->is_syncing()) return sync_.stage;
+  if (generation_state->is_syncing()) return sync_.stage;
   return ran_out_at_ ? Stage::drained : Stage::computing;
 }
 
-void Recorder::note_standing(const Term& term) {
-  state_.rank = term.roster().rank_of(term.self());
-  state_.members = term.roster().size();
-  state_.machines = term.roster().machines();
-  state_.generation = raw(term.stamp().generation);
-  state_.epoch = raw(term.stamp().epoch);
-  state_.copies = term.fewest_copies().value_or(state_.copies);
+void Recorder::note_rank_info(const GenerationState& generation_state) {
+  state_.rank = generation_state.roster().rank_of(generation_state.self());
+  state_.members = generation_state.roster().size();
+  state_.machines = generation_state.roster().machines();
+  state_.generation = raw(generation_state.stamp().generation);
+  state_.epoch = raw(generation_state.stamp().epoch);
+  state_.copies = generation_state.fewest_copies().value_or(state_.copies);
 }
 
-observe::Update Recorder::take_update() {
-  const Term* term = worker_->term();
-  if (term != nullptr) note_standing(*term);
+monitoring::Update Recorder::take_update() {
+  const GenerationState* generation_state = worker_->generation_state();
+  if (generation_state != nullptr) note_rank_info(*generation_state);
   sample_checkouts();
-  observe::WorkerState state = state_;
+  monitoring::WorkerState state = state_;
   state.stage = stage();
   state.traffic = traffic();
   state.counters = counters();
@@ -328,10 +334,10 @@ observe::Update Recorder::take_update() {
       state.trouble = recovery_->latest_abort.cause;
     }
   } else if (state.stage != Stage::left) {
-    const WorkQueue::Progress loop = term->attempt()->progress();
+    const WorkQueue::Progress loop = generation_state->attempt()->progress();
     state.items_done = loop.done;
     state.items = loop.items;
-    state.repairing = term->is_repairing();
+    state.repairing = generation_state->is_repairing();
   }
   return {std::move(state), std::exchange(news_, {})};
 }

@@ -1,5 +1,5 @@
 // Keeps one worker's account of its time, and its news for the launcher. The API tells it what the
-// program does, and the protocol tells it, as its Witness, how each sync goes.
+// program does, and the protocol tells it, as its SyncObserver, how each sync goes.
 #pragma once
 
 #include <algorithm>
@@ -28,15 +28,15 @@ class CheckoutMeter {
   /// Books the checkouts that have ended since the last call under the present time of day.
   /// `hits` is the running total of lock-free hits.
   void sample(uint64_t hits);
-  const observe::CheckoutTimes& times() const { return times_; }
+  const monitoring::CheckoutTimes& times() const { return times_; }
   void clear() { times_ = {}; }
 
  private:
-  std::array<std::atomic<uint32_t>, observe::CheckoutSlice::kBins> waits_{};
+  std::array<std::atomic<uint32_t>, monitoring::CheckoutSlice::kBins> waits_{};
   uint64_t prompt_ = 0;
   uint64_t hits_ = 0;
-  observe::CheckoutSlice latest_;
-  observe::CheckoutTimes times_;
+  monitoring::CheckoutSlice latest_;
+  monitoring::CheckoutTimes times_;
 };
 
 /// Estimates the rest of a run from what its program says it has done. Recent work counts most,
@@ -72,19 +72,19 @@ class RunPace {
 };
 
 /// Nothing in a worker depends on what this does. Use it on the loop, except where noted.
-class Recorder final : public Witness {
+class Recorder final : public SyncObserver {
  public:
   explicit Recorder(Context& context);
   /// Call it first. The constructor can't take the worker, which is made with this as its witness.
   void watch(Worker& worker) { worker_ = &worker; }
 
   /// Any thread may call it. Waits for claims come under `writes`, and are told apart later.
-  void add_wait(observe::Use use, Duration time) {
+  void add_wait(monitoring::Use use, Duration time) {
     waited_ns_[static_cast<size_t>(use)].fetch_add(time.count(), std::memory_order_relaxed);
   }
 
   /// Likewise.
-  void add_small_call(observe::SmallCalls::Kind kind, Duration time) {
+  void add_small_call(monitoring::SmallCalls::Kind kind, Duration time) {
     small_calls_[kind].fetch_add(1, std::memory_order_relaxed);
     small_call_ns_[kind].fetch_add(time.count(), std::memory_order_relaxed);
   }
@@ -106,13 +106,13 @@ class Recorder final : public Witness {
   void left() { has_left_ = true; }
 
   /// The worker's present state, and what has happened since the last call.
-  observe::Update take_update();
+  monitoring::Update take_update();
   /// Those of the Context, the cache's and the disk's, the threads' waits, and the kernel's.
   std::map<std::string, uint64_t> counters();
 
   void sync_called() override;
   void drained() override;
-  void all_drained() override { sync_.stage = observe::Stage::preparing; }
+  void all_drained() override { sync_.stage = monitoring::Stage::preparing; }
   wire::Account own_account() override;
   void add(wire::Account& into, const wire::Account& other) override;
   void all_prepared(const wire::Account& all) override;
@@ -122,8 +122,8 @@ class Recorder final : public Witness {
   /// Running totals. An epoch's figures are the difference of two of these.
   struct Reading {
     Time at;
-    std::array<uint64_t, observe::kUses> waited_ns{};
-    observe::Traffic traffic;
+    std::array<uint64_t, monitoring::kUses> waited_ns{};
+    monitoring::Traffic traffic;
     std::array<uint64_t, 2> small_calls{};
     std::array<uint64_t, 2> small_call_ns{};
   };
@@ -131,47 +131,47 @@ class Recorder final : public Witness {
   struct Sync {
     Time called_at;
     Time drained_at;
-    observe::Stage stage = observe::Stage::computing;
+    monitoring::Stage stage = monitoring::Stage::computing;
     /// What it will add to the news if it commits. Only a worker that speaks for its host has
     /// these.
     std::optional<wire::Account> job_account;
-    observe::History stragglers_and_hot_blocks;
+    monitoring::History stragglers_and_hot_blocks;
     /// Up to where this worker's account counts its traffic and its usage.
-    observe::Traffic traffic;
-    observe::HostUsage usage;
+    monitoring::Traffic traffic;
+    monitoring::HostUsage usage;
   };
   /// It lasts from an abort until the program goes on, through any further aborts.
   struct Recovery {
     Time began_at;
-    observe::Abort latest_abort;
+    monitoring::Abort latest_abort;
   };
 
   Reading read() const;
-  observe::Traffic traffic() const;
+  monitoring::Traffic traffic() const;
   void sample_checkouts();
   void sample_usage();
-  observe::Stage stage() const;
+  monitoring::Stage stage() const;
   void note_phase(std::string name);
   void end_recovery();
-  void note_standing(const Term& term);
-  bool speaks_for_host(const Term& term) const;
+  void note_rank_info(const GenerationState& generation_state);
+  bool speaks_for_host(const GenerationState& generation_state) const;
 
   Context& context_;
   Worker* worker_ = nullptr;
-  std::array<std::atomic<uint64_t>, observe::kUses> waited_ns_{};
+  std::array<std::atomic<uint64_t>, monitoring::kUses> waited_ns_{};
   std::array<std::atomic<uint64_t>, 2> small_calls_{};
   std::array<std::atomic<uint64_t>, 2> small_call_ns_{};
   CheckoutMeter checkouts_;  // Since the last commit.
 
   /// Of the host, only the time in which this worker spoke for it.
-  observe::HostUsage host_usage_;
-  std::optional<observe::HostUsage> last_host_reading_;
-  observe::HostUsage usage_;            // With this process's.
-  observe::HostUsage committed_usage_;  // As of the last commit.
+  monitoring::HostUsage host_usage_;
+  std::optional<monitoring::HostUsage> last_host_reading_;
+  monitoring::HostUsage usage_;            // With this process's.
+  monitoring::HostUsage committed_usage_;  // As of the last commit.
   Time usage_sampled_at_;
 
-  observe::WorkerState state_;
-  observe::History news_;  // What the launcher has not been told yet.
+  monitoring::WorkerState state_;
+  monitoring::History news_;  // What the launcher has not been told yet.
   bool has_begun_ = false;
   bool is_continued_ = false;
   std::optional<Time> ran_out_at_;

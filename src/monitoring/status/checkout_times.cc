@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 namespace {
 
 constexpr double kShortestWaitSeconds = 1e-6;
@@ -71,4 +71,4 @@ CheckoutSlice CheckoutTimes::waits_between(double from_unix_s, double to_unix_s)
   return sum;
 }
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

@@ -6,7 +6,7 @@
 #include <map>
 #include <vector>
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 
 /// Over a few seconds. A call that checks out several blocks at once counts as one checkout.
 struct CheckoutSlice {
@@ -44,4 +44,4 @@ struct CheckoutTimes {
   CheckoutSlice waits_between(double from_unix_s, double to_unix_s) const;
 };
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

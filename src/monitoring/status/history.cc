@@ -6,7 +6,7 @@
 #include <cstdio>
 #include <numeric>
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 namespace {
 
 constexpr const char* kOtherPhases = "(all later names)";
@@ -156,4 +156,4 @@ double unix_seconds() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

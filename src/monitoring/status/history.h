@@ -9,7 +9,7 @@
 #include "monitoring/status/checkout_times.h"
 #include "monitoring/status/host_usage.h"
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 
 /// What a compute thread's time can go to.
 enum class Use {
@@ -125,4 +125,4 @@ struct PhaseName {
 /// This host's wall clock.
 double unix_seconds();
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

@@ -7,7 +7,7 @@
 #include <fstream>
 #include <sstream>
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 namespace {
 
 constexpr uint64_t kMicrosecondsPerSecond = 1'000'000;
@@ -95,4 +95,4 @@ std::array<double, kCoreUses> HostUsage::core_seconds() const {
           seconds(host_idle_us)};
 }
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

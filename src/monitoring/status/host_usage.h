@@ -5,7 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 
 /// What a core's time can go to.
 enum class CoreUse {
@@ -55,4 +55,4 @@ struct HostUsage {
   std::array<uint64_t, kFields> values{};
 };
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

@@ -3,7 +3,7 @@
 
 #include <string>
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 
 struct MonitorOptions {
   /// `automatic` is a bar on a terminal, and otherwise lines from the host of rank 0 alone.
@@ -15,4 +15,4 @@ struct MonitorOptions {
   std::string report;
 };
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

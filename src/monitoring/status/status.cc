@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 namespace {
 
 using namespace std::chrono_literals;
@@ -293,4 +293,4 @@ std::optional<Status> parse_status(std::string_view line) try {
   return std::nullopt;
 }
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

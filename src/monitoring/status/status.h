@@ -8,7 +8,7 @@
 
 #include "monitoring/status/history.h"
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 
 /// From `computing` on, in the order in which a worker passes them in an epoch.
 enum class Stage {
@@ -123,4 +123,4 @@ std::string to_line(const Status& status);
 std::optional<Update> parse_update(std::string_view line);
 std::optional<Status> parse_status(std::string_view line);
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

@@ -3,7 +3,7 @@
 #include <condition_variable>
 #include <csignal>
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 
 std::jthread start_ticker(std::chrono::milliseconds period, std::function<void()> tick) {
   sigset_t all, before;
@@ -19,4 +19,4 @@ std::jthread start_ticker(std::chrono::milliseconds period, std::function<void()
   return thread;
 }
 
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

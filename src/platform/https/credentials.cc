@@ -37,41 +37,41 @@ Key derive_key(const std::string& secret, std::string_view purpose) {
   return key;
 }
 
-Certificate draft_certificate(const Key& key, std::string_view name, uint32_t serial) {
-  Certificate draft(X509_new());
-  X509_set_version(draft.get(), X509_VERSION_3);
-  ASN1_INTEGER_set_uint64(X509_get_serialNumber(draft.get()), uint64_t{serial} + 1);
+Certificate unsigned_certificate(const Key& key, std::string_view name, uint32_t serial) {
+  Certificate temporary(X509_new());
+  X509_set_version(temporary.get(), X509_VERSION_3);
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(temporary.get()), uint64_t{serial} + 1);
   // As good as the secret and for as long, whatever the hosts' clocks say.
-  ASN1_TIME_set_string_X509(X509_getm_notBefore(draft.get()), "19700101000000Z");
-  ASN1_TIME_set_string_X509(X509_getm_notAfter(draft.get()), "99991231235959Z");
-  X509_NAME_add_entry_by_txt(X509_get_subject_name(draft.get()), "CN", MBSTRING_ASC, bytes_of(name),
-                             int(name.size()), -1, 0);
-  X509_set_pubkey(draft.get(), key.get());
-  return draft;
+  ASN1_TIME_set_string_X509(X509_getm_notBefore(temporary.get()), "19700101000000Z");
+  ASN1_TIME_set_string_X509(X509_getm_notAfter(temporary.get()), "99991231235959Z");
+  X509_NAME_add_entry_by_txt(X509_get_subject_name(temporary.get()), "CN", MBSTRING_ASC,
+                             bytes_of(name), int(name.size()), -1, 0);
+  X509_set_pubkey(temporary.get(), key.get());
+  return temporary;
 }
 
-void add_extension(const Certificate& draft, int kind, const std::string& value) {
+void add_extension(const Certificate& temporary, int kind, const std::string& value) {
   const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
       X509V3_EXT_conf_nid(nullptr, nullptr, kind, value.c_str()));
-  EA_CHECK(extension && X509_add_ext(draft.get(), extension.get(), -1));
+  EA_CHECK(extension && X509_add_ext(temporary.get(), extension.get(), -1));
 }
 
-void sign(const Certificate& draft, const Certificate& issuer, const Key& issuer_key) {
-  X509_set_issuer_name(draft.get(), X509_get_subject_name(issuer.get()));
-  EA_CHECK(X509_sign(draft.get(), issuer_key.get(), nullptr) > 0);
+void sign(const Certificate& temporary, const Certificate& issuer, const Key& issuer_key) {
+  X509_set_issuer_name(temporary.get(), X509_get_subject_name(issuer.get()));
+  EA_CHECK(X509_sign(temporary.get(), issuer_key.get(), nullptr) > 0);
 }
 
 struct Identity {
   Identity(const std::string& secret, const std::string& host)
       : key(derive_key(secret, "epocharray ledger holder " + host)) {
     const Key authority_key = derive_key(secret, "epocharray ledger authority");
-    authority = draft_certificate(authority_key, "epocharray authority", 0);
+    authority = unsigned_certificate(authority_key, "epocharray authority", 0);
     add_extension(authority, NID_basic_constraints, "critical,CA:TRUE");
     add_extension(authority, NID_key_usage, "critical,keyCertSign");
     sign(authority, authority, authority_key);
 
     const bool is_address = host != "localhost" && tcp::literal_address(host);
-    certificate = draft_certificate(key, "epocharray", checksum(std::as_bytes(std::span(host))));
+    certificate = unsigned_certificate(key, "epocharray", checksum(std::as_bytes(std::span(host))));
     add_extension(certificate, NID_ext_key_usage, "serverAuth,clientAuth");
     add_extension(certificate, NID_subject_alt_name, (is_address ? "IP:" : "DNS:") + host);
     sign(certificate, authority, authority_key);

@@ -5,7 +5,7 @@
 
 #include "platform/https/credentials.h"
 #include "platform/https/http.h"
-#include "platform/tcp/strangers.h"
+#include "platform/tcp/unproven_sockets.h"
 
 namespace epocharray {
 

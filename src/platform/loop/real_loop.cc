@@ -209,14 +209,14 @@ bool RealLoop::is_worth_spinning(Time now, size_t io_thread) {
   if (io_thread > 0 || now > last_wait_.load(std::memory_order_relaxed) + kSpinAfterWait) {
     return false;
   }
-  spare_cores_.update(now);
-  return spare_cores_.exist();
+  idle_cores_.update(now);
+  return idle_cores_.exist();
 }
 
 void RealLoop::spin_on(const Latch& latch) {
   if (latch.is_open()) return;
   last_wait_.store(now(), std::memory_order_relaxed);
-  if (spare_cores_.exist()) latch.spin_for(kSpinLimit);
+  if (idle_cores_.exist()) latch.spin_for(kSpinLimit);
 }
 
 Time RealLoop::now() const {

@@ -10,8 +10,8 @@
 #include "io/off_loop.h"
 #include "io/task.h"
 #include "platform/loop/combining_lock.h"
+#include "platform/loop/idle_cores.h"
 #include "platform/loop/latch.h"
-#include "platform/loop/spare_cores.h"
 
 namespace boost::asio {
 class io_context;
@@ -137,7 +137,7 @@ class RealLoop final : public Loop {
 
   CombiningLock lock_;
   Recycler recycler_;
-  SpareCores spare_cores_;
+  IdleCores idle_cores_;
   /// When a thread of the program last began to wait for the loop.
   std::atomic<Time> last_wait_{};
   boost::intrusive::list<EndOfTurn, boost::intrusive::constant_time_size<false>> end_of_turn_;

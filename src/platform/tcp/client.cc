@@ -17,25 +17,27 @@ Client::Client(RealLoop& loop, const Credentials& credentials, size_t max_connec
     : loop_(loop),
       dialer_(loop, credentials),
       max_connections_(max_connections),
-      connections_(stripes * kLanes),
+      connections_(stripes * kTrafficClasses),
       change_stripe_(loop, [this] { next_stripe(); }) {}
 
-Outgoing& Client::connection_to(const std::string& address, Lane lane) {
+Outgoing& Client::connection_to(const std::string& address, TrafficClass traffic_class) {
   size_t stripe = 0;
-  if (lane != Lane::control && connections_.size() > kLanes) {
+  if (traffic_class != TrafficClass::control && connections_.size() > kTrafficClasses) {
     if (calls_on_stripe_ == kMaxCallsOnStripe) next_stripe();
     ++calls_on_stripe_;
     stripe = stripe_;
     change_stripe_.schedule();
   }
-  auto& connection = connections_[stripe * kLanes + static_cast<size_t>(lane)][address];
+  auto& connection =
+      connections_[stripe * kTrafficClasses + static_cast<size_t>(traffic_class)][address];
   Outgoing::Owner& owner = *this;
-  if (!connection) connection = std::make_shared<Outgoing>(loop_, owner, address, lane, stripe);
+  if (!connection)
+    connection = std::make_shared<Outgoing>(loop_, owner, address, traffic_class, stripe);
   return *connection;
 }
 
 void Client::next_stripe() {
-  stripe_ = (stripe_ + 1) % (connections_.size() / kLanes);
+  stripe_ = (stripe_ + 1) % (connections_.size() / kTrafficClasses);
   calls_on_stripe_ = 0;
 }
 
@@ -45,8 +47,8 @@ void Client::reset() {
 
 void Client::close_if(const std::function<bool(const Outgoing&)>& condition) {
   std::vector<std::shared_ptr<Outgoing>> chosen;
-  for (const auto& lane : connections_) {
-    for (const auto& [address, connection] : lane) {
+  for (const auto& traffic_class : connections_) {
+    for (const auto& [address, connection] : traffic_class) {
       if (condition(*connection)) chosen.push_back(connection);
     }
   }
@@ -58,8 +60,8 @@ void Client::close_if(const std::function<bool(const Outgoing&)>& condition) {
 void Client::on_busy(Outgoing& connection) {
   if (dialed_.contains(&connection)) {
     connection.unlink();
-    if (connection.lane() != Lane::control) moving_blocks_.insert(&connection);
-  } else if (connection.lane() == Lane::control) {
+    if (connection.traffic_class() != TrafficClass::control) moving_blocks_.insert(&connection);
+  } else if (connection.traffic_class() == TrafficClass::control) {
     dial(connection);
   } else {
     waiting_.push_back(connection);
@@ -77,24 +79,25 @@ void Client::on_idle(Outgoing& connection) {
 void Client::on_closed(Outgoing& connection) {
   connection.unlink();
   dialed_.erase(&connection);
-  connections_[connection.stripe() * kLanes + static_cast<size_t>(connection.lane())].erase(
-      connection.address());
+  connections_[connection.stripe() * kTrafficClasses +
+               static_cast<size_t>(connection.traffic_class())]
+      .erase(connection.address());
   if (moving_blocks_.erase(&connection) > 0) dial_waiting();
 }
 
 void Client::dial(Outgoing& connection) {
   connection.unlink();
   dialed_.insert(&connection);
-  if (connection.lane() != Lane::control) moving_blocks_.insert(&connection);
+  if (connection.traffic_class() != TrafficClass::control) moving_blocks_.insert(&connection);
   close_surplus();
   connection.dial(dialer_);
 }
 
 void Client::dial_waiting() {
   while (!waiting_.empty()) {
-    const Duration patience = waiting_.front().creation_time() + kLongestWait - loop_.now();
-    if (moving_blocks_.size() >= max_connections_ && patience > Duration::zero()) {
-      patience_ = loop_.after(patience, [this] { dial_waiting(); });
+    const Duration timeout = waiting_.front().creation_time() + kLongestWait - loop_.now();
+    if (moving_blocks_.size() >= max_connections_ && timeout > Duration::zero()) {
+      timeout_ = loop_.after(timeout, [this] { dial_waiting(); });
       return;
     }
     dial(waiting_.front());

@@ -7,9 +7,9 @@
 
 namespace epocharray::tcp {
 
-/// A worker's outgoing connections: one for each peer and lane in use, and few beyond those. One
-/// connection keeps only one thread busy at each end, so a worker with more I/O threads than peers
-/// spreads the calls of the lanes for blocks over several *stripes*.
+/// A worker's outgoing connections: one for each peer and traffic class in use, and few beyond
+/// those. One connection keeps only one thread busy at each end, so a worker with more I/O threads
+/// than peers spreads the calls of the traffic classes for blocks over several *stripes*.
 class Client final : Outgoing::Owner {
  public:
   /// Above `max_connections`, idle ones are closed, and with that many busy with blocks a new one
@@ -18,7 +18,7 @@ class Client final : Outgoing::Owner {
   ~Client() { reset(); }
 
   /// The result is good until the caller returns to the loop, and must be given a call.
-  Outgoing& connection_to(const std::string& address, Lane lane);
+  Outgoing& connection_to(const std::string& address, TrafficClass traffic_class);
   void reset();
   void close_if(const std::function<bool(const Outgoing&)>& condition);
 
@@ -37,20 +37,20 @@ class Client final : Outgoing::Owner {
   RealLoop& loop_;
   Dialer dialer_;
   const size_t max_connections_;
-  /// By stripe and lane, and then by address.
-  static constexpr size_t kLanes = 3;
+  /// By stripe and traffic class, and then by address.
+  static constexpr size_t kTrafficClasses = 3;
   std::vector<absl::flat_hash_map<std::string, std::shared_ptr<Outgoing>>> connections_;
   /// The calls of one turn share a stripe, and so a system call, unless they are many.
   size_t stripe_ = 0;
   size_t calls_on_stripe_ = 0;
   RealLoop::EndOfTurn change_stripe_;
-  /// Those that have been dialed, and of them those that are busy on a lane for blocks.
+  /// Those that have been dialed, and of them those that are busy on a traffic class for blocks.
   absl::flat_hash_set<const Outgoing*> dialed_;
   absl::flat_hash_set<const Outgoing*> moving_blocks_;
   /// Both oldest first.
   List idle_;
   List waiting_;
-  std::unique_ptr<Pending> patience_;
+  std::unique_ptr<Pending> timeout_;
 };
 
 }  // namespace epocharray::tcp

@@ -77,9 +77,9 @@ struct Connection::Transfer {
   bool has_backlog = false;
 };
 
-Connection::Connection(RealLoop& loop, Lane lane)
+Connection::Connection(RealLoop& loop, TrafficClass traffic_class)
     : loop_(loop),
-      moves_blocks_(lane != Lane::control),
+      moves_blocks_(traffic_class != TrafficClass::control),
       write_at_end_of_turn_(loop, [this] { write(); }) {}
 
 void Connection::attach(std::shared_ptr<Socket> socket) {

@@ -69,7 +69,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void resume_reading();
 
  protected:
-  Connection(RealLoop& loop, Lane lane);
+  Connection(RealLoop& loop, TrafficClass traffic_class);
 
   /// Frames that were sent before there was a socket go out now.
   void attach(std::shared_ptr<Socket> socket);

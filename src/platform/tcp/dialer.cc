@@ -15,13 +15,13 @@ constexpr Duration kLongestBackoff = 500ms;
 
 }  // namespace
 
-Task<std::shared_ptr<Socket>> Dialer::dial(std::string address, Lane lane) {
+Task<std::shared_ptr<Socket>> Dialer::dial(std::string address, TrafficClass traffic_class) {
   const std::optional<HostAndPort> peer = split_address(address);
   if (!peer) throw DialError("that is not of the form host:port");
   for (Duration backoff = kFirstBackoff;; backoff = std::min(2 * backoff, kLongestBackoff)) {
     try {
       Addresses addresses = co_await resolve(peer->host);
-      co_return co_await try_each(std::move(addresses), peer->port, lane);
+      co_return co_await try_each(std::move(addresses), peer->port, traffic_class);
     } catch (const std::system_error& error) {
       resolved_.erase(peer->host);  // A replacement may have come up under the same name.
       if (error.code() == std::errc::connection_refused) throw DialError(error.what());
@@ -41,12 +41,13 @@ Task<Dialer::Addresses> Dialer::resolve(std::string host) {
 }
 
 /// Throws what the first address came to, if none will do.
-Task<std::shared_ptr<Socket>> Dialer::try_each(Addresses addresses, uint16_t port, Lane lane) {
+Task<std::shared_ptr<Socket>> Dialer::try_each(Addresses addresses, uint16_t port,
+                                               TrafficClass traffic_class) {
   std::exception_ptr first_error;
   for (const ip::address& address : addresses) {
     const Endpoint endpoint(address, port);
     try {
-      co_return co_await introduce(endpoint, lane);
+      co_return co_await introduce(endpoint, traffic_class);
     } catch (const std::system_error&) {
       if (!first_error) first_error = std::current_exception();
     }
@@ -54,14 +55,14 @@ Task<std::shared_ptr<Socket>> Dialer::try_each(Addresses addresses, uint16_t por
   std::rethrow_exception(first_error);
 }
 
-Task<std::shared_ptr<Socket>> Dialer::introduce(Endpoint endpoint, Lane lane) {
+Task<std::shared_ptr<Socket>> Dialer::introduce(Endpoint endpoint, TrafficClass traffic_class) {
   const auto socket = Socket::connect(loop_, endpoint);
-  Handshake handshake(credentials_, lane);
+  Handshake handshake(credentials_, traffic_class);
   Greeting greeting = handshake.say();
   co_await socket->write_all(greeting);
   co_await socket->read_all(greeting);
-  const Verdict verdict = handshake.hear(greeting);
-  if (verdict != Verdict::accepted) throw DialError(handshake.explain(verdict));
+  const HandshakeResult result = handshake.hear(greeting);
+  if (result != HandshakeResult::accepted) throw DialError(handshake.explain(result));
   greeting = handshake.say();
   socket->cork_next_write();  // The first request follows at once, or else TLS's first message.
   co_await socket->write_all(greeting);

@@ -23,14 +23,15 @@ class Dialer {
 
   /// Throws DialError if nothing listens there, or nothing that belongs to this job. Any other
   /// trouble may pass, and as no request has been sent it tries again, until it is cancelled.
-  Task<std::shared_ptr<Socket>> dial(std::string address, Lane lane);
+  Task<std::shared_ptr<Socket>> dial(std::string address, TrafficClass traffic_class);
 
  private:
   using Addresses = std::vector<Address>;
 
   Task<Addresses> resolve(std::string host);
-  Task<std::shared_ptr<Socket>> try_each(Addresses addresses, uint16_t port, Lane lane);
-  Task<std::shared_ptr<Socket>> introduce(Endpoint endpoint, Lane lane);
+  Task<std::shared_ptr<Socket>> try_each(Addresses addresses, uint16_t port,
+                                         TrafficClass traffic_class);
+  Task<std::shared_ptr<Socket>> introduce(Endpoint endpoint, TrafficClass traffic_class);
 
   RealLoop& loop_;
   const Credentials& credentials_;

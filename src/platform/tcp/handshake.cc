@@ -16,10 +16,10 @@ constexpr std::array<char, 8> kMagic = {'E', 'P', 'O', 'C', 'H', 'A', 'R', 'R'};
 struct WireGreeting {
   std::array<char, 8> magic = kMagic;
   boost::endian::little_uint16_t version;
-  Verdict verdict = Verdict::accepted;
+  HandshakeResult result = HandshakeResult::accepted;
   /// Keeps a greeting from being reflected at its sender.
   uint8_t step = 0;
-  Lane lane{};
+  TrafficClass traffic_class{};
   uint8_t tls = 0;
   std::array<unsigned char, 18> nonce{};
   Digest mac{};
@@ -43,45 +43,49 @@ Digest Handshake::sign(std::span<const std::byte> bytes) const {
 }
 
 Greeting Handshake::say() {
-  WireGreeting greeting{
-      .version = credentials_.version, .step = step_++, .lane = lane_, .tls = credentials_.tls};
+  WireGreeting greeting{.version = credentials_.version,
+                        .step = step_++,
+                        .traffic_class = traffic_class_,
+                        .tls = credentials_.tls};
   EA_CHECK(RAND_bytes(greeting.nonce.data(), static_cast<int>(greeting.nonce.size())) == 1);
   last_mac_ = greeting.mac = sign(signed_part(greeting));
   return std::bit_cast<Greeting>(greeting);
 }
 
-Verdict Handshake::hear(const Greeting& bytes) {
+HandshakeResult Handshake::hear(const Greeting& bytes) {
   const auto greeting = std::bit_cast<WireGreeting>(bytes);
-  if (greeting.magic != kMagic) return Verdict::foreign;
+  if (greeting.magic != kMagic) return HandshakeResult::foreign;
   their_version_ = greeting.version;
-  if (their_version_ != credentials_.version) return Verdict::other_version;
-  if (greeting.verdict > Verdict::other_tls) return Verdict::foreign;
-  if (greeting.verdict != Verdict::accepted) return greeting.verdict;
-  if (greeting.step != step_ || greeting.lane > Lane::write) return Verdict::foreign;
+  if (their_version_ != credentials_.version) return HandshakeResult::other_version;
+  if (greeting.result > HandshakeResult::other_tls) return HandshakeResult::foreign;
+  if (greeting.result != HandshakeResult::accepted) return greeting.result;
+  if (greeting.step != step_ || greeting.traffic_class > TrafficClass::write)
+    return HandshakeResult::foreign;
 
   const Digest mac = sign(signed_part(greeting));
-  if (CRYPTO_memcmp(mac.data(), greeting.mac.data(), mac.size()) != 0) return Verdict::other_secret;
-  if ((greeting.tls != 0) != credentials_.tls) return Verdict::other_tls;
+  if (CRYPTO_memcmp(mac.data(), greeting.mac.data(), mac.size()) != 0)
+    return HandshakeResult::other_secret;
+  if ((greeting.tls != 0) != credentials_.tls) return HandshakeResult::other_tls;
   last_mac_ = mac;
-  lane_ = greeting.lane;
+  traffic_class_ = greeting.traffic_class;
   ++step_;
-  return Verdict::accepted;
+  return HandshakeResult::accepted;
 }
 
-Greeting Handshake::refusal(Verdict verdict) const {
-  return std::bit_cast<Greeting>(WireGreeting{.version = credentials_.version, .verdict = verdict});
+Greeting Handshake::refusal(HandshakeResult result) const {
+  return std::bit_cast<Greeting>(WireGreeting{.version = credentials_.version, .result = result});
 }
 
-std::string Handshake::explain(Verdict verdict) const {
-  switch (verdict) {
-    case Verdict::other_version:
+std::string Handshake::explain(HandshakeResult result) const {
+  switch (result) {
+    case HandshakeResult::other_version:
       return fmt::format(
           "it speaks protocol version {} and this worker speaks {}; all workers of a job must use "
           "the same release of epocharray",
           their_version_, credentials_.version);
-    case Verdict::other_secret:
+    case HandshakeResult::other_secret:
       return "it holds another secret, so it belongs to another job or has another --secret-file";
-    case Verdict::other_tls:
+    case HandshakeResult::other_tls:
       return "only one of the two workers was started with --tls";
     default:
       return "what listens there is not an epocharray worker";

@@ -21,7 +21,7 @@ struct Credentials {
 using Greeting = std::array<std::byte, 64>;
 using Digest = std::array<unsigned char, 32>;
 
-enum class Verdict : uint8_t { accepted, foreign, other_version, other_secret, other_tls };
+enum class HandshakeResult : uint8_t { accepted, foreign, other_version, other_secret, other_tls };
 
 /// One end of an exchange of three greetings: the caller's, the listener's, the caller's again.
 /// Each has a fresh nonce, and an HMAC over itself and the HMAC before it. So the second and third
@@ -29,19 +29,20 @@ enum class Verdict : uint8_t { accepted, foreign, other_version, other_secret, o
 /// can't produce it is sent no HMAC, against which it could try guesses of the secret.
 class Handshake {
  public:
-  /// The credentials must outlive it. A listener learns the lane from the first greeting.
-  explicit Handshake(const Credentials& credentials, Lane lane = Lane::control)
-      : credentials_(credentials), lane_(lane) {}
+  /// The credentials must outlive it. A listener learns the traffic class from the first greeting.
+  explicit Handshake(const Credentials& credentials,
+                     TrafficClass traffic_class = TrafficClass::control)
+      : credentials_(credentials), traffic_class_(traffic_class) {}
 
   Greeting say();
-  Verdict hear(const Greeting& greeting);
+  HandshakeResult hear(const Greeting& greeting);
 
   /// What to say, in place of a greeting, to a caller that was not accepted.
-  Greeting refusal(Verdict verdict) const;
+  Greeting refusal(HandshakeResult result) const;
   /// For the caller's user, to follow the listener's address.
-  std::string explain(Verdict verdict) const;
+  std::string explain(HandshakeResult result) const;
 
-  Lane lane() const { return lane_; }
+  TrafficClass traffic_class() const { return traffic_class_; }
   /// After the third greeting: a key that only the two ends of this connection have.
   Digest session_key() const;
 
@@ -49,7 +50,7 @@ class Handshake {
   Digest sign(std::span<const std::byte> bytes) const;
 
   const Credentials& credentials_;
-  Lane lane_;
+  TrafficClass traffic_class_;
   uint8_t step_ = 0;
   uint16_t their_version_ = 0;
   Digest last_mac_{};

@@ -13,10 +13,10 @@ constexpr Duration kLongRoundTrip = 500us;
 
 /// A thread may be waiting for a block, but seldom for the reply to a write. A burst of writes also
 /// takes longer to arrive.
-Duration hold_for(Lane lane, Duration round_trip) {
-  if (lane == Lane::control || round_trip < kLongRoundTrip) return {};
-  return lane == Lane::read ? std::min<Duration>(round_trip / 2, 1ms)
-                            : std::min<Duration>(round_trip * 12, 24ms);
+Duration hold_for(TrafficClass traffic_class, Duration round_trip) {
+  if (traffic_class == TrafficClass::control || round_trip < kLongRoundTrip) return {};
+  return traffic_class == TrafficClass::read ? std::min<Duration>(round_trip / 2, 1ms)
+                                             : std::min<Duration>(round_trip * 12, 24ms);
 }
 
 class TcpResponder final : public Responder, public Recycled {
@@ -43,11 +43,12 @@ class TcpResponder final : public Responder, public Recycled {
 }  // namespace
 
 Incoming::Incoming(RealLoop& loop, const Service& service, std::shared_ptr<Socket> socket,
-                   Lane lane)
-    : Connection(loop, lane),
+                   TrafficClass traffic_class)
+    : Connection(loop, traffic_class),
       service_(service),
-      lane_(lane),
-      longest_hold_(service.reply_hold.value_or(hold_for(lane, socket->least_round_trip()))) {
+      traffic_class_(traffic_class),
+      longest_hold_(
+          service.reply_hold.value_or(hold_for(traffic_class, socket->least_round_trip()))) {
   attach(std::move(socket));
 }
 
@@ -73,13 +74,14 @@ void Incoming::release_replies() {
 /// In the middle of a burst of writes, the rest is on its way. Reading that in one go saves a
 /// wake-up and a request to the disk for each packet.
 Duration Incoming::pause_before_read() const {
-  const bool is_in_burst = lane_ == Lane::write && header_under_way().kind != FrameKind{} &&
+  const bool is_in_burst = traffic_class_ == TrafficClass::write &&
+                           header_under_way().kind != FrameKind{} &&
                            open_requests_ + held_replies_ > 0;
   return is_in_burst ? longest_hold_ / kPausesPerHold : Duration::zero();
 }
 
 void Incoming::place_payload(const FrameHeader& header) {
-  if (lane_ != Lane::write) return receive_payload_on_heap();
+  if (traffic_class_ != TrafficClass::write) return receive_payload_on_heap();
   BufferPool* pool = service_.write_pool;
   if (!pool || header.payload_bytes > pool->buffer_bytes()) return skip_payload();
   if (const Buffer buffer = pool->try_acquire()) return receive_payload_into(buffer);

@@ -20,7 +20,8 @@ class Incoming final : public Connection {
   };
 
   /// Reads nothing until `resume_reading`.
-  Incoming(RealLoop& loop, const Service& service, std::shared_ptr<Socket> socket, Lane lane);
+  Incoming(RealLoop& loop, const Service& service, std::shared_ptr<Socket> socket,
+           TrafficClass traffic_class);
 
   /// Stops waiting for a buffer of the old pool.
   void on_new_write_pool();
@@ -37,7 +38,7 @@ class Incoming final : public Connection {
   void on_closed(const std::string& reason) override;
 
   const Service& service_;
-  const Lane lane_;
+  const TrafficClass traffic_class_;
   const Duration longest_hold_;
   size_t open_requests_ = 0;
   size_t held_replies_ = 0;

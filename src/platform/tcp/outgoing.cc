@@ -24,18 +24,19 @@ struct Outgoing::Call final : Pending, Recycled {
   std::unique_ptr<Pending> failure;
 };
 
-Outgoing::Outgoing(RealLoop& loop, Owner& owner, std::string address, Lane lane, size_t stripe)
-    : Connection(loop, lane),
+Outgoing::Outgoing(RealLoop& loop, Owner& owner, std::string address, TrafficClass traffic_class,
+                   size_t stripe)
+    : Connection(loop, traffic_class),
       loop_(loop),
       owner_(owner),
       address_(std::move(address)),
-      lane_(lane),
+      traffic_class_(traffic_class),
       stripe_(stripe),
       creation_time_(loop.now()) {}
 
 Task<> Outgoing::connect(Dialer& dialer) {
   try {
-    attach(co_await dialer.dial(address_, lane_));
+    attach(co_await dialer.dial(address_, traffic_class_));
     resume_reading();
   } catch (const DialError& error) {
     // Not from here, since closing destroys this task.

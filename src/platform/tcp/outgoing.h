@@ -9,8 +9,8 @@
 
 namespace epocharray::tcp {
 
-/// The caller's end of a connection to one lane of one peer. It matches replies to open calls.
-/// The hook is for its owner's lists.
+/// The caller's end of a connection to one traffic class of one peer. It matches replies to open
+/// calls. The hook is for its owner's lists.
 class Outgoing final : public Connection,
                        public boost::intrusive::list_base_hook<
                            boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -28,7 +28,8 @@ class Outgoing final : public Connection,
   };
 
   /// The owner must close it before it goes itself.
-  Outgoing(RealLoop& loop, Owner& owner, std::string address, Lane lane, size_t stripe);
+  Outgoing(RealLoop& loop, Owner& owner, std::string address, TrafficClass traffic_class,
+           size_t stripe);
 
   /// Calls made before this wait for it.
   void dial(Dialer& dialer) { dialing_.spawn(connect(dialer)); }
@@ -38,7 +39,7 @@ class Outgoing final : public Connection,
 
   const std::string& address() const { return address_; }
   bool is_busy() const { return busy_; }
-  Lane lane() const { return lane_; }
+  TrafficClass traffic_class() const { return traffic_class_; }
   size_t stripe() const { return stripe_; }
   Time creation_time() const { return creation_time_; }
 
@@ -59,7 +60,7 @@ class Outgoing final : public Connection,
   RealLoop& loop_;
   Owner& owner_;
   const std::string address_;
-  const Lane lane_;
+  const TrafficClass traffic_class_;
   const size_t stripe_;
   const Time creation_time_;
   bool busy_ = false;

@@ -19,7 +19,7 @@ Acceptor::Acceptor(RealLoop& loop, std::shared_ptr<Socket> listener, const Crede
       credentials_(credentials),
       limits_(limits),
       on_peer_(std::move(on_peer)),
-      strangers_(limits.strangers),
+      unauthenticated_(limits.unauthenticated),
       challenged_(limits.challenged) {
   scope_.spawn(accept_forever(loop, *listener_, [this](std::shared_ptr<Socket> socket) {
     scope_.spawn(admit(std::move(socket)));
@@ -36,20 +36,20 @@ Task<> Acceptor::admit(std::shared_ptr<Socket> socket) {
   } catch (const std::system_error&) {
     co_return;  // It hung up, or was dropped.
   }
-  on_peer_(std::move(socket), handshake.lane());
+  on_peer_(std::move(socket), handshake.traffic_class());
 }
 
 Task<bool> Acceptor::hear_greeting(Socket& socket, Handshake& handshake) {
-  const UnprovenSockets::Entry entry(strangers_, socket);
+  const UnprovenSockets::Entry entry(unauthenticated_, socket);
   const auto deadline = loop_.after(limits_.silence, [&socket] { socket.close(); });
   Greeting greeting{};
   co_await socket.read_all(greeting);
-  const Verdict verdict = handshake.hear(greeting);
-  if (verdict != Verdict::accepted && verdict != Verdict::foreign) {
-    greeting = handshake.refusal(verdict);
+  const HandshakeResult result = handshake.hear(greeting);
+  if (result != HandshakeResult::accepted && result != HandshakeResult::foreign) {
+    greeting = handshake.refusal(result);
     co_await socket.write_all(greeting);
   }
-  co_return verdict == Verdict::accepted;
+  co_return result == HandshakeResult::accepted;
 }
 
 Task<bool> Acceptor::challenge(Socket& socket, Handshake& handshake) {
@@ -57,7 +57,7 @@ Task<bool> Acceptor::challenge(Socket& socket, Handshake& handshake) {
   Greeting greeting = handshake.say();
   co_await socket.write_all(greeting);
   co_await socket.read_all(greeting);
-  if (handshake.hear(greeting) != Verdict::accepted) co_return false;
+  if (handshake.hear(greeting) != HandshakeResult::accepted) co_return false;
   if (credentials_.tls) {
     const Digest key = handshake.session_key();
     co_await TlsSession::start(socket, TlsSession::Role::listener, key);
@@ -73,8 +73,9 @@ Server::Server(RealLoop& loop, std::shared_ptr<Socket> listener, const Credentia
       acceptor_(loop, std::move(listener), credentials, limits,
                 std::bind_front(&Server::add, this)) {}
 
-void Server::add(std::shared_ptr<Socket> socket, Lane lane) {
-  const auto connection = std::make_shared<Incoming>(loop_, service_, std::move(socket), lane);
+void Server::add(std::shared_ptr<Socket> socket, TrafficClass traffic_class) {
+  const auto connection =
+      std::make_shared<Incoming>(loop_, service_, std::move(socket), traffic_class);
   connections_.emplace(connection.get(), connection);
   if (service_.handler) connection->resume_reading();
 }

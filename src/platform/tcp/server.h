@@ -6,7 +6,7 @@
 
 #include "platform/tcp/handshake.h"
 #include "platform/tcp/incoming.h"
-#include "platform/tcp/strangers.h"
+#include "platform/tcp/unproven_sockets.h"
 
 namespace epocharray::tcp {
 
@@ -17,14 +17,14 @@ class Acceptor {
   struct Limits {
     /// Connections that have yet to send a valid greeting. A real peer that is dropped here has
     /// sent no request, and dials again.
-    size_t strangers = 0;
+    size_t unauthenticated = 0;
     /// How long each of those may take.
     Duration silence{};
     /// Connections that have greeted us, and owe the answer to our challenge. Dropping a real one
     /// would fail its calls, so they have no deadline and don't compete with strangers.
     size_t challenged = 0;
   };
-  using OnPeer = std::function<void(std::shared_ptr<Socket>, Lane)>;
+  using OnPeer = std::function<void(std::shared_ptr<Socket>, TrafficClass)>;
 
   /// The credentials must outlive it. `on_peer` must not destroy it.
   Acceptor(RealLoop& loop, std::shared_ptr<Socket> listener, const Credentials& credentials,
@@ -40,7 +40,7 @@ class Acceptor {
   const Credentials& credentials_;
   const Limits limits_;
   const OnPeer on_peer_;
-  UnprovenSockets strangers_;
+  UnprovenSockets unauthenticated_;
   UnprovenSockets challenged_;
   Scope scope_;
 };
@@ -67,7 +67,7 @@ class Server {
     std::unique_ptr<Pending> next_look;
   };
 
-  void add(std::shared_ptr<Socket> socket, Lane lane);
+  void add(std::shared_ptr<Socket> socket, TrafficClass traffic_class);
   void watch(std::list<Flush>::iterator flush, Duration delay);
 
   RealLoop& loop_;

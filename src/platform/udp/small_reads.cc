@@ -105,7 +105,7 @@ void SmallReads::use_connection(Call& call) {
   calls_.erase(call.id);
   call.owner = nullptr;
   call.pending =
-      connections_.connection_to(call.address, Lane::read)
+      connections_.connection_to(call.address, TrafficClass::read)
           .call(std::move(call.request), std::move(call.reply_space), std::move(call.done));
 }
 

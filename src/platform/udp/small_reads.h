@@ -23,8 +23,8 @@ class SmallReads {
   /// Until then, callers are sent to their connections.
   void serve(Network::Handler handler) { handler_ = std::move(handler); }
 
-  /// As Network::call, on the read lane. Null if this call can't go as a datagram, and then the
-  /// arguments are as they were.
+  /// As Network::call, on the read traffic class. Null if this call can't go as a datagram, and
+  /// then the arguments are as they were.
   std::unique_ptr<Pending> try_call(const std::string& address, Packet& request,
                                     Buffer& reply_space, Done& done);
   /// Moves all open calls to connections, so that they fail when those are broken.

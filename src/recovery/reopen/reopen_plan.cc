@@ -154,7 +154,7 @@ wire::LedgerRecord first_record(const Disks& disks, const Disks& chosen, uint64_
   record.set_commit_epoch(leader.committed().commit().epoch());
   record.set_map_digest(leader.committed().map_digest());
   record.set_copies(old.copies());
-  *record.mutable_seats() = old.seats();
+  *record.mutable_identities() = old.identities();
   record.set_run(old.run());
   // What is left of the old job must not join a new one, or start one.
   *record.mutable_earlier_launches() = old.launches();
@@ -169,7 +169,7 @@ wire::LedgerRecord first_record(const Disks& disks, const Disks& chosen, uint64_
                   disk->prepared().commit().generation()});
   }
   record.set_generation(generation + 1);
-  record.set_lease_debt_ms(lease_ms);
+  record.set_old_lease_ms(lease_ms);
   return parse_ledger_record(serialize(record));  // Throws if a summary was garbled.
 }
 
@@ -230,7 +230,7 @@ ReopenPlan plan_reopening(std::span<const DiskSummary> summaries, uint64_t rando
   ReopenPlan plan{first_record(disks, chosen, random, lease)};
 
   std::set<std::string> absent;
-  for (const wire::Seat& seat : plan.record.seats()) absent.insert(seat.machine());
+  for (const wire::Identity& identity : plan.record.identities()) absent.insert(identity.machine());
   std::string held;
   for (const DiskSummary* disk : disks) {
     check_agrees(*disk, leader, plan.record);

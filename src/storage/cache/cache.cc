@@ -33,13 +33,13 @@ bool Cache::keep(BlockId block) {
 
 bool Cache::is_pinned(const Entry& entry) const { return pins_.is_pinned(frame_of(entry)); }
 
-Buffer Cache::try_allocate(bool spare_reused) {
+Buffer Cache::try_allocate(bool keep_reused) {
   if (pool_.available() == 0) {
     std::erase_if(erased_but_pinned_,
                   [&](const Buffer& frame) { return !pins_.is_pinned(pool_.index_of(frame)); });
   }
   // An eviction frees nothing yet if a disk or socket operation shares the entry's buffer.
-  while (pool_.available() == 0 && evict_one(spare_reused)) continue;
+  while (pool_.available() == 0 && evict_one(keep_reused)) continue;
   return pool_.try_acquire();
 }
 
@@ -56,13 +56,13 @@ bool Cache::try_hide(FrameIndex frame) {
   return false;
 }
 
-bool Cache::evict_one(bool spare_reused) {
+bool Cache::evict_one(bool keep_reused) {
   while (true) {
     const FrameIndex victim =
         replacement_.choose_victim([this](FrameIndex frame) { return obstacle_of(frame); });
     if (victim == kNoFrame) return false;
     // To evict a block that is about to be compressed, the loop would have to do that itself.
-    if (spare_reused && (replacement_.is_in_use(victim) || !entries_[victim].reader.expired())) {
+    if (keep_reused && (replacement_.is_in_use(victim) || !entries_[victim].reader.expired())) {
       return false;
     }
     if (!try_hide(victim)) continue;  // A reader got in between.

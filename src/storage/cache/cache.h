@@ -68,8 +68,8 @@ class Cache {
 
   /// Lends a frame, evicting for it if need be. Empty if every frame is pinned, dirty or lent.
   /// Dropping the buffer frees the frame.
-  /// With `spare_reused`, also empty rather than evict a block that is in regular use.
-  Buffer try_allocate(bool spare_reused = false);
+  /// With `keep_reused`, also empty rather than evict a block that is in regular use.
+  Buffer try_allocate(bool keep_reused = false);
   /// Turns a lent frame into the entry of a block that has none. It is not yet visible.
   Entry& insert(BlockId block, Buffer frame, Arrival arrival);
   /// Shows the entry to `try_pin`, once all of its bytes are valid.
@@ -119,7 +119,7 @@ class Cache {
   }
   Replacement::Obstacle obstacle_of(FrameIndex frame) const;
   bool try_hide(FrameIndex frame);
-  bool evict_one(bool spare_reused);
+  bool evict_one(bool keep_reused);
   Buffer remove(FrameIndex frame);
 
   // By frame. A tag is the block that `try_pin` may find there; an entry without a buffer is

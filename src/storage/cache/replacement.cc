@@ -8,14 +8,14 @@ namespace {
 
 constexpr size_t kMinArrivalsPerTick = 4;
 /// How long an awaited block is spared.
-constexpr Ticks kPatience = 2 * kTicksPerCache;
+constexpr Ticks kTimeout = 2 * kTicksPerCache;
 constexpr size_t kMaxExpectedBlocks = 512;
 
 constexpr size_t kMaxReviews = 256;
 /// What a miss costs if it goes over the network, over one that this host's disks can serve.
 constexpr float kRemoteMissCost = 8;
 
-// The queues above all that Prospects can say.
+// The queues above all that HitDensity can say.
 constexpr uint8_t kQueueOfCertainHits = 187;
 constexpr uint8_t kQueueOfBusy = 188;
 constexpr uint8_t kQueueOfPinned = 189;  ///< When they were last looked at.
@@ -24,10 +24,10 @@ constexpr uint8_t kQueueOfAwaited = 191;
 constexpr uint8_t kQueueOfUnusedPrefetches = 0;
 
 /// A float's upper bits are its logarithm, here in eight steps for each doubling.
-uint8_t queue_of_worth(float worth) {
+uint8_t queue_of_density(float density) {
   constexpr int kDroppedBits = 20;
   const auto steps_below_one =
-      (std::bit_cast<int32_t>(1.0F) - std::bit_cast<int32_t>(worth)) >> kDroppedBits;
+      (std::bit_cast<int32_t>(1.0F) - std::bit_cast<int32_t>(density)) >> kDroppedBits;
   return static_cast<uint8_t>(
       std::clamp(kQueueOfCertainHits - steps_below_one, 1, +kQueueOfCertainHits));
 }
@@ -38,7 +38,7 @@ Replacement::Replacement(size_t frames)
     : marks_(frames),
       arrivals_per_tick_(std::max(kMinArrivalsPerTick, frames / kTicksPerCache)),
       residents_(frames),
-      history_(frames * kHorizon / kTicksPerCache),
+      ghosts_(frames * kHorizon / kTicksPerCache),
       expected_(std::min(frames, kMaxExpectedBlocks)) {}
 
 void Replacement::admit(FrameIndex frame, BlockId block, Arrival arrival) {
@@ -47,11 +47,11 @@ void Replacement::admit(FrameIndex frame, BlockId block, Arrival arrival) {
   resident.is_admitted = resident.is_busy = true;
   resident.is_remote = false;
   resident.is_expected = expected_.recall(block).has_value();
-  resident.past = {.last_use = now_, .arrival = arrival};
-  if (const std::optional<Past> past = history_.recall(block)) {
-    if (past->last_use != now_) prospects_.count_use(*past, now_);
-    resident.past = *past;
-    resident.past.add_use(now_, arrival);
+  resident.accesses = {.last_use = now_, .arrival = arrival};
+  if (const std::optional<AccessHistory> accesses = ghosts_.recall(block)) {
+    if (accesses->last_use != now_) hit_density_.count_use(*accesses, now_);
+    resident.accesses = *accesses;
+    resident.accesses.add_use(now_, arrival);
   }
   set_mark(frame, arrival == Arrival::prefetch ? Mark::awaited : Mark::none);
   if (arrival == Arrival::prefetch) awaited_.push_back(resident);
@@ -61,7 +61,7 @@ void Replacement::admit(FrameIndex frame, BlockId block, Arrival arrival) {
 void Replacement::remove(FrameIndex frame, BlockId block) {
   collect_mark(frame);
   Resident& resident = residents_[frame];
-  if (!is_unused_prefetch(frame)) history_.remember(block, resident.past, now_);
+  if (!is_unused_prefetch(frame)) ghosts_.remember(block, resident.accesses, now_);
   stop_awaiting(resident);
   dequeue(resident);
   resident.is_admitted = false;
@@ -76,16 +76,16 @@ void Replacement::advance_hand() {
     review(resident);
     resident.is_busy = false;
     if (!is_unused_prefetch(frame_of(resident)))
-      prospects_.count_waiting(resident.past, now_ + 1, 1);
+      hit_density_.count_waiting(resident.accesses, now_ + 1, 1);
     if (!resident.queue_link.is_linked()) continue;
     if (const uint8_t queue = queue_for(resident); queue != resident.queue)
       enqueue(resident, queue);
   }
-  history_.count_waiting(prospects_, now_ + 1, step, arrivals_per_tick_);
+  ghosts_.count_waiting(hit_density_, now_ + 1, step, arrivals_per_tick_);
   if (arrivals_in_tick_ < arrivals_per_tick_) return;
   arrivals_in_tick_ = 0;
   ++now_;
-  prospects_.end_tick();
+  hit_density_.end_tick();
 }
 
 void Replacement::collect_mark(FrameIndex frame) {
@@ -95,10 +95,10 @@ void Replacement::collect_mark(FrameIndex frame) {
   resident.is_busy = true;
   if (resident.is_awaited()) {
     stop_awaiting(resident);
-    resident.past.last_use = now_;  // The prefetch has already been counted as this use.
-  } else if (resident.past.last_use != now_) {
-    prospects_.count_use(resident.past, now_);
-    resident.past.add_use(now_, Arrival::none);
+    resident.accesses.last_use = now_;  // The prefetch has already been counted as this use.
+  } else if (resident.accesses.last_use != now_) {
+    hit_density_.count_use(resident.accesses, now_);
+    resident.accesses.add_use(now_, Arrival::none);
   }
 }
 
@@ -108,7 +108,7 @@ void Replacement::stop_awaiting(Resident& resident) {
 
 void Replacement::review(Resident& resident) {
   collect_mark(frame_of(resident));
-  if (now_ - resident.past.last_use > kPatience) stop_awaiting(resident);
+  if (now_ - resident.accesses.last_use > kTimeout) stop_awaiting(resident);
 }
 
 void Replacement::review_awaited() {
@@ -121,27 +121,28 @@ void Replacement::review_awaited() {
 
 bool Replacement::is_in_use(FrameIndex frame) const {
   const Resident& resident = residents_[frame];
-  const Past& past = resident.past;
-  return resident.is_awaited() || (past.interval < kHorizon && past.arrival != Arrival::overwrite &&
-                                   (now_ - past.last_use) / 2 < past.interval);
+  const AccessHistory& accesses = resident.accesses;
+  return resident.is_awaited() ||
+         (accesses.interval < kHorizon && accesses.arrival != Arrival::overwrite &&
+          (now_ - accesses.last_use) / 2 < accesses.interval);
 }
 
 uint8_t Replacement::queue_for(Resident& resident) {
   const FrameIndex frame = frame_of(resident);
   collect_mark(frame);
-  const Past& past = resident.past;
-  const Ticks age = now_ - past.last_use;
-  if (age > kTicksPerCache || past.arrival == Arrival::none) resident.is_expected = false;
+  const AccessHistory& accesses = resident.accesses;
+  const Ticks age = now_ - accesses.last_use;
+  if (age > kTicksPerCache || accesses.arrival == Arrival::none) resident.is_expected = false;
   if (resident.is_awaited()) return kQueueOfAwaited;
   if (is_unused_prefetch(frame)) return kQueueOfUnusedPrefetches;
   if (resident.is_expected) return kQueueOfExpected;
   if (resident.is_busy) return kQueueOfBusy;
   // The table is slow to credit blocks that all wait at the same time, so a regular gets this much.
-  const bool is_regular =
-      past.reuses == Past::kOften && past.arrival == Arrival::none && is_in_use(frame);
-  const float least = is_regular ? 0.5F / past.interval : 0;
+  const bool is_regular = accesses.reuses == AccessHistory::kOften &&
+                          accesses.arrival == Arrival::none && is_in_use(frame);
+  const float least = is_regular ? 0.5F / accesses.interval : 0;
   const float cost = resident.is_remote ? kRemoteMissCost : 1;
-  return queue_of_worth(cost * std::max(prospects_.worth(past, now_), least));
+  return queue_of_density(cost * std::max(hit_density_.density(accesses, now_), least));
 }
 
 void Replacement::offer(FrameIndex frame) {

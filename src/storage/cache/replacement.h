@@ -9,11 +9,11 @@
 #include <vector>
 
 #include "storage/cache/frame.h"
-#include "storage/cache/prospects.h"
+#include "storage/cache/hit_density.h"
 
 namespace epocharray {
 
-/// Chooses which block to evict: the one with the worst Prospects. A use only sets a mark on its
+/// Chooses which block to evict: the one with the worst HitDensity. A use only sets a mark on its
 /// frame. With each arrival a hand moves on by a few frames, so that it passes every frame once in
 /// a tick. It collects the frame's mark, and puts the frame in the queue for blocks of its worth.
 /// The victim is the first in the lowest queue, so no call takes time in proportion to the cache.
@@ -72,7 +72,7 @@ class Replacement {
   struct Resident {
     Link awaited_link;
     Link queue_link;  ///< Unlinked while the frame is known to be dirty.
-    Past past;
+    AccessHistory accesses;
     uint8_t queue = 0;
     bool is_admitted = false;
     bool is_expected = false;
@@ -110,9 +110,9 @@ class Replacement {
   Ticks now_ = 0;
   std::vector<Resident> residents_;
   List<&Resident::awaited_link> awaited_;
-  History history_;
-  History expected_;
-  Prospects prospects_;
+  GhostList ghosts_;
+  GhostList expected_;
+  HitDensity hit_density_;
   std::array<List<&Resident::queue_link>, kQueues> queues_;
   std::array<uint64_t, kQueues / 64> queues_in_use_{};  ///< A bit for each that is not empty.
 };

@@ -19,7 +19,7 @@ SetIndex::SetIndex(size_t frames)
   EA_CHECK(frames <= size_t{1} << 31);
 }
 
-bool SetIndex::replace_way(const Place& place, uint32_t old_way, uint32_t new_way) {
+bool SetIndex::replace_way(const Position& place, uint32_t old_way, uint32_t new_way) {
   for (uint32_t probe = 0; probe < kWays; ++probe) {
     std::atomic<uint32_t>& way = sets_[place.set].way(place, probe);
     if (way.load(std::memory_order_relaxed) != old_way) continue;
@@ -30,12 +30,12 @@ bool SetIndex::replace_way(const Place& place, uint32_t old_way, uint32_t new_wa
 }
 
 void SetIndex::insert(BlockId block, FrameIndex frame) {
-  const Place place = place_of(block);
+  const Position place = place_of(block);
   if (!replace_way(place, kEmpty, place.fingerprint | frame)) overflow_.emplace(block, frame);
 }
 
 void SetIndex::erase(BlockId block, FrameIndex frame) {
-  const Place place = place_of(block);
+  const Position place = place_of(block);
   if (!replace_way(place, place.fingerprint | frame, kEmpty)) EA_CHECK(overflow_.erase(block) == 1);
 }
 

@@ -32,7 +32,7 @@ class SetIndex {
   /// For any thread. Misses a block that overflowed.
   template <class F>
   FrameIndex find_in_set(BlockId block, F holds_block) const {
-    const Place place = place_of(block);
+    const Position place = place_of(block);
     const Set& set = sets_[place.set];
     for (uint32_t probe = 0; probe < kWays; ++probe) {
       const uint32_t way = set.way(place, probe).load(std::memory_order_relaxed);
@@ -57,7 +57,7 @@ class SetIndex {
  private:
   static constexpr uint32_t kEmpty = 0;
 
-  struct Place {
+  struct Position {
     uint32_t set;
     /// Where probing starts. Most blocks lie there, which spares a hit a mispredicted branch.
     uint32_t first_way;
@@ -66,20 +66,20 @@ class SetIndex {
   };
 
   struct alignas(kCacheLineBytes) Set {
-    std::atomic<uint32_t>& way(const Place& place, uint32_t probe) const {
+    std::atomic<uint32_t>& way(const Position& place, uint32_t probe) const {
       return ways[(place.first_way + probe) % kWays];
     }
     mutable std::array<std::atomic<uint32_t>, kWays> ways{};
   };
 
-  Place place_of(BlockId block) const {
+  Position place_of(BlockId block) const {
     const uint64_t hash = hash_of(block);
     const auto low = static_cast<uint32_t>(hash);
     return {.set = static_cast<uint32_t>(((hash >> 32) * set_count_) >> 32),
             .first_way = low % kWays,
             .fingerprint = (low | 1U << 31) & ~frame_mask_};
   }
-  bool replace_way(const Place& place, uint32_t old_way, uint32_t new_way);
+  bool replace_way(const Position& place, uint32_t old_way, uint32_t new_way);
 
   uint32_t frame_mask_;
   uint32_t set_count_;

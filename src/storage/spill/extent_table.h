@@ -175,7 +175,7 @@ class ExtentTable {
 
   /// Ends a use of `packed_`, but only a successful one. A table whose disk has failed it may have
   /// lost records, and must give no more answers while the abort is under way.
-  void end_turn() {
+  void unlock() {
     is_busy_ = false;
     changed_.notify_all();
   }
@@ -183,7 +183,7 @@ class ExtentTable {
   Task<std::optional<PackedRecords::Record>> search(ExtentId extent) {
     is_busy_ = true;
     std::optional<PackedRecords::Record> found = co_await packed_.lower_bound(extent);
-    end_turn();
+    unlock();
     co_return found;
   }
 
@@ -202,7 +202,7 @@ class ExtentTable {
       co_await packed_.update(pack_unused());
       // A claim of terabytes may have nothing else to wait for, and must not hold up heartbeats.
       co_await sleep(context_.loop, std::chrono::microseconds(1));
-      end_turn();
+      unlock();
     }
   }
 

@@ -32,7 +32,7 @@ class PackedRecords {
   struct Leaf {
     ExtentId first{};
     std::string bytes;  // Empty if they are on the disk.
-    SpillArea::Place place;
+    SpillArea::Address place;
   };
   /// Goes through a copy of one leaf.
   class Reader {

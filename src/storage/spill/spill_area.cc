@@ -33,9 +33,9 @@ void SpillArea::free_block(BlockId block) {
   free_blocks_.push_back(block);
 }
 
-Task<SpillArea::Place> SpillArea::write(std::string bytes) {
+Task<SpillArea::Address> SpillArea::write(std::string bytes) {
   const Buffer buffer = co_await buffers_.acquire();
-  Place place{.bytes = bytes.size()};
+  Address place{.bytes = bytes.size()};
   for (size_t offset = 0; offset < bytes.size(); offset += buffer.size()) {
     bytes.copy(reinterpret_cast<char*>(buffer.data()), buffer.size(), offset);
     context_.counters.add(Counter::claim_blocks_spilled);
@@ -45,7 +45,7 @@ Task<SpillArea::Place> SpillArea::write(std::string bytes) {
   co_return place;
 }
 
-Task<std::string> SpillArea::read(Place place) {
+Task<std::string> SpillArea::read(Address place) {
   const Buffer buffer = co_await buffers_.acquire();
   std::string bytes;
   bytes.reserve(place.bytes);
@@ -57,7 +57,7 @@ Task<std::string> SpillArea::read(Place place) {
   co_return bytes;
 }
 
-void SpillArea::free(const Place& place) {
+void SpillArea::free(const Address& place) {
   for (const BlockId block : place.blocks) free_block(block);
 }
 

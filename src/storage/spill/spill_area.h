@@ -13,7 +13,7 @@ namespace epocharray {
 class SpillArea {
  public:
   /// Where a string lies.
-  struct Place {
+  struct Address {
     std::vector<BlockId> blocks;
     size_t bytes = 0;
   };
@@ -28,9 +28,9 @@ class SpillArea {
   void free_block(BlockId block);
 
   /// A string of any length, which is counted as claims.
-  Task<Place> write(std::string bytes);
-  Task<std::string> read(Place place);
-  void free(const Place& place);
+  Task<Address> write(std::string bytes);
+  Task<std::string> read(Address place);
+  void free(const Address& place);
 
  private:
   Context& context_;

@@ -56,7 +56,7 @@ class PageRuns {
 /// The blocks file has no more: 16 TiB.
 constexpr uint32_t kMaxPages = UINT32_MAX;
 
-/// The place of one block's image in the blocks file. It has its last page to itself.
+/// The place of one block's encoded form in the blocks file. It has its last page to itself.
 struct Slot {
   uint32_t first_page = 0;
   uint32_t bytes = 0;

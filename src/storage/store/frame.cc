@@ -33,7 +33,7 @@ uint32_t checksum_of(const void* frame, uint64_t body_bytes) {
 
 bool decode_extent(const record::Extent& extent, ExtentBlocks& into) {
   const int count = std::popcount(extent.stored());
-  if (extent.first_pages_size() != count || extent.image_bytes_size() != count ||
+  if (extent.first_pages_size() != count || extent.encoded_bytes_size() != count ||
       extent.checksums_size() != count) {
     return false;
   }
@@ -41,7 +41,7 @@ bool decode_extent(const record::Extent& extent, ExtentBlocks& into) {
   int index = 0;
   for_each_position(extent.stored(), [&](uint32_t position) {
     into.put(position,
-             {{extent.first_pages(index), extent.image_bytes(index)}, extent.checksums(index)});
+             {{extent.first_pages(index), extent.encoded_bytes(index)}, extent.checksums(index)});
     ++index;
   });
   for_each_position(extent.zeroed(), [&](uint32_t position) { into.put_zeros(position); });
@@ -99,11 +99,11 @@ void encode_extent(ExtentId extent, const ExtentBlocks& blocks, record::Extent& 
   into.set_stored(blocks.stored());
   into.set_zeroed(blocks.zeroed());
   into.mutable_first_pages()->Reserve(std::popcount(blocks.stored()));
-  into.mutable_image_bytes()->Reserve(std::popcount(blocks.stored()));
+  into.mutable_encoded_bytes()->Reserve(std::popcount(blocks.stored()));
   into.mutable_checksums()->Reserve(std::popcount(blocks.stored()));
   for (const Location& location : blocks.locations()) {
     into.add_first_pages(location.slot.first_page);
-    into.add_image_bytes(location.slot.bytes);
+    into.add_encoded_bytes(location.slot.bytes);
     into.add_checksums(location.checksum);
   }
 }

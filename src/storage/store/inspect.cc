@@ -2,7 +2,7 @@
 
 #include "base/hash.h"
 #include "epocharray/errors.hpp"
-#include "storage/codec/image.h"
+#include "storage/codec/encoded_block.h"
 #include "storage/store/folder_guard.h"
 #include "storage/store/replay.h"
 
@@ -44,11 +44,11 @@ const std::string& StoreInspector::damage() const { return found_->damage; }
 const Store::Metadata& StoreInspector::metadata() const { return found_->metadata; }
 bool StoreInspector::holds(ExtentId extent) const { return found_->held.contains(extent); }
 
-std::optional<StoreInspector::Place> StoreInspector::place_of(BlockId block) const {
+std::optional<StoreInspector::FileRange> StoreInspector::place_of(BlockId block) const {
   const auto location = store::locate(found_->held, block);
   if (!location) return std::nullopt;
-  return Place{folder_ / store::name_of(store::kBlocksFile), location->slot.offset(),
-               location->slot.bytes, location->checksum};
+  return FileRange{folder_ / store::name_of(store::kBlocksFile), location->slot.offset(),
+                   location->slot.bytes, location->checksum};
 }
 
 bool StoreInspector::read_bytes(uint64_t offset, std::span<std::byte> into) {
@@ -72,8 +72,8 @@ void StoreInspector::forget_lost_extents() {
   if (!has_suspect_blocks_file()) return;
   std::vector<std::byte> bytes(block_bytes());
   const auto is_intact = [&](store::Location location) {
-    const auto image = std::span(bytes).first(location.slot.bytes);
-    return read_bytes(location.slot.offset(), image) && checksum(image) == location.checksum;
+    const auto encoded = std::span(bytes).first(location.slot.bytes);
+    return read_bytes(location.slot.offset(), encoded) && checksum(encoded) == location.checksum;
   };
   std::vector<ExtentId> lost;
   for (const store::BlockTable* table : {&found_->held, &found_->changes.staged}) {
@@ -95,9 +95,9 @@ Store::Read StoreInspector::read(BlockId block, std::span<std::byte> into) {
     std::ranges::fill(into, std::byte{0});
     return {Status::zeros};
   }
-  const std::span<std::byte> image = into.first(place->bytes);
-  const bool is_intact = read_bytes(place->offset, image) && checksum(image) == place->checksum &&
-                         expand(into, place->bytes);
+  const std::span<std::byte> encoded = into.first(place->bytes);
+  const bool is_intact = read_bytes(place->offset, encoded) &&
+                         checksum(encoded) == place->checksum && expand(into, place->bytes);
   return {is_intact ? Status::data : Status::corrupt, place->checksum, place->bytes};
 }
 

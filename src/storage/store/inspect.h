@@ -20,8 +20,8 @@ struct Replayed;
 /// that, blocks that it has replaced may read as corrupt. For one thread at a time.
 class StoreInspector {
  public:
-  /// Where a block's image lies.
-  struct Place {
+  /// Where a block's encoded form lies.
+  struct FileRange {
     std::filesystem::path file;
     uint64_t offset = 0;
     uint32_t bytes = 0;
@@ -50,7 +50,7 @@ class StoreInspector {
   void forget_lost_extents();
 
   /// Empty if the block is zeros, or its extent not held.
-  std::optional<Place> place_of(BlockId block) const;
+  std::optional<FileRange> place_of(BlockId block) const;
   /// Reads and verifies a committed block of a held extent. Zeros are filled in too.
   Store::Read read(BlockId block, std::span<std::byte> into);
 

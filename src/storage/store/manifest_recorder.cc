@@ -57,9 +57,9 @@ ManifestRecorder::ManifestRecorder(Loop& loop, WatchedDisk& disk, Quota& quota, 
 
 // ---- What callers ask for
 
-Task<> ManifestRecorder::adopt(StoreId id, uint32_t block_bytes, Stamp commit,
-                               std::string snapshot) {
-  adopting_ = std::make_shared<AdoptJob>();
+Task<> ManifestRecorder::install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit,
+                                          std::string snapshot) {
+  adopting_ = std::make_shared<InstallJob>();
   *adopting_ = {{}, id, block_bytes, commit, std::move(snapshot)};
   co_await result_of(adopting_);
 }
@@ -127,10 +127,10 @@ void ManifestRecorder::checkpoint(std::string snapshot) {
 }
 
 Task<> ManifestRecorder::checkpoint_and_wait(std::string snapshot) {
-  co_await settle();
+  co_await quiesce();
   const uint64_t snapshot_bytes = snapshot.size();
   checkpoint(std::move(snapshot));
-  co_await settle();
+  co_await quiesce();
   if (!last_checkpoint_had_room_) throw quota_.refusal(manifest_.missing_bytes(snapshot_bytes));
 }
 
@@ -143,7 +143,7 @@ Task<> ManifestRecorder::result_of(std::shared_ptr<const Job> job) {
   if (job->refusal) std::rethrow_exception(job->refusal);
 }
 
-Task<> ManifestRecorder::settle() {
+Task<> ManifestRecorder::quiesce() {
   disk_.throw_if_failed();
   while (is_running_) {
     co_await recorded_.wait();
@@ -197,7 +197,7 @@ Task<> ManifestRecorder::finish(Job& job, Task<> work) {
   recorded_.notify_all();
 }
 
-Task<> ManifestRecorder::record_adoption(const AdoptJob& job) {
+Task<> ManifestRecorder::record_adoption(const InstallJob& job) {
   co_await manifest_.erase();
   outcome_is_recorded();
   co_await slots_.quiet();
@@ -266,7 +266,7 @@ Task<> ManifestRecorder::make_room(uint64_t bytes, uint64_t reserve_bytes, bool 
   bool has_room = co_await manifest_.make_room(bytes + reserve_bytes);
   if (has_room) co_return;
   if (outcome_ != Outcome::recorded) co_await record_outcome();  // That frees the retired slots.
-  co_await slots_.release_spare(quota_.slot_bytes);
+  co_await slots_.release_unused(quota_.slot_bytes);
   has_room = co_await manifest_.make_room(bytes + reserve_bytes);
   if (!has_room && may_use_reserve) has_room = co_await manifest_.make_room(bytes);
   if (!has_room) throw quota_.refusal(manifest_.missing_bytes(bytes + reserve_bytes));

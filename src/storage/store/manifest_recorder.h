@@ -31,7 +31,7 @@ class ManifestRecorder {
   void note_mended_block() { has_unsynced_blocks_ = has_mended_blocks_ = true; }
 
   /// Empties all files, and writes a first checkpoint.
-  Task<> adopt(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot);
+  Task<> install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot);
 
   /// Moves the extent from `restored` to the held ones. If its seal is under way, joins that wait.
   Task<> seal(ExtentId extent, BlockTable& restored);
@@ -56,7 +56,7 @@ class ManifestRecorder {
   Task<> checkpoint_and_wait(std::string snapshot);
 
   /// Waits until nothing is left to record.
-  Task<> settle();
+  Task<> quiesce();
   /// For when the disk has failed.
   void wake_waiters() { recorded_.notify_all(); }
 
@@ -66,7 +66,7 @@ class ManifestRecorder {
     bool done = false;
     std::exception_ptr refusal;
   };
-  struct AdoptJob : Job {
+  struct InstallJob : Job {
     StoreId id{};
     uint32_t block_bytes = 0;
     Stamp commit;
@@ -87,7 +87,7 @@ class ManifestRecorder {
   void wake();
   Task<> run();
   Task<> finish(Job& job, Task<> work);
-  Task<> record_adoption(const AdoptJob& job);
+  Task<> record_adoption(const InstallJob& job);
   Task<> record_checkpoint();
   Task<> record_seals(SealJob& job);
   Task<> record_prepare(PrepareJob& job);
@@ -109,7 +109,7 @@ class ManifestRecorder {
   bool has_mended_blocks_ = false;
 
   // The work, in the order in which it is taken up.
-  std::shared_ptr<AdoptJob> adopting_;
+  std::shared_ptr<InstallJob> adopting_;
   std::optional<std::string> checkpoint_snapshot_;
   std::shared_ptr<SealJob> sealing_;
   std::shared_ptr<SealJob> next_sealing_;  ///< Gathers seals while the disk is busy.

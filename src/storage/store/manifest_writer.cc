@@ -28,8 +28,8 @@ record::Record next_part(BlockTable::const_iterator& extent, BlockTable::const_i
   for (; extent != end && part.extents_size() < kPartExtents; ++extent) {
     encode_extent(extent->first, extent->second, *part.add_extents());
   }
-  part.set_snapshot_piece(std::string(snapshot.substr(0, kPartSnapshotBytes)));
-  snapshot.remove_prefix(part.snapshot_piece().size());
+  part.set_snapshot_chunk(std::string(snapshot.substr(0, kPartSnapshotBytes)));
+  snapshot.remove_prefix(part.snapshot_chunk().size());
   return record;
 }
 

@@ -55,20 +55,20 @@ Task<bool> ReadBack::page_comes_back() {
   co_return co_await is_readable(slot, checksum(page.span()));
 }
 
-Task<bool> ReadBack::is_readable(Slot slot, uint32_t image_checksum) {
+Task<bool> ReadBack::is_readable(Slot slot, uint32_t encoded_checksum) {
   const Buffer buffer = page_buffer(round_up_to_page(slot.bytes));
   const DiskRequest request{DiskRequest::Kind::read, kBlocksFile, slot.offset(), 0, buffer};
   auto unpin = slots_.pin(slot);
   const std::error_code error = co_await disk_.attempt(request, std::move(unpin));
-  co_return !error && checksum(buffer.span().first(slot.bytes)) == image_checksum;
+  co_return !error && checksum(buffer.span().first(slot.bytes)) == encoded_checksum;
 }
 
-Task<> ReadBack::require_readable(Slot slot, uint32_t image_checksum) {
+Task<> ReadBack::require_readable(Slot slot, uint32_t encoded_checksum) {
   // Without the pin, a commit could give the slot to another block between two tries.
   const Finally unpin(slots_.pin(slot));
   for (int tries = 0; tries < kTries; ++tries) {
     if (tries > 0) co_await sleep(loop_, pause_);
-    const bool is_sound = co_await is_readable(slot, image_checksum);
+    const bool is_sound = co_await is_readable(slot, encoded_checksum);
     if (is_sound) co_return;
   }
   fail_disk();

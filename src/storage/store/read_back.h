@@ -18,10 +18,10 @@ class ReadBack {
   void start_test();
   void cancel_test() { background_.clear(); }
 
-  /// Whether the disk returns the image that was written to the slot.
-  Task<bool> is_readable(Slot slot, uint32_t image_checksum);
+  /// Whether the disk returns the encoded block that was written to the slot.
+  Task<bool> is_readable(Slot slot, uint32_t encoded_checksum);
   /// Fails the disk unless it does so within a few tries.
-  Task<> require_readable(Slot slot, uint32_t image_checksum);
+  Task<> require_readable(Slot slot, uint32_t encoded_checksum);
 
  private:
   Task<bool> page_comes_back();

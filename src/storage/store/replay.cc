@@ -68,7 +68,7 @@ class FileReplay {
       const auto record = record_in(*frame);
       if (!record || !record->has_checkpoint_part()) return false;
       if (!decode_extents(record->checkpoint_part().extents(), store_.held)) return false;
-      store_.metadata.snapshot += record->checkpoint_part().snapshot_piece();
+      store_.metadata.snapshot += record->checkpoint_part().snapshot_chunk();
       offset_ = frame->end_offset;
     }
     return offset_ == store_.position.log_offset && !has_zeroed_blocks(store_.held);

@@ -3,7 +3,7 @@
 #include "base/hash.h"
 #include "base/settings.h"
 #include "io/off_loop.h"
-#include "storage/codec/image.h"
+#include "storage/codec/encoded_block.h"
 
 namespace epocharray {
 
@@ -86,10 +86,10 @@ Task<> ShadowStore::load() {
   co_await recorder_.guard().resume(found.blocks_label);
   if (watch_period_ > Duration::zero()) recorder_.guard().start_watching(watch_period_);
   // The account can be over the quota, which may have been lowered, and the file's holes count as
-  // spare until they are released. A damaged store releases nothing, though: the slots that look
-  // spare there may be all that is left of some data.
+  // unused until they are released. A damaged store releases nothing, though: the slots that look
+  // unused there may be all that is left of some data.
   if (quota_.used_bytes() > quota_.limit_bytes && damage_.empty()) {
-    co_await slots_.release_spare(quota_.used_bytes() - quota_.limit_bytes);
+    co_await slots_.release_unused(quota_.used_bytes() - quota_.limit_bytes);
   }
   if (damage_.empty()) co_await test_disk_if_unreadable();
 }
@@ -121,7 +121,7 @@ std::optional<BlockId> ShadowStore::next_stored(BlockId block) const {
   return std::nullopt;
 }
 
-Store::Place ShadowStore::place_of(BlockId block) const {
+Store::FileRange ShadowStore::place_of(BlockId block) const {
   const auto location = locate(contents_.held, block);
   if (!location) return {};
   return {location->slot.offset(), location->slot.bytes, location->checksum};
@@ -145,8 +145,8 @@ Task<Store::Read> ShadowStore::read(BlockId block, Version version, Buffer into)
   return read_and_verify(block, version, std::move(into), Form::expanded);
 }
 
-Task<Store::Read> ShadowStore::read_image(BlockId block, Version version, Buffer into) {
-  return read_and_verify(block, version, std::move(into), Form::image);
+Task<Store::Read> ShadowStore::read_encoded(BlockId block, Version version, Buffer into) {
+  return read_and_verify(block, version, std::move(into), Form::encoded);
 }
 
 Task<Store::Read> ShadowStore::read_and_verify(BlockId block, Version version, Buffer into,
@@ -166,7 +166,7 @@ Task<Store::Read> ShadowStore::read_and_verify(BlockId block, Version version, B
   bool is_intact = false;
   OffLoop verifying(loop_, slot.bytes, [&] {
     is_intact = !error && checksum(into.span().first(slot.bytes)) == location->checksum &&
-                (form == Form::image || expand(into.span(), slot.bytes));
+                (form == Form::encoded || expand(into.span(), slot.bytes));
   });
   co_await verifying.done();
   if (!is_intact) read_back_.start_test();
@@ -174,8 +174,8 @@ Task<Store::Read> ShadowStore::read_and_verify(BlockId block, Version version, B
                  slot.bytes};
 }
 
-Task<> ShadowStore::write_image(Slot slot, Buffer image) {
-  const DiskRequest request = request_for(Kind::write, slot, image);
+Task<> ShadowStore::write_encoded(Slot slot, Buffer encoded) {
+  const DiskRequest request = request_for(Kind::write, slot, encoded);
   // What the buffer held before, perhaps of an array that was dropped, is not to reach the disk.
   std::ranges::fill(request.buffer.span().subspan(slot.bytes), std::byte{0});
   if (counters_ != nullptr) counters_->add(Counter::disk_bytes_written, request.buffer.size());
@@ -183,28 +183,29 @@ Task<> ShadowStore::write_image(Slot slot, Buffer image) {
   if (!co_await disk_.take_space(request, std::move(unpin))) throw quota_.refusal(0);
 }
 
-Task<> ShadowStore::write_block(BlockTable& table, BlockId block, Buffer image, uint32_t checksum) {
+Task<> ShadowStore::write_block(BlockTable& table, BlockId block, Buffer encoded,
+                                uint32_t checksum) {
   disk_.throw_if_failed();
-  EA_CHECK(contents_.id != StoreId::none && image.size() > 0 &&
-           image.size() <= contents_.block_bytes);
+  EA_CHECK(contents_.id != StoreId::none && encoded.size() > 0 &&
+           encoded.size() <= contents_.block_bytes);
   const uint64_t attempt = attempt_;
-  std::optional<Slot> unused = co_await slots_.take(static_cast<uint32_t>(image.size()));
+  std::optional<Slot> unused = co_await slots_.take(static_cast<uint32_t>(encoded.size()));
   const Finally free_unused([&] {
     if (unused) slots_.free(*unused);
   });
 
   const Slot slot = *unused;
-  co_await write_image(slot, std::move(image));
+  co_await write_encoded(slot, std::move(encoded));
   if (attempt != attempt_) co_return;
   recorder_.note_unsynced_blocks();
   unused = table[extent_of(block)].put(position_in_extent(block), {slot, checksum});
 }
 
-Task<> ShadowStore::stage(BlockId block, Buffer image, uint32_t checksum) {
+Task<> ShadowStore::stage(BlockId block, Buffer encoded, uint32_t checksum) {
   EA_CHECK(!is_epoch_ending());
   ++stages_under_way_;
   const Finally count_out([this] { --stages_under_way_; });
-  co_await write_block(contents_.changes.staged, block, std::move(image), checksum);
+  co_await write_block(contents_.changes.staged, block, std::move(encoded), checksum);
 }
 
 void ShadowStore::stage_zeros(BlockId block) {
@@ -214,47 +215,48 @@ void ShadowStore::stage_zeros(BlockId block) {
   if (before) slots_.free(*before);
 }
 
-Task<> ShadowStore::restore(BlockId block, Buffer image, uint32_t checksum) {
-  return write_block(restored_, block, std::move(image), checksum);
+Task<> ShadowStore::restore(BlockId block, Buffer encoded, uint32_t checksum) {
+  return write_block(restored_, block, std::move(encoded), checksum);
 }
 
 Task<> ShadowStore::heal(BlockId block, Buffer bytes) {
   disk_.throw_if_failed();
   const auto location = locate(contents_.held, block);
   if (!location) co_return;
-  Buffer image = bytes;
+  Buffer encoded = bytes;
   if (location->slot.bytes < contents_.block_bytes) {
-    image = compress(bytes.data(), page_buffer(contents_.block_bytes));
+    encoded = compress(bytes.data(), page_buffer(contents_.block_bytes));
   }
-  const bool is_written = co_await mend(block, std::move(image));
+  const bool is_written = co_await mend(block, std::move(encoded));
   if (!is_written) co_return;
   co_await disk_.sync(kBlocksFile);
   if (locate(contents_.held, block) != location) co_return;
   co_await read_back_.require_readable(location->slot, location->checksum);
 }
 
-Task<bool> ShadowStore::mend(BlockId block, Buffer image) {
+Task<bool> ShadowStore::mend(BlockId block, Buffer encoded) {
   disk_.throw_if_failed();
   const auto location = locate(contents_.held, block);
-  if (!location || image.size() != location->slot.bytes ||
-      checksum(image.span()) != location->checksum) {
+  if (!location || encoded.size() != location->slot.bytes ||
+      checksum(encoded.span()) != location->checksum) {
     co_return false;
   }
   // In place: these are the bytes that the manifest says are there, so a torn write loses nothing.
-  co_await write_image(location->slot, std::move(image));
+  co_await write_encoded(location->slot, std::move(encoded));
   recorder_.note_mended_block();
   co_return true;
 }
 
-Task<> ShadowStore::adopt(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot) {
+Task<> ShadowStore::install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit,
+                                     std::string snapshot) {
   EA_CHECK(id != StoreId::none && block_bytes > 0 && block_bytes % kPageBytes == 0);
   read_back_.cancel_test();
-  co_await settle();
+  co_await quiesce();
   forget_attempt();
   contents_.id = StoreId::none;
   contents_.committed = {};
   contents_.held.clear();
-  co_await recorder_.adopt(id, block_bytes, commit, std::move(snapshot));
+  co_await recorder_.install_snapshot(id, block_bytes, commit, std::move(snapshot));
 }
 
 Task<> ShadowStore::seal(ExtentId extent) {
@@ -286,7 +288,7 @@ Task<> ShadowStore::close() {
   read_back_.cancel_test();
   recorder_.guard().stop_watching();
   recorder_.record_outcome_now();
-  co_await settle();
+  co_await quiesce();
   co_await slots_.finish_releasing();
   co_await slots_.quiet();
 }

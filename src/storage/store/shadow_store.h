@@ -30,24 +30,25 @@ class ShadowStore final : public Store {
   BlockMask stored(ExtentId extent) const override { return stored_in(contents_.held, extent); }
   uint64_t stored_bytes(ExtentId extent) const override;
   std::optional<BlockId> next_stored(BlockId block) const override;
-  Place place_of(BlockId block) const override;
+  FileRange place_of(BlockId block) const override;
   std::vector<ExtentId> prepared_extents() const override;
   bool is_staged(BlockId block) const override;
   uint64_t allocated_bytes() const override { return quota_.used_bytes(); }
-  uint64_t spare_bytes() const override { return slots_.spare_pages() * kPageBytes; }
+  uint64_t unused_bytes() const override { return slots_.unused_pages() * kPageBytes; }
 
   Task<Read> read(BlockId block, Version version, Buffer into) override;
-  Task<Read> read_image(BlockId block, Version version, Buffer into) override;
-  Task<> stage(BlockId block, Buffer image, uint32_t checksum) override;
+  Task<Read> read_encoded(BlockId block, Version version, Buffer into) override;
+  Task<> stage(BlockId block, Buffer encoded, uint32_t checksum) override;
   void stage_zeros(BlockId block) override;
-  Task<> restore(BlockId block, Buffer image, uint32_t checksum) override;
+  Task<> restore(BlockId block, Buffer encoded, uint32_t checksum) override;
   Task<> heal(BlockId block, Buffer bytes) override;
-  Task<bool> mend(BlockId block, Buffer image) override;
+  Task<bool> mend(BlockId block, Buffer encoded) override;
 
-  Task<> adopt(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot) override;
+  Task<> install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit,
+                          std::string snapshot) override;
   Task<> seal(ExtentId extent) override;
   Task<> prepare(Prepare prepare) override;
-  Task<> settle() override { return recorder_.settle(); }
+  Task<> quiesce() override { return recorder_.quiesce(); }
   void commit() override;
   Task<> record_commit() override { return recorder_.record_outcome_and_wait(); }
   void rollback() override;
@@ -59,10 +60,10 @@ class ShadowStore final : public Store {
 
  private:
   Task<> test_disk_if_unreadable();
-  enum class Form { image, expanded };
+  enum class Form { encoded, expanded };
   Task<Read> read_and_verify(BlockId block, Version version, Buffer into, Form form);
-  Task<> write_image(Slot slot, Buffer image);
-  Task<> write_block(BlockTable& table, BlockId block, Buffer image, uint32_t checksum);
+  Task<> write_encoded(Slot slot, Buffer encoded);
+  Task<> write_block(BlockTable& table, BlockId block, Buffer encoded, uint32_t checksum);
   bool is_epoch_ending() const { return recorder_.is_preparing() || contents_.prepared; }
   void forget_attempt();
 

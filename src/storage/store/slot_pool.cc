@@ -41,29 +41,29 @@ SlotPool::SlotPool(Loop& loop, WatchedDisk& disk, Quota& quota, std::function<vo
 void SlotPool::reset(uint32_t block_bytes, uint64_t file_bytes) {
   EA_CHECK(!resizing_ && pins_.empty());
   block_pages_ = block_bytes / kPageBytes;
-  spare_ = holes_ = {};
+  unused_ = holes_ = {};
   retired_ = {};
   policy_ = {};
   pages_to_keep_.reset();
   end_page_ = 0;
   retired_pages_ = grown_this_epoch_ = quota_.slot_bytes = 0;
-  // Holes of an earlier process are not known. They pass for spare until a commit releases them.
+  // Holes of an earlier process are not known. They pass for unused until a commit releases them.
   const uint64_t file_pages = std::min<uint64_t>(file_bytes / kPageBytes, kMaxPages);
-  count_as_spare({0, static_cast<uint32_t>(file_pages)});
+  count_as_unused({0, static_cast<uint32_t>(file_pages)});
 }
 
 /// For pages of a hole, or those that begin at the file's end.
-void SlotPool::count_as_spare(PageRun run) {
+void SlotPool::count_as_unused(PageRun run) {
   if (run.first < end_page_) holes_.erase(run);
   end_page_ = std::max(end_page_, run.end());
-  spare_.insert(run);
+  unused_.insert(run);
   quota_.slot_bytes += run.pages * kPageBytes;
 }
 
 void SlotPool::mark_taken(Slot slot) {
   // A file that was cut short has lost blocks, but their slots stay theirs to be healed in.
-  if (slot.run().end() > end_page_) count_as_spare({end_page_, slot.run().end() - end_page_});
-  spare_.erase(slot.run());
+  if (slot.run().end() > end_page_) count_as_unused({end_page_, slot.run().end() - end_page_});
+  unused_.erase(slot.run());
 }
 
 Task<Slot> SlotPool::take(uint32_t bytes) {
@@ -73,7 +73,7 @@ Task<Slot> SlotPool::take(uint32_t bytes) {
   const Finally count_out([this, pages] { wanted_pages_ -= pages; });
   uint64_t refusals_before = refusals_;
   bool has_released_gaps = false;
-  while (!spare_.best_fit(pages)) {
+  while (!unused_.best_fit(pages)) {
     disk_.throw_if_failed();
     if (!retired_.empty()) {
       record_soon_();
@@ -81,8 +81,8 @@ Task<Slot> SlotPool::take(uint32_t bytes) {
       // Either may bring a run that is long enough.
     } else if (pages_to_be_had() >= pages && refusals_ == refusals_before) {
       background_.spawn(grow(pages));
-    } else if (!spare_.empty() && can_release_ && !std::exchange(has_released_gaps, true)) {
-      co_await release_spare(quota_.slot_bytes);
+    } else if (!unused_.empty() && can_release_ && !std::exchange(has_released_gaps, true)) {
+      co_await release_unused(quota_.slot_bytes);
       refusals_before = refusals_;
       continue;
     } else {
@@ -93,9 +93,9 @@ Task<Slot> SlotPool::take(uint32_t bytes) {
     }
     co_await changed_.wait();
   }
-  slot.first_page = spare_.best_fit(pages)->first;
+  slot.first_page = unused_.best_fit(pages)->first;
   EA_CHECK(!pins_.contains(slot.first_page));  // No request to the disk still uses it.
-  spare_.erase(slot.run());
+  unused_.erase(slot.run());
   co_return slot;
 }
 
@@ -106,7 +106,7 @@ void SlotPool::free(Slot slot) {
     freed_but_pinned_pages_ += slot.run().pages;
     return;
   }
-  spare_.insert(slot.run());
+  unused_.insert(slot.run());
   changed_.notify_all();
 }
 
@@ -182,7 +182,7 @@ Task<> SlotPool::grow(uint32_t least_pages) {
     if (is_granted) break;
   }
   if (run.pages >= least_pages) {
-    count_as_spare(run);
+    count_as_unused(run);
     grown_this_epoch_ += run.pages;
   } else {
     ++refusals_;
@@ -193,8 +193,8 @@ Task<> SlotPool::grow(uint32_t least_pages) {
 }
 
 void SlotPool::after_commit(uint64_t written_pages, uint64_t freed_pages) {
-  const uint64_t spare = spare_pages();
-  const SparePolicy::Commit commit{written_pages, freed_pages, allocated_pages() - spare, spare};
+  const uint64_t unused = unused_pages();
+  const TrimPolicy::Commit commit{written_pages, freed_pages, allocated_pages() - unused, unused};
   const uint64_t excess = policy_.pages_to_release(commit, whole_blocks(kMinStepPages));
   if (!pages_to_keep_ && excess >= kLargeReleasePages)
     release_from_ = loop_.now() + kLargeReleaseDelay;
@@ -205,8 +205,8 @@ void SlotPool::after_commit(uint64_t written_pages, uint64_t freed_pages) {
   record_soon_();
 }
 
-Task<> SlotPool::release_spare(uint64_t bytes) {
-  const uint64_t pages = std::min(spare_.pages(), whole_blocks(bytes / kPageBytes + 1));
+Task<> SlotPool::release_unused(uint64_t bytes) {
+  const uint64_t pages = std::min(unused_.pages(), whole_blocks(bytes / kPageBytes + 1));
   pages_to_keep_ = allocated_pages() - pages;
   co_await finish_releasing();
   // The room is about to be taken elsewhere, and a power loss must not leave it taken twice.
@@ -229,10 +229,10 @@ void SlotPool::start_releasing() {
   pause_ = loop_.after(release_from_ - loop_.now(), [this] { start_releasing(); });
 }
 
-/// The end of the longest spare run.
+/// The end of the longest unused run.
 PageRun SlotPool::next_to_release() const {
   if (!can_release_ || !pages_to_keep_ || allocated_pages() <= *pages_to_keep_) return {};
-  const PageRun longest = spare_.longest();
+  const PageRun longest = unused_.longest();
   const auto pages = static_cast<uint32_t>(
       std::min<uint64_t>({longest.pages, allocated_pages() - *pages_to_keep_, kMaxStepPages}));
   return {longest.end() - pages, pages};
@@ -242,11 +242,11 @@ Task<> SlotPool::release() {
   resizing_ = true;
   for (PageRun run = next_to_release(); run.pages > 0; run = next_to_release()) {
     const uint64_t requests_before = requests_;
-    spare_.erase(run);
+    unused_.erase(run);
     const DiskRequest request = request_for(DiskRequest::Kind::release, run);
     const std::error_code error = co_await disk_.attempt(request);
     can_release_ = error != std::errc::operation_not_supported;
-    (error ? spare_ : holes_).insert(run);
+    (error ? unused_ : holes_).insert(run);
     if (error) break;
     quota_.slot_bytes -= run.pages * kPageBytes;
 

@@ -35,7 +35,8 @@ class StagedBlockLost : public std::runtime_error {
 ///
 /// Any task here may be cancelled at any wait. Any may throw DiskFailure, and those that take up
 /// space may throw OutOfDisk. Block buffers are aligned and exactly one block long. Blocks are
-/// kept as the images (storage/codec/image.h) that are given, each at the start of such a buffer.
+/// kept as the encoded blocks (storage/codec/encoded_block.h) that are given, each at the start of
+/// such a buffer.
 class Store {
  public:
   struct Options {
@@ -48,7 +49,7 @@ class Store {
     /// Called once if the disk fails. No task may be there to throw it: the requests of cancelled
     /// ones can hang with all the buffers that new ones are waiting for.
     std::function<void(const DiskFailure&)> on_failure = nullptr;
-    /// If given, the bytes of images that are read and written are counted here.
+    /// If given, the bytes of encoded blocks that are read and written are counted here.
     Counters* counters = nullptr;
     /// How often to look whether the files were removed or truncated. Zero leaves it to `prepare`.
     Duration watch_period{};
@@ -65,7 +66,7 @@ class Store {
   static Task<std::unique_ptr<Store>> open(Loop& loop, Disk& disk, Options options);
   virtual ~Store() = default;
 
-  /// StoreId::none if the disk is empty. Then only `adopt` may be called.
+  /// StoreId::none if the disk is empty. Then only `install_snapshot` may be called.
   virtual StoreId id() const = 0;
   virtual uint32_t block_bytes() const = 0;
   virtual Stamp committed() const = 0;
@@ -80,7 +81,8 @@ class Store {
   virtual Metadata take_metadata() = 0;
 
   /// Forgets everything, and durably becomes a store at `commit` that holds no extent.
-  virtual Task<> adopt(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot) = 0;
+  virtual Task<> install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit,
+                                  std::string snapshot) = 0;
 
   virtual bool holds(ExtentId extent) const = 0;
   /// In ascending order.
@@ -90,50 +92,52 @@ class Store {
   virtual uint64_t stored_bytes(ExtentId extent) const = 0;
   /// The first committed block from `block` on that takes up space.
   virtual std::optional<BlockId> next_stored(BlockId block) const = 0;
-  /// Where a committed block's image lies in the file of blocks. It has no bytes if it is zeros.
-  struct Place {
+  /// Where a committed block's encoded form lies in the file of blocks. It has no bytes if it is
+  /// zeros.
+  struct FileRange {
     uint64_t offset = 0;
-    uint32_t image_bytes = 0;
+    uint32_t encoded_bytes = 0;
     uint32_t checksum = 0;
   };
-  virtual Place place_of(BlockId block) const = 0;
+  virtual FileRange place_of(BlockId block) const = 0;
   /// The extents that the prepared epoch gains, drops or changes, in no order and with repeats.
   virtual std::vector<ExtentId> prepared_extents() const = 0;
   virtual bool is_staged(BlockId block) const = 0;
   virtual uint64_t allocated_bytes() const = 0;
   /// The part of that which is kept for blocks to come.
-  virtual uint64_t spare_bytes() const = 0;
+  virtual uint64_t unused_bytes() const = 0;
 
   enum class Version { committed, staged };
   struct Read {
     enum class Status { data, zeros, corrupt };
     Status status = Status::zeros;  ///< Only `data` says anything about the buffer's bytes.
-    uint32_t checksum = 0;          ///< Of the image.
-    uint32_t image_bytes = 0;
+    uint32_t checksum = 0;          ///< Of the encoded block.
+    uint32_t encoded_bytes = 0;
   };
   /// The block's extent must be held, or the block staged, according to `version`. The block is
   /// the one at the time of the call, whatever is staged or committed meanwhile. A block that the
   /// disk can't read is corrupt. The store then tests the disk in the background, and the disk
   /// fails if it can't read back what is newly written to it either.
   virtual Task<Read> read(BlockId block, Version version, Buffer into) = 0;
-  /// Likewise, but leaves the image as it is, at the start of `into`.
-  virtual Task<Read> read_image(BlockId block, Version version, Buffer into) = 0;
+  /// Likewise, but leaves the encoded block as it is, at the start of `into`.
+  virtual Task<Read> read_encoded(BlockId block, Version version, Buffer into) = 0;
 
   /// Stages a block's new bytes, in any extent. Calls for one block must not overlap.
-  virtual Task<> stage(BlockId block, Buffer image, uint32_t checksum) = 0;
+  virtual Task<> stage(BlockId block, Buffer encoded, uint32_t checksum) = 0;
   virtual void stage_zeros(BlockId block) = 0;
 
   /// Rebuilding an extent that is not held: restore its stored blocks, then seal it. Once the seal
   /// is durable the extent is held. Seals survive a rollback; restored blocks without one don't,
   /// nor a commit or an OutOfDisk from `seal`. From `prepare` to the epoch's end, `seal` does
   /// nothing.
-  virtual Task<> restore(BlockId block, Buffer image, uint32_t checksum) = 0;
+  virtual Task<> restore(BlockId block, Buffer encoded, uint32_t checksum) = 0;
   virtual Task<> seal(ExtentId extent) = 0;
   /// Replaces a corrupt committed block by a good copy, which is expanded. Does nothing unless that
   /// is still the committed block. The disk fails if it can't read the good copy back.
   virtual Task<> heal(BlockId block, Buffer bytes) = 0;
-  /// The same for an image, and says whether it was written. It is durable with the next `prepare`.
-  virtual Task<bool> mend(BlockId block, Buffer image) = 0;
+  /// The same for an encoded block, and says whether it was written. It is durable with the next
+  /// `prepare`.
+  virtual Task<bool> mend(BlockId block, Buffer encoded) = 0;
 
   struct Prepare {
     Stamp commit;  ///< The commit that this would become; its parent is `committed()`.
@@ -150,14 +154,14 @@ class Store {
   /// still under way counts as not held.
   virtual Task<> prepare(Prepare prepare) = 0;
   /// Waits for what cancelled tasks left under way, so that `prepared()` and `held()` are final.
-  virtual Task<> settle() = 0;
+  virtual Task<> quiesce() = 0;
   /// Puts the prepared epoch in force at once. Its old slots are freed when that is recorded and
   /// no read of them is under way; a `stage` that needs them waits rather than fail or grow a file.
   virtual void commit() = 0;
   /// Returns once the manifest durably says that the store is at `committed()`. Without this call
   /// the next prepare says so, or a record of its own a moment later.
   virtual Task<> record_commit() = 0;
-  /// Forgets what is staged or prepared. Call `settle` first.
+  /// Forgets what is staged or prepared. Call `quiesce` first.
   virtual void rollback() = 0;
 
   struct ManifestCheck {

@@ -51,7 +51,7 @@ class Remainders {
       const auto* numbers = reinterpret_cast<const uint64_t*>(records.data());
       for (size_t i = 0; i < to.size(); ++i) to[i] = numbers[i] % buckets_;
     };
-    const Layout layout{.lanes = 4, .machines = 2, .thread_bytes = 64 << 10};
+    const Layout layout{.shards = 4, .machines = 2, .thread_bytes = 64 << 10};
     return shuffle_array(job_, "sent", words, layout, buckets_, route);
   }
 
@@ -110,7 +110,7 @@ TEST(Exchange, ARunMayHaveAFewOfMoreBucketsThanAReductionHolds) {
   });
 }
 
-/// The lanes have unequal numbers of buckets, and the index is so large that it needs one too.
+/// The shards have unequal numbers of buckets, and the index is so large that it needs one too.
 TEST(Exchange, TheIndexOfDeliveredRunsLiesWithTheirReaders) {
   constexpr uint64_t kBuckets = 203, kRuns = 100, kRecords = 2 * kBuckets;
   Job job = Job::join();
@@ -180,7 +180,7 @@ TEST(Driven, SortInTwoLevels) {
   const Generator generator(Distribution::clustered, 1'000'000, 1);
   const LoadedPoints loaded =
       load_points(job, "points", generator.count(), std::bind_front(&Generator::fill, &generator));
-  ASSERT_TRUE(loaded.contents->plan.districts);
+  ASSERT_TRUE(loaded.contents->plan.partitions);
 
   const std::jthread watcher([&job, growth = Growth(job)](const std::stop_token& stop) {
     if (!is_victim(job)) return;

@@ -193,8 +193,8 @@ TEST_F(Trees, WildStepsFallBackOnAFullSort) {
 TEST_F(Trees, PointsThatAKickTakesElsewhereThanPredictedArriveAStepLater) {
   next_dt_ = 1;
   build([](Point& point) { point.velocity = nudge(point); });
-  const auto turn = [](const Point& point) { return Velocity{-point.velocity[0], 0.005f, 0}; };
-  const Motion motion = move(Then::rebuild, turn);
+  const auto wave = [](const Point& point) { return Velocity{-point.velocity[0], 0.005f, 0}; };
+  const Motion motion = move(Then::rebuild, wave);
   EXPECT_EQ(motion.step->stray_share > 0.01, predicted() == kOnePass);
   tree_ = rebuild(job_, motion);
   expect_tree_is_model();
@@ -239,7 +239,7 @@ TEST_F(Trees, AKickCanReadTheSourcesOfOtherPointsButNotTheirStates) {
 TEST_F(Trees, WithManyBucketsSpaceIsCutInTwoLevels) {
   model_.resize(250'000);
   build([](Point& point) { point.position[0] = point.id % 3 ? point.id / 250'000.0 : 0.5; });
-  ASSERT_GT(tree_.buckets.districts(), 1);
+  ASSERT_GT(tree_.buckets.partitions(), 1);
   store_neighbours();
   EXPECT_EQ(step([](const Point& point) {
               return Velocity{0, point.id % 2 ? 0.002f : 0, 0};

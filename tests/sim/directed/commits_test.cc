@@ -11,7 +11,7 @@ using testing::IsEmpty;
 
 TEST(Commits, ARequestFromTheNextEpochIsHeld) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
-    // Reads alone may all be served by other holders. A claim has to go to the owner.
+    // Reads alone may all be served by other replicas. A claim has to go to the owner.
     const Body read_and_claim = [](Client& client) -> Task<> {
       co_await read_all(client);
       co_await rewrite(client);
@@ -43,7 +43,7 @@ bool is_answered_again(Script& script, const std::string& head) {
   std::optional<bool> answered;
   std::unique_ptr<Pending> call;
   sender.loop.post({}, [&] {
-    call = sender.network.call(address, Lane::read, {head}, {},
+    call = sender.network.call(address, TrafficClass::read, {head}, {},
                                [&](const Network::Outcome& got) { answered = got.error.empty(); });
   });
   script.run_until([&] { return answered.has_value(); });
@@ -77,9 +77,9 @@ TEST(Commits, ARequestOfAnAbortedTryIsRefusedInTheNext) {
   });
 }
 
-// The root is slow to reach the ledger, and hears of the raise from nobody else. With each seed the
-// raise comes a little later.
-TEST(Commits, ACommitAndARaiseRaceForTheLedgerAndOnlyOneWins) {
+// The root is slow to reach the ledger, and hears of the view change from nobody else. With each
+// seed the view change comes a little later.
+TEST(Commits, ACommitAndAViewChangeRaceForTheLedgerAndOnlyOneWins) {
   auto counts = with_many_seeds({1, 1, 1}, [](Scenario scenario) {
     scenario.failure_timeout = 5s;
     Script script(scenario, {create_and_fill, rewrite, read_all});
@@ -145,21 +145,21 @@ TEST(Commits, TheWaitForAThirdMachineNeverEndsInAnError) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, rewrite, read_all});
     script.run_to_epoch(1);
-    script.cluster.ledger.has_slack = false;
+    script.cluster.ledger.has_fault_tolerance = false;
     script.cluster.world.run_for(22 * script.timeout());  // Nearly all of the unavailable timeout.
-    script.cluster.ledger.has_slack = script.cluster.ledger.wants_machine = true;
+    script.cluster.ledger.has_fault_tolerance = script.cluster.ledger.wants_machine = true;
     const auto counts = script.finish();
     EXPECT_THAT(script.errors, IsEmpty());
     return counts;
   });
 }
 
-TEST(Commits, ARestartedWorkerKeepsItsPreparedEpochUntilItHasSeenARaise) {
+TEST(Commits, ARestartedWorkerKeepsItsPreparedEpochUntilItHasSeenAViewChange) {
   auto counts = with_many_seeds({1, 1, 1}, [](Scenario scenario) {
     scenario.failure_timeout = 5s;
     Script script(scenario, {create_and_fill, rewrite, computing_for(1s), read_all});
     script.run_to_epoch(1);
-    script.faults.set(script.cluster.ledger.has_slack, false, true, 1850ms);
+    script.faults.set(script.cluster.ledger.has_fault_tolerance, false, true, 1850ms);
     script.cluster.world.run_for(1s);
     // Nobody notices the crash. The successor reads the ledger by 0.8 s, the commit lands by 1.1 s,
     // and the successor's raise comes too late, at 1.2 s.
@@ -171,11 +171,11 @@ TEST(Commits, ARestartedWorkerKeepsItsPreparedEpochUntilItHasSeenARaise) {
     EXPECT_EQ(script.cluster.oracle.last_commit().stamp.generation, Generation{1});
     return script.finish();
   });
-  EXPECT_EQ(counts["snapshots_adopted"], 0);
+  EXPECT_EQ(counts["snapshots_installed"], 0);
 }
 
 Task<> only_the_last_reads_and_late(Client& client) {
-  if (client.standing().rank + 1 < client.standing().size) co_return;
+  if (client.rank_info().rank + 1 < client.rank_info().size) co_return;
   co_await sleep(client.loop(), 3s);
   co_await read_all(client);
 }

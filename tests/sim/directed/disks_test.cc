@@ -146,7 +146,7 @@ TEST(Disks, ACorruptBlockWaitsForItsOtherCopy) {
 }
 
 Task<> write_most_of_each_block(Client& client) {
-  if (client.standing().rank != 0) co_return;
+  if (client.rank_info().rank != 0) co_return;
   for (uint64_t begin = 0; begin < whole_array(client).end; begin += kBlockBytes) {
     const Range part{begin + 1, begin + kBlockBytes};
     co_await client.put(kArray, part);
@@ -155,7 +155,7 @@ Task<> write_most_of_each_block(Client& client) {
 
 TEST(Disks, AMergeBeforeTheSyncWaitsForTheOtherCopyOfItsBase) {
   auto counts = with_many_seeds({1, 1, 1}, [](Scenario scenario) {
-    scenario.disk_bytes = 4 << 20;  // The holders' logs of parts overflow.
+    scenario.disk_bytes = 4 << 20;  // The replicas' logs of parts overflow.
     Script script(scenario, {create_and_fill, write_most_of_each_block, read_all});
     rot_while_a_machine_is_away(script, 15s);
     auto counts = script.finish();

@@ -11,7 +11,7 @@ using testing::IsEmpty;
 
 /// Keeps hitting one block until a worker is gone. Then it lets the others commit.
 Task<> hit_while_all_are_there(Client& client) {
-  for (const Range first_byte{0, 1}; client.standing().size == 3;) {
+  for (const Range first_byte{0, 1}; client.rank_info().size == 3;) {
     co_await client.read(kArray, first_byte);
     co_await sleep(client.loop(), 10ms);
   }
@@ -48,17 +48,17 @@ TEST(Leases, ACommitWaitsForTheLeaseOfAWorkerThatWasLeftOut) {
     script.faults.cut({victim.id}, {MachineId{0}, MachineId{1}, kLedgerMachine}, 5s);
     script.faults.abort_from_program(*script.machine(0).nodes[0]);
     auto counts = script.finish();
-    EXPECT_GT(counts["lease_debts_paid"], 0);
+    EXPECT_GT(counts["old_lease_waits"], 0);
     return counts;
   });
 }
 
 // Only its link to a writer is cut at first, so it renews its lease until the very raise. The list
 // is then closed without it, long before that lease has run out.
-TEST(Leases, ACommitWaitsForTheLeaseOfAWorkerThatWasAccusedOfSilence) {
+TEST(Leases, ACommitWaitsForTheLeaseOfAWorkerThatWasSuspectedOfSilence) {
   auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     const Body write_or_hit = [](Client& client) -> Task<> {
-      if (client.standing().size < 3) co_return;
+      if (client.rank_info().size < 3) co_return;
       if (client.name() != "m1/0") co_return co_await hit_while_all_are_there(client);
       co_await sleep(client.loop(), 1s);
       co_await client.put(kArray, whole_array(client));
@@ -72,7 +72,7 @@ TEST(Leases, ACommitWaitsForTheLeaseOfAWorkerThatWasAccusedOfSilence) {
     });
     return script.finish();
   });
-  EXPECT_GT(counts["lease_debts_paid"], 0);
+  EXPECT_GT(counts["old_lease_waits"], 0);
 }
 
 TEST(Leases, StarvedCpusAreNotTakenForFailures) {

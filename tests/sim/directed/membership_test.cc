@@ -1,4 +1,4 @@
-// Who is in the job: latecomers, and machines that can reach only some of the others.
+// Who is in the job: joiners, and machines that can reach only some of the others.
 #include <gmock/gmock.h>
 
 #include "ledger/record/transitions.h"
@@ -13,13 +13,13 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Property;
 
-TEST(Membership, ALatecomerThatMissesTheJobDoesNotStartAnother) {
+TEST(Membership, AJoinerThatMissesTheJobDoesNotStartAnother) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, computing_for(1s)});
     script.run_to_epoch(1);
     script.faults.add_machine(1);
     auto counts = script.finish();
-    EXPECT_GT(counts["knocks"], 0);
+    EXPECT_GT(counts["join_requests"], 0);
     return counts;
   });
 }
@@ -34,7 +34,7 @@ TEST(Membership, AJobOfSeveralMachinesWaitsForASecondOneAfterTheStartTimeout) {
   });
 }
 
-TEST(Membership, ALatecomerThatCannotReachTheMembersDoesNotAbortThem) {
+TEST(Membership, AJoinerThatCannotReachTheMembersDoesNotAbortThem) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, computing_for(30s), read_all});
     script.run_to_epoch(1);
@@ -46,7 +46,7 @@ TEST(Membership, ALatecomerThatCannotReachTheMembersDoesNotAbortThem) {
   });
 }
 
-TEST(Membership, LatecomersTakeOverWhenTheOnlyMemberDies) {
+TEST(Membership, JoinersTakeOverWhenTheOnlyMemberDies) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, computing_for(1s), read_all});
     script.run_to_epoch(1);
@@ -54,21 +54,21 @@ TEST(Membership, LatecomersTakeOverWhenTheOnlyMemberDies) {
     script.cluster.world.run_for(4s);
     script.faults.destroy(script.machine(0));
     auto counts = script.finish();
-    EXPECT_GT(counts["roll_calls_unanswered"], 0);
+    EXPECT_GT(counts["liveness_probes_unanswered"], 0);
     return counts;
   });
 }
 
 // They are as many as the job began with, and the members take a timeout to notice the new list.
 TEST(Membership, NewcomersThatRegisterFirstDoNotEndTheJob) {
-  for (const bool have_knocked : {true, false}) {
-    with_many_seeds({1, 1, 1}, [have_knocked](const Scenario& scenario) {
+  for (const bool have_asked_to_join : {true, false}) {
+    with_many_seeds({1, 1, 1}, [have_asked_to_join](const Scenario& scenario) {
       Script script(scenario, {create_and_fill, computing_for(500ms), do_nothing, read_all});
       script.run_to_epoch(1);
-      script.faults.add_machine(have_knocked ? 3 : 1);
+      script.faults.add_machine(have_asked_to_join ? 3 : 1);
       script.moments.at(Moment::commit, 0, [&](Machine& root) {
         script.faults.cut_power(root, 3s);
-        if (have_knocked) return;
+        if (have_asked_to_join) return;
         script.faults.cut_power(script.machine(3), 3s);
         script.faults.add_machine(3);
       });
@@ -77,7 +77,7 @@ TEST(Membership, NewcomersThatRegisterFirstDoNotEndTheJob) {
   }
 }
 
-// The newcomers raise the generation and close the list alone, but have none of the data.
+// The newcomers start a view change and finish the view change alone, but have none of the data.
 TEST(Membership, NewcomersDoNotDisplaceMembersThatAreCutOffForLong) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, computing_for(1s), do_nothing, read_all});
@@ -188,7 +188,8 @@ TEST(Membership, APermanentOneWayCutExcludesOneSide) {
   });
 }
 
-// The cut machine's only neighbour in the tree is the root, so that those two quarrel every time.
+// The cut machine's only neighbour in the tree is the root, so that those two partial partition
+// every time.
 TEST(Membership, APartlyCutMachineCostsTwoAbortsAndStaysOutUntilItIsHealed) {
   with_many_seeds({1, 1, 1, 1, 1, 1}, [](const Scenario& scenario) {
     std::vector<Body> bodies(40, computing_for(scenario.failure_timeout));
@@ -208,11 +209,11 @@ TEST(Membership, APartlyCutMachineCostsTwoAbortsAndStaysOutUntilItIsHealed) {
 }
 
 /// As `rewrite`, but a worker leaves out the last byte of its second extent. That extent therefore
-/// stays with its holders, and every machine is sure to be sent blocks by another. Extents that
+/// stays with its replicas, and every machine is sure to be sent blocks by another. Extents that
 /// move get backups at random, and those may all miss one machine.
 Task<> rewrite_at_every_machine(Client& client) {
-  const auto workers = static_cast<uint64_t>(client.standing().size);
-  const uint64_t first = (client.standing().rank + 1) % workers * kExtentBytes;
+  const auto workers = static_cast<uint64_t>(client.rank_info().size);
+  const uint64_t first = (client.rank_info().rank + 1) % workers * kExtentBytes;
   const uint64_t second = first + workers * kExtentBytes;
   const Range ranges[] = {{first, first + kExtentBytes}, {second, second + kExtentBytes - 1}};
   for (const Range range : ranges) {
@@ -265,7 +266,7 @@ TEST(Membership, AMachineThatLosesLargePacketsIsTheOneToBeExcluded) {
   expect_quick_exclusion({2, 2, 2}, &Links::Filter::drops_large_packets);
 }
 
-TEST(Membership, MachinesWithSlowDisksAreProbedButNotAccused) {
+TEST(Membership, MachinesWithSlowDisksAreProbedButNotSuspected) {
   int probes = 0;
   with_many_seeds({1, 1, 1}, [&](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, read_all, do_nothing});

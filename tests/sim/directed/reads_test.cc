@@ -82,7 +82,7 @@ TEST(Reads, ARelaysCopyCrossesASync) {
     // changed.
     const Body body = [](Client& client) -> Task<> {
       const bool is_writer =
-          client.standing().rank == static_cast<int>(raw(client.standing().stamp.epoch)) + 9;
+          client.rank_info().rank == static_cast<int>(raw(client.rank_info().stamp.epoch)) + 9;
       if (!is_writer) co_await sleep(client.loop(), 50ms);
       co_await client.read(kArray, kFirstBlock);
       if (is_writer) co_await client.put(kArray, kFirstBlock);
@@ -97,12 +97,12 @@ constexpr uint64_t kHotBlocks = 6;
 
 Task<> create_one_extent(Client& client) {
   co_await create(client, kExtentBytes);
-  if (client.standing().rank == 0) co_await client.put(kArray, whole_array(client));
+  if (client.rank_info().rank == 0) co_await client.put(kArray, whole_array(client));
 }
 
 /// Each epoch has other blocks.
 Task<> read_hot_blocks(Client& client) {
-  const uint64_t first = raw(client.standing().stamp.epoch) * kHotBlocks;
+  const uint64_t first = raw(client.rank_info().stamp.epoch) * kHotBlocks;
   for (uint64_t block = first + kHotBlocks; block-- > first;) {
     co_await client.read(kArray, Range{block * kBlockBytes, (block + 1) * kBlockBytes});
   }
@@ -126,8 +126,8 @@ TEST(Reads, ATreesRelayWritesOrSyncsWhileItsChildrenAsk) {
   auto counts = with_many_seeds(std::vector(6, 4), [](Scenario scenario) {
     scenario.machine_sharing = false;  // Or too few would ask for the block.
     const Body body = [](Client& client) -> Task<> {
-      const uint64_t rank = client.standing().rank;
-      const uint64_t first = raw(client.standing().stamp.epoch) * kHotBlocks;
+      const uint64_t rank = client.rank_info().rank;
+      const uint64_t first = raw(client.rank_info().stamp.epoch) * kHotBlocks;
       const uint64_t byte = (first + rank % kHotBlocks) * kBlockBytes + rank;
       if (client.random().percent(25)) co_await client.put(kArray, Range{byte, byte + 1});
       if (client.random().percent(80)) co_await read_hot_blocks(client);
@@ -144,11 +144,11 @@ TEST(Reads, CheckoutsAreHeldAcrossAnAbort) {
     // The second attempt turns the whole cache over while the first one's checkouts are still held.
     const Body body = [](Client& client) -> Task<> {
       co_await read_all(client);
-      const std::vector<Range> own(1, Range{kFirstBlock.end * client.standing().rank,
-                                            kFirstBlock.end * (client.standing().rank + 1)});
-      if (client.standing().rank == 0) co_await client.read(kArray, own, 5s);
+      const std::vector<Range> own(1, Range{kFirstBlock.end * client.rank_info().rank,
+                                            kFirstBlock.end * (client.rank_info().rank + 1)});
+      if (client.rank_info().rank == 0) co_await client.read(kArray, own, 5s);
       const Client::WriteStyle held{.hold = 5s};
-      if (client.standing().rank > 0) co_await client.write(kArray, own, held);
+      if (client.rank_info().rank > 0) co_await client.write(kArray, own, held);
     };
     Script script(scenario, {create_and_fill, body, read_all});
     script.run_to_epoch(1);

@@ -92,7 +92,7 @@ TEST(Recovery, ACheckoutThatIsHeldAcrossAnAbortKeepsItsBytes) {
   auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     bool was_aborted = false;
     const Body body = [&](Client& client) -> Task<> {
-      if (client.standing().rank != 0) co_return;
+      if (client.rank_info().rank != 0) co_return;
       const std::vector<Range> part(1, Range{0, 100});
       if (was_aborted) {
         co_await client.put(kArray, part[0]);

@@ -48,7 +48,7 @@ void lose_ledger_after_a_commit_that_only_the_root_has(Script& script) {
 }
 
 Task<> hit_while_all_are_there(Client& client) {
-  for (const Range first_byte{0, 1}; client.standing().machines == 3;) {
+  for (const Range first_byte{0, 1}; client.rank_info().machines == 3;) {
     co_await client.read(kArray, first_byte);
     co_await sleep(client.loop(), 10ms);
   }
@@ -104,7 +104,7 @@ TEST(Reopening, DisksThatOnlyPreparedTheCommitApplyIt) {
     const ReopenPlan plan = Operator(script.cluster).reopen();
     EXPECT_EQ(plan.record.commit_epoch(), 2);
     auto counts = script.finish();
-    EXPECT_EQ(counts["snapshots_adopted"], 0);
+    EXPECT_EQ(counts["snapshots_installed"], 0);
     return counts;
   });
 }
@@ -150,7 +150,7 @@ TEST(Reopening, AnOldDiskDoesNotCountEvenIfItsStampIsTheSame) {
     script.cluster.world.run_for(1s);
     script.faults.abort_from_program(*script.machine(1).nodes[0]);
     auto counts = script.finish();
-    EXPECT_EQ(counts["snapshots_adopted"], 1);
+    EXPECT_EQ(counts["snapshots_installed"], 1);
     return counts;
   });
 }
@@ -166,7 +166,7 @@ TEST(Reopening, TheFirstCommitWaitsForTheLeaseOfAHostThatWasLeftOut) {
     script.faults.lose_ledger({}, &victim, 3s);
     return script.finish();
   });
-  EXPECT_GT(counts["lease_debts_paid"], 0);
+  EXPECT_GT(counts["old_lease_waits"], 0);
 }
 
 // It wakes after the new job's commit, and its own ledger tells it that nothing has happened.
@@ -191,7 +191,7 @@ TEST(Reopening, AHostThatTookTheOldLedgerWithItGivesNoStaleAnswer) {
 }
 
 // The root sleeps through the closing of a list, and wakes to find the others' musters waiting.
-TEST(Reopening, NorDoesOneThatWakesIntoAMuster) {
+TEST(Reopening, NorDoesOneThatWakesIntoABlockReport) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario,
                   {create_and_fill, hit_while_all_are_there, computing_for(5s), read_all});

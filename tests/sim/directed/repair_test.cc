@@ -35,14 +35,14 @@ TEST(Repair, ARestartedWorkerRejoinsWithoutCopying) {
   });
   EXPECT_GT(counts["aborts"], 0);
   EXPECT_EQ(counts["extents_repaired"], 0);
-  EXPECT_EQ(counts["snapshots_adopted"], 0);
+  EXPECT_EQ(counts["snapshots_installed"], 0);
 }
 
 /// The edit is kept with the saved phase, so each of these makes the snapshot longer.
 Task<> grow_with_a_long_type(Client& client) {
   wire::Array array = client.arrays().at(kArray);
   array.set_size(array.size() + 1);
-  array.set_type(std::string(kSnapshotPieceBytes * 3 / 4, 't'));
+  array.set_type(std::string(kSnapshotChunkBytes * 3 / 4, 't'));
   co_await client.edit(wire::Edit::GROW, array);
 }
 
@@ -56,7 +56,7 @@ TEST(Repair, EmptyDisksGetALongSnapshotInPieces) {
   bool was_asked_nine_times = false;
   script.moments.at(Moment::snapshot, 8, [&](Machine&) { was_asked_nine_times = true; });
   script.faults.wipe(script.machine(1), 100ms);
-  EXPECT_EQ(script.finish()["snapshots_adopted"], 3);
+  EXPECT_EQ(script.finish()["snapshots_installed"], 3);
   EXPECT_TRUE(was_asked_nine_times);
 }
 
@@ -126,7 +126,7 @@ TEST(Repair, ANewMachineGetsItsShare) {
     EXPECT_FALSE(script.was_told(ErrorKind::data_unavailable));
     return counts;
   });
-  EXPECT_GT(totals["spares_asked"], 0);
+  EXPECT_GT(totals["third_copies_asked"], 0);
 }
 
 TEST(Repair, CopiesThatEndUpOnOneMachineAreSpreadAgain) {

@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 using testing::AllOf;
 using testing::HasSubstr;
 
-/// The writes are several times the cache, so reading them takes the holders' staged blocks.
+/// The writes are several times the cache, so reading them takes the replicas' staged blocks.
 Task<> rewrite_and_read_back(Client& client) {
   co_await rewrite(client);
   co_await read_all(client);
@@ -18,7 +18,7 @@ Task<> rewrite_and_read_back(Client& client) {
 
 /// Each block is written in two halves, with a read between them that finds it evicted.
 Task<> write_halves(Client& client) {
-  if (client.standing().rank != 0) co_return;
+  if (client.rank_info().rank != 0) co_return;
   for (const uint64_t offset : {0U, kBlockBytes / 2}) {
     for (uint64_t begin = 0; begin < whole_array(client).end; begin += kBlockBytes) {
       const Range half{begin + offset, begin + offset + kBlockBytes / 2};
@@ -43,7 +43,7 @@ const Error& first_error(const Script& script, ErrorKind kind) {
   return found == script.errors.end() ? none : *found;
 }
 
-TEST(Retries, ANewBlockThatOneHolderCannotReadComesFromTheOther) {
+TEST(Retries, ANewBlockThatOneReplicaCannotReadComesFromTheOther) {
   for (const Body& body : {Body(rewrite_and_read_back), Body(write_halves)}) {
     auto counts = with_many_seeds({1, 1, 1}, [&](Scenario scenario) {
       scenario.cache_blocks = kMinCacheBlocks;
@@ -133,10 +133,10 @@ TEST(Retries, AProgramThatAlwaysAsksForAnotherAttemptIsStopped) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     bool is_mended = false;
     const Body abort = [&](Client& client) -> Task<> {
-      if (is_mended || client.standing().rank != 0) co_return;
+      if (is_mended || client.rank_info().rank != 0) co_return;
       const Cause cause{ErrorKind::epoch_aborted, "the program asked for it"};
-      const Cause verdict = co_await client.worker().abort(cause);
-      throw_error(verdict.kind, verdict.message);
+      const Cause decision = co_await client.worker().abort(cause);
+      throw_error(decision.kind, decision.message);
     };
     Script script(scenario, {create_and_fill, abort, read_all});
     script.run_until([&] { return script.was_told(ErrorKind::job_failed); });

@@ -77,15 +77,15 @@ Task<> create(Client& client, uint64_t bytes) {
 }
 
 Task<> create_and_fill(Client& client) {
-  co_await create(client, 2 * kExtentBytes * client.standing().size);
+  co_await create(client, 2 * kExtentBytes * client.rank_info().size);
   co_await rewrite(client);
 }
 
 Task<> rewrite(Client& client) {
-  const Worker::Standing& standing = client.standing();
-  const uint64_t first = (standing.rank + raw(standing.stamp.epoch)) % standing.size;
+  const Worker::RankInfo& rank_info = client.rank_info();
+  const uint64_t first = (rank_info.rank + raw(rank_info.stamp.epoch)) % rank_info.size;
   for (uint64_t begin = first * kExtentBytes; begin < whole_array(client).end;
-       begin += standing.size * kExtentBytes) {
+       begin += rank_info.size * kExtentBytes) {
     const Range extent{begin, begin + kExtentBytes};
     const bool granted = co_await client.put(kArray, extent);
     EXPECT_TRUE(granted);

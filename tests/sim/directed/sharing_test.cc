@@ -11,7 +11,7 @@ using testing::IsEmpty;
 
 /// Only machine 0 reads, and its workers all read the same blocks at the same time.
 Task<> read_all_on_machine_0(Client& client) {
-  return client.standing().machine == 0 ? read_all(client) : do_nothing(client);
+  return client.rank_info().machine == 0 ? read_all(client) : do_nothing(client);
 }
 
 Task<> read_and_rewrite(Client& client) {
@@ -24,7 +24,7 @@ Task<> read_and_rewrite(Client& client) {
 Task<> read_and_write_in_place(Client& client) {
   for (uint64_t begin = 0; begin < kExtentBytes; begin += kBlockBytes) {
     const Range block{begin, begin + kBlockBytes};
-    const Range own{begin + 8 * client.standing().rank, begin + 8 * client.standing().rank + 8};
+    const Range own{begin + 8 * client.rank_info().rank, begin + 8 * client.rank_info().rank + 8};
     co_await client.read(kArray, block);
     co_await client.put(kArray, own);
     co_await client.read(kArray, block);
@@ -75,8 +75,8 @@ TEST(Sharing, APausedWorkersFetchesDoNotHoldUpItsNeighbours) {
     int readers_done = 0;
     const Body read = [&](Client& client) -> Task<> {
       // Machine 0's second and third workers come later, and so find the first one's fetches.
-      if (client.standing().rank > 0) co_await sleep(client.loop(), 100ms);
-      if (client.standing().machine != 0) co_return;
+      if (client.rank_info().rank > 0) co_await sleep(client.loop(), 100ms);
+      if (client.rank_info().machine != 0) co_return;
       co_await client.prefetch(kArray, whole_array(client), Intent::read);
       co_await read_all(client);
       ++readers_done;
@@ -124,8 +124,8 @@ TEST(Sharing, WorkStaysOnItsMachineUnlessThatIsSlow) {
       // Each machine's workers are uneven, but only machine 0 can be slow as a whole.
       const auto pace = [&](const Client& client) -> Duration {
         const Duration own =
-            client.standing().rank % 4 == client.standing().machine ? 300ms : 100ms;
-        return is_machine_slow && client.standing().machine == 0 ? 3 * own : own;
+            client.rank_info().rank % 4 == client.rank_info().machine ? 300ms : 100ms;
+        return is_machine_slow && client.rank_info().machine == 0 ? 3 * own : own;
       };
       auto counts = Script(scenario, {loop_at(pace), do_nothing}).finish();
       EXPECT_GT(counts["steals"], 0);
@@ -140,7 +140,7 @@ TEST(Sharing, WorkStaysOnItsMachineUnlessThatIsSlow) {
 struct SharedCores {
   Task<> run_loop(Client& client) {
     co_await client.open_loop(96, nullptr);
-    const int machine = client.standing().machine;
+    const int machine = client.rank_info().machine;
     for (;;) {
       for (bool has_core = !is_cpu_bound; !has_core;) has_core = co_await client.wait_for_core();
       const std::optional<uint64_t> item = co_await client.take_item();
@@ -183,7 +183,7 @@ TEST(Sharing, AStampedeAmongManyMachinesWaitsForNoTimeout) {
     scenario.failure_timeout = 20s;
     const Body create_small = [](Client& client) -> Task<> {
       co_await create(client, 4 * kBlockBytes);
-      if (client.standing().rank == 0) co_await client.put(kArray, whole_array(client));
+      if (client.rank_info().rank == 0) co_await client.put(kArray, whole_array(client));
     };
     Script script(scenario, {create_small, read_all, do_nothing});
     script.run_to_epoch(1);

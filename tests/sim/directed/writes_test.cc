@@ -1,5 +1,5 @@
-// Many writers in one block: claims, their loans and recalls, and parts that wait for each other at
-// the holders.
+// Many writers in one block: claims, their lock-aheads and recalls, and parts that wait for each
+// other at the replicas.
 #include "sim/directed/script.h"
 
 namespace epocharray::sim {
@@ -23,44 +23,45 @@ Task<> write_slices(Client& client, uint64_t rank, uint64_t blocks) {
   }
 }
 
-Task<> interleave(Client& client) { return write_slices(client, client.standing().rank, kBlocks); }
+Task<> interleave(Client& client) { return write_slices(client, client.rank_info().rank, kBlocks); }
 
 TEST(Writes, InterleavedWritersNeedFewMessages) {
   with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
     auto counts = Script(scenario, {create_and_fill, interleave, read_all}).finish();
     EXPECT_LT(counts["claim_round_trips"], kWorkers * kBlocks / 8);
-    EXPECT_LT(counts["part_messages"], kWorkers * kBlocks);  // Each part goes to two holders.
-    EXPECT_EQ(counts["loans_recalled"], 0);
+    EXPECT_LT(counts["part_messages"], kWorkers * kBlocks);  // Each part goes to two replicas.
+    EXPECT_EQ(counts["lock_aheads_recalled"], 0);
     EXPECT_EQ(counts["merges_with_base"], 0);
     return counts;
   });
 }
 
-/// Worker 1 stops in the middle of its loan. Worker 0 then asks for both halves of that.
-Task<> claim_within_a_loan(Client& client) {
-  constexpr uint64_t kDrawn = 12;
-  if (client.standing().rank > 1) co_return;
-  if (client.standing().rank == 1) {
+/// Worker 1 stops in the middle of its lock-ahead. Worker 0 then asks for both halves of that.
+Task<> claim_within_a_lock_ahead(Client& client) {
+  constexpr uint64_t kUsed = 12;
+  if (client.rank_info().rank > 1) co_return;
+  if (client.rank_info().rank == 1) {
     co_await sleep(client.loop(), 100ms);
-    co_return co_await write_slices(client, 1, kDrawn);
+    co_return co_await write_slices(client, 1, kUsed);
   }
   co_await write_slices(client, 0, 1);
   co_await sleep(client.loop(), 500ms);
-  const bool got_unused = co_await client.put(kArray, slice(kDrawn, 1));
-  const bool got_drawn = co_await client.put(kArray, slice(kDrawn - 1, 1));
+  const bool got_unused = co_await client.put(kArray, slice(kUsed, 1));
+  const bool got_used = co_await client.put(kArray, slice(kUsed - 1, 1));
   EXPECT_TRUE(got_unused);
-  EXPECT_FALSE(got_drawn);
+  EXPECT_FALSE(got_used);
 }
 
-TEST(Writes, ALoanRefusesOnlyWhatWasDrawn) {
+TEST(Writes, ALockAheadRefusesOnlyWhatWasUsed) {
   with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
-    auto counts = Script(scenario, {create_and_fill, claim_within_a_loan, read_all}).finish();
-    EXPECT_EQ(counts["loans_recalled"], 1);
+    auto counts = Script(scenario, {create_and_fill, claim_within_a_lock_ahead, read_all}).finish();
+    EXPECT_EQ(counts["lock_aheads_recalled"], 1);
     return counts;
   });
 }
 
-/// Short runs of slices at random, so that claims keep meeting loans, and cross their recalls.
+/// Short runs of slices at random, so that claims keep meeting lock-aheads, and cross their
+/// recalls.
 Task<> fight_in_strides(Client& client) {
   constexpr uint64_t kBytes = 16;
   for (int run = 0; run < 40; ++run) {
@@ -73,25 +74,25 @@ Task<> fight_in_strides(Client& client) {
   }
 }
 
-TEST(Writes, ClaimsCrossTheRecallsOfLoans) {
+TEST(Writes, ClaimsCrossTheRecallsOfLockAheads) {
   auto counts = with_many_seeds({2, 2, 1}, [](Scenario scenario) {
-    scenario.fabric.connections_per_lane = 3;
+    scenario.fabric.connections_per_traffic_class = 3;
     return Script(scenario, {create_and_fill, fight_in_strides, read_all}).finish();
   });
-  EXPECT_GT(counts["loans_recalled"], 0);
+  EXPECT_GT(counts["lock_aheads_recalled"], 0);
   EXPECT_GT(counts["recalls_delayed"], 0);
   EXPECT_EQ(counts["aborts"], 0);
 }
 
 /// Each writes extents for the next rank. All also ask for the last extent, and write a part of it.
 Task<> write_for_others(Client& client) {
-  const Worker::Standing& standing = client.standing();
-  const auto rank = static_cast<uint64_t>(standing.rank);
+  const Worker::RankInfo& rank_info = client.rank_info();
+  const auto rank = static_cast<uint64_t>(rank_info.rank);
   const uint64_t last = whole_array(client).end - kExtentBytes;
-  const int next = (standing.rank + 1) % standing.size;
+  const int next = (rank_info.rank + 1) % rank_info.size;
   const Home contested{{last, last + kExtentBytes}, next};
   co_await client.place(kArray, contested);
-  for (uint64_t begin = rank * kExtentBytes; begin < last; begin += standing.size * kExtentBytes) {
+  for (uint64_t begin = rank * kExtentBytes; begin < last; begin += rank_info.size * kExtentBytes) {
     const Home home{{begin, begin + kExtentBytes}, next};
     co_await client.place(kArray, home);
     const bool granted = co_await client.put(kArray, home.range);
@@ -103,7 +104,7 @@ Task<> write_for_others(Client& client) {
 }
 
 Task<> create_for_others(Client& client) {
-  co_await create(client, (2 * client.standing().size + 1) * kExtentBytes);
+  co_await create(client, (2 * client.rank_info().size + 1) * kExtentBytes);
 }
 
 TEST(Writes, ExtentsStayWhereTheirWriterPlacedThem) {
@@ -114,7 +115,7 @@ TEST(Writes, ExtentsStayWhereTheirWriterPlacedThem) {
   EXPECT_GT(counts["extents_placed"], 0);
 }
 
-TEST(Writes, PlacedExtentsOutliveEitherHolder) {
+TEST(Writes, PlacedExtentsOutliveEitherReplica) {
   for (const uint64_t epoch : {1, 2}) {
     auto counts = with_many_seeds({2, 1, 1, 1}, [&](const Scenario& scenario) {
       Script script(scenario, {create_for_others, write_for_others, read_all, rewrite, read_all});
@@ -131,8 +132,8 @@ TEST(Writes, PlacedExtentsOutliveEitherHolder) {
 /// Each writes extents whose backups are for the next rank, which may be on its own machine. All
 /// also name another reader of the last extent, and write a part of it.
 Task<> write_for_readers(Client& client) {
-  const auto rank = static_cast<uint64_t>(client.standing().rank);
-  const int size = client.standing().size, next = (client.standing().rank + 1) % size;
+  const auto rank = static_cast<uint64_t>(client.rank_info().rank);
+  const int size = client.rank_info().size, next = (client.rank_info().rank + 1) % size;
   const uint64_t last = whole_array(client).end - kExtentBytes;
   const Home contested{{last, last + kExtentBytes}, next};
   co_await client.place(kArray, contested, Copy::backup);
@@ -147,7 +148,7 @@ Task<> write_for_readers(Client& client) {
   EXPECT_TRUE(granted);
 }
 
-TEST(Writes, ExtentsWithBackupsAtTheirReadersOutliveEitherHolder) {
+TEST(Writes, ExtentsWithBackupsAtTheirReadersOutliveEitherReplica) {
   for (const uint64_t epoch : {1, 2}) {
     auto counts = with_many_seeds({2, 1, 1, 1}, [&](const Scenario& scenario) {
       Script script(scenario, {create_for_others, write_for_readers, read_all, rewrite, read_all});
@@ -165,7 +166,7 @@ TEST(Writes, ExtentsWithBackupsAtTheirReadersOutliveEitherHolder) {
 Task<> fight_over_borders(Client& client) {
   for (uint64_t border = kExtentBytes; border < whole_array(client).end; border += kExtentBytes) {
     const Range contested{border - 10, border + 10};
-    const uint64_t own = border + 10 + static_cast<uint64_t>(client.standing().rank);
+    const uint64_t own = border + 10 + static_cast<uint64_t>(client.rank_info().rank);
     const Range touching{own, own + 1};
     co_await client.prefetch(kArray, contested, Intent::overwrite);
     co_await client.put(kArray, contested);
@@ -176,7 +177,7 @@ Task<> fight_over_borders(Client& client) {
 
 TEST(Writes, ClaimsRaceRecalls) {
   auto counts = with_many_seeds({2, 2, 1}, [](Scenario scenario) {
-    scenario.fabric.connections_per_lane = 3;
+    scenario.fabric.connections_per_traffic_class = 3;
     auto one = Script(scenario, {create_and_fill, fight_over_borders, read_all}).finish();
     EXPECT_EQ(one["overlaps"], 9 * 4);  // At each border one worker wins, and four lose.
     return one;
@@ -185,7 +186,7 @@ TEST(Writes, ClaimsRaceRecalls) {
   EXPECT_GT(counts["redelegations"], 0);
 }
 
-/// Slices are dealt at random, so that blocks keep being completed but never in step.
+/// Slices are assigned at random, so that blocks keep being completed but never in step.
 TEST(Writes, AWriteAtRandomTakesAboutOneRoundTrip) {
   with_many_seeds({1, 1, 1, 1}, [](Scenario scenario) {
     scenario.network_latency = 1ms;
@@ -194,7 +195,7 @@ TEST(Writes, AWriteAtRandomTakesAboutOneRoundTrip) {
     const Body write_at_random = [&](Client& client) -> Task<> {
       const Time began = client.loop().now();
       for (uint64_t step = 0; step < kBlocks; ++step) {
-        const uint64_t rank = client.standing().rank;
+        const uint64_t rank = client.rank_info().rank;
         const uint64_t block = (step * (2 * rank + 37) + 11 * rank) % kBlocks;
         const uint64_t shuffled = (block ^ (block >> 3) ^ (block >> 5)) * 77 % kBlocks;
         const bool granted = co_await client.put(kArray, slice(shuffled, rank));
@@ -220,7 +221,7 @@ std::vector<uint64_t> spread_over_all_extents(uint64_t offset) {
 
 /// Each worker has the delegations of some extents, and wants bytes in all the others' too.
 Task<> scatter_among_delegates(Client& client) {
-  const uint64_t rank = client.standing().rank;
+  const uint64_t rank = client.rank_info().rank;
   const Range two_extents{2 * rank * kExtentBytes + kExtentBytes - 1,
                           2 * rank * kExtentBytes + kExtentBytes + 1};
   co_await client.put(kArray, two_extents);
@@ -242,7 +243,7 @@ TEST(Writes, BatchesThatWaitForEachOtherGiveWayUntilOneWins) {
 /// Worker 0 owns both extents. In some rounds its batch comes just after worker 1's ordinary claim
 /// has got the first extent, and gets the second. Each then waits for the other.
 Task<> cross_an_ordinary_claim(Client& client, const World& world) {
-  const uint64_t rank = client.standing().rank;
+  const uint64_t rank = client.rank_info().rank;
   for (uint64_t round = 0; round < 20; ++round) {
     co_await sleep(client.loop(), 200ms - world.now() % 200ms);
     const uint64_t first = 10 * round + (round == 0 ? rank : 0);
@@ -272,12 +273,13 @@ TEST(Writes, ABatchThatIsWithdrawnDoesNotTakeItsBytesAgainBeforeAClaimThatWaited
   EXPECT_GT(counts["tentative_waits"], 0);
 }
 
-/// Every worker's bytes are dealt round-robin, over so many blocks that the holders' logs spill.
+/// Every worker's bytes are assigned round-robin, over so many blocks that the replicas' logs
+/// spill.
 Task<> scatter_densely(Client& client) {
   constexpr uint64_t kStep = 8 * kWorkers;
   for (uint64_t first = 0; first < 6 * kStep; first += kStep) {
     std::vector<uint64_t> indices;
-    for (uint64_t index = first + client.standing().rank; index < kBlocks / 2 * kBlockBytes;
+    for (uint64_t index = first + client.rank_info().rank; index < kBlocks / 2 * kBlockBytes;
          index += 6 * kStep) {
       indices.push_back(index);
     }

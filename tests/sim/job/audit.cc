@@ -4,7 +4,7 @@
 
 #include <fmt/format.h>
 
-#include "cluster/metadata/replica.h"
+#include "cluster/metadata/durable_state.h"
 #include "ledger/record/incarnation.h"
 #include "sim/job/scenario.h"
 
@@ -37,16 +37,16 @@ Task<> Audit::examine(Loop& loop, Disk& disk, MachineId machine, Corrupt corrupt
   const Store::Options options{"audit", uint64_t{1} << 30, std::chrono::minutes(1)};
   std::unique_ptr<Store> opened = co_await Store::open(loop, disk, options);
   Context context{loop, {}, [](const std::string&) {}};
-  Replica replica(context, std::move(opened), kBlockBytes);
-  Store& store = replica.store();
+  DurableState durable_state(context, std::move(opened), kBlockBytes);
+  Store& store = durable_state.store();
   if (store.id() == StoreId::none) co_return;
-  if (store.prepared() == commit_.stamp) replica.commit();
-  is_at_commit = commit_id(replica.metadata().ledger().incarnation(), store.committed()) ==
+  if (store.prepared() == commit_.stamp) durable_state.commit();
+  is_at_commit = commit_id(durable_state.metadata().ledger().incarnation(), store.committed()) ==
                  CommitId{commit_.incarnation, commit_.stamp};
   if (!is_at_commit) co_return;
   if (!owned_) {
     owned_.emplace();
-    replica.metadata().map().for_each(
+    durable_state.metadata().map().for_each(
         [&](ExtentId extent, Placement) { owned_->push_back(extent); });
   }
 
@@ -69,7 +69,7 @@ Task<> Audit::examine(Loop& loop, Disk& disk, MachineId machine, Corrupt corrupt
                                  raw(commit_.stamp.epoch)));
       }
       sound_[extent] |= mask_of(block);
-      if (!is_zeros) holders_[block].insert(machine);
+      if (!is_zeros) replicas_[block].insert(machine);
     }
   }
 }
@@ -77,7 +77,7 @@ Task<> Audit::examine(Loop& loop, Disk& disk, MachineId machine, Corrupt corrupt
 std::optional<BlockId> Audit::short_of(size_t copies) const {
   for (const auto& [block, bytes] : commit_.blocks) {
     std::set<MachineId> machines = credited_;
-    if (const auto found = holders_.find(block); found != holders_.end()) {
+    if (const auto found = replicas_.find(block); found != replicas_.end()) {
       machines.insert(found->second.begin(), found->second.end());
     }
     if (machines.size() < copies) return block;

@@ -34,7 +34,7 @@ class Audit {
   const Commit& commit_;
   Report& report_;
   std::set<MachineId> credited_;
-  std::map<BlockId, std::set<MachineId>> holders_;
+  std::map<BlockId, std::set<MachineId>> replicas_;
   std::optional<std::vector<ExtentId>> owned_;
   std::map<ExtentId, BlockMask> sound_;
 };

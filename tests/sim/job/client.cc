@@ -57,52 +57,53 @@ Task<> Client::edit(wire::Edit::Kind kind, wire::Array array) {
   const auto apply = [&](Attempt& attempt) -> Task<> { co_return attempt.edit(edit); };
   co_await in_attempt<void>(apply);
   replay_->edit(edit);
-  draft_->arrays[ArrayId{array.id()}] = array;
-  if (kind == wire::Edit::DROP) draft_->arrays.erase(ArrayId{array.id()});
+  uncommitted_->arrays[ArrayId{array.id()}] = array;
+  if (kind == wire::Edit::DROP) uncommitted_->arrays.erase(ArrayId{array.id()});
 }
 
 // ---- Checkouts
 
-std::vector<Piece> Client::try_hit(ArrayId array, const std::vector<Range>& ranges) {
-  std::vector<Piece> pieces;
-  if (ranges.size() != 1 || loop().now() >= hits_until_) return pieces;
+std::vector<Segment> Client::try_hit(ArrayId array, const std::vector<Range>& ranges) {
+  std::vector<Segment> segments;
+  if (ranges.size() != 1 || loop().now() >= hits_until_) return segments;
   for_each_block(arrays().at(array), ranges[0], [&](BlockId block, Interval bytes) {
-    pieces.push_back({block, bytes});
+    segments.push_back({block, bytes});
   });
-  if (pieces.size() != 1) return {};
-  pieces[0].pinned = Pinned(worker_.memory().cache.try_pin(pieces[0].block));
-  if (!pieces[0].pinned) return {};
+  if (segments.size() != 1) return {};
+  segments[0].pinned = Pinned(worker_.memory().cache.try_pin(segments[0].block));
+  if (!segments[0].pinned) return {};
   ++report_.counts["sim.hits"];
-  return pieces;
+  return segments;
 }
 
 bool Client::is_stale() {
-  const bool is_stale = oracle_.last_commit().stamp.epoch > draft_->stamp.epoch;
+  const bool is_stale = oracle_.last_commit().stamp.epoch > uncommitted_->stamp.epoch;
   if (is_stale) ++report_.counts["sim.checkouts_by_stale_workers"];
   return is_stale;
 }
 
-Task<std::vector<Piece>> Client::check_out(ArrayId array, const std::vector<Range>& ranges) {
+Task<std::vector<Segment>> Client::check_out(ArrayId array, const std::vector<Range>& ranges) {
   const bool was_stale = is_stale();
-  std::vector<Piece> pieces = try_hit(array, ranges);
-  if (pieces.empty()) {
+  std::vector<Segment> segments = try_hit(array, ranges);
+  if (segments.empty()) {
     const auto call = [&](Attempt& attempt) { return attempt.access().read(array, ranges); };
-    pieces = co_await in_attempt<std::vector<Piece>>(call);
+    segments = co_await in_attempt<std::vector<Segment>>(call);
   }
   if (was_stale)
-    report_.fail("rollback: " + draft_->worker + " answered after the job had gone on");
-  check_bytes(pieces, "at its checkout");
-  co_return pieces;
+    report_.fail("rollback: " + uncommitted_->worker + " answered after the job had gone on");
+  check_bytes(segments, "at its checkout");
+  co_return segments;
 }
 
-void Client::check_bytes(const std::vector<Piece>& pieces, const char* when) {
-  for (const Piece& piece : pieces) check_present(piece.block, piece.bytes, piece.span(), when);
+void Client::check_bytes(const std::vector<Segment>& segments, const char* when) {
+  for (const Segment& segment : segments)
+    check_present(segment.block, segment.bytes, segment.span(), when);
 }
 
 void Client::check_present(BlockId block, Interval bytes, std::span<std::byte> seen,
                            const char* when) {
   check_bytes(block, bytes, view_of(seen),
-              oracle_.expected(*draft_, block).substr(bytes.begin, bytes.size()), when);
+              oracle_.expected(*uncommitted_, block).substr(bytes.begin, bytes.size()), when);
 }
 
 void Client::check_bytes(BlockId block, Interval bytes, std::string_view seen,
@@ -110,20 +111,20 @@ void Client::check_bytes(BlockId block, Interval bytes, std::string_view seen,
   if (seen == expected) return;
   const auto [got, wanted] = std::ranges::mismatch(seen, expected);
   report_.fail(fmt::format("snapshot: in epoch {}, {} saw {} and not {} at byte {} of {}, {}",
-                           raw(draft_->stamp.epoch), draft_->worker, static_cast<uint8_t>(*got),
-                           static_cast<uint8_t>(*wanted), bytes.begin + (got - seen.begin()),
-                           describe(block), when));
+                           raw(uncommitted_->stamp.epoch), uncommitted_->worker,
+                           static_cast<uint8_t>(*got), static_cast<uint8_t>(*wanted),
+                           bytes.begin + (got - seen.begin()), describe(block), when));
 }
 
 Task<> Client::read(ArrayId array, std::vector<Range> ranges, Duration hold) {
-  std::vector<Piece> pieces = co_await check_out(array, ranges);
+  std::vector<Segment> segments = co_await check_out(array, ranges);
   if (hold == Duration()) co_return;
   co_await sleep(loop(), hold);
-  check_bytes(pieces, "while it was held");
+  check_bytes(segments, "while it was held");
   if (worker_.attempt() != nullptr) co_return;
-  for (Piece& piece : pieces) {
-    std::string bytes(view_of(piece.span()));
-    leftovers_.push_back({std::move(piece), {}, std::move(bytes)});
+  for (Segment& segment : segments) {
+    std::string bytes(view_of(segment.span()));
+    leftovers_.push_back({std::move(segment), {}, std::move(bytes)});
   }
 }
 
@@ -131,7 +132,7 @@ Task<> Client::get_scattered(ArrayId array, std::vector<Range> ranges) {
   std::string expected;
   for (const Range range : ranges) {
     for_each_block(arrays().at(array), range, [&](BlockId block, Interval bytes) {
-      expected += oracle_.expected(*draft_, block).substr(bytes.begin, bytes.size());
+      expected += oracle_.expected(*uncommitted_, block).substr(bytes.begin, bytes.size());
     });
   }
   std::string seen(expected.size(), '\0');
@@ -139,11 +140,11 @@ Task<> Client::get_scattered(ArrayId array, std::vector<Range> ranges) {
     return attempt.access().get_scattered(array, ranges, std::as_writable_bytes(std::span(seen)));
   };
   co_await in_attempt<void>(call);
-  if (seen != expected) report_.fail("snapshot: " + draft_->worker + " gathered other bytes");
+  if (seen != expected) report_.fail("snapshot: " + uncommitted_->worker + " gathered other bytes");
 }
 
 Task<bool> Client::claim(ArrayId array, std::vector<Range> ranges, Task<> call) {
-  ClaimRecord& record = oracle_.claiming(*draft_, array, std::move(ranges));
+  ClaimRecord& record = oracle_.claiming(*uncommitted_, array, std::move(ranges));
   try {
     co_await call;
   } catch (const Overlap&) {
@@ -167,7 +168,7 @@ Task<> Client::open_writes(ArrayId array, const std::vector<Range>& ranges, Inte
   };
   writes = co_await in_attempt<std::vector<OpenWrite>>(call);
   if (was_stale)
-    report_.fail("rollback: " + draft_->worker + " answered after the job had gone on");
+    report_.fail("rollback: " + uncommitted_->worker + " answered after the job had gone on");
   if (intent == Intent::overwrite) co_return;
   for (const OpenWrite& write : writes) {
     check_present(write.block(), write.bytes, write.span(), "at its checkout");
@@ -195,7 +196,7 @@ Task<> Client::fill_and_end(ArrayId array, const std::vector<Range>& ranges,
   for (const OpenWrite& write : writes) scribble(write.span());
   std::vector<std::string> filled;
   for (const OpenWrite& write : writes) filled.emplace_back(view_of(write.span()));
-  std::vector<Piece> beside;
+  std::vector<Segment> beside;
   if (style.reads_beside) {
     beside = co_await check_out(array, ranges);
     ++report_.counts["sim.reads_beside_writes"];
@@ -225,7 +226,7 @@ void Client::end_writes(std::vector<OpenWrite> writes, int cancel_percent) {
       ++report_.counts["sim.writes_cancelled"];
       attempt->access().cancel(std::move(write));
     } else {
-      oracle_.wrote(*draft_, write.block(), write.bytes.begin, bytes);
+      oracle_.wrote(*uncommitted_, write.block(), write.bytes.begin, bytes);
       attempt->access().release(std::move(write));
     }
   }
@@ -256,11 +257,11 @@ Task<> Client::put_in_block(ArrayId array, Range range) {
     if (!attempt.access().try_put(part, from)) {
       co_await attempt.access().put_in_block(array, range.begin, from);
     }
-    oracle_.wrote(*draft_, part.block, part.bytes.begin, bytes);
+    oracle_.wrote(*uncommitted_, part.block, part.bytes.begin, bytes);
   };
   co_await in_attempt<void>(call);
   if (was_stale)
-    report_.fail("rollback: " + draft_->worker + " answered after the job had gone on");
+    report_.fail("rollback: " + uncommitted_->worker + " answered after the job had gone on");
 }
 
 Task<bool> Client::put(ArrayId array, Range range) {
@@ -298,10 +299,10 @@ Task<bool> Client::scatter(ArrayId array, std::vector<uint64_t> indices) {
   const bool granted = co_await claim(array, ranges, in_attempt<void>(call));
   if (!granted) co_return false;
   if (was_stale)
-    report_.fail("rollback: " + draft_->worker + " answered after the job had gone on");
+    report_.fail("rollback: " + uncommitted_->worker + " answered after the job had gone on");
   for (std::string_view rest = records; const Range range : ranges) {
     for_each_block(shape, range, [&](BlockId block, Interval bytes) {
-      oracle_.wrote(*draft_, block, bytes.begin, rest.substr(0, bytes.size()));
+      oracle_.wrote(*uncommitted_, block, bytes.begin, rest.substr(0, bytes.size()));
       rest.remove_prefix(bytes.size());
     });
   }
@@ -314,7 +315,7 @@ Task<bool> Client::discard(ArrayId array, Range range) {
   const bool granted = co_await claim(array, ranges, in_attempt<void>(call));
   if (!granted) co_return false;
   for_each_block(arrays().at(array), range, [&](BlockId block, Interval bytes) {
-    oracle_.wrote(*draft_, block, bytes.begin, zero_block().substr(0, bytes.size()));
+    oracle_.wrote(*uncommitted_, block, bytes.begin, zero_block().substr(0, bytes.size()));
   });
   co_return true;
 }
@@ -338,16 +339,17 @@ Task<> Client::place(ArrayId array, Home home, Copy copy) {
 
 Task<bool> Client::accumulate(ArrayId array, Reduce how) {
   const Combiner combiner(how, "|u1", arrays().at(array).record_bytes());
-  accumulating_in_ = draft_;
+  accumulating_in_ = uncommitted_;
   const auto call = [&](Attempt& attempt) { return attempt.accumulate(array, combiner); };
   try {
     co_await in_attempt<void>(call);
   } catch (const UsageError&) {
-    if (!oracle_.is_claimed(*draft_, array)) throw;
+    if (!oracle_.is_claimed(*uncommitted_, array)) throw;
     ++report_.counts["sim.accumulations_refused"];
     co_return false;
   }
-  if (oracle_.is_claimed(*draft_, array)) report_.fail("overlap: a written array accumulates");
+  if (oracle_.is_claimed(*uncommitted_, array))
+    report_.fail("overlap: a written array accumulates");
   co_return true;
 }
 
@@ -358,7 +360,7 @@ Task<> Client::add(ArrayId array, Reduce how, std::vector<uint64_t> indices) {
     const std::string_view value = draw_bytes(shape.record_bytes());
     buffer.add(index, reinterpret_cast<const std::byte*>(value.data()));
     for_each_block(shape, {index, index + 1}, [&](BlockId block, Interval bytes) {
-      draft_->updates.push_back({how, block, bytes.begin, value});
+      uncommitted_->updates.push_back({how, block, bytes.begin, value});
     });
   }
   const Updates updates = buffer.take();
@@ -369,17 +371,17 @@ Task<> Client::add(ArrayId array, Reduce how, std::vector<uint64_t> indices) {
 // ---- Parallel loops
 
 Task<> Client::open_loop(uint64_t count, std::function<int(uint64_t)> home) {
-  draft_->loop_size = count;
+  uncommitted_->loop_size = count;
   const auto call = [&](Attempt& attempt) -> Task<> {
-    co_return attempt.work().open(deal(count, home, standing_.rank, standing_.size));
+    co_return attempt.work().open(assign_items(count, home, rank_info_.rank, rank_info_.size));
   };
   co_await in_attempt<void>(call);
 }
 
-Task<> Client::open_long_loop(uint64_t count, const Hand& hand) {
-  draft_->loop_size = count;
-  draft_->is_in_long_loop = true;
-  const auto call = [&](Attempt& attempt) -> Task<> { co_return attempt.work().open(hand); };
+Task<> Client::open_long_loop(uint64_t count, const Assignment& assignment) {
+  uncommitted_->loop_size = count;
+  uncommitted_->is_in_long_loop = true;
+  const auto call = [&](Attempt& attempt) -> Task<> { co_return attempt.work().open(assignment); };
   co_await in_attempt<void>(call);
 }
 
@@ -387,7 +389,7 @@ Task<std::optional<uint64_t>> Client::take_item() {
   const auto call = [](Attempt& attempt) { return attempt.work().take(); };
   const auto taken = co_await in_attempt<std::optional<WorkQueue::Taken>>(call);
   if (!taken) co_return std::nullopt;
-  if (!draft_->is_in_long_loop) finish_item(taken->item);
+  if (!uncommitted_->is_in_long_loop) finish_item(taken->item);
   co_return taken->item;
 }
 

@@ -17,9 +17,9 @@ class Client {
   Loop& loop() { return context_.loop; }
   Random& random() { return random_; }
   Worker& worker() { return worker_; }
-  const Worker::Standing& standing() const { return standing_; }
+  const Worker::RankInfo& rank_info() const { return rank_info_; }
   /// With this attempt's edits.
-  const Arrays& arrays() const { return draft_->arrays; }
+  const Arrays& arrays() const { return uncommitted_->arrays; }
 
   /// As the program has reached it, which in a replay is behind `arrays`.
   const Catalogue& catalogue() const { return replay_->catalogue(); }
@@ -78,8 +78,8 @@ class Client {
   Task<std::optional<uint64_t>> take_item();
   Task<bool> wait_for_core();
   /// One phase of a loop that takes several. An item of it counts only once it is finished.
-  Task<> open_long_loop(uint64_t count, const Hand& hand);
-  void finish_item(uint64_t item) { draft_->items_run.push_back(item); }
+  Task<> open_long_loop(uint64_t count, const Assignment& assignment);
+  void finish_item(uint64_t item) { uncommitted_->items_run.push_back(item); }
   Task<std::deque<Range>> withdraw_items();
   void check_no_items_left();
 
@@ -89,7 +89,7 @@ class Client {
  private:
   /// A checkout that an abort overtook. Its memory must stay its own until it is released.
   struct Leftover {
-    Piece read;
+    Segment read;
     OpenWrite write;
     std::string bytes;
 
@@ -111,7 +111,7 @@ class Client {
     return worker_.in_attempt<T>(std::cref(operation));
   }
   Task<> recover();
-  void begin_attempt(const Worker::Standing& standing);
+  void begin_attempt(const Worker::RankInfo& rank_info);
   Task<bool> try_attempt(const Body& body);
   Task<LoopState> iterate(const Replay::Loop& loop, uint64_t first_phase, uint64_t iteration,
                           const Body& step);
@@ -123,11 +123,11 @@ class Client {
   Task<wire::Outcome> sync_beside_reads(wire::Outcome contribution);
   Task<> read_while(const bool& goes_on);
   Task<> read_during_sync(ArrayId array, Range range);
-  void check_is_of_either_epoch(const Piece& piece);
+  void check_is_of_either_epoch(const Segment& segment);
 
   bool is_stale();
-  Task<std::vector<Piece>> check_out(ArrayId array, const std::vector<Range>& ranges);
-  std::vector<Piece> try_hit(ArrayId array, const std::vector<Range>& ranges);
+  Task<std::vector<Segment>> check_out(ArrayId array, const std::vector<Range>& ranges);
+  std::vector<Segment> try_hit(ArrayId array, const std::vector<Range>& ranges);
   Task<bool> claim(ArrayId array, std::vector<Range> ranges, Task<> call);
   Task<> open_writes(ArrayId array, const std::vector<Range>& ranges, Intent intent,
                      std::vector<OpenWrite>& writes);
@@ -140,7 +140,7 @@ class Client {
   void check_bytes(BlockId block, Interval bytes, std::string_view seen, std::string_view expected,
                    const char* when);
   void check_present(BlockId block, Interval bytes, std::span<std::byte> seen, const char* when);
-  void check_bytes(const std::vector<Piece>& pieces, const char* when);
+  void check_bytes(const std::vector<Segment>& segments, const char* when);
 
   Context& context_;
   Worker& worker_;
@@ -148,15 +148,15 @@ class Client {
   Oracle& oracle_;
   Report& report_;
   Random random_;
-  Worker::Standing standing_;
+  Worker::RankInfo rank_info_;
   OnError on_error_;
   bool hears_of_every_abort_ = false;
   bool reads_during_syncs_ = false;
-  const Draft* accumulating_in_ = nullptr;
+  const Uncommitted* accumulating_in_ = nullptr;
   std::optional<Replay> replay_;
   Position position_;
   wire::Outcome contribution_;
-  Draft* draft_ = nullptr;
+  Uncommitted* uncommitted_ = nullptr;
   std::vector<Leftover> leftovers_;
 };
 

@@ -29,8 +29,8 @@ Task<> Client::read_while(const bool& goes_on) try {
     const wire::Array& array = random_.pick(arrays()).second;
     const uint64_t per_block = kBlockBytes / array.record_bytes();
     uint64_t first = random_.below(array.size());
-    if (!draft_->blocks.empty() && random_.percent(50)) {
-      const BlockId own = random_.pick(draft_->blocks).first;
+    if (!uncommitted_->blocks.empty() && random_.percent(50)) {
+      const BlockId own = random_.pick(uncommitted_->blocks).first;
       const uint64_t record = (raw(own) - raw(block_at(ArrayId{array.id()}, 0))) * per_block;
       if (array_of(own) == ArrayId{array.id()} && record < array.size()) first = record;
     }
@@ -45,32 +45,36 @@ Task<> Client::read_while(const bool& goes_on) try {
 
 Task<> Client::read_during_sync(ArrayId array, Range range) {
   const std::vector<Range> ranges(1, range);
-  const bool was_stale = raw(oracle_.last_commit().stamp.epoch) >
-                         raw(draft_->stamp.epoch) + (oracle_.has_committed(*draft_) ? 1 : 0);
+  const bool was_stale =
+      raw(oracle_.last_commit().stamp.epoch) >
+      raw(uncommitted_->stamp.epoch) + (oracle_.has_committed(*uncommitted_) ? 1 : 0);
   if (Attempt* attempt = worker_.attempt_for_reads(); attempt && random_.percent(30)) {
     attempt->access().prefetch(array, ranges, Intent::read);
   }
-  std::vector<Piece> pieces = try_hit(array, ranges);
-  if (pieces.empty()) {
+  std::vector<Segment> segments = try_hit(array, ranges);
+  if (segments.empty()) {
     const auto call = [&](Attempt& attempt) { return attempt.access().read(array, ranges); };
-    pieces = co_await worker_.read_through_syncs<std::vector<Piece>>(std::cref(call));
+    segments = co_await worker_.read_through_syncs<std::vector<Segment>>(std::cref(call));
   }
   if (was_stale) report_.fail("rollback: " + name() + " answered after the job had gone on");
-  check_is_of_either_epoch(pieces[0]);
+  check_is_of_either_epoch(segments[0]);
   co_await sleep(loop(), std::chrono::microseconds(random_.below(3000)));
-  check_is_of_either_epoch(pieces[0]);
+  check_is_of_either_epoch(segments[0]);
 }
 
-void Client::check_is_of_either_epoch(const Piece& piece) {
-  const std::string_view seen(reinterpret_cast<const char*>(piece.span().data()),
-                              piece.bytes.size());
-  const auto expected_by = [&](const Draft& draft) {
-    return oracle_.expected(draft, piece.block).substr(piece.bytes.begin, piece.bytes.size());
+void Client::check_is_of_either_epoch(const Segment& segment) {
+  const std::string_view seen(reinterpret_cast<const char*>(segment.span().data()),
+                              segment.bytes.size());
+  const auto expected_by = [&](const Uncommitted& uncommitted) {
+    return oracle_.expected(uncommitted, segment.block)
+        .substr(segment.bytes.begin, segment.bytes.size());
   };
-  if (seen == expected_by(*draft_)) return;
-  const Draft next_draft{.stamp = {draft_->stamp.generation, next(draft_->stamp.epoch)}};
-  check_bytes(piece.block, piece.bytes, seen,
-              expected_by(oracle_.has_committed(*draft_) ? next_draft : *draft_), "during a sync");
+  if (seen == expected_by(*uncommitted_)) return;
+  const Uncommitted next_draft{
+      .stamp = {uncommitted_->stamp.generation, next(uncommitted_->stamp.epoch)}};
+  check_bytes(segment.block, segment.bytes, seen,
+              expected_by(oracle_.has_committed(*uncommitted_) ? next_draft : *uncommitted_),
+              "during a sync");
 }
 
 }  // namespace epocharray::sim

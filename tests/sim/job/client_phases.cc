@@ -48,7 +48,7 @@ Task<> Client::run(Body program, OnError on_error) {
   on_error_ = std::move(on_error);
   try {
     co_await recover();
-    replay_.emplace(standing_.run, worker_.metadata(), [](const Catalogue&) {});
+    replay_.emplace(rank_info_.run, worker_.metadata(), [](const Catalogue&) {});
     co_await program();
   } catch (const JobSucceeded&) {
     count("sim.workers_retired");
@@ -62,8 +62,8 @@ Task<> Client::run(Body program, OnError on_error) {
 Task<> Client::recover() {
   for (;;) {
     try {
-      const Worker::Standing standing = co_await worker_.recover();
-      co_return begin_attempt(standing);
+      const Worker::RankInfo rank_info = co_await worker_.recover();
+      co_return begin_attempt(rank_info);
     } catch (const Error& error) {
       if (worker_.job_succeeded()) throw JobSucceeded();
       on_error_(error);
@@ -72,11 +72,12 @@ Task<> Client::recover() {
   }
 }
 
-void Client::begin_attempt(const Worker::Standing& standing) {
-  if (standing.stamp.epoch < standing_.stamp.epoch) report_.fail("saved: a worker went back");
-  standing_ = standing;
-  if (draft_ && draft_->stamp == standing_.stamp) return;
-  draft_ = &oracle_.begin(worker_.metadata().ledger().incarnation().id(), standing_.stamp, name());
+void Client::begin_attempt(const Worker::RankInfo& rank_info) {
+  if (rank_info.stamp.epoch < rank_info_.stamp.epoch) report_.fail("saved: a worker went back");
+  rank_info_ = rank_info;
+  if (uncommitted_ && uncommitted_->stamp == rank_info_.stamp) return;
+  uncommitted_ =
+      &oracle_.begin(worker_.metadata().ledger().incarnation().id(), rank_info_.stamp, name());
   check_metadata();
 }
 
@@ -98,7 +99,7 @@ Task<bool> Client::try_attempt(const Body& body) {
     failure = Cause{error.kind(), error.what()};
   }
   replay_->roll_back();
-  if (failure.kind != ErrorKind::fenced) oracle_.aborted(*draft_);
+  if (failure.kind != ErrorKind::fenced) oracle_.aborted(*uncommitted_);
   if (failure.worth_retrying()) co_return false;
   co_await worker_.abort(failure);
   co_await sleep(loop(), context_.settings.failure_timeout / 2);
@@ -127,27 +128,27 @@ Task<wire::Outcome> Client::phase(std::string name, Body body) {
 
 Task<wire::Outcome> Client::save_phase(std::string name) {
   release_leftovers();
-  draft_->contribution = static_cast<int64_t>(random_.below(1'000'000));
+  uncommitted_->contribution = static_cast<int64_t>(random_.below(1'000'000));
   wire::Outcome contribution;
   *contribution.mutable_step() = replay_->step(name);
   wire::Reduction& sum = *contribution.add_reductions();
   sum.set_name(kChecksum);  // Reductions go in the order of their names, and this is the first.
-  sum.add_integers(*draft_->contribution);
+  sum.add_integers(*uncommitted_->contribution);
   contribution.MergeFrom(std::exchange(contribution_, {}));
   // An owner sees the sums as it applies them, and no item may read an array that accumulates.
-  const bool overlaps =
-      reads_during_syncs_ && accumulating_in_ != draft_ && !arrays().empty() && random_.percent(30);
+  const bool overlaps = reads_during_syncs_ && accumulating_in_ != uncommitted_ &&
+                        !arrays().empty() && random_.percent(30);
   Task<wire::Outcome> sync =
       overlaps ? sync_beside_reads(std::move(contribution)) : worker_.sync(std::move(contribution));
   const wire::Outcome outcome = co_await sync;
 
-  if (!oracle_.has_committed(*draft_)) {
-    report_.fail("saved: a sync returned to " + draft_->worker + " without a commit");
+  if (!oracle_.has_committed(*uncommitted_)) {
+    report_.fail("saved: a sync returned to " + uncommitted_->worker + " without a commit");
     throw JobFailed(report_.failure);
   }
   count("sim.syncs_returned");
-  standing_.stamp.epoch = next(standing_.stamp.epoch);
-  draft_ = &oracle_.begin(draft_->incarnation, standing_.stamp, this->name());
+  rank_info_.stamp.epoch = next(rank_info_.stamp.epoch);
+  uncommitted_ = &oracle_.begin(uncommitted_->incarnation, rank_info_.stamp, this->name());
   replay_->committed(outcome);
   pass(outcome);
   co_return outcome;
@@ -177,7 +178,7 @@ void Client::set_attribute(std::string value) {
   wire::Attribute& attribute = *contribution_.add_attributes();
   attribute.set_name(kAttribute);
   attribute.set_value(value);
-  draft_->attribute = std::move(value);
+  uncommitted_->attribute = std::move(value);
 }
 
 void Client::create_with_next_phase(wire::Array array) {
@@ -207,10 +208,10 @@ Task<Client::LoopState> Client::iterate(const Replay::Loop& loop, uint64_t first
                                         uint64_t iteration, const Body& step) {
   const Body save_state = [&]() -> Task<> {
     const LoopState state{position_, iteration};
-    if (standing_.rank == 0)
+    if (rank_info_.rank == 0)
       gather(kLoopState, {reinterpret_cast<const char*>(&state), sizeof state});
     loop.mark(contribution_);
-    draft_->first_phase_of_loop = first_phase;
+    uncommitted_->first_phase_of_loop = first_phase;
     co_return;
   };
   std::optional<wire::Outcome> saved;
@@ -243,7 +244,7 @@ void Client::pass(const wire::Outcome& outcome) {
 
 /// However the program has got here, it must know what one that ran every phase itself would.
 void Client::check_position() {
-  if (position_.phases > raw(standing_.stamp.epoch)) {
+  if (position_.phases > raw(rank_info_.stamp.epoch)) {
     return report_.fail("replay: " + name() + " has skipped a phase that was never saved");
   }
   const Commit& commit = oracle_.commit_at(Epoch{position_.phases});
@@ -257,10 +258,10 @@ void Client::check_position() {
 }
 
 void Client::check_is_at_open_epoch() {
-  if (position_.phases != raw(standing_.stamp.epoch)) {
+  if (position_.phases != raw(rank_info_.stamp.epoch)) {
     report_.fail(fmt::format("replay: {} runs phase {} in epoch {}", name(), position_.phases,
-                             raw(standing_.stamp.epoch)));
-  } else if (!are_same(catalogue().arrays(), draft_->arrays)) {
+                             raw(rank_info_.stamp.epoch)));
+  } else if (!are_same(catalogue().arrays(), uncommitted_->arrays)) {
     report_.fail("replay: " + name() + " begins an attempt with a wrong catalogue");
   }
 }
@@ -273,11 +274,11 @@ void Client::check_no_items_left() {
 /// What a replay would get at every ordinal, whether or not one comes.
 void Client::check_metadata() {
   const Metadata& metadata = worker_.metadata();
-  if (!are_same(metadata.catalogue().arrays(), draft_->arrays)) {
+  if (!are_same(metadata.catalogue().arrays(), uncommitted_->arrays)) {
     report_.fail("snapshot: " + name() + " has a wrong catalogue");
   }
-  const uint64_t saved = metadata.phases_saved_by(standing_.run);
-  if (saved != raw(draft_->stamp.epoch)) {
+  const uint64_t saved = metadata.phases_saved_by(rank_info_.run);
+  if (saved != raw(uncommitted_->stamp.epoch)) {
     return report_.fail("saved: " + name() + " would replay the wrong phases");
   }
   for (uint64_t phase = 0; phase < saved; ++phase) {

@@ -63,7 +63,7 @@ Cluster::Cluster(const Scenario& scenario, Program program)
       fabric(world, links, scenario.fabric),
       oracle(report),
       program(std::move(program)) {
-  ledger.on_swap = [this](const std::string& record) { observe(record); };
+  ledger.on_swap = [this](const std::string& record) { monitoring(record); };
   for (const int workers : scenario.machines) add_machine(workers);
 }
 
@@ -143,22 +143,22 @@ void Cluster::replace_ledger(const wire::LedgerRecord& record, size_t workers) {
   ++ledger.place;
   ledger.version = 1;
   ledger.record = serialize(record);
-  ledger.notices.clear();
+  ledger.registrations.clear();
   oracle.observe_reopening(record);
   first_generation_ = record.generation();
   expected_workers_ = workers;
   relaunch();
 }
 
-void Cluster::observe(const std::string& record) {
+void Cluster::monitoring(const std::string& record) {
   const wire::LedgerRecord before = oracle.ledger();
-  const bool is_commit = oracle.observe(wire::parse<wire::LedgerRecord>(record));
+  const bool is_commit = oracle.monitoring(wire::parse<wire::LedgerRecord>(record));
   const wire::LedgerRecord& now = oracle.ledger();
   if (scenario.verbose) {
     constexpr const char* kStates[] = {"ended", "open", "running"};
     std::vector<std::string> members;
     for (const wire::Member& member : now.members()) {
-      members.push_back(now.seats(static_cast<int>(member.worker()) - 1).name() +
+      members.push_back(now.identities(static_cast<int>(member.worker()) - 1).name() +
                         (member.has_commit() ? "" : "(empty)"));
     }
     log("ledger",
@@ -200,7 +200,7 @@ void Cluster::audit_commit() {
 void Cluster::dismiss_strangers() {
   for (Node& node : nodes) {
     if (std::ranges::count(oracle.ledger().ended_launches(), node.machine.launch) > 0) continue;
-    if (node.process && node.process->context.counters[Counter::knocks] == 0) kill(node);
+    if (node.process && node.process->context.counters[Counter::join_requests] == 0) kill(node);
     node.has_finished = true;
   }
 }

@@ -126,7 +126,7 @@ class Cluster {
 
  private:
   Settings settings_of(const Node& node) const;
-  void observe(const std::string& record);
+  void monitoring(const std::string& record);
   void audit_commit();
   void dismiss_strangers();
   void relaunch_those_of(const wire::LedgerRecord& replaced_run);

@@ -81,7 +81,9 @@ void partition(const Blow& b) {
 void cut_from_ledger(const Blow& b) { b.faults.cut({b.machine.id}, {kLedgerMachine}, b.duration); }
 void lose_quorum(const Blow& b) { spoil_ledger(b, &LedgerService::has_quorum, false); }
 void fill_ledger(const Blow& b) { spoil_ledger(b, &LedgerService::is_read_only, true); }
-void lose_slack(const Blow& b) { spoil_ledger(b, &LedgerService::has_slack, false); }
+void lose_fault_tolerance(const Blow& b) {
+  spoil_ledger(b, &LedgerService::has_fault_tolerance, false);
+}
 void lose_replies(const Blow& b) { spoil_ledger(b, &LedgerService::lost_reply_percent, 40UL); }
 void delay_swaps(const Blow& b) { spoil_ledger(b, &LedgerService::late_swap_percent, 70UL); }
 
@@ -222,7 +224,7 @@ std::vector<FaultKind> all_fault_kinds() {
       {"cut_from_ledger", outage, cut_from_ledger, kMayStay},
       {"ledger_without_quorum", joint_outage, lose_quorum},
       {"read_only_ledger", joint_outage, fill_ledger},
-      {"ledger_without_slack", joint_outage, lose_slack},
+      {"ledger_without_slack", joint_outage, lose_fault_tolerance},
       {"lost_ledger_replies", joint_outage, lose_replies},
       {"late_swaps", joint_outage, delay_swaps},
       {"ledger_lost", ledger_loss, lose_ledger},

@@ -52,7 +52,7 @@ void Faults::cut_all_power(Duration duration) {
   for (Machine& machine : cluster_.machines) {
     cut_power(machine, duration + random.between({}, cluster_.scenario.failure_timeout));
   }
-  if (random.percent(50)) cluster_.ledger.notices.clear();
+  if (random.percent(50)) cluster_.ledger.registrations.clear();
   set(cluster_.ledger.has_quorum, false, true, duration);
   if (!cluster_.job_has_ended()) cluster_.relaunch();
 }

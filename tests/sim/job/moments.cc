@@ -15,7 +15,7 @@ std::optional<Moment> moment_of(const wire::Request& request) {
   if (request.has_list_blocks()) return Moment::repair;
   if (request.has_confirm_commit()) return Moment::confirm;
   if (!request.has_round()) return std::nullopt;
-  if (request.round().kind() == wire::Round::MUSTER) return Moment::muster;
+  if (request.round().kind() == wire::Round::BLOCK_REPORT) return Moment::block_report;
   return request.round().kind() == wire::Round::DRAIN ? Moment::drain : Moment::prepare;
 }
 
@@ -62,8 +62,9 @@ void Moments::on_swap(const wire::LedgerRecord& before) {
   Machine* root = &cluster_.machines.front();
   const wire::LedgerRecord& listing = *moment == Moment::close ? cluster_.oracle.ledger() : before;
   if (!listing.members().empty()) {
-    const wire::Seat& seat = listing.seats(static_cast<int>(listing.members(0).worker()) - 1);
-    root = &std::ranges::find(cluster_.nodes, seat.name(), &Node::name)->machine;
+    const wire::Identity& identity =
+        listing.identities(static_cast<int>(listing.members(0).worker()) - 1);
+    root = &std::ranges::find(cluster_.nodes, identity.name(), &Node::name)->machine;
   }
   std::exchange(action_, nullptr)(*root);
 }

@@ -18,7 +18,7 @@ enum class Moment {
   confirm,
   raise,
   close,
-  muster,
+  block_report,
   snapshot,
   repair,
   end
@@ -34,7 +34,8 @@ class Moments {
   explicit Moments(Cluster& cluster);
 
   /// Runs `action` once, outside any process, when `skip` such moments have passed and the next one
-  /// comes. At a step of the ledger, nobody has heard of it yet. It replaces any earlier wish.
+  /// comes. At a step of the ledger, nobody has heard of it yet. It replaces any earlier extent
+  /// request.
   void at(Moment moment, uint64_t skip, Action action);
   void cancel() { action_ = nullptr; }
   /// Whether an action is still waiting for its moment.

@@ -55,17 +55,18 @@ void Nemesis::aim() {
                             [strike_once, &involved] { strike_once(involved); });
   });
   // The moment may never come. And some faults should fall into the waits, and into the start.
-  const Duration patience = moment == Moment::end ? 50 * timeout_
-                            : random_.percent(5)  ? 20ms
-                                                  : random_.pick({1, 4, 4}) * timeout_;
-  cluster_.world.schedule(random_.between(0s, patience), [=, this] { strike_once(any_machine()); });
+  const Duration timeout = moment == Moment::end ? 50 * timeout_
+                           : random_.percent(5)  ? 20ms
+                                                 : random_.pick({1, 4, 4}) * timeout_;
+  cluster_.world.schedule(random_.between(0s, timeout), [=, this] { strike_once(any_machine()); });
 }
 
 Moment Nemesis::draw_moment() {
   using enum Moment;
   if (left_ == 1 && random_.percent(10)) return end;
   if (recovery_is_due_ && random_.percent(75)) {
-    return random_.pick({raise, close, close, muster, muster, snapshot, repair, repair, prepare});
+    return random_.pick(
+        {raise, close, close, block_report, block_report, snapshot, repair, repair, prepare});
   }
   return random_.pick(
       {ping, claim, recall, write, fetch, drain, prepare, prepare, commit, confirm});
@@ -74,7 +75,7 @@ Moment Nemesis::draw_moment() {
 /// Few enough that the job seldom ends first.
 uint64_t Nemesis::draw_skip(Moment moment) {
   if (moment == Moment::write || moment == Moment::fetch) return random_.below(60);
-  if (moment == Moment::drain || moment == Moment::prepare || moment == Moment::muster ||
+  if (moment == Moment::drain || moment == Moment::prepare || moment == Moment::block_report ||
       moment == Moment::confirm) {
     return random_.below(cluster_.nodes.size());
   }
@@ -90,7 +91,7 @@ void Nemesis::strike(Machine& involved) {
     if (kind->of == Kind::rot && severity_ == Severity::rot) victim = &rotting_;
   } while (!is_allowed(*kind, *victim));
 
-  if (left_ == 1 && cluster_.scenario.last_fault_stays && can_spare_a_machine()) {
+  if (left_ == 1 && cluster_.scenario.last_fault_stays && can_lose_a_machine()) {
     std::vector<Kind> lasting = all_fault_kinds();
     std::erase_if(lasting, [](const Kind& candidate) { return !candidate.may_stay; });
     kind = &kinds_.emplace_back(random_.pick(lasting));
@@ -163,7 +164,7 @@ void Nemesis::note_losses(int machines) {
 }
 
 /// A commit between two reopenings makes no room for a loss: the second leaves out another machine.
-bool Nemesis::can_spare_a_machine() const {
+bool Nemesis::can_lose_a_machine() const {
   return is_fully_copied() && !faults_.is_reopening_twice() &&
          std::ranges::count(cluster_.machines, false, &Machine::is_gone) > 2;
 }

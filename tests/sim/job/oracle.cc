@@ -19,7 +19,7 @@ bool overlap(const ClaimRecord& a, const ClaimRecord& b) {
 
 std::string describe(const ClaimRecord& claim) {
   std::string text =
-      fmt::format("{}'s claim in array {} of", claim.draft->worker, raw(claim.array));
+      fmt::format("{}'s claim in array {} of", claim.uncommitted->worker, raw(claim.array));
   for (const Range range : claim.ranges) text += fmt::format(" [{}, {})", range.begin, range.end);
   return text;
 }
@@ -39,7 +39,7 @@ uint64_t bytes_in_use(const Arrays& arrays, BlockId block) {
   return left >= per_block ? kBlockBytes : left * array->second.record_bytes();
 }
 
-void apply(const Draft::Update& update, Commit& commit) {
+void apply(const Uncommitted::Update& update, Commit& commit) {
   std::string block(block_of(commit, update.block));
   for (size_t at = 0; at < update.bytes.size(); ++at) {
     const auto a = static_cast<uint8_t>(block[update.offset + at]);
@@ -57,7 +57,7 @@ void apply(const Draft::Update& update, Commit& commit) {
 bool may_begin_anew(const wire::LedgerRecord& before, const wire::LedgerRecord& after) {
   std::set<std::string> machines;
   for (const wire::Member& member : after.members()) {
-    machines.insert(after.seats(static_cast<int>(member.worker()) - 1).machine());
+    machines.insert(after.identities(static_cast<int>(member.worker()) - 1).machine());
   }
   return after.commit_epoch() == 0 && machines.size() > 1 &&
          std::ranges::none_of(after.launches(), [&](uint64_t launch) {
@@ -99,7 +99,7 @@ void for_each_block(const wire::Array& array, Range range,
   }
 }
 
-bool Oracle::observe(const wire::LedgerRecord& record) {
+bool Oracle::monitoring(const wire::LedgerRecord& record) {
   const wire::LedgerRecord before = std::exchange(ledger_, record);
   if (before.run() != 0 && record.run() != before.run() && !may_begin_anew(before, record)) {
     report_.fail("the job lost its run id");
@@ -149,8 +149,9 @@ void Oracle::check_attempt(const Attempt& attempt) {
   if (!attempt.told_aborted.empty()) {
     report_.fail("rollback: an attempt committed after " + attempt.told_aborted + " saw it abort");
   }
-  if (std::ssize(attempt.drafts) != ledger_.members_size() ||
-      !std::ranges::all_of(attempt.drafts, [](auto& d) { return d.contribution.has_value(); })) {
+  if (std::ssize(attempt.uncommitted_writes) != ledger_.members_size() ||
+      !std::ranges::all_of(attempt.uncommitted_writes,
+                           [](auto& d) { return d.contribution.has_value(); })) {
     return report_.fail("saved: a commit was made before every member had called sync");
   }
   for (const ClaimRecord& claim : attempt.claims) {
@@ -163,13 +164,13 @@ void Oracle::check_attempt(const Attempt& attempt) {
 
 /// Each item must run in exactly one attempt that commits.
 std::set<uint64_t> Oracle::items_left_after(const Attempt& attempt) {
-  const Draft& any = attempt.drafts.front();
+  const Uncommitted& any = attempt.uncommitted_writes.front();
   std::set<uint64_t> left = last_commit().items_left;
   if (left.empty()) {
     for (uint64_t item = 0; item < any.loop_size; ++item) left.insert(item);
   }
-  for (const Draft& draft : attempt.drafts) {
-    for (const uint64_t item : draft.items_run) {
+  for (const Uncommitted& uncommitted : attempt.uncommitted_writes) {
+    for (const uint64_t item : uncommitted.items_run) {
       if (left.erase(item) == 0) report_.fail("an item of a loop ran twice");
     }
   }
@@ -178,13 +179,13 @@ std::set<uint64_t> Oracle::items_left_after(const Attempt& attempt) {
 }
 
 Commit Oracle::merge(const Attempt& attempt) const {
-  Commit commit{wire::last_commit(ledger_), ledger_.copies(), attempt.drafts.front().arrays,
-                last_commit().blocks};
+  Commit commit{wire::last_commit(ledger_), ledger_.copies(),
+                attempt.uncommitted_writes.front().arrays, last_commit().blocks};
   commit.incarnation = ledger_.incarnation().id();
-  for (const Draft& draft : attempt.drafts) {
-    commit.sum += *draft.contribution;
-    for (const Draft::Update& update : draft.updates) apply(update, commit);
-    for (const auto& [block, own] : draft.blocks) {
+  for (const Uncommitted& uncommitted : attempt.uncommitted_writes) {
+    commit.sum += *uncommitted.contribution;
+    for (const Uncommitted::Update& update : uncommitted.updates) apply(update, commit);
+    for (const auto& [block, own] : uncommitted.blocks) {
       std::string bytes(block_of(commit, block));
       for (const Interval part : own.written) {
         bytes.replace(part.begin, part.size(), own.bytes, part.begin, part.size());
@@ -193,7 +194,7 @@ Commit Oracle::merge(const Attempt& attempt) const {
     }
   }
   zero_beyond_ends(commit);
-  const Draft& any = attempt.drafts.front();
+  const Uncommitted& any = attempt.uncommitted_writes.front();
   commit.attribute = any.attribute ? any.attribute : last_commit().attribute;
   commit.first_phase_of_loop = any.first_phase_of_loop;
   commit.digest = last_commit().digest;
@@ -209,14 +210,14 @@ uint64_t Oracle::phase_in_place_of(uint64_t ordinal, uint64_t saved) const {
   return ordinal;
 }
 
-bool Oracle::has_committed(const Draft& draft) const {
-  if (draft.stamp.epoch >= last_commit().stamp.epoch) return false;
-  const Commit& commit = commit_at(next(draft.stamp.epoch));
-  return commit.stamp.generation == draft.stamp.generation &&
-         commit.incarnation == draft.incarnation;
+bool Oracle::has_committed(const Uncommitted& uncommitted) const {
+  if (uncommitted.stamp.epoch >= last_commit().stamp.epoch) return false;
+  const Commit& commit = commit_at(next(uncommitted.stamp.epoch));
+  return commit.stamp.generation == uncommitted.stamp.generation &&
+         commit.incarnation == uncommitted.incarnation;
 }
 
-Draft& Oracle::begin(uint64_t incarnation, Stamp stamp, const std::string& worker) {
+Uncommitted& Oracle::begin(uint64_t incarnation, Stamp stamp, const std::string& worker) {
   const auto undone = undone_from_.find(incarnation);
   if (undone != undone_from_.end() && stamp.epoch >= undone->second) {
     report_.fail("saved: " + worker + " has got to a commit that a reopening has undone");
@@ -224,30 +225,34 @@ Draft& Oracle::begin(uint64_t incarnation, Stamp stamp, const std::string& worke
   }
   if (incarnation == ledger_.incarnation().id()) undone_.reset();
   last_seen_ = std::max(last_seen_, stamp.epoch);
-  return attempts_[{incarnation, stamp}].drafts.emplace_back(
-      Draft{incarnation, stamp, worker, commit_at(stamp.epoch).arrays});
+  return attempts_[{incarnation, stamp}].uncommitted_writes.emplace_back(
+      Uncommitted{incarnation, stamp, worker, commit_at(stamp.epoch).arrays});
 }
 
-std::string_view Oracle::expected(const Draft& draft, BlockId block) const {
-  const auto own = draft.blocks.find(block);
-  return own != draft.blocks.end() ? own->second.bytes
-                                   : block_of(commit_at(draft.stamp.epoch), block);
+std::string_view Oracle::expected(const Uncommitted& uncommitted, BlockId block) const {
+  const auto own = uncommitted.blocks.find(block);
+  return own != uncommitted.blocks.end() ? own->second.bytes
+                                         : block_of(commit_at(uncommitted.stamp.epoch), block);
 }
 
-void Oracle::wrote(Draft& draft, BlockId block, uint32_t offset, std::string_view bytes) const {
-  Draft::Block& own = draft.blocks[block];
-  if (own.bytes.empty()) own.bytes = block_of(commit_at(draft.stamp.epoch), block);
+void Oracle::wrote(Uncommitted& uncommitted, BlockId block, uint32_t offset,
+                   std::string_view bytes) const {
+  Uncommitted::Block& own = uncommitted.blocks[block];
+  if (own.bytes.empty()) own.bytes = block_of(commit_at(uncommitted.stamp.epoch), block);
   own.bytes.replace(offset, bytes.size(), bytes);
   own.written.add(Interval{offset, static_cast<uint32_t>(offset + bytes.size())});
 }
 
-ClaimRecord& Oracle::claiming(const Draft& draft, ArrayId array, std::vector<Range> ranges) {
-  return attempts_[id_of(draft)].claims.emplace_back(ClaimRecord{&draft, array, std::move(ranges)});
+ClaimRecord& Oracle::claiming(const Uncommitted& uncommitted, ArrayId array,
+                              std::vector<Range> ranges) {
+  return attempts_[id_of(uncommitted)].claims.emplace_back(
+      ClaimRecord{&uncommitted, array, std::move(ranges)});
 }
 
 const ClaimRecord* Oracle::rival_of(const ClaimRecord& claim, ClaimRecord::State state) const {
-  for (const ClaimRecord& other : attempts_.at(id_of(*claim.draft)).claims) {
-    if (other.state == state && other.draft != claim.draft && overlap(claim, other)) return &other;
+  for (const ClaimRecord& other : attempts_.at(id_of(*claim.uncommitted)).claims) {
+    if (other.state == state && other.uncommitted != claim.uncommitted && overlap(claim, other))
+      return &other;
   }
   return nullptr;
 }
@@ -268,15 +273,16 @@ void Oracle::refused(ClaimRecord& claim) {
   }
 }
 
-bool Oracle::is_claimed(const Draft& draft, ArrayId array) const {
-  return std::ranges::any_of(attempts_.at(id_of(draft)).claims,
+bool Oracle::is_claimed(const Uncommitted& uncommitted, ArrayId array) const {
+  return std::ranges::any_of(attempts_.at(id_of(uncommitted)).claims,
                              [&](const ClaimRecord& claim) { return claim.array == array; });
 }
 
-void Oracle::aborted(const Draft& draft) {
-  attempts_[id_of(draft)].told_aborted = draft.worker;
-  if (has_committed(draft)) {
-    report_.fail("rollback: " + draft.worker + " was told of an abort, but its attempt committed");
+void Oracle::aborted(const Uncommitted& uncommitted) {
+  attempts_[id_of(uncommitted)].told_aborted = uncommitted.worker;
+  if (has_committed(uncommitted)) {
+    report_.fail("rollback: " + uncommitted.worker +
+                 " was told of an abort, but its attempt committed");
   }
 }
 

@@ -40,7 +40,7 @@ struct Commit {
 inline uint64_t digest_after(uint64_t digest, int64_t sum) { return scramble(digest + sum + 1); }
 
 /// What one worker's program has done in one attempt.
-struct Draft {
+struct Uncommitted {
   struct Block {
     IntervalSet written;
     std::string bytes;  ///< The committed block, with the writes on top.
@@ -70,7 +70,7 @@ struct Draft {
 /// One call that claims records: a write checkout, a batch, a put or a discard.
 struct ClaimRecord {
   enum class State { pending, granted, refused };
-  const Draft* draft;
+  const Uncommitted* uncommitted;
   ArrayId array;
   std::vector<Range> ranges;
   State state = State::pending;
@@ -82,7 +82,7 @@ class Oracle {
   explicit Oracle(Report& report) : report_(report), commits_(1) {}
 
   /// Call it at each swap. True if that was a commit.
-  bool observe(const wire::LedgerRecord& record);
+  bool monitoring(const wire::LedgerRecord& record);
   /// Call it with the first record of a ledger that was made from the disks. That may undo the last
   /// commit, if no program has been told of it.
   void observe_reopening(const wire::LedgerRecord& record);
@@ -92,37 +92,40 @@ class Oracle {
   /// The last commit that some program has got to, by a sync or a recovery.
   const Commit& last_seen_commit() const { return commit_at(last_seen_); }
   bool has_any_program_run() const { return !attempts_.empty(); }
-  bool has_committed(const Draft& draft) const;
+  bool has_committed(const Uncommitted& uncommitted) const;
   /// The phase whose outcome a replay must get at that ordinal, when so many are saved.
   uint64_t phase_in_place_of(uint64_t ordinal, uint64_t saved) const;
 
-  Draft& begin(uint64_t incarnation, Stamp stamp, const std::string& worker);
+  Uncommitted& begin(uint64_t incarnation, Stamp stamp, const std::string& worker);
 
   /// Promise 2: the block as this draft's program must see it.
-  std::string_view expected(const Draft& draft, BlockId block) const;
-  void wrote(Draft& draft, BlockId block, uint32_t offset, std::string_view bytes) const;
+  std::string_view expected(const Uncommitted& uncommitted, BlockId block) const;
+  void wrote(Uncommitted& uncommitted, BlockId block, uint32_t offset,
+             std::string_view bytes) const;
 
   /// Promise 3.
-  ClaimRecord& claiming(const Draft& draft, ArrayId array, std::vector<Range> ranges);
+  ClaimRecord& claiming(const Uncommitted& uncommitted, ArrayId array, std::vector<Range> ranges);
   void granted(ClaimRecord& claim);
   void refused(ClaimRecord& claim);
 
   /// Whether any worker has tried to write the array in the draft's attempt.
-  bool is_claimed(const Draft& draft, ArrayId array) const;
+  bool is_claimed(const Uncommitted& uncommitted, ArrayId array) const;
 
   /// Promise 4: a program was told that its attempt will never commit.
-  void aborted(const Draft& draft);
+  void aborted(const Uncommitted& uncommitted);
 
  private:
   struct Attempt {
-    std::deque<Draft> drafts;
+    std::deque<Uncommitted> uncommitted_writes;
     std::deque<ClaimRecord> claims;
     std::string told_aborted;  ///< A worker that was.
   };
 
   /// Stamps can repeat in another incarnation.
   using AttemptId = std::pair<uint64_t, Stamp>;
-  static AttemptId id_of(const Draft& draft) { return {draft.incarnation, draft.stamp}; }
+  static AttemptId id_of(const Uncommitted& uncommitted) {
+    return {uncommitted.incarnation, uncommitted.stamp};
+  }
 
   const ClaimRecord* rival_of(const ClaimRecord& claim, ClaimRecord::State state) const;
   void check_attempt(const Attempt& attempt);

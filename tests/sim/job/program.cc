@@ -60,7 +60,7 @@ class LongLoop {
     items_.is_cpu_bound = seed % 2 == 0;
     if (shared.percent(50)) {
       items_.home = [&client](uint64_t item) {
-        return static_cast<int>(scramble(item) % (client.standing().size + 1)) - 1;
+        return static_cast<int>(scramble(item) % (client.rank_info().size + 1)) - 1;
       };
     }
   }
@@ -83,24 +83,25 @@ class LongLoop {
   }
 
   Task<> run_attempt() {
-    const Worker::Standing& standing = client_.standing();
-    const Generation generation = standing.stamp.generation;
+    const Worker::RankInfo& rank_info = client_.rank_info();
+    const Generation generation = rank_info.stamp.generation;
     if (unfinished_.count() > 0) client_.count("sim.long_loops_entered_again");
-    Hand hand = unfinished_.first_share(items_, generation, standing.rank, standing.machine_starts);
-    if (suspended_ && hand.has(*suspended_)) {
+    Assignment assignment =
+        unfinished_.first_share(items_, generation, rank_info.rank, rank_info.machine_starts);
+    if (suspended_ && assignment.has(*suspended_)) {
       client_.count("sim.items_kept");
-      hand.remove(*suspended_);
+      assignment.remove(*suspended_);
     } else {
       suspended_.reset();
     }
     for (;;) {
-      co_await client_.open_long_loop(items_.count, hand);
-      hand = {};
+      co_await client_.open_long_loop(items_.count, assignment);
+      assignment = {};
       co_await work_until_save();
       co_await client_.worker().poll(name_, {});
-      hand.items = co_await client_.withdraw_items();
-      if (hand.items.empty() && !suspended_) break;
-      std::vector<Range> unfinished(hand.items.begin(), hand.items.end());
+      assignment.items = co_await client_.withdraw_items();
+      if (assignment.items.empty() && !suspended_) break;
+      std::vector<Range> unfinished(assignment.items.begin(), assignment.items.end());
       if (suspended_) unfinished.push_back({*suspended_, *suspended_ + 1});
       client_.gather(kUnfinished, UnfinishedItems::list(std::move(unfinished)));
       const wire::Outcome outcome = co_await client_.save_phase(name_);

@@ -52,7 +52,7 @@ Scenario Scenario::of_seed(uint64_t seed) {
   scenario.failure_timeout = random.pick<Duration>({500ms, 500ms, 1s, 1s, 1s, 5s});
   scenario.network_latency = random.pick<Duration>({50us, 500us, 2ms});
   scenario.fabric.window_bytes = random.pick<size_t>({1, 16 << 10, 256 << 10});
-  scenario.fabric.connections_per_lane = random.pick<uint64_t>({1, 1, 3});
+  scenario.fabric.connections_per_traffic_class = random.pick<uint64_t>({1, 1, 3});
   scenario.fixed_ports = random.percent(50);
   scenario.phases = random.between(3, 7);
   scenario.array_extents = random.pick<uint64_t>({2, 4, 4, 8, 20});

@@ -96,7 +96,7 @@ Workload::Workload(Client& client, const Scenario& scenario)
     : client_(client),
       scenario_(scenario),
       random_(client.random()),
-      shared_(scramble(scenario.seed) + raw(client.standing().stamp.epoch)),
+      shared_(scramble(scenario.seed) + raw(client.rank_info().stamp.epoch)),
       hot_spot_(shared_.bits()) {
   // Each phase leaves out some operations, so that the others meet each other more often.
   for (int operation = 0; operation < kOperations; ++operation) {
@@ -116,13 +116,13 @@ Task<> Workload::run_phase() {
   // Half of these phases write first, which may make the workers refuse to accumulate.
   const bool accumulates = !edits_first && shared_.percent(20);
   if (accumulates && shared_.percent(50)) co_return co_await accumulate();
-  const bool has_loop = shared_.percent(client_.standing().stamp.epoch == Epoch{0} ? 80 : 30);
+  const bool has_loop = shared_.percent(client_.rank_info().stamp.epoch == Epoch{0} ? 80 : 30);
   if (has_loop) co_await open_loop();
   co_await perform(kRead);
   client_.release_leftovers();
   if (random_.percent(2)) co_await pin_too_much();
   co_await run_tasks(has_loop);
-  // By now the claims and the piece log may have borrowed frames.
+  // By now the claims and the part log may have borrowed frames.
   if (random_.percent(3)) co_await pin_too_much();
   if (accumulates) co_return co_await accumulate();
   if (shared_.percent(15)) co_await edit_catalogue();
@@ -317,7 +317,7 @@ Task<> Workload::write(ArrayId array, std::vector<Range> ranges) {
   if (lock) co_await client_.write(array, std::move(ranges), style);
 }
 
-/// Long enough to get a loan. All start near one spot, so their guesses run into each other.
+/// Long enough to get a lock-ahead. All start near one spot, so their guesses run into each other.
 Task<> Workload::write_strided(const wire::Array& array) {
   const uint64_t size = std::max<uint64_t>(1, records_per_block(array) / 8);
   const uint64_t stride = random_.pick<uint64_t>({1, 3, 4, 8}) * size;
@@ -337,18 +337,18 @@ Task<> Workload::write_clustered(const wire::Array& array) {
   }
 }
 
-/// Mostly the workers' own records, dealt round-robin, so that large ones are granted too.
+/// Mostly the workers' own records, assigned round-robin, so that large ones are granted too.
 Task<> Workload::scatter(const wire::Array& array) {
   const Range window =
       random_.pick({small_range(array), large_range(array), Range{0, array.size()}});
   const bool is_dealt = random_.percent(70);
-  const auto workers = static_cast<uint64_t>(client_.standing().size);
+  const auto workers = static_cast<uint64_t>(client_.rank_info().size);
   std::vector<uint64_t> indices(array.record_bytes() > 100 ? random_.between(2, 12)
                                                            : random_.pick<size_t>({2, 20, 400}));
   for (uint64_t& index : indices) {
     index = window.begin + random_.below(window.size());
     if (is_dealt)
-      index = std::min(index - index % workers + client_.standing().rank, array.size() - 1);
+      index = std::min(index - index % workers + client_.rank_info().rank, array.size() - 1);
   }
   const auto [lowest, highest] = std::ranges::minmax(indices);
   const std::vector<Range> hull(1, {lowest, highest + 1});
@@ -389,8 +389,8 @@ Range Workload::large_range(const wire::Array& array) {
 /// The workers' ranges touch, and together they fill whole blocks.
 Range Workload::neighbours_range(const wire::Array& array) {
   const uint64_t size = std::max<uint64_t>(1, records_per_block(array) / 3);
-  const Worker::Standing& standing = client_.standing();
-  const uint64_t place = random_.below(3) * standing.size + standing.rank;
+  const Worker::RankInfo& rank_info = client_.rank_info();
+  const uint64_t place = random_.below(3) * rank_info.size + rank_info.rank;
   return within(array, scramble(hot_spot_) % array.size() + place * size, size);
 }
 

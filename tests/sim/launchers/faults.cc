@@ -14,7 +14,7 @@ using Names = std::vector<std::string>;
 
 constexpr int kFaultsPerRun = 6;
 /// For the job to be whole again after a fault.
-constexpr Duration kPatience = 90s;
+constexpr Duration kTimeout = 90s;
 
 /// Each fault begins with a whole job, and undoes its harm. The job must then become whole again
 /// with no help but what the fault itself gives.
@@ -148,7 +148,7 @@ class Faults {
     const auto is_erased_or_answers = [&] {
       return !folder(host).member.is_damaged || hosts_.etcd().serving(host, host, 0) != nullptr;
     };
-    world_.run_until(is_erased_or_answers, kPatience);
+    world_.run_until(is_erased_or_answers, kTimeout);
     if (folder(host).member.is_damaged) hosts_.report("a member that crashed has kept its files");
   }
 
@@ -265,7 +265,7 @@ class Faults {
   /// must wait all the same until the ledger can survive a third loss.
   void lose_three_leaders() {
     lose(voters().front());
-    world_.run_until([this] { return !voters().empty(); }, kPatience);
+    world_.run_until([this] { return !voters().empty(); }, kTimeout);
     lose(voters().front());
     goes_on();
     if (!voters().empty()) lose(voters().front());
@@ -291,7 +291,7 @@ class Faults {
     }
     hosts_.crash(four[0]);
     goes_on();
-    world_.run_until([this] { return voters().size() == 3; }, kPatience);
+    world_.run_until([this] { return voters().size() == 3; }, kTimeout);
     hosts_.pause(four[1]);
     hosts_.at(four[0]).is_cut_from_etcd = random_.percent(50);
     hosts_.launch(four[0], options_);
@@ -313,7 +313,7 @@ class Faults {
   void pause_two_voters_after_a_commit_of_five() {
     const Duration since = world_.now();
     world_.run_until([&] { return store().commit_began > since && store().machines >= 5; },
-                     kPatience);
+                     kTimeout);
     const Names victims = shuffled(voters());
     for (size_t i = 0; i < 2 && i < victims.size(); ++i) hosts_.pause(victims[i]);
     goes_on();
@@ -495,7 +495,7 @@ class Faults {
 
   void goes_on() {
     const Duration since = world_.now();
-    if (!world_.run_until([&] { return store().commit_began > since; }, kPatience)) {
+    if (!world_.run_until([&] { return store().commit_began > since; }, kTimeout)) {
       hosts_.report("the job does not go on");
     }
   }
@@ -516,7 +516,7 @@ class Faults {
                return hosts_.is_working(host);
              });
     };
-    for (const Duration limit = world_.now() + kPatience; world_.now() < limit;) {
+    for (const Duration limit = world_.now() + kTimeout; world_.now() < limit;) {
       goes_on();
       // Long enough for every launcher to hear of the last change.
       world_.run_for(1s);

@@ -119,8 +119,8 @@ class Api final : public EtcdApi {
   Task<> delay() { return sleep(loop_, hosts_.world().random().latency(kLatency)); }
 
   /// Use the result before the next wait.
-  Task<Member*> find(bool wants_leader, Duration patience) {
-    for (const Time limit = loop_.now() + patience; loop_.now() < limit; ++turn_) {
+  Task<Member*> find(bool wants_leader, Duration timeout) {
+    for (const Time limit = loop_.now() + timeout; loop_.now() < limit; ++turn_) {
       co_await delay();
       Member* member = hosts_.etcd().serving(self_, endpoints_[turn_ % endpoints_.size()], ledger_);
       if (member != nullptr && wants_leader) member = hosts_.etcd().leader_for(*member);

@@ -45,7 +45,7 @@ class SaveGateTest : public testing::Test {
   }
 
   const std::exception_ptr abort = std::make_exception_ptr(Abort());
-  SaveGate gate{{.patience = 200ms, .on_wait = [](Duration) {}}};
+  SaveGate gate{{.timeout = 200ms, .on_wait = [](Duration) {}}};
   std::atomic<int> finished = 0;
 
  private:

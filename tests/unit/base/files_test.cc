@@ -9,7 +9,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-TEST(Files, AReplacementLeavesNoDraftWhetherItSucceedsOrFails) {
+TEST(Files, AReplacementLeavesNoTemporaryFileWhetherItSucceedsOrFails) {
   const TemporaryFolder folder;
   const fs::path file = folder.path() + "/file", obstacle = folder.path() + "/obstacle";
   for (const char* bytes : {"old", "new"}) replace_file(file, bytes, Durability::synced);

@@ -4,7 +4,7 @@
 #include "monitoring/display/views.h"
 #include "monitoring/recorder/accounts.h"
 
-namespace epocharray::observe {
+namespace epocharray::monitoring {
 namespace {
 
 using testing::ElementsAre;
@@ -176,4 +176,4 @@ TEST(ProgressBar, FitsAnyTerminal) {
 }
 
 }  // namespace
-}  // namespace epocharray::observe
+}  // namespace epocharray::monitoring

@@ -14,7 +14,7 @@ namespace {
 /// Machines, and workers on each.
 class RosterShape : public testing::TestWithParam<std::pair<int, int>> {
  protected:
-  const Roster roster_{running_record(notices_of(GetParam().first, GetParam().second))};
+  const Roster roster_{running_record(registrations_of(GetParam().first, GetParam().second))};
 };
 
 TEST_P(RosterShape, TheTreeIsShallowAndNarrowAndCrossesEachMachinesEdgeOnce) {
@@ -52,20 +52,20 @@ INSTANTIATE_TEST_SUITE_P(, RosterShape,
                                          std::pair(100, 10), std::pair(400, 1)));
 
 TEST(Roster, PretendMachinesShareAHost) {
-  auto notices = notices_of(3, 1);
-  notices[0].mutable_member()->set_address("10.0.0.1:7000");
-  notices[1].mutable_member()->set_address("10.0.0.1:7001");
-  notices[2].mutable_member()->set_address("10.0.0.11:7000");
-  const Roster roster(running_record(notices));
+  auto registrations = registrations_of(3, 1);
+  registrations[0].mutable_member()->set_address("10.0.0.1:7000");
+  registrations[1].mutable_member()->set_address("10.0.0.1:7001");
+  registrations[2].mutable_member()->set_address("10.0.0.11:7000");
+  const Roster roster(running_record(registrations));
   EXPECT_TRUE(roster.same_host(worker(1), worker(2)));
   EXPECT_FALSE(roster.same_host(worker(1), worker(3)));
 }
 
 TEST(Roster, RanksAreDenseWhileIdsLast) {
-  auto notices = notices_of(3, 1);
-  wire::LedgerRecord record = running_record(notices);
-  notices.erase(notices.begin());
-  reassemble(record, notices);
+  auto registrations = registrations_of(3, 1);
+  wire::LedgerRecord record = running_record(registrations);
+  registrations.erase(registrations.begin());
+  reassemble(record, registrations);
   const Roster roster(record);
   EXPECT_EQ(roster.rank_of(worker(1)), -1);
   EXPECT_EQ(roster.rank_of(worker(3)), 1);
@@ -73,9 +73,9 @@ TEST(Roster, RanksAreDenseWhileIdsLast) {
   EXPECT_EQ(roster.describe(worker(1)), "worker w1 on machine m0");
 }
 
-TEST(Roster, AMemberWithoutASeatOfItsOwnIsMalformed) {
+TEST(Roster, AMemberWithoutAnIdentityOfItsOwnIsMalformed) {
   for (const uint32_t id : {0, 2, 3}) {
-    wire::LedgerRecord record = running_record(notices_of(2, 1));
+    wire::LedgerRecord record = running_record(registrations_of(2, 1));
     record.mutable_members(0)->set_worker(id);
     EXPECT_THROW(Roster{record}, Malformed);
   }

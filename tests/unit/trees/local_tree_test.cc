@@ -131,22 +131,22 @@ TEST_P(ShapeTest, APlaneLiesBetweenTheHalvesOfALeaf) {
 TEST(Planes, GraftedTreesRouteAsTheTwoLevelsDo) {
   std::vector<Point> points(3000);
   Generator(Distribution::clustered, points.size(), 1).fill(0, points);
-  for (const auto& [districts, each] : {std::pair{1u, 7u}, {5u, 1u}, {6u, 9u}}) {
+  for (const auto& [partitions, each] : {std::pair{1u, 7u}, {5u, 1u}, {6u, 9u}}) {
     std::vector<SamplePoint> sample;
     for (const Point& point : points) sample.push_back({point.position, point.id});
-    const std::vector<Plane> top = choose_planes(sample, districts);
+    const std::vector<Plane> top = choose_planes(sample, partitions);
     std::vector<Plane> below;
-    for (std::size_t i = 0, share = sample.size() / districts; i < districts; ++i) {
+    for (std::size_t i = 0, share = sample.size() / partitions; i < partitions; ++i) {
       for (const Plane& plane : choose_planes(std::span(sample).subspan(i * share, share), each)) {
         below.push_back(plane);
       }
     }
     const std::vector<Plane> all = graft_planes(top, below);
     for (const Point& point : points) {
-      const std::uint32_t district = PlaneTree(top).leaf_of(point.position, point.id);
-      const PlaneTree inner{std::span(below).subspan(district * each, each)};
+      const std::uint32_t partition = PlaneTree(top).leaf_of(point.position, point.id);
+      const PlaneTree inner{std::span(below).subspan(partition * each, each)};
       ASSERT_EQ(PlaneTree(all).leaf_of(point.position, point.id),
-                district * each + inner.leaf_of(point.position, point.id));
+                partition * each + inner.leaf_of(point.position, point.id));
     }
   }
 }

@@ -13,7 +13,7 @@ constexpr std::uint64_t kBlockPoints = 1024;
 /// The main job on machines of ten workers with 128 MB each.
 Layout small_workers(std::uint64_t machines) {
   return {.points = machines * 36'000'000,
-          .lanes = machines * 10,
+          .shards = machines * 10,
           .machines = machines,
           .thread_bytes = 54'500'000,
           .buckets = machines * 140};
@@ -23,35 +23,35 @@ TEST(SortPlan, GroupsGrowWithTheJobUntilItTakesTwoLevels) {
   EXPECT_EQ(SortPlan(small_workers(2), kBlockPoints).groups.most_buckets(), 1);
   const SortPlan middle(small_workers(32), kBlockPoints);
   EXPECT_GT(middle.groups.most_buckets(), 3);
-  EXPECT_FALSE(middle.districts);
+  EXPECT_FALSE(middle.partitions);
 
   const SortPlan large(small_workers(100), kBlockPoints);
-  ASSERT_TRUE(large.districts);
-  EXPECT_EQ(large.districts->lanes, 100);
+  ASSERT_TRUE(large.partitions);
+  EXPECT_EQ(large.partitions->shards, 100);
   EXPECT_EQ(large.groups.most_buckets(), 1);
 }
 
 TEST(SortPlan, WorkersThatActAsOneGetTheirRunsDeliveredAndNeedNoSecondLevel) {
   Layout layout = small_workers(100);
-  layout.lanes = 100;
-  layout.threads_per_lane = 10;
+  layout.shards = 100;
+  layout.threads_per_shard = 10;
   const SortPlan plan(layout, kBlockPoints);
   EXPECT_TRUE(plan.is_delivered);
-  EXPECT_FALSE(plan.districts);
+  EXPECT_FALSE(plan.partitions);
 }
 
 TEST(SortPlan, LargeWorkersAndTinyInputsTakeOneLevel) {
   const Layout large{.points = 45'000'000'000,
-                     .lanes = 400,
+                     .shards = 400,
                      .machines = 400,
-                     .threads_per_lane = 2,
+                     .threads_per_shard = 2,
                      .thread_bytes = 960'000'000,
                      .buckets = 21'600};
-  EXPECT_FALSE(SortPlan(large, kBlockPoints).districts);
+  EXPECT_FALSE(SortPlan(large, kBlockPoints).partitions);
   Layout tiny = small_workers(100);
   tiny.points = 1000;
   tiny.buckets = 1;
-  EXPECT_FALSE(SortPlan(tiny, kBlockPoints).districts);
+  EXPECT_FALSE(SortPlan(tiny, kBlockPoints).partitions);
 }
 
 /// A worker can lend about 85% of its cache, and a pass takes half of that.
@@ -91,34 +91,34 @@ TEST(Layout, TheLargestJobsFitInSmallCachesAndWithManyThreads) {
   for (const auto& [cluster, points] : jobs) {
     const Layout layout = layout_for(cluster, points);
     EXPECT_LE(2.5 * points / layout.buckets, layout.max_bucket_points);
-    EXPECT_EQ(layout.buckets % layout.districts, 0);
-    EXPECT_LE(layout.buckets / layout.districts * sizeof(Plane), cluster.block_bytes);
-    EXPECT_LE(layout.districts * sizeof(Plane), 1 << 20);  // They are a reduction.
-    EXPECT_LE(points / layout.district_sample_stride * sizeof(SamplePoint), cluster.worker_bytes);
-    EXPECT_LE(1.5 * points / layout.sample_stride / layout.districts * sizeof(SamplePoint),
+    EXPECT_EQ(layout.buckets % layout.partitions, 0);
+    EXPECT_LE(layout.buckets / layout.partitions * sizeof(Plane), cluster.block_bytes);
+    EXPECT_LE(layout.partitions * sizeof(Plane), 1 << 20);  // They are a reduction.
+    EXPECT_LE(points / layout.partition_sample_stride * sizeof(SamplePoint), cluster.worker_bytes);
+    EXPECT_LE(1.5 * points / layout.sample_stride / layout.partitions * sizeof(SamplePoint),
               layout.thread_bytes);
     const SortPlan plan(layout, kBlockPoints);
-    ASSERT_TRUE(plan.districts);
-    EXPECT_EQ(plan.districts->count(), layout.districts);
+    ASSERT_TRUE(plan.partitions);
+    EXPECT_EQ(plan.partitions->count(), layout.partitions);
   }
   EXPECT_THROW(layout_for(cluster_of(1, 1, 1, 1 << 20), kPoints), UsageError);
 }
 
-TEST(Layout, AMachineHasWholeDistrictsAndItsLanesEquallyManyBuckets) {
+TEST(Layout, AMachineHasWholePartitionsAndItsShardsEquallyManyBuckets) {
   const Layout layout = layout_for(cluster_of(100, 10, 1, 128'000'000), 3'600'000'000);
-  EXPECT_EQ(layout.districts, 100 * layout.district_turns);
-  EXPECT_EQ(layout.buckets % layout.lanes, 0);
+  EXPECT_EQ(layout.partitions, 100 * layout.partition_waves);
+  EXPECT_EQ(layout.buckets % layout.shards, 0);
 }
 
-TEST(Layout, MachinesThatActAsOneHaveALaneEachAndTheSameBuckets) {
+TEST(Layout, MachinesThatActAsOneHaveAShardEachAndTheSameBuckets) {
   ClusterSize cluster = cluster_of(100, 10, 1, 128'000'000);
   const Layout apart = layout_for(cluster, 3'600'000'000);
   cluster.machines_act_as_one = true;
   const Layout layout = layout_for(cluster, 3'600'000'000);
-  EXPECT_EQ(layout.lanes, 100);
+  EXPECT_EQ(layout.shards, 100);
   EXPECT_EQ(layout.threads(), apart.threads());
   EXPECT_EQ(layout.buckets, apart.buckets);
-  EXPECT_TRUE(SortPlan(apart, kBlockPoints).districts);
+  EXPECT_TRUE(SortPlan(apart, kBlockPoints).partitions);
   EXPECT_TRUE(SortPlan(layout, kBlockPoints).is_delivered);
 }
 

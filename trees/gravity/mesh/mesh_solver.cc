@@ -9,10 +9,10 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-/// In units of the reach: the widest piece, and the distance beyond which float32 never fails.
-constexpr double kWidestPiece = 2.5;
+/// In units of the reach: the widest target set, and the distance beyond which float32 never fails.
+constexpr double kWidestTargetSet = 2.5;
 constexpr double kClose = 0.1;
-/// Bounds the memory for a piece's sources, to 5 MiB.
+/// Bounds the memory for a target set's sources, to 5 MiB.
 constexpr std::size_t kMostLeaves = 1024;
 
 void make_room(FloatPoints& points, std::size_t more) {
@@ -57,38 +57,39 @@ MeshSolver::MeshSolver(TreeReader& tree, const Mesh& mesh, const Settings& setti
   std::ranges::copy(stages_.split().pull(), law_.pull.begin());
 }
 
-void MeshSolver::add_pieces(std::span<const Point> points, Range range) {
+void MeshSolver::add_target_sets(std::span<const Point> points, Range range) {
   const Box box = box_of(points.subspan(range.begin, range.size()));
-  if (box.width(box.widest_axis()) <= kWidestPiece * shape_.reach)
-    return pieces_.push_back({range, box});
+  if (box.width(box.widest_axis()) <= kWidestTargetSet * shape_.reach)
+    return target_sets_.push_back({range, box});
   const std::uint64_t middle =
       range.begin + (range.size() > kGroupPoints ? first_half(range.size()) : range.size() / 2);
-  add_pieces(points, {range.begin, middle});
-  add_pieces(points, {middle, range.end});
+  add_target_sets(points, {range.begin, middle});
+  add_target_sets(points, {middle, range.end});
 }
 
-bool MeshSolver::descend(std::span<const Piece> pieces, std::span<const NodeImage> nodes,
+bool MeshSolver::descend(std::span<const TargetSet> target_sets, std::span<const NodeImage> nodes,
                          const auto& visit) {
   Box box;
-  for (const Piece& piece : pieces) box.include(piece.box);
+  for (const TargetSet& target_set : target_sets) box.include(target_set.box);
   std::vector<NodeImage> near;
-  const double largest = pieces.size() == 1 ? -1 : box.squared_diagonal() / 16;
+  const double largest = target_sets.size() == 1 ? -1 : box.squared_diagonal() / 16;
   if (!find_near(tree_, nodes, box, shape_.reach, largest,
-                 pieces.size() == 1 ? kMostLeaves : 8 * kMostLeaves, near))
+                 target_sets.size() == 1 ? kMostLeaves : 8 * kMostLeaves, near))
     return false;
-  if (pieces.size() == 1) return visit(pieces[0], near);
-  return descend(pieces.first(pieces.size() / 2), near, visit) &&
-         descend(pieces.subspan(pieces.size() / 2), near, visit);
+  if (target_sets.size() == 1) return visit(target_sets[0], near);
+  return descend(target_sets.first(target_sets.size() / 2), near, visit) &&
+         descend(target_sets.subspan(target_sets.size() / 2), near, visit);
 }
 
-bool MeshSolver::for_each_piece(const auto& visit) {
+bool MeshSolver::for_each_target_set(const auto& visit) {
   const Box everywhere = grown({{}, shape_.lengths}, {shape_.reach, shape_.reach, shape_.reach});
-  return descend(pieces_, roots_in(tree_, everywhere), visit);
+  return descend(target_sets_, roots_in(tree_, everywhere), visit);
 }
 
-/// The density of points around the piece over the mean, if each leaf is evenly filled.
-double MeshSolver::crowding_of(const Piece& piece, std::span<const NodeImage> leaves) const {
-  const Box around = grown(piece.box, {shape_.reach, shape_.reach, shape_.reach});
+/// The density of points around the target set over the mean, if each leaf is evenly filled.
+double MeshSolver::crowding_of(const TargetSet& target_set,
+                               std::span<const NodeImage> leaves) const {
+  const Box around = grown(target_set.box, {shape_.reach, shape_.reach, shape_.reach});
   double points = 0;
   for (const NodeImage& leaf : leaves) {
     const Box box = leaf.box();
@@ -106,29 +107,31 @@ double MeshSolver::crowding_of(const Piece& piece, std::span<const NodeImage> le
 
 bool MeshSolver::evaluate(std::span<const Point> points, std::span<const Range> leaves,
                           std::span<Force> forces, Work& work) {
-  pieces_.clear();
-  for (const Range leaf : leaves) add_pieces(points, leaf);
+  target_sets_.clear();
+  for (const Range leaf : leaves) add_target_sets(points, leaf);
   double budget = tuning::kMostCrowding * points.size();
   const bool is_cheap =
-      mean_mass_ > 0 && for_each_piece([&](const Piece& piece, std::span<const NodeImage> near) {
+      mean_mass_ > 0 &&
+      for_each_target_set([&](const TargetSet& target_set, std::span<const NodeImage> near) {
         for (const NodeImage& leaf : near) tree_.request_contents(leaf.node);
-        reader_.prefetch(piece.box);
-        return (budget -= crowding_of(piece, near) * piece.points.size()) >= 0;
+        reader_.prefetch(target_set.box);
+        return (budget -= crowding_of(target_set, near) * target_set.points.size()) >= 0;
       });
   if (!is_cheap) return false;
   work.mesh_points += points.size();
-  return for_each_piece([&](const Piece& piece, std::span<const NodeImage> near) {
-    const auto [first, end] = piece.points;
-    solve(piece, near, points.subspan(first, end - first), forces.subspan(first, end - first),
+  return for_each_target_set([&](const TargetSet& target_set, std::span<const NodeImage> near) {
+    const auto [first, end] = target_set.points;
+    solve(target_set, near, points.subspan(first, end - first), forces.subspan(first, end - first),
           work);
     return true;
   });
 }
 
-/// Positions are from the piece's centre. A target is rounded exactly as it is among the sources.
-void MeshSolver::gather(const Piece& piece, std::span<const Point> targets,
+/// Positions are from the target set's centre. A target is rounded exactly as it is among the
+/// sources.
+void MeshSolver::gather(const TargetSet& target_set, std::span<const Point> targets,
                         std::span<const NodeImage> leaves) {
-  const Position centre = piece.box.centre();
+  const Position centre = target_set.box.centre();
   const double scale = 1 / shape_.reach, per_mass = 1 / mean_mass_;
   const auto offset = [&](const Position& position, const Position& from) {
     std::array<float, 3> result;
@@ -194,12 +197,12 @@ MeshSolver::Field MeshSolver::sum_in_float64(const Point& target,
   return field;
 }
 
-void MeshSolver::solve(const Piece& piece, std::span<const NodeImage> leaves,
+void MeshSolver::solve(const TargetSet& target_set, std::span<const NodeImage> leaves,
                        std::span<const Point> targets, std::span<Force> forces, Work& work) {
-  gather(piece, targets, leaves);
-  reader_.read(piece.box, block_);
+  gather(target_set, targets, leaves);
+  reader_.read(target_set.box, block_);
   const double rounding =
-      0x1p-24 * std::max(1.0, std::sqrt(piece.box.squared_diagonal()) / shape_.reach);
+      0x1p-24 * std::max(1.0, std::sqrt(target_set.box.squared_diagonal()) / shape_.reach);
   const double least =
       tuning::kLeastPull *
       std::pow(shape_.points * std::pow(shape_.reach, 3) / shape_.volume(), 2.0 / 3);

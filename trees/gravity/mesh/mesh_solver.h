@@ -20,21 +20,23 @@ class MeshSolver {
 
  private:
   /// Targets that share one list of sources.
-  struct Piece {
+  struct TargetSet {
     Range points;
     Box box;
   };
   using Field = std::array<double, 4>;
 
-  void add_pieces(std::span<const Point> points, Range range);
-  /// Calls visit(piece, the leaves within its reach), until that returns false, as this then does.
-  bool for_each_piece(const auto& visit);
-  bool descend(std::span<const Piece> pieces, std::span<const NodeImage> nodes, const auto& visit);
-  double crowding_of(const Piece& piece, std::span<const NodeImage> leaves) const;
-  void gather(const Piece& piece, std::span<const Point> targets,
+  void add_target_sets(std::span<const Point> points, Range range);
+  /// Calls visit(target set, the leaves within its reach), until that returns false, as this then
+  /// does.
+  bool for_each_target_set(const auto& visit);
+  bool descend(std::span<const TargetSet> target_sets, std::span<const NodeImage> nodes,
+               const auto& visit);
+  double crowding_of(const TargetSet& target_set, std::span<const NodeImage> leaves) const;
+  void gather(const TargetSet& target_set, std::span<const Point> targets,
               std::span<const NodeImage> leaves);
-  void solve(const Piece& piece, std::span<const NodeImage> leaves, std::span<const Point> targets,
-             std::span<Force> forces, Work& work);
+  void solve(const TargetSet& target_set, std::span<const NodeImage> leaves,
+             std::span<const Point> targets, std::span<Force> forces, Work& work);
   Field long_range(const Point& target);
   Field sum_in_float64(const Point& target, std::span<const NodeImage> leaves);
   float length_of(std::uint64_t id) const { return lengths_[kinds_.of(id)]; }
@@ -52,7 +54,7 @@ class MeshSolver {
   PairLaw law_;
 
   // Kept for their memory.
-  std::vector<Piece> pieces_;
+  std::vector<TargetSet> target_sets_;
   FloatPoints targets_, sources_;
   Block block_;
 };

@@ -1,14 +1,14 @@
 // The dual-tree walk. Targets go down their tree about four levels at a time, 16 cells abreast:
-// regions, then patches, then bunches, then points. Each takes from its parent the field so far and
+// regions, then leaves, then groups, then points. Each takes from its parent the field so far and
 // the sources that are still too close. Only targets are written to, so each result has one writer.
 //
-// This is the upper half, which needs no points. It runs for all patches before the lower half
+// This is the upper half, which needs no points. It runs for all leaves before the lower half
 // runs for any, so that any points that were not prefetched earlier can be fetched together.
 #pragma once
 
 #include "trees/gravity/simd/expander.h"
-#include "trees/gravity/simd/patch_solver.h"
-#include "trees/gravity/simd/scout.h"
+#include "trees/gravity/simd/leaf_solver.h"
+#include "trees/gravity/simd/prefetcher.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -18,12 +18,12 @@ constexpr double kFineAccuracy = EA_VECTOR_BITS == 256 ? 8e-4 : 3e-4;
 
 /// At the default accuracy a call pins no more than the cache has room for, whatever the points.
 /// Most of the main job's calls need a third of these.
-constexpr CellCounts kLowerLimits{2000, CellCache::kRoom.patches};
+constexpr CellCounts kLowerLimits{2000, CellCache::kRoom.leaves};
 constexpr std::size_t kMostUpperNodes = CellCache::kRoom.nodes - kLowerLimits.nodes;
 /// A call for more points than a batch has may pin one more node for so many of them.
 constexpr std::size_t kUsualCallPoints = 1 << 14;
 constexpr std::size_t kPointsPerUpperNode = 8;
-/// The planned patches are solved once their lists have so many sources.
+/// The planned leaves are solved once their lists have so many sources.
 constexpr std::size_t kMostPlannedSources = 1 << 15;
 
 class Descent final : public Kernels {
@@ -36,11 +36,11 @@ class Descent final : public Kernels {
 
   void expect(Range points) override {
     const std::span<const Cell> roots = cells_.start();
-    scout_.explore(roots, points);
+    prefetcher_.explore(roots, points);
     if (!points.empty() && roots.size() == 1 && !cells_.images()) rehearse(roots, points);
   }
   void expect(const Targets& targets) override {
-    scout_.explore(cells_.start(), target_cells_.outline(targets, cells_.units()));
+    prefetcher_.explore(cells_.start(), target_cells_.outline(targets, cells_.units()));
   }
 
   void evaluate(Range points, std::span<Force> forces, Work& work) override {
@@ -54,9 +54,9 @@ class Descent final : public Kernels {
   }
 
  private:
-  struct PlannedPatch {
+  struct PlannedLeaf {
     Target target;
-    Range sources;                                       // In patch_sources_.
+    Range sources;                                       // In leaf_sources_.
     std::optional<double> overestimates = std::nullopt;  // Once it is solved.
   };
 
@@ -87,7 +87,7 @@ class Descent final : public Kernels {
             accuracy_ < float{kFineAccuracy},
             call.work,
             {.nodes = scaled(kMostUpperNodes + more_points / kPointsPerUpperNode)},
-            {scaled(kLowerLimits.nodes), scaled(kLowerLimits.patches)}};
+            {scaled(kLowerLimits.nodes), scaled(kLowerLimits.leaves)}};
   }
 
   void solve(const Call& call, Range wanted, std::span<Force> forces) {
@@ -100,12 +100,12 @@ class Descent final : public Kernels {
       solve(call, {wanted.begin + half, wanted.end}, forces.subspan(half));
       return;
     }
-    patch_solver_.redo_weak_points();
+    leaf_solver_.redo_weak_points();
     call.work.overflow_bytes = cells_.overflow_bytes();
   }
 
   /// Sifts the sources for the first regions among some points, only to fetch the distant nodes
-  /// that this takes. Their choice follows the tolerances, which the scout knows nothing of.
+  /// that this takes. Their choice follows the tolerances, which the prefetcher knows nothing of.
   void rehearse(std::span<const Cell> roots, Range points) {
     std::vector<const Cell*> regions;
     cells_.pin_for_call();
@@ -115,24 +115,24 @@ class Descent final : public Kernels {
     Work unused;
     const Evaluation evaluation = evaluation_of(roots, {roots[0], nullptr, 0, unused}, points, {});
     Pack pack(regions, Target{&roots[0]}, *regions[0], evaluation.softening);
-    const Meeting root{.source = &roots[0]};
-    MeetingList seen, kept;
+    const Interaction root{.source = &roots[0]};
+    InteractionList seen, kept;
     seen.assign_from({&root, 1}, pack.origin(), pack.size(), cells_.shifts());
-    sifter_.set_may_wait(false);
-    sift_upper(evaluation, pack, seen.all(), tuning::kRegionShare, kept);
+    opening_test_.set_may_wait(false);
+    classify_upper(evaluation, pack, seen.all(), tuning::kRegionShare, kept);
   }
 
-  /// Leaves the results in `sifter_`. `scratch` is only for its memory.
-  void sift_upper(const Evaluation& evaluation, Pack& pack, Meetings sources, float share,
-                  MeetingList& scratch) {
-    sifter_.set_limits(evaluation.upper_limits);
+  /// Leaves the results in `opening_test_`. `scratch` is only for its memory.
+  void classify_upper(const Evaluation& evaluation, Pack& pack, Interactions sources, float share,
+                      InteractionList& scratch) {
+    opening_test_.set_limits(evaluation.upper_limits);
     // A first cut by geometry alone is fine enough to estimate the accelerations from.
-    sifter_.sift<false>(pack, sources);
-    if (!sifter_.is_complete()) return;
-    scratch.assign(sifter_.far());
-    scratch.append(sifter_.close());
+    opening_test_.classify<false>(pack, sources);
+    if (!opening_test_.is_complete()) return;
+    scratch.assign(opening_test_.far());
+    scratch.append(opening_test_.close());
     pack.set_tolerance(scratch.all(), share, evaluation);
-    sifter_.sift<false>(pack, sources);
+    opening_test_.classify<false>(pack, sources);
   }
 
   void solve_open(Evaluation& evaluation) {
@@ -183,17 +183,17 @@ class Descent final : public Kernels {
   /// Returns by what factor the accelerations were overestimated, as an rms; or 0 if the call must
   /// be split.
   double run(Evaluation& evaluation) {
-    patches_.clear();
-    patch_sources_.clear();
-    patch_solver_.forget_weak_points();
+    leaves_.clear();
+    leaf_sources_.clear();
+    leaf_solver_.forget_weak_points();
     everything_.clear();
     for (std::uint16_t image = 0; image < cells_.shifts().size(); ++image) {
       for (const Cell& root : evaluation.roots)
         everything_.push_back({.source = &root, .image = image});
     }
-    const auto plan_region = [&](const Target& region, Meetings sources) {
-      descend(evaluation, region, sources, 0, tuning::kPatchShare,
-              [&](const Target& patch, Meetings closer) { plan(evaluation, patch, closer); });
+    const auto plan_region = [&](const Target& region, Interactions sources) {
+      descend(evaluation, region, sources, 0, tuning::kLeafShare,
+              [&](const Target& leaf, Interactions closer) { plan(evaluation, leaf, closer); });
     };
     cells_.pin_for_call();
     descend(evaluation, Target{&evaluation.target_root}, everything_, kRegionPoints,
@@ -202,53 +202,54 @@ class Descent final : public Kernels {
 
     // Unless it has been there already.
     cells_.pin_briefly();
-    if (evaluation.scattered == nullptr) scout_.explore(evaluation.roots, evaluation.wanted);
-    solve_patches(evaluation);
+    if (evaluation.scattered == nullptr) prefetcher_.explore(evaluation.roots, evaluation.wanted);
+    solve_leaves(evaluation);
     double overestimates = 0, points = 0;
-    for (const PlannedPatch& patch : patches_) {
-      overestimates += *patch.overestimates;
-      points += patch.target.cell->patch_points;
+    for (const PlannedLeaf& leaf : leaves_) {
+      overestimates += *leaf.overestimates;
+      points += leaf.target.cell->leaf_points;
     }
     return std::sqrt(overestimates / points);
   }
 
-  /// A patch whose sources have not all arrived is put off, so that a call's misses overlap with
+  /// A leaf whose sources have not all arrived is put off, so that a call's misses overlap with
   /// each other and with its work. No result depends on that order.
-  void solve_patches(Evaluation& evaluation) {
+  void solve_leaves(Evaluation& evaluation) {
     for (const bool may_wait : {false, true}) {
-      for (auto& [target, sources, overestimates] : patches_) {
+      for (auto& [target, sources, overestimates] : leaves_) {
         if (overestimates) continue;
         evaluation.overestimates = 0;
-        const Meetings meetings = patch_sources_.all().subspan(sources.begin, sources.size());
-        if (patch_solver_.solve(evaluation, target, meetings, may_wait)) {
+        const Interactions interactions =
+            leaf_sources_.all().subspan(sources.begin, sources.size());
+        if (leaf_solver_.solve(evaluation, target, interactions, may_wait)) {
           overestimates = evaluation.overestimates;
         }
       }
     }
-    patch_sources_.clear();
+    leaf_sources_.clear();
   }
 
-  /// Splits `parent` into wanted cells that are patches or have at most `most_points`, and calls
+  /// Splits `parent` into wanted cells that are leaves or have at most `most_points`, and calls
   /// `visit` for each, with the sources that it has to deal with further down.
-  void descend(Evaluation& evaluation, const Target& parent, Meetings sources,
+  void descend(Evaluation& evaluation, const Target& parent, Interactions sources,
                std::uint64_t most_points, float share, const auto& visit) {
     std::vector<const Cell*> parts;
     collect(*parent.cell, evaluation.wanted, most_points, /*may_wait=*/true, parts);
-    sifter_.set_may_wait(true);
-    MeetingList seen, kept;
+    opening_test_.set_may_wait(true);
+    InteractionList seen, kept;
     LaneFilter close;
     for (std::size_t first = 0; first < parts.size(); first += kLanes) {
       const std::size_t count = std::min<std::size_t>(kLanes, parts.size() - first);
       Pack pack({&parts[first], count}, parent, *parts[first], evaluation.softening);
       seen.assign_from(sources, pack.origin(), pack.size(), cells_.shifts());
-      sift_upper(evaluation, pack, seen.all(), share, kept);
-      if (sifter_.is_too_wide() && evaluation.wanted.size() > kPatchPoints) {
+      classify_upper(evaluation, pack, seen.all(), share, kept);
+      if (opening_test_.is_too_wide() && evaluation.wanted.size() > kLeafPoints) {
         evaluation.must_be_split = true;
       }
       if (evaluation.must_be_split) return;
-      pack.add_fields(sifter_.far(), true);
-      evaluation.work.far_interactions += sifter_.far().size();
-      kept.assign(sifter_.close());
+      pack.add_fields(opening_test_.far(), true);
+      evaluation.work.far_interactions += opening_test_.far().size();
+      kept.assign(opening_test_.close());
       close.assign(kept.all());
       for (int lane = 0; lane < pack.size() && !evaluation.must_be_split; ++lane) {
         visit(pack.target(lane), close.of(lane));
@@ -260,21 +261,21 @@ class Descent final : public Kernels {
                std::vector<const Cell*>& parts) {
     const Range points = cell.node->points;
     if (points.end <= wanted.begin || points.begin >= wanted.end) return;
-    if (cell.is_patch() || points.size() <= most_points) return parts.push_back(&cell);
+    if (cell.is_leaf() || points.size() <= most_points) return parts.push_back(&cell);
     const Cell* children = may_wait ? cells_.open(cell) : cells_.open_if_resident(cell);
     if (children == nullptr) return;
     collect(children[0], wanted, most_points, may_wait, parts);
     collect(children[1], wanted, most_points, may_wait, parts);
   }
 
-  void plan(Evaluation& evaluation, const Target& patch, Meetings sources) {
-    if (patch_sources_.size() + sources.size() > kMostPlannedSources) {
-      solve_patches(evaluation);
+  void plan(Evaluation& evaluation, const Target& leaf, Interactions sources) {
+    if (leaf_sources_.size() + sources.size() > kMostPlannedSources) {
+      solve_leaves(evaluation);
       cells_.pin_for_call();
     }
-    const std::size_t first = patch_sources_.size();
-    patch_sources_.append(sources);
-    patches_.push_back({patch, {first, patch_sources_.size()}});
+    const std::size_t first = leaf_sources_.size();
+    leaf_sources_.append(sources);
+    leaves_.push_back({leaf, {first, leaf_sources_.size()}});
   }
 
   const float accuracy_;
@@ -282,12 +283,12 @@ class Descent final : public Kernels {
   const float tolerance_;
   CellCache cells_;
   TargetCells target_cells_{&Expander::expand};
-  Scout scout_{cells_};
-  Sifter sifter_{cells_};
-  PatchSolver patch_solver_{cells_};
-  std::vector<PlannedPatch> patches_;
-  MeetingList patch_sources_;
-  std::vector<Meeting> everything_;  // The roots, and their near images.
+  Prefetcher prefetcher_{cells_};
+  OpeningTest opening_test_{cells_};
+  LeafSolver leaf_solver_{cells_};
+  std::vector<PlannedLeaf> leaves_;
+  InteractionList leaf_sources_;
+  std::vector<Interaction> everything_;  // The roots, and their near images.
   std::vector<float> weaknesses_;
 };
 

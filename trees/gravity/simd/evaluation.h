@@ -18,11 +18,11 @@ struct Evaluation {
   Softening softening;
   float accuracy;   ///< The setting.
   float tolerance;  ///< For one interaction, as a share of the acceleration.
-  /// Whether square roots are taken to the last bit even within patches, where interactions are
+  /// Whether square roots are taken to the last bit even within leaves, where interactions are
   /// the most numerous and the weakest.
   bool refined;
   Work& work;
-  /// What may be pinned by the upper half of the walk, and by the lower for one pack of bunches.
+  /// What may be pinned by the upper half of the walk, and by the lower for one pack of groups.
   CellCounts upper_limits, lower_limits;
 
   // In a periodic box.
@@ -36,13 +36,13 @@ struct Evaluation {
   /// The upper half has reached its limit, and the call has given up.
   bool must_be_split = false;
 
-  /// The sum over a patch's points of (the acceleration that was assumed / the one found)^2.
+  /// The sum over a leaf's points of (the acceleration that was assumed / the one found)^2.
   double overestimates = 0;
 
   /// The acceleration that the points of a target had in the last run. The weak ones count most.
   float found_strength(const Cell& target) const {
     std::uint64_t begin = target.node->points.begin, end = target.node->points.end;
-    if (target.bunch != nullptr) end = (begin += target.bunch->first_place) + target.patch_points;
+    if (target.group != nullptr) end = (begin += target.group->first_place) + target.leaf_points;
     begin = std::max(begin, wanted.begin);
     end = std::min(end, wanted.end);
     if (weaknesses.empty() || begin >= end) return kInfinity;

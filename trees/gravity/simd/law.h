@@ -1,7 +1,7 @@
 // The loops over sources are compiled for each kernel, so that the plainest pays for no other.
 #pragma once
 
-#include "trees/gravity/simd/meeting.h"
+#include "trees/gravity/simd/interaction.h"
 #include "trees/gravity/softening.h"
 #include "trees/gravity/spline.h"
 
@@ -66,25 +66,26 @@ class SplineSplit {
  public:
   static constexpr std::size_t kMost = 48;
 
-  EA_INLINE SplineSplit(Meetings meetings, const Register (&position)[3],
+  EA_INLINE SplineSplit(Interactions interactions, const Register (&position)[3],
                         const Softening& softening) {
-    for (const Meeting& meeting : meetings) {
+    for (const Interaction& interaction : interactions) {
       Register away[3];
-      unroll<0, 3>([&](auto i) EA_INLINE { away[i] = position[i] - meeting.offset[i]; });
-      const Mask within = at_most(squared_length(away, Register{}),
-                                  splat(power<2>(spline_reach(softening.with(*meeting.source)))));
+      unroll<0, 3>([&](auto i) EA_INLINE { away[i] = position[i] - interaction.offset[i]; });
+      const Mask within =
+          at_most(squared_length(away, Register{}),
+                  splat(power<2>(spline_reach(softening.with(*interaction.source)))));
       const bool softened = within != 0;
-      beyond_[beyond_count_] = within_[within_count_] = meeting;
+      beyond_[beyond_count_] = within_[within_count_] = interaction;
       beyond_count_ += !softened;
       within_count_ += softened;
     }
   }
 
-  Meetings beyond() const { return {beyond_, beyond_count_}; }
-  Meetings within() const { return {within_, within_count_}; }
+  Interactions beyond() const { return {beyond_, beyond_count_}; }
+  Interactions within() const { return {within_, within_count_}; }
 
  private:
-  Meeting beyond_[kMost], within_[kMost];
+  Interaction beyond_[kMost], within_[kMost];
   std::size_t beyond_count_ = 0, within_count_ = 0;
 };
 

@@ -27,16 +27,16 @@ struct Slice {
   Register position[3];
 
   /// As Viewpoints::separate.
-  EA_INLINE Register separate(const Meeting& meeting, Register (&away)[3],
+  EA_INLINE Register separate(const Interaction& interaction, Register (&away)[3],
                               Register softening_squared = Register{}) const {
-    unroll<0, 3>([&](auto i) EA_INLINE { away[i] = position[i] - meeting.offset[i]; });
+    unroll<0, 3>([&](auto i) EA_INLINE { away[i] = position[i] - interaction.offset[i]; });
     return squared_length(away, softening_squared);
   }
 };
 
 constexpr int slices_for(int lanes) { return kRegisters == 1 ? 1 : (lanes + kWidth - 1) / kWidth; }
 
-/// Where the lanes are: cells, or the points of a bunch.
+/// Where the lanes are: cells, or the points of a group.
 struct Viewpoints {
   Lanes position[3];
   Lanes softening_squared;
@@ -59,8 +59,8 @@ struct Viewpoints {
   }
 
   /// Sets `away` to the positions less the source's centre. Returns their softened squares.
-  EA_INLINE Lanes separate(const Meeting& meeting, Lanes (&away)[3]) const {
-    unroll<0, 3>([&](auto i) EA_INLINE { away[i] = position[i] - meeting.offset[i]; });
+  EA_INLINE Lanes separate(const Interaction& interaction, Lanes (&away)[3]) const {
+    unroll<0, 3>([&](auto i) EA_INLINE { away[i] = position[i] - interaction.offset[i]; });
     return squared_length(away, softening_squared);
   }
 
@@ -106,7 +106,7 @@ class Pack {
 
     const float per_radius = reciprocal(around.radius);
     Lanes offset[3];
-    view_.separate(Meeting::of(around, origin, kAllLanes), offset);
+    view_.separate(Interaction::of(around, origin, kAllLanes), offset);
     for (Lanes& part : offset) part = part * per_radius;
     shift_local<kOrder>(parent.local, around.radius, offset, radius_ * per_radius, local_);
   }
@@ -119,7 +119,7 @@ class Pack {
 
   /// Sets the error that one interaction may have to `share` of an estimate of each lane's
   /// acceleration, from the field so far and the masses of the `sources` that are left.
-  void set_tolerance(Meetings sources, float share, const Evaluation& evaluation) {
+  void set_tolerance(Interactions sources, float share, const Evaluation& evaluation) {
     Lanes pull[3] = {local_[1], local_[2], local_[3]};
     if (evaluation.far_images) {
       add_far_images(*evaluation.far_images, origin_, view_, far_images_);
@@ -127,12 +127,12 @@ class Pack {
       is_periodic_ = true;
     }
     Lanes gross = 0.0f;
-    for (const Meeting& meeting : sources) {
-      const Cell& source = *meeting.source;
+    for (const Interaction& interaction : sources) {
+      const Cell& source = *interaction.source;
       Lanes away[3];
       const Lanes blur = radius_ * radius_ + (source.spread * source.spread + 1e-24f);
-      const Lanes inverse = inverse_root(view_.separate(meeting, away) + blur);
-      const Lanes strength = select(meeting.lanes, source.mass * inverse * inverse, 0.0f);
+      const Lanes inverse = inverse_root(view_.separate(interaction, away) + blur);
+      const Lanes strength = select(interaction.lanes, source.mass * inverse * inverse, 0.0f);
       unroll<0, 3>([&](auto a) EA_INLINE { pull[a] = pull[a] - strength * (away[a] * inverse); });
       gross = gross + strength * (rough_length(away) * inverse);
     }
@@ -158,12 +158,12 @@ class Pack {
         inverse_root(evaluation.tolerance * share * strength_ * discount_ + kLeastTolerance);
   }
 
-  EA_INLINE Mask far_enough(const Meeting& meeting) const {
-    const Cell& source = *meeting.source;
+  EA_INLINE Mask far_enough(const Interaction& interaction) const {
+    const Cell& source = *interaction.source;
     const Lanes size = reach_ + source.spread;
-    const Lanes need = strictness_ * source.hazard * size * (reach_ + source.radius);
+    const Lanes need = strictness_ * source.error_coefficient * size * (reach_ + source.radius);
     Lanes away[3];
-    return Viewpoints::far_enough(view_.separate(meeting, away), view_.softening_squared,
+    return Viewpoints::far_enough(view_.separate(interaction, away), view_.softening_squared,
                                   reach_ + kRimMargin * source.radius, need);
   }
   /// The lanes that are too large for it to pay to open the source.
@@ -172,9 +172,9 @@ class Pack {
   }
 
   /// Multipole to local.
-  void add_fields(Meetings meetings, bool refined) {
+  void add_fields(Interactions interactions, bool refined) {
     with_law(softening_, refined, [&]<class Law>(const Law& law) {
-      in_chunks(meetings, kStaged, [&](Meetings some) {
+      in_chunks(interactions, kStaged, [&](Interactions some) {
         for (int part = 0; part < slices_for(size()); ++part) {
           if constexpr (Law::kSpline) {
             const SplineSplit split(some, view_.slice(part).position, softening_);
@@ -220,24 +220,25 @@ class Pack {
 
   /// In three loops, whose sums each fit in the registers.
   template <class Law>
-  EA_INLINE void add_in_stages(const Law& law, int part, Meetings meetings) {
+  EA_INLINE void add_in_stages(const Law& law, int part, Interactions interactions) {
     Staged staged[kStaged];
-    add_low_ranks(law, part, meetings, staged);
-    add_rank<3>(part, {staged, meetings.size()});
-    add_rank<4>(part, {staged, meetings.size()});
+    add_low_ranks(law, part, interactions, staged);
+    add_rank<3>(part, {staged, interactions.size()});
+    add_rank<4>(part, {staged, interactions.size()});
   }
 
-  [[gnu::noinline]] void add_within_spline(int part, Meetings meetings) {
+  [[gnu::noinline]] void add_within_spline(int part, Interactions interactions) {
     const Slice slice = view_.slice(part);
     Register sum[kLocalTerms] = {};
     PowerSums<3, Register> third;
     PowerSums<4, Register> fourth;
-    for (const Meeting& meeting : meetings) {
+    for (const Interaction& interaction : interactions) {
       Register away[3];
-      const SplineDistance distance(slice.separate(meeting, away),
-                                    spline_reach(softening_.with(*meeting.source)));
-      const Register inverse = select(meeting.lanes >> part * kWidth, distance.inverse, Register{});
-      const SplineSighting<Register> seen(*meeting.source, away, inverse, distance.q);
+      const SplineDistance distance(slice.separate(interaction, away),
+                                    spline_reach(softening_.with(*interaction.source)));
+      const Register inverse =
+          select(interaction.lanes >> part * kWidth, distance.inverse, Register{});
+      const SplineSighting<Register> seen(*interaction.source, away, inverse, distance.q);
       const Register angle = radius_.part[part] * inverse, weight = seen.pull * angle;
       seen.add_field(sum);
       seen.add_tide(weight, sum + terms_through(1));
@@ -253,18 +254,18 @@ class Pack {
   }
 
   template <class Law>
-  [[gnu::noinline]] void add_low_ranks(const Law& law, int part, Meetings meetings,
+  [[gnu::noinline]] void add_low_ranks(const Law& law, int part, Interactions interactions,
                                        Staged* staged) {
     constexpr bool kRefined = Law::kRefined;
     const Slice slice = view_.slice(part);
     const Register radius = radius_.part[part];
     Register sum[terms_through(2)] = {}, isotropic{};
-    for (const Meeting& meeting : meetings) {
+    for (const Interaction& interaction : interactions) {
       Register away[3];
       const Register root =
-          inverse_root<kRefined>(slice.separate(meeting, away, law.added(*meeting.source)));
-      const Register inverse = select(meeting.lanes >> part * kWidth, root, Register{});
-      const Sighting<Register> seen(*meeting.source, away, inverse);
+          inverse_root<kRefined>(slice.separate(interaction, away, law.added(*interaction.source)));
+      const Register inverse = select(interaction.lanes >> part * kWidth, root, Register{});
+      const Sighting<Register> seen(*interaction.source, away, inverse);
       const Register angle = radius * inverse, weight = seen.pull * angle;
       *staged++ = {{seen.u[0], seen.u[1], seen.u[2]}, {weight * angle, weight * angle * angle}};
       seen.add_tide(weight, sum + terms_through(1), isotropic);

@@ -10,23 +10,23 @@ namespace epocharray::trees {
 namespace {
 
 /// One place in the lists. An empty place is infinitely far.
-struct Place {
+struct Candidate {
   Reals squared_distance;
   Reals id;
 };
 
-inline Place empty_place() { return {broadcast(kInfinity), Reals{}}; }
+inline Candidate empty_place() { return {broadcast(kInfinity), Reals{}}; }
 
 /// In each lane, `low` gets the nearer of the two.
-inline void order(Place& low, Place& high) {
-  const Place a = low, b = high;
+inline void order(Candidate& low, Candidate& high) {
+  const Candidate a = low, b = high;
   const Mask swapped = before(b.squared_distance, b.id, a.squared_distance, a.id);
   low = {lesser(a.squared_distance, b.squared_distance), pick(swapped, b.id, a.id)};
   high = {greater(a.squared_distance, b.squared_distance), pick(swapped, a.id, b.id)};
 }
 
 /// Batcher's bitonic merge, of each stretch of `length` places. That is a power of two.
-inline void merge_bitonic(std::span<Place> places, std::size_t length) {
+inline void merge_bitonic(std::span<Candidate> places, std::size_t length) {
   for (std::size_t step = length / 2; step > 0; step /= 2) {
     for (std::size_t first = 0; first < places.size(); first += 2 * step) {
       for (std::size_t i = first; i < first + step; ++i) order(places[i], places[i + step]);
@@ -34,7 +34,7 @@ inline void merge_bitonic(std::span<Place> places, std::size_t length) {
   }
 }
 
-inline void sort_places(std::span<Place> places) {
+inline void sort_places(std::span<Candidate> places) {
   for (std::size_t length = 2; length <= places.size(); length *= 2) {
     for (std::size_t first = 0; first < places.size(); first += length) {
       for (std::size_t i = 0; i < length / 2; ++i) {
@@ -46,7 +46,7 @@ inline void sort_places(std::span<Place> places) {
 }
 
 /// `sorted` keeps the nearest of both. The sizes are powers of two, and `more` is not the longer.
-inline void merge_into(std::span<Place> sorted, std::span<Place> more) {
+inline void merge_into(std::span<Candidate> sorted, std::span<Candidate> more) {
   sort_places(more);
   for (std::size_t i = 0; i < more.size(); ++i) order(sorted[sorted.size() - 1 - i], more[i]);
   merge_bitonic(sorted, sorted.size());
@@ -59,7 +59,7 @@ class Pack {
   }
 
   /// Lanes beyond `points` repeat the last of them.
-  void start(std::span<const Point> points, std::span<Place> places, std::size_t k,
+  void start(std::span<const Point> points, std::span<Candidate> places, std::size_t k,
              bool exclude_self) {
     places_ = places.first(k);
     all_places_ = places;
@@ -69,7 +69,7 @@ class Pack {
       for (int axis = 0; axis < 3; ++axis) position_[axis][lane] = point.position[axis];
       excluded_[lane] = exclude_self ? as_real(point.id) : -1;
     }
-    for (Place& place : places) place = empty_place();
+    for (Candidate& place : places) place = empty_place();
   }
 
   /// Whether a box whose ids start at `min_id` could hold a better neighbour for some lane.
@@ -128,7 +128,7 @@ class Pack {
 
   void read(std::size_t lane, Neighbour* neighbours) {
     if (waiting_ > 0) merge_waiting();
-    for (const Place& place : places_) {
+    for (const Candidate& place : places_) {
       *neighbours++ = {place.squared_distance[lane], static_cast<std::uint64_t>(place.id[lane])};
     }
   }
@@ -145,8 +145,8 @@ class Pack {
   }
 
   void merge_waiting() {
-    const std::span<Place> more = all_places_.last(kWaitingPlaces);
-    for (Place& unused : more.subspan(waiting_)) unused = empty_place();
+    const std::span<Candidate> more = all_places_.last(kWaitingPlaces);
+    for (Candidate& unused : more.subspan(waiting_)) unused = empty_place();
     merge_into(all_places_.first(all_places_.size() - kWaitingPlaces), more);
     waiting_ = 0;
   }
@@ -157,8 +157,8 @@ class Pack {
     Reals incoming_distance = distance;
     Reals incoming_id = id;
 #pragma GCC unroll 4
-    for (Place& place : places_) {
-      const Place old = place;
+    for (Candidate& place : places_) {
+      const Candidate old = place;
       const Mask displaced = before(distance, id, old.squared_distance, old.id);
       place = {lesser(incoming_distance, old.squared_distance),
                pick(displaced, incoming_id, old.id)};
@@ -169,8 +169,8 @@ class Pack {
 
   Reals position_[3];
   Reals excluded_;
-  std::span<Place> places_;  // The first k of `all_places_`.
-  std::span<Place> all_places_;
+  std::span<Candidate> places_;  // The first k of `all_places_`.
+  std::span<Candidate> all_places_;
   std::size_t waiting_;
 };
 

@@ -34,7 +34,7 @@ class NeighbourRule final : public NeighbourSearch {
     return {found_.data(), static_cast<std::size_t>(settings_.k)};
   }
 
-  Verdict judge(std::uint32_t query, const Source& source) const {
+  Verdict score(std::uint32_t query, const Source& source) const {
     const Node& node = nodes_[query];
     const double gap = gap_between(node.box, source.node.box);
     if (!node.is_leaf()) {
@@ -53,7 +53,7 @@ class NeighbourRule final : public NeighbourSearch {
     });
   }
 
-  void meet(std::uint32_t query, const Source& source, std::span<const SourcePoint> points) {
+  void base_case(std::uint32_t query, const Source& source, std::span<const SourcePoint> points) {
     const GroupBoxes& boxes = leaf_groups_.boxes(source, points);
     Leaf& leaf = leaves_[query];
     with_metric(space_, nodes_[query].box, source.node.box, [&](const auto& metric) {
@@ -65,7 +65,7 @@ class NeighbourRule final : public NeighbourSearch {
     leaf.bound = std::ranges::max(bounds);
   }
 
-  double urgency(std::uint32_t query, const Source& source) const {
+  double priority(std::uint32_t query, const Source& source) const {
     const Position centre = nodes_[query].box.centre();
     return gap_between({centre, centre}, source.node.box);
   }
@@ -93,7 +93,7 @@ class NeighbourRule final : public NeighbourSearch {
     packs_.clear();
     group_bounds_.clear();
     if (places_.size() < packs * places_per_pack_) {
-      places_ = std::vector<Place>();  // Lest the old and the new exist at once.
+      places_ = std::vector<Candidate>();  // Lest the old and the new exist at once.
       places_.resize(packs * places_per_pack_ * 17 / 16);
     }
     lane_of_.resize(points.size());
@@ -198,7 +198,7 @@ class NeighbourRule final : public NeighbourSearch {
   std::vector<Leaf> leaves_;  // Indexed like `nodes_`.
   std::vector<double> group_bounds_;
   std::vector<Pack> packs_;
-  std::vector<Place> places_;
+  std::vector<Candidate> places_;
   std::vector<std::uint32_t> lane_of_;  // For each point, counted through all packs.
   std::array<Neighbour, kMaxNeighbours> found_;
 };

@@ -49,7 +49,7 @@ class ShortlistRule final : public Shortlist {
     return measure_exactly(point, std::bind_front(&Space::squared_distance, &space_));
   }
 
-  Verdict judge(std::uint32_t query, const Source& source) const {
+  Verdict score(std::uint32_t query, const Source& source) const {
     const Node& node = nodes_[query];
     const Box& box = source.node.box;
     const double gap = gap_between(node.box, box);
@@ -65,7 +65,7 @@ class ShortlistRule final : public Shortlist {
     return !origin || wants(leaf, seen_from(*origin, box)) ? Verdict::open_source : Verdict::done;
   }
 
-  void meet(std::uint32_t query, const Source& source, std::span<const SourcePoint> points) {
+  void base_case(std::uint32_t query, const Source& source, std::span<const SourcePoint> points) {
     Leaf& leaf = leaves_[query];
     const Box& box = source.node.box;
     const std::optional<Position> origin = image_near(query, box);
@@ -73,10 +73,10 @@ class ShortlistRule final : public Shortlist {
     if (has_ties || !origin || !make_allowance(leaf, *origin, box)) return give_up(leaf);
     const GroupSet groups = groups_near(leaf, seen_from(*origin, box));
     if (groups == 0) return;
-    const Meeting meeting{sources_.get(source, points), points,
-                          relative(*origin, box.centre(), scale_)};
+    const Interaction interaction{sources_.get(source, points), points,
+                                  relative(*origin, box.centre(), scale_)};
     for (GroupSet left = groups; left != 0; left &= left - 1) {
-      search_leaf(leaf, std::countr_zero(left), meeting);
+      search_leaf(leaf, std::countr_zero(left), interaction);
     }
     if (leaf.offers_left < 0) return give_up(leaf);
     const float bound =
@@ -84,7 +84,7 @@ class ShortlistRule final : public Shortlist {
     leaf.bound = bound < KeyPack::kEmpty ? bound / (scale_ * scale_) : kInfinity;
   }
 
-  double urgency(std::uint32_t query, const Source& source) const {
+  double priority(std::uint32_t query, const Source& source) const {
     return gap_between({leaves_[query].centre, leaves_[query].centre}, source.node.box);
   }
 
@@ -109,7 +109,7 @@ class ShortlistRule final : public Shortlist {
     FloatBoxes boxes;
   };
 
-  struct Meeting {
+  struct Interaction {
     SourceLeaves::Leaf& source;
     std::span<const SourcePoint> points;
     Triple offset;  // Of the queries' centre from the source's.
@@ -196,7 +196,8 @@ class ShortlistRule final : public Shortlist {
     return {relative(box.low, origin, scale_), relative(box.high, origin, scale_)};
   }
 
-  /// Raises the leaf's slack for a meeting with that box. False if float32 can't hold the meeting.
+  /// Raises the leaf's slack for an interaction with that box. False if float32 can't hold the
+  /// interaction.
   bool make_allowance(Leaf& leaf, const Position& origin, const Box& box) const {
     const double sizes = leaf.diagonal + diagonal_of(box);
     double reach = sizes;
@@ -236,10 +237,10 @@ class ShortlistRule final : public Shortlist {
   }
 
   /// Takes the source's nearest groups first, since each spares insertions from the next.
-  void search_leaf(Leaf& leaf, std::size_t group, const Meeting& meeting) {
-    const FloatBoxes& boxes = meeting.source.boxes;
-    const FloatBox own{leaf.boxes[group].low + meeting.offset,
-                       leaf.boxes[group].high + meeting.offset};
+  void search_leaf(Leaf& leaf, std::size_t group, const Interaction& interaction) {
+    const FloatBoxes& boxes = interaction.source.boxes;
+    const FloatBox own{leaf.boxes[group].low + interaction.offset,
+                       leaf.boxes[group].high + interaction.offset};
     const auto within = [&](const FloatBox& box, float bound) {
       return boxes.near(box, [&](std::size_t) { return splat(bound); });
     };
@@ -251,25 +252,25 @@ class ShortlistRule final : public Shortlist {
       const float squared_diagonal = size[0] + size[1] + size[2];
       for (const float share : kFirstReaches) {
         const GroupSet next = within({centre, centre}, share * squared_diagonal) & ~done;
-        bound = offer(leaf, group, next, meeting);
+        bound = offer(leaf, group, next, interaction);
         done |= next;
       }
     }
-    bound = offer(leaf, group, within(own, bound) & ~done, meeting);
+    bound = offer(leaf, group, within(own, bound) & ~done, interaction);
   }
 
   /// Returns the bound of the queries' group afterwards.
-  float offer(Leaf& leaf, std::size_t group, GroupSet sources, const Meeting& meeting) {
+  float offer(Leaf& leaf, std::size_t group, GroupSet sources, const Interaction& interaction) {
     Floats bound{};
     const Range packs = packs_of(leaf, group);
     for (KeyPack& pack : std::span(packs_).subspan(packs.begin, packs.size())) {
-      const KeyPack::View view = pack.view(meeting.offset);
-      GroupSet left = pack.wanted(view, meeting.source.boxes, sources);
+      const KeyPack::View view = pack.view(interaction.offset);
+      GroupSet left = pack.wanted(view, interaction.source.boxes, sources);
       for (; left != 0; left &= left - 1) {
         const std::size_t source = std::countr_zero(left);
         --leaf.offers_left;
-        pack.offer(view, &meeting.source.positions[source * kGroupPoints], shape_,
-                   [&] { return sources_.copy(meeting.source, source, meeting.points); });
+        pack.offer(view, &interaction.source.positions[source * kGroupPoints], shape_,
+                   [&] { return sources_.copy(interaction.source, source, interaction.points); });
       }
       bound = kGreater(bound, pack.bound());
     }

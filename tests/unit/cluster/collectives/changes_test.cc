@@ -39,7 +39,7 @@ class Changes : public testing::Test {
     return all;
   }
 
-  const Roster roster_{running_record(notices_of(2, 1))};
+  const Roster roster_{running_record(registrations_of(2, 1))};
   wire::Changes mine_;
   wire::Changes theirs_;
 };

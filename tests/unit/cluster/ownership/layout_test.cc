@@ -25,14 +25,14 @@ class LayoutTest : public testing::Test {
     }
   }
 
-  const Layout& amended_for(const std::vector<wire::Notice>& members) {
+  const Layout& amended_for(const std::vector<wire::Registration>& members) {
     reassemble(record_, members);
-    layout_.emplace(map_, roster_.emplace(record_), 2).amend(muster_);
+    layout_.emplace(map_, roster_.emplace(record_), 2).amend(block_report_);
     return *layout_;
   }
 
-  wire::Muster::Holding& holding_of(int number) {
-    wire::Muster::Holding& holding = *muster_.add_holdings();
+  wire::BlockReport::Holding& holding_of(int number) {
+    wire::BlockReport::Holding& holding = *block_report_.add_holdings();
     holding.set_worker(number);
     return holding;
   }
@@ -56,25 +56,25 @@ class LayoutTest : public testing::Test {
 
   Placer placer_of(int number, bool disk_is_filling = false) {
     return {world_.new_loop(),
-            amended_for(notices_of(4, 2)),
+            amended_for(registrations_of(4, 2)),
             worker(number),
             {[] { return kWorkers * kShare; }, [=] { return disk_is_filling; }}};
   }
 
   sim::World world_{1};
-  wire::LedgerRecord record_ = running_record(notices_of(4, 2));
+  wire::LedgerRecord record_ = running_record(registrations_of(4, 2));
   OwnershipMap map_;
-  wire::Muster muster_;
+  wire::BlockReport block_report_;
   std::optional<Roster> roster_;
   std::optional<Layout> layout_;
 };
 
 TEST_F(LayoutTest, NothingMovesWhileAllAreHere) {
-  EXPECT_TRUE(amended_for(notices_of(4, 2)).amendments().empty());
+  EXPECT_TRUE(amended_for(registrations_of(4, 2)).amendments().empty());
 }
 
 TEST_F(LayoutTest, ALostMachinesCopiesAreSpreadOverAllTheOthers) {
-  const Layout& layout = amended_for(notices_of(3, 2));
+  const Layout& layout = amended_for(registrations_of(3, 2));
   expect_sound(layout);
   for (const Roster::Member& member : roster_->members()) {
     EXPECT_NEAR(layout.held(member.id), 2.0 * kWorkers * kShare / 6, 0.15 * kShare);
@@ -89,7 +89,7 @@ TEST_F(LayoutTest, AMachineThatHoldsLessDoesNotRebuildEverything) {
     map_.set(ExtentId{kWorkers * kShare + extent},
              {worker(3 + int(extent % 2)), worker(5 + int(extent % 2))});
   }
-  const Layout& layout = amended_for(notices_of(3, 2));
+  const Layout& layout = amended_for(registrations_of(3, 2));
   expect_sound(layout);
   const auto rebuilt = [&](int number) {
     return layout.held(worker(number)) - map_.tally().held(worker(number));
@@ -100,13 +100,13 @@ TEST_F(LayoutTest, AMachineThatHoldsLessDoesNotRebuildEverything) {
 
 TEST_F(LayoutTest, AWorkerThatIsBackWithAnEmptyDiskRefillsIt) {
   holding_of(1).set_missing(extents(0, kWorkers * kShare));
-  const Layout& layout = amended_for(notices_of(4, 2));
+  const Layout& layout = amended_for(registrations_of(4, 2));
   expect_sound(layout);
   EXPECT_TRUE(layout.amendments().empty());
 }
 
-TEST_F(LayoutTest, ExactlyTheExtentsWithBothHoldersGoneAreUnavailable) {
-  const Layout& layout = amended_for(notices_of(2, 2));
+TEST_F(LayoutTest, ExactlyTheExtentsWithBothReplicasGoneAreUnavailable) {
+  const Layout& layout = amended_for(registrations_of(2, 2));
   ASSERT_NE(layout.unavailable(), "");
   RunReader unavailable(layout.unavailable());
   map_.for_each([&](ExtentId extent, Placement placement) {
@@ -117,24 +117,24 @@ TEST_F(LayoutTest, ExactlyTheExtentsWithBothHoldersGoneAreUnavailable) {
 
 TEST_F(LayoutTest, SealedCopiesCountWhereverTheyAre) {
   holding_of(1).set_extra(extents(0, kRunLimit));
-  EXPECT_EQ(amended_for(notices_of(2, 2)).unavailable(), "");
+  EXPECT_EQ(amended_for(registrations_of(2, 2)).unavailable(), "");
 }
 
 TEST_F(LayoutTest, APairThatHasComeToShareAMachineIsParted) {
-  auto members = notices_of(4, 2);
-  members[2].mutable_seat()->set_machine("m0");
+  auto members = registrations_of(4, 2);
+  members[2].mutable_identity()->set_machine("m0");
   expect_sound(amended_for(members));
 }
 
 TEST_F(LayoutTest, NewcomersGetTheirShare) {
-  const Layout& layout = amended_for(notices_of(5, 2));
+  const Layout& layout = amended_for(registrations_of(5, 2));
   expect_sound(layout);
   EXPECT_NEAR(layout.held(worker(10)), 2.0 * kWorkers * kShare / 10, 0.1 * kShare);
 }
 
-TEST_F(LayoutTest, AStrangerInTheMusterIsMalformed) {
+TEST_F(LayoutTest, AStrangerInTheBlockReportIsMalformed) {
   holding_of(9);
-  EXPECT_THROW(amended_for(notices_of(4, 2)), Malformed);
+  EXPECT_THROW(amended_for(registrations_of(4, 2)), Malformed);
 }
 
 TEST_F(LayoutTest, AWriterOwnsNewExtentsOnlyUpToAboutItsShare) {
@@ -197,7 +197,7 @@ TEST_F(LayoutTest, ABackupGoesToTheReadersMachineUntilThatHasMoreThanItsShare) {
 
 TEST(Placer, ReadersAddOnlyAFewMachinesThatShareDataHoweverManyEpochsPass) {
   constexpr int kMachines = 200;
-  const Roster roster(running_record(notices_of(kMachines, 1)));
+  const Roster roster(running_record(registrations_of(kMachines, 1)));
   OwnershipMap map;
   const Layout layout(map, roster, 2);
   sim::World world(1);
@@ -229,7 +229,7 @@ TEST(Placer, ReadersAddOnlyAFewMachinesThatShareDataHoweverManyEpochsPass) {
 
 TEST(Placer, PlacingMakesNoMorePairsOfMachinesShareData) {
   constexpr int kMachines = 200;
-  const Roster roster(running_record(notices_of(kMachines, 1)));
+  const Roster roster(running_record(registrations_of(kMachines, 1)));
   OwnershipMap map;
   const Layout layout(map, roster, 2);
   sim::World world(1);
@@ -251,7 +251,7 @@ TEST(Placer, PlacingMakesNoMorePairsOfMachinesShareData) {
 
 TEST(Placer, AWorkerThatPlacesExtentsEverywhereWritesToOneWorkerOfEachMachine) {
   constexpr int kMachines = 100, kWorkersEach = 10, kPlace = 3;
-  const Roster roster(running_record(notices_of(kMachines, kWorkersEach)));
+  const Roster roster(running_record(registrations_of(kMachines, kWorkersEach)));
   OwnershipMap map;
   const Layout layout(map, roster, 2);
   sim::World world(1);

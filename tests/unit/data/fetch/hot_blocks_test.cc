@@ -15,18 +15,18 @@ constexpr BlockId kBlock{7};
 
 class HotBlocksTest : public testing::Test {
  protected:
-  /// The first `askers` workers ask, evenly over `period`. Counts the copies that each worker
-  /// sends, with the holder as WorkerId::none.
-  std::map<WorkerId, int> ask_in_turn(int askers, Duration period) {
+  /// The first `requesters` workers ask, evenly over `period`. Counts the copies that each worker
+  /// sends, with the replica as WorkerId::none.
+  std::map<WorkerId, int> ask_in_turn(int requesters, Duration period) {
     std::map<WorkerId, int> copies;
-    for (int rank = 0; rank < askers; ++rank) {
-      now_ += period / askers;
+    for (int rank = 0; rank < requesters; ++rank) {
+      now_ += period / requesters;
       ++copies[hot_.route(kBlock, roster_.members()[rank].id, now_).value_or(WorkerId::none)];
     }
     return copies;
   }
 
-  const Roster roster_{running_record(notices_of(100, 10))};
+  const Roster roster_{running_record(registrations_of(100, 10))};
   HotBlocks hot_{roster_};
   Time now_{};
 };
@@ -42,7 +42,7 @@ TEST_F(HotBlocksTest, ACrowdThatKeepsEvictingTheBlockServesItself) {
   for (int round = 0; round < 20; ++round) EXPECT_EQ(ask_in_turn(1000, 3s)[WorkerId::none], 0);
 }
 
-TEST_F(HotBlocksTest, ACrowdThatAsksAgainAtOnceCostsTheHolderOneCopy) {
+TEST_F(HotBlocksTest, ACrowdThatAsksAgainAtOnceCostsTheReplicaOneCopy) {
   ask_in_turn(1000, 100ms);
   EXPECT_EQ(ask_in_turn(1000, 100ms)[WorkerId::none], 1);
 }
@@ -61,7 +61,7 @@ TEST_F(HotBlocksTest, OnlyRequestsInQuickSuccessionAreAStampede) {
   }
 }
 
-TEST_F(HotBlocksTest, LatecomersFollowTheOthersDownTheTreeForAWhile) {
+TEST_F(HotBlocksTest, LateRequestersFollowTheOthersDownTheTreeForAWhile) {
   for (int request = 0; request < HotBlocks::kFanOut; ++request) hot_.note_request(kBlock, now_);
   hot_.note_child(kBlock, now_);
   EXPECT_TRUE(hot_.note_request(kBlock, now_ += 200ms));

@@ -26,16 +26,17 @@ void expect_a_shallow_tree(const Roster& roster, WorkerId owner, int max_depth) 
 }
 
 TEST(RelayTree, EntersEachMachineOnceAndLeadsEveryoneToTheOwner) {
-  const Roster roster(running_record(notices_of(100, 10)));
+  const Roster roster(running_record(registrations_of(100, 10)));
   for (const int rank : {0, 9, 437, 999}) {
     expect_a_shallow_tree(roster, roster.members()[rank].id, 6);
   }
 }
 
 TEST(RelayTree, CopesWithMachinesOfDifferentSizes) {
-  auto notices = notices_of(7, 5);
-  for (const int gone : {33, 32, 31, 30, 12, 11, 0}) notices.erase(notices.begin() + gone);
-  const Roster roster(running_record(notices));
+  auto registrations = registrations_of(7, 5);
+  for (const int gone : {33, 32, 31, 30, 12, 11, 0})
+    registrations.erase(registrations.begin() + gone);
+  const Roster roster(running_record(registrations));
   for (const Roster::Member& owner : roster.members()) expect_a_shallow_tree(roster, owner.id, 4);
 }
 
@@ -46,31 +47,32 @@ constexpr BlockId kElsewhere{5000};
 
 TEST(Stampedes, OneHotBlockDoesNotSendAllOfItsOwnersBlocksDownTheTree) {
   Stampedes stampedes;
-  for (int epoch = 0; epoch < 5; ++epoch) stampedes.note_company(kOwner, kHot);
+  for (int epoch = 0; epoch < 5; ++epoch) stampedes.note_demand(kOwner, kHot);
   EXPECT_TRUE(stampedes.is_likely(kOwner, kBesideIt));
   EXPECT_FALSE(stampedes.is_likely(kOwner, kElsewhere));
-  stampedes.note_company(kOwner, kBesideIt);
-  stampedes.note_company(kOwner, BlockId{7});
+  stampedes.note_demand(kOwner, kBesideIt);
+  stampedes.note_demand(kOwner, BlockId{7});
   EXPECT_FALSE(stampedes.is_likely(kOwner, kElsewhere));
-  stampedes.note_company(kOwner, BlockId{8});
+  stampedes.note_demand(kOwner, BlockId{8});
   EXPECT_TRUE(stampedes.is_likely(kOwner, kElsewhere));
   EXPECT_FALSE(stampedes.is_likely(WorkerId{4}, kElsewhere));
 }
 
 TEST(Stampedes, AChildsGuessIsFollowedButConfirmsNothing) {
   Stampedes stampedes;
-  stampedes.note_company(kOwner, kHot);
+  stampedes.note_demand(kOwner, kHot);
   stampedes.note_guess(kOwner, kElsewhere);
   EXPECT_TRUE(stampedes.is_likely(kOwner, kElsewhere));
-  EXPECT_FALSE(stampedes.had_company(kOwner, kElsewhere));
+  EXPECT_FALSE(stampedes.was_in_demand(kOwner, kElsewhere));
   EXPECT_FALSE(stampedes.is_likely(kOwner, BlockId{9000}));
 }
 
 TEST(Stampedes, ALongRunOfRightGuessesExcusesOnlyAFewWrongOnes) {
   Stampedes stampedes;
-  for (uint64_t block = 0; block < 1000; ++block) stampedes.note_company(kOwner, BlockId{block});
+  for (uint64_t block = 0; block < 1000; ++block) stampedes.note_demand(kOwner, BlockId{block});
   int wrong_guesses = 0;
-  for (; stampedes.is_likely(kOwner, kElsewhere); ++wrong_guesses) stampedes.note_solitude(kOwner);
+  for (; stampedes.is_likely(kOwner, kElsewhere); ++wrong_guesses)
+    stampedes.note_lone_request(kOwner);
   EXPECT_EQ(wrong_guesses, 3);
 }
 

@@ -33,7 +33,7 @@ TEST_P(Contract, StartsWithoutARecord) {
   const Ledger::Reading reading = ledger.read();
   EXPECT_EQ(reading.error, "");
   EXPECT_EQ(reading.version, 0);
-  EXPECT_THAT(ledger.notices().values, IsEmpty());
+  EXPECT_THAT(ledger.registrations().values, IsEmpty());
   EXPECT_TRUE(ledger.allows_commits());
 }
 
@@ -103,14 +103,14 @@ TEST_P(Contract, RacingClientsLoseNoIncrementAndReadTheirOwn) {
   EXPECT_EQ(BlockingLedger(settings_).read().record, std::to_string(kClients * kIncrements));
 }
 
-TEST_P(Contract, ANoticeReplacesTheLastOfItsNameAndLeavesTheRecordAlone) {
+TEST_P(Contract, ARegistrationReplacesTheLastOfItsNameAndLeavesTheRecordAlone) {
   BlockingLedger poster(settings_), reader(settings_);
   const Ledger::Version version = poster.swap(0, "record").version;
   EXPECT_EQ(poster.post("a.example/1", "old"), "");
   EXPECT_EQ(poster.post("../b", std::string("\0\n", 2)), "");
-  EXPECT_THAT(reader.notices().values, UnorderedElementsAre("old", std::string("\0\n", 2)));
+  EXPECT_THAT(reader.registrations().values, UnorderedElementsAre("old", std::string("\0\n", 2)));
   EXPECT_EQ(poster.post("a.example/1", "new"), "");
-  EXPECT_THAT(reader.notices().values, UnorderedElementsAre("new", std::string("\0\n", 2)));
+  EXPECT_THAT(reader.registrations().values, UnorderedElementsAre("new", std::string("\0\n", 2)));
   EXPECT_EQ(reader.read().version, version);
 }
 

@@ -120,7 +120,7 @@ TEST_F(LedgerFiles, ATornNoticeIsLeftOut) {
   ledger_.post("whole", "kept");
   ledger_.post("torn", "lost");
   fs::resize_file(path_ / "notices/@torn", 0);
-  EXPECT_THAT(ledger_.notices(), testing::ElementsAre("kept"));
+  EXPECT_THAT(ledger_.registrations(), testing::ElementsAre("kept"));
 }
 
 }  // namespace

@@ -23,8 +23,8 @@ class BlockingLedger {
   std::string post(const std::string& name, const std::string& value) {
     return ask<std::string>([&](auto done) { ledger_->post(name, value, done); });
   }
-  Ledger::Notices notices() {
-    return ask<Ledger::Notices>([&](auto done) { ledger_->notices(done); });
+  Ledger::Registrations registrations() {
+    return ask<Ledger::Registrations>([&](auto done) { ledger_->registrations(done); });
   }
   bool allows_commits() {
     return ask<Ledger::Tolerance>([&](auto done) { ledger_->fault_tolerance(1, done); }) !=

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "base/malformed.h"
-#include "cluster/membership/patience.h"
+#include "cluster/membership/timeouts.h"
 #include "ledger/record/exclusion.h"
 #include "unit/ledger/record/records.h"
 
@@ -13,27 +13,27 @@ class Transitions : public testing::Test {
   bool is_member(const char* name) const { return find_member(record_, name) != nullptr; }
 
   void restart(int number) {
-    wire::Member& member = *notices_[number - 1].mutable_member();
+    wire::Member& member = *registrations_[number - 1].mutable_member();
     member.set_process(member.process() + 100);
   }
 
   void launch_anew(uint64_t launch, bool resume) {
-    for (wire::Notice& notice : notices_) {
-      notice.set_launch(launch);
-      notice.set_resume(resume);
+    for (wire::Registration& registration : registrations_) {
+      registration.set_launch(launch);
+      registration.set_resume(resume);
     }
-    reassemble(record_, notices_);
+    reassemble(record_, registrations_);
   }
 
-  std::vector<wire::Notice> notices_ = notices_of(3, 2);
-  wire::LedgerRecord record_ = running_record(notices_);
+  std::vector<wire::Registration> registrations_ = registrations_of(3, 2);
+  wire::LedgerRecord record_ = running_record(registrations_);
 };
 
-TEST_F(Transitions, ARaiseEndsTheGenerationAndKeepsTheCommit) {
+TEST_F(Transitions, AViewChangeEndsTheGenerationAndKeepsTheCommit) {
   commit(record_, 99);
   const Generation generation{record_.generation()};
   ASSERT_TRUE(is_running(record_, generation));
-  raise(record_, {ErrorKind::out_of_disk, "full"});
+  start_view_change(record_, {ErrorKind::out_of_disk, "full"});
   EXPECT_FALSE(is_running(record_, generation) || is_running(record_, next(generation)));
   EXPECT_EQ(last_cause(record_)->kind, ErrorKind::out_of_disk);
   EXPECT_EQ(record_.commit_generation(), raw(generation));
@@ -42,37 +42,37 @@ TEST_F(Transitions, ARaiseEndsTheGenerationAndKeepsTheCommit) {
 }
 
 TEST_F(Transitions, AStoreKeepsTwoCopiesOnceItHasHadTwoMachines) {
-  EXPECT_EQ(running_record(notices_of(1, 2)).copies(), 1U);
-  reassemble(record_, notices_of(1, 2));
+  EXPECT_EQ(running_record(registrations_of(1, 2)).copies(), 1U);
+  reassemble(record_, registrations_of(1, 2));
   EXPECT_EQ(record_.copies(), 2U);
 }
 
 TEST_F(Transitions, AProcessThatIsLeftOutIsOwedItsLeaseUntilACommit) {
-  reassemble(record_, notices_);
-  EXPECT_EQ(record_.lease_debt_ms(), 0U);
+  reassemble(record_, registrations_);
+  EXPECT_EQ(record_.old_lease_ms(), 0U);
   restart(1);
-  reassemble(record_, notices_);
-  reassemble(record_, notices_);
-  EXPECT_EQ(record_.lease_debt_ms(), record_.lease_ms());
+  reassemble(record_, registrations_);
+  reassemble(record_, registrations_);
+  EXPECT_EQ(record_.old_lease_ms(), record_.lease_ms());
   commit(record_, 0);
-  EXPECT_EQ(record_.lease_debt_ms(), 0U);
+  EXPECT_EQ(record_.old_lease_ms(), 0U);
 }
 
 TEST_F(Transitions, OnlyAJobThatFailedLeavesADebtToTheNext) {
   wire::LedgerRecord failed = record_;
   end_job(failed, Cause{ErrorKind::job_failed, "oops"});
   end_job(record_, std::nullopt);
-  EXPECT_GT(failed.lease_debt_ms(), 0U);
+  EXPECT_GT(failed.old_lease_ms(), 0U);
   EXPECT_EQ(last_cause(failed)->message, "oops");
   EXPECT_FALSE(last_cause(record_));
   launch_anew(501, false);
-  EXPECT_EQ(record_.lease_debt_ms(), 0U);
+  EXPECT_EQ(record_.old_lease_ms(), 0U);
 }
 
 TEST_F(Transitions, OnlyReplacementsAndResumesKeepTheRun) {
   const uint64_t run = record_.run();
   restart(1);
-  reassemble(record_, notices_);
+  reassemble(record_, registrations_);
   EXPECT_EQ(record_.run(), run);
   launch_anew(501, true);
   EXPECT_EQ(record_.run(), run);
@@ -107,29 +107,29 @@ TEST_F(Transitions, ALaunchStaysRetiredUntilItsPlaceHasHadAnother) {
   EXPECT_FALSE(is_retired(record_, kLaunch));
 }
 
-TEST_F(Transitions, ACommitOpensAListThatWaitsForTheLatecomers) {
+TEST_F(Transitions, ACommitOpensAListThatWaitsForTheJoiners) {
   record_.add_waiting("w7");
   commit(record_, 0);
   EXPECT_EQ(record_.state(), wire::LedgerRecord::OPEN);
   EXPECT_EQ(record_.commit_epoch(), 1U);
-  EXPECT_FALSE(all_registered(record_, notices_, {.launch = kLaunch}));
-  EXPECT_TRUE(all_registered(record_, notices_of(4, 2), {.launch = kLaunch}));
+  EXPECT_FALSE(all_registered(record_, registrations_, {.launch = kLaunch}));
+  EXPECT_TRUE(all_registered(record_, registrations_of(4, 2), {.launch = kLaunch}));
 }
 
-TEST_F(Transitions, ALatecomerThatCannotReachAllDoesNotInterruptTheJob) {
-  const Settings latecomer{.name = "w7"};
-  EXPECT_TRUE(knock(record_, latecomer, false));
-  EXPECT_FALSE(knock(record_, latecomer, false));
+TEST_F(Transitions, AJoinerThatCannotReachAllDoesNotInterruptTheJob) {
+  const Settings joiner{.name = "w7"};
+  EXPECT_TRUE(request_to_join(record_, joiner, false));
+  EXPECT_FALSE(request_to_join(record_, joiner, false));
   commit(record_, 0);
   EXPECT_EQ(record_.state(), wire::LedgerRecord::RUNNING);
-  EXPECT_TRUE(knock(record_, latecomer, true));
+  EXPECT_TRUE(request_to_join(record_, joiner, true));
   commit(record_, 0);
   EXPECT_EQ(record_.state(), wire::LedgerRecord::OPEN);
 }
 
 TEST_F(Transitions, ALargeJobWaitsLongerOnlyIfMoreThanOneMachineIsMissing) {
   const auto windows = [](int machines, int missing_workers) {
-    const std::vector<wire::Notice> all = notices_of(machines, 10);
+    const std::vector<wire::Registration> all = registrations_of(machines, 10);
     const wire::LedgerRecord record = running_record(all);
     return registration_window(record, std::span(all).subspan(missing_workers),
                                {.launch = kLaunch}) /
@@ -141,35 +141,35 @@ TEST_F(Transitions, ALargeJobWaitsLongerOnlyIfMoreThanOneMachineIsMissing) {
 }
 
 TEST_F(Transitions, AnOutsiderContinuesNoJobUnlessItResumes) {
-  notices_[0].set_launch(kLaunch + 1);
+  registrations_[0].set_launch(kLaunch + 1);
   Settings outsider{.launch = kLaunch + 1, .expected_workers = 6};
-  EXPECT_FALSE(continues_job(record_, notices_, outsider));
-  EXPECT_FALSE(all_registered(record_, notices_, outsider));
-  EXPECT_EQ(eligible(record_, notices_, outsider).size(), 1U);
-  EXPECT_EQ(registration_window(record_, notices_, outsider), outsider.start_timeout);
+  EXPECT_FALSE(continues_job(record_, registrations_, outsider));
+  EXPECT_FALSE(all_registered(record_, registrations_, outsider));
+  EXPECT_EQ(eligible(record_, registrations_, outsider).size(), 1U);
+  EXPECT_EQ(registration_window(record_, registrations_, outsider), outsider.start_timeout);
   outsider.resume = true;
-  EXPECT_TRUE(all_registered(record_, notices_, outsider));
-  EXPECT_EQ(eligible(record_, notices_, outsider).size(), 6U);
+  EXPECT_TRUE(all_registered(record_, registrations_, outsider));
+  EXPECT_EQ(eligible(record_, registrations_, outsider).size(), 6U);
 }
 
 TEST_F(Transitions, ACommitChangesOnlyTheEndOfTheRecord) {
-  record_ = running_record(notices_of(100, 10));
+  record_ = running_record(registrations_of(100, 10));
   const std::string before = serialize(record_);
   commit(record_, 99);
-  raise(record_, {ErrorKind::epoch_aborted, "a test", worker(1)}, worker(2));
+  start_view_change(record_, {ErrorKind::epoch_aborted, "a test", worker(1)}, worker(2));
   const std::string after = serialize(record_);
   EXPECT_LT(after.end() - std::ranges::mismatch(after, before).in1, 100);
   EXPECT_EQ(parse_ledger_record(after).SerializeAsString(), record_.SerializeAsString());
 }
 
-TEST_F(Transitions, AMachineThatComesBackEmptyIsExcludedAgainAtItsFirstQuarrel) {
-  for (const int accused : {1, 5, 2}) reassemble(record_, notices_, 3, accused);
+TEST_F(Transitions, AMachineThatComesBackEmptyIsExcludedAgainAtItsFirstPartialPartition) {
+  for (const int suspected : {1, 5, 2}) reassemble(record_, registrations_, 3, suspected);
   commit(record_, 0);
-  for (const int index : {2, 3}) notices_[index].mutable_member()->set_has_commit(false);
-  reassemble(record_, notices_);
+  for (const int index : {2, 3}) registrations_[index].mutable_member()->set_has_commit(false);
+  reassemble(record_, registrations_);
   ASSERT_TRUE(is_member("w3"));
-  reassemble(record_, notices_, 3, 1);
-  EXPECT_EQ(strikes_against(record_, "w3"), 2U);
+  reassemble(record_, registrations_, 3, 1);
+  EXPECT_EQ(backoffs_of(record_, "w3"), 2U);
   EXPECT_TRUE(is_member("w1"));
 }
 
@@ -177,48 +177,48 @@ TEST_F(Transitions, AWorkerInACrashLoopIsExcludedAlone) {
   for (int crash = 0; crash < 3; ++crash) {
     EXPECT_TRUE(is_member("w3"));
     restart(3);
-    reassemble(record_, notices_, 1, 3);
+    reassemble(record_, registrations_, 1, 3);
   }
   EXPECT_FALSE(is_member("w3"));
   EXPECT_EQ(record_.members_size(), 5);
-  EXPECT_EQ(strikes_against(record_, "w3"), 1U);
-  EXPECT_EQ(strikes_against(record_, "w4"), 0U);
+  EXPECT_EQ(backoffs_of(record_, "w3"), 1U);
+  EXPECT_EQ(backoffs_of(record_, "w4"), 0U);
 }
 
-TEST_F(Transitions, PatienceGrowsWhileNothingIsCommitted) {
+TEST_F(Transitions, TimeoutGrowsWhileNothingIsCommitted) {
   const Settings settings;
   const auto abort_times = [&](int times) {
-    for (int abort = 0; abort < times; ++abort) reassemble(record_, notices_, 1, 3);
-    return patience(record_, settings) / settings.failure_timeout;
+    for (int abort = 0; abort < times; ++abort) reassemble(record_, registrations_, 1, 3);
+    return silence_timeout(record_, settings) / settings.failure_timeout;
   };
   EXPECT_EQ(abort_times(2), 1);
-  record_.clear_accusations();
+  record_.clear_suspicions();
   EXPECT_EQ(abort_times(2), 2);
-  record_.set_setbacks(1000);
+  record_.set_timeout_aborts(1000);
   EXPECT_EQ(abort_times(0), 8);
   commit(record_, 0);
   EXPECT_EQ(abort_times(0), 1);
 }
 
-TEST_F(Transitions, ACommitForgivesAccusations) {
+TEST_F(Transitions, ACommitForgivesSuspicions) {
   for (int crash = 0; crash < 10; ++crash) {
     restart(3);
-    reassemble(record_, notices_, 1, 3);
+    reassemble(record_, registrations_, 1, 3);
     commit(record_, 0);
   }
   EXPECT_EQ(record_.members_size(), 6);
 }
 
-TEST_F(Transitions, TheMachineThatQuarrelsWithAllIsExcludedEvenIfItIsTheAccuser) {
-  for (const int accused : {1, 5, 2}) reassemble(record_, notices_, 3, accused);
+TEST_F(Transitions, TheMachineThatIsCutOffFromAllIsExcludedEvenIfItIsTheReporter) {
+  for (const int suspected : {1, 5, 2}) reassemble(record_, registrations_, 3, suspected);
   EXPECT_FALSE(is_member("w3") || is_member("w4"));
   EXPECT_EQ(record_.members_size(), 4);
 }
 
 TEST_F(Transitions, TwoSidesOfACutTakeTurnsAtBeingExcluded) {
   const auto first_side_stays = [&] {
-    reassemble(record_, notices_);
-    for (int round = 0; round < 3; ++round) reassemble(record_, notices_, 1, 3);
+    reassemble(record_, registrations_);
+    for (int round = 0; round < 3; ++round) reassemble(record_, registrations_, 1, 3);
     EXPECT_NE(is_member("w1"), is_member("w3"));
     return is_member("w1");
   };

@@ -29,13 +29,14 @@ struct CallsTest : testing::TestWithParam<bool> {
 };
 INSTANTIATE_TEST_SUITE_P(Tls, CallsTest, testing::Bool());
 
-TEST_P(CallsTest, PacketsOfAllSizesCrossEveryLaneIntactWhenSentAtOnce) {
+TEST_P(CallsTest, PacketsOfAllSizesCrossEveryTrafficClassIntactWhenSentAtOnce) {
   server.use_pool(3, 1 << 20);
   const std::vector<size_t> sizes = {0, 1, 995, 996, 1024, 16384, kBlockBytes, 1 << 20};
-  for (const Lane lane : {Lane::control, Lane::read, Lane::write}) {
+  for (const TrafficClass traffic_class :
+       {TrafficClass::control, TrafficClass::read, TrafficClass::write}) {
     for (const size_t head : sizes) {
       for (const size_t payload : sizes) {
-        client.start(server.address, lane, pattern(head, payload), pattern(payload, head));
+        client.start(server.address, traffic_class, pattern(head, payload), pattern(payload, head));
       }
     }
   }
@@ -49,8 +50,8 @@ TEST_P(CallsTest, PacketsOfAllSizesCrossEveryLaneIntactWhenSentAtOnce) {
 }
 
 TEST_P(CallsTest, ALaterCallOvertakesOneThatIsHeld) {
-  const auto& first = client.start(server.address, Lane::read, "hold");
-  EXPECT_EQ(client.call(server.address, Lane::read, "second").head, "second");
+  const auto& first = client.start(server.address, TrafficClass::read, "hold");
+  EXPECT_EQ(client.call(server.address, TrafficClass::read, "second").head, "second");
   server.loop.enter([&] { server.held[0].responder->reply({.head = "first"}); });
   EXPECT_EQ(client.result_of(first).head, "first");
 }
@@ -62,7 +63,7 @@ TEST_P(CallsTest, OnASlowLinkRepliesWaitForEachOtherButOnlySoManyAndSoLong) {
   TestWorker patient(slow);
   patient.serve();
   const auto ask = [&](const char* head) {
-    return &client.start(patient.address, Lane::read, head);
+    return &client.start(patient.address, TrafficClass::read, head);
   };
   ask("hold");
   const auto* first = ask("first");
@@ -80,8 +81,8 @@ TEST_P(CallsTest, OnASlowLinkRepliesWaitForEachOtherButOnlySoManyAndSoLong) {
   slow.reply_hold = 5ms;
   TestWorker brisk(slow);
   brisk.serve();
-  client.start(brisk.address, Lane::read, "hold");
-  EXPECT_EQ(client.call(brisk.address, Lane::read, "alone").head, "alone");
+  client.start(brisk.address, TrafficClass::read, "hold");
+  EXPECT_EQ(client.call(brisk.address, TrafficClass::read, "alone").head, "alone");
 }
 
 TEST_P(CallsTest, OnASlowLinkABurstOfWritesIsReadToItsEnd) {
@@ -90,20 +91,20 @@ TEST_P(CallsTest, OnASlowLinkABurstOfWritesIsReadToItsEnd) {
   TestWorker holder(slow);
   holder.serve();
   holder.use_pool(2, kHugeBytes);
-  client.start(holder.address, Lane::write, "hold", "open all along");
+  client.start(holder.address, TrafficClass::write, "hold", "open all along");
   // This one can't arrive in one piece, so the holder pauses between its reads.
   const std::string payload = pattern(kHugeBytes);
-  EXPECT_TRUE(client.call(holder.address, Lane::write, "", payload).payload == payload);
+  EXPECT_TRUE(client.call(holder.address, TrafficClass::write, "", payload).payload == payload);
 }
 
 TEST_P(CallsTest, AReplyLandsInItsSpaceOrFailsAloneIfItDoesNotFit) {
   const auto fetch_into = [&](const Buffer& space) {
     return client.result_of(client.loop.enter([&]() -> TestWorker::Call& {
-      return client.start_on_loop(server.address, Lane::read,
+      return client.start_on_loop(server.address, TrafficClass::read,
                                   {"", Buffer::of(pattern(kBlockBytes))}, space);
     }));
   };
-  const auto& bystander = client.start(server.address, Lane::read, "hold");
+  const auto& bystander = client.start(server.address, TrafficClass::read, "hold");
   EXPECT_THAT(fetch_into(Buffer::of("small")).error, HasSubstr("larger than the space"));
   const Buffer space = Buffer::of(std::string(2 * kBlockBytes, 0));
   EXPECT_EQ(fetch_into(space).payload.size(), kBlockBytes);
@@ -112,20 +113,22 @@ TEST_P(CallsTest, AReplyLandsInItsSpaceOrFailsAloneIfItDoesNotFit) {
 }
 
 TEST_P(CallsTest, ARequestThatIsDroppedFailsItsCall) {
-  EXPECT_THAT(client.call(server.address, Lane::control, "drop").error, HasSubstr("refused"));
+  EXPECT_THAT(client.call(server.address, TrafficClass::control, "drop").error,
+              HasSubstr("refused"));
 }
 
 TEST_P(CallsTest, RequestsWaitUntilTheyAreServed) {
   TestWorker late(options());
-  const auto& call = client.start(late.address, Lane::control, "early");
+  const auto& call = client.start(late.address, TrafficClass::control, "early");
   client.call(server.address);
   late.serve();
   EXPECT_EQ(client.result_of(call).head, "early");
 }
 
-TEST_P(CallsTest, WritesWaitForThePoolWithoutHoldingUpOtherLanes) {
+TEST_P(CallsTest, WritesWaitForThePoolWithoutHoldingUpOtherTrafficClasses) {
   server.use_pool(2, kBlockBytes);
-  for (int i = 0; i < 3; ++i) client.start(server.address, Lane::write, "hold", pattern(100, i));
+  for (int i = 0; i < 3; ++i)
+    client.start(server.address, TrafficClass::write, "hold", pattern(100, i));
   wait_until_held(2);
   EXPECT_EQ(client.call(server.address).error, "");
   wait_until_held(2);
@@ -135,16 +138,17 @@ TEST_P(CallsTest, WritesWaitForThePoolWithoutHoldingUpOtherLanes) {
 }
 
 TEST_P(CallsTest, AWriteFailsWithoutAPoolOrIfItIsTooLarge) {
-  EXPECT_THAT(client.call(server.address, Lane::write, "", "x").error, HasSubstr("no buffer"));
+  EXPECT_THAT(client.call(server.address, TrafficClass::write, "", "x").error,
+              HasSubstr("no buffer"));
   server.use_pool(1, 4096);
-  EXPECT_NE(client.call(server.address, Lane::write, "", pattern(kBlockBytes)).error, "");
-  EXPECT_EQ(client.call(server.address, Lane::write, "", "x").payload, "x");
+  EXPECT_NE(client.call(server.address, TrafficClass::write, "", pattern(kBlockBytes)).error, "");
+  EXPECT_EQ(client.call(server.address, TrafficClass::write, "", "x").payload, "x");
 }
 
 TEST_P(CallsTest, AWaitingWriteMovesToANewPool) {
   server.use_pool(1, 4096);
-  client.start(server.address, Lane::write, "hold", "x");
-  const auto& waiting = client.start(server.address, Lane::write, "", "y");
+  client.start(server.address, TrafficClass::write, "hold", "x");
+  const auto& waiting = client.start(server.address, TrafficClass::write, "", "y");
   wait_until_held(1);
   server.use_pool(1, 4096);
   EXPECT_EQ(client.result_of(waiting).payload, "y");
@@ -153,7 +157,7 @@ TEST_P(CallsTest, AWaitingWriteMovesToANewPool) {
 TEST_P(CallsTest, ACancelledCallIsNotSentIfItHasNotBegun) {
   client.call(server.address);
   client.loop.enter(
-      [&] { client.start_on_loop(server.address, Lane::control, {}).pending.reset(); });
+      [&] { client.start_on_loop(server.address, TrafficClass::control, {}).pending.reset(); });
   client.call(server.address);
   EXPECT_EQ(server.loop.enter([&] { return server.served; }), 2);
 }
@@ -161,7 +165,7 @@ TEST_P(CallsTest, ACancelledCallIsNotSentIfItHasNotBegun) {
 TEST_P(CallsTest, ARequestCancelledHalfwayStillLeavesTheStreamInOrder) {
   client.call(server.address);
   server.loop.enter([&] {  // Keeps the server from reading.
-    auto& call = client.start(server.address, Lane::control, "", pattern(kHugeBytes));
+    auto& call = client.start(server.address, TrafficClass::control, "", pattern(kHugeBytes));
     client.loop.enter([&] { call.pending.reset(); });
   });
   EXPECT_EQ(client.call(server.address).head, "hello");
@@ -183,7 +187,8 @@ __attribute__((no_sanitize_thread, noinline)) std::byte peek(const volatile std:
 TEST_P(CallsTest, AReplyCancelledHalfwayLetsGoOfItsSpace) {
   auto& call = client.loop.enter([&]() -> TestWorker::Call& {
     client.pool = std::make_unique<BufferPool>(client.loop, 1, kHugeBytes);
-    return client.start_on_loop(server.address, Lane::read, {"hold"}, client.pool->try_acquire());
+    return client.start_on_loop(server.address, TrafficClass::read, {"hold"},
+                                client.pool->try_acquire());
   });
   wait_until_held(1);
   const auto cancel = [&] {
@@ -198,7 +203,7 @@ TEST_P(CallsTest, AReplyCancelledHalfwayLetsGoOfItsSpace) {
     server.held[0].responder->reply({"", Buffer::of(std::string(kHugeBytes, 'x'))});
     cancel_once_begun.schedule();
   });
-  EXPECT_EQ(client.call(server.address, Lane::read).head, "hello");
+  EXPECT_EQ(client.call(server.address, TrafficClass::read).head, "hello");
 }
 
 TEST_P(CallsTest, ManyThreadsCallAndCancelOverSeveralConnections) {
@@ -210,10 +215,11 @@ TEST_P(CallsTest, ManyThreadsCallAndCancelOverSeveralConnections) {
   const size_t descriptors_before = open_descriptors();
   const auto call_and_cancel = [&](size_t seed) {
     for (size_t round = 0; round < 100; ++round) {
-      const Lane lane = round % 2 == 0 ? Lane::read : Lane::write;
+      const TrafficClass traffic_class = round % 2 == 0 ? TrafficClass::read : TrafficClass::write;
       const std::string payload = pattern(kBlockBytes, seed + round);
-      TestWorker::Call& unwanted = big_client.start(big_server.address, lane, "", payload);
-      const TestWorker::Call& wanted = big_client.start(big_server.address, lane, "", payload);
+      TestWorker::Call& unwanted = big_client.start(big_server.address, traffic_class, "", payload);
+      const TestWorker::Call& wanted =
+          big_client.start(big_server.address, traffic_class, "", payload);
       big_client.loop.enter([&] { unwanted.pending.reset(); });
       EXPECT_TRUE(big_client.result_of(wanted).payload == payload);
     }
@@ -228,7 +234,7 @@ TEST_P(CallsTest, ManyThreadsCallAndCancelOverSeveralConnections) {
 TEST_P(CallsTest, AResetAtEitherEndFailsOpenCallsAndLaterOnesWork) {
   size_t held = 0;
   for (TestWorker* worker : {&client, &server}) {
-    const auto& call = client.start(server.address, Lane::control, "hold");
+    const auto& call = client.start(server.address, TrafficClass::control, "hold");
     wait_until_held(++held);
     worker->loop.enter([&] { worker->network->reset(); });
     EXPECT_NE(client.result_of(call).error, "");
@@ -238,8 +244,8 @@ TEST_P(CallsTest, AResetAtEitherEndFailsOpenCallsAndLaterOnesWork) {
 }
 
 TEST_P(CallsTest, AResetOfBusyConnectionsKeepsTheIdleOnesAndTheRepliesThatAreQueued) {
-  client.call(server.address, Lane::read);
-  const auto& answered = client.start(server.address, Lane::control, "hold");
+  client.call(server.address, TrafficClass::read);
+  const auto& answered = client.start(server.address, TrafficClass::control, "hold");
   wait_until_held(1);
   const size_t descriptors = open_descriptors();
   server.loop.enter([&] {
@@ -249,7 +255,7 @@ TEST_P(CallsTest, AResetOfBusyConnectionsKeepsTheIdleOnesAndTheRepliesThatAreQue
   EXPECT_EQ(client.result_of(answered).head, "farewell");
   EXPECT_EQ(open_descriptors(), descriptors);
 
-  const auto& open = client.start(server.address, Lane::control, "hold");
+  const auto& open = client.start(server.address, TrafficClass::control, "hold");
   wait_until_held(2);
   client.loop.enter([&] { client.network->reset_busy(); });
   EXPECT_NE(client.result_of(open).error, "");
@@ -263,7 +269,7 @@ TEST_P(CallsTest, AResetOfBusyConnectionsKeepsTheIdleOnesAndTheRepliesThatAreQue
 
 TEST_P(CallsTest, AResetOfBusyConnectionsFreesTheBufferOfAWriteThatHasStalled) {
   server.use_pool(1, kHugeBytes);
-  client.call(server.address, Lane::write);
+  client.call(server.address, TrafficClass::write);
   const auto reset = [&] {
     EXPECT_TRUE(server.sees([&] { return server.pool->available() == 0; }));
     server.loop.enter([&] { server.network->reset_busy(); });
@@ -271,8 +277,8 @@ TEST_P(CallsTest, AResetOfBusyConnectionsFreesTheBufferOfAWriteThatHasStalled) {
   };
   RealLoop::EndOfTurn reset_once_begun = after_first_write(client.loop, reset);
   const auto& call = client.loop.enter([&]() -> TestWorker::Call& {
-    auto& started =
-        client.start_on_loop(server.address, Lane::write, {"", Buffer::of(pattern(kHugeBytes))});
+    auto& started = client.start_on_loop(server.address, TrafficClass::write,
+                                         {"", Buffer::of(pattern(kHugeBytes))});
     reset_once_begun.schedule();
     return started;
   });
@@ -281,9 +287,9 @@ TEST_P(CallsTest, AResetOfBusyConnectionsFreesTheBufferOfAWriteThatHasStalled) {
 
 TEST_P(CallsTest, ACallbackMayDestroyItsOwnNetwork) {
   std::unique_ptr<Pending> last;
-  const auto& open = client.start(server.address, Lane::control, "hold");
+  const auto& open = client.start(server.address, TrafficClass::control, "hold");
   client.loop.enter([&] {
-    last = client.network->call(server.address, Lane::control, {}, {}, [&](const auto&) {
+    last = client.network->call(server.address, TrafficClass::control, {}, {}, [&](const auto&) {
       client.network.reset();
       last.reset();
     });
@@ -292,7 +298,7 @@ TEST_P(CallsTest, ACallbackMayDestroyItsOwnNetwork) {
 }
 
 TEST_P(CallsTest, AReplyArrivesIfItsWorkerStopsAfterAFlush) {
-  const auto& call = client.start(server.address, Lane::read, "hold");
+  const auto& call = client.start(server.address, TrafficClass::read, "hold");
   wait_until_held(1);
   server.loop.enter([&] {
     server.held[0].responder->reply({"", Buffer::of(pattern(kHugeBytes))});
@@ -307,7 +313,8 @@ TEST_P(CallsTest, ManyThreadsMayCallThroughOneLoop) {
     threads.emplace_back([&, thread] {
       for (size_t i = 0; i < 200; ++i) {
         const std::string payload = pattern(i * 300, thread);
-        ASSERT_TRUE(client.call(server.address, Lane::read, "", payload).payload == payload);
+        ASSERT_TRUE(client.call(server.address, TrafficClass::read, "", payload).payload ==
+                    payload);
       }
     });
   }

@@ -69,7 +69,7 @@ TEST_F(ConnectionsTest, ARestartedWorkerGetsItsPortBackAtOnce) {
 
 TEST_F(ConnectionsTest, AConnectionLostBeforeItsHandshakeEndsIsDialedAgain) {
   auto listener = RawSocket::listen();
-  const auto& call = client.start(RawSocket::address_of(listener), Lane::control, "");
+  const auto& call = client.start(RawSocket::address_of(listener), TrafficClass::control, "");
   for (int dropped = 0; dropped < 3; ++dropped) RawSocket(listener).receive_greeting();
   listener.close();
   EXPECT_THAT(client.result_of(call).error, HasSubstr("refused"));
@@ -82,7 +82,7 @@ TEST_F(ConnectionsTest, ACallOutlastsAShortageOfDescriptors) {
   getrlimit(RLIMIT_NOFILE, &limit);
   const rlimit none = {0, limit.rlim_max};
   setrlimit(RLIMIT_NOFILE, &none);
-  const auto& call = client.start(servers[0].address, Lane::control, "hello");
+  const auto& call = client.start(servers[0].address, TrafficClass::control, "hello");
   setrlimit(RLIMIT_NOFILE, &limit);
   EXPECT_EQ(client.result_of(call).head, "hello");
 }
@@ -90,7 +90,7 @@ TEST_F(ConnectionsTest, ACallOutlastsAShortageOfDescriptors) {
 TEST_F(ConnectionsTest, IdleConnectionsAreClosedAboveTheBoundButNoBusyOne) {
   start_servers(8);
   const size_t before = open_descriptors();
-  const auto& open = client.start(servers[0].address, Lane::read, "hold");
+  const auto& open = client.start(servers[0].address, TrafficClass::read, "hold");
   for (int round = 0; round < 3; ++round) {
     for (TestWorker& server : servers) ASSERT_EQ(client.call(server.address).error, "");
   }
@@ -107,11 +107,11 @@ TEST_F(ConnectionsTest, WhenAllAreBusyABlockWaitsButNotForEverAndControlDoesNot)
   auto listener = RawSocket::listen();  // It never accepts, so a call to it costs one descriptor.
   const std::string nobody = RawSocket::address_of(listener);
   const auto& waiting = client.loop.enter([&]() -> TestWorker::Call& {
-    client.start_on_loop(nobody, Lane::read, {});
-    client.start_on_loop(nobody, Lane::write, {});
-    auto& third = client.start_on_loop(servers[0].address, Lane::read, {"hello"});
+    client.start_on_loop(nobody, TrafficClass::read, {});
+    client.start_on_loop(nobody, TrafficClass::write, {});
+    auto& third = client.start_on_loop(servers[0].address, TrafficClass::read, {"hello"});
     EXPECT_EQ(open_descriptors(), before + 3);
-    client.start_on_loop(nobody, Lane::control, {});
+    client.start_on_loop(nobody, TrafficClass::control, {});
     EXPECT_EQ(open_descriptors(), before + 4);
     return third;
   });
@@ -155,7 +155,7 @@ TEST_F(ConnectionsTest, ABurstOfManyPeersAllGetThrough) {
       for (size_t i = 0; i < kPeers; ++i) {
         peers.push_back(listen_tcp(client.loop, kTestOptions));
         calls.push_back(
-            peers.back()->call(servers[0].address, Lane::control, {}, {},
+            peers.back()->call(servers[0].address, TrafficClass::control, {}, {},
                                [&](const auto& got) { answered += got.error.empty(); }));
       }
     });

@@ -48,7 +48,7 @@ class RawSocket {
     const tcp::Credentials credentials{.secret = secret};
     tcp::Handshake handshake(credentials);
     send(handshake.say());
-    const bool accepted = handshake.hear(receive_greeting()) == tcp::Verdict::accepted;
+    const bool accepted = handshake.hear(receive_greeting()) == tcp::HandshakeResult::accepted;
     send(handshake.say());
     return accepted;
   }

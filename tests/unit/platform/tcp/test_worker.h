@@ -93,32 +93,35 @@ struct TestWorker {
     });
   }
 
-  Call& start_on_loop(const std::string& to, Lane lane, Packet request, Buffer reply_space = {}) {
+  Call& start_on_loop(const std::string& to, TrafficClass traffic_class, Packet request,
+                      Buffer reply_space = {}) {
     Call& call = calls.emplace_back();
-    call.pending = network->call(
-        to, lane, std::move(request), std::move(reply_space), [&call](Network::Outcome outcome) {
-          call.pending.reset();
-          if (const Buffer& payload = outcome.reply.payload) {
-            EXPECT_EQ(outcome.reply.received_checksum, checksum(payload.span()));
-          }
-          call.result = {outcome.error, outcome.reply.head,
-                         std::string(outcome.reply.payload.view())};
-        });
+    call.pending =
+        network->call(to, traffic_class, std::move(request), std::move(reply_space),
+                      [&call](Network::Outcome outcome) {
+                        call.pending.reset();
+                        if (const Buffer& payload = outcome.reply.payload) {
+                          EXPECT_EQ(outcome.reply.received_checksum, checksum(payload.span()));
+                        }
+                        call.result = {outcome.error, outcome.reply.head,
+                                       std::string(outcome.reply.payload.view())};
+                      });
     EXPECT_FALSE(call.result) << "called back from inside the call";
     return call;
   }
-  Call& start(const std::string& to, Lane lane, std::string head, std::string payload = {}) {
+  Call& start(const std::string& to, TrafficClass traffic_class, std::string head,
+              std::string payload = {}) {
     return loop.enter([&]() -> Call& {
-      return start_on_loop(to, lane, {std::move(head), Buffer::of(std::move(payload))});
+      return start_on_loop(to, traffic_class, {std::move(head), Buffer::of(std::move(payload))});
     });
   }
   Result result_of(const Call& call) {
     if (!sees([&] { return call.result.has_value(); })) throw std::runtime_error("the call hangs");
     return *call.result;
   }
-  Result call(const std::string& to, Lane lane = Lane::control, std::string head = "hello",
-              std::string payload = {}) {
-    return result_of(start(to, lane, std::move(head), std::move(payload)));
+  Result call(const std::string& to, TrafficClass traffic_class = TrafficClass::control,
+              std::string head = "hello", std::string payload = {}) {
+    return result_of(start(to, traffic_class, std::move(head), std::move(payload)));
   }
 
   RealLoop loop;

@@ -26,7 +26,8 @@ void serve_reads(TestWorker& worker) {
 TestWorker::Call& start_read(TestWorker& client, const std::string& to, std::string head,
                              size_t space_bytes = kSmallReplyBytes) {
   return client.loop.enter([&]() -> TestWorker::Call& {
-    return client.start_on_loop(to, Lane::read, {.head = std::move(head), .is_idempotent = true},
+    return client.start_on_loop(to, TrafficClass::read,
+                                {.head = std::move(head), .is_idempotent = true},
                                 Buffer::of(std::string(space_bytes, 0)));
   });
 }
@@ -77,9 +78,9 @@ struct SmallReadsTest : testing::Test {
   /// Whether a read gets its answer although all connections are broken beneath it.
   bool reads_without_connection(TestWorker& from) {
     const TestWorker::Call& call = client.loop.enter([&]() -> TestWorker::Call& {
-      auto& started =
-          client.start_on_loop(from.address, Lane::read, {.head = "1024", .is_idempotent = true},
-                               Buffer::of(std::string(1024, 0)));
+      auto& started = client.start_on_loop(from.address, TrafficClass::read,
+                                           {.head = "1024", .is_idempotent = true},
+                                           Buffer::of(std::string(1024, 0)));
       client.network->keep_only({});
       return started;
     });
@@ -99,7 +100,7 @@ TEST_F(SmallReadsTest, ArriveIntactWhenThereAreMoreThanMayBeUnderWay) {
   const size_t first = client.calls.size();
   client.loop.enter([&] {
     for (size_t bytes = 0; bytes <= kSmallReplyBytes; ++bytes) {
-      client.start_on_loop(server.address, Lane::read,
+      client.start_on_loop(server.address, TrafficClass::read,
                            {.head = std::to_string(bytes), .is_idempotent = true},
                            Buffer::of(std::string(kSmallReplyBytes, 0)));
     }
@@ -135,12 +136,12 @@ TEST_F(SmallReadsTest, FailAsOtherCallsDo) {
 
 TEST_F(SmallReadsTest, OtherRequestsAreNeverDeliveredTwice) {
   client.loop.enter([&] {
-    client.start_on_loop(server.address, Lane::read, {.head = "hold"}, Buffer::of("room"));
+    client.start_on_loop(server.address, TrafficClass::read, {.head = "hold"}, Buffer::of("room"));
   });
   // This one is repeated only after the first would have been.
   start_read(client, other.address, "hold");
   ASSERT_TRUE(other.sees([&] { return other.held.size() == 2; }));
-  EXPECT_EQ(client.call(server.address, Lane::read, "1").error, "");
+  EXPECT_EQ(client.call(server.address, TrafficClass::read, "1").error, "");
   EXPECT_EQ(server.loop.enter([&] { return server.held.size(); }), 1);
 }
 

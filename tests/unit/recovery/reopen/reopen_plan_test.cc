@@ -53,15 +53,15 @@ TEST(ReopenPlan, RefusesEmptyFoldersAndMixedStores) {
 }
 
 TEST(ReopenPlan, WaitsForTheLongerOfTheOldLeaseAndTheNew) {
-  EXPECT_EQ(plan({disk("a", 3)}, 1s).record.lease_debt_ms(), 5000);
-  EXPECT_EQ(plan({disk("a", 3)}, 9s).record.lease_debt_ms(), 9000);
+  EXPECT_EQ(plan({disk("a", 3)}, 1s).record.old_lease_ms(), 5000);
+  EXPECT_EQ(plan({disk("a", 3)}, 9s).record.old_lease_ms(), 9000);
 }
 
-TEST(ReopenPlan, TakesTheRunAndTheSeatsFromTheLatestCopyOfTheLedger) {
+TEST(ReopenPlan, TakesTheRunAndTheIdentitiesFromTheLatestCopyOfTheLedger) {
   DiskSummary later = disk("b", 3);
   later.mutable_ledger()->set_generation(9);
   later.mutable_ledger()->set_run(5);
-  later.mutable_ledger()->add_seats()->set_machine("gone");
+  later.mutable_ledger()->add_identities()->set_machine("gone");
   const ReopenPlan chosen = plan({disk("a", 3), later, disk("c", 3)});
   EXPECT_EQ(chosen.record.run(), 5);
   EXPECT_GT(chosen.record.generation(), 9);

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
-#include "storage/codec/image.h"
+#include "storage/codec/encoded_block.h"
 #include "storage/store/frame.h"
 
 namespace epocharray::store {
@@ -18,7 +18,7 @@ inline Buffer block_of(Token token) {
   Buffer block = page_buffer(kTestBlockBytes);
   if (token == 0) return block;
   // The first word is the token. It also says how many bits of the others vary, and so whether the
-  // image takes one page or two, or is the block itself.
+  // encoded block takes one page or two, or is the block itself.
   const uint64_t varying = UINT64_MAX >> (token % 3 * 20);
   auto* words = reinterpret_cast<uint64_t*>(block.data());
   for (size_t index = 0; index < block.size() / sizeof *words; ++index) {

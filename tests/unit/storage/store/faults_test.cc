@@ -61,7 +61,7 @@ TEST_F(StoreFaults, ACompressedBlockIsHealedWithoutTouchingItsNeighbours) {
   for (const uint64_t block : {2, 3, 4}) EXPECT_EQ(read(block), kOnePage);
 }
 
-TEST_F(StoreFaults, BytesThatAreNoImageAreCorruptInSpiteOfTheirChecksum) {
+TEST_F(StoreFaults, BytesThatAreNoEncodedBlockAreCorruptInSpiteOfTheirChecksum) {
   const Buffer bytes = block_of(3).first(1000);
   wait(store->stage(BlockId{0}, bytes, checksum(bytes.span())));
   commit({.gained = extents(0, 1)});
@@ -173,7 +173,7 @@ TEST_F(StoreFaults, AFailedSyncIsFinal) {
   EXPECT_THROW(prepare(), DiskFailure);
   EXPECT_THROW(read(0), DiskFailure);
   EXPECT_THROW(stage(0, 1, 9), DiskFailure);
-  EXPECT_THROW(wait(store->settle()), DiskFailure);
+  EXPECT_THROW(wait(store->quiesce()), DiskFailure);
   restart();
   EXPECT_EQ(read(0), 7);
 }
@@ -222,8 +222,8 @@ TEST_F(StoreFaults, ANewHoleIsFoundAlthoughOurWritesHaveFilledAnOldOneOfItsSize)
   commit_numbered(2);
   restart();
   const uint64_t live = store->place_of(BlockId{0}).offset;
-  const uint64_t spare = live == kLabelSlot.bytes ? live + kTestBlockBytes : kLabelSlot.bytes;
-  disk.punch_hole("blocks", spare, kTestBlockBytes);
+  const uint64_t unused = live == kLabelSlot.bytes ? live + kTestBlockBytes : kLabelSlot.bytes;
+  disk.punch_hole("blocks", unused, kTestBlockBytes);
   commit();
   const uint64_t allocated_bytes = disk.allocated_bytes();
   stage(1, 1, 8);

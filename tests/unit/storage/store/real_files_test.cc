@@ -71,7 +71,7 @@ class RealFiles : public testing::TestWithParam<FileDiskOptions> {
     const BlockId block = *any_stored_block();
     EXPECT_THAT(corrupt_blocks(), testing::IsEmpty());
 
-    const StoreInspector::Place place = *StoreInspector(folder.path()).place_of(block);
+    const StoreInspector::FileRange place = *StoreInspector(folder.path()).place_of(block);
     std::fstream(place.file).seekp(static_cast<std::streamoff>(place.offset + place.bytes * 5 / 8))
         << "rotten";
     EXPECT_THAT(corrupt_blocks(), testing::ElementsAre(block));
@@ -98,7 +98,7 @@ TEST_P(RealFiles, KeepTheLastCommitThroughCrashes) {
 }
 
 TEST_P(RealFiles, InspectorFindsACorruptBlock) { expect_inspector_finds_corruption(false); }
-TEST_P(RealFiles, InspectorFindsACorruptImage) { expect_inspector_finds_corruption(true); }
+TEST_P(RealFiles, InspectorFindsACorruptEncodedBlock) { expect_inspector_finds_corruption(true); }
 
 INSTANTIATE_TEST_SUITE_P(Modes, RealFiles, all_disk_modes(), testing::PrintToStringParamName());
 

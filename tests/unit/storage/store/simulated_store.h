@@ -21,7 +21,7 @@ class SimulatedStore : public testing::Test {
     access.reset();
     disk.wipe();
     restart();
-    wait(store->adopt(kTestStore, kTestBlockBytes, {}, "new"));
+    wait(store->install_snapshot(kTestStore, kTestBlockBytes, {}, "new"));
   }
 
   /// A new process on the same disk.
@@ -48,8 +48,8 @@ class SimulatedStore : public testing::Test {
   }
 
   Task<> staging(uint64_t block, Token token) {
-    const Buffer image = compresses ? compressed(token) : block_of(token);
-    return store->stage(BlockId{block}, image, checksum(image.span()));
+    const Buffer encoded = compresses ? compressed(token) : block_of(token);
+    return store->stage(BlockId{block}, encoded, checksum(encoded.span()));
   }
   /// Stages `token` in the blocks from `first` on.
   void stage(uint64_t first, uint64_t count, Token token) {

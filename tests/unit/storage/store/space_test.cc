@@ -80,7 +80,7 @@ TEST_F(StoreSpace, WhileTheFileIsInUseLongRunsGoBackAtOnceAndShortOnesLater) {
   EXPECT_LE(store->allocated_bytes(), 20 * kExtentBytes + kOverheadBytes);
   EXPECT_LE(disk.counts.releases - releases_before, 15);
   wait(store->close());
-  EXPECT_EQ(store->spare_bytes(), 0);
+  EXPECT_EQ(store->unused_bytes(), 0);
 }
 
 TEST_F(StoreSpace, MuchSpaceGoesBackOnlyAfterAWhile) {
@@ -131,7 +131,8 @@ TEST_F(StoreSpace, AFullQuotaRefusesWritesButNotDrops) {
   expect_dropping_works(blocks);
 }
 
-// The quota is counted in whole blocks, so a short image can be refused while a page of it is left.
+// The quota is counted in whole blocks, so a short encoded block can be refused while a page of it
+// is left.
 TEST_F(StoreSpace, AFullQuotaIsNotTakenForAFullFileSystem) {
   compresses = true;
   for (uint64_t pages = 256; pages < 260; ++pages) {
@@ -170,7 +171,7 @@ TEST_F(StoreSpace, ThereIsRoomToDropEverythingWhereverTheLogStands) {
   }
 }
 
-// Images of these take one page and two.
+// Encoded blocks of these take one page and two.
 constexpr Token kShort = 2;
 constexpr Token kLong = 3;
 
@@ -197,8 +198,8 @@ TEST_F(StoreSpace, GapsAreGivenBackBeforeAWriteIsRefused) {
   }
   commit();
   settled_bytes();
-  ASSERT_GE(store->spare_bytes(), 4 * kExtentBytes);
-  const uint64_t free_bytes = options.quota_bytes - settled_bytes() + store->spare_bytes();
+  ASSERT_GE(store->unused_bytes(), 4 * kExtentBytes);
+  const uint64_t free_bytes = options.quota_bytes - settled_bytes() + store->unused_bytes();
   write_extents(100, free_bytes / kExtentBytes - 1, kLong);
   EXPECT_LE(settled_bytes(), options.quota_bytes);
   EXPECT_EQ(read(1), kShort);
@@ -260,7 +261,7 @@ TEST_F(StoreSpace, ALargeCheckpointIsRareAndComesBackWhole) {
   store->commit();
   snapshot = "small again";
   commit({.dropped = extents(0, 50'000)});
-  wait(store->settle());
+  wait(store->quiesce());
   store->checkpoint(snapshot);
   EXPECT_LE(settled_bytes(), kOverheadBytes);
 }

@@ -92,7 +92,7 @@ Task<> Workload::recover() {
   if (!model_.is_adopted || random_.percent(3)) {
     model_.is_adopted = false;
     model_.held = model_.maybe_sealed = {};
-    co_await store_->adopt(kTestStore, kTestBlockBytes, model_.commit, model_.metadata);
+    co_await store_->install_snapshot(kTestStore, kTestBlockBytes, model_.commit, model_.metadata);
     model_.is_adopted = true;
     co_return;
   }
@@ -187,8 +187,8 @@ Task<> Workload::rebuild(ExtentId extent) {
   std::array<Token, kExtentBlocks> tokens{};
   for (const uint32_t position : {0, 2, 31}) {
     const Token token = tokens[position] = random_.bits();
-    const Buffer image = image_of(token);
-    co_await store_->restore(block_at(extent, position), image, checksum(image.span()));
+    const Buffer encoded = encode(token);
+    co_await store_->restore(block_at(extent, position), encoded, checksum(encoded.span()));
   }
   model_.maybe_sealed[extent] = tokens;
   co_await store_->seal(extent);
@@ -259,7 +259,7 @@ void Workload::commit(const Store::Prepare& prepare, const Staged& staged) {
 }
 
 Task<> Workload::abort() {
-  co_await store_->settle();
+  co_await store_->quiesce();
   store_->rollback();
   model_.generation = next(model_.generation);
   learn_seals();
@@ -280,11 +280,11 @@ BlockId Workload::any_block_of(ExtentId extent) {
 
 Task<> Workload::stage(BlockId block, Token token) {
   if (token == 0) co_return store_->stage_zeros(block);
-  const Buffer image = image_of(token);
-  co_await store_->stage(block, image, checksum(image.span()));
+  const Buffer encoded = encode(token);
+  co_await store_->stage(block, encoded, checksum(encoded.span()));
 }
 
-Buffer Workload::image_of(Token token) const {
+Buffer Workload::encode(Token token) const {
   return plan_.compresses ? compressed(token) : block_of(token);
 }
 

@@ -40,7 +40,7 @@ class Workload {
     /// The process stops dead when so many disk requests have ended.
     uint64_t requests_until_crash = UINT64_MAX;
     uint64_t quota_bytes = 1 << 30;
-    /// Whether blocks are given as images of several lengths, or all as they are.
+    /// Whether blocks are given as encoded blocks of several lengths, or all as they are.
     bool compresses = false;
   };
   enum class Status { running, finished, crashed, disk_failed };
@@ -69,7 +69,7 @@ class Workload {
 
   ExtentId any_extent();
   BlockId any_block_of(ExtentId extent);
-  Buffer image_of(Token token) const;
+  Buffer encode(Token token) const;
   Task<> stage(BlockId block, Token token);
   Task<> short_wait();
 

@@ -35,7 +35,7 @@ inline void solve_scattered(Solver& solver, std::span<const Point> points,
   for (std::uint64_t index = 0; index < points.size(); ++index) {
     if (points[index].id % 2 == 0) chosen.emplace_back(points[index]).user = index;
   }
-  MemoryTree targets(chosen, {.leaf_points = kPatchPoints});
+  MemoryTree targets(chosen, {.leaf_points = kLeafPoints});
   std::vector<std::uint64_t> indices;
   for (const Point& point : targets.points()) indices.push_back(point.user);
   std::vector<Force> found(indices.size(), Force{{NAN, NAN, NAN}, NAN});

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Kernel kKernels[] = {Kernel::plummer, Kernel::spline};
 
-/// Checks about 200 points against direct sums. Returns the pairs of bunches for each point.
+/// Checks about 200 points against direct sums. Returns the pairs of groups for each point.
 double expect_accurate(std::span<const Point> input, const Settings& settings,
                        const Space& space = {},
                        InstructionSet instructions = instruction_sets().back()) {
@@ -23,7 +23,7 @@ double expect_accurate(std::span<const Point> input, const Settings& settings,
   for (std::size_t i = 0; i < found.size() && !space.periodic(); ++i) {
     EXPECT_NEAR(found[i].potential, exact[4 * i + 3], -3 * settings.accuracy * exact[4 * i + 3]);
   }
-  return 1.0 * solver.work().bunch_pairs / input.size();
+  return 1.0 * solver.work().group_pairs / input.size();
 }
 
 /// The potential and the acceleration of a unit mass, from the reference.

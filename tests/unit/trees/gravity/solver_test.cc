@@ -90,7 +90,7 @@ TEST(Solver, IsAccurateInEveryInstructionSet) {
   const auto points = generated(Distribution::clustered, 100'000);
   for (const InstructionSet instructions : instruction_sets()) {
     const Work work = expect_accurate(points, {.softening = 1e-6}, instructions).work;
-    EXPECT_LT(work.bunch_pairs, 5 * points.size()) << "that is close to direct summation";
+    EXPECT_LT(work.group_pairs, 5 * points.size()) << "that is close to direct summation";
     EXPECT_GT(work.close_points, 0);
     EXPECT_GT(work.weak_points, 0);
   }
@@ -109,7 +109,7 @@ TEST(Solver, FollowsTheAccuracySetting) {
   std::uint64_t coarser_work = 0;
   for (const double accuracy : {Settings::kCoarsestAccuracy, 1e-2, 1e-3, 1e-4, 1e-5}) {
     expect_accurate(clustered, {1e-6, accuracy});
-    const std::uint64_t work = expect_accurate(sphere, {0.02, accuracy}).work.bunch_pairs;
+    const std::uint64_t work = expect_accurate(sphere, {0.02, accuracy}).work.group_pairs;
     EXPECT_GT(work, coarser_work);
     coarser_work = work;
   }
@@ -164,7 +164,7 @@ TEST(Solver, AStarsPotentialIsThatOfItsPlanet) {
 TEST(Solver, MillionsOfIdenticalPoints) {
   auto points = made(2'000'000, [](Point& point, auto) { point.position = {0.1, 0.2, 0.3}; });
   for (const double softening : {0.0, 1e-6}) {
-    EXPECT_LT(expect_accurate(points, {softening}).work.bunch_pairs, points.size());
+    EXPECT_LT(expect_accurate(points, {softening}).work.group_pairs, points.size());
   }
 }
 
@@ -185,7 +185,7 @@ TEST(Solver, CopiesOfPointsWithinTheSoftening) {
       point.position = sites[static_cast<std::size_t>(uniform() * places)].position;
     });
     for (double softening = 1e-6; softening < 1; softening *= 3) {
-      expect_accurate(points, {softening}, instruction_sets().back(), kPatchPoints / 2);
+      expect_accurate(points, {softening}, instruction_sets().back(), kLeafPoints / 2);
     }
   }
 }
@@ -304,7 +304,7 @@ TEST(Solver, PartOfAClumpOnTheRimOfACell) {
       if (is_heavy) point.mass *= 1000;
     });
     for (const InstructionSet instructions : instruction_sets()) {
-      expect_accurate(points, {.softening = 1e-2}, instructions, kPatchPoints / 2);
+      expect_accurate(points, {.softening = 1e-2}, instructions, kLeafPoints / 2);
     }
   }
 }
@@ -444,7 +444,7 @@ Work solve_far_apart(MemoryTree& tree, std::uint64_t stride, std::uint32_t leaf_
 
 TEST(Solver, FarApartTargetsDoNotOpenAllTheirSourcesAtOnce) {
   MemoryTree tree(generated(Distribution::uniform, 300'000), tree_shape());
-  EXPECT_EQ(solve_far_apart(tree, 1200, kPatchPoints).wide_patches, 1);
+  EXPECT_EQ(solve_far_apart(tree, 1200, kLeafPoints).wide_leaves, 1);
 }
 
 TEST(Solver, ACallThatNeedsMoreNodesThanFitIsSplit) {
@@ -456,11 +456,11 @@ TEST(Solver, ALoneWalkOverTheWholeTreeSeldomWaitsAndStaysInItsMemory) {
   SlowTree tree(generated(Distribution::uniform, 300'000), {16, tree_shape().summarizer});
   tree.delivers_with_each_wait = true;
   std::vector<std::byte> memory(CellCache::memory_bytes());
-  const auto expand = [](const Cell& patch, std::span<const SourcePoint>, const Units&, Cell* cells,
-                         Bunch*) {
-    cells[0] = patch;  // All of its mass at its centre.
+  const auto expand = [](const Cell& leaf, std::span<const SourcePoint>, const Units&, Cell* cells,
+                         Group*) {
+    cells[0] = leaf;  // All of its mass at its centre.
     cells[0].radius = 0;
-    cells[1] = {.node = patch.node};
+    cells[1] = {.node = leaf.node};
   };
   CellCache cells(tree, {}, expand, memory);
   const Softening softening = cells.softening_for(0);

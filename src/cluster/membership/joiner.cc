@@ -1,0 +1,86 @@
+#include "cluster/membership/joiner.h"
+
+#include <fmt/format.h>
+
+#include "cluster/membership/reach.h"
+#include "cluster/membership/timeouts.h"
+#include "ledger/record/exclusion.h"
+#include "ledger/record/transitions.h"
+
+namespace epocharray {
+namespace {
+
+using namespace std::chrono_literals;
+using Record = wire::LedgerRecord;
+
+}  // namespace
+
+Task<> Joiner::ask_to_join() {
+  const Generation generation{ledger_.record().generation()};
+  back_off_if_excluded();
+  if (is_backing_off()) co_return;
+
+  co_await try_links();
+  const LedgerClient::Change change = [&](Record& record) {
+    if (!is_running(record, generation) ||
+        !request_to_join(record, context_.settings, unreached_.empty())) {
+      return false;
+    }
+    context_.counters.add(Counter::join_requests);
+    return true;
+  };
+  co_await ledger_.update(change);
+}
+
+void Joiner::back_off_if_excluded() {
+  const Generation generation{ledger_.record().generation()};
+  const uint32_t backoffs = backoffs_of(ledger_.record(), context_.settings.name);
+  if (backoffs == 0 || std::exchange(excluded_from_, generation) == generation) return;
+  const Duration back_off =
+      context_.settings.failure_timeout * (1 << std::min(backoffs, kMaxBackOffDoublings));
+  back_off_until_ = context_.loop.now() + back_off;
+  context_.counters.add(Counter::exclusions);
+  context_.log(fmt::format("excluded after repeated failures; trying again in {:.0f} s",
+                           std::chrono::duration<double>(back_off).count()));
+}
+
+/// Later tries are only of those that were silent: in a large, busy job somebody always is.
+Task<> Joiner::try_links() {
+  const Generation generation{ledger_.record().generation()};
+  if (std::exchange(tried_links_in_, generation) != generation) {
+    unreached_ = co_await find_silent_machines(context_, network_, ledger_.record());
+    if (unreached_.empty()) co_return;
+    context_.log(
+        fmt::format("{} of the job's machines don't answer; joining later", unreached_.size()));
+  } else {
+    if (unreached_.empty() || context_.loop.now() < next_try_of_links_) co_return;
+    const Duration limit = shortest_window(ledger_.record(), context_.settings) * 2 / 3;
+    unreached_ = co_await find_silent(context_, network_, unreached_, limit);
+  }
+  next_try_of_links_ = context_.loop.now() + context_.settings.failure_timeout / 2;
+}
+
+Task<bool> Joiner::members_are_gone(Duration pause) {
+  const Generation generation{ledger_.record().generation()};
+  const uint64_t liveness_probe = ledger_.record().liveness_probe();
+  if (ledger_.record().state() != Record::RUNNING) co_return false;
+  liveness_probe_age_ = std::exchange(liveness_probe_, liveness_probe) == liveness_probe
+                            ? liveness_probe_age_ + pause
+                            : 0s;
+  if (liveness_probe_age_ < 2 * context_.settings.failure_timeout) co_return false;
+  if (liveness_probe != 0) {
+    context_.counters.add(Counter::liveness_probes_unanswered);
+    co_return true;
+  }
+
+  liveness_probe_age_ = 0s;
+  const LedgerClient::Change ask = [&](Record& record) {
+    if (!is_running(record, generation) || record.liveness_probe() != 0) return false;
+    record.set_liveness_probe(context_.loop.random() | 1);
+    return true;
+  };
+  co_await ledger_.update(ask);
+  co_return false;
+}
+
+}  // namespace epocharray

@@ -1,0 +1,46 @@
+// What a worker does while a generation is running without it.
+#pragma once
+
+#include <set>
+
+#include "io/network.h"
+#include "ledger/record/ledger_client.h"
+
+namespace epocharray {
+
+/// It costs the job no abort: it notes its name in the ledger, and the next commit lets it in.
+/// Both tasks take one step, going by the record as last read, and are called again and again.
+class Joiner {
+ public:
+  Joiner(Context& context, LedgerClient& ledger, Network& network)
+      : context_(context), ledger_(ledger), network_(network) {}
+
+  Task<> ask_to_join();
+  /// A worker that was excluded stays out of all lists for a while, and longer with each back-off.
+  bool is_backing_off() const { return context_.loop.now() < back_off_until_; }
+
+  /// If all members die, only a joiner is left to start a view change. It asks through the
+  /// ledger, by a *liveness probe*, since one that merely can't reach the members must not abort
+  /// them. `pause` is the time between calls, so an outage of the ledger is not held against them.
+  Task<bool> members_are_gone(Duration pause);
+
+ private:
+  void back_off_if_excluded();
+  Task<> try_links();
+
+  Context& context_;
+  LedgerClient& ledger_;
+  Network& network_;
+
+  Generation excluded_from_{};
+  Time back_off_until_{};
+
+  Generation tried_links_in_{};
+  std::set<std::string> unreached_;  // The addresses that have not answered.
+  Time next_try_of_links_{};
+
+  uint64_t liveness_probe_ = 0;    // The last one seen, or 0 for none,
+  Duration liveness_probe_age_{};  // and for how long this worker has been seeing it.
+};
+
+}  // namespace epocharray

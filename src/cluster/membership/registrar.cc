@@ -1,0 +1,143 @@
+#include "cluster/membership/registrar.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <map>
+#include <set>
+
+#include "cluster/membership/reach.h"
+#include "cluster/membership/timeouts.h"
+#include "ledger/record/exclusion.h"
+#include "ledger/record/retry_limit.h"
+#include "ledger/record/transitions.h"
+
+namespace epocharray {
+namespace {
+
+using Record = wire::LedgerRecord;
+
+constexpr int kSlotsPerWindow = 30;
+
+/// Empty if all run the same build.
+std::string describe_odd_builds(std::span<const wire::Registration> registrations) {
+  std::map<uint32_t, std::set<std::string>> machines;
+  for (const wire::Registration& registration : registrations) {
+    machines[registration.build()].insert(registration.identity().machine());
+  }
+  if (machines.size() == 1) return "";
+  std::string text =
+      "warning: the workers run different builds, which may not give the same answers";
+  for (const auto& [build, names] : machines) {
+    text += fmt::format("; {:08x} on {}", build, *names.begin());
+    if (names.size() > 1) text += fmt::format(" and {} more", names.size() - 1);
+  }
+  return text;
+}
+
+}  // namespace
+
+Task<> Registrar::advance(bool has_commit) {
+  const uint64_t generation = ledger_.record().generation();
+  if (opening_.generation != generation) {
+    const Time now = context_.loop.now();
+    const Duration pause = pause_before_retry(ledger_.record(), context_.settings);
+    if (now < ledger_.generation_seen_at() + pause) co_return;
+    wire::Registration registration = own_registration(has_commit);
+    const wire::Member* listed = find_member(ledger_.record(), context_.settings.name);
+    if (listed != nullptr && registered_for_ != Generation{generation} &&
+        is_in_repeated_partition(ledger_.record(), listed->worker())) {
+      const auto silent = co_await find_silent_machines(context_, network_, ledger_.record());
+      registration.mutable_member()->set_unreached(silent.size());
+    }
+    registered_for_ = Generation{generation};
+    const bool posted = co_await ledger_.try_post(registration);
+    if (!posted) co_return;
+    opening_ = {generation, now, now + time_to_first_look(), now};
+  }
+  if (context_.loop.now() >= opening_.next_look) co_await try_closing();
+}
+
+wire::Registration Registrar::own_registration(bool has_commit) const {
+  const Settings& settings = context_.settings;
+  wire::Registration registration;
+  registration.set_store(ledger_.record().store());
+  registration.set_incarnation(ledger_.record().incarnation().id());
+  registration.set_generation(ledger_.record().generation());
+  registration.mutable_identity()->set_name(settings.name);
+  registration.mutable_identity()->set_machine(settings.machine);
+  registration.mutable_member()->set_address(network_.address());
+  registration.mutable_member()->set_process(process_);
+  registration.mutable_member()->set_has_commit(has_commit);
+  registration.mutable_member()->set_shared_memory(settings.shared_memory);
+  registration.set_launch(settings.launch);
+  registration.set_resume(settings.resume);
+  registration.set_build(settings.build);
+  return registration;
+}
+
+/// Anyone may finish the view change, but if all read all registrations the ledger would drown. So
+/// they take turns, and the later ones only ever act if the earlier ones are gone.
+Duration Registrar::time_to_first_look() const {
+  const auto order = static_cast<double>(closing_order());
+  const double windows = std::max(std::log2(1 + order) / 4, order / kSlotsPerWindow);
+  return std::chrono::duration_cast<Duration>(window() * windows);
+}
+
+Task<> Registrar::try_closing() {
+  const uint64_t generation = opening_.generation;
+  const std::vector<wire::Registration> registrations = co_await ledger_.registrations(generation);
+  const Settings& settings = context_.settings;
+  const std::vector<wire::Registration> joining =
+      eligible(ledger_.record(), registrations, settings);
+  const Time now = context_.loop.now();
+  opening_.next_look = now + window() * closing_order() / kSlotsPerWindow;
+  if (joining.empty()) {
+    opening_.generation = 0;  // The registry was out of reach or has been lost: post again.
+    co_return;
+  }
+  if (registrations.size() > opening_.arrivals) {
+    // The first look says nothing about when those workers arrived.
+    if (opening_.arrivals > 0) opening_.last_arrival = now;
+    opening_.arrivals = registrations.size();
+  }
+
+  const Duration limit = registration_window(ledger_.record(), registrations, settings);
+  // While workers are still trickling in, the hosts are slow and not dead.
+  const bool waited = now - opening_.since >= limit && now - opening_.last_arrival >= window() / 3;
+  const bool is_complete = all_registered(ledger_.record(), registrations, settings) ||
+                           (now - opening_.since >= grace_for_silent(settings) &&
+                            all_but_silent_registered(ledger_.record(), registrations, settings));
+  if (!waited && !is_complete) co_return;
+
+  if (!continues_job(ledger_.record(), registrations, settings) &&
+      joining.size() < settings.expected_workers) {
+    context_.log(fmt::format("warning: only {} of {} workers joined within the start timeout",
+                             joining.size(), settings.expected_workers));
+  }
+  const LedgerClient::Change change = [&](Record& record) {
+    if (record.state() != Record::OPEN || record.generation() != generation) return false;
+    finish_view_change(record, joining, settings, context_.loop.random());
+    return true;
+  };
+  co_await ledger_.update(change);
+  if (const std::string odd = describe_odd_builds(joining); !odd.empty()) context_.log(odd);
+}
+
+Duration Registrar::window() const { return shortest_window(ledger_.record(), context_.settings); }
+
+/// By rank, but nobody waits for the turns of a machine that has fallen silent.
+size_t Registrar::closing_order() const {
+  const Record& record = ledger_.record();
+  const wire::Member* silent = silent_member(record);
+  const std::string* skipped =
+      silent != nullptr ? &worker_id_of(record, *silent).machine() : nullptr;
+  size_t order = 0;
+  for (const wire::Member& member : record.members()) {
+    if (member.process() == process_) return order;
+    if (skipped == nullptr || worker_id_of(record, member).machine() != *skipped) ++order;
+  }
+  return context_.settings.start_order;
+}
+
+}  // namespace epocharray

@@ -1,0 +1,130 @@
+#include "cluster/membership/timeouts.h"
+
+#include <algorithm>
+#include <bit>
+#include <set>
+
+namespace epocharray {
+namespace {
+
+/// More than it takes to exclude one side of a cut, which should not be slowed down.
+constexpr uint32_t kTimeoutAbortsPerDoubling = 4;
+constexpr uint32_t kMaxDoublings = 3;
+/// Each doubling beyond this adds a window.
+constexpr unsigned kFewWorkers = 16;
+
+std::set<std::string_view> names_in(std::span<const wire::Registration> registrations) {
+  std::set<std::string_view> names;
+  for (const wire::Registration& registration : registrations)
+    names.insert(registration.identity().name());
+  return names;
+}
+
+size_t machines_with_missing_members(const wire::LedgerRecord& record,
+                                     const std::set<std::string_view>& present) {
+  std::set<std::string_view> machines;
+  for (const wire::Member& member : record.members()) {
+    const wire::Identity& identity = worker_id_of(record, member);
+    if (!present.contains(identity.name())) machines.insert(identity.machine());
+  }
+  return machines.size();
+}
+
+bool joiners_are_in(const wire::LedgerRecord& record, const std::set<std::string_view>& present) {
+  return std::ranges::all_of(record.waiting(),
+                             [&](const std::string& name) { return present.contains(name); });
+}
+
+size_t count_of_job(const wire::LedgerRecord& record,
+                    std::span<const wire::Registration> registrations) {
+  return std::ranges::count_if(registrations, [&](const wire::Registration& registration) {
+    return is_of_job(record, registration.launch());
+  });
+}
+
+/// One machine can be done without. Two may well have both copies of something, so that closing
+/// early would gain nothing; and the more workers there are, the likelier that some are just slow.
+Duration recovery_window(const wire::LedgerRecord& record,
+                         std::span<const wire::Registration> registrations,
+                         const Settings& settings) {
+  const Duration window = shortest_window(record, settings);
+  if (machines_with_missing_members(record, names_in(registrations)) <= 1) return window;
+  return window * std::max<int>(1, std::bit_width(unsigned(record.members_size()) / kFewWorkers));
+}
+
+}  // namespace
+
+Duration silence_timeout(const wire::LedgerRecord& record, const Settings& settings) {
+  const uint32_t doublings =
+      std::min(record.timeout_aborts() / kTimeoutAbortsPerDoubling, kMaxDoublings);
+  return settings.failure_timeout * (1 << doublings);
+}
+
+Duration shortest_window(const wire::LedgerRecord& record, const Settings& settings) {
+  return silence_timeout(record, settings) * 3 / 5;
+}
+
+bool all_registered(const wire::LedgerRecord& record,
+                    std::span<const wire::Registration> registrations, const Settings& settings) {
+  if (!continues_job(record, registrations, settings) &&
+      (registrations.size() < settings.expected_workers ||
+       count_of_job(record, registrations) > 0)) {
+    return false;
+  }
+  const std::set<std::string_view> present = names_in(registrations);
+  return machines_with_missing_members(record, present) == 0 && joiners_are_in(record, present);
+}
+
+const wire::Member* silent_member(const wire::LedgerRecord& record) {
+  if (record.suspicions_size() != 1) return nullptr;
+  const wire::Suspicion& suspicion = record.suspicions(0);
+  if (!suspicion.was_silent() || suspicion.generation() != record.generation()) return nullptr;
+  const auto found =
+      std::ranges::find(record.members(), suspicion.suspected(), &wire::Member::worker);
+  return found == record.members().end() ? nullptr : &*found;
+}
+
+bool all_but_silent_registered(const wire::LedgerRecord& record,
+                               std::span<const wire::Registration> registrations,
+                               const Settings& settings) {
+  const wire::Member* silent = silent_member(record);
+  if (silent == nullptr || !continues_job(record, registrations, settings)) return false;
+  const std::set<std::string_view> present = names_in(registrations);
+  const std::string& machine = worker_id_of(record, *silent).machine();
+  // If one of that machine's workers is here, the others are only slow.
+  const bool machine_is_up =
+      std::ranges::any_of(registrations, [&](const wire::Registration& registration) {
+        return registration.identity().machine() == machine;
+      });
+  for (const wire::Member& member : record.members()) {
+    const wire::Identity& identity = worker_id_of(record, member);
+    const bool is_excused = &member == silent || (!machine_is_up && identity.machine() == machine);
+    if (!is_excused && !present.contains(identity.name())) return false;
+  }
+  return joiners_are_in(record, present);
+}
+
+/// A worker that its parent has let down reads the ledger every twentieth of the timeout.
+Duration grace_for_silent(const Settings& settings) {
+  return Duration(settings.failure_timeout) / 14;
+}
+
+Duration registration_window(const wire::LedgerRecord& record,
+                             std::span<const wire::Registration> registrations,
+                             const Settings& settings) {
+  if (continues_job(record, registrations, settings))
+    return recovery_window(record, registrations, settings);
+  // This list would end the last job. If that job has not ended by itself, its workers may be
+  // alive, and need time to notice that the list is open.
+  const Duration to_registration = 2 * settings.failure_timeout;
+  const size_t of_job = count_of_job(record, registrations);
+  const bool are_all_here = registrations.size() - of_job >= settings.expected_workers;
+  const Duration window = are_all_here ? to_registration + shortest_window(record, settings)
+                                       : Duration(settings.start_timeout);
+  if (of_job == 0) return window;
+  // If those that have registered are alive, they must get to finish the view change first, however
+  // short this worker's start timeout is.
+  return std::max(window, to_registration + recovery_window(record, registrations, settings));
+}
+
+}  // namespace epocharray

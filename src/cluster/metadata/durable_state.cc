@@ -1,0 +1,117 @@
+#include "cluster/metadata/durable_state.h"
+
+#include <fmt/format.h>
+
+#include "epocharray/errors.hpp"
+#include "ledger/record/incarnation.h"
+
+namespace epocharray {
+
+DurableState::DurableState(Context& context, std::unique_ptr<Store> store, uint32_t block_bytes)
+    : context_(context), store_(std::move(store)), metadata_(block_bytes) {
+  if (const std::string damage = store_->damage(); !damage.empty()) context_.log(damage);
+  if (store_->id() == StoreId::none) return;
+  const Store::Metadata found = store_->take_metadata();
+  metadata_ = Metadata(store_->block_bytes(), found.snapshot);
+  for (const std::string& delta : found.deltas) metadata_.apply(wire::parse<wire::Delta>(delta));
+  prepared_ = wire::parse<wire::Delta>(found.prepared_delta);
+}
+
+void DurableState::check_belongs_to(const wire::LedgerRecord& record) const {
+  const std::string& folder = context_.settings.data_folder;
+  if (raw(store_->id()) != record.store()) {
+    throw UsageError(fmt::format(
+        "{} belongs to another store ({:016x}) than the ledger does ({:016x}); nothing was erased",
+        folder, raw(store_->id()), record.store()));
+  }
+  const Stamp mine = store_->committed();
+  if (incarnation().id() != record.incarnation().id()) {
+    const std::string why =
+        why_not_replaceable(incarnation(), commit_id(incarnation(), mine), record.incarnation());
+    if (why.empty()) return;
+    throw UsageError(fmt::format("{} {}; nothing was erased", folder, why));
+  }
+  const Stamp theirs = wire::last_commit(record);
+  if ((mine.epoch >= theirs.epoch && mine != theirs) ||
+      raw(store_->prepared().value_or(mine).generation) > record.generation()) {
+    throw UsageError(fmt::format(
+        "{} (epoch {}) knows of later events than the ledger (epoch {}) does. Was the ledger "
+        "restored from a backup? Nothing was erased",
+        folder, raw(mine.epoch), raw(theirs.epoch)));
+  }
+}
+
+bool DurableState::reconcile(const wire::LedgerRecord& record) {
+  if (store_->id() == StoreId::none) return false;
+  check_belongs_to(record);
+  const std::optional<Stamp> prepared = store_->prepared();
+  if (prepared && commit_id(incarnation(), *prepared) == last_commit_id(record)) {
+    context_.counters.add(Counter::commits_learned_from_ledger);
+    commit();
+  } else if (!prepared) {
+    store_->rollback();
+  } else if (raw(prepared->generation) < record.generation() ||
+             incarnation().id() != record.incarnation().id()) {
+    // Only now is it certain that the old root's swap will never land.
+    context_.counters.add(Counter::prepares_dropped);
+    store_->rollback();
+  }
+  return has_last_commit(record);
+}
+
+bool DurableState::has_last_commit(const wire::LedgerRecord& record) const {
+  return raw(store_->id()) == record.store() &&
+         commit_id(incarnation(), store_->committed()) == last_commit_id(record);
+}
+
+Task<> DurableState::install_snapshot(const wire::LedgerRecord& record, std::string snapshot) {
+  // After this wait the store goes on with its part even if this task is cancelled, so the metadata
+  // and the store change together.
+  co_await store_->quiesce();
+  metadata_ = Metadata(metadata_.block_bytes(), std::exchange(snapshot, {}));
+  metadata_.set_ledger(copy_for_disk(record, context_.settings.machine));
+  is_ledger_copy_durable_ = true;
+  co_await store_->install_snapshot(StoreId{record.store()}, metadata_.block_bytes(),
+                                    wire::last_commit(record), metadata_.snapshot());
+}
+
+Task<> DurableState::copy_ledger(const wire::LedgerRecord& record) {
+  EA_CHECK(has_last_commit(record));
+  wire::LedgerCopy copy = copy_for_disk(record, context_.settings.machine);
+  if (is_ledger_copy_durable_ && !differ(copy, metadata_.ledger())) co_return;
+  is_ledger_copy_durable_ = false;
+  metadata_.set_ledger(std::move(copy));
+  co_await store_->replace_snapshot(metadata_.snapshot());
+  is_ledger_copy_durable_ = true;
+}
+
+Task<> DurableState::prepare(Stamp commit, wire::Delta delta, std::vector<ExtentId> gained,
+                             std::vector<ExtentId> dropped) {
+  EA_CHECK(commit.epoch == next(store_->committed().epoch) && !store_->prepared());
+  prepared_ = std::move(delta);
+  Store::Prepare record{commit, std::move(gained), std::move(dropped),
+                        prepared_.SerializeAsString()};
+  co_await store_->prepare(std::move(record));
+  // Old and new versions are both on the disk now.
+  context_.counters.set(Counter::prepared_disk_bytes, store_->allocated_bytes());
+  context_.counters.raise_to(Counter::peak_disk_bytes, store_->allocated_bytes());
+}
+
+void DurableState::commit() {
+  store_->commit();
+  metadata_.apply(prepared_);
+  last_outcome_ = std::move(*prepared_.mutable_outcome());
+  prepared_ = {};
+  ++commits_;
+  is_confirmed_ = false;
+  context_.counters.add(Counter::syncs);
+  checkpoint_if_wanted();
+}
+
+void DurableState::checkpoint_if_wanted() {
+  if (!store_->wants_checkpoint()) return;
+  context_.counters.add(Counter::checkpoints);
+  store_->checkpoint(metadata_.snapshot());
+}
+
+}  // namespace epocharray

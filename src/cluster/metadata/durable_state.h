@@ -1,0 +1,57 @@
+// This worker's copy of the last commit: its store, and the metadata that the store keeps.
+#pragma once
+
+#include "cluster/metadata/metadata.h"
+#include "io/context.h"
+#include "storage/store/store.h"
+
+namespace epocharray {
+
+/// Moves the two from one commit to the next together, and keeps them in line with the ledger.
+class DurableState {
+ public:
+  /// `block_bytes` is the ledger's.
+  DurableState(Context& context, std::unique_ptr<Store> store, uint32_t block_bytes);
+
+  Store& store() { return *store_; }
+  const Metadata& metadata() const { return metadata_; }
+
+  /// Commits or drops what is prepared, if the record says which. Returns whether this disk is then
+  /// at the record's last commit. Throws UsageError, and changes nothing, if the disk is another
+  /// store's or is ahead of the ledger.
+  bool reconcile(const wire::LedgerRecord& record);
+  bool has_last_commit(const wire::LedgerRecord& record) const;
+  /// Starts over at the record's last commit, holding nothing.
+  Task<> install_snapshot(const wire::LedgerRecord& record, std::string snapshot);
+  /// For a disk at the record's last commit: brings its copy of the record up to date, durably.
+  /// After a reopening, this is what moves the disk to the new incarnation.
+  Task<> copy_ledger(const wire::LedgerRecord& record);
+
+  Task<> prepare(Stamp commit, wire::Delta delta, std::vector<ExtentId> gained,
+                 std::vector<ExtentId> dropped);
+  void commit();
+  /// Replaces the manifest's log by a checkpoint, in the background, if the store wants that.
+  void checkpoint_if_wanted();
+
+  /// How often `commit` has run, and the outcome of the last time.
+  uint64_t commits() const { return commits_; }
+  const wire::Outcome& last_outcome() const { return last_outcome_; }
+  /// Whether that commit is known to be recorded on two machines (commit_confirmation.h).
+  bool is_confirmed() const { return is_confirmed_; }
+  void note_confirmed() { is_confirmed_ = true; }
+
+ private:
+  const wire::Incarnation& incarnation() const { return metadata_.ledger().incarnation(); }
+  void check_belongs_to(const wire::LedgerRecord& record) const;
+
+  Context& context_;
+  std::unique_ptr<Store> store_;
+  Metadata metadata_;
+  wire::Delta prepared_;
+  uint64_t commits_ = 0;
+  wire::Outcome last_outcome_;
+  bool is_confirmed_ = false;
+  bool is_ledger_copy_durable_ = true;
+};
+
+}  // namespace epocharray

@@ -1,0 +1,137 @@
+#include "data/write/dirty_blocks.h"
+
+namespace epocharray {
+namespace {
+
+/// How many deferred dirty blocks go out each time that the cache is found full.
+constexpr size_t kReliefFrames = 8;
+
+}  // namespace
+
+DirtyBlocks::DirtyBlocks(Loop& loop, Cache& cache, Options options)
+    : cache_(cache), options_(std::move(options)), became_due_(loop) {}
+
+bool DirtyBlocks::add(Cache::Entry& entry, Interval bytes) {
+  DirtyBlock& dirty = dirty_blocks_[entry.block];
+  dirty.block = entry.block;
+  heap_bytes_ -= dirty.unsent.heap_bytes();
+  dirty.unsent.add(bytes);
+  heap_bytes_ += dirty.unsent.heap_bytes();
+  if (!std::exchange(entry.dirty, true)) ++dirty_frames_;
+  if (!cache_.is_visible(entry) && is_whole(dirty)) cache_.make_visible(entry);
+  enqueue(dirty);
+  return is_whole(dirty);
+}
+
+void DirtyBlocks::reconsider(ExtentId extent) {
+  for (uint32_t position = 0; position < kExtentBlocks; ++position) {
+    const auto found = dirty_blocks_.find(block_at(extent, position));
+    if (found != dirty_blocks_.end()) enqueue(found->second);
+  }
+}
+
+void DirtyBlocks::forget(BlockId block) {
+  const auto found = dirty_blocks_.find(block);
+  if (found == dirty_blocks_.end()) return;
+  dequeue(found->second);
+  if (!take_unsent(found->second).empty()) --dirty_frames_;
+  if (!found->second.in_flight) dirty_blocks_.erase(found);
+}
+
+IntervalSet DirtyBlocks::unsent(BlockId block) const {
+  const auto found = dirty_blocks_.find(block);
+  return found == dirty_blocks_.end() ? IntervalSet() : found->second.unsent;
+}
+
+bool DirtyBlocks::is_in_flight(BlockId block) const {
+  const auto found = dirty_blocks_.find(block);
+  return found != dirty_blocks_.end() && found->second.in_flight;
+}
+
+/// Unfinished blocks leave some of the cache to the parts that this worker collects for others.
+bool DirtyBlocks::is_overfull() const {
+  const size_t most_frames =
+      finished_.empty() ? cache_.frames() / 8 * 5 : options_.max_backlog_blocks;
+  return heap_bytes_ > options_.max_heap_bytes || dirty_frames_ > most_frames;
+}
+
+bool DirtyBlocks::relieve() {
+  frames_wanted_ = kReliefFrames;
+  finished_.splice(finished_.end(), batching_);
+  became_due_.notify_all();
+  return !finished_.empty() || !deferred_.empty() || flights_ > 0;
+}
+
+void DirtyBlocks::drain() {
+  is_draining_ = true;
+  became_due_.notify_all();
+}
+
+DirtyBlocks::DirtyBlock* DirtyBlocks::next_due() {
+  if (!finished_.empty()) return &finished_.front();
+  const bool is_pressed = is_draining_ || frames_wanted_ > 0 ||
+                          dirty_frames_ > cache_.frames() / 2 ||
+                          heap_bytes_ > options_.max_heap_bytes / 2;
+  Queue& next = batching_.empty() ? deferred_ : batching_;
+  return is_pressed && !next.empty() ? &next.front() : nullptr;
+}
+
+size_t DirtyBlocks::due_in_extent() const {
+  size_t count = 0;
+  for (const DirtyBlock& dirty : finished_) {
+    if (extent_of(dirty.block) != extent_of(finished_.front().block)) break;
+    ++count;
+  }
+  return count;
+}
+
+IntervalSet DirtyBlocks::begin_flight(DirtyBlock& dirty) {
+  EA_CHECK(!dirty.in_flight && !dirty.unsent.empty() && dirty_frames_ > 0);
+  dequeue(dirty);
+  dirty.in_flight = true;
+  cache_.make_clean(*cache_.find(dirty.block));
+  --dirty_frames_;
+  ++flights_;
+  if (frames_wanted_ > 0) --frames_wanted_;
+  return take_unsent(dirty);
+}
+
+void DirtyBlocks::end_flight(DirtyBlock& dirty) {
+  EA_CHECK(dirty.in_flight && flights_ > 0);
+  --flights_;
+  dirty.in_flight = false;
+  if (dirty.unsent.empty()) {
+    dirty_blocks_.erase(BlockId(dirty.block));
+  } else {
+    enqueue(dirty);
+  }
+}
+
+void DirtyBlocks::enqueue(DirtyBlock& dirty) {
+  if (dirty.in_flight) return;
+  dequeue(dirty);
+  (is_whole(dirty) && options_.is_finished(dirty.block) ? batching_ : deferred_).push_back(dirty);
+  // A burst ends with its extent, since the next one's blocks will probably go to other replicas.
+  if (batching_.size() >= options_.burst_blocks ||
+      position_in_extent(dirty.block) == kExtentBlocks - 1) {
+    finished_.splice(finished_.end(), batching_);
+  }
+  if (next_due() != nullptr) became_due_.notify_all();
+}
+
+/// A miss may be waiting for the frame of a finished dirty block. If the last of those is taken
+/// back, no flush is coming to wake it.
+void DirtyBlocks::dequeue(DirtyBlock& dirty) {
+  const bool was_behind = is_behind();
+  dirty.unlink();
+  if (was_behind && !is_behind()) cache_.notify();
+}
+
+IntervalSet DirtyBlocks::take_unsent(DirtyBlock& dirty) {
+  heap_bytes_ -= dirty.unsent.heap_bytes();
+  IntervalSet taken;
+  std::swap(taken, dirty.unsent);
+  return taken;
+}
+
+}  // namespace epocharray

@@ -1,0 +1,112 @@
+// The blocks that this worker has written to and not yet sent, and the order in which they go.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <boost/intrusive/list.hpp>
+
+#include "base/interval_set.h"
+#include "storage/cache/cache.h"
+
+namespace epocharray {
+
+/// Released writes lie in the cache's frames. A block with bytes that have not been sent yet is a
+/// *dirty block*, and can't be evicted. While a flush of it is under way it is *in flight*.
+/// Otherwise it waits in one of three queues:
+///
+///   batching   Nothing more is expected for it. It waits for a few others to go with.
+///   finished    Bursts of those, which are flushed at once.
+///   deferred   The rest, oldest first. They are flushed only when their memory is needed.
+///
+/// A block has at most one flush under way, so its writes stay in order. This class only decides:
+/// the Writer does the sending. It lives for one epoch, on the loop.
+class DirtyBlocks {
+ public:
+  struct DirtyBlock : boost::intrusive::list_base_hook<
+                          boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    BlockId block{};
+    IntervalSet unsent;
+    bool in_flight = false;
+  };
+
+  struct Options {
+    uint32_t block_bytes = 0;
+    /// Finished blocks go out so many at a time, and so share packets, wake-ups and disk requests.
+    size_t burst_blocks = 1;
+    /// With more dirty blocks than this, the program waits for those that are finished.
+    size_t max_backlog_blocks = SIZE_MAX;
+    /// What the lists of unsent bytes may take of the heap.
+    size_t max_heap_bytes = 0;
+    /// Asked of a dirty block that fills its block: whether there is no reason left to hold it
+    /// back.
+    std::function<bool(BlockId)> is_finished;
+  };
+
+  DirtyBlocks(Loop& loop, Cache& cache, Options options);
+
+  // ---- The program's side
+
+  /// Notes that these bytes of the entry have been written. An entry that is not visible holds
+  /// nothing but its unsent bytes, until those are all of it. Returns whether they are.
+  bool add(Cache::Entry& entry, Interval bytes);
+  /// Asks `is_finished` again of the extent's queued dirty blocks.
+  void reconsider(ExtentId extent);
+  /// Drops the unsent bytes of a block whose entry has been erased.
+  void forget(BlockId block);
+
+  IntervalSet unsent(BlockId block) const;
+  bool is_in_flight(BlockId block) const;
+  bool empty() const { return dirty_blocks_.empty(); }
+
+  // ---- Pressure
+
+  /// Whether finished blocks are waiting for their flush, and so frames will soon be evictable.
+  /// When that stops being so, the cache's `changed` is notified.
+  bool is_behind() const { return !finished_.empty(); }
+  /// Whether the program should wait for flushes before it writes more.
+  bool is_overfull() const;
+  /// Makes a few dirty blocks due, for the sake of their frames. False if no frame will come of it.
+  bool relieve();
+  /// Makes every dirty block due from now on.
+  void drain();
+
+  // ---- The flusher's side
+
+  /// The dirty block to flush next, or null if none is due.
+  DirtyBlock* next_due();
+  /// How many of the dirty blocks that are due next belong to one extent, and so have the same
+  /// replicas.
+  size_t due_in_extent() const;
+  /// Notified when a dirty block may have become due.
+  Signal& became_due() { return became_due_; }
+  bool is_whole(const DirtyBlock& dirty) const {
+    return dirty.unsent.covers({0, options_.block_bytes});
+  }
+  /// Call it once the unsent bytes have been copied out of the frame. Returns which they were.
+  IntervalSet begin_flight(DirtyBlock& dirty);
+  /// Call it once the replicas, or the Outbox, have them. The dirty block is destroyed unless it
+  /// has been written again.
+  void end_flight(DirtyBlock& dirty);
+
+ private:
+  using Queue = boost::intrusive::list<DirtyBlock, boost::intrusive::constant_time_size<false>>;
+
+  void enqueue(DirtyBlock& dirty);
+  void dequeue(DirtyBlock& dirty);
+  IntervalSet take_unsent(DirtyBlock& dirty);
+
+  Cache& cache_;
+  const Options options_;
+  absl::node_hash_map<BlockId, DirtyBlock> dirty_blocks_;
+  Queue batching_;
+  Queue finished_;
+  Queue deferred_;
+  size_t dirty_frames_ = 0;
+  size_t heap_bytes_ = 0;
+  size_t frames_wanted_ = 0;
+  size_t flights_ = 0;
+  bool is_draining_ = false;
+  Signal became_due_;
+};
+
+}  // namespace epocharray

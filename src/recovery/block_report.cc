@@ -1,0 +1,95 @@
+#include "recovery/block_report.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/run_list.h"
+
+namespace epocharray {
+namespace {
+
+std::string describe_unavailable(const Layout& layout, const Metadata& metadata) {
+  std::set<std::string> machines;
+  for_each_in(layout.unavailable(), [&](uint64_t extent, uint32_t) {
+    const Placement placement = metadata.map().at(ExtentId{extent});
+    for (const WorkerId replica : {placement.owner, placement.backup}) {
+      if (replica != WorkerId::none) machines.insert(layout.roster().machine_name(replica));
+    }
+  });
+  return fmt::format(
+      "no copy is within reach of {}; they were on machines {}",
+      describe_extents(metadata.catalogue(), metadata.block_bytes(), layout.unavailable()),
+      fmt::join(machines, ", "));
+}
+
+/// A run list of the extents that the map gives this worker and its disk lacks. The map is walked
+/// only if a count shows that there are some.
+std::string missing_extents(DurableState& durable_state, WorkerId self) {
+  const OwnershipMap& map = durable_state.metadata().map();
+  const Store& store = durable_state.store();
+  const int64_t present = std::ranges::count_if(
+      store.held(), [&](ExtentId extent) { return map.at(extent).includes(self); });
+  if (present == map.tally().held(self)) return "";
+  RunWriter missing;
+  map.scan([&](ExtentId extent, Placement placement) {
+    if (placement.includes(self) && !store.holds(extent)) missing.add(raw(extent));
+  });
+  return missing.finish();
+}
+
+}  // namespace
+
+Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, Lease& lease,
+                                               DurableState& durable_state, WorkerId self) {
+  const OwnershipMap& map = durable_state.metadata().map();
+  RunWriter extra;
+  for (const ExtentId extent : durable_state.store().held()) {
+    if (!map.at(extent).includes(self)) extra.add(raw(extent));
+  }
+
+  wire::BlockReport mine;
+  wire::BlockReport::Holding& holding = *mine.add_holdings();
+  holding.set_worker(raw(self));
+  holding.set_missing(missing_extents(durable_state, self));
+  holding.set_extra(extra.finish());
+  if (holding.missing().empty() && holding.extra().empty()) mine.Clear();
+  return rounds.exchange<wire::BlockReport>(
+      wire::Round::BLOCK_REPORT, std::move(mine),
+      [](wire::BlockReport& into, const wire::BlockReport& other) { into.MergeFrom(other); },
+      [&lease](wire::BlockReport&) { return lease.hear_from_another_machine(); });
+}
+
+std::string find_obstacle(const Layout& layout, const Metadata& metadata,
+                          const Settings& settings) {
+  const Roster& roster = layout.roster();
+  if (!layout.unavailable().empty()) return describe_unavailable(layout, metadata);
+  if (roster.machines() > 1) return "";
+  if (layout.copies() > 1) {
+    return fmt::format("the store keeps two copies, but only machine {} is here", settings.machine);
+  }
+  // A machine's workers have one launcher, so all members come to the same answer.
+  if (settings.expected_machines == 1) return "";
+  return fmt::format("the job was started on {} machines, but only machine {} is here",
+                     settings.expected_machines, settings.machine);
+}
+
+Duties::Duties(const Layout& layout, DurableState& durable_state, WorkerId self) {
+  // All other extents that the layout gives this worker are where the map says.
+  const std::string candidates =
+      merge_runs(missing_extents(durable_state, self), layout.amendments().encode());
+  for_each_in(candidates, [&](uint64_t number, uint32_t) {
+    const ExtentId extent{number};
+    if (!layout.at(extent).includes(self)) return;
+    if (!durable_state.store().holds(extent)) {
+      to_rebuild.push_back(extent);
+    } else if (!durable_state.metadata().map().at(extent).includes(self)) {
+      ++seals_reused;
+    }
+  });
+  for (const ExtentId extent : durable_state.store().held()) {
+    if (!layout.at(extent).includes(self)) strays.push_back(extent);
+  }
+}
+
+}  // namespace epocharray

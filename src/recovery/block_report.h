@@ -1,0 +1,27 @@
+// The start of a generation: finding out what the members' disks really hold.
+#pragma once
+
+#include "cluster/membership/lease.h"
+#include "cluster/metadata/durable_state.h"
+#include "cluster/ownership/layout.h"
+#include "rpc/rounds.h"
+
+namespace epocharray {
+
+/// Tells everyone how each member's disk differs from the map.
+Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, Lease& lease,
+                                               DurableState& durable_state, WorkerId self);
+
+/// Why the job can't go on with this layout, such as the ranges that have no copy among the
+/// members. Empty if it can.
+std::string find_obstacle(const Layout& layout, const Metadata& metadata, const Settings& settings);
+
+/// What follows from the layout for this worker's disk.
+struct Duties {
+  Duties(const Layout& layout, DurableState& durable_state, WorkerId self);
+  std::vector<ExtentId> to_rebuild;
+  std::vector<ExtentId> strays;  ///< Held, but given to others. The next commit drops them.
+  uint64_t seals_reused = 0;     ///< Extents that an aborted generation has rebuilt here already.
+};
+
+}  // namespace epocharray

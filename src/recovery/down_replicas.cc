@@ -1,0 +1,39 @@
+#include "recovery/down_replicas.h"
+
+#include "epocharray/errors.hpp"
+
+namespace epocharray {
+namespace {
+
+constexpr int kLooksPerTimeout = 5;
+
+bool has_every_replica(const Roster& roster, const OwnershipMap& map) {
+  for (size_t id = 1; id < roster.id_limit(); ++id) {
+    const WorkerId worker{static_cast<uint16_t>(id)};
+    if (!roster.contains(worker) && map.tally().held(worker) > 0) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+Task<> DownReplicas::wait_if_curable(std::exception_ptr error, const Peers& peers,
+                                     const OwnershipMap& map) {
+  const Cause cause = cause_of(error);
+  if (cause.kind != ErrorKind::data_unavailable || has_every_replica(peers.roster(), map))
+    co_return;
+  const Epoch epoch = peers.stamp().epoch;
+  if (std::exchange(waited_in_, epoch) != epoch) {
+    deadline_ = context_.loop.now() + context_.settings.unavailable_timeout;
+    context_.log(cause.message + ". Waiting for the workers that are away");
+  }
+  while (context_.loop.now() < deadline_) {
+    co_await ledger_.try_refresh();
+    if (const auto& waiting = ledger_.record().waiting(); !waiting.empty()) {
+      throw EpochAborted("worker " + waiting[0] + " is joining");
+    }
+    co_await sleep(context_.loop, Duration(context_.settings.failure_timeout) / kLooksPerTimeout);
+  }
+}
+
+}  // namespace epocharray

@@ -1,0 +1,167 @@
+// A compressed encoded block is, in this order:
+//   the planes of each whole tile
+//   the bytes after the last whole tile, as they are
+//   a base for each column and a mask for each column: a word each
+//   the trailer
+// The description comes last so that no part lies later in the encoded block than in the block,
+// which lets an encoded block be expanded in place.
+#include "storage/codec/encoded_block.h"
+
+#include <bit>
+#include <cstring>
+#include <optional>
+#include <vector>
+
+#include "base/hash.h"
+#include "storage/codec/bit_planes.h"
+
+namespace epocharray {
+namespace {
+
+using codec::Columns;
+using codec::kWordBytes;
+
+static_assert(std::endian::native == std::endian::little);
+
+/// A smaller saving would not pay for expanding the block at every load.
+constexpr double kLeastSaving = 1.0 / 8;
+
+enum class CodecId : uint16_t { bit_planes = 1 };
+
+/// The end of a compressed encoded block. Any other codec must keep its id in the same last two
+/// bytes.
+struct Trailer {
+  uint32_t block_checksum = 0;
+  uint16_t columns = 0;
+  CodecId codec = CodecId::bit_planes;
+};
+static_assert(sizeof(Trailer) == 8);
+
+struct Description {
+  Columns columns;
+  uint32_t block_checksum = 0;
+};
+
+/// Where the parts of a compressed encoded block lie.
+struct Shape {
+  Shape(const Columns& columns, size_t block_bytes)
+      : tiles(block_bytes / columns.tile_bytes()),
+        rest_bytes(block_bytes % columns.tile_bytes()),
+        rest_offset(tiles * columns.packed_tile_bytes()),
+        encoded_bytes(rest_offset + rest_bytes + description_bytes(columns.count)) {}
+
+  static size_t description_bytes(size_t columns) {
+    return 2 * columns * kWordBytes + sizeof(Trailer);
+  }
+
+  size_t tiles;
+  size_t rest_bytes;
+  size_t rest_offset;
+  size_t encoded_bytes;
+};
+
+void write_description(const Description& description, void* into) {
+  const Columns& columns = description.columns;
+  const Trailer trailer{description.block_checksum, static_cast<uint16_t>(columns.count)};
+  into = mempcpy(into, columns.bases.data(), columns.count * kWordBytes);
+  into = mempcpy(into, columns.masks.data(), columns.count * kWordBytes);
+  std::memcpy(into, &trailer, sizeof trailer);
+}
+
+/// Empty unless the description accounts for every byte of a compressed encoded block.
+std::optional<Description> read_description(std::span<const std::byte> encoded,
+                                            size_t block_bytes) {
+  Trailer trailer;
+  if (encoded.size() < sizeof trailer || encoded.size() >= block_bytes) return std::nullopt;
+  std::memcpy(&trailer, encoded.last(sizeof trailer).data(), sizeof trailer);
+  if (trailer.codec != CodecId::bit_planes || trailer.columns == 0 ||
+      trailer.columns % codec::kLanes != 0 || trailer.columns > codec::kMaxColumns ||
+      encoded.size() < Shape::description_bytes(trailer.columns)) {
+    return std::nullopt;
+  }
+  Description description{{trailer.columns}, trailer.block_checksum};
+  Columns& columns = description.columns;
+  const std::byte* bases = encoded.last(Shape::description_bytes(columns.count)).data();
+  const size_t list_bytes = columns.count * kWordBytes;
+  std::memcpy(columns.bases.data(), bases, list_bytes);
+  std::memcpy(columns.masks.data(), bases + list_bytes, list_bytes);
+  if (Shape(columns, block_bytes).encoded_bytes != encoded.size()) return std::nullopt;
+  return description;
+}
+
+/// Empty if the block is not worth compressing.
+std::optional<Columns> describe(std::span<const std::byte> block) {
+  const uint32_t count = codec::fastest_kernels().guess_columns(block, kLeastSaving);
+  if (count == 0) return std::nullopt;
+  Columns columns{count};
+  codec::fastest_kernels().measure(block.data(), block.size() / columns.tile_bytes(), columns);
+  const auto most_bytes =
+      static_cast<size_t>(static_cast<double>(block.size()) * (1 - kLeastSaving));
+  if (Shape(columns, block.size()).encoded_bytes > most_bytes) return std::nullopt;
+  return columns;
+}
+
+/// Returns the encoded block, which lies at the start of `into`.
+std::span<std::byte> pack(std::span<const std::byte> block, const Columns& columns,
+                          std::span<std::byte> into) {
+  const Description description{columns, checksum(block)};
+  const Shape shape(columns, block.size());
+  codec::fastest_kernels().pack(block.data(), shape.tiles, columns, into.data());
+  std::byte* rest = into.data() + shape.rest_offset;
+  std::memcpy(rest, block.last(shape.rest_bytes).data(), shape.rest_bytes);
+  write_description(description, rest + shape.rest_bytes);
+  return into.first(shape.encoded_bytes);
+}
+
+/// Room that the calling thread keeps from one block to the next.
+std::span<std::byte> scratch(size_t bytes) {
+  thread_local std::vector<std::byte> memory;
+  if (memory.size() < bytes) memory.resize(bytes);
+  return {memory.data(), bytes};
+}
+
+/// The length of the encoded block in `into`, or nothing if the block is to stay as it is. The
+/// block is overwritten only once its encoded form is known to be good.
+std::optional<size_t> try_to_compress(std::span<const std::byte> block, std::span<std::byte> into) {
+  const std::optional<Columns> columns = describe(block);
+  if (!columns) return std::nullopt;
+  const bool is_in_place = block.data() == into.data();
+  const std::span<std::byte> room = scratch(block.size() * (is_in_place ? 2 : 1));
+  const std::span<std::byte> encoded =
+      pack(block, *columns, is_in_place ? room.last(block.size()) : into);
+  if (!expand(encoded, room.first(block.size()))) return std::nullopt;
+  if (is_in_place) std::memcpy(into.data(), encoded.data(), encoded.size());
+  return encoded.size();
+}
+
+}  // namespace
+
+size_t compress(const std::byte* block, std::span<std::byte> into) {
+  if (const auto bytes = try_to_compress({block, into.size()}, into)) return *bytes;
+  if (block != into.data()) std::memcpy(into.data(), block, into.size());
+  return into.size();
+}
+
+bool is_encoded_block(std::span<const std::byte> bytes, size_t block_bytes) {
+  return bytes.size() == block_bytes || read_description(bytes, block_bytes).has_value();
+}
+
+bool expand(std::span<std::byte> block, size_t encoded_bytes) {
+  return encoded_bytes <= block.size() && expand(block.first(encoded_bytes), block);
+}
+
+bool expand(std::span<const std::byte> encoded, std::span<std::byte> block) {
+  if (encoded.size() == block.size()) {
+    if (encoded.data() != block.data()) std::memcpy(block.data(), encoded.data(), encoded.size());
+    return true;
+  }
+  const std::optional<Description> description = read_description(encoded, block.size());
+  if (!description) return false;
+  const Shape shape(description->columns, block.size());
+  std::memmove(block.last(shape.rest_bytes).data(), encoded.data() + shape.rest_offset,
+               shape.rest_bytes);
+  codec::fastest_kernels().unpack(encoded.data(), shape.tiles, description->columns, block.data());
+  return checksum(block) == description->block_checksum;
+}
+
+}  // namespace epocharray

@@ -1,0 +1,256 @@
+#include "worker/generation_state.h"
+
+#include <fmt/format.h>
+
+#include "cluster/membership/timeouts.h"
+#include "recovery/block_report.h"
+
+namespace epocharray {
+
+GenerationState::GenerationState(Context& context, Network& network, LedgerClient& ledger,
+                                 DurableState& durable_state, Memory& memory, Scrubber& scrubber,
+                                 DownReplicas& down_replicas, Observer observer)
+    : context_(context),
+      ledger_(ledger),
+      durable_state_(durable_state),
+      memory_(memory),
+      scrubber_(scrubber),
+      down_replicas_(down_replicas),
+      observer_(std::move(observer)),
+      roster_(ledger.record()),
+      run_(ledger.record().run()),
+      peers_(
+          context, network, roster_, id_of(*find_member(ledger.record(), context.settings.name)),
+          {Generation{ledger.record().generation()}, Epoch{ledger.record().commit_epoch()}},
+          silence_timeout(ledger.record(), context.settings),
+          [this](Cause cause) { abort(std::move(cause)); },
+          [this](Incoming call) { handle(std::move(call)); }),
+      sharing_(context, memory.shared, memory.directory ? &*memory.directory : nullptr, peers_,
+               durable_state.store(), memory.cache),
+      lease_(
+          context, ledger, peers_, [this](Cause cause) { abort(std::move(cause)); },
+          observer_.changed, [this] { admit_joiners_if_blocked(); }),
+      rounds_(context, peers_),
+      steps_(context, ledger, peers_, rounds_, durable_state, down_replicas,
+             observer_.sync_observer),
+      confirmation_(context, peers_, durable_state.store()),
+      scope_([this](const std::exception_ptr& error) { on_error(error); }) {}
+
+void GenerationState::start(Time confirmed) {
+  lease_.start(confirmed);
+  if (rounds_.parent()) scope_.spawn(watch(*rounds_.parent()));
+  for (const WorkerId child : rounds_.children()) scope_.spawn(watch(child));
+  scope_.spawn(assemble(ledger_.record()));
+}
+
+void GenerationState::abort(Cause cause) {
+  if (abort_cause_ || job_ended_) return;
+  if (cause.origin == Cause::Origin::worker) {
+    cause.message = fmt::format("{} failed: {}", roster_.describe(self()), cause.message);
+  }
+  if (!cause.was_disconnected) note_silent(cause.suspected);
+  abort_cause_ = std::move(cause);
+  observer_.changed();
+}
+
+void GenerationState::note_silent(WorkerId worker) {
+  if (!roster_.contains(worker)) return;
+  silent_worker_ = worker;
+  ledger_.avoid(roster_.machine_name(worker));
+}
+
+/// The news is passed on at once, so that all workers turn to the ledger at the same time.
+Task<> GenerationState::watch(WorkerId neighbour) {
+  const WorkerId silent = co_await peers_.watch(neighbour);
+  note_silent(silent);
+  announce_end();
+  abort({ErrorKind::epoch_aborted, kGenerationEnded});
+}
+
+void GenerationState::announce_end() {
+  is_end_announced_ = true;
+  wire::Reply reply;
+  reply.set_silent_worker(raw(silent_worker_));
+  for (Incoming& watcher : std::exchange(watchers_, {})) watcher.reply(reply);
+}
+
+void GenerationState::keep_only_committed_frames() {
+  if (!attempt_) return;
+  Cache& cache = memory_.cache;
+  // After the drain the epoch may yet commit, and this worker hear of that only from the ledger.
+  // The changes include its own writes.
+  if (drained_) {
+    invalidate(cache, *drained_, durable_state_.metadata().block_bytes(),
+               [](BlockId) { return false; });
+  }
+  cache.erase_if([&](const Cache::Entry& entry) {
+    const bool is_committed =
+        drained_ ? cache.is_visible(entry) : attempt_->view().committed(entry.block) != nullptr;
+    // A checkout that is still held must go on showing its bytes, whatever the next attempt writes.
+    const bool is_kept = is_committed && !cache.is_pinned(entry);
+    if (is_kept) context_.counters.add(Counter::frames_kept);
+    return !is_kept;
+  });
+}
+
+void GenerationState::on_error(const std::exception_ptr& error) {
+  try {
+    std::rethrow_exception(error);
+  } catch (const DiskFailure&) {
+    observer_.disk_failed(error);
+  } catch (const std::exception&) {
+    abort(cause_of(error));
+  }
+}
+
+void GenerationState::handle(Incoming call) try {
+  const wire::Request& request = call.request();
+  const Epoch epoch{request.epoch()};
+  if (!roster_.contains(call.from())) return call.refuse();
+  if (request.has_ping()) return lease_.answer_ping(std::move(call));
+  if (request.has_watch()) {
+    watchers_.push_back(std::move(call));
+    return is_end_announced_ ? announce_end() : void();
+  }
+  if (epoch < stamp().epoch) return context_.counters.add(Counter::requests_late);
+
+  const bool needs_attempt = !request.has_round() && !request.has_get_snapshot();
+  if (epoch > stamp().epoch || (needs_attempt && !attempt_)) {
+    // Its sender has seen a commit or a block report that is still on its way here.
+    context_.counters.add(Counter::requests_held);
+    early_.push_back(std::move(call));
+  } else if (request.has_round()) {
+    rounds_.receive(std::move(call));
+  } else if (request.has_confirm_commit()) {
+    confirmation_.receive(std::move(call));
+  } else if (request.has_get_snapshot()) {
+    snapshots_.answer(std::move(call));
+  } else {
+    attempt_->handle(std::move(call));
+  }
+} catch (const Malformed&) {
+  on_error(std::current_exception());
+}
+
+Task<> GenerationState::assemble(wire::LedgerRecord record) {
+  const bool caught_up = co_await catch_up(context_, peers_, durable_state_, record);
+  if (!caught_up) {
+    co_return block(
+        fmt::format("none of the {} workers that are here has the store's last commit "
+                    "(epoch {}) on its disk",
+                    roster_.size(), record.commit_epoch()));
+  }
+  const Metadata& metadata = durable_state_.metadata();
+  EA_CHECK(metadata.map().digest() == record.map_digest());
+
+  const wire::BlockReport holdings =
+      co_await exchange_block_reports(rounds_, lease_, durable_state_, self());
+  layout_.emplace(metadata.map(), roster_, record.copies());
+  layout_->amend(holdings);
+  const std::string obstacle = find_obstacle(*layout_, metadata, context_.settings);
+  if (!obstacle.empty()) co_return block(obstacle);
+  // Each member recorded the commit before it came to the block report.
+  durable_state_.note_confirmed();
+
+  Duties duties(*layout_, durable_state_, self());
+  repairs_.strays = std::move(duties.strays);
+  context_.counters.add(Counter::seals_reused, duties.seals_reused);
+  context_.counters.add(Counter::generations_joined);
+  begin_attempt();
+  if (duties.to_rebuild.empty() && !durable_state_.store().is_suspect()) co_return;
+  repairs_.repairer.emplace(
+      context_, peers_, *layout_, durable_state_.store(), memory_.bases, [&](BlockId block) {
+        return describe_blocks(metadata.catalogue(), metadata.block_bytes(), block, next(block));
+      });
+  scope_.spawn(repairs_.repairer->run(std::move(duties.to_rebuild)));
+}
+
+void GenerationState::block(std::string obstacle) {
+  obstacle_ = std::move(obstacle);
+  context_.counters.add(Counter::generations_blocked);
+  if (!rounds_.parent()) context_.log(obstacle_ + ". Waiting for them to come back");
+  observer_.changed();
+}
+
+std::optional<int> GenerationState::fewest_copies() const {
+  if (!obstacle_.empty()) return layout_ && layout_->unavailable().empty() ? 1 : 0;
+  if (!attempt_) return std::nullopt;
+  return is_repairing() ? 1 : static_cast<int>(layout_->copies());
+}
+
+/// Joiners normally join at a commit, but there will be none.
+void GenerationState::admit_joiners_if_blocked() {
+  if (obstacle_.empty() || ledger_.record().waiting().empty()) return;
+  abort({ErrorKind::epoch_aborted, "worker " + ledger_.record().waiting(0) + " is joining"});
+}
+
+Task<> GenerationState::wait_if_curable(std::exception_ptr error) {
+  return down_replicas_.wait_if_curable(std::move(error), peers_, durable_state_.metadata().map());
+}
+
+void GenerationState::begin_attempt() {
+  EA_CHECK(durable_state_.store().committed().epoch == stamp().epoch &&
+           !durable_state_.store().prepared());
+  sharing_.open(*layout_);
+  attempt_ = std::make_unique<Attempt>(
+      context_, peers_, rounds_, *layout_, durable_state_, memory_, sharing_, fetch_peer_stats_,
+      part_policy_, [this](const std::exception_ptr& error) { on_error(error); });
+  const size_t workers_here = roster_.members_on(roster_.member(self()).machine).size();
+  attempt_->spawn(scrubber_.run(attempt_->fetcher(), workers_here));
+  for (Incoming& call : std::exchange(early_, {})) handle(std::move(call));
+  observer_.changed();
+}
+
+void GenerationState::begin_sync(wire::Outcome contribution, Reads reads) {
+  EA_CHECK(attempt_ && !is_syncing_);
+  is_syncing_ = true;
+  reads_in_sync_ = reads;
+  observer_.sync_observer.sync_called();
+  observer_.changed();
+  scope_.spawn(sync(std::move(contribution)));
+}
+
+Task<> GenerationState::sync(wire::Outcome contribution) {
+  auto end_step = [this, began = context_.loop.now()](Counter counter) mutable {
+    const Time now = context_.loop.now();
+    context_.counters.add(counter,
+                          (now - std::exchange(began, now)) / std::chrono::microseconds(1));
+  };
+  drained_ = co_await steps_.drain(*attempt_, std::move(contribution), reads_in_sync_);
+  end_step(Counter::sync_drain_us);
+  const wire::Changes& changes = *drained_;
+  if (changes.outcome().step().kind() == wire::Step::LEAVE) {
+    job_ended_ = true;
+    co_return observer_.changed();
+  }
+  const uint64_t map_digest = co_await steps_.prepare(*attempt_, *layout_, repairs_, changes);
+  end_step(Counter::sync_prepare_us);
+  co_await steps_.commit(map_digest);
+  end_step(Counter::sync_commit_us);
+  apply_commit(changes, map_digest);
+  drained_.reset();
+  co_await confirmation_.confirm();
+  end_step(Counter::sync_confirm_us);
+  durable_state_.note_confirmed();
+  is_syncing_ = false;
+  observer_.changed();
+}
+
+void GenerationState::apply_commit(const wire::Changes& changes, uint64_t map_digest) {
+  const uint64_t dropped =
+      invalidate(memory_.cache, changes, durable_state_.metadata().block_bytes(),
+                 [&](BlockId block) { return attempt_->writer().is_sole_writer(block); });
+  context_.counters.add(Counter::blocks_invalidated, dropped);
+  attempt_.reset();
+  part_policy_.forget(changes.blocks());
+  sharing_.close();
+  repairs_.repairer.reset();
+  repairs_.strays.clear();
+  durable_state_.commit();
+  EA_CHECK(durable_state_.metadata().map().digest() == map_digest);
+  layout_->forget_amendments();
+  peers_.enter_next_epoch();
+  begin_attempt();
+}
+
+}  // namespace epocharray

@@ -1,0 +1,242 @@
+// The field at the points of one group, one in each lane.
+#pragma once
+
+#include "trees/gravity/simd/law.h"
+#include "trees/gravity/simd/pack.h"
+
+namespace epocharray::trees::gravity {
+namespace {
+
+template <class Law>
+class Pairs {
+ public:
+  /// The potential and the acceleration are added to `sum`.
+  EA_INLINE Pairs(const Law& law, const Cell& source, Register (&sum)[4])
+      : sum_(sum),
+        added_(law.added(source)),
+        reach_(Law::kSpline ? spline_reach(law.softening.with(source)) : 0) {}
+
+  EA_INLINE void add(const Group& group, int i, float mass) {
+    add_at(group.position[0][i], group.position[1][i], group.position[2][i], mass, added_);
+  }
+
+  /// The lanes that are `same` hold this very point. To them it is far away, and has no mass.
+  EA_INLINE void add_but_to(Mask same, const Group& group, int i) {
+    add_at(group.position[0][i], group.position[1][i], group.position[2][i],
+           select(same, Register{}, splat(group.mass[i])), select(same, splat(1e37f), added_));
+  }
+
+  EA_INLINE void add_at_centre(float mass) { add_at(0, 0, 0, mass, added_); }
+
+  Register at[3];   ///< Where the targets are, from the source's centre.
+  Register tide{};  ///< The sum of the pulls over the distances.
+
+ private:
+  EA_INLINE void add_at(float x, float y, float z, auto mass, Register added) {
+    const Register toward[3] = {x - at[0], y - at[1], z - at[2]};
+    const Register squared = squared_length(toward, added);
+    Register potential, pull;
+    if (Law::kSpline && at_most(squared, splat(reach_ * reach_)) != 0) {
+      const SplineDistance distance(squared, reach_);
+      const SplineFactors<1, Register> factors(distance.q);
+      potential = mass * distance.inverse;
+      pull = potential * power<2>(distance.inverse) * factors.of[1];
+      potential *= factors.of[0];
+    } else {
+      const Register inverse = inverse_root<Law::kRefined>(squared);
+      potential = mass * inverse;
+      pull = potential * (inverse * inverse);
+    }
+    tide += pull;
+    sum_[0] += potential;
+    unroll<0, 3>([&](auto axis) EA_INLINE { sum_[1 + axis] += pull * toward[axis]; });
+  }
+
+  Register (&sum_)[4];
+  const Register added_;
+  const float reach_;
+};
+
+class GroupSum {
+ public:
+  /// Starts with the field of the sources that `target` has dealt with. `leaf` holds the group.
+  /// `indices` are those of its points in the tree, or empty if it is one of the tree's own
+  /// groups.
+  GroupSum(const Target& target, const Cell& leaf, std::span<const std::uint64_t> indices,
+           const Softening& softening)
+      : cell_(*target.cell), leaf_(leaf), indices_(indices), softening_(softening) {
+    const Interaction own = Interaction::of(cell_, leaf, kAllLanes);
+    const float per_radius = reciprocal(cell_.radius);
+    Lanes offset[3];
+    unroll<0, 3>([&](auto axis) EA_INLINE {
+      const Lanes from_centre = Lanes::load(cell_.group->position[axis]);
+      view_.position[axis] = from_centre + own.offset[axis];
+      offset[axis] = from_centre * per_radius;
+    });
+    shift_local<1>(target.local, cell_.radius, offset, Lanes(0.0f), far_);
+  }
+
+  /// The potential at the group's centre, and the acceleration.
+  void add_uniform(const float (&field)[4]) {
+    far_[0] = far_[0] + field[0];
+    for (int axis = 0; axis < 3; ++axis) {
+      far_[0] = far_[0] + field[1 + axis] * Lanes::load(cell_.group->position[axis]);
+      far_[1 + axis] = far_[1 + axis] + field[1 + axis];
+    }
+  }
+  void add(const FarImages& images) { add_far_images(images, leaf_, view_, far_); }
+
+  /// `far` act by their multipoles, and `close` point by point. One of those that is not a group
+  /// has a radius of 0, and counts as one point.
+  void add(Interactions far, Interactions close, bool refined) {
+    with_law(softening_, refined, [&]<class Law>(const Law& law) {
+      // Thousands of pulls that cancel would leave mostly rounding, if they were one sum.
+      const std::size_t cells = Law::kRefined || Law::kSpline ? SplineSplit::kMost : far.size();
+      const std::size_t groups = Law::kRefined ? 8 : close.size();
+      for (int part = 0; part < slices_for(cell_.leaf_points); ++part) {
+        in_chunks(far, cells, [&](Interactions some) { add_far(law, part, some); });
+        in_chunks(close, groups, [&](Interactions some) { add_points(law, part, some); });
+      }
+    });
+  }
+
+  /// The lanes in which float32 may have cost `near` more than the `allowed` error in acceleration:
+  /// a neighbour is too close, or the pulls of close neighbours cancel.
+  Mask unresolved(const Lanes& allowed) const {
+    const Lanes size = near_[0] + rough_length(near_ + 1);
+    return (at_most(blur_ * (0x1p-24f / kResolution), allowed) & at_most(size, 1e38f)) ^ kAllLanes;
+  }
+  /// The lanes whose own masses were left out. Those of the others are in some multipole.
+  Mask met_itself() const { return met_itself_; }
+  /// The potential and the acceleration: from the local expansion, and from what was added here.
+  const Lanes* far() const { return far_; }
+  const Lanes* near() const { return near_; }
+
+ private:
+  EA_INLINE std::uint64_t index_of(const Cell& source, int point) const {
+    const Group& group = *source.group;
+    return source.node->points.begin +
+           (softening_.has_kinds ? group.places[point] : group.first_place + point);
+  }
+
+  /// With several kinds, it may say so of another group of the same leaf too.
+  EA_INLINE bool shares_points(const Cell& source) const {
+    if (indices_.empty()) return &source == &cell_;
+    if (source.kind != softening_.kind) return false;
+    const bool whole_leaf = softening_.has_kinds;
+    const std::uint64_t first = whole_leaf ? source.node->points.begin : index_of(source, 0);
+    const std::uint64_t count = whole_leaf ? source.node->points.size() : source.leaf_points;
+    bool shares = false;
+    for (const std::uint64_t index : indices_) shares |= index - first < count;
+    return shares;
+  }
+
+  /// The lane that holds a source group's point, if any does.
+  EA_INLINE Mask lane_of(const Cell& source, int point) const {
+    if (indices_.empty()) return 1 << point;
+    const std::size_t lane =
+        std::ranges::find(indices_, index_of(source, point)) - indices_.begin();
+    return lane < indices_.size() ? 1 << lane : 0;
+  }
+
+  template <bool kRefined>
+  EA_INLINE void add_to_near(int part, const Register (&sum)[4]) {
+    unroll<0, 4>([&](auto i) EA_INLINE {
+      if constexpr (kRefined) {
+        add_compensated(near_[i].part[part], lost_[i].part[part], sum[i]);
+      } else {
+        near_[i].part[part] += sum[i];
+      }
+    });
+  }
+
+  template <class Law>
+  EA_INLINE void add_far(const Law& law, int part, Interactions sources) {
+    if constexpr (Law::kSpline) {
+      const SplineSplit split(sources, view_.slice(part).position, softening_);
+      add_cells(law, part, split.beyond());
+      if (!split.within().empty()) add_cells_within_spline(part, split.within());
+    } else {
+      add_cells(law, part, sources);
+    }
+  }
+
+  template <class Law>
+  [[gnu::noinline]] void add_cells(const Law& law, int part, Interactions sources) {
+    const Slice slice = view_.slice(part);
+    Register sum[4] = {};
+    for (const Interaction& interaction : sources) {
+      Register away[3];
+      const Register inverse = inverse_root<Law::kRefined>(
+          slice.separate(interaction, away, law.added(*interaction.source)));
+      Sighting<Register>(*interaction.source, away, inverse).add_field(sum);
+    }
+    add_to_near<Law::kRefined>(part, sum);
+  }
+
+  [[gnu::noinline]] void add_cells_within_spline(int part, Interactions sources) {
+    const Slice slice = view_.slice(part);
+    Register sum[4] = {};
+    for (const Interaction& interaction : sources) {
+      Register away[3];
+      const SplineDistance distance(slice.separate(interaction, away),
+                                    spline_reach(softening_.with(*interaction.source)));
+      SplineSighting<Register>(*interaction.source, away, distance.inverse, distance.q)
+          .add_field(sum);
+    }
+    add_to_near<true>(part, sum);
+  }
+
+  template <class Law>
+  [[gnu::noinline]] void add_points(const Law& law, int part, Interactions sources) {
+    const Slice slice = view_.slice(part);
+    Register sum[4] = {}, blur{};
+    Mask apart = first_lanes(kWidth);
+    for (const Interaction& interaction : sources) {
+      const Cell& source = *interaction.source;
+      const Group* group = source.group;
+      Pairs<Law> pairs(law, source, sum);
+      slice.separate(interaction, pairs.at);
+      if (group == nullptr) {
+        pairs.add_at_centre(source.mass);
+      } else if (interaction.image == 0 && shares_points(source)) {
+        for (int i = 0; i < source.leaf_points; ++i) {
+          const Mask same = lane_of(source, i);
+          met_itself_ |= same;
+          pairs.add_but_to(same >> part * kWidth, *group, i);
+        }
+      } else if (group->unit_masses) {
+#pragma GCC unroll 4
+        for (int i = 0; i < kLanes; ++i) pairs.add(*group, i, 1.0f);
+      } else {
+#pragma GCC unroll 4
+        for (int i = 0; i < kLanes; ++i) pairs.add(*group, i, group->mass[i]);
+      }
+      const Register tide = pairs.tide;
+      const float resolution = cell_.group->resolution + (group ? group->resolution : 0);
+      blur += tide * resolution;
+      // Within the resolution a point may be much closer than it seems, and `tide` far too low.
+      apart &= at_most(tide * power<3>(resolution), splat(source.mass));
+    }
+    blur_.part[part] += select(apart, blur, splat(kInfinity));
+    add_to_near<Law::kRefined>(part, sum);
+  }
+
+  const Cell& cell_;
+  const Cell& leaf_;
+  std::span<const std::uint64_t> indices_;
+  const Softening& softening_;
+  Viewpoints view_;
+  Lanes far_[4];
+  Lanes near_[4] = {0.0f, 0.0f, 0.0f, 0.0f};
+  Lanes lost_[4] = {0.0f, 0.0f, 0.0f, 0.0f};
+  /// How much the pulls of the close points would change if each were moved by the resolution.
+  Lanes blur_ = 0.0f;
+  Mask met_itself_ = 0;
+};
+
+}  // namespace
+
+/// The pulls of one source's points on a register of targets.
+
+}  // namespace epocharray::trees::gravity

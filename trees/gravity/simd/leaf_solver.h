@@ -1,0 +1,261 @@
+// The lower half of the walk: from one leaf through its groups to its points.
+#pragma once
+
+#include "trees/gravity/simd/group_sum.h"
+#include "trees/gravity/simd/opening_test.h"
+
+namespace epocharray::trees::gravity {
+namespace {
+
+class LeafSolver {
+ public:
+  explicit LeafSolver(CellCache& cells) : group_opening_test_(cells), point_opening_test_(cells) {}
+
+  /// Stores the forces on the leaf's points, and unpins what was pinned briefly. Unless it
+  /// `may_wait`, it may do nothing but ask for sources that are missing, and return false.
+  bool solve(Evaluation& evaluation, const Target& leaf, Interactions sources, bool may_wait) {
+    evaluation_ = &evaluation;
+    leaf_ = leaf.cell;
+    group_opening_test_.set_may_wait(may_wait);
+    point_opening_test_.set_may_wait(may_wait);
+    const Outcome outcome = solve_groups(leaf, sources, {0, kLanes});
+    if (outcome != Outcome::too_wide || !may_wait) return outcome == Outcome::solved;
+    ++evaluation.work.wide_leaves;
+    solve_in_halves(leaf, sources, {0, groups_.size()});
+    return true;
+  }
+
+  /// The points whose pulls nearly cancel wait until the end of a run, which may be discarded.
+  void forget_weak_points() { weak_.clear(); }
+  void redo_weak_points() {
+    for (const WeakPoint& point : weak_) redo(point);
+  }
+
+ private:
+  struct WeakPoint {
+    const Cell* leaf;
+    int place;
+    float mass;
+    double strength;
+    double least_strength;
+  };
+
+  enum class Outcome { solved, incomplete, too_wide };
+
+  /// `which` are places among the leaf's groups.
+  Outcome solve_groups(const Target& leaf, Interactions sources, Range which) {
+    Evaluation& evaluation = *evaluation_;
+    evaluation.cells.pin_briefly();
+    groups_.clear();
+    collect_groups(*leaf_);
+    const auto groups = std::span(groups_).subspan(
+        which.begin, std::min<std::size_t>(which.end, groups_.size()) - which.begin);
+
+    Pack pack(groups, leaf, *leaf_, evaluation.softening);
+    sources_.assign_from(sources, *leaf_, pack.size(), evaluation.cells.shifts());
+    const float share = tuning::kGroupShare * (which.size() < kLanes ? tuning::kWideShare : 1);
+    pack.set_tolerance(sources_.all(), share, evaluation);
+    if (!classify(pack, groups)) {
+      if (which.size() == 1) leave_to_lone_walks(pack.target(0));
+      return Outcome::too_wide;
+    }
+    if (!group_opening_test_.is_complete() || !point_opening_test_.is_complete())
+      return Outcome::incomplete;
+
+    pack.add_fields(group_opening_test_.far(), evaluation.refined);
+    evaluation.work.near_interactions += group_opening_test_.far().size();
+    far_.assign(point_opening_test_.far());
+    close_.assign(point_opening_test_.close());
+    for (int lane = 0; lane < pack.size(); ++lane) solve_group(pack.target(lane), lane);
+    return Outcome::solved;
+  }
+
+  /// Returns false if the groups need more sources than may be open at once.
+  bool classify(const Pack& pack, std::span<const Cell* const> groups) {
+    group_opening_test_.set_limits(evaluation_->lower_limits);
+    group_opening_test_.classify<true>(pack, sources_.all());
+    if (group_opening_test_.is_too_wide()) return false;
+    point_opening_test_.set_limits(evaluation_->lower_limits);
+    point_opening_test_.classify(GroupBoxes(pack, groups), group_opening_test_.close());
+    return !point_opening_test_.is_too_wide();
+  }
+
+  void solve_in_halves(const Target& leaf, Interactions sources, Range which) {
+    const std::uint64_t middle = which.begin + which.size() / 2;
+    for (const Range half : {Range{which.begin, middle}, Range{middle, which.end}}) {
+      if (half.empty() || solve_groups(leaf, sources, half) == Outcome::solved) continue;
+      if (half.size() > 1) solve_in_halves(leaf, sources, half);
+    }
+  }
+
+  /// A PointWalk keeps no source open once it has passed it.
+  void leave_to_lone_walks(const Target& target) {
+    const Group& group = *target.cell->group;
+    for (int i = 0; i < target.cell->leaf_points; ++i) {
+      weak_.push_back({leaf_, group.first_place + i, group.mass[i], target.strength,
+                       target.assumed * tuning::kDeepestCancellation});
+    }
+  }
+
+  void collect_groups(const Cell& cell) {
+    if (cell.group == nullptr) {
+      const Cell* children = evaluation_->cells.open(cell);
+      collect_groups(children[0]);
+      collect_groups(children[1]);
+    } else if (cell.leaf_points > 0) {
+      groups_.push_back(&cell);
+    }
+  }
+
+  /// Where a group's points lie in the tree, if the group is not one of the tree's own.
+  std::span<const std::uint64_t> scattered_indices(const Cell& group) const {
+    if (evaluation_->scattered == nullptr) return {};
+    return evaluation_->scattered->indices.subspan(
+        leaf_->node->points.begin + group.group->first_place, group.leaf_points);
+  }
+
+  PointWalk start_walk(int place, double tolerance) const {
+    CellCache& cells = evaluation_->cells;
+    const std::uint64_t at = leaf_->node->points.begin + place;
+    if (const Targets* targets = evaluation_->scattered) {
+      return {cells, targets->indices[at], targets->points[at].position, evaluation_->softening,
+              tolerance};
+    }
+    return {cells, at, cells.leaf_points(*leaf_)[place].where(), evaluation_->softening, tolerance};
+  }
+
+  [[gnu::noinline]] void solve_group(const Target& target, int group_lane) {
+    const Cell& cell = *target.cell;
+    GroupSum sum(target, *leaf_, scattered_indices(cell), evaluation_->softening);
+    const Interactions far = far_.of(group_lane), close = close_.of(group_lane);
+    const bool cancels = evaluation_->far_images && target.discount < tuning::kFineDiscount;
+    sum.add(far, close, evaluation_->refined || cancels);
+    if (evaluation_->far_images) add_far_images_to(sum, target);
+    evaluation_->work.point_interactions += far.size();
+    evaluation_->work.group_pairs += close.size();
+
+    Lanes total[4];
+    for (int i = 0; i < 4; ++i) total[i] = sum.far()[i] + sum.near()[i];
+    for (int lane = 0; lane < cell.leaf_points; ++lane) {
+      store(cell.group->first_place + lane,
+            {total[0][lane], total[1][lane], total[2][lane], total[3][lane]},
+            sum.met_itself() >> lane & 1 ? 0 : cell.group->mass[lane]);
+    }
+    Lanes strength = max(evaluation_->least_strength, rough_length(total + 1));
+    const Lanes allowed = strength * (evaluation_->accuracy * tuning::kRoundingShare) +
+                          tuning::kMeanTide * evaluation_->mean_density * leaf_->radius * 0x1p-23f;
+    const Mask present = first_lanes(cell.leaf_points);
+    for (Mask left = present & sum.unresolved(allowed); left != 0; left &= left - 1) {
+      const int lane = __builtin_ctz(left);
+      strength.set(lane, resolve(target, group_lane, lane, sum));
+    }
+    check_strength(target, strength, present);
+    // A point that is alone in its leaf takes that for a multipole, and has its own potential
+    // subtracted later. If that is most of the sum, rounding has spoiled the rest.
+    if (leaf_->leaf_points > 1 && evaluation_->scattered == nullptr) return;
+    for (Mask left = present & ~sum.met_itself(); left != 0; left &= left - 1) {
+      const int lane = __builtin_ctz(left);
+      const float mass = cell.group->mass[lane];
+      if (mass > 0.9 * total[0][lane] * evaluation_->softening.own()) {
+        weak_.push_back(
+            {leaf_, cell.group->first_place + lane, mass, target.strength, target.strength});
+      }
+    }
+  }
+
+  /// Across a small group their field is as good as uniform.
+  void add_far_images_to(GroupSum& sum, const Target& group) const {
+    const float change = tuning::kFarTide * evaluation_->mean_density * group.cell->radius;
+    if (change <= tuning::kUniformFarShare * evaluation_->accuracy * group.weakest) {
+      sum.add_uniform(group.far_images);
+    } else {
+      sum.add(*evaluation_->far_images);
+    }
+  }
+
+  /// Sums the near field of one point again, in float64. Returns the size of its acceleration.
+  float resolve(const Target& target, int group_lane, int lane, const GroupSum& sum) {
+    const Cell& group = *target.cell;
+    const float tolerance =
+        target.strength * target.discount * evaluation_->tolerance * tuning::kLonePointShare;
+    const int place = group.group->first_place + lane;
+    PointWalk walk = start_walk(place, tolerance);
+    for (const Interaction& interaction : group_opening_test_.close()) {
+      if (interaction.lanes >> group_lane & 1) walk.add(*interaction.source, interaction.image);
+    }
+    Field field = walk.field();
+    for (int i = 0; i < 4; ++i) field[i] += sum.far()[i][lane];
+    store(place, field, walk.met_itself() ? 0 : group.group->mass[lane]);
+    ++evaluation_->work.close_points;
+    return std::clamp<double>(std::hypot(field[1], field[2], field[3]), evaluation_->least_strength,
+                              1e37);
+  }
+
+  /// Compares the accelerations found with the one that the tolerances assumed.
+  void check_strength(const Target& target, const Lanes& strength, Mask lanes) {
+    if (target.assumed == 0) return;
+    const Lanes share = max(strength * (1 / target.assumed), 1 / tuning::kMostOverestimate);
+    const Lanes root = inverse_root(share);
+    evaluation_->overestimates += fold(select(lanes, power<4>(root), 0.0f), kAdd);
+    for (Mask weak = lanes & at_most(strength, target.weakest); weak != 0; weak &= weak - 1) {
+      const int lane = __builtin_ctz(weak);
+      const Group& group = *target.cell->group;
+      weak_.push_back(
+          {leaf_, group.first_place + lane, group.mass[lane], strength[lane],
+           std::max(target.assumed * tuning::kDeepestCancellation, evaluation_->least_strength)});
+    }
+  }
+
+  /// Where pulls nearly cancel, errors that suit the neighbours are too large. Such points would
+  /// dominate the rms, so they start again from the root, now that their acceleration is known.
+  void redo(const WeakPoint& point) {
+    ++evaluation_->work.weak_points;
+    leaf_ = point.leaf;
+    for (double strength = point.strength;;) {
+      evaluation_->cells.pin_briefly();
+      const double tolerance =
+          std::max(strength, point.least_strength) * evaluation_->tolerance * tuning::kWeakShare;
+      PointWalk walk = start_walk(point.place, tolerance);
+      walk.add_tree(evaluation_->roots);
+      if (Images* images = evaluation_->cells.images()) {
+        // Such points are few, so the far images may use up all of their allowed error.
+        walk.add(images->fit_for(strength / tuning::kFarShare, evaluation_->softening));
+      }
+      const Field& field = walk.field();
+      store(point.place, field, walk.met_itself() ? 0 : point.mass);
+      // What was taken for its acceleration may have been mostly error.
+      const double found = std::hypot(field[1], field[2], field[3]);
+      if (!(strength > point.least_strength && found < strength / 2)) return;
+      strength = found;
+    }
+  }
+
+  /// `own_mass` is the point's if the field includes it.
+  EA_INLINE void store(int place, const Field& field, float own_mass) {
+    const Evaluation& evaluation = *evaluation_;
+    const std::uint64_t index = leaf_->node->points.begin + place - evaluation.wanted.begin;
+    if (index >= evaluation.forces.size()) return;
+    const Units& units = evaluation.cells.units();
+    const double per_potential = units.length * units.per_mass;
+    const bool includes_own = own_mass > 0 && evaluation.softening.own() > 0;
+    Force& force = evaluation.forces[index];
+    force.potential =
+        ((includes_own ? own_mass / evaluation.softening.own() : 0) - field[0]) * per_potential;
+    unroll<0, 3>([&](auto axis) EA_INLINE {
+      force.acceleration[axis] = field[1 + axis] * per_potential * units.length;
+    });
+  }
+
+  Evaluation* evaluation_ = nullptr;
+  const Cell* leaf_ = nullptr;
+
+  // Kept for their memory.
+  std::vector<const Cell*> groups_;
+  std::vector<WeakPoint> weak_;
+  InteractionList sources_;
+  OpeningTest group_opening_test_, point_opening_test_;
+  LaneFilter far_, close_;
+};
+
+}  // namespace
+}  // namespace epocharray::trees::gravity

@@ -2,7 +2,6 @@ find_package(Threads REQUIRED)
 find_package(Boost 1.74 REQUIRED) # Not 1.81: Debian can't install that beside SciPy.
 find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
-find_package(spdlog REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
 find_package(nlohmann_json REQUIRED)

@@ -4,6 +4,7 @@
 
 #include <cstdio>
 
+#include "base/log.h"
 #include "launcher/link/launcher_link.h"
 
 namespace epocharray::detail {
@@ -28,7 +29,7 @@ Worker::RankInfo recover_or_retire(Runtime& runtime) try {
   return wait_until_running(runtime);
 } catch (const Fenced&) {
   if (!job_succeeded(runtime)) throw;
-  fmt::print(stderr, "epocharray: the job has finished without this worker\n");
+  write_log_line(LogLevel::info, "the job has finished without this worker");
   std::fflush(nullptr);
   std::_Exit(0);
 }

@@ -3,6 +3,7 @@
 
 #include "api/client.h"
 #include "api/process_end.h"
+#include "base/log.h"
 #include "launcher/link/launcher_link.h"
 
 namespace epocharray {
@@ -53,10 +54,11 @@ Job Job::join(std::function<bool()> interrupted) {
   std::optional<Settings> settings = settings_from_launcher();
   if (!settings) {
     settings = standalone_settings();
-    fmt::print(stderr,
-               "epocharray: started without `epocharray run`, so this is a job of one worker. It "
-               "keeps one copy of its data, in {}\n",
-               settings->data_folder);
+    write_log_line(
+        LogLevel::warning,
+        fmt::format("started without `epocharray run`, so this is a job of one worker. It "
+                    "keeps one copy of its data, in {}",
+                    settings->data_folder));
   }
   return Job(std::make_unique<detail::Client>(std::move(*settings), std::move(interrupted)));
 }

@@ -62,12 +62,6 @@ uint32_t build_id() {
 
 constexpr std::chrono::milliseconds kInterruptionPeriod{100};
 
-/// One write, and no lock: it runs on the loop, and the program may hold stdio's.
-void log_line(const std::string& message) {
-  const std::string line = "epocharray: " + message + "\n";
-  [[maybe_unused]] const ssize_t written = write(STDERR_FILENO, line.data(), line.size());
-}
-
 }  // namespace
 
 HitGate::HitGate() : read_clock_(fastest_clock_gettime()) {}
@@ -84,7 +78,7 @@ void HitGate::open_until(Time until, const Loop& loop) {
 Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
     : interrupted_(std::move(interrupted)),
       loop_(io_threads_for(settings)),
-      context_{loop_, std::move(settings), log_line},
+      context_{loop_, std::move(settings), write_log_line},
       save_gate_(save_gate_options()) {
   context_.settings.build = build_id();
   if (cpu_set_t cores; sched_getaffinity(0, sizeof cores, &cores) == 0) {

@@ -83,7 +83,8 @@ Task<> CommitPoint::wait_for_fault_tolerance() {
     // A new store's ledger normally grows within a moment, which is not worth a message.
     const bool is_growing = tolerance == Tolerance::growing;
     if ((!is_growing || waited >= kQuietWait) && !std::exchange(has_explained, true)) {
-      context_.log(is_growing ? "the ledger has too few voters for this job; waiting for more"
+      context_.log(LogLevel::warning,
+                   is_growing ? "the ledger has too few voters for this job; waiting for more"
                               : problem + "; the commit waits for its members to be replaced");
     }
     co_await sleep(context_.loop, std::min<Duration>(settings.failure_timeout / 25, kLongestPoll));

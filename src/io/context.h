@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/counters.h"
+#include "base/log.h"
 #include "base/settings.h"
 #include "io/loop.h"
 
@@ -14,7 +15,7 @@ struct Context {
   Loop& loop;
   Settings settings;
   /// For what an operator should know: aborts, waits and repairs.
-  std::function<void(const std::string&)> log;
+  std::function<void(LogLevel, const std::string&)> log;
   Counters counters;
 };
 

@@ -5,7 +5,7 @@ ea_library(launcher_link
   DEPENDS ea_status ea_store OpenSSL::SSL)
 
 ea_library(launch
-  SOURCES announce.cc local_cluster.cc lost_ledger.cc process.cc supervisor.cc
+  SOURCES local_cluster.cc lost_ledger.cc process.cc supervisor.cc
   DEPENDS ea_display ea_launcher_link ea_ledger ea_reopen)
 
 ea_library(hosts

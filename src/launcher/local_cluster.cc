@@ -7,10 +7,10 @@
 #include <set>
 #include <thread>
 
-#include "launcher/announce.h"
 #include "launcher/link/store_folder.h"
 #include "launcher/lost_ledger.h"
 #include "launcher/process.h"
+#include "monitoring/display/console.h"
 
 namespace epocharray {
 namespace {
@@ -20,20 +20,24 @@ using namespace std::chrono_literals;
 void announce_shape(const std::vector<Settings>& workers, const StoreFolder& folder) {
   std::set<std::string> machines;
   for (const Settings& worker : workers) machines.insert(worker.machine);
-  announce(machines.size() == 1
-               ? fmt::format("{} worker(s) on one machine, so {} keeps only one copy",
-                             workers.size(), folder.path().string())
-               : fmt::format("{} workers on {} pretend machines, which share the disk of {}",
-                             workers.size(), machines.size(), folder.path().string()));
+  monitoring::announce(
+      LogLevel::info,
+      machines.size() == 1
+          ? fmt::format("{} worker(s) on one machine, so {} keeps only one copy", workers.size(),
+                        folder.path().string())
+          : fmt::format("{} workers on {} pretend machines, which share the disk of {}",
+                        workers.size(), machines.size(), folder.path().string()));
 }
 
 void announce_resources(const std::vector<Settings>& workers, const StoreFolder& folder) {
   const Settings& each = workers.front();
-  announce(fmt::format(
-      "using {} workers, each with {} thread(s) and {} of cache, and {} of their data in {} (see "
-      "--workers, --threads, --cache, --machines and --dir)",
-      workers.size(), each.threads, format_size(each.cache_bytes),
-      each.expected_machines > 1 ? "two copies" : "one copy", folder.path().string()));
+  monitoring::announce(
+      LogLevel::info,
+      fmt::format("using {} workers, each with {} thread(s) and {} of cache, and {} of their data "
+                  "in {} (see "
+                  "--workers, --threads, --cache, --machines and --dir)",
+                  workers.size(), each.threads, format_size(each.cache_bytes),
+                  each.expected_machines > 1 ? "two copies" : "one copy", folder.path().string()));
 }
 
 /// The part that lives on the loop.

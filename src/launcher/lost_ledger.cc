@@ -6,11 +6,11 @@
 
 #include "base/files.h"
 #include "epocharray/errors.hpp"
-#include "launcher/announce.h"
 #include "launcher/link/secret.h"
 #include "launcher/link/store_folder.h"
 #include "ledger/backends/ledger_folder.h"
 #include "ledger/record/ledger_record.h"
+#include "monitoring/display/console.h"
 #include "storage/store/files.h"
 
 namespace epocharray {
@@ -146,9 +146,10 @@ void prepare_local_ledger(const JobOptions& options, const std::vector<Settings>
   if (options.rebuild_ledger) {
     const ReopenPlan plan = plan_rebuild(summarize_workers(workers), options.worker);
     replace_ledger_folder(folder, serialize(plan.record));
-    announce(fmt::format("the ledger is rebuilt from the workers' disks, at epoch {}",
-                         plan.record.commit_epoch()));
-    return announce(plan.description);
+    monitoring::announce(LogLevel::info,
+                         fmt::format("the ledger is rebuilt from the workers' disks, at epoch {}",
+                                     plan.record.commit_epoch()));
+    return monitoring::announce(LogLevel::info, plan.description);
   }
   if (has_record(folder)) return;
   for (const DiskSummary& disk : summarize_workers(workers)) {

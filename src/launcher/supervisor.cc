@@ -5,7 +5,6 @@
 
 #include <csignal>
 
-#include "launcher/announce.h"
 #include "launcher/link/launcher_link.h"
 #include "launcher/lost_ledger.h"
 #include "monitoring/display/console.h"
@@ -178,7 +177,9 @@ bool Supervisor::judge(Worker& worker, const Exit& exit) {
 
   if (!first_loss_) first_loss_ = failure;
   const bool again = restarting_ && std::ssize(worker.exits) <= options_.max_restarts;
-  announce(fmt::format("{}; {}", failure.cause, again ? "restarting it" : "going on without it"));
+  monitoring::announce(
+      LogLevel::warning,
+      fmt::format("{}; {}", failure.cause, again ? "restarting it" : "going on without it"));
   return again;
 }
 
@@ -258,7 +259,9 @@ Task<> Supervisor::stop_stragglers() {
   co_await sleep(loop_, kTimeToNotice + 2 * options_.worker.failure_timeout);
   for (Worker& worker : workers_) {
     if (worker.left || !worker.process) continue;
-    announce(fmt::format("the job ended without worker {}; stopping it", worker.settings.name));
+    monitoring::announce(
+        LogLevel::warning,
+        fmt::format("the job ended without worker {}; stopping it", worker.settings.name));
     dismiss(worker, SIGKILL);
   }
 }
@@ -272,7 +275,7 @@ Outcome stopped_by(int signal, const JobOptions& options) {
 }
 
 int conclude(const Outcome& outcome) {
-  if (outcome.exit_code != 0) announce(outcome.cause);
+  if (outcome.exit_code != 0) monitoring::print_line(STDERR_FILENO, "epocharray: " + outcome.cause);
   if (!outcome.result.empty()) pass_on(STDOUT_FILENO, "", outcome.result);
   return outcome.exit_code;
 }

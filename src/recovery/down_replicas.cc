@@ -25,7 +25,7 @@ Task<> DownReplicas::wait_if_curable(std::exception_ptr error, const Peers& peer
   const Epoch epoch = peers.stamp().epoch;
   if (std::exchange(waited_in_, epoch) != epoch) {
     deadline_ = context_.loop.now() + context_.settings.unavailable_timeout;
-    context_.log(cause.message + ". Waiting for the workers that are away");
+    context_.log(LogLevel::warning, cause.message + ". Waiting for the workers that are away");
   }
   while (context_.loop.now() < deadline_) {
     co_await ledger_.try_refresh();

@@ -95,10 +95,10 @@ Task<Payload> Repairer::fetch_copy(WorkerId source, BlockId block, Buffer buffer
 }
 
 Task<> Repairer::check_held_blocks() {
-  context_.log(
-      fmt::format("the blocks file of worker {} does not match its manifest; checking "
-                  "every block against its checksum",
-                  context_.settings.name));
+  context_.log(LogLevel::warning,
+               fmt::format("the blocks file of worker {} does not match its manifest; checking "
+                           "every block against its checksum",
+                           context_.settings.name));
   context_.counters.add(Counter::suspect_disks);
   TaskGroup checks(context_.loop);
   for (const ExtentId extent : store_.held()) {

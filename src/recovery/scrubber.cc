@@ -41,7 +41,7 @@ Task<uint64_t> Scrubber::check_manifest_record() {
   const Store::ManifestCheck check = co_await durable_state_.store().check_manifest_record();
   if (check.is_corrupt) {
     context_.counters.add(Counter::corrupt_manifests);
-    context_.log("the manifest is corrupt on this disk; writing it anew");
+    context_.log(LogLevel::warning, "the manifest is corrupt on this disk; writing it anew");
     durable_state_.checkpoint_if_wanted();
   }
   if (!check.is_last) co_return check.bytes_read;
@@ -82,7 +82,7 @@ Task<bool> Scrubber::heal(Fetcher& fetcher, BlockId block, Buffer buffer) {
     co_return true;
   } catch (const DataUnavailable& error) {
     // The job goes on, since it may never read this block. The next pass tries again.
-    context_.log(error.what());
+    context_.log(LogLevel::warning, error.what());
     co_return false;
   }
 }

@@ -168,7 +168,8 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
 void GenerationState::block(std::string obstacle) {
   obstacle_ = std::move(obstacle);
   context_.counters.add(Counter::generations_blocked);
-  if (!rounds_.parent()) context_.log(obstacle_ + ". Waiting for them to come back");
+  if (!rounds_.parent())
+    context_.log(LogLevel::warning, obstacle_ + ". Waiting for them to come back");
   observer_.changed();
 }
 

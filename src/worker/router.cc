@@ -34,7 +34,7 @@ void Router::receive(Packet packet, std::unique_ptr<Responder> responder) try {
   if (call.request().has_probe()) return probes_.answer(std::move(call));
   route(std::move(call));
 } catch (const Malformed& error) {
-  context_.log(std::string("refused a request: ") + error.what());
+  context_.log(LogLevel::warning, std::string("refused a request: ") + error.what());
 }
 
 void Router::route(Incoming call) {

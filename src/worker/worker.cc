@@ -163,7 +163,7 @@ Task<> Worker::start_view_change(Cause cause, WorkerId self) {
   co_await ledger_.start_view_change(served_, cause, self);
   const std::optional<Cause> recorded = last_cause(ledger_.record());
   if (cause.worth_retrying() && recorded && recorded->message == cause.message) {
-    context_.log("rolling back to the last commit: " + cause.message);
+    context_.log(LogLevel::warning, "rolling back to the last commit: " + cause.message);
   }
 }
 
@@ -207,7 +207,7 @@ void Worker::interrupt(Cause abort_cause) {
   hooks_.sync_observer->aborted(served_, abort_cause.message);
   if (abort_cause.kind == ErrorKind::fenced) {
     context_.counters.add(Counter::fenced);
-    context_.log(abort_cause.message);
+    context_.log(LogLevel::warning, abort_cause.message);
   }
   abort_state_.pass(std::move(abort_cause));
   on_change();

@@ -1,8 +1,10 @@
 """`epocharray run` on one host, with shell scripts for workers."""
+import datetime
 import fcntl
 import json
 import os
 import pathlib
+import re
 import signal
 import stat
 import time
@@ -205,3 +207,19 @@ def test_a_thousand_workers_start_from_a_low_soft_limit_but_not_a_low_hard_one(r
     job.kill()
     job = run("true", wrapper=["prlimit", "--nofile=256:256"])
     assert job.wait() == 2 and "too few file descriptors" in job.stderr
+
+
+@pytest.mark.parametrize("level, shown", [("", {"info", "warning"}), ("warning", {"warning"}),
+                                          ("error", set())])
+def test_the_log_has_times_and_levels(run, monkeypatch, level, shown):
+    """The launcher describes the cluster, and warns that it restarts a worker."""
+    monkeypatch.setenv("EPOCHARRAY_LOG", level)
+    monkeypatch.setenv("TZ", "EST5")
+    began = datetime.datetime.now(datetime.timezone.utc).replace(microsecond=0)
+    job = run("[ -e killed ] || { touch killed; kill -KILL $$; }; exit 3", "--workers", 1)
+    assert job.wait(60) == 3 and job.cause.startswith("epocharray: worker machine-0/0 ")
+    lines = re.findall(r"^(\S+)Z epocharray: (\w+): ", job.stderr, re.MULTILINE)
+    assert {level for _, level in lines} == shown
+    for stamp, _ in lines:
+        when = datetime.datetime.fromisoformat(stamp + "+00:00")
+        assert began <= when <= datetime.datetime.now(datetime.timezone.utc)

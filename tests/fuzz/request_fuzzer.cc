@@ -42,7 +42,7 @@ class Victim {
  public:
   Victim(Site& site, int number)
       : loop_(site.world.new_loop()),
-        context_{loop_, settings_of(number), [](const std::string&) {}},
+        context_{loop_, settings_of(number), [](LogLevel, const std::string&) {}},
         network_(site.fabric, loop_, sim::MachineId{number}, 1),
         ledger_(site.world, site.links, site.ledger, loop_, sim::MachineId{number}),
         disk_(platter_.attach(loop_)),

@@ -40,7 +40,8 @@ void Joiner::back_off_if_excluded() {
       context_.settings.failure_timeout * (1 << std::min(backoffs, kMaxBackOffDoublings));
   back_off_until_ = context_.loop.now() + back_off;
   context_.counters.add(Counter::exclusions);
-  context_.log(fmt::format("excluded after repeated failures; trying again in {:.0f} s",
+  context_.log(LogLevel::warning,
+               fmt::format("excluded after repeated failures; trying again in {:.0f} s",
                            std::chrono::duration<double>(back_off).count()));
 }
 
@@ -51,6 +52,7 @@ Task<> Joiner::try_links() {
     unreached_ = co_await find_silent_machines(context_, network_, ledger_.record());
     if (unreached_.empty()) co_return;
     context_.log(
+        LogLevel::warning,
         fmt::format("{} of the job's machines don't answer; joining later", unreached_.size()));
   } else {
     if (unreached_.empty() || context_.loop.now() < next_try_of_links_) co_return;

@@ -112,7 +112,8 @@ Task<> Registrar::try_closing() {
 
   if (!continues_job(ledger_.record(), registrations, settings) &&
       joining.size() < settings.expected_workers) {
-    context_.log(fmt::format("warning: only {} of {} workers joined within the start timeout",
+    context_.log(LogLevel::warning,
+                 fmt::format("only {} of {} workers joined within the start timeout",
                              joining.size(), settings.expected_workers));
   }
   const LedgerClient::Change change = [&](Record& record) {
@@ -121,7 +122,8 @@ Task<> Registrar::try_closing() {
     return true;
   };
   co_await ledger_.update(change);
-  if (const std::string odd = describe_odd_builds(joining); !odd.empty()) context_.log(odd);
+  if (const std::string odd = describe_odd_builds(joining); !odd.empty())
+    context_.log(LogLevel::warning, odd);
 }
 
 Duration Registrar::window() const { return shortest_window(ledger_.record(), context_.settings); }

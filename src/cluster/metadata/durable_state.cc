@@ -9,7 +9,8 @@ namespace epocharray {
 
 DurableState::DurableState(Context& context, std::unique_ptr<Store> store, uint32_t block_bytes)
     : context_(context), store_(std::move(store)), metadata_(block_bytes) {
-  if (const std::string damage = store_->damage(); !damage.empty()) context_.log(damage);
+  if (const std::string damage = store_->damage(); !damage.empty())
+    context_.log(LogLevel::warning, damage);
   if (store_->id() == StoreId::none) return;
   const Store::Metadata found = store_->take_metadata();
   metadata_ = Metadata(store_->block_bytes(), found.snapshot);

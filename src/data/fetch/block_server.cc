@@ -109,7 +109,7 @@ Task<> BlockServer::heal(BlockId block) {
     co_await fetcher_.committed(block, frame);
     healing_.erase(block);
   } catch (const DataUnavailable& error) {
-    context_.log(error.what());
+    context_.log(LogLevel::warning, error.what());
   }
 }
 

@@ -76,7 +76,8 @@ Task<Buffer> Fetcher::committed(BlockId block, Buffer into) {
   if (read.status == Store::Read::Status::data) co_return into;
 
   context_.counters.add(Counter::corrupt_blocks);
-  context_.log(describe_(block) + " is corrupt on this disk; replacing it from the other copy");
+  context_.log(LogLevel::warning,
+               describe_(block) + " is corrupt on this disk; replacing it from the other copy");
   const Buffer sound = co_await from_peers(block, placement, into);
   try {
     co_await store_.heal(block, sound);

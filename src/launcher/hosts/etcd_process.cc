@@ -10,8 +10,8 @@
 #include <set>
 
 #include "epocharray/errors.hpp"
-#include "launcher/announce.h"
 #include "launcher/link/job_options.h"
+#include "monitoring/display/console.h"
 
 namespace epocharray {
 namespace {
@@ -162,7 +162,9 @@ Task<> EtcdProcess::keep_running() {
       co_await run_once();
     } catch (const std::exception& error) {
       if (!std::exchange(is_failing_, true)) {
-        announce(fmt::format("this host's member of the ledger can't start: {}", error.what()));
+        monitoring::announce(
+            LogLevel::error,
+            fmt::format("this host's member of the ledger can't start: {}", error.what()));
       }
     }
     if (has_crashed_) co_return;
@@ -193,7 +195,9 @@ Task<> EtcdProcess::run_once() {
   Scope watching;
   watching.spawn(watch_folder(process));
   const Exit exit = co_await process.wait();
-  if (!is_failing_) announce("this host's member of the ledger " + exit.describe() + last_word);
+  if (!is_failing_)
+    monitoring::announce(LogLevel::warning,
+                         "this host's member of the ledger " + exit.describe() + last_word);
   if (exit.signal != SIGKILL) is_failing_ = true;
   // This is how etcd reports damage to its database. A restart would index what is left of that,
   // and answer from it.
@@ -209,7 +213,9 @@ Task<> EtcdProcess::watch_folder(const Process& process) {
     if (is_intact_) mark_.advance();
     co_await sleep(loop_, kFolderCheckPeriod);
   }
-  announce("the folder of this host's member of the ledger was removed or replaced; stopping it");
+  monitoring::announce(
+      LogLevel::warning,
+      "the folder of this host's member of the ledger was removed or replaced; stopping it");
   process.signal(SIGKILL);
   // What is in that place now may be an old copy, so the member is quarantined like one found at a
   // start.

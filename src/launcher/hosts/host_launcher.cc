@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "epocharray/errors.hpp"
-#include "launcher/announce.h"
 #include "launcher/hosts/job_status.h"
 #include "launcher/hosts/real_ledger_env.h"
 #include "launcher/link/store_folder.h"
@@ -15,6 +14,7 @@
 #include "launcher/supervisor.h"
 #include "ledger/agent/ledger_agent.h"
 #include "ledger/backends/etcd_ledger.h"
+#include "monitoring/display/console.h"
 #include "platform/https/http_server.h"
 
 namespace epocharray {
@@ -229,7 +229,9 @@ int run_on_host(const HostList& hosts, JobOptions options) {
   const std::vector<Settings> workers = lay_out_host(folder, hosts, options);
 
   if (hosts.hosts.size() == 2 && hosts.order() == 0 && options.worker.etcd_endpoints.empty()) {
-    announce("with two hosts the ledger has one member: its loss will take --rebuild-ledger");
+    monitoring::announce(
+        LogLevel::warning,
+        "with two hosts the ledger has one member: its loss will take --rebuild-ledger");
   }
 
   std::promise<Outcome> outcome;

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include "epocharray/errors.hpp"
-#include "launcher/announce.h"
 #include "launcher/link/secret.h"
 #include "launcher/lost_ledger.h"
 #include "ledger/backends/etcd_ledger.h"
 #include "ledger/record/ledger_record.h"
+#include "monitoring/display/console.h"
 #include "platform/loop/awaitable.h"
 
 namespace epocharray {
@@ -170,7 +170,9 @@ std::vector<std::string> RealLedgerEnv::endpoints_of(const LedgerBinding& bindin
   return endpoints;
 }
 
-void RealLedgerEnv::log(std::string_view message) { announce(message); }
+void RealLedgerEnv::log(LogLevel level, std::string_view message) {
+  monitoring::announce(level, message);
+}
 
 Task<std::vector<LauncherStatus>> RealLedgerEnv::poll(std::vector<std::string> hosts,
                                                       PollOptions options) {

@@ -25,7 +25,7 @@ class RealLedgerEnv final : public LedgerEnv {
   /// Writes ledger.json again if someone has removed or emptied it.
   void restore(const LedgerBinding& binding);
 
-  void log(std::string_view message) override;
+  void log(LogLevel level, std::string_view message) override;
   Task<std::vector<LauncherStatus>> poll(std::vector<std::string> hosts,
                                          PollOptions options) override;
   Found examine_folder() override;

@@ -171,11 +171,13 @@ void Controller::warn_of_broken_hosts(std::span<const MemberHealth> members) {
     const bool is_new = hosts_.at(host).age_ms * 1ms < kTimeToStart;
     if (health.down_for < kTimeToStart || is_new || has_failed_before(host)) continue;
     failed_launchers_[host] = hosts_.at(host).launcher;
-    env_.log(fmt::format(
-        "warning: {} can't run a member of the ledger so far. Commits will go on, even if the "
-        "ledger would not survive another loss. If that lasts, open the two ports after --port "
-        "there. With firewalld, run: {}",
-        host, setup_.open_ports_command));
+    env_.log(
+        LogLevel::warning,
+        fmt::format(
+            "{} can't run a member of the ledger so far. Commits will go on, even if the "
+            "ledger would not survive another loss. If that lasts, open the two ports after --port "
+            "there. With firewalld, run: {}",
+            host, setup_.open_ports_command));
   }
 }
 
@@ -217,7 +219,8 @@ Task<> Controller::carry_out(Reconfiguration change) {
   } else {
     co_await etcd_.remove(member.id);
     if (down_since_.erase(member.id) == 0) co_return;
-    env_.log(fmt::format("the ledger's member on {} does not answer, and is removed", member.host));
+    env_.log(LogLevel::warning,
+             fmt::format("the ledger's member on {} does not answer, and is removed", member.host));
   }
 }
 

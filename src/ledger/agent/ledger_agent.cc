@@ -76,7 +76,7 @@ Task<> LedgerAgent::wait_until_ready() {
       throw UsageError(self_.obstacle);
     }
     if (age() >= explain_at) {
-      env_.log("waiting for a ledger: " + why);
+      env_.log(LogLevel::info, "waiting for a ledger: " + why);
       explain_at = 2 * age();
     }
     co_await changed_.wait_for(std::min(limit, explain_at) - age());
@@ -305,7 +305,7 @@ Task<> LedgerAgent::coordinate_rebuild() {
   const LedgerEnv::Rebuilt plan = env_.plan_rebuild(disks);
   if (self_.state == State::offering) co_return forget_ledger();
   co_await create(/*tentative=*/false, plan.record);
-  env_.log(plan.description);
+  env_.log(LogLevel::info, plan.description);
 }
 
 Task<> LedgerAgent::follow_rebuild() {
@@ -387,7 +387,8 @@ Task<> LedgerAgent::follow_ledger() {
   if (!has_heard_enough() && !options_.rebuild) co_return;
   if (options_.rebuild) {
     const SavedEpochs commit = co_await etcd.last_commit();
-    env_.log(fmt::format("the ledger is rebuilt from the workers' disks, at epoch {}",
+    env_.log(LogLevel::info,
+             fmt::format("the ledger is rebuilt from the workers' disks, at epoch {}",
                          commit.empty() ? 0 : commit.begin()->second));
   }
   if (!self_.has_failed) enter(State::ready);
@@ -413,7 +414,8 @@ void LedgerAgent::obey(const StatusReading& reading) {
 void LedgerAgent::end_quarantine() {
   if (env_.member_state() != MemberState::quarantined) return;
   if (!env_.member_has_crashed()) return start_member();
-  env_.log("this host's member of the ledger has crashed, and may be damaged; replacing it");
+  env_.log(LogLevel::warning,
+           "this host's member of the ledger has crashed, and may be damaged; replacing it");
   env_.erase_member();
 }
 
@@ -468,7 +470,7 @@ void LedgerAgent::note_probe(const std::optional<EtcdApi::Probe>& probe) {
   if (probe || !reading_ || env_.member_state() != MemberState::started)
     member_answered_at_ = loop_.now();
   if (loop_.now() - member_answered_at_ < 2 * kGrace) return;
-  env_.log("this host's member of the ledger does not answer; restarting it");
+  env_.log(LogLevel::warning, "this host's member of the ledger does not answer; restarting it");
   start_member();
 }
 
@@ -480,7 +482,8 @@ Task<> LedgerAgent::compare_member_forever() {
     try {
       const bool has_diverged = co_await has_member_diverged();
       if (has_diverged) {
-        env_.log("this host's member of the ledger has lost revisions; replacing it");
+        env_.log(LogLevel::warning,
+                 "this host's member of the ledger has lost revisions; replacing it");
         env_.erase_member();
       }
     } catch (const std::exception&) {

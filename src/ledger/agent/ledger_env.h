@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/log.h"
 #include "io/task.h"
 #include "ledger/agent/cluster_status.h"
 
@@ -109,7 +110,7 @@ class LedgerEnv {
  public:
   virtual ~LedgerEnv() = default;
 
-  virtual void log(std::string_view message) = 0;
+  virtual void log(LogLevel level, std::string_view message) = 0;
 
   struct PollOptions {
     Duration timeout = std::chrono::seconds(1);

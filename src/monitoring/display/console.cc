@@ -29,6 +29,10 @@ void print_line(int descriptor, std::string line) {
   if (!g_bar.empty()) draw(g_bar);
 }
 
+void announce(LogLevel level, std::string_view message) {
+  if (auto line = format_log_line(level, message)) print_line(STDERR_FILENO, std::move(*line));
+}
+
 void show_bar(std::string bar) {
   const std::lock_guard lock(g_mutex);
   if (bar != g_bar) draw(bar);

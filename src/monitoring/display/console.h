@@ -5,10 +5,15 @@
 #include <optional>
 #include <string>
 
+#include "base/log.h"
+
 namespace epocharray::monitoring {
 
 /// Prints a line above the bar.
 void print_line(int descriptor, std::string line);
+
+/// The same for a line of the launcher's log.
+void announce(LogLevel level, std::string_view message);
 
 /// Replaces the bar. An empty one removes it.
 void show_bar(std::string bar);

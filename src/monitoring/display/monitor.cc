@@ -119,7 +119,7 @@ void Monitor::finish(int exit_code, std::string outcome) {
   try {
     write_report(options_.report, last);
   } catch (const UsageError& error) {
-    print_line(STDERR_FILENO, fmt::format("epocharray: {}", error.what()));
+    announce(LogLevel::warning, error.what());
   }
 }
 

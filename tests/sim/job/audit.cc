@@ -36,7 +36,7 @@ Task<> Audit::examine(Loop& loop, Disk& disk, MachineId machine, Corrupt corrupt
                       bool& is_at_commit) {
   const Store::Options options{"audit", uint64_t{1} << 30, std::chrono::minutes(1)};
   std::unique_ptr<Store> opened = co_await Store::open(loop, disk, options);
-  Context context{loop, {}, [](const std::string&) {}};
+  Context context{loop, {}, [](LogLevel, const std::string&) {}};
   DurableState durable_state(context, std::move(opened), kBlockBytes);
   Store& store = durable_state.store();
   if (store.id() == StoreId::none) co_return;

@@ -13,8 +13,9 @@ using namespace std::chrono_literals;
 
 Process::Process(Cluster& cluster, Node& node, Settings settings, uint64_t port)
     : loop(cluster.world.new_loop(node.machine.drift_ppm)),
-      context{loop, std::move(settings),
-              [&cluster, &node](const std::string& line) { cluster.log(node.name, line); }},
+      context{
+          loop, std::move(settings),
+          [&cluster, &node](LogLevel, const std::string& line) { cluster.log(node.name, line); }},
       network(cluster.fabric, loop, node.machine.id, port),
       first_generation(cluster.oracle.ledger().generation()),
       cluster_(cluster),

@@ -175,7 +175,7 @@ class Launcher final : public LedgerEnv {
     if (is_intact_) host_.marks_in_memory.at(store_) = folder_.mark = loop_.random() | 1;
   }
 
-  void log(std::string_view message) override { hosts_.log(host_.name, message); }
+  void log(LogLevel, std::string_view message) override { hosts_.log(host_.name, message); }
 
   Task<std::vector<LauncherStatus>> poll(std::vector<std::string> names,
                                          PollOptions options) override {
@@ -201,7 +201,8 @@ class Launcher final : public LedgerEnv {
       hosts_.report(host_.name + " has joined the ledger of the other job's store");
     }
     if (binding.members != folder_.binding.members)
-      log(fmt::format("{:04x} has members {}", uint16_t(binding.ledger), describe(binding)));
+      log(LogLevel::warning,
+          fmt::format("{:04x} has members {}", uint16_t(binding.ledger), describe(binding)));
     folder_.binding = binding;
   }
   void save_progress(uint64_t index) override { folder_.progress = index; }
@@ -229,7 +230,7 @@ class Launcher final : public LedgerEnv {
     return member != nullptr && member->has_crashed;
   }
   void start_member(const std::vector<EtcdMember>& cluster) override {
-    log("starts its member");
+    log(LogLevel::warning, "starts its member");
     folder_.has_member = true;
     if (folder_.member.id == 0) folder_.member.cluster = folder_.binding.ledger;
     hosts_.etcd().start(host_.name, folder_.member, cluster.size());
@@ -306,13 +307,13 @@ class Launcher final : public LedgerEnv {
     try {
       co_await agent_->wait_until_ready();
     } catch (const std::exception& error) {
-      log(host_.error = error.what());
+      log(LogLevel::warning, host_.error = error.what());
       hosts_.world().schedule(0s, [&hosts = hosts_, name = host_.name] {
         if (!hosts.at(name).error.empty()) hosts.stop_launcher(name);
       });
       co_return;
     }
-    log("is ready");
+    log(LogLevel::warning, "is ready");
     workers_started_ = loop_.now();
     while (!job_is_over_) {
       co_await sleep(loop_, hosts_.world().random().between(20ms, 300ms));
@@ -371,8 +372,8 @@ class Launcher final : public LedgerEnv {
     const StatusReading reading{.status = state->status, .term = term};
     if (!may_commit(reading)) {
       ++store.waits;
-      log(fmt::format("a commit waits in term {}: tolerance {} in term {}", term,
-                      state->status.tolerance, state->status.term));
+      log(LogLevel::warning, fmt::format("a commit waits in term {}: tolerance {} in term {}", term,
+                                         state->status.tolerance, state->status.term));
       co_return;
     }
     const size_t machines = generation_.second;

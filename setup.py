@@ -1,4 +1,4 @@
-"""For `pip install .`: has CMake build the extension and the `epocharray` command.
+"""For `pip install .`: has CMake build the extensions and the `epocharray` command.
 
 It needs the packages of scripts/packages.txt. It builds in ./build, or where EPOCHARRAY_BUILD says,
 so after `make` there is nothing left to compile.
@@ -27,7 +27,7 @@ class BuildWithCMake(build_ext):
         memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
         jobs = max(1, min(len(os.sched_getaffinity(0)), memory // BYTES_PER_COMPILER))
         subprocess.check_call(["cmake", "--build", BUILD, f"-j{jobs}",
-                               "--target", "python_native", "epocharray_cli"])
+                               "--target", "python_science", "epocharray_cli"])
         self.mkpath(str(path.parent))
         self.copy_file(str(built), str(path))
 
@@ -37,7 +37,7 @@ setup(version=re.search(r"epocharray VERSION (\S+)", pathlib.Path("CMakeLists.tx
       package_dir={"": "python"},
       packages=["epocharray"],
       package_data={"epocharray": ["py.typed", "*.pyi"]},
-      ext_modules=[Extension("epocharray._native", [])],
+      ext_modules=[Extension("epocharray._native", []), Extension("epocharray._science", [])],
       data_files=[("bin", [os.path.relpath(BUILD / "bin" / "epocharray")])],
       cmdclass={"build_ext": BuildWithCMake},
       options={"build": {"build_base": str(SCRATCH)}, "egg_info": {"egg_base": str(SCRATCH)}})

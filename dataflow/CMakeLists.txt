@@ -3,8 +3,8 @@ find_package(HDF5 1.10.7 REQUIRED COMPONENTS C)
 find_library(CFITSIO_LIBRARY cfitsio REQUIRED)
 
 ea_numeric_library(passes
-  SOURCES passes/arrays.cc passes/exact_sum.cc passes/offsets.cc passes/pass.cc passes/schedule.cc
-          passes/thread_scratch.cc
+  SOURCES passes/arrays.cc passes/exact_sum.cc passes/layout.cc passes/offsets.cc passes/pass.cc
+          passes/schedule.cc passes/thread_scratch.cc
   DEPENDS epocharray)
 
 ea_numeric_library(shuffle

@@ -1,33 +1,52 @@
-# What `cmake --install` gives: the command, and one shared library that hides the internals.
+# What `cmake --install` gives: the command, the headers, and four shared libraries that hide the
+# internals. They are apart so that a program loads only what it uses. In particular one that uses
+# only the array loads neither HDF5 nor CFITSIO, and may bring its own.
 include(CMakePackageConfigHelpers)
-include(GNUInstallDirs)
 
-get_property(trees_libraries GLOBAL PROPERTY EA_TREES_LIBRARIES)
-set(exported ea_api ${trees_libraries})
-add_library(epocharray_shared SHARED)
-foreach(library ${exported}) # All of its objects, not only those that something refers to.
-  target_sources(epocharray_shared PRIVATE $<TARGET_OBJECTS:${library}>)
-endforeach()
-target_link_libraries(epocharray_shared PRIVATE ${exported})
-target_link_options(epocharray_shared PRIVATE
-                    -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+set(headers ${CMAKE_INSTALL_INCLUDEDIR}/epocharray)
+
+# ea_shared_library(NAME FILE_NAME PARTS ... [USES ...]) makes a shared library of all objects of the
+# static PARTS. USES are the shared libraries below it. They come first on the linker's command line,
+# so that it takes from the static libraries only what those don't export.
+function(ea_shared_library name file_name)
+  cmake_parse_arguments(ARG "" "" "PARTS;USES" ${ARGN})
+  add_library(${name} SHARED)
+  ea_export_parts(${name} ${ARG_PARTS})
+  target_link_libraries(${name} PRIVATE ${ARG_USES} ${ARG_PARTS})
+  target_link_options(${name} PRIVATE -Wl,--as-needed)
+  # Until version 1, each minor version may break programs that were built against another.
+  set_target_properties(${name} PROPERTIES
+    OUTPUT_NAME ${file_name} INSTALL_RPATH $ORIGIN
+    VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+  add_dependencies(products ${name})
+  install(TARGETS ${name} EXPORT targets)
+endfunction()
+
+get_property(tree_parts GLOBAL PROPERTY EA_NUMERIC_LIBRARIES)
+list(REMOVE_ITEM tree_parts ea_passes ea_shuffle ea_tables ea_formats)
+ea_shared_library(shared_core epocharray PARTS ea_api)
+ea_shared_library(shared_dataflow epocharray_dataflow PARTS ea_passes ea_shuffle ea_tables
+                  USES shared_core)
+ea_shared_library(shared_formats epocharray_formats PARTS ea_formats
+                  USES shared_dataflow shared_core)
+ea_shared_library(shared_trees epocharray_trees PARTS ${tree_parts}
+                  USES shared_formats shared_dataflow shared_core)
+
+# Users link this one target. With --as-needed, their program keeps only the libraries that it calls.
+add_library(epocharray_shared INTERFACE)
+target_link_libraries(epocharray_shared INTERFACE -Wl,--push-state,--as-needed shared_trees
+                      shared_formats shared_dataflow -Wl,--pop-state shared_core)
 target_compile_features(epocharray_shared INTERFACE cxx_std_20)
 # trees/point.h guards its own rounding, but can't in a function with a `target` attribute.
 target_compile_options(epocharray_shared INTERFACE
                        $<$<COMPILE_LANG_AND_ID:CXX,GNU,Clang>:-ffp-contract=off>)
-# Until version 1, each minor version may break programs that were built against another.
-set_target_properties(epocharray_shared PROPERTIES
-  OUTPUT_NAME epocharray EXPORT_NAME epocharray
-  VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}
-  LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
-add_dependencies(products epocharray_shared)
+set_target_properties(epocharray_shared PROPERTIES EXPORT_NAME epocharray)
 
-set(headers ${CMAKE_INSTALL_INCLUDEDIR}/epocharray)
 install(TARGETS epocharray_cli)
 install(TARGETS epocharray_shared EXPORT targets
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR} ${headers})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/epocharray/ DESTINATION ${headers})
-# trees/ installs its own headers beside those.
+# dataflow/ and trees/ install their own headers beside those.
 
 set(package ${CMAKE_INSTALL_LIBDIR}/cmake/epocharray)
 install(EXPORT targets NAMESPACE epocharray:: FILE epocharrayTargets.cmake DESTINATION ${package})

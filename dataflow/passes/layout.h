@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "dataflow/passes/integers.h"
-#include "epocharray/checkout.hpp"
+#include "epocharray/job.hpp"
 
 namespace epocharray::dataflow {
 
@@ -43,5 +43,24 @@ struct Layout {
     return {index * item_points, std::min((index + 1) * item_points, points)};
   }
 };
+
+struct ClusterSize {
+  std::uint64_t workers = 1;
+  std::uint64_t machines = 1;
+  std::uint64_t threads = 1;  ///< Of all workers together.
+  /// The least that any worker, and any thread, may take out of its cache.
+  std::uint64_t worker_bytes = 0;
+  std::uint64_t thread_bytes = 0;
+  std::uint64_t block_bytes = 0;
+  /// Whether every machine has equally many workers, and they can read each other's blocks.
+  bool machines_act_as_one = false;
+};
+
+/// Collective: a small phase, whose name ends in `name`.
+ClusterSize measure_cluster(Job& job, const std::string& name);
+
+/// Enough for passes and shuffles over so many records. It plans no buckets: for a tree, see
+/// trees/sort/plan_layout.h.
+Layout basic_layout(const ClusterSize& cluster, std::uint64_t points);
 
 }  // namespace epocharray::dataflow

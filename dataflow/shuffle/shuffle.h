@@ -10,7 +10,7 @@
 //     by_halo.drop();
 //
 // The records are written once and read once. With very many buckets they go in two levels, and
-// are written twice. A tree has a `layout`; without one, `plan_layout` makes it.
+// are written twice. A tree has a `layout`; without one, `basic_layout` makes it.
 #pragma once
 
 #include "dataflow/passes/layout.h"

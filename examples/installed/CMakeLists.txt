@@ -7,9 +7,11 @@ project(my_programs LANGUAGES C CXX)
 find_package(epocharray 0.1 REQUIRED)
 
 add_executable(squares squares.c)
+add_executable(histogram histogram.cc)
 add_executable(close_pairs close_pairs.cc)
 add_executable(count_neighbours count_neighbours.cc)
 target_link_libraries(squares PRIVATE epocharray::epocharray)
+target_link_libraries(histogram PRIVATE epocharray::epocharray)
 target_link_libraries(close_pairs PRIVATE epocharray::epocharray)
 target_link_libraries(count_neighbours PRIVATE epocharray::epocharray)
 

@@ -9,7 +9,7 @@ from typing import Any, Callable, Iterator, Mapping, Optional
 
 import numpy as np
 
-from . import _command, _native, _tables
+from . import _command, _tables
 from .array import Array
 from .errors import UsageError
 from .job import Job, join
@@ -68,7 +68,8 @@ class Call(contextlib.ExitStack):
             if self.job is None:
                 return _command.run(self.command, self.options, self.folder, self._say, self._reword)
             with _ending_at_ctrl_c(self.job):
-                run: Callable[..., dict[str, Any]] = getattr(_native, self.command)
+                from . import _science  # Only now, since it loads HDF5 and CFITSIO.
+                run: Callable[..., dict[str, Any]] = getattr(_science, self.command)
                 return run(self.job._job, {**self.options, **callbacks, "explain": self._say,
                                            "is_array": not _is_file(self.output)})
 

@@ -14,7 +14,6 @@ import numpy as np
 from numpy.lib.format import dtype_to_descr
 from numpy.typing import NDArray
 
-from . import _native
 
 HEADER_KEY = "EPOCHARR"  # In a Table's `meta`. astropy puts it there when it reads our FITS files.
 BYTES_PER_WRITE = 16 << 20
@@ -101,7 +100,8 @@ class Rows:
 
     def units(self, options: dict[str, Any]) -> tuple[str, str, str]:
         """Of the positions, velocities and masses that a call with these options would read."""
-        return _native.units_of(self.descr, json.dumps(self.annotations), options)
+        from . import _science  # Only now, since it loads HDF5 and CFITSIO.
+        return _science.units_of(self.descr, json.dumps(self.annotations), options)
 
     def save(self, path: str) -> None:
         """As .npy, a few megabytes at a time, with the comment in which we keep units there."""
@@ -149,7 +149,8 @@ def read(path: str, part: str, as_astropy: Optional[bool]) -> Any:
 
     By default a snapshot is a QTable, since its numbers would be misread without those.
     """
-    descr, text, contents = _native.read_hdf5(path, part)
+    from . import _science  # Only now, since it loads HDF5 and CFITSIO.
+    descr, text, contents = _science.read_hdf5(path, part)
     records = contents.view(np.dtype(ast.literal_eval(descr)))
     annotations = json.loads(text or "{}")
     if as_astropy is None and annotations.get("snapshot"):

@@ -6,7 +6,6 @@ import os
 import warnings
 from typing import Sequence, Union
 
-from . import _native
 from .array import Array
 from .job import Job
 
@@ -20,7 +19,8 @@ def import_file(job: Job, path: Path, name: str, columns: Names = (), check: boo
 
     With `check`, a `position` must not be NaN or infinite.
     """
-    left_out, others = _native.import_file(job._job, os.fspath(path), name, _names(columns), check)
+    from . import _science  # Only now, since it loads HDF5 and CFITSIO.
+    left_out, others = _science.import_file(job._job, os.fspath(path), name, _names(columns), check)
     if others:
         warnings.warn(f"{path}: imported {others}", stacklevel=2)
     if left_out:
@@ -31,7 +31,8 @@ def import_file(job: Job, path: Path, name: str, columns: Names = (), check: boo
 
 def export(array: Array, path: Path, columns: Names = ()) -> None:
     """Writes a .npy, .h5, .fits or .csv file, which has its name only once it is whole."""
-    lost = _native.export_array(array._native, os.fspath(path), _names(columns))
+    from . import _science  # Only now, since it loads HDF5 and CFITSIO.
+    lost = _science.export_array(array._native, os.fspath(path), _names(columns))
     if lost:
         warnings.warn(f"{path}: unlike .h5 and .fits, it does not record the unit or null value of: "
                       f"{', '.join(lost)}", stacklevel=2)

@@ -1,5 +1,5 @@
 #include "session.h"
-#include "trees/files/saved_tree.h"
+#include "trees/files/saved_tree_parts.h"
 
 namespace epocharray::python {
 namespace {

@@ -19,20 +19,18 @@ class Raised : public Error {
 
 }  // namespace
 
-void translate_errors() {
-  py::register_local_exception_translator([](std::exception_ptr thrown) {
-    try {
-      std::rethrow_exception(thrown);
-    } catch (Raised& raised) {
-      raised.original.restore();
-    } catch (const Overtaken&) {
-      PyErr_SetNone(errors().attr("Overtaken").ptr());
-    } catch (const Error& error) {
-      // A message may quote a file's bytes.
-      const py::object text = py::bytes(error.what()).attr("decode")("utf-8", "replace");
-      PyErr_SetObject(errors().attr("_class_of")(static_cast<int>(error.kind())).ptr(), text.ptr());
-    }
-  });
+void translate_error(std::exception_ptr thrown) {
+  try {
+    std::rethrow_exception(thrown);
+  } catch (Raised& raised) {
+    raised.original.restore();
+  } catch (const Overtaken&) {
+    PyErr_SetNone(errors().attr("Overtaken").ptr());
+  } catch (const Error& error) {
+    // A message may quote a file's bytes.
+    const py::object text = py::bytes(error.what()).attr("decode")("utf-8", "replace");
+    PyErr_SetObject(errors().attr("_class_of")(static_cast<int>(error.kind())).ptr(), text.ptr());
+  }
 }
 
 py::object with_traceback(const py::error_already_set& raised) {

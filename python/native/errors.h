@@ -9,19 +9,19 @@ namespace epocharray::python {
 
 namespace py = pybind11;
 
-/// Makes an Error raise its class in epocharray.errors.
-void translate_errors();
+/// Makes an Error raise its class in epocharray.errors. Each extension registers it.
+EA_EXPORTED void translate_error(std::exception_ptr thrown);
 
 /// The exception as a Python object.
-py::object with_traceback(const py::error_already_set& raised);
+EA_EXPORTED py::object with_traceback(const py::error_already_set& raised);
 
 /// Rethrows what a Python callback raised, in a form that Job::phase can judge and quote. It
 /// reaches Python again as the same object, with its traceback.
-[[noreturn]] void pass_through_library(const py::error_already_set& raised);
+EA_EXPORTED [[noreturn]] void pass_through_library(const py::error_already_set& raised);
 
 /// Ends a process that was forked inside a callback, as `error` would have ended the interpreter.
 /// `error` is None if the callback has returned.
-[[noreturn]] void end_forked_child(const py::handle& error);
+EA_EXPORTED [[noreturn]] void end_forked_child(const py::handle& error);
 
 /// Calls Python from a thread that does not hold the GIL. A child that the callback forks must not
 /// come back into the library, so it ends here.

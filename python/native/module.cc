@@ -5,9 +5,7 @@
 PYBIND11_MODULE(_native, module) {
   using namespace epocharray::python;
   module.attr("version") = EPOCHARRAY_VERSION;
-  translate_errors();
+  py::register_local_exception_translator(translate_error);
   bind_arrays(module);
   bind_job(module);
-  bind_files(module);
-  bind_science(module);
 }

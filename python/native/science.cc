@@ -1,3 +1,4 @@
+// epocharray._science: the science commands, and through files.cc the file formats.
 // The science calls on a job that Python has joined. Each returns figures, as its command does.
 #include "options.h"
 #include "trees/tasks/searches.h"
@@ -103,7 +104,10 @@ py::dict nbody(Session& session, const py::dict& keywords) {
 
 }  // namespace
 
-void bind_science(py::module_& module) {
+PYBIND11_MODULE(_science, module) {
+  py::module_::import("epocharray._native");  // It has the types of the arguments.
+  py::register_local_exception_translator(translate_error);
+  bind_files(module);
   module.def("knn", knn)
       .def("tree", tree)
       .def("match", match)

@@ -21,7 +21,7 @@ class Session {
 
   bool is_open() const;
   /// Throws UsageError unless it is open.
-  std::shared_ptr<Job> job() const;
+  EA_EXPORTED std::shared_ptr<Job> job() const;
 
   /// Runs `action(job)` without the GIL. If a signal's handler raises meanwhile, the job fails, and
   /// that exception comes out.
@@ -51,7 +51,7 @@ class Session {
 
  private:
   bool is_interrupted();
-  void raise_interruption();
+  EA_EXPORTED void raise_interruption();
 
   std::shared_ptr<Job> job_;
   unsigned long main_thread_ = 0;  // Only there does Python run signal handlers.
@@ -81,6 +81,5 @@ std::span<const std::byte> bytes_of(const py::array& array);
 void bind_arrays(py::module_& module);
 void bind_job(py::module_& module);
 void bind_files(py::module_& module);
-void bind_science(py::module_& module);
 
 }  // namespace epocharray::python

@@ -192,6 +192,47 @@ def test_the_library_shows_only_its_interfaces_and_fortran_has_all_of_c(folder, 
     assert declared <= set(re.findall(r"\b(ea_\w+)\(", module))
 
 
+SYSTEM_LIBRARIES = {"ld-linux", "linux-vdso", "libc", "libm", "libgcc_s", "libstdc++", "libgfortran",
+                    "libquadmath"}
+CORE_LIBRARIES = {"libepocharray", "libabsl", "libcrypto", "libfmt", "libisal", "libprotobuf-lite",
+                  "libssl", "liburing"}
+
+
+def loaded_by(shell, program):
+    """The names of the shared libraries, less the system's. Abseil's many count as one."""
+    names = re.findall(r"^\s*(?:\S*/)?(libabsl|ld-linux|[^.\s]+)", shell(f"ldd {program}", ROOT), re.MULTILINE)
+    return set(names) - SYSTEM_LIBRARIES
+
+
+def test_a_program_that_uses_only_the_array_loads_only_the_core(folder, shell, programs):
+    flags = "$(pkg-config --cflags --libs epocharray)"
+    shell(f"g++ -std=c++20 -Wl,--no-as-needed {ROOT}/examples/drift.cc {flags} -o drift", folder)
+    for program in (folder / "drift", programs / "squares", programs / "heat"):
+        assert loaded_by(shell, program) == CORE_LIBRARIES, program
+    assert "libcfitsio" in loaded_by(shell, programs / "close_pairs")
+
+
+def test_a_shuffle_needs_neither_trees_nor_file_formats(start, shell, programs):
+    assert loaded_by(shell, programs / "histogram") == CORE_LIBRARIES | {"libepocharray_dataflow"}
+    job = start("run", *CLUSTER, "--", programs / "histogram").succeeds()
+    assert f"the commonest key occurs {np.bincount(np.arange(10**6) ** 2 % 1000).max()} times" in job.stdout
+
+
+def test_python_loads_the_file_formats_only_when_it_uses_a_file(folder, shell):
+    (folder / "check.py").write_text("""if True:
+        import epocharray as ea
+        loaded = lambda: {name for name in ("hdf5", "cfitsio") if name in open("/proc/self/maps").read()}
+        job = ea.join()
+        x = job.array("x", shape=(10,), dtype="f8")
+        job.array("dropped", shape=(1,), dtype="f8").drop()
+        job.phase("fill", lambda phase: x.__setitem__(slice(None), 1.0))
+        assert not loaded()
+        ea.export(x, "x.h5")
+        assert loaded() == {"hdf5", "cfitsio"}
+        """)
+    shell("python3 check.py", folder)
+
+
 @pytest.mark.parametrize("page", ["python", "files", "searches", "tutorial", "operations", "reference"])
 def test_the_examples_of_a_page(folder, shell, page):
     """A block whose first line is a comment with a file's name becomes that file. A block of `sh`

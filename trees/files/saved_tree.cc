@@ -17,23 +17,12 @@ namespace {
 
 using nlohmann::json;
 
-std::string attribute_of(const std::string& name) { return name + ":tree"; }
-/// With the brackets, no tree's stem starts another's, unless a name has a bracket.
-std::string stem_of(const std::string& name) { return "_tree[" + name + "]"; }
-std::string rows_of(const std::string& name) { return stem_of(name) + ".rows"; }
+std::string rows_of(const std::string& name) { return tree_stem_of(name) + ".rows"; }
 
 std::optional<json> find_saved(const Job& job, const std::string& name) {
-  const std::optional<std::string> text = job.attribute(attribute_of(name));
+  const std::optional<std::string> text = job.attribute(tree_attribute_of(name));
   if (!text || !job.exists(name) || !job.exists(rows_of(name))) return std::nullopt;
   return json::parse(*text);
-}
-
-std::vector<std::string> parts_of(const Job& job, const std::string& name) {
-  std::vector<std::string> parts;
-  for (const ArrayInfo& array : job.arrays()) {
-    if (array.name.starts_with(stem_of(name) + ".")) parts.push_back(array.name);
-  }
-  return parts;
 }
 
 }  // namespace
@@ -44,7 +33,7 @@ std::optional<TreeRecipe> saved_recipe(const Job& job, const std::string& name) 
 }
 
 std::string array_with_rows(const Job& job, const std::string& name) {
-  return job.attribute(attribute_of(name)) && job.exists(rows_of(name)) ? rows_of(name) : name;
+  return job.attribute(tree_attribute_of(name)) && job.exists(rows_of(name)) ? rows_of(name) : name;
 }
 
 std::string prepare_to_save(Job& job, const std::string& name) {
@@ -55,13 +44,13 @@ std::string prepare_to_save(Job& job, const std::string& name) {
     throw UsageError(
         fmt::format("the store has '{}' already: drop it, or take another name", name));
   }
-  for (const std::string& left_over : parts_of(job, name)) job.open(left_over).drop();
-  return stem_of(name);
+  for (const std::string& left_over : tree_parts_of(job, name)) job.open(left_over).drop();
+  return tree_stem_of(name);
 }
 
 void save_tree(Job& job, const std::string& name, const Tree& tree,
                const std::shared_ptr<const TableReader>& table, const TreeRecipe& recipe) {
-  if (tree.name != stem_of(name) || tree.migration) {
+  if (tree.name != tree_stem_of(name) || tree.migration) {
     throw UsageError(
         "to be saved, a tree must have the name that prepare_to_save gave, and be "
         "built without a next step");
@@ -69,12 +58,12 @@ void save_tree(Job& job, const std::string& name, const Tree& tree,
   import_table(job, rows_of(name), table, /*check=*/false);
   json saved{{"points", tree.layout.points},
              {"box", tree.space.periodic() ? json(tree.space.lengths()) : json()},
-             {"arrays", parts_of(job, name)},
+             {"arrays", tree_parts_of(job, name)},
              {"recipe", recipe},
              {"tree", description_of(tree)}};
   job.phase("save the tree " + name, [&](Phase& phase) {
     job.array<std::uint8_t>(name, 0);
-    phase.set_attribute(attribute_of(name), saved.dump());
+    phase.set_attribute(tree_attribute_of(name), saved.dump());
   });
 }
 
@@ -90,13 +79,6 @@ Tree open_saved_tree(Job& job, const std::string& name) {
   tree.layout.thread_bytes = now.thread_bytes;
   tree.layout.item_points = now.item_points;
   return tree;
-}
-
-void drop_with_parts(Job& job, const std::string& name) {
-  const bool is_tree = job.attribute(attribute_of(name)).has_value();
-  job.open(name).drop();
-  if (!is_tree) return;
-  for (const std::string& part : parts_of(job, name)) job.open(part).drop();
 }
 
 }  // namespace epocharray::trees

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "trees/files/column_choice.h"
+#include "trees/files/saved_tree_parts.h"
 #include "trees/tree.h"
 
 namespace epocharray::trees {
@@ -35,8 +36,5 @@ void save_tree(Job& job, const std::string& name, const Tree& tree,
 /// Collective: a small phase. The tree is cut into items for this job's workers, whichever built
 /// it. Sweep over it, but don't drop it or give it to a step, which would consume it.
 Tree open_saved_tree(Job& job, const std::string& name);
-
-/// Collective. Drops the array; and if it is a saved tree, all arrays that belong to it.
-void drop_with_parts(Job& job, const std::string& name);
 
 }  // namespace epocharray::trees

@@ -13,7 +13,6 @@ namespace epocharray::trees {
 namespace {
 
 constexpr std::uint64_t kSortBytesPerPoint = sizeof(Point) + LocalTree::kWorkspaceBytes;
-constexpr std::uint64_t kMaxThreadBytes = std::uint64_t{1} << 30;
 /// Enough buckets and items that every phase of a pass has some for every thread.
 constexpr std::uint64_t kBucketsPerThread = 12;
 constexpr std::uint64_t kItemsPerThread = 16;
@@ -95,12 +94,7 @@ std::uint64_t stride_for(const Layout& layout, std::uint64_t samples) {
 }  // namespace
 
 Layout layout_for(const ClusterSize& cluster, std::uint64_t points) {
-  Layout layout{.points = points,
-                .shards = cluster.machines_act_as_one ? cluster.machines : cluster.workers,
-                .machines = cluster.machines,
-                .workers = cluster.workers};
-  layout.threads_per_shard = ceil_div(cluster.threads, layout.shards);
-  layout.thread_bytes = std::min(cluster.thread_bytes, kMaxThreadBytes);
+  Layout layout = basic_layout(cluster, points);
   layout.max_bucket_points = layout.thread_bytes / kSortBytesPerPoint;
   layout.buckets = count_buckets(layout, cluster.threads);
   divide_into_partitions(layout, cluster);
@@ -116,19 +110,7 @@ Layout layout_for(const ClusterSize& cluster, std::uint64_t points) {
 }
 
 Layout plan_layout(Job& job, const std::string& name, std::uint64_t points) {
-  const Results sizes = job.phase("plan " + name, [&](Phase& phase) {
-    phase.sum("workers", 1);
-    phase.max("machines", job.machines());
-    phase.sum("threads", job.threads());
-    phase.min("neighbours", job.counters().at("max_neighbours"));
-    phase.min("worker_bytes", job.pinnable_bytes() / 2);
-    phase.min("thread_bytes", job.pinnable_bytes() / 2 / job.threads());
-  });
-  const auto saved = [&](const char* what) -> std::uint64_t { return sizes.integer(what); };
-  return layout_for({saved("workers"), saved("machines"), saved("threads"), saved("worker_bytes"),
-                     saved("thread_bytes"), job.block_bytes(),
-                     (saved("neighbours") + 1) * saved("machines") == saved("workers")},
-                    points);
+  return layout_for(measure_cluster(job, name), points);
 }
 
 }  // namespace epocharray::trees

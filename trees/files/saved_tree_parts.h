@@ -1,0 +1,29 @@
+// The names of a saved tree's attribute and arrays. This is apart from saved_tree.h so that a
+// program can drop a tree without linking the file formats.
+#pragma once
+
+#include "epocharray/job.hpp"
+
+namespace epocharray::trees {
+
+inline std::string tree_attribute_of(const std::string& name) { return name + ":tree"; }
+/// With the brackets, no tree's stem starts another's, unless a name has a bracket.
+inline std::string tree_stem_of(const std::string& name) { return "_tree[" + name + "]"; }
+
+inline std::vector<std::string> tree_parts_of(const Job& job, const std::string& name) {
+  std::vector<std::string> parts;
+  for (const ArrayInfo& array : job.arrays()) {
+    if (array.name.starts_with(tree_stem_of(name) + ".")) parts.push_back(array.name);
+  }
+  return parts;
+}
+
+/// Collective. Drops the array; and if it is a saved tree, all arrays that belong to it.
+inline void drop_with_parts(Job& job, const std::string& name) {
+  const bool is_tree = job.attribute(tree_attribute_of(name)).has_value();
+  job.open(name).drop();
+  if (!is_tree) return;
+  for (const std::string& part : tree_parts_of(job, name)) job.open(part).drop();
+}
+
+}  // namespace epocharray::trees

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "trees/memory/leaf_cache.h"
 #include "trees/node.h"
 #include "trees/simd/instruction_set.h"
 
@@ -67,25 +68,7 @@ class TiledLeaf {
 };
 
 /// The leaves that a rule has met lately, by their index in one tree. Not thread-safe.
-class TileCache {
- public:
-  /// Calls `fill(TiledLeaf&)` if that leaf is not here. Valid until the next call.
-  const TiledLeaf& get(std::uint64_t index, auto fill) {
-    Entry& entry = entries_[index % entries_.size()];
-    if (entry.index != index) {
-      fill(entry.leaf);
-      entry.index = index;
-    }
-    return entry.leaf;
-  }
-
- private:
-  struct Entry {
-    std::optional<std::uint64_t> index;
-    TiledLeaf leaf;
-  };
-  std::array<Entry, 61> entries_;
-};
+using TileCache = LeafCache<TiledLeaf, 61>;
 
 /// All distances here are squared, and are exactly those of its Space. Thread-safe.
 class TileKernels {

@@ -6,6 +6,7 @@
 
 #include "trees/gravity/cell.h"
 #include "trees/gravity/operators.h"
+#include "trees/simd/fold.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -136,24 +137,10 @@ EA_INLINE inline Register narrow(const Lanes& a, Operation operation) {
   return all;
 }
 
-/// Combines all lanes, halving their number at each step.
+/// Combines all lanes.
 template <class Operation>
 EA_INLINE inline float fold(const Lanes& a, Operation operation) {
-  const Register all = narrow(a, operation);
-#if EA_VECTOR_BITS == 512
-  const auto eight = operation(__builtin_shufflevector(all, all, 0, 1, 2, 3, 4, 5, 6, 7),
-                               __builtin_shufflevector(all, all, 8, 9, 10, 11, 12, 13, 14, 15));
-#elif EA_VECTOR_BITS == 256
-  const auto eight = all;
-#endif
-#if EA_VECTOR_BITS > 128
-  auto four = operation(__builtin_shufflevector(eight, eight, 0, 1, 2, 3),
-                        __builtin_shufflevector(eight, eight, 4, 5, 6, 7));
-#else
-  auto four = all;
-#endif
-  four = operation(four, __builtin_shufflevector(four, four, 2, 3, 0, 1));
-  return operation(four, __builtin_shufflevector(four, four, 1, 0, 3, 2))[0];
+  return trees::fold(narrow(a, operation), operation);
 }
 
 /// Combines neighbouring lanes: those of `a` for the lower half of the result, and `b` for the

@@ -109,7 +109,6 @@ class SourceLeaves {
   static constexpr GroupNumber kNoCopy = 0xffff;
 
   struct Leaf {
-    std::optional<std::uint64_t> index;
     FloatBoxes boxes;
     std::vector<Triple> positions;    ///< In whole groups.
     std::vector<GroupNumber> copies;  ///< Of each group.
@@ -117,20 +116,19 @@ class SourceLeaves {
 
   void start(double scale) {
     scale_ = scale;
-    for (Leaf& leaf : leaves_) leaf.index.reset();
+    leaves_.clear();
     copies_.clear();
     copies_.reserve(kMostCopies * kGroupPoints);
   }
 
   /// Valid until the next call.
   Leaf& get(const Source& source, std::span<const SourcePoint> points) {
-    Leaf& leaf = leaves_[source.slot % leaves_.size()];
-    if (std::exchange(leaf.index, source.index) == source.index) return leaf;
-    leaf.copies.assign(groups_for(points.size()), kNoCopy);
-    leaf.positions.resize(leaf.copies.size() * kGroupPoints);
-    std::fill(leaf.positions.end() - kGroupPoints, leaf.positions.end(), kNowhere);
-    leaf.boxes.assign(points, source.node.box.centre(), scale_, leaf.positions.data());
-    return leaf;
+    return leaves_.get(source.index, source.slot, [&](Leaf& leaf) {
+      leaf.copies.assign(groups_for(points.size()), kNoCopy);
+      leaf.positions.resize(leaf.copies.size() * kGroupPoints);
+      std::fill(leaf.positions.end() - kGroupPoints, leaf.positions.end(), kNowhere);
+      leaf.boxes.assign(points, source.node.box.centre(), scale_, leaf.positions.data());
+    });
   }
 
   /// Returns kNoCopy if there is no more room.
@@ -152,7 +150,7 @@ class SourceLeaves {
   static constexpr std::size_t kMostCopies = 4096;
 
   double scale_ = 1;
-  std::array<Leaf, 127> leaves_;
+  LeafCache<Leaf, 127> leaves_;
   std::vector<SourcePoint> copies_;
 };
 

@@ -93,26 +93,15 @@ class GroupBoxes {
 class LeafGroups {
  public:
   /// Needed whenever the tree may have changed.
-  void clear() {
-    for (Entry& entry : entries_) entry.index.reset();
-  }
+  void clear() { boxes_.clear(); }
 
   /// Valid until the next call.
   const GroupBoxes& boxes(const Source& leaf, std::span<const SourcePoint> points) {
-    Entry& entry = entries_[leaf.slot % entries_.size()];
-    if (entry.index != leaf.index) {
-      entry.index = leaf.index;
-      entry.boxes.assign(points);
-    }
-    return entry.boxes;
+    return boxes_.get(leaf.index, leaf.slot, [&](GroupBoxes& boxes) { boxes.assign(points); });
   }
 
  private:
-  struct Entry {
-    std::optional<std::uint64_t> index;
-    GroupBoxes boxes;
-  };
-  std::array<Entry, 512> entries_;
+  LeafCache<GroupBoxes, 512> boxes_;
 };
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "trees/knn/search.h"
+#include "trees/memory/leaf_cache.h"
 #include "trees/traversal.h"
 
 #include "trees/simd/target_begin.h"

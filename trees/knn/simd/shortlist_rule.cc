@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "trees/knn/shortlist.h"
+#include "trees/memory/leaf_cache.h"
 #include "trees/space.h"
 #include "trees/traversal.h"
 

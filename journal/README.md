@@ -3,6 +3,7 @@
 One file for each decision: the problem and how we knew, the options with their numbers, what we chose,
 and what we got wrong. An entry tells what was true when it was written, and its hashes lead to the
 code that was measured, the losers included. [docs/architecture.md](../docs/architecture.md) says how things are now.
+Most entries use words that the code has since replaced: [words.md](words.md) translates them.
 
 | The array | The question |
 |---|---|
@@ -82,3 +83,5 @@ code that was measured, the losers included. [docs/architecture.md](../docs/arch
 | [promise-check.md](promise-check.md), [outside-check.md](outside-check.md) | Holding records of real jobs against the promises; and the same from the documents alone |
 | [soak.md](soak.md) | What grows in two hours |
 | [review.md](review.md), [read-through.md](read-through.md) | What reading the code found, and how it was reshaped |
+| [layout.md](layout.md) | Layers that a listing shows, a library for each use, and a log with levels |
+| [words.md](words.md) | The private words that were replaced, and what they are now |

@@ -22,8 +22,9 @@ Figures hit(Job& job, const HitOptions& options);
 struct ReadOptions {
   uint64_t seed = 1;
   uint64_t bytes = uint64_t{2} << 30;
-  /// Or "uniform", or "scan". With "own" a worker reads only blocks that it owns. With "peer" only
-  /// the first machine reads, and only blocks that it must fetch from the second.
+  /// One of "zipf", "uniform", "scan", "own" and "peer". With "own" a worker reads only blocks that
+  /// it owns. With "peer" only the first machine reads, and only blocks that it must fetch from the
+  /// second.
   std::string pattern = "zipf";
   uint32_t prefetch = 0;  ///< How many reads ahead.
   bool is_small = false;  ///< Check out only the 64 bytes that are verified.
@@ -39,7 +40,8 @@ struct WriteOptions {
 };
 Figures write(Job& job, const WriteOptions& options);
 
-/// Reads in a window of the worker's own and skewed reads anywhere, with 1% of writes.
+/// Each worker mostly reads within a window of its own blocks, and otherwise anywhere, by Zipf's
+/// law. One operation in a hundred is a write.
 struct MixedOptions {
   uint64_t seed = 1;
   double array_over_cache = 1.8;
@@ -75,7 +77,8 @@ Figures patterns(Job& job, const PatternsOptions& options);
 struct PressureOptions {
   uint64_t seed = 1;
   int epochs = 200;
-  // The parts of each cache that are held throughout an epoch, and that are read again and again.
+  // The fraction of each cache that is pinned throughout an epoch, and the fraction that is read
+  // again and again.
   double pinned = 0.5;
   double reused = 0.25;
 };

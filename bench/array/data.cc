@@ -20,7 +20,8 @@ double reach(double area) { return std::pow(area * (1 - kExponent), 1 / (1 - kEx
 
 }  // namespace
 
-// For GCC alone. And the loader would pick the clone before TSan has started, and crash.
+// These attributes are for GCC alone. They are left out under TSan, because the loader would pick
+// the clone before TSan has started, and crash.
 #if !defined(__clang__) && !defined(__SANITIZE_THREAD__)
 [[gnu::target_clones("arch=x86-64-v4", "default"), gnu::optimize("O3")]]
 #endif
@@ -100,7 +101,7 @@ void write_version(Job& job, const Words& array, uint64_t key) {
 }
 
 /// Multiplying by an odd number and folding the top half down are both one-to-one on n bits.
-/// Repeating that until the result is in range keeps it so on [0, count).
+/// Repeating that until the result is in range gives a one-to-one map on [0, count).
 uint64_t permute(uint64_t index, uint64_t count, uint64_t seed) {
   const int bits = std::bit_width(count);
   const uint64_t mask = (uint64_t{1} << bits) - 1;

@@ -19,7 +19,7 @@ void fill(std::span<uint64_t> words, uint64_t key, uint64_t first);
 /// Throws if any word differs.
 void verify(std::span<const uint64_t> words, uint64_t key, uint64_t first);
 
-/// An empty array of that name, whatever the store had.
+/// Makes an empty array, and drops any that the store had under that name.
 Words create(Job& job, const std::string& name, uint64_t blocks);
 uint64_t block_count(const Words& array);
 uint64_t blocks_per_extent(const Words& array);
@@ -30,7 +30,7 @@ uint64_t blocks_in_all_caches(Job& job);
 
 /// This worker's even part of [0, count), cut at multiples of `unit`.
 Range share_of(const Job& job, uint64_t count, uint64_t unit = 1);
-/// The same of an array's blocks, in whole extents.
+/// This worker's even part of an array's blocks, in whole extents.
 Range own_blocks(const Job& job, const Words& array);
 
 /// Overwrites one block with the version that `key` names.

@@ -11,9 +11,9 @@ constexpr uint64_t kHotBlocks = 64;
 constexpr std::array kCounters{"redirects", "stampedes", "tree_fetches", "hedges"};
 
 /// One worker's part. Each epoch has a set of blocks of its own, which rank 0 writes and so owns.
-class Crowd {
+class HotReader {
  public:
-  Crowd(Job& job, const Words& array) : job_(job), array_(array) {}
+  HotReader(Job& job, const Words& array) : job_(job), array_(array) {}
 
   void write_set(uint64_t set, uint64_t key) const {
     if (job_.rank() != 0) return;
@@ -51,7 +51,7 @@ class Crowd {
  private:
   void read_set(uint64_t set, uint64_t key) {
     for (uint64_t index = 0; index < kHotBlocks; ++index) {
-      // All in the same order, and one that read-ahead can't guess.
+      // All workers read in the same order, which read-ahead can't guess.
       const Range range = block_range(array_, set * kHotBlocks + permute(index, kHotBlocks, key));
       const Stopwatch wait;
       const Checkout<const uint64_t> words = array_.read(range);
@@ -79,12 +79,12 @@ Figures hot(Job& job, const HotOptions& options) {
   // Large, though mostly unwritten, so that one worker's fair share can include all the hot blocks.
   const auto sets = static_cast<uint64_t>(options.epochs);
   const Words array = create(job, "bench-hot", kHotBlocks * sets << 16);
-  Crowd crowd(job, array);
+  HotReader reader(job, array);
   job.phase("write", [&](Phase&) {
-    for (uint64_t set = 0; set < sets; ++set) crowd.write_set(set, options.seed);
+    for (uint64_t set = 0; set < sets; ++set) reader.write_set(set, options.seed);
   });
-  for (uint64_t set = 0; set < sets; ++set) crowd.rewrite_and_read(set, options.seed + 1 + set);
-  const Results results = job.phase("report", [&](Phase& phase) { crowd.report(phase); });
+  for (uint64_t set = 0; set < sets; ++set) reader.rewrite_and_read(set, options.seed + 1 + set);
+  const Results results = job.phase("report", [&](Phase& phase) { reader.report(phase); });
   array.drop();
 
   const auto wait_ms = [&](const char* name, double fraction) {

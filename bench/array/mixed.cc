@@ -20,7 +20,8 @@ constexpr std::array kCounters{"loads", "peer_fetches", "part_fetches", "disk_re
 constexpr std::array kRoundSums{"checkouts", "refused", "cpu_us"};
 
 /// Each KiB starts with a tag that says which worker wrote it in which round, and the rest follows
-/// from that tag. So any read can be checked, and one from another worker's future is caught.
+/// from that tag. So any read can be checked, and a read that sees another worker's uncommitted
+/// write is caught.
 uint64_t tag_of(uint64_t round, int rank) { return round << 32 | static_cast<uint32_t>(rank); }
 uint64_t round_of(uint64_t tag) { return tag >> 32; }
 

@@ -1,4 +1,4 @@
-// Small reads and writes in every order and by every call, each held against a bound.
+// Small reads and writes in every order and by every call, each compared with a bound on its time.
 //
 // The bound of a case is five times the time to rewrite, or read, the blocks that it touches, plus
 // three bare round trips for each call and fifty cache hits for each record of one worker. Cases
@@ -21,7 +21,7 @@ constexpr double kBlockTimes = 5;
 constexpr double kRoundTripsPerCall = 3;
 constexpr double kHitsPerRecord = 50;
 
-/// How much of the array one worker does, so that a case takes less than a second.
+/// Limits on what one worker reads or writes, so that a case takes less than a second.
 constexpr uint64_t kMostRecords = 250'000;
 constexpr uint64_t kMostBytes = 16 << 20;
 constexpr double kSecondsOfRoundTrips = 0.1;
@@ -146,15 +146,15 @@ class Patterns {
   std::vector<uint64_t> indices_of(Order order, int rank, uint64_t count) const {
     const uint64_t workers = job_.size();
     const uint64_t seed = options_.seed + versions_;
-    // The worker half the job away has written that part last.
+    // That part was last written by the worker whose rank is half the job's size away.
     const uint64_t others_part = (rank + workers / 2) % workers * (array_.size() / workers);
     std::vector<uint64_t> indices(count);
     for (uint64_t step = 0; step < count; ++step) {
-      const uint64_t dealt = step * workers + rank;
+      const uint64_t interleaved = step * workers + rank;
       indices[step] = order == Order::in_order      ? others_part + step
-                      : order == Order::round_robin ? dealt
-                      : order == Order::shuffled    ? permute(dealt, count * workers, seed)
-                                                    : permute(dealt, array_.size(), seed);
+                      : order == Order::round_robin ? interleaved
+                      : order == Order::shuffled    ? permute(interleaved, count * workers, seed)
+                                                    : permute(interleaved, array_.size(), seed);
     }
     return indices;
   }
@@ -248,7 +248,7 @@ class Patterns {
       if (at + kBlocksAhead < share.end) array_.prefetch(mirrored(at + kBlocksAhead));
       const Range records = mirrored(at);
       const Checkout<const uint64_t> words = array_.read(records).as<const uint64_t>();
-      // Without marks this is a yardstick, so it looks at no more than one record.
+      // If `is_written` is empty, this scan is being timed, so it checks one record of each block.
       const uint64_t end = is_written.empty() ? records.begin + 1 : records.end;
       for (uint64_t index = records.begin; index < end; ++index) {
         verify(words.span().subspan((index - records.begin) * words_, words_),

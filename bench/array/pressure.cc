@@ -14,7 +14,7 @@ constexpr uint64_t kTenths = 10;
 constexpr int kTouchesPerEpoch = 3;
 constexpr uint64_t kScanAheadBlocks = 8;
 constexpr uint64_t kWordsVerified = 8;
-/// The disks' size after so many epochs is what their later growth is measured against.
+/// The disks' growth is measured from their size after this many epochs.
 constexpr int kSettlingEpochs = 10;
 constexpr std::array kCounters{"prefetches", "prefetches_evicted_unused"};
 constexpr std::array kLoadSums{"hits", "touches"};

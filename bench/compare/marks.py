@@ -1,4 +1,4 @@
-"""What epocharray is held to, in terms of the figures that measure.py names program.key."""
+"""The marks: the targets that epocharray should meet, in terms of the figures that measure.py names program.key."""
 
 import dataclasses
 

@@ -57,7 +57,7 @@ def redis_server(folder):
 
 
 class Programs:
-    """Each method runs one, and returns its figures."""
+    """Each method runs one program, and returns its figures."""
 
     def __init__(self, build):
         self.build = build

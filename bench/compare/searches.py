@@ -21,7 +21,7 @@ EPOCHARRAY = pathlib.Path(__file__).resolve().parents[2] / "build/bin/epocharray
 
 
 def run(*words):
-    """Returns its figures, its CPU seconds and its seconds."""
+    """Runs epocharray, and returns its figures, its CPU seconds and its seconds."""
     def cpu_seconds():
         return sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
     cpu, start = cpu_seconds(), time.monotonic()
@@ -30,7 +30,7 @@ def run(*words):
 
 
 def save_tree(folder, count, workers):
-    """Returns the options of its cluster."""
+    """Saves a tree in a new store, and returns the options for a job on that store."""
     cache_bytes = max(int(count * 64 / 1.8 / workers), 4 << 20)
     cluster = ("--dir", folder / "store", "--workers", workers, "--machines", min(workers, 4), "--threads", 1,
                "--cache", cache_bytes)

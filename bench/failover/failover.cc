@@ -67,8 +67,8 @@ double seconds_after_loss(const ordered_json& figures) {
   return seconds;
 }
 
-/// Stops the machine's workers so far into the stage of the loss, and destroys it once the others
-/// have gone on without it. Returns the time at which it fell silent.
+/// Stops the machine's workers `seconds_into_stage` after kStageOfLoss has begun, and destroys the
+/// machine once the others have gone on without it. Returns the time at which it fell silent.
 double lose_machine(LocalCluster& cluster, int machine, const std::filesystem::path& timeline,
                     double seconds_into_stage) {
   const auto wait_for = [&](const char* event) {

@@ -10,8 +10,8 @@ namespace epocharray::bench {
 
 /// Runs the main job twice on local clusters: clean, and with its last machine lost for good
 /// halfway through the second gravity step. The machine first falls silent, as a real one would, so
-/// the others get no reset to hurry them. `cluster.program` must end up in `failover_worker`, given
-/// the path that is appended to it.
+/// no TCP reset tells the others of the loss early. The timeline's path is appended to
+/// `cluster.program`, and that program must pass it to `failover_worker`.
 nlohmann::ordered_json failover(JobOptions cluster);
 
 /// The main job, with the first worker noting in `timeline` when things happen.

@@ -18,8 +18,8 @@ using trees::Point;
 
 constexpr std::uint64_t kScanPoints = 1 << 10;
 constexpr std::uint64_t kReadAheadPoints = 1 << 16;
-/// Probes with the right distances have far fewer candidates than this. One with a wrong distance
-/// must not flood the sync.
+/// Probes with the right distances have far fewer candidates than this. The limit keeps a probe
+/// with a wrong distance from flooding the sync.
 constexpr std::size_t kMaxCandidatesPerItem = 4096;
 
 using Expected = std::unordered_map<std::uint64_t, const Point*>;
@@ -73,7 +73,7 @@ struct Input {
   std::function<void(std::uint64_t first, std::span<Point> into)> get;
 };
 
-/// Their states are zeros.
+/// Reads only the tree's SourcePoints. The points' states are left as zeros.
 Input sources_of(const trees::Tree& tree) {
   const Array<trees::SourcePoint>& array = tree.points.sources();
   const auto get = [&array](std::uint64_t first, std::span<Point> into) {
@@ -84,8 +84,8 @@ Input sources_of(const trees::Tree& tree) {
   return {tree.layout, array, [&array](Range range) { array.prefetch(range); }, get};
 }
 
-/// Shows all points to checkers, one for each item. A checker has add(first, points) and
-/// report(phase, item).
+/// Passes all points to checkers, of which each item has its own. A checker has add(first, points)
+/// and report(phase, item).
 dataflow::PassResults scan(Job& job, const Input& input, const auto& make_checker) {
   const dataflow::Layout& layout = input.layout;
   const auto home = [&](std::uint64_t item) {

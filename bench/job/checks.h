@@ -16,7 +16,7 @@ struct Census {
   bool every_id_once = false;
   std::uint64_t neighbour_digest = 0;  ///< Of each point's id with its Neighbourhood.
   std::uint64_t motion_digest = 0;     ///< Of each point's id with its position and velocity.
-  /// Of the points that were asked for, those that are not there with that position and velocity.
+  /// How many of Expectation::moved are missing, or have another position or velocity.
   std::uint64_t misplaced = 0;
   std::uint64_t altered = 0;  ///< Points whose mass or user's field has changed since the load.
 };
@@ -34,7 +34,8 @@ Census take_census(Job& job, const trees::PointSet& set, const Expectation& expe
 std::vector<trees::Point> read_probes(Job& job, const trees::Tree& tree,
                                       std::span<const std::uint64_t> indices);
 
-// These two read only the tree's SourcePoints, and so can follow its kick.
+// These two read only the tree's SourcePoints, and so may be called after a step has kicked the
+// tree's points.
 
 /// How many of the probes have results that differ from brute force.
 std::uint64_t count_wrong_neighbours(Job& job, const trees::Tree& tree, int k,

@@ -42,7 +42,8 @@ struct Row {
     }
     return by_use;
   }
-  /// The kernel does not say why a core is idle, so this divides it as the threads' waits were.
+  /// The kernel does not say why a core is idle, so this divides the idle time in proportion to the
+  /// threads' waits.
   double idle_s_for(size_t wait) const {
     const double all_us = std::accumulate(waited_us.begin(), waited_us.end(), 0.0);
     return all_us == 0 ? 0 : idle_s() * waited_us[wait] / all_us;
@@ -96,7 +97,7 @@ ordered_json CoreReport::to_json() const {
     row.add(columns);
     if (row.total_s() > 0) hosts.push_back(row);
   }
-  // Pretend machines share one host, which only the first of them counts.
+  // Emulated machines share one host, and only the first of them reports that host's usage.
   if (hosts.size() == 1) hosts = {all};
 
   ordered_json idle;

@@ -7,16 +7,18 @@
 
 namespace epocharray::bench {
 
-/// Adds the rise of this worker's CPU times, waits and host's figures to its machine's totals.
+/// Adds to this machine's totals how much this worker's CPU times and waits, and its host's
+/// figures, have risen.
 void contribute_core_usage(const Phase& phase, const Job& job, const CounterWatch& since);
 
-/// The sums that a phase has made of those, with a row for each machine.
+/// The totals that a phase has made by `contribute_core_usage`, with a row for each machine.
 class CoreReport {
  public:
   CoreReport() = default;
   explicit CoreReport(const Results& results);
 
-  /// Machine by machine. After a loss the machines are numbered anew, which blurs the rows.
+  /// Adds machine by machine. After a loss the machines are numbered anew, so a row may then mix
+  /// two machines.
   CoreReport& operator+=(const CoreReport& other);
 
   /// `core_seconds`, `idle_seconds_by_wait`, `network_bytes` and `slowest_machines`, as

@@ -34,7 +34,7 @@ void accelerate(Velocity& velocity, const trees::gravity::Force& force, int step
   }
 }
 
-/// Some ids, which every point is tested against.
+/// A small set of ids. Every point is looked up in it, so a bitset rejects most ids at once.
 class ProbeIds {
  public:
   explicit ProbeIds(std::vector<std::uint64_t> ascending) : ids_(std::move(ascending)) {
@@ -217,7 +217,8 @@ class MainJob {
   const std::optional<std::uint64_t> known_digest_;
   trees::Tree tree_;
   std::uint64_t node_bytes_ = 0;
-  /// Of the job's wall time. Within a step it is the threads' mean time in the search.
+  /// The search's part of the job's wall time. Within a step it is the threads' mean time in the
+  /// search.
   double search_seconds_ = 0;
   std::optional<Census> census_;
   std::vector<Point> expected_;  // The last step's probes, where it should have put them.
@@ -245,7 +246,7 @@ ordered_json MainJob::figures() const {
   const auto per_core_s = [&](double seconds, int times) {
     return times == 0 ? 0 : times * points_ / seconds / at_start("threads");
   };
-  // With the sorting and the writing that the same passes do.
+  // This includes the sorting and the writing that the same passes do.
   const double gravity_seconds =
       stages_.total("knn and").seconds + stages_.total("gravity").seconds - search_seconds_;
   const auto worst = [&](double trees::gravity::ForceErrors::*which) {

@@ -12,7 +12,7 @@ namespace {
 
 /// The counts are a reduction, and must fit into a sync.
 constexpr std::size_t kSide = 880;
-/// These shares of the pixels are black and white.
+/// The fraction of the pixels that is black, and the fraction that is white.
 constexpr double kDarkShare = 0.05;
 constexpr double kBrightShare = 0.0002;
 

@@ -40,7 +40,7 @@ class Stages {
   const std::vector<Stage>& all() const { return stages_; }
   /// What `probe_disk` gave before the first timed stage, and after each.
   const std::vector<double>& disk_probes() const { return disk_probes_; }
-  /// The sum of the stages, checks aside, whose names start so.
+  /// The sum of the stages, checks aside, whose names start with `prefix`.
   Stage total(std::string_view prefix = {}) const;
   double check_seconds() const;
   /// The workers' reports at the start, and after the latest stage. Besides a Stage's figures, they

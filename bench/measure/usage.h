@@ -1,4 +1,4 @@
-// What a worker has done and used, by its counters and by the kernel's books.
+// What a worker has done and used, by its counters and by the kernel's accounting.
 #pragma once
 
 #include <map>
@@ -18,7 +18,7 @@ class CounterWatch {
   explicit CounterWatch(const Job& job) : job_(&job), start_(job.counters()) {}
 
   uint64_t rise(const std::string& name) const;
-  /// Of all counters at one instant.
+  /// The rise of every counter, all read at one instant.
   std::map<std::string, uint64_t> rises() const;
   /// Adds each counter's rise to the phase's sum of the same name.
   void contribute(const Phase& phase, Names counters) const;

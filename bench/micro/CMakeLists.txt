@@ -1,4 +1,4 @@
-# Measurements of single parts, which the journal quotes. They are no products, but `make test`
+# Measurements of single parts, which the journal quotes. They are not installed, but `make test`
 # builds them, so that they keep up with the parts. Not in bin/, all of which `make dist` ships.
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 function(ea_micro_benchmark name)

@@ -56,8 +56,8 @@ double microseconds_of(const std::function<void()>& work) {
   return watch.seconds() * 1e6;
 }
 
-/// Each block comes from memory, as a frame does, and its encoded form stays in the processor's
-/// cache.
+/// Each block comes from memory, as a frame of the cache does, and its encoded form stays in the
+/// processor's cache.
 template <class Record>
 void measure(const char* name, const std::vector<Record>& records) {
   constexpr size_t kPerBlock = kBlockBytes / sizeof(Record);

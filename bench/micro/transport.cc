@@ -28,7 +28,7 @@ struct Plan {
 };
 
 /// In memory that all the processes share.
-struct Board {
+struct SharedState {
   pthread_barrier_t barrier;
   std::atomic<size_t> answered;
   std::atomic<size_t> failed;
@@ -37,19 +37,20 @@ struct Board {
   void meet() { pthread_barrier_wait(&barrier); }
 };
 
-/// Without `mesh`, each even worker fetches from the next. With it, all call all on every traffic
-/// class.
+/// Without `mesh`, each even worker fetches from the next. With it, every worker calls every worker
+/// in every traffic class.
 class Worker {
  public:
-  Worker(const Plan& plan, Board& board, size_t rank) : plan_(plan), board_(board), rank_(rank) {}
+  Worker(const Plan& plan, SharedState& shared, size_t rank)
+      : plan_(plan), shared_(shared), rank_(rank) {}
 
   void run() {
     loop_.enter([&] { listen(); });
-    board_.meet();
+    shared_.meet();
     std::promise<void> finished;
     loop_.enter([&] { scope_.spawn(call_all(finished)); });
     finished.get_future().wait();
-    board_.meet();
+    shared_.meet();
   }
 
  private:
@@ -60,7 +61,7 @@ class Worker {
 
   void listen() {
     network_ = listen_tcp(loop_, plan_.tcp);
-    network_->address().copy(board_.addresses[rank_].data(), board_.addresses[rank_].size());
+    network_->address().copy(shared_.addresses[rank_].data(), shared_.addresses[rank_].size());
     network_->receive_writes_into(&writes_);
     network_->serve([this](Packet request, const std::unique_ptr<Responder>& responder) {
       responder->reply({std::move(request.head), random_block()});
@@ -84,18 +85,18 @@ class Worker {
       const auto traffic_class = static_cast<TrafficClass>(step % 3);
       const Packet request = {std::string(32, 'h'),
                               traffic_class == TrafficClass::write ? random_block() : Buffer()};
-      const char* peer = board_.addresses[(rank_ + step / 3) % plan_.workers].data();
+      const char* peer = shared_.addresses[(rank_ + step / 3) % plan_.workers].data();
       Future<Network::Outcome> outcome(loop_);
       const auto deadline = loop_.after(std::chrono::seconds(5), [] {});
       const auto pending = network_->call(peer, traffic_class, request, space, outcome.callback());
       const Network::Outcome result = co_await outcome.get();
-      result.error.empty() ? ++answered : ++board_.failed;
+      result.error.empty() ? ++answered : ++shared_.failed;
     }
-    board_.answered += answered;
+    shared_.answered += answered;
   }
 
   const Plan& plan_;
-  Board& board_;
+  SharedState& shared_;
   const size_t rank_;
   RealLoop loop_;
   BufferPool writes_{loop_, 8, plan_.bytes};
@@ -104,39 +105,39 @@ class Worker {
   Scope scope_;
 };
 
-Board& make_board(size_t processes) {
+SharedState& make_shared_state(size_t processes) {
   void* memory =
-      mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  auto& board = *new (memory) Board{};
+      mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  auto& shared = *new (memory) SharedState{};
   pthread_barrierattr_t attributes;
   pthread_barrierattr_init(&attributes);
   pthread_barrierattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
-  pthread_barrier_init(&board.barrier, &attributes, processes);
-  return board;
+  pthread_barrier_init(&shared.barrier, &attributes, processes);
+  return shared;
 }
 
 void measure(const Plan& plan) {
-  Board& board = make_board(plan.workers + 1);
+  SharedState& shared = make_shared_state(plan.workers + 1);
   for (size_t rank = 0; rank < plan.workers; ++rank) {
     if (fork() != 0) continue;
-    Worker worker(plan, board, rank);
+    Worker worker(plan, shared, rank);
     worker.run();
     _exit(0);
   }
-  board.meet();
+  shared.meet();
   const bench::Stopwatch watch;
-  board.meet();
+  shared.meet();
   const double seconds = watch.seconds();
   while (wait(nullptr) > 0) continue;
 
   rusage usage{};
   getrusage(RUSAGE_CHILDREN, &usage);
   const auto us = [](timeval time) { return 1e6 * time.tv_sec + time.tv_usec; };
-  const auto calls = static_cast<double>(board.answered);
+  const auto calls = static_cast<double>(shared.answered);
   fmt::print(
       "{:.1f} s, {:.1f} k calls/s, {} failed; CPU us per call {:.1f} user + {:.1f} system; "
       "peak RSS {:.1f} MiB\n",
-      seconds, calls / seconds / 1e3, board.failed.load(), us(usage.ru_utime) / calls,
+      seconds, calls / seconds / 1e3, shared.failed.load(), us(usage.ru_utime) / calls,
       us(usage.ru_stime) / calls, usage.ru_maxrss / 1024.0);
 }
 
@@ -151,7 +152,7 @@ int main(int argc, char** argv) {
   app.add_option("--depth", plan.depth, "Open calls of each caller");
   app.add_option("--calls", plan.calls, "Of each pair");
   app.add_option("--max-connections", plan.tcp.max_connections);
-  app.add_flag("--mesh", plan.mesh, "Every worker calls every worker once on each lane");
+  app.add_flag("--mesh", plan.mesh, "Every worker calls every worker once in each traffic class");
   app.add_flag("--tls", plan.tcp.tls);
   CLI11_PARSE(app, argc, argv);
   plan.tcp.workers = plan.workers;

@@ -12,12 +12,12 @@ namespace {
 
 using trees::Position;
 
-/// A point is the nearest to itself.
+/// One more than the 8 neighbours, because the search also finds the point itself.
 constexpr size_t kResults = 8 + 1;
 constexpr size_t kLeafPoints = 16;
 constexpr uint64_t kPointsPerTask = 4096;
 
-/// Deals out [0, count) in ranges, and returns the seconds that all took.
+/// Divides [0, count) among the threads in ranges, and returns the seconds until all are done.
 template <class Work>
 double seconds_for_all(uint64_t count, int threads, const Work& work) {
   std::atomic<uint64_t> taken = 0;

@@ -1,4 +1,5 @@
-// Par, the yardstick for the main job. Apart from the points, it owes nothing to epocharray.
+// *Par* is a reference time for the main job, computed from nanoflann's rate in memory and from the
+// disk's speed. Apart from the generator of the points, it measures no code of epocharray.
 #pragma once
 
 #include <filesystem>
@@ -8,7 +9,7 @@ namespace epocharray::bench {
 
 struct ParOptions {
   uint64_t seed = 1;
-  // The job that is to be judged.
+  // The job for which par is computed.
   uint64_t points = 60'397'977;
   int compute_threads = 16;
   int hosts = 1;

@@ -1,4 +1,4 @@
-// The yardstick for slices.py: each worker writes 256 MiB, and then reads its neighbour's.
+// The baseline for slices.py: each worker writes 256 MiB, and then reads its neighbour's.
 //
 //     ninja -C build slices
 //     epocharray run --workers 2 --cache 1GiB --dir DIR -- build/bench/slices/slices

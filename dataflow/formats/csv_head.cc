@@ -21,8 +21,9 @@ constexpr std::uint32_t kMaxListLength = 1 << 12;
 bool is_text(std::string_view field) { return !is_missing(field) && !is_number(field); }
 
 /// Whether the line that `lines` is at holds names rather than values. Text above a column of
-/// numbers must be a name. Failing that, the line is a row if it has a number, or a gap in such a
-/// column. But pandas and R leave the first name empty, above their numbers of the rows.
+/// numbers must be a name. Otherwise the line is a row if it has a number, or a missing value above
+/// a column of numbers. An empty first field does not count as a missing value, since pandas and R
+/// leave the name of their index column empty.
 bool has_names(Lines lines) {
   const std::vector<std::string_view> first = lines.fields();
   std::vector<bool> has_number(first.size()), has_text(first.size());  // Below the line.
@@ -44,7 +45,7 @@ bool has_names(Lines lines) {
   return any_text && !any_value;
 }
 
-/// The names in the last line of the comments, as numpy.savetxt writes its header; or nothing,
+/// The names in the last line of the comments, as numpy.savetxt writes its header. Returns no names
 /// unless that line has one word for each of `count` columns.
 std::vector<std::string> names_in_comment(const std::string& comments, std::size_t count) {
   const std::vector<std::string> lines = absl::StrSplit(comments, '\n', absl::SkipEmpty());
@@ -85,7 +86,7 @@ Columns named_by(const Lines& lines, bool is_named, const std::string& path) {
 }
 
 /// VizieR puts a line of units and a line of dashes below the names. Moves `lines` past those.
-/// `text` is what it has left.
+/// `text` is what `lines` has yet to read.
 void take_viziers_units(std::string_view text, Lines& lines, Head& head) {
   const std::vector<std::string> next = absl::StrSplit(std::string(text), absl::MaxSplits('\n', 2));
   const auto is_rule = [](const std::string& line) {

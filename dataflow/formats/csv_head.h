@@ -11,8 +11,8 @@ struct Head {
   Dialect dialect;
   Columns columns;          ///< Without types.
   std::string comments;     ///< The lines before the names.
-  Range data;               ///< The bytes after it.
-  std::uint64_t lines = 0;  ///< Before those.
+  Range data;               ///< The bytes of the file after the head.
+  std::uint64_t lines = 0;  ///< How many lines the head has.
 };
 
 /// Knows ECSV by its first line, and TSV by the file's name.

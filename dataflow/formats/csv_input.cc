@@ -14,7 +14,7 @@ namespace {
 using namespace csv;
 
 constexpr std::uint64_t kMinChunkBytes = 256 << 10;
-/// Their summaries must fit in one sync's results.
+/// The summaries of all chunks must fit in one sync's results.
 constexpr std::uint64_t kMaxChunks = 1 << 16;
 constexpr std::int64_t kNowhere = INT64_MAX;
 constexpr std::size_t kEvidenceWords = sizeof(Evidence) / sizeof(std::int64_t);
@@ -36,7 +36,7 @@ struct Chunk {
   std::uint64_t lines_before = 0;  ///< In its file. Known after the scan.
 };
 
-/// What the scan found in a chunk. It stops at a bad line, which is then the last of `lines`.
+/// What the scan found in a chunk. The scan stops at a bad line, which is then the last of `lines`.
 struct Summary {
   std::uint32_t lines = 0;
   std::uint32_t rows = 0;
@@ -106,7 +106,8 @@ class CsvReader : public TableReader {
   std::string text_of(const Chunk& chunk) const {
     const auto file = opened_.get(chunk.file, [&] { return inputs_.open(paths_[chunk.file]); });
     if (chunk.bytes.begin != kByteOrderMark.size()) return read_lines(*file, chunk.bytes);
-    // These three bytes may be a mark, which no newline follows.
+    // The three bytes before this chunk may be a byte order mark. No newline follows a mark, so
+    // read_lines would skip the first line unless it starts from 0.
     return read_lines(*file, {0, chunk.bytes.end}).substr(kByteOrderMark.size());
   }
 

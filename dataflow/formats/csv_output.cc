@@ -13,13 +13,14 @@
 namespace epocharray::dataflow {
 namespace {
 
-constexpr std::uint64_t kMinPieceBytes = 512 << 10;
-/// Their lengths must fit in one sync's results.
-constexpr std::uint64_t kMaxPieces = 1 << 16;
+constexpr std::uint64_t kMinChunkBytes = 512 << 10;
+/// The lengths of all chunks must fit in one sync's results.
+constexpr std::uint64_t kMaxChunks = 1 << 16;
 
 using Print = void (*)(std::span<const std::byte> element, std::string& text);
 
-/// With as many digits as give the same number back, and so that a float is not read as an integer.
+/// Prints enough digits to read the same number back. A whole float gets ".0", so that it is not
+/// read back as an integer.
 template <class Type>
 void print_number(std::span<const std::byte> element, std::string& text) {
   const auto number = Type::load(element.data());
@@ -81,7 +82,7 @@ std::vector<Field> fields_of(const Columns& columns, const std::string& path) {
   return fields;
 }
 
-/// A line of its own, or nothing.
+/// The comment with the annotations, as a whole line, or an empty string.
 std::string comment_for(const TableHeader& header, const std::vector<Field>& fields) {
   Columns columns;
   for (const Field& field : fields) columns.emplace_back(*field.column).name = field.name;
@@ -121,15 +122,15 @@ std::vector<Placement> create_csv(const std::string& path, std::uint64_t, const 
 void write_csv(Job& job, const TableReader& table, const std::string& path) {
   const std::vector<Field> fields = fields_of(table.columns, path);
   const std::uint64_t step =
-      std::max(kMinPieceBytes / row_bytes(table.columns), table.rows / kMaxPieces) + 1;
-  const std::uint64_t pieces = table.rows / step + 1;
-  const auto text_of_piece = [&](std::uint64_t piece) {
-    return text_of(table, fields, {piece * step, std::min((piece + 1) * step, table.rows)});
+      std::max(kMinChunkBytes / row_bytes(table.columns), table.rows / kMaxChunks) + 1;
+  const std::uint64_t chunks = table.rows / step + 1;
+  const auto text_of_chunk = [&](std::uint64_t chunk) {
+    return text_of(table, fields, {chunk * step, std::min((chunk + 1) * step, table.rows)});
   };
 
   const Results measured = job.phase("measure the output", [&](Phase& phase) {
-    phase.for_each(pieces, [&](std::uint64_t piece) {
-      phase.gather<std::uint64_t>("bytes", piece, text_of_piece(piece).size());
+    phase.for_each(chunks, [&](std::uint64_t chunk) {
+      phase.gather<std::uint64_t>("bytes", chunk, text_of_chunk(chunk).size());
     });
   });
   std::vector<std::uint64_t> offsets = measured.gathered<std::uint64_t>("bytes");
@@ -137,9 +138,9 @@ void write_csv(Job& job, const TableReader& table, const std::string& path) {
 
   job.phase("write the output", [&](Phase& phase) {
     const File file(path, O_WRONLY);
-    phase.for_each(pieces, [&](std::uint64_t piece) {
-      const std::string text = text_of_piece(piece);
-      file.write(offsets[piece], std::as_bytes(std::span(text)));
+    phase.for_each(chunks, [&](std::uint64_t chunk) {
+      const std::string text = text_of_chunk(chunk);
+      file.write(offsets[chunk], std::as_bytes(std::span(text)));
     });
     file.sync();
   });

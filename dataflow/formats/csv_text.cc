@@ -31,7 +31,8 @@ bool store(std::optional<T> number, std::span<std::byte> value) {
   return number.has_value();
 }
 
-/// Moves the text after the quote at `at` down over it. Returns nothing if no quote closes it.
+/// Unquotes, in place, the field whose opening quote is at `at`, and moves `at` past the field.
+/// Returns nothing if no quote closes the field.
 std::optional<std::string_view> unquote(char*& at, const char* end) {
   char *const start = at++, *to = start;
   for (; at < end; *to++ = *at++) {

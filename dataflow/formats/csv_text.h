@@ -14,16 +14,16 @@ std::string read_lines(const InputFile& file, Range range);
 struct Dialect {
   /// A run of spaces counts as one.
   char separator = ',';
-  /// Empty, or for each field as it is written, whether it is a list. ECSV writes a vector as
-  /// "[1,2,3]", which then counts as three fields.
+  /// For each field of a line, whether it is a list. It may be empty if none is. ECSV writes a
+  /// vector as "[1,2,3]", which then counts as three fields.
   std::vector<bool> is_list;
 };
 
 /// Goes through lines, and passes over those that are blank or start with '#'. A quoted field can't
-/// span lines: otherwise no piece of a file could be read without all that comes before it.
+/// span lines: otherwise no chunk of a file could be read without all that comes before it.
 class Lines {
  public:
-  /// Rewrites quoted fields in `text`, which must outlive it, as must `dialect`.
+  /// Rewrites quoted fields in `text`, in place. `text` and `dialect` must outlive this object.
   Lines(std::span<char> text, const Dialect& dialect) : rest_(text), dialect_(&dialect) {}
 
   bool next();
@@ -43,7 +43,7 @@ class Lines {
   std::uint32_t count_ = 0;
 };
 
-/// What has been seen in a column. Two of them combine by the maximum of each member.
+/// What has been seen in a column. Two Evidences are combined by taking the maximum of each member.
 struct Evidence {
   std::int64_t width = 1;
   std::int64_t has_text = 0;
@@ -58,7 +58,8 @@ struct Evidence {
 
 bool is_missing(std::string_view field);
 bool is_number(std::string_view field);
-/// `value` is zeros, of a type that Evidence gave. Returns false if the field does not fit it.
+/// Stores the field in `value`, which must be zeros. `kind` is the letter of the type that Evidence
+/// chose. Returns false if the field does not fit it.
 bool parse(std::string_view field, char kind, std::span<std::byte> value);
 
 }  // namespace epocharray::dataflow::csv

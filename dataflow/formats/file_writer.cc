@@ -61,7 +61,8 @@ std::span<std::byte> FileWriter::aligned_room(std::uint64_t bytes) {
                                   bytes);
 }
 
-// Whole pages go one way and parts of pages the other, so no page is written in both ways.
+// A write of whole pages uses direct I/O, and any other write uses the page cache. Writes don't
+// overlap, so no page is written in both ways.
 void FileWriter::write_at(std::uint64_t offset, std::span<const std::byte> aligned_bytes) const {
   const bool is_aligned = offset % kAlignment == 0 && aligned_bytes.size() % kAlignment == 0;
   if (direct_ && is_aligned && direct_->try_write(offset, aligned_bytes)) return;

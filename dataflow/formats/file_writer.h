@@ -9,15 +9,17 @@ namespace epocharray::dataflow {
 /// One thread's access to an output file.
 class FileWriter {
  public:
-  /// In bytes, of what can be written past the page cache. So many rows are aligned too.
+  /// The alignment that direct I/O needs, in bytes. A multiple of this many rows is aligned too,
+  /// whatever the size of a row.
   static constexpr std::uint64_t kAlignment = 4096;
-  /// Enough for a few megabytes, and aligned if that doesn't take too many.
+  /// Enough rows for a few megabytes. It is a multiple of kAlignment, unless the rows are too large
+  /// for that.
   static std::uint64_t rows_per_write(std::uint64_t row_bytes);
 
-  /// With `is_direct`, aligned writes pass the page cache by, if the file system allows that.
-  /// Writes through the page cache hold the file's lock, so many threads are no faster than one,
-  /// and the disk idles until the kernel starts to write them back.
-  /// The places of `columns` start at `first_place` among those of the file.
+  /// With `is_direct`, aligned writes bypass the page cache, if the file system allows that. Writes
+  /// through the page cache hold the file's lock, so many threads are no faster than one, and the
+  /// disk idles until the kernel starts to write them back. The places of `columns` start at
+  /// `first_place` among those of the file.
   FileWriter(const PartialFile& partial, const Columns& columns, bool is_direct,
              std::size_t first_place = 0);
 

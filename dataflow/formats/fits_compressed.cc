@@ -86,7 +86,8 @@ void copy_compressed_column(fitsfile* from, fitsfile* to, int column, LONGLONG r
   fits_write_col_byt(to, column, 1, 1, length, bytes.data(), &status);
 }
 
-/// In place of a column that points into the heap, of which a tile has no copy.
+/// Writes zeros in place of a column that points into the heap, since the heap is not copied with a
+/// tile.
 void put_zeros(fitsfile* to, int column, int width, LONGLONG rows, int& status) {
   fits_update_key_str(to, fmt::format("ZFORM{}", column).c_str(), fmt::format("{}B", width).c_str(),
                       nullptr, &status);

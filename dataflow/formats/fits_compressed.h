@@ -1,5 +1,5 @@
 // Compressed FITS. CFITSIO can inflate a gzipped file or a tiled table only whole and into memory,
-// so it is given them piece by piece. Call these under `lock()`.
+// so we give it one small part at a time. Call these under `lock()`.
 #pragma once
 
 #include "dataflow/formats/fits_library.h"
@@ -7,14 +7,14 @@
 
 namespace epocharray::dataflow::fits {
 
-/// The library reads the file's bytes through us.
+/// Opens the file with a driver of our own, by which CFITSIO reads it through the InputFile.
 Handle open_gzipped(std::shared_ptr<const InputFile> file);
 
 /// A table that `fpack -table` has compressed. Each of its rows is a tile of the original.
 struct Tiling {
   std::uint64_t rows = 0;  ///< Of the original.
   std::uint64_t tile_rows = 0;
-  /// Those whose values vary in length. A tile has them too, but as zeros.
+  /// The columns whose values vary in length. `uncompress_tile` fills them with zeros.
   std::set<std::string> unread_columns;
 };
 /// Nothing if the present extension is no such table.

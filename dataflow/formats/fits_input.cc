@@ -88,8 +88,8 @@ std::string type_for(int code, LONGLONG width) {
 
 /// Overwrites `value` if `field` is a plain number. CFITSIO reads all text as float64, digit by
 /// digit, which rounds a long integer and can miss the nearest float. But it also knows the rarer
-/// forms, such as a decimal point that is only implied, so those keep its value. A field that is
-/// blank, or equals `null`, is missing: the library would read it as a number.
+/// forms, such as a decimal point that is only implied, so for those forms CFITSIO's value is kept.
+/// A field that is blank, or equals `null`, is missing: the library would read it as a number.
 template <class T>
 void parse_exactly(std::string field, const std::string& null, std::span<std::byte> value) {
   std::erase(field, ' ');
@@ -221,7 +221,8 @@ class FitsReader : public TableReader {
     int status = 0, count = 0;
     LONGLONG lengths[kMaxDimensions];
     fits_read_tdimll(file_.get(), number, kMaxDimensions, &count, lengths, &status);
-    // TDIM has the fastest axis first. For text that one counts the characters, and is not taken.
+    // TDIM has the fastest axis first. For text, that axis counts the characters, and is left out
+    // of the shape.
     std::vector<std::uint64_t> shape;
     std::uint64_t product = 1;
     for (int axis = std::min(count, kMaxDimensions) - 1; axis >= 0 && product < elements; --axis) {
@@ -257,7 +258,8 @@ class FitsReader : public TableReader {
                               first_row + values.size() / column.bytes() - 1));
   }
 
-  /// Returns the status. `values` are the library's, of 8 bytes each.
+  /// Returns the status. `values` holds the numbers that the library has read, of 8 bytes each, and
+  /// this corrects them.
   int read_digits(const Field& field, LONGLONG row, std::span<std::byte> values) const {
     const auto parse = field.code == TDOUBLE ? parse_exactly<double> : parse_exactly<std::int64_t>;
     const std::size_t count = values.size() / 8;

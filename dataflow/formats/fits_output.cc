@@ -99,7 +99,8 @@ void encode_column(const Column& column, std::span<std::byte> from_first, std::u
 
 }  // namespace
 
-/// Given the number of rows, the library would write them all as zeros, from one worker.
+/// The table is made without rows, and their number is patched in. If the library were given that
+/// number, it would write all rows as zeros, from one worker.
 std::vector<Placement> create_fits(const std::string& path, std::uint64_t rows,
                                    const Columns& columns, const TableHeader& header) {
   const std::uint64_t header_offset = create_without_rows(path, columns, header);

@@ -1,4 +1,4 @@
-// What a file format has to provide, and the list of those that there are.
+// What a file format has to provide, and how to find a file's format.
 #pragma once
 
 #include "dataflow/tables/table.h"
@@ -41,7 +41,8 @@ struct Format {
   void (*write)(Job& job, const TableReader& table, const std::string& path) = nullptr;
   /// False for a format that has only annotation_comment to record units and null values in.
   bool has_keywords = false;
-  /// Only for a format that holds several tables. As `create`, for one more in a file that it made.
+  /// Only for a format that holds several tables. Like `create`, but adds a table to a file that
+  /// `create` has made.
   std::vector<Placement> (*add_table)(const std::string& path, const std::string& name,
                                       std::uint64_t rows, const Columns&,
                                       const TableHeader&) = nullptr;
@@ -50,7 +51,8 @@ struct Format {
 /// By the path's extension. Null if that is unknown.
 const Format* find_format(std::string_view path);
 enum class Use { input, output };
-/// Throws UsageError instead, which lists the extensions that would do.
+/// Like `find_format`, but throws a UsageError that lists the extensions which are possible for
+/// `use`.
 const Format& format_of(const std::string& path, Use use = Use::output);
 
 }  // namespace epocharray::dataflow

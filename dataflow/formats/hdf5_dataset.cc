@@ -11,7 +11,7 @@
 namespace epocharray::dataflow::hdf5 {
 namespace {
 
-/// Chunks below the first are left to the library's cache.
+/// Chunks smaller than kLeastWindowBytes are left to the library's cache.
 constexpr std::uint64_t kLeastWindowBytes = 64 << 10, kMostWindowBytes = 64 << 20;
 constexpr std::uint64_t kMostBytesInWindows = 256 << 20;
 
@@ -51,7 +51,8 @@ std::vector<std::string> files_of(hid_t dataset, const std::string& origin) {
   return files;
 }
 
-/// The rows of a compressed chunk, or 0. For a virtual dataset, those of its first source's.
+/// The rows of a compressed chunk, or 0. For a virtual dataset, the rows of a chunk of its first
+/// source.
 std::uint64_t compressed_chunk_rows(hid_t dataset, const std::vector<std::string>& files) {
   const Handle creation(H5Dget_create_plist(dataset));
   if (files.size() > 1) {

@@ -9,14 +9,17 @@ namespace epocharray::dataflow::hdf5 {
 /// One dataset as a table: its first dimension counts the rows. Call it under `lock()`.
 class Dataset {
  public:
-  /// `name` is from the file's root. `path` is the file's own. `threads` may read it by turns.
+  /// `path` is the file's path, and `name` the dataset's path from the file's root. `threads` is
+  /// how many threads will read the dataset, one at a time.
   Dataset(hid_t file, const std::string& path, const std::string& name, int threads = 1);
 
   std::uint64_t rows() const { return shape_.empty() ? 0 : shape_[0]; }
-  /// One without a name, or one for each member of a compound; none if it can't be read as rows.
+  /// One nameless column, or a column for each member of a compound type. Empty if the dataset
+  /// can't be read as rows.
   const Columns& columns() const { return columns_; }
   const std::vector<std::string>& left_out() const { return left_out_; }
-  /// Its own, which a link may have led to, and those that it takes values from.
+  /// The file that holds the dataset, to which a link may have led, and a virtual dataset's
+  /// sources.
   const std::vector<std::string>& files() const { return files_; }
 
   void read(std::uint64_t first_row, std::span<std::byte> into) const;
@@ -34,7 +37,8 @@ class Dataset {
   std::vector<std::string> left_out_;
   std::optional<Handle> memory_type_;
   /// Large compressed chunks are inflated once and kept, as a window of rows for each thread. The
-  /// library's own cache would do for one file, but a virtual dataset has one for each source.
+  /// library's own cache would do for one file, but a virtual dataset has a separate cache for each
+  /// source.
   std::uint64_t window_rows_ = 0;
   std::unique_ptr<Recent<std::vector<std::byte>>> windows_;
 };

@@ -16,7 +16,8 @@ namespace {
 using namespace hdf5;
 
 constexpr char kAllKinds[] = "all";
-/// astropy describes the columns of the dataset NAME in one called NAME and this.
+/// astropy describes the columns of the dataset NAME in a dataset whose name is NAME with this
+/// suffix.
 constexpr char kAstropySuffix[] = ".__table_column_meta__";
 constexpr std::uint64_t kMaxDescriptionBytes = 16 << 20;
 
@@ -158,7 +159,8 @@ std::shared_ptr<const TableReader> open_one(const std::string& part, int threads
   return std::make_shared<Hdf5Reader>(std::move(file), path, part, snapshot, threads);
 }
 
-/// "PartType1,PartType4" names several kinds, and no part names the usual ones.
+/// "PartType1,PartType4" names several kinds. An empty part stands for the collisionless kinds, or
+/// for all kinds if none is collisionless.
 std::vector<std::string> parts_named(std::string part, const Snapshot& snapshot) {
   part.erase(0, part.find_first_not_of('/'));
   part.erase(part.find_last_not_of('/') + 1);
@@ -208,7 +210,7 @@ std::shared_ptr<const TableReader> open_hdf5_alone(const Location& location, int
     auto table = concatenate(threads, paths, std::bind_front(open_one, part, threads));
     snapshot.check_is_whole(part, *table);
     if (type_of(part) == SIZE_MAX) return table;
-    // AREPO's tracers are a kind without places.
+    // AREPO's tracers are a kind without coordinates.
     if (parts.size() > 1 && !find_column(table->columns, kCoordinates)) continue;
     kinds.push_back(kind_of(part, *table, snapshot));
     std::erase(others, taken.emplace_back(group_of(kinds.back().type)));

@@ -21,7 +21,7 @@ std::string last_error();
 
 class Handle {
  public:
-  /// Fails if `id` is the result of a call that did.
+  /// Throws UsageError if `id` is the result of a failed call.
   explicit Handle(hid_t id, const std::string& failure = "HDF5 failed");
   Handle(Handle&& other) noexcept : id_(std::exchange(other.id_, H5I_INVALID_HID)) {}
   Handle& operator=(Handle&&) = delete;
@@ -42,12 +42,12 @@ inline constexpr char kHeaderAttribute[] = "epocharray";
 /// The attribute in which we record a column's null value.
 inline constexpr char kNullAttribute[] = "null";
 
-/// An attribute of the object `name`, which is relative to `place`. Each is empty if the attribute
-/// is missing, or of the other kind.
+/// An attribute of the object `name`, which is relative to `place`. The result is empty if the
+/// attribute is missing, or has another type.
 std::vector<double> numbers_attribute(hid_t place, const std::string& name, const char* attribute);
 std::string text_attribute(hid_t place, const std::string& name, const char* attribute);
 
-/// One element, as h5py would store it. What HDF5 has no type for is opaque.
+/// The type of one element, as h5py would store it. What HDF5 has no type for is opaque.
 Handle element_type(const Column& column);
 /// A nameless column that holds values of `type`, if there can be one.
 std::optional<Column> column_for(hid_t type);
@@ -70,10 +70,10 @@ class Attributes {
   }
   /// Of fixed length, as the simulation codes write text.
   void set_text(const char* name, const std::string& text) const;
-  /// These leave the object as it is if it lacks the attribute, or if it has it.
+  /// `update` sets the attribute only if the object has it already, and `add` only if it does not.
   void update(const char* name, double value) const;
   void add(const char* name, double value, hid_t type = H5T_IEEE_F64LE) const;
-  /// Those of `source` that it doesn't have yet.
+  /// Copies those attributes of `source` that this object doesn't have yet.
   void copy_from(hid_t source) const;
 
  private:

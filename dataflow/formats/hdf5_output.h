@@ -5,7 +5,8 @@
 
 namespace epocharray::dataflow::hdf5 {
 
-/// If its `bytes` of data are many, every dataset of at least `rows` bytes starts on a page.
+/// `bytes` is the size of all data. If it reaches kLargeFileBytes, every dataset that has at least
+/// `rows` bytes starts on a page boundary, for direct I/O.
 Handle create_file(const std::string& path, std::uint64_t rows, std::uint64_t bytes);
 /// A contiguous dataset in `group`, with the column's unit and null value.
 Placement add_dataset(hid_t group, const std::string& path, std::uint64_t rows,

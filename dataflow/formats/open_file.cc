@@ -17,9 +17,9 @@
 namespace epocharray::dataflow {
 namespace {
 
-/// Some files as the run first saw them: their lengths, and the times at which the file system last
-/// changed their contents and their inodes. No program can set the second back. So this costs one
-/// `stat` a file, however large they are; but it takes a `chmod` or a fresh copy for a change too.
+/// Detects a change of the input files since the run first saw them. It records each file's size,
+/// mtime and ctime; no program can set the ctime back. This costs one `stat` for each file, however
+/// large the file is. The drawback is that a `chmod` or a fresh copy counts as a change too.
 /// Thread-safe.
 class InputStamp {
  public:
@@ -53,7 +53,8 @@ std::uint64_t stamp_of(const std::vector<std::string>& paths) {
   return stamp;
 }
 
-/// Of a few pages, spread over the files. Unlike a stamp, it is the same for every true copy.
+/// A checksum of a few pages, spread over the files. Unlike a stamp, it is the same for every true
+/// copy.
 std::int64_t digest_of(const std::vector<std::string>& paths) {
   std::uint64_t digest = 0;
   for (std::uint64_t page = 0; page < kSampledPages; ++page) {
@@ -77,7 +78,8 @@ InputStamp::InputStamp(Job& job, std::vector<std::string> paths)
   if (saved.integer("least_digest") != saved.integer("greatest_digest")) {
     throw UsageError(describe() + " is not the same for all workers");
   }
-  // Hosts that have a copy each see other times, so any worker's stamp will do.
+  // If each host has a copy of its own, their times differ. So this worker's stamp need only match
+  // that of any one worker.
   if (saved.integer("least_digest") != digest ||
       std::ranges::count(saved.gathered<std::uint64_t>("stamps"), stamp_) == 0) {
     throw UsageError(describe() +
@@ -123,7 +125,8 @@ void check_is_no_stream(const std::string& path) {
 
 class StampedTable : public TableReader {
  public:
-  /// The files that are named are stamped first, since opening them may save what it finds.
+  /// The named files are stamped before they are opened, because opening them may run a phase that
+  /// saves what it has read.
   StampedTable(Job& job, const Format& format, const Location& location)
       : stamps_{InputStamp(job, location.paths)}, table_(format.open(job, location)) {
     TableReader::operator=(*table_);

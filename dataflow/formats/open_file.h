@@ -1,4 +1,4 @@
-// From a name that a user gave to a table that notices if its files change. Every worker reads its
+// Opens the files that a user names, as a table that notices if they change. Every worker reads its
 // own part, so on several hosts a file must be at the same path on each.
 #pragma once
 
@@ -7,7 +7,7 @@
 namespace epocharray::dataflow {
 
 /// Collective. Opens "PATH" or "PATH:PART". Wildcards in the path make one table of many files.
-/// Throws UsageError if the run that this one continues saw the files otherwise.
+/// Throws UsageError if this is a resumed run, and the files have changed since the run began.
 std::shared_ptr<const TableReader> open_file(Job& job, const std::string& path_and_part);
 
 }  // namespace epocharray::dataflow

@@ -28,7 +28,8 @@ Tag unused_tag() {
 
 fs::path folder_of(const std::string& name) { return fs::absolute(name).parent_path(); }
 
-/// A folder that can't be listed has none: creating a file there will say what is wrong with it.
+/// The tags of the partial files that exist for `name`. A folder that can't be listed has none:
+/// creating a file there will say what is wrong with it.
 std::vector<Tag> tags_in_use(const std::string& name) {
   std::vector<Tag> tags;
   std::error_code ignored;
@@ -66,7 +67,8 @@ PartialFile::PartialFile(Job& job, std::string name, const Create& create)
   path_ = path_with(name_, chosen);
   places_ = results.gathered<Placement>("places");
 
-  // The list has to come from a commit. A late one would have the file that is being filled.
+  // The list of leftovers has to come from a commit. If a worker that had been paused listed the
+  // folder itself, it would find the file that the others are filling, and remove it.
   const auto remove_unless_chosen = [&](Tag tag) {
     std::error_code ignored;  // It may be another user's.
     if (tag != chosen) fs::remove(path_with(name_, tag), ignored);

@@ -1,9 +1,10 @@
-// An output file until it is whole and durable.
+// An output file, which has a temporary name until it is complete and durable.
 //
-// The ledger fences a paused worker off the store, but not off a file: when it wakes, it makes the
-// system call that it was about to make, however long ago the others gave it up. So each attempt to
-// create the file takes a name that was never used, and only the one that commits is filled. What a
-// late call can then do is harmless:
+// The ledger keeps a paused worker from changing the store, but nothing keeps it from changing a
+// file. When the worker wakes, it makes the system call that it was about to make, however long ago
+// the others went on without it. So each attempt to create the file takes a name that was never
+// used, and only the file of the attempt that commits is filled. Any late system call is then
+// harmless:
 // - a creation makes a file that nobody reads;
 // - a write repeats bytes that the others wrote there, as both come from the same commit;
 // - a rename or a removal was decided by a commit, and either does that or finds the name gone.

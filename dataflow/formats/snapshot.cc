@@ -19,7 +19,8 @@ constexpr double kMaxFiles = 1e6;
 constexpr double kRedshiftRounding = 1e-9;
 /// Parameter files give a parsec with as few as four digits.
 constexpr double kUnitRounding = 2e-4;
-/// Of the matter. Gas has masses of its own, and the constants are rounded.
+/// Bounds on the fraction of all matter that `MassTable` accounts for. It may be below 1 because
+/// gas has masses of its own, and above 1 because the constants are rounded.
 constexpr double kLeastShareInMassTable = 0.75, kMostShareInMassTable = 1.02;
 constexpr int kGas = 0, kStars = 4, kBlackHoles = 5, kSwiftsNeutrinos = 6;
 
@@ -69,7 +70,7 @@ std::optional<std::array<double, 3>> box_of(hid_t file) {
 }
 
 /// SWIFT names a unit of time, and has neither h nor the scale factor in its units. GADGET and its
-/// descendants name a unit of velocity, and have both.
+/// descendants name a unit of velocity, and have both h and the scale factor in their units.
 std::optional<double> swift_time_unit(hid_t file) {
   return parameter(file, {"Unit time in cgs (U_t)"});
 }
@@ -114,8 +115,8 @@ struct CodeUnits {
 };
 
 /// GADGET-2 and the programs that make initial conditions name no units. By custom those are km/s,
-/// 1e10 solar masses over h, and kpc/h or Mpc/h. The mean density tells which, or that it is
-/// neither.
+/// 1e10 solar masses over h, and kpc/h or Mpc/h. The mean density shows which of the two lengths is
+/// meant, or that neither fits.
 void infer_units(const TableHeader& header, double total_mass, CodeUnits& units) {
   if (!header.box || !header.cosmology) return;
   const double hubble = parse_unit("100 km/s/Mpc")->in_cgs, mass = 1.989e43;
@@ -153,7 +154,8 @@ double hubble_constant_of(hid_t file, const CodeUnits& units, const Cosmology& c
          (swift_time_unit(file) ? cosmology.hubble_parameter : 1);
 }
 
-/// One of the `usual` units if it is that, and otherwise a multiple of the last.
+/// Spells the unit as one of the `usual` units if it equals one, and otherwise as a multiple of the
+/// last of them.
 std::string spell_unit(double in_cgs, std::initializer_list<const char*> usual,
                        const char* suffix) {
   if (!std::isnormal(in_cgs) || in_cgs < 0) return "";
@@ -270,7 +272,7 @@ void Snapshot::annotate(std::string_view part, TableReader& table) const {
 void Snapshot::check_is_whole(std::string_view part, const TableReader& table) const {
   const std::size_t type = type_of(part);
   if (!(file_count_ > 1) || type >= total_.size()) return;
-  // Some codes give the whole total, some its low 32 bits, and some of those as a signed number.
+  // Some codes give the whole total, and others only its low 32 bits, perhaps as a signed number.
   if (std::fmod(total_[type] - static_cast<double>(table.rows), 0x1p32) == 0) return;
   throw UsageError(fmt::format(
       "{}: these files have {} such particles, but the header says {:.0f} in {} files. Name one "

@@ -13,12 +13,12 @@ inline constexpr char kMasses[] = "Masses";
 
 /// "PartTypeN".
 std::string group_of(int type);
-/// The N of "PartTypeN" or "PartTypeN/...". Beyond every table if there is none.
+/// The N of "PartTypeN" or "PartTypeN/...". SIZE_MAX for any other name.
 std::size_t type_of(std::string_view part);
 /// kVelocities or kMasses for the other names that some codes give those datasets; else `name`.
 std::string usual_name(const std::string& name);
 
-/// What a file's header says. A file without one is a snapshot of no particles. Call it under
+/// What a file's header says. A file without a header is a snapshot of no particles. Call it under
 /// `lock()`.
 class Snapshot {
  public:
@@ -28,24 +28,24 @@ class Snapshot {
   std::vector<std::string> files(const std::string& path) const;
   /// The groups that have particles in any of those files.
   std::vector<std::string> groups() const;
-  /// Those of them whose particles only feel gravity: not gas, and not SWIFT's neutrinos, whose
-  /// masses need weights.
+  /// The groups whose particles only feel gravity: not gas, and not SWIFT's neutrinos, whose masses
+  /// need weights.
   std::vector<std::string> collisionless_groups() const;
   const TableHeader& header() const { return header_; }
   bool is_from_swift() const { return is_from_swift_; }
   /// Whether the file itself names its units.
   bool has_units() const { return has_units_; }
-  /// Without its rows. The file must still be open.
+  /// Leaves `first_row` and `rows` at 0. The file must still be open.
   ParticleKind kind(int type) const;
   /// Whether `part` is, or is in, a group that has rows only in the other files. The file must
   /// still be open.
   bool is_elsewhere(std::string_view part) const;
   /// The mass that all particles of the group share, or 0.
   double common_mass(std::string_view group) const;
-  /// Gives the table, which is that part of this file, the box, the units and the cosmology.
+  /// Sets the box, the units and the cosmology of `table`, which was read from `part` of this file.
   void annotate(std::string_view part, TableReader& table) const;
-  /// Throws UsageError if the snapshot has several files, and the table lacks particles or has
-  /// more.
+  /// Throws UsageError if the snapshot has several files, and the table has fewer or more particles
+  /// than the header says.
   void check_is_whole(std::string_view part, const TableReader& table) const;
 
  private:

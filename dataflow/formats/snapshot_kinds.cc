@@ -39,7 +39,7 @@ Widen widener_of(const std::string& type) {
   });
 }
 
-/// Empty if there is none.
+/// A type that holds the values of both types, or an empty string.
 std::string common_type(const std::string& a, const std::string& b) {
   if (a == b) return a;
   if (!widener_of(a) || !widener_of(b) || (a[1] == 'f') != (b[1] == 'f')) return "";
@@ -56,12 +56,12 @@ class Stack : public TableReader {
     snapshot_file = kind_tables[0]->snapshot_file;
     for (std::size_t i = 0; i < kind_tables.size(); ++i) {
       const TableReader& table = *kind_tables[i];
-      header.kinds[i].first_row = pieces_.rows();
+      header.kinds[i].first_row = ranges_.rows();
       header.kinds[i].rows = table.rows;
-      pieces_.add(table.rows);
+      ranges_.add(table.rows);
       files.insert(table.files.begin(), table.files.end());
     }
-    rows = pieces_.rows();
+    rows = ranges_.rows();
     if (kind_tables.size() > 1) {
       choose_columns();
     } else {
@@ -74,7 +74,7 @@ class Stack : public TableReader {
             std::span<std::byte> into) const override {
     if (kind_tables.size() == 1) return kind_tables[0]->read(wanted, first_row, into);
     const std::uint64_t bytes = row_bytes(columns);
-    pieces_.read(
+    ranges_.read(
         first_row, bytes, into,
         [&](std::size_t kind, std::uint64_t first, std::span<std::byte> part) {
           const std::uint64_t step = kBytesPerRead / row_bytes(kind_tables[kind]->columns) + 1;
@@ -144,7 +144,7 @@ class Stack : public TableReader {
       into[row * bytes - 1] = std::byte(header.kinds[kind].type);
   }
 
-  RowRanges pieces_;
+  RowRanges ranges_;
   /// For each column but the last, kTypeColumn: its index in each kind's table.
   std::vector<std::vector<std::size_t>> sources_;
 };

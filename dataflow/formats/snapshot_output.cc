@@ -19,7 +19,7 @@ constexpr std::size_t kLeastTypes = 6;
 constexpr char kSwiftsPhysicalFactor[] =
     "Conversion factor to physical CGS (including cosmological corrections)";
 
-/// Since the big bang, in flat LCDM.
+/// The time since the big bang, in flat LCDM.
 double age_of(const Cosmology& cosmology) {
   const double x = std::sqrt(cosmology.omega_lambda / cosmology.omega_matter *
                              std::pow(cosmology.scale_factor, 3));
@@ -69,7 +69,7 @@ class SnapshotMaker {
   Attributes group(const std::string& name) const { return {*file_, name}; }
   bool exists(const char* name) const { return H5Lexists(*file_, name, H5P_DEFAULT) > 0; }
 
-  /// All but the particles, and what indexes them or was found among them.
+  /// Copies the source's groups, except the particles, their indices and the catalogues of haloes.
   void copy_groups() const {
     const Handle source = open_for_reading(shape_.source->snapshot_file);
     for (const std::string& name : names_in(*source)) {
@@ -85,7 +85,7 @@ class SnapshotMaker {
     }
   }
 
-  /// Such as SWIFT's DMParticles.
+  /// Copies a soft link to a kind of particle, such as SWIFT's DMParticles.
   void copy_alias(hid_t source, const std::string& name, std::size_t bytes) const {
     std::string target(bytes, '\0');
     H5Lget_val(source, name.c_str(), target.data(), bytes, H5P_DEFAULT);
@@ -253,8 +253,9 @@ class SnapshotMaker {
                       failure_);
   }
 
-  /// Such as a G that the user gave. Only that goes into our own attribute, which would otherwise
-  /// overrule a user who edits the header.
+  /// Records in our own attribute what the snapshot's header can't express, such as a G that the
+  /// user gave. Nothing else goes there, because the attribute would overrule a user who edits the
+  /// header.
   void record_the_rest() const {
     const Snapshot written(*file_);
     TableHeader known = written.header();

@@ -12,10 +12,10 @@ struct SnapshotShape {
   /// The table that the particles came from. If that is a snapshot, its header's groups and its
   /// datasets' attributes are copied, and brought up to date.
   const TableReader* source = nullptr;
-  /// For a header that has to be made up. Each may be empty.
+  /// The units to write if the source has no header that names them. Each may be empty.
   std::string length_unit, velocity_unit, mass_unit;
-  /// Datasets that every kind has, and a name for each at the top of the file, under which those of
-  /// all kinds can be read as one.
+  /// Maps a dataset that every kind has to a name at the top of the file. Under that name, a
+  /// virtual dataset joins the rows of all kinds.
   std::map<std::string, std::string> joined;
 };
 

@@ -1,15 +1,16 @@
-// Making the arrays that a pass writes, and giving back the disk of those that it reads.
+// Making the arrays that a pass writes, and freeing the disk space of those that it reads.
 #pragma once
 
 #include "epocharray/job.hpp"
 
 namespace epocharray::dataflow {
 
-/// The blocks of an extent, for sizing an array that does not exist yet.
+/// The number of blocks in an extent, for sizing an array that does not exist yet.
 inline constexpr std::uint64_t kExtentBlocks = 32;
 
-/// Collective. An array of zeros, in place of any that an earlier job left under that name. Between
-/// phases it takes no sync, and is saved with the next.
+/// Collective. Makes an array of zeros, and drops any array that an earlier job left under that
+/// name. Between phases, making the array needs no sync of its own: it is saved with the next
+/// phase.
 RawArray fresh_array(Job& job, const ArrayInfo& info);
 template <class T>
 Array<T> fresh_array(Job& job, std::string name, std::uint64_t size) {

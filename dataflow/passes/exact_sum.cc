@@ -12,7 +12,8 @@ using Limits = std::numeric_limits<double>;
 
 constexpr int kDigitBits = 32;
 constexpr std::int64_t kDigitMask = (std::int64_t{1} << kDigitBits) - 1;
-/// The value of the lowest bit: the last one of the smallest float64, once that is normalized.
+/// The exponent of the fixed-point number's lowest bit. That is the last bit of the mantissa of the
+/// smallest float64, once frexp has normalized it.
 constexpr int kLowestExponent = Limits::min_exponent + 1 - 2 * Limits::digits;
 constexpr int kDigits = (Limits::max_exponent - kLowestExponent) / kDigitBits + 1;
 /// After the digits come the counts of infinite terms. A NaN counts as one of each sign.
@@ -35,7 +36,8 @@ void encode(double term, std::int64_t* digits) {
   }
 }
 
-/// Carries `sign` times the number through its digits, and returns it unless that is negative.
+/// Multiplies the number by `sign`, and propagates the carries. Returns the product, or 0 if the
+/// product is negative.
 double magnitude_of(const std::int64_t* digits, int sign) {
   std::array<std::int64_t, kDigits + 1> carried{};
   for (int digit = 0; digit < kDigits; ++digit) {

@@ -13,7 +13,7 @@ namespace epocharray::dataflow {
 
 /// 70 integers for each term. Up to 2^31 such vectors may be added, element by element.
 std::vector<std::int64_t> to_fixed_point(std::span<const double> terms);
-/// The reverse, also for such a sum. It is within one unit in the last place.
+/// Converts back, also a sum of such vectors. Each result is exact to one unit in the last place.
 std::vector<double> from_fixed_point(std::span<const std::int64_t> digits);
 
 }  // namespace epocharray::dataflow

@@ -1,4 +1,5 @@
-// The sizes into which work on a set of points is cut.
+// How the work on a set of records is divided among machines and threads. The names say "points",
+// because the tree codes are the main user, but the records may be of any type.
 #pragma once
 
 #include <algorithm>
@@ -8,12 +9,12 @@
 
 namespace epocharray::dataflow {
 
-/// A load chooses these from the size of the cluster, and saves them. So all later phases agree on
-/// them, however many workers are left to run those.
+/// These sizes are chosen once, when the records are loaded, from the size that the cluster has
+/// then. So all later phases agree on them, even if workers have been lost since.
 struct Layout {
   std::uint64_t points = 0;
-  /// One for each machine that there was at the load, or for each worker if a machine's workers
-  /// don't share their blocks. Schedule tells what a shard is.
+  /// There is a shard for each machine, or one for each worker if a machine's workers don't share
+  /// their blocks. schedule.h explains shards.
   std::uint64_t shards = 1;
   std::uint64_t machines = 1;
   std::uint64_t workers = shards;
@@ -24,7 +25,7 @@ struct Layout {
   std::uint64_t buckets = 1;
   std::uint64_t max_bucket_points = 0;
   /// A partition is a box of space with an equal share of the buckets. Each machine, or some of its
-  /// shards, has `partition_waves` consecutive ones.
+  /// shards, has `partition_waves` consecutive partitions.
   std::uint64_t partitions = 1;
   std::uint64_t partition_waves = 1;
   /// The size of an item of a sweep. A power of two, so that items are whole blocks or extents.
@@ -56,11 +57,11 @@ struct ClusterSize {
   bool machines_act_as_one = false;
 };
 
-/// Collective: a small phase, whose name ends in `name`.
+/// Collective. Runs a small phase named "plan NAME", so that a replay gets the same sizes.
 ClusterSize measure_cluster(Job& job, const std::string& name);
 
-/// Enough for passes and shuffles over so many records. It plans no buckets: for a tree, see
-/// trees/sort/plan_layout.h.
+/// A layout that suffices for passes and shuffles over `points` records. It plans no buckets: for a
+/// tree, see trees/sort/plan_layout.h.
 Layout basic_layout(const ClusterSize& cluster, std::uint64_t points);
 
 }  // namespace epocharray::dataflow

@@ -10,8 +10,9 @@ namespace {
 
 constexpr std::uint64_t kLeastChunkParts = 16;
 constexpr std::uint64_t kMostChunks = 4096;
-/// Everyone who writes to the small array needs connections to the same three workers. So an item
-/// has several chunks, up to so many parts, as long as that leaves an item for every machine.
+/// The array is small, so all of its writers need connections to the same three workers: an
+/// extent's arbiter and its two replicas. To have fewer writers, an item takes several chunks, with
+/// up to this many parts in all, as long as there is still an item for every machine.
 constexpr std::uint64_t kMostItemParts = 128;
 
 std::uint64_t chunk_parts_for(std::uint64_t parts) {

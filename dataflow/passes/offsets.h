@@ -5,8 +5,9 @@
 
 namespace epocharray::dataflow {
 
-/// There may be millions, so they lie in an array and are read through the cache. A worker keeps
-/// only a few thousand totals of its own. A copy refers to the same array. Thread-safe.
+/// The prefix sums of the sizes of consecutive *parts*. There may be millions of parts, so the sums
+/// lie in an array and are read through the cache. A worker keeps only a few thousand of them in
+/// its own memory. A copy refers to the same array. Thread-safe.
 class Offsets {
  public:
   /// Fills in the sizes of some consecutive parts. It is called in a phase, from many threads.
@@ -19,7 +20,7 @@ class Offsets {
   };
 
   Offsets() = default;
-  /// Those that were made earlier.
+  /// Reopens offsets that were computed earlier.
   Offsets(Array<std::uint64_t> ends, Totals totals);
   /// Collective: one phase, which makes the array `name`.
   Offsets(Job& job, const std::string& name, std::uint64_t parts, const Measure& measure);
@@ -29,11 +30,11 @@ class Offsets {
   std::uint64_t total() const { return totals_.chunk_starts.back(); }
   std::uint64_t largest() const { return totals_.largest; }
 
-  /// These read the array, and so work only inside a phase. `start` of the number of parts is the
-  /// total.
+  /// These read the array, and so work only inside a phase. `start` also accepts the number of
+  /// parts, and then returns the total.
   std::uint64_t start(std::uint64_t part) const;
   Range operator[](std::uint64_t part) const { return {start(part), start(part + 1)}; }
-  /// The part that holds that index, which is below the total.
+  /// The part whose range contains `index`, which must be below the total.
   std::uint64_t holding(std::uint64_t index) const;
 
   /// Collective.

@@ -1,6 +1,6 @@
-// A pass is a parallel loop cut into several phases. Its schedule cuts it so that consumed input
-// can give its disk back before all of the output is written. Job::for_each cuts it further, by
-// time, so that a failure costs only a few seconds of it.
+// A pass is a parallel loop cut into several phases. The Schedule makes the first cuts, so that the
+// disk space of consumed input is freed before all of the output is written. Job::for_each makes
+// further cuts, by time, so that a failure loses only a few seconds of work.
 #pragma once
 
 #include "dataflow/passes/schedule.h"
@@ -17,7 +17,7 @@ struct PassResults {
   std::vector<double> reals(std::string_view name, Reduce how) const;
   std::int64_t integer(std::string_view name, Reduce how, std::int64_t otherwise = 0) const;
   double real(std::string_view name, Reduce how, double otherwise = 0) const;
-  /// Of what was given to `sum_exactly`.
+  /// The sums of the terms that were given to `sum_exactly` under this name.
   std::vector<double> exact_sums(std::string_view name) const;
 
   template <class T>
@@ -42,14 +42,15 @@ struct Pass {
   std::function<int(std::uint64_t item)> home = nullptr;
   /// Starts to fetch the input of a later item, which may be in the next phase.
   std::function<void(std::uint64_t item)> ahead = nullptr;
-  /// Reads the input of an item that needs all of it before it computes. Since this comes first,
-  /// the next item's fetches don't delay it, and keep the disk busy during `body`.
+  /// Reads the input of an item that needs all of it before it computes. It runs before `ahead`, so
+  /// the next item's fetches don't delay it. Those fetches then keep the disk busy during `body`.
   std::function<void(std::uint64_t item)> gather = nullptr;
   std::function<void(Phase& phase, std::uint64_t item)> body;
   /// Runs on every worker at the end of each phase.
   std::function<void(Phase& phase)> before_sync = nullptr;
-  /// Runs as a phase of its own, once the schedule's phase of that index is saved, unless that is
-  /// the last. The place to discard input that several items have shared.
+  /// Runs as a phase of its own after each of the schedule's phases but the last. `index` is that
+  /// of the phase which has just been saved. Use it to discard input that several items have
+  /// shared.
   std::function<void(Phase& phase, int index)> release = nullptr;
   /// Runs after each of the schedule's phases, with the results so far and the share that is done.
   std::function<void(const PassResults& results, double done)> saved = nullptr;
@@ -60,8 +61,8 @@ struct Pass {
 PassResults run_pass(Job& job, const Pass& pass);
 
 /// Collective. Saves a description of what the following phases depend on, such as their options.
-/// Throws UsageError if the program resumes a run that had saved another one. A replay can't notice
-/// that by itself, since it compares only the phases' names.
+/// Throws UsageError if the program resumes a run that had saved a different description. A replay
+/// can't notice the difference by itself, since it compares only the phases' names.
 void declare_task(Job& job, const std::string& description);
 
 }  // namespace epocharray::dataflow

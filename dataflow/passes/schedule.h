@@ -7,27 +7,30 @@
 
 namespace epocharray::dataflow {
 
-/// The items are divided into *shards* of consecutive ones, a shard for each machine, and each
-/// phase takes the same stretch of every shard. So every phase has work for every machine, and a
-/// machine keeps one compact region of space from pass to pass, wherever their phases are cut. Its
-/// workers take turns along the shard, and so need the same blocks at the same time. Workers that
-/// don't share their blocks have a shard each.
+/// The items are divided into *shards* of consecutive items, with one shard for each machine. Each
+/// phase takes the same fraction of every shard. So every phase has work for every machine, and a
+/// machine keeps the same records from pass to pass, however the passes are cut into phases.
+///
+/// A machine's workers take the items of its shard round-robin, and so need the same blocks at the
+/// same time. Workers that don't share their blocks have a shard each.
 class Schedule {
  public:
-  /// `ends` rise to 1: the share of each shard that is done after each phase.
+  /// `ends` has, for each phase, the fraction of each shard that is done after it. They rise to 1.
   Schedule(std::uint64_t items, std::uint64_t shards, const std::vector<double>& ends);
   static Schedule even(std::uint64_t items, std::uint64_t shards, int phases);
 
-  /// The same, from the end of each shard to its start. Passes that write points go forwards and
-  /// the others backwards, so that each begins with what the last one left in the caches.
+  /// This schedule, but running from the end of each shard to its start. Passes that write points
+  /// go forwards and the others backwards, so that each pass begins with the blocks that the pass
+  /// before it left in the caches.
   Schedule backwards() const;
 
   std::uint64_t shards() const { return shards_; }
-  /// At least one, and none is empty unless all are.
+  /// There is at least one phase. No phase is empty, unless there are no items.
   int phases() const { return static_cast<int>(ends_.size()); }
   int phase_of(std::uint64_t item) const;
   std::vector<std::uint64_t> items_of(int phase) const;
-  /// The item that comes so many `waves` after it in its shard, in this phase or in a later one.
+  /// The item that runs `waves` positions after `item` in the same shard, if there is one. It may
+  /// belong to a later phase.
   std::optional<std::uint64_t> after(std::uint64_t item, std::uint64_t waves = 1) const;
 
  private:

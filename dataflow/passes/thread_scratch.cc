@@ -7,7 +7,7 @@
 namespace epocharray::dataflow {
 namespace {
 
-/// A thread's memory shrinks once it is this much larger than needed.
+/// A thread's memory shrinks once it exceeds what is needed by this factor.
 constexpr double kMostExcess = 1.125;
 
 void require_room(const Job& job, std::uint64_t thread_bytes) {
@@ -39,11 +39,11 @@ ItemScratch::ItemScratch(Job& job, std::uint64_t usual_bytes, std::uint64_t most
     : job_(job),
       usual_bytes_(std::min(usual_bytes, most_bytes)),
       most_bytes_(most_bytes),
-      pieces_(job.threads()) {}
+      allocations_(job.threads()) {}
 
 std::span<std::byte> ItemScratch::for_item(std::uint64_t bytes) {
   EA_CHECK(bytes <= most_bytes_);
-  Piece& mine = pieces_[Phase::thread_index()];
+  Allocation& mine = allocations_[Phase::thread_index()];
   const std::uint64_t wanted = std::max(bytes, usual_bytes_);
   if (mine.bytes < wanted || mine.bytes > kMostExcess * wanted) {
     require_room(job_, most_bytes_);

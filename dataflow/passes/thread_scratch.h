@@ -7,15 +7,15 @@
 
 namespace epocharray::dataflow {
 
-/// An equal piece of the cache's memory for each compute thread. Thread-safe.
+/// An equal share of the cache's memory for each compute thread. Thread-safe.
 ///
-/// The memory is taken only at its first use. That is inside a phase, where an abort is dealt with,
-/// and a worker that replays the pass takes none.
+/// The memory is taken only at its first use. So it is taken inside a phase, which handles an
+/// abort, and a worker that only replays the pass takes no memory.
 class ThreadScratch {
  public:
   ThreadScratch(Job& job, std::uint64_t thread_bytes);
 
-  /// The calling thread's piece, from `offset_bytes` on. Only inside a for_each.
+  /// The calling thread's share, from `offset_bytes` on. Only inside a for_each.
   template <class T>
   std::span<T> get(std::uint64_t count, std::uint64_t offset_bytes = 0) const {
     return {reinterpret_cast<T*>(at(offset_bytes, count * sizeof(T))), count};
@@ -33,8 +33,9 @@ class ThreadScratch {
   mutable Scratch memory_;
 };
 
-/// The same for items of unequal sizes. Each thread has only as much as its present item needs, so
-/// the largest item of a job does not shrink the caches of all workers for the whole pass.
+/// Like ThreadScratch, but for items of unequal sizes. Each thread has only as much as its present
+/// item needs, so the largest item of a job does not shrink the caches of all workers for the whole
+/// pass.
 class ItemScratch {
  public:
   /// Changing the size takes milliseconds, so a thread keeps at least `usual_bytes`.
@@ -44,7 +45,7 @@ class ItemScratch {
   std::span<std::byte> for_item(std::uint64_t bytes);
 
  private:
-  struct Piece {
+  struct Allocation {
     Scratch memory;
     std::uint64_t bytes = 0;
   };
@@ -52,7 +53,7 @@ class ItemScratch {
   Job& job_;
   std::uint64_t usual_bytes_;
   std::uint64_t most_bytes_;
-  std::vector<Piece> pieces_;  // For each thread.
+  std::vector<Allocation> allocations_;  // For each thread.
 };
 
 }  // namespace epocharray::dataflow

@@ -9,9 +9,10 @@ namespace epocharray::dataflow {
 namespace {
 
 constexpr std::uint64_t kRegionsPerRegion = 16;
-/// Merging takes about 100 bytes for each.
+/// Merging takes about 100 bytes of memory for each edge.
 constexpr std::uint64_t kEdgesPerMerge = 1 << 15;
-/// There are mostly few edges, and the pass that finds them needs the cache.
+/// The edges' shuffle gets a thread's memory divided by this. There are usually few edges, and the
+/// pass that finds them needs the cache.
 constexpr std::uint64_t kMemoryOverRun = 4;
 
 using Edge = Components::Edge;
@@ -98,7 +99,7 @@ void Components::merge(std::span<const Edge> edges) const {
   parents_.scatter(roots, parents);
 }
 
-// A merge makes a path one step longer at most.
+// A call of `merge` lengthens the path to a root by at most one step.
 void Components::climb(std::span<std::uint64_t> vertices) const {
   std::vector<std::uint32_t> climbing(vertices.size());
   std::iota(climbing.begin(), climbing.end(), 0u);

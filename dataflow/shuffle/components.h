@@ -5,13 +5,14 @@
 
 namespace epocharray::dataflow {
 
-/// The vertices are numbers below the layout's `points`. It is fast if most edges join numbers that
-/// are close to each other, as those of neighbours in a tree's order are.
+/// The vertices are numbers below the layout's `points`. The algorithm is fast if most edges join
+/// numbers that are close to each other, as the indices of neighbouring points in a tree are.
 ///
-/// It is a union-find whose parents lie in an array. In the first round each item's edges within
-/// its own vertices are merged. Each further round merges the edges within regions that are sixteen
-/// times as large, until one region has all. So the number of rounds depends on the layout alone,
-/// and not on the graph. One thread has a region to itself, and holds only a part of its edges.
+/// It is a union-find whose parents lie in an array. The first round merges the edges whose ends
+/// both lie among the vertices of one item. Each further round merges the edges within regions that
+/// are sixteen times as large, until one region has all vertices. So the number of rounds depends
+/// on the layout alone, and not on the graph. Each region is merged by one thread, which holds only
+/// a part of the region's edges in memory at a time.
 class Components {
  public:
   struct Edge {
@@ -23,16 +24,17 @@ class Components {
   /// Collective. One pass over the layout's items then sends the edges, and each item sends at most
   /// `item_edges`.
   Components(Job& job, const std::string& name, const Layout& layout, std::uint64_t item_edges);
-  /// For the bytes of Edges.
+  /// The writer by which an item sends its Edges, as bytes.
   Shuffle::Writer writer(Phase& phase, std::uint64_t item) const { return {edges_, phase, item}; }
   /// Collective, with the results of that pass. `rename` may change the ends of some edges just
   /// before they are merged, each to a vertex of the same item.
   void finish(Job& job, const PassResults& results,
               const std::function<void(std::span<Edge>)>& rename = nullptr);
 
-  /// In a later phase, on any thread. For each vertex, the lowest in its component, or kAlone.
+  /// Returns for each vertex the *root*, which is the lowest vertex of its component, or kAlone.
+  /// Call it in a phase after `finish`, on any thread.
   std::vector<std::uint64_t> roots_of(Range vertices) const;
-  /// Likewise. Replaces each vertex by that root, or leaves it if it has no edge.
+  /// Replaces each vertex by its root, but leaves a vertex that has no edge. Call it as `roots_of`.
   void climb(std::span<std::uint64_t> vertices) const;
   /// Starts to fetch what `roots_of` will read.
   void prefetch(Range vertices) const { parents_.prefetch(vertices); }

@@ -8,14 +8,14 @@ namespace {
 constexpr std::uint64_t kLeastStripeBuckets = 16;
 constexpr std::uint64_t kMostStripes = 1024;
 
-/// The reductions have the name of the array before these, since one pass may fill several
-/// shuffles.
+/// A reduction's name is the array's name and one of these suffixes, since one pass may fill
+/// several shuffles.
 constexpr char kRecords[] = ".records";
 constexpr char kPieces[] = ".pieces";
 constexpr char kLongestRow[] = ".longest_row";
 constexpr char kBounds[] = ".rows";
 
-/// Adds a range, and keeps them all ascending and apart.
+/// Adds a range, and merges it with those that it touches. The ranges stay in ascending order.
 void unite(std::vector<Range>& ranges, Range added) {
   std::erase_if(ranges, [&](Range range) {
     const bool meets = range.begin <= added.end && added.begin <= range.end;
@@ -41,7 +41,8 @@ Directory::Directory(Job& job, const std::string& name, const Shape& shape)
 void Directory::put(Phase& phase, std::uint64_t run, std::span<const Piece> row) const {
   rows_.put(run * shape_.row_pieces, row);
   std::uint64_t records = 0;
-  // Each stripe's first run, negated so that one maximum serves, and the run after its last.
+  // For each stripe, the range of the runs that have pieces for it. The start of the range is
+  // negated, so that one reduction by maximum finds both ends.
   std::vector<std::int64_t> bounds(2 * runs_of_.size(), -static_cast<std::int64_t>(shape_.runs));
   for (const Piece& piece : row) {
     if (piece.bucket == Piece::kGap) continue;

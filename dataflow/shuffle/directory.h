@@ -8,16 +8,16 @@ namespace epocharray::dataflow {
 
 /// An array with a row for each run, which lists the run's pieces in order.
 ///
-/// A reader has to scan rows to find a bucket's pieces. To spare it most of them, the writers
+/// A reader has to scan rows to find a bucket's pieces. So that it can skip most rows, the writers
 /// report which runs have anything for each *stripe* of consecutive buckets. There are at most a
 /// thousand stripes, so that the reports stay small however many buckets there are.
 ///
 /// Its const functions are thread-safe.
 class Directory {
  public:
-  /// An empty one ends its row.
+  /// A piece without records marks the end of its row.
   struct Piece {
-    /// In place of a bucket: these records of the run's part of the array are not used.
+    /// As a `bucket`, this marks a gap: so many records of the array are unused here.
     static constexpr std::uint32_t kGap = UINT32_MAX;
 
     std::uint32_t bucket;
@@ -46,7 +46,7 @@ class Directory {
   std::uint64_t stripe_buckets() const { return stripe_buckets_; }
   /// The runs that may have pieces for the stripe's buckets, in ascending order.
   std::span<const Range> runs_of(std::uint64_t stripe) const { return runs_of_[stripe]; }
-  /// The most that the reader of one stripe has to scan.
+  /// The most bytes of the directory that the reader of one stripe has to scan.
   std::uint64_t most_scan_bytes() const;
 
   /// Calls `visit(bucket, range of records)` for each piece of the runs, in order.

@@ -11,13 +11,13 @@ namespace epocharray::dataflow {
 /// Sets of the numbers from 0 on. The root of a set is its lowest member. Not thread-safe.
 class DisjointSets {
  public:
-  /// Each is a set of its own.
+  /// Makes `count` members, each in a set of its own.
   void reset(std::uint32_t count) {
     parents_.resize(count);
     std::iota(parents_.begin(), parents_.end(), 0u);
   }
   std::uint32_t size() const { return parents_.size(); }
-  /// Returns the new number.
+  /// Adds a member in a set of its own, and returns it.
   std::uint32_t add() { return parents_.emplace_back(parents_.size()); }
 
   std::uint32_t root_of(std::uint32_t member) {
@@ -31,11 +31,12 @@ class DisjointSets {
     parents_[std::max(a, b)] = std::min(a, b);
     return a != b;
   }
-  /// The same, for a `single` that is still alone and is not lower than `member`.
+  /// A faster `join`. `single` must still be alone in its set, and must not be lower than `member`.
   void attach(std::uint32_t single, std::uint32_t member) { parents_[single] = member; }
 
-  /// Numbers the sets in the order of their roots, gives each member that of its set, and returns
-  /// how many there are. A parent is lower than its child, and so has its number by then.
+  /// Numbers the sets in the order of their roots, stores each member's set in `numbers`, and
+  /// returns the count of sets. One loop suffices, because a parent is lower than its child, and so
+  /// is numbered first.
   template <class T>
   std::uint32_t number(std::span<T> numbers) const {
     std::uint32_t sets = 0;

@@ -1,4 +1,4 @@
-// Buckets taken several at a time.
+// Groups of buckets that are processed together.
 #pragma once
 
 #include "dataflow/passes/integers.h"
@@ -6,7 +6,7 @@
 
 namespace epocharray::dataflow {
 
-/// Divides the buckets into nearly equal groups of consecutive ones. Each shard has `waves`
+/// Divides the buckets into nearly equal groups of consecutive buckets. Each shard has `waves`
 /// consecutive groups, and works on one of them in each wave.
 struct Grouping {
   std::uint64_t buckets = 1;
@@ -20,7 +20,8 @@ struct Grouping {
     return {ceil_div(group * buckets, count()), ceil_div((group + 1) * buckets, count())};
   }
 
-  /// Runs whose buckets lie in the order of their waves can be discarded from their start.
+  /// A run stores its buckets in the order of their waves. It is then read from its start to its
+  /// end, and the blocks that have been read can be discarded early.
   std::uint64_t wave_of(std::uint64_t bucket) const { return group_of(bucket) % waves; }
 };
 

@@ -7,12 +7,13 @@
 namespace epocharray::dataflow {
 namespace {
 
-/// A machine's partitions are refined and discarded in turn. With three of them, the disks need
-/// room for no more than a third of the second level beside the first.
+/// A machine's partitions are refined and discarded in turn. With three partitions for each
+/// machine, the disks need extra room for only a third of the records.
 constexpr std::uint64_t kLeastWaves = 3;
 
-/// Every partition is cut into equally many slices, of which each shard of its machine gets the
-/// same number. The items are the slices, shard by shard.
+/// Every partition is cut into equally many slices, and the shards of the partition's machine share
+/// those equally. The slices are the items of the pass that refines the partitions. They are
+/// numbered shard by shard.
 class Slices {
  public:
   Slices(const Layout& layout, const Grouping& partitions, const Offsets& sizes,
@@ -74,7 +75,8 @@ std::vector<int> last_phases(const Slices& slices, const Schedule& schedule, std
 
 }  // namespace
 
-// On few machines, each counts as several, so that the two levels are about equally wide.
+// If there are few machines, each may count as several, so that both levels have about the same
+// fan-out.
 Grouping choose_partitions(const Layout& layout, std::uint64_t buckets) {
   const auto balanced = static_cast<std::uint64_t>(std::ceil(std::sqrt(buckets)));
   const std::uint64_t machines =
@@ -91,6 +93,7 @@ Runs::Shape shape_by_partition(const Grouping& partitions, std::uint64_t runs,
           {partitions.count(), partitions.shards, partitions.waves}};
 }
 
+// "District" is the old word for a partition. It stays in the names that a store saves.
 Runs refine(Job& job, const Layout& layout, Runs by_partition, const Refinement& how) {
   by_partition.index(job, layout.thread_bytes);
   const ArrayInfo& info = by_partition.records().info();

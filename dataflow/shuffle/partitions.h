@@ -1,9 +1,10 @@
-// An exchange in two levels, for when one would take too many pieces from too many holders.
+// A shuffle in two levels, for when a single level would make each reader fetch too many small
+// pieces from too many workers.
 //
 // The first level's runs have a piece for each *partition*, which is some of one machine's buckets.
-// That machine's workers then each take slices of it, and store them as runs by bucket. So a worker
-// reads large pieces from a small part of the holders, and the buckets are collected off the
-// network. The price is to write the records once more.
+// In the second level, that machine's workers each take slices of the partition, and store them as
+// runs by bucket. So a worker fetches large pieces from only some of the other workers, and the
+// buckets are later collected without the network. The price is to write the records once more.
 #pragma once
 
 #include "dataflow/shuffle/grouping.h"
@@ -12,7 +13,7 @@
 
 namespace epocharray::dataflow {
 
-/// The groups are the partitions, and the shards are the machines.
+/// In the result, the groups are the partitions, and `shards` counts the machines.
 Grouping choose_partitions(const Layout& layout, std::uint64_t buckets);
 /// The shape of the runs of the first level.
 Runs::Shape shape_by_partition(const Grouping& partitions, std::uint64_t runs,
@@ -27,7 +28,7 @@ struct Refinement {
   Grouping waves = {};  ///< As in Runs::Shape.
 };
 
-/// Collective. The second level: turns runs by partition into runs by bucket. Consumes the former.
+/// Collective. The second level: turns runs by partition into runs by bucket. Drops `by_partition`.
 Runs refine(Job& job, const Layout& layout, Runs by_partition, const Refinement& how);
 
 }  // namespace epocharray::dataflow

@@ -15,8 +15,8 @@ Range share_of(const Job& job, Range whole, Range ranks) {
   return {start(job.rank()), start(job.rank() + 1)};
 }
 
-/// Where there is a shard for each machine, a shard's readers are all on its machine, however many
-/// workers that has.
+/// The extents that this worker writes, and so will own. If there is a shard for each machine, all
+/// extents of a shard go to workers of that machine, however many workers the machine has.
 Range own_marks(const Job& job, std::uint64_t shards, std::uint64_t per_shard) {
   if (std::cmp_not_equal(shards, job.machines())) {
     return share_of(job, {0, shards * per_shard}, {0, static_cast<std::uint64_t>(job.size())});

@@ -1,4 +1,4 @@
-// Who will read the buckets of an exchange, so that their records can be stored there.
+// Who will read the buckets of a shuffle, so that their records can be stored there.
 #pragma once
 
 #include "dataflow/shuffle/grouping.h"
@@ -6,9 +6,10 @@
 
 namespace epocharray::dataflow {
 
-/// Each shard's groups are read by the workers of that shard in turn. Ranks change when a machine
-/// is lost, so a worker is remembered by an extent that it owns, in a small array. If it is lost
-/// itself, the extent's backup takes its place. A copy refers to the same array.
+/// Each shard's groups are read by the workers of that shard in turn. A reader can't be recorded by
+/// its rank, because ranks change when a machine is lost. So each reader writes one extent of a
+/// small array, and the reader is whoever owns that extent. If the worker is lost, the extent's
+/// backup takes its place. A copy refers to the same array.
 class Readers {
  public:
   /// Collective. `workers` is how many the shards have together.
@@ -16,7 +17,7 @@ class Readers {
 
   /// The rank that should read the group.
   int of_group(std::uint64_t group) const;
-  /// The rank to which the writer of that rank sends all that it has for the shard.
+  /// The rank to which the worker of rank `writer` sends all of its records for the shard.
   int of_shard(std::uint64_t shard, int writer) const { return rank_at(shard, writer); }
 
   /// Collective.

@@ -11,17 +11,18 @@
 namespace epocharray::dataflow {
 namespace {
 
-/// The part of a thread's share of the cache that may be pinned to write a run.
+/// To write a run, a thread may pin its share of the cache divided by this.
 constexpr std::uint64_t kCacheOverPinned = 64;
 constexpr std::uint64_t kMaxPinnedBlocks = 16;
-/// A directory is indexed if a reader would scan more bytes of it, or a larger part of its memory.
+/// A directory gets an index if a reader would have to scan more than kMaxScanBytes of it, or more
+/// than a thread's memory divided by kMemoryOverScan.
 constexpr std::uint64_t kMaxScanBytes = 2 << 20;
 constexpr std::uint64_t kMemoryOverScan = 32;
 constexpr std::uint64_t kMaxIndexRunPieces = 1 << 19;
 /// With fewer runs, a few workers would have to send the index to all the others.
 constexpr std::uint64_t kLeastIndexRuns = 48;
-/// One bucket of an index serves as many of the runs' buckets as give it about so many entries. Its
-/// reader holds no more than that at a time.
+/// Each bucket of an index covers enough of the runs' buckets to have about this many entries. A
+/// reader of the index also holds about this many at a time.
 constexpr std::uint64_t kIndexEntriesPerRead = 1 << 15;
 constexpr std::uint64_t kMaxBucketsPerIndexBucket = 16;
 /// A run whose buckets lie further apart than this is sorted by comparing, and not by counting.
@@ -30,7 +31,8 @@ constexpr std::uint32_t kMaxCountedBuckets = 1 << 16;
 constexpr std::uint64_t kBurstBlocks = 16;
 constexpr std::size_t kCopyAhead = 16;
 
-/// A record of an index: a piece that says where it starts, and so needs no row around it.
+/// A record of an index: a piece with its position in the array, which in the directory follows
+/// from the pieces before it.
 struct IndexEntry {
   std::uint64_t first;
   std::uint32_t bucket;
@@ -54,7 +56,7 @@ Directory::Shape directory_shape(const Runs::Shape& shape, std::uint64_t run_str
   return {shape.runs, run_stride, shape.run_pieces + most_gaps(shape), shape.buckets};
 }
 
-/// Makes both, and returns that of the records.
+/// Makes the records' array and the directory's, and returns the records' array.
 RawArray create_arrays(Job& job, const std::string& name, const ArrayInfo& like,
                        const Runs::Shape& shape, std::uint64_t run_stride) {
   const RawArray records =
@@ -63,7 +65,8 @@ RawArray create_arrays(Job& job, const std::string& name, const ArrayInfo& like,
   return records;
 }
 
-/// The whole blocks within the ranges, which may touch; and if asked, those at their edges.
+/// The blocks that the ranges cover entirely, once adjacent ranges are joined. `with_edges` adds
+/// the blocks that they cover in part.
 std::vector<Range> blocks_of(std::vector<Range> ranges, std::uint64_t block_records,
                              bool with_edges) {
   std::ranges::sort(ranges, {}, &Range::begin);
@@ -88,7 +91,7 @@ using Row = std::vector<Directory::Piece>;
 /// These two put the indices of the run's records into its workspace, in the order in which they
 /// are to be stored, and return the pieces that this gives.
 Row sort_by_counting(const RunInMemory& run, const Grouping& waves, Range buckets) {
-  // It first counts each bucket's records, and then says where its next one goes.
+  // `next` first counts each bucket's records, and then says where its next one goes.
   std::vector<std::uint32_t> next(buckets.size());
   for (const std::uint32_t bucket : run.buckets) ++next[bucket - buckets.begin];
   Row row;
@@ -194,8 +197,8 @@ void Runs::deliver(Phase& phase, std::uint64_t run, const RunInMemory& contents,
     place += count + gap;
   }
   records_.place(homes);
-  // One link is slower than many, so the shards take turns. And if all writers began with the
-  // first, they would all wait for the same machine.
+  // One link is slower than many, so the shards take turns. Each run begins at a different shard,
+  // or all writers would wait for the same machine.
   const std::uint64_t burst = kBurstBlocks * records_.records_per_block();
   const std::uint64_t longest = std::ranges::max(orders, {}, std::ranges::size).size();
   for (std::uint64_t first = 0; first < longest; first += burst) {
@@ -209,8 +212,8 @@ void Runs::deliver(Phase& phase, std::uint64_t run, const RunInMemory& contents,
   directory_.put(phase, run, row);
 }
 
-/// The last block is filled up, since whole blocks need no merging. Copies of its last record
-/// compress with the others, which zeros would not.
+/// The last block is filled up, since whole blocks need no merging. The padding repeats the last
+/// record, because that compresses better among the records than zeros do.
 void Runs::write_in_order(std::uint64_t first, std::span<const std::byte> records,
                           std::span<const std::uint32_t> order) const {
   const std::size_t bytes = records_.info().record_bytes;
@@ -299,8 +302,8 @@ void Runs::for_each_indexed_piece(std::uint64_t index_bucket, const auto& visit)
   }
 }
 
-/// Calls `visit(bucket, range of records)` for each piece of the buckets. Those of one bucket come
-/// in the order of their runs.
+/// Calls `visit(bucket, range of records)` for each piece of the buckets. The pieces of one bucket
+/// come in the order of their runs.
 void Runs::for_each_piece(Range buckets, const auto& visit) const {
   if (buckets.end > shape_.buckets) {
     throw UsageError(fmt::format("'{}' has no bucket {}", records_.name(), buckets.end - 1));
@@ -350,13 +353,15 @@ std::uint64_t Runs::size_of(std::uint64_t bucket) const {
 
 void Runs::prefetch(Range buckets, double cache_share) const {
   const auto most_blocks = static_cast<std::size_t>(cache_share * cache_blocks_);
-  // A few of many small pieces would gain less than a second reading of the index costs.
+  // With an index the pieces are many and small. Prefetching only a few of them would gain less
+  // than it costs to read the index twice.
   if (index_ && (!readers_ || most_blocks < shape_.runs)) return;
-  // Of a remote block that it shares with others, a reader fetches only its part, and so not here.
+  // If a remote block also holds other buckets' records, the read will fetch only the bytes that it
+  // needs. So such a block is prefetched only if it is on this machine.
   const bool is_near = readers_ || shape_.is_local;
   std::vector<Range> blocks = blocks_of(locate(buckets), records_.records_per_block(), is_near);
   if (blocks.empty()) return;
-  // If all readers began with the first run, they would all wait for the same holders.
+  // If all readers began with the first run, they would all wait for the same replicas.
   std::ranges::rotate(blocks, blocks.begin() + mix(buckets.begin) % blocks.size());
   blocks.resize(std::min(blocks.size(), most_blocks));
   records_.prefetch(blocks);

@@ -1,11 +1,11 @@
-// Records on their way to buckets: the all-to-all exchange under every sort.
+// Records on their way to buckets: the all-to-all transfer that every shuffle and sort uses.
 //
 // A writer groups its records by bucket and stores them as one *run*, on its own disk and in whole
 // blocks. A bucket's reader then pulls its *piece* of each run. So no two workers write near each
 // other, and nobody needs to know the buckets' sizes in advance.
 //
 // Long runs can instead be *delivered*: each shard's part of a run is stored on that shard's
-// machine. The transfer that makes the second copy is then also the exchange.
+// machine. The transfer that makes the second copy then also brings the records to their readers.
 #pragma once
 
 #include "dataflow/passes/integers.h"
@@ -77,8 +77,8 @@ class Runs {
     std::uint64_t buckets;
     /// Within a run, the buckets lie in the order of these waves, and ascend within each.
     Grouping waves = {};
-    /// If not 0, the runs are delivered to the shards of `waves`, which have so many workers
-    /// together. The buckets then simply ascend.
+    /// If not 0, the runs are delivered to the shards of `waves`, and this is the number of workers
+    /// in all those shards. The buckets then simply ascend.
     std::uint64_t readers = 0;
     /// Whether most pieces are read on the machine that wrote them, as migrants are.
     bool is_local = false;
@@ -89,44 +89,45 @@ class Runs {
 
   const RawArray& records() const { return records_; }
 
-  /// The `home` of a Pass whose items read the groups of the shape's `waves`. Null if any will do.
+  /// The `home` of a Pass whose items read the groups of the shape's `waves`. Null if the runs are
+  /// not delivered.
   std::function<int(std::uint64_t group)> homes() const;
 
-  /// Starts the round trips that `write` will need for a run of that many records.
+  /// Asks in advance for the claims that `write` will need for a run of that many records.
   void expect(std::uint64_t run, std::uint64_t records) const;
   /// Stores a run, and reports it through the phase's reductions. It must fit the shape.
   void write(Phase& phase, std::uint64_t run, const RunInMemory& contents) const;
-  /// The same; but if it does not fit, this does nothing and returns false.
+  /// Like `write`, but if the run does not fit, this does nothing and returns false.
   bool try_write(Phase& phase, std::uint64_t run, const RunInMemory& contents) const;
 
   /// Takes in what the pass that wrote the runs has reported.
   void take_in(const PassResults& results) { directory_.take_in(results); }
   std::uint64_t total_records() const { return directory_.total_records(); }
   /// Collective. If the directory is too large for every reader to scan, this sorts its entries by
-  /// bucket. That is a small exchange of its own, which takes `thread_bytes` for each thread. The
+  /// bucket. That is a small shuffle of its own, which takes `thread_bytes` for each thread. The
   /// index of delivered runs is delivered too.
   void index(Job& job, std::uint64_t thread_bytes);
 
   /// The number of records for each of the buckets. Like the reads below, it needs a phase.
   void measure(Range buckets, std::span<std::uint64_t> sizes) const;
   std::uint64_t size_of(std::uint64_t bucket) const;
-  /// The first of those as a function, for Offsets. It refers to this object.
+  /// `measure` as a function, for Offsets. It refers to this object.
   Offsets::Measure measurer() const { return std::bind_front(&Runs::measure, this); }
 
   static constexpr double kUsualPrefetchShare = 0.2;
   /// Fetches as much of the buckets' records as fits in `cache_share` of this thread's part of the
   /// cache.
   void prefetch(Range buckets, double cache_share = kUsualPrefetchShare) const;
-  /// Bucket after bucket; within each, in no promised order. Reading several at once takes fewer
-  /// requests, if they are neighbours in the runs.
+  /// Reads the records bucket after bucket, in no promised order within a bucket. Reading several
+  /// buckets at once takes fewer requests, if their pieces are adjacent in the runs.
   void read(Range buckets, std::span<std::byte> into) const;
   /// `part` selects among one bucket's records.
   void read_part(std::uint64_t bucket, Range part, std::span<std::byte> into) const;
 
   /// The index of the last phase in which the reading pass needs that bucket.
   using PhaseOf = std::function<int(std::uint64_t bucket)>;
-  /// Collective, as the `finish` of the reading pass. Discards the blocks that no later phase
-  /// needs.
+  /// Collective. Call it as the `release` of the reading pass. Discards the blocks that phase
+  /// `index` was the last to need.
   void discard_read(Phase& phase, int index, const PhaseOf& phase_of) const;
   /// Collective.
   void drop() const;
@@ -158,8 +159,9 @@ class Runs {
   std::uint64_t cache_blocks_;              // One thread's share.
 };
 
-/// The length of runs for `records` in all: whole blocks, or extents if that is many, of at most
-/// `most` records, and such that each of `shares` gets equally many runs.
+/// Chooses the length of the runs for `records` records in all. The records are divided into
+/// `shares` equal parts, and each part into equally many runs of at most `most` records. The length
+/// is a multiple of a block, or of an extent if a run has at least eight extents.
 std::uint64_t even_run_records(std::uint64_t records, std::uint64_t shares, std::uint64_t most,
                                std::uint64_t block_records);
 

@@ -19,14 +19,16 @@ class Sample {
                                             kMostPerItem)),
         picks_(fresh_array<Pick>(job, name, items * per_item_)) {}
 
-  /// Enough to give every thread some, and to fill half of a thread's memory at most.
+  /// Enough buckets that every thread gets a few, and that each fills at most half of a thread's
+  /// memory.
   static std::uint64_t buckets_for(std::uint64_t records, const Layout& layout) {
     return std::max({std::uint64_t{1}, ceil_div(2 * records * sizeof(T), layout.thread_bytes),
                      std::min(kBucketsPerThread * layout.threads(), records / kLeastRecords)});
   }
 
   std::uint64_t per_item() const { return per_item_; }
-  /// In the pass. `picked` are at most `per_item` random ones of the item's `records`.
+  /// Call it in the pass. `records` is how many records the item has, and `picked` are at most
+  /// `per_item` of them, chosen at random.
   void put(Phase& phase, std::uint64_t item, std::span<const T> picked,
            std::uint64_t records) const {
     std::vector<Pick> picks;

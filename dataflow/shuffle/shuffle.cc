@@ -7,9 +7,10 @@
 namespace epocharray::dataflow {
 namespace {
 
-/// Each phase of a pass that consumes its input gives back the disk of what it has read.
+/// Each phase of a pass that consumes its input frees the disk space of what it has read.
 constexpr int kPhases = 3;
-/// With more, the holders would read each block too often, so the exchange takes two levels.
+/// With more pieces in a block, its replicas would read it too often, so the shuffle takes two
+/// levels.
 constexpr std::uint64_t kMaxPiecesPerBlock = 3;
 constexpr std::uint64_t kMostLightBuckets = 1024;
 /// Each piece may cost its reader a request and a connection. So a small array is sent as a few

@@ -1,4 +1,4 @@
-// Sending records of any type to numbered buckets, through the disks: the exchange under our sorts.
+// Sending records of any type to numbered buckets, through the disks.
 //
 //     const Shuffle by_halo = shuffle_array(job, "by_halo", stars, layout, buckets, route);
 //     job.phase("use them", [&](Phase& phase) {
@@ -9,8 +9,8 @@
 //     });
 //     by_halo.drop();
 //
-// The records are written once and read once. With very many buckets they go in two levels, and
-// are written twice. A tree has a `layout`; without one, `basic_layout` makes it.
+// The records are written once and read once. With very many buckets they go in two levels, and are
+// written twice. For `layout`, use a tree's own, or call `basic_layout`.
 #pragma once
 
 #include "dataflow/passes/layout.h"
@@ -34,8 +34,9 @@ class Shuffle {
     std::uint64_t item_records = 0;  ///< The most that one item sends.
     std::uint64_t buckets = 0;
     Router route;
-    /// The records are few beside the job's other data, so a second level would cost more in phases
-    /// than it saves in reads, unless there are thousands of buckets.
+    /// Set this if the records are few beside the job's other data. The shuffle then keeps to one
+    /// level for up to about a thousand buckets, since the phases of a second level would cost more
+    /// than the reads that it saves.
     bool is_light = false;
   };
 
@@ -43,7 +44,8 @@ class Shuffle {
   /// cache.
   Shuffle(Job& job, const Layout& layout, const Shape& shape);
 
-  /// With more buckets than this, items of that many bytes would make it take two levels.
+  /// The most buckets with which a shuffle is sure to take one level, if each item sends
+  /// `item_bytes`.
   static std::uint64_t most_buckets_in_one_level(const Job& job, const Layout& layout,
                                                  std::uint64_t item_bytes);
 
@@ -51,7 +53,8 @@ class Shuffle {
   struct State;
 
  public:
-  /// Collects what one item sends. Use it inside that item's call, and one at a time on a thread.
+  /// Collects what one item sends. Use it inside that item's call. A thread may use only one Writer
+  /// of a shuffle at a time.
   class Writer {
    public:
     Writer(const Shuffle& shuffle, Phase& phase, std::uint64_t item);

@@ -8,17 +8,17 @@
 
 namespace epocharray::dataflow {
 
-/// The records are sent to buckets of consecutive ones, and a bucket is sorted when it is read.
-/// They are ordered by T's `<`, by which no two may be equal. If T has a static `sort` of a span,
-/// that is used in place of std::sort.
+/// Each bucket gets a range of the sorted order, and a bucket is sorted when it is read. They are
+/// ordered by T's `<`, by which no two may be equal. If T has a static `sort` of a span, that is
+/// used in place of std::sort.
 template <class T>
 class SortedRecords {
  public:
   /// Gets consecutive records, with the place of the first in the whole order.
   using Visit = std::function<void(std::uint64_t first, std::span<const T> records)>;
 
-  /// Collective. Consumes `input`, and is finished. Of the layout, it uses only the threads and
-  /// their memory.
+  /// Collective. Sends the records of `input`, and drops that array. Don't call `finish` after this
+  /// constructor. Of the layout, it uses only the threads and their memory.
   SortedRecords(Job& job, const Array<T>& input, const Layout& layout)
       : job_(job),
         name_(input.name() + ".sorted"),
@@ -39,7 +39,7 @@ class SortedRecords {
         splitters_(splitters),
         buckets_(splitters_.size() + 1),
         shuffle_(job, layout, {name, sizeof(T), items, item_records, buckets_, router()}) {}
-  /// For the bytes of the records.
+  /// The writer by which an item sends its records, as bytes.
   Shuffle::Writer writer(Phase& phase, std::uint64_t item) const { return {shuffle_, phase, item}; }
   /// Collective, with the results of that pass.
   void finish(const PassResults& results) {
@@ -53,8 +53,9 @@ class SortedRecords {
   /// For a pass that reads the buckets.
   Schedule schedule() const { return Schedule::even(buckets_, layout_.shards, 1); }
 
-  /// In that pass. Calls `visit` once, unless a poor sample has made the bucket larger than the
-  /// thread's memory. Then it is read several times, each time for the lowest that are left.
+  /// Call it in that pass. It calls `visit` once, unless a poor sample has made the bucket larger
+  /// than the thread's memory. Then the bucket is read several times, and each call of `visit` gets
+  /// the lowest records that are left.
   void read(std::uint64_t bucket, const Visit& visit) const {
     std::optional<T> last;
     for (Range left = offsets_[bucket]; !left.empty();) {
@@ -124,11 +125,12 @@ class SortedRecords {
     scratch_.emplace(job_, capacity_ * sizeof(T));
   }
 
-  /// At least one of the bucket's records, and all that lie between `last` and any of those.
+  /// Returns the bucket's lowest records above `last`, unsorted: at least one, and no more than fit
+  /// in the thread's memory.
   std::span<T> lowest_after(std::uint64_t bucket, const std::optional<T>& last) const {
     const std::span<T> room = scratch_->template get<T>(capacity_);
     std::size_t held = 0;
-    std::optional<T> ceiling;  // This record has been given up, and so are all above it.
+    std::optional<T> ceiling;  // This record and all above it are left for a later call.
     const auto is_outside = [&](const T& record) {
       return (last && !(*last < record)) || (ceiling && *ceiling < record);
     };

@@ -5,19 +5,19 @@
 
 namespace epocharray::dataflow {
 
-/// One line of JSON, or nothing if there is nothing to record.
+/// One line of JSON, or an empty string if there is nothing to record.
 std::string encode_annotations(const TableHeader& header, const Columns& columns = {});
-/// Only what `header` has otherwise than `known`.
+/// Encodes only the fields in which `header` differs from `known`.
 std::string encode_difference(const TableHeader& header, const TableHeader& known);
 /// Sets the table's header, and the units and null values of its columns. Throws UsageError.
 void decode_annotations(const std::string& text, TableReader& table);
 
-/// The attribute in which a store keeps them for an array. It is dropped with the array.
+/// The attribute in which a store keeps the annotations of an array. It is dropped with the array.
 inline std::string annotations_attribute(const std::string& array) { return array + ":header"; }
 
-/// The comment in which a .npy or CSV file records them, without a newline. Not every program that
-/// reads such files expects a comment. So it is empty unless the numbers would be misread without
-/// it: if there is a header, or an angle in radians or hours.
+/// The comment in which a .npy or CSV file records the annotations, without a newline. Not every
+/// program that reads such files expects a comment. So the comment is empty unless the numbers
+/// would be misread without it: if there is a header, or an angle in radians or hours.
 std::string annotation_comment(const TableHeader& header, const Columns& columns);
 /// Decodes such a comment, if `text` has one.
 void decode_annotation_comment(std::string_view text, TableReader& table);
@@ -25,7 +25,7 @@ void decode_annotation_comment(std::string_view text, TableReader& table);
 /// Sets the units that astropy's description of a table gives to its columns. That is YAML, at the
 /// top of an ECSV file or beside a dataset of HDF5.
 void read_astropy_units(const std::string& description, Columns& columns);
-/// What that description has under `key` for each column, or nothing.
+/// For each column, the value of `key` in astropy's description, or an empty string.
 std::vector<std::string> astropy_property(const std::string& description, const Columns& columns,
                                           const std::string& key);
 

@@ -23,21 +23,21 @@ class Concatenation : public TableReader {
       : paths_(std::move(paths)), open_(std::move(open)), opened_(open_files) {
     for (const std::string& path : paths_) {
       const auto file = open_(path);
-      pieces_.add(file ? file->rows : 0);
+      ranges_.add(file ? file->rows : 0);
       if (!file) continue;
       adopt_columns(*file);
       files.insert(file->files.begin(), file->files.end());
     }
     if (columns.empty()) throw UsageError(paths_[0] + ": none of these files has that part");
     origin += fmt::format(" and {} more files", paths_.size() - 1);
-    rows = pieces_.rows();
+    rows = ranges_.rows();
   }
 
   void read(const Wanted& wanted, std::uint64_t first_row,
             std::span<std::byte> into) const override {
-    pieces_.read(first_row, row_bytes(columns), into,
-                 [&](std::size_t piece, std::uint64_t first, std::span<std::byte> part) {
-                   opened_.get(piece, [&] { return reopen(piece); })->read(wanted, first, part);
+    ranges_.read(first_row, row_bytes(columns), into,
+                 [&](std::size_t range, std::uint64_t first, std::span<std::byte> part) {
+                   opened_.get(range, [&] { return reopen(range); })->read(wanted, first, part);
                  });
   }
 
@@ -56,18 +56,18 @@ class Concatenation : public TableReader {
     merge_annotations(file, *this);
   }
 
-  std::shared_ptr<const TableReader> reopen(std::size_t piece) const {
-    auto file = open_(paths_[piece]);
+  std::shared_ptr<const TableReader> reopen(std::size_t range) const {
+    auto file = open_(paths_[range]);
     if (!file || !have_same_layout(file->columns, columns) ||
-        file->rows != pieces_.rows_of(piece)) {
-      throw UsageError(paths_[piece] + ": the file changed while it was being read");
+        file->rows != ranges_.rows_of(range)) {
+      throw UsageError(paths_[range] + ": the file changed while it was being read");
     }
     return file;
   }
 
   std::vector<std::string> paths_;
   OpenOne open_;
-  RowRanges pieces_;
+  RowRanges ranges_;
   mutable Recent<TableReader> opened_;
 };
 
@@ -119,11 +119,11 @@ class Selection : public TableReader {
 }  // namespace
 
 void RowRanges::read(std::uint64_t first_row, std::uint64_t row_bytes, std::span<std::byte> into,
-                     const Read& read_piece) const {
+                     const Read& read_range) const {
   while (!into.empty()) {
-    const std::size_t piece = std::ranges::upper_bound(starts_, first_row) - starts_.begin() - 1;
-    const std::uint64_t count = std::min(starts_[piece + 1] - first_row, into.size() / row_bytes);
-    read_piece(piece, first_row - starts_[piece], into.first(count * row_bytes));
+    const std::size_t range = std::ranges::upper_bound(starts_, first_row) - starts_.begin() - 1;
+    const std::uint64_t count = std::min(starts_[range + 1] - first_row, into.size() / row_bytes);
+    read_range(range, first_row - starts_[range], into.first(count * row_bytes));
     into = into.subspan(count * row_bytes);
     first_row += count;
   }

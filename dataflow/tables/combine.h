@@ -5,32 +5,34 @@
 
 namespace epocharray::dataflow {
 
-/// Row numbers of a table that is cut into consecutive pieces, some of which may be empty.
+/// Maps the row numbers of a table to its consecutive ranges, such as files or chunks, some of
+/// which may be empty.
 class RowRanges {
  public:
   void add(std::uint64_t rows) { starts_.push_back(starts_.back() + rows); }
   std::uint64_t rows() const { return starts_.back(); }
-  std::uint64_t rows_of(std::size_t piece) const { return starts_[piece + 1] - starts_[piece]; }
+  std::uint64_t rows_of(std::size_t range) const { return starts_[range + 1] - starts_[range]; }
 
-  using Read = std::function<void(std::size_t piece, std::uint64_t first_row_in_piece,
+  using Read = std::function<void(std::size_t range, std::uint64_t first_row_in_range,
                                   std::span<std::byte> into)>;
-  /// Splits a read of the whole table into reads of pieces.
+  /// Splits a read of the whole table into reads of single ranges.
   void read(std::uint64_t first_row, std::uint64_t row_bytes, std::span<std::byte> into,
-            const Read& read_piece) const;
+            const Read& read_range) const;
 
  private:
   std::vector<std::uint64_t> starts_{0};
 };
 
-/// Adds the units and null values of one more file to those of a table of several, which has the
-/// same columns. Throws UsageError if their headers or their null values contradict each other.
+/// Adds the units and null values of one more file to `whole`, which is a table of several files
+/// with the same columns. Throws UsageError if their headers or their null values contradict each
+/// other.
 void merge_annotations(const TableReader& file, TableReader& whole);
 
 /// May return null for a file that adds no rows.
 using OpenOne = std::function<std::shared_ptr<const TableReader>(const std::string& path)>;
 
-/// The rows of all the files, which must have the same columns. Only a few are open at a time: one
-/// for each of the `threads` that read.
+/// The rows of all the files, which must have the same columns. Only a few files are open at a
+/// time: one for each of the `threads` that read.
 std::shared_ptr<const TableReader> concatenate(int threads, std::vector<std::string> paths,
                                                OpenOne open);
 

@@ -69,8 +69,9 @@ Column checked(Column column) {
   return column;
 }
 
-/// A name goes between quotes and is not escaped, but a file may have any bytes in one. Those that
-/// can't stay are replaced. A name that is `taken` then gets a number, since NumPy refuses twins.
+/// A name goes between quotes and is not escaped, but a file may have any bytes in one. Bytes that
+/// would need an escape are replaced. A name that is `taken` then gets a number, since NumPy
+/// refuses duplicate names.
 std::string spellable(std::string name, std::set<std::string>& taken) {
   const auto needs_escape = [](char c) { return c == '\'' || c == '\\' || c < ' ' || c > '~'; };
   std::ranges::replace_if(name, needs_escape, '_');

@@ -5,8 +5,8 @@
 
 namespace epocharray::dataflow {
 
-/// The part of Python's syntax that those need. Tuples and lists are alike, and a dict is a list of
-/// its keys and values in turn.
+/// A Python literal, with as much of the syntax as NumPy's types need. Tuples and lists are alike,
+/// and a dict is a list of its keys and values in turn.
 struct Literal {
   enum class Kind { word, string, list };
   Kind kind = Kind::word;
@@ -19,7 +19,7 @@ struct Literal {
   std::vector<std::uint64_t> as_shape() const;
 };
 
-/// Whether it is an array of numbers or strings, rather than of records.
+/// Whether the columns describe an array of numbers or strings, rather than of records.
 bool is_plain(const Columns& columns);
 /// From "'<f8'" or "[('id', '<u8'), ...]". Nested records and Python objects are refused.
 Columns columns_of(const Literal& descr);
@@ -30,7 +30,8 @@ std::string descr_of(const Columns& columns);
 /// "(3,)", "(2, 3)"
 std::string spell_shape(const std::vector<std::uint64_t>& shape);
 
-/// To and from ArrayInfo::type. An opaque record becomes its bytes. See also array_for.
+/// To and from ArrayInfo::type. An opaque record becomes its bytes. See also `array_for` in
+/// trees/files/input.h.
 Columns columns_of_record(const std::string& type, std::uint64_t record_bytes);
 std::string record_type_of(const Columns& columns);
 

@@ -57,7 +57,8 @@ bool File::try_write(std::uint64_t offset, std::span<const std::byte> from) cons
   return ::pwrite(descriptor_, from.data(), from.size(), offset) == std::ssize(from);
 }
 
-// A failed fallocate keeps what it got, and so would fill the disk for everybody.
+// The free space is checked first. A failed fallocate keeps the blocks that it got, and so would
+// fill the disk for everybody.
 void File::allocate() const {
   if (struct statvfs disk{}; ::fstatvfs(descriptor_, &disk) == 0 && disk.f_blocks > 0) {
     errno = ENOSPC;

@@ -14,15 +14,16 @@ namespace {
 
 constexpr std::uint64_t kInputBytes = 64 << 10;
 constexpr std::uint64_t kBlockBytes = 256 << 10;
-/// Readers of text go a little beyond their piece, and come back for the next one.
+/// Readers of text read a little beyond the end of a chunk, and then go back to the start of the
+/// next. So a cursor keeps this much of what it has already inflated.
 constexpr std::uint64_t kKeptBytes = 64 << 10;
-/// Each takes 85 KiB.
+/// Each saved state takes 85 KiB.
 constexpr std::uint64_t kMostStates = 64;
 constexpr std::uint64_t kLeastIntervalBlocks = 8;
 
 }  // namespace
 
-/// ISA-L keeps its window inside its struct, so a copy can go on by itself.
+/// ISA-L keeps its window inside its struct, so inflating can go on from a copy of the struct.
 struct GzipReader::State {
   inflate_state inflater;
   std::uint64_t consumed = 0;  ///< Of the file.
@@ -40,7 +41,7 @@ class GzipReader::Cursor {
   Cursor(const File& file, const State& state) : file_(file), state_(state) {}
 
   const State& state() const { return state_; }
-  /// It holds the bytes from here to `state().produced`.
+  /// The cursor holds the inflated bytes from this offset to `state().produced`.
   std::uint64_t first() const { return state_.produced - held_.size(); }
   std::span<const std::uint8_t> from(std::uint64_t offset) const {
     return std::span(held_).subspan(offset - first());
@@ -60,7 +61,8 @@ class GzipReader::Cursor {
   }
 
  private:
-  /// False at the end of the file, which may be several members, as bgzip and `cat` make them.
+  /// Returns false at the end of the file. The file may be several gzip members in a row, as bgzip
+  /// and `cat` make them.
   bool inflate_some(std::span<std::uint8_t>& room) {
     inflate_state& inflater = state_.inflater;
     input_.resize(std::min(kInputBytes, file_.size() - state_.consumed));

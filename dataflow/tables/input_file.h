@@ -21,10 +21,10 @@ namespace epocharray::dataflow {
 /// Thread-safe. Every failure is a UsageError that names the file.
 class GzipReader {
  public:
-  /// Inflates all of it, and so verifies its checksums.
+  /// Inflates the whole file, and so verifies its checksums.
   static std::uint64_t inflated_size(const File& file);
 
-  /// `file` must outlive it.
+  /// `file` must outlive the reader.
   GzipReader(const File& file, std::uint64_t inflated_size, int threads);
   ~GzipReader();
 
@@ -45,13 +45,13 @@ class GzipReader {
   mutable std::list<std::unique_ptr<Cursor>> idle_;    // The latest first.
 };
 
-/// `path` without a final ".gz", in either case.
+/// `path` without a final ".gz", in upper or lower case.
 std::string_view without_gz(std::string_view path);
 
 /// Thread-safe.
 class InputFile {
  public:
-  /// It is gzipped if it has an `inflated_size`.
+  /// The file is taken to be gzipped if `inflated_size` is given.
   InputFile(const std::string& path, std::optional<std::uint64_t> inflated_size, int threads);
 
   const std::string& path() const { return file_.path(); }
@@ -69,7 +69,8 @@ class InputFile {
 
 class InputFiles {
  public:
-  /// Collective. If any is gzipped, a phase finds their sizes, with a file for each thread.
+  /// Collective. If any files are gzipped, a phase finds their inflated sizes. Each file is
+  /// inflated by one thread.
   InputFiles(Job& job, const std::vector<std::string>& paths);
 
   std::shared_ptr<const InputFile> open(const std::string& path) const;

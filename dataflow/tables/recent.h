@@ -1,4 +1,4 @@
-// A small cache, for the open files or parsed pieces of a table.
+// A small cache, for the open files or parsed chunks of a table.
 #pragma once
 
 #include <algorithm>
@@ -8,7 +8,7 @@
 
 namespace epocharray::dataflow {
 
-/// The last few of some numbered things that are costly to make and too many to keep. Thread-safe.
+/// An LRU cache of numbered objects that are costly to make and too many to keep. Thread-safe.
 template <class T>
 class Recent {
  public:

@@ -74,19 +74,21 @@ struct ParticleKind {
   friend bool operator==(const ParticleKind&, const ParticleKind&) = default;
 };
 
-/// What a file says of all of its rows, as far as that changes an answer. It stays with them
-/// through an import and an export.
+/// What a file says of all of its rows, as far as that changes an answer. The header stays with the
+/// rows through an import and an export.
 struct TableHeader {
   /// The rows come from a simulation, and so are in its units, even if the file names none.
   bool is_snapshot = false;
   std::optional<std::array<double, 3>> box;  ///< The lengths of a box, which may be periodic.
   /// In the units of the positions, velocities and masses.
   std::optional<double> gravitational_constant;
-  /// If there is one, positions are comoving, and its scale factor tells the time.
+  /// If there is a cosmology, positions are comoving, and its scale factor tells the time.
   std::optional<Cosmology> cosmology;
-  /// Otherwise this does, in the unit of the positions over that of the velocities.
+  /// The time, if there is no cosmology. It is in the unit of the positions over that of the
+  /// velocities.
   std::optional<double> time;
-  /// In the order of the rows, all of which they cover. None if the file is no snapshot.
+  /// The kinds of particle, in the order of the rows. Together they cover all rows. Empty if the
+  /// file is no snapshot.
   std::vector<ParticleKind> kinds;
   /// The snapshot's kinds of particle that are not among these rows.
   std::vector<std::string> other_particles;
@@ -109,7 +111,7 @@ class TableReader {
     read(Wanted(columns.size(), true), first_row, into);
   }
 
-  /// The same for single rows, in ascending order.
+  /// Like `read`, but for the single rows `picked`, which are in ascending order.
   virtual void pick(const Wanted& wanted, std::span<const std::uint64_t> picked,
                     std::span<std::byte> into) const {
     const std::uint64_t bytes = row_bytes(columns);
@@ -130,21 +132,23 @@ class TableReader {
   std::vector<std::string> left_out;
   /// For a column whose type was inferred to be text: where its first value is that is no number.
   std::map<std::string, std::string> first_text;
-  /// Where the rows lie. A format need only name those that its files point to: open_file adds the
-  /// rest.
+  /// The files that hold the rows. A format need only list the files that its inputs link to:
+  /// open_file adds those that the user named.
   std::set<std::string> files;
   /// The name of the store's array that holds the rows, if one does.
   std::string array;
   /// For a snapshot that is read from HDF5: a file with its header.
   std::string snapshot_file;
-  /// And a table for each of `header.kinds`, which also has the columns that other kinds lack.
+  /// For such a snapshot: a table for each of `header.kinds`, which also has the columns that other
+  /// kinds lack.
   std::vector<std::shared_ptr<const TableReader>> kind_tables;
 };
 
 /// For the user: the kinds of particle that the table lacks, and how to get them. Empty if none.
 std::string describe_other_particles(const TableReader& table);
-/// Forgets the header's kinds unless they cover exactly the table's rows. They don't if the rows
-/// are a part of those that the header was written for, or several such tables.
+/// Forgets the header's kinds unless they cover exactly the table's rows. They don't cover them if
+/// the table has only some of the rows that the header was written for, or if it joins several
+/// tables.
 void drop_stale_kinds(TableReader& table);
 
 /// The index of the column of that name; failing that, of one that differs only in case.

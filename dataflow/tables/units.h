@@ -31,7 +31,8 @@ inline constexpr Unit kGravitationalConstant{6.67430e-8, {3, -1, -2, 0}};
 /// text.
 std::optional<Unit> parse_unit(std::string_view text);
 
-/// Of units and their powers, as FITS spells it: "km2 s-2 kpc-1". Empty if one is empty or unknown.
+/// The product of the units, each to its power, as FITS spells it: "km2 s-2 kpc-1". Empty if any of
+/// the units is empty or unknown.
 std::string product_of_units(std::initializer_list<std::pair<std::string_view, int>> factors);
 
 /// How many degrees one such unit has, or nothing if it is no angle. Here `h` is an hour angle.
@@ -41,7 +42,8 @@ std::optional<double> degrees_in(std::string_view unit);
 /// the same thing, or if they differ and one is unknown.
 std::optional<double> conversion_factor(std::string_view from, std::string_view to);
 
-/// Without surrounding blanks, and empty if it is one of the ways in which files say "no unit".
+/// The text without surrounding blanks. Empty if the text is one of the ways in which files say "no
+/// unit".
 std::string tidy_unit(std::string_view text);
 
 }  // namespace epocharray::dataflow

@@ -3,7 +3,7 @@
 **Problem.** At 973ad02 looking after etcd took 2,800 lines in 35 files. It read and wrote etcd's private log, had 32
 time constants, and ran in no simulator. 23 of its 28 commits were fixes. [ledger.md](ledger.md) and
 [old-disks.md](old-disks.md) describe that first design. [docs/architecture.md](../docs/architecture.md#the-launchers)
-draws the present one.
+describes the present one.
 
 ## What went, and why it could
 

@@ -66,3 +66,21 @@ version is 0.1. The four headers that left the top of `trees/` are still install
 The build required spdlog, and no file used it. We dropped it. A line of the log is one `write` without a lock, because it may be made on the event loop while the
 program holds stdio's lock, and the launcher must print it above its progress bar. spdlog would have needed a sink of our own for each, and would have been one more
 library for every program to load.
+
+## A newcomer's test
+
+An engineer who had not seen the tree read only docs/architecture.md, chose five changes that its table did not list, and wrote
+down where each would go. They then checked those guesses by reading the code. None of the changes was made.
+
+| Change | The guess was | What it missed |
+|---|---|---|
+| Steal items from the same machine first | right | The code does that already, which the page did not say. |
+| Limit the rate of repairs | right | |
+| Encrypt the blocks on disk | partly right | `Store` is only an interface, and the page never named `ShadowStore`. The manifest holds data too. |
+| Accumulate by bitwise OR | partly right | The page made accumulating sound like a property of an array, but it lasts one epoch. A phase's reductions share its `Reduce`. |
+| Show the times of a sync's steps in the status | partly right | The page did not say how figures reach the launcher (`SyncObserver`, `Account`). |
+
+So two were right, three partly right and none wrong, and the main folder was right each time. The sentences did worse than the
+layout: the reader marked 53 places that needed two readings or used an undefined term. The page never said what epocharray is, did not
+define sync, member or store, and had two diagrams of the launchers that the reader could not follow. The same engineer rewrote those
+places, and replaced the diagrams by tables. No second newcomer has read the new page.

@@ -65,7 +65,7 @@ see [launchers-state-machine.md](launchers-state-machine.md).
 | Word | It now means only | Its other meanings are now |
 |---|---|---|
 | `Verdict` | a rule's answer for a pair of nodes | abort cause; `Grant::Decision`; `HandshakeResult`; `Comparison` (`verify`); `Outcome` (gravity) |
-| `Piece` | the part of a shuffle's run that is for one bucket | `Segment` (of a checkout); part (of a block); chunk (of a snapshot or a text file); `TargetSet`; `RowRanges` |
+| `Piece` | the part of a shuffle's run that is for one bucket | `Segment` (of a checkout); part (of a block); chunk (of a snapshot or a text file); `TargetSet`; `RowRanges`; `Allocation` (of scratch memory) |
 | `Place` | nothing | `FileRange`; `Address` (of spilled bytes); `Position` (in the cache's index); `PartKey`; `Candidate` (a neighbour) |
 | lane | a lane of a vector register | traffic class (connections); shard (items of a pass) |
 | spare | a host that could take a member of etcd | third copy; unused pages; idle cores; scratch |

@@ -1,6 +1,6 @@
 // The state machine by which a launcher finds, makes or rebuilds its store's ledger, and looks
-// after this host's member of etcd. docs/architecture.md draws it, and tests/sim/launchers runs it
-// against a model of etcd.
+// after this host's member of etcd. docs/architecture.md lists its states, and tests/sim/launchers
+// runs it against a model of etcd.
 #pragma once
 
 #include "ledger/agent/controller.h"

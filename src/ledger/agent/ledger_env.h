@@ -10,7 +10,7 @@
 
 namespace epocharray {
 
-/// The states of a launcher. docs/architecture.md draws them.
+/// The states of a launcher. docs/architecture.md lists their transitions.
 enum class LauncherState {
   checking,   ///< With --rebuild-ledger: it makes sure that the members left out don't answer.
   offering,   ///< With --rebuild-ledger: it shows the summaries of its disks.

@@ -24,8 +24,8 @@ secret=$HOME/.epocharray-secret                     # In a folder that all nodes
 logs=epocharray-$SLURM_JOB_ID
 mkdir "$logs"
 
-# The first three options of srun keep the step alive too, whatever the site's defaults are. A new
-# store has nothing to resume, so --resume does no harm the first time.
+# The first three options of srun keep this step running when a node fails, whatever the site's
+# defaults are. A new store has nothing to resume, so --resume does no harm the first time.
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --output "$logs/%N.log" \
   epocharray run --workers-per-host "${WORKERS:-8}" --cache "${CACHE:-1GiB}" \
   --dir "$store" --secret-file "$secret" --resume --report "$logs/report.html" -- "$@"

@@ -2,8 +2,8 @@
 //
 //     epocharray run --workers 4 --machines 2 --dir /tmp/ring -- build/bin/example-own-loop
 //
-// It updates the array in place. Its reads of a neighbour's cells still see the last sync, whatever
-// that neighbour has written since.
+// Each worker updates its part of the array in place. That is safe, because its reads of another
+// worker's cells still see the last sync, whatever that worker has written since.
 #include <cstdio>
 #include <epocharray/epocharray.hpp>
 

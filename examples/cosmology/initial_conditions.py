@@ -42,8 +42,8 @@ def lattice(side, box):
 
 
 def displacements(side, box, seed):
-    """Of the lattice, grown linearly until today. Only the phases are random, which spares a small
-    box most of its cosmic variance."""
+    """The displacements of the lattice's points, grown linearly until today. The modes have random
+    phases but fixed amplitudes, which spares a small box most of its cosmic variance."""
     k = np.array(np.meshgrid(*[2 * np.pi * np.fft.fftfreq(side, box / side)] * 3, indexing="ij"))
     size = np.linalg.norm(k, axis=0)
     size[0, 0, 0] = 1

@@ -14,8 +14,8 @@ using namespace epocharray::trees;
 struct CountNeighbours {
   const Batch& batch;
   double squared_radius;
-  std::vector<std::int64_t> counts =
-      std::vector<std::int64_t>(batch.points.size(), -1);  // Not itself.
+  // Each count starts at -1, because every point will also meet itself.
+  std::vector<std::int64_t> counts = std::vector<std::int64_t>(batch.points.size(), -1);
 
   Verdict score(std::uint32_t query, const Source& source) const {
     const Node &a = batch.nodes[query], &b = source.node;

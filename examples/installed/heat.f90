@@ -14,7 +14,7 @@ module rod
 
 contains
 
-  ! At the first call that fails, a body returns that call's status. The phase does the rest.
+  ! If a call fails, a body returns that call's status. After an abort, ea_run_phase runs it again.
   integer(c_int) function diffuse(phase, context) result(status) bind(c)
     type(c_ptr), value :: phase, context
     integer, pointer :: step

@@ -30,7 +30,7 @@ def test_a_sort_gives_the_same_tree_and_neighbours(make_store):
 
 
 def test_an_exchange_that_has_discarded_a_part_of_its_input_loses_no_record(make_store):
-    lose_a_machine(make_store(workers=6, machines=3), "Driven.ExchangeInTwoLevels")
+    lose_a_machine(make_store(workers=6, machines=3), "Driven.ShuffleInTwoLevels")
 
 
 def test_a_sweep_that_is_sending_results_to_their_rows_loses_and_doubles_none(make_store):

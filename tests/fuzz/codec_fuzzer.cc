@@ -1,5 +1,5 @@
-// Any block comes back from its encoded form, and any bytes, taken for an encoded block, stay
-// within their block.
+// Any block survives encoding and decoding, and decoding arbitrary bytes never writes outside the
+// block.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "storage/codec/bit_planes.h"

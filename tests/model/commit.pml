@@ -7,8 +7,9 @@
  *
  * Each name that is tested with #ifdef, and not defined here, plants a bug that the search must find.
  *
- * In src/: settle is DurableState::reconcile, the block report is Layout::amend, repair is Repairer, the prepare
- * is SyncSteps::prepare, and the ledger's steps are in ledger/record/transitions.cc. */
+ * In src/: reconcile is DurableState::reconcile, the block report is Layout::amend, repair is
+ * Repairer, the prepare is SyncSteps::prepare, and the ledger's steps are in
+ * ledger/record/transitions.cc. */
 
 #define WORKERS 3
 #define GENERATIONS 3
@@ -44,14 +45,14 @@ typedef Worker {
   short contents;
   short restored; /* Copied from the other replica, but not sealed. */
   short staged;
-  byte holders = 3 /* The owner and the backup in this generation. */
+  byte replicas = 3 /* The owner and the backup in this generation. */
 };
 Disk disk[WORKERS];
 Worker worker[WORKERS];
 
 byte generation = 1, epoch = 0, last_commit = FIRST, members = EVERYONE; /* The ledger. */
-bool closed = true;
-byte registered, sources; /* Who has posted a notice, and who reported a copy at the block report. */
+bool view_is_final = true; /* False during a view change. */
+byte registered, sources; /* Who has registered, and whose block report has a copy. */
 
 short writes_sent;        /* Stamps whose write is under way. It may arrive at any later time. */
 short votes[WORKERS];     /* Stamps for which a worker has reported that it is prepared. */
@@ -65,7 +66,7 @@ byte crashes, wipes_since_commit, wipes_since_vote;
 #define me worker[id]
 #define my_disk disk[id]
 #define ATTEMPT STAMP(me.generation, me.epoch)
-#define IS_HOLDER (me.holders & BIT(id))
+#define IS_REPLICA (me.replicas & BIT(id))
 #define IS_ROOT (LOWEST(members) == BIT(id))
 #define ALL(set, who, n) \
   (!((who) & 1) || set[0] & BIT(n)) && (!((who) & 2) || set[1] & BIT(n)) && \
@@ -75,11 +76,11 @@ byte crashes, wipes_since_commit, wipes_since_vote;
 #ifdef SURPLUS_COPY_KEPT
 #define KEPT(old) (me.staged -> me.staged : old)
 #else
-#define KEPT(old) (me.staged -> me.staged : (IS_HOLDER -> old : 0))
+#define KEPT(old) (me.staged -> me.staged : (IS_REPLICA -> old : 0))
 #endif
-#define OTHER_HOLDER ((me.holders & ~BIT(id)) >> 1)
+#define OTHER_REPLICA ((me.replicas & ~BIT(id)) >> 1)
 #define SERVES(w) \
-  (COUNT(me.holders) == 2 && worker[w].state != left && worker[w].state != registering && \
+  (COUNT(me.replicas) == 2 && worker[w].state != left && worker[w].state != registering && \
    worker[w].generation == me.generation && worker[w].epoch == me.epoch && worker[w].contents)
 #ifdef ZEROS_FOR_NOT_HERE
 #define SERVED_BY(w) ZEROS
@@ -110,7 +111,7 @@ inline drop_prepared() {
 }
 
 /* Having seen the view change, a worker lets the ledger say what became of its disk's last epoch. */
-inline settle() {
+inline reconcile() {
   if
   :: my_disk.prepared == last_commit -> record_commit()
   :: else ->
@@ -131,7 +132,7 @@ inline settle() {
   me.generation = generation;
   me.restored = 0;
   me.staged = 0;
-  me.holders = 0;
+  me.replicas = 0;
   acknowledged[id] = 0
 }
 
@@ -141,7 +142,7 @@ inline forget_memory() {
   me.contents = 0;
   me.restored = 0;
   me.staged = 0;
-  me.holders = 0;
+  me.replicas = 0;
   me.epoch = 0;
   crashes++
 }
@@ -151,9 +152,9 @@ inline receive_write(stamp) {
 #ifndef NO_FENCE_ON_WRITES
   stamp == ATTEMPT &&
 #endif
-  me.state == running && IS_HOLDER && writes_sent & BIT(stamp) && !(acknowledged[id] & BIT(stamp)) &&
-  (me.contents || SERVES(OTHER_HOLDER)) ->
-  me.staged = (me.staged -> me.staged : (me.contents -> me.contents : SERVED_BY(OTHER_HOLDER)));
+  me.state == running && IS_REPLICA && writes_sent & BIT(stamp) && !(acknowledged[id] & BIT(stamp)) &&
+  (me.contents || SERVES(OTHER_REPLICA)) ->
+  me.staged = (me.staged -> me.staged : (me.contents -> me.contents : SERVED_BY(OTHER_REPLICA)));
   me.staged = me.staged | BIT(stamp);
   acknowledged[id] = acknowledged[id] | BIT(stamp)
 }
@@ -173,8 +174,8 @@ end:
   :: d_step { receive_write(6) }
 
   /* Repair. */
-  :: d_step { me.state == running && IS_HOLDER && !me.contents && !me.restored &&
-              SERVES(OTHER_HOLDER) -> me.restored = SERVED_BY(OTHER_HOLDER) }
+  :: d_step { me.state == running && IS_REPLICA && !me.contents && !me.restored &&
+              SERVES(OTHER_REPLICA) -> me.restored = SERVED_BY(OTHER_REPLICA) }
   :: d_step { me.restored ->
               me.contents = me.restored;
 #ifndef SEAL_NOT_DURABLE
@@ -185,9 +186,9 @@ end:
   /* Prepare, once the drain is over. */
   :: d_step { me.state == running && me.epoch < EPOCHS && my_disk.prepared == NONE &&
 #ifndef COMMIT_BEFORE_REPAIR
-              COUNT(me.holders) == 2 && (!IS_HOLDER || me.contents) &&
+              COUNT(me.replicas) == 2 && (!IS_REPLICA || me.contents) &&
 #endif
-              (!(writes_sent & BIT(ATTEMPT)) || ALL(acknowledged, me.holders, ATTEMPT)) ->
+              (!(writes_sent & BIT(ATTEMPT)) || ALL(acknowledged, me.replicas, ATTEMPT)) ->
 #ifndef NO_FSYNC
               my_disk.prepared = ATTEMPT;
               my_disk.prepared_contents = KEPT(my_disk.contents);
@@ -209,30 +210,30 @@ end:
               me.state = running }
   :: d_step { me.state == running && my_disk.prepared == me.commit -> record_commit() }
 
-  /* Failure. A worker raises only from its own generation. */
+  /* Failure. A worker starts a view change only while the ledger is at the worker's generation. */
   :: d_step { me.generation == generation && generation < GENERATIONS ->
               generation++;
-              closed = false;
+              view_is_final = false;
               forget_votes();
               registered = 0;
               sources = 0 }
-#ifdef DROP_BEFORE_RAISE
+#ifdef DROP_BEFORE_VIEW_CHANGE
   :: d_step { me.state == voted -> drop_prepared() }
 #endif
-  :: d_step { me.generation < generation && !closed ->
-              settle();
+  :: d_step { me.generation < generation && !view_is_final ->
+              reconcile();
               me.state = registering;
               registered = registered | BIT(id);
               sources = sources | (me.contents -> BIT(id) : 0) }
-  :: d_step { me.state == registering && me.generation == generation && !closed ->
-              closed = true;
+  :: d_step { me.state == registering && me.generation == generation && !view_is_final ->
+              view_is_final = true;
               members = registered;
               registered = 0 }
   /* The block report: all members compute the same pair from the same reports. Without a copy they wait. */
-  :: d_step { me.state == registering && me.generation == generation && closed && sources ->
-              me.holders = LOWEST(sources);
-              me.holders = me.holders | (sources != me.holders -> LOWEST(sources & ~me.holders)
-                                                                : LOWEST(members & ~me.holders));
+  :: d_step { me.state == registering && me.generation == generation && view_is_final && sources ->
+              me.replicas = LOWEST(sources);
+              me.replicas = me.replicas | (sources != me.replicas -> LOWEST(sources & ~me.replicas)
+                                                                : LOWEST(members & ~me.replicas));
               me.state = running }
   :: d_step { crashes < CRASHES -> forget_memory() }
   :: d_step { crashes < CRASHES ->

@@ -1,6 +1,7 @@
 /* Leases, in discrete time: a root that reads the ledger, and a child that does so too, or gets what
- * is left of the root's lease. Both belong to generation 1, and may stand still for any time, with a grant waiting in
- * their socket. The others start a view change, finish the view change with or without them, and commit.
+ * is left of the root's lease. Both belong to generation 1, and may stand still for any time, with a
+ * grant waiting in their socket. The other workers start a view change, finish it with or without
+ * these two, and commit.
  *
  * Each -D that is tested with #ifdef plants one bug, which the search must find.
  *
@@ -18,23 +19,23 @@
 #define LESS(a, b) ((a) > (b) -> (a) - (b) : 0)
 
 mtype = { idle, asked, granted };
-typedef Holder {
+typedef Worker {
   mtype request = idle;
-  byte age;   /* Of the request, by the holder's clock. */
+  byte age;   /* Of the request, by the worker's clock. */
   byte grant;
-  byte lease; /* What is left of it, by the holder's clock. */
+  byte lease; /* What is left of it, by the worker's clock. */
   bool left;  /* It has seen the view change, and answers no more checkouts from generation 1. */
   bool listed = true
 };
-Holder holder[2];
+Worker worker[2];
 
 byte generation = 1; /* The ledger. */
-bool closed = true, must_wait;
-byte since_raise;
-bool committed;      /* In a later generation, which makes the holders' caches stale. */
-byte slow_ticks;     /* Ticks that the holders' clocks have missed. */
+bool view_is_final = true, must_wait;
+byte since_view_change;
+bool committed;      /* In a later generation, which makes the workers' caches stale. */
+byte slow_ticks;     /* Ticks that the workers' clocks have missed. */
 
-#define me holder[_pid]
+#define me worker[_pid]
 
 active [2] proctype Member() {
 end:
@@ -43,12 +44,12 @@ end:
   :: d_step { me.request == asked && generation == 1 ->
               me.request = granted;
               me.grant = LEASE - ALLOWANCE }
-  :: d_step { me.request == asked && _pid == CHILD && !holder[ROOT].left ->
+  :: d_step { me.request == asked && _pid == CHILD && !worker[ROOT].left ->
               me.request = granted;
 #ifdef FRESH_LEASE_FOR_CHILD
-              me.grant = (holder[ROOT].lease -> LEASE - ALLOWANCE : 0)
+              me.grant = (worker[ROOT].lease -> LEASE - ALLOWANCE : 0)
 #else
-              me.grant = holder[ROOT].lease
+              me.grant = worker[ROOT].lease
 #endif
             }
   :: d_step { me.request == granted ->
@@ -71,21 +72,23 @@ end:
 }
 
 inline tick(h) {
-  holder[h].lease = LESS(holder[h].lease, 1);
-  holder[h].age = holder[h].age + (holder[h].request != idle && holder[h].age < LEASE)
+  worker[h].lease = LESS(worker[h].lease, 1);
+  worker[h].age = worker[h].age + (worker[h].request != idle && worker[h].age < LEASE)
 }
 
 active proctype Clock() {
 end:
   do
-  :: d_step { since_raise = since_raise + (since_raise < LEASE); tick(ROOT); tick(CHILD) }
-  :: d_step { slow_ticks < 1 -> since_raise = since_raise + (since_raise < LEASE); slow_ticks++ }
+  :: d_step { since_view_change = since_view_change + (since_view_change < LEASE);
+              tick(ROOT); tick(CHILD) }
+  :: d_step { slow_ticks < 1 ->
+              since_view_change = since_view_change + (since_view_change < LEASE); slow_ticks++ }
   od
 }
 
-inline close_for(h) {
-  must_wait = must_wait || holder[h].listed && !holder[h].left;
-  holder[h].listed = holder[h].left
+inline decide_membership(h) {
+  must_wait = must_wait || worker[h].listed && !worker[h].left;
+  worker[h].listed = worker[h].left
 }
 
 active proctype Others() {
@@ -93,13 +96,13 @@ end:
   do
   :: d_step { generation < GENERATIONS ->
               generation++;
-              closed = false;
-#ifdef RAISE_CLEARS_FLAG
+              view_is_final = false;
+#ifdef VIEW_CHANGE_CLEARS_FLAG
               must_wait = false;
 #endif
-              since_raise = 0 }
-  :: d_step { !closed -> close_for(ROOT); close_for(CHILD); closed = true }
-  :: d_step { closed && generation > 1 && (!must_wait || since_raise == LEASE) ->
+              since_view_change = 0 }
+  :: d_step { !view_is_final -> decide_membership(ROOT); decide_membership(CHILD); view_is_final = true }
+  :: d_step { view_is_final && generation > 1 && (!must_wait || since_view_change == LEASE) ->
               committed = true;
               must_wait = false }
   od

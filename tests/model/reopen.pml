@@ -41,13 +41,13 @@ byte syncing[MACHINES] = NONE; /* The commit that its program is waiting for. */
 
 byte incarnation, last_commit, members = EVERYONE; /* The ledger. */
 bool is_lost, must_wait;
-byte settled = EVERYONE, ready = EVERYONE; /* Members that have reconciled, and caught up. */
+byte reconciled = EVERYONE, ready = EVERYONE; /* Members that have reconciled, and caught up. */
 bool running = true;
 byte ancestors[REOPENINGS + 1];
 
 /* What only the checks know. */
 short history[COMMITS];  /* Each commit with all those before it. */
-byte holders[COMMITS];   /* Each extent is on two of these machines. */
+byte replicas[COMMITS];   /* Each extent is on two of these machines. */
 byte recorded[COMMITS];  /* The machines that have ever recorded it. */
 short made = 1;          /* The commits that a ledger has taken. */
 short told = 1;          /* Those that a program has been told of. */
@@ -74,15 +74,15 @@ inline record() {
 active [MACHINES] proctype Worker() {
 end:
   do
-  /* It settles its prepared epoch by the new ledger. That can reach the disk on its own. */
-  :: d_step { IS_MEMBER && !(settled & BIT(_pid)) ->
+  /* The new ledger says whether its prepared epoch committed. This step can reach the disk alone. */
+  :: d_step { IS_MEMBER && !(reconciled & BIT(_pid)) ->
               if
               :: IS_LAST(me.prepared) -> record()
               :: else -> me.prepared = NONE
               fi;
-              settled = settled | BIT(_pid) }
+              reconciled = reconciled | BIT(_pid) }
   /* It moves its disk to the new incarnation, with its blocks or as an empty one. */
-  :: d_step { IS_MEMBER && (settled & ~ready & BIT(_pid)) ->
+  :: d_step { IS_MEMBER && (reconciled & ~ready & BIT(_pid)) ->
               if
               :: IS_LAST(me.commit) -> assert(me.commit == last_commit)
               :: else -> me.commit = last_commit; me.has_blocks = false
@@ -123,7 +123,7 @@ end:
 #define HAS_PREPARED(m) (!(members & BIT(m)) || disk[m].prepared == NEXT)
 
 active proctype Job() {
-  d_step { history[0] = 1; holders[0] = EVERYONE };
+  d_step { history[0] = 1; replicas[0] = EVERYONE };
 end:
   do
   /* The block report is over, and the programs go on from the last commit. */
@@ -136,7 +136,7 @@ end:
               assert(!old_lease);
               history[NEXT] = history[last_commit] | BIT(NEXT);
               last_commit = NEXT;
-              holders[last_commit] = members;
+              replicas[last_commit] = members;
               made = made | BIT(last_commit);
               must_wait = false }
   :: d_step { old_lease -> old_lease = false }
@@ -216,7 +216,7 @@ inline make_ledger(absent) {
   assert(made & BIT(base));
   assert((told & ~history[base]) == 0);
   assert((rolled_back & history[base]) == 0);
-  assert(COUNT(holders[base] & ~copies) <= 1);
+  assert(COUNT(replicas[base] & ~copies) <= 1);
   incarnation++;
   for (m : 0 .. MACHINES - 1) {
     if
@@ -230,7 +230,7 @@ inline make_ledger(absent) {
   last_commit = base;
   members = listed;
   left_out = absent;
-  settled = 0;
+  reconciled = 0;
   ready = 0;
   running = false;
   is_lost = false;
@@ -249,7 +249,7 @@ inline reopen(absent) {
   :: !refused ->
      find_copies();
 #ifndef NO_CHECK_OF_COPIES
-     refused = COUNT(holders[base] & ~copies) > 1
+     refused = COUNT(replicas[base] & ~copies) > 1
 #endif
   :: else
   fi;

@@ -64,7 +64,7 @@ def worker_of_the_lingering_item(cluster, other_than=None):
 @aimed
 def pause_an_item_while_another_worker_runs_it(cluster, *_):
     """Both runs have saved some output. The item is still unfinished when the first worker is back,
-    and may be dealt to it again."""
+    and may be assigned to it again."""
     (cluster.folder / "linger").touch()
     for _ in range(3):
         pid = worker_of_the_lingering_item(cluster)

@@ -219,7 +219,7 @@ class Attempt {
     });
   }
 
-  // Parts of so many blocks that their holders must keep them on disk. Some are then read back.
+  // Parts of so many blocks that their replicas must keep them on disk. Some are then read back.
   void LeaveBlocksUnfinished(const ea::RawArray& array) {
     const uint64_t block = array.records_per_block(), part = block / (job_.size() + 1);
     const uint64_t blocks = array.size() / block, count = std::min(blocks, 200 + plan_.Below(1300));
@@ -309,7 +309,7 @@ class Attempt {
   }
 
   // A new array, whose extents each writer places as it likes: on itself, on its own machine, all
-  // on one rank, or against another writer's wish. Some hints make no sense.
+  // on one rank, or against another writer's hint. Some hints make no sense.
   void Place() {
     if (job_.exists("placed")) {
       job_.open("placed").drop();

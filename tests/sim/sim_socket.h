@@ -77,7 +77,7 @@ class SimSocket : public std::enable_shared_from_this<SimSocket> {
 
   uint64_t last_call_ = 0;
   std::map<uint64_t, OpenCall> calls_;
-  Buffer landing_;  ///< For the payload of the next request on the write traffic class.
+  Buffer landing_;  ///< For the payload of the next request of TrafficClass::write.
   Scope landing_wait_;
 };
 

@@ -62,7 +62,7 @@ TEST(Counters, OnlyChangedBlocksAreFetchedAgainAfterASync) {
   const Growth growth(job);
   if (job.rank() == 0) fill(array, changed, 2);
   job.sync();
-  // The holders' reads for merging are over by now.
+  // The replicas' reads for merging are over by now.
   const Growth afterwards(job);
   EXPECT_TRUE(holds(array, {0, changed.begin}, 1));
   EXPECT_TRUE(holds(array, changed, 2));

@@ -1,4 +1,4 @@
-// The exchange under the sorts, in the forms that otherwise take hundreds of workers: with an index
+// The shuffle under the sorts, in the forms that otherwise take hundreds of workers: with an index
 // of its directory, and in two levels. ../test_two_levels.py kills a machine in the second level.
 #include <fmt/format.h>
 
@@ -75,7 +75,7 @@ class Remainders {
   uint64_t buckets_;
 };
 
-TEST(Exchange, ReadersNeedNotScanALargeDirectory) {
+TEST(Shuffles, ReadersNeedNotScanALargeDirectory) {
   Job job = Job::join();
   const Remainders remainders(job, 13);
   const Shuffle runs = remainders.send([] {});
@@ -83,8 +83,8 @@ TEST(Exchange, ReadersNeedNotScanALargeDirectory) {
   remainders.expect_all_in(runs);
 }
 
-/// As the leavers of a step do in a very large tree.
-TEST(Exchange, ARunMayHaveAFewOfMoreBucketsThanAReductionHolds) {
+/// As the migrants of a step do in a very large tree.
+TEST(Shuffles, ARunMayHaveAFewOfMoreBucketsThanAReductionHolds) {
   constexpr uint64_t kBuckets = 600'000, kRuns = 40, kRecords = 600, kStep = 200'003;
   Job job = Job::join();
   Runs runs(job, "runs", {.record_bytes = sizeof(uint64_t)}, {kRuns, kRecords, 3, kBuckets});
@@ -111,7 +111,7 @@ TEST(Exchange, ARunMayHaveAFewOfMoreBucketsThanAReductionHolds) {
 }
 
 /// The shards have unequal numbers of buckets, and the index is so large that it needs one too.
-TEST(Exchange, TheIndexOfDeliveredRunsLiesWithTheirReaders) {
+TEST(Shuffles, TheIndexOfDeliveredRunsLiesWithTheirReaders) {
   constexpr uint64_t kBuckets = 203, kRuns = 100, kRecords = 2 * kBuckets;
   Job job = Job::join();
   const uint64_t workers = job.phase("count", [](Phase& phase) { phase.sum("n", 1); }).integer("n");
@@ -148,7 +148,7 @@ TEST(Exchange, TheIndexOfDeliveredRunsLiesWithTheirReaders) {
 }
 
 /// The victim stops in a later phase of the second level, when a part of the first is discarded.
-TEST(Driven, ExchangeInTwoLevels) {
+TEST(Driven, ShuffleInTwoLevels) {
   Job job = Job::join();
   const Remainders remainders(job, 211);
   std::atomic<uint64_t> first_epoch = 0;

@@ -153,7 +153,7 @@ class Trees : public testing::Test {
 Velocity nudge(const Point& point) { return {point.id % 2 ? 0.01f : -0.01f, 0.005f, 0}; }
 Velocity scatter(const Point& point) { return {0, point.id % 2 ? 5.f : -5.f, 0}; }
 
-TEST_F(Trees, SmallStepsMoveOnlyTheLeaversAndKeepResults) {
+TEST_F(Trees, SmallStepsMoveOnlyTheMigrantsAndKeepResults) {
   build();
   store_neighbours();
   EXPECT_EQ(step(nudge), kTwoPasses);

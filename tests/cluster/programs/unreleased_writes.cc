@@ -23,7 +23,7 @@ struct Setting {
     const Range block = array.block_of(mine.begin + index * array.records_per_block());
     return is_whole ? block : Range{block.begin + 3, block.end - 40};
   }
-  /// As this worker sees it from its cache, from the holders, and after the commit.
+  /// As this worker sees it from its cache, from the replicas, and after the commit.
   void expect_for_good(Range records, uint64_t version) {
     EXPECT_TRUE(holds(array, records, version));
     flood_cache();

@@ -1,5 +1,5 @@
 // What the workers do in step, on an array that compresses. Chance alone would never make them
-// stampede, or write in strides, so relays and loans would go unchecked.
+// stampede, or write in strides, so relays and lock-aheads would go unchecked.
 #pragma once
 
 #include <random>
@@ -25,11 +25,11 @@ class Crowd {
   /// its own writes nor an earlier epoch's copy. Call it first, while the workers are together.
   void stampede();
   /// All take turns along one stretch. Some stop early, and some stray into others' turns, so that
-  /// loans are recalled both before and after they are drawn on.
+  /// lock-aheads are recalled both before and after they are used.
   void interleave();
-  /// Rewrites whole blocks, whose images thereby grow or shrink.
+  /// Rewrites whole blocks, whose encoded forms thereby grow or shrink.
   void rewrite();
-  /// Gathers pieces of any array that touch, overlap, or are whole blocks.
+  /// Gathers ranges of any array that touch, overlap, or are whole blocks.
   void gather(const Cells& cells);
 
  private:

@@ -18,12 +18,12 @@ void take_in(Sighting& seen, const Cells& cells, std::uint64_t first, const auto
 }  // namespace
 
 void Operations::read(const Cells& cells, ea::Range range) {
-  monitoring(cells, range,
-             [&](Sighting& seen) { seen.add(range.begin, cells.array.read(range).span()); });
+  observe(cells, range,
+          [&](Sighting& seen) { seen.add(range.begin, cells.array.read(range).span()); });
 }
 
 void Operations::read_batch(const Cells& cells, ea::Range range) {
-  monitoring(cells, range, [&](Sighting& seen) {
+  observe(cells, range, [&](Sighting& seen) {
     take_in(seen, cells, range.begin, cells.array.read_batch({&range, 1}));
   });
 }
@@ -34,7 +34,7 @@ void Operations::scan(const Cells& cells, ea::Range range) {
     return ea::Range{std::min(first, range.end), std::min(first + step, range.end)};
   };
   std::vector<std::byte> bytes;
-  monitoring(cells, range, [&](Sighting& seen) {
+  observe(cells, range, [&](Sighting& seen) {
     for (std::uint64_t first = range.begin; first < range.end; first += step) {
       // The last prefetch goes past the range, so that some are still under way at the sync.
       const std::uint64_t size = cells.array.size();
@@ -223,8 +223,8 @@ void Operations::overwrite(const Cells& cells, ea::Range range) {
   conclude();
 }
 
-void Operations::monitoring(const Cells& cells, ea::Range range,
-                            const std::function<void(Sighting&)>& look) {
+void Operations::observe(const Cells& cells, ea::Range range,
+                         const std::function<void(Sighting&)>& look) {
   const RangeLocks::Lock lock(locks_, {cells.letter, range, false});
   const std::int64_t began_ms = now_ms();
   Sighting seen(cells, runs_);

@@ -43,7 +43,7 @@ class Operations {
   void overwrite(const Cells& cells, ea::Range range);
 
  private:
-  void monitoring(const Cells& cells, ea::Range range, const std::function<void(Sighting&)>& look);
+  void observe(const Cells& cells, ea::Range range, const std::function<void(Sighting&)>& look);
   void change(const Cells& cells, ea::Range range, const std::function<Stamp()>& act);
   Stamp replace(const Cells& cells, ea::Range range, std::span<ea::Checkout<std::byte>> checkouts);
   void note_read(std::int64_t began_ms, const Cells& cells, ea::Range range, const Sighting& seen);

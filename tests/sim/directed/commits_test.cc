@@ -94,11 +94,11 @@ TEST(Commits, ACommitAndAViewChangeRaceForTheLedgerAndOnlyOneWins) {
     script.run_to_epoch(2);
     const bool commit_won = script.cluster.oracle.last_commit().stamp.generation == Generation{1};
     auto counts = script.finish();
-    ++counts[commit_won ? "commits that won" : "raises that won"];
+    ++counts[commit_won ? "commits that won" : "view changes that won"];
     return counts;
   });
   EXPECT_GT(counts["commits that won"], 0);
-  EXPECT_GT(counts["raises that won"], 0);
+  EXPECT_GT(counts["view changes that won"], 0);
 }
 
 TEST(Commits, TheCommitLandsButItsBroadcastIsLost) {
@@ -162,7 +162,7 @@ TEST(Commits, ARestartedWorkerKeepsItsPreparedEpochUntilItHasSeenAViewChange) {
     script.faults.set(script.cluster.ledger.has_fault_tolerance, false, true, 1850ms);
     script.cluster.world.run_for(1s);
     // Nobody notices the crash. The successor reads the ledger by 0.8 s, the commit lands by 1.1 s,
-    // and the successor's raise comes too late, at 1.2 s.
+    // and the successor's view change comes too late, at 1.2 s.
     Machine& victim = script.machine(2);
     script.faults.cut({victim.id}, script.faults.all_but(victim), 2s);
     script.faults.delay(victim, 400ms, 2s);

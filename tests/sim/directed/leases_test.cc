@@ -53,8 +53,8 @@ TEST(Leases, ACommitWaitsForTheLeaseOfAWorkerThatWasLeftOut) {
   });
 }
 
-// Only its link to a writer is cut at first, so it renews its lease until the very raise. The list
-// is then closed without it, long before that lease has run out.
+// At first only the worker's link to a writer is cut, so it renews its lease until the view change
+// starts. The view change then finishes without it, long before that lease has run out.
 TEST(Leases, ACommitWaitsForTheLeaseOfAWorkerThatWasSuspectedOfSilence) {
   auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     const Body write_or_hit = [](Client& client) -> Task<> {
@@ -67,7 +67,7 @@ TEST(Leases, ACommitWaitsForTheLeaseOfAWorkerThatWasSuspectedOfSilence) {
     script.run_to_epoch(1);
     script.cluster.world.run_for(500ms);
     script.faults.cut({MachineId{2}}, {MachineId{1}}, 5s);
-    script.moments.at(Moment::raise, 0, [&](Machine&) {
+    script.moments.at(Moment::view_change_start, 0, [&](Machine&) {
       script.faults.cut({MachineId{2}}, {MachineId{0}, kLedgerMachine}, 4s);
     });
     return script.finish();

@@ -77,7 +77,7 @@ TEST(Membership, NewcomersThatRegisterFirstDoNotEndTheJob) {
   }
 }
 
-// The newcomers start a view change and finish the view change alone, but have none of the data.
+// The newcomers start and finish a view change alone, but have none of the data.
 TEST(Membership, NewcomersDoNotDisplaceMembersThatAreCutOffForLong) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {create_and_fill, computing_for(1s), do_nothing, read_all});
@@ -99,7 +99,7 @@ TEST(Membership, AWorkerThatWakesDoesNotTakeALaterJobsEndForItsOwn) {
     script.faults.cut_power(script.machine(0), 1s);
     script.faults.cut_power(script.machine(1), 1s);
     script.cluster.relaunch();
-    script.machine(2).launch = script.machine(0).launch;  // Or it is dismissed as a stranger.
+    script.machine(2).launch = script.machine(0).launch;  // Or it is stopped as never admitted.
     script.run_until([&] { return script.cluster.job_has_ended(); });
     script.cluster.world.run_for(60s);
     EXPECT_THAT(script.errors, Contains(Property(&Error::what, HasSubstr("another has begun"))));
@@ -188,7 +188,7 @@ TEST(Membership, APermanentOneWayCutExcludesOneSide) {
   });
 }
 
-// The cut machine's only neighbour in the tree is the root, so that those two partial partition
+// The cut machine's only neighbour in the tree is the root, so those two suspect each other
 // every time.
 TEST(Membership, APartlyCutMachineCostsTwoAbortsAndStaysOutUntilItIsHealed) {
   with_many_seeds({1, 1, 1, 1, 1, 1}, [](const Scenario& scenario) {
@@ -237,7 +237,7 @@ void expect_quick_exclusion(const std::vector<int>& machines, bool Links::Filter
                       20 * script.timeout());
     // An abort that breaks every connection, since the old ones would do.
     script.faults.abort_from_program(*victim.nodes[0]);
-    script.moments.at(Moment::raise, 0, [&](Machine&) {
+    script.moments.at(Moment::view_change_start, 0, [&](Machine&) {
       for (Node& node : script.cluster.nodes) {
         Process* process = node.process.get();
         process->loop.post({}, [process] { process->network.reset(); });

@@ -111,7 +111,7 @@ TEST(Recovery, ACheckoutThatIsHeldAcrossAnAbortKeepsItsBytes) {
   EXPECT_GT(counts["sim.checkouts_held_across_aborts"], 0);
 }
 
-// The first machine has the root, and the first turns at closing a list.
+// The first machine has the root, and the workers that try first to finish a view change.
 TEST(Recovery, TheJobCommitsAgainWithinTwoTimeoutsOfALoss) {
   with_many_seeds({8, 3, 3, 3}, [](const Scenario& scenario) {
     std::vector<Body> bodies(30, computing_for(100ms));

@@ -190,7 +190,7 @@ TEST(Reopening, AHostThatTookTheOldLedgerWithItGivesNoStaleAnswer) {
   }
 }
 
-// The root sleeps through the closing of a list, and wakes to find the others' musters waiting.
+// The root sleeps through the end of a view change, and wakes to find the others' block reports.
 TEST(Reopening, NorDoesOneThatWakesIntoABlockReport) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario,
@@ -198,7 +198,7 @@ TEST(Reopening, NorDoesOneThatWakesIntoABlockReport) {
     Machine& root = script.machine(0);
     run_until_seen(script, 1);
     script.faults.abort_from_program(*script.machine(1).nodes[0]);
-    script.moments.at(Moment::close, 0, [&](Machine&) {
+    script.moments.at(Moment::view_change_finish, 0, [&](Machine&) {
       script.faults.pause(root.nodes, 3s);
       script.cluster.world.schedule(400ms, [&] {
         script.faults.cut({root.id}, script.faults.all_but(root), 6s);

@@ -47,12 +47,12 @@ Task<> grow_with_a_long_type(Client& client) {
 }
 
 // Sent whole, a snapshot that had outgrown the largest message stopped whoever was asked for it.
-TEST(Repair, EmptyDisksGetALongSnapshotInPieces) {
+TEST(Repair, EmptyDisksGetALongSnapshotInChunks) {
   Script script(
       {.machines = {1, 3}, .disk_bytes = 1 << 30},
       {create_and_fill, grow_with_a_long_type, grow_with_a_long_type, computing_for(1s), read_all});
   script.run_to_epoch(3);
-  // All three must ask the same worker, each for three pieces.
+  // All three must ask the same worker, each for three chunks.
   bool was_asked_nine_times = false;
   script.moments.at(Moment::snapshot, 8, [&](Machine&) { was_asked_nine_times = true; });
   script.faults.wipe(script.machine(1), 100ms);

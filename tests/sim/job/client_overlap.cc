@@ -70,10 +70,10 @@ void Client::check_is_of_either_epoch(const Segment& segment) {
         .substr(segment.bytes.begin, segment.bytes.size());
   };
   if (seen == expected_by(*uncommitted_)) return;
-  const Uncommitted next_draft{
+  const Uncommitted next_epoch{
       .stamp = {uncommitted_->stamp.generation, next(uncommitted_->stamp.epoch)}};
   check_bytes(segment.block, segment.bytes, seen,
-              expected_by(oracle_.has_committed(*uncommitted_) ? next_draft : *uncommitted_),
+              expected_by(oracle_.has_committed(*uncommitted_) ? next_epoch : *uncommitted_),
               "during a sync");
 }
 

@@ -64,7 +64,7 @@ Cluster::Cluster(const Scenario& scenario, Program program)
       fabric(world, links, scenario.fabric),
       oracle(report),
       program(std::move(program)) {
-  ledger.on_swap = [this](const std::string& record) { monitoring(record); };
+  ledger.on_swap = [this](const std::string& record) { observe(record); };
   for (const int workers : scenario.machines) add_machine(workers);
 }
 
@@ -151,9 +151,9 @@ void Cluster::replace_ledger(const wire::LedgerRecord& record, size_t workers) {
   relaunch();
 }
 
-void Cluster::monitoring(const std::string& record) {
+void Cluster::observe(const std::string& record) {
   const wire::LedgerRecord before = oracle.ledger();
-  const bool is_commit = oracle.monitoring(wire::parse<wire::LedgerRecord>(record));
+  const bool is_commit = oracle.observe(wire::parse<wire::LedgerRecord>(record));
   const wire::LedgerRecord& now = oracle.ledger();
   if (scenario.verbose) {
     constexpr const char* kStates[] = {"ended", "open", "running"};
@@ -169,7 +169,7 @@ void Cluster::monitoring(const std::string& record) {
   }
   if (is_commit) audit_commit();
   if (before.run() != 0 && now.run() != before.run()) relaunch_those_of(before);
-  if (job_has_ended()) dismiss_strangers();
+  if (job_has_ended()) stop_unadmitted_workers();
   if (on_swap) on_swap(before);
 }
 
@@ -198,7 +198,7 @@ void Cluster::audit_commit() {
 
 /// A worker of a launch that the job never admitted, and that has not seen it run, would now begin
 /// a job of its own, as is its right.
-void Cluster::dismiss_strangers() {
+void Cluster::stop_unadmitted_workers() {
   for (Node& node : nodes) {
     if (std::ranges::count(oracle.ledger().ended_launches(), node.machine.launch) > 0) continue;
     if (node.process && node.process->context.counters[Counter::join_requests] == 0) kill(node);
@@ -206,8 +206,9 @@ void Cluster::dismiss_strangers() {
   }
 }
 
-/// The new run turns them away for good, so their operator starts them again. None may have been
-/// running since before the new run's list was opened: that one would have had time to register.
+/// A new run turns the workers of the run that it replaced away for good, so their operator starts
+/// them again. None of them may have been running since before the new run's view change started,
+/// because such a worker would have had time to register.
 void Cluster::relaunch_those_of(const wire::LedgerRecord& replaced_run) {
   ++report.counts["sim.runs_begun_anew"];
   for (Machine& machine : machines) {

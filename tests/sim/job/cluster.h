@@ -126,9 +126,9 @@ class Cluster {
 
  private:
   Settings settings_of(const Node& node) const;
-  void monitoring(const std::string& record);
+  void observe(const std::string& record);
   void audit_commit();
-  void dismiss_strangers();
+  void stop_unadmitted_workers();
   void relaunch_those_of(const wire::LedgerRecord& replaced_run);
 
   bool resume_ = false;

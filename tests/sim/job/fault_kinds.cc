@@ -224,7 +224,7 @@ std::vector<FaultKind> all_fault_kinds() {
       {"cut_from_ledger", outage, cut_from_ledger, kMayStay},
       {"ledger_without_quorum", joint_outage, lose_quorum},
       {"read_only_ledger", joint_outage, fill_ledger},
-      {"ledger_without_slack", joint_outage, lose_fault_tolerance},
+      {"ledger_without_fault_tolerance", joint_outage, lose_fault_tolerance},
       {"lost_ledger_replies", joint_outage, lose_replies},
       {"late_swaps", joint_outage, delay_swaps},
       {"ledger_lost", ledger_loss, lose_ledger},

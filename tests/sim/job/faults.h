@@ -17,7 +17,7 @@ class Faults {
 
   void crash(Node& node, Duration duration);
   void cut_power(Machine& machine, Duration duration);
-  /// The ledger's notices may go too. The job is then launched anew, with --resume.
+  /// The registrations in the ledger may be lost too. The job is then launched anew, with --resume.
   void cut_all_power(Duration duration);
   /// All machines but one are away until `duration` after the start timeout.
   void start_late(const Machine& punctual, Duration duration);

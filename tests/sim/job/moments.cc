@@ -22,16 +22,28 @@ std::optional<Moment> moment_of(const wire::Request& request) {
 std::optional<Moment> moment_of(const wire::LedgerRecord& before, const wire::LedgerRecord& after) {
   if (after.commit_epoch() != before.commit_epoch()) return Moment::commit;
   if (after.state() == before.state()) return std::nullopt;
-  if (after.state() == wire::LedgerRecord::OPEN) return Moment::raise;
-  return after.state() == wire::LedgerRecord::RUNNING ? Moment::close : Moment::end;
+  if (after.state() == wire::LedgerRecord::OPEN) return Moment::view_change_start;
+  return after.state() == wire::LedgerRecord::RUNNING ? Moment::view_change_finish : Moment::end;
 }
 
 }  // namespace
 
 const char* name_of(Moment moment) {
-  constexpr const char* kNames[] = {"ping",  "claim",   "recall",   "write",   "fetch",
-                                    "drain", "prepare", "commit",   "confirm", "raise",
-                                    "close", "muster",  "snapshot", "repair",  "end"};
+  constexpr const char* kNames[] = {"ping",
+                                    "claim",
+                                    "recall",
+                                    "write",
+                                    "fetch",
+                                    "drain",
+                                    "prepare",
+                                    "commit",
+                                    "confirm",
+                                    "view_change_start",
+                                    "view_change_finish",
+                                    "block_report",
+                                    "snapshot",
+                                    "repair",
+                                    "end"};
   return kNames[static_cast<int>(moment)];
 }
 
@@ -60,7 +72,8 @@ void Moments::on_swap(const wire::LedgerRecord& before) {
   const std::optional<Moment> moment = moment_of(before, cluster_.oracle.ledger());
   if (!moment || !is_due(*moment)) return;
   Machine* root = &cluster_.machines.front();
-  const wire::LedgerRecord& listing = *moment == Moment::close ? cluster_.oracle.ledger() : before;
+  const wire::LedgerRecord& listing =
+      *moment == Moment::view_change_finish ? cluster_.oracle.ledger() : before;
   if (!listing.members().empty()) {
     const wire::Identity& identity =
         listing.identities(static_cast<int>(listing.members(0).worker()) - 1);

@@ -16,8 +16,8 @@ enum class Moment {
   prepare,
   commit,
   confirm,
-  raise,
-  close,
+  view_change_start,
+  view_change_finish,
   block_report,
   snapshot,
   repair,
@@ -34,8 +34,8 @@ class Moments {
   explicit Moments(Cluster& cluster);
 
   /// Runs `action` once, outside any process, when `skip` such moments have passed and the next one
-  /// comes. At a step of the ledger, nobody has heard of it yet. It replaces any earlier extent
-  /// request.
+  /// comes. At a step of the ledger, nobody has heard of it yet. It replaces any action that is
+  /// still waiting.
   void at(Moment moment, uint64_t skip, Action action);
   void cancel() { action_ = nullptr; }
   /// Whether an action is still waiting for its moment.

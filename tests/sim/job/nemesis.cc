@@ -65,8 +65,8 @@ Moment Nemesis::draw_moment() {
   using enum Moment;
   if (left_ == 1 && random_.percent(10)) return end;
   if (recovery_is_due_ && random_.percent(75)) {
-    return random_.pick(
-        {raise, close, close, block_report, block_report, snapshot, repair, repair, prepare});
+    return random_.pick({view_change_start, view_change_finish, view_change_finish, block_report,
+                         block_report, snapshot, repair, repair, prepare});
   }
   return random_.pick(
       {ping, claim, recall, write, fetch, drain, prepare, prepare, commit, confirm});

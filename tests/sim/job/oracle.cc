@@ -99,7 +99,7 @@ void for_each_block(const wire::Array& array, Range range,
   }
 }
 
-bool Oracle::monitoring(const wire::LedgerRecord& record) {
+bool Oracle::observe(const wire::LedgerRecord& record) {
   const wire::LedgerRecord before = std::exchange(ledger_, record);
   if (before.run() != 0 && record.run() != before.run() && !may_begin_anew(before, record)) {
     report_.fail("the job lost its run id");

@@ -76,13 +76,14 @@ struct ClaimRecord {
   State state = State::pending;
 };
 
-/// Whatever breaks a promise goes to the report. Drafts and claims last as long as the oracle.
+/// Whatever breaks a promise goes to the report. Each Uncommitted and ClaimRecord that the oracle
+/// returns lasts as long as the oracle.
 class Oracle {
  public:
   explicit Oracle(Report& report) : report_(report), commits_(1) {}
 
   /// Call it at each swap. True if that was a commit.
-  bool monitoring(const wire::LedgerRecord& record);
+  bool observe(const wire::LedgerRecord& record);
   /// Call it with the first record of a ledger that was made from the disks. That may undo the last
   /// commit, if no program has been told of it.
   void observe_reopening(const wire::LedgerRecord& record);
@@ -98,7 +99,7 @@ class Oracle {
 
   Uncommitted& begin(uint64_t incarnation, Stamp stamp, const std::string& worker);
 
-  /// Promise 2: the block as this draft's program must see it.
+  /// Promise 2: the block as the program that made these uncommitted writes must see it.
   std::string_view expected(const Uncommitted& uncommitted, BlockId block) const;
   void wrote(Uncommitted& uncommitted, BlockId block, uint32_t offset,
              std::string_view bytes) const;
@@ -108,7 +109,7 @@ class Oracle {
   void granted(ClaimRecord& claim);
   void refused(ClaimRecord& claim);
 
-  /// Whether any worker has tried to write the array in the draft's attempt.
+  /// Whether any worker has tried to write the array in the attempt of `uncommitted`.
   bool is_claimed(const Uncommitted& uncommitted, ArrayId array) const;
 
   /// Promise 4: a program was told that its attempt will never commit.

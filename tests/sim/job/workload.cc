@@ -328,7 +328,8 @@ Task<> Workload::write_strided(const wire::Array& array) {
   }
 }
 
-/// Single records at random in a stretch, so that it is lent. The workers' stretches may overlap.
+/// Single records at random in a stretch, so that the arbiter grants the stretch ahead. The
+/// workers' stretches may overlap.
 Task<> Workload::write_clustered(const wire::Array& array) {
   constexpr uint64_t kStretch = 24;
   const uint64_t first = scramble(hot_spot_) % array.size() + random_.below(12) * kStretch / 2;

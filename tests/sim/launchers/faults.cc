@@ -223,23 +223,24 @@ class Faults {
 
   /// Some members miss commits, and one forgets them. Together they are a majority, and must not go
   /// on without the members that remember, which are away.
-  void leave_only_absent_witnesses() {
-    Names witnesses = shuffled(voters());
-    const std::string forgetful = witnesses.back();
-    const Names lagging(witnesses.begin(), witnesses.begin() + (std::ssize(witnesses) - 1) / 2);
-    witnesses = Names(witnesses.begin() + std::ssize(lagging), witnesses.end() - 1);
+  void lose_the_voters_that_remember() {
+    Names remembering = shuffled(voters());
+    const std::string forgetful = remembering.back();
+    const Names lagging(remembering.begin(),
+                        remembering.begin() + (std::ssize(remembering) - 1) / 2);
+    remembering = Names(remembering.begin() + std::ssize(lagging), remembering.end() - 1);
     if (random_.percent(50)) hosts_.stop_launcher(forgetful);
     const Folder snapshot = random_.percent(80) ? folder(forgetful) : Folder();
     become_whole();
     for (const std::string& host : lagging) isolate(host);
-    // Otherwise spare hosts would be given members, and would be witnesses too.
+    // Otherwise spare hosts would be given members, and would remember the commits too.
     for (const std::string& host : machines_)
       hosts_.at(host).is_cut_from_etcd = !folder(host).has_member;
     goes_on();
     world_.run_for(1s);
     hosts_.crash(forgetful);
     folder(forgetful) = snapshot;
-    for (const std::string& host : witnesses)
+    for (const std::string& host : remembering)
       random_.percent(50) ? hosts_.pause(host) : hosts_.crash(host);
     if (random_.percent(50)) crash(lagging);
     hosts_.heal_cuts();
@@ -551,7 +552,7 @@ class Faults {
                                         EA_FAULT(wipe_a_disk, 3),
                                         EA_FAULT(wipe_a_disk_twice, 3),
                                         EA_FAULT(restore_an_old_disk, 3),
-                                        EA_FAULT(leave_only_absent_witnesses, 3),
+                                        EA_FAULT(lose_the_voters_that_remember, 3),
                                         EA_FAULT(lose_machines_for_good, 4),
                                         EA_FAULT(lose_three_leaders, 6),
                                         EA_FAULT(pause_a_voter_and_lose_another, 4),

@@ -202,7 +202,8 @@ TEST(Placer, ReadersAddOnlyAFewMachinesThatShareDataHoweverManyEpochsPass) {
   const Layout layout(map, roster, 2);
   sim::World world(1);
   std::vector<ExtentId> held;
-  // One epoch, which names every machine from `first` on. Returns the strangers that got a backup.
+  // One epoch, which names every machine from `first` on. Returns the workers that got a backup
+  // although their machines are not partners of this one.
   const auto name_readers = [&](int first) {
     Placer placer(world.new_loop(), layout, worker(1),
                   {[] { return 1'000'000; }, [] { return false; }, [&] { return held; }});
@@ -210,14 +211,14 @@ TEST(Placer, ReadersAddOnlyAFewMachinesThatShareDataHoweverManyEpochsPass) {
     for (int number = first; number <= kMachines; ++number) {
       chosen.push_back(placer.choose(WorkerId::none, worker(number)));
     }
-    std::set<WorkerId> strangers;
+    std::set<WorkerId> non_partners;
     for (const Placement placement : chosen) {
       map.set(held.emplace_back(ExtentId{held.size()}), placement);
       if (!roster.partner_machines(0)[roster.member(placement.backup).machine]) {
-        strangers.insert(placement.backup);
+        non_partners.insert(placement.backup);
       }
     }
-    return strangers;
+    return non_partners;
   };
   const std::set<WorkerId> first = name_readers(2);
   EXPECT_EQ(first.size(), Placer::kMaxExtraMachines);

@@ -116,7 +116,7 @@ TEST_F(LedgerFiles, AnOlderCopyOfTheFolderIsAnErrorForWhoeverSawTheNewer) {
   EXPECT_THROW(ledger_.read(0), std::runtime_error);
 }
 
-TEST_F(LedgerFiles, ATornNoticeIsLeftOut) {
+TEST_F(LedgerFiles, ATornRegistrationIsLeftOut) {
   ledger_.post("whole", "kept");
   ledger_.post("torn", "lost");
   fs::resize_file(path_ / "notices/@torn", 0);

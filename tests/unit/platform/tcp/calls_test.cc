@@ -88,13 +88,13 @@ TEST_P(CallsTest, OnASlowLinkRepliesWaitForEachOtherButOnlySoManyAndSoLong) {
 TEST_P(CallsTest, OnASlowLinkABurstOfWritesIsReadToItsEnd) {
   TcpOptions slow = options();
   slow.reply_hold = std::chrono::milliseconds(1);
-  TestWorker holder(slow);
-  holder.serve();
-  holder.use_pool(2, kHugeBytes);
-  client.start(holder.address, TrafficClass::write, "hold", "open all along");
-  // This one can't arrive in one piece, so the holder pauses between its reads.
+  TestWorker receiver(slow);
+  receiver.serve();
+  receiver.use_pool(2, kHugeBytes);
+  client.start(receiver.address, TrafficClass::write, "hold", "open all along");
+  // This one can't arrive in one piece, so the receiver pauses between its reads.
   const std::string payload = pattern(kHugeBytes);
-  EXPECT_TRUE(client.call(holder.address, TrafficClass::write, "", payload).payload == payload);
+  EXPECT_TRUE(client.call(receiver.address, TrafficClass::write, "", payload).payload == payload);
 }
 
 TEST_P(CallsTest, AReplyLandsInItsSpaceOrFailsAloneIfItDoesNotFit) {

@@ -93,7 +93,7 @@ TEST_F(ExtentTableTest, OnlyATableThatComesBackToItsRecordsBorrowsFromTheCache) 
   EXPECT_GT(context.counters[Counter::claim_sweeps], sweeps);
 }
 
-// A record shrinks when its loan ends.
+// A record shrinks when its lock-ahead ends.
 TEST_F(ExtentTableTest, WhoeverWaitsForASweepGoesOnIfItIsNotNeededAfterAll) {
   make_table(16 << 10);
   put(ExtentId{1}, "known");

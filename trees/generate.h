@@ -25,13 +25,14 @@ Distribution parse_distribution(std::string_view name);
 /// are equal and add up to 1, and G is 1. Thread-safe.
 ///
 /// Clustered points move in random directions, in one time step about three times as far as their
-/// 8th neighbour is away. So every region has to be sorted again, and yet stays as clustered.
+/// 8th neighbour is away. So every region has to be sorted again after a step, and yet stays as
+/// clustered as it was.
 class Generator {
  public:
   Generator(Distribution distribution, std::uint64_t count, std::uint64_t seed);
 
   std::uint64_t count() const { return count_; }
-  /// The points with the ids from `first_id` on.
+  /// Generates the points whose ids start at `first_id`.
   void fill(std::uint64_t first_id, std::span<Point> points) const;
 
  private:
@@ -53,8 +54,9 @@ class Generator {
   Distribution distribution_;
   std::uint64_t count_;
   std::uint64_t seed_;
-  std::vector<Sphere> spheres_;      // Each halo, followed by its subhalos.
-  std::vector<double> halo_limits_;  // The share of the halos' mass up to and including each.
+  std::vector<Sphere> spheres_;  // Each halo, followed by its subhalos.
+  // For each halo, the cumulative share of the mass of all halos.
+  std::vector<double> halo_limits_;
 };
 
 }  // namespace epocharray::trees

@@ -27,24 +27,26 @@ struct LoadedPoints {
 /// than once for some points.
 using PointSource = std::function<void(std::uint64_t first, std::span<Point> points)>;
 
-/// What else a load may know of its source.
+/// Optional information about the source of a load.
 struct PointOrigin {
   std::string name = "the input";  ///< For messages.
   /// Throws if the source has changed. Each worker calls it after its last read of a phase.
   std::function<void()> check_unchanged = [] {};
-  /// For a source that is faster at many single points than at one after another. `rows` ascend.
+  /// Optional. Fetches scattered rows in one call, for a source that does that faster than one call
+  /// for each row. `rows` ascend.
   std::function<void(std::span<const std::uint64_t> rows, std::span<Point> points)> pick = nullptr;
-  /// As in Layout.
+  /// The number of input rows that were left out. It is copied into the Layout.
   std::uint64_t skipped_rows = 0;
 };
 
 /// Reads a sample of the source, cuts space into buckets by it, and then stores every point once,
-/// in arrays whose names start with `name`. If a coordinate is not usable, it drops those again and
-/// throws UnusableRow with the first such row. In a periodic `space` the positions are wrapped.
+/// in arrays whose names start with `name`. If a coordinate is not usable, it drops those arrays
+/// again and throws UnusableRow with the first such row. In a periodic `space` the positions are
+/// wrapped.
 LoadedPoints load_points(Job& job, const std::string& name, std::uint64_t count,
                          const PointSource& source, const PointOrigin& origin = {},
                          const Space& space = {});
-/// The same from a set, which is consumed.
+/// Loads the points of a set in the same way, and consumes the set.
 LoadedPoints load_points(Job& job, const PointSet& set);
 
 }  // namespace epocharray::trees

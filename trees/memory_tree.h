@@ -10,8 +10,8 @@ namespace epocharray::trees {
 /// It has its own sorted copy of the points. Any number of threads may read it.
 class MemoryTree : public TreeReader {
  public:
-  /// No leaf but a lone root gets fewer than `min_leaf_points`, which is at most half of the
-  /// shape's. The points must lie within the `space`.
+  /// Every leaf gets at least `min_leaf_points`, unless it is the root. That number must be at most
+  /// half of `shape.leaf_points`. The points must lie within the `space`.
   MemoryTree(std::span<const Point> points, const TreeShape& shape,
              std::uint32_t min_leaf_points = 1, const Space& space = {});
 

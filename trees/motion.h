@@ -16,10 +16,11 @@ struct Motion {
   double migrant_share = 0;
 };
 
-/// A step would have given some points coordinates that are not usable. The old velocities of the
-/// others are gone by then, so their step is complete, and no point is lost: `motion` can be used
-/// like any other, or dropped. In it the refused points have their old velocities and results, and
-/// have either not moved, or drifted with those.
+/// Thrown if a step would have given some points coordinates that are not usable. By then the old
+/// velocities of all other points have been overwritten, so the step is completed for those, and no
+/// point is lost: `motion` can be used like any other Motion, or dropped. The refused points keep
+/// their old velocities and results. Each has either not moved, or has drifted with its old
+/// velocity.
 class RefusedStep : public UnusableRow {
  public:
   RefusedStep(const UnusableRow& cause, Motion motion)
@@ -32,12 +33,13 @@ class RefusedStep : public UnusableRow {
 
 /// A point of a batch that is to be kicked.
 struct ActivePoint {
-  std::uint32_t place;  ///< In the batch's `points`.
-  PointState state;     ///< It starts as the present one.
+  std::uint32_t place;  ///< The point's index in the batch's `points`.
+  PointState state;     ///< Starts as the point's present state.
 };
 
 /// Gives the active points their new velocities, and any results. Every point of the tree is active
-/// in exactly one batch. It may also be in one more, where it must be ignored.
+/// in exactly one batch. A point may also appear in a second batch without being active there, and
+/// the kick must then ignore it.
 using Kick = std::function<void(const Batch& batch, std::span<ActivePoint> active)>;
 
 /// What will be done with a Motion.
@@ -53,16 +55,16 @@ struct Step {
   std::uint32_t filled_bytes = 0;
 };
 
-/// A pass in which every point gets a new velocity, and drifts with it, around the box if
-/// space is periodic. It consumes the tree: from
-/// its start only the nodes and the SourcePoints can be read, and those until the Motion is used.
-/// Throws RefusedStep if a point would get a coordinate that is not usable.
+/// A pass in which every point gets a new velocity, and drifts with it, around the box if space is
+/// periodic. The pass consumes the tree. Once it has started, only the tree's nodes and
+/// SourcePoints can be read, and only until the Motion is rebuilt, settled or dropped. Throws
+/// RefusedStep if a point would get a coordinate that is not usable.
 Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, const Step& step,
                       const Kick& kick);
 
 /// Completes the tree of the moved points.
 Tree rebuild(Job& job, const Motion& motion);
-/// Returns the moved points, in their old order. The step must have been made for that.
+/// Returns the moved points, in their old order. The step must have been made with `Then::settle`.
 PointSet settle(Job& job, const Motion& motion);
 /// Drops the points instead.
 void drop(const Motion& motion);

@@ -13,7 +13,7 @@ namespace epocharray::trees {
 struct Node {
   Box box;                     ///< Tight around the points.
   Range points;                ///< Empty only in the root of a tree without points.
-  std::uint64_t children = 0;  ///< The index of the first; the second follows it. 0 in a leaf.
+  std::uint64_t children = 0;  ///< The first child's index; the second follows. 0 in a leaf.
   std::uint64_t min_id = ~std::uint64_t{0};  ///< Lets a search prune among coincident points.
 
   bool is_leaf() const { return children == 0; }
@@ -59,16 +59,17 @@ class TreeReader {
   virtual ~TreeReader() = default;
 
   virtual const Space& space() const = 0;
-  /// 0 if there are no summaries, or if this reader was told to leave them out.
+  /// 0 if there are no summaries, or if this reader was told to skip the summaries.
   virtual std::size_t summary_bytes() const = 0;
   /// Copies consecutive nodes and their summaries.
   virtual void read_nodes(std::uint64_t first, std::span<Node> nodes, std::byte* summaries) = 0;
-  /// Both are valid until the next call of either. The first moves half as many bytes.
+  /// The result of either call is valid until the next call of either. `read_sources` moves about
+  /// half as many bytes.
   virtual std::span<const SourcePoint> read_sources(const Node& leaf) = 0;
   virtual std::span<const Point> read_points(const Node& leaf) = 0;
   /// Whether the node's children, or a leaf's points, can be read without waiting.
   virtual bool has_contents(const Node& node) = 0;
-  /// The same; and if they can't, this starts to fetch them.
+  /// Like `has_contents`, but also starts to fetch the contents if they are not cached.
   virtual bool request_contents(const Node& node) = 0;
 };
 

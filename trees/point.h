@@ -40,9 +40,9 @@ struct Point {
 };
 static_assert(sizeof(Point) == 64);
 
-/// A product that is rounded before anything is added to it. A compiler that may use fused
-/// multiply-adds would otherwise round once only, and a user's code would differ from the
-/// library's.
+/// A product that is rounded before anything is added to it. Otherwise a compiler could fuse the
+/// multiplication with the addition and round only once, and a user's code would get other results
+/// than the library's.
 inline double rounded_product(double a, double b) {
   double product = a * b;
 #if defined(__x86_64__) && (defined(__FMA__) || defined(__FMA4__) || defined(__AVX512F__))

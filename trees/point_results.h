@@ -19,18 +19,19 @@ class PointResults {
   static_assert(std::is_trivially_copyable_v<T>, "results are copied as bytes");
 
  public:
-  /// Collective. It serves one sweep over that tree.
+  /// Collective. The object serves one sweep over `tree`.
   PointResults(Job& job, const Tree& tree, const Destination& destination)
       : output_(job, destination, tree.layout.points,
                 columns_of_record(record_type<T>(), sizeof(T))),
         by_row_(job, "_results." + destination.name, tree, sizeof(T)) {}
 
-  /// In the sweep, once for every batch.
+  /// Call it inside the sweep, once for every batch.
   void set(const Batch& batch, std::span<const T> results) const {
     by_row_.add(batch, std::as_bytes(results));
   }
 
-  /// Collective, with what the sweep returned. The tree may have been dropped by now.
+  /// Collective. Writes the output. `results` is what the sweep returned. The tree may have been
+  /// dropped by now.
   void write(const PassResults& results) {
     by_row_.finish(results);
     output_.write_rows(by_row_, [](const std::byte* record, std::byte* row) {

@@ -70,7 +70,7 @@ class Space {
     });
   }
 
-  /// The same, but never less.
+  /// Never less than squared_distance() of a point in `a` and a point in `b`, rounding included.
   double squared_span(const Box& a, const Box& b) const {
     return sum_of_squares([&](int axis) {
       const double length = lengths_[axis];
@@ -78,7 +78,7 @@ class Space {
     });
   }
 
-  /// False if all pairs of their points are as far apart as they would be in open space.
+  /// False if every pair of a point in `a` and a point in `b` is as far apart as in open space.
   bool may_wrap(const Box& a, const Box& b) const {
     if (!periodic()) return false;
     unsigned wraps = 0;

@@ -15,23 +15,23 @@ struct Batch {
       0;  ///< The index of points[0] in the tree's array, if they are consecutive.
   std::span<const Point> points;
   /// The tree, cut down to these points: the queries of a Traversal. Ranges index `points`. The
-  /// first and the last leaf may have lost points, and then have loose groups.
+  /// first and the last leaf may have lost points, and their groups (node.h) are then less compact.
   std::span<const Node> nodes;
   /// The points of the next few batches that this thread expects: in this item, and in the next.
   std::array<Range, 2> upcoming{};
-  /// Only in a step can a batch have points that are not consecutive. Then this has the index of
-  /// each.
+  /// Empty if the points are consecutive in the tree. Otherwise, which happens only in a step, the
+  /// index in the tree of each point.
   std::span<const std::uint64_t> indices = {};
-  /// Such a batch that this thread will be given soon, if there is one.
+  /// The next batch of non-consecutive points that this thread will be given, or null.
   const Batch* upcoming_scattered = nullptr;
 
   /// Where the points of a sweep's batch lie in the tree.
   Range range() const { return {first, first + points.size()}; }
 };
 
-/// Called from many threads, and again after an abort. Phase::thread_index() tells them apart. It
-/// must hold no checkout when it returns, since a sync may come between any two batches. It runs in
-/// Phase::overlap_saves.
+/// Called from many threads, and again after an abort. Phase::thread_index() tells the threads
+/// apart. The body must hold no checkout when it returns, since a sync may come between any two
+/// batches. It runs in Phase::overlap_saves.
 using BatchBody = std::function<void(const Batch& batch)>;
 
 /// Runs `body` on every batch, near its data, and saves the work every few seconds. Collective.
@@ -45,7 +45,8 @@ struct SweepItem {
   std::function<void(const BatchBody& body)> for_each_batch;
 };
 
-/// The same, for a sweep that has something to do for each item, such as writing to a Shuffle.
+/// Like `sweep`, for a body that has something to do once for each item, such as writing to a
+/// Shuffle.
 PassResults sweep_items(Job& job, const std::string& name, const Tree& tree,
                         const std::function<void(const SweepItem& item)>& body,
                         std::uint64_t batch_points = Batch::kMaxPoints);
@@ -66,12 +67,13 @@ class StoredTreeReader : public TreeReader {
   void release() { leaf_.release(); }
 
  private:
-  /// Calls `test(array, range)` for each part of the contents. True if all calls are.
+  /// Calls `test(array, range)` for each range that holds the node's children or points. Returns
+  /// whether every call returned true.
   bool all_contents(const Node& node, auto test) const;
 
   const Tree& tree_;
   std::size_t summary_bytes_;
-  bool reads_states_ = false;  // Once it has, it fetches those of the leaves too.
+  bool reads_states_ = false;  // After the first `read_points`, requests fetch states too.
   Checkout<const SourcePoint> leaf_;
   std::vector<SourcePoint> straddling_leaf_;
   std::vector<Point> whole_points_;

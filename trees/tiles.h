@@ -20,7 +20,7 @@ inline double weight_of(const Point& point) { return std::bit_cast<double>(point
 struct alignas(64) Tile {
   static constexpr std::uint32_t kPoints = kGroupPoints;
 
-  double position[3][kPoints];  ///< NaN beyond `size`, which is near to nothing.
+  double position[3][kPoints];  ///< Padded with NaN, which fails every distance test.
   double weight[kPoints];       ///< Only after TiledLeaf::add_weights.
   Box box;
   std::uint32_t size;
@@ -33,12 +33,13 @@ using TileSet = std::uint64_t;
 using PointMask = std::uint16_t;
 static_assert(kMaxTiles <= 64 && Tile::kPoints == 16);
 
-/// Calls `visit` with the place of each bit that is set.
+/// Calls `visit` with the index of each bit that is set.
 inline void for_each_bit(std::uint64_t bits, auto visit) {
   for (; bits != 0; bits &= bits - 1) visit(static_cast<std::uint32_t>(std::countr_zero(bits)));
 }
 
-/// Point i of the leaf is point i % 16 of tile i / 16. It reuses its memory.
+/// A leaf's points as tiles: point i of the leaf is point i % 16 of tile i / 16. `assign` reuses
+/// the object's memory.
 class TiledLeaf {
  public:
   /// The boxes of some tiles, side by side.
@@ -49,7 +50,7 @@ class TiledLeaf {
 
   void assign(std::span<const Point> points);
   void assign(std::span<const SourcePoint> points);
-  /// With the same points.
+  /// `points` must be those that `assign` was given.
   void add_weights(std::span<const Point> points);
 
   std::size_t size() const { return size_; }
@@ -67,10 +68,11 @@ class TiledLeaf {
   Box box_;
 };
 
-/// The leaves that a rule has met lately, by their index in one tree. Not thread-safe.
+/// The leaves that a rule has used recently, by their index in one tree. Not thread-safe.
 using TileCache = LeafCache<TiledLeaf, 61>;
 
-/// All distances here are squared, and are exactly those of its Space. Thread-safe.
+/// Distance tests on tiles. All distances are squared, and equal exactly those that the given Space
+/// computes. Thread-safe.
 class TileKernels {
  public:
   /// Space::squared_gap and Space::squared_span from one box to each tile of a leaf.
@@ -81,7 +83,7 @@ class TileKernels {
   using Masks = std::array<PointMask, Tile::kPoints>;
   struct Sum {
     std::int64_t pairs = 0;
-    double weight = 0;  ///< Of a pair, the product of its points' weights.
+    double weight = 0;  ///< The sum over pairs of the product of their weights.
   };
 
   static std::unique_ptr<const TileKernels> make(const Space& space,
@@ -90,14 +92,15 @@ class TileKernels {
 
   /// The tiles that may have a point within `limit` of one in `box`.
   virtual TileSet tiles_near(const Box& box, const TiledLeaf& leaf, double limit) const = 0;
-  /// The same, with the bounds of all.
+  /// The same, and also stores the bounds of every tile in `bounds`.
   virtual TileSet tiles_near(const Box& box, const TiledLeaf& leaf, double limit,
                              Bounds& bounds) const = 0;
   /// The points that are at most `limit` from the box.
   virtual PointMask points_near(const Tile& tile, const Box& box, double limit) const = 0;
   /// For each point of `a`, those of `b` that are at most `limit` away.
   virtual Masks points_near(const Tile& a, const Tile& b, double limit) const = 0;
-  /// For each limit, the pairs that are at most that far apart. The first sums no weights.
+  /// For each limit, counts the pairs that are at most that far apart. `weigh_within` also sums
+  /// their weights.
   virtual void count_within(const Tile& a, const Tile& b, std::span<const double> limits,
                             Sum* sums) const = 0;
   virtual void weigh_within(const Tile& a, const Tile& b, std::span<const double> limits,
@@ -119,7 +122,8 @@ class TileKernels {
 inline PointMask points_with_any(const TileKernels::Masks& masks) {
   constexpr std::uint64_t kLow = 0x7fff'7fff'7fff'7fff, kGather = 0x0000'2000'4000'8001;
   unsigned any = 0;
-  // Four masks at a time: the top bit of each that is not 0 is set, and a product collects those.
+  // Four masks at a time: set the top bit of each mask that is not 0, and then gather those four
+  // bits with one multiplication.
   for (int shift = 0; const auto four : std::bit_cast<std::array<std::uint64_t, 4>>(masks)) {
     any |= ((((four & kLow) + kLow) | four) & ~kLow) * kGather >> 60 << shift;
     shift += 4;

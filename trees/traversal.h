@@ -11,12 +11,12 @@ namespace epocharray::trees {
 /// A rule's answer for a pair of a query node and a source node.
 enum class Verdict {
   done,         ///< The rule has dealt with the pair: pruned it, or used the source's summary.
-  open_source,  ///< Go on with the source's children; or, for a leaf, `base_case` its points.
+  open_source,  ///< Go on with the source's children; for a source leaf, call `base_case`.
   open_query,   ///< Go on with the query's children. For a query leaf it means open_source.
 };
 
-/// What most rules answer for a pair that they can't settle. With it, only leaves are asked to
-/// meet.
+/// What most rules answer for a pair that they can't prune. With this answer, `base_case` is only
+/// called for pairs of leaves.
 inline Verdict open_the_larger(const Node& query, const Node& source) {
   const bool is_larger = source.box.squared_diagonal() > query.box.squared_diagonal();
   return is_larger && !source.is_leaf() ? Verdict::open_source : Verdict::open_query;
@@ -29,15 +29,15 @@ concept HasBaseCase =
     };
 
 /// Every pair of a query point and a source point is covered by exactly one `done` or one
-/// `base_case`. `query` is an index into the query tree's nodes. The pairs come in no promised
-/// order: one whose blocks are still in flight is put off, and then scored again, so only `done`
-/// may have effects.
+/// `base_case`. `query` is an index into the query tree's nodes. The order of the pairs is
+/// unspecified. A pair whose blocks are still in flight is put off and scored again later, so
+/// `score` may have side effects only when it returns `done`.
 ///
 /// `base_case` takes a span of Points, or of SourcePoints if those will do: they are half as many
 /// bytes to fetch, and they can be read during a step.
 ///
-/// That holds in a periodic box too. A rule that measures with the tree's Space, and so between
-/// nearest images, is right in both kinds of space and for any radius.
+/// In a periodic box too, each pair of points is covered once. So a rule that measures with the
+/// tree's Space, which uses nearest images, is right in both kinds of space and for any radius.
 ///
 /// A rule may also have:
 ///   double priority(query, source)  at a query leaf, sources with lower values go first;
@@ -77,7 +77,7 @@ class Traversal {
 
  private:
   static constexpr std::size_t kMaxWaitingPairs = 1 << 15;
-  /// Of one query leaf in one round, for a rule with `priority`.
+  /// For a rule with `priority`: the most fetches that one query leaf starts in one round.
   static constexpr std::size_t kMaxRequests = 6;
 
   struct Pair {
@@ -88,19 +88,20 @@ class Traversal {
 
   template <class R>
   void take_up(const Pair& pair, R& rule) {
-    // Its fetch has had a whole round of other work to arrive in: now it is worth waiting for.
+    // A requested source has had a whole round of other work in which to arrive. Treat it as
+    // resident, so that the traversal now waits for it.
     pair.source->resident |= pair.requested;
     lists_.assign(1, pair.source);
     visit(pair.query, 0, rule);
   }
 
-  /// Settles `query` against the sources from `lists_[first]` to the end.
+  /// Traverses `query` against the sources from `lists_[first]` to the end.
   template <class R>
   void visit(std::uint32_t query, std::size_t first, R& rule) {
     const std::size_t last = lists_.size();
     const Node& node = queries_[query];
     if (node.is_leaf()) return visit_leaf(query, first, rule);
-    for (std::size_t i = first; i < last; ++i) sift(query, *lists_[i], rule);
+    for (std::size_t i = first; i < last; ++i) visit_source(query, *lists_[i], rule);
     if (lists_.size() > last) {
       visit(node.children, last, rule);
       visit(node.children + 1, last, rule);
@@ -108,9 +109,10 @@ class Traversal {
     lists_.resize(last);
   }
 
-  /// At an inner query node: appends to `lists_` what is left of `source` for its children.
+  /// At an inner query node: scores and opens `source`, and appends to `lists_` the parts of it
+  /// that the query's children must still look at.
   template <class R>
-  void sift(std::uint32_t query, Source& source, R& rule) {
+  void visit_source(std::uint32_t query, Source& source, R& rule) {
     const Verdict verdict = rule.score(query, source);
     if (verdict == Verdict::done) return;
     const bool no_room = !source.node.is_leaf() && !source.children && sources_.full();
@@ -122,8 +124,8 @@ class Traversal {
     }
     if (source.node.is_leaf()) return base_case(query, source, rule);
     Source* children = sources_.children(source);
-    sift(query, children[0], rule);
-    sift(query, children[1], rule);
+    visit_source(query, children[0], rule);
+    visit_source(query, children[1], rule);
   }
 
   /// Not inlined, or its locals would be on the stack once for each level of a deep tree.
@@ -131,14 +133,14 @@ class Traversal {
   [[gnu::noinline]] void visit_leaf(std::uint32_t query, std::size_t first, R& rule) {
     const std::size_t first_waiting = waiting_.size();
     if constexpr (Searches<R>) {
-      // Only the most urgent is moved ahead: that tightens a search's bounds nearly as well as a
-      // sort would.
-      const auto most_urgent = std::ranges::min_element(
+      // Only the source with the best priority is moved to the front. That tightens a search's
+      // bounds nearly as well as a full sort would.
+      const auto best = std::ranges::min_element(
           lists_.begin() + first, lists_.end(), {},
           [&](const Source* source) { return rule.priority(query, *source); });
-      descend(query, **most_urgent, rule);
+      descend(query, **best, rule);
       for (auto it = lists_.begin() + first; it != lists_.end(); ++it) {
-        if (it != most_urgent) descend(query, **it, rule);
+        if (it != best) descend(query, **it, rule);
       }
     } else {
       for (std::size_t i = first; i < lists_.size(); ++i) descend(query, *lists_[i], rule);
@@ -146,9 +148,9 @@ class Traversal {
     request_from(first_waiting, rule);
   }
 
-  /// Fetches for the pairs that a query leaf has put off. A search does so only now, since what it
-  /// found in the cache rules many of them out; and only for the most urgent, which may rule out
-  /// the rest.
+  /// Starts the fetches for the pairs that a query leaf has put off. A search delays them until
+  /// now, because the neighbours that it has found in cached blocks prune many of those pairs. It
+  /// then fetches only the few with the best priority, which may prune the rest.
   template <class R>
   void request_from(std::size_t first, R& rule) {
     std::size_t count = waiting_.size() - first;
@@ -170,7 +172,7 @@ class Traversal {
     pair.requested = true;
   }
 
-  /// At a query leaf: settles it against all of `source`.
+  /// At a query leaf: traverses all of `source`.
   template <class R>
   void descend(std::uint32_t query, Source& source, R& rule) {
     if (rule.score(query, source) != Verdict::done) open(query, source, rule);
@@ -206,7 +208,8 @@ class Traversal {
     return true;
   }
 
-  /// Refuses once the sources are full, since `source` may then be about to be closed.
+  /// Queues the pair for a later round. Returns false if the queue is full, or if `sources_` is
+  /// over its budget, since `source` may then be closed before that round.
   bool put_off(std::uint32_t query, Source& source) {
     if (waiting_.size() == kMaxWaitingPairs || sources_.full()) return false;
     waiting_.push_back({query, &source});

@@ -20,24 +20,24 @@ struct Tree {
   PointColumns points;  ///< In the order of the leaves.
   NodeArray nodes;
   std::uint64_t node_bytes = 0;  ///< Of the nodes and summaries that are in use.
-  /// Results that supersede those in `points`. Writing them apart saves a rewrite of the points;
-  /// the next rewrite that is due anyway takes them in.
+  /// Results that supersede those in `points`. Keeping them in their own array saves a rewrite of
+  /// the points. The next pass that rewrites the points anyway merges them in.
   std::optional<Array<Neighbourhood>> neighbourhoods;
   /// Lets the next step take one pass. The tree is complete without it.
   std::shared_ptr<const Migration> migration;
 
-  /// A copy of points, with their latest results.
+  /// Copies the points from index `first` on, with their latest results.
   void get(std::uint64_t first, std::span<Point> into) const;
   void prefetch(Range range) const;
   /// Collective. Drops all of its arrays.
   void drop() const;
-  /// The same but for the planes between the buckets, which the next tree takes over.
+  /// Collective. Drops all but the planes between the buckets, which the next tree takes over.
   void drop_all_but_planes() const;
   /// Collective. The next step will take two passes.
   void drop_migration();
 };
 
-/// Throws UsageError unless the points of the one can be compared with those of the other.
+/// Throws UsageError unless both trees are in the same space, so that their points can be compared.
 void check_same_space(const Tree& a, const Tree& b);
 
 /// Sorts the points and builds their tree. Their arrays are consumed.

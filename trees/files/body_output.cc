@@ -16,7 +16,7 @@ namespace {
 
 constexpr char kCopyOfInput[] = "_bodies.input";
 
-/// In a snapshot, one kind may have such a column alone.
+/// In a snapshot, it is enough if one kind of particle has the column.
 void check_kept_columns_exist(const PointDecoder& input) {
   for (const std::string& name : input.kept_columns()) {
     const auto has_it = [&](const auto& table) {
@@ -136,7 +136,8 @@ void BodyOutput::write_snapshot(const RowShuffle& by_row) const {
       first_place += part.columns().size();
     }
   };
-  // A phase that is saved is not run again, so its rows must outlive this host.
+  // A saved phase is not run again, so its rows must be durable before the sync, even if this host
+  // then fails.
   run_pass(job_, {.name = "write the snapshot",
                   .schedule = by_row.schedule(),
                   .body = [&](Phase&, std::uint64_t bucket) { read_bucket(by_row, bucket, take); },

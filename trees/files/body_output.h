@@ -6,7 +6,8 @@
 
 namespace epocharray::trees {
 
-/// In the units of the input, and with its convention for velocities. The mass is a Point's.
+/// A body in the units of the input, and with the input's convention for velocities. Only the mass
+/// is still scaled as in a Point.
 struct Body {
   Position position{};
   Velocity velocity{};
@@ -25,10 +26,11 @@ class BodyOutput {
   /// In a sweep. `bodies` start as copies of the batch's points.
   using Complete = std::function<void(const Batch& batch, std::span<Body> bodies)>;
 
-  /// Collective. `input` must outlive it. `header` starts as `input.header()`; the caller sets its
-  /// time or scale factor, and the box and G that the run has used. A path that can't be written is
-  /// found out here, so a run that doesn't know its last time yet should make one first, and
-  /// abandon it.
+  /// Collective. `input` must outlive this object. For `header`, take `input.header()`, and set its
+  /// time or scale factor, and the box and G that the run has used.
+  ///
+  /// This throws if the path can't be written. So a run that doesn't know its final time yet should
+  /// make a BodyOutput at its start, to test the path, and abandon it.
   BodyOutput(Job& job, const Destination& destination, const PointDecoder& input,
              const TableHeader& header, bool with_forces = false);
   ~BodyOutput();
@@ -36,8 +38,8 @@ class BodyOutput {
   /// Collective. Takes the bodies by a sweep, which leaves the tree as it is, and returns its
   /// results. `complete` may convert the velocities, and add the forces.
   PassResults collect(const Tree& tree, const Complete& complete = nullptr);
-  /// Collective. Writes them, and gives the file its name. It takes half of the cache, so first
-  /// give back what `complete` needed.
+  /// Collective. Writes the bodies, and gives the file its name. It takes half of the cache, so
+  /// first free any memory that `complete` needed.
   void write();
   /// Collective. Removes the partial file.
   void abandon() const;

@@ -17,7 +17,8 @@ using Role = PointDecoder::Role;
 
 constexpr char kIds[] = "ParticleIDs";
 
-/// The names that a later run would take for these quantities, and forces from another time.
+/// Whether an input column must not be copied to the output. Either a later run would mistake it
+/// for the new positions, velocities or masses, or it holds forces from another time.
 bool is_superseded(const std::string& name) {
   static const std::set<std::string> kVectors{"position",   "coordinates",  "velocity",
                                               "velocities", "acceleration", "accelerations"},
@@ -108,7 +109,7 @@ void BodyRows::add_motion(const PointDecoder& input, const TableHeader& header,
 
 void BodyRows::add_forces(const PointDecoder& input, const TableHeader& header,
                           const char* acceleration, const char* potential) {
-  // Comoving forces have factors of a besides.
+  // Comoving forces also have powers of the scale factor, so they get no unit.
   const std::string velocity = header.cosmology ? "" : input.units().velocity;
   add(Value::acceleration,
       {acceleration, "<f8", {3}, product_of_units({{velocity, 2}, {input.units().length, -1}})});

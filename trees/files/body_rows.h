@@ -15,16 +15,16 @@ class BodyRows {
            std::size_t kind);
 
   const Columns& columns() const { return columns_; }
-  /// The rows of the input that it makes.
+  /// The rows of the input for which this object makes output.
   Range rows() const { return rows_; }
-  /// For the header's table of masses. If it is not 0, there is no column for them.
+  /// For the header's table of masses. If it is not 0, the output has no column of masses.
   double common_mass() const { return common_mass_; }
   bool copies_columns() const { return std::ranges::count(wanted_, true) > 0; }
-  /// From now on it copies from that table, which has the same rows and columns.
+  /// From now on, copy from `table`, which has the same rows and columns as the input.
   void copy_from(std::shared_ptr<const TableReader> table) { source_ = std::move(table); }
 
-  /// `bodies` are those of consecutive rows from `first_row` on, which must be among its own.
-  /// `sink` gets them a few megabytes at a time, and counts from its first row.
+  /// `bodies` are those of consecutive rows from `first_row` on, which must lie in `rows()`. `sink`
+  /// gets the output rows a few megabytes at a time, numbered from `rows().begin`.
   void make(std::uint64_t first_row, std::span<const Body> bodies,
             const RowShuffle::Sink& sink) const;
 
@@ -41,7 +41,8 @@ class BodyRows {
   void add_forces(const PointDecoder& input, const TableHeader& header, const char* acceleration,
                   const char* potential);
   void copy(std::size_t index);
-  /// All but those that the points were read from, and those that would be out of date.
+  /// Copies all other columns, except those that the points were read from, and those that would be
+  /// out of date.
   void copy_others(const PointDecoder& input, const std::string& except);
   void fill_column(std::size_t index, std::uint64_t first_row, std::span<const Body> bodies,
                    std::span<const std::byte> source, std::span<std::byte> rows) const;

@@ -30,16 +30,16 @@ Columns with_chosen_units(const TableReader& table, const ColumnChoice& chosen);
 
 /// Fills in `position` or `sky`.
 void choose_coordinates(const TableReader& table, ColumnChoice& chosen);
-/// What the table may have under a name that says too little.
+/// Whether the table may hold velocities, or masses, in a column whose name doesn't show it.
 struct Doubts {
   bool velocity = false, mass = false;
 };
-/// Fills in `velocity` and `mass`, after the coordinates. Bodies are at rest, or have masses of 1,
-/// only if the table has no unused column that could say otherwise.
-/// With `may_doubt` they are so in any case, and the result tells.
+/// Fills in `velocity` and `mass`; call it after `choose_coordinates`. If no column has a usual
+/// name, bodies are taken to be at rest, or to have masses of 1. If an unused column could say
+/// otherwise, this throws instead; with `may_doubt` it reports that in its result.
 Doubts choose_dynamics(const TableReader& table, ColumnChoice& chosen, bool may_doubt = false);
 
-/// The number that was given in place of a column's name, if that is so.
+/// If `name` is not a column but a number, that number.
 std::optional<double> constant_instead_of_column(const TableReader& table, const std::string& name);
 
 /// Whether each row has three numbers there.

@@ -56,7 +56,7 @@ GoodRows::GoodRows(Job& job, const std::string& name, const PointDecoder& decode
   });
 }
 
-/// Returns how many are good.
+/// Sets the bits of a part's good rows, and returns how many there are.
 std::uint64_t GoodRows::mark(std::uint64_t part, std::span<std::uint64_t> words) const {
   std::vector<Point> points(std::min(kPartRows, decoder_.table().rows - part * kPartRows));
   decoder_.read(part * kPartRows, points);

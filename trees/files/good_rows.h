@@ -14,7 +14,7 @@ class GoodRows {
   GoodRows(Job& job, const std::string& name, const PointDecoder& decoder);
 
   std::uint64_t count() const { return offsets_.total(); }
-  /// In a phase: the rows of the good ones from the `first` on.
+  /// In a phase. Fills `rows` with the numbers of the good rows, starting at the `first` good row.
   void find(std::uint64_t first, std::span<std::uint64_t> rows) const;
   /// In a phase, as a PointSource.
   void read(std::uint64_t first, std::span<Point> points) const;
@@ -29,7 +29,7 @@ class GoodRows {
 
   const PointDecoder& decoder_;
   Array<std::uint64_t> bits_;
-  Offsets offsets_;  // Of the good rows of each part.
+  Offsets offsets_;  // How many good rows come before each part.
 };
 
 }  // namespace epocharray::trees

@@ -24,7 +24,7 @@ class ArrayReader : public TableReader {
     this->array = array.name();
   }
   void read(const Wanted&, std::uint64_t first_row, std::span<std::byte> into) const override {
-    // Readers come for a few blocks at a time, and mostly go on from there.
+    // Callers read a few blocks at a time, and usually go on from there.
     const std::uint64_t first = first_row * records_per_row_;
     const std::uint64_t end = first + kReadAheadBlocks * array_.records_per_block();
     array_.prefetch({first, std::min(end, array_.size())});
@@ -44,7 +44,7 @@ class ArrayReader : public TableReader {
   std::uint64_t records_per_row_;
 };
 
-/// Rows that are wider than a block straddle the chunks, and are then read for both.
+/// A row that is wider than a block may straddle two chunks, and is then read for both.
 void copy_chunk(Phase& phase, const TableReader& table, const PointDecoder* decoder,
                 const RawArray& array, Range chunk) {
   const std::uint64_t bytes = row_bytes(table.columns), record_bytes = array.info().record_bytes;

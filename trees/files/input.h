@@ -9,11 +9,12 @@ namespace epocharray::trees {
 
 /// Collective. The store's array of that name if there is one, and otherwise as open_file.
 std::shared_ptr<const TableReader> open_table(Job& job, const std::string& name_or_path);
-/// For a saved tree, the table that it was built from.
+/// The table in an array. If the array is a saved tree, the table that the tree was built from.
 std::shared_ptr<const TableReader> table_of(Job& job, const RawArray& array);
 
-/// An array for such rows. Each is one record; but one that is larger than a block, and a plain
-/// array of numbers, has a record for each number, and the row's shape only in its type.
+/// Describes an array for such rows. Normally each row is one record. But if a row is a plain array
+/// of numbers and is larger than a block, each number is a record, and only the array's type gives
+/// the row's shape.
 ArrayInfo array_for(const Job& job, const std::string& name, std::uint64_t rows,
                     const Columns& columns);
 

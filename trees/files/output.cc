@@ -111,7 +111,8 @@ PassResults OutputTable::fill_file(const Schedule& schedule, const Produce& prod
       writer.write(first_row, rows);
     });
   };
-  // A phase that is saved is not run again, so its rows must outlive this host.
+  // A saved phase is not run again, so its rows must be durable before the sync, even if this host
+  // then fails.
   const auto sync_file = [&](Phase&) { File(partial_->path(), O_WRONLY).sync(); };
   PassResults results = run_pass(
       job_, {.name = kPassName, .schedule = schedule, .body = body, .before_sync = sync_file});
@@ -162,7 +163,7 @@ void OutputTable::copy_from(const TableReader& table) const {
     table.read_all(item * step, rows);
     sink(item * step, rows);
   };
-  // A copy is mostly made to be read next, so it stays in the page cache.
+  // A copy is usually made to be read next, so let it stay in the page cache.
   fill(Schedule::even(ceil_div(rows_, step), 1, kCopyPhases), produce, /*is_direct=*/false);
 }
 

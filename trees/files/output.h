@@ -13,8 +13,9 @@ struct Format;
 namespace epocharray::trees {
 
 struct Destination {
-  std::string name;       ///< A path.
-  bool is_array = false;  ///< Or else an array of the store, which replaces any of that name.
+  std::string name;  ///< A path, or the name of an array.
+  /// Whether it is an array of the store. That replaces any array of the same name.
+  bool is_array = false;
 };
 
 /// Throws UsageError if writing to `output` would replace a file of `input`.
@@ -29,15 +30,15 @@ struct Companion {
   std::uint64_t rows = 0;
   Columns columns;
 };
-/// Where a companion goes, unless the output is an HDF5 file, which has it as a group of that name:
-/// "out.csv" has "out.NAME.csv", and the array "out" has "out.NAME".
+/// Where a companion goes: "out.csv" has "out.NAME.csv", and the array "out" has "out.NAME". An
+/// HDF5 file instead holds its companion as the group NAME.
 Destination companion_of(const Destination& output, const std::string& name);
 
 /// Collective. Throws UsageError if no file can be written there. For an output whose size will be
 /// known only after the work.
 void check_writable(Job& job, const Destination& output);
 
-/// Collective. Whether the file system of `output` has that much room, as far as it tells.
+/// Collective. Whether the file system of `output` has that much room, or doesn't say.
 bool has_room(Job& job, const Destination& output, double bytes);
 
 /// A table that is being written. A file gets its name only when it is whole and durable.
@@ -51,7 +52,7 @@ class OutputTable {
   OutputTable(Job& job, const Destination& destination, std::uint64_t rows, Columns columns,
               TableHeader header = {}, const std::optional<Companion>& companion = std::nullopt);
 
-  /// It must be written before this table is.
+  /// The companion must be written before this table is.
   const OutputTable& companion() const { return *companion_; }
 
   /// Collective. Each of these writes all rows, and then gives the file its name.
@@ -60,7 +61,7 @@ class OutputTable {
   /// `records` are in any order, and start with their row's number, as a uint64. The row itself is
   /// at `row_offset` in each. They are consumed.
   void sort_from(const RawArray& records, std::uint64_t row_offset, const Layout& layout) const;
-  /// `by_row` is finished, and is consumed.
+  /// `by_row` must be finished, and is consumed.
   void write_rows(RowShuffle& by_row, const RowShuffle::Decode& decode) const;
   /// Collective. Removes the partial file.
   void abandon() const;
@@ -81,7 +82,7 @@ class OutputTable {
   TableHeader header_;
   std::optional<PartialFile> partial_;  // None for an array.
   std::shared_ptr<const OutputTable> companion_;
-  bool is_companion_ = false;  // Within a file that is not whole without its main table.
+  bool is_companion_ = false;  // It shares the main table's file, and only that table publishes it.
 };
 
 /// id, position, velocity and mass: the start of a Point. So a PointSet is written in the order of

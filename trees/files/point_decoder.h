@@ -10,15 +10,16 @@ namespace epocharray::trees {
 /// Reads rows as points. A point's id is its row. Thread-safe, once it has been set up.
 class PointDecoder {
  public:
-  /// Whether to read velocities and masses too. Otherwise they are 0 and 1. With `if_clear`,
-  /// either is ignored where `read` would ask the user for its columns: see `doubts`.
+  /// Whether to read velocities and masses too. If they are ignored, they are 0 and 1. `read`
+  /// throws if it is unclear which columns hold them. `if_clear` then ignores the unclear ones
+  /// instead, and records that in `doubts`.
   enum class Dynamics { ignored, read, if_clear };
-  /// Of the decoded numbers. Each is empty if the table doesn't say.
+  /// The units of the decoded numbers. Each is empty if the table doesn't say.
   struct Units {
     std::string length, velocity, mass;
   };
 
-  /// Whether the rows are N x 3 numbers, or have a `position`: points beyond doubt.
+  /// Whether the table certainly holds points: its rows are three numbers, or have a `position`.
   static bool holds_points(const Columns& columns);
   /// Throws UsageError, which says what is missing or in doubt.
   explicit PointDecoder(std::shared_ptr<const TableReader> table, ColumnChoice chosen = {},
@@ -37,7 +38,7 @@ class PointDecoder {
   void skip_bad_rows(OnSkipped on_skipped) { on_skipped_ = std::move(on_skipped); }
 
   const OnSkipped& on_skipped() const { return on_skipped_; }
-  /// The table's columns that it reads for that. None if all bodies have the same value.
+  /// The table's columns that are read for that role. Empty if all bodies have the same value.
   enum class Role { position, velocity, mass };
   std::vector<std::size_t> columns_of(Role role) const;
   const Doubts& doubts() const { return doubts_; }
@@ -51,7 +52,7 @@ class PointDecoder {
   /// As in ColumnChoice.
   const std::vector<std::string>& kept_columns() const { return kept_columns_; }
   const TableReader& table() const { return *table_; }
-  /// The header's, in the unit of the decoded positions. Sky coordinates have none.
+  /// The header's box, in the unit of the decoded positions. Sky coordinates have none.
   std::optional<Position> box() const;
   const Units& units() const { return units_; }
   /// For the user: which columns it reads, and in which units.
@@ -66,7 +67,7 @@ class PointDecoder {
   void read(std::uint64_t first_row, std::span<Point> points) const;
   void decode(std::uint64_t first_row, std::span<const std::byte> rows,
               std::span<Point> points) const;
-  /// For such a row, the end of a sentence that names the column and the value.
+  /// For such a bad row, the end of a sentence that names the column and the value.
   std::string fault_of(std::uint64_t row) const;
 
  private:
@@ -118,7 +119,7 @@ class PointDecoder {
   std::string description_;
 };
 
-/// As load_points. Its error for a bad row also names the column and the value.
+/// Like `load_points` in load.h. The error for a bad row also names the column and the value.
 LoadedPoints load_points(Job& job, const std::string& name, const PointDecoder& decoder);
 
 /// The angle between two points of the unit sphere that are `chord` apart.

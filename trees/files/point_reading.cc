@@ -18,10 +18,10 @@ constexpr double kAngleSlack = 1 + 1e-7;
 /// Few places, since text and compressed files are decoded in large pieces.
 constexpr std::uint64_t kSampledPlaces = 16;
 constexpr std::uint64_t kRowsPerPlace = 64;
-/// If the largest mass of the sample is between these, float32 has room for the others.
+/// If the largest mass of the sample is between these, the masses fit float32 without scaling.
 constexpr double kLeastPlainMass = 1e-25, kMostPlainMass = 1e28;
-/// Otherwise it is brought as near to the square of the points' extent as these allow. Forces
-/// without G are then near 1.
+/// Otherwise the largest mass is scaled as near to the square of the points' extent as these limits
+/// allow. Forces without G are then near 1.
 constexpr double kLeastScaledMass = 1e-15, kMostScaledMass = 1e24;
 
 /// These return what is wrong with a number, or null.
@@ -96,7 +96,7 @@ PointOrigin PointDecoder::origin() const {
           .pick = std::bind_front(&PointDecoder::pick, this)};
 }
 
-/// What is no place on the sky becomes NaN, and so a row that is refused.
+/// Impossible sky coordinates become NaN, so that the row is refused.
 Position PointDecoder::position_in(const std::byte* row) const {
   if (sky_.empty()) return {position_[0].in(row), position_[1].in(row), position_[2].in(row)};
   std::array<double, 3> sky{0, 0, 1};

@@ -10,7 +10,8 @@ namespace {
 
 constexpr std::uint64_t kNumberBytes = sizeof(std::uint64_t);
 constexpr std::uint64_t kPlaceBytes = sizeof(std::uint32_t);
-/// Large buckets have large pieces, but with fewer the threads could not share the work evenly.
+/// Fewer and larger buckets would have larger pieces, but the threads could not share the work
+/// evenly.
 constexpr std::uint64_t kBucketsPerThread = 3;
 /// Everybody waits at the end of a phase, so a short output has only one.
 constexpr std::uint64_t kBucketsPerThreadAndPhase = 4;
@@ -24,8 +25,8 @@ std::uint64_t row_of(const std::byte* record) {
   return row;
 }
 
-/// A bucket takes its records and the place of each, in as much memory as a first sort has. Where
-/// that allows, there are so few buckets that the shuffle takes one level.
+/// The rows of one bucket. A bucket's records and their index must fit in the memory that a first
+/// sort has. Within that limit, the buckets are made so few that the shuffle takes one level.
 std::uint64_t bucket_rows_for(const Job& job, const Layout& layout, std::uint64_t record_bytes) {
   const std::uint64_t bytes = SortPlan(layout, job.block_bytes() / sizeof(Point)).thread_bytes;
   const std::uint64_t fitting = std::max<std::uint64_t>(1, bytes / (record_bytes + kPlaceBytes));
@@ -95,8 +96,8 @@ Router RowShuffle::router() const {
   };
 }
 
-// One thread goes through all batches of an item, in order. If an abort has left it a writer, its
-// next item replaces that.
+// One thread goes through all batches of an item, in order. If an abort has left the thread with an
+// open writer, its next item replaces that writer.
 void RowShuffle::add(Phase& phase, std::uint64_t first, std::span<const std::uint64_t> ids,
                      std::span<const std::byte> results) const {
   const std::uint64_t result_bytes = record_bytes_ - kNumberBytes;

@@ -8,7 +8,8 @@
 namespace epocharray::trees {
 
 /// A shuffle whose buckets are ranges of rows. Each record starts with its row's number, as a
-/// uint64, and there must be exactly one for each row, but for those that the load skipped.
+/// uint64, and there must be exactly one record for each row, except for rows that the load
+/// skipped.
 class RowShuffle {
  public:
   /// Makes a row of the output from a record.
@@ -19,8 +20,8 @@ class RowShuffle {
   /// Collective. For one sweep over the tree, which gives each point a result of that size. A
   /// point's row is its id.
   RowShuffle(Job& job, const std::string& name, const Tree& tree, std::uint32_t result_bytes);
-  /// In the sweep, once for each batch: the results of its points, back to back. They are stored at
-  /// once by their rows, so no array in the tree's order comes between.
+  /// In the sweep, once for each batch: the results of its points, back to back. They go straight
+  /// into the shuffle, without an array in the tree's order in between.
   void add(const Batch& batch, std::span<const std::byte> results) const;
   /// The same in another pass over the tree's items, for the points from the index `first` on.
   void add(Phase& phase, std::uint64_t first, std::span<const std::uint64_t> ids,
@@ -28,13 +29,13 @@ class RowShuffle {
   /// Collective, with what the sweep returned.
   void finish(const PassResults& results);
 
-  /// Collective. From an array of records in any order, which is consumed. It is finished.
+  /// Collective. Shuffles an array of records in any order, and consumes it. Don't call `finish`.
   RowShuffle(Job& job, const RawArray& records, const Layout& layout);
 
-  /// Of the pass that reads the buckets.
+  /// The schedule of the pass that reads the buckets.
   Schedule schedule() const;
-  /// In that pass. Gives the bucket's rows to `sink`, in order and a few megabytes at a time.
-  /// A skipped row is a copy of `missing_row`. Throws UsageError if another has no record, or
+  /// In that pass. Gives the bucket's rows to `sink`, in order and a few megabytes at a time. A
+  /// skipped row is a copy of `missing_row`. Throws UsageError if any other row has no record, or
   /// several.
   void read(std::uint64_t bucket, std::span<const std::byte> missing_row, const Decode& decode,
             const Sink& sink) const;

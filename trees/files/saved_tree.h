@@ -1,8 +1,8 @@
 // Trees that stay in the store, for later runs and commands.
 //
 // A saved tree called NAME is an empty array of that name, whose attribute NAME:tree tells where
-// the tree's own arrays are. Beside those lies a copy of the table that it was built from. So
-// whatever takes a table takes a saved tree too, with all of its columns, and a search skips the
+// the tree's own arrays are. Beside those arrays lies a copy of the table that it was built from.
+// So whatever takes a table takes a saved tree too, with all of its columns, and a search skips the
 // build.
 #pragma once
 
@@ -12,7 +12,7 @@
 
 namespace epocharray::trees {
 
-/// What the user said when the tree was built. Later commands take it for their defaults.
+/// What the user said when the tree was built. Later commands use it as their defaults.
 struct TreeRecipe {
   ColumnChoice columns;
   std::vector<double> box;
@@ -26,15 +26,15 @@ std::optional<TreeRecipe> saved_recipe(const Job& job, const std::string& name);
 /// The name of the array with the table, if `name` is a saved tree; and otherwise `name`.
 std::string array_with_rows(const Job& job, const std::string& name);
 
-/// Collective. Give it to `load_points`, for a tree that is to be saved as `name`. Throws
-/// UsageError if the store has an array of that name.
+/// Collective. For a tree that is to be saved as `name`, returns the name to give to `load_points`.
+/// Throws UsageError if the store has an array called `name`.
 std::string prepare_to_save(Job& job, const std::string& name);
 /// Collective. `table` is what the tree was loaded from. The name appears when all is in place.
 void save_tree(Job& job, const std::string& name, const Tree& tree,
                const std::shared_ptr<const TableReader>& table, const TreeRecipe& recipe = {});
 
-/// Collective: a small phase. The tree is cut into items for this job's workers, whichever built
-/// it. Sweep over it, but don't drop it or give it to a step, which would consume it.
+/// Collective: a small phase. The tree is cut into items for this job's workers, whichever job
+/// built it. Sweep over it, but don't drop it or give it to a step, which would consume it.
 Tree open_saved_tree(Job& job, const std::string& name);
 
 }  // namespace epocharray::trees

@@ -7,7 +7,7 @@
 namespace epocharray::trees {
 
 inline std::string tree_attribute_of(const std::string& name) { return name + ":tree"; }
-/// With the brackets, no tree's stem starts another's, unless a name has a bracket.
+/// The brackets ensure that no tree's stem is a prefix of another's. Names can't contain ']'.
 inline std::string tree_stem_of(const std::string& name) { return "_tree[" + name + "]"; }
 
 inline std::vector<std::string> tree_parts_of(const Job& job, const std::string& name) {

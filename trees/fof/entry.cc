@@ -18,7 +18,7 @@ Range stretch_of(const Layout& layout, std::uint64_t item) {
   return {first, first + count};
 }
 
-/// Those that are large enough, in a random order.
+/// The groups within the stretch that have at least `min_members`, in a random order.
 std::vector<Entry> groups_among(const Tree& tree, Range stretch, const Settings& settings) {
   std::vector<Point> points(stretch.size());
   tree.get(stretch.begin, points);

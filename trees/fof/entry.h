@@ -1,4 +1,4 @@
-// A group on its way to its place in the catalogue.
+// A group, with the keys by which it is sorted into the catalogue.
 #pragma once
 
 #include "dataflow/shuffle/sorted_records.h"
@@ -8,9 +8,9 @@ namespace epocharray::trees::fof {
 
 struct [[gnu::packed]] alignas(4) Entry {
   Group group;
-  std::uint64_t first_id;  ///< The lowest of the members'.
-  std::uint64_t fragment;  ///< The lowest of the group's.
-  std::uint32_t padding;   ///< Blocks of 72-byte records are compressed, and of 68-byte ones not.
+  std::uint64_t first_id;  ///< The lowest id among its members.
+  std::uint64_t fragment;  ///< The lowest of its fragments.
+  std::uint32_t padding;   ///< Blocks of 72-byte records compress; 68-byte ones don't.
 
   /// The order of the catalogue, without a branch.
   friend bool operator<(const Entry& a, const Entry& b) {
@@ -19,15 +19,15 @@ struct [[gnu::packed]] alignas(4) Entry {
   static void sort(std::span<Entry> entries);
 };
 
-/// Collective. For the SortedRecords of the entries, from the groups in a short stretch of each
-/// item.
+/// Collective. Returns splitters for the SortedRecords of the entries. They are estimated from the
+/// groups in a short stretch of each item.
 Array<Entry> estimate_splitters(Job& job, const std::string& name, const Tree& tree,
                                 const Settings& settings);
 
-/// Of a group, or of some of its points.
+/// Sums over a group, or over some of its points.
 struct Sums {
-  /// A point's weight is its mass plus this, so that a group without mass has a centre too. It is
-  /// lost in the rounding of any float32 but 0.
+  /// A point's weight is its mass plus this, so that a group without mass has a centre too. Added
+  /// to any float32 mass but 0, it is lost in the rounding.
   static constexpr double kLeastWeight = 0x1p-300;
 
   std::uint64_t members = 0;
@@ -35,7 +35,7 @@ struct Sums {
   double weight = 0;
   Position moment{}, momentum{};
 
-  /// Fills `into` with those of each label.
+  /// Fills `into` with the sums of each label.
   static void of_labels(std::span<const Point> points, std::span<const std::uint16_t> labels,
                         std::vector<Sums>& into);
   void add(const Sums& other);

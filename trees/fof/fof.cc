@@ -10,11 +10,11 @@ namespace {
 constexpr char kLargest[] = "fof.largest";
 /// Whole pages of each column, for a sink that writes a file.
 constexpr std::uint64_t kGroupsPerSink = 1 << 15;
-/// The sorted entries take the other part.
+/// The shuffle of the numbers gets a quarter of the memory. The sorted entries take the rest.
 constexpr std::uint64_t kMemoryOverRun = 4;
 constexpr std::uint64_t kFewBuckets = 64;
 
-/// On its way back to the item that has the group's lowest fragment.
+/// A group's number, on its way back to the item that has the group's lowest fragment.
 struct Number {
   std::uint64_t fragment, number;
 };

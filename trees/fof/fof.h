@@ -17,16 +17,16 @@ struct Settings {
   std::uint64_t min_members = 1;
 };
 
-/// A row of the catalogue. The means are weighted by mass, unless the group has none. It is packed,
-/// so no reference may be bound to a member.
+/// A row of the catalogue. The means are weighted by mass, unless the group has no mass. It is
+/// packed, so no reference may be bound to a member.
 struct [[gnu::packed]] alignas(4) Group {
   static constexpr char kRecordType[] =
       "[('members', '<i8'), ('mass', '<f8'), ('centre', '<f8', (3,)), ('velocity', '<f4', (3,))]";
 
   std::uint64_t members;
   double mass;
-  /// A group that crosses a face of a periodic box is put together first. Along an axis on which it
-  /// reaches all the way round, this is the mean of the coordinates as they are.
+  /// A group that crosses a face of a periodic box is unwrapped first. Along an axis on which it
+  /// reaches all the way round, this is the mean of the wrapped coordinates.
   double centre[3];
   float velocity[3];
 };
@@ -45,19 +45,20 @@ class Groups {
 
   std::uint64_t size() const;
 
-  /// The groups get their numbers in a pass that also gives out the catalogue, so that this can go
-  /// straight to a file. Each item calls `list`, and `finish` is collective.
+  /// The caller runs the pass that numbers the groups. That pass also yields the catalogue, which
+  /// can thus go straight to a file. Run it with `schedule`, call `list` in each item, and then
+  /// call `finish`, which is collective.
   Schedule schedule() const;
   void list(Phase& phase, std::uint64_t item, const Sink& sink) const;
   void finish(const PassResults& results);
   /// Collective. Runs that pass, into an array of that name.
   Array<Group> store_catalogue(const std::string& name);
 
-  /// After that pass. The members of group 0, or 0 if there is none.
+  /// After that pass. The number of members of group 0, or 0 if there are no groups.
   std::uint64_t largest() const;
   /// In a later phase, on any thread. The group of each of these points of the tree.
   std::vector<std::int64_t> numbers_of(Range points) const;
-  /// Collective. As a sweep, but it reads only the ids. Within an item, the points come in order.
+  /// Collective. Like a sweep, but it reads only the ids. Within an item, the points come in order.
   using PointVisit =
       std::function<void(Phase& phase, std::uint64_t first, std::span<const std::uint64_t> ids,
                          std::span<const std::int64_t> numbers)>;

@@ -8,8 +8,8 @@ namespace {
 
 /// Larger parts have less surface, but take more memory beside the cache: 200 bytes a point.
 constexpr std::uint64_t kPartPoints = 1 << 15;
-/// Clustered points have about one link to another part for a hundred of them. This is a bound for
-/// an item's points together, and room that is not used costs nothing.
+/// A bound on the mean number of links for each point of an item. Clustered points have about one
+/// link to another part for every hundred points, but room that is not used costs nothing.
 constexpr std::uint64_t kMostLinksPerPoint = 32;
 
 }  // namespace
@@ -100,7 +100,8 @@ Fragments::Fragments(Job& job, const std::string& name, const Tree& tree, const 
   entries.finish(results);
 }
 
-/// The sweep could not know the labels of other parts, so a link ends at the index of a point.
+/// The sweep could not know the labels of other parts, so its links end at the index of a point.
+/// This replaces each such index by the point's fragment.
 void Fragments::name_the_fragments(std::span<Components::Edge> links) const {
   std::vector<std::uint64_t> points;
   for (const Components::Edge& link : links) points.push_back(link.b);

@@ -16,23 +16,23 @@ namespace epocharray::trees::fof {
 /// A copy refers to the same arrays.
 class Fragments {
  public:
-  /// Those of some points of one part.
+  /// The fragments of some points of one part.
   struct Part {
     std::uint64_t start;                ///< The fragment with the label 0.
     std::vector<std::uint16_t> labels;  ///< For each point.
-    /// For each label up to the highest of those: its group's lowest fragment, or
-    /// Components::kAlone if it is a whole group.
+    /// For each label up to the highest in `labels`: the lowest fragment of its group, or
+    /// Components::kAlone if the fragment is a whole group.
     std::vector<std::uint64_t> roots;
   };
 
-  /// Collective: one sweep, and passes over far less. It sends the groups to `entries`, from twice
-  /// as many items as the layout has, and finishes that.
+  /// Collective: one sweep, and some passes over far less data. It sends the groups to `entries`,
+  /// and finishes that sort. `entries` must expect twice as many items as the layout has.
   Fragments(Job& job, const std::string& name, const Tree& tree, const Settings& settings,
             SortedRecords<Entry>& entries);
 
   /// A power of two.
   std::uint64_t part_points() const { return part_points_; }
-  /// The points' ids, in the tree's order: a third as many bytes to read as the tree's own.
+  /// The points' ids, in the tree's order. Reading them here takes a fraction of the bytes.
   const Array<std::uint64_t>& ids() const { return ids_; }
   /// Starts to fetch the ids, and what `read` needs.
   void prefetch(Range points) const;

@@ -73,7 +73,8 @@ Verdict Linker::score_later(std::uint32_t query, const Node& source) {
 }
 
 // The points of a source that is narrower than the link are all friends. Each of them is joined to
-// the first when its own part has its turn, so one link to that point stands for all.
+// the source's first point when its own part is processed. So one link to that first point stands
+// for all.
 Verdict Linker::score_clique(std::uint32_t query, const Node& source) {
   const Member first = clique_around(source).member, label = sole_labels_[query];
   if (label == kSeveral) return open_the_larger(nodes_[query], source);
@@ -85,7 +86,7 @@ Verdict Linker::score_clique(std::uint32_t query, const Node& source) {
   return Verdict::done;
 }
 
-/// The widest one, which a traversal comes to first.
+/// The widest clique that contains the source. A traversal comes to that one first.
 Linker::Clique& Linker::clique_around(const Node& source) {
   const auto around = cliques_.lower_bound(source.points.end);
   if (around != cliques_.end() && around->second.first_point <= source.points.begin)
@@ -121,7 +122,7 @@ void Linker::base_case(std::uint32_t query, const Source& source,
   });
 }
 
-/// A leaf that comes back to the cache gets the members that it had.
+/// A leaf that was evicted from `neighbours_` and comes back gets the same members as before.
 void Linker::find_members(Neighbour& neighbour, const Source& leaf) {
   if (leaf.node.box.squared_diagonal() <= limit_) {
     neighbour.sole = clique_around(leaf.node).member;

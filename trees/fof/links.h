@@ -11,15 +11,16 @@
 namespace epocharray::trees::fof {
 
 struct PartLinks {
-  /// From a fragment to the index of a point. They are enough to join each of the part's points to
-  /// its friends in earlier parts, and to those across a face. None follows from the others.
+  /// Each link leads from a fragment to the index of a point. They are enough to join each of the
+  /// part's points to its friends in earlier parts, and to its friends across a face of the box. No
+  /// link is implied by the others.
   std::vector<Components::Edge> links;
   /// For each label. False only if the fragment is a whole group.
   std::vector<std::uint8_t> may_go_on;
 };
 
-/// A rule. Later parts will find their links to this one themselves, so of those it reads only the
-/// nodes. Not thread-safe: keep one for each thread.
+/// The rule that finds a part's links. Later parts will find their links to this part themselves,
+/// so it reads only their nodes. Not thread-safe: keep one for each thread.
 class Linker {
  public:
   Linker(const Space& space, double link);
@@ -33,11 +34,13 @@ class Linker {
   void base_case(std::uint32_t query, const Source& source, std::span<const SourcePoint> points);
 
  private:
-  /// A number in `sets_`: a label, or after those one for a point that a link may end at.
+  /// An element of `sets_`. The first ones are the part's labels. Each later one stands for a point
+  /// that a link may end at.
   using Member = std::uint32_t;
   static constexpr Member kSeveral = ~Member{0};
 
-  /// A leaf of the source tree. Once it has a link, each of its own groups gets a member.
+  /// A leaf of the source tree. When the first link to it is found, each friends-of-friends group
+  /// within the leaf gets a Member.
   struct Neighbour {
     std::optional<std::uint64_t> index;
     TiledLeaf tiles;
@@ -45,7 +48,7 @@ class Linker {
     Member sole = kSeveral;
   };
 
-  /// A source that is narrower than the link.
+  /// A source node that is narrower than the linking length, so that all its points are friends.
   struct Clique {
     std::uint64_t first_point;
     Member member;
@@ -69,7 +72,8 @@ class Linker {
   Range own_;
   std::span<const Node> nodes_;
   const LocalGroups* local_ = nullptr;
-  std::vector<Member> sole_labels_;  // For each of `nodes_`, that of all its points, or kSeveral.
+  // For each of `nodes_`, the label that all its points have, or kSeveral.
+  std::vector<Member> sole_labels_;
   DisjointSets sets_;
   std::vector<std::uint64_t> points_;                        // Of the members after the labels.
   std::unordered_map<std::uint64_t, Member> first_members_;  // Of leaves, by their index.

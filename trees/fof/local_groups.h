@@ -6,27 +6,28 @@
 
 namespace epocharray::trees::fof {
 
-/// It works up the tree, and skips two nodes or tiles once each is known to be connected and they
-/// are in one group. So a dense core costs less for each point than the outskirts do.
+/// Works up the tree from the leaves. It skips a pair of nodes or tiles once each of the two is
+/// known to be connected and both are in one group. So a dense core costs less for each point than
+/// the outskirts do.
 ///
 /// Not thread-safe. Keep one for each thread, since it reuses its memory.
 class LocalGroups {
  public:
   explicit LocalGroups(double link, InstructionSet set = instruction_sets().back());
 
-  /// `nodes` are the tree of at most 65,536 points. Returns each point's group, until the next
-  /// call. The groups are numbered from 0, in the order of their first points.
+  /// `nodes` are the tree of at most 65,536 points. Returns each point's group; the result is valid
+  /// until the next call. The groups are numbered from 0, in the order of their first points.
   std::span<const std::uint16_t> find(std::span<const Node> nodes, std::span<const Point> points);
   /// The same for one leaf.
   std::span<const std::uint16_t> find(const TiledLeaf& leaf);
 
-  /// Of the last call.
+  /// The results of the last `find`.
   std::span<const std::uint16_t> labels() const { return labels_; }
   std::uint32_t groups() const { return groups_; }
   const TiledLeaf& tiles_of(std::uint64_t leaf) const { return tiled_[leaves_[leaf].tiles]; }
 
  private:
-  /// What the links within one tile make of it.
+  /// The groups that the links within one tile form.
   struct TileGroups {
     std::uint32_t first_point;
     bool is_connected;

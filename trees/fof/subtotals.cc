@@ -8,11 +8,12 @@ namespace {
 
 constexpr int kSlabs = 64;
 constexpr std::uint64_t kSubtotalsPerRead = 1 << 13;
-/// There are mostly few subtotals, and the sweep needs the cache.
+/// The shuffle gets an eighth of the memory: subtotals are usually few, and the sweep needs the
+/// cache.
 constexpr std::uint64_t kMemoryOverRun = 8;
 
-/// The slabs to move up by a length, so that the group lies together: those below its widest gap.
-/// None if that gap is the one around the faces, or if there is no gap.
+/// The slabs that must move up by one box length to unwrap a group: those below its widest gap.
+/// None must if that gap lies across the faces, or if there is no gap.
 std::uint64_t slabs_to_move(std::uint64_t occupied) {
   int widest = std::countr_zero(occupied) + std::countl_zero(occupied);
   std::uint64_t below = 0;
@@ -25,7 +26,7 @@ std::uint64_t slabs_to_move(std::uint64_t occupied) {
   return below;
 }
 
-/// Gives `visit` a span of some at a time.
+/// Reads an item's subtotals, and passes them to `visit` some at a time.
 void read_subtotals(const Shuffle& subtotals, std::uint64_t item, auto visit) {
   std::vector<Subtotal> some;
   for (Range left{0, subtotals.size_of(item)}; !left.empty(); left.begin += some.size()) {
@@ -36,7 +37,9 @@ void read_subtotals(const Shuffle& subtotals, std::uint64_t item, auto visit) {
   }
 }
 
-/// A group that fills the box thus sends a few subtotals from each item, and not all its fragments.
+/// Sends each subtotal to its group's root. Those with the same root and slabs are added up first,
+/// so a group that fills the box sends a few subtotals from each item, and not one for each
+/// fragment.
 void send_to_roots(const Shuffle& subtotals, std::uint64_t item, const Components& components,
                    Shuffle::Writer writer) {
   read_subtotals(subtotals, item, [&](std::span<const Subtotal> some) {

@@ -10,8 +10,8 @@ namespace epocharray::trees::fof {
 using Slabs = std::array<std::uint64_t, 3>;
 Slabs slabs_of(const Box& box, const Space& space);
 
-/// One fragment, or several of a group that occupy the same slabs. No fragment crosses a face, so a
-/// subtotal lies on one side of any gap in its group.
+/// The sums of one fragment, or of several fragments of one group that occupy the same slabs. No
+/// fragment crosses a face, so a subtotal lies on one side of any gap in its group.
 struct Subtotal {
   std::uint64_t fragment;
   Slabs slabs;
@@ -22,9 +22,9 @@ struct Subtotal {
 /// fragment.
 Shuffle shuffle_for_subtotals(Job& job, const std::string& name, Layout layout);
 
-/// Collective: two passes. Consumes `subtotals`, which is finished. Each item joins those of the
-/// groups whose roots it has, and gives them to `writer(phase, item)`. Returns the results of that
-/// pass.
+/// Collective: two passes. Consumes `subtotals`, which must be finished. Each item adds up the
+/// subtotals of the groups whose roots it has, and gives the sums to `writer(phase, item)`. Returns
+/// the results of that second pass.
 PassResults join_subtotals(Job& job, const std::string& name, const Tree& tree,
                            const Shuffle& subtotals, const Components& components,
                            const std::function<EntryWriter(Phase&, std::uint64_t)>& writer);

@@ -11,8 +11,8 @@ namespace {
 /// One light point far from the others can give a cell any skew.
 constexpr float kMostSkew = 10;
 
-/// The higher moments of a ball of points average out; those of a needle or a sheet don't. Those
-/// two measures are 1 for their shapes, and fall off steeply.
+/// The higher moments of a ball of points average out, but those of a needle or a sheet don't.
+/// `needle` and `sheet` are 1 for those shapes, and fall off steeply for others.
 float shape_penalty(const float* moments, float trace) {
   const float xx = moments[kMoment<0, 0>], yy = moments[kMoment<1, 1>], zz = moments[kMoment<2, 2>];
   const float xy = moments[kMoment<0, 1>], xz = moments[kMoment<0, 2>], yz = moments[kMoment<1, 2>];

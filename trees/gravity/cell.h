@@ -17,8 +17,9 @@ inline constexpr std::uint64_t kRegionPoints = 2800;
 /// A distance between two float32 positions is trusted down to this share of their magnitude.
 inline constexpr float kResolution = 0x1p-11f;
 
-/// Radii count for this much more wherever they are subtracted from a distance, which the
-/// processor's square root gives to 12 bits. Else a point on a cell's rim could seem to be outside.
+/// A radius is multiplied by this wherever it is subtracted from a distance, because the
+/// processor's square root gives the distance to only 12 bits. Otherwise a point on a cell's rim
+/// could seem to be outside the cell.
 inline constexpr float kRimMargin = 1 + 0x1p-10f;
 
 /// What lengths and masses are multiplied by inside the solver. The tree gets a radius of about
@@ -29,11 +30,11 @@ struct Units {
   double per_mass = 1 / mass;
 };
 
-/// Points, relative to their cell's centre. Spare lanes are massless copies of the last.
+/// Points, relative to their cell's centre. Unused lanes are massless copies of the last.
 struct alignas(64) Group {
   float position[3][kLanes];
   float mass[kLanes];
-  int first_place;   ///< Of its points in their leaf.
+  int first_place;   ///< The index of its first point in the leaf.
   float resolution;  ///< Rounding has spoiled distances shorter than this.
   bool unit_masses;  ///< Every lane has a mass of exactly 1, as in any set of equal masses.
   /// Only if there are several kinds: the place of each point in its leaf.
@@ -44,28 +45,28 @@ struct Cell {
   double centre[3];
   float radius;
   float mass;
-  /// The root of the mass, and more for a thin shape: scales the error estimate.
+  /// Scales the error estimate: the square root of the mass, times a penalty for thin shapes.
   float error_coefficient;
   float spread;               ///< The rms distance of the mass from the centre.
-  std::uint16_t leaf_points;  ///< How many it holds, or 0 if it is above the leaves.
+  std::uint16_t leaf_points;  ///< Its number of points, or 0 if it is above the leaves.
   bool divisible;             ///< Opening it would give smaller cells.
   bool stored;                ///< It is a node of the stored tree.
-  /// It is a region, and what lies around it has been prefetched.
+  /// The cell is a region, and the cells around it have been prefetched.
   mutable bool neighbours_requested;
   std::uint8_t kind;  ///< Each kind has a tree of cells to itself, over the same nodes.
   mutable std::uint64_t last_use;  ///< By the clock of its CellCache.
   mutable const Cell* children;    ///< Two in a row. Null until opened, and for a group.
-  const Group* group;              ///< Null unless it is one.
+  const Group* group;              ///< Null unless the cell is a group.
   const Node* node;                ///< Its own, or that of the leaf that it is part of.
-  /// With the factors that fields.h would otherwise apply in every interaction: the second moments
-  /// times 3, and the third times -15 / 2.
+  /// The moments, times the factors that fields.h would otherwise apply in every interaction: the
+  /// second moments times 3, and the third times -15 / 2.
   float weighted[kMoments];
   float trace;            ///< Of the second moments.
   float third_traces[3];  ///< Times 3 / 2.
 
   bool is_leaf() const { return stored && leaf_points > 0; }
 
-  /// Sets what follows from the mass, the radius, `group` and these.
+  /// Sets the members that follow from the mass, the radius, `group` and the moments.
   void complete(const float* moments);
 };
 
@@ -79,8 +80,8 @@ struct Cell {
   }
 }
 
-/// How many groups a leaf is cut into. A cell has two children or none, so the second may be
-/// empty.
+/// How many groups a leaf is cut into. It is at least two, since a cell has two children or none.
+/// So the second group may be empty.
 constexpr int groups_for(int points) { return std::max(2, (points + kLanes - 1) / kLanes); }
 
 /// Makes the cells below `leaf` from its points: 2 x groups_for() - 2 of them, of which the first

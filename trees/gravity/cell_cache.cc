@@ -31,7 +31,7 @@ void require_storable_forces(const Multipole& whole, double softening) {
   if (whole.mass / reach / reach * (whole.radius / reach) >= kWeakestPull) return;
   throw UsageError(fmt::format(
       "a mass of {:.3g} within {:.3g} gives accelerations too small for float32: choose other "
-      "units, and look for stray points",
+      "units, and look for outliers",
       whole.mass, reach));
 }
 
@@ -40,13 +40,13 @@ void require_resolvable(const Multipole& cell, const Units& units, double soften
     return;
   throw UsageError(fmt::format(
       "the points within {:.3g} of ({:.6g}) are too close for a set that is {:.0e} across: "
-      "distances may span 18 orders of magnitude. Remove stray points, or raise the softening",
+      "distances may span 18 orders of magnitude. Remove outliers, or raise the softening",
       cell.radius, fmt::join(cell.centre, ", "), std::ldexp(2 / units.length, kTreeRadiusLog2)));
 }
 
 Cell cell_from(const Node& node, const Part& part, int kind, const Units& units) {
   const Multipole& multipole = part.multipole;
-  // A part without points passes for a leaf of one massless point, which nothing opens.
+  // A part without points is treated as a leaf of one massless point, which nothing opens.
   const std::uint64_t leaf_points = part.points == 0 ? 1 : node.is_leaf() ? part.points : 0;
   Cell cell{.radius = static_cast<float>(multipole.radius * units.length),
             .mass = static_cast<float>(multipole.mass * units.mass),
@@ -59,7 +59,8 @@ Cell cell_from(const Node& node, const Part& part, int kind, const Units& units)
   return cell;
 }
 
-/// The faces of a box cut a clump into as many as eight cells. Their errors all point the same way.
+/// The faces of a periodic box cut a clump into as many as eight cells, whose errors all point the
+/// same way. So cells at a face get a larger error coefficient.
 void allow_for_faces(const Lattice& lattice, std::span<Cell> cells) {
   for (Cell& cell : cells) {
     if (cell.spread > tuning::kWidestCutClump * lattice.longest()) continue;
@@ -81,7 +82,7 @@ void note_kind(int kind, std::span<const SourcePoint> points, std::span<Cell> ce
 }  // namespace
 
 std::size_t CellCache::memory_bytes() {
-  // With room for the paths of lone walks, and for the slots that a pool leaves unused.
+  // Leave room for the paths of PointWalks, and for the slots that a pool leaves unused.
   static_assert(kNodeBytes / sizeof(NodeSlot) > kRoom.nodes * 17 / 16);
   static_assert(kLeafBytes / sizeof(LeafSlot) > kRoom.leaves * 17 / 16);
   return kNodeBytes + kLeafBytes;
@@ -143,7 +144,7 @@ void CellCache::close(const Cell& cell) {
   nodes_.release(children);
 }
 
-/// Both kinds read before they take a slot, since the reader may throw.
+/// For leaves and nodes alike, read before taking a slot, since the reader may throw.
 const Cell* CellCache::load_children(const Cell& cell) {
   if (cell.is_leaf()) return cell.children = expand(cell);
   Node nodes[2];

@@ -12,7 +12,7 @@
 
 namespace epocharray::trees::gravity {
 
-/// So many cells above the leaves, and so many leaves.
+/// A count of cells above the leaves, and of leaves.
 struct CellCounts {
   std::size_t nodes = 0;
   std::size_t leaves = 0;
@@ -21,7 +21,8 @@ struct CellCounts {
 /// Reads nodes and points through a TreeReader when a cell is first opened. Not thread-safe.
 ///
 /// Opening a cell may close the least recently used ones. So that pointers stay valid, the cache
-/// pins every cell that is opened: until the end of the call, or only until the next `pin_` call.
+/// pins every cell that is opened. A *call* is the work between one `start` and the next. A cell is
+/// pinned either for the whole call, or briefly: until the next `pin_briefly` or `pin_for_call`.
 class CellCache {
  public:
   /// If more are pinned at once, some may have to go on the heap.
@@ -36,10 +37,11 @@ class CellCache {
 
   /// Begins a call, which unpins all cells. Returns the root of each kind.
   std::span<const Cell> start();
-  /// These unpin what was pinned briefly, and say for how long the cells opened next are pinned.
+  /// Both unpin the cells that were pinned briefly, and set for how long the next cells are pinned.
   void pin_briefly() { pin_until(++now_); }
   void pin_for_call() { pin_until(++now_ | kEndOfCall); }
-  /// The cells that are pinned in the present way. That does not depend on what was open before.
+  /// How many cells are pinned in the current mode (briefly, or for the call). The count does not
+  /// depend on which cells were open before.
   const CellCounts& pinned() const { return pinned_[pinned_until_ != now_]; }
   std::size_t overflow_bytes() const { return nodes_.overflow_bytes() + leaves_.overflow_bytes(); }
 
@@ -59,7 +61,7 @@ class CellCache {
     cell.last_use = std::max(cell.last_use, pinned_until_);
     return cell.children ? cell.children : load_children(cell);
   }
-  /// Calls `visit` for each of them, and pins them only meanwhile.
+  /// Calls `visit` for each child, and pins the children only meanwhile.
   void for_each_child(const Cell& cell, const auto& visit) {
     const absl::Cleanup unpin = [&, last_use = std::exchange(cell.last_use, UINT64_MAX)] {
       cell.last_use = std::max(last_use, now_ - 1);
@@ -82,10 +84,10 @@ class CellCache {
     return can_open ? open(cell) : nullptr;
   }
   /// Whether `open` would return without waiting.
-  bool is_at_hand(const Cell& cell) { return cell.children || reader_.has_contents(*cell.node); }
+  bool is_resident(const Cell& cell) { return cell.children || reader_.has_contents(*cell.node); }
   /// Starts to fetch what opening a stored cell will need.
   void fetch(const Cell& cell) { reader_.request_contents(*cell.node); }
-  /// The same for a leaf, unless it is open, or has been asked for or used lately.
+  /// Like `fetch`, for a leaf. Does nothing if the leaf is open, or was requested or used recently.
   void request(const Cell& leaf) {
     if (leaf.children || leaf.last_use + kCallsBetweenRequests * kTicksPerCall > now_) return;
     leaf.last_use = now_;
@@ -95,7 +97,7 @@ class CellCache {
  private:
   static constexpr std::uint64_t kTicksPerCall = 1 << 26;
   static constexpr std::uint64_t kEndOfCall = kTicksPerCall - 1;
-  /// A batch of a step takes about six, with the hints for later ones.
+  /// One batch of a step makes about six calls, counting those that prefetch for later batches.
   static constexpr std::uint64_t kCallsBetweenRequests = 16;
 
   struct NodeSlot {
@@ -132,7 +134,8 @@ class CellCache {
   SlotPool<LeafSlot> leaves_;
   Node root_nodes_[Settings::kMostLengths];
   std::vector<Cell> roots_;
-  /// A cell is pinned while its last use is not before now. None was used later than its parent.
+  /// A cell is pinned while its `last_use` is at least `now_`. No cell's is later than its
+  /// parent's.
   std::uint64_t now_ = kCallsBetweenRequests * kTicksPerCall;
   std::uint64_t pinned_until_ = now_;
   CellCounts pinned_[2];  // Briefly, and for the call.

@@ -1,4 +1,4 @@
-// Direct summation in float64, to check the solver against. It shares no code with it.
+// Direct summation in float64, to check the solver against. The two share no code.
 #pragma once
 
 #include <span>

@@ -56,7 +56,7 @@ void add(Sums sums, double mass, Pair pair, const Position& toward) {
   sums[3] -= mass * pair.depth;
 }
 
-/// With this `alpha` only nearest images are within reach. It is 0 in open space.
+/// `alpha` is chosen so that only nearest images are within reach. It is 0 in open space.
 void add_nearest_images(const Point& probe, std::span<const Point> sources,
                         const Settings& settings, const Space& space, double alpha, Sums sums) {
   const double own_length = length_of(probe, settings);

@@ -1,5 +1,5 @@
-// Direct summation in float64 for any settings and space, to check the solver against. It shares no
-// code with it. For one Plummer length in open space, DirectSum is many times faster.
+// Direct summation in float64 for any settings and space, to check the solver against. The two
+// share no code. For one Plummer length in open space, DirectSum is many times faster.
 #pragma once
 
 #include <span>

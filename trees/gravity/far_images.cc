@@ -35,7 +35,7 @@ void add_scaled(Row& sum, double factor, const Row& row) {
 /// The sum over the points of one kind of their masses times each product of polynomials.
 class Moments {
  public:
-  /// Cells of up to `largest_cell` count by their multipoles.
+  /// A cell whose radius is at most `largest_cell` is represented by its multipole.
   Moments(TreeReader& tree, const Kinds& kinds, int kind, const Units& units, const Position& scale,
           int size, double largest_cell)
       : tree_(tree),
@@ -92,7 +92,8 @@ class Moments {
     return cell.mass == 0 || cell.radius * units_.length <= largest_cell_;
   }
 
-  /// Each term of a Taylor series about the cell's centre, but for the moment that it goes with.
+  /// The terms of a Taylor series about the cell's centre, each without the moment that multiplies
+  /// it.
   Derivatives derivatives(const Multipole& cell, int axis) const {
     const double x = cell.centre[axis] * units_.length * scale_[axis] - 1;
     const double step = -cell.radius * units_.length * scale_[axis];
@@ -148,7 +149,7 @@ double near_sum(double t, double x, double length, int near) {
   return sum;
 }
 
-/// The same over all images. Where that converges slowly, its Fourier series does fast.
+/// The same over all images. Where that sum converges slowly, its Fourier series converges fast.
 double whole_sum(double t, double x, double length) {
   if (t * length > 2) return near_sum(t, x, length, 3);
   double sum = 1;
@@ -192,7 +193,7 @@ class Interpolation {
 };
 
 /// Adds `weight` times `moments`, with one symmetric matrix applied along each axis. The matrices
-/// join only degrees of like parity.
+/// couple only degrees of the same parity.
 void add_product(const Matrix (&factors)[3], double weight, const Series& moments, Series& sum) {
   const int size = moments.size;
   for (int from_x = 0; from_x < size; ++from_x) {
@@ -227,8 +228,8 @@ void integrate(double first_panel, double end, auto add) {
 void add_potential(const Series& moments, const Lattice& lattice, double softening,
                    Series& potential) {
   const Interpolation interpolation(moments.size);
-  // Below the first panel's end, the sum over all images is the background; beyond the last
-  // panel's, it is the sum over the near ones.
+  // For t below `first_panel`, the sum over all images equals the background. For t beyond `end`,
+  // it equals the sum over the near images.
   const double first_panel = 0.6 / lattice.longest(), end = 8 * first_panel;
   double background = 0;
   integrate(first_panel, end, [&](double t, double weight) {

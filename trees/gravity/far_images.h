@@ -11,7 +11,7 @@ namespace epocharray::trees::gravity {
 /// A periodic box, in the solver's units.
 struct Lattice {
   Position lengths;
-  std::array<int, 3> near;  ///< The walk meets the images from -near to near along each axis.
+  std::array<int, 3> near;  ///< The walk visits images -near to near on each axis.
 
   double longest() const { return std::ranges::max(lengths); }
   double volume() const { return lengths[0] * lengths[1] * lengths[2]; }
@@ -78,8 +78,8 @@ class FarImages {
 
   int degree_;
   Position scale_;  // Takes a side of the box to a length of 2.
-  /// Of the products of Chebyshev polynomials up to that total degree. The highest come first,
-  /// so that small terms are summed before large ones.
+  /// The coefficients of the products of Chebyshev polynomials up to the total degree `degree_`.
+  /// The highest come first, so that small terms are summed before large ones.
   std::vector<float> coefficients_;
 };
 

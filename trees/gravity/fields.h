@@ -24,7 +24,7 @@ EA_INLINE inline T dot(const T (&a)[3], const T (&b)[3]) {
 template <class T>
 class Sighting {
  public:
-  /// `separation` is the target less the source, and `inverse` is 1 / r.
+  /// `separation` is the target's position minus the source's, and `inverse` is 1 / r.
   EA_INLINE Sighting(const Cell& source, const T (&separation)[3], const T& inverse)
       : source_(source), potential_(source.mass * inverse), angle_(source.radius * inverse) {
     pull = potential_ * inverse;
@@ -94,8 +94,9 @@ class Sighting {
   T radial_;      // Their term in the acceleration along u, over `pull` and the squared angle.
 };
 
-/// The derivatives of one rank, for many sources that count by their mass alone. Only weighted
-/// powers of u are summed for each source; `for_each_term` makes the derivatives of them, once.
+/// The derivatives of one rank, summed over many sources that are treated as point masses. Only
+/// weighted powers of u are summed for each source; `for_each_term` turns those sums into
+/// derivatives, once.
 template <int Rank, class T>
 class PowerSums {
  public:

@@ -8,8 +8,8 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-/// No far image comes closer to the box than this share of its longest side. The polynomial of
-/// FarImages converges the faster, the larger it is.
+/// No far image comes closer to the box than this share of its longest side. The larger this gap,
+/// the faster the polynomial of FarImages converges.
 constexpr double kLeastGap = 0.9;
 
 Lattice lattice_of(const Space& space, const Units& units) {

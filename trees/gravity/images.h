@@ -1,5 +1,5 @@
-// The periodic images of a tree. The walk meets the near ones as it meets the tree itself, and
-// FarImages gives the field of the rest.
+// The periodic images of a tree. The walk visits the near images just as it visits the tree itself,
+// and FarImages gives the field of the rest.
 #pragma once
 
 #include <map>
@@ -20,7 +20,8 @@ class Images {
   /// Where the near images lie. The first is the tree itself.
   std::vector<Position> shifts() const;
   double mean_density() const { return density_; }
-  /// Weaker accelerations get the absolute error that this one would. On a lattice all are 0.
+  /// Weaker accelerations are allowed the same absolute error as this one. Such a floor is needed
+  /// because on a lattice all accelerations are 0.
   double least_acceleration() const { return least_acceleration_; }
 
   /// Good enough for accelerations like those of a clustered box.

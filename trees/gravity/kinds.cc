@@ -14,7 +14,7 @@ void validate_length(double length) {
       fmt::format("the softening must be from 0 to {}, not {}", kMaxCoordinate, length));
 }
 
-/// From id 0 on, and without those that hold no id.
+/// The settings' ranges of ids, starting at id 0, and without the empty ones.
 std::vector<KindSoftening> ranges_of(const Settings& settings) {
   validate_length(settings.softening);
   std::vector<KindSoftening> ranges{{0, settings.softening}};

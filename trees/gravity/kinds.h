@@ -9,7 +9,8 @@
 
 namespace epocharray::trees::gravity {
 
-/// Their numbers depend only on the order of the lengths and limits, so a tree outlasts a change.
+/// The kinds are numbered by the order of their lengths and limits alone. So a tree stays valid
+/// when the limits change, as long as that order does not.
 class Kinds {
  public:
   /// Throws UsageError for lengths that the solver can't work with.
@@ -19,8 +20,8 @@ class Kinds {
   std::span<const double> lengths() const { return lengths_; }
   double largest() const { return std::ranges::max(lengths_); }
 
-  /// Those of a leaf's `sources` that are of one kind, in the order that node.h describes. In place
-  /// of its id, each has its place in the leaf.
+  /// Copies those of a leaf's `sources` that are of one kind, in the order that node.h describes.
+  /// Each copy's id is replaced by the point's index in the leaf.
   void select(std::span<const SourcePoint> sources, int kind, std::vector<SourcePoint>& into) const;
 
   int of(std::uint64_t id) const {

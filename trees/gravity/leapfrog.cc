@@ -11,7 +11,7 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-/// Of dt / a^power.
+/// The integral of dt / a^power.
 double integral(const Expansion& expansion, int power, double scale_factor, double length) {
   const auto integrand = [&](double share) {
     const double a = scale_factor * std::exp(share * length);
@@ -20,12 +20,14 @@ double integral(const Expansion& expansion, int power, double scale_factor, doub
   return length * boost::math::quadrature::gauss<double, 15>::integrate(integrand, 0.0, 1.0);
 }
 
-/// Of a chosen step in ln a, at the default accuracy of steps. While the accelerations are small,
-/// this keeps the error of linear growth near a part in 10,000 for each factor e of expansion.
+/// The longest chosen step in ln a, at the default `step_accuracy`. While the accelerations are
+/// small, this keeps the error of linear growth near a part in 10,000 for each factor e of
+/// expansion.
 constexpr double kLongestComovingStep = 0.03;
-/// A chosen step rests on the forces of one step ago, so it must not lengthen at once.
+/// A chosen step rests on the forces of one step ago, so steps may only lengthen gradually.
 constexpr double kMostGrowthOfSteps = 1.25;
-/// Of a step. A goal that only rounding puts beyond its end does not get another.
+/// If the goal lies beyond the end of a step by at most this share of the step, that is taken for
+/// rounding, and no further step follows.
 constexpr double kRounding = 1e-6;
 
 double softening_of(const Settings& settings, std::uint64_t id) {
@@ -93,7 +95,8 @@ Leapfrog::Step Leapfrog::next_step(const Goal& goal) const {
           expansion->kick(middle, length / 2) / scale};
 }
 
-/// The physical softening is a times the comoving one, and the acceleration 1 / a^2 times.
+/// The physical softening is a times the comoving softening, and the physical acceleration is 1 /
+/// a^2 times the comoving one.
 double Leapfrog::length_for(double steepest) const {
   const double dt = std::sqrt(2 * physics_->step_accuracy / steepest), a = state_.time;
   if (!physics_->expansion) return dt;

@@ -32,15 +32,17 @@ struct Physics {
   double gravitational_constant = 1;
   double mass_scale = 1;  ///< A Point's mass times this is the body's.
   std::optional<Expansion> expansion = std::nullopt;
-  /// With an expansion: a Point's velocity times this is the scale factor times the peculiar one.
+  /// With an expansion: a Point's velocity times this is the scale factor times the peculiar
+  /// velocity.
   double momentum_scale = 1;
 
   double start_time = 0;
   bool runs_backward = false;
-  /// The length of every step, without its sign. If it is 0, the accelerations choose each.
+  /// The length of every step, without its sign. If it is 0, each step is chosen from the
+  /// accelerations.
   double dt = 0;
-  /// A chosen step takes sqrt(2 x this x softening / acceleration), for the point that needs the
-  /// shortest. It is GADGET's criterion, and its ErrTolIntAccuracy.
+  /// A chosen step lasts sqrt(2 x step_accuracy x softening / acceleration), for the point that
+  /// needs the shortest step. This is GADGET's criterion, with its ErrTolIntAccuracy.
   double step_accuracy = 0.025;
 };
 
@@ -55,9 +57,9 @@ struct Goal {
 /// The sums over all points at one time. In a comoving run, velocities are peculiar ones, and
 /// energies are physical.
 struct Totals {
-  std::uint64_t step = 0;  ///< How many have been taken.
+  std::uint64_t step = 0;  ///< How many steps have been taken.
   double time = 0;
-  double dt = 0;  ///< The length of the last of them.
+  double dt = 0;  ///< The length of the last step.
   double kinetic = 0;
   double potential = 0;
   std::array<double, 3> momentum{};
@@ -90,7 +92,7 @@ struct Sums {
 /// before. The const functions are thread-safe.
 class Leapfrog {
  public:
-  /// All that changes. It is trivially copyable.
+  /// Everything that changes during a run. It is trivially copyable.
   struct State {
     std::uint64_t step = 0;
     double time = 0;
@@ -102,19 +104,19 @@ class Leapfrog {
     double worst_energy_change = 0;
     double kinetic_integral = 0;  ///< Over the scale factor.
   };
-  /// Kicks multiply an acceleration, and the drift a Point's velocity.
+  /// The kicks are factors on an acceleration, and the drift is a factor on a Point's velocity.
   struct Step {
     double length, end_time, opening_kick, drift, closing_kick;
   };
 
-  /// `physics` must outlive it.
+  /// `physics` must outlive this object.
   explicit Leapfrog(const Physics& physics) : Leapfrog(physics, {.time = physics.start_time}) {}
   Leapfrog(const Physics& physics, const State& state) : physics_(&physics), state_(state) {}
 
   const State& state() const { return state_; }
   bool has_reached(const Goal& goal) const;
   bool has_passed(const Goal& goal) const;
-  /// If the steps keep their present length.
+  /// An estimate, which assumes that the steps keep their present length.
   double steps_left(const Goal& goal) const;
   /// For the forces at the present time.
   Settings settings() const;
@@ -124,16 +126,17 @@ class Leapfrog {
   /// Throws UsageError if its length can't be chosen.
   Step next_step(const Goal& goal) const;
 
-  /// For each point in a pass over the forces, whose `settings` are given.
+  /// Call it for each point in a pass over the forces. `settings` are those of that pass.
   Measured measure(const Point& point, const Force& force, const Settings& settings,
                    Sums& sums) const;
   static Velocity kicked(const Measured& now, const Step& step);
 
-  /// After any such pass. Returns whether `state().last` is new.
+  /// Call it after each such pass. Returns whether `state().last` is new.
   bool note(const Sums& sums);
-  /// After `note`, if the pass has kicked and drifted the points too.
+  /// Advances the state by the step. Call it after `note`, if the pass has also kicked and drifted
+  /// the points.
   void pass(const Step& step, const Sums& sums);
-  /// The same without knowing the forces, to see what the step after will be like.
+  /// The same without the forces, to predict the following step.
   void pass(const Step& step);
 
  private:

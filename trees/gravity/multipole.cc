@@ -9,7 +9,7 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-/// Four points at a time, as any processor can.
+/// Works on four points at a time, which every processor's vectors can hold.
 std::array<float, kMoments> moments_of(std::span<const Point> points, const Multipole& cell) {
   using Floats = float __attribute__((vector_size(16)));
   const double per_radius = 1 / cell.radius, per_mass = 1 / cell.mass;

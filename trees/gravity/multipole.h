@@ -9,13 +9,13 @@ namespace epocharray::trees::gravity {
 
 /// Some points as seen from afar.
 struct Multipole {
-  Position centre{};  ///< Of mass.
+  Position centre{};  ///< The centre of mass.
   double radius = 0;  ///< No point is farther from the centre.
   double mass = 0;
   std::array<float, kMoments> moments{};  ///< Dimensionless, as operators.h defines them.
 };
 
-/// Of one point or more.
+/// `points` must not be empty.
 Multipole multipole_of(std::span<const Point> points);
 
 /// The most points that a leaf of the tree may hold, and also the best size. The solver makes finer
@@ -43,7 +43,8 @@ class MultipoleSummarizer : public Summarizer {
  public:
   explicit MultipoleSummarizer(const Settings& settings = {}) : kinds_(settings) {}
 
-  /// Of the trees that the solver works on with those settings. This must outlive their builds.
+  /// The shape of a tree for the solver, with these settings. This object must outlive every build
+  /// that uses the shape.
   TreeShape shape() const { return {.leaf_points = kLeafPoints, .summarizer = this}; }
 
   std::size_t summary_bytes() const override { return kinds_.count() * sizeof(Part); }

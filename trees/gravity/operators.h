@@ -76,7 +76,7 @@ EA_INLINE inline void shift_local(const float* parent, float parent_radius, cons
 }
 
 /// Multipole to multipole: adds a child's moments to its parent's. `offset` is the parent's centre
-/// less the child's; it and `child_radius` are in units of the parent's radius.
+/// minus the child's; it and `child_radius` are in units of the parent's radius.
 EA_INLINE inline void add_moments(const float* child, float mass_share, const float (&offset)[3],
                                   float child_radius, float* parent) {
   float terms[terms_through(kOrder - 1)];

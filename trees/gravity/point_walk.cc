@@ -68,7 +68,7 @@ void PointWalk::add(const Cell& source) {
   if (is_far(source)) return add_multipole(source);
   if (source.group != nullptr) return add_group(source);
   path_.push_back(&source);
-  if (!cells_.is_at_hand(source)) look_ahead();
+  if (!cells_.is_resident(source)) look_ahead();
   cells_.for_each_child(source, [this](const Cell& child) { add(child); });
   path_.pop_back();
 }
@@ -86,7 +86,7 @@ void PointWalk::look_ahead() {
 
 void PointWalk::request_below(const Cell& source, Allowance& left) {
   if (left.requests == 0 || --left.tests < 0 || is_far(source)) return;
-  if (!cells_.is_at_hand(source)) {
+  if (!cells_.is_resident(source)) {
     cells_.fetch(source);
     --left.requests;
   } else if (!source.is_leaf()) {

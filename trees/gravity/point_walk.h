@@ -27,7 +27,8 @@ class PointWalk {
   void add(const FarImages& far);
 
   const Field& field() const { return field_; }
-  /// Whether the point's own mass was left out. If it was not, it is in some multipole.
+  /// Whether the walk found the point itself and left its mass out. Otherwise that mass is part of
+  /// some multipole.
   bool met_itself() const { return met_itself_; }
 
  private:
@@ -48,7 +49,8 @@ class PointWalk {
   const Softening& softening_;
   double strictness_;  // 1 / sqrt(tolerance)
   Position own_position_;
-  // The point as the present image sees it. No other image holds the point itself.
+  // The point relative to the present image. Only image 0 holds the point itself, so for the others
+  // `index_` matches no point.
   std::uint64_t index_ = 0;
   Position position_{};
   std::vector<const Cell*> path_;  // The cells that are being opened, from the top down.

@@ -29,7 +29,7 @@ struct KindSoftening {
 struct Settings {
   static constexpr double kFinestAccuracy = 1e-5;
   static constexpr double kCoarsestAccuracy = 0.1;
-  static constexpr int kMostLengths = 8;  ///< That differ from each other.
+  static constexpr int kMostLengths = 8;  ///< The most distinct softening lengths.
 
   /// The length for all points that `kinds` does not cover. If it is 0, coincident points ignore
   /// each other.
@@ -38,8 +38,8 @@ struct Settings {
   /// the rms of a small sample scatters widely.
   double accuracy = 1e-3;
   Kernel kernel = Kernel::plummer;
-  /// In ascending order of `first_id`. A pair of unequal lengths takes the larger. The tree must
-  /// then have been built for these settings: see MultipoleSummarizer.
+  /// In ascending order of `first_id`. A pair of points with unequal lengths uses the larger. If
+  /// there are kinds, the tree must have been built for these settings: see MultipoleSummarizer.
   std::vector<KindSoftening> kinds = {};
 };
 
@@ -60,10 +60,11 @@ struct Work {
   std::uint64_t close_points = 0;        ///< Summed in float64, since a neighbour was too close.
   std::uint64_t weak_points = 0;         ///< Redone, since their force nearly cancelled.
   std::uint64_t wide_leaves = 0;         ///< Solved in parts, since they have so many sources.
-  std::uint64_t split_calls = 0;         ///< The same for whole calls.
-  std::uint64_t repeated_points = 0;     ///< In calls that were run twice, since most forces did.
-  std::uint64_t mesh_points = 0;         ///< Solved with a mesh instead of multipoles.
-  std::uint64_t overflow_bytes = 0;      ///< Of cells that had no room in the solver's memory.
+  std::uint64_t split_calls = 0;         ///< Calls that were split for the same reason.
+  /// In calls that ran again, since most of their forces cancelled.
+  std::uint64_t repeated_points = 0;
+  std::uint64_t mesh_points = 0;     ///< Solved with a mesh instead of multipoles.
+  std::uint64_t overflow_bytes = 0;  ///< Of cells that had no room in the solver's memory.
 };
 
 }  // namespace epocharray::trees::gravity

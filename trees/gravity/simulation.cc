@@ -16,7 +16,7 @@ constexpr char kSums[] = "gravity.totals";
 constexpr char kSteepest[] = "gravity.steepest";
 /// A saved tree has no migration, so the step after each saving takes two passes.
 constexpr int kStepsPerAdvance = 16;
-/// Steps in memory are saved after so many points have taken one, which is about a second.
+/// Steps in memory are saved after this many points times steps, which take about a second.
 constexpr std::uint64_t kPointStepsPerPhase = 1 << 20;
 constexpr std::uint64_t kMostStepsPerPhase = 4096;
 

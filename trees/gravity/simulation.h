@@ -18,24 +18,25 @@ bool is_physical(const Point& point);
 ///                      [&] { return !simulation.leapfrog().has_reached(goal); },
 ///                      [&] { simulation.advance(goal); }});
 ///
-/// The functions that are not const are collective, but for `restore`.
+/// The functions that are not const are collective, except `restore`.
 class Simulation {
  public:
-  /// Called on every worker, between phases, for the start and for each step. One that restores a
-  /// later state is told of the start and of that state, and misses the steps between.
+  /// Called on every worker, between phases, for the start and for each step. A worker that
+  /// restores a later state gets a call for the start and one for that state, and none for the
+  /// steps between.
   using Report = std::function<void(const Totals& totals)>;
   /// In a sweep over `tree()`: the batch's points at the time of their positions.
   using Probe = std::function<std::vector<Measured>(const Batch& batch)>;
 
-  /// `points` are consumed, and must all be physical. `physics` must outlive it.
+  /// `points` are consumed, and must all be physical. `physics` must outlive this object.
   Simulation(Job& job, LoadedPoints points, const Physics& physics, Report report = nullptr);
 
   const Leapfrog& leapfrog() const { return leapfrog_; }
   /// The velocities in it lack the closing kick of the last step.
   const Tree& tree();
 
-  /// Takes some steps towards the goal, which must not have been reached. They are as many as a
-  /// replacement worker can be expected to replay.
+  /// Takes some steps towards the goal, which must not have been reached. It takes no more steps
+  /// than a replacement worker can reasonably replay.
   void advance(const Goal& goal);
   /// Computes the forces, and so the totals, at the present time. It changes no point. `sweep_with`
   /// must probe every batch once, and return the sweep's results. By default it does only that.

@@ -23,8 +23,8 @@ class SlotPool {
     slots_.reserve(unused_.size());
   }
 
-  /// Returns whether a slot is free. If none is, it first calls `close`, which must `release`, for
-  /// some of the cells that were last used before `now`.
+  /// Returns whether a slot is free. If none is, it first calls `close` for some of the cells that
+  /// were last used before `now`. `close` must `release` the cell's slot.
   bool make_room(std::uint64_t now, const auto& close) {
     if (!free_.empty() || !unused_.empty()) return true;
     if (now == full_at_ && slots_.size() < look_again_from_) return false;
@@ -32,7 +32,7 @@ class SlotPool {
     for (const Slot* slot : slots_) {
       if (slot->parent->last_use < now) uses_.push_back(slot->parent->last_use);
     }
-    // Looking at all slots must pay for itself.
+    // A scan of all slots is only worthwhile if it frees a fair share of them.
     if (uses_.size() <= slots_.size() / kSlotsOverLeastFreed) {
       full_at_ = now;
       look_again_from_ = slots_.size() + slots_.size() / kSlotsOverLeastFreed;
@@ -74,8 +74,9 @@ class SlotPool {
   std::deque<Slot> overflow_;
   std::vector<Slot*> slots_;  // All that have ever been taken.
   std::vector<Slot*> free_;
-  std::vector<std::uint64_t> uses_;  // Kept for its memory.
-  // When too few cells could be closed, and with how many slots it pays to look again by then.
+  std::vector<std::uint64_t> uses_;  // Scratch space, kept to reuse its memory.
+  // The time at which a scan last found too few cells to close. While the time is still the same,
+  // the next scan waits until the pool has `look_again_from_` slots.
   std::uint64_t full_at_ = 0;
   std::size_t look_again_from_ = 0;
 };

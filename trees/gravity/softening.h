@@ -10,8 +10,8 @@ inline constexpr double kSplineReach = 2.8;
 
 struct Softening {
   Kernel kernel;
-  bool has_kinds;  ///< Whether there are several.
-  int kind;        ///< The targets'.
+  bool has_kinds;  ///< Whether there are several kinds.
+  int kind;        ///< The kind of the targets.
   /// The length for a pair with a source of each kind.
   std::array<double, Settings::kMostLengths> with_kind;
 

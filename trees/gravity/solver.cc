@@ -28,8 +28,8 @@ void validate_box(const Space& space, Kernel kernel, double softening) {
   }
 }
 
-/// Appends those of the points below the node at `index` that are `wanted`, without their states,
-/// and the places of each leaf's among them.
+/// Appends to `points` the `wanted` points below the node at `index`, without their states. For
+/// each leaf, appends to `leaves` the range that its points have in `points`.
 void collect_points(TreeReader& tree, std::uint64_t index, Range wanted, std::vector<Point>& points,
                     std::vector<Range>& leaves) {
   Node node;

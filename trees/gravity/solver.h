@@ -24,7 +24,8 @@ class MeshSolver;
 /// mass repels, as in Ewald's sums. A point's potential includes that of its own images.
 class Solver {
  public:
-  /// Most of what it takes, which the caller may provide. With more it opens leaves less often.
+  /// The size of the solver's main buffer, which the caller may provide. With a larger one, the
+  /// solver opens leaves less often.
   static std::size_t memory_bytes();
 
   /// `tree` and any `memory` must outlive the solver. The tree must not change. This and `evaluate`
@@ -33,8 +34,9 @@ class Solver {
          InstructionSet instructions = instruction_sets().back(), std::span<std::byte> memory = {});
   ~Solver();
 
-  /// Where a periodic box is even enough, a mesh is much cheaper than multipoles. By default the
-  /// solver makes one in memory when it is first used. This gives it one that outlives it, or none.
+  /// Where a periodic box is nearly uniform, a mesh is much cheaper than multipoles. By default the
+  /// solver makes a mesh in memory when it is first used. This gives it a mesh instead, which must
+  /// outlive the solver. Null means that it uses no mesh.
   void set_mesh(const Mesh* mesh);
 
   /// The forces on some consecutive points. Calls are cheapest with 10,000 to 50,000 points each,

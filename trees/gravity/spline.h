@@ -1,5 +1,5 @@
-// The field of a multipole with the cubic spline's softening. It is fields.h's, but for a factor on
-// each derivative with respect to r^2 / 2, which is 1 from the spline's reach on.
+// The field of a multipole with the cubic spline's softening. It differs from that of fields.h by a
+// factor on each derivative with respect to r^2 / 2. Beyond the spline's reach those factors are 1.
 //
 // The potential has four continuous derivatives, so a Taylor series that straddles one of the
 // spline's joints converges about as well as Plummer's does at that distance.
@@ -32,7 +32,7 @@ struct SplineFactors {
   T of[Order + 1];
 };
 
-/// As Sighting.
+/// Like Sighting, with the spline's softening.
 template <class T>
 class SplineSighting {
  public:

@@ -15,8 +15,8 @@ class TargetCells {
 
   /// Returns the root, which is valid until the next call and for as long as `targets` is.
   const Cell& build(const Targets& targets, const Units& units);
-  /// Only a centre and a radius for each group, which is enough to prefetcher for. Valid until the
-  /// next call of this function.
+  /// Only a centre and a radius for each group, which is all that the Prefetcher needs. Valid until
+  /// the next call of this function.
   std::span<const Cell> outline(const Targets& targets, const Units& units);
 
  private:

@@ -8,19 +8,20 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-/// The solvers' memory comes out of the cache, and so is within what the user allowed, unless that
-/// would leave too little for blocks. A single solver fits in what a worker may use beside its
-/// cache.
+/// The solvers' memory is taken out of the cache, so that it counts towards what the user allowed,
+/// if it is at most this share of the cache. The share is lower for a single solver, which also
+/// fits in the memory that a worker may use beside its cache.
 constexpr double kMostCacheShareOfOne = 0.125;
 constexpr double kMostCacheShareOfSeveral = 0.5;
-/// A cache that is too small for the solvers still gives up the share of one, unless it is tiny.
+/// A cache that is too small to hold the solvers still gives up kMostCacheShareOfOne of its memory,
+/// unless it is smaller than this.
 constexpr std::uint64_t kLeastCacheToReserveFrom = 16 << 20;
 /// Where the cache can spare it, a solver gets enough to keep the leaves of the last few batches
 /// open. A step's arrivals need those again.
 constexpr std::uint64_t kAmpleSolverBytes = 20 << 20;
 constexpr std::uint64_t kCacheOverAmpleSolvers = 6;
-/// A large job's connections use up what a worker may have beside its cache. So this much of that
-/// ample memory stays untouched.
+/// In a large job, the connections use up the memory that a worker may have beside its cache. To
+/// make up for that, this much of the solvers' ample memory stays untouched for each peer.
 constexpr std::uint64_t kBytesPerPeer = 8 << 10;
 /// Up to here a thread makes a whole mesh in less time than the syncs of its passes would take.
 constexpr std::uint64_t kMostPointsForOwnMesh = 1 << 18;

@@ -29,8 +29,9 @@ class TreeForces {
   bool shares_mesh_;  // Otherwise each solver decides on a mesh, and makes its own.
   std::unique_ptr<const Mesh> mesh_;
   std::uint64_t solver_bytes_ = 0;
-  std::optional<ThreadScratch> scratch_;      // For the solvers, if the cache can spare it.
-  std::optional<ThreadScratch> reservation_;  // Otherwise. It is never touched.
+  std::optional<ThreadScratch> scratch_;  // For the solvers, if the cache can spare it.
+  // Otherwise this shrinks the cache. It is never touched.
+  std::optional<ThreadScratch> reservation_;
   std::vector<std::unique_ptr<PerThread>> threads_;
 };
 

@@ -7,10 +7,11 @@
 
 namespace epocharray::trees::gravity::tuning {
 
-/// A lower tolerance makes for more interactions, so the total error falls more slowly than it.
+/// A lower tolerance makes for more interactions, so the total error falls more slowly than the
+/// tolerance does.
 inline double tolerance_for(double accuracy) { return 1e-3 * std::pow(accuracy / 1e-3, 1.75); }
-/// A factor on it. Among few points, neighbours have more of a point's force, and errors are
-/// larger.
+/// A factor on the tolerance. Among few points, a point's neighbours contribute more of its force,
+/// and errors are larger.
 inline double share_among(double points) {
   return std::clamp(std::pow(points / 1e6, 0.15), 0.5, 1.0);
 }
@@ -28,35 +29,42 @@ inline constexpr float kGroupShare = 21.0f;
 inline constexpr float kPointShare = 8.0f;
 /// The same, if the distance is that to the box of a group and not to its points.
 inline constexpr float kBoxShare = 24.0f;
-/// Sources below this share of a group's radius are tested against its points too.
+/// A source whose radius is below this share of a group's is also tested against the group's
+/// points.
 inline constexpr float kSmallBesideBox = 0.5f;
-/// In a PointWalk, where no nearer point of a group has sources opened for the others as well.
+/// For a PointWalk. It is lower than kPointShare, because in a group each point also benefits from
+/// the sources that are opened for nearer points.
 inline constexpr float kLonePointShare = 0.5f;
 /// A factor for the groups of a leaf that is solved in parts. Their points lie so far apart that
 /// one estimate of the acceleration serves them badly.
 inline constexpr float kWideShare = 0.25f;
-/// Coincident points all have one error, so the rms does not average it out: they get this part.
+/// Coincident points all have the same error, so the rms does not average it out. Their tolerance
+/// is multiplied by this.
 inline constexpr float kCoincidentShare = 0.02f;
 
 /// The share of the squared softening that does not count as distance in that estimate.
 inline constexpr float kSofteningDiscount = 0.95f;
-/// Errors are larger near the joints of the spline: cells smaller than its reach get this part.
+/// Errors are larger near the joints of the spline. The tolerance of cells smaller than its reach
+/// is multiplied by this.
 inline constexpr float kSplineShare = 0.25f;
-/// How much more a source counts in it if all of its mass lies on a line, or in a plane.
+/// How much more a source counts in the error estimate if all of its mass lies on a line, or in a
+/// plane.
 inline constexpr float kNeedleWeight = 8.0f;
 inline constexpr float kSheetWeight = 1.0f;
 /// And more again if it is very flat, as a few points or clumps are.
 inline constexpr float kFlatWeight = 3.0f;
 /// The same for its skew: the squares of its third moments, over the cube of its second.
 inline constexpr float kSkewWeight = 2.0f;
-/// A source with less skew than this is part of a lattice or smooth, and errs as its neighbours do.
+/// A source with less skew than this is smooth or part of a lattice. Its error then has the same
+/// sign as its neighbours' errors, and they add up.
 inline constexpr float kRegularSkew = 5e-4f;
 inline constexpr float kRegularWeight = 0.8f;
-/// Tolerances fall with the square of an acceleration that is below this share of the sum of the
-/// near pulls' sizes, but by no more than that factor.
+/// Where an acceleration is below kDiskShare of the sum of the near pulls' magnitudes, as in a
+/// disk, the tolerance falls with the square of the acceleration. That extra factor is at least
+/// kLeastDiskDiscount.
 inline constexpr float kDiskShare = 1.0f;
 inline constexpr float kLeastDiskDiscount = 0.2f;
-/// A factor on the tolerances of targets whose radius is within so many of Plummer's lengths.
+/// A factor on the tolerances of targets whose radius is at most kSoftenedReach Plummer lengths.
 inline constexpr float kSoftenedShare = 0.25f;
 inline constexpr float kSoftenedReach = 12.0f;
 
@@ -67,20 +75,20 @@ inline constexpr float kOpeningRatio = 0.7f;
 inline constexpr float kRoundingShare = 0.2f;
 /// A point is redone if its acceleration was overestimated by this factor.
 inline constexpr float kWeakRatio = 5.0f;
-/// Its share of the tolerance then, as above.
+/// The share of the tolerance when such a point is redone, like kPointShare.
 inline constexpr float kWeakShare = 1.0f;
 /// Float32 moments can't resolve an acceleration below this share of the estimate.
 inline constexpr float kDeepestCancellation = 1e-4f;
 /// A whole call is repeated if its accelerations were overestimated by this factor, as an rms.
 inline constexpr float kOverestimate = 1.4f;
-/// No point counts for more in that.
+/// In that rms, no point's factor counts as more than this.
 inline constexpr float kMostOverestimate = 8.0f;
 
 // In a periodic box. Precisions are errors of the acceleration, in units of the mean density times
 // the longest side: journal/gravity-periodic.md.
 /// What float32 allows.
 inline constexpr double kFinestPrecision = 1e-7;
-/// The precision of the far images at first, over the accuracy.
+/// The precision of the far images in a call's first run, as a share of the accuracy.
 inline constexpr double kCoarseFarShare = 0.02;
 /// The part of the allowed error that the far images may use.
 inline constexpr double kFarShare = 0.2;
@@ -89,46 +97,49 @@ inline constexpr float kFarTide = 8;
 /// The part of the allowed error that may go to taking their field as uniform across a group.
 inline constexpr float kUniformFarShare = 1;
 inline int far_degree_for(double precision) { return std::ceil(-1.8 * std::log10(precision)); }
-/// The largest radius of a cell that counts by its multipole, over the longest side.
+/// The largest radius of a cell that is represented by its multipole, over the longest side.
 inline double far_cell_for(double precision) { return 3 * std::pow(precision, 0.25); }
-/// The least acceleration that is told from 0, over the pull of a mean mass at the mean spacing.
+/// Weaker accelerations than this are not distinguished from 0. The unit is the pull of a mean mass
+/// at the mean spacing.
 inline constexpr double kLeastPull = 0.02;
-/// Where an acceleration is less than this share of the pulls that it is the sum of, so many cells
-/// are near the tolerance that it must fall faster than the acceleration.
+/// Where an acceleration is less than this share of the sum of its pulls' magnitudes, so many cells
+/// are near the tolerance that the tolerance must fall faster than the acceleration.
 inline constexpr float kCancellingShare = 0.7f;
 /// Below this factor on a tolerance, the processor's estimate of a square root would show.
 inline constexpr float kFineDiscount = 0.4f;
 /// How much more a source counts in the error estimate for each face of the box that it lies on.
 inline constexpr float kFaceWeight = 1.4f;
-/// That is for sources whose spread is at most this share of the box.
+/// kFaceWeight applies to sources whose spread is at most this share of the box.
 inline constexpr double kWidestCutClump = 0.1;
-/// A factor on the tolerance of a run that knows the accelerations.
+/// A factor on the tolerance of a repeated run, which knows the accelerations from the run before.
 inline constexpr float kRepeatShare = 0.12f;
 inline constexpr int kMostRepeats = 4;
-/// The tide that the points around exert at the mean density, over that density. Its rounding is
-/// put up with: no lattice would pass otherwise.
+/// The tidal field of the surrounding points at the mean density, in units of that density. The
+/// rounding error that it causes is tolerated, since otherwise no lattice would pass the check.
 inline constexpr float kMeanTide = 100;
 
 // The mesh, in a periodic box that is even enough: journal/gravity-periodic.md.
 inline constexpr std::uint64_t kLeastMeshPoints = 1000;
-/// In cells, or in mean spacings of the points if those are wider.
+/// The reach is in cells, or in mean spacings of the points if those are wider.
 inline double mesh_reach_for(double accuracy) { return 1.5 - std::log10(accuracy); }
 inline double mesh_sharpness_for(double accuracy) { return 4.5 - 2.5 * std::log10(accuracy); }
-/// A mesh is made unless 40% of the points are in groups of so many times the mean density.
+/// A mesh is made unless more than 40% of the points are in groups of this many times the mean
+/// density.
 inline constexpr double kClumpDensity = 6;
-/// A call uses it if the density within reach of its points is at most so many times the mean.
+/// A call uses the mesh if the density within reach of its points is at most this many times the
+/// mean.
 inline constexpr double kMostCrowding = 8;
 /// By how much squared Plummer lengths may differ, over the accuracy and the squared mean spacing.
 inline constexpr double kNeglectedSoftening = 1;
 
 // The prefetcher expects a source to be opened for a leaf if they are closer than kPrefetchOwnReach
-// radii of the leaf plus kPrefetchReach of the source. Sizes are those of the source over the
+// radii of the leaf plus kPrefetchReach of the source. A source's size here is its radius over the
 // leaf's.
 inline constexpr float kPrefetchOwnReach = 0.6f;
 inline constexpr float kPrefetchReach = 1.7f;
 inline constexpr float kPrefetchSmallest = 0.25f;
-/// From this size on, the reach is kPrefetchLargeReach, or kPrefetchFarReach in one walk of a
-/// period.
+/// For sources of at least this size, the reach is kPrefetchLargeReach instead; and in one of every
+/// kPrefetchFarPeriod walks it is kPrefetchFarReach.
 inline constexpr float kPrefetchLarge = 5.0f;
 inline constexpr float kPrefetchLargeReach = 1.1f;
 inline constexpr float kPrefetchFarReach = 2.7f;

@@ -20,9 +20,10 @@ constexpr std::uint64_t kBytesPerPeer = 4 << 10;
 constexpr std::uint64_t kBytesPerNeighbour = 600 << 10;
 constexpr std::uint64_t kCacheOverSearches = 8;
 
-/// One search fits in what a worker may use beside its cache, except as far as a large job has used
-/// that up. The rest comes out of the cache, unless that is small. The searches of further threads
-/// fit in what the cache sets aside for each of those.
+/// How much memory the searches take from the cache. One search fits in the memory that a worker
+/// may use beside its cache, but in a large job the peers use up some of that. The shortfall is
+/// taken from the cache, unless the cache is small. The searches of further threads fit in the
+/// memory that the cache sets aside for each thread.
 std::uint64_t bytes_to_reserve(const Job& job) {
   const std::uint64_t used_up =
       kBytesPerPeer * (job.size() - 1) + kBytesPerNeighbour * (job.size() / job.machines() - 1);
@@ -55,7 +56,7 @@ TreeNeighbours::~TreeNeighbours() {
 
 NeighbourSearch& TreeNeighbours::of(const Batch& batch) {
   {
-    // Only now, since a step may have a search that it never uses.
+    // Reserved at the first use, since a step may have a search that it never uses.
     const std::lock_guard lock(reserving_);
     if (!reservation_) reservation_ = job_.scratch(bytes_to_reserve(job_));
   }

@@ -8,14 +8,15 @@
 
 namespace epocharray::trees {
 
-/// A search for each of the worker's threads, for the batches of a sweep or a step of one's own.
+/// One search for each of the worker's threads, for use in the batches of your own sweep or step.
 class TreeNeighbours {
  public:
-  /// `references` must outlive it, and have enough points: see `check_k`.
+  /// `references` must outlive this object, and have enough points: see `check_k`.
   TreeNeighbours(Job& job, const Tree& references, const SearchSettings& settings);
   ~TreeNeighbours();
 
-  /// Has the neighbours of each of the batch's points, until this thread's next call.
+  /// Searches for the neighbours of the batch's points. The result is valid until this thread's
+  /// next call.
   NeighbourSearch& of(const Batch& batch);
 
  private:
@@ -23,13 +24,15 @@ class TreeNeighbours {
   const Tree& references_;
   std::vector<std::unique_ptr<NeighbourSearch>> searches_;
   std::mutex reserving_;
-  Scratch reservation_;  // Never touched: the cache shrinks by what the searches take of the heap.
+  // Never touched. It shrinks the cache by the heap memory that the searches use.
+  Scratch reservation_;
 };
 
 /// A shape that suits the search, for trees that serve nothing else.
 inline constexpr TreeShape kNeighbourTreeShape{.leaf_points = 256};
 
-/// Throws UsageError unless k is in range, and `references` points can give each query that many.
+/// Throws UsageError unless k is in range, and `references` points are enough to give each query k
+/// neighbours.
 void check_k(const SearchSettings& settings, std::uint64_t references, const std::string& origin);
 
 /// Gets the finished search of a batch. Called from many threads, and again after an abort.

@@ -25,7 +25,8 @@ Neighbourhood neighbourhood_of(std::span<const Neighbour> neighbours);
 
 struct SearchSettings {
   int k = 8;
-  /// The queries are points of the tree, and none is its own neighbour. Its duplicates are.
+  /// The queries are points of the tree, and none is its own neighbour. Other points at the same
+  /// position do count.
   bool exclude_self = true;
 };
 
@@ -36,8 +37,9 @@ class NeighbourSearch {
                                                InstructionSet set = instruction_sets().back());
   virtual ~NeighbourSearch() = default;
 
-  /// Searches for the neighbours of `points`, whose tree is `nodes`. It keeps 16 k bytes for each.
-  /// The source tree must have k candidates for every query. Distances are those of its space.
+  /// Searches for the neighbours of `points`, whose tree is `nodes`. It keeps 16 bytes for each of
+  /// their neighbours. The source tree must have k candidates for every query. Distances are those
+  /// of its space.
   virtual void run(std::span<const Node> nodes, std::span<const Point> points,
                    TreeReader& sources) = 0;
   /// The k neighbours of one point of the last run, whose `points` must still exist. They come

@@ -6,7 +6,7 @@ namespace epocharray::trees {
 namespace {
 
 /// A lattice has ties everywhere. After a run that leaves this share undecided, the first pass is
-/// left out of the next few. That changes no answer.
+/// skipped in the next few runs. That changes no answer.
 constexpr double kMostUndecidedShare = 0.25;
 constexpr int kRunsWithoutShortlist = 7;
 
@@ -54,7 +54,7 @@ class TwoPassSearch final : public NeighbourSearch {
     exact_->run(nodes_, points_, sources);
   }
 
-  /// What is left of `node` if it holds only these of `points_`. Adds its children to `nodes_`.
+  /// Returns `node` cut down to the range `kept` of `points_`, and adds its children to `nodes_`.
   Node thin_out(std::span<const Node> nodes, const Node& node, Range kept) {
     if (node.is_leaf()) return {box_of(std::span(points_).subspan(kept.begin, kept.size())), kept};
     const Node &first = nodes[node.children], &second = nodes[node.children + 1];
@@ -76,7 +76,8 @@ class TwoPassSearch final : public NeighbourSearch {
   const std::unique_ptr<Shortlist> shortlist_;
   const std::unique_ptr<NeighbourSearch> exact_;
   int runs_without_shortlist_ = 0;
-  /// Of each point in `points_`. Empty if the exact search has had them all.
+  /// For each query, its index in `points_`, or kDecided. Empty if the exact search had all
+  /// queries.
   std::vector<std::uint32_t> second_place_;
   std::vector<Point> points_;
   std::vector<Node> nodes_;

@@ -5,13 +5,13 @@
 
 namespace epocharray::trees {
 
-/// Finds which k points are nearest, wherever the next one is farther by more than rounding could
-/// explain. Only those k are then measured and ordered in float64, so its answers are exact. For
-/// the other queries, about one in 500 of random points, it has none.
+/// Finds the k nearest points of each query for which the next point is farther by more than
+/// rounding could explain. Only those k are then measured and ordered in float64, so the answers
+/// are exact. The other queries, about one in 500 of random points, are left undecided.
 class Shortlist : public NeighbourSearch {
  public:
   static constexpr int kMaxK = 64;
-  /// A run of so few queries is not taken for a dense part of a tree.
+  /// In a run with at most this many queries, they are assumed to lie far apart.
   static constexpr std::size_t kFewQueries = 4096;
 
   /// The points of the last run that `neighbours` must not be asked for, in ascending order.

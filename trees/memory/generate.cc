@@ -25,8 +25,8 @@ constexpr double kUnitBallVolume = 4 * std::numbers::pi / 3;
 /// How far a clustered point moves in a step, in expected distances to its 8th neighbour.
 constexpr double kStepDistances = 3;
 
-/// To about three digits, and unlike std::cbrt the same in every C library: a third of the
-/// exponent, and one step of Newton's method.
+/// A cube root to about three digits. Unlike std::cbrt it gives the same result with every C
+/// library. It divides the exponent by three, and takes one step of Newton's method.
 double cube_root(double x) {
   constexpr std::uint64_t kTwoThirdsOfBias = std::uint64_t{682} << 52;
   const auto guess = std::bit_cast<double>(std::bit_cast<std::uint64_t>(x) / 3 + kTwoThirdsOfBias);

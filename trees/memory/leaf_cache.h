@@ -1,5 +1,5 @@
-// Keeps what a search has made of its latest source leaves, since its next queries mostly meet the
-// same leaves.
+// Keeps the data that a search has derived from its latest source leaves, since its next queries
+// mostly need the same leaves.
 #pragma once
 
 #include <array>
@@ -12,9 +12,9 @@ namespace epocharray::trees {
 template <class Value, std::size_t kEntries>
 class LeafCache {
  public:
-  /// Calls `fill(Value&)` if that leaf is not here, with the value of the leaf that it replaces.
-  /// The result is valid until the next call. `slot` is any number that stays the same for a leaf:
-  /// the more consecutive the slots, the fewer leaves collide.
+  /// On a miss, calls `fill(Value&)` to overwrite the value of the leaf that is evicted. The result
+  /// is valid until the next call. `slot` is any number that stays the same for a leaf: the more
+  /// consecutive the slots, the fewer leaves collide.
   Value& get(std::uint64_t index, std::uint64_t slot, auto fill) {
     Entry& entry = entries_[slot % kEntries];
     if (entry.index != index) {

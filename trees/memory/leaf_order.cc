@@ -5,9 +5,9 @@
 namespace epocharray::trees {
 namespace {
 
-/// A point's place on a grid over the leaf, in three fields, and in a fourth its index. That is
-/// precise enough for an order that only serves speed, and it moves as one word. The fields are
-/// signed, since the oldest processors have no minimum of unsigned ones.
+/// A point as one word: its three coordinates on a grid over the leaf, and its index. The grid is
+/// precise enough, since the order only serves speed. The fields are signed, because SSE2 has no
+/// minimum of unsigned 16-bit numbers.
 using Packed = std::int16_t __attribute__((vector_size(8)));
 constexpr int kIndexField = 3;
 constexpr std::uint32_t kBins = 32;
@@ -30,8 +30,9 @@ Span widest_span(std::span<const Packed> points) {
   return {axis, std::uint32_t(low[axis]), std::uint32_t(width[axis])};
 }
 
-/// Copies the points so that the `count` lowest on the widest axis come first. They are dealt into
-/// bins, which takes no branch that could be mispredicted, and only the one at the cut is ordered.
+/// Copies the points so that the `count` lowest on the widest axis come first. A counting sort puts
+/// them into bins without a branch that could be mispredicted. Only the bin that holds the cut then
+/// needs comparisons.
 void select_lowest(std::span<const Packed> points, std::size_t count, std::span<Packed> into) {
   const auto [axis, low, width] = widest_span(points);
   const std::uint32_t scale = (kBins << 16) / (width + 1);

@@ -21,7 +21,7 @@ constexpr std::uint64_t kBoxSamples = 16;
 constexpr std::uint64_t kCellPoints = 4096;
 static_assert(kCellPoints >= kMaxLeafPoints);
 
-/// Each number with two zero bits put between any two of its own.
+/// For each number, its bits with two zero bits between each two of them, as Morton keys need.
 constexpr auto kSpread = [] {
   std::array<std::uint32_t, kCellsPerAxis> table{};
   for (std::uint32_t value = 0; value < kCellsPerAxis; ++value) {
@@ -30,8 +30,9 @@ constexpr auto kSpread = [] {
   return table;
 }();
 
-/// Morton keys in a box, whose bits always halve the widest axis that is left. So each axis is
-/// stretched to a power of two of cells: a common scale would leave slivers along the far faces.
+/// Morton keys in a box. Each bit of a key halves the widest axis that is left. For that, each axis
+/// has its own scale, which gives it a power of two of cells. A common scale would leave slivers
+/// along the far faces.
 class Grid {
  public:
   static bool can_divide(const Box& box) {
@@ -88,8 +89,9 @@ class TightBox {
 std::uint32_t key_of(std::uint64_t entry) { return entry >> 32; }
 std::uint32_t index_of(std::uint64_t entry) { return static_cast<std::uint32_t>(entry); }
 
-/// Entries whose keys differ only in their lowest `bits` are sorted by some of those, the highest
-/// first: about as many as will leave a leaf's worth with each value. Returns how many are left.
+/// One step of a radix sort, for entries whose keys differ only in their lowest `bits`. It sorts
+/// them by the highest of those bits, and takes about as many bits as leave a leaf's worth of
+/// entries with each value. Returns the number of bits that remain unsorted.
 int sort_by_next_bits(std::span<std::uint64_t> entries, int bits, std::span<std::uint64_t> scratch,
                       std::vector<std::uint32_t>& next) {
   const int left = std::max(0, bits - std::clamp<int>(std::bit_width(entries.size()) - 3, 3, 15));
@@ -148,12 +150,13 @@ class LocalTree::Builder {
     Range range;
     Position centre{};  // Roughly.
   };
-  /// One that is yet to be made.
+  /// A subtree that is yet to be made.
   struct Subtree {
     std::uint64_t index = 0;
-    Range range;  ///< Of `order_`. It is in the order of its keys, but for their lowest bits.
+    Range range;  ///< Of `order_`. Sorted by key, except for the lowest `unsorted_bits`.
     int unsorted_bits = 0;
-    std::optional<Position> ahead = {};  ///< About where the leaves go on after these, if they do.
+    /// About where the leaves after this subtree lie, if any do.
+    std::optional<Position> ahead = {};
   };
 
   /// Returns the index of the first.
@@ -196,7 +199,7 @@ class LocalTree::Builder {
     join_children(subtree.index);
   }
 
-  /// Adds its two children.
+  /// Adds the subtree's two children to the nodes, and returns them.
   std::array<Subtree, 2> split(const Subtree& subtree) {
     const Range range = subtree.range;
     const auto entries = order_.subspan(range.begin, range.size());
@@ -212,7 +215,7 @@ class LocalTree::Builder {
     const std::uint64_t first = add_nodes(2);
     nodes_[subtree.index].children = first;
     const auto [earlier, later] =
-        in_turn(half({range.begin, middle}), half({middle, range.end}), subtree.ahead);
+        order_halves(half({range.begin, middle}), half({middle, range.end}), subtree.ahead);
     return {Subtree{first, earlier.range, unsorted_bits, later.centre},
             Subtree{first + 1, later.range, unsorted_bits, subtree.ahead}};
   }
@@ -235,10 +238,11 @@ class LocalTree::Builder {
     return half;
   }
 
-  /// The order with the shorter jumps. The keys' own order leaps across the box at every level, and
-  /// a block that holds such a leap is wanted by the neighbours of both its ends.
-  std::pair<Half, Half> in_turn(const Half& a, const Half& b,
-                                const std::optional<Position>& ahead) const {
+  /// Orders two halves so that the path through the leaves makes the shorter jumps. Plain Morton
+  /// order jumps across the box at every level, and a block that holds such a jump is read by the
+  /// neighbours of both its ends.
+  std::pair<Half, Half> order_halves(const Half& a, const Half& b,
+                                     const std::optional<Position>& ahead) const {
     const auto jumps = [&](const Half& earlier, const Half& later) {
       return std::sqrt(squared_distance(behind_, earlier.centre)) +
              (ahead ? std::sqrt(squared_distance(later.centre, *ahead)) : 0);
@@ -288,7 +292,8 @@ class LocalTree::Builder {
     return box.result();
   }
 
-  /// Not all keys are then equal. Returns how many of their bits the entries are not sorted by.
+  /// Gives the entries new keys, of which at least two differ. Returns the number of low bits by
+  /// which the entries are not yet sorted.
   int assign_keys(std::span<std::uint64_t> entries) {
     const Box box = box_around(entries);
     if (!Grid::can_divide(box)) {
@@ -296,7 +301,8 @@ class LocalTree::Builder {
       return 0;
     }
     const Grid grid(box);
-    for (std::size_t i = entries.size(); i-- > 0;) {  // From those that are still in the caches.
+    // Backwards: the last points are still cached.
+    for (std::size_t i = entries.size(); i-- > 0;) {
       __builtin_prefetch(&points_[index_of(entries[i - std::min(i, kFarAhead)])]);
       entries[i] = grid.key(points_[index_of(entries[i])].position) << 32 | index_of(entries[i]);
     }

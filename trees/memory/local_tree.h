@@ -19,19 +19,19 @@ class LocalTree {
   static constexpr std::size_t kWorkspaceWords = 2;
   static constexpr std::size_t kWorkspaceBytes = kWorkspaceWords * sizeof(std::uint64_t);
 
-  /// Is shown the points of each leaf in turn, and so all of them in the tree's order.
+  /// Receives the points of each leaf in turn, and so all points in the tree's order.
   using LeafSink = std::function<void(std::span<const Point> points)>;
 
   /// A node of a few thousand points, before its inside has been sorted.
   struct Cell {
     Range points;  ///< In the tree's order.
-    Box box;       ///< Of a sample of them.
+    Box box;       ///< The box of a sample of its points.
   };
-  /// Is shown all cells, in order, before the first leaf is made.
+  /// Receives all cells, in order, before the first leaf is made.
   using CellSink = std::function<void(std::span<const Cell> cells)>;
 
-  /// Builds the nodes and their summaries. No leaf but a lone root gets fewer than
-  /// `min_leaf_points`, which is at most half of the shape's.
+  /// Builds the nodes and their summaries. Every leaf gets at least `min_leaf_points`, unless it is
+  /// the root. That number must be at most half of `shape.leaf_points`.
   void build(std::span<const Point> points, std::span<std::uint64_t> workspace,
              const TreeShape& shape, const LeafSink& sink, std::uint32_t min_leaf_points = 1,
              const CellSink& cell_sink = nullptr);

@@ -15,13 +15,13 @@ struct SamplePoint {
   std::uint64_t id;
 };
 
-/// A fork of a k-d tree with n buckets. The plane at index i, from 1 to n - 1, has the buckets
-/// before i below it, and the others above. Plane 0 only leads to the root.
+/// An inner node of a k-d tree with n buckets. The plane at index i, from 1 to n - 1, has the
+/// buckets before i below it, and the others above. Plane 0 only leads to the root.
 struct Plane {
   double coordinate = 0;
   std::uint64_t id = 0;
   std::uint64_t axis = 0;
-  /// What follows below it and above it: the index of a plane, or n plus that of a bucket.
+  /// Its children below and above. Each is the index of a plane, or n plus the index of a bucket.
   std::array<std::uint32_t, 2> next{};
 
   /// Points that lie in the plane itself go by their id, so that even identical ones are divided.
@@ -32,12 +32,13 @@ struct Plane {
   }
 };
 
-/// Planes that give every bucket an equal share of the sample, which they reorder. The boxes are
-/// as close to cubes as equal shares allow, so the tree is deeper where points are denser.
+/// Returns planes that give every bucket an equal share of the sample, and reorders the sample. The
+/// boxes are as close to cubes as equal shares allow, so the tree is deeper where points are
+/// denser.
 std::vector<Plane> choose_planes(std::span<SamplePoint> sample, std::uint64_t buckets);
 
-/// The planes of one tree in which each leaf of `top` is replaced by a tree from `below`. Those
-/// have equally many leaves, and lie one after another.
+/// The planes of one tree in which each leaf of `top` is replaced by a tree from `below`. The trees
+/// in `below` have equally many leaves, and lie one after another.
 std::vector<Plane> graft_planes(std::span<const Plane> top, std::vector<Plane> below);
 
 /// A view of such planes as a k-d tree, whose leaves count from 0.
@@ -46,19 +47,19 @@ class PlaneTree {
   explicit PlaneTree(std::span<const Plane> planes) : planes_(planes) {}
 
   std::uint32_t leaves() const { return planes_.size(); }
-  /// Where the tree divides a subtree's two or more leaves: the first of its second half.
+  /// For a subtree with these two or more leaves, the first leaf of its second child.
   std::uint64_t middle(Range leaves) const;
   /// Cuts the box down to the part of it that the leaf has.
   void clip(Box& box, std::uint64_t leaf) const;
 
   std::uint32_t leaf_of(const Position& position, std::uint64_t id) const;
-  /// The same for many records that have a `position` and an `id`, and faster.
+  /// `leaf_of` for many records at once, which is faster. Each has a `position` and an `id`.
   template <class Record>
   void route(std::span<const Record> points, std::span<std::uint32_t> leaves) const {
     descend(
         points, points.size(), [](std::size_t i) { return i; }, leaves);
   }
-  /// Only for the points, and the places in `leaves`, that have these indices.
+  /// Routes only the points whose indices are in `chosen`, and sets only those entries of `leaves`.
   template <class Record>
   void route_chosen(std::span<const Record> points, std::span<const std::uint32_t> chosen,
                     std::span<std::uint32_t> leaves) const {
@@ -70,7 +71,7 @@ class PlaneTree {
   std::uint32_t root() const { return planes_[0].next[0]; }
 
   /// Many points descend together, a level at a time and without branches, so that their loads
-  /// overlap. Depths differ widely, so those that have arrived drop out.
+  /// overlap. Depths differ widely, so a point drops out of the loop when it reaches its leaf.
   template <class Record>
   void descend(std::span<const Record> points, std::size_t count, auto index_of,
                std::span<std::uint32_t> at) const {

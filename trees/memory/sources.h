@@ -13,15 +13,16 @@ struct Source {
   Node node;
   const std::byte* summary = nullptr;
   std::uint64_t index = 0;  ///< In its tree.
-  /// Dense and small, for a rule that keeps something per source. A slot is given to another
-  /// source only after `Sources::full()`, or in the next traversal; `index` tells them apart.
+  /// A small, dense number, for a rule that keeps data for each source. A slot is reused for
+  /// another source only after `Sources::full()`, or in the next traversal. Compare `index` to
+  /// detect that.
   std::uint32_t slot = 0;
   bool resident = false;       ///< Its contents were in the cache when last asked for.
   Source* children = nullptr;  ///< Both of them, once it has been opened.
 };
 
-/// Each node is read once, and after that reached by a pointer. No block stays pinned.
-/// Not thread-safe; reuses its memory from one traversal to the next.
+/// The opened nodes of a source tree. Each node is read once, and after that reached by a pointer.
+/// No block stays pinned. Not thread-safe; reuses its memory from one traversal to the next.
 class Sources {
  public:
   explicit Sources(std::size_t budget_bytes = 4 << 20) : budget_bytes_(budget_bytes) {}

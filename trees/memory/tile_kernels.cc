@@ -82,7 +82,7 @@ class Kernels final : public TileKernels {
   Masks points_near(const Tile& a, const Tile& b, double limit) const override {
     return with_metric(space_, a.box, b.box, [&](const auto& metric) {
       Masks masks{};
-      // Mostly the tiles only touch, and few points of the one are near the other at all.
+      // Most pairs of tiles only touch, so that few points of `a` are near the box of `b` at all.
       if (const PointMask near = points_near(a, b.box, limit); std::popcount(near) <= kFewPoints) {
         for (unsigned left = near; left != 0; left &= left - 1) {
           const int i = std::countr_zero(left);

@@ -10,18 +10,20 @@
 namespace epocharray::trees {
 namespace {
 
-/// Strays make the buckets overlap. With this share of them, the next forces would take longer by
-/// as much as a full sort does.
+/// Strays make the buckets' boxes overlap. At this share of strays, the overlap would slow the next
+/// force computation by as much as a full sort costs.
 constexpr double kMaxStrayShare = 0.1;
 
-/// A migration only predicts where the points go, so it serves a step of a slightly other length.
+/// A migration only predicts where the points go, so it also serves a step whose `dt` differs by up
+/// to this share.
 constexpr double kMaxChangeOfDt = 0.25;
 
 bool suits(const Migration& migration, double dt) {
   return std::abs(migration.dt() - dt) <= kMaxChangeOfDt * std::abs(dt);
 }
 
-/// Stores the points of `saved.old`, drifted, unless its kick has done so. Drops the tree.
+/// Drifts the points of `saved.old` and stores them as a set, unless the kick's pass has done so
+/// already. Drops the old tree.
 PointSet drift_into_set(Job& job, SavedStep saved) {
   if (!saved.settled) {
     saved.old.drop_migration();
@@ -56,7 +58,7 @@ Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, const
   const auto saved = std::make_shared<SavedStep>(SavedStep{step, tree});
   Tree& old = saved->old;
   old.points = tree.points.lock_states();
-  // Results that were stored after the migration are missing from its copies.
+  // Neighbourhoods that were stored after the migration are missing from the migrants' copies.
   if (step.then == Then::settle || old.neighbourhoods ||
       (old.migration && !suits(*old.migration, step.dt))) {
     old.drop_migration();

@@ -11,23 +11,27 @@ namespace epocharray::trees {
 namespace {
 
 constexpr char kStrays[] = "motion.strays";
-/// Of the memory in which a bucket is collected and sorted.
+/// The memory for each point of a bucket while it is collected and sorted.
 constexpr std::uint64_t kBytesPerPoint = sizeof(Point) + LocalTree::kWorkspaceBytes;
 /// Nine buckets in ten have at most this many times the mean number of points.
 constexpr double kUsualBucketShare = 1.15;
-/// Arrivals are read so many at a time, and kicked in batches of at most so many.
+/// Arrivals are the migrants that enter a bucket. These are the most that are read at a time, and
+/// the most that are kicked in one batch.
 constexpr std::uint64_t kArrivalsPerRead = 1 << 14;
 constexpr std::uint64_t kArrivalsPerBatch = 1 << 12;
-/// They form thin sheets, in which a leaf of the usual count would be much wider than usual.
+/// Arrivals form thin sheets, in which a leaf with the usual number of points would be much wider
+/// than usual.
 constexpr std::uint32_t kArrivalLeafPoints = 128;
 /// Arrivals that are few, or that land among no batch, lie far apart. A solver holds the sources
-/// around all points of one leaf at once, so the leaves of those must be small.
+/// around all points of one leaf at once, so the leaves of such arrivals must have few points.
 constexpr std::uint64_t kFewArrivals = 256;
 constexpr std::uint32_t kSparseLeafPoints = 16;
-/// If more of a bucket's points are arrivals, they come from far away, as in a core whose orbits
-/// the step does not resolve. Those that land together are then nowhere near each other.
+/// If more than this share of a bucket's points are arrivals, they come from far away, as in a core
+/// whose orbits the step does not resolve. Arrivals that land together then started nowhere near
+/// each other.
 constexpr double kMostNearbyArrivals = 0.3;
-/// The boxes of nodes of this size leave few gaps between them, and overlap little.
+/// `reaches` opens no node with at most this many points. The boxes of such nodes leave few gaps
+/// between them, and overlap little.
 constexpr std::uint64_t kLandingPoints = 1 << 12;
 constexpr double kLandingSteps = 2;
 
@@ -36,7 +40,7 @@ class Kicker {
  public:
   explicit Kicker(const Kick& kick) : kick_(kick) {}
 
-  /// Valid until the next call.
+  /// Returns the points for which `is_active` holds, kicked. Valid until the next call.
   std::span<const ActivePoint> run(const Batch& batch, auto is_active) {
     active_.resize(batch.points.size());
     std::size_t count = 0;
@@ -70,7 +74,8 @@ class Kicker {
   into = before;
 }
 
-/// All of the batch's points are `active`. They keep their places.
+/// All of the batch's points must be `active`. Each is written at the index that it had in the
+/// tree.
 void write_moved(const Batch& batch, std::span<const ActivePoint> active, const Space& space,
                  double dt, const Array<Point>& output) {
   for (std::size_t i = 0; i < active.size();) {
@@ -91,8 +96,8 @@ std::vector<RawArray> consumed_by(const StepPasses& passes) {
   return arrays;
 }
 
-/// The last phase leaves its input to be dropped. Giving that space back now would stall the disks
-/// just when everybody waits for the top of the tree.
+/// The last phase discards nothing, and leaves its input to be dropped later. Freeing that space
+/// now would stall the disks just when all workers wait for the top of the tree.
 void discard_input(const StepPasses& passes, const Schedule& schedule, std::uint64_t item,
                    Range points) {
   if (schedule.phase_of(item) + 1 == schedule.phases()) return;
@@ -110,10 +115,10 @@ bool reaches(const Box& path, std::span<const Node> nodes, const Node& node) {
          reaches(path, nodes, nodes[node.children + 1]);
 }
 
-/// Whether a drift of a few times `dt` would take the point among the batch's. Its own drift may
-/// end just short of them, since the boxes of nodes are tight.
+/// Whether a drift of a few times `dt` would take the point among the batch's points. Its own drift
+/// may end just short of them, since the boxes of nodes are tight.
 bool lands_among(const Batch& batch, Point point, const Space& space, double dt) {
-  if (space.periodic()) {  // It starts from the image of its place that lies before its landing.
+  if (space.periodic()) {  // Start from the periodic image whose drift does not wrap.
     drift(point, dt, space);
     drift(point, -dt);
   }
@@ -126,7 +131,7 @@ bool lands_among(const Batch& batch, Point point, const Space& space, double dt)
 /// Some of a bucket's arrivals, with the tree over them that a kick needs.
 class ArrivalBatch {
  public:
-  /// `chosen` are places in `arrivals` and in `indices`. Without a `shape` it gets no tree.
+  /// `chosen` indexes both `arrivals` and `indices`. Without a `shape`, no tree is built.
   ArrivalBatch(Phase& phase, std::span<const Point> arrivals,
                std::span<const std::uint64_t> indices, std::span<const std::uint64_t> chosen,
                const std::optional<TreeShape>& shape)
@@ -165,10 +170,11 @@ class ArrivalBatch {
 
 /// Collects the points that one bucket of the next tree holds, kicked and moved.
 ///
-/// The arrivals come from all around the bucket. Each is kicked soon after the batch of own points
-/// among which it will land, because it needs mostly the same sources, and those are then at hand.
-/// It waits for one more batch, while the other sources are fetched. Arrivals from far away are
-/// instead kicked last, in the order of the old tree.
+/// The arrivals come from all around the bucket. Each is kicked soon after the batch of the
+/// bucket's own points among which it will land, because both need mostly the same sources, which
+/// are then cached. The arrival waits for one more batch, so that its other sources can be
+/// prefetched meanwhile. Arrivals from far away are instead kicked last, in the order of the old
+/// tree.
 class BucketMover {
  public:
   /// `points` has room for exactly those points, and `workspace` has two words for each.
@@ -190,7 +196,8 @@ class BucketMover {
     read_arrivals();
   }
 
-  /// Those of its points that are heading for another bucket are kicked by that one.
+  /// Kicks and moves the batch's points that stay. A point that is heading for another bucket is
+  /// kicked there, as an arrival.
   void add(Batch batch) {
     batch.upcoming_scattered = due_ ? &due_->batch() : nullptr;
     const auto stays = [&](const Point& point) {
@@ -234,7 +241,8 @@ class BucketMover {
     }
   }
 
-  /// The last `count` of those that are waiting.
+  /// Makes batches of the last `count` waiting arrivals. The last of those batches is left in
+  /// `due_`, and the others are kicked.
   void queue_arrivals(std::size_t count, std::uint32_t leaf_points) {
     std::optional<TreeShape> shape;
     if (is_kicking_) shape = {std::min(leaf_points, tree_.shape.leaf_points)};
@@ -271,9 +279,9 @@ class BucketMover {
   const Buckets::Cell cell_;
   Kicker kicker_;
   const bool is_kicking_;
-  const std::span<Point> arrivals_;         // Each is moved in its place.
+  const std::span<Point> arrivals_;         // Each is overwritten by its moved self.
   std::span<Point> room_;                   // What is left for the points that stay.
-  const std::span<std::uint64_t> indices_;  // Of each arrival in the old tree.
+  const std::span<std::uint64_t> indices_;  // Each arrival's index in the old tree.
   std::span<std::uint64_t> waiting_;        // The arrivals that are in no batch yet.
   const bool come_from_afar_;
   std::unique_ptr<ArrivalBatch> due_;

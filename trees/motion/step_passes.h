@@ -6,18 +6,20 @@
 
 namespace epocharray::trees {
 
-/// Mostly the kick has written the moved points itself, as `next` or as `settled`. If it has not,
-/// it has changed the velocities in `old`, and the drift is still to be done.
+/// A step after its kick. Usually the kick's pass has also written the moved points, as `next` or
+/// as `settled`. Otherwise it has only changed the velocities in `old`, and the drift is still to
+/// be done.
 struct SavedStep {
   Step step;
   Tree old;
-  std::optional<Tree> next;  ///< It lacks its top.
+  std::optional<Tree> next;  ///< It lacks the nodes above the buckets (NodeArray::put_top).
   std::optional<PointSet> settled;
-  double stray_share = 0;  ///< Of the points in `next`.
+  double stray_share = 0;  ///< The share of the points in `next` that are strays.
 };
 
-/// Each of its calls is collective, runs one pass over the tree, and returns that pass's results.
-/// A pass discards what it has read of the states, and without a kick of the sources too.
+/// The passes of one step. Each function is collective, runs one pass over the tree, and returns
+/// that pass's results. A pass discards the states that it has read. If there is no kick, it
+/// discards the sources too.
 struct StepPasses {
   Job& job;
   std::string name;
@@ -25,16 +27,16 @@ struct StepPasses {
   /// May be empty. Its traversals read the sources of any bucket, so those must stay to the end.
   Kick kick;
 
-  /// For the first two passes. It takes a small phase.
+  /// The budget for `move_into_tree` or `move_into_set`. Measuring it takes a small phase.
   DiskBudget budget() const;
 
-  /// Kicks and drifts, and sorts the points into `next`. The tree must have a migration,
-  /// and `buckets` must come from that.
+  /// Kicks and drifts, and sorts the points into `next`. The tree must have a migration, and
+  /// `buckets` must be that migration's `next_buckets`.
   PassResults move_into_tree(const DiskBudget& budget, const Buckets& buckets) const;
   /// Kicks and drifts, and stores the points in their old order as `settled`.
   PassResults move_into_set(const DiskBudget& budget) const;
-  /// Only kicks. If a rebuild is to follow, it gives the tree a migration, unless that is too
-  /// large.
+  /// Only kicks. If a rebuild is to follow, it gives the tree a migration, unless too many points
+  /// migrate.
   PassResults kick_in_place(double& migrant_share) const;
 };
 

@@ -33,7 +33,7 @@ inline double weight_in(const std::byte* summary) {
 }
 
 /// Two nodes, or two tiles, whose pairs all fall into one bin are counted at once. For other tiles,
-/// only the limits between their least and their greatest distance are looked at.
+/// only the limits that lie between the two tiles' least and greatest distance are tested.
 ///
 /// P is Point to sum weights too, and otherwise SourcePoint.
 template <class P>
@@ -42,8 +42,8 @@ class CountRule {
   static constexpr bool kWeighted = std::same_as<P, Point>;
   using Sum = TileKernels::Sum;
 
-  /// If the points are those of the source tree from `own_first` on, each is paired only with the
-  /// points before it. All arguments must outlive the rule.
+  /// Give `own_first` if the points are those of the source tree from that index on. Each is then
+  /// paired only with the points before it. All arguments must outlive the rule.
   CountRule(std::span<const Node> nodes, std::span<const Point> points, const Space& space,
             const TileKernels& kernels, std::span<const double> limits,
             std::optional<std::uint64_t> own_first)
@@ -102,7 +102,7 @@ class CountRule {
                               : sum_weights(node.children) + sum_weights(node.children + 1);
   }
 
-  /// For a source that does not come after the query.
+  /// Whether the two nodes share points. The source must not come wholly after the query.
   bool overlap(const Node& query, const Node& source) const {
     return own_first_ && source.points.end > *own_first_ + query.points.begin;
   }
@@ -111,12 +111,13 @@ class CountRule {
   std::size_t place_of(double squared) const {
     return std::ranges::lower_bound(limits_, squared) - limits_.begin();
   }
-  /// From the lowest place of their pairs to the highest: the limits that divide them.
+  /// The range from the lowest place that a pair of the boxes' points can have to the highest. It
+  /// indexes the limits that may divide those pairs.
   Range places_for(const Box& a, const Box& b) const {
     return {place_of(space_.squared_gap(a, b)), place_of(space_.squared_span(a, b))};
   }
 
-  /// A leaf that meets itself pairs each tile with those before it.
+  /// If `a` and `b` are the same leaf, each tile is paired only with the tiles before it.
   void base_case(const TiledLeaf& a, const TiledLeaf& b) {
     TileKernels::Bounds bounds;
     for (std::size_t i = 0; i < a.size(); ++i) {
@@ -158,7 +159,7 @@ class CountRule {
     }
   }
 
-  /// The weight of no pairs is only a rounding error, which an empty bin must not get.
+  /// If `sum` has no pairs, its weight is only a rounding error, which an empty bin must not get.
   void add(std::size_t place, Sum sum) {
     sums_[place].pairs += sum.pairs;
     if (kWeighted && sum.pairs != 0) sums_[place].weight += sum.weight;

@@ -7,7 +7,7 @@
 namespace epocharray::trees {
 namespace {
 
-/// With this many, the reductions of a sweep stay small.
+/// This limit keeps the reductions of a sweep small.
 constexpr std::size_t kMaxEdges = 10'000;
 /// A little less than an int64 holds.
 constexpr double kMaxPairs = 9e18;

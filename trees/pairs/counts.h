@@ -6,12 +6,13 @@
 
 namespace epocharray::trees {
 
-/// For trees whose points have weights (`weight_of`): each node gets the sum of those.
+/// For trees whose points have weights (`weight_of`): each node gets the sum of its points'
+/// weights.
 const Summarizer& weight_sums();
 
 struct PairBins {
-  /// They ascend, from 0 or more. Bin i has the pairs with edges[i] <= distance < edges[i + 1].
-  /// The distance is the float64 square root of Space::squared_distance.
+  /// The edges ascend, from 0 or more. Bin i has the pairs with edges[i] <= distance < edges[i +
+  /// 1]. The distance is the float64 square root of Space::squared_distance.
   std::vector<double> edges;
   /// Also sum the products of the points' weights. The references' tree must have `weight_sums`.
   bool weighted = false;

@@ -8,7 +8,7 @@
 
 namespace epocharray::trees {
 
-/// They are ordered by query, and then nearest first.
+/// Matches are ordered by query, and then nearest first.
 struct Match {
   static constexpr char kRecordType[] =
       "[('id', '<u8'), ('squared_distance', '<f8'), ('reference_id', '<u8')]";
@@ -32,8 +32,8 @@ class Matches {
 
   std::uint64_t size() const { return offsets_.total(); }
 
-  /// Collective. Call one of the two. The first is a sweep that makes the array `name`, with the
-  /// pairs in no particular order. SortedRecords can sort them.
+  /// Collective. Call exactly one of these two. `store` is a sweep that makes the array `name`,
+  /// with the pairs in no particular order. SortedRecords can sort them.
   Array<Match> store() const;
   void abandon() const { offsets_.drop(); }
 
@@ -43,7 +43,7 @@ class Matches {
   const Tree& queries_;
   const Tree* references_;
   double radius_;
-  Offsets offsets_;  // Of each item's pairs.
+  Offsets offsets_;  // Where each item's pairs start.
 };
 
 }  // namespace epocharray::trees

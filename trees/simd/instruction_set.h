@@ -8,7 +8,7 @@ namespace epocharray::trees {
 /// Each value is the width of its vectors in bits: the EA_VECTOR_BITS of its kernels.
 enum class InstructionSet { plain = 128, avx2 = 256, avx512 = 512 };
 
-/// Those that this processor has, with the fastest last.
+/// The instruction sets that this processor supports, with the fastest last.
 inline std::vector<InstructionSet> instruction_sets() {
   std::vector<InstructionSet> sets{InstructionSet::plain};
 #ifdef __x86_64__

@@ -1,7 +1,8 @@
 // Distances along one axis, for a vector's worth of pairs, in open space and in a periodic box.
 // They round as those of Space do. Their signs mean nothing, since they are about to be squared.
 //
-// Compiled once for each instruction set, as reals.h is. Include trees/space.h before that.
+// Compiled once for each instruction set, as reals.h is. Include trees/space.h before
+// simd/target_begin.h.
 #pragma once
 
 #include "trees/simd/reals.h"
@@ -10,9 +11,10 @@ namespace epocharray::trees {
 namespace {
 
 struct OpenMetric {
-  /// Between two points, from the difference of their coordinates.
+  /// The distance between two points, from the difference of their coordinates.
   Reals apart(Reals difference, int) const { return difference; }
-  /// Bounds of that for two intervals, from the least and the greatest difference within them.
+  /// Bounds of that distance for two intervals, from the least and the greatest difference between
+  /// their points.
   Reals at_least(Reals least, Reals, int) const { return least; }
   Reals at_most(Reals, Reals greatest, int) const { return greatest; }
 };

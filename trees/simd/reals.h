@@ -42,8 +42,9 @@ inline Reals pick(Mask mask, Reals yes, Reals no) {
 
 inline bool any(Mask mask) { return bits_of(mask) != 0; }
 
-/// Orders by distance and then by id. None is negative, so they order as their bits do, and a lower
-/// id can count as one unit less in the distance's last place.
+/// Orders by distance and then by id. No distance is negative, so distances order as their bits do
+/// when read as integers. A lower id can therefore count as one unit less in the distance's last
+/// place.
 inline Mask before(Reals a, Reals a_id, Reals b, Reals b_id) {
 #if EA_VECTOR_BITS == 512
   return _mm512_cmplt_epi64_mask(__m512i(Words(a) + ((Words(a_id) - Words(b_id)) >> 63)),

@@ -45,7 +45,7 @@ class GroupBuilder {
   }
 
  private:
-  /// Looks at a few points of some buckets, in a small phase.
+  /// Estimates the share of migrants from a few points of some buckets, in a small phase.
   bool may_have_many_migrants() const {
     constexpr std::uint64_t kSampledBuckets = 64, kPointsEach = 256;
     const Migration* migration = writer_.migration();
@@ -105,7 +105,7 @@ class GroupBuilder {
                     std::min(bytes_with(plan_.groups.most_buckets()), thread_bytes()));
   }
 
-  /// In a merge, most of the blocks are in the cache already.
+  /// If the plan `merges_in_cache`, most of the blocks are cached already.
   void prefetch(std::uint64_t group) const {
     runs_.prefetch(parts_of(group)[0], plan_.merges_in_cache ? 1 : Runs::kUsualPrefetchShare);
   }
@@ -117,7 +117,7 @@ class GroupBuilder {
     runs_.read(buckets, std::as_writable_bytes(scratch_.get<Point>(place.size())));
   }
 
-  /// The first part has been collected.
+  /// The group's first part must have been collected already.
   void build(Phase& phase, std::uint64_t group) const {
     for (const Range buckets : parts_of(group)) {
       if (buckets.begin != plan_.groups.buckets_of(group).begin) collect(buckets);
@@ -141,7 +141,8 @@ class GroupBuilder {
   const ThreadScratch scratch_;
 };
 
-/// The second level of a sort that has two: in one phase, if the disks have room.
+/// The second level of a two-level sort, which shuffles the runs from partitions into buckets. It
+/// takes one phase if the disks have room.
 Runs refine_points(Job& job, const LoadedRuns& loaded) {
   const auto route = [&](std::span<const std::byte> records, std::span<std::uint32_t> to) {
     loaded.buckets.route({reinterpret_cast<const Point*>(records.data()), to.size()}, to);
@@ -157,7 +158,8 @@ Runs refine_points(Job& job, const LoadedRuns& loaded) {
       {loaded.name + ".refined", *loaded.plan.partitions, route, schedule, loaded.plan.groups});
 }
 
-/// Who will build each bucket: its runs' reader, or else one of the machine that gets its shard.
+/// The rank that will build each bucket. If the runs were delivered, that is their reader.
+/// Otherwise it is a rank on the machine that is assigned the bucket's shard.
 TreeWriter::HomeOf first_homes(const Job& job, const LoadedRuns& loaded) {
   return [&job, readers = loaded.runs.homes(), groups = loaded.plan.groups](std::uint64_t bucket) {
     const std::uint64_t group = groups.group_of(bucket);
@@ -173,7 +175,7 @@ Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape,
   if (loaded.plan.partitions) loaded.runs = refine_points(job, loaded);
   loaded.runs.index(job, loaded.layout.thread_bytes);
   loaded.buckets = loaded.buckets.with_sizes(job, loaded.runs.measurer());
-  // A directory that disagreed with the load would lose points silently.
+  // If the runs' directory disagreed with the load, points would be lost silently.
   EA_CHECK(loaded.buckets.total_points() == loaded.layout.points);
   if (loaded.buckets.most_points() > loaded.layout.max_bucket_points) {
     loaded.drop();

@@ -7,20 +7,24 @@
 namespace epocharray::trees {
 namespace {
 
-/// What one copy of everything may take, as a share of the points. With two copies, 1.5 would be
-/// the limit. The margin is for workers that don't peak together, and for the blocks that a bucket
-/// can't discard because it shares them with a neighbour. The nodes are allowed for separately.
+/// What one copy of everything may take, as a share of the points. The promise is three times the
+/// points for two copies, so 1.5 is the hard limit. The margin is for workers that don't peak
+/// together, and for the blocks that a bucket can't discard because it shares them with a
+/// neighbour. The nodes are allowed for separately.
 constexpr double kBudget = 1.4;
-/// Less this for each worker's manifest and spare slots, which matter if it has few points.
+/// The budget is reduced by this much for each worker's manifest and unused slots, which matter if
+/// the worker has few points. It never falls below kLeastBudget.
 constexpr double kWorkerBytes = 8 << 20;
 constexpr double kLeastBudget = 1.3;
 /// Points that have moved may compress less well.
 constexpr double kGrowth = 1.05;
-/// When the input alone fills the budget, the pass must still get on.
+/// The smallest share of a pass in one phase. A pass must make progress even if its input alone
+/// fills the budget.
 constexpr double kSmallestPhase = 0.05;
 constexpr double kSmallestLastPhase = 0.1;
 
-/// Points that take far less than the workers' own allowance are not worth the syncs of a budget.
+/// If the points take far less disk than kWorkerBytes for each worker, keeping to a budget is not
+/// worth the extra syncs.
 bool are_negligible(const Layout& layout) {
   const double each = std::min(kWorkerBytes / 4, layout.thread_bytes / 2.0);
   return layout.points * sizeof(Point) < each * layout.workers;
@@ -52,8 +56,8 @@ DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
 
 bool DiskBudget::has_room_for_both() const { return input_ + kept_ + output_ <= budget_; }
 
-/// The peak is at the end, when only the last phase's part of the input is left. The alternative is
-/// another pass, so this uses up the workers' margin.
+/// The peak is at the end, when only the last phase's part of the input is left. Refusing costs a
+/// whole extra pass, so this test allows all of kBudget, without the deduction for each worker.
 bool DiskBudget::is_possible() const {
   return kept_ + output_ + kSmallestLastPhase * input_ <= kBudget;
 }

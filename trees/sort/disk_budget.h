@@ -15,12 +15,12 @@ class DiskBudget {
  public:
   /// What a pass finds on the disks, and what it adds.
   struct Rewrite {
-    std::vector<RawArray> consumed;     ///< It writes these anew, and discards them as it goes.
-    std::vector<RawArray> kept = {};    ///< It writes these anew too, but they stay to its end.
-    std::vector<RawArray> beside = {};  ///< These only stay.
-    double added_bytes = 0;             ///< For each point.
-    /// Whether it may add far more than that. It then takes at least two phases, so that it can
-    /// give up what it adds after the first.
+    std::vector<RawArray> consumed;     ///< Rewritten, and discarded as the pass goes.
+    std::vector<RawArray> kept = {};    ///< Rewritten, but kept until the pass ends.
+    std::vector<RawArray> beside = {};  ///< Not rewritten. They only take up space.
+    double added_bytes = 0;             ///< What the output gains for each point.
+    /// Whether the pass may add far more than `added_bytes`. It is then given at least two phases,
+    /// so that after the first it can give up writing the additions (the migrants).
     bool is_guess = false;
   };
 
@@ -31,11 +31,13 @@ class DiskBudget {
   bool has_room_for_both() const;
   /// Whether a moderate number of phases keeps the pass within the budget.
   bool is_possible() const;
-  /// For a pass that discards its input as it goes: as few phases as will do, and about equal.
+  /// For a pass that discards its input as it goes: the fewest phases that keep it within the
+  /// budget, all of about the same size.
   Schedule schedule(std::uint64_t items) const;
 
  private:
-  /// The share that is done after each phase, if none has more than `most` of the `waves`.
+  /// The share of the pass that is done after each phase. The pass has `waves` items for each
+  /// worker, and no phase gets more than `most` of them.
   std::vector<double> cut(double waves, double most) const;
 
   double least_phases_;
@@ -43,7 +45,7 @@ class DiskBudget {
   std::uint64_t shards_;
   std::uint64_t workers_;
   bool is_negligible_;
-  // One copy of each, as a share of the points before compression.
+  // The disk space of one copy, as a share of the points' uncompressed size.
   double input_ = 0;
   double kept_ = 0;
   double output_ = 0;

@@ -5,8 +5,9 @@
 namespace epocharray::trees {
 namespace {
 
-/// How likely a cell is to be read from some distance to its centre, in units of its width. The far
-/// readers are sparse targets, and those whose arrivals come from near the cell.
+/// How likely a cell is to be read by targets at some distance from its centre, in units of the
+/// cell's width. Distant readers are targets in sparse regions, and buckets whose migrants come
+/// from near the cell.
 struct Reach {
   double widths;
   double weight;

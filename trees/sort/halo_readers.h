@@ -9,13 +9,15 @@
 namespace epocharray::trees {
 
 /// A traversal reads a layer of points and nodes around its machine's region: the halo. Every
-/// extent has a backup on another machine anyway. If that is the machine across the nearest face of
-/// the region, it reads most of its halo from its own disks. journal/halos.md has the measurements.
+/// extent has a backup on another machine anyway. If the backup lies on the machine across the
+/// nearest face of the region, that machine reads most of its halo from its own disks.
+/// journal/halos.md has the measurements.
 ///
 /// This is an estimate from geometry. It serves for hints, and no result depends on it.
 class HaloReaders {
  public:
-  /// A rank that stands for the machine whose region holds a position, unless that is the bucket's.
+  /// Returns a rank of the machine whose region holds the position, or nothing if that machine is
+  /// the bucket's own.
   using ReaderAt = std::function<std::optional<int>(const Position& position)>;
 
   /// `cells` are those of the bucket's subtree.
@@ -27,7 +29,7 @@ class HaloReaders {
 
  private:
   struct Read {
-    Range points;  ///< Counted from the bucket's first.
+    Range points;  ///< Counted from the bucket's first point.
     int rank;
     double weight;
   };

@@ -10,10 +10,11 @@
 namespace epocharray::trees {
 namespace {
 
-/// As many as stay in the processor's cache from the source to their routing.
+/// The source is asked for as many points at a time as stay in the processor's cache until they
+/// have been routed.
 constexpr std::uint64_t kPointsPerCall = 1 << 12;
 constexpr std::uint64_t kReadAheadPoints = 1 << 17;
-/// A load that consumes its input needs several, since only a commit gives the disk back.
+/// A load that consumes its input needs several phases, since only a commit frees disk space.
 constexpr int kConsumingPhases = 3;
 
 void wrap(const Space& space, std::span<Point> points) {

@@ -17,22 +17,24 @@ constexpr std::uint64_t kSortBytesPerPoint = sizeof(Point) + LocalTree::kWorkspa
 constexpr std::uint64_t kBucketsPerThread = 12;
 constexpr std::uint64_t kItemsPerThread = 16;
 constexpr std::uint64_t kMinBucketPoints = 1 << 14;
-/// Buckets may be smaller than that, if threads would otherwise have none.
+/// Buckets may be smaller than kMinBucketPoints, down to this, if some threads would otherwise have
+/// none.
 constexpr std::uint64_t kTinyBucketPoints = 1 << 11;
 /// A bucket's nodes are built outside the cache, within a thread's allowance.
 constexpr std::uint64_t kMaxBucketPoints = 1 << 21;
 constexpr std::uint64_t kMinItemPoints = 1 << 10;
-/// With these, a bucket gets 2.5 times its share of the points less than once in 10^9 times.
+/// With this many samples, a bucket gets more than 2.5 times its share of the points less than once
+/// in 10^9 times.
 constexpr std::uint64_t kSamplesPerBucket = 128;
 constexpr std::uint64_t kLeastSamplesPerPartition = 256;
 constexpr std::uint64_t kMostSamplesPerPartition = 1024;
 constexpr double kBucketHeadroom = 2.5;
-/// A partition has more than this times its share of the points just as rarely.
+/// It is just as rare that a partition gets more than this many times its share.
 constexpr double kPartitionHeadroom = 1.5;
-/// These bound what one thread does alone: it cuts no more planes than this from one sample.
+/// These bound the serial work: one thread cuts no more planes than this from one sample.
 constexpr std::uint64_t kMostBucketsPerPartition = 2048;
 constexpr std::uint64_t kMostPartitions = 8192;
-/// To give every worker equally many buckets, their number may grow by this part.
+/// To give every worker equally many buckets, their number may grow by up to an eighth.
 constexpr std::uint64_t kBucketsOverRounding = 8;
 
 std::uint64_t count_buckets(const Layout& layout, std::uint64_t threads) {

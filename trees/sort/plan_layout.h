@@ -9,7 +9,7 @@ namespace epocharray::trees {
 
 /// Throws UsageError if the caches are too small to sort so many points.
 Layout layout_for(const ClusterSize& cluster, std::uint64_t points);
-/// Collective: a small phase. The same for this job's workers.
+/// Collective: a small phase. Calls `layout_for` with the size of this job.
 Layout plan_layout(Job& job, const std::string& name, std::uint64_t points);
 
 }  // namespace epocharray::trees

@@ -26,7 +26,8 @@ class Sampler {
  private:
   using Sample = Array<SamplePoint>;
 
-  /// Takes one of each stride's points, at random, so that no pattern in the input can fool it.
+  /// Takes one point at random from every `stride` consecutive rows, so that no periodic pattern in
+  /// the input can bias the sample.
   Sample take(std::uint64_t stride) const {
     const std::uint64_t count = ceil_div(layout.points, stride);
     job.phase("sample " + name, [&](Phase& phase) {
@@ -61,7 +62,7 @@ class Sampler {
     return sample;
   }
 
-  /// In a phase, on one thread, which has all of its worker's share of the cache.
+  /// Runs in a phase on one thread, which may use the memory of all of its worker's threads.
   std::vector<Plane> planes_from(const Sample& sample, std::uint64_t leaves) const {
     const Scratch memory = job.scratch((sample.size() + 1) * sizeof(SamplePoint));
     const std::span points(reinterpret_cast<SamplePoint*>(memory.get()), sample.size());
@@ -114,8 +115,8 @@ class Sampler {
       const RawArray stored = new_partition_planes();
       phase.for_each(
           {.count = layout.partitions, .by_machine = true}, [&](std::uint64_t partition) {
-            // Only points that can't be told apart make a partition so large that its sample is
-            // cut.
+            // A partition's sample exceeds `most`, and is truncated, only if many points have the
+            // same position and id.
             const auto points =
                 scratch.get<SamplePoint>(std::min(most, by_partition.size_of(partition)));
             by_partition.read_part(partition, {0, points.size()}, std::as_writable_bytes(points));

@@ -7,8 +7,8 @@
 namespace epocharray::trees {
 
 /// Collective. All threads read the sample into an array, and then one of them chooses the planes.
-/// With several partitions, one thread chooses those from a small sample, and all threads then cut
-/// them from a large one. The buckets don't have their sizes yet.
+/// With several partitions, one thread chooses the partitions from a small sample, and all threads
+/// then cut them into buckets by a large sample. The buckets don't have their sizes yet.
 Buckets choose_buckets(Job& job, const std::string& name, const Layout& layout,
                        const PointSource& source, const PointOrigin& origin);
 

@@ -8,9 +8,11 @@ namespace {
 
 /// Runs are no longer than it takes for a bucket's pieces to have this many blocks.
 constexpr std::uint64_t kAmplePieceBlocks = 4;
-/// If the longest runs leave them smaller, groups grow until a group's pieces have this many.
+/// If the longest runs leave the pieces smaller, groups grow until a group's pieces have this many
+/// blocks.
 constexpr double kFairPieceBlocks = 4;
-/// A group that turns out larger than this over the mean may have to be collected in two parts.
+/// A group that turns out larger than this many times the mean may have to be collected in two
+/// parts.
 constexpr double kGroupHeadroom = 1.1;
 /// The build's phases can't be cut finer than its groups.
 constexpr std::uint64_t kLeastGroupsPerThread = 3;
@@ -18,24 +20,27 @@ constexpr std::uint64_t kLeastGroupsPerThread = 3;
 /// With smaller pieces, reading each block for several of them costs more than a second level.
 constexpr double kLeastPieceBlocks = 0.2;
 /// Among more workers than this, each small piece also has a connection of its own, and every
-/// reader waits for the slowest machine. So a second level pays sooner.
+/// reader waits for the slowest machine. So a second level pays off at larger pieces already.
 constexpr std::uint64_t kManyWorkers = 256;
 constexpr double kLeastPieceBlocksAmongMany = 0.8;
 
-/// A shard's part of a delivered run ends with half a block of padding, and starts an extent.
+/// Runs are delivered only if each shard's part has at least this many blocks, since a part starts
+/// a new extent and ends with half a block of padding on average.
 constexpr double kLeastDeliveredBlocks = 6;
 
-/// Short runs let a writer fill one while the last is on its way, and let fast machines take work
-/// from slow ones. They stop shrinking where their padding or their number would begin to cost.
+/// Short runs let a writer fill one run while the previous one is being sent, and let fast machines
+/// take work from slow ones. They stop shrinking where their padding or their number would begin to
+/// cost.
 constexpr std::uint64_t kAmpleRunsPerThread = 16;
 constexpr std::uint64_t kFairDeliveredBlocks = 12;
 /// Each part of a delivered run takes an extent at least, and every worker has a map of them all.
 constexpr std::uint64_t kMostDeliveredParts = 1 << 21;
-/// The blocks that a merge keeps, one of each run, take at most this part of a worker's memory.
+/// The blocks that a merge keeps cached, one of each run, take at most a quarter of a worker's
+/// memory.
 constexpr std::uint64_t kMemoryOverOpenBlocks = 4;
 
-/// Other passes take half of the cache. A first sort reads nothing twice, so it can have nearly
-/// all: the rest is for the blocks on their way in and out.
+/// Other passes take half of the cache as working memory. A first sort reads nothing twice, so it
+/// can take nearly all of it. The rest is for the blocks on their way in and out.
 std::uint64_t memory_for_thread(const Layout& layout, std::uint64_t block_points) {
   constexpr std::uint64_t kLeastBlocksLeft = 32;
   const std::uint64_t all = 2 * layout.thread_bytes;
@@ -49,7 +54,7 @@ Grouping single_buckets(const Layout& layout) {
   return {layout.buckets, layout.shards, ceil_div(layout.buckets, layout.shards)};
 }
 
-/// `piece_blocks` is for a single bucket.
+/// `piece_blocks` is the size of a single bucket's piece of one run.
 Grouping choose_groups(const Layout& layout, std::uint64_t thread_bytes, double piece_blocks) {
   const double bucket_points = kGroupHeadroom * (layout.points + 1) / layout.buckets;
   const double fitting =

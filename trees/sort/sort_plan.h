@@ -11,9 +11,10 @@ namespace epocharray::trees {
 
 /// Every run has a piece for every bucket, so with more workers the pieces shrink, and each costs a
 /// request and the read of a block. Longer runs make them larger again, and so does collecting a
-/// *group* of consecutive buckets, whose pieces lie side by side. Both take memory, and leave less
-/// to steal and to overlap, so they grow only as far as the pieces need it. If even that is not
-/// enough, the exchange takes two levels. journal/first-sort.md has the measurements.
+/// *group* of consecutive buckets, whose pieces lie side by side. Both remedies take memory, and
+/// leave less work to steal and to overlap with I/O. So runs and groups grow only as far as the
+/// pieces need it. If even that is not enough, the shuffle takes two levels. journal/first-sort.md
+/// has the measurements.
 struct SortPlan {
   SortPlan(const Layout& layout, std::uint64_t block_points);
 
@@ -22,7 +23,7 @@ struct SortPlan {
   std::uint64_t most_run_points;
   /// The buckets that the build collects at once.
   Grouping groups;
-  /// Of the first level, if there are two.
+  /// The partitions of the first level, if the sort has two levels.
   std::optional<Grouping> partitions;
   /// Whether the load's runs are stored on the machines that will read them
   /// (dataflow/shuffle/runs.h).

@@ -11,11 +11,12 @@
 namespace epocharray::trees {
 namespace {
 
-/// Checking out blocks costs less in batches. One takes at most this part of a thread's memory.
+/// Checking out blocks costs less in batches. A batch takes at most 1/32 of a thread's memory.
 constexpr std::uint64_t kMaxBatchBlocks = 8;
 constexpr std::uint64_t kMemoryOverBatch = 32;
-/// The nodes of a bucket this large take megabytes, and so does its solver's overflow. The
-/// allocator keeps such buffers when they are freed, and rarely finds a use for the holes.
+/// After a bucket this large, free memory is returned to the system. The bucket's nodes take
+/// megabytes, and so do the gravity solver's overflow buffers. The allocator would keep that memory
+/// after it is freed, and would rarely find a use for it.
 constexpr std::uint64_t kTrimmedBucketPoints = 1 << 19;
 
 std::uint64_t batch_blocks(const Tree& tree) {
@@ -88,8 +89,9 @@ std::optional<int> TreeWriter::distant_home(std::uint64_t bucket) const {
   return home;
 }
 
-/// Those round trips also settle where the extents lie. For sources and nodes that must wait until
-/// the sort has shown which of them are near a face.
+/// The claims also fix where the extents' replicas lie. So if backups are to be placed, the claims
+/// for sources and nodes must wait until the sort has shown which of them are near a face of the
+/// machine's region.
 void TreeWriter::expect(std::uint64_t bucket) const {
   if (distant_home(bucket)) return;
   tree_.points.states().prefetch(tree_.buckets.points_of(bucket), Intent::overwrite);
@@ -116,7 +118,7 @@ HaloReaders TreeWriter::readers_of(std::uint64_t bucket,
           }};
 }
 
-/// A stolen bucket has been placed already, and its backup stays with the thief.
+/// A stolen bucket has been placed already, and its backup stays with the worker that stole it.
 void TreeWriter::place_backups(std::uint64_t bucket, std::span<const LocalTree::Cell> cells) const {
   if (!places_backups() || distant_home(bucket)) return;
   const HaloReaders readers = readers_of(bucket, cells);
@@ -137,8 +139,8 @@ void TreeWriter::place(std::uint64_t bucket) const {
   expect(bucket);
 }
 
-/// A save may come between any two leaves, since writing the points again does no harm. It ends the
-/// hints of where they should lie, so those are then given again.
+/// A save may come between any two leaves, since writing the points again does no harm. A save
+/// cancels the placement hints, so they are given again after it.
 void TreeWriter::write_points(std::uint64_t bucket, const Sort& sort) const {
   Appender sources(tree_.points.sources(), tree_.buckets.points_of(bucket), batch_blocks(tree_));
   Appender states(tree_.points.states(), tree_.buckets.points_of(bucket), batch_blocks(tree_));
@@ -165,8 +167,9 @@ void TreeWriter::write_points(std::uint64_t bucket, const Sort& sort) const {
   sort(append, begin);
 }
 
-/// The first try nearly always succeeds. Its nodes may not fit their region, though, and so it
-/// stores no migrants before that is known.
+/// The first try nearly always succeeds. It fails if the nodes don't fit their region, and the
+/// second try then makes fuller leaves. That changes the points' order, so the first try stores no
+/// migrants until it is known to fit. It also fails if its migrants overflow their buffer.
 void TreeWriter::write(Phase& phase, std::uint64_t bucket, std::span<const Point> points,
                        std::span<std::uint64_t> workspace) const {
   Phase::repeatable([&] { place(bucket); });

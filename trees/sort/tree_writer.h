@@ -12,10 +12,10 @@ namespace epocharray::trees {
 /// Writes a tree's Migration during one pass over its buckets, unless it turns out to be too large.
 class MigrationPass {
  public:
-  /// Collective. `tree` must outlive it. Without a `dt` it does nothing.
+  /// Collective. `tree` must outlive this object. Without a `dt`, no migration is written.
   MigrationPass(Job& job, const Tree& tree, std::optional<double> dt);
 
-  /// What it takes out of the cache for each thread.
+  /// The memory that its buffer takes out of the cache for each thread.
   std::uint64_t thread_bytes() const;
   /// Empty if there is nothing to write. Called from many threads.
   std::optional<Migration::Writer> writer(Phase& phase, std::uint64_t bucket,
@@ -24,7 +24,7 @@ class MigrationPass {
   PassResults run(Pass pass);
   /// Null if there was no `dt`, or if a full sort will be needed.
   std::shared_ptr<const Migration> result() const { return migration_; }
-  /// Of the points, those that migrate; or an estimate, if there were too many.
+  /// The share of the points that migrate. It is an estimate if the migration was given up.
   double share() const { return share_; }
 
  private:
@@ -50,14 +50,16 @@ class TreeWriter {
   TreeWriter(const TreeWriter&) = delete;
 
   const Tree& tree() const { return tree_; }
-  /// What it takes out of the cache for each thread, and adds to the disks for each point.
+  /// The memory that the writer takes out of the cache for each thread, and the disk space that it
+  /// adds for each point.
   std::uint64_t thread_bytes() const { return migration_.thread_bytes(); }
   double added_bytes() const { return migration_.result() ? Migration::kUsualBytesPerPoint : 0; }
 
   /// Null if it sends no migrants.
   const Migration* migration() const { return migration_.result().get(); }
 
-  /// Starts the round trips that writing the bucket will need.
+  /// Starts the claims that writing the bucket will need, so that their round trips overlap other
+  /// work.
   void expect(std::uint64_t bucket) const;
   /// Sorts one bucket's points, and writes them with their subtree. `workspace` as for LocalTree.
   /// Called from many threads. It has safepoints, so the caller must hold no checkout.
@@ -67,7 +69,7 @@ class TreeWriter {
   PassResults run(Pass pass);
 
  private:
-  /// Shows a bucket's cells to the second function, and then its leaves to the first.
+  /// Sorts a bucket: passes its cells to the CellSink, and then its leaves to the LeafSink.
   using Sort = std::function<void(const LocalTree::LeafSink&, const LocalTree::CellSink&)>;
 
   void write_points(std::uint64_t bucket, const Sort& sort) const;

@@ -1,4 +1,5 @@
-// What `sweep` is made of, for a sweep that has more to do for each item than for each batch.
+// The machinery behind `sweep`, for passes that have more to do for each item than to visit its
+// batches.
 #pragma once
 
 #include "trees/sweep.h"
@@ -13,14 +14,14 @@ class BatchPass {
   /// Does an item's work, and calls `for_each_batch` once as a part of it.
   using ItemBody = std::function<void(Phase& phase, std::uint64_t item)>;
 
-  /// `tree` must outlive it.
+  /// `tree` must outlive this object.
   BatchPass(Job& job, const Tree& tree, Cut cut, std::uint64_t batch_points = Batch::kMaxPoints);
 
-  /// For run_pass. It refers to this object.
+  /// The Pass to give to run_pass. It refers to this object.
   Pass pass(std::string name, Schedule schedule, ItemBody body);
   /// Called from many threads.
   void for_each_batch(Phase& phase, std::uint64_t item, const BatchBody& body);
-  /// Within an item: the one that the calling thread expects after it.
+  /// Called within an item. The item that the calling thread expects to run next.
   std::optional<std::uint64_t> next_item() const { return expected_[Phase::thread_index()]; }
 
  private:

@@ -72,7 +72,7 @@ void Buckets::drop() const {
 
 Buckets::Cell::Cell(const Buckets& buckets, std::uint64_t bucket)
     : buckets_(buckets), bucket_(bucket) {
-  std::swap(box_.low, box_.high);  // From nothing to everything.
+  std::swap(box_.low, box_.high);  // Turns the empty box into all of space.
   const std::uint64_t partition = bucket / buckets.per_partition_;
   buckets.top().clip(box_, partition);
   PlaneTree(buckets.planes_of(partition).span()).clip(box_, bucket % buckets.per_partition_);

@@ -8,9 +8,9 @@ namespace epocharray::trees {
 
 /// Space is cut in two levels: into partitions, and each of those into equally many buckets. Every
 /// worker has the planes between the partitions, which are a few thousand at most. The planes
-/// within them, and the buckets' sizes, lie in arrays. So the functions that are marked read the
-/// cache, and work only inside a phase. A copy refers to the same arrays. The const functions are
-/// thread-safe.
+/// within them, and the buckets' sizes, lie in arrays. So the functions marked "In a phase" read
+/// those arrays, and work only inside a phase. A copy refers to the same arrays. The const
+/// functions are thread-safe.
 class Buckets {
  public:
   Buckets() = default;
@@ -18,7 +18,7 @@ class Buckets {
   Buckets(std::vector<Plane> top_planes, RawArray partition_planes,
           std::optional<Offsets> offsets = std::nullopt);
 
-  /// What it is made of.
+  /// The constructor's arguments, for saving a description of the tree.
   const std::vector<Plane>& top_planes() const { return top_planes_; }
   const RawArray& partition_planes() const { return partition_planes_; }
   const Offsets& offsets() const { return *offsets_; }
@@ -26,20 +26,21 @@ class Buckets {
   std::uint64_t count() const { return partitions() * per_partition(); }
   std::uint64_t partitions() const { return top_planes_.size(); }
   std::uint64_t per_partition() const { return per_partition_; }
-  /// Its leaves are the partitions.
+  /// The tree of planes whose leaves are the partitions.
   PlaneTree top() const { return PlaneTree(top_planes_); }
-  /// In a phase. For a PlaneTree whose leaves are the partition's buckets.
+  /// In a phase. The planes of a PlaneTree whose leaves are the partition's buckets.
   Checkout<const Plane> planes_of(std::uint64_t partition) const;
 
   /// In a phase. Finds the bucket in whose box each point lies.
   void route(std::span<const Point> points, std::span<std::uint32_t> buckets) const;
 
-  /// In a phase. A copy of all planes, for a PlaneTree whose leaves are the buckets. That routes
-  /// points from everywhere faster. Empty if they would take too much memory.
+  /// In a phase. A copy of all planes, for a PlaneTree whose leaves are the buckets. Such a tree is
+  /// faster than `route` for points from all over space. Empty if they would take too much memory.
   std::vector<Plane> all_planes() const;
 
-  /// Collective. The same buckets, with the numbers of points that `measure` gives. Those go into a
-  /// new array, so this object stays valid. The next group of functions needs them.
+  /// Collective. Returns the same buckets with sizes: the numbers of points that `measure` gives.
+  /// The sizes go into a new array, so this object stays valid. The functions from `total_points`
+  /// to `holding` need sizes.
   Buckets with_sizes(Job& job, const Offsets::Measure& measure) const;
 
   std::uint64_t total_points() const { return offsets_->total(); }
@@ -51,7 +52,7 @@ class Buckets {
   /// In a phase. The bucket in which the point of that index is stored.
   std::uint64_t holding(std::uint64_t point_index) const { return offsets_->holding(point_index); }
 
-  /// Collective. The first drops only the sizes, since another object may have the same planes.
+  /// Collective. `drop_offsets` drops only the sizes, since another object may share the planes.
   void drop_offsets() const;
   void drop_planes() const { partition_planes_.drop(); }
   void drop() const;

@@ -5,8 +5,8 @@
 
 namespace epocharray::trees {
 
-/// JSON, with all that the handle knows beside its arrays. It leaves out the migration, whose
-/// arrays the caller should drop first (`Tree::drop_migration`).
+/// JSON with everything in the handle that is not stored in the tree's arrays. It leaves out the
+/// migration, whose arrays the caller should drop first (`Tree::drop_migration`).
 std::string description_of(const Tree& tree);
 
 /// Runs no phase. `summarizer` must be like the one that the tree was built with; or null, if

@@ -6,8 +6,8 @@
 namespace epocharray::trees {
 namespace {
 
-/// Beyond these, a step is followed by a full sort: the copies would take too much disk, or the
-/// buckets have drifted so far from equal that they would balance badly.
+/// Beyond any of these three limits, a step is followed by a full sort: the migrants' copies would
+/// take too much disk, or the buckets have drifted so far from equal that they would balance badly.
 constexpr double kMaxShare = 0.25;
 constexpr std::uint64_t kMaxDestinations = 128;  // Of one run.
 constexpr double kMaxBucketGrowth = 2.5;

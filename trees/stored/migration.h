@@ -12,12 +12,12 @@
 
 namespace epocharray::trees {
 
-/// One pass writes it, by a Writer for each bucket. After `finish`, later passes read it. The const
-/// functions are thread-safe.
+/// The migrants of one tree. One pass writes them, with a Writer for each bucket. After `finish`,
+/// later passes read them. The const functions are thread-safe.
 class Migration {
  public:
-  /// So far below the share at which migrants are given up that a pass which expects less need not
-  /// stop halfway to look.
+  /// A pass that expects a smaller share of migrants than this need not stop halfway to count them.
+  /// It is far below the share at which the migration is given up.
   static constexpr double kSafeShare = 0.12;
 
   struct Migrant {
@@ -26,7 +26,8 @@ class Migration {
   };
   class Writer;
 
-  /// About what the disks need for a migrant, and for each point of a tree whose share is unknown.
+  /// About how much disk one migrant takes; and how much the migrants take for each point of a
+  /// tree, if their share is unknown.
   static constexpr double kStoredBytes = 56;
   static constexpr double kUsualBytesPerPoint = kStoredBytes / 10;
 
@@ -50,12 +51,12 @@ class Migration {
 
   /// How many Migrants the buffer of a Writer must hold.
   static std::uint64_t run_records(const Tree& tree);
-  /// Whether the phases so far, which are the share `done` of the pass, have found too many
-  /// migrants. A full sort is then cheaper, and takes less disk.
+  /// Whether the pass has found too many migrants so far. `done` is the share of the pass that is
+  /// complete. If there are too many, a full sort is cheaper and takes less disk.
   bool is_too_large(const PassResults& results, double done);
   /// Collective.
   void finish(Job& job, const Tree& tree, const PassResults& results);
-  /// Of the tree's points.
+  /// The share of the tree's points that migrate.
   double share() const { return share_; }
 
   /// Collective. The tree's buckets, with the sizes that they have after the drift; or nothing, if
@@ -76,19 +77,19 @@ class Migration {
   Space space_;
   std::uint64_t points_;
   Runs runs_;
-  Array<std::uint64_t> departures_;  // From each bucket.
+  Array<std::uint64_t> departures_;  // How many points leave each bucket.
   double share_ = 0;
 };
 
 /// Collects and stores the migrants of one bucket.
 class Migration::Writer {
  public:
-  /// The arguments must outlive it. Unless it `may_store_early`, it stores nothing before `finish`,
-  /// and so can be abandoned; but then it can overflow.
+  /// The arguments must outlive the Writer. If `may_store_early` is false, it stores nothing before
+  /// `finish`, and so can be abandoned. Its buffer can then overflow: see `has_overflowed`.
   Writer(const Migration& migration, const Tree& tree, const RunBuffer& buffer, Phase& phase,
          std::uint64_t bucket, bool may_store_early);
 
-  /// Is shown all of the bucket's points, in the tree's order.
+  /// Must be given all of the bucket's points, in the tree's order.
   void add(std::span<const Point> points);
   bool has_overflowed() const { return has_overflowed_; }
   void finish();

@@ -8,7 +8,8 @@
 namespace epocharray::trees {
 namespace {
 
-/// Regions start at extents, unless they are so much smaller than those.
+/// Each region starts at the start of an extent, unless an extent is more than this many times as
+/// large as a region.
 constexpr std::uint64_t kMostExtentsOverRegion = 4;
 
 /// Records of a NodeArray, in memory.
@@ -36,7 +37,7 @@ class Records {
 };
 
 /// A new order of a subtree's nodes: the root, the upper levels, and the rest as it was. Returns
-/// the new place of each.
+/// the new index of each node.
 std::vector<std::uint64_t> upper_first(std::span<const Node> nodes, std::size_t upper_nodes) {
   std::vector<const Node*> parents;
   for (const Node& node : nodes) {
@@ -122,7 +123,8 @@ NodeArray::NodeArray(Job& job, const std::string& name, const Buckets& buckets,
                      const TreeShape& shape)
     : NodeArray({}, shape) {
   const std::size_t bytes = sizeof(Node) + shape.summary_bytes();
-  // An extent has one backup, which should go to the readers of one bucket.
+  // An extent has one backup, which should lie on a machine that reads the extent's nodes. That
+  // works best if an extent holds the nodes of only one bucket.
   const std::uint64_t extent = job.block_bytes() / bytes * kExtentBlocks;
   if (2 * buckets.most_points() / safe_leaf_points_ >= extent / kMostExtentsOverRegion)
     region_alignment_ = std::max<std::uint64_t>(extent, 1);
@@ -151,7 +153,8 @@ void NodeArray::get(std::uint64_t first, std::span<Node> nodes, std::byte* summa
   while (!nodes.empty()) {
     const Range part{first, std::min(first + nodes.size(), array_.block_of(first).end)};
     const Checkout<const std::byte> records = array_.read(part);
-    // Another core has mostly just written them, and the misses would come one after another.
+    // Usually another core has just written these bytes. Without prefetching, the processor's cache
+    // misses would come one after another.
     for (std::size_t at = 0; at < records.size(); at += kLineBytes)
       __builtin_prefetch(&records[at]);
     for (const std::byte* record = records.data(); Node & node : nodes.first(part.size())) {

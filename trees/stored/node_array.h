@@ -1,14 +1,15 @@
 // How a tree's nodes lie in their array.
 //
 // A traversal opens the top few levels of many distant buckets, and goes deep into only a few. So
-// the array has three parts, and a record holds a node together with its summary:
-//   the top      two nodes for each bucket: those above the buckets, and copies of their roots.
-//   With
-//                several partitions, the nodes above those come first, and then each one's own;
-//   the upper levels   side by side, each bucket's root and the children of its widest nodes;
-//   the regions  the rest of each bucket: its upper nodes, and then the subtrees of a few thousand
-//                points below those. They are sized for the worst case, and what is never written
-//                costs nothing.
+// the array has three parts. In each, a record holds a node together with its summary.
+//  1. The top has two nodes for each bucket: the nodes above the buckets, and copies of the
+//     buckets' roots. With several partitions, the nodes above the partitions come first, and then
+//     those of each partition.
+//  2. The upper levels of all buckets lie side by side. They are each bucket's root, and the
+//     children of its widest nodes.
+//  3. Each bucket has a region for the rest of its nodes: first those down to the subtrees of a few
+//     thousand points, and then those subtrees. A region is sized for the worst case, since records
+//     that are never written cost nothing.
 #pragma once
 
 #include "epocharray/job.hpp"
@@ -25,7 +26,7 @@ class NodeArray {
   NodeArray() = default;
   /// Collective. Makes the array.
   NodeArray(Job& job, const std::string& name, const Buckets& buckets, const TreeShape& shape);
-  /// One that was made earlier.
+  /// A handle to an array that exists already.
   NodeArray(RawArray array, const TreeShape& shape);
 
   const RawArray& array() const { return array_; }
@@ -35,16 +36,17 @@ class NodeArray {
   void get(std::uint64_t first, std::span<Node> nodes, std::byte* summaries) const;
   Node get(std::uint64_t index) const;
 
-  /// Any subtree whose leaves have this many points fits.
+  /// A subtree always fits its bucket's region if every leaf has at least this many points.
   std::uint32_t safe_leaf_points() const { return safe_leaf_points_; }
   bool fits(const Buckets& buckets, std::uint64_t bucket, const LocalTree& subtree) const;
   /// About the part of a bucket's region that its subtree will fill.
   Range likely_records(const Buckets& buckets, std::uint64_t bucket) const;
-  /// Starts the round trips that `put_subtree` will need.
+  /// Starts the claims that `put_subtree` will need, so that it need not wait for their round
+  /// trips.
   void expect_subtree(const Buckets& buckets, std::uint64_t bucket) const;
   void put_subtree(const Buckets& buckets, std::uint64_t bucket, const LocalTree& subtree) const;
   /// Collective, once all subtrees are saved. Makes the nodes above them: those of each partition,
-  /// and in a second phase those above the partitions, if there are several.
+  /// and then, if there are several partitions, those above the partitions in a second phase.
   void put_top(Job& job, const Buckets& buckets, const Summarizer* summarizer) const;
 
  private:

@@ -18,7 +18,7 @@ PointColumns PointColumns::open(Job& job, const std::string& name) {
 const Array<PointState>& PointColumns::states() const {
   if (*locked_) {
     throw UsageError("a step is changing the velocities and results in '" + name() +
-                     "', so only ids, positions and masses can be read: let the rule meet "
+                     "', so only ids, positions and masses can be read: let the rule take "
                      "SourcePoints, or read the rest in a sweep before the step");
   }
   return states_;

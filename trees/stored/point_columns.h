@@ -1,8 +1,9 @@
 // How a tree's points lie in the store: each is split over two arrays.
 //
-// Traversals read many points that are not their own, but only to see where those are. So what they
-// need lies apart from the rest, and a block of it reaches 1.8 times as many points. A step can
-// also give back the disk of the rest while other workers still read the old positions.
+// A traversal reads many points besides its queries, but needs only their ids, positions and
+// masses. So those (the sources) lie apart from the rest (the states), and a block of sources holds
+// 1.8 times as many points as a block of whole points would. A step can also free the disk space of
+// the states while other workers still read the old positions.
 #pragma once
 
 #include "epocharray/job.hpp"
@@ -28,13 +29,13 @@ class PointColumns {
 
   void get(std::uint64_t first, std::span<Point> into) const;
   void prefetch(Range range, Intent intent = Intent::read) const;
-  /// As in RawArray.
+  /// Like RawArray::place, for both arrays.
   void place(const Home& home) const;
   /// Collective.
   void drop() const;
 
   /// Between phases, for a step that is about to change or discard the states. From now on this
-  /// handle and all its copies refuse to read them, and only the one that is returned can.
+  /// handle and all its copies refuse to read the states. Only the returned handle can read them.
   PointColumns lock_states() const;
 
  private:
@@ -47,7 +48,7 @@ class PointColumns {
 template <class T>
 class Appender {
  public:
-  /// `array` must outlive it.
+  /// `array` must outlive this object.
   Appender(const Array<T>& array, Range range, std::uint64_t batch_blocks)
       : array_(array), left_(range), batch_blocks_(batch_blocks) {}
 
@@ -62,7 +63,7 @@ class Appender {
     }
   }
 
-  /// Ends its checkouts. It can still append more.
+  /// Ends the checkouts. More points can be appended afterwards.
   void release() {
     left_.begin -= room_.size();
     for (; used_ < blocks_.size(); ++used_) {

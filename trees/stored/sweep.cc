@@ -106,7 +106,7 @@ bool StoredTreeReader::request_contents(const Node& node) {
       array.prefetch({array.block_of(range.begin).begin, array.block_of(range.end - 1).end});
       return false;
     }
-    // A use, so that they are still there when they are wanted.
+    // Touch the blocks, so that the cache does not evict them before the traversal reads them.
     array.read({range.begin, range.begin + 1});
     if (!is_in_one_block(array, range)) array.read({range.end - 1, range.end});
     return true;

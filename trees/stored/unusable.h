@@ -1,7 +1,8 @@
 // Refusing an input that has a point with an unusable coordinate.
 //
-// Such a row does not throw inside its phase, since the first one is to be named, and the phases
-// before it are to be undone. It is reported, and after the pass all workers clean up and throw.
+// A phase does not throw when it finds such a row, because the message must name the first one of
+// the whole input, and because the earlier phases' arrays must be dropped. The phase reports the
+// row, and after the pass all workers clean up and throw.
 #pragma once
 
 #include "dataflow/passes/pass.h"
@@ -9,10 +10,11 @@
 
 namespace epocharray::trees {
 
-/// Returns whether there is such a point. `first_row` is the number of the first of `points`.
+/// Reports the first unusable point, and returns whether there is one. `first_row` is the row of
+/// points[0].
 bool report_unusable(Phase& phase, std::uint64_t first_row, std::span<const Point> points);
-/// If the pass has reported any, calls `clean_up` and throws UnusableRow. `origin` starts the
-/// message.
+/// If the pass has reported such a point, calls `clean_up` and throws UnusableRow. `origin` starts
+/// the message.
 void throw_if_unusable(const PassResults& results, const std::string& origin,
                        const std::function<void()>& clean_up);
 

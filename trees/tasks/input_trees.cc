@@ -7,7 +7,7 @@
 namespace epocharray::trees {
 namespace {
 
-/// What the command wants otherwise than the saved tree has it; or null.
+/// How the saved tree differs from what the command needs, in words; or null if it doesn't.
 const char* difference(const OpenedInputs& inputs, std::size_t set, const TreeRecipe& recipe,
                        const Tree& tree) {
   const ColumnChoice &wanted = inputs.origins[set].columns, &saved = recipe.columns;
@@ -67,8 +67,8 @@ void InputTrees::drop() const {
   job_.phase("drop the trees", [&](Phase&) { std::ranges::for_each(built_, &Tree::drop); });
 }
 
-// From 180 degrees on the chords go on rising, so that they take in opposite points despite
-// rounding, and edges that ascend still do.
+// On the sky, an angle becomes a chord. From 180 degrees on, the result goes on rising beyond 2. So
+// such a radius includes opposite points despite rounding, and ascending edges still ascend.
 double Distances::in_tree(double given) const {
   given *= length_factor_;
   if (!in_degrees_ || given < 0) return given;

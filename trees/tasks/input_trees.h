@@ -6,11 +6,12 @@
 
 namespace epocharray::trees {
 
-/// It suits all searches.
+/// A shape that suits all searches.
 inline constexpr TreeShape kSearchTreeShape{.leaf_points = 256};
 
-/// A saved tree is used as it is, unless the command reads its table in another way than it was
-/// built with. Otherwise a tree is built for this command alone.
+/// A saved tree is used as it is, unless the command would read its table differently (other
+/// columns, units or box). In that case, and for a plain table, a tree is built for this command
+/// alone.
 class InputTrees {
  public:
   /// Collective. The names of their arrays start with `name`. It loads all inputs before it sorts
@@ -22,7 +23,7 @@ class InputTrees {
   const Tree& references() const { return trees_.back(); }
   bool has_references() const { return trees_.size() > 1; }
 
-  /// Collective. Drops those that were built.
+  /// Collective. Drops the trees that were built, but not saved ones.
   void drop() const;
 
  private:

@@ -18,7 +18,8 @@ constexpr double kBoxRounding = 1e-6;
 constexpr char kExamplesOfG[] =
     "It is 43009.2 in kpc, km/s and 1e10 solar masses, and 43.0092 in Mpc";
 
-/// Nothing unless the units are a length, a velocity and a mass in which the powers of h cancel.
+/// G in these units. Returns nothing unless they are a length, a velocity and a mass in which the
+/// powers of h cancel.
 std::optional<double> constant_in(const Units& units) {
   const std::optional<Unit> length = parse_unit(units.length),
                             velocity = parse_unit(units.velocity), mass = parse_unit(units.mass);
@@ -91,7 +92,8 @@ std::string describe(const PointDecoder& input) {
   return line;
 }
 
-/// A weight is never a default, since it changes what is counted.
+/// Fills in what the user left open from a saved tree's recipe. The weight is never filled in,
+/// since it changes what is counted.
 PointInput with_saved_choice(const Job& job, PointInput input) {
   const std::optional<TreeRecipe> recipe = saved_recipe(job, input.name);
   if (!recipe) return input;

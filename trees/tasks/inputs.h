@@ -26,15 +26,17 @@ struct InputOptions {
   /// place in an output, with NaN or -1.
   bool skip_bad = false;
   Explain explain = nullptr;
-  /// Of the lengths or angles among the options. By default that of the points, or degrees.
+  /// The unit of the lengths or angles among the options. By default that of the points, or
+  /// degrees.
   std::string length_unit;
 };
 
 struct OpenedInputs {
-  /// The points, and then the references if there are any. They give lengths in the unit of the
-  /// first, and know the space. Give each to `load_points`.
+  /// The points, and then the references if there are any. Both decoders give lengths in the
+  /// points' unit, and know the space. Give each to `load_points`.
   std::vector<PointDecoder> sets;
-  /// For each set, and for all: what the user gave, and for the rest what a saved tree was given.
+  /// The input of each set, and the options for all. They are what the user gave, with defaults
+  /// from a saved tree's recipe.
   std::vector<PointInput> origins;
   InputOptions options;
   PointDecoder::Dynamics dynamics = PointDecoder::Dynamics::ignored;
@@ -59,12 +61,12 @@ OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& r
 
 struct GravitationalConstant {
   double value = 1;
-  bool is_default = false;  ///< Neither the user nor the input had anything to say.
+  bool is_default = false;  ///< G is 1 because neither the user nor the input gave a value.
   /// Where it comes from, and what of a snapshot's physics is left out.
   std::vector<std::string> explanation;
 };
-/// `chosen` is what the input was opened with. Throws UsageError, which asks for --G, if none is
-/// `given` and the input has units that don't settle it.
+/// `chosen` is what the input was opened with. Throws UsageError, which asks for --G, if no G is
+/// `given` and the input has units that don't determine it.
 GravitationalConstant choose_gravitational_constant(const PointDecoder& input,
                                                     const ColumnChoice& chosen,
                                                     std::optional<double> given, bool is_comoving);

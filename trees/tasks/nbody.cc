@@ -22,7 +22,8 @@ Destination snapshot_of(const Destination& output, std::uint64_t step) {
   return {fmt::format("{}_{:06}{}", stem, step, extension), output.is_array};
 }
 
-/// A run may well start from a snapshot that an earlier one wrote under the same name.
+/// A run may start from a snapshot that an earlier run wrote under the same name, and must not
+/// overwrite it.
 void check_snapshots_keep_input(const NbodyTask& task, const TableReader& input) {
   if (task.snapshot_every == 0) return;
   for (const fs::path path : input.files) {
@@ -54,7 +55,7 @@ class Run {
         wanted_{setup.goal, task.snapshot_every, task.with_forces} {}
 
   NbodyOutcome run() {
-    // As a loop, so that a resumed run skips these phases, which differ from output to output.
+    // This is a loop so that a resumed run skips its phases, which depend on the output's name.
     bool has_tried = false;
     job_.loop(
         "try the output", has_tried, [&] { return !has_tried; },
@@ -78,8 +79,8 @@ class Run {
   }
 
  private:
-  /// With the output's name, these are the options that a resumed run may change. An iteration goes
-  /// by those that were saved before it, since some of its phases may be replayed.
+  /// These and the output's name are the options that a resumed run may change. An iteration uses
+  /// the options that were saved before it began, since some of its phases may be replayed.
   struct Plan {
     gravity::Goal goal;
     std::uint64_t snapshot_every = 0;
@@ -105,7 +106,7 @@ class Run {
     BodyOutput(job_, task_.output, input_, setup_.header, task_.with_forces).abandon();
   }
 
-  void adopt_options() {
+  void apply_new_options() {
     try_output();
     state_.plan = wanted_;
     state_.is_finished = false;
@@ -130,7 +131,7 @@ class Run {
   void iterate() {
     has_iterated_ = true;
     if (!state_.is_finished) work();
-    if (has_other_options()) adopt_options();
+    if (has_other_options()) apply_new_options();
   }
 
   void work() {

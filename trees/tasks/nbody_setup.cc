@@ -25,7 +25,7 @@ gravity::Kernel kernel_named(const std::string& name) {
   throw UsageError(fmt::format("--kernel is plummer or spline, not '{}'", name));
 }
 
-/// Returns a line for the user if the lengths are the header's.
+/// Returns a line for the user if the lengths come from the header.
 std::optional<std::string> choose_softening(const NbodyTask& task, const TableHeader& header,
                                             double length_factor, Physics& physics) {
   std::vector<double> given = task.softening;
@@ -152,7 +152,7 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened)
   explanation.insert(explanation.end(), constant.explanation.begin(), constant.explanation.end());
   physics.gravitational_constant = constant.value;
   physics.mass_scale = input.mass_scale();
-  // So that a run which starts from the output has the same.
+  // Record G and the box, so that a run which starts from the output uses the same.
   if (!constant.is_default) header.gravitational_constant = constant.value;
   if (opened.space.periodic()) header.box = opened.space.lengths();
 

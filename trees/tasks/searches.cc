@@ -50,7 +50,8 @@ void write_numbers(Job& job, const fof::Groups& groups, const Tree& tree,
   });
 }
 
-/// So that the catalogue's centres can be the input of another command in the same space.
+/// Records the box, so that the catalogue's centres can be the input of another command in the same
+/// space.
 TableHeader header_for(const OpenedInputs& inputs) {
   TableHeader header;
   if (inputs.space.periodic()) header.box = inputs.space.lengths();

@@ -38,7 +38,7 @@ struct PairsTask {
 
 struct PairsOutcome {
   PairTotals totals;
-  /// How many were paired. The second is the first, unless there were references.
+  /// The sizes of the two sets. Without references, both are the size of the one set.
   std::uint64_t points = 0, references = 0;
   Space space;
   std::uint64_t skipped_rows = 0;

@@ -1,5 +1,6 @@
 // Whole computations, from a table to a table: what the command line and Python both call.
-// Collective, and called between phases. A row that can't be used is named, and leaves no trace.
+// Collective, and called between phases. If a row can't be used, the error names it, and the task
+// leaves no array or file behind.
 #pragma once
 
 #include "trees/files/output.h"
@@ -30,11 +31,11 @@ KnnOutcome run_knn(Job& job, const KnnTask& task);
 struct NbodyTask {
   PointInput bodies;
   InputOptions input;
-  /// By default it follows from the input's units, and is 1 if that has none.
+  /// By default it follows from the input's units, and is 1 if the input has no units.
   std::optional<double> gravitational_constant;
   /// One length, or one for each kind of particle. By default the header's, or else 0.
   std::vector<double> softening;
-  /// "plummer" or "spline". By default the spline if the lengths are the header's.
+  /// "plummer" or "spline". By default the spline if the lengths come from the header.
   std::string kernel;
   double accuracy = gravity::Settings().accuracy;
   /// Space does not expand, although the header has a cosmology.

@@ -35,7 +35,7 @@ TEST_P(ShapeTest, NodesAreTightAndPartitionThePoints) {
   EXPECT_EQ(ids.size(), 20'000);
 }
 
-TEST_P(ShapeTest, ASmallestLeafBoundsTheNodes) {
+TEST_P(ShapeTest, AMinimumLeafSizeBoundsTheNumberOfNodes) {
   const auto points = make_shape(GetParam(), 5000);
   std::vector<std::uint64_t> workspace(points.size() * LocalTree::kWorkspaceWords);
   LocalTree tree;

@@ -29,7 +29,8 @@ struct FloatPoints {
 /// What up to kGroupPoints targets get from the sources within the reach.
 struct ShortRange {
   float field[4][kGroupPoints];  ///< The potential, counted positive, and the acceleration.
-  /// How many sources, the target among them, float32 puts at its very place. They are left out.
+  /// How many sources have exactly the target's position in float32, the target itself included.
+  /// They are left out of `field`.
   float coincident[kGroupPoints];
   float tide[kGroupPoints];  ///< The sum of m / r^3 over the closest sources.
 };
@@ -46,7 +47,8 @@ class MeshKernels {
  public:
   static constexpr int kLines = kBrickSide * kBrickSide;
 
-  /// Hartley transforms of kLines interleaved lines. Twice gives the lines times their length.
+  /// Hartley transforms of kLines interleaved lines. Applying it twice multiplies the lines by
+  /// their length.
   virtual void transform(std::span<float> lines) const = 0;
   /// Adds the points, times `per_mass`, whose stencils lie within the block. A point at `position`
   /// is in the cell (position + shift) x scale.

@@ -12,7 +12,7 @@ struct Mesh {
   const std::unique_ptr<MeshStore> store;  ///< After all stages.
 };
 
-/// Runs all stages. Null if the tree is better off without a mesh.
+/// Runs all stages. Returns null if a mesh would not pay for this tree.
 std::unique_ptr<const Mesh> mesh_in_memory(TreeReader& tree, const Settings& settings,
                                            InstructionSet instructions);
 

@@ -127,8 +127,8 @@ bool MeshSolver::evaluate(std::span<const Point> points, std::span<const Range> 
   });
 }
 
-/// Positions are from the target set's centre. A target is rounded exactly as it is among the
-/// sources.
+/// Positions are relative to the target set's centre. A target is rounded exactly as its own copy
+/// among the sources is.
 void MeshSolver::gather(const TargetSet& target_set, std::span<const Point> targets,
                         std::span<const NodeImage> leaves) {
   const Position centre = target_set.box.centre();

@@ -13,8 +13,9 @@ class MeshSolver {
   /// `tree` and its `mesh` must outlive this.
   MeshSolver(TreeReader& tree, const Mesh& mesh, const Settings& settings);
 
-  /// `leaves` divide `points`, which are of the tree, into sets of neighbours in node.h's order.
-  /// Returns false, and does nothing, if they have so many neighbours that multipoles are cheaper.
+  /// `points` are points of the tree. `leaves` divide them into sets of neighbours, each in the
+  /// order of node.h. Returns false, and does nothing, if they have so many neighbours that
+  /// multipoles are cheaper.
   bool evaluate(std::span<const Point> points, std::span<const Range> leaves,
                 std::span<Force> forces, Work& work);
 
@@ -27,8 +28,8 @@ class MeshSolver {
   using Field = std::array<double, 4>;
 
   void add_target_sets(std::span<const Point> points, Range range);
-  /// Calls visit(target set, the leaves within its reach), until that returns false, as this then
-  /// does.
+  /// Calls visit(target set, the leaves within its reach) for each set. If a call returns false,
+  /// this stops and returns false.
   bool for_each_target_set(const auto& visit);
   bool descend(std::span<const TargetSet> target_sets, std::span<const NodeImage> nodes,
                const auto& visit);
@@ -49,11 +50,11 @@ class MeshSolver {
   const double accuracy_;
   // The units of these, and of every Field, are the reach and the mean mass.
   double mean_mass_;
-  double mean_potential_;  // What the mesh and the pairs lack of it.
+  double mean_potential_;  // The constant that the mesh and the pairs lack of the mean potential.
   std::vector<float> lengths_;
   PairLaw law_;
 
-  // Kept for their memory.
+  // Scratch space, kept to reuse its memory.
   std::vector<TargetSet> target_sets_;
   FloatPoints targets_, sources_;
   Block block_;

@@ -17,9 +17,9 @@ bool is_smooth(std::int64_t number) {
   return number == 1;
 }
 
-/// For a side of so many mean spacings. A cell is best as wide as one. If it is 0.68 to 0.88 of
-/// one, a lattice beats with the mesh at a wave number that neither the stencil nor the split
-/// damps.
+/// The number of bricks for a side of that many mean spacings. Ideally a cell is one spacing wide.
+/// If it is 0.68 to 0.88 of a spacing, a lattice beats with the mesh at a wave number that neither
+/// the stencil nor the split damps.
 std::int64_t bricks_for(double spacings) {
   std::int64_t coarser = 0;
   for (std::int64_t bricks = std::ceil(spacings / (1.2 * kBrickSide));; ++bricks) {
@@ -71,7 +71,8 @@ std::optional<MeshShape> mesh_shape_for(const Space& space, std::uint64_t points
   const Kinds kinds(settings);
   if (kSplineReach * kinds.largest() > shape.reach) return std::nullopt;
   if (settings.kernel == Kernel::spline) return shape;
-  // Plummer's lengths never cease to count, and beyond the reach there is only the mesh's.
+  // Plummer's softening matters at every distance, but beyond the reach the mesh applies one length
+  // to all kinds. So the lengths must be nearly equal.
   shape.softening = kinds.largest();
   const double least = std::ranges::min(kinds.lengths());
   const double neglected = (shape.softening - least) * (shape.softening + least);

@@ -30,7 +30,7 @@ struct MeshShape {
   double volume() const { return lengths[0] * lengths[1] * lengths[2]; }
 };
 
-/// Nothing in open space, for few points, or if a mesh can't serve the softening.
+/// Returns nothing in open space, for few points, or if a mesh can't represent the softening.
 std::optional<MeshShape> mesh_shape_for(const Space& space, std::uint64_t points,
                                         const Settings& settings);
 

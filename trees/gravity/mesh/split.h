@@ -1,8 +1,8 @@
 // The split of a pair's force into a smooth part for the mesh, and a rest of short range.
 //
-// The smooth part is the field of a Kaiser-Bessel blob whose radius is the reach. Of all blobs that
-// size it has about the least at high wave numbers, and the rest is exactly 0 beyond it. Ewald's
-// Gaussian would need half as much reach again for the same error.
+// The smooth part is the field of a Kaiser-Bessel blob whose radius is the reach. Of all blobs of
+// that size it has about the least power at high wave numbers, and the short-range rest is exactly
+// 0 beyond the reach. Ewald's Gaussian would need half as much reach again for the same error.
 #pragma once
 
 #include <vector>

@@ -17,8 +17,9 @@ constexpr int kCubeBricks = kCubeSide * kCubeSide * kCubeSide;
 constexpr std::size_t kLeavesAhead = 128;
 constexpr std::uint64_t kMostListedPoints = 1 << 19;
 
-/// For each later stage: the axis of its rows of bricks; that of the last stage's, along which its
-/// items run first, because those bricks share blocks; and the third.
+/// For each stage after the first, three axes. The first is the axis of its rows of bricks. The
+/// second is the axis of the previous stage's rows: consecutive items advance along it, because
+/// those bricks share blocks.
 constexpr std::array<int, 3> kAxes[MeshStages::kStages] = {{},        {2, 1, 0}, {1, 2, 0},
                                                            {0, 1, 2}, {1, 0, 2}, {2, 1, 0}};
 constexpr int kStrides[3] = {kBrickSide * kBrickSide, kBrickSide, 1};
@@ -33,7 +34,8 @@ void for_each_cell(const std::array<int, 3>& axes, auto visit) {
   }
 }
 
-/// In the tree's order. A dense clump may have any number, so they are listed a subtree at a time.
+/// Visits the leaves that touch the box, in the tree's order. A dense clump may have any number of
+/// them, so they are listed a subtree at a time.
 void for_each_leaf_in(TreeReader& tree, const NodeImage& image, const Box& box, const auto& visit) {
   if (squared_gap(image.box(), box) > 0) return;
   if (image.node.points.size() > kMostListedPoints) {
@@ -89,7 +91,7 @@ bool find_near(TreeReader& tree, std::span<const NodeImage> nodes, const Box& bo
     (is_small ? near : opening).push_back(image);
   };
   for (const NodeImage& image : nodes) file(image);
-  while (!opening.empty()) {  // A generation at a time, so that its misses overlap.
+  while (!opening.empty()) {  // A level at a time, so that its cache misses overlap.
     if (near.size() + opening.size() > most) return false;
     opened.swap(opening);
     opening.clear();
@@ -149,7 +151,8 @@ void MeshStages::run(int stage, std::uint64_t item, TreeReader& tree, MeshStore&
   stage == 0 ? deposit(item, tree, store) : transform(stage, item, store);
 }
 
-/// Right within those cells. The block is wider, for the stencils that overlap them.
+/// The masses are correct only in the given cells. The block is wider, to hold the stencils that
+/// overlap those cells.
 Block MeshStages::masses_in(const Index3& first, const Index3& size, TreeReader& tree) const {
   Block block;
   Box box;

@@ -12,7 +12,7 @@
 
 namespace epocharray::trees::gravity {
 
-/// The parts of a tree, and of its periodic images, that lie near a box.
+/// A node of the tree, or of one of its periodic images.
 struct NodeImage {
   Node node;
   Position shift;

@@ -6,8 +6,8 @@
 
 namespace epocharray::trees::gravity {
 
-/// Collective. Runs each stage as a pass. Null if the tree is better off without a mesh; in open
-/// space that takes no phase.
+/// Collective. Runs each stage as a pass. Returns null if a mesh would not pay for this tree. In
+/// open space it runs no phase.
 std::unique_ptr<const Mesh> store_mesh(Job& job, const Tree& tree, const Settings& settings);
 /// Collective.
 void drop_mesh(Job& job, const Tree& tree);

@@ -1,6 +1,7 @@
-// The dual-tree walk. Targets go down their tree about four levels at a time, 16 cells abreast:
-// regions, then leaves, then groups, then points. Each takes from its parent the field so far and
-// the sources that are still too close. Only targets are written to, so each result has one writer.
+// The dual-tree walk. Targets go down their tree about four levels at a time, 16 cells side by
+// side: regions, then leaves, then groups, then points. Each target takes over from its parent the
+// field so far and the sources that are still too close. Only targets are written to, so each
+// result has one writer.
 //
 // This is the upper half, which needs no points. It runs for all leaves before the lower half
 // runs for any, so that any points that were not prefetched earlier can be fetched together.
@@ -17,10 +18,11 @@ namespace {
 constexpr double kFineAccuracy = EA_VECTOR_BITS == 256 ? 8e-4 : 3e-4;
 
 /// At the default accuracy a call pins no more than the cache has room for, whatever the points.
-/// Most of the main job's calls need a third of these.
+/// Most of the main job's calls need a third of these limits.
 constexpr CellCounts kLowerLimits{2000, CellCache::kRoom.leaves};
 constexpr std::size_t kMostUpperNodes = CellCache::kRoom.nodes - kLowerLimits.nodes;
-/// A call for more points than a batch has may pin one more node for so many of them.
+/// A call with more points than a batch may pin one more node for every kPointsPerUpperNode extra
+/// points.
 constexpr std::size_t kUsualCallPoints = 1 << 14;
 constexpr std::size_t kPointsPerUpperNode = 8;
 /// The planned leaves are solved once their lists have so many sources.
@@ -104,8 +106,9 @@ class Descent final : public Kernels {
     call.work.overflow_bytes = cells_.overflow_bytes();
   }
 
-  /// Sifts the sources for the first regions among some points, only to fetch the distant nodes
-  /// that this takes. Their choice follows the tolerances, which the prefetcher knows nothing of.
+  /// Classifies the sources for the first regions among `points`, only to start fetching the
+  /// distant nodes that this needs. Which nodes those are depends on the tolerances, which the
+  /// prefetcher knows nothing of.
   void rehearse(std::span<const Cell> roots, Range points) {
     std::vector<const Cell*> regions;
     cells_.pin_for_call();
@@ -156,7 +159,8 @@ class Descent final : public Kernels {
     evaluation.tolerance *= tuning::kRepeatShare;
     weaknesses_.assign(evaluation.forces.size(), 0);
     evaluation.weaknesses = weaknesses_;
-    // What a run found may have been mostly its error.
+    // The accelerations that a run found may have been mostly error, so repeat until they stop
+    // falling.
     for (int repeats = 0; repeats < tuning::kMostRepeats; ++repeats) {
       if (evaluation.must_be_split || !note_weaknesses(evaluation)) return;
       evaluation.far_images =
@@ -200,7 +204,7 @@ class Descent final : public Kernels {
             tuning::kRegionShare, plan_region);
     if (evaluation.must_be_split) return 0;
 
-    // Unless it has been there already.
+    // The prefetcher skips the regions that it has explored already.
     cells_.pin_briefly();
     if (evaluation.scattered == nullptr) prefetcher_.explore(evaluation.roots, evaluation.wanted);
     solve_leaves(evaluation);

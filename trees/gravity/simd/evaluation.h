@@ -10,7 +10,8 @@ namespace {
 struct Evaluation {
   CellCache& cells;
   std::span<const Cell> roots;  ///< One for each kind.
-  /// Either the only root and null, or the targets have cells of their own.
+  /// The root of the targets' cells. It is either the tree's only root, with `scattered` null, or
+  /// the root of the scattered targets' own cells.
   const Cell& target_root;
   const Targets* scattered;
   Range wanted;  ///< Of the points of `target_root`.
@@ -22,7 +23,8 @@ struct Evaluation {
   /// the most numerous and the weakest.
   bool refined;
   Work& work;
-  /// What may be pinned by the upper half of the walk, and by the lower for one pack of groups.
+  /// How many cells may be pinned by the upper half of the walk, and by the lower half for one pack
+  /// of groups.
   CellCounts upper_limits, lower_limits;
 
   // In a periodic box.
@@ -39,7 +41,8 @@ struct Evaluation {
   /// The sum over a leaf's points of (the acceleration that was assumed / the one found)^2.
   double overestimates = 0;
 
-  /// The acceleration that the points of a target had in the last run. The weak ones count most.
+  /// The acceleration that the points of a target had in the last run, as a mean in which the
+  /// weakest count most.
   float found_strength(const Cell& target) const {
     std::uint64_t begin = target.node->points.begin, end = target.node->points.end;
     if (target.group != nullptr) end = (begin += target.group->first_place) + target.leaf_points;

@@ -58,7 +58,8 @@ class Expander {
     return children;
   }
 
-  /// From the points at every level, which in vectors is faster than shifting children's moments.
+  /// Computes the moments from the points at every level. With vectors that is faster than shifting
+  /// the children's moments.
   void make_cell(int first, int last, Cell& cell) {
     const int points = std::min<int>(last * kLanes, leaf_.leaf_points) - first * kLanes;
     cell = {.leaf_points = static_cast<std::uint16_t>(std::max(points, 0)), .node = leaf_.node};
@@ -71,7 +72,8 @@ class Expander {
       cell.children = make_children(first, last);
     }
     cell.complete(moments);
-    // Even if its points coincide, rounding has moved them: it must not pass for exact.
+    // Even if the cell's points seem to coincide, rounding has moved them, so its multipole must
+    // not be taken as exact.
     cell.spread = std::max(cell.spread, resolution_);
   }
 

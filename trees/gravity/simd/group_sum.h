@@ -7,6 +7,7 @@
 namespace epocharray::trees::gravity {
 namespace {
 
+/// The pulls of one source's points on a register of targets.
 template <class Law>
 class Pairs {
  public:
@@ -20,7 +21,8 @@ class Pairs {
     add_at(group.position[0][i], group.position[1][i], group.position[2][i], mass, added_);
   }
 
-  /// The lanes that are `same` hold this very point. To them it is far away, and has no mass.
+  /// The lanes in `same` hold the source point itself. For them it is treated as massless and far
+  /// away.
   EA_INLINE void add_but_to(Mask same, const Group& group, int i) {
     add_at(group.position[0][i], group.position[1][i], group.position[2][i],
            select(same, Register{}, splat(group.mass[i])), select(same, splat(1e37f), added_));
@@ -86,11 +88,12 @@ class GroupSum {
   }
   void add(const FarImages& images) { add_far_images(images, leaf_, view_, far_); }
 
-  /// `far` act by their multipoles, and `close` point by point. One of those that is not a group
-  /// has a radius of 0, and counts as one point.
+  /// The sources in `far` act by their multipoles, and those in `close` point by point. A close
+  /// source that is not a group has a radius of 0, and counts as one point.
   void add(Interactions far, Interactions close, bool refined) {
     with_law(softening_, refined, [&]<class Law>(const Law& law) {
-      // Thousands of pulls that cancel would leave mostly rounding, if they were one sum.
+      // Add in chunks: in a single sum, thousands of pulls that cancel would leave mostly rounding
+      // error.
       const std::size_t cells = Law::kRefined || Law::kSpline ? SplineSplit::kMost : far.size();
       const std::size_t groups = Law::kRefined ? 8 : close.size();
       for (int part = 0; part < slices_for(cell_.leaf_points); ++part) {
@@ -106,7 +109,8 @@ class GroupSum {
     const Lanes size = near_[0] + rough_length(near_ + 1);
     return (at_most(blur_ * (0x1p-24f / kResolution), allowed) & at_most(size, 1e38f)) ^ kAllLanes;
   }
-  /// The lanes whose own masses were left out. Those of the others are in some multipole.
+  /// The lanes whose own masses were found and left out. In the other lanes, the point's own mass
+  /// is part of some multipole.
   Mask met_itself() const { return met_itself_; }
   /// The potential and the acceleration: from the local expansion, and from what was added here.
   const Lanes* far() const { return far_; }
@@ -119,7 +123,8 @@ class GroupSum {
            (softening_.has_kinds ? group.places[point] : group.first_place + point);
   }
 
-  /// With several kinds, it may say so of another group of the same leaf too.
+  /// Whether the source may hold any of the targets. With several kinds, this can also be true for
+  /// another group of the same leaf.
   EA_INLINE bool shares_points(const Cell& source) const {
     if (indices_.empty()) return &source == &cell_;
     if (source.kind != softening_.kind) return false;
@@ -236,7 +241,5 @@ class GroupSum {
 };
 
 }  // namespace
-
-/// The pulls of one source's points on a register of targets.
 
 }  // namespace epocharray::trees::gravity

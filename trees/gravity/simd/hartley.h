@@ -48,7 +48,8 @@ class Hartley {
     return {z.real * c - z.imaginary * s, z.real * s + z.imaginary * c};
   }
 
-  /// One of Stockham's stages, after those whose radices multiply to `done`. Returns its own.
+  /// One stage of Stockham's FFT. `done` is the product of the earlier stages' radices. Returns
+  /// this stage's radix.
   template <int kRadix>
   std::size_t stage(std::size_t done) {
     const std::size_t part = length_ / kRadix;

@@ -12,7 +12,7 @@ struct Interaction {
   const Cell* source;
   /// Of the source's centre from the origin of the targets' positions.
   std::array<float, 3> offset;
-  std::uint16_t lanes;  ///< The targets that it holds for.
+  std::uint16_t lanes;  ///< The targets to which it applies.
   std::uint16_t image;  ///< An index of CellCache::shifts.
 
   EA_INLINE static Interaction of(const Cell& source, const Cell& origin, Mask lanes) {
@@ -43,7 +43,8 @@ EA_INLINE inline void in_chunks(Interactions interactions, std::size_t most, con
   }
 }
 
-/// Is appended to without branches: write past the end, and then perhaps move the end.
+/// A list that can be appended to without branches: write past the end, and then move the end only
+/// if the entry is wanted.
 class InteractionList {
  public:
   Interactions all() const { return {slots_.data(), size_}; }
@@ -67,7 +68,7 @@ class InteractionList {
     append(interactions);
   }
 
-  /// Becomes the same sources, for so many targets with another origin.
+  /// Copies the interactions, for `lanes` targets with another origin.
   void assign_from(Interactions interactions, const Cell& origin, int lanes, Shifts shifts) {
     clear();
     Interaction* end = end_with_room(interactions.size());
@@ -84,7 +85,7 @@ class InteractionList {
   std::size_t room_ = 0;
 };
 
-/// Hands each lane the interactions that hold for it.
+/// Gives each lane the interactions that apply to it.
 class LaneFilter {
  public:
   /// `interactions` must stay as they are while this is used.

@@ -20,7 +20,8 @@ using Mask = std::uint32_t;  // One bit for each lane.
 constexpr Mask kAllLanes = (1 << kLanes) - 1;
 constexpr Mask first_lanes(int count) { return count >= kLanes ? kAllLanes : (1u << count) - 1; }
 
-/// For dividing by a mass or a radius: if it is 0, then so is all that is divided by it.
+/// A reciprocal for dividing by a mass or a radius. It returns 0 for 0, since whatever is divided
+/// is then 0 too.
 constexpr float reciprocal(float value) { return value > 1e-37f ? 1 / value : 0; }
 
 EA_INLINE inline Register splat(float value) { return value - Register{}; }

@@ -1,4 +1,5 @@
-// The loops over sources are compiled for each kernel, so that the plainest pays for no other.
+// The loops over sources are compiled for each form of softening, so that the simplest form does
+// not pay for the others.
 #pragma once
 
 #include "trees/gravity/simd/interaction.h"

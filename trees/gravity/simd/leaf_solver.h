@@ -11,8 +11,8 @@ class LeafSolver {
  public:
   explicit LeafSolver(CellCache& cells) : group_opening_test_(cells), point_opening_test_(cells) {}
 
-  /// Stores the forces on the leaf's points, and unpins what was pinned briefly. Unless it
-  /// `may_wait`, it may do nothing but ask for sources that are missing, and return false.
+  /// Stores the forces on the leaf's points, and unpins what was pinned briefly. If `may_wait` is
+  /// false and some sources are not cached, it only requests them, and returns false.
   bool solve(Evaluation& evaluation, const Target& leaf, Interactions sources, bool may_wait) {
     evaluation_ = &evaluation;
     leaf_ = leaf.cell;
@@ -25,7 +25,8 @@ class LeafSolver {
     return true;
   }
 
-  /// The points whose pulls nearly cancel wait until the end of a run, which may be discarded.
+  /// Points whose pulls nearly cancel are only redone at the end of the call, since a run may be
+  /// discarded and repeated.
   void forget_weak_points() { weak_.clear(); }
   void redo_weak_points() {
     for (const WeakPoint& point : weak_) redo(point);
@@ -88,7 +89,7 @@ class LeafSolver {
     }
   }
 
-  /// A PointWalk keeps no source open once it has passed it.
+  /// Queues the group's points for PointWalks, which keep no source open once they have passed it.
   void leave_to_lone_walks(const Target& target) {
     const Group& group = *target.cell->group;
     for (int i = 0; i < target.cell->leaf_points; ++i) {
@@ -150,8 +151,9 @@ class LeafSolver {
       strength.set(lane, resolve(target, group_lane, lane, sum));
     }
     check_strength(target, strength, present);
-    // A point that is alone in its leaf takes that for a multipole, and has its own potential
-    // subtracted later. If that is most of the sum, rounding has spoiled the rest.
+    // A point that is alone in its leaf sees that leaf as a multipole, and its own potential is
+    // subtracted later. If its own potential is most of the sum, rounding has spoiled the rest, so
+    // the point is redone.
     if (leaf_->leaf_points > 1 && evaluation_->scattered == nullptr) return;
     for (Mask left = present & ~sum.met_itself(); left != 0; left &= left - 1) {
       const int lane = __builtin_ctz(left);
@@ -163,7 +165,7 @@ class LeafSolver {
     }
   }
 
-  /// Across a small group their field is as good as uniform.
+  /// Across a small group, the field of the far images is as good as uniform.
   void add_far_images_to(GroupSum& sum, const Target& group) const {
     const float change = tuning::kFarTide * evaluation_->mean_density * group.cell->radius;
     if (change <= tuning::kUniformFarShare * evaluation_->accuracy * group.weakest) {
@@ -207,7 +209,8 @@ class LeafSolver {
   }
 
   /// Where pulls nearly cancel, errors that suit the neighbours are too large. Such points would
-  /// dominate the rms, so they start again from the root, now that their acceleration is known.
+  /// dominate the rms error, so their walks start again from the root, now that their acceleration
+  /// is known.
   void redo(const WeakPoint& point) {
     ++evaluation_->work.weak_points;
     leaf_ = point.leaf;
@@ -223,14 +226,14 @@ class LeafSolver {
       }
       const Field& field = walk.field();
       store(point.place, field, walk.met_itself() ? 0 : point.mass);
-      // What was taken for its acceleration may have been mostly error.
+      // The acceleration that set the tolerance may have been mostly error. If so, repeat.
       const double found = std::hypot(field[1], field[2], field[3]);
       if (!(strength > point.least_strength && found < strength / 2)) return;
       strength = found;
     }
   }
 
-  /// `own_mass` is the point's if the field includes it.
+  /// `own_mass` is the point's mass if the field includes the point itself, and otherwise 0.
   EA_INLINE void store(int place, const Field& field, float own_mass) {
     const Evaluation& evaluation = *evaluation_;
     const std::uint64_t index = leaf_->node->points.begin + place - evaluation.wanted.begin;
@@ -249,7 +252,7 @@ class LeafSolver {
   Evaluation* evaluation_ = nullptr;
   const Cell* leaf_ = nullptr;
 
-  // Kept for their memory.
+  // Scratch space, kept to reuse its memory.
   std::vector<const Cell*> groups_;
   std::vector<WeakPoint> weak_;
   InteractionList sources_;

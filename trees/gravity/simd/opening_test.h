@@ -6,8 +6,9 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-/// Tells which groups may evaluate a source's multipole at their points. A box is nearer than the
-/// nearest point in it, which costs a tenth more pairs of points, but one test serves all groups.
+/// The boxes around the groups of a leaf, one in each lane. They tell which groups may evaluate a
+/// source's multipole at their points. A box is nearer to a source than its nearest point is, which
+/// costs a tenth more pairs of points, but one test then serves all groups.
 class GroupBoxes {
  public:
   /// `groups` are the cells of `pack`, whose tolerances have been set.
@@ -52,7 +53,8 @@ class GroupBoxes {
                                   Lanes(kRimMargin * source.radius + blur_), strictness * need);
   }
 
-  /// The box of a few scattered points may hold any number of sources that none of them is near.
+  /// Tests against the groups' points instead. The box of a few scattered points may hold any
+  /// number of sources that none of those points is near.
   [[gnu::noinline]] Mask far_from_points(const Interaction& interaction, Mask lanes) const {
     Mask far = 0;
     for (; lanes != 0; lanes &= lanes - 1) {
@@ -78,28 +80,30 @@ class GroupBoxes {
   float blur_;
 };
 
-/// Goes down the sources generation by generation. Within one, no step branches on a test or waits
-/// for another: the vector tests have a loop to themselves, and a scalar one files the results.
+/// Goes down the source tree one level at a time. Within a level, no step branches on a test or
+/// waits for another step: one loop runs the vector tests, and a scalar loop then sorts the results
+/// into lists.
 class OpeningTest {
  public:
   explicit OpeningTest(CellCache& cells) : cells_(cells) {}
 
-  /// The results, until the next sift.
+  /// The results, which are valid until the next `classify`.
   Interactions far() const { return lists_[kFar].all(); }
   Interactions close() const { return lists_[kClose].all(); }
 
-  /// Unless it may wait, a sift passes over whatever has not arrived, and asks for
-  /// that. Its results are then incomplete.
+  /// If `may_wait` is false, `classify` skips the sources that are not cached, and requests them.
+  /// Its results are then incomplete.
   void set_may_wait(bool may_wait) { may_wait_ = may_wait; }
   bool is_complete() const { return is_complete_; }
-  /// Once the cache has pinned so many cells, a sift opens no more. It is then too wide, and counts
-  /// as close whatever it should have opened.
+  /// Once the cache has pinned this many cells, `classify` opens no more. The result is then *too
+  /// wide*, and lists as close the sources that should have been opened.
   void set_limits(const CellCounts& limits) { limits_ = limits; }
   bool is_too_wide() const { return is_too_wide_; }
 
-  /// For cells. A source that is too close to a smaller lane is opened, and the lanes that could
-  /// have taken it whole get its parts at no cost. But a larger lane that it is too close to hands
-  /// it down whole: its parts might each pass the test, and yet their errors would add up.
+  /// For target cells. A source that is too close to a target smaller than itself is opened. The
+  /// targets that could have taken it whole then get its children too, which costs nothing more. A
+  /// source that is too close to a larger target is instead handed down whole to that target's
+  /// children. Its parts might each pass the test, and yet their errors would add up.
   template <bool kOpensLeaves>
   [[gnu::noinline]] void classify(const Pack& pack, Interactions sources) {
     for (start(); !sources.empty(); sources = next_generation(pack.origin())) {
@@ -112,7 +116,7 @@ class OpeningTest {
     }
   }
 
-  /// For the points of groups. A source is opened for those lanes alone that it is too close to.
+  /// For the points of groups. A source is opened only for the lanes that it is too close to.
   [[gnu::noinline]] void classify(const GroupBoxes& boxes, Interactions sources) {
     for (start(); !sources.empty(); sources = next_generation(boxes.origin())) {
       Test* test = prepare(sources.size());
@@ -182,7 +186,7 @@ class OpeningTest {
     children_.clear();
     for (const Interaction& parent : lists_[kOpen].all()) {  // So that any misses overlap.
       prefetch_children(*parent.source);
-      if (parent.source->children != nullptr || cells_.is_at_hand(*parent.source)) continue;
+      if (parent.source->children != nullptr || cells_.is_resident(*parent.source)) continue;
       cells_.fetch(*parent.source);
       is_complete_ = may_wait_;
     }
@@ -194,7 +198,7 @@ class OpeningTest {
         lists_[kClose].append({&parent, 1});
         continue;
       }
-      if (!is_complete_ && !cells_.is_at_hand(*parent.source)) continue;
+      if (!is_complete_ && !cells_.is_resident(*parent.source)) continue;
       const Cell* children = cells_.open(*parent.source);
       *end++ = Interaction::of(children[0], origin, parent.lanes, parent.image, shifts);
       *end++ = Interaction::of(children[1], origin, parent.lanes, parent.image, shifts);
@@ -215,7 +219,5 @@ class OpeningTest {
 };
 
 }  // namespace
-
-/// The boxes around the groups of a leaf, one in each lane.
 
 }  // namespace epocharray::trees::gravity

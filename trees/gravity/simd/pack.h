@@ -1,4 +1,4 @@
-// Up to 16 target cells, one in each lane, which meet every source together.
+// Up to 16 target cells, one in each lane, which interact with each source together.
 //
 // A source's numbers are broadcast, so nothing is ever gathered, transposed or summed across lanes.
 #pragma once
@@ -16,9 +16,9 @@ struct Target {
   float local[kLocalTerms] = {};  ///< The field of every source that has been dealt with.
   float strength = 0;             ///< An estimate of the acceleration of its points.
   float discount = 1;             ///< A factor on its tolerances, where errors add up.
-  float assumed = 0;              ///< The largest such estimate, for it or a cell above it.
+  float assumed = 0;              ///< The largest `strength` of this cell and the cells above it.
   float weakest = 0;         ///< Points whose accelerations are below this need lower tolerances.
-  float far_images[4] = {};  ///< Their field at its centre, which `local` lacks.
+  float far_images[4] = {};  ///< The far images' field at its centre, which `local` lacks.
 };
 
 /// One register's worth of Viewpoints. Loops with many live values go through the lanes in such
@@ -41,7 +41,7 @@ struct Viewpoints {
   Lanes position[3];
   Lanes softening_squared;
 
-  /// Puts 1 to 16 cells in the lanes, and returns their radii. Spare lanes repeat the first.
+  /// Puts 1 to 16 cells in the lanes, and returns their radii. Unused lanes repeat the first.
   Lanes place(std::span<const Cell* const> cells, const Cell& origin) {
     Lanes radius = 0.0f;
     for (std::size_t lane = 0; lane < kLanes; ++lane) {
@@ -58,16 +58,17 @@ struct Viewpoints {
     return {{position[0].part[part], position[1].part[part], position[2].part[part]}};
   }
 
-  /// Sets `away` to the positions less the source's centre. Returns their softened squares.
+  /// Sets `away` to the positions minus the source's centre. Returns their softened squares.
   EA_INLINE Lanes separate(const Interaction& interaction, Lanes (&away)[3]) const {
     unroll<0, 3>([&](auto i) EA_INLINE { away[i] = position[i] - interaction.offset[i]; });
     return squared_length(away, softening_squared);
   }
 
-  /// The test of a multipole. With r the distance, R the sum of the radii and s their like with the
-  /// source's spread for its radius, the series converges if R < r, and its remainder is estimated
-  /// as mass / (r - R)^2 x (s / r)^2 x (R / r)^2. That is within a tolerance if
-  ///   r^2 (r - R) >= s R sqrt(mass / tolerance), which is the `need`.
+  /// The opening test of a multipole. Let r be the distance, R the sum of the two radii, and s the
+  /// sum of the target's radius and the source's spread. The series converges if R < r, and its
+  /// remainder is estimated as mass / (r - R)^2 x (s / r)^2 x (R / r)^2. That is within a tolerance
+  /// if r^2 (r - R) >= s R sqrt(mass / tolerance). The right-hand side is `need`.
+  ///
   /// Within the softening length errors add up instead of averaging out, so r^2 is discounted.
   template <class T>
   EA_INLINE static Mask far_enough(const T& squared, const T& softening_squared, const T& radii,
@@ -194,7 +195,7 @@ class Pack {
                   .discount = discount_[lane],
                   .assumed = std::max(assumed_, strength_[lane])};
     for (int i = 0; i < kLocalTerms; ++i) result.local[i] = local_[i][lane];
-    // In a box, the discounts of large cells make up for some of an overestimate.
+    // In a periodic box, the discounts of large cells make up for part of an overestimate.
     const float slack = is_periodic_ ? std::sqrt(discount_[lane]) : 1;
     result.weakest = std::max(weakest_, slack * strength_[lane] * (1 / tuning::kWeakRatio));
     for (int i = 0; i < 4 && is_periodic_; ++i) result.far_images[i] = far_images_[i][lane];
@@ -208,7 +209,8 @@ class Pack {
     Register weight[2];  // For ranks 3 and 4.
   };
 
-  /// In a box that is nearly uniform, the pulls cancel to far less than the estimate can tell.
+  /// In a box that is nearly uniform, the pulls cancel to far less than the estimate shows, so use
+  /// the accelerations of the last run.
   void account_for_cancellation(const Lanes& gross, const Evaluation& evaluation) {
     for (int lane = 0; lane < size(); ++lane) {
       const float strength = std::min(strength_[lane], evaluation.found_strength(*cells_[lane]));

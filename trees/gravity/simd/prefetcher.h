@@ -19,7 +19,8 @@ class Prefetcher {
     for (const Cell& root : roots) explore_regions(root);
   }
 
-  /// For the groups of scattered targets. Their leaves are too thin and wide to go by.
+  /// For scattered targets it explores around their groups, since their leaves are too thin and
+  /// wide to be a good guide.
   void explore(std::span<const Cell> roots, std::span<const Cell> groups) {
     roots_ = roots;
     leaves_.clear();
@@ -41,7 +42,7 @@ class Prefetcher {
     }
   }
 
-  /// These return whether they got to the end.
+  /// These two return whether they finished, without turning back at a missing node.
   bool collect_leaves(const Cell& cell) {
     if (cell.is_leaf()) {
       leaves_.push_back(&cell);
@@ -58,7 +59,8 @@ class Prefetcher {
       origin_ = leaves_[first];
       view_.softening_squared = 0.0f;
       radius_ = view_.place({&leaves_[first], count}, *origin_);
-      // What lies far off is much the same for neighbouring regions, and is most of the work.
+      // Distant sources are much the same for neighbouring regions, and are most of the work. So
+      // only some walks look for them.
       const bool looks_far = walks_++ % tuning::kPrefetchFarPeriod == 0;
       large_reach_ = looks_far ? tuning::kPrefetchFarReach : tuning::kPrefetchLargeReach;
       finished &= explore_sources() || looks_far;
@@ -128,7 +130,7 @@ class Prefetcher {
   std::vector<const Cell*> leaves_, generation_, children_;
   std::vector<Mask> likely_;
 
-  // The leaves that are being scouted for.
+  // The leaves whose surroundings are being explored.
   const Cell* origin_ = nullptr;
   Viewpoints view_;
   Lanes radius_;

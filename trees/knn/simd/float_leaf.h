@@ -7,7 +7,7 @@ namespace epocharray::trees {
 namespace {
 
 // Lengths are scaled so that the source tree is about kTreeSize across. Then no squared distance
-// overflows, and those that underflow are 30 orders of magnitude below it.
+// overflows, and those that underflow are 30 orders of magnitude below the tree's size.
 constexpr double kTreeSize = 0x1p50;
 /// Leaves that are larger or farther apart than this are left to the exact search.
 constexpr double kLongestLength = 0x1p56;
@@ -72,7 +72,8 @@ class FloatBoxes {
   std::size_t size() const { return boxes_.size(); }
   const FloatBox& operator[](std::size_t group) const { return boxes_[group]; }
 
-  /// The groups whose squared gap from `box` is below `bounds(first of a vector's worth)`.
+  /// The groups whose squared gap from `box` is below their bound. `bounds(first)` returns the
+  /// bounds of a vector's worth of groups, starting at group `first`.
   GroupSet near(const FloatBox& box, auto bounds) const {
     GroupSet chosen = 0;
     for (std::size_t first = 0; const Row& row : rows_) {
@@ -101,8 +102,8 @@ class FloatBoxes {
   std::vector<Row> rows_;  // The same, side by side in the lanes of vectors.
 };
 
-/// The source leaves that a run has met lately, and copies of the groups that it has used. The
-/// copies let it measure a neighbour exactly after the traversal has left that leaf.
+/// The source leaves that a run has visited recently, and copies of the groups that it has used.
+/// The copies let it measure a neighbour exactly after the traversal has left that leaf.
 class SourceLeaves {
  public:
   using GroupNumber = std::uint16_t;
@@ -111,7 +112,7 @@ class SourceLeaves {
   struct Leaf {
     FloatBoxes boxes;
     std::vector<Triple> positions;    ///< In whole groups.
-    std::vector<GroupNumber> copies;  ///< Of each group.
+    std::vector<GroupNumber> copies;  ///< For each group, the number of its copy, or kNoCopy.
   };
 
   void start(double scale) {
@@ -146,7 +147,7 @@ class SourceLeaves {
   }
 
  private:
-  /// They then take 2.3 MiB. A batch of the main job needs less than half.
+  /// So many copies take 2.3 MiB. A batch of the main job needs less than half of that.
   static constexpr std::size_t kMostCopies = 4096;
 
   double scale_ = 1;

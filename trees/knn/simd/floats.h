@@ -19,7 +19,7 @@ inline Floats splat(float value) { return value - Floats{}; }
 constexpr auto kLesser = [](auto a, auto b) { return a < b ? a : b; };
 constexpr auto kGreater = [](auto a, auto b) { return a > b ? a : b; };
 
-/// The compiler would compare and blend.
+/// Uses an intrinsic, since the compiler would emit a comparison and a blend.
 inline Floats at_least_zero(Floats a) {
 #if EA_VECTOR_BITS == 512
   return _mm512_maskz_max_ps(0xffff, a, Floats{});

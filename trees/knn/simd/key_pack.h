@@ -1,7 +1,8 @@
 // As many queries as a vector has lanes of float32, each with a sorted list of keys.
 //
-// A key is a squared distance whose lowest bits have given way to a label that says whose it is. So
-// a place in a list is one number, and an insertion costs it a minimum and a maximum.
+// A key is a squared distance whose lowest bits are replaced by a label, which identifies the
+// source point. So an entry of a list is one number, and an insertion costs one minimum and one
+// maximum for each entry.
 #pragma once
 
 #include "trees/knn/simd/float_leaf.h"
@@ -11,7 +12,7 @@ namespace {
 
 /// What the packs of a search have in common.
 struct ListShape {
-  /// Lists are as long as a multiple of this, and two such stretches fit in the registers.
+  /// A list's length is a multiple of this. Two stretches of this length fit in the registers.
   static constexpr std::size_t kStretch = 5;
 
   /// Queries that are few probably lie far apart, and then each has its own groups of sources.
@@ -25,7 +26,7 @@ struct ListShape {
   std::uint32_t label_mask() const { return groups * kGroupPoints - 1; }
 
   std::size_t wanted;    ///< The neighbours, and the query itself if it is among the sources.
-  std::size_t places;    ///< At least one more, which shows how clear the choice is.
+  std::size_t places;    ///< At least one more than `wanted`, to detect near ties.
   std::uint32_t groups;  ///< How many groups of sources a pack can tell apart.
 };
 
@@ -53,7 +54,7 @@ class KeyPack {
     return {{position_[0] + offset[0], position_[1] + offset[1], position_[2] + offset[2]}};
   }
 
-  /// Each lane has no interest in what lies at this squared distance or beyond.
+  /// For each lane, the squared distance at and beyond which no point can matter.
   Floats bound() const { return bound_; }
   bool wants(const View& view, const FloatBox& box) const {
     Floats sum{};
@@ -65,7 +66,8 @@ class KeyPack {
     }
     return below(sum, bound_) != 0;
   }
-  /// Which of these groups it wants. Asking about all before offering any saves mispredictions.
+  /// The groups in which some lane may find a nearer point. Testing all groups before offering any
+  /// saves branch mispredictions.
   GroupSet wanted(const View& view, const FloatBoxes& boxes, GroupSet groups) const {
     GroupSet chosen = 0;
     for (; groups != 0; groups &= groups - 1) {
@@ -99,8 +101,8 @@ class KeyPack {
 
   void give_up() { bound_ = Floats{}; }
 
-  /// The lanes whose wanted places are sure to hold the nearest points, if no distance is wrong by
-  /// more than `slack` and the rounding of its own last few bits.
+  /// The lanes whose first `shape.wanted` entries are certain to be the nearest points. That
+  /// assumes that no distance is wrong by more than `slack` plus the rounding of its last few bits.
   std::uint32_t decided(const ListShape& shape, float slack) const {
     const Floats inside = Floats(Bits(keys_[shape.wanted - 1]) | shape.label_mask());
     const Floats outside = Floats(Bits(bound_) & ~shape.label_mask());
@@ -139,8 +141,9 @@ class KeyPack {
     return fold(marks, [](auto a, auto b) { return a | b; });
   }
 
-  /// Inserts the `useful` keys into a stretch of the lists, and leaves in their stead those that
-  /// fall off its end. The bits of `mask` are first replaced by labels.
+  /// Inserts the `useful` keys into one stretch of the lists. Each is replaced in `keys` by the key
+  /// that it pushes off the end of the stretch. First, the bits of `mask` in each key are replaced
+  /// by its label.
   template <std::size_t kPlaces>
   static void insert(Floats* stretch, Floats* keys, std::uint32_t useful, std::uint32_t mask,
                      std::uint32_t first_label) {

@@ -89,7 +89,8 @@ class GroupBoxes {
   std::vector<Row> rows_;
 };
 
-/// A small direct-mapped cache of those of recently met source leaves. Not thread-safe.
+/// A small direct-mapped cache of the GroupBoxes of recently visited source leaves. Not
+/// thread-safe.
 class LeafGroups {
  public:
   /// Needed whenever the tree may have changed.

@@ -45,7 +45,8 @@ inline void sort_places(std::span<Candidate> places) {
   }
 }
 
-/// `sorted` keeps the nearest of both. The sizes are powers of two, and `more` is not the longer.
+/// Leaves the nearest candidates of both lists in `sorted`. Both sizes are powers of two, and
+/// `more` is no longer than `sorted`.
 inline void merge_into(std::span<Candidate> sorted, std::span<Candidate> more) {
   sort_places(more);
   for (std::size_t i = 0; i < more.size(); ++i) order(sorted[sorted.size() - 1 - i], more[i]);
@@ -86,7 +87,8 @@ class Pack {
                       places_.back().id));
   }
 
-  /// At most kGroupPoints. Marking the useful ones first costs one misprediction, not one for each.
+  /// Offers at most kGroupPoints candidates. Marking the useful ones first costs one branch
+  /// misprediction, and not one for each.
   void offer(const auto& metric, std::span<const SourcePoint> candidates) {
     Reals distances[kGroupPoints];
     const Reals bound = places_.back().squared_distance;
@@ -138,7 +140,7 @@ class Pack {
 
   bool is_long() const { return places_.size() > kWaitingPlaces; }
 
-  /// Until they are merged, the bounds are larger than they need be.
+  /// Queues a candidate. Until the queue is merged, the bounds are larger than they need be.
   void collect(Reals distance, Reals id) {
     all_places_.last(kWaitingPlaces)[waiting_++] = {distance, id};
     if (waiting_ == kWaitingPlaces) merge_waiting();
@@ -175,8 +177,5 @@ class Pack {
 };
 
 }  // namespace
-
-/// Sorted lists of neighbours, one in each lane of a vector, and the sorting networks for long
-/// ones.
 
 }  // namespace epocharray::trees

@@ -16,7 +16,8 @@ namespace epocharray::trees {
 namespace {
 
 /// Bounds are tested from coarse to fine: a query leaf's, a group's, and then each query's own. The
-/// last matters: one lonely query in a group would otherwise drag a whole cluster in.
+/// last matters: without it, one isolated query would make its whole group search a distant
+/// cluster.
 class NeighbourRule final : public NeighbourSearch {
  public:
   explicit NeighbourRule(const SearchSettings& settings) : settings_(settings) {}
@@ -71,7 +72,8 @@ class NeighbourRule final : public NeighbourSearch {
     return gap_between({centre, centre}, source.node.box);
   }
 
-  /// Without a bound, putting one source off would mean fetching all of them.
+  /// Until a leaf has a finite bound it can prune nothing, so putting one source off would lead it
+  /// to request all of them.
   bool can_wait(std::uint32_t query) const { return leaves_[query].bound < kInfinity; }
 
  private:
@@ -94,7 +96,7 @@ class NeighbourRule final : public NeighbourSearch {
     packs_.clear();
     group_bounds_.clear();
     if (places_.size() < packs * places_per_pack_) {
-      places_ = std::vector<Candidate>();  // Lest the old and the new exist at once.
+      places_ = std::vector<Candidate>();  // Free the old memory before allocating the new.
       places_.resize(packs * places_per_pack_ * 17 / 16);
     }
     lane_of_.resize(points.size());
@@ -146,7 +148,8 @@ class NeighbourRule final : public NeighbourSearch {
     return false;
   }
 
-  /// Takes the source's groups nearest first, since each one spares insertions from the next.
+  /// Takes the source's groups nearest first, since each tightens the bounds and so saves
+  /// insertions for the next.
   void search_leaf(const auto& metric, const Leaf& leaf, std::size_t group, const Node& source,
                    std::span<const SourcePoint> points, const GroupBoxes& boxes) {
     double& bound = group_bounds_[leaf.first_group + group];
@@ -171,7 +174,8 @@ class NeighbourRule final : public NeighbourSearch {
     bound = bound_of(packs);
   }
 
-  /// Near enough: the last bits of a gap give way to its index, so that nothing branches on it.
+  /// The group with about the least gap. The last bits of each gap are replaced by its index, so
+  /// that one minimum finds the group without a branch.
   static int least_among(GroupSet groups, const double* gaps) {
     std::uint64_t least = ~std::uint64_t{0};
     for (; groups != 0; groups &= groups - 1) {
@@ -200,7 +204,7 @@ class NeighbourRule final : public NeighbourSearch {
   std::vector<double> group_bounds_;
   std::vector<Pack> packs_;
   std::vector<Candidate> places_;
-  std::vector<std::uint32_t> lane_of_;  // For each point, counted through all packs.
+  std::vector<std::uint32_t> lane_of_;  // Each point's lane, counted through all packs.
   std::array<Neighbour, kMaxNeighbours> found_;
 };
 

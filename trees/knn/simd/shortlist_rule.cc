@@ -19,10 +19,11 @@ namespace {
 
 /// Bounds are tested from coarse to fine, as in rule.cc.
 ///
-/// A query and a source are each rounded relative to their leaf's centre, and so is the offset
-/// between those. Together that moves a distance by less than 2^-23 of the two leaves' diagonals,
-/// plus a few units in its own last place. A query leaf's `slack` is twice the first part, for the
-/// largest leaf that it has met. Gaps to boxes are rounded no worse.
+/// A query and a source are each rounded relative to their leaf's centre, and the offset between
+/// the two centres is rounded too. Together that changes a distance by less than 2^-23 of the sum
+/// of the two leaves' diagonals, plus a few units in the distance's last place. A query leaf's
+/// `slack` is twice the first term, for the largest source leaf that it has visited. Gaps to boxes
+/// are rounded no worse.
 class ShortlistRule final : public Shortlist {
  public:
   explicit ShortlistRule(const SearchSettings& settings) : settings_(settings) {}
@@ -89,21 +90,23 @@ class ShortlistRule final : public Shortlist {
     return gap_between({leaves_[query].centre, leaves_[query].centre}, source.node.box);
   }
 
-  /// Without a bound, putting one source off would mean fetching all of them.
+  /// Until a leaf has a finite bound it can prune nothing, so putting one source off would lead it
+  /// to request all of them.
   bool can_wait(std::uint32_t query) const { return leaves_[query].bound < kInfinity; }
 
  private:
   static constexpr std::size_t kPacksPerGroup = kGroupPoints / kWidth;
-  /// In units of `ListShape::groups`. Only ties take so many, which this pass can't prune by id.
+  /// A leaf gives up after this many times `ListShape::groups` offers for each pack. Only ties need
+  /// so many, because this pass can't prune them by id.
   static constexpr int kOffersPerPack = 2;
-  /// A group without a bound first meets the sources at its centre, and then those near it. These
-  /// are squared distances, as shares of its squared diagonal.
+  /// A group that has no bound yet first searches the sources at its centre, and then those near
+  /// it. These are the two squared radii, as shares of the group's squared diagonal.
   static constexpr float kFirstReaches[] = {0x1p-20f, 0.1f};
 
   struct Leaf {
     double bound;  // A squared distance, beyond which none of the queries has any interest.
     Position centre;
-    double diagonal;  // This and the rest are scaled.
+    double diagonal;  // This and the lengths below are scaled.
     float slack;
     int offers_left;
     std::uint32_t first_group, first_pack, end_pack;
@@ -137,7 +140,7 @@ class ShortlistRule final : public Shortlist {
     packs_.clear();
     group_bounds_.clear();
     if (keys_.size() < packs * shape_.places) {
-      keys_ = std::vector<Keys>();  // Lest the old and the new exist at once.
+      keys_ = std::vector<Keys>();  // Free the old memory before allocating the new.
       keys_.resize(packs * shape_.places * 17 / 16);
     }
     labelled_groups_.resize(std::max(labelled_groups_.size(), packs * shape_.groups));
@@ -173,13 +176,13 @@ class ShortlistRule final : public Shortlist {
     leaf.offers_left = (leaf.end_pack - leaf.first_pack) * shape_.groups * kOffersPerPack;
   }
 
-  /// At least the scaled diagonal.
+  /// An upper bound of the scaled diagonal.
   double diagonal_of(const Box& box) const {
     return (box.width(0) + box.width(1) + box.width(2)) * scale_;
   }
 
-  /// The image of a query leaf's centre that is nearest to the box. There is none if some of their
-  /// points could be nearer to each other through another.
+  /// The periodic image of a query leaf's centre that is nearest to the box. Returns nothing if
+  /// some pair of their points could be nearer through another image.
   std::optional<Position> image_near(std::uint32_t query, const Box& box) const {
     Position centre = leaves_[query].centre;
     if (!space_.periodic()) return centre;
@@ -203,7 +206,8 @@ class ShortlistRule final : public Shortlist {
     const double sizes = leaf.diagonal + diagonal_of(box);
     double reach = sizes;
     for (int axis = 0; axis < 3; ++axis) reach += std::abs(origin[axis] - box.low[axis]) * scale_;
-    // Across a face of a periodic box, even float64 rounds to the last bit of its length.
+    // Across a face of a periodic box, even float64 is only exact to the last bit of the box's
+    // length.
     const double lengths = space_.periodic() ? diagonal_of({{}, space_.lengths()}) : 0;
     leaf.slack = std::max<float>(leaf.slack, 0x1p-22 * sizes + 0x1p-50 * lengths + 0x1p-58);
     return reach < kLongestLength;
@@ -237,7 +241,8 @@ class ShortlistRule final : public Shortlist {
     return false;
   }
 
-  /// Takes the source's nearest groups first, since each spares insertions from the next.
+  /// Takes the source's nearest groups first, since each tightens the bounds and so saves
+  /// insertions for the next.
   void search_leaf(Leaf& leaf, std::size_t group, const Interaction& interaction) {
     const FloatBoxes& boxes = interaction.source.boxes;
     const FloatBox own{leaf.boxes[group].low + interaction.offset,
@@ -293,7 +298,7 @@ class ShortlistRule final : public Shortlist {
     std::ranges::sort(undecided_);
   }
 
-  /// The keys have nearly always had the right order.
+  /// The float32 keys nearly always give the right order already, so the sort is seldom needed.
   std::span<const Neighbour> measure_exactly(std::size_t point, auto squared_distance) {
     const KeyPack& pack = packs_[lane_of_[point] / kWidth];
     const std::size_t lane = lane_of_[point] % kWidth;
@@ -331,7 +336,7 @@ class ShortlistRule final : public Shortlist {
   std::vector<KeyPack> packs_;
   std::vector<Keys> keys_;
   std::vector<SourceLeaves::GroupNumber> labelled_groups_;
-  std::vector<std::uint32_t> lane_of_;  // For each point, counted through all packs.
+  std::vector<std::uint32_t> lane_of_;  // Each point's lane, counted through all packs.
   std::vector<std::uint32_t> undecided_;
   std::vector<Triple> positions_;
   std::vector<std::byte> summary_;

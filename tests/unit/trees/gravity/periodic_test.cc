@@ -84,7 +84,7 @@ TEST(Ewald, AClosePairFeelsNewtonsLawAndTheBackground) {
   EXPECT_NEAR(sums[0], 1 / (0.004 * 0.004) - 4 * pi / 3 * 0.004, 1e-5);
 }
 
-TEST(Ewald, ABoxTwiceOverGivesTheSameForces) {
+TEST(Ewald, ADoubledBoxGivesTheSameForces) {
   const auto once = generated(Distribution::uniform, 20);
   auto twice = once;
   for (Point point : once) {

@@ -90,7 +90,7 @@ TEST(Kinds, APairTakesTheLargerLength) {
   }
 }
 
-TEST(Kinds, ATreeOutlastsChangesOfTheLimits) {
+TEST(Kinds, ATreeStaysValidWhenTheLimitsChange) {
   const auto points = generated(Distribution::plummer, 500);
   const auto at = [](double scale) {
     return Settings{.kinds = {{0, 0.2, 0.4 / scale}, {200, 0.1}, {400, 0.2, 0.8 / scale}}};

@@ -70,7 +70,7 @@ Outcome expect_accurate(std::span<const Point> points, const Settings& settings,
   return outcome;
 }
 
-TEST(DirectSum, AgreesWithPencilAndPaper) {
+TEST(DirectSum, AgreesWithAHandCalculation) {
   const Point points[] = {{.id = 0, .position = {1, 1, 1}, .mass = 2},
                           {.id = 1, .position = {2, 3, 3}, .mass = 250}};
   for (const InstructionSet instructions : instruction_sets()) {
@@ -149,7 +149,7 @@ TEST(Solver, NoPointAndOnePoint) {
   }
 }
 
-TEST(Solver, ALonePointsPotentialDoesNotDrownInItsOwn) {
+TEST(Solver, ALonePointsSelfPotentialDoesNotSpoilItsResult) {
   const auto points = made(1000, [](Point& point, auto uniform) {
     point.position = {point.id == 0 ? 100 : uniform(), uniform(), uniform()};
   });
@@ -386,7 +386,7 @@ class SlowTree : public MemoryTree {
   std::set<std::int64_t> here_, requested_;
 };
 
-TEST(Solver, ExpectedPointsSeldomWaitAndGetTheSameForces) {
+TEST(Solver, PrefetchedPointsSeldomWaitAndGetTheSameForces) {
   const auto points = generated(Distribution::clustered, 400'000);
   const Range range{200'000, 216'000};
   std::vector<Force> expected(range.size()), found(range.size());
@@ -452,7 +452,7 @@ TEST(Solver, ACallThatNeedsMoreNodesThanFitIsSplit) {
   EXPECT_GT(solve_far_apart(tree, 20, 8).split_calls, 0);
 }
 
-TEST(Solver, ALoneWalkOverTheWholeTreeSeldomWaitsAndStaysInItsMemory) {
+TEST(Solver, APointWalkOverTheWholeTreeSeldomWaitsAndStaysInItsMemory) {
   SlowTree tree(generated(Distribution::uniform, 300'000), {16, tree_shape().summarizer});
   tree.delivers_with_each_wait = true;
   std::vector<std::byte> memory(CellCache::memory_bytes());

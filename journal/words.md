@@ -56,6 +56,9 @@ The earlier entries of this journal still use the old words, as does the code th
 | scout | prefetcher |
 | sifter; meeting | opening test; interaction |
 | hazard; shelf | error coefficient; slab |
+| sift | classify (gravity); `visit_source` (the traversal) |
+| at hand | resident |
+| stray point (in gravity's messages) | outlier |
 
 The launchers' older words (keeper, bulletin, mending, founder, elder, heir and the like) went with the code that used them:
 see [launchers-state-machine.md](launchers-state-machine.md).

@@ -44,6 +44,11 @@ The earlier entries of this journal still use the old words, as does the code th
 | prospects, worth; past; habit | hit density; access history; reuse class |
 | `History` (of the cache) | `GhostList` |
 | deal, hand; loot; survey | assignment; stolen items; poll |
+| image (of a block whose parts are being written or merged) | contents |
+| round (of the `Outbox`) | batch |
+| lend, draw on (a lock-ahead); judge (a claim) | grant, use; decide |
+| owner (of a directory in shared memory) | writer |
+| settle (a prepare) | record its outcome |
 
 | Dataflow and trees | Now |
 |---|---|

@@ -5,7 +5,8 @@
 namespace epocharray {
 namespace {
 
-/// The arbiter's, the claimant's and the writer's, and the dirty blocks' lists of unsent bytes.
+/// The claims' memory is split evenly among the tables of the Arbiter, the Claimant and the Writer,
+/// and the dirty blocks' lists of unsent bytes.
 constexpr size_t kClaimTables = 4;
 /// With frames borrowed from the cache, the tables may grow to this many times their own memory.
 constexpr size_t kMaxClaimGrowth = 16;
@@ -136,7 +137,8 @@ void Attempt::edit(const wire::Edit& edit) {
     throw UsageError("array '" + edit.array().name() + "' would have more than 2^32 blocks");
   }
   for (const wire::Edit& earlier : edits_) {
-    // The replicas zero a tail only when they prepare.
+    // The replicas zero the cut-off records only when they prepare the commit, so growing now would
+    // bring those records back.
     if (edit.kind() == wire::Edit::GROW && earlier.kind() == wire::Edit::SHRINK &&
         earlier.array().id() == edit.array().id()) {
       throw UsageError("array '" + edit.array().name() +

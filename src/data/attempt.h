@@ -18,12 +18,13 @@ class Attempt {
           DurableState& durable_state, Memory& memory, MachineSharing& sharing,
           Fetcher::PeerStats& peer_stats, PartPolicy& part_policy, const Scope::OnError& on_error);
 
-  /// Rises with each attempt, so that a write is only ever released in the one that opened it.
+  /// Rises with each attempt. It lets the caller check that a write checkout is released in the
+  /// attempt that opened it.
   uint64_t number() const { return number_; }
 
-  /// Hands a peer's request to the part that answers it.
+  /// Hands a peer's request to the component that answers it.
   void handle(Incoming call);
-  /// Runs a task that ends with the attempt at the latest.
+  /// Runs a task in the background. The task is cancelled when the attempt is destroyed.
   void spawn(Task<> task) { scope_.spawn(std::move(task)); }
 
   /// The committed catalogue with this epoch's edits.
@@ -37,7 +38,8 @@ class Attempt {
   /// As in cluster/collectives/barrier.h.
   Task<wire::Changes> barrier(wire::Changes mine);
 
-  /// Once every write has reached its replicas: gives back the disk space that claims took.
+  /// Frees the disk space of the spilled claim tables. Call it once every write has reached its
+  /// replicas.
   Task<> close_claims();
 
   Access& access() { return access_; }
@@ -82,7 +84,9 @@ class Attempt {
   Access access_;
   Accumulations accumulations_;
   WorkQueue work_;
-  /// The parts spawn into `scope_` as they are built, but its tasks must go before any of them.
+  /// The members above spawn tasks into `scope_` while they are being constructed, so `scope_` is
+  /// declared before them. But the tasks must be cancelled before any of those members is
+  /// destroyed. This member comes last in order to do that.
   Finally<std::function<void()>> cancel_tasks_;
 };
 

@@ -11,12 +11,14 @@ namespace {
 
 constexpr uint64_t kFreeBookkeepingBytes = 1 << 20;
 
-/// A smaller cache could not spare what follows, which then counts as the worker's own overhead.
+/// From this size up, the budget also pays for disk transfers, threads, claims and the directory. A
+/// smaller cache could not afford them, so they count as overhead outside the budget.
 constexpr uint64_t kLargeCacheBytes = 64 << 20;
-/// The huge page for each direction through which blocks reach the disk.
+/// Blocks pass to and from the disk through a bounce area, with a huge page for each direction.
 constexpr uint64_t kDiskTransferBytes = 4 << 20;
 
-/// Stacks and heaps, of the program's threads and of the I/O threads. One of each is overhead.
+/// The stacks and heaps of the program's threads and the I/O threads. The first thread of each kind
+/// counts as overhead outside the budget.
 uint64_t threads_share(const Settings& settings) {
   constexpr uint64_t kBytesPerThread = 12 << 20;
   if (settings.cache_bytes < kLargeCacheBytes) return 0;
@@ -49,7 +51,8 @@ size_t budget_blocks(const Settings& settings, uint32_t block_bytes) {
     throw UsageError(fmt::format("a cache of {} bytes is too small: it must hold {} blocks of {}",
                                  settings.cache_bytes, kMinCacheBlocks, block_bytes));
   }
-  // With small blocks the cache's own tables would outgrow what a worker may use beside it.
+  // With small blocks, the cache's bookkeeping would exceed the overhead that a worker may use
+  // outside the budget. So the budget pays for all but the first MiB of it.
   const uint64_t tables = settings.cache_bytes / block_bytes * Cache::kBookkeepingBytesPerFrame;
   const uint64_t others =
       tables - std::min(tables, kFreeBookkeepingBytes) + threads_share(settings) +
@@ -59,8 +62,8 @@ size_t budget_blocks(const Settings& settings, uint32_t block_bytes) {
   return (settings.cache_bytes - others) / block_bytes;
 }
 
-/// A cache of 128 MB then has two extents under way, so that one can travel while the other is
-/// being answered.
+/// With these divisors a cache of 128 MB has outgoing buffers for two extents, so that one extent
+/// can be sent while the other waits for its acknowledgement.
 size_t outgoing_divisor(const Settings& settings) {
   return settings.cache_bytes < kLargeCacheBytes ? 32 : 27;
 }
@@ -69,7 +72,8 @@ size_t outgoing_divisor(const Settings& settings) {
 /// tens of milliseconds, and many threads write faster than a few hundred blocks allow.
 enum class Per { four_threads, further_thread };
 
-/// One part in `divisor` of the budget, but at most `most` blocks `per` so many I/O threads.
+/// Makes a reserve of 1/`divisor` of the budget, plus `extra` blocks. The share is capped at `most`
+/// blocks for every four I/O threads, or for each I/O thread after the first, as `per` says.
 BufferPool reserve(Context& context, uint32_t block_bytes, size_t divisor, size_t most, Per per,
                    size_t extra = 0) {
   const size_t threads = io_threads_for(context.settings);

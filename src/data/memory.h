@@ -8,18 +8,21 @@
 
 namespace epocharray {
 
-/// The program can pin only the cache's frames. Each kind of transfer has a reserve of its own, and
-/// waits only for reserves further down this list, so full caches never wait on each other.
+/// The program can pin only the cache's frames. Each kind of transfer has a reserve of buffers of
+/// its own. A transfer that holds a buffer waits only for reserves further down this list, so
+/// workers with full caches can't deadlock.
 struct Memory {
   /// Throws UsageError if the budget is too small. `process` is this worker's id in the ledger.
   Memory(Context& context, uint32_t block_bytes, SharedMemory& shared, uint64_t process);
 
-  const size_t claim_bytes;  ///< On the heap. What does not fit goes to the disk.
+  const size_t claim_bytes;  ///< Heap for claim tables. The excess spills to the disk.
   BufferPool outgoing;       ///< Flushes of whole blocks, until both replicas have answered.
-  BufferPool incoming;       ///< Others' flushes, until they are staged or logged.
+  BufferPool incoming;       ///< Peers' flushes, until they are staged or logged.
   BufferPool merging;        ///< Blocks that are being put together from parts, or read back.
-  BufferPool log_pages;      ///< The log of such parts.
-  BufferPool bases;    ///< The present bytes of such blocks; blocks being rebuilt; spilled claims.
+  BufferPool log_pages;      ///< The PartLog, in which those parts wait.
+  /// The present bytes of blocks that are being merged, blocks that are being rebuilt, and spilled
+  /// claims.
+  BufferPool bases;
   BufferPool serving;  ///< Replies to fetches.
   Cache cache;
   WriteBuffers write_buffers;

@@ -8,7 +8,7 @@
 namespace epocharray {
 namespace {
 
-/// The loop sorts a full buffer without a pause, which takes about 10 ms at this size.
+/// A full buffer is sorted without yielding the loop, which takes about 10 ms at this size.
 constexpr size_t kMaxBufferBytes = 16 << 20;
 constexpr size_t kMaxParallelSends = 64;
 
@@ -18,7 +18,8 @@ size_t Accumulations::cache_share_bytes(const Settings& settings) {
   return std::min<size_t>(settings.cache_bytes / 32, kMaxBufferBytes);
 }
 
-/// The share of a tiny cache would make runs shorter than a block, and merge them two at a time.
+/// The second term is for tiny caches. Their share alone would make runs shorter than a block, and
+/// merge them only two at a time.
 size_t Accumulations::buffer_bytes(const Settings& settings) {
   return cache_share_bytes(settings) + settings.claim_bytes / 4;
 }
@@ -37,7 +38,8 @@ Accumulations::Accumulations(Context& context, Peers& peers, Rounds& rounds, con
 Task<> Accumulations::begin(wire::Array array, Combiner combiner) {
   const ArrayId id{array.id()};
   const bool is_new = !arrays_.contains(id);
-  // Others may leave the barrier first, and send updates at once.
+  // The log must exist before the barrier, since other workers may leave the barrier first, and
+  // send updates at once.
   if (is_new) {
     auto log = std::make_unique<UpdateLog>(context_, spill_, scope_, combiner, block_bytes_,
                                            buffer_bytes(context_.settings));

@@ -11,11 +11,11 @@
 
 namespace epocharray {
 
-/// One worker collects all updates of an extent: its owner, or for a new extent a worker chosen by
-/// hash. Nothing else happens before the sync, so reads show the last commit. At the sync that
-/// worker combines the updates with the committed blocks, and writes those as a program would. The
-/// backup thus gets the owner's result, and both copies have the same bytes although a
-/// floating-point sum depends on its order.
+/// One worker, the *collector*, receives all updates of an extent. It is the extent's owner, or for
+/// a new extent a worker chosen by hash. Nothing else happens before the sync, so reads show the
+/// last commit. At the sync the collector combines the updates with the committed blocks, and
+/// writes the results as a program would. Since only one worker computes each result, both replicas
+/// get the same bytes, although a floating-point sum depends on its order.
 ///
 /// It lives for one epoch, on the loop.
 class Accumulations {
@@ -23,7 +23,8 @@ class Accumulations {
   /// How much memory one array's updates take at a worker that sends them. Its UpdateLog takes
   /// three times as much again.
   static size_t buffer_bytes(const Settings& settings);
-  /// The part of that which comes out of the cache. The rest, 1 MiB by default, is beside it.
+  /// The part of `buffer_bytes` that is taken from the cache. The rest, 1 MiB by default, lies
+  /// outside the cache's budget.
   static size_t cache_share_bytes(const Settings& settings);
 
   Accumulations(Context& context, Peers& peers, Rounds& rounds, const Layout& layout,
@@ -34,8 +35,7 @@ class Accumulations {
   Task<> begin(wire::Array array, Combiner combiner);
   bool includes(ArrayId array) const { return arrays_.contains(array); }
 
-  /// Returns once the updates have reached the workers that collect them. They must lie within the
-  /// array.
+  /// Returns once the updates have reached their collectors. Their indices must lie in the array.
   Task<> send(ArrayId array, const Updates& updates);
   /// Answers an Accumulate request.
   Task<> receive(Incoming call);

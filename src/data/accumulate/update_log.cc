@@ -265,7 +265,8 @@ UpdateLog::UpdateLog(Context& context, SpillArea& spill, Scope& scope, const Com
 
 UpdateLog::~UpdateLog() = default;
 
-// The flags need no guards: whatever makes a task here fail or be cancelled ends the epoch.
+// `is_spilling_` and `is_merging_` need no scope guards: whatever makes a task here fail or be
+// cancelled also ends the epoch, and destroys the log.
 Task<> UpdateLog::make_room() {
   while (is_full() && is_spilling_) co_await changed_.wait();
   if (is_full()) scope_.spawn(spill(buffer_.take()));

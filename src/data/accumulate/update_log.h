@@ -60,7 +60,7 @@ class Updates {
 
   void reserve(size_t count) { bytes_.reserve(count * update_bytes_); }
   void append(uint64_t index, const std::byte* value);
-  /// Appends what `bytes` of other Updates gave. They may end in the middle of an update.
+  /// Appends raw bytes, as `bytes()` returns them. They may end in the middle of an update.
   void append_bytes(std::span<const std::byte> bytes);
   void erase_first(size_t count);
 
@@ -72,7 +72,8 @@ class Updates {
 /// Collects updates in any order, and combines those of one index as they come.
 class UpdateBuffer {
  public:
-  /// With what `take` returns, it needs about `memory_bytes`. It holds at least one update.
+  /// The buffer and the result of `take` need about `memory_bytes` together. The buffer has room
+  /// for at least one update.
   UpdateBuffer(Combiner combiner, size_t memory_bytes);
 
   bool empty() const { return positions_.empty(); }
@@ -99,9 +100,9 @@ class UpdateLog {
   ~UpdateLog();
 
   bool is_full() const { return buffer_.is_full(); }
-  /// Only while it is not full.
+  /// The log must not be full.
   void add(uint64_t index, const std::byte* value) { buffer_.add(index, value); }
-  /// Returns once it is not full.
+  /// Returns once the log is not full.
   Task<> make_room();
 
   /// After the last `add`: the next updates, about a block's worth. Empty at the end.

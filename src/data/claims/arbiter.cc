@@ -8,11 +8,13 @@
 namespace epocharray {
 namespace {
 
-/// Neighbouring new extents share an arbiter, so that one request and one connection serve several.
-/// Far into a large array these stretches are longer, since there are still enough for all workers.
+/// Neighbouring new extents share an arbiter, so that one request and one connection serve several
+/// of them. Far into a large array these stretches of extents are longer, since there are still
+/// enough stretches to give every worker some.
 constexpr uint64_t kLeastExtentsPerHash = 8;
 constexpr uint64_t kMostExtentsPerHash = 256;
-/// Except at the start of an array. All claims in a small one would otherwise go to one worker.
+/// The first extents of an array get different arbiters. All claims in a small array would
+/// otherwise go to one worker.
 constexpr uint64_t kSpreadExtents = 32;
 
 }  // namespace
@@ -72,7 +74,8 @@ Task<> Arbiter::claim(Incoming call) {
   waiting_.push_back(waiting);
   ExtentClaims& extent = *waiting.extent;
   const IntervalSet& bytes = waiting.bytes;
-  // Before any wait: a recall of this lock-ahead can't be answered until this claim has been.
+  // End the claimant's previous lock-ahead before any wait. The claimant can't answer a recall of
+  // that lock-ahead until this claim has been answered, so waiting first could deadlock.
   if (claim.has_used()) {
     extent.end_lock_ahead(call.from(), wire::decode(claim.used(), extent_bytes_), false);
     changed_.notify_all();
@@ -82,7 +85,7 @@ Task<> Arbiter::claim(Incoming call) {
       claim.tentative() ? std::optional(ExtentClaims::kOrdinaryClaim) : std::nullopt;
   std::optional<wire::Grant> grant;
   while (!grant) {
-    if (!clear_the_way(id, extent, call.from(), bytes)) {
+    if (!recall_obstacles(id, extent, call.from(), bytes)) {
       co_await changed_.wait();
     } else if (extent.may_be_delegated_to(call.from())) {
       grant = grant_delegation(extent, claim.extent_request(), call.from());
@@ -112,9 +115,9 @@ void Arbiter::grant_ahead(ExtentClaims& extent, const Incoming& call, const Inte
   }
 }
 
-/// Starts the recalls that a claim needs, and says whether it can be judged now.
-bool Arbiter::clear_the_way(ExtentId id, ExtentClaims& extent, WorkerId claimant,
-                            const IntervalSet& bytes) {
+/// Starts the recalls that a claim needs. Returns whether the claim can be decided now.
+bool Arbiter::recall_obstacles(ExtentId id, ExtentClaims& extent, WorkerId claimant,
+                               const IntervalSet& bytes) {
   if (extent.delegate != WorkerId::none && extent.delegate != claimant && !extent.recalling) {
     scope_.spawn(recall(id));
   }
@@ -132,9 +135,13 @@ Task<> Arbiter::recall(ExtentId id) {
   changed_.notify_all();
 }
 
-/// Recalls the lock-aheads that the claim meets, and says whether it must wait for any. It then
-/// waits for the lock-ahead's end, not for the recall's reply: the grantee may be busy with a claim
-/// of its own, which has ended its lock-ahead and waits here for this claimant's.
+/// Recalls other workers' lock-aheads that overlap the claim. Returns whether the claim must wait
+/// for any of them.
+///
+/// The claim then waits for the lock-ahead to end, and not for the reply to the recall. The grantee
+/// may have sent a claim of its own, which ends its lock-ahead on arrival, and which may be waiting
+/// here for this claimant's lock-ahead. The grantee answers the recall only after that claim, so
+/// waiting for the reply could deadlock.
 bool Arbiter::recall_lock_aheads(ExtentId id, ExtentClaims& extent, WorkerId claimant,
                                  const IntervalSet& bytes) {
   const auto is_met = [&](const ExtentClaims::LockAhead& lock_ahead) {
@@ -208,11 +215,12 @@ Task<> Arbiter::claim_batch(Incoming call) {
   call.reply(std::move(reply));
 }
 
-/// This worker chooses the place of a new extent, since no one writer has a claim to it.
+/// The arbiter itself chooses the replicas of a new extent, since a batch proposes none: many
+/// workers may be scattering into the extent.
 Arbiter::Progress Arbiter::try_decide(Waiting& part, uint32_t batch_id) {
   ExtentClaims& extent = *part.extent;
   if (must_give_way(part)) return Progress::batch_fails;
-  if (!clear_the_way(part.id, extent, part.claimant, part.bytes)) return Progress::must_wait;
+  if (!recall_obstacles(part.id, extent, part.claimant, part.bytes)) return Progress::must_wait;
   if (extent.is_free() && !layout_.at(part.id)) extent.proposal = placer_.choose();
   std::optional<wire::Grant> grant = extent.decide(part.claimant, part.bytes, batch_id);
   if (!grant) {
@@ -242,7 +250,7 @@ Task<> Arbiter::resolve_batch(Incoming call) {
   call.reply();
 }
 
-// ---- For those who read their writes back
+// ---- For workers that read back their own writes
 
 Task<IntervalSet> ask_for_claims(Peers& peers, const Layout& layout, BlockId block, WorkerId worker,
                                  uint32_t block_bytes) {

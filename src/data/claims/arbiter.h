@@ -10,22 +10,24 @@
 
 namespace epocharray {
 
-/// The owner; or, for an extent that nobody owns, a member chosen by hash.
+/// An extent's arbiter is its owner. If nobody owns the extent, it is a member chosen by hash.
 WorkerId arbiter_of(ExtentId extent, const Layout& layout);
 
-/// Asks the arbiter for bytes of the block that include all of a worker's claims, and no others'.
+/// Asks the arbiter which bytes of the block `worker` may have written. The answer includes all of
+/// that worker's claims, and no byte that another worker has claimed.
 Task<IntervalSet> ask_for_claims(Peers& peers, const Layout& layout, BlockId block, WorkerId worker,
                                  uint32_t block_bytes);
 
-/// An extent is *free*, then *delegated* to its first claimant, who keeps its own claim states. A
-/// second claimant makes the arbiter recall those claim states, and the extent is *contested* from
-/// then on: every claim is judged here. If the claim states come back empty, it is simply free
-/// again.
+/// An extent starts *free*. It is *delegated* to its first claimant, who then records its own
+/// claims without messages. When a second claimant appears, the arbiter *recalls* the delegation,
+/// and learns what the delegate has claimed. From then on the extent is *contested*: every claim is
+/// decided here. If the delegate had claimed nothing, the extent becomes free again instead.
 ///
-/// In a contested extent a claimant may get a *lock-ahead* of bytes that nobody else has or was
-/// lent: those that it expects to claim next, or a stretch in which only it has claimed so far. It
-/// draws on them without a message. A lock-ahead refuses nobody: a claim that meets it waits until
-/// the grantee has said what it drew.
+/// In a contested extent a claimant may be granted a *lock-ahead*: bytes that no other worker has
+/// claimed or locked ahead. They are either the bytes that it expects to claim next, or a range in
+/// which only it has claimed so far. The grantee can claim within its lock-ahead without a message.
+/// A lock-ahead never causes a refusal by itself. A claim that overlaps it waits until the arbiter
+/// has recalled it, and so learnt which of its bytes the grantee has used.
 ///
 /// A BatchClaim is always recorded here, even in an extent that is delegated to its sender. Batches
 /// take their extents in no order, so they could keep each other or an ordinary claim from ever
@@ -50,7 +52,7 @@ class Arbiter {
   Task<> close() { return entries_.close(); }
 
  private:
-  /// A claim of one extent that is not judged yet. It leaves `waiting_` when it is destroyed.
+  /// A claim of one extent that is not decided yet. It leaves `waiting_` when it is destroyed.
   struct Waiting : boost::intrusive::list_base_hook<
                        boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     Waiting(ExtentId id, ExtentTable<ExtentClaims>::Handle extent, WorkerId claimant,
@@ -69,8 +71,8 @@ class Arbiter {
                                WorkerId claimant) const;
   void grant_ahead(ExtentClaims& extent, const Incoming& call, const IntervalSet& claimed,
                    wire::Grant& grant);
-  bool clear_the_way(ExtentId id, ExtentClaims& extent, WorkerId claimant,
-                     const IntervalSet& bytes);
+  bool recall_obstacles(ExtentId id, ExtentClaims& extent, WorkerId claimant,
+                        const IntervalSet& bytes);
   Progress try_decide(Waiting& part, uint32_t batch_id);
   bool must_give_way(const Waiting& part) const;
   Task<> recall(ExtentId id);

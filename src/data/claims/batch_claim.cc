@@ -11,7 +11,7 @@ constexpr uint32_t kFirstTimeoutUs = 8'000;
 constexpr int kMaxDoublings = 6;
 
 /// Random, so that batches which have failed together don't come back together.
-uint32_t draw_timeout_us(Loop& loop, int tries) {
+uint32_t random_timeout_us(Loop& loop, int tries) {
   const uint32_t least_us = kFirstTimeoutUs << std::min(tries, kMaxDoublings);
   return least_us + static_cast<uint32_t>(loop.random() % least_us);
 }
@@ -25,7 +25,7 @@ BatchClaim::BatchClaim(Context& context, Peers& peers, const Layout& layout, Cla
       layout_(layout),
       claimant_(claimant),
       id_(id),
-      timeout_us_(draw_timeout_us(context.loop, tries)) {}
+      timeout_us_(random_timeout_us(context.loop, tries)) {}
 
 Task<> BatchClaim::add(std::span<const Claim> claims) {
   std::map<WorkerId, wire::Request> requests;
@@ -36,7 +36,7 @@ Task<> BatchClaim::add(std::span<const Claim> claims) {
     part.set_extent(raw(claim.first));
     *part.mutable_bytes() = wire::encode(claim.bytes);
   }
-  // This worker's own part comes last, so that it is judged while the others travel.
+  // The request to this worker itself comes last, so that it is decided while the others travel.
   auto own = requests.extract(peers_.self());
   TaskGroup calls(context_.loop);
   for (auto& [arbiter, request] : requests) {

@@ -10,9 +10,10 @@ namespace epocharray {
 
 /// An ordinary claim visits its extents one after another, so that claims can wait for each other
 /// without deadlock. A batch asks all of its arbiters at once. They grant it tentatively, and let
-/// it wait for others only for a short while. If that runs out, or if it has to give way to another
-/// claim, the batch is withdrawn. Its owner pauses, and tries again with a longer timeout. Only
-/// batches that really overlap, or that meet a recall, ever wait.
+/// it wait for other claims only until a short timeout. If the timeout expires, or if the batch has
+/// to give way to another claim, the batch is withdrawn. The caller then pauses, and tries again
+/// with a longer timeout. A batch waits only if it really overlaps another claim, or needs a
+/// recall.
 ///
 /// It needs no delegation and locks no claim state: the arbiters record all of it. Use it on the
 /// loop.
@@ -25,11 +26,11 @@ class BatchClaim {
   /// Adds tentative claims of one extent each. After a failure, the batch can only be withdrawn.
   Task<> add(std::span<const Claim> claims);
   bool has_failed() const { return has_failed_; }
-  /// Empty if it has failed only for now.
+  /// Empty if the batch has merely timed out or given way, and so can be tried again.
   const std::optional<Refusal>& refusal() const { return refusal_; }
 
-  /// Keeps or withdraws all of it. Nobody needs to wait for the task, which does not use this
-  /// object: a claim that meets these bytes meanwhile waits at the arbiter.
+  /// Keeps or withdraws the whole batch. The task does not use this object, and the caller need not
+  /// wait for it: until it arrives, a claim that overlaps these bytes waits at the arbiter.
   Task<> resolve(bool keep);
   /// How long to wait before the next try.
   Duration pause() const { return std::chrono::microseconds(timeout_us_) / 8; }

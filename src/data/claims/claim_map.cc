@@ -226,7 +226,7 @@ IntervalSet ClaimMap::bytes_of(Claimant claimant, Interval window) const {
   return bytes;
 }
 
-/// It looks through ever wider windows, so its time is in proportion to what it finds.
+/// Searches ever wider windows, so that the time taken is proportional to the neighbourhood found.
 ClaimMap::Neighbourhood ClaimMap::neighbourhood_of(Interval bytes, Claimant claimant,
                                                    uint32_t extent_bytes) const {
   Interval known{0, extent_bytes};

@@ -30,10 +30,10 @@ class ClaimMap {
   bool covers(Interval bytes, Claimant claimant) const;
   IntervalSet bytes_of(Claimant claimant, Interval window) const;
 
-  /// The stretch around some bytes of a claimant's, up to the nearest claims of others.
+  /// The range around some of a claimant's bytes, up to the nearest claims of other claimants.
   struct Neighbourhood {
     Interval free_of_others;
-    Interval own_span;  ///< From the claimant's first byte in there to its last.
+    Interval own_span;  ///< From the claimant's first byte in that range to its last.
     uint32_t own_bytes = 0;
   };
   Neighbourhood neighbourhood_of(Interval bytes, Claimant claimant, uint32_t extent_bytes) const;

@@ -141,8 +141,9 @@ Task<std::optional<Refusal>> Claimant::lock(ExtentId extent, const IntervalSet& 
   co_return co_await ask_arbiter(extent, *state, bytes, is_last, guess);
 }
 
-/// The same request ends the last lock-ahead, and asks for the next. The last extent of a claim is
-/// not tentative, since its decision is that of the whole.
+/// One request carries the claim, ends the previous lock-ahead, and asks for the next lock-ahead. A
+/// claim's last extent is not claimed tentatively, since the decision on it decides the whole
+/// claim.
 Task<std::optional<Refusal>> Claimant::ask_arbiter(ExtentId extent, ClaimState& state,
                                                    const IntervalSet& bytes, bool is_last,
                                                    Strides::Guess guess) {
@@ -166,7 +167,7 @@ Task<std::optional<Refusal>> Claimant::ask_arbiter(ExtentId extent, ClaimState& 
   const wire::Grant& grant = answer.head.grant();
   if (grant.decision() == wire::Grant::NONE) throw Malformed("grant");
   note_grant(state, extent_request, grant);
-  if (grant.ahead_from() > grant.ahead_below()) throw Malformed("loan");
+  if (grant.ahead_from() > grant.ahead_below()) throw Malformed("lock-ahead");
   state.lock_ahead = wanted.empty() ? IntervalSet({grant.ahead_from(), grant.ahead_below()})
                                     : wanted.slice({0, grant.ahead_below()});
   state.lock_ahead_span = state.lock_ahead.span();
@@ -175,7 +176,7 @@ Task<std::optional<Refusal>> Claimant::ask_arbiter(ExtentId extent, ClaimState& 
   co_return Refusal::of(extent, grant);
 }
 
-/// Enters or withdraws the claim, and unlocks its claim states.
+/// Records the claim, or withdraws it if it was refused, and unlocks its claim states.
 Task<> Claimant::conclude(std::span<const Claim> claims, std::optional<ExtentId> refused_at) {
   TaskGroup calls(context_.loop);
   for (const Claim& claim : claims) {
@@ -246,7 +247,8 @@ Task<> Claimant::ask_for_delegations(std::vector<ExtentId> extents) {
   }
 }
 
-/// Takes its locks out of order, which is safe because neither it nor the arbiter waits for any.
+/// Locks claim states in any order. That can't deadlock, because this function skips states that
+/// are locked already, and the arbiter answers without waiting for other claims.
 Task<> Claimant::ask_one_arbiter(WorkerId arbiter, std::vector<ExtentId> extents) {
   wire::Delegate extent_requests;
   std::vector<OpenClaimState> states;
@@ -273,12 +275,13 @@ Task<> Claimant::ask_one_arbiter(WorkerId arbiter, std::vector<ExtentId> extents
 
 Task<> Claimant::answer_recall(Incoming call) {
   const OpenClaimState state = co_await states_.open(ExtentId{call.request().recall().extent()});
-  // The lock also covers a recall that has overtaken its own delegation.
+  // A recall can overtake the reply that grants the delegation. The state is locked until that
+  // reply arrives, so waiting for the lock handles this case too.
   if (state->locked) context_.counters.add(Counter::recalls_delayed);
   while (state->locked) co_await unlocked_.wait();
   const bool was_delegated = std::exchange(state->delegated, false);
   state->lock_ahead.clear();
-  // If nothing was claimed, the extent goes to the other, together with the choice of its
+  // If this worker has claimed nothing, the next claimant gets the extent, and chooses its
   // placement.
   if (!state->has_claimed) placer_.cancel(std::exchange(state->proposal, {}));
   wire::Reply reply;

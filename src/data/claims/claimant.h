@@ -35,31 +35,32 @@ struct Refusal {
   }
 };
 
-/// It keeps a *claim state* for each extent. A claim is resolved in that claim state alone if the
-/// extent is delegated to this worker, or the bytes are locked ahead by it; otherwise it goes to
-/// the Arbiter.
+/// Keeps a *claim state* for each extent. A claim is granted from that state alone, without a
+/// message, if the extent is delegated to this worker, or if this worker has already claimed the
+/// bytes or locked them ahead. Otherwise the claim goes to the Arbiter.
 ///
-/// A claim takes its extents in ascending order, and keeps each claim state locked until it has
-/// them all. Until then it is tentative: a recall waits for the lock, and a rival at the arbiter
-/// waits for the claim to be resolved. Since every wait is for a higher extent, none can be
-/// circular.
+/// A claim takes its extents in ascending order, and keeps each claim state locked until it has all
+/// of the extents. Until then the claim is tentative: a recall waits for the lock, and a rival
+/// claim waits at the arbiter until this claim is resolved. Since a claim only ever waits for a
+/// higher extent than those it holds, the waits can't form a cycle.
 ///
 /// It lives for one epoch, on the loop.
 class Claimant {
   struct ClaimState {
-    /// What this worker has claimed, batches aside. What the arbiter knows too only saves
-    /// messages, and is not packed if it is much.
+    /// What this worker has claimed, except in batches. Claims that the arbiter knows of are kept
+    /// here only to save messages, so `pack` leaves them out if they take much memory.
     ClaimMap bytes;
     IntervalSet lock_ahead;
-    /// The arbiter has yet to hear of the claims in here. That outlasts a recall, since the next
-    /// claim may overtake the recall's reply, and so has to say it again.
+    /// The range of the latest lock-ahead, whose claims the arbiter may not know yet. A recall does
+    /// not clear it: this worker's next claim may overtake the reply to the recall, and so must
+    /// report the used bytes again.
     Interval lock_ahead_span;
-    Placement proposal;  // The one that was accepted, if nobody owns the extent.
+    Placement proposal;  // The placement that was accepted, if nobody owns the extent.
     WorkerId preferred_owner = WorkerId::none;
-    WorkerId reader = WorkerId::none;  // Its machine should get the backup.
+    WorkerId reader = WorkerId::none;  // The backup should be on the reader's machine.
     bool delegated = false;
     bool asked = false;  // The arbiter has answered before, so asking for the delegation is futile.
-    bool has_claimed = false;  // So `proposal` can no longer change.
+    bool has_claimed = false;  // Once it is set, `proposal` can't change.
     bool locked = false;
     bool tentative = false;  // The arbiter waits to hear whether the claim under way succeeds.
 
@@ -77,14 +78,15 @@ class Claimant {
   Claimant(Context& context, Peers& peers, const Layout& layout, Placer& placer,
            const TableSpace& space);
 
-  /// All or nothing. The extents must ascend. Cancel it only together with the epoch. The array's
-  /// records end at `used_bytes` of each block.
+  /// Claims all of the bytes or none. The extents must be in ascending order. The task may be
+  /// cancelled only when the epoch ends. The array's records end at `used_bytes` of each block.
   Task<std::optional<Refusal>> claim(std::span<const Claim> claims, uint32_t used_bytes);
-  /// The same, if it needs no wait. Otherwise false, and nothing has happened.
+  /// The fast path of `claim`. If it would have to wait, it returns false and changes nothing.
   bool try_claim(ExtentId extent, Interval bytes, uint32_t used_bytes);
   /// Asks for those delegations that are free, with one request to each arbiter.
   Task<> ask_for_delegations(std::vector<ExtentId> extents);
-  /// Has an effect only if this worker goes on to propose the extent's placement.
+  /// Asks for one copy of a new extent to be at `worker` (the owner), or on its machine (the
+  /// backup). This has an effect only if this worker goes on to propose the extent's placement.
   Task<> prefer(ExtentId extent, Copy copy, WorkerId worker);
   Task<> answer_recall(Incoming call);
   /// See ExtentTable::close.
@@ -92,14 +94,15 @@ class Claimant {
 
   /// `tries` is how often the same batch has been withdrawn before.
   BatchClaim begin_batch(int tries);
-  /// A batch was granted bytes in an extent that nobody owns yet, and that will lie there.
+  /// Notes the placement that an arbiter reported when it granted a batch bytes of a new extent.
   Task<> note_placement(ExtentId extent, Placement placement);
 
   /// Keeps the extent's claim state in memory, for the three calls below.
   Task<OpenClaimState> open(ExtentId extent) { return states_.open(extent); }
-  /// Of an extent in which this worker has claimed something, and whose claim state is open.
+  /// This worker must have claimed something in the extent, and its claim state must be open.
   Placement placement_of(ExtentId extent) const;
-  /// If so, nobody else has claimed anything in it. False if its claim state is not open.
+  /// If the extent is delegated to this worker, no other worker has claimed anything in it. Returns
+  /// false if the claim state is not open.
   bool is_delegated(ExtentId extent) const;
   bool has_preferred_owner(ExtentId extent) const;
 

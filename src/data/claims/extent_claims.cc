@@ -7,7 +7,8 @@
 namespace epocharray {
 namespace {
 
-/// Among workers that write at random, so many neighbours are seldom all of one worker.
+/// A lock-ahead of a neighbourhood takes this many adjacent claims of one worker. If the workers
+/// write at random, that seldom happens by chance.
 constexpr uint32_t kClaimsForNeighbourhood = 6;
 
 }  // namespace
@@ -120,7 +121,7 @@ Interval ExtentClaims::grant_neighbourhood(WorkerId grantee, Interval claimed,
   const auto [room, own, own_bytes] =
       claimed_.neighbourhood_of(claimed, number_of(grantee), extent_bytes);
   if (own_bytes / kClaimsForNeighbourhood < claimed.size()) return {};
-  // The neighbours may be coming this way, and get half of each gap.
+  // The workers on either side may be writing towards this one, so they are left half of each gap.
   Interval ahead{own.begin - std::min(own.size(), (own.begin - room.begin + 1) / 2),
                  own.end + std::min(own.size(), (room.end - own.end + 1) / 2)};
   const auto leave_out = [&](const auto& rival) {
@@ -158,7 +159,7 @@ uint32_t ExtentClaims::grant_ahead(WorkerId grantee, const IntervalSet& wanted,
 
 void ExtentClaims::end_lock_ahead(WorkerId grantee, const IntervalSet& used, bool ends_recall) {
   if (claimed_.first_conflict(used, number_of(grantee)) || overlaps_tentative(grantee, used)) {
-    throw Malformed("loan");
+    throw Malformed("lock-ahead");
   }
   claimed_.add(used, enrol(grantee));
   const auto lock_ahead = std::ranges::find(lock_aheads, grantee, &LockAhead::worker);
@@ -167,7 +168,7 @@ void ExtentClaims::end_lock_ahead(WorkerId grantee, const IntervalSet& used, boo
   if (ends_recall || !lock_ahead->recalling) lock_aheads.erase(lock_ahead);
 }
 
-// ---- Its memory
+// ---- Memory and packing
 
 size_t ExtentClaims::heap_bytes() const {
   size_t bytes = claimed_.heap_bytes() + claimants_.capacity() * sizeof(WorkerId) +

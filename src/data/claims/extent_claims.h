@@ -1,4 +1,4 @@
-// What an arbiter knows of one extent, and how it decides by that. There is no I/O here.
+// What an arbiter knows of one extent, and how it decides claims from that. There is no I/O here.
 #pragma once
 
 #include <optional>
@@ -14,14 +14,15 @@ namespace epocharray {
 /// one keeps the record open until it has cleared it.
 class ExtentClaims {
  public:
-  /// The id of tentative bytes that are no batch's. A worker has one such claim at a time here.
+  /// The id of a tentative claim that is not part of a batch. A worker has at most one such claim
+  /// in an extent at a time.
   static constexpr uint32_t kOrdinaryClaim = 0;
 
   struct LockAhead {
     WorkerId worker{};
     IntervalSet bytes;
-    /// While a recall is unanswered the worker gets no new lock-ahead, which the reply would not
-    /// cover.
+    /// While a recall is unanswered, the worker gets no new lock-ahead, because the reply to the
+    /// recall would not report what was used of the new one.
     bool recalling = false;
   };
 
@@ -30,33 +31,34 @@ class ExtentClaims {
   bool recalling = false;  ///< The delegation is being recalled.
   std::vector<LockAhead> lock_aheads;
 
-  /// Whether nobody has claimed anything here, or has the delegation.
+  /// Whether no worker has claimed anything in the extent, and none has its delegation.
   bool is_free() const { return delegate == WorkerId::none && claimants_.empty(); }
-  /// Also true if only this worker's batches have been here.
+  /// True if the extent is free, or if its only claims are batches of `worker`.
   bool may_be_delegated_to(WorkerId worker) const;
-  /// Enters what the delegate has claimed.
+  /// Ends the delegation, and records what the delegate has claimed.
   void end_delegation(const IntervalSet& claimed);
 
-  /// Grants or refuses a claim that meets nobody else's lock-ahead. Nothing if the claim has to
-  /// wait, because all that it meets are tentative bytes. With a `tentative_id`, which is the
-  /// claimant's own choice, the grant stays tentative until `resolve`.
+  /// Grants or refuses a claim, which must not overlap another worker's lock-ahead. Returns nothing
+  /// if the claim has to wait, because it overlaps only tentative claims. If the claimant gives a
+  /// `tentative_id`, the grant stays tentative until `resolve` is called with that id.
   std::optional<wire::Grant> decide(WorkerId claimant, const IntervalSet& bytes,
                                     std::optional<uint32_t> tentative_id);
   bool overlaps_batch_of_lower_id(WorkerId claimant, const IntervalSet& bytes) const;
   /// Keeps or withdraws the tentative bytes, if there are any.
   void resolve(WorkerId claimant, uint32_t tentative_id, bool keep);
 
-  /// Lends `wanted` up to the first byte of it that another has or was lent, and returns that
-  /// limit.
+  /// Grants a lock-ahead of `wanted`, up to the first byte that another worker has claimed or
+  /// locked ahead. Returns the offset of that limit.
   uint32_t grant_ahead(WorkerId grantee, const IntervalSet& wanted, uint32_t extent_bytes);
-  /// For a claim that was just granted. If the grantee has several times as much nearby, with
-  /// nobody else in between, it is lent that stretch and some more on both sides. Else it is empty.
+  /// Call it for a claim that was just granted. If the grantee has claimed several times as many
+  /// bytes nearby, with no other worker's claim in between, it is granted a lock-ahead of that
+  /// range and of some more on both sides. Returns the lock-ahead, which is empty if there is none.
   Interval grant_neighbourhood(WorkerId grantee, Interval claimed, uint32_t extent_bytes);
-  /// Enters what the grantee has used.
+  /// Ends the grantee's lock-ahead, and records the bytes that it has used as its claims.
   void end_lock_ahead(WorkerId grantee, const IntervalSet& used, bool ends_recall);
 
-  /// Bytes of the window, counted from its start, that include all which the worker has claimed,
-  /// and none that another has.
+  /// The bytes of the window that the worker may have written, as offsets from the window's start.
+  /// They include all of the worker's claims, and no byte that another worker has claimed.
   IntervalSet writable_by(WorkerId worker, Interval window) const;
 
   size_t heap_bytes() const;
@@ -64,14 +66,14 @@ class ExtentClaims {
   static ExtentClaims unpack(std::string_view bytes);
 
  private:
-  /// Claimed as part of something that may yet be refused elsewhere.
+  /// Bytes that were granted to a claim which may yet be refused in another extent.
   struct Tentative {
     WorkerId worker{};
     uint32_t id = 0;
     IntervalSet bytes;
   };
 
-  /// Its place in `claimants_`, from 1 on, or the place that it would get.
+  /// The worker's position in `claimants_`, counted from 1, or the position that it would get.
   ClaimMap::Claimant number_of(WorkerId worker) const;
   ClaimMap::Claimant enrol(WorkerId worker);
   /// Null while the grantee may get no lock-ahead.

@@ -5,7 +5,8 @@
 namespace epocharray {
 namespace {
 
-/// A guess reaches twice as far as its stream has come, up to twice this.
+/// A guess covers two claims for each time that its stream has repeated the stride. The repeats are
+/// counted up to this limit.
 constexpr uint32_t kMaxRepeats = 1024;
 
 }  // namespace

@@ -8,8 +8,8 @@
 
 namespace epocharray {
 
-/// Follows a few *streams*: claims of equal size at equal, ascending distances. A wrong guess costs
-/// a recall, and nothing else.
+/// Tracks a few *streams*: series of claims of equal size, at ascending offsets with a constant
+/// stride. A wrong guess costs only a recall.
 ///
 /// The records of a block end at `used_bytes`. Sizes and distances leave out the padding after
 /// that, or a stream would end at every block.
@@ -17,14 +17,14 @@ class Strides {
  public:
   explicit Strides(uint32_t block_bytes) : block_bytes_(block_bytes) {}
 
-  /// The claims that are likely to follow one: `count` of the same size, `stride` bytes apart.
+  /// The claims that are likely to follow a claim: `count` of the same size, `stride` bytes apart.
   struct Guess {
     uint32_t stride = 0;
     uint32_t count = 0;
     uint32_t used_bytes = 0;
   };
   Guess note(ExtentId extent, Interval claimed, uint32_t used_bytes);
-  /// Their bytes, as far as they lie in the same extent.
+  /// The bytes of the guessed claims, as far as they lie in the same extent as `claimed`.
   IntervalSet bytes_of(Guess guess, Interval claimed) const;
 
  private:

@@ -54,8 +54,9 @@ bool BlockServer::send_elsewhere(Incoming& call, BlockId block, bool is_stampede
   return true;
 }
 
-/// Passes on a block that this worker has fetched or is fetching. It takes its buffer only after
-/// the wait, since the workers that it waits for may need an answer from here.
+/// Passes on a block that this worker has fetched or is fetching. The reply's buffer is taken only
+/// after the block has arrived, because the workers that the fetch waits for may themselves need a
+/// reply from this worker.
 Task<> BlockServer::relay(Incoming& call, BlockId block) {
   bool is_first_requester = false;
   if (call.request().fetch().mode() == wire::Fetch::TREE) {
@@ -74,8 +75,9 @@ Task<> BlockServer::relay(Incoming& call, BlockId block) {
   call.reply(std::move(reply), std::move(encoded));
 }
 
-/// False, with the call unanswered, if that copy is corrupt. What goes out is never a frame, since
-/// the program may write to that while the socket is still reading it.
+/// Returns false, and leaves the call unanswered, if this worker's copy is corrupt. The reply is
+/// never sent straight from a frame of the cache, because the program could write to that frame
+/// while the socket is still reading it.
 Task<bool> BlockServer::send_own_copy(Incoming& call, BlockId block) {
   const Buffer buffer = co_await buffers_.acquire();
   Payload encoded;
@@ -99,11 +101,11 @@ uint32_t BlockServer::count_copy(BlockId block) {
   return copies;
 }
 
-/// Reading the block as this worker's own program would has the side effect of replacing it.
+/// Replaces a corrupt copy. The Fetcher does that as a side effect of reading the block.
 Task<> BlockServer::heal(BlockId block) {
   const Buffer frame = cache_.try_allocate();
-  // If both copies are corrupt, each replica's attempt would start another at the other. So a block
-  // that can't be healed stays in the set.
+  // If both copies are corrupt, each replica's attempt to heal would start another attempt at the
+  // other replica, for ever. So a block that can't be healed stays in `healing_`.
   if (!frame || !healing_.insert(block).second) co_return;
   try {
     co_await fetcher_.committed(block, frame);

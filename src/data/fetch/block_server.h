@@ -8,31 +8,32 @@
 
 namespace epocharray {
 
-/// What this worker's cache can offer to its peers. View implements it, since only that knows which
-/// frames have this worker's own writes in them.
+/// What this worker's cache can offer to its peers. View implements this interface, since only View
+/// knows which frames hold this worker's uncommitted writes.
 class CachedBlocks {
  public:
   /// The committed bytes, or null. They stay valid until the caller's next wait.
   virtual const std::byte* committed(BlockId block) const = 0;
   /// Returns once the block is no longer on its way into the cache.
   virtual Task<> arrival(BlockId block) = 0;
-  /// Starts to bring the block in, for a child in the tree of relays. False if it is here or on its
-  /// way, or could not be passed on, or there is no room.
+  /// Starts to load the block for a child in the tree of relays. Returns false if the block is
+  /// cached or being loaded already, if this worker has written to it, or if no frame is free.
   virtual bool load_for_child(BlockId block) = 0;
-  /// For a committed encoded block that more than one peer has asked for. Their reads count as uses
-  /// of the block, so that the caches together hold what the job reads most. For a block that is
-  /// cached already, `encoded` may be empty. Otherwise its bytes must not change any more.
+  /// Caches a committed block that peers have asked for more than once. Their reads count as uses
+  /// of the block, so that the caches together hold what the job reads most. If the block is cached
+  /// already, `encoded` may be empty. Otherwise the caller must not change `encoded` afterwards.
   virtual void keep_for_peers(BlockId block, const Buffer& encoded) = 0;
 
  protected:
   ~CachedBlocks() = default;
 };
 
-/// As a replica it sends a block from the cache or the disk, unless HotBlocks sends the requester
-/// elsewhere. As a relay it sends only from the cache. It lives for one epoch, on the loop.
+/// If this worker is a replica of the block, the server sends it from the cache or the disk, unless
+/// HotBlocks redirects the requester. If this worker is a relay, the server sends only from the
+/// cache. It lives for one epoch, on the loop.
 class BlockServer {
  public:
-  /// Replies wait for nothing but `buffers` and the disk, and nobody else draws on `buffers`.
+  /// A replica's reply waits only for `buffers` and the disk. `buffers` are used only for replies.
   BlockServer(Context& context, Peers& peers, Store& store, Fetcher& fetcher, Cache& cache,
               BufferPool& buffers, CachedBlocks& cached);
 
@@ -54,7 +55,7 @@ class BlockServer {
   BufferPool& buffers_;
   CachedBlocks& cached_;
   HotBlocks hot_;
-  absl::flat_hash_set<BlockId> healing_;  // Also those that could not be healed.
+  absl::flat_hash_set<BlockId> healing_;  // Blocks being healed, and those that could not be.
 };
 
 }  // namespace epocharray

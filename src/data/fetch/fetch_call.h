@@ -17,13 +17,14 @@ struct Fetched {
 /// Asks one peer for one block. With DATA, its encoded form lies at the start of `into`.
 Task<Fetched> fetch_encoded(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
                             Buffer into);
-/// The same, but `into` then holds the block, and of `encoded` only the length still counts.
+/// Like `fetch_encoded`, but expands the block in `into`. Only the length of the result's `encoded`
+/// is then meaningful.
 Task<Fetched> fetch_block(Peers& peers, WorkerId peer, BlockId block, wire::Fetch::Mode mode,
                           Buffer into);
 
-/// The encoded form of a block, made outside the loop in `into`, which may be where the block lies.
+/// Encodes a block into `into`, outside the loop. `block` may point into `into`.
 Task<Payload> encode_block(Loop& loop, const std::byte* block, Buffer into);
-/// The same of a cached block, as it is when the task starts.
+/// Encodes a cached block, as it is when the task starts.
 Task<Payload> encode_block(Loop& loop, Cache::Entry& entry, Buffer into);
 
 void reply_fetched(Incoming& call, wire::Fetched::Status status, Payload payload = {});

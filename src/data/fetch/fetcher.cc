@@ -11,7 +11,8 @@ namespace {
 
 void fill_with_zeros(const Buffer& buffer) { std::memset(buffer.data(), 0, buffer.size()); }
 
-/// Fetches of the same block, of which the first to find it wins. Its end cancels the others.
+/// Concurrent fetches of one block. The first to get the block wins. Destroying the Race cancels
+/// the others.
 class Race {
  public:
   explicit Race(Loop& loop)
@@ -24,7 +25,8 @@ class Race {
   void enter(Task<bool> fetch, Buffer into) { fetches_.spawn(run(std::move(fetch), into)); }
   bool is_over() const { return winner_ || error_ || running_ == 0; }
   Signal& changed() { return changed_; }
-  /// Empty if none has found the block. Throws instead if one has thrown.
+  /// The winner's buffer, or an empty one if no fetch got the block. If no fetch got the block and
+  /// one of them threw, this rethrows that error.
   Buffer winner() const {
     if (!winner_ && error_) std::rethrow_exception(error_);
     return winner_;
@@ -83,7 +85,7 @@ Task<Buffer> Fetcher::committed(BlockId block, Buffer into) {
     co_await store_.heal(block, sound);
     context_.counters.add(Counter::healed_blocks);
   } catch (const OutOfDisk&) {
-    // The reader has its bytes. The next one will try again.
+    // This read still succeeds. The next read will try to heal the block again.
   }
   co_return sound;
 }

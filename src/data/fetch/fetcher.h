@@ -6,10 +6,12 @@
 
 namespace epocharray {
 
-/// It tries this worker's own disk, then the replica that Routes prefers, and the other replica too
-/// if that one is slow (a *hedge*) or has no sound copy. A corrupt copy on this disk is replaced on
-/// the way. It lives for one epoch, on the loop, so nothing that it fetched can be taken for a
-/// later one.
+/// Tries this worker's own disk first, and then the replica that Routes prefers. If that replica is
+/// slow or has no sound copy, the other replica is asked too. A second request made because of
+/// slowness is a *hedge*. A corrupt copy on this worker's disk is replaced by the copy fetched.
+///
+/// The Fetcher lives for one epoch, on the loop, so a block fetched in one epoch can't be mistaken
+/// for that of a later epoch.
 class Fetcher {
  public:
   /// Names a block for the user, in messages.
@@ -27,13 +29,13 @@ class Fetcher {
   WorkerId remote_replica(BlockId block);
   /// Whether the block has been written, and can only be had over the network.
   bool is_on_other_hosts(BlockId block) const;
-  /// How long to wait for that peer before asking the other replica too.
+  /// How long to wait for `remote_replica` before asking the other replica too.
   Duration hedge_delay(BlockId block) const;
 
-  /// For a block that a child in the tree has asked for: this worker is to ask its own parent,
-  /// whatever it would have guessed.
+  /// Notes that a child in the tree of relays has asked for the block. This worker will then ask
+  /// its own parent for it, even if it would not have expected a stampede.
   void expect_stampede(BlockId block);
-  /// Once that block has come: whether others had asked for it further up the tree.
+  /// Once such a block has arrived: whether other workers had asked for it further up the tree.
   bool was_in_demand(BlockId block) const;
 
  private:

@@ -7,9 +7,10 @@ namespace {
 
 constexpr size_t kMaxRecentBlocks = 4096;
 constexpr size_t kMaxRecentRequesters = 32 << 10;
-/// A requester of longer ago may well have evicted the block.
+/// A requester is *fresh* for this long. After that it may well have evicted the block.
 constexpr uint32_t kFreshMs = 1000;
-/// A block that has had few requesters in this long is not hot, however long the epoch.
+/// Requesters are forgotten after this long, so that a block which is asked for only now and then
+/// does not become hot in a long epoch.
 constexpr uint32_t kForgottenMs = 10'000;
 constexpr int kFanOutOfRepeater = 4;
 /// A hundred requests a second for one block, or fewer, are answered one by one.
@@ -44,15 +45,16 @@ bool HotBlocks::note_request(BlockId block, Time now) {
   if (++stats.requests > hottest_.requests) hottest_ = {block, stats.requests};
   const uint32_t burst = stats.burst.note(now);
   const bool is_in_tree = stats.last_child && in_ms(now) - in_ms(*stats.last_child) <= kFreshMs;
-  // With so few workers the replica can't be asked for too many copies.
+  // A job of at most 2 * kFanOut workers is too small to overwhelm a replica.
   return (is_in_tree ? stats.requests : burst) > kFanOut && roster_.size() > 2 * kFanOut;
 }
 
 std::optional<WorkerId> HotBlocks::route(BlockId block, WorkerId requester, Time now) {
   BlockStats& stats = stats_of(block);
   const uint32_t now_ms = in_ms(now);
-  // Others may still be on their way to one that asked a moment ago, and sending it to them would
-  // close a circle of waits. So it is sent only to one that has repeated itself at least as often.
+  // A worker that asks again soon may already have been named as the relay for later requesters,
+  // which may now be waiting for it. Redirecting it to one of them would close a cycle of waits. So
+  // it is redirected only to a worker that has repeated its own request at least as often.
   const auto before = std::ranges::find(stats.requesters, requester, &Requester::worker);
   const bool is_repeating = before != stats.requesters.end() && now_ms - before->at_ms <= kFreshMs;
   const uint32_t repeats = is_repeating ? before->repeats + 1 : 0;
@@ -64,16 +66,17 @@ std::optional<WorkerId> HotBlocks::route(BlockId block, WorkerId requester, Time
     ++chosen->referrals;
     relay = chosen->worker;
   }
-  // One that repeats itself may have done its share of relaying already.
+  // A worker that asks again may have relayed the block already, so it gets fewer new referrals.
   const uint16_t referrals = is_repeating ? kFanOut - kFanOutOfRepeater : 0;
   stats.requesters.push_back({requester, referrals, now_ms, repeats});
   ++recent_requesters_;
   return relay;
 }
 
-/// Best is a fresh one on the requester's own machine, which spares the network. Then the earliest
-/// fresh one, which keeps the tree shallow. Otherwise the latest, which has no referrals yet.
-/// Null if the replica should send the block itself.
+/// Chooses among the earlier requesters. The best relay is a fresh one on the requester's own
+/// machine, which saves network traffic. Next is the earliest fresh one, which keeps the tree
+/// shallow. Failing that, a first-time requester gets the latest one, which has had no referrals
+/// yet. Returns null if the replica should send the block itself.
 HotBlocks::Requester* HotBlocks::choose_relay(BlockStats& stats, WorkerId requester,
                                               uint32_t repeats, uint32_t now_ms) const {
   if (stats.requesters.size() < kFanOut) return nullptr;

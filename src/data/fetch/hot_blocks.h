@@ -19,19 +19,23 @@ class RequestBurst {
   uint32_t requests_ = 0;
 };
 
-/// A replica's memory of who has lately asked for which block. The first few get the block.
-/// Each later one is sent to an earlier one, and no earlier one is named more than a few times.
-/// It forgets the blocks that have not been asked for lately, so it stays small.
+/// A replica's record of which workers have lately asked for which block. The first few requesters
+/// get the block from the replica. Each later requester is redirected to an earlier one, which acts
+/// as a relay, and no relay is given more than a few requesters. Blocks that have not been asked
+/// for lately are forgotten, so the record stays small.
 class HotBlocks {
  public:
-  /// A relay may have six children in the owner's tree besides, which keeps it below 16 copies.
+  /// How many requesters a replica serves itself, and how many it redirects to each relay. A relay
+  /// may also have six children in the owner's tree, so it sends fewer than 16 copies in all.
   static constexpr int kFanOut = 8;
 
   explicit HotBlocks(const Roster& roster) : roster_(roster) {}
 
-  /// Notes a request, and says whether they come too fast for this worker to answer each.
+  /// Notes a request. Returns whether the requests for this block are a stampede: too frequent for
+  /// this worker to answer or redirect each.
   bool note_request(BlockId block, Time now);
-  /// The block is going down the tree, which for a while is the best way for late requesters too.
+  /// Notes that a child in the tree of relays has asked for the block. For a while, late requesters
+  /// are then sent to the tree too.
   void note_child(BlockId block, Time now) { stats_of(block).last_child = now; }
   /// The relay that `requester` should turn to, or nothing if the replica should send the block.
   std::optional<WorkerId> route(BlockId block, WorkerId requester, Time now);
@@ -65,7 +69,8 @@ class HotBlocks {
                           uint32_t now_ms) const;
 
   const Roster& roster_;
-  // When `recent_` is full it replaces `older_`, and so forgets what has not been asked for since.
+  // When `recent_` is full, it replaces `older_`. That forgets the blocks that have not been asked
+  // for since the previous replacement.
   absl::flat_hash_map<BlockId, BlockStats> recent_;
   absl::flat_hash_map<BlockId, BlockStats> older_;
   size_t recent_requesters_ = 0;

@@ -8,7 +8,8 @@
 namespace epocharray {
 namespace {
 
-/// More would save few bytes, and a large read would no longer be spread over several requests.
+/// More parts in one request would save few bytes, and a large read would no longer be spread over
+/// several requests.
 constexpr size_t kMaxParts = 32;
 /// Less than this is not worth compressing: the request costs far more than its bytes.
 constexpr size_t kLeastCompressedBytes = 2 << 10;
@@ -74,8 +75,9 @@ Task<> PartServer::answer(Incoming call) {
   }
   if (total_bytes == 0 || total_bytes > store_.block_bytes()) throw Malformed("request for parts");
 
-  // The parts are collected on the heap, because a task that held one buffer for the reply while it
-  // waited for others to read into could wait for ever. This bounds that memory.
+  // The parts are collected on the heap. If a task held one of `buffers_` for its reply while it
+  // waited for more of them to read blocks into, the tasks could deadlock. Limiting the number of
+  // answers under way bounds the heap that they take.
   while (answering_ >= buffers_.count()) co_await answered_.wait();
   ++answering_;
   const Finally count_out([this] {

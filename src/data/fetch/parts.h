@@ -26,7 +26,7 @@ class RecentBlocks {
     return slot.value;
   }
 
-  /// Takes a run list.
+  /// Forgets the blocks of a run list.
   void forget(std::string_view blocks) {
     if (slots_.empty()) return;
     for_each_in_both(
@@ -67,8 +67,9 @@ class PartsRequest {
   void add(BlockId block, const IntervalSet& bytes);
 
   Task<> send(Context& context, Peers& peers);
-  /// Afterwards: the bytes of the part that was added at `position`, back to back. Null if the
-  /// replica did not send them. Fetching the whole block then deals with whatever the reason was.
+  /// After `send`: the bytes of the part that was added at `position`, back to back. Null if the
+  /// replica did not send them. The caller then fetches the whole block, which handles every cause:
+  /// a hot block, a corrupt copy or an extent that is being rebuilt.
   const std::byte* bytes_of(size_t position) const;
 
  private:

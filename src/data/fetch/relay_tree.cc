@@ -5,8 +5,9 @@
 namespace epocharray {
 namespace {
 
-/// A popular block says something about its extent, but little about its owner's other blocks:
-/// under skewed traffic most owners have one or two.
+/// One popular block predicts demand for the rest of its extent, but not for its owner's other
+/// blocks: under skewed traffic most owners have one or two popular blocks. So it takes this much
+/// evidence to expect a stampede for all of an owner's blocks.
 constexpr int kWeightForWholeOwner = 4;
 constexpr int kMaxWeight = 16;
 

@@ -7,11 +7,12 @@
 
 namespace epocharray {
 
-/// Each owner is the root of a tree over all members, which every worker derives from the roster.
-/// A block enters each machine once, at its gateway, and spreads from there. A worker asks only its
-/// parent, which asks its own parent if need be, so no wait goes round in a circle.
+/// A worker's link to its parent in an owner's tree of relays. Each owner is the root of a tree
+/// over all members, which every worker derives from the roster. A block enters each machine once,
+/// through a worker called the *gateway*, and spreads from there. A worker asks only its parent,
+/// which asks its own parent if need be, so the waits can't form a cycle.
 struct Uplink {
-  /// Of a worker's children, so many may be on its own machine, and as many on others.
+  /// A worker has at most this many children on its own machine, and as many again on others.
   static constexpr int kFanOut = 3;
 
   /// `worker` must not be the owner.
@@ -22,23 +23,25 @@ struct Uplink {
   int depth = 0;
 };
 
-/// A requester's guess of which blocks everybody else is asking for too, so that it can go straight
-/// to its parent. It has to guess, since telling a thousand workers of each block would take the
-/// owner longer than the tree takes to serve them. A wrong guess sends a block through several
-/// machines for nothing, so the evidence fades unless guesses keep coming true. It has at most one
-/// entry for each member, and outlives the epochs.
+/// A requester's guess of which blocks all other workers are asking for too. For those blocks it
+/// goes straight to its parent in the tree. It has to guess, because telling a thousand workers
+/// about each block would take the owner longer than the tree takes to serve them.
+///
+/// A wrong guess sends a block through several machines for nothing, so the evidence decays unless
+/// the guesses keep coming true. There is at most one entry for each member, and the entries
+/// outlive the epochs.
 class Stampedes {
  public:
   bool is_likely(WorkerId owner, BlockId block) const;
-  /// Whether this is the owner's block that last was in demand.
+  /// Whether, of this owner's blocks, `block` is the latest that was in demand.
   bool was_in_demand(WorkerId owner, BlockId block) const;
 
-  /// Others wanted this block at about the same time.
+  /// Notes that other workers wanted this block at about the same time.
   void note_demand(WorkerId owner, BlockId block);
-  /// Nobody else did.
+  /// Notes that no other worker wanted the block that was just fetched from this owner.
   void note_lone_request(WorkerId owner);
-  /// A child has guessed so of this block. It is followed, but is no evidence: wrong guesses would
-  /// otherwise confirm each other.
+  /// Notes that a child has guessed that this block is in demand. This worker follows the guess,
+  /// but does not count it as evidence, because wrong guesses would then confirm each other.
   void note_guess(WorkerId owner, BlockId block) { by_owner_[owner].asked_for = block; }
 
  private:

@@ -5,11 +5,12 @@
 namespace epocharray {
 namespace {
 
-/// A hedge is for a replica in trouble, not for the tail of a busy one: it doubles the traffic.
+/// A hedge doubles the traffic, so the delay is long: it should catch a replica that is failing,
+/// and not the slower answers of one that is merely busy.
 constexpr int kHedgeAfterTypicalWaits = 8;
 constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(50);
-/// A relay with a full cache may have evicted the block already. Its requesters try other relays
-/// first, or they would all fall on the replica.
+/// A relay with a full cache may have evicted the block already. Its requesters then try other
+/// relays, up to this many, so that they don't all fall back on the replica.
 constexpr int kMaxRelaysTried = 3;
 
 bool gives_block(wire::Fetched::Status status) {
@@ -37,7 +38,8 @@ WorkerId Routes::first_choice(Placement placement) {
   return backup;
 }
 
-/// In a tree those just below the trouble hedge first, which cures it for all who are below them.
+/// In a tree of relays the delay grows with the depth. The children of a slow relay then hedge
+/// first, and their answers serve all of their descendants, which need not hedge.
 Duration Routes::hedge_delay(const FetchContext& fetch_context) const {
   const WorkerId owner = fetch_context.placement.owner;
   const Duration delay = std::max(kMinHedgeDelay, times_.typical() * kHedgeAfterTypicalWaits);
@@ -49,8 +51,8 @@ Task<bool> Routes::from_tree_or_replica(FetchContext& fetch_context, WorkerId re
                                         Buffer into) {
   const BlockId block = fetch_context.block;
   const WorkerId owner = fetch_context.placement.owner;
-  // A replica that asks is healing or rebuilding its copy, and those below it may be waiting for
-  // it.
+  // If this worker is itself a replica, it is healing or rebuilding its copy. It must not use the
+  // tree, in which other workers may be waiting for it.
   if (fetch_context.placement.includes(peers_.self()))
     co_return co_await from_replica(replica, block, into);
   if (!stampedes_.is_likely(owner, block)) {
@@ -107,7 +109,8 @@ Task<wire::Fetched::Status> Routes::ask_replica(WorkerId replica, BlockId block,
     fetched = co_await fetch_block(peers_, fetched.relay, block, wire::Fetch::RELAY, into);
     if (fetched.status == wire::Fetched::DATA) break;
     context_.counters.add(Counter::relay_misses);
-    // This worker's parent may be one of those later requesters, so the tree is closed to it now.
+    // This worker's parent may be one of the later requesters that were redirected to this worker.
+    // Asking the parent could then deadlock, so the tree must not be used any more.
     mode = relays < kMaxRelaysTried ? wire::Fetch::NO_TREE : wire::Fetch::DIRECT;
     fetched = co_await fetch_block(peers_, replica, block, mode, into);
   }

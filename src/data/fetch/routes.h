@@ -13,8 +13,9 @@
 namespace epocharray {
 
 /// How long fetches have lately taken, from each machine and overall. The machine that owns a
-/// popular region is asked for more than its network can send, although no one block is hot. Its
-/// backups are spread over many machines, so those who notice the wait can go there.
+/// popular region may be asked for more than its network can send, although no single block is hot.
+/// The region's backups are spread over many machines, so a requester that finds the owner slow can
+/// ask the backup instead.
 class FetchTimes {
  public:
   explicit FetchTimes(const Roster& roster) : roster_(roster), by_machine_(roster.machines()) {}
@@ -23,13 +24,14 @@ class FetchTimes {
   void record_block(Duration wait) { typical_ += (wait - typical_) / 16; }
   Duration typical() const { return typical_; }
 
-  /// Also for a fetch that was given up: it would have taken at least that long.
+  /// Call it also for a fetch that was cancelled, which would have taken at least `wait`.
   void record_answer(WorkerId replica, Duration wait) {
     Duration& mean = of(replica);
     mean = mean == Duration::zero() ? wait : mean + (wait - mean) / 4;
   }
 
-  /// Each yes makes `replica` seem a little quicker, so that it is tried again in the end.
+  /// Whether `replica` is much slower than `other`. Each time that it is, its mean is lowered a
+  /// little, so that it is eventually tried again.
   bool should_avoid(WorkerId replica, WorkerId other) {
     const Duration elsewhere = of(other) == Duration::zero() ? typical_ : of(other);
     if (of(replica) <= 2 * elsewhere + kNegligible) return false;
@@ -38,7 +40,8 @@ class FetchTimes {
   }
 
  private:
-  /// Not worth giving up the owner's cache, and its runs of adjacent blocks, for less.
+  /// For a smaller gain it does not pay to avoid the owner, which has the blocks in its cache and
+  /// reads adjacent blocks together.
   static constexpr Duration kNegligible = std::chrono::milliseconds(5);
 
   Duration& of(WorkerId worker) { return by_machine_[roster_.member(worker).machine]; }
@@ -48,10 +51,11 @@ class FetchTimes {
   Duration typical_{};
 };
 
-/// A replica mostly sends a block itself. If many want it, the replica *redirects* the later
-/// requesters to earlier ones (HotBlocks). If they come too fast even for that, which is a
-/// *stampede*, each asks its parent in the owner's tree (Uplink). This is the requester's side of
-/// all three; BlockServer is the other. It lives for one epoch, on the loop.
+/// A block can come in three ways. Usually a replica sends it. If many workers want it, the replica
+/// *redirects* the later requesters to earlier ones (HotBlocks). If requests come too fast even for
+/// that, which is a *stampede*, each requester asks its parent in the owner's tree (Uplink). Routes
+/// is the requester's side of all three, and BlockServer is the other side. It lives for one epoch,
+/// on the loop.
 class Routes {
  public:
   /// What a worker learns about its peers. It outlives the epoch, since it says nothing about any
@@ -64,20 +68,21 @@ class Routes {
   struct FetchContext {
     BlockId block{};
     Placement placement;
-    bool has_asked_parent = false;  ///< Only one of them may.
+    bool has_asked_parent = false;  ///< Only one of the two fetches may ask the parent.
   };
 
   Routes(Context& context, Peers& peers, Cache& cache, PeerStats& peer_stats);
 
   /// The replica to ask first. It is this worker only if there is no other.
   WorkerId first_choice(Placement placement);
-  /// How long to wait for that one before asking the other too.
+  /// How long to wait for the first replica before asking the other too.
   Duration hedge_delay(const FetchContext& fetch_context) const;
   /// Tells `hedge_delay` how long a block took to arrive.
   void note_arrival(Duration wait) { times_.record_block(wait); }
 
-  /// Each fills `into` with the block, or returns false if `replica` has no sound copy. The first
-  /// goes by the owner's tree if this worker expects a stampede, or `replica` tells it of one.
+  /// Both fill `into` with the block, or return false if `replica` has no sound copy.
+  /// `from_tree_or_replica` uses the owner's tree if this worker expects a stampede, or if
+  /// `replica` reports one.
   Task<bool> from_tree_or_replica(FetchContext& fetch_context, WorkerId replica, Buffer into);
   Task<bool> from_replica(WorkerId replica, BlockId block, Buffer into);
 

@@ -78,7 +78,7 @@ size_t DirectoryShape::row(size_t index) const {
          extent_sets * kExtentWays * kExtentWords + index * kRowWords;
 }
 
-// ---- The owner
+// ---- The writer
 
 DirectoryWriter::DirectoryWriter(std::span<uint64_t> table, DirectoryShape shape, uint64_t process)
     : table_(table), shape_(shape) {
@@ -185,8 +185,8 @@ std::optional<DirectoryReader> DirectoryReader::of(std::unique_ptr<Neighbour> ne
 DirectoryReader::DirectoryReader(std::unique_ptr<Neighbour> neighbour, DirectoryShape shape)
     : neighbour_(std::move(neighbour)), table_(neighbour_->table()), shape_(shape) {}
 
-/// The directory's version, if it is open for that epoch. It counts only if it is found again
-/// later.
+/// The directory's version, if it is open for that epoch. What the caller reads next is valid only
+/// if `is_still` finds the same version afterwards.
 std::optional<uint64_t> DirectoryReader::version_at(Stamp stamp) const {
   const uint64_t version = load(table_, kVersion);
   const Stamp theirs{Generation{load(table_, kGeneration)}, Epoch{load(table_, kEpoch)}};

@@ -1,15 +1,16 @@
 // A worker's directory: which committed blocks it holds, in shared memory for its neighbours.
 //
 // It lists frames of the cache, by address, and the held extents, with each block's place in the
-// file of blocks. Only its owner writes it, and readers write nothing, so no process ever waits for
-// another. Readers validate instead, as with a seqlock:
+// file of blocks. Only the worker that it describes (the writer) changes it. Readers write nothing,
+// so no process ever waits for another. They validate what they have read, as with a seqlock:
 //
-// - Each listed frame has a version, which the owner raises before it writes or reuses the frame.
-// - The whole directory has a version and a stamp. The owner raises that version before a commit or
-//   an abort, and so before any slot of its file can be reused.
+// - Each listed frame has a version, which the writer increments before it changes or reuses
+//   the frame.
+// - The whole directory has a version and a stamp. The writer increments that version before a
+//   commit or an abort, and so before any slot of its file can be reused.
 // - A reader notes the versions, copies the bytes out, and then compares versions and checksum.
 //
-// A version is odd while its fields are changing, so an owner that stops or dies at any instruction
+// A version is odd while its fields are changing, so a writer that stops or dies at any instruction
 // leaves nothing that passes for valid. The directory is a cache: what does not fit is left out.
 #pragma once
 
@@ -36,7 +37,7 @@ struct DirectoryShape {
   size_t rows = 0;  ///< Each has the places of one extent's blocks.
 };
 
-/// The owner's side. It lasts as long as the worker.
+/// The writer's side. It lasts as long as the worker.
 class DirectoryWriter {
  public:
   /// `table` is zeros, and has `shape.words()`. `process` is the id that the ledger lists.
@@ -53,7 +54,8 @@ class DirectoryWriter {
   /// Call it before the frame's bytes change. Does nothing if the block is not listed.
   void remove_frame(BlockId block);
 
-  /// These are for a closed directory. Each lists extents as the store now holds them.
+  /// Call these two only while the directory is closed. They list extents as the store holds them
+  /// now.
   void update_extent(ExtentId extent, const Store& store);
   void update_all_extents(const Store& store);
 
@@ -65,13 +67,14 @@ class DirectoryWriter {
   std::span<uint64_t> table_;
   const DirectoryShape shape_;
   std::vector<uint32_t> free_rows_;
-  uint32_t rows_used_ = 0;  // Those beyond have never been touched, and take no memory.
+  uint32_t rows_used_ = 0;  // Later rows have never been touched, and take no memory.
 };
 
-/// A neighbour's side. What it returns is of the epoch that the caller names, or nothing.
+/// A neighbour's side. A lookup finds nothing unless the directory is open for the epoch that the
+/// caller names.
 class DirectoryReader {
  public:
-  /// Nothing unless the table is a directory of that process.
+  /// Returns nothing unless the neighbour's table is a directory that `process` has written.
   static std::optional<DirectoryReader> of(std::unique_ptr<Neighbour> neighbour, uint64_t process);
 
   /// An entry, with the versions under which it was read.

@@ -11,9 +11,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A neighbour does not announce that its fetch has ended: that would be a message and a wake-up.
+/// The end of a neighbour's fetch is polled for. Announcing it would cost a message and a wake-up.
 constexpr Duration kPollPeriod = 2ms;
-/// These are hedges, for a neighbour that is paused or dead, and for a disk that hangs.
+/// Waits for a neighbour's fetch and for its file are given up after these fractions of the failure
+/// timeout, since the neighbour may be paused or dead, or its disk may hang.
 constexpr int kFetchWaitsPerTimeout = 20;
 constexpr int kReadWaitsPerTimeout = 5;
 
@@ -45,7 +46,8 @@ MachineSharing::~MachineSharing() {
 void MachineSharing::open(const Layout& layout) {
   layout_ = &layout;
   if (neighbours_.empty()) return;
-  // Extents are rebuilt during a generation's first epoch, which no prepare record lists.
+  // Extents are rebuilt during a generation's first epoch, and no prepare record lists those. So
+  // the first two epochs list all extents afresh.
   if (epochs_opened_ < 2) {
     ++epochs_opened_;
     own_->update_all_extents(store_);
@@ -113,7 +115,8 @@ Task<bool> MachineSharing::from_caches(BlockId block, Buffer into) {
   co_return false;
 }
 
-/// If a read hangs, it keeps its buffer, and `into` becomes another.
+/// A read that hangs keeps its buffer, which it may still write to. `into` is then replaced by
+/// another frame.
 Task<bool> MachineSharing::from_file(BlockId block, Placement placement, Buffer& into) {
   for (Member& member : neighbours_) {
     if (!placement.includes(member.id) || member.is_slow_to_read) continue;

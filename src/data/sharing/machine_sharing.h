@@ -8,10 +8,10 @@
 
 namespace epocharray {
 
-/// Stands before the Fetcher. It looks for a committed block in the caches of this machine's other
-/// workers, its *neighbours*, and then in their files. If a neighbour is fetching the block from
-/// another machine just now, it gives that fetch a moment, so the block crosses the network once.
-/// Whatever goes wrong, the Fetcher gets the block in the usual way.
+/// A load tries this class before the Fetcher. It looks for a committed block in the caches of this
+/// machine's other workers, its *neighbours*, and then in their files. If a neighbour is already
+/// fetching the block from another machine, it waits briefly for that fetch, so that the block
+/// crosses the network once. If anything goes wrong, the Fetcher gets the block in the usual way.
 ///
 /// It also keeps this worker's own directory in step with the epochs. It lives for one generation,
 /// on the loop. journal/machine-sharing.md has the measurements.
@@ -22,7 +22,8 @@ class MachineSharing {
                  const Store& store, Cache& cache);
   ~MachineSharing();
 
-  /// At the start of each epoch, and at its end, before the store commits what it has prepared.
+  /// Call `open` at the start of each epoch. Call `close` at its end, before the store commits what
+  /// it has prepared.
   void open(const Layout& layout);
   void close();
 
@@ -30,10 +31,11 @@ class MachineSharing {
   Task<Buffer> committed(BlockId block, Buffer into, Fetcher& fetcher);
   /// Whether the block can probably be had without a message.
   bool is_near(BlockId block) const;
-  /// Lists a frame that holds exactly the committed bytes. The cache reports when that ends.
+  /// Lists a frame that holds exactly the committed bytes in this worker's directory. The cache has
+  /// it removed again before the frame changes or is reused.
   void offer(const Cache::Entry& entry);
-  /// For when a peer wants the block from this worker. That may be the neighbour that is fetching
-  /// it.
+  /// Stops waiting for a neighbour's fetch of the block. Call it when a peer asks this worker for
+  /// the block: that peer may be the very neighbour whose fetch this worker is waiting for.
   void stop_awaiting(BlockId block);
 
  private:
@@ -41,7 +43,8 @@ class MachineSharing {
     WorkerId id;
     DirectoryReader directory;
     bool has_readable_memory = true;
-    // After one wait in vain, the epoch goes on without that neighbour's fetches, or its file.
+    // After one wait has timed out, this worker no longer waits for that neighbour's fetches, or
+    // reads its file, for the rest of the epoch.
     bool is_slow_to_fetch = false;
     bool is_slow_to_read = false;
   };

@@ -54,7 +54,8 @@ struct Homes {
     extra = fill_up(shares, homeless);
   }
 
-  /// The items at this rank's home, and of the others those for whose index `takes` is true.
+  /// This rank's share: the items that start at home here, and some of those that start at no home.
+  /// The latter are numbered from 0, and `takes` says which numbers are this rank's.
   Assignment assignment(const std::function<bool(uint64_t)>& takes) const {
     Assignment assignment{.digest = digest};
     for (uint64_t item = 0, seen = 0; item < is_mine.size(); ++item) {
@@ -69,7 +70,7 @@ struct Homes {
   uint64_t digest;
   std::vector<bool> is_at_home;
   std::vector<bool> is_mine;
-  std::vector<uint64_t> extra;  ///< By rank: how many of the other items it takes.
+  std::vector<uint64_t> extra;  ///< By rank: how many of the homeless items it takes.
 };
 
 }  // namespace

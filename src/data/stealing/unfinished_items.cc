@@ -9,7 +9,7 @@
 
 namespace epocharray {
 
-/// A list is a run list, after its length.
+/// A worker's list is its length in bytes, followed by a run list.
 std::string UnfinishedItems::list(std::vector<Range> unfinished) {
   std::ranges::sort(unfinished, {}, &Range::begin);
   RunWriter runs;

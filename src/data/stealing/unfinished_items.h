@@ -12,15 +12,17 @@ namespace epocharray {
 
 /// At each of the loop's syncs, every worker lists the items that it has not finished, and the
 /// lists are saved with the phase. A worker goes on with its own items as long as the generation
-/// lasts. Only a new generation deals out the listed ones afresh.
+/// lasts. The listed items are assigned afresh only in a new generation.
 class UnfinishedItems {
  public:
-  /// What a worker adds to the phase's results. One that has no unfinished item need add nothing.
+  /// Encodes what a worker adds to the phase's results. A worker without unfinished items need add
+  /// nothing.
   static std::string list(std::vector<Range> unfinished);
 
-  /// A phase of the loop was saved, now or before a replay. These are all its lists, end to end.
+  /// Notes that a phase of the loop was saved, either just now or in the run that is being
+  /// replayed. `lists` has all workers' lists, back to back.
   void note_saved(std::string_view lists);
-  /// As of the last save.
+  /// How many items were unfinished at the last save.
   uint64_t count() const { return saved_ ? saved_->size() : 0; }
 
   /// This worker has run out of items, and leaves the phase's body. If others have some left, it

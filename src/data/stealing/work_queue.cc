@@ -15,18 +15,19 @@ constexpr int kMaxSizeForAskingAll = 33;
 /// Two threads keep a core busy, since each also waits for blocks.
 constexpr int kThreadsToFillCore = 2;
 
-/// Those that wait for a core let more work at once, since stolen items wait for more blocks.
+/// `wait_for_core` allows more threads per core than that, since stolen items wait for more blocks.
 constexpr int kThreadsBeforeWaiting = 3;
 /// A worker waits for a core before each of its last few items.
 constexpr uint64_t kLastItems = 3;
-/// A worker that waits for a core looks again after this part of the time that it has waited.
+/// A worker that waits for a core pauses between polls, for the time that it has waited so far
+/// divided by this.
 constexpr int kWaitOverPause = 8;
 constexpr Duration kShortestPause = 1ms;
 constexpr Duration kLongestPause = 200ms;
 
-/// The others of `size` places in a ring: all in a small ring, and in a large one those at
-/// distances of 1, 2, 4, ... That takes few connections, and work still spreads everywhere in a few
-/// steals.
+/// Which other positions in a ring of `size` to ask: all of them in a small ring, and in a large
+/// ring those at distances of 1, 2, 4, ... That takes few connections, and work still spreads
+/// everywhere in a few steals.
 std::vector<int> places_to_ask(int own, int size) {
   std::vector<int> places;
   for (int distance = 1; 2 * distance <= size;
@@ -46,7 +47,7 @@ std::vector<WorkerId> neighbours_of(const Roster& roster, WorkerId thief) {
   return victims;
 }
 
-/// The workers that have the thief's place on other machines.
+/// The workers of other machines that have the same position on their machine as the thief.
 std::vector<WorkerId> counterparts_of(const Roster& roster, WorkerId thief) {
   std::vector<WorkerId> victims;
   for (const int machine : places_to_ask(roster.member(thief).machine, roster.machines())) {
@@ -64,7 +65,7 @@ WorkQueue::WorkQueue(Context& context, Peers& peers)
 void WorkQueue::open(Assignment assignment) {
   items_ = std::move(assignment.items);
   digest_ = scramble(digest_ + assignment.digest);
-  exhausted_ = is_withdrawn_ = minds_cores_ = false;
+  exhausted_ = is_withdrawn_ = waits_for_cores_ = false;
   waiting_since_.reset();
   takes_ = taken_ = withdrawn_ = 0;
   finished_before_ = assignment.finished_before;
@@ -108,12 +109,13 @@ Task<std::optional<WorkQueue::Taken>> WorkQueue::take() {
 
 Task<bool> WorkQueue::wait_for_core() {
   const std::vector<WorkerId> neighbours = neighbours_of(peers_.roster(), peers_.self());
-  minds_cores_ = true;
+  waits_for_cores_ = true;
   const bool can_be_crowded = is_crowded(std::ssize(neighbours), kThreadsBeforeWaiting);
   if (size() > kLastItems || exhausted_ || !can_be_crowded) co_return true;
   QueueSizes found = co_await poll(neighbours);
-  // Those that wait with items go first. Else their items would be stolen, and each pass would move
-  // more of the machine's data to the same few workers.
+  // Workers that are waiting with items of their own go before newcomers and thieves. Otherwise
+  // their items would be stolen, and each pass would move more of the machine's data to the same
+  // few workers.
   if (!waiting_since_ || items_.empty()) found.at_work += found.waiting_with_items;
   if (!is_crowded(found.at_work, kThreadsBeforeWaiting)) {
     waiting_since_.reset();
@@ -128,28 +130,29 @@ Task<bool> WorkQueue::wait_for_core() {
   co_return false;
 }
 
-/// An item from another machine brings its blocks over the network, and its output is an island in
-/// every later pass. So a thief asks its own machine first, and while that machine's cores are busy
-/// anyway, it leaves other workers their last item.
+/// An item that is stolen from another machine brings its blocks over the network. Its output then
+/// lies apart from that of the adjacent items, which costs traffic in every later pass. So a thief
+/// asks its own machine first. And while its own machine's cores are busy anyway, it does not take
+/// the last item of another machine's worker.
 Task<> WorkQueue::steal() {
   const Roster& roster = peers_.roster();
   QueueSizes found = co_await poll(neighbours_of(roster, peers_.self()));
   if (found.most_items == 0) {
     const uint64_t least_items =
-        !minds_cores_ && is_crowded(found.at_work, kThreadsToFillCore) ? 2 : 1;
+        !waits_for_cores_ && is_crowded(found.at_work, kThreadsToFillCore) ? 2 : 1;
     found = co_await poll(counterparts_of(roster, peers_.self()));
     if (found.most_items < least_items) found = {};
   }
   exhausted_ = found.most_items == 0;
   if (exhausted_) co_return;
 
-  const Answer answer = co_await ask(found.richest, false);
+  const Answer answer = co_await ask(found.fullest, false);
   const std::string& stolen_items = answer.head.stolen().items();
   for (RunReader reader(stolen_items); reader.peek(); reader.skip_to(reader.peek()->end)) {
     items_.push_back({reader.peek()->begin, reader.peek()->end});
   }
   if (!items_.empty()) context_.counters.add(Counter::steals);
-  if (!roster.same_machine(found.richest, peers_.self())) {
+  if (!roster.same_machine(found.fullest, peers_.self())) {
     context_.counters.add(Counter::items_from_other_machines, size());
   }
 }
@@ -161,21 +164,21 @@ bool WorkQueue::is_crowded(int workers_at_work, int threads_per_core) const {
 }
 
 Task<WorkQueue::QueueSizes> WorkQueue::poll(std::vector<WorkerId> victims) {
-  QueueSizes poll;
+  QueueSizes sizes;
   TaskGroup questions(context_.loop);
-  for (const WorkerId victim : victims) questions.spawn(add_to(poll, victim));
+  for (const WorkerId victim : victims) questions.spawn(add_to(sizes, victim));
   co_await questions.wait();
-  co_return poll;
+  co_return sizes;
 }
 
-Task<> WorkQueue::add_to(QueueSizes& poll, WorkerId victim) {
+Task<> WorkQueue::add_to(QueueSizes& sizes, WorkerId victim) {
   const Answer answer = co_await ask(victim, true);
   const wire::Stolen& state = answer.head.stolen();
-  if (!state.is_idle()) ++poll.at_work;
-  if (state.is_idle() && state.count() > 0) ++poll.waiting_with_items;
-  if (state.count() <= poll.most_items) co_return;
-  poll.richest = victim;
-  poll.most_items = state.count();
+  if (!state.is_idle()) ++sizes.at_work;
+  if (state.is_idle() && state.count() > 0) ++sizes.waiting_with_items;
+  if (state.count() <= sizes.most_items) co_return;
+  sizes.fullest = victim;
+  sizes.most_items = state.count();
 }
 
 Task<Answer> WorkQueue::ask(WorkerId victim, bool only_count) {
@@ -190,7 +193,7 @@ Task<> WorkQueue::answer(Incoming call) {
   // A worker that has not reached the loop yet has all of its items left.
   while (loop_ < steal.loop() && !closed_) co_await changed_.wait();
   wire::Reply reply;
-  // Items go on through a save.
+  // A worker whose queue was withdrawn for a save is not idle: its running items go on.
   const bool has_ended = (exhausted_ || closed_) && !is_withdrawn_;
   reply.mutable_stolen()->set_is_idle(loop_ != steal.loop() || has_ended || waiting_since_);
   if (loop_ == steal.loop()) {
@@ -200,7 +203,7 @@ Task<> WorkQueue::answer(Incoming call) {
   call.reply(std::move(reply));
 }
 
-/// A thread comes for an item when it has finished its last, except the first time.
+/// Each call of `take`, except a thread's first, means that the thread has finished an item.
 WorkQueue::Progress WorkQueue::progress() const {
   const uint64_t first_takes = std::min<uint64_t>(takes_, context_.settings.threads);
   const uint64_t done = closed_ ? taken_ : std::min(taken_, takes_ - first_takes);
@@ -221,7 +224,8 @@ uint64_t WorkQueue::size() const {
   return size;
 }
 
-/// The far half, so that this worker's prefetches stay good.
+/// Gives away the back half of the queue, so that this worker's prefetches for the front stay
+/// useful.
 std::string WorkQueue::give_half() {
   std::vector<Range> given;
   for (uint64_t wanted = (size() + 1) / 2; wanted > 0;) {

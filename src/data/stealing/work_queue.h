@@ -26,24 +26,26 @@ class WorkQueue {
 
   struct Taken {
     uint64_t item = 0;
-    /// What this worker will start when the item ends, if each other thread has taken one
-    /// meanwhile.
+    /// The item that this thread is likely to take next, assuming that each of the other threads
+    /// takes one item first.
     std::optional<uint64_t> following;
   };
-  /// Nothing, once neither this worker nor those that it steals from have an item left.
+  /// Returns nothing once neither this worker nor those that it steals from have an item left.
   Task<std::optional<Taken>> take();
 
-  /// For items that mostly compute: whether to `take` now. If not, it has slept for a while.
+  /// For items that mostly compute. Returns true if the caller should `take` now. Otherwise it
+  /// sleeps for a while, and returns false.
   ///
-  /// An item that has begun can't be stolen, and ten workers on two cores all take five times as
-  /// long for theirs. So while the machine's cores are busy anyway, a worker begins none of its
-  /// last few items, and steals none. A slow machine then has little under way when the fast ones
-  /// run out.
+  /// An item that has begun can't be stolen, and if ten workers share two cores, each item takes
+  /// five times as long. So while the machine's cores are busy anyway, a worker neither begins one
+  /// of its last few items nor steals. A slow machine then has few items under way when the fast
+  /// machines run out of work, and they can steal the rest.
   Task<bool> wait_for_core();
 
   Task<> answer(Incoming call);
 
-  /// Of the latest loop: the items that this worker has finished, and all that it has had and kept.
+  /// For the latest loop: how many items this worker has finished, and how many it has been
+  /// assigned or has stolen, less those that were stolen from it.
   struct Progress {
     uint64_t done = 0;
     uint64_t items = 0;
@@ -51,19 +53,19 @@ class WorkQueue {
   Progress progress() const;
 
  private:
-  /// What some workers have left.
+  /// The result of asking some workers how many items they have left.
   struct QueueSizes {
-    WorkerId richest = WorkerId::none;
+    WorkerId fullest = WorkerId::none;
     uint64_t most_items = 0;
     int at_work = 0;
     int waiting_with_items = 0;
   };
 
-  /// The item that has so many before it in the queue.
+  /// The item at position `place` of the queue, counted from 0.
   std::optional<uint64_t> peek(uint64_t place) const;
   Task<> steal();
   Task<QueueSizes> poll(std::vector<WorkerId> victims);
-  Task<> add_to(QueueSizes& poll, WorkerId victim);
+  Task<> add_to(QueueSizes& sizes, WorkerId victim);
   bool is_crowded(int workers_at_work, int threads_per_core) const;
   Task<Answer> ask(WorkerId victim, bool only_count);
   std::string give_half();
@@ -80,9 +82,9 @@ class WorkQueue {
   bool closed_ = false;
   bool stealing_ = false;
   bool exhausted_ = false;
-  bool is_withdrawn_ = false;          // Before this worker ran out of items.
-  bool minds_cores_ = false;           // The loop calls `wait_for_core`.
-  std::optional<Time> waiting_since_;  // For a core.
+  bool is_withdrawn_ = false;          // `withdraw` was called before this worker ran out of items.
+  bool waits_for_cores_ = false;       // The loop calls `wait_for_core`.
+  std::optional<Time> waiting_since_;  // Since when this worker has waited for a core.
   Signal changed_;
 };
 

@@ -18,7 +18,8 @@ constexpr size_t kLeastStreams = 8;
 constexpr size_t kMostStreams = 128;
 
 constexpr size_t kMaxParallelMisses = 64;
-/// A discard of terabytes has nothing to wait for, and must not hold up the heartbeats.
+/// A discard of terabytes may never have to wait. It yields the loop now and then, so that it does
+/// not delay the heartbeats.
 constexpr uint64_t kExtentsPerYield = 2048;
 
 }  // namespace
@@ -188,7 +189,8 @@ Task<> Access::discard(ArrayId array, Range range) {
   }
 }
 
-/// False if the segment is only a part of its block, or the program is looking at that.
+/// Returns false, and does nothing, if the segment is only a part of its block, or if the program
+/// has that block pinned.
 bool Access::discard_whole(const ArrayShape& shape, const Writer::Permit& permit,
                            const Segment& segment) {
   if (shape.with_padding(segment.bytes).size() != block_bytes_) return false;
@@ -224,7 +226,8 @@ Task<> Access::put_in_block(ArrayId array, uint64_t first, std::span<const std::
 }
 
 std::optional<Writer::Permit> Access::try_claim(const BlockPart& part) {
-  // An array that has been written in this epoch can't accumulate in it.
+  // `has_written` stands in for the check in `begin_writing`: an array that has been written in
+  // this epoch can't accumulate in it, so writes to it are not forbidden.
   if (!has_written(array_of(part.block)) || open_writes_.is_open(part.block, part.bytes)) {
     return std::nullopt;
   }

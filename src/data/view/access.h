@@ -15,8 +15,9 @@
 
 namespace epocharray {
 
-/// Follows a few *streams*: misses of consecutive blocks. From a stream's third miss on it names
-/// blocks to prefetch, and twice as many with each further one, up to an extent's worth.
+/// Detects sequential reads. It tracks a few *streams*, which are series of misses of consecutive
+/// blocks. From a stream's third miss on, it asks for blocks to be prefetched. Their number doubles
+/// with each further miss, up to an extent's worth.
 class ReadAhead {
  public:
   ReadAhead(uint64_t max_blocks, int threads);
@@ -35,10 +36,12 @@ class ReadAhead {
   size_t oldest_ = 0;
 };
 
-/// Where every use of an array's contents begins, but for a hit. It checks what the program asks
-/// for, has the Claimant claim it and the View pin it, and tells the Writer. It lives for one
-/// epoch, on the loop. It throws UsageError, Overlap, CacheExhausted and DataUnavailable, none of
-/// which ends the epoch.
+/// The entry point for every access to an array's contents, except a cache hit. It checks the
+/// program's request, claims the bytes through the Claimant, pins the blocks through the View, and
+/// reports writes to the Writer.
+///
+/// It lives for one epoch, on the loop. Its calls may throw UsageError, Overlap, CacheExhausted and
+/// DataUnavailable. None of these ends the epoch.
 class Access {
  public:
   Access(Context& context, const Catalogue& catalogue, const Roster& roster, uint32_t block_bytes,
@@ -54,8 +57,9 @@ class Access {
 
   /// Writes records within one block, from record `first` on, without a checkout.
   Task<> put_in_block(ArrayId array, uint64_t first, std::span<const std::byte> from);
-  /// `put_in_block` and `write` for records that the caller has checked, if that needs no wait and
-  /// no message. Otherwise they fail, and the caller takes the usual way.
+  /// Fast paths of `put_in_block` and `write`, for records whose bounds the caller has checked.
+  /// They succeed only if they need no wait and no message. Otherwise the caller takes the slow
+  /// path.
   bool try_put(const BlockPart& part, std::span<const std::byte> from);
   std::optional<OpenWrite> try_write(const BlockPart& part, Intent intent);
   /// As in RawArray. `order` has the indices.
@@ -65,19 +69,20 @@ class Access {
 
   /// Claims the range as a whole, so that checkouts within it can't be refused.
   Task<> claim(ArrayId array, Range range);
-  /// These three are as in RawArray.
+  /// `discard`, `prefetch` and `place` are as in RawArray.
   Task<> discard(ArrayId array, Range range);
-  /// True if it has asked for only a part of a block.
+  /// Returns true if it prefetches only a part of a block.
   bool prefetch(ArrayId array, std::span<const Range> ranges, Intent intent);
   Task<> place(ArrayId array, Copy copy, std::span<const Home> homes);
 
   /// Whether the program has tried to write or discard any of the array in this epoch.
   bool has_written(ArrayId array) const { return written_arrays_.contains(array); }
-  /// For an array that accumulates.
+  /// Writes to an array are forbidden while it accumulates.
   void forbid_writes(ArrayId array, bool is_forbidden);
 
  private:
-  /// Comes before every claim.
+  /// Call it before every claim. Throws if writes are forbidden, or else marks the array as
+  /// written.
   void begin_writing(const ArrayShape& shape);
   ArrayShape shape_of(ArrayId array, std::span<const Range> ranges) const;
   std::vector<Segment> segments_of(const ArrayShape& shape, std::span<const Range> ranges) const;

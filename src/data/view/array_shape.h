@@ -11,8 +11,9 @@ namespace epocharray {
 /// Throws UsageError unless the range lies within an array of `size` records.
 void check_bounds(Range range, uint64_t size, std::string_view array_name);
 
-/// Records never straddle blocks, so a block may end in a few bytes of *padding*. It is a copy of
-/// the catalogue's entry, and stays as it is if that changes during a wait.
+/// Records never straddle blocks, so a block may end in a few bytes of *padding*. An ArrayShape
+/// holds a copy of the catalogue's entry, so it does not change if the array is resized while a
+/// coroutine waits.
 class ArrayShape {
  public:
   ArrayShape(const wire::Array& array, uint32_t block_bytes);
@@ -22,7 +23,7 @@ class ArrayShape {
   uint64_t size() const { return array_.size(); }
   uint32_t record_bytes() const { return array_.record_bytes(); }
   uint32_t block_bytes() const { return block_bytes_; }
-  /// Of a block, without the padding.
+  /// The bytes of a block that hold records: its size without the padding.
   uint32_t used_bytes() const { return used_bytes_; }
   BlockId end_block() const { return block_at(geometry_.id, geometry_.blocks); }
   BlockId block_of(uint64_t record) const {
@@ -33,7 +34,8 @@ class ArrayShape {
     return {first, std::min(first + geometry_.records_per_block, array_.size())};
   }
   uint64_t bytes_of(std::span<const Range> ranges) const;
-  /// A write of a block's last record takes the padding too, so that it can be of the whole block.
+  /// Extends a write of a block's last record over the padding, so that writing all of the records
+  /// counts as writing the whole block.
   Interval with_padding(Interval bytes) const {
     return {bytes.begin, bytes.end == used_bytes_ ? block_bytes_ : bytes.end};
   }
@@ -49,10 +51,10 @@ class ArrayShape {
     return segment;
   }
 
-  /// Cuts the first extent's records off `range`. Their bytes come with the padding.
+  /// Cuts the first extent's records off `range`. Returns their bytes in the extent, with padding.
   std::pair<ExtentId, Interval> take_extent(Range& range) const;
 
-  /// In ascending order. Consecutive whole extents make one claim, however many they are.
+  /// Returns the claims in ascending order. Any number of consecutive whole extents make one claim.
   std::vector<Claim> claims_for(std::vector<Range> ranges) const;
   /// "bytes [80, 160) of array 'stars' (records [10, 20))", for messages.
   std::string describe(ExtentId extent, Interval bytes) const;

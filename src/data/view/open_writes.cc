@@ -16,7 +16,7 @@ constexpr size_t kMaxParallelMisses = 64;
 OpenWrites::OpenWrites(Loop& loop, Cache& cache, Writer& writer, View& view, WriteBuffers& buffers)
     : loop_(loop), cache_(cache), writer_(writer), view_(view), buffers_(buffers) {}
 
-void OpenWrites::check_places_not_open(const ArrayShape& shape, Range range) const {
+void OpenWrites::check_range_not_open(const ArrayShape& shape, Range range) const {
   Range last_record{range.end - 1, range.end};
   const Segment first = shape.take_block(range);
   const Segment last = shape.take_block(last_record);
@@ -112,7 +112,8 @@ Task<> OpenWrites::prepare(Copy& copy, uint32_t record_bytes, Intent intent) {
   return prepare_part(copy, record_bytes, intent);
 }
 
-/// If nobody else is using the block's frame and its bytes can be loaded again, it is not copied.
+/// If the block's frame is neither pinned nor dirty, the checkout takes that frame out of the cache
+/// instead of copying it. After a cancel the block can be loaded again.
 Task<> OpenWrites::prepare_whole(Copy& copy, Intent intent) {
   Pinned present;
   if (intent == Intent::write) {
@@ -147,7 +148,8 @@ void OpenWrites::release(OpenWrite write) {
   const Copy& copy = *write.copy;
   const Writer::Permit& permit = *reservation_of(copy).permit;
   EA_CHECK(copy.bytes.begin <= write.bytes.begin && write.bytes.end <= copy.bytes.end);
-  EA_CHECK(copy.entry || write.bytes.size() == copy.used_bytes);  // Or it needs the rest.
+  // Only a whole block needs no entry.
+  EA_CHECK(copy.entry || write.bytes.size() == copy.used_bytes);
   if (copy.entry) {
     writer_.write(permit, *cache_.find(copy.block), write.bytes.begin, write.span(),
                   copy.used_bytes);

@@ -26,10 +26,10 @@ struct OpenWrite {
     Interval bytes;
     uint32_t used_bytes = 0;  ///< Of the block, without its padding.
     WriteBuffers::Slice memory;
-    /// The entry into which a release copies, so that it never has to wait for a frame. Empty if
-    /// `memory` is the whole block, and so can become the entry.
+    /// The cache entry into which the release will copy. It is pinned in advance, so that a release
+    /// never waits for a frame. Empty if `memory` is a whole block, which then becomes the entry.
     Pinned entry;
-    Arrival arrival = Arrival::overwrite;  ///< What the cache is told in that case.
+    Arrival arrival = Arrival::overwrite;  ///< Passed to the cache if `memory` becomes the entry.
   };
 
   std::shared_ptr<Copy> copy;
@@ -48,12 +48,13 @@ class OpenWrites {
  public:
   OpenWrites(Loop& loop, Cache& cache, Writer& writer, View& view, WriteBuffers& buffers);
 
-  /// Opens claimed segments, all or none. With Intent::write they hold the present bytes. With
-  /// Intent::overwrite they hold leftovers of other blocks, which the program must never see.
+  /// Opens segments that have been claimed, all or none. With Intent::write their memory holds the
+  /// present bytes. With Intent::overwrite it holds leftovers of other blocks, which the caller
+  /// must keep the program from seeing.
   Task<std::vector<OpenWrite>> open(const ArrayShape& shape, std::span<const Segment> segments,
                                     Intent intent);
-  /// The same for a claimed part of a block that is not open, if it needs no wait. The entry must
-  /// be visible if the intent is to write.
+  /// The fast path of `open`, for a claimed part of a block that is not open yet. Returns nothing
+  /// if it would have to wait. With Intent::write the entry must be visible.
   std::optional<OpenWrite> try_open(Cache::Entry& entry, const BlockPart& part, Intent intent,
                                     Writer::Permit permit);
   /// One of these two ends each write.
@@ -63,7 +64,7 @@ class OpenWrites {
   /// Throws UsageError if any of the records are in an open write. Two copies of the same bytes
   /// would hide each other's changes, and the later release would undo the earlier one.
   void check_not_open(const ArrayShape& shape, Range range) const {
-    if (!open_.empty() && !range.empty()) check_places_not_open(shape, range);
+    if (!open_.empty() && !range.empty()) check_range_not_open(shape, range);
   }
   bool is_open(BlockId block, Interval bytes) const {
     return !open_.empty() && find_open({block, bytes.begin}, {block, bytes.end}) != nullptr;
@@ -79,7 +80,7 @@ class OpenWrites {
   };
 
   const std::pair<const PartKey, Reservation>* find_open(PartKey begin, PartKey end) const;
-  void check_places_not_open(const ArrayShape& shape, Range range) const;
+  void check_range_not_open(const ArrayShape& shape, Range range) const;
   void check_not_open(const ArrayShape& shape, PartKey begin, PartKey end) const;
   std::vector<OpenWrite> reserve(const ArrayShape& shape, std::span<const Segment> segments);
   Task<> prepare_all(std::span<const OpenWrite> writes, uint32_t record_bytes, Intent intent);
@@ -93,7 +94,7 @@ class OpenWrites {
   Writer& writer_;
   View& view_;
   WriteBuffers& buffers_;
-  /// By the first byte of each Copy. They never overlap.
+  /// Keyed by the first byte of each Copy. The copies never overlap.
   std::map<PartKey, Reservation> open_;
 };
 

@@ -8,7 +8,8 @@ namespace {
 
 constexpr uint64_t kSampledOneIn = 8;
 constexpr double kFading = 1 - 1.0 / 64;
-/// Above this, the second round trips cost more than the parts save.
+/// If a larger share of the blocks is missed again, the second round trips cost more than the parts
+/// save.
 constexpr double kHighestReturnRate = 0.3;
 
 constexpr size_t kMaxBytes = 1 << 20;

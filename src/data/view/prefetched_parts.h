@@ -11,41 +11,46 @@
 
 namespace epocharray {
 
-/// A part is cheap but is not cached, and a whole block costs more but serves later reads. Nobody
-/// knows whether those will come, so this is the problem of renting or buying. The rule is the
-/// usual one: fetch parts of a block until they have cost as much as the block would have. No
-/// pattern of reads then costs more than twice what foresight could achieve.
+/// Decides whether a miss fetches only the bytes that it needs (a *part*), or the whole block. A
+/// part is cheap but is not cached. A whole block costs more, but serves later reads. Nobody knows
+/// whether those reads will come, so this is the ski-rental problem, and the rule is the usual one:
+/// fetch parts of a block until they have cost as much as the block would have. No pattern of reads
+/// then costs more than twice what foresight could achieve.
 ///
-/// It outlives the epochs, so that short ones need not each learn the program's habits anew.
+/// It outlives the epochs, so that a short epoch need not learn the access pattern anew.
 class PartPolicy {
  public:
-  /// A checkout of more than this share of its block gains too little from a part.
+  /// A checkout of more than one in so many of its block's bytes gains too little from a part.
   static constexpr uint32_t kSmallCheckoutsPerBlock = 16;
 
   PartPolicy(size_t cache_frames, uint32_t block_bytes)
       : block_bytes_(block_bytes), misses_(cache_frames) {}
 
-  /// For a call that misses `blocks` blocks, and wants `bytes` of this one. They share the wait for
-  /// a round trip, which is taken to cost as much as moving a block.
+  /// For a copy that touches `blocks` blocks, and wants `bytes` of this block. All of those blocks
+  /// share one round trip, which is assumed to cost as much as moving a whole block.
   bool copy_takes_part(BlockId block, uint32_t bytes, size_t blocks);
 
-  /// A checkout has the round trip to itself, so by that rule the second miss of a block takes all
-  /// of it. Many programs nearly always come back to an array's blocks. For those the first miss
-  /// takes all of it too, except in a sample of blocks that shows whether that is still so.
+  /// A checkout pays for a whole round trip alone, so by the same rule the second miss of a block
+  /// fetches the whole block. Many programs nearly always return to the blocks of an array. For
+  /// such an array even the first miss fetches the whole block. A sample of its blocks is still
+  /// fetched in parts, to measure whether the program keeps returning.
   bool checkout_takes_part(BlockId block, uint32_t bytes);
-  /// A part that was prefetched has served no read. That counts as much against parts as a return.
+  /// Notes that a prefetched part was dropped unread. That counts against fetching parts as much as
+  /// a second miss of the block does.
   void note_unused(BlockId block) { stats_of(block).returns += 1; }
 
-  /// Takes a run list of the blocks that a commit has changed. Buying those would not have paid.
+  /// Forgets the misses of the blocks that a commit has changed, which are given as a run list.
+  /// Fetching those blocks whole would not have paid, since the commit drops them from the cache.
   void forget(std::string_view blocks) { misses_.forget(blocks); }
 
  private:
   struct Misses {
     uint32_t spent_bytes = 0;
-    bool is_on_trial = false;  ///< A checkout took a part, and no other has missed the block since.
+    /// A checkout fetched a part of the block, and no checkout has missed the block since.
+    bool is_on_trial = false;
   };
-  /// Of the latest checkouts that took a part of one array: how many there were, and how many of
-  /// their blocks were missed again. Both fade with each new one.
+  /// For one array: how many recent checkouts fetched a part (`trials`), and how many of their
+  /// blocks were missed again (`returns`). Both counts decay with each new trial.
   struct ArrayStats {
     ArrayId array{};
     double trials = 1;
@@ -81,11 +86,12 @@ class PrefetchedParts {
 
   /// Null unless a part with these bytes has been asked for.
   const Part* find(BlockId block, Interval bytes) const;
-  /// Whether so many requests are under way that no more should be started.
+  /// Whether the limit on requests under way has been reached.
   bool is_busy() const;
   /// The block must have no part yet.
   void start(BlockId block, Interval bytes, WorkerId replica);
-  /// As `find`, for the read. The part's request goes out now, if it has not yet.
+  /// Like `find`, but removes the part, for the read that uses it. If the part's request is still
+  /// queued, it is sent now.
   std::shared_ptr<Part> take(BlockId block, Interval bytes);
   void drop(BlockId block);
   /// Cancels all requests. Nobody may be waiting for a part.

@@ -5,18 +5,20 @@
 namespace epocharray {
 namespace {
 
-/// Bounds the messages of a claim.
+/// Limits the size of a claim's messages.
 constexpr size_t kMaxItemsPerRequest = 1 << 16;
-/// The records lie at random places in the program's memory.
+/// The records are read from random places in the program's memory, so they are prefetched into the
+/// CPU's cache this far ahead.
 constexpr size_t kPrefetchDistance = 8;
-/// A large scatter may have nothing else to wait for, and must not hold up the heartbeats.
+/// A large scatter may never have to wait. It yields the loop between slices, so that it does not
+/// delay the heartbeats.
 constexpr Duration kYield = std::chrono::microseconds(1);
 
 }  // namespace
 
-Scatter::Scatter(Parts parts, const ArrayShape& shape, ScatterOrder& order,
+Scatter::Scatter(Dependencies dependencies, const ArrayShape& shape, ScatterOrder& order,
                  std::span<const std::byte> records)
-    : parts_(parts), shape_(shape), order_(order), records_(records) {}
+    : deps_(dependencies), shape_(shape), order_(order), records_(records) {}
 
 template <class Visitor>
 void Scatter::take_block(Items& items, const Visitor& visit) const {
@@ -33,20 +35,20 @@ void Scatter::take_block(Items& items, const Visitor& visit) const {
 
 Task<std::optional<Refusal>> Scatter::claim() {
   for (int tries = 0;; ++tries) {
-    BatchClaim batch = parts_.claimant.begin_batch(tries);
+    BatchClaim batch = deps_.claimant.begin_batch(tries);
     try {
       co_await add_claims(batch);
     } catch (const UsageError&) {
-      parts_.scope.spawn(batch.resolve(false));
+      deps_.scope.spawn(batch.resolve(false));
       throw;
     }
     Task<> resolution = batch.resolve(!batch.has_failed());
     if (!batch.has_failed() || batch.refusal()) {
-      parts_.scope.spawn(std::move(resolution));
+      deps_.scope.spawn(std::move(resolution));
       co_return batch.refusal();
     }
     co_await resolution;
-    co_await sleep(parts_.context.loop, batch.pause());
+    co_await sleep(deps_.context.loop, batch.pause());
   }
 }
 
@@ -58,7 +60,7 @@ Task<> Scatter::add_claims(BatchClaim& batch) {
       const std::vector<Claim> claims = claims_for(items);
       co_await batch.add(claims);
     }
-    if (!order_.at_end()) co_await sleep(parts_.context.loop, kYield);
+    if (!order_.at_end()) co_await sleep(deps_.context.loop, kYield);
   }
 }
 
@@ -71,7 +73,7 @@ std::vector<Claim> Scatter::claims_for(Items items) const {
     }
     const uint32_t start = place_in_extent(block, shape_.block_bytes()).begin;
     take_block(items, [&](const ScatterOrder::Item& item, Interval bytes) {
-      parts_.open_writes.check_not_open(shape_, {item.index, item.index + 1});
+      deps_.open_writes.check_not_open(shape_, {item.index, item.index + 1});
       claims.back().bytes.add({start + bytes.begin, start + bytes.end});
     });
   }
@@ -83,12 +85,12 @@ std::vector<Claim> Scatter::claims_for(Items items) const {
 Task<> Scatter::write() {
   for (order_.rewind(); !order_.at_end();) {
     co_await write_slice(order_.next_slice());
-    if (!order_.at_end()) co_await sleep(parts_.context.loop, kYield);
+    if (!order_.at_end()) co_await sleep(deps_.context.loop, kYield);
   }
 }
 
 Task<> Scatter::write_slice(Items items) {
-  Writer& writer = parts_.writer;
+  Writer& writer = deps_.writer;
   const uint32_t record_bytes = shape_.record_bytes();
   const auto record_at = [&](const ScatterOrder::Item& item) {
     return records_.data() + item.position * record_bytes;
@@ -100,17 +102,17 @@ Task<> Scatter::write_slice(Items items) {
     while (!items.empty() && extent_of(shape_.block_of(items.front().index)) == extent) {
       const BlockId block = shape_.block_of(items.front().index);
       while (!writer.can_post(block)) co_await writer.wait_to_post(block);
-      std::byte* const encoded = writer.begin_post(permit, block);
+      std::byte* const contents = writer.begin_post(permit, block);
       written.erase_all();
       take_block(items, [&](const ScatterOrder::Item& item, Interval bytes) {
         __builtin_prefetch(record_at(items[std::min(kPrefetchDistance, items.size() - 1)]));
-        std::memcpy(encoded + bytes.begin, record_at(item), record_bytes);
+        std::memcpy(contents + bytes.begin, record_at(item), record_bytes);
         if (bytes.size() > record_bytes) {
-          std::memset(encoded + bytes.begin + record_bytes, 0, bytes.size() - record_bytes);
+          std::memset(contents + bytes.begin + record_bytes, 0, bytes.size() - record_bytes);
         }
         written.add(bytes);
       });
-      writer.post(permit, block, written, encoded);
+      writer.post(permit, block, written, contents);
     }
   }
 }

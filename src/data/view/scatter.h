@@ -12,8 +12,8 @@ namespace epocharray {
 /// abort can stop it. Use it on the loop.
 class Scatter {
  public:
-  /// What it uses of the attempt.
-  struct Parts {
+  /// The components of the Attempt that a scatter uses.
+  struct Dependencies {
     Context& context;
     Claimant& claimant;
     Writer& writer;
@@ -22,10 +22,10 @@ class Scatter {
   };
 
   /// The indices must lie in the array. `records` has one record for each.
-  Scatter(Parts parts, const ArrayShape& shape, ScatterOrder& order,
+  Scatter(Dependencies dependencies, const ArrayShape& shape, ScatterOrder& order,
           std::span<const std::byte> records);
 
-  /// A refusal, like a UsageError, leaves no trace.
+  /// After a refusal or a UsageError, nothing stays claimed.
   Task<std::optional<Refusal>> claim();
   Task<> write();
 
@@ -39,7 +39,7 @@ class Scatter {
   template <class Visitor>
   void take_block(Items& items, const Visitor& visit) const;
 
-  const Parts parts_;
+  const Dependencies deps_;
   const ArrayShape& shape_;
   ScatterOrder& order_;
   const std::span<const std::byte> records_;

@@ -52,8 +52,8 @@ ScatterOrder::ScatterOrder(std::span<const uint64_t> indices)
   sort_items();
 }
 
-/// Joins the bins of a histogram into groups that fill a slice. A bin that overfills one by itself
-/// gives several slices.
+/// Joins the bins of a histogram of the indices into groups, each of which fits in a slice. A bin
+/// that is larger than a slice by itself is handed out as several slices.
 void ScatterOrder::group_by_index() {
   const int shift = std::max(0, static_cast<int>(std::bit_width(highest_ - lowest_)) - kDigitBits);
   std::vector<size_t> counts(kDigits);

@@ -7,13 +7,13 @@
 
 namespace epocharray {
 
-/// It hands the records out in sorted *slices*. A large scatter is cut by ranges of indices, so
-/// that each slice lies in few extents, and the indices are scanned once for each slice. A slice
-/// has 65,536 records, or a 32nd of them all if that is more, and takes 32 bytes of memory for
-/// each.
+/// Hands out the records in sorted *slices*. A large scatter is cut by ranges of indices, so that
+/// each slice lies in few extents. All indices are scanned once for each slice. A slice has up to
+/// 65,536 records, or a 32nd of all records if that is more, and takes 32 bytes of memory per
+/// record.
 ///
-/// Of equal indices in a slice only the last is kept. Equal indices in different slices come in
-/// their original order. The indices must outlive this object.
+/// If an index repeats within a slice, only its last record is kept. If it repeats in different
+/// slices, its records come in their original order. The indices must outlive this object.
 class ScatterOrder {
  public:
   struct Item {
@@ -21,7 +21,7 @@ class ScatterOrder {
     uint64_t position = 0;  ///< Among the indices that were given.
   };
 
-  /// `indices` is not empty. If they make one slice, that is sorted here and never again.
+  /// `indices` must not be empty. If they fit in one slice, they are sorted once, here.
   explicit ScatterOrder(std::span<const uint64_t> indices);
 
   uint64_t highest_index() const { return highest_; }
@@ -29,7 +29,8 @@ class ScatterOrder {
   /// Begins a pass over all records.
   void rewind();
   bool at_end() const { return group_ + 1 >= group_starts_.size(); }
-  /// Valid until the next call. Each call takes a bounded time, and so may have nothing to return.
+  /// The result is valid until the next call. Each call scans a bounded number of indices, so it
+  /// may return an empty slice before `at_end`.
   std::span<const Item> next_slice();
 
  private:
@@ -40,7 +41,8 @@ class ScatterOrder {
   const size_t slice_items_;
   uint64_t lowest_ = 0;
   uint64_t highest_ = 0;
-  /// Each group of indices begins at this distance from the lowest. The last entry ends them.
+  /// Where each group of indices begins, as an offset from `lowest_`. The last entry is the end of
+  /// the last group.
   std::vector<uint64_t> group_starts_;
   size_t group_ = 0;
   size_t position_ = 0;  // How far the scan for this group has come.

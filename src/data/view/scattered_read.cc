@@ -16,7 +16,8 @@ IntervalSet bytes_of(std::span<const WantedBytes> segments) {
   return bytes;
 }
 
-/// `packed` has the bytes of all the segments back to back, and those that several want only once.
+/// Copies each segment's bytes to its destination. `packed` has the segments' bytes back to back.
+/// Where segments overlap, it has the shared bytes only once.
 void hand_out(std::span<const WantedBytes> segments, const std::byte* packed) {
   Interval run{segments[0].bytes.begin, segments[0].bytes.begin};
   for (const WantedBytes& segment : segments) {
@@ -53,8 +54,9 @@ WorkerId ScatteredReads::part_source(BlockId block) {
 
 std::vector<ScatteredReads::Segments> ScatteredReads::sort_into_blocks(
     std::vector<WantedBytes>& wanted) {
-  // In an exchange everybody reads a little from everybody. If all went in the same order, one
-  // replica after another would be swamped while the rest were idle.
+  // The order starts at a random block. In a shuffle every worker reads a little from every other.
+  // If all used the same order, one replica after another would be overloaded while the rest were
+  // idle.
   const BlockId start = wanted[context_.loop.random() % wanted.size()].block;
   const auto key = [start](const WantedBytes& segment) {
     return __uint128_t{raw(segment.block) - raw(start)} << 32 | segment.bytes.begin;
@@ -74,13 +76,15 @@ std::vector<ScatteredReads::Segments> ScatteredReads::sort_into_blocks(
 Task<> ScatteredReads::copy(std::vector<WantedBytes> wanted) {
   if (wanted.empty()) co_return;
   const std::vector<Segments> blocks = sort_into_blocks(wanted);
-  // Each read that is under way may need a frame after all, or a block's worth of the heap.
+  // Each read that is under way may take a block's worth of the heap, or a frame if it has to fetch
+  // the whole block.
   const size_t window = std::clamp<size_t>(
       std::min(cache_.frames() / 8, kMaxBytesUnderWay / block_bytes_), 1, kMaxParallelReads);
   TaskGroup reads(context_.loop);
   std::vector<std::optional<Batch>> batches(peers_.roster().id_limit());
   size_t started = 0;
-  // Requests go out in bursts, so that those to one replica share a packet, and its disk's work.
+  // Requests go out in bursts, so that those to one replica share a packet and a batch of disk
+  // reads.
   const auto start = [&](Task<> read) {
     reads.spawn(std::move(read));
     return ++started % ((window + 1) / 2) == 0;
@@ -174,8 +178,8 @@ Task<Pinned> ScatteredReads::pin_part(BlockId block, Interval bytes) {
   co_return co_await view_.pin(block);
 }
 
-/// Empty if the replica declines or is slow. The fetch of the whole block will then go on to ask
-/// the other one.
+/// Returns an empty vector if the replica declines or is slow. The caller then fetches the whole
+/// block, and that fetch can turn to the other replica.
 Task<std::vector<std::byte>> ScatteredReads::fetch_part(BlockId block, Interval bytes) {
   PartsRequest request(fetcher_.remote_replica(block), block_bytes_, true);
   request.add(block, IntervalSet(bytes));
@@ -186,7 +190,7 @@ Task<std::vector<std::byte>> ScatteredReads::fetch_part(BlockId block, Interval 
   co_return std::vector(request.bytes_of(0), request.bytes_of(0) + bytes.size());
 }
 
-/// The same, for one that was prefetched.
+/// Like `fetch_part`, for a part that was prefetched.
 Task<std::vector<std::byte>> ScatteredReads::await_part(std::shared_ptr<PrefetchedParts::Part> part,
                                                         Interval bytes) {
   if (!part->is_answered) co_await part->answered.wait_for(fetcher_.hedge_delay(part->block));

@@ -17,28 +17,29 @@ struct WantedBytes {
   std::byte* into = nullptr;
 };
 
-/// A block that is cached, lies on this worker's disk or has its own writes in it is read through
-/// the View. Of any other, it fetches a part if the PartPolicy says so. It lives for one epoch, on
-/// the loop.
+/// A block is read through the View if it is cached, can be had on this machine, or holds this
+/// worker's own writes. For any other block, the PartPolicy decides whether only a part is fetched.
+/// This object lives for one epoch, on the loop.
 class ScatteredReads {
  public:
-  /// The most segments for one call of `copy`, which sorts them without a pause.
+  /// The most segments for one call of `copy`, which sorts them without yielding the loop.
   static constexpr size_t kMaxSegments = 1 << 16;
 
   ScatteredReads(Context& context, Peers& peers, Fetcher& fetcher, View& view, Cache& cache,
                  PartPolicy& policy, uint32_t block_bytes, Scope::OnError on_error);
 
-  /// Copies them all. The segments of one replica travel together, in whatever order they are
-  /// given.
+  /// Copies all of the segments. Those that come from one replica share requests, whatever their
+  /// order in `wanted`.
   Task<> copy(std::vector<WantedBytes> wanted);
 
-  /// For a read checkout that has missed.
+  /// Whether a read checkout that has missed the cache should call `pin_part`.
   bool checkout_takes_part(BlockId block, Interval bytes);
-  /// Pins an entry in which at least these bytes are valid. Other reads can't find it. It is an
-  /// entry all the same, so that it shows this worker's later writes as any checkout does.
+  /// Pins an entry in which at least these bytes are valid. An entry that holds only a part is not
+  /// visible, so other reads don't hit it. The part is put in a cache entry all the same, so that
+  /// the checkout shows this worker's later writes, as every checkout does.
   Task<Pinned> pin_part(BlockId block, Interval bytes);
 
-  /// For a prefetch within one block. False if it should load the block instead.
+  /// For a prefetch within one block. Returns false if the caller should load the whole block.
   bool prefetch_part(BlockId block, Interval bytes);
   /// Whether these bytes have been prefetched as a part, and a read of them would not wait.
   bool has_part(BlockId block, Interval bytes) const;
@@ -70,7 +71,7 @@ class ScatteredReads {
   const uint32_t block_bytes_;
   PartPolicy& policy_;
   PrefetchedParts prefetched_;
-  std::deque<BlockId> part_entries_;  // The latest that `pin_part` has made.
+  std::deque<BlockId> part_entries_;  // The latest entries that `pin_part` has made.
 };
 
 }  // namespace epocharray

@@ -28,8 +28,9 @@ class Pinned {
   Cache::Pin pin_;
 };
 
-/// For filling a frame in which other threads may be reading parts that were fetched earlier. Those
-/// bytes are right already, and writing them again would race with their readers.
+/// Copies only the bytes that differ. This fills a frame in which other threads may be reading
+/// parts that were fetched earlier. The bytes of those parts are right already, and writing them
+/// again would be a data race with their readers.
 inline void copy_changed_bytes(const std::byte* from, std::span<std::byte> to) {
   for (size_t index = 0; index < to.size(); ++index) {
     if (to[index] != from[index]) to[index] = from[index];

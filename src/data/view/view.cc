@@ -12,7 +12,8 @@ namespace {
 /// Enough to cover a round trip of 2 ms at 2 GB/s, which is about what one I/O thread moves.
 constexpr size_t kMaxLoadsForPrefetch = 64;
 constexpr size_t kBurstPrefetches = 16;
-/// Hits are not announced to the loop, so a prefetcher that is too far ahead has to look again.
+/// A prefetcher that is too far ahead of the program polls at this interval, because cache hits are
+/// not announced to the loop.
 constexpr Duration kPrefetchPause = std::chrono::milliseconds(2);
 
 }  // namespace
@@ -34,7 +35,7 @@ View::View(Context& context, Peers& peers, MachineSharing& sharing, Fetcher& fet
   scope_.spawn(prefetch_for_ever());
 }
 
-/// Unlike the cache's own lock-free answer, this never misses a block.
+/// Exact, unlike Cache::is_visible(BlockId), which is lock-free and may overlook a block.
 bool View::is_visible(BlockId block) const {
   const Cache::Entry* entry = cache_.find(block);
   return entry != nullptr && cache_.is_visible(*entry);
@@ -46,7 +47,7 @@ Task<Pinned> View::pin(BlockId block) {
     const std::shared_ptr<Load> load =
         running != loads_.end() ? running->second : start_load(block, true, {});
     load->is_demanded = true;
-    may_prefetch_.notify_all();  // What is queued may as well go out with this request.
+    may_prefetch_.notify_all();  // Queued prefetches can go out with this request.
     while (!load->is_done) co_await load->finished.wait();
     if (load->error) std::rethrow_exception(load->error);
   }
@@ -74,8 +75,9 @@ Task<Buffer> View::allocate() {
   }
 }
 
-/// Every frame is pinned or lent. Those that the claims and the part log have borrowed come back
-/// when they are asked for, and those of loads by themselves.
+/// Called when every frame is pinned or lent. Frames that the claim tables and the PartLog have
+/// borrowed come back when they are asked for, and the frames of loads come back when the loads
+/// end. If all lent frames are with the program, none will come back, so this throws.
 void View::recall_frames() {
   if (cache_.lent_frames() <= scratch_frames_ + write_buffers_.cache_frames()) {
     throw CacheExhausted(fmt::format(
@@ -141,7 +143,8 @@ Task<> View::load(BlockId block, std::shared_ptr<Load> load, Buffer frame) {
   if (!prefetch_queue_.empty()) may_prefetch_.notify_all();
 }
 
-/// Everything but the bytes that are still unsent. Those are in the block's entry.
+/// Builds the block from everything except this worker's unsent bytes. Those are in the block's
+/// cache entry, and `install` combines the two.
 Task<Buffer> View::assemble(BlockId block, Writer::Own own, Buffer frame) {
   if (own.discarded) {
     std::memset(frame.data(), 0, frame.size());
@@ -170,7 +173,8 @@ Task<> View::read_back(BlockId block, const Writer::Own& own, Buffer into) {
       if (bytes.data() != into.data()) std::memcpy(into.data(), bytes.data(), bytes.size());
       co_return;
     }
-    // If the committed block is what was missing, this throws the error that names it.
+    // NOT_HERE means that the replica could not get the committed block. If this worker can't get
+    // it either, the fetch throws the error that names the block.
     if (answer.head.fetched().status() == wire::Fetched::NOT_HERE) {
       co_await fetcher_.committed(block, into);
     }
@@ -211,8 +215,9 @@ bool View::prefetch(BlockId block) {
   if (prefetch_queue_.size() >= cache_.frames()) return false;
   if (cache_.keep(block) || is_visible(block) || loads_.contains(block)) return true;
   prefetch_queue_.push_back(block);
-  // Otherwise the next load to end will start it, together with those that follow. Requests
-  // that go out together share system calls, packets and wake-ups, which cost more than the bytes.
+  // If the prefetcher is not woken now, the end of the next load wakes it, and it then starts this
+  // block together with those queued after it. Requests that go out together share system calls,
+  // packets and wake-ups, which cost more than the bytes.
   if (loads_.empty() || prefetch_queue_.size() >= kBurstPrefetches) may_prefetch_.notify_all();
   return true;
 }
@@ -277,7 +282,7 @@ Task<> View::expand_for_peers(BlockId block, Buffer encoded, Buffer frame) {
   OffLoop expanding(context_.loop, frame.size(),
                     [&] { is_sound = expand(encoded.span(), frame.span()); });
   co_await expanding.done();
-  // The program may have come to the block meanwhile.
+  // The program may have loaded or written the block meanwhile.
   if (!is_sound || cache_.find(block) != nullptr || loads_.contains(block) ||
       writer_.may_have_written(block)) {
     co_return;
@@ -286,7 +291,7 @@ Task<> View::expand_for_peers(BlockId block, Buffer encoded, Buffer frame) {
   install(block, std::move(frame), Arrival::demand);
 }
 
-/// Such a load pins nothing, since the program may call a sync at any moment.
+/// A load for a child pins nothing, since the program may call a sync at any moment.
 bool View::load_for_child(BlockId block) {
   if (Cache::Entry* entry = cache_.find(block)) {
     cache_.note_reuse(*entry);
@@ -303,11 +308,14 @@ bool View::load_for_child(BlockId block) {
 
 Task<> View::arrival(BlockId block) {
   const auto running = loads_.find(block);
-  // A load of own writes can't be passed on, and may be waiting for the requester's merge.
+  // A block with this worker's writes can't be passed on to a peer, so there is no point in
+  // waiting. Waiting could also deadlock: the load may itself be waiting for a merge at the
+  // requester.
   if (running == loads_.end() || writer_.may_have_written(block)) co_return;
   const std::shared_ptr<Load> load = running->second;
   sharing_.stop_awaiting(block);
-  // Bounded, since the two replicas' trees of relays could together form a circle.
+  // The wait is bounded, because each of the two replicas has its own tree of relays, and together
+  // they could form a cycle.
   co_await load->finished.wait_for(context_.settings.failure_timeout);
 }
 

@@ -13,9 +13,10 @@
 
 namespace epocharray {
 
-/// Brings blocks into the cache: on demand, ahead of it, and for peers. A *load* gets the committed
-/// bytes from a neighbour or the Fetcher, and lays over them what the Writer says that this worker
-/// has written. It lives for one epoch, on the loop.
+/// Brings blocks into the cache: on demand, as prefetches, and for peers. A *load* gets a block's
+/// committed bytes from another worker of this machine or from the Fetcher. It then lays this
+/// worker's own writes over them, as the Writer describes those. The View lives for one epoch, on
+/// the loop.
 class View final : public CachedBlocks {
  public:
   /// `scratch_frames` and `write_buffers` count the frames that are lent to the program, and so
@@ -23,14 +24,15 @@ class View final : public CachedBlocks {
   View(Context& context, Peers& peers, MachineSharing& sharing, Fetcher& fetcher, Writer& writer,
        Cache& cache, const size_t& scratch_frames, const WriteBuffers& write_buffers, Scope& scope);
 
-  /// All of the block's bytes. Concurrent misses share one load.
+  /// Pins the block with all of its bytes valid. Concurrent misses share one load.
   Task<Pinned> pin(BlockId block);
-  /// The block's entry, whatever it holds.
+  /// Pins the block's entry, which is created if need be. Its bytes may not be valid.
   Task<Pinned> pin_without_loading(BlockId block);
   /// A free frame. Waits while one is sure to come free; otherwise throws CacheExhausted.
   Task<Buffer> allocate();
 
-  /// Whether a read must fetch the block's committed bytes, and needs nothing else.
+  /// Whether the block is neither cached nor being loaded, and this worker has not written to it. A
+  /// read then needs exactly the committed bytes.
   bool must_fetch_committed(BlockId block) const {
     return !is_visible(block) && !is_loading(block) && !writer_.may_have_written(block);
   }
@@ -43,9 +45,10 @@ class View final : public CachedBlocks {
   bool prefetch(BlockId block);
   /// Ends prefetching for this epoch, and waits for the loads that are under way.
   Task<> close();
-  /// For a sync during which reads go on. From now on a load of a block that this worker has
-  /// written waits until the commit cancels it, since the replicas are about to merge those bytes
-  /// with other workers'. Returns when no such load is under way.
+  /// For a sync during which reads go on. The replicas are about to merge this worker's writes with
+  /// those of other workers, and can then no longer return them alone. So from now on, a load of a
+  /// block that this worker has written waits until the commit cancels it. Returns once no load of
+  /// a written block is still reading.
   Task<> close_own_writes();
 
   const std::byte* committed(BlockId block) const override;
@@ -61,7 +64,7 @@ class View final : public CachedBlocks {
     bool is_demanded = false;  // The program is waiting for it.
     bool is_for_child = false;
     std::exception_ptr error;
-    Pinned guard;  // Keeps the entry until those who waited for it have run.
+    Pinned guard;  // Pins the entry until the tasks that waited for it have run.
   };
 
   void recall_frames();

@@ -19,7 +19,7 @@ WriteBuffers::WriteBuffers(Loop& loop, Cache& cache, uint32_t block_bytes)
 WriteBuffers::Slice WriteBuffers::whole(Buffer frame) {
   std::byte* const data = frame.data();
   Slice slice{std::make_shared<Frame>(std::move(frame), cache_frames_), data};
-  cache_.notify();  // A miss may be waiting for this frame to come back.
+  cache_.notify();  // A waiting miss must learn that this frame won't come back soon.
   return slice;
 }
 
@@ -47,7 +47,8 @@ WriteBuffers::Slice WriteBuffers::start_packing(std::shared_ptr<Frame> frame, In
 WriteBuffers::Slice WriteBuffers::try_pack(Interval bytes, uint32_t record_bytes) {
   std::shared_ptr<Frame> frame = packing_.lock();
   if (!frame) return {};
-  // A type's alignment divides its size. A cache line also suits whatever raw bytes are cast to.
+  // A type's alignment divides its size, so the lowest set bit of the size is enough. At least a
+  // cache line is used, which suits any type that raw bytes may be cast to.
   const uint32_t alignment = std::max<uint32_t>(kCacheLineBytes, record_bytes & -record_bytes);
   const uint32_t offset = packed_bytes_ + ((bytes.begin - packed_bytes_) & (alignment - 1));
   if (offset + bytes.size() > frame->buffer.size()) return {};

@@ -36,14 +36,15 @@ class WriteBuffers {
 
   WriteBuffers(Loop& loop, Cache& cache, uint32_t block_bytes);
 
-  /// All of a frame that the cache has lent.
+  /// Wraps a whole frame that the cache has lent.
   Slice whole(Buffer frame);
   /// Room for these bytes of a block, aligned as they would be in the block itself. Empty if the
   /// caller must first provide a frame of the cache, through `part_in`.
   Slice try_part(Interval bytes, uint32_t record_bytes);
   Slice part_in(Buffer frame, Interval bytes, uint32_t record_bytes);
 
-  /// How many frames it has from the cache. They come back only when the program lets go.
+  /// How many of the cache's frames are in use here. They come back only when the program releases
+  /// or cancels its checkouts.
   size_t cache_frames() const { return cache_frames_; }
   bool is_in_use() const { return cache_frames_ + reserve_frames_ > 0; }
 

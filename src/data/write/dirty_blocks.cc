@@ -48,7 +48,8 @@ bool DirtyBlocks::is_in_flight(BlockId block) const {
   return found != dirty_blocks_.end() && found->second.in_flight;
 }
 
-/// Unfinished blocks leave some of the cache to the parts that this worker collects for others.
+/// Unfinished blocks may take only five eighths of the cache. That leaves frames for the PartLog,
+/// in which this worker collects other workers' parts.
 bool DirtyBlocks::is_overfull() const {
   const size_t most_frames =
       finished_.empty() ? cache_.frames() / 8 * 5 : options_.max_backlog_blocks;
@@ -119,8 +120,8 @@ void DirtyBlocks::enqueue(DirtyBlock& dirty) {
   if (next_due() != nullptr) became_due_.notify_all();
 }
 
-/// A miss may be waiting for the frame of a finished dirty block. If the last of those is taken
-/// back, no flush is coming to wake it.
+/// A miss may be waiting for the frame of a finished block. If the last finished block leaves its
+/// queue without a flush, no flush will wake that miss, so it is woken here.
 void DirtyBlocks::dequeue(DirtyBlock& dirty) {
   const bool was_behind = is_behind();
   dirty.unlink();

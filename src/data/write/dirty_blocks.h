@@ -14,8 +14,8 @@ namespace epocharray {
 /// *dirty block*, and can't be evicted. While a flush of it is under way it is *in flight*.
 /// Otherwise it waits in one of three queues:
 ///
-///   batching   Nothing more is expected for it. It waits for a few others to go with.
-///   finished    Bursts of those, which are flushed at once.
+///   batching   Whole blocks that are not expected to change again. They wait to form a burst.
+///   finished   Bursts of such blocks, which are flushed at once.
 ///   deferred   The rest, oldest first. They are flushed only when their memory is needed.
 ///
 /// A block has at most one flush under way, so its writes stay in order. This class only decides:
@@ -31,14 +31,15 @@ class DirtyBlocks {
 
   struct Options {
     uint32_t block_bytes = 0;
-    /// Finished blocks go out so many at a time, and so share packets, wake-ups and disk requests.
+    /// Finished blocks are flushed in bursts of this many, which share packets, wake-ups and disk
+    /// requests.
     size_t burst_blocks = 1;
-    /// With more dirty blocks than this, the program waits for those that are finished.
+    /// With more dirty blocks than this, the program waits while finished blocks are flushed.
     size_t max_backlog_blocks = SIZE_MAX;
-    /// What the lists of unsent bytes may take of the heap.
+    /// The most heap memory that the lists of unsent bytes may take.
     size_t max_heap_bytes = 0;
-    /// Asked of a dirty block that fills its block: whether there is no reason left to hold it
-    /// back.
+    /// Called for a dirty block whose bytes are all unsent. Returns whether there is no reason left
+    /// to delay its flush.
     std::function<bool(BlockId)> is_finished;
   };
 
@@ -46,10 +47,11 @@ class DirtyBlocks {
 
   // ---- The program's side
 
-  /// Notes that these bytes of the entry have been written. An entry that is not visible holds
-  /// nothing but its unsent bytes, until those are all of it. Returns whether they are.
+  /// Notes that these bytes of the entry have been written. Returns whether the unsent bytes now
+  /// cover the whole block. In an entry that is not visible only the unsent bytes are valid, so the
+  /// entry is made visible once they cover the block.
   bool add(Cache::Entry& entry, Interval bytes);
-  /// Asks `is_finished` again of the extent's queued dirty blocks.
+  /// Calls `is_finished` again for the extent's queued dirty blocks, and moves them between queues.
   void reconsider(ExtentId extent);
   /// Drops the unsent bytes of a block whose entry has been erased.
   void forget(BlockId block);
@@ -65,7 +67,8 @@ class DirtyBlocks {
   bool is_behind() const { return !finished_.empty(); }
   /// Whether the program should wait for flushes before it writes more.
   bool is_overfull() const;
-  /// Makes a few dirty blocks due, for the sake of their frames. False if no frame will come of it.
+  /// Makes a few dirty blocks due, in order to free their frames. Returns false if no flush is
+  /// queued or under way, so that no frame will come free.
   bool relieve();
   /// Makes every dirty block due from now on.
   void drain();
@@ -82,10 +85,11 @@ class DirtyBlocks {
   bool is_whole(const DirtyBlock& dirty) const {
     return dirty.unsent.covers({0, options_.block_bytes});
   }
-  /// Call it once the unsent bytes have been copied out of the frame. Returns which they were.
+  /// Starts a flush, for which the caller copies the unsent bytes out of the frame. Returns which
+  /// bytes they are.
   IntervalSet begin_flight(DirtyBlock& dirty);
-  /// Call it once the replicas, or the Outbox, have them. The dirty block is destroyed unless it
-  /// has been written again.
+  /// Ends a flush, once the replicas or the Outbox have its bytes. The DirtyBlock is destroyed,
+  /// unless the block has been written again meanwhile.
   void end_flight(DirtyBlock& dirty);
 
  private:

@@ -11,14 +11,14 @@ namespace epocharray {
 
 /// One worker's writes to one extent in this epoch. It is a record of an ExtentTable.
 struct ExtentWrites {
-  /// Sent or not, and with the discarded blocks. It only saves asking the arbiter, and is forgotten
-  /// once it has become long.
+  /// The bytes written, whether they have been sent or not, including discarded blocks. The set
+  /// only saves asking the arbiter, so it is dropped once it has too many intervals.
   std::optional<IntervalSet> written = IntervalSet();
   BlockMask touched = 0;    ///< The blocks of which anything has been written.
-  BlockMask whole = 0;      ///< Those of which all is known to have been written.
-  BlockMask discarded = 0;  ///< The blocks that were last written by a discard of the whole.
+  BlockMask whole = 0;      ///< The blocks that are known to be written entirely.
+  BlockMask discarded = 0;  ///< The blocks whose last write was a whole discard.
   BlockMask flushed = 0;    ///< The blocks of which anything has been sent.
-  Placement target;         ///< Where flushes go. The first one fixes it.
+  Placement target;         ///< The replicas that flushes go to. The first flush fixes them.
 
   /// Notes that these bytes of the block have been written.
   void add(BlockId block, Interval bytes, uint32_t block_bytes);
@@ -33,7 +33,7 @@ struct WriteSummary {
   /// Extents must come in ascending order. `before` is the extent's placement in this epoch.
   void add(ExtentId extent, const ExtentWrites& writes, Placement before);
 
-  RunWriter blocks;  ///< Those that change.
+  RunWriter blocks;  ///< The blocks that the commit changes.
   RunWriter moves;   ///< From extents to their new placements.
   /// The discarded blocks, by the replica that has yet to hear of them.
   std::map<WorkerId, RunWriter> discards;

@@ -5,9 +5,9 @@
 namespace epocharray {
 namespace {
 
-/// Of a part's offset and size together.
+/// The most bytes that a part's offset and size take together.
 constexpr uint32_t kMaxPartHeadBytes = 8;
-/// A fragment's length is written last, so it always takes this many bytes.
+/// A fragment's length is filled in after its parts, so its varint is padded to a fixed size.
 constexpr size_t kLengthBytes = 3;
 
 /// Returns where the parts begin.
@@ -28,8 +28,8 @@ void end_fragment(std::string& out, size_t start) {
 }  // namespace
 
 void append_fragments(std::string& out, BlockId block, const IntervalSet& bytes,
-                      std::span<const std::byte> encoded) {
-  const size_t most_bytes = max_fragment_bytes(static_cast<uint32_t>(encoded.size()));
+                      std::span<const std::byte> contents) {
+  const size_t most_bytes = max_fragment_bytes(static_cast<uint32_t>(contents.size()));
   size_t start = begin_fragment(out, block);
   for (Interval rest : bytes) {
     while (rest.size() > 0) {
@@ -41,7 +41,7 @@ void append_fragments(std::string& out, BlockId block, const IntervalSet& bytes,
       const auto size = static_cast<uint32_t>(std::min<size_t>(rest.size(), room));
       append_varint(out, rest.begin);
       append_varint(out, size);
-      out.append(reinterpret_cast<const char*>(encoded.data()) + rest.begin, size);
+      out.append(reinterpret_cast<const char*>(contents.data()) + rest.begin, size);
       rest.begin += size;
     }
   }

@@ -22,9 +22,10 @@ struct Fragment {
   std::string_view parts;
 };
 
-/// Appends as many fragments as it takes to hold these bytes of a block's `encoded`.
+/// Appends as many fragments as it takes to hold `bytes` of the block. `contents` is the whole
+/// block, uncompressed.
 void append_fragments(std::string& out, BlockId block, const IntervalSet& bytes,
-                      std::span<const std::byte> encoded);
+                      std::span<const std::byte> contents);
 
 /// Cuts the first fragment off `bytes`. Throws Malformed.
 Fragment take_fragment(std::string_view& bytes, uint32_t block_bytes);
@@ -36,7 +37,7 @@ void for_each_part(std::string_view parts, uint32_t block_bytes, const Visitor& 
     const uint64_t offset = take_varint(parts);
     const uint64_t size = take_varint(parts);
     if (size > parts.size() || offset > block_bytes || size > block_bytes - offset) {
-      throw Malformed("piece of a block");
+      throw Malformed("part of a block");
     }
     visit(static_cast<uint32_t>(offset), parts.substr(0, size));
     parts.remove_prefix(size);

@@ -5,13 +5,13 @@
 namespace epocharray {
 namespace {
 
-/// Fresh pages may take a quarter of the cache's frames, and all pages together a half. Beyond an
-/// eighth, fresh ones evict no block that is in regular use.
+/// Fresh pages may take a quarter of the cache's frames, and all pages together a half. Once fresh
+/// pages have an eighth, they no longer evict blocks that are in regular use.
 constexpr size_t kFreshDivisor = 4;
 constexpr size_t kBorrowedDivisor = 2;
 constexpr size_t kEvictingDivisor = 8;
 constexpr size_t kMaxParallelWrites = 16;
-/// After the program has needed the frames, they are left to it for this long.
+/// After the program has asked for the borrowed frames back, none are borrowed for this long.
 constexpr Duration kBorrowingPause = std::chrono::milliseconds(100);
 /// An aborted epoch's I/O may still hold the reserve, and nothing signals here when it lets go.
 constexpr Duration kRetryPause = std::chrono::milliseconds(10);
@@ -29,7 +29,8 @@ LogPages::LogPages(Context& context, SpillArea& spill, BufferPool& reserve, Cach
   EA_CHECK(reserve.count() >= 2);
 }
 
-/// The order in which frames come back decides which are used next, so it must not be the table's.
+/// Frees the pages in the order of their ids. The order in which frames come back decides which are
+/// used next, and the hash table's order would make simulated runs differ.
 LogPages::~LogPages() {
   std::vector<Id> ids;
   for (const auto& [id, page] : pages_) ids.push_back(id);
@@ -68,7 +69,7 @@ bool LogPages::try_borrow(Page& page, size_t most_frames) {
   return true;
 }
 
-/// For a spill page.
+/// Finds memory for a spill page.
 bool LogPages::try_give_buffer(Page& page) {
   while (!(page.buffer = reserve_.try_acquire())) {
     if (try_borrow(page, cache_.frames() / kBorrowedDivisor)) break;
@@ -95,7 +96,7 @@ void LogPages::release(Id id) {
   pages_.erase(id);
 }
 
-bool LogPages::repay() {
+bool LogPages::return_frames() {
   borrows_from_ = context_.loop.now() + kBorrowingPause;
   for (auto next = cached_.begin(); next != cached_.end();) {
     if (Page& page = pages_.at(*next++); page.is_borrowed) drop_buffer(page);
@@ -130,7 +131,8 @@ std::byte* LogPages::find(Id id) {
   return page.is_loading ? nullptr : page.buffer.data();
 }
 
-/// The page joins `cached_`, and so can be dropped, only once all who waited for it have seen it.
+/// A page in `cached_` can be dropped from memory. So the page joins that list only once every task
+/// that waited for it has run.
 Task<> LogPages::load(Id id) {
   Page& page = pages_.at(id);
   ++page.awaited_by;

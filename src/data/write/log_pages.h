@@ -26,10 +26,12 @@ class LogPages {
   LogPages& operator=(const LogPages&) = delete;
   ~LogPages();
 
-  /// A new page has one reference, which is its filler's. Nothing if there is no memory for it.
+  /// A new page has one reference, which belongs to the caller that fills it. `try_make_fresh`
+  /// returns nothing if there is no memory for the page.
   std::optional<Id> try_make_fresh();
   Task<Id> make_spill_page();
-  /// Starts to write a spill page, and releases the filler's reference when that is done.
+  /// Starts to write a spill page to the disk, and releases the caller's reference when that is
+  /// done.
   void write_out(Id page);
 
   void retain(Id page) { ++pages_.at(page).references; }
@@ -43,9 +45,9 @@ class LogPages {
   size_t spill_pages() const { return pages_.size() - fresh_pages_; }
   bool is_writing() const { return writes_ > 0; }
 
-  /// Gives back the cache's frames that it can do without, and borrows none for a while. Returns
-  /// whether it has none left.
-  bool repay();
+  /// Gives back the borrowed frames whose pages are also on the disk, and borrows no frames for a
+  /// while. Returns whether all borrowed frames have been given back.
+  bool return_frames();
   /// Returns when memory may have come free.
   Task<> wait_for_change();
   void notify() { changed_.notify_all(); }

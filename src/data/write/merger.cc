@@ -11,7 +11,7 @@ namespace epocharray {
 namespace {
 
 constexpr size_t kMaxParallelMerges = 32;
-/// A merge of all blocks can take many seconds.
+/// A writer waits for at most this many merges, since merging the whole log can take many seconds.
 constexpr size_t kMaxAwaitedMerges = 256;
 /// The log also shrinks when its own disk writes end, and nothing signals that here.
 constexpr Duration kRetryPause = std::chrono::milliseconds(10);
@@ -34,7 +34,8 @@ Merger::Merger(Context& context, Store& store, const Catalogue& committed, Fetch
       block_bytes_(store.block_bytes()),
       block_unlocked_(context.loop) {}
 
-// A turn needs no guard: whatever makes a task here fail or be cancelled ends the epoch.
+// A block's lock needs no scope guard: whatever makes a task here fail or be cancelled also ends
+// the epoch, and destroys the Merger.
 Task<> Merger::lock_block(BlockId block) {
   while (!busy_.insert(block).second) co_await block_unlocked_.wait();
 }
@@ -82,9 +83,10 @@ Task<> Merger::write_parts(Incoming call) {
   call.reply();
 }
 
-/// A writer that begins blocks is ahead of the others, and is what makes the log grow. So it, and
-/// not the writer that completes a block, waits for this disk. That keeps writers of the same
-/// blocks close together. It never waits for another writer, or for work that is queued after it.
+/// Back pressure. A writer that sends the first part of a block is ahead of the other writers, and
+/// is the one that makes the log grow. So that writer waits for this disk, and the writer that
+/// completes a block does not. This keeps the writers of the same blocks close together. The wait
+/// is only for disk work that is queued already, and never for another writer.
 Task<> Merger::wait_for_queued_disk_work() {
   const size_t queued = merges_from_memory_ + backlog_mergers_ + backlog_.size();
   const uint64_t due = merges_ended_ + std::min(queued, kMaxAwaitedMerges);
@@ -131,16 +133,16 @@ Task<> Merger::lock_and_merge(BlockId block) {
   unlock_block(block);
 }
 
-/// If any part of the block is waiting, lays those over its present bytes and stages the result.
+/// If the log has parts of the block, lays them over its present bytes and stages the result.
 Task<> Merger::merge(BlockId block) {
   EA_CHECK(busy_.contains(block));
   if (!log_.contains(block)) co_return;
-  const Buffer encoded = co_await merging_.acquire();
-  const IntervalSet gaps = co_await log_.replay(block, encoded);
+  const Buffer contents = co_await merging_.acquire();
+  const IntervalSet gaps = co_await log_.replay(block, contents);
   if (gaps.empty()) damaged_.erase(block);
-  if (!gaps.empty()) co_await fill_gaps(block, gaps, encoded);
+  if (!gaps.empty()) co_await fill_gaps(block, gaps, contents);
   context_.counters.add(Counter::disk_writes);
-  co_await compress_and_stage(block, encoded);
+  co_await compress_and_stage(block, contents);
 }
 
 Task<> Merger::compress_and_stage(BlockId block, const Buffer& bytes) {
@@ -148,9 +150,10 @@ Task<> Merger::compress_and_stage(BlockId block, const Buffer& bytes) {
   co_await store_.stage(block, encoded.bytes, encoded.checksum);
 }
 
-/// If the present bytes can't be had, the epoch must not commit. But only the prepare can wait for
-/// a copy that is away: here a writer is waiting, and would suspect this worker. So the gaps become
-/// zeros, and `finish` reports the error.
+/// If the present bytes can't be had, the epoch must not commit. But this is no place to wait for
+/// an unreachable copy, because a writer is waiting for the reply, and would suspect this worker of
+/// having failed. Only the prepare step can wait. So the gaps become zeros for now, and `finish`
+/// reports the error.
 Task<> Merger::fill_gaps(BlockId block, const IntervalSet& gaps, Buffer into) {
   context_.counters.add(Counter::merges_with_base);
   try {
@@ -158,7 +161,8 @@ Task<> Merger::fill_gaps(BlockId block, const IntervalSet& gaps, Buffer into) {
     copy(gaps, base, into);
   } catch (const DataUnavailable&) {
     for (const Interval gap : gaps) std::memset(into.data() + gap.begin, 0, gap.size());
-    // Beyond the array's end that is right, so that a lost last block can be written again.
+    // Beyond the array's end zeros are the right bytes, so there is no error. This lets a program
+    // rewrite a last block that has been lost.
     if (gaps.begin()->begin < end_of_records(committed_, block_bytes_, block)) {
       missing_base_ = std::current_exception();
     }
@@ -220,7 +224,8 @@ Task<> Merger::read_back(Incoming call, Peers& peers, const Layout& layout) {
   if (!store_.is_staged(block)) {
     own = {};
   } else if (!asked.has_written()) {
-    // While this has the turn, no later claim's bytes can get into the staged block.
+    // While this task holds the block's lock, the bytes of later claims can't get into the staged
+    // block.
     context_.counters.add(Counter::claim_lists_asked);
     own = co_await ask_for_claims(peers, layout, block, call.from(), block_bytes_);
   }
@@ -258,7 +263,8 @@ Task<> Merger::fetch_staged(Incoming call, BufferPool& buffers) {
   const BlockId block{call.request().fetch().block()};
   co_await lock_block(block);
   co_await merge(block);
-  // Only now: a merge may need a peer, whose merges may need one of these buffers.
+  // Take the buffer only after the merge. The merge may need a block from a peer, and that peer's
+  // merges may need one of these buffers for a reply from this worker.
   Buffer buffer = co_await buffers.acquire();
   Store::Read read{Store::Read::Status::corrupt};
   if (store_.is_staged(block) && !damaged_.contains(block)) {

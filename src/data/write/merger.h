@@ -12,9 +12,10 @@
 
 namespace epocharray {
 
-/// The owner and the backup each merge for themselves. A whole block goes straight to the disk.
-/// Parts wait in the PartLog, in the hope that the rest will follow. Only what never comes is
-/// taken from the block's present bytes. It lives for one epoch, on the loop.
+/// The owner and the backup merge independently. A whole block goes straight to the disk. Parts
+/// wait in the PartLog, in the hope that the rest of their block will follow. Bytes that never
+/// arrive are taken from the block's *present bytes*: its staged version if there is one, or else
+/// its committed version. The Merger lives for one epoch, on the loop.
 class Merger {
  public:
   /// Blocks are put together in `merging`, and `bases` holds their present bytes meanwhile.
@@ -41,7 +42,7 @@ class Merger {
   Task<> truncate(BlockId block, uint32_t offset);
 
  private:
-  /// While a task has a block's turn, nobody else stages it.
+  /// While a task holds a block's lock, no other task stages that block.
   Task<> lock_block(BlockId block);
   void unlock_block(BlockId block);
 

@@ -12,7 +12,8 @@ constexpr size_t kIndexBytesPerBlock = 128;
 constexpr size_t kIndexBytesPerChunk = 16;
 /// The spill pages may take an eighth of the disk's quota.
 constexpr uint64_t kQuotaDivisor = 8;
-/// Reading a page for a chunk that fills less of it than this is left to a merge of all blocks.
+/// A chunk that is smaller than a page divided by this is not worth a disk read of its own. Its
+/// block waits until the whole log is merged.
 constexpr size_t kLargeChunkDivisor = 32;
 constexpr size_t kFewRuns = 8;
 
@@ -55,7 +56,7 @@ PartLog::PartLog(Context& context, SpillArea& spill, BufferPool& reserve, Cache&
       block_bytes_(static_cast<uint32_t>(reserve.buffer_bytes())),
       max_index_bytes_(index_bytes),
       pages_(context, spill, reserve, cache, scope) {
-  scope.spawn(repay_on_demand());
+  scope.spawn(return_frames_on_demand());
 }
 
 // ---- Appending
@@ -142,7 +143,7 @@ Task<> PartLog::spill() {
   is_spilling_ = false;
 }
 
-/// Returns whether all of them fitted into the page.
+/// Moves the block's fresh chunks to a spill page. Returns whether all of them fitted.
 bool PartLog::move_fresh_chunks(Logged& logged, Filling& out) {
   std::byte* const page = pages_.find(out.page);
   Chunk joined{out.page, out.used_bytes};
@@ -161,11 +162,12 @@ bool PartLog::move_fresh_chunks(Logged& logged, Filling& out) {
   return chunk.size == 0;
 }
 
-/// The program may pin every frame of the cache, and waits for those that are lent.
-Task<> PartLog::repay_on_demand() {
+/// The program is entitled to pin every frame of the cache. When it runs out of frames, the log
+/// gives back those that it has borrowed.
+Task<> PartLog::return_frames_on_demand() {
   for (;;) {
     co_await cache_.exhausted().wait();
-    while (!pages_.repay()) {
+    while (!pages_.return_frames()) {
       context_.counters.add(Counter::frames_recalled);
       co_await make_room();
     }
@@ -191,11 +193,11 @@ PartLog::Logged PartLog::take(BlockId block) {
   return std::move(found.mapped());
 }
 
-Task<IntervalSet> PartLog::replay(BlockId block, Buffer encoded) {
+Task<IntervalSet> PartLog::replay(BlockId block, Buffer contents) {
   const Logged logged = take(block);
   Coverage filled(block_bytes_);
   const auto copy = [&](uint32_t offset, std::string_view bytes) {
-    std::memcpy(encoded.data() + offset, bytes.data(), bytes.size());
+    std::memcpy(contents.data() + offset, bytes.data(), bytes.size());
     filled.add(offset, offset + static_cast<uint32_t>(bytes.size()));
   };
   for (const Chunk chunk : logged.spilled) {
@@ -231,7 +233,7 @@ std::vector<BlockId> PartLog::blocks() const {
   return blocks;
 }
 
-// ---- Its limits
+// ---- Limits
 
 double PartLog::load() const {
   const size_t index_bytes =
@@ -242,8 +244,9 @@ double PartLog::load() const {
                       static_cast<double>(context_.settings.disk_bytes));
 }
 
-/// A merge of all blocks keeps a page of each run in memory. The runs that matter are those in
-/// which the average block has a chunk.
+/// Merging the whole log keeps one page of each run in memory, so the merge should start before
+/// there are more runs than pages fit. The number of runs that matter is estimated as the mean
+/// number of spilled chunks per block.
 bool PartLog::wants_merging() const {
   return load() >= 0.75 || spilled_chunks_ > index_.size() * std::max(kFewRuns, most_fresh_pages_);
 }

@@ -26,43 +26,46 @@ class PartLog {
 
   enum class Appended {
     no_room,  ///< Nothing has happened. Call `make_room`, and try again.
-    first,    ///< It had nothing of the block.
+    first,    ///< This is the block's first fragment in the log.
     logged,
     /// The block now has a block's worth of parts. Unless bytes were written twice, it is
     /// complete.
     complete_in_memory,
-    /// The same, and its spilled parts are large enough to be worth reading for this block alone.
+    /// Likewise, but some parts were spilled. They are few and large enough to be worth reading for
+    /// this block alone.
     complete_on_disk,
   };
-  /// Logs the fragment on top of what it has of the block. Throws Malformed.
+  /// Logs the fragment after the block's earlier fragments. Throws Malformed.
   Appended try_append(Fragment fragment);
   Task<> make_room();
   /// Returns once the spill that is under way, if any, has ended.
   Task<> wait_for_spill();
 
-  /// Copies what it has of the block into `encoded`, forgets that, and says which bytes it lacked.
-  Task<IntervalSet> replay(BlockId block, Buffer encoded);
+  /// Copies the block's logged parts into `contents`, and removes them from the log. Returns the
+  /// bytes of the block that no part covered.
+  Task<IntervalSet> replay(BlockId block, Buffer contents);
   void forget(BlockId block);
-  /// Once it is empty, and before the store prepares.
+  /// Waits for the log's disk writes. Call it once the log is empty, and before the store prepares.
   Task<> close();
 
   bool contains(BlockId block) const { return index_.contains(block); }
   /// In ascending order.
   std::vector<BlockId> blocks() const;
-  /// Whether all of its blocks should be merged now, before it becomes full or slow to read.
+  /// Whether all logged blocks should be merged now, before the log becomes full or slow to read.
   bool wants_merging() const;
-  /// Whether it takes more memory or disk than it may, so that appends must wait for merges.
+  /// Whether the log has reached its limit of memory or disk, so that appends must wait for merges.
   bool is_full() const { return load() >= 1; }
 
  private:
-  /// Parts of one block, back to back in a page. It holds a reference of that page.
+  /// Parts of one block, back to back in a page. Each chunk holds a reference to its page.
   struct Chunk {
     LogPages::Id page = 0;
     uint32_t offset = 0;
     uint32_t size = 0;  // 0 if there is no such chunk.
   };
-  /// In a fresh page each chunk is followed by the block's next Chunk, so that the index does not
-  /// grow with the number of fragments.
+  /// A block's entry in the index. Its fresh chunks form a linked list: in the page, each chunk's
+  /// bytes are followed by the Chunk that locates the next. So the index does not grow with the
+  /// number of fragments.
   struct Logged {
     std::vector<Chunk> spilled;  // Oldest first, and older than all fresh ones.
     Chunk first_fresh;
@@ -80,8 +83,8 @@ class PartLog {
   void stop_filling();
   Task<> spill();
   bool move_fresh_chunks(Logged& logged, Filling& out);
-  Task<> repay_on_demand();
-  /// The larger of its shares of the memory and the disk that it may use.
+  Task<> return_frames_on_demand();
+  /// How much of its limit the log uses, for memory or for disk, whichever is larger. 1 is full.
   double load() const;
 
   Context& context_;
@@ -95,7 +98,7 @@ class PartLog {
   std::optional<Filling> filling_;
   bool is_spilling_ = false;
   uint64_t spills_begun_ = 0;
-  /// The most fresh pages that it has had, which is about as many spill pages as it can cache.
+  /// The peak number of fresh pages. About as many spill pages can be cached in memory.
   size_t most_fresh_pages_ = 0;
 };
 

@@ -7,13 +7,15 @@
 namespace epocharray {
 namespace {
 
-/// Finished blocks that wait for their flush may take so much, or so many times those in flight.
-/// That smooths bursts. With a whole cache of them, a machine with a slow link would take as much
-/// work as the others, and they would all wait for it at the sync.
+/// Finished blocks that wait for their flush may take this many bytes, or this multiple of the
+/// outgoing buffers if that is more. The backlog smooths bursts of writes, but must be limited. If
+/// it could fill the cache, a machine with a slow link would take on as much work as the others,
+/// and they would all wait for it at the sync.
 constexpr size_t kLeastBacklogBytes = 256 << 20;
 constexpr size_t kBacklogOverFlights = 3;
 constexpr size_t kMaxParallelDiscards = 32;
-/// The dirty block whose flush a permit waits for may be discarded or replaced by another thread.
+/// `permit` waits for a flush, which never comes if another thread discards or replaces the dirty
+/// block. So it looks again after this long.
 constexpr Duration kRetryPause = std::chrono::milliseconds(10);
 
 }  // namespace
@@ -68,11 +70,12 @@ void Writer::write(const Permit& permit, Cache::Entry& entry, uint32_t offset,
     written.end = block_bytes_;
   }
   if ((permit->discarded & mask_of(entry.block)) != 0) {
-    // The zeros become ordinary bytes of the dirty block, so that they can't overtake this write.
+    // The block was discarded earlier. Its zeros are now sent as ordinary bytes of the dirty block,
+    // because a separate discard could arrive after this write and erase it.
     if (!cache_.is_visible(entry)) std::memset(frame, 0, block_bytes_);
     written = {0, block_bytes_};
   }
-  std::memmove(frame + offset, bytes.data(), bytes.size());  // They may come from a read of it.
+  std::memmove(frame + offset, bytes.data(), bytes.size());  // The source may be this same frame.
   record(*permit, entry, written);
 }
 
@@ -125,20 +128,20 @@ std::byte* Writer::begin_post(const Permit& permit, BlockId block) {
   if (entry != nullptr) {
     cache_.before_write(*entry);
   } else {
-    scratch_encoding_.resize(block_bytes_);
+    scratch_block_.resize(block_bytes_);
   }
-  std::byte* const encoded = entry != nullptr ? entry->frame.data() : scratch_encoding_.data();
+  std::byte* const contents = entry != nullptr ? entry->frame.data() : scratch_block_.data();
   if ((permit->discarded & mask_of(block)) != 0 && (!entry || !cache_.is_visible(*entry))) {
-    std::memset(encoded, 0, block_bytes_);
+    std::memset(contents, 0, block_bytes_);
   }
-  return encoded;
+  return contents;
 }
 
 void Writer::post(const Permit& permit, BlockId block, const IntervalSet& bytes,
-                  const std::byte* encoded) {
+                  const std::byte* contents) {
   if ((permit->discarded & mask_of(block)) != 0) {
     permit->discarded &= ~mask_of(block);
-    return post(permit, block, IntervalSet({0, block_bytes_}), encoded);
+    return post(permit, block, IntervalSet({0, block_bytes_}), contents);
   }
   for (const Interval interval : bytes) {
     permit->add(block, interval, block_bytes_);
@@ -147,7 +150,7 @@ void Writer::post(const Permit& permit, BlockId block, const IntervalSet& bytes,
   permit->flushed |= mask_of(block);
   disturb(block);
   context_.counters.add(Counter::bytes_flushed, bytes.bytes());
-  outbox_.add(block, permit->target, bytes, encoded);
+  outbox_.add(block, permit->target, bytes, contents);
 }
 
 // ---- When and where to flush
@@ -161,8 +164,9 @@ bool Writer::may_move(ExtentId extent, const ExtentWrites& writes) const {
          claimant_.placement_of(extent).owner != peers_.self() && placer_.may_take_over();
 }
 
-/// A block that comes back after a flush is likely to come back again. And a flush would tie the
-/// extent to its old replicas, just when the program may be rewriting all of it.
+/// Whether a completely written block should be flushed soon. Two kinds are held back. A block that
+/// is written again after a flush is likely to be written yet again. And while the program may be
+/// rewriting a whole extent, a flush would tie that extent to its old replicas.
 bool Writer::is_finished(BlockId block) const {
   const ExtentWrites* writes = extents_.peek(extent_of(block));
   return writes != nullptr && (writes->flushed & mask_of(block)) == 0 &&
@@ -219,18 +223,19 @@ Task<> Writer::flush_for_ever() {
   }
 }
 
-/// If each buffer were used as soon as it came back, bursts would split but never join, and in the
-/// end every block would travel alone.
+/// Whether to wait until enough buffers are free for a whole burst. If each buffer were used as
+/// soon as it came back, bursts would split but never join, and in the end every block would travel
+/// alone.
 bool Writer::lacks_buffers_for_burst() const {
   return buffers_.available() < buffers_.count() / 2 &&
          buffers_.available() < dirty_blocks_.due_in_extent();
 }
 
 std::shared_ptr<Writer::Burst> Writer::join_burst(ExtentId extent) {
-  if (!last_burst_ || last_burst_->extent != extent || last_burst_->images_missing == 0) {
+  if (!last_burst_ || last_burst_->extent != extent || last_burst_->blocks_encoding == 0) {
     last_burst_ = std::make_shared<Burst>(context_.loop, extent);
   }
-  ++last_burst_->images_missing;
+  ++last_burst_->blocks_encoding;
   return last_burst_;
 }
 
@@ -238,8 +243,8 @@ Task<> Writer::flush_whole(DirtyBlock& dirty, Placement target, Buffer buffer) {
   const std::shared_ptr<Burst> burst = join_burst(extent_of(dirty.block));
   wire::Request request;
   const Payload payload = co_await take_whole(dirty, buffer, *request.mutable_write());
-  if (--burst->images_missing == 0) burst->ready.notify_all();
-  if (burst->images_missing > 0) co_await burst->ready.wait();
+  if (--burst->blocks_encoding == 0) burst->ready.notify_all();
+  if (burst->blocks_encoding > 0) co_await burst->ready.wait();
   TaskGroup sends(context_.loop);
   for (const WorkerId replica : {target.backup, target.owner}) {
     if (replica != WorkerId::none) sends.spawn(peers_.tell(replica, request, payload));

@@ -1,4 +1,4 @@
-// A worker's own writes of one epoch: which bytes they are, and their way to two disks.
+// A worker's own writes of one epoch: which bytes they are, and how they reach both replicas.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -11,12 +11,12 @@
 namespace epocharray {
 
 /// Records each write, and *flushes* the DirtyBlocks as they come due: it copies their unsent bytes
-/// out of the cache, and sends them to the extent's owner and backup. Whole blocks go at once, and
-/// parts through the Outbox. It also decides who the replicas are, if this worker rewrites the
-/// whole extent. It lives for one epoch, on the loop.
+/// out of the cache, and sends them to the extent's owner and backup. Whole blocks are sent
+/// directly, and parts go through the Outbox. If this worker rewrites a whole extent, the Writer
+/// may also make it the extent's new owner. The Writer lives for one epoch, on the loop.
 class Writer {
  public:
-  /// Flushes of whole blocks take their copies in `buffers`.
+  /// Flushes of whole blocks copy them into `buffers`.
   Writer(Context& context, Peers& peers, const Layout& layout, Placer& placer, Claimant& claimant,
          Cache& cache, BufferPool& buffers, const TableSpace& space);
 
@@ -26,13 +26,14 @@ class Writer {
   using Permit = ExtentTable<ExtentWrites>::Handle;
   /// Waits while unfinished blocks, or the record of what was written, take too much memory.
   Task<Permit> permit(ExtentId extent);
-  /// Nothing if that might have to wait.
+  /// Returns nothing if `permit` might have to wait.
   std::optional<Permit> try_permit(ExtentId extent);
   /// Copies claimed bytes into the entry, from `offset` on. A block's records end at `used_bytes`.
-  /// A write up to there takes the padding too, so that it can be of the whole block.
+  /// A write up to there includes the padding, so that writing all records counts as a whole block.
   void write(const Permit& permit, Cache::Entry& entry, uint32_t offset,
              std::span<const std::byte> bytes, uint32_t used_bytes);
-  /// The same for a whole block in a lent frame, which becomes its entry if nobody is reading it.
+  /// Like `write`, for a whole block in a lent frame. That frame becomes the block's entry, unless
+  /// the present entry is pinned.
   void replace(const Permit& permit, BlockId block, Buffer frame, uint32_t used_bytes,
                Arrival arrival);
   /// Writes zeros over a whole claimed block that has no entry, without using a frame.
@@ -40,19 +41,19 @@ class Writer {
 
   // ---- Writing straight into the Outbox, without a frame
 
-  /// This ties the extent to its present replicas.
+  /// Fixes the extent's replicas for this epoch, as the first flush would.
   Task<Permit> permit_to_post(ExtentId extent);
   bool can_post(BlockId block) const {
     return !outbox_.is_full() && !dirty_blocks_.is_in_flight(block);
   }
   Task<> wait_to_post(BlockId block);
-  /// Returns an encoded block of the block, into which the caller puts claimed bytes. Without any
-  /// wait, it must then call `post` with them.
+  /// Returns memory for the whole block, into which the caller puts claimed bytes at their offsets.
+  /// The caller must then call `post` with that memory, without waiting in between.
   std::byte* begin_post(const Permit& permit, BlockId block);
   void post(const Permit& permit, BlockId block, const IntervalSet& bytes,
-            const std::byte* encoded);
+            const std::byte* contents);
 
-  /// For those who wait for a frame. See DirtyBlocks.
+  /// For tasks that wait for a frame. See DirtyBlocks.
   bool is_behind() const { return dirty_blocks_.is_behind(); }
   bool relieve() { return dirty_blocks_.relieve(); }
 
@@ -64,16 +65,16 @@ class Writer {
     Placement replicas;  ///< Empty if nothing has left the cache.
     /// The bytes to take from the replicas. If this worker has forgotten them, the arbiter knows.
     std::optional<IntervalSet> written;
-    std::string parts_in_outbox;  ///< They go on top of that.
+    std::string parts_in_outbox;  ///< These go on top of the replicas' bytes.
   };
   /// Waits for the block's flush, if one is under way.
   Task<Own> own_bytes(BlockId block);
   IntervalSet unsent(BlockId block) const { return dirty_blocks_.unsent(block); }
-  /// It may be true by mistake, since it does not wait for a record that is not in memory.
+  /// May give a false positive, since it does not wait for a record that is not in memory.
   bool may_have_written(BlockId block) const;
 
-  /// Tells a load that the block was flushed or discarded under it, so that what `own_bytes` said
-  /// is out of date. A block has one at most.
+  /// Tells a load that its block was flushed or discarded while it ran, so that the result of
+  /// `own_bytes` is out of date. A block has at most one Watch.
   class Watch {
    public:
     Watch(Writer& writer, BlockId block);
@@ -97,19 +98,18 @@ class Writer {
   /// Returns once all writes have reached their replicas, with what the sync must report of them.
   Task<Report> drain();
   Task<> close_records() { return extents_.close(); }
-  /// Whether a visible entry of the block is what the commit will make it. It may be false by
-  /// mistake.
+  /// Whether no other worker can have written to the block, so that a visible entry already holds
+  /// what the commit will make of it. May give a false negative.
   bool is_sole_writer(BlockId block) const;
 
  private:
   using DirtyBlock = DirtyBlocks::DirtyBlock;
-  /// Whole blocks of one extent whose encoded blocks are being made at the same time. They are sent
-  /// when the last is ready, so that they fill their packets, and the replica answers them
-  /// together.
+  /// Whole blocks of one extent that are being encoded at the same time. They are sent when the
+  /// last is ready, so that they fill their packets, and the replica answers them together.
   struct Burst {
     Burst(Loop& loop, ExtentId extent) : extent(extent), ready(loop) {}
     ExtentId extent;
-    size_t images_missing = 0;
+    size_t blocks_encoding = 0;
     Signal ready;
   };
 
@@ -143,7 +143,7 @@ class Writer {
   ExtentTable<ExtentWrites> extents_;
   DirtyBlocks dirty_blocks_;
   Outbox outbox_;
-  std::vector<std::byte> scratch_encoding_;     // For posts to blocks that have no entry.
+  std::vector<std::byte> scratch_block_;        // For posts to blocks that have no entry.
   absl::flat_hash_map<BlockId, bool> watches_;  // Whether each has been disturbed.
   Signal flushed_;
   std::shared_ptr<Burst> last_burst_;

@@ -48,7 +48,7 @@ Replacement::Obstacle Cache::obstacle_of(FrameIndex frame) const {
   return entries_[frame].dirty ? dirty : pins_.is_pinned(frame) ? pinned : none;
 }
 
-/// False if the frame is pinned, and then it stays as it was.
+/// Hides the frame from `try_pin`. If the frame is pinned, this undoes that and returns false.
 bool Cache::try_hide(FrameIndex frame) {
   const BlockId tag = tags_[frame].exchange(kHidden);
   if (!pins_.is_pinned(frame)) return true;
@@ -61,11 +61,12 @@ bool Cache::evict_one(bool keep_reused) {
     const FrameIndex victim =
         replacement_.choose_victim([this](FrameIndex frame) { return obstacle_of(frame); });
     if (victim == kNoFrame) return false;
-    // To evict a block that is about to be compressed, the loop would have to do that itself.
+    // With `keep_reused`, also spare a block that is waiting to be compressed: evicting it would
+    // make the loop do the compression itself.
     if (keep_reused && (replacement_.is_in_use(victim) || !entries_[victim].reader.expired())) {
       return false;
     }
-    if (!try_hide(victim)) continue;  // A reader got in between.
+    if (!try_hide(victim)) continue;  // A reader has just pinned it.
     ++counters_.evictions;
     if (replacement_.is_unused_prefetch(victim)) ++counters_.prefetches_evicted_unused;
     remove(victim);
@@ -97,7 +98,8 @@ void Cache::make_clean(Entry& entry) {
 }
 
 void Cache::read_off_loop(Entry& entry, const std::shared_ptr<OffLoopWork>& work) {
-  // Only one is remembered. Whoever asks for the block again so soon does the earlier one's work.
+  // An entry remembers only one reader. If an earlier reader's work is still pending, it is run
+  // now.
   if (!work) return;
   if (const auto earlier = std::exchange(entry.reader, work).lock()) earlier->run();
 }

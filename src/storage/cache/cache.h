@@ -14,8 +14,9 @@
 
 namespace epocharray {
 
-/// A frame is free, *lent* (allocated, and being filled or used for something else), or holds an
-/// entry. Everything runs on the loop, except `try_pin`, `is_visible`, `keep` and `unpin`.
+/// A frame is either free, or *lent* (allocated, and being filled or used for something else), or
+/// holds an entry. An entry is *visible* once all of its bytes are valid. Everything runs on the
+/// loop, except `try_pin`, `is_visible`, `keep` and `unpin`.
 class Cache {
  public:
   /// Keeps a frame's memory in place until `unpin`, even if its entry is erased.
@@ -44,24 +45,28 @@ class Cache {
 
   Cache(Loop& loop, size_t frames, size_t block_bytes);
 
-  /// The hit path, for any thread: takes no lock, and writes no cache line that other threads
-  /// write. It finds only visible entries, and may miss one that overflowed its set.
+  /// The hit path, for any thread. It takes no lock, and writes no cache line that other threads
+  /// write. It finds only visible entries, and may miss one that overflowed its set in the
+  /// SetIndex.
   Pin try_pin(BlockId block);
   bool is_visible(BlockId block) const { return find_visible(block) != kNoFrame; }
-  /// For a prefetch: whether the block is visible. If so, that counts as in `note_reuse`.
+  /// For a prefetch. Returns whether the block is visible, and if so counts a use like
+  /// `note_reuse`.
   bool keep(BlockId block);
   static void unpin(std::atomic<uint32_t>* count) { detail::unpin(count); }
 
-  /// Entries stay at their address until they are erased or evicted. This is not a use.
+  /// Entries stay at their address until they are erased or evicted. A lookup does not count as a
+  /// use.
   Entry* find(BlockId block);
   /// Pins an entry, visible or not, and counts that as a use.
   Pin pin(Entry& entry);
-  /// Counts a use without a pin, unless the entry still awaits the one that it was prefetched for.
+  /// Counts a use without a pin. It does nothing for a prefetched entry that has not been used yet,
+  /// which stays protected until its first real use.
   void note_reuse(const Entry& entry) { replacement_.note_reuse(frame_of(entry)); }
-  /// For a block on its way here: it is to be kept for a while, since peers may be sent here for
-  /// it.
+  /// For a block that is being loaded: keeps it in the cache for a while, since peers may be
+  /// redirected here for it.
   void expect_reuse(BlockId block) { replacement_.expect_reuse(block); }
-  /// The block could only be had again over the network, so it is kept longer than others.
+  /// Notes that reloading the block would cross the network, so that it is kept longer than others.
   void note_remote(const Entry& entry) { replacement_.note_remote(frame_of(entry)); }
   bool is_pinned(const Entry& entry) const;
   bool any_pinned() const { return pins_.any_pinned(); }
@@ -76,8 +81,8 @@ class Cache {
   void make_visible(Entry& entry);
   bool is_visible(const Entry& entry) const;
   void make_clean(Entry& entry);
-  /// `work`, if not null, reads the entry's bytes outside the loop. Should they be about to change
-  /// first, the cache has the work done at once.
+  /// Notes that `work`, if it is not null, will read the entry's bytes outside the loop. If those
+  /// bytes are about to change or be evicted first, the cache runs the work at once.
   static void read_off_loop(Entry& entry, const std::shared_ptr<OffLoopWork>& work);
 
   /// `watcher` is told of each entry before it is evicted or erased, and of each `before_write`.
@@ -85,25 +90,28 @@ class Cache {
   /// Call it before changing the bytes of an entry: others may be reading them.
   void before_write(const Entry& entry) const;
 
-  /// Erases the entry and lends its frame, with its bytes. Empty if the entry is pinned.
+  /// Erases the entry and lends its frame, which keeps its bytes. If the entry is pinned, this does
+  /// nothing and returns an empty buffer.
   Buffer try_take(Entry& entry);
-  /// If the entry is pinned, its frame is freed only after that ends.
+  /// If the entry is pinned, its frame is freed only once the last pin is gone.
   void erase(Entry& entry);
   void erase_if(const std::function<bool(const Entry&)>& condition);
 
-  /// Those that have an entry, in no order.
+  /// The blocks that have an entry, in no order.
   std::vector<BlockId> blocks() const;
   size_t frames() const { return pool_.count(); }
   size_t lent_frames() const;
-  /// Entries that arrived by prefetch and have not been used. May lag behind, on the high side,
-  /// until calls of `recount_unused_prefetches` have got round to them, a few hundred each.
+  /// How many entries arrived by prefetch and have not been used. A hit does not update this count,
+  /// so it may be too high. Each call of `recount_unused_prefetches` rechecks a few hundred
+  /// entries.
   size_t unused_prefetches() const { return replacement_.awaited(); }
   void recount_unused_prefetches() { replacement_.review_awaited(); }
   Counters counters() const;
 
   /// Notified when a lent frame comes back or becomes an entry, and by `notify`.
   Signal& changed() { return pool_.released(); }
-  /// Notified by whoever needs a frame while all are pinned or lent, so that borrowers repay.
+  /// Notified by a task that needs a frame while all are pinned or lent. Those who have borrowed
+  /// frames wait on it, and then give them back.
   Signal& exhausted() { return exhausted_; }
   void notify() { changed().notify_all(); }
 
@@ -122,8 +130,8 @@ class Cache {
   bool evict_one(bool keep_reused);
   Buffer remove(FrameIndex frame);
 
-  // By frame. A tag is the block that `try_pin` may find there; an entry without a buffer is
-  // unused.
+  // Both are indexed by frame. A tag is the block that `try_pin` may find in that frame. An entry
+  // without a buffer is unused.
   std::vector<std::atomic<BlockId>> tags_;
   std::vector<Entry> entries_;
   BufferPool pool_;
@@ -144,7 +152,8 @@ inline Cache::Pin Cache::try_pin(BlockId block) {
     return {};
   const PinTable::Stripe stripe = pins_.own_stripe();
   PinTable::Count& count = stripe.pin(frame);
-  // The loop hides a frame before it looks for pins. So either it sees this pin, or we see that.
+  // The loop hides a frame before it looks for pins, and this thread pins before it rereads the
+  // tag. So either the loop sees this pin, or this thread sees that the frame is hidden.
   if (tags_[frame] != block) [[unlikely]] {
     unpin(&count);
     return {};

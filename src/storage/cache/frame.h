@@ -1,4 +1,4 @@
-// What all parts of the cache call a frame.
+// The types and constants that all parts of the cache share.
 #pragma once
 
 #include <cstddef>
@@ -6,7 +6,7 @@
 
 namespace epocharray {
 
-/// A frame's place in its cache. All that the cache knows of frames lies in arrays by this number.
+/// A frame's position in its cache. All per-frame state lies in arrays that are indexed by it.
 using FrameIndex = uint32_t;
 constexpr FrameIndex kNoFrame = ~FrameIndex{0};
 

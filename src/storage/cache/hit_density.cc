@@ -22,7 +22,7 @@ constexpr auto kSpanOfAge = [] {
   return spans;
 }();
 
-constexpr Ticks kTicksPerLesson = 4;
+constexpr Ticks kTicksPerUpdate = 4;
 /// Evidence fades with this time constant.
 constexpr float kMemoryTicks = 32 * kTicksPerCache;
 
@@ -60,9 +60,9 @@ Ticks HitDensity::typical_interval(size_t kind) {
 }
 
 void HitDensity::end_tick() {
-  if (++ticks_ % kTicksPerLesson != 0) return;
+  if (++ticks_ % kTicksPerUpdate != 0) return;
   for (size_t kind = 0; kind < kKinds; ++kind) {
-    if (std::exchange(has_news_[kind], false)) learn(kind);
+    if (std::exchange(has_new_samples_[kind], false)) learn(kind);
   }
 }
 
@@ -72,13 +72,14 @@ void HitDensity::learn(size_t kind) {
   std::array<float, kSpans> stay{};
   for (size_t span = 0; span < kSpans; ++span) {
     Cell& cell = cells_[kind][span];
-    // Half an imagined use stands in while there is no evidence: young and often used is better.
+    // Half an imagined use acts as a prior. While there are no samples, it favours blocks that are
+    // young and often used.
     const auto imagined_wait = static_cast<float>(kSpanEdges[span + 1] + typical_interval(kind));
     const float rate = (cell.uses + 0.5F) / (cell.waited + imagined_wait);
     chance[span] = -std::expm1(-rate * static_cast<float>(kSpanEdges[span + 1] - kSpanEdges[span]));
     stay[span] = chance[span] / rate;
-    cell.uses *= 1 - kTicksPerLesson / kMemoryTicks;
-    cell.waited *= 1 - kTicksPerLesson / kMemoryTicks;
+    cell.uses *= 1 - kTicksPerUpdate / kMemoryTicks;
+    cell.waited *= 1 - kTicksPerUpdate / kMemoryTicks;
   }
   for (size_t first = 0; first < kSpans; ++first) {
     float unused = 1;

@@ -1,4 +1,6 @@
-// What blocks are worth keeping, as learned from the program that is running.
+// Learns from the running program which blocks are worth keeping. A block's *hit density* is the
+// number of hits that it can be expected to yield per unit of time that it occupies a frame, as in
+// the LHD (least hit density) policy.
 #pragma once
 
 #include <array>
@@ -11,17 +13,17 @@
 
 namespace epocharray {
 
-/// The cache's time. A tick ends each time that a fixed part of the cache has been loaded. It
-/// wraps, so use only differences.
+/// The cache's clock. It advances by a tick each time that 1/kTicksPerCache of the cache's frames
+/// have received a new block. It wraps, so use only differences.
 using Ticks = uint32_t;
 constexpr Ticks kTicksPerCache = 32;
 /// Longer ages and intervals are not told apart.
 constexpr Ticks kHorizon = 8 * kTicksPerCache;
 
-/// How a use found its block.
+/// How a block came to be in the cache for a use.
 enum class Arrival : uint8_t {
   demand,     ///< Somebody was waiting for it.
-  prefetch,   ///< Its first use was yet to come, and does not count as a reuse.
+  prefetch,   ///< It came ahead of its first use, which does not count as a reuse.
   overwrite,  ///< It was not fetched.
   none,       ///< It was in the cache already.
 };
@@ -40,14 +42,16 @@ struct AccessHistory {
   Arrival arrival = Arrival::none;  ///< At the start of its last burst.
 };
 
-/// Sorts blocks into a few *kinds* by their access history, and measures how often those of each
-/// kind and age are used. A sweep with a halo, a loop, a scan and popular blocks each give that
-/// table another shape, so no rule has to recognise them (journal/cache-policy.md).
+/// Sorts blocks into a few *kinds* by their access history, and measures how often the blocks of
+/// each kind and age are used. A sweep with a halo, a loop, a scan and popular blocks each give
+/// that table a different shape, so no rule has to recognise these patterns
+/// (journal/cache-policy.md).
 class HitDensity {
  public:
   HitDensity();
 
-  /// The evidence: blocks like this one have spent that many ticks waiting, and one was used.
+  /// The samples. `count_waiting` records that blocks with this history have spent `ticks` waiting
+  /// for a use. `count_use` records that one of them was used.
   void count_waiting(const AccessHistory& accesses, Ticks now, float ticks) {
     cell(accesses, now).waited += ticks;
   }
@@ -55,8 +59,8 @@ class HitDensity {
   /// Call it once a tick.
   void end_tick();
 
-  /// The most hits that its frame can be expected to yield in a tick, from 0 to 1, if the block is
-  /// kept until it is used or until the best age to give up on it.
+  /// The block's hit density, from 0 to 1: the expected hits per tick, if the block is kept until
+  /// it is used, or else until the age at which evicting it is best.
   float density(const AccessHistory& accesses, Ticks now) const {
     return cells_[kind_of(accesses)][span_of(now - accesses.last_use)].density;
   }
@@ -81,28 +85,28 @@ class HitDensity {
   static Ticks typical_interval(size_t kind);
   Cell& cell(const AccessHistory& accesses, Ticks now) {
     const size_t kind = kind_of(accesses);
-    has_news_[kind] = true;
+    has_new_samples_[kind] = true;
     return cells_[kind][span_of(now - accesses.last_use)];
   }
   void learn(size_t kind);
 
   std::array<std::array<Cell, kSpans>, kKinds> cells_{};
-  std::array<bool, kKinds> has_news_{};
+  std::array<bool, kKinds> has_new_samples_{};
   Ticks ticks_ = 0;
 };
 
-/// The access histories of blocks that left the cache, so that a block is known again even if it
-/// never stayed until its next use. Of fixed size: it forgets the oldest, and may on rare occasions
-/// take one block for another, which costs a poor choice of victim at worst.
+/// The access histories of blocks that have left the cache, so that a block is recognised even if
+/// it never stays until its next use. The list has a fixed size, and forgets the oldest histories.
+/// On rare occasions it takes one block for another, which at worst costs a poor choice of victim.
 class GhostList {
  public:
   explicit GhostList(size_t blocks);
 
   void remember(BlockId block, AccessHistory accesses, Ticks now);
-  /// Forgets what it returns.
+  /// Returns the block's history, and removes it from the list.
   std::optional<AccessHistory> recall(BlockId block);
-  /// Counts a tick of waiting for all that it remembers, by a sample that differs with each tick.
-  /// The work is cut into `steps` parts, of which each call does one.
+  /// Counts a tick of waiting for the remembered blocks, estimated from a sample that differs with
+  /// each tick. A tick's work is cut into `steps` parts, of which this call does part `step`.
   void count_waiting(HitDensity& hit_density, Ticks now, size_t step, size_t steps) const;
 
  private:

@@ -14,8 +14,9 @@ constexpr uint32_t kMaxStripes = 256;
 /// No thread has ever had a stripe from this one on.
 constinit std::atomic<uint32_t> stripes_in_use = 0;
 
-/// A thread's hold on a stripe. It takes the lowest of the least used, so that threads which come
-/// and go don't lengthen the evictor's work. Pins that it leaves behind stay good.
+/// Assigns a stripe to a thread for the thread's lifetime. It chooses the lowest of the stripes
+/// with the fewest threads, so that threads which come and go don't add stripes for the evictor to
+/// read. Pins that outlive their thread stay valid.
 class StripeLease {
  public:
   StripeLease() {
@@ -36,7 +37,8 @@ class StripeLease {
   uint32_t stripe_;
 };
 
-/// Whole pairs of lines, as processors fetch them, and one spare pair to keep stripes apart.
+/// Rounds up to whole pairs of cache lines, which processors fetch together, and adds one more pair
+/// to keep the stripes apart.
 size_t padded(size_t bytes) {
   constexpr size_t kPairBytes = 2 * kCacheLineBytes;
   return (bytes / kPairBytes + 2) * kPairBytes;

@@ -1,4 +1,4 @@
-// Which frames are pinned, in a form that costs a hit no shared cache line.
+// Which frames are pinned. A hit records its pin without writing to a shared cache line.
 #pragma once
 
 #include <atomic>
@@ -18,9 +18,9 @@ class PinTable {
 
   class Stripe {
    public:
-    /// `detail::unpin` undoes it. It is sequentially consistent, as is `is_pinned`: of a reader
-    /// that pins and then looks, and an evictor that hides and then asks, at least one sees the
-    /// other.
+    /// Pins the frame, until `detail::unpin`. This and `is_pinned` are sequentially consistent. A
+    /// reader pins a frame and then checks that it is still visible, while the evictor hides the
+    /// frame and then checks for pins. At least one of the two therefore sees what the other did.
     Count& pin(FrameIndex frame) const {
       Pins& pins = pins_of(frame);
       if (pins.first.exchange(detail::kSolePin) == 0) [[likely]]

@@ -12,13 +12,13 @@ constexpr Ticks kTimeout = 2 * kTicksPerCache;
 constexpr size_t kMaxExpectedBlocks = 512;
 
 constexpr size_t kMaxReviews = 256;
-/// What a miss costs if it goes over the network, over one that this host's disks can serve.
+/// The cost of a miss that crosses the network, relative to one that this host's disks can serve.
 constexpr float kRemoteMissCost = 8;
 
-// The queues above all that HitDensity can say.
+// The highest queue that a hit density can give, and the queues of protected blocks above it.
 constexpr uint8_t kQueueOfCertainHits = 187;
 constexpr uint8_t kQueueOfBusy = 188;
-constexpr uint8_t kQueueOfPinned = 189;  ///< When they were last looked at.
+constexpr uint8_t kQueueOfPinned = 189;  ///< Frames that were pinned when last examined.
 constexpr uint8_t kQueueOfExpected = 190;
 constexpr uint8_t kQueueOfAwaited = 191;
 constexpr uint8_t kQueueOfUnusedPrefetches = 0;
@@ -137,7 +137,8 @@ uint8_t Replacement::queue_for(Resident& resident) {
   if (is_unused_prefetch(frame)) return kQueueOfUnusedPrefetches;
   if (resident.is_expected) return kQueueOfExpected;
   if (resident.is_busy) return kQueueOfBusy;
-  // The table is slow to credit blocks that all wait at the same time, so a regular gets this much.
+  // HitDensity is slow to credit blocks that all wait at the same time. So a block that is reused
+  // regularly gets a minimum density, of half a hit per interval.
   const bool is_regular = accesses.reuses == AccessHistory::kOften &&
                           accesses.arrival == Arrival::none && is_in_use(frame);
   const float least = is_regular ? 0.5F / accesses.interval : 0;
@@ -152,7 +153,8 @@ void Replacement::offer(FrameIndex frame) {
 void Replacement::enqueue(Resident& resident, uint8_t queue) {
   dequeue(resident);
   resident.queue = queue;
-  // The latest prefetch is the one that will be needed last. Elsewhere the oldest goes first.
+  // Among awaited blocks the latest prefetch is evicted first, since it will be needed last. In the
+  // other queues the oldest frame goes first.
   auto& list = queues_[queue];
   list.insert(queue == kQueueOfAwaited ? list.begin() : list.end(), resident);
   queues_in_use_[queue / 64] |= uint64_t{1} << queue % 64;
@@ -165,7 +167,7 @@ void Replacement::dequeue(Resident& resident) {
   if (list.empty()) queues_in_use_[resident.queue / 64] &= ~(uint64_t{1} << resident.queue % 64);
 }
 
-/// kQueues if all from that one on are empty.
+/// The first queue from `queue` on that is not empty, or kQueues if there is none.
 size_t Replacement::first_queue_from(size_t queue) const {
   for (; queue < kQueues; queue = (queue / 64 + 1) * 64) {
     const uint64_t in_use = queues_in_use_[queue / 64] >> queue % 64;
@@ -174,8 +176,8 @@ size_t Replacement::first_queue_from(size_t queue) const {
   return kQueues;
 }
 
-/// Every frame that it passes over leaves the front of the queue, so the next call need not pass
-/// it.
+/// Each frame that can't be the victim leaves the front of the queue, so that the next call need
+/// not examine it again.
 FrameIndex Replacement::victim_in(size_t queue, ObstacleOf obstacle_of) {
   for (size_t left = queues_[queue].size(); left > 0; --left) {
     Resident& resident = queues_[queue].front();
@@ -185,7 +187,8 @@ FrameIndex Replacement::victim_in(size_t queue, ObstacleOf obstacle_of) {
       dequeue(resident);
       continue;
     }
-    // Otherwise a block that is held for long would look forgotten when it is released.
+    // A pin counts as a use. Otherwise a block that was pinned for a long time would look long
+    // unused when it is released.
     if (obstacle == Obstacle::pinned) note_use(frame);
     const uint8_t present_queue = queue_for(resident);
     if (obstacle == Obstacle::none && present_queue <= queue) return frame;

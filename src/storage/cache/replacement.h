@@ -1,4 +1,4 @@
-// The cache's policy: which block goes next.
+// The cache's replacement policy: which block is evicted next.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -13,14 +13,15 @@
 
 namespace epocharray {
 
-/// Chooses which block to evict: the one with the worst HitDensity. A use only sets a mark on its
-/// frame. With each arrival a hand moves on by a few frames, so that it passes every frame once in
-/// a tick. It collects the frame's mark, and puts the frame in the queue for blocks of its worth.
-/// The victim is the first in the lowest queue, so no call takes time in proportion to the cache.
+/// Chooses the block with the lowest hit density as the victim. A use only sets a mark on its
+/// frame. With each arrival of a block, a clock hand moves on by a few frames, so that it passes
+/// every frame once per tick. The hand collects each frame's mark, and moves the frame to the queue
+/// for its hit density. The victim is the first frame in the lowest queue, so no call takes time in
+/// proportion to the size of the cache.
 ///
-/// Three kinds of block are evicted only as a last resort, for a while: those in use right now,
-/// those that peers may be sent for, and the *awaited* ones, which were prefetched and have not
-/// been used.
+/// Three kinds of block are protected for a while, and are evicted only as a last resort: blocks
+/// that were just used, blocks for which peers may be redirected here, and *awaited* blocks, which
+/// were prefetched and have not been used yet.
 ///
 /// Everything runs on the loop, except `note_use` and `note_reuse`.
 class Replacement {
@@ -34,7 +35,8 @@ class Replacement {
 
   explicit Replacement(size_t frames);
 
-  /// They write once a tick at most. `note_reuse` leaves an awaited block awaited.
+  /// These two write to a frame's mark about once per tick at most, so hits seldom share a cache
+  /// line. `note_reuse` leaves an awaited block awaited.
   void note_use(FrameIndex frame) {
     if (mark_of(frame) != Mark::used) [[unlikely]]
       set_mark(frame, Mark::used);
@@ -43,10 +45,10 @@ class Replacement {
     if (mark_of(frame) == Mark::none) set_mark(frame, Mark::used);
   }
 
-  /// Of a block that is about to be admitted: peers may be sent here for it.
+  /// Notes that peers may be redirected here for a block that is about to be admitted.
   void expect_reuse(BlockId block) { expected_.remember(block, {.last_use = now_}, now_); }
   void admit(FrameIndex frame, BlockId block, Arrival arrival);
-  /// Of an admitted block: it could only be had again over the network.
+  /// Notes that reloading this admitted block would cross the network.
   void note_remote(FrameIndex frame) { residents_[frame].is_remote = true; }
   void remove(FrameIndex frame, BlockId block);
   /// For a frame that was dirty, and no longer is.
@@ -58,7 +60,7 @@ class Replacement {
   /// Whether the block is awaited, or has been read again and is not yet long overdue.
   bool is_in_use(FrameIndex frame) const;
   size_t awaited() const { return awaited_.size(); }
-  /// Stops awaiting the blocks that have been used, or that nobody seems to want after all. Each
+  /// Stops awaiting the blocks that have been used, or that have stayed unused for too long. Each
   /// call looks at the next few hundred.
   void review_awaited();
 
@@ -66,7 +68,7 @@ class Replacement {
   /// Threads race on a mark, and may lose each other's updates. It is only a hint.
   enum class Mark : uint8_t { none, used, awaited };
 
-  /// Queues are numbered from the least worth up. Neighbours differ in worth by 7 to 12%.
+  /// Queues are numbered from the lowest hit density up. Adjacent queues differ by 7 to 12%.
   static constexpr size_t kQueues = 192;
   using Link = boost::intrusive::list_member_hook<>;
   struct Resident {
@@ -77,7 +79,7 @@ class Replacement {
     bool is_admitted = false;
     bool is_expected = false;
     bool is_remote = false;
-    bool is_busy = false;  ///< It has arrived or been used since the hand last passed it.
+    bool is_busy = false;  ///< It has arrived or been used since the clock hand last passed it.
 
     bool is_awaited() const { return awaited_link.is_linked(); }
   };
@@ -104,7 +106,8 @@ class Replacement {
 
   std::vector<std::atomic<Mark>> marks_;
 
-  // What follows changes with every miss, and is kept off the line above.
+  // The members below change with every miss, so they are kept off the cache line of `marks_`,
+  // which every hit reads.
   alignas(kCacheLineBytes) const size_t arrivals_per_tick_;
   size_t arrivals_in_tick_ = 0;
   Ticks now_ = 0;

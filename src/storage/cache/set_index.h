@@ -12,11 +12,13 @@
 
 namespace epocharray {
 
-/// Finds a block's frame in one cache line. The sets only index the frames: any block may use any
-/// frame, and one whose set is full goes to an overflow map, so a crowded set fails nothing.
+/// A set-associative index, which finds a block's frame by reading one cache line. The sets only
+/// index the frames: any block may use any frame. A block whose set is full goes to an overflow
+/// map, so an insertion never fails.
 ///
-/// A way holds part of the block's hash, not its id. So lookups take `holds_block(frame)`, which
-/// has the last word. Everything runs on the loop, except `find_in_set`.
+/// A way holds part of the block's hash, and not its id. So a lookup takes a predicate,
+/// `holds_block(frame)`, which confirms each match. Everything runs on the loop, except
+/// `find_in_set`.
 class SetIndex {
  public:
   static constexpr uint32_t kWays = 16;

@@ -55,7 +55,8 @@ void swap_halves(Vector& first, Vector& second) {
   second ^= difference;
 }
 
-/// Does that for the pairs of `vectors` that lie `distance` apart, and so on down to neighbours.
+/// Applies `swap_halves` to the pairs of `vectors` that lie `distance` apart. Then it halves both
+/// `bits` and `distance` and repeats, down to adjacent vectors.
 template <uint32_t bits, size_t distance, size_t count>
 void swap_all_halves(Vector (&vectors)[count]) {
 #pragma GCC unroll 8
@@ -136,7 +137,8 @@ double constant_share(const std::byte* block, size_t groups) {
 }
 
 uint32_t guess_columns(std::span<const std::byte> block, double least_saving) {
-  // A multiple of the right length does as well as that, give or take chance, and costs more.
+  // A multiple of the right row length scores as well as the right length, apart from chance, but
+  // costs more. So a longer row must win by this margin.
   constexpr double kMargin = 1.0 / 32;
   uint32_t columns = 0;
   double to_beat = least_saving;
@@ -150,8 +152,9 @@ uint32_t guess_columns(std::span<const std::byte> block, double least_saving) {
   return columns;
 }
 
-/// A column's base is the better of two. Its least word, leaving aside the top bit that may be a
-/// float's sign, suits one number. The bits that all its words have suit several small fields.
+/// A column's base is the better of two candidates. The first is its least word, ignoring the top
+/// bit, which may be a float's sign. That suits a column that holds one number. The second is the
+/// bits that all of its words have set. That suits a column of several small fields.
 void measure(const std::byte* block, size_t tiles, Columns& columns) {
   const size_t row_bytes = columns.count * kWordBytes;
   for (size_t column = 0; column < columns.count; column += kLanes) {
@@ -181,8 +184,9 @@ void measure(const std::byte* block, size_t tiles, Columns& columns) {
   }
 }
 
-/// Each vector is stored whole, and the next one overwrites the lanes that are not kept. None lies
-/// later than it would in a tile that keeps them all, so none goes beyond the tile's own room.
+/// Each vector is stored whole, and the next vector overwrites the lanes that are not kept. No
+/// vector starts later than it would if all lanes were kept, so no store goes beyond the size of an
+/// unpacked tile.
 void pack_tile(const std::byte* tile, const Columns& columns, const Plan& plan, std::byte* into) {
   const size_t row_bytes = plan.groups * kVectorBytes;
   for (size_t group = 0; group < plan.groups; ++group) {
@@ -211,7 +215,7 @@ void unpack_tile(const std::byte* packed, const Columns& columns, const Plan& pl
     const auto get_planes = [&](size_t bit, Vector& planes) {
       const Plan::Bit kept = plan.bits[group][bit];
       load(planes, packed + kept.offset);
-      reorder(planes, kOrders.back[kept.lanes]);  // The other lanes get what the mask removes.
+      reorder(planes, kOrders.back[kept.lanes]);  // The mask clears the other lanes' garbage.
     };
     const auto put_row = [&](size_t row, Vector& words) {
       words = (words & mask) + base;
@@ -229,7 +233,8 @@ void pack(const std::byte* block, size_t tiles, const Columns& columns, std::byt
   }
 }
 
-/// From the last tile to the first, since each moves towards the end.
+/// Goes from the last tile to the first, so that it can work in place: unpacking moves each tile
+/// towards the end of the block.
 void unpack(const std::byte* planes, size_t tiles, const Columns& columns, std::byte* block) {
   const Plan plan(columns);
   const size_t tile_bytes = columns.tile_bytes();

@@ -1,6 +1,7 @@
-// The loops of the codec. They take a block for a table of 32-bit words, whose columns, in an array
-// of records, are the records' fields. Of each word they keep only the bits that can differ from
-// its column's base. journal/compression.md has the measurements.
+// The inner loops of the codec. They treat a block as a table of 32-bit words. In an array of
+// records, the table's columns are the records' fields. A *base* is subtracted from each word of a
+// column, and only the bits that can then be set are kept. journal/compression.md has the
+// measurements.
 #pragma once
 
 #include <array>
@@ -24,21 +25,21 @@ struct Columns {
   std::array<uint32_t, kMaxColumns> masks{};
 
   size_t tile_bytes() const { return kTileRows * count * kWordBytes; }
-  /// What the planes that `masks` name take, for one tile.
+  /// The size of one packed tile, which has a plane for each bit that is set in `masks`.
   size_t packed_tile_bytes() const;
 };
 
 /// One set of the loops, compiled for some processors. All sets give the same results.
 struct Kernels {
-  /// Guesses the length of a row from the block's first few. 0 if none seems to save
-  /// `least_saving` of the bytes.
+  /// Guesses the number of columns from the block's first few rows. Returns 0 if no number seems to
+  /// save the fraction `least_saving` of the bytes.
   uint32_t (*guess_columns)(std::span<const std::byte> block, double least_saving);
   /// Fills in the bases and masks for `columns.count`.
   void (*measure)(const std::byte* block, size_t tiles, Columns& columns);
-  /// Writes the tiles' planes back to back. `into` has room for the whole tiles, and does
-  /// not overlap `block`. What lies in that room after the planes is overwritten with anything.
+  /// Writes the tiles' planes back to back. `into` must have room for the unpacked tiles, and must
+  /// not overlap `block`. The rest of that room, after the planes, may be overwritten.
   void (*pack)(const std::byte* block, size_t tiles, const Columns& columns, std::byte* into);
-  /// Undoes that. `planes` may be `block`. It may read up to 32 bytes beyond the last plane.
+  /// Undoes `pack`. `planes` may equal `block`. It may read up to 32 bytes beyond the last plane.
   void (*unpack)(const std::byte* planes, size_t tiles, const Columns& columns, std::byte* block);
 };
 

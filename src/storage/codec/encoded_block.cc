@@ -1,10 +1,10 @@
-// A compressed encoded block is, in this order:
+// A compressed block is, in this order:
 //   the planes of each whole tile
 //   the bytes after the last whole tile, as they are
 //   a base for each column and a mask for each column: a word each
 //   the trailer
-// The description comes last so that no part lies later in the encoded block than in the block,
-// which lets an encoded block be expanded in place.
+// The description comes last so that no section starts later in the compressed block than in the
+// original. That allows a block to be expanded in place.
 #include "storage/codec/encoded_block.h"
 
 #include <bit>
@@ -28,8 +28,7 @@ constexpr double kLeastSaving = 1.0 / 8;
 
 enum class CodecId : uint16_t { bit_planes = 1 };
 
-/// The end of a compressed encoded block. Any other codec must keep its id in the same last two
-/// bytes.
+/// The end of a compressed block. Any other codec must keep its id in the same last two bytes.
 struct Trailer {
   uint32_t block_checksum = 0;
   uint16_t columns = 0;
@@ -42,7 +41,7 @@ struct Description {
   uint32_t block_checksum = 0;
 };
 
-/// Where the parts of a compressed encoded block lie.
+/// Where the sections of a compressed block lie.
 struct Shape {
   Shape(const Columns& columns, size_t block_bytes)
       : tiles(block_bytes / columns.tile_bytes()),
@@ -68,7 +67,7 @@ void write_description(const Description& description, void* into) {
   std::memcpy(into, &trailer, sizeof trailer);
 }
 
-/// Empty unless the description accounts for every byte of a compressed encoded block.
+/// Empty unless `encoded` is a compressed block whose description accounts for every byte.
 std::optional<Description> read_description(std::span<const std::byte> encoded,
                                             size_t block_bytes) {
   Trailer trailer;
@@ -120,8 +119,8 @@ std::span<std::byte> scratch(size_t bytes) {
   return {memory.data(), bytes};
 }
 
-/// The length of the encoded block in `into`, or nothing if the block is to stay as it is. The
-/// block is overwritten only once its encoded form is known to be good.
+/// Returns the length of the compressed block in `into`, or nothing if the block is to stay
+/// uncompressed. In place, the block is overwritten only once the result is known to be good.
 std::optional<size_t> try_to_compress(std::span<const std::byte> block, std::span<std::byte> into) {
   const std::optional<Columns> columns = describe(block);
   if (!columns) return std::nullopt;

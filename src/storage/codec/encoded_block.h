@@ -1,14 +1,12 @@
-// A block's *encoded form* is the form in which it crosses the network and lies on the disks: the
-// block itself or, if it is shorter than that, the block compressed. A part of a block is sent
-// likewise, as if it were a block of its own length.
+// An *encoded block* is the form in which a block crosses the network and lies on the disks. If it
+// is as long as a block, it is the block itself. If it is shorter, it is the block compressed. A
+// part of a block is sent in the same way, as if it were a block of its own length.
 //
-// The checksums in messages and manifests are those of encoded blocks, so they can't show a fault
-// in the codec. A compressed encoded block therefore also holds the checksum of the block that it
-// was made from.
+// The checksums in messages and manifests cover encoded blocks, so they can't reveal a fault in the
+// codec. A compressed block therefore also holds the checksum of the original block.
 //
-// The same block always gives the same encoded block, on any processor. Healing and `verify` rely
-// on that, so a change to any of the codec's choices needs a new codec id. All of this is
-// thread-safe.
+// A block always has the same encoding, on any processor. Healing and `verify` rely on that, so a
+// change to any of the codec's choices needs a new codec id. All functions here are thread-safe.
 #pragma once
 
 #include <cstddef>
@@ -18,10 +16,9 @@
 
 namespace epocharray {
 
-/// Makes the encoded form of `block` at the start of `into`, which is one block long, and may be
-/// `block`. It expands the result once as a check. If that does not give the block back, the
-/// encoded block is the block itself, so a fault in the codec costs space but never data. Returns
-/// the encoded block's length.
+/// Encodes `block` at the start of `into`, and returns the encoded length. `into` is one block
+/// long, and may be `block`. The result is expanded once as a check. If that does not give the
+/// block back, the block is left uncompressed, so a fault in the codec costs space but never data.
 size_t compress(const std::byte* block, std::span<std::byte> into);
 inline Buffer compress(const std::byte* block, const Buffer& into) {
   return into.first(compress(block, into.span()));
@@ -31,11 +28,11 @@ inline Buffer compress(const std::byte* block, const Buffer& into) {
 /// them.
 bool is_encoded_block(std::span<const std::byte> bytes, size_t block_bytes);
 
-/// Turns the encoded block at the start of `block` into the block. Any bytes at all are safe. It
-/// returns false if they are no encoded block, or if the result is not the block that was
-/// compressed; `block` then holds nothing of use.
+/// Expands the encoded block at the start of `block`, in place. It is safe on any input. It returns
+/// false if the input is not an encoded block, or if the result is not the block that was
+/// compressed. `block` then holds nothing of use.
 [[nodiscard]] bool expand(std::span<std::byte> block, size_t encoded_bytes);
-/// The same for an encoded block that lies elsewhere, and stays as it is.
+/// Like the above, for an encoded block that lies elsewhere and is left unchanged.
 [[nodiscard]] bool expand(std::span<const std::byte> encoded, std::span<std::byte> block);
 
 }  // namespace epocharray

@@ -8,7 +8,7 @@ namespace epocharray {
 namespace {
 
 constexpr size_t kCacheDivisor = 4;
-/// After the program has needed the frames, they are left to it for this long.
+/// After the program has asked for the borrowed frames back, none are borrowed for this long.
 constexpr Duration kPause = std::chrono::milliseconds(100);
 /// The allocator may keep this much of what the tables have freed.
 constexpr size_t kUntrimmedBytes = 2 << 20;
@@ -20,10 +20,11 @@ HeapAllowance::HeapAllowance(Context& context, Cache& cache, size_t block_bytes,
     : context_(context),
       cache_(cache),
       most_frames_(std::min(cache.frames() / kCacheDivisor, most_bytes / block_bytes)) {
-  scope.spawn(repay_on_demand());
+  scope.spawn(return_frames_on_demand());
 }
 
-/// The tables are gone by now, and the cache is about to use its frames again.
+/// The tables are gone by now. Their heap is returned to the system, since the cache is about to
+/// use its frames again.
 HeapAllowance::~HeapAllowance() {
   if (bytes_ever_allowed_ > kUntrimmedBytes) malloc_trim(0);
 }
@@ -37,14 +38,14 @@ void HeapAllowance::raise(size_t& account, size_t bytes) {
     if (frame.size() >= static_cast<size_t>(getpagesize())) {
       madvise(frame.data(), frame.size(), MADV_DONTNEED);
     }
-    account += frame.size() / 4 * 3;  // The rest is for the holes that growing lists leave.
+    account += frame.size() / 4 * 3;  // A quarter is left for the heap's fragmentation.
     bytes_ever_allowed_ += frame.size();
     frames_.push_back(std::move(frame));
     context_.counters.add(Counter::frames_borrowed);
   }
 }
 
-Task<> HeapAllowance::repay_on_demand() {
+Task<> HeapAllowance::return_frames_on_demand() {
   for (;;) {
     co_await cache_.exhausted().wait();
     context_.counters.add(Counter::frames_recalled, frames_.size());

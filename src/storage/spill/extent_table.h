@@ -11,9 +11,10 @@
 
 namespace epocharray {
 
-/// It borrows frames and gives their pages back to the system, so that tables may use as much of
-/// the heap while the worker's memory stays within its bound. If the program needs the frames, all
-/// allowances end at once. It lives for one epoch, on the loop.
+/// Lets the ExtentTables use more of the heap. It borrows frames from the cache and returns their
+/// pages to the system, so that the tables can grow by about as much while the worker's memory
+/// stays within its bound. If the program needs the frames, all allowances end at once. It lives
+/// for one epoch, on the loop.
 class HeapAllowance {
  public:
   /// It borrows at most `most_bytes`, and at most a quarter of the cache.
@@ -23,13 +24,13 @@ class HeapAllowance {
   HeapAllowance& operator=(const HeapAllowance&) = delete;
   ~HeapAllowance();
 
-  /// How many more bytes one table may use. Only this class changes the number.
+  /// Opens an account for one table: the extra bytes that it may use. Only this class changes it.
   size_t& open_account() { return accounts_.emplace_back(0); }
-  /// Raises an account by `bytes`, or by as much as can be had.
+  /// Adds `bytes` to an account, or as much as can be borrowed.
   void raise(size_t& account, size_t bytes);
 
  private:
-  Task<> repay_on_demand();
+  Task<> return_frames_on_demand();
 
   Context& context_;
   Cache& cache_;
@@ -51,15 +52,19 @@ struct TableSpace {
   HeapAllowance& allowance;
 };
 
-/// Claims can't be refused for want of memory, and can't be forgotten before the sync. So when the
-/// *open* records outgrow their half of the memory, a sweep packs those that were used least
-/// lately. A record stays open, and at its address, while there is a Handle of it.
+/// A map from extents to records, which spills to the disk. Claims can't be refused for lack of
+/// memory, and can't be forgotten before the sync, so the table must hold any number of records.
 ///
-/// A table that has had to unpack records is too small for the way in which it is used. Before its
-/// next sweep it asks for twice that much more memory. One that is used in order never asks.
+/// A record is either *open*, as an object in memory, or *packed*, as bytes in PackedRecords. When
+/// the open records outgrow their half of the table's memory, a *sweep* packs those that were least
+/// recently used. A record stays open, and at its address, while a Handle of it exists.
 ///
-/// A Record has `size_t heap_bytes() const`, `std::string pack() const`, which is empty for a new
-/// one, and `static Record unpack(std::string_view)`.
+/// A table that has had to unpack records is too small for its access pattern. Before its next
+/// sweep, it asks the HeapAllowance for twice the memory that it has unpacked. A table whose
+/// extents are used in order never asks.
+///
+/// A Record has three functions: `size_t heap_bytes() const`, `std::string pack() const` and
+/// `static Record unpack(std::string_view)`. A new Record must pack to an empty string.
 template <class Record>
 class ExtentTable {
   struct Slot {
@@ -125,7 +130,7 @@ class ExtentTable {
     return Handle(*this, found->second);
   }
 
-  /// The first extent from this one on that has a record.
+  /// The first extent from `extent` on that has a record.
   Task<std::optional<ExtentId>> first_from(ExtentId extent) {
     while (is_busy_) co_await changed_.wait();
     const std::optional<PackedRecords::Record> packed = co_await search(extent);
@@ -135,7 +140,7 @@ class ExtentTable {
     co_return open->first;
   }
 
-  /// Null unless it is open. Valid until the caller's next wait.
+  /// Null unless the record is open. Valid until the caller's next wait.
   const Record* peek(ExtentId extent) const {
     const auto found = open_.find(extent);
     return found == open_.end() ? nullptr : &found->second.record;
@@ -145,8 +150,8 @@ class ExtentTable {
     return open_.contains(extent) || (was_swept_ && (is_busy_ || packed_.may_contain(extent)));
   }
 
-  /// Gives the disk space back, before the store prepares. From then on only open records can be
-  /// had: a late request for another waits until the commit cancels it.
+  /// Frees the table's disk space. Call it before the store prepares. From then on only open
+  /// records are available: a late request for any other record waits until the commit cancels it.
   Task<> close() {
     while (is_busy_) co_await changed_.wait();
     is_busy_ = true;
@@ -173,8 +178,8 @@ class ExtentTable {
     if (was_overfull && !is_overfull()) changed_.notify_all();
   }
 
-  /// Ends a use of `packed_`, but only a successful one. A table whose disk has failed it may have
-  /// lost records, and must give no more answers while the abort is under way.
+  /// Ends a successful use of `packed_`. After a disk error the table deliberately stays locked: it
+  /// may have lost records, and must give no more answers while the abort is under way.
   void unlock() {
     is_busy_ = false;
     changed_.notify_all();
@@ -200,14 +205,15 @@ class ExtentTable {
       was_swept_ = true;
       context_.counters.add(Counter::claim_sweeps);
       co_await packed_.update(pack_unused());
-      // A claim of terabytes may have nothing else to wait for, and must not hold up heartbeats.
+      // A claim of terabytes may never have to wait. Yield, so that heartbeats are not delayed.
       co_await sleep(context_.loop, std::chrono::microseconds(1));
       unlock();
     }
   }
 
-  /// Records that were last used then or earlier are to be packed. The one that crosses the limit
-  /// stays open, so that a single huge record is not packed after each of its uses.
+  /// Returns a cut-off: records whose last use is no later than this are to be packed. The record
+  /// that crosses the memory limit stays open, so that a single huge record is not packed after
+  /// each of its uses.
   uint64_t latest_use_to_pack() const {
     std::vector<std::pair<uint64_t, size_t>> uses;
     for (const auto& [extent, slot] : open_) uses.emplace_back(slot.last_use, slot.bytes);
@@ -230,7 +236,7 @@ class ExtentTable {
       open_bytes_ -= slot.bytes;
       return true;
     });
-    // Whatever had to stay, there is room now.
+    // Set the limit above what had to stay open, so that the table has room again in any case.
     limit_bytes_ = open_bytes_ - std::min(open_bytes_, kept_of_allowance()) + kept_bytes_;
     return records;
   }
@@ -239,9 +245,9 @@ class ExtentTable {
   HeapAllowance& allowance_;
   size_t& allowed_bytes_;
   std::map<ExtentId, Slot> open_;
-  PackedRecords packed_;     // Of a record that is open too, this has an older form.
+  PackedRecords packed_;     // May have an outdated copy of a record that is open.
   const size_t kept_bytes_;  // What a sweep leaves open.
-  size_t limit_bytes_;       // The next sweep begins beyond this and the allowance.
+  size_t limit_bytes_;       // A sweep begins above this plus the allowance.
   size_t open_bytes_ = 0;
   size_t unpacked_bytes_ = 0;  // Since the last sweep.
   uint64_t uses_ = 0;

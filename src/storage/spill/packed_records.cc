@@ -4,8 +4,8 @@
 
 #include "base/varint.h"
 
-// A record is the distance from the previous one's extent, a size, and that many bytes. A size of 0
-// stands for the previous one's bytes.
+// A record is stored as the distance from the previous record's extent, a size, and that many
+// bytes. A size of 0 means that the bytes equal those of the previous record.
 
 namespace epocharray {
 
@@ -91,7 +91,8 @@ Task<> PackedRecords::update(std::vector<Record> records) {
   for (std::span<const Record> rest = records; !rest.empty();) co_await rewrite_leaf(rest);
 }
 
-/// Takes those of `records` that belong in the same leaf as the first.
+/// Cuts off the front of `records` those that belong in the same leaf as the first, and merges them
+/// into that leaf.
 Task<> PackedRecords::rewrite_leaf(std::span<const Record>& records) {
   std::string old_bytes;
   ExtentId limit = records.back().extent;
@@ -109,7 +110,7 @@ Task<> PackedRecords::rewrite_leaf(std::span<const Record>& records) {
       std::ranges::upper_bound(records, limit, {}, &Record::extent) - records.begin());
   size_t most_bytes = old_bytes.size();
   for (const Record& record : records.first(count)) most_bytes += record.bytes.size();
-  // Even parts, or a full leaf would shed a tiny one whenever it grows.
+  // Split into leaves of even size. Otherwise a full leaf would shed a tiny leaf whenever it grows.
   const size_t parts = most_bytes / leaf_bytes_ + 1;
   Builder builder(std::min(leaf_bytes_, most_bytes / parts + leaf_bytes_ / 4));
   Reader old(std::move(old_bytes));

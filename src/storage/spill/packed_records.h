@@ -7,9 +7,9 @@
 
 namespace epocharray {
 
-/// The records lie back to back in *leaves* of about a block, and one that equals its predecessor
-/// takes two bytes. Leaves go to the disk once the memory is used up. It is changed only in bulk,
-/// and is quickest when it is read in ascending order. Calls that can wait must not overlap.
+/// The records lie back to back in *leaves* of about a block. A record that equals its predecessor
+/// takes two bytes. Leaves go to the disk once the memory is used up. The map is changed only in
+/// bulk, and is quickest to read in ascending order. Calls that can wait must not overlap.
 class PackedRecords {
  public:
   struct Record {
@@ -20,7 +20,7 @@ class PackedRecords {
   PackedRecords(SpillArea& spill, size_t memory_bytes, size_t leaf_bytes)
       : spill_(spill), memory_bytes_(memory_bytes), leaf_bytes_(leaf_bytes) {}
 
-  /// In ascending order. A record without bytes erases the one that is there.
+  /// `records` must be in ascending order. A record without bytes erases its extent's entry.
   Task<> update(std::vector<Record> records);
   /// The record of this extent, or else of the next that has one.
   Task<std::optional<Record>> lower_bound(ExtentId extent);

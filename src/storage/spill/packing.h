@@ -25,7 +25,7 @@ class Packer {
     bytes_.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
     return *this;
   }
-  /// Without the zeros at its end, so a record that has nothing else is empty.
+  /// Drops trailing zeros, so a record whose fields are all zero packs to an empty string.
   std::string finish() {
     bytes_.erase(bytes_.find_last_not_of('\0') + 1);
     return std::move(bytes_);
@@ -41,7 +41,7 @@ class Unpacker {
 
   uint32_t number() { return rest_.empty() ? 0 : static_cast<uint32_t>(take_varint(rest_)); }
   bool flag() { return number() != 0; }
-  /// `into` must be zeros, since those at the record's end were left out.
+  /// `into` must be zeroed, since `Packer::finish` has dropped the record's trailing zeros.
   void bytes(std::span<std::byte> into) {
     rest_.remove_prefix(rest_.copy(reinterpret_cast<char*>(into.data()), into.size()));
   }

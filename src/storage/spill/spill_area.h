@@ -1,4 +1,5 @@
-// Disk space for what an epoch must remember, and has no memory for: claims, and parts of blocks.
+// Temporary disk space for an epoch's state that does not fit in memory: claims, parts of blocks,
+// and accumulated updates.
 #pragma once
 
 #include "io/buffer_pool.h"
@@ -7,9 +8,10 @@
 
 namespace epocharray {
 
-/// It stages blocks of an array that does not exist, so the store forgets them when the epoch ends.
-/// Their numbers are reused, since the store remembers each until then. Reads throw StagedBlockLost
-/// if the disk has damaged the bytes. It lives for one epoch, on the loop.
+/// The data are staged in the Store as blocks of an array that does not exist, so the store drops
+/// them when the epoch ends. Block numbers are reused, since the store keeps an entry for each
+/// number until then. Reads throw StagedBlockLost if the disk has damaged the bytes. A SpillArea
+/// lives for one epoch, on the loop.
 class SpillArea {
  public:
   /// Where a string lies.
@@ -18,7 +20,7 @@ class SpillArea {
     size_t bytes = 0;
   };
 
-  /// It takes one of `buffers` for each string, and waits only for the disk while it has it.
+  /// `write` and `read` each take one of `buffers`, and wait only for the disk while they hold it.
   SpillArea(Context& context, Store& store, BufferPool& buffers)
       : context_(context), store_(store), buffers_(buffers) {}
 
@@ -27,7 +29,7 @@ class SpillArea {
   Task<> read_block(BlockId block, Buffer into);
   void free_block(BlockId block);
 
-  /// A string of any length, which is counted as claims.
+  /// A string of any length. Its blocks are counted as spilled claims.
   Task<Address> write(std::string bytes);
   Task<std::string> read(Address place);
   void free(const Address& place);

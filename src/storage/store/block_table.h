@@ -1,4 +1,5 @@
-// Which slot holds which block: twelve bytes of memory for each, and about fifty for an extent.
+// Which slot holds which block. That takes twelve bytes of memory for each block, and about fifty
+// for each extent.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -36,12 +37,12 @@ class PageRuns {
 
   /// None of these pages may be in the set.
   void insert(PageRun run);
-  /// All of these must be.
+  /// All of these pages must be in the set.
   void erase(PageRun run);
 
-  /// The shortest run that has so many pages; of equals, the lowest.
+  /// The shortest run with at least `pages` pages. Among equally long runs, the lowest.
   std::optional<PageRun> best_fit(uint32_t pages) const;
-  /// Of equals, the highest. It has no pages if the set is empty.
+  /// Among equally long runs, the highest. The result has no pages if the set is empty.
   PageRun longest() const;
 
  private:
@@ -50,13 +51,13 @@ class PageRuns {
 
   uint64_t pages_ = 0;
   absl::btree_map<uint32_t, uint32_t> pages_by_first_;
-  absl::btree_set<std::pair<uint32_t, uint32_t>> by_length_;  ///< Pages, and the first of them.
+  absl::btree_set<std::pair<uint32_t, uint32_t>> by_length_;  ///< Keyed by length, then first page.
 };
 
-/// The blocks file has no more: 16 TiB.
+/// The limit on the size of the blocks file: 16 TiB.
 constexpr uint32_t kMaxPages = UINT32_MAX;
 
-/// The place of one block's encoded form in the blocks file. It has its last page to itself.
+/// The place of one encoded block in the blocks file. No two slots share a page.
 struct Slot {
   uint32_t first_page = 0;
   uint32_t bytes = 0;
@@ -82,9 +83,9 @@ struct Location {
 class ExtentBlocks {
  public:
   BlockMask stored() const { return stored_; }
-  /// Only changes have these: the blocks that become zeros.
+  /// The blocks that become zeros. Empty unless this object holds an epoch's changes.
   BlockMask zeroed() const { return zeroed_; }
-  /// Of the stored blocks, in their order.
+  /// The locations of the stored blocks, in the order of their positions.
   std::span<const Location> locations() const { return locations_; }
 
   std::optional<Location> find(uint32_t position) const;
@@ -112,8 +113,8 @@ struct Changes {
   BlockTable staged;
 };
 
-/// Both a commit and the replay of its record come here. `unused` gets every slot, old or staged,
-/// that `held` does not name afterwards.
+/// Used both by a commit and by the replay of its record. `unused` is called for every slot, old or
+/// staged, that `held` does not name afterwards.
 void apply_changes(const Changes& changes, BlockTable& held, SlotVisitor unused);
 
 std::vector<ExtentId> extents_in(const BlockTable& table);

@@ -49,7 +49,7 @@ FolderGuard::FolderGuard(Loop& loop, WatchedDisk& disk, Quota& quota, SlotPool& 
       slots_(slots),
       manifest_(manifest),
       contents_(contents),
-      // Only a failed disk throws there, and that is kept for whoever comes next.
+      // Only DiskFailure is thrown here, and WatchedDisk throws it again to the next caller.
       watching_([](const std::exception_ptr&) {}) {}
 
 Task<> FolderGuard::resume(uint64_t label) {
@@ -67,7 +67,8 @@ Task<> FolderGuard::resume(uint64_t label) {
   is_suspect_ = error || !has_label(request.buffer.span().first<kLabelSlot.bytes>(), label);
   if (!is_suspect_) is_suspect_ = co_await has_block_in_a_hole();
   if (!is_suspect_) co_return;
-  // Mending fills the holes, and some file systems never report any. So the label has to go.
+  // Erase the label, so that the file is still suspect after a restart. The holes might not show it
+  // then: mending fills them, and some file systems never report any.
   co_await write_unrecorded_label();
   co_await disk_.sync(kBlocksFile);
 }
@@ -80,7 +81,8 @@ Task<> FolderGuard::reset() {
 
 void FolderGuard::clear_suspicion() { lacks_label_ |= std::exchange(is_suspect_, false); }
 
-/// No manifest names this label. It only serves to notice a change of file before the next one.
+/// Writes a label that no manifest names. It only lets the guard notice if the file is replaced
+/// before the next label is written.
 Task<> FolderGuard::write_unrecorded_label() {
   const LabelPage first{loop_.random() | 1};
   newest_page_ = 0;
@@ -101,7 +103,8 @@ Task<> FolderGuard::write_label_page(size_t page, LabelPage contents) {
   const DiskRequest request{Kind::write, kBlocksFile, page * kPageBytes, 0,
                             page_buffer(kPageBytes)};
   std::memcpy(request.buffer.data(), &contents, sizeof contents);
-  // The page has no space only if the file was truncated. A missing label makes it suspect again.
+  // The write can lack space only if the file was truncated. The missing label then makes the file
+  // suspect when it is next opened.
   const bool is_written = co_await disk_.take_space(request);
   pages_[page] = is_written ? std::optional(contents) : std::nullopt;
 }
@@ -139,20 +142,22 @@ Task<> FolderGuard::check_files() {
   const int64_t before = std::exchange(unexplained_bytes_, unexplained_bytes(files));
 
   if (manifest_has_changed_size) co_await check_manifest(true);
-  // A file that takes less space than we count has holes in its free slots, as after a restart.
-  // Filling those can make up exactly for a new hole.
+  // If the file takes less space than the Quota counts, it has holes in its free slots, as after a
+  // restart. Writes that fill those holes can make up exactly for a new hole, and so hide it.
   const bool may_have_filled_holes = before < 0 && disk_.changes_of_blocks_file() != changes_before;
   if ((unexplained_bytes_ == before && !may_have_filled_holes) || is_suspect_) co_return;
   const bool has_lost_block = co_await has_block_in_a_hole();
   if (has_lost_block) disk_.fail_for_damage(kBlocksFile, "was truncated, or has new holes");
 }
 
-/// This also changes for harmless reasons, as when the file system's own index of the file grows.
+/// The blocks file's allocated size, less what the Quota has counted. It also changes for harmless
+/// reasons, as when the file system's own index of the file grows.
 int64_t FolderGuard::unexplained_bytes(const std::vector<Disk::FileState>& files) const {
   return static_cast<int64_t>(files[raw(kBlocksFile)].allocated_bytes - quota_.slot_bytes);
 }
 
-/// A hole alone proves nothing, since some file systems and copying tools make holes of zeros.
+/// A hole alone proves nothing, since some file systems and copying tools turn runs of zeros into
+/// holes. So each block that touches a hole is read and verified.
 Task<bool> FolderGuard::has_block_in_a_hole() {
   const std::vector<Disk::Hole> holes = co_await disk_.find_holes(kBlocksFile);
   for (const BlockTable* table : {&contents_.held, &contents_.changes.staged}) {

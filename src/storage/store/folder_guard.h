@@ -23,24 +23,25 @@ bool has_label(std::span<const std::byte, kLabelSlot.bytes> start_of_file, uint6
 /// the store has to look. Reading every block back would cost too much, and the guard checks this:
 ///
 /// - Each file's name still leads to the open file, and the file is as long as we made it.
-/// - The blocks file has the right *label*. That is a random number, which is drawn anew for each
-///   manifest record that names new blocks, and is written to both. So an older or foreign blocks
-///   file has the wrong one. The last two labels alternate between the file's first two pages,
-///   because a crash can come between a label and its record. Each names the one before it, so
-///   writing our next label into the wrong file does not make that file right.
+/// - The blocks file has the right *label*. That is a random number, which is chosen anew for each
+///   manifest record that names new blocks, and is written to both the record and the blocks file.
+///   So an older or foreign blocks file has the wrong label. The file keeps the last two labels, in
+///   its first two pages, because a crash can come between writing a label and its record. Each
+///   label names the one before it, so writing the next label into the wrong file does not make
+///   that file pass.
 /// - The manifest still holds the records that were written since the last check.
 /// - No block lies in a hole. A file that was truncated and then extended again has holes, but
 ///   listing them is slow. That is done only if the file's allocated size is not what we expect,
 ///   or if our own writes may have filled holes that we did not know of.
 ///
-/// A blocks file that fails these checks when the store is opened is *suspect*. It does not get
-/// the manifest's label until every block has been checked, so it stays suspect across a restart.
+/// A blocks file that fails these checks when the store is opened is *suspect*. It is not given the
+/// manifest's label until every block has been checked, so it stays suspect across a restart.
 class FolderGuard {
  public:
   FolderGuard(Loop& loop, WatchedDisk& disk, Quota& quota, SlotPool& slots,
               ManifestWriter& manifest, const Contents& contents);
 
-  /// After the manifest has been read, and has named this label.
+  /// Call it after the manifest has been read. `label` is the label that the manifest names.
   Task<> resume(uint64_t label);
   /// For a blocks file that has just been emptied.
   Task<> reset();
@@ -52,14 +53,15 @@ class FolderGuard {
   uint64_t label() const { return label_; }
   /// Whether the next record needs a new label even if it names no blocks.
   bool lacks_label() const { return lacks_label_; }
-  /// Call it when all the blocks of the next record have been written. It does not sync the file: a
-  /// label that a power loss takes away only makes the file suspect.
+  /// Call it when all the blocks of the next record have been written. It does not sync the file:
+  /// if a power loss undoes the label, the file merely becomes suspect.
   Task<> write_new_label();
 
   /// Each of these fails the disk if it finds damage. The contents must not change during `check`.
   Task<> check();
   Task<> check_label();
-  /// Checks names and lengths once in each period, so that a long epoch need not end first.
+  /// Checks the files' names and lengths once per period, so that damage is found before a long
+  /// epoch ends.
   void start_watching(Duration period);
   void stop_watching() { watching_.clear(); }
 
@@ -87,11 +89,12 @@ class FolderGuard {
   bool is_suspect_ = false;
   bool lacks_label_ = false;
 
-  /// As of the last check: the manifest files' sizes, and how far the blocks file's allocated size
-  /// was from our own account of it.
+  /// As of the last check: the manifest files' sizes, and the difference between the blocks file's
+  /// allocated size and what the Quota has counted for it.
   std::array<Disk::FileState, kManifestFiles> manifest_states_{};
   int64_t unexplained_bytes_ = 0;
-  uint64_t changes_seen_ = 0;  // Of the blocks file, before the last check began.
+  // WatchedDisk::changes_of_blocks_file, at the start of the last check.
+  uint64_t changes_seen_ = 0;
   Scope watching_;
 };
 

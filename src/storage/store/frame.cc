@@ -13,7 +13,7 @@ namespace {
 
 constexpr uint64_t kMagic = 0x31727261'68637065;  // "epcharr1"
 
-/// Every later format must keep this, so that this code can tell it from damage.
+/// Every later format must keep this header, so that this code can tell a newer format from damage.
 struct Header {
   uint64_t magic;
   uint32_t checksum;  ///< Of all that follows it, to the end of the body.

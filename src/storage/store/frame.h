@@ -1,5 +1,6 @@
-// A manifest file is a run of frames. Each starts on a page of its own, so that writing one can't
-// tear another, and holds one record under one checksum, so that it counts wholly or not at all.
+// A manifest file is a sequence of frames. Each frame starts on a page of its own, so that writing
+// it can't tear another frame. It holds one record under one checksum, so the record counts wholly
+// or not at all. These frames are unrelated to the cache's frames.
 #pragma once
 
 #include <optional>
@@ -17,8 +18,9 @@ constexpr uint32_t kFormatVersion = 3;
 struct FrameLabel {
   uint32_t format_version = kFormatVersion;
   StoreId store{};
-  /// Drawn anew for each checkpoint. Files are overwritten in place, and this is what tells their
-  /// present frames from earlier ones, and from users' bytes that look like frames.
+  /// A random number, new for each checkpoint. Files are overwritten in place, so the salt is
+  /// needed to tell a file's current frames from earlier ones, and from users' bytes that look like
+  /// frames.
   uint64_t salt = 0;
   /// The commit that the store was at.
   Stamp stamp;
@@ -32,20 +34,20 @@ struct Frame {
   uint64_t end_offset = 0;  ///< Where the next frame starts.
 };
 
-/// Whole pages.
+/// The size of the record's frame, rounded up to whole pages.
 uint64_t frame_bytes(const record::Record& record);
 /// Aligned for the disk, and followed by `padding_bytes` of zeros.
 Buffer encode_frame(const FrameLabel& label, const record::Record& record,
                     uint64_t padding_bytes = 0);
 /// Empty unless an intact frame that was written for `offset` lies there.
 std::optional<Frame> decode_frame(std::string_view file, uint64_t offset);
-/// The same, given only the file's bytes from `offset` on.
+/// Like `decode_frame`, given only the file's bytes from `offset` on.
 std::optional<Frame> decode_frame_from(std::string_view bytes, uint64_t offset);
-/// How long a frame is by its first page, which nothing has verified yet.
+/// A frame's length according to its header, which has not been verified yet.
 uint64_t stated_frame_bytes(std::string_view first_page);
 
 void encode_extent(ExtentId extent, const ExtentBlocks& blocks, record::Extent& into);
-/// Adds the extents to `into`. False if one makes no sense or is there already.
+/// Adds the extents to `into`. Returns false if one of them is malformed or is there already.
 bool decode_extents(const google::protobuf::RepeatedPtrField<record::Extent>& extents,
                     BlockTable& into);
 

@@ -17,7 +17,8 @@ struct Replayed;
 }
 
 /// The manifest is read once, at construction. If the folder's worker is running and commits after
-/// that, blocks that it has replaced may read as corrupt. For one thread at a time.
+/// that, blocks that it has replaced may read as corrupt. Use an inspector from one thread at a
+/// time.
 class StoreInspector {
  public:
   /// Where a block's encoded form lies.
@@ -29,8 +30,9 @@ class StoreInspector {
   };
 
   /// A folder that is missing or empty has the id `none`. A worker that was killed may not have
-  /// recorded its last commit: if `ledger_commit` is the one that it prepared, that counts as
-  /// committed. Throws UsageError for an unknown format or files that can't be read.
+  /// recorded its last commit. So if `ledger_commit` is the commit that it had prepared, that
+  /// commit counts as made. Throws UsageError for an unknown format, or for files that can't be
+  /// read.
   explicit StoreInspector(const std::filesystem::path& folder,
                           std::optional<Stamp> ledger_commit = std::nullopt);
   ~StoreInspector();
@@ -51,7 +53,8 @@ class StoreInspector {
 
   /// Empty if the block is zeros, or its extent not held.
   std::optional<FileRange> place_of(BlockId block) const;
-  /// Reads and verifies a committed block of a held extent. Zeros are filled in too.
+  /// Reads and verifies a committed block of a held extent. Unlike Store::read, it fills `into` for
+  /// a block of zeros too.
   Store::Read read(BlockId block, std::span<std::byte> into);
 
  private:

@@ -3,11 +3,12 @@
 namespace epocharray::store {
 namespace {
 
-/// An outcome that can wait rides on the next prepare, so a job that syncs often pays for one
-/// fdatasync an epoch. An epoch that retires many slots should not have to wait for them.
+/// An outcome waits this long for the next prepare to record it, so a job that syncs often pays for
+/// only one fdatasync of the manifest per epoch. If an epoch has retired more than a few slots, its
+/// outcome is recorded at once, so that those slots can be reused.
 constexpr auto kOutcomeDelay = std::chrono::milliseconds(200);
 constexpr size_t kFewRetiredSlots = 16;
-/// Stands in for the label while a record's room is being found.
+/// A placeholder for the label, for measuring a record before its real label is known.
 constexpr uint64_t kLongestLabel = UINT64_MAX;
 
 record::Record seals_record(const BlockTable& extents) {
@@ -59,9 +60,9 @@ ManifestRecorder::ManifestRecorder(Loop& loop, WatchedDisk& disk, Quota& quota, 
 
 Task<> ManifestRecorder::install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit,
                                           std::string snapshot) {
-  adopting_ = std::make_shared<InstallJob>();
-  *adopting_ = {{}, id, block_bytes, commit, std::move(snapshot)};
-  co_await result_of(adopting_);
+  installing_ = std::make_shared<InstallJob>();
+  *installing_ = {{}, id, block_bytes, commit, std::move(snapshot)};
+  co_await result_of(installing_);
 }
 
 Task<> ManifestRecorder::seal(ExtentId extent, BlockTable& restored) {
@@ -161,9 +162,9 @@ Task<> ManifestRecorder::run() {
   is_running_ = true;
   try {
     while (true) {
-      if (adopting_) {
-        co_await finish(*adopting_, record_adoption(*adopting_));
-        adopting_.reset();
+      if (installing_) {
+        co_await finish(*installing_, record_install(*installing_));
+        installing_.reset();
       } else if (checkpoint_snapshot_) {
         co_await record_checkpoint();
       } else if (next_sealing_) {
@@ -181,7 +182,9 @@ Task<> ManifestRecorder::run() {
       }
     }
   } catch (const DiskFailure&) {
-    preparing_.reset();  // The disk keeps the failure for every caller. They may still roll back.
+    // WatchedDisk throws the failure to every caller. They may still roll back, which requires that
+    // no prepare is under way.
+    preparing_.reset();
   }
   is_running_ = false;
   recorded_.notify_all();
@@ -197,7 +200,7 @@ Task<> ManifestRecorder::finish(Job& job, Task<> work) {
   recorded_.notify_all();
 }
 
-Task<> ManifestRecorder::record_adoption(const InstallJob& job) {
+Task<> ManifestRecorder::record_install(const InstallJob& job) {
   co_await manifest_.erase();
   outcome_is_recorded();
   co_await slots_.quiet();
@@ -235,7 +238,8 @@ Task<> ManifestRecorder::record_seals(SealJob& job) {
   co_await make_room(frame_bytes(record), reserve, false);
   co_await sync_blocks();
   co_await append(record);
-  co_await guard_.check_label();  // Two more labels would hide a change of file.
+  // Check now: two more labels would overwrite both pages, and hide a replaced file.
+  co_await guard_.check_label();
   contents_.held.merge(job.extents);
 }
 
@@ -251,7 +255,8 @@ Task<> ManifestRecorder::record_prepare(PrepareJob& job) {
                      !has_blocks && contents_.changes.gained.empty());
   if (has_blocks || has_mended_blocks_ || guard_.lacks_label()) co_await sync_blocks();
   co_await append(record);
-  // Last of all, so that the commit rests on files that were in place when all was durable.
+  // This check comes last, so that it shows that the files were still in place after everything had
+  // become durable.
   co_await guard_.check();
   contents_.prepared = job.commit;
 }
@@ -287,8 +292,9 @@ Task<> ManifestRecorder::append(record::Record& record) {
   outcome_is_recorded();
 }
 
-/// Every record names the commit that the store is at, and so settles the prepare before it. No
-/// other prepare can have been settled since the record was begun, as only the recorder makes them.
+/// Every record names the commit that the store is at, and so gives the outcome of the prepare
+/// before it. No later prepare can have been committed or rolled back while the record was being
+/// written, because only the recorder's own task writes prepares.
 void ManifestRecorder::outcome_is_recorded() {
   outcome_ = Outcome::recorded;
   outcome_timer_.reset();

@@ -6,17 +6,17 @@
 
 namespace epocharray::store {
 
-/// Callers hand their records to one task of this object's own and wait for it, so a caller that is
-/// cancelled never leaves a record half written. When a record is durable, that task changes
-/// `contents` to match. The held blocks change only between its steps, which lets it write a
-/// checkpoint without copying them.
+/// A single task, which belongs to this object, writes all records. Callers hand their records to
+/// that task and wait for it, so a caller that is cancelled never leaves a record half written.
+/// When a record is durable, the task changes `contents` to match. The held blocks change only
+/// between the task's steps, so it can write a checkpoint without copying them.
 ///
 /// Each wait may throw DiskFailure, and OutOfDisk if the record found no room.
 class ManifestRecorder {
  public:
   ManifestRecorder(Loop& loop, WatchedDisk& disk, Quota& quota, SlotPool& slots, Contents& contents,
                    uint64_t min_log_bytes);
-  /// Goes on from what the files were found to hold.
+  /// Continues from the state that `replay` found in the files.
   void resume(const Replayed& found, std::span<const uint64_t> file_bytes,
               const ManifestBytes& files) {
     manifest_.resume(found, file_bytes);
@@ -27,13 +27,14 @@ class ManifestRecorder {
 
   /// The blocks file must be synced before another record names a block.
   void note_unsynced_blocks() { has_unsynced_blocks_ = true; }
-  /// It must be synced before the next prepare, even one that names no block.
+  /// The blocks file must be synced before the next prepare, even if that names no block.
   void note_mended_block() { has_unsynced_blocks_ = has_mended_blocks_ = true; }
 
   /// Empties all files, and writes a first checkpoint.
   Task<> install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot);
 
-  /// Moves the extent from `restored` to the held ones. If its seal is under way, joins that wait.
+  /// Moves the extent from `restored` to the held extents. If the extent is being sealed already,
+  /// this waits for that seal.
   Task<> seal(ExtentId extent, BlockTable& restored);
   std::vector<ExtentId> being_sealed() const;
 
@@ -41,10 +42,10 @@ class ManifestRecorder {
   Task<> prepare(Stamp commit, std::string delta);
   bool is_preparing() const { return preparing_ != nullptr; }
 
-  /// The prepared epoch was committed or rolled back. The slots that this retired are freed when
-  /// some record says so, which is usually the next prepare.
+  /// Call it when the prepared epoch has been committed or rolled back. The slots that this retired
+  /// are freed once a record gives that *outcome*. Usually that record is the next prepare.
   void record_outcome_soon();
-  /// Does not leave it to the next prepare, if the outcome has yet to be recorded.
+  /// Starts to record a pending outcome, instead of leaving it to the next prepare.
   void record_outcome_now();
   Task<> record_outcome_and_wait();
 
@@ -61,7 +62,7 @@ class ManifestRecorder {
   void wake_waiters() { recorded_.notify_all(); }
 
  private:
-  /// Shared with the callers, who may go away.
+  /// Shared with the callers, who may be cancelled before it is done.
   struct Job {
     bool done = false;
     std::exception_ptr refusal;
@@ -87,7 +88,7 @@ class ManifestRecorder {
   void wake();
   Task<> run();
   Task<> finish(Job& job, Task<> work);
-  Task<> record_adoption(const InstallJob& job);
+  Task<> record_install(const InstallJob& job);
   Task<> record_checkpoint();
   Task<> record_seals(SealJob& job);
   Task<> record_prepare(PrepareJob& job);
@@ -109,7 +110,7 @@ class ManifestRecorder {
   bool has_mended_blocks_ = false;
 
   // The work, in the order in which it is taken up.
-  std::shared_ptr<InstallJob> adopting_;
+  std::shared_ptr<InstallJob> installing_;
   std::optional<std::string> checkpoint_snapshot_;
   std::shared_ptr<SealJob> sealing_;
   std::shared_ptr<SealJob> next_sealing_;  ///< Gathers seals while the disk is busy.

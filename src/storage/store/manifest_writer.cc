@@ -11,8 +11,9 @@ using Kind = DiskRequest::Kind;
 constexpr int kPartExtents = 1024;
 constexpr size_t kPartSnapshotBytes = 256 << 10;
 
-/// The first write to allocated space changes the file system's own records, which makes the sync
-/// after it far dearer. So such a write is followed by zeros, and the next ones only overwrite.
+/// The first write to allocated space changes the file system's metadata, which makes the following
+/// sync much slower. So such a write is extended by this many zeros, and the next writes only
+/// overwrite them.
 constexpr uint64_t kZeroAheadBytes = 128 << 10;
 
 constexpr uint64_t kReadBackBytes = 256 << 10;
@@ -164,7 +165,8 @@ Task<> ManifestWriter::erase() {
   set_capacity(0);
 }
 
-/// Whatever lies past the damage must never be read again, even if the damage should go away.
+/// Truncates the files at the damage. Whatever lies past it must never be read again, even if the
+/// damage turns out to be transient.
 Task<> ManifestWriter::remove_damage() {
   if (!std::exchange(is_damaged_, false)) co_return;
   co_await cut(other_manifest(position_.file), 0);
@@ -253,8 +255,8 @@ Task<bool> ManifestWriter::reserve_up_to(uint64_t offset) {
   co_return co_await grow_to(offset);
 }
 
-/// Takes the room for the whole coming log now. The size is left alone while it is roughly right,
-/// so that a steady store keeps it.
+/// Allocates room for the whole of the coming log now. The files' size is left alone while it is
+/// roughly right, so that a store in a steady state does not resize them.
 Task<> ManifestWriter::fit_capacity(size_t held_extents) {
   const uint64_t wanted = round_up_to_page(position_.log_offset + log_allowance_bytes() +
                                            kNextEpochBytes + drop_reserve_bytes(held_extents));

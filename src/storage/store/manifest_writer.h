@@ -9,9 +9,10 @@
 
 namespace epocharray::store {
 
-/// Writes the two manifest files. One holds a checkpoint and the log after it; the next checkpoint
-/// overwrites the other. Both keep the same space allocated, so that on a full disk the log can
-/// still be replaced by a checkpoint. One task at a time may use it, and must run to its end.
+/// Writes the two manifest files. One file holds a checkpoint and the log after it. The next
+/// checkpoint overwrites the other file. Both files keep the same space allocated, so that the log
+/// can be replaced by a checkpoint even on a full disk. Only one task at a time may use this
+/// object, and that task must not be cancelled.
 class ManifestWriter {
  public:
   struct Checkpoint {
@@ -25,16 +26,17 @@ class ManifestWriter {
   };
 
   ManifestWriter(Loop& loop, WatchedDisk& disk, Quota& quota, uint64_t min_log_bytes);
-  /// Goes on from what the files were found to hold. Writes nothing yet.
+  /// Continues from the state that `replay` found in the files. Writes nothing yet.
   void resume(const Replayed& found, std::span<const uint64_t> file_bytes);
 
-  /// What an epoch that drops all of so many extents may need in the log, its caller's delta too.
+  /// The room in the log that an epoch needs to drop `held_extents` extents, including its delta.
+  /// It is kept in reserve, so that a full store can still drop arrays.
   static uint64_t drop_reserve_bytes(size_t held_extents);
 
   /// Whether so many bytes can be appended, if need be after growing the files.
   Task<bool> make_room(uint64_t bytes);
   uint64_t missing_bytes(uint64_t bytes) const;
-  /// Durably. `stamp` is the commit that the store is at.
+  /// Appends the record and syncs it. `stamp` is the commit that the store is at.
   Task<> append(Stamp stamp, const record::Record& record);
 
   /// Unlike the other tasks, this one may run beside them, and may be cancelled.
@@ -46,13 +48,14 @@ class ManifestWriter {
 
   /// The file in use.
   FileId file() const { return position_.file; }
-  /// Takes note of what that file held when it was opened.
+  /// Notes the checksums of what the file in use held when it was opened, for `reads_back`.
   void note_loaded(std::string_view bytes);
-  /// Whether the file still holds what was written to it: all of that, or only the last page that
-  /// the previous call saw and what has followed. Two calls may run side by side.
+  /// Whether the file still holds what was written to it. With `is_whole` it checks the whole file.
+  /// Otherwise it checks from the last page that the previous such call saw. Two calls may run
+  /// concurrently.
   Task<bool> reads_back(bool is_whole);
 
-  /// Durably makes the disk an empty one.
+  /// Durably empties both files, after which the store counts as empty.
   Task<> erase();
 
  private:

@@ -17,7 +17,8 @@ struct Quota {
 
   uint64_t used_bytes() const { return slot_bytes + manifest_bytes; }
 
-  /// The error for `more_bytes` that could not be had, from the quota or else the file system.
+  /// The error for a failed request of `more_bytes`. It says whether the quota or the file system
+  /// was the limit.
   OutOfDisk refusal(uint64_t more_bytes) const {
     const uint64_t need_bytes = used_bytes() + more_bytes;
     const bool is_quota = need_bytes > limit_bytes;

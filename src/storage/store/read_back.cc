@@ -42,7 +42,8 @@ Task<> ReadBack::test_disk() {
 Task<bool> ReadBack::page_comes_back() {
   const Slot slot = co_await slots_.take(kPageBytes);
   const Finally free_slot([&] { slots_.free(slot); });
-  // New bytes each time, or a disk that drops writes would pass on those of an earlier test.
+  // Write new bytes each time. Otherwise a disk that drops writes could pass with the bytes of an
+  // earlier test.
   const Buffer page = page_buffer(kPageBytes);
   const uint64_t nonce = loop_.random();
   std::memset(page.data(), 0, page.size());

@@ -5,8 +5,9 @@
 
 namespace epocharray::store {
 
-/// One unreadable block is healed from its other copy. But a disk that accepts writes and can't
-/// return them must not go on counting as a copy of anything, so it is failed.
+/// A single unreadable block is healed from its other copy. But a disk that accepts writes and
+/// can't read them back must not go on counting as a replica of anything, so this class declares it
+/// failed.
 class ReadBack {
  public:
   /// A test is tried a few times, with `pause` in between, so that a hiccup does not fail the disk.
@@ -14,13 +15,13 @@ class ReadBack {
 
   /// Writes a page to a free slot and reads it back. Does nothing if there is no room for it.
   Task<> test_disk();
-  /// The same in the background, unless a test is running.
+  /// Runs `test_disk` in the background, unless a test is running already.
   void start_test();
   void cancel_test() { background_.clear(); }
 
   /// Whether the disk returns the encoded block that was written to the slot.
   Task<bool> is_readable(Slot slot, uint32_t encoded_checksum);
-  /// Fails the disk unless it does so within a few tries.
+  /// Fails the disk unless `is_readable` succeeds within a few tries.
   Task<> require_readable(Slot slot, uint32_t encoded_checksum);
 
  private:

@@ -96,7 +96,7 @@ class FileReplay {
     return is_ours ? frame : std::nullopt;
   }
 
-  /// Changes nothing unless all of the record makes sense.
+  /// Applies the frame's record. Changes nothing unless the whole record is valid.
   bool take(const Frame& frame) {
     auto record = record_in(frame);
     const Stamp stamp = frame.label.stamp;

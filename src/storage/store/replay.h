@@ -1,4 +1,4 @@
-// Reads the manifest. It does no I/O, and takes any bytes at all.
+// Rebuilds a store's state from its manifest files. It does no I/O, and is safe on any input.
 #pragma once
 
 #include <array>
@@ -24,7 +24,7 @@ struct ManifestPosition {
 /// A store as its manifest describes it. No two of its blocks share a page.
 struct Replayed : Contents {
   Store::Metadata metadata;
-  /// Empty if a crash could have left the files like this.
+  /// Describes any corruption found. Empty if a mere crash could have left the files like this.
   std::string damage;
   ManifestPosition position;
   uint64_t blocks_label = 0;
@@ -35,7 +35,7 @@ using ManifestBytes = std::array<std::string_view, kManifestFiles>;
 /// Throws UsageError for an unknown format. `whose` names the files' owner in that message.
 Replayed replay(const ManifestBytes& files, std::string_view whose);
 
-/// What a commit does to a store that is `prepared`, and what a rollback does.
+/// Applies the prepared epoch to `store` if it was `committed`, and otherwise discards it.
 void resolve_prepared(Replayed& store, bool committed);
 
 }  // namespace epocharray::store

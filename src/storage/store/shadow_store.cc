@@ -20,12 +20,12 @@ namespace {
 
 using Kind = DiskRequest::Kind;
 
-/// The pause between two tries to read something back is this part of the hang timeout.
+/// The pause between two tries to read something back is the hang timeout divided by this.
 constexpr int kPausesPerHang = 100;
 
 Task<Buffer> read_durably(WatchedDisk& disk, FileId file, uint64_t bytes) {
-  // The last process may have died before its sync. What is acted on must outlast a power loss,
-  // even if it is only that the file is empty.
+  // The previous process may have died before it synced the file. Whatever this process reads and
+  // acts on must survive a power loss, even the fact that the file is empty. So sync first.
   co_await disk.sync(file);
   if (bytes == 0) co_return Buffer();
   const DiskRequest request{Kind::read, file, 0, 0, page_buffer(round_up_to_page(bytes))};
@@ -85,17 +85,18 @@ Task<> ShadowStore::load() {
   for_each_slot(contents_.changes.staged, mark_taken);
   co_await recorder_.guard().resume(found.blocks_label);
   if (watch_period_ > Duration::zero()) recorder_.guard().start_watching(watch_period_);
-  // The account can be over the quota, which may have been lowered, and the file's holes count as
-  // unused until they are released. A damaged store releases nothing, though: the slots that look
-  // unused there may be all that is left of some data.
+  // The counted space can exceed the quota: the quota may have been lowered, and the file's holes
+  // count as unused pages until they are released. But a damaged store releases nothing, because
+  // slots that look unused may hold the last copy of some data.
   if (quota_.used_bytes() > quota_.limit_bytes && damage_.empty()) {
     co_await slots_.release_unused(quota_.used_bytes() - quota_.limit_bytes);
   }
   if (damage_.empty()) co_await test_disk_if_unreadable();
 }
 
-/// Keeps a worker that was restarted for an unreadable disk from joining the job again. A disk that
-/// can read a block is not written to: it may be failing, and still have the only copy of some.
+/// Keeps a worker that was restarted because of an unreadable disk from joining the job again. The
+/// test writes to the disk, so it is skipped if a sample block can be read: the disk may be
+/// failing, and still hold the only copy of some blocks.
 Task<> ShadowStore::test_disk_if_unreadable() {
   std::optional<Location> sample = any_location(contents_.held);
   if (!sample) sample = any_location(contents_.changes.staged);
@@ -176,7 +177,8 @@ Task<Store::Read> ShadowStore::read_and_verify(BlockId block, Version version, B
 
 Task<> ShadowStore::write_encoded(Slot slot, Buffer encoded) {
   const DiskRequest request = request_for(Kind::write, slot, encoded);
-  // What the buffer held before, perhaps of an array that was dropped, is not to reach the disk.
+  // Zero the rest of the last page. The buffer's earlier contents, perhaps of an array that was
+  // dropped, must not reach the disk.
   std::ranges::fill(request.buffer.span().subspan(slot.bytes), std::byte{0});
   if (counters_ != nullptr) counters_->add(Counter::disk_bytes_written, request.buffer.size());
   auto unpin = slots_.pin(slot);
@@ -274,8 +276,9 @@ Task<> ShadowStore::prepare(Prepare prepare) {
   std::erase_if(prepare.gained, [&](ExtentId extent) {
     return holds(extent) || std::ranges::binary_search(prepare.dropped, extent);
   });
-  // The caller takes an extent whose seal is still under way for one that is not held, and so does
-  // not keep it up to date. It is good for this commit, but must not pass into the next.
+  // The caller regards an extent whose seal is still under way as not held, and so has not staged
+  // this epoch's changes to it. The extent is right for the current commit, but would be stale in
+  // the next, so it is dropped.
   for (const ExtentId extent : recorder_.being_sealed()) prepare.dropped.push_back(extent);
   sort_without_repeats(prepare.dropped);
   sort_without_repeats(prepare.gained);

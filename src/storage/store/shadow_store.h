@@ -1,4 +1,5 @@
-// The one implementation of Store. It is apart so that users of store.h need none of its headers.
+// The only implementation of Store. It has its own header, so that users of store.h don't depend on
+// the headers that it includes.
 #pragma once
 
 #include "storage/store/manifest_recorder.h"

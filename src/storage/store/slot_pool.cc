@@ -5,18 +5,20 @@
 namespace epocharray::store {
 namespace {
 
-/// Taking space stalls the file's other requests, so the steps lengthen while an epoch goes on
-/// growing. They start small again with each epoch, so that a steady store stays its size.
+/// Allocating space stalls the file's other requests, so the file grows in steps, which get longer
+/// as long as an epoch keeps growing it. The steps start small again with each epoch, so that a
+/// store in a steady state keeps its size.
 constexpr uint64_t kMinStepPages = (256 << 10) / kPageBytes;
 constexpr uint64_t kMaxStepPages = (64 << 20) / kPageBytes;
 constexpr uint64_t kStepDivisor = 8;
 
-/// Giving space back stalls them too, and nearly as long for a short run as for a long one. So
-/// short runs go back slowly while the file is in use. Most are taken again before their turn.
+/// Releasing space stalls other requests too, and nearly as long for a short run as for a long one.
+/// So while the file is in use, short runs are released with pauses in between. Most of them are
+/// reused before they would be released.
 constexpr uint64_t kLongRunPages = (1 << 20) / kPageBytes;
 constexpr auto kReleasePause = std::chrono::milliseconds(100);
 /// A program that drops a large array often goes on to write another. So a large release starts
-/// only after this long, and what is taken again by then is spared both steps.
+/// only after this delay. Space that is reused by then is neither released nor allocated again.
 constexpr uint64_t kLargeReleasePages = (32 << 20) / kPageBytes;
 constexpr auto kLargeReleaseDelay = std::chrono::seconds(5);
 
@@ -47,7 +49,8 @@ void SlotPool::reset(uint32_t block_bytes, uint64_t file_bytes) {
   pages_to_keep_.reset();
   end_page_ = 0;
   retired_pages_ = grown_this_epoch_ = quota_.slot_bytes = 0;
-  // Holes of an earlier process are not known. They pass for unused until a commit releases them.
+  // The holes that an earlier process made are not known. They count as unused pages until a commit
+  // releases them.
   const uint64_t file_pages = std::min<uint64_t>(file_bytes / kPageBytes, kMaxPages);
   count_as_unused({0, static_cast<uint32_t>(file_pages)});
 }
@@ -61,7 +64,8 @@ void SlotPool::count_as_unused(PageRun run) {
 }
 
 void SlotPool::mark_taken(Slot slot) {
-  // A file that was cut short has lost blocks, but their slots stay theirs to be healed in.
+  // A truncated file has lost blocks. Their slots stay reserved, so that they can be healed in
+  // place.
   if (slot.run().end() > end_page_) count_as_unused({end_page_, slot.run().end() - end_page_});
   unused_.erase(slot.run());
 }
@@ -79,15 +83,15 @@ Task<Slot> SlotPool::take(uint32_t bytes) {
       record_soon_();
     } else if (resizing_ || freed_but_pinned_pages_ > 0) {
       // Either may bring a run that is long enough.
-    } else if (pages_to_be_had() >= pages && refusals_ == refusals_before) {
+    } else if (obtainable_pages() >= pages && refusals_ == refusals_before) {
       background_.spawn(grow(pages));
     } else if (!unused_.empty() && can_release_ && !std::exchange(has_released_gaps, true)) {
       co_await release_unused(quota_.slot_bytes);
       refusals_before = refusals_;
       continue;
     } else {
-      // Counted as `pages_to_be_had` does, so that the error can tell whether the quota is to
-      // blame.
+      // Count as `obtainable_pages` does, so that the error can tell whether the quota is the
+      // limit.
       const uint64_t blocks = whole_blocks(allocated_pages() + pages) / block_pages_;
       throw quota_.refusal(blocks * quota_bytes_per_block() - quota_.slot_bytes);
     }
@@ -149,14 +153,14 @@ uint64_t SlotPool::quota_bytes_per_block() const {
   return block_pages_ * kPageBytes + kManifestBytesPerBlock;
 }
 
-uint64_t SlotPool::pages_to_be_had() const {
+uint64_t SlotPool::obtainable_pages() const {
   const uint64_t for_slots =
       quota_.limit_bytes - std::min(quota_.limit_bytes, quota_.manifest_bytes);
   const uint64_t most = for_slots / quota_bytes_per_block() * block_pages_;
   return std::min<uint64_t>(most - std::min(most, allocated_pages()), room_to_grow().pages);
 }
 
-/// Rounded up. While no block is compressed, that keeps the file free of gaps.
+/// Rounds up to a multiple of the block size. That avoids gaps while no block is compressed.
 uint64_t SlotPool::whole_blocks(uint64_t pages) const {
   return (pages + block_pages_ - 1) / block_pages_ * block_pages_;
 }
@@ -172,7 +176,7 @@ Task<> SlotPool::grow(uint32_t least_pages) {
   const uint64_t step = whole_blocks(std::clamp(
       std::max(grown_this_epoch_ / kStepDivisor, wanted_pages_), kMinStepPages, kMaxStepPages));
   PageRun run = room_to_grow();
-  run.pages = static_cast<uint32_t>(std::min<uint64_t>(step, pages_to_be_had()));
+  run.pages = static_cast<uint32_t>(std::min<uint64_t>(step, obtainable_pages()));
   for (; run.pages >= least_pages; run.pages /= 2) {
     // Counted in advance, so that the manifest can't take the same room meanwhile.
     quota_.slot_bytes += run.pages * kPageBytes;
@@ -214,8 +218,8 @@ Task<> SlotPool::release_unused(uint64_t bytes) {
 }
 
 Task<> SlotPool::finish_releasing() {
-  ++impatient_;
-  const Finally count_out([this] { --impatient_; });
+  ++release_waiters_;
+  const Finally count_out([this] { --release_waiters_; });
   start_releasing();
   while (resizing_) {
     disk_.throw_if_failed();
@@ -225,7 +229,7 @@ Task<> SlotPool::finish_releasing() {
 
 void SlotPool::start_releasing() {
   if (resizing_ || next_to_release().pages == 0) return;
-  if (impatient_ > 0 || loop_.now() >= release_from_) return background_.spawn(release());
+  if (release_waiters_ > 0 || loop_.now() >= release_from_) return background_.spawn(release());
   pause_ = loop_.after(release_from_ - loop_.now(), [this] { start_releasing(); });
 }
 
@@ -251,7 +255,7 @@ Task<> SlotPool::release() {
     quota_.slot_bytes -= run.pages * kPageBytes;
 
     const bool is_in_the_way = requests_ != requests_before || !pins_.empty();
-    if (is_in_the_way && run.pages < kLongRunPages && impatient_ == 0) {
+    if (is_in_the_way && run.pages < kLongRunPages && release_waiters_ == 0) {
       pause_ = loop_.after(kReleasePause, [this] { start_releasing(); });
       break;
     }

@@ -14,9 +14,9 @@
 
 namespace epocharray::store {
 
-/// Decides at each commit how many free pages keep their disk space. Space that recent epochs
-/// took again after it was freed will probably be taken once more, so it stays. Space that was
-/// freed for the first time, as by a drop, goes back at once.
+/// Decides at each commit how many unused pages keep their disk space. If recent epochs have reused
+/// freed space, the next epochs probably will too, so that much is kept. Space that is freed for
+/// the first time, as by dropping an array, is returned to the file system at once.
 class TrimPolicy {
  public:
   /// All in pages.
@@ -27,8 +27,8 @@ class TrimPolicy {
     uint64_t unused = 0;  ///< Afterwards.
   };
 
-  /// `slack` is a number of pages that is not worth the system calls.
-  uint64_t pages_to_release(const Commit& commit, uint64_t slack) {
+  /// An excess of up to `negligible_pages` is kept, since it is not worth the system calls.
+  uint64_t pages_to_release(const Commit& commit, uint64_t negligible_pages) {
     // What would be unused now, had the recent commits released nothing.
     uint64_t once_unused = unused_before_;
     for (const Sample& past : recent_) once_unused += past.released;
@@ -38,7 +38,7 @@ class TrimPolicy {
 
     const uint64_t up_to_peak = std::max(certain_peak(), commit.live) - commit.live;
     const uint64_t keep = std::min({typical(&Sample::reused), up_to_peak, commit.live});
-    const bool is_worth_it = commit.unused > keep + std::max(slack, commit.live / 256);
+    const bool is_worth_it = commit.unused > keep + std::max(negligible_pages, commit.live / 256);
     now.released = is_worth_it ? commit.unused - keep : 0;
     unused_before_ = commit.unused - now.released;
     return now.released;
@@ -51,9 +51,10 @@ class TrimPolicy {
     uint64_t peak = 0;  ///< What was in slots just before the commit.
   };
 
-  /// The figure's median over the recent epochs, each weighted by the space that it reused. So
-  /// small epochs between large ones don't count, and neither does an occasional peak: each worker
-  /// has its own at another time, and keeping them all would let the disks creep up together.
+  /// The median of `figure` over the recent epochs, each weighted by the space that it reused.
+  /// Small epochs between large ones therefore don't count, and neither does an occasional peak.
+  /// Each worker has its peak at a different time, so if each kept room for its own, the total
+  /// would creep up.
   uint64_t typical(uint64_t Sample::*figure) const {
     auto sorted = recent_;
     std::ranges::sort(sorted, {}, figure);
@@ -67,8 +68,9 @@ class TrimPolicy {
     return 0;
   }
 
-  /// The lowest of the peaks that are about the typical one. Workers share the data a little
-  /// differently in each epoch, so the sum of their typical peaks is more than any epoch needs.
+  /// The lowest of the recent peaks that are close to the typical peak, or above it. The data are
+  /// spread over the workers a little differently in each epoch, so the sum of the workers' typical
+  /// peaks is more than any epoch needs.
   uint64_t certain_peak() const {
     const uint64_t usual = typical(&Sample::peak);
     uint64_t lowest = usual;
@@ -83,50 +85,53 @@ class TrimPolicy {
   uint64_t unused_before_ = 0;
 };
 
-/// A page goes round: hole (no space on the disk), unused, part of a slot, and unused again. On its
-/// way back it may have to wait twice: *retired*, while the durable manifest still names it, and
-/// *pinned*, while the disk is reading or writing it. Nothing here costs time in proportion to the
-/// file.
+/// A page starts as a *hole*, which has no space on the disk. It becomes *unused* when space is
+/// allocated for it, then part of a slot, and then unused again. Before it is unused again it may
+/// have to wait in two states: *retired*, while the durable manifest still names it, and *pinned*,
+/// while the disk is reading or writing it. No operation here takes time in proportion to the size
+/// of the file.
 ///
-/// Slots differ in length, so unused pages can lie in gaps that no new encoded block fits. Those
-/// count as unused like any others, and are given back to the file system before a write is
-/// refused.
+/// Slots differ in length, so unused pages can lie in gaps that are too short for any new block.
+/// Those pages count as unused like any others, and are returned to the file system before a write
+/// is refused.
 class SlotPool {
  public:
-  /// `record_soon` is called when retired slots are wanted.
+  /// `record_soon` is called when the pool needs its retired slots, and should have the manifest
+  /// record the last outcome.
   SlotPool(Loop& loop, WatchedDisk& disk, Quota& quota, std::function<void()> record_soon);
 
-  /// Starts afresh, with every page of the file unused but those that are then marked as taken.
-  /// Needs `quiet`.
+  /// Starts afresh. Every page of the file is unused until `mark_taken` says otherwise. Wait for
+  /// `quiet` first.
   void reset(uint32_t block_bytes, uint64_t file_bytes);
   void mark_taken(Slot slot);
 
-  /// For an encoded block of so many bytes: the start of the shortest unused run that fits. Waits
-  /// for those that are on their way back before it takes more space.
+  /// Takes a slot for an encoded block of `bytes`, at the start of the shortest unused run that
+  /// fits. It waits for retired and pinned slots to become unused before it grows the file.
   Task<Slot> take(uint32_t bytes);
   /// For a slot that no durable record names.
   void free(Slot slot);
-  /// For a slot that one may name.
+  /// For a slot that a durable record may still name.
   void retire(Slot slot);
   size_t retired_count() const { return retired_.size(); }
   uint64_t retired_pages() const { return retired_pages_; }
-  /// The durable manifest no longer names any of them.
+  /// Call it once the durable manifest no longer names any retired slot.
   void free_retired();
 
   /// Keeps the slot from being reused until the result has been called.
   [[nodiscard]] std::function<void()> pin(Slot slot);
 
-  /// Those that have space on the disk and are in no slot, or in one that is on its way back.
+  /// The pages that have space on the disk and are unused, retired, or freed but still pinned.
   uint64_t unused_pages() const {
     return unused_.pages() + retired_pages_ + freed_but_pinned_pages_;
   }
-  /// Call it after the commit has retired its slots. Gives back the space that seems not needed.
+  /// Call it after the commit has retired its slots. Releases the space that the TrimPolicy does
+  /// not want to keep.
   void after_commit(uint64_t written_pages, uint64_t freed_pages);
-  /// At least so much, if there is that much; at once, and durably.
+  /// Releases at least `bytes` of unused space, or all of it if there is less, at once and durably.
   Task<> release_unused(uint64_t bytes);
-  /// Gives back at once what the last commit left to be given back.
+  /// Releases at once the space that the last commit chose to release, without the usual delays.
   Task<> finish_releasing();
-  /// Waits until no request of the pool's, or on a pinned slot, is under way.
+  /// Waits until the file is not being resized and no slot is pinned.
   Task<> quiet();
   void wake_waiters() { changed_.notify_all(); }
 
@@ -143,7 +148,7 @@ class SlotPool {
   Task<> grow(uint32_t least_pages);
   PageRun room_to_grow() const;
   uint64_t quota_bytes_per_block() const;
-  uint64_t pages_to_be_had() const;
+  uint64_t obtainable_pages() const;
   void count_as_unused(PageRun run);
 
   void start_releasing();
@@ -167,8 +172,8 @@ class SlotPool {
   uint64_t wanted_pages_ = 0;  ///< By the calls of `take` that are waiting.
   uint64_t grown_this_epoch_ = 0;
   uint64_t refusals_ = 0;
-  std::optional<uint64_t> pages_to_keep_;  ///< In all. Set while some are to be given back.
-  uint64_t impatient_ = 0;                 ///< Tasks that are waiting for that.
+  std::optional<uint64_t> pages_to_keep_;  ///< The total to keep allocated. Set during a release.
+  uint64_t release_waiters_ = 0;           ///< Calls of `finish_releasing` under way.
   uint64_t requests_ = 0;                  ///< Counts reads and writes of slots.
   Time release_from_{};
   std::unique_ptr<Pending> pause_;

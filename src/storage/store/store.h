@@ -33,10 +33,10 @@ class StagedBlockLost : public std::runtime_error {
 /// a snapshot, and a delta for each later commit. Writes of the running epoch are *staged* beside
 /// all that, and `prepare`, then `commit` or `rollback`, end the epoch.
 ///
-/// Any task here may be cancelled at any wait. Any may throw DiskFailure, and those that take up
-/// space may throw OutOfDisk. Block buffers are aligned and exactly one block long. Blocks are
-/// kept as the encoded blocks (storage/codec/encoded_block.h) that are given, each at the start of
-/// such a buffer.
+/// Any task here may be cancelled at any wait. Any task may throw DiskFailure, and those that take
+/// up space may throw OutOfDisk. Block buffers must be aligned, and exactly one block long. The
+/// store keeps encoded blocks (storage/codec/encoded_block.h) exactly as they are given to it. Each
+/// must lie at the start of a block buffer.
 class Store {
  public:
   struct Options {
@@ -44,10 +44,12 @@ class Store {
     uint64_t quota_bytes = 0;
     /// A disk on which one operation stays the oldest under way for this long has failed.
     Duration hang_timeout{};
-    /// The manifest's log may grow to this, or to its checkpoint's size, before it wants a new one.
+    /// The store wants a new checkpoint once the manifest's log has reached this size, or the size
+    /// of the last checkpoint if that is larger.
     uint64_t log_bytes = 256 << 10;
-    /// Called once if the disk fails. No task may be there to throw it: the requests of cancelled
-    /// ones can hang with all the buffers that new ones are waiting for.
+    /// Called once if the disk fails. An exception alone would not do, because there may be no task
+    /// to throw it in: the hung requests of cancelled tasks can hold all the buffers that new tasks
+    /// are waiting for.
     std::function<void(const DiskFailure&)> on_failure = nullptr;
     /// If given, the bytes of encoded blocks that are read and written are counted here.
     Counters* counters = nullptr;
@@ -77,7 +79,7 @@ class Store {
   /// if need be. After that, call `clear_suspicion`.
   virtual bool is_suspect() const = 0;
   virtual void clear_suspicion() = 0;
-  /// What `open` found. Once only.
+  /// The metadata that `open` found. Call it only once.
   virtual Metadata take_metadata() = 0;
 
   /// Forgets everything, and durably becomes a store at `commit` that holds no extent.
@@ -92,8 +94,7 @@ class Store {
   virtual uint64_t stored_bytes(ExtentId extent) const = 0;
   /// The first committed block from `block` on that takes up space.
   virtual std::optional<BlockId> next_stored(BlockId block) const = 0;
-  /// Where a committed block's encoded form lies in the file of blocks. It has no bytes if it is
-  /// zeros.
+  /// Where a committed block lies in the blocks file. `encoded_bytes` is 0 if the block is zeros.
   struct FileRange {
     uint64_t offset = 0;
     uint32_t encoded_bytes = 0;
@@ -104,7 +105,7 @@ class Store {
   virtual std::vector<ExtentId> prepared_extents() const = 0;
   virtual bool is_staged(BlockId block) const = 0;
   virtual uint64_t allocated_bytes() const = 0;
-  /// The part of that which is kept for blocks to come.
+  /// The part of `allocated_bytes` that is kept for future blocks.
   virtual uint64_t unused_bytes() const = 0;
 
   enum class Version { committed, staged };
@@ -114,29 +115,30 @@ class Store {
     uint32_t checksum = 0;          ///< Of the encoded block.
     uint32_t encoded_bytes = 0;
   };
-  /// The block's extent must be held, or the block staged, according to `version`. The block is
-  /// the one at the time of the call, whatever is staged or committed meanwhile. A block that the
-  /// disk can't read is corrupt. The store then tests the disk in the background, and the disk
-  /// fails if it can't read back what is newly written to it either.
+  /// For Version::committed the block's extent must be held, and for Version::staged the block must
+  /// be staged. The read returns the block as it was at the time of the call, whatever is staged or
+  /// committed meanwhile. A block that the disk can't read counts as corrupt. The store then tests
+  /// the disk in the background, and declares it failed if it can't read back a new write either.
   virtual Task<Read> read(BlockId block, Version version, Buffer into) = 0;
-  /// Likewise, but leaves the encoded block as it is, at the start of `into`.
+  /// Like `read`, but does not expand the block. The encoded block lies at the start of `into`.
   virtual Task<Read> read_encoded(BlockId block, Version version, Buffer into) = 0;
 
   /// Stages a block's new bytes, in any extent. Calls for one block must not overlap.
   virtual Task<> stage(BlockId block, Buffer encoded, uint32_t checksum) = 0;
   virtual void stage_zeros(BlockId block) = 0;
 
-  /// Rebuilding an extent that is not held: restore its stored blocks, then seal it. Once the seal
-  /// is durable the extent is held. Seals survive a rollback; restored blocks without one don't,
-  /// nor a commit or an OutOfDisk from `seal`. From `prepare` to the epoch's end, `seal` does
-  /// nothing.
+  /// To rebuild an extent that is not held, `restore` each of its stored blocks, and then `seal`
+  /// it. Once the seal is durable, the extent is held, and stays so through a rollback. Restored
+  /// blocks without a seal are lost in a rollback, in a commit, and if `seal` throws OutOfDisk.
+  /// From `prepare` to the epoch's end, `seal` does nothing.
   virtual Task<> restore(BlockId block, Buffer encoded, uint32_t checksum) = 0;
   virtual Task<> seal(ExtentId extent) = 0;
-  /// Replaces a corrupt committed block by a good copy, which is expanded. Does nothing unless that
-  /// is still the committed block. The disk fails if it can't read the good copy back.
+  /// Replaces a corrupt committed block by a good copy, which is given uncompressed. Does nothing
+  /// unless that copy is still the committed version. The disk is declared failed if it can't read
+  /// the good copy back.
   virtual Task<> heal(BlockId block, Buffer bytes) = 0;
-  /// The same for an encoded block, and says whether it was written. It is durable with the next
-  /// `prepare`.
+  /// Like `heal`, for an encoded block, but without a sync or a read back: the block becomes
+  /// durable with the next `prepare`. Returns whether it was written.
   virtual Task<bool> mend(BlockId block, Buffer encoded) = 0;
 
   struct Prepare {
@@ -148,18 +150,19 @@ class Store {
     std::vector<ExtentId> dropped;
     std::string delta;
   };
-  /// Makes the staged blocks and the prepare record durable, and then fails the disk if someone has
-  /// removed, replaced or truncated one of its files. All calls of `stage` must have
-  /// returned. There is always room for an epoch that only drops things. An extent whose seal is
-  /// still under way counts as not held.
+  /// Makes the staged blocks and the prepare record durable. It then checks the store's files, and
+  /// declares the disk failed if one was removed, replaced or truncated. All calls of `stage` must
+  /// have returned. There is always room for an epoch that only drops things. An extent whose seal
+  /// is still under way counts as not held.
   virtual Task<> prepare(Prepare prepare) = 0;
   /// Waits for what cancelled tasks left under way, so that `prepared()` and `held()` are final.
   virtual Task<> quiesce() = 0;
-  /// Puts the prepared epoch in force at once. Its old slots are freed when that is recorded and
-  /// no read of them is under way; a `stage` that needs them waits rather than fail or grow a file.
+  /// Commits the prepared epoch at once. The slots of the old versions are freed once the manifest
+  /// has recorded the commit and no read of them is under way. A `stage` that needs those slots
+  /// waits for them, rather than fail or grow the file.
   virtual void commit() = 0;
-  /// Returns once the manifest durably says that the store is at `committed()`. Without this call
-  /// the next prepare says so, or a record of its own a moment later.
+  /// Returns once the manifest durably records that the store is at `committed()`. Without this
+  /// call, the next prepare records that, or else a separate record a moment later.
   virtual Task<> record_commit() = 0;
   /// Forgets what is staged or prepared. Call `quiesce` first.
   virtual void rollback() = 0;

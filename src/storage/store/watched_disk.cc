@@ -7,10 +7,10 @@
 namespace epocharray::store {
 namespace {
 
-/// A hang is this many looks in a row, each made on time, that found the same oldest request.
-/// Measuring the time that has passed instead would blame the disk for a process that was paused.
-/// Younger requests prove nothing: a frozen file system still serves reads.
-constexpr int kLooksPerTimeout = 8;
+/// The disk has hung if this many checks in a row, each made on time, found the same oldest
+/// request. Measuring the elapsed time instead would blame the disk when the process was paused.
+/// The progress of younger requests proves nothing: a frozen file system still serves reads.
+constexpr int kChecksPerTimeout = 8;
 
 std::string describe(const DiskRequest& request, std::error_code error) {
   constexpr std::array kVerbs = {"read", "write", "sync", "extend", "free space in", "truncate"};
@@ -142,7 +142,7 @@ std::pair<std::shared_ptr<WatchedDisk::Operation>, WatchedDisk::Callback> Watche
             if (changes_blocks_file) ++changes_of_blocks_file_;
             (*place)->result = error;
             (*place)->finished.notify_all();
-            if (place == under_way_.begin()) idle_looks_ = 0;
+            if (place == under_way_.begin()) idle_checks_ = 0;
             under_way_.erase(place);
             if (ended) ended();
           }};
@@ -156,16 +156,16 @@ Task<std::error_code> WatchedDisk::result_of(std::shared_ptr<Operation> operatio
 
 void WatchedDisk::watch() {
   if (hang_timeout_ == Duration::zero()) return;
-  const Duration period = hang_timeout_ / kLooksPerTimeout;
+  const Duration period = hang_timeout_ / kChecksPerTimeout;
   const Time too_late = loop_.now() + 2 * period;
-  watchdog_ = loop_.after(period, [this, too_late] { look_for_progress(too_late); });
+  watchdog_ = loop_.after(period, [this, too_late] { check_progress(too_late); });
 }
 
-void WatchedDisk::look_for_progress(Time too_late) {
+void WatchedDisk::check_progress(Time too_late) {
   if (under_way_.empty()) return watchdog_.reset();
   // Whatever kept this timer waiting may have kept the disk's answers waiting too.
-  idle_looks_ = loop_.now() > too_late ? 0 : idle_looks_ + 1;
-  if (idle_looks_ <= kLooksPerTimeout) return watch();
+  idle_checks_ = loop_.now() > too_late ? 0 : idle_checks_ + 1;
+  if (idle_checks_ <= kChecksPerTimeout) return watch();
   fail(fmt::format("no request has ended for {:.1f} s, apart from any that overtook the oldest",
                    std::chrono::duration<double>(hang_timeout_).count()));
 }

@@ -10,8 +10,9 @@
 
 namespace epocharray::store {
 
-/// The disk as tasks see it. Once it has failed or hung, every wait here throws DiskFailure, and
-/// nothing more is sent to it: after a failed fsync, a later one that succeeds proves nothing.
+/// Wraps a Disk for coroutines, and detects hangs. Once the disk has failed or hung, every wait
+/// here throws DiskFailure, and nothing more is sent to it: after a failed fsync, a later fsync
+/// that succeeds proves nothing.
 class WatchedDisk {
  public:
   /// A `hang_timeout` of zero waits for ever.
@@ -44,7 +45,8 @@ class WatchedDisk {
 
   void fail(std::string_view what);
   void throw_if_failed() const;
-  /// For waking tasks that wait for the disk at second hand.
+  /// `action` is called once if the disk fails. It can wake tasks that depend on the disk without
+  /// waiting here.
   void on_failure(std::function<void(const std::string& why)> action) {
     on_failure_ = std::move(action);
   }
@@ -57,14 +59,14 @@ class WatchedDisk {
   };
   using Callback = std::function<void(std::error_code)>;
 
-  /// The operation, and the callback that ends it. That may outlive this object.
+  /// Returns a new operation, and the callback that ends it. The callback may outlive this object.
   std::pair<std::shared_ptr<Operation>, Callback> begin(std::function<void()> ended,
                                                         bool changes_blocks_file = false);
   /// Wraps a request's callback, so that `lengths_` follows what the request does to its file.
   Callback track_length(const DiskRequest& request, Callback done);
   Task<std::error_code> result_of(std::shared_ptr<Operation> operation);
   void watch();
-  void look_for_progress(Time too_late);
+  void check_progress(Time too_late);
 
   Loop& loop_;
   Disk& disk_;
@@ -72,13 +74,13 @@ class WatchedDisk {
   Duration hang_timeout_;
   std::list<std::shared_ptr<Operation>> under_way_;
   std::shared_ptr<void> alive_ = std::make_shared<char>();
-  /// The least that each file's length can be. The number of truncations tells an `examine` that
-  /// one of our own has overlapped it.
+  /// A lower bound on each file's length. `examine` compares `truncations_` before and after, to
+  /// learn whether one of this store's own truncations overlapped it.
   std::array<uint64_t, kFileNames.size()> lengths_{};
   uint64_t truncations_ = 0;
   uint64_t changes_of_blocks_file_ = 0;
   std::unique_ptr<Pending> watchdog_;
-  int idle_looks_ = 0;
+  int idle_checks_ = 0;
   std::string failure_;
   std::function<void(const std::string&)> on_failure_;
 };

@@ -44,7 +44,7 @@ TEST_F(StridesTest, AStreamGoesOnAcrossThePaddingOfBlocks) {
   EXPECT_EQ(claim(130, 30), expected);
 }
 
-TEST_F(StridesTest, StreamsMayTakeTurns) {
+TEST_F(StridesTest, StreamsMayBeInterleaved) {
   for (uint64_t step = 0; step < 5; ++step) {
     EXPECT_EQ(claim(20 * step, 10).empty(), step < 2);
     EXPECT_EQ(claim(50 * kExtentBytes + 30 * step, 10).empty(), step < 2);

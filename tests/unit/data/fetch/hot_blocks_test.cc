@@ -31,18 +31,18 @@ class HotBlocksTest : public testing::Test {
   Time now_{};
 };
 
-TEST_F(HotBlocksTest, NobodySendsACrowdMoreThanAFewCopies) {
+TEST_F(HotBlocksTest, NobodySendsMoreThanAFewCopiesHoweverManyAsk) {
   for (const auto& [sender, copies] : ask_in_turn(1000, 100ms)) {
     EXPECT_LE(copies, HotBlocks::kFanOut);
   }
 }
 
-TEST_F(HotBlocksTest, ACrowdThatKeepsEvictingTheBlockServesItself) {
+TEST_F(HotBlocksTest, RequestersThatKeepEvictingTheBlockServeEachOther) {
   ask_in_turn(1000, 3s);
   for (int round = 0; round < 20; ++round) EXPECT_EQ(ask_in_turn(1000, 3s)[WorkerId::none], 0);
 }
 
-TEST_F(HotBlocksTest, ACrowdThatAsksAgainAtOnceCostsTheReplicaOneCopy) {
+TEST_F(HotBlocksTest, RequestersThatAskAgainAtOnceCostTheReplicaOneCopy) {
   ask_in_turn(1000, 100ms);
   EXPECT_EQ(ask_in_turn(1000, 100ms)[WorkerId::none], 1);
 }

@@ -62,7 +62,7 @@ Stamp stamp_of(uint64_t epoch) { return {Generation{1}, Epoch{epoch}}; }
   _exit(0);
 }
 
-class SteppedOwner : public testing::Test {
+class SteppedWriter : public testing::Test {
  protected:
   void SetUp() override {
     std::array<int, 2> ends{};
@@ -106,7 +106,7 @@ class SteppedOwner : public testing::Test {
 };
 
 // The reader is paused too: it finishes each lookup at that instruction, and at every later one.
-TEST_F(SteppedOwner, NoCopyPassesForValidUnlessItIsRight) {
+TEST_F(SteppedWriter, NoCopyPassesForValidUnlessItIsRight) {
   ASSERT_EQ(checksum(Contents(0, 0).bytes()), checksum(Contents(1, 2).bytes()));
   std::map<std::pair<uint64_t, uint64_t>, DirectoryReader::Frame> found;
   std::map<DirectoryReader::Copy, int> results;
@@ -131,7 +131,7 @@ TEST_F(SteppedOwner, NoCopyPassesForValidUnlessItIsRight) {
   EXPECT_GT(results[DirectoryReader::Copy::changed], 0);
 }
 
-TEST_F(SteppedOwner, AKilledOwnerLeavesADirectoryThatGivesNothing) {
+TEST_F(SteppedWriter, AKilledWriterLeavesADirectoryThatGivesNothing) {
   std::optional<DirectoryReader::Frame> frame;
   while (!frame || frame->address == 0) {
     ASSERT_TRUE(step());

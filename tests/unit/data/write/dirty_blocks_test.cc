@@ -74,7 +74,7 @@ TEST_F(DirtyBlocksTest, TheProgramWaitsForFinishedBlocksBeforeTheyFillTheCache) 
   EXPECT_FALSE(dirty_blocks.is_overfull());
 }
 
-TEST_F(DirtyBlocksTest, PartsLingerUntilTheirFramesAreNeeded) {
+TEST_F(DirtyBlocksTest, PartsAreDeferredUntilTheirFramesAreNeeded) {
   for (const uint64_t block : {0U, kExtentBlocks, 1U, 2U}) write(block, {0, kBlockBytes / 2});
   EXPECT_EQ(flush(), Blocks());
   EXPECT_TRUE(dirty_blocks.relieve());

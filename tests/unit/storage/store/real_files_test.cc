@@ -98,7 +98,9 @@ TEST_P(RealFiles, KeepTheLastCommitThroughCrashes) {
 }
 
 TEST_P(RealFiles, InspectorFindsACorruptBlock) { expect_inspector_finds_corruption(false); }
-TEST_P(RealFiles, InspectorFindsACorruptEncodedBlock) { expect_inspector_finds_corruption(true); }
+TEST_P(RealFiles, InspectorFindsACorruptCompressedBlock) {
+  expect_inspector_finds_corruption(true);
+}
 
 INSTANTIATE_TEST_SUITE_P(Modes, RealFiles, all_disk_modes(), testing::PrintToStringParamName());
 

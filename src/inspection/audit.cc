@@ -45,12 +45,13 @@ class Comparison {
     commit.metadata.map().for_each([this](ExtentId extent, Placement placement) {
       if (commit_.ledger.copies() == 1 || spans_two_machines(placement)) return;
       ++on_one_machine_;
-      complain(describe(raw(block_at(extent, 0)), kExtentBlocks) + " is on one machine only");
+      add_problem(describe(raw(block_at(extent, 0)), kExtentBlocks) + " is on one machine only");
     });
   }
 
   Findings findings() const {
-    // A block has two replicas, so one that two disks lack has no copy left.
+    // A block has two replicas, so a block that was counted as unsound twice has no sound copy
+    // left.
     const uint64_t lost =
         commit_.ledger.copies() == 1 ? unsound_copies_ : unsound_copies_ - size_of(unsound_blocks_);
     return {{"ok", problems_.empty()},
@@ -74,12 +75,12 @@ class Comparison {
     corrupt_ += size_of(audit.corrupt_blocks);
     missing_ += missing;
     if (missing > 0) {
-      complain(fmt::format("the disk of {} lacks {} extents{}{}", who, missing,
-                           audit.trouble.empty() ? "" : ": ", audit.trouble));
+      add_problem(fmt::format("the disk of {} lacks {} extents{}{}", who, missing,
+                              audit.trouble.empty() ? "" : ": ", audit.trouble));
     }
     for (RunReader runs(audit.corrupt_blocks); runs.peek(); runs.skip_to(runs.peek()->end)) {
       const Run run = *runs.peek();
-      complain(describe(run.begin, run.end - run.begin) + " is corrupt at " + who);
+      add_problem(describe(run.begin, run.end - run.begin) + " is corrupt at " + who);
     }
     const std::string unsound = merge_runs(audit.corrupt_blocks, blocks_of(audit.missing_extents));
     unsound_copies_ += size_of(unsound);
@@ -95,8 +96,8 @@ class Comparison {
       if (!audit.missing_extents.empty() || !backup.missing_extents.empty()) continue;
       if (backup.digests.at(packed) == digest) continue;
       ++disagreeing_;
-      complain(fmt::format("{} and {} hold different bytes for some block",
-                           roster_.describe(audit.worker), roster_.describe(backup.worker)));
+      add_problem(fmt::format("{} and {} hold different bytes for some block",
+                              roster_.describe(audit.worker), roster_.describe(backup.worker)));
     }
   }
 
@@ -110,7 +111,7 @@ class Comparison {
                            BlockId{first_block}, BlockId{first_block + count});
   }
 
-  void complain(std::string problem) {
+  void add_problem(std::string problem) {
     if (problems_.size() < kMaxProblemsNamed) problems_.push_back(std::move(problem));
   }
 

@@ -18,15 +18,15 @@ using Findings = nlohmann::ordered_json;
 /// `audits` must include that of every worker that holds an extent.
 Findings findings_of(const LastCommit& commit, const std::vector<DiskAudit>& audits);
 
-/// The same for people.
+/// The findings as text for people.
 std::string format_findings(const Findings& findings);
 
 /// Audits the store in a launcher's --dir on one host, which it leaves untouched. Throws UsageError
 /// if a job is running there.
 Findings audit_folder(const std::filesystem::path& store_folder);
 
-/// For one worker of a job, in which each checks its own disk and all get the same findings. With
-/// `repair`, a corrupt copy is first replaced from the other one.
+/// The audit as a job's program: each worker checks its own disk, and all get the same findings.
+/// With `repair`, a corrupt copy is first replaced from the other replica.
 Findings audit_as_worker(const Settings& worker, bool repair);
 
 }  // namespace epocharray

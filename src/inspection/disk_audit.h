@@ -13,7 +13,7 @@ namespace epocharray {
 /// What was found on one disk. It is small enough to send, however large the disk.
 struct DiskAudit {
   WorkerId worker{};
-  std::string trouble;  ///< Why the disk as a whole does not count, if it doesn't.
+  std::string trouble;  ///< Why the whole disk is unusable. Empty if it is current.
   uint64_t blocks_read = 0;
   std::string corrupt_blocks;   ///< A run list.
   std::string missing_extents;  ///< A run list.

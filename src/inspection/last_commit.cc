@@ -89,7 +89,8 @@ LastCommit last_commit_in(const fs::path& store_folder) {
         return {ledger, std::move(*metadata)};
       }
     }
-    // Only a running job's next commit is a reason to look again.
+    // A running job may have committed while we read the disks. So try again, but only if the
+    // ledger has changed since the last try.
     if (std::exchange(tried, reading.version) == reading.version) {
       throw DataUnavailable(fmt::format("no disk in {} has the store's last commit (epoch {})",
                                         store_folder.string(), ledger.commit_epoch()));

@@ -16,8 +16,9 @@ struct LastCommit {
   Metadata metadata;
 };
 
-/// Of the store in a launcher's --dir on one host. A job may be running on it. Throws UsageError
-/// if there is no such store, and DataUnavailable if none of its disks is at the last commit.
+/// The last commit of the store in a launcher's --dir on one host. A job may be running on it.
+/// Throws UsageError if there is no such store, and DataUnavailable if none of its disks is at the
+/// last commit.
 LastCommit last_commit_in(const std::filesystem::path& store_folder);
 
 /// For a worker of a running job, from its own disk. Throws EpochAborted if the job has moved on.
@@ -26,7 +27,7 @@ LastCommit last_commit_seen_by(const Settings& worker);
 /// Nothing unless the disk is at the ledger's last commit.
 std::optional<Metadata> metadata_of(const StoreInspector& disk, const wire::LedgerRecord& ledger);
 
-/// Why what is on this disk does not count; empty if it is at the ledger's last commit.
+/// Why this disk can't be used, or empty if it is at the ledger's last commit.
 std::string why_not_current(const StoreInspector& disk, const wire::LedgerRecord& ledger);
 
 }  // namespace epocharray

@@ -32,7 +32,8 @@ Json list_array(const wire::Array& array, const Metadata& metadata) {
           {"bytes_in_written_extents", records_in_use * array.record_bytes()}};
 }
 
-/// Takes each saved tree, as trees/files/saved_tree.h makes them, out of the arrays and attributes.
+/// Returns a list of the saved trees (see trees/files/saved_tree.h), and removes the arrays and
+/// attributes that they consist of.
 Json take_trees(Json& arrays, Json& attributes) {
   Json trees = Json::array();
   for (const Json& array : Json(arrays)) {

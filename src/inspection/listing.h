@@ -10,7 +10,7 @@ namespace epocharray {
 
 nlohmann::ordered_json list_store(const LastCommit& commit);
 
-/// The same for people.
+/// The listing as text for people.
 std::string format_listing(const nlohmann::ordered_json& listing);
 
 /// As one line. Names and attributes are any bytes, so those that are not UTF-8 are replaced.

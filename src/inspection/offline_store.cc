@@ -13,7 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// They lie in the folder itself, or in that of their machine or host within it.
+/// Workers' folders lie either in `folder` itself, or in a machine's or host's folder within it.
 std::set<fs::path> worker_folders_in(const fs::path& folder, int depth = 2) {
   std::set<fs::path> found;
   std::error_code unreadable;

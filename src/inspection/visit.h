@@ -1,4 +1,5 @@
-// For a command that runs as a job's program, to look after a store without ending its last run.
+// For commands such as `verify` that run as a job's program, and must leave the store's last run
+// resumable.
 #pragma once
 
 #include <functional>

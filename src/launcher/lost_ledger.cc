@@ -64,8 +64,8 @@ bool has_record(const fs::path& ledger_folder) {
   }
 }
 
-/// The old folder leaves in one step, so an interruption leaves the old ledger, none or the new
-/// one.
+/// The old folder is renamed away in one step, so an interruption leaves the old ledger, no ledger
+/// or the new one.
 void replace_ledger_folder(const fs::path& folder, const std::string& record) {
   const fs::path discarded = folder.string() + ".old";
   fs::remove_all(discarded);

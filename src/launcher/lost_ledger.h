@@ -12,7 +12,7 @@ namespace epocharray {
 /// Tells the operator to run this launcher's own command line with --rebuild-ledger.
 std::string rebuild_advice(const JobOptions& options);
 
-/// The same with --new, for hosts that are all empty but for some that don't answer.
+/// The same with --new, for when every host that answers is empty, but some hosts don't answer.
 std::string new_store_advice(const JobOptions& options);
 
 /// The command that moves a host's folder out of the way, with all that it holds.
@@ -32,8 +32,8 @@ ReopenPlan plan_rebuild(std::span<const DiskSummary> disks, const Settings& sett
 bool has_written_files(const std::filesystem::path& data_folder);
 
 /// For a store on one host, before its workers start. With `options.rebuild_ledger` it replaces the
-/// ledger's folder. Without, it throws UsageError if the workers have data and the ledger is empty,
-/// because a worker with an empty disk would otherwise begin a new store there.
+/// ledger's folder. Otherwise it throws UsageError if the workers have data and the ledger is
+/// empty, because a worker with an empty disk would otherwise begin a new store there.
 void prepare_local_ledger(const JobOptions& options, const std::vector<Settings>& workers);
 
 }  // namespace epocharray

@@ -95,8 +95,10 @@ pid_t spawn(Process::Plan& plan, const std::vector<Pipe>& outputs, const Pipe& l
   return pid;
 }
 
-/// The kernel signals a pipe's owner when its last writer goes. With the child's group as the owner
-/// and SIGKILL as the signal, that reaches grandchildren too, which PR_SET_PDEATHSIG does not.
+/// Makes the child's group die with the launcher, which holds the only write end of `lifeline`. The
+/// kernel signals a pipe's owner when the last writer closes it. Here the owner is the child's
+/// process group and the signal is SIGKILL, so grandchildren are killed too, which PR_SET_PDEATHSIG
+/// would not do.
 void arm(const Pipe& lifeline, pid_t group) {
   const int end = lifeline.read.get();
   EA_CHECK(fcntl(end, F_SETOWN, -group) == 0 && fcntl(end, F_SETSIG, SIGKILL) == 0 &&

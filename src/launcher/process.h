@@ -39,7 +39,7 @@ class Process {
     /// Its working folder. If empty, the launcher's.
     std::string folder;
   };
-  /// What a worker costs its launcher.
+  /// How many of the launcher's file descriptors a worker takes.
   static constexpr int kDescriptorsEach = 5;
 
   /// Throws UsageError if the program can't be run.

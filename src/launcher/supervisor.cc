@@ -94,7 +94,7 @@ Task<> Supervisor::keep_running(Worker& worker) {
     worker.pid = 0;
     worker.exits.push_back(exit);
     monitor_.note_exit(worker.index);
-    if (!judge(worker, exit)) break;
+    if (!handle_exit(worker, exit)) break;
     const int doublings = std::min(int(worker.exits.size()) - 1, kMaxRestartDoublings);
     co_await sleep(loop_, kRestartDelay * (1 << doublings));
     if (!restarting_) break;
@@ -105,7 +105,7 @@ Task<> Supervisor::keep_checking_folder() {
   while (!failure_) {
     co_await sleep(loop_, kFolderCheckPeriod);
     try {
-      // What a program does with its store after it has left the job is its own affair.
+      // A program may do what it likes with its store after it has left the job.
       if (!job_left_) check_folder_();
     } catch (const std::exception& error) {
       fail({loop_.now(), 1, error.what()});
@@ -157,7 +157,7 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
   }
 }
 
-bool Supervisor::judge(Worker& worker, const Exit& exit) {
+bool Supervisor::handle_exit(Worker& worker, const Exit& exit) {
   if (exit.ok()) {
     any_succeeded_ = true;
     restarting_ = false;
@@ -166,8 +166,9 @@ bool Supervisor::judge(Worker& worker, const Exit& exit) {
   const bool gave_a_cause = !worker.reported_failure.empty();
   if (worker.dismissed && !(failure_ && gave_a_cause)) return false;
 
-  // An uncaught exception is reported, and then ends in SIGABRT. And what a program does after
-  // leaving the job is never redone, so a crash there is a failure too.
+  // Death by a signal usually means a restart, with two exceptions. A worker that reported a cause
+  // has failed by itself: an uncaught exception is reported, and then ends in SIGABRT. And a crash
+  // after leaving the job is a failure, since that part of the program can't be run again.
   const bool crashed_for_good = gave_a_cause || (worker.left && exit.signal != SIGKILL);
   const bool own_failure = exit.signal != 0 ? crashed_for_good : exit.code != kExitRestartMe;
   const bool straggler = job_left_ && !worker.left;
@@ -203,11 +204,13 @@ Supervisor::Failure Supervisor::failure_of(const Worker& worker, const Exit& exi
 
 void Supervisor::fail(Failure failure) {
   if (!failure_) timers_.spawn(stop_all_after(kTimeToNotice));
-  // The first to fail need not be the first to exit.
+  // The job's cause should be that of the first worker to fail, which need not be the first to
+  // exit. So failures are ordered by the time of their reports, with kUnreadException last.
   const auto precedence = [](const Failure& of) {
     return std::pair(of.cause.ends_with(kUnreadException), of.at);
   };
-  // Nor need it be the first to report: the others hear of it before its program has unwound.
+  // The first worker to fail need not be the first to report either, since the others hear of the
+  // failure before its stack has unwound. So a report that quotes another one never comes first.
   const auto quotes = [](const Failure& echo, const Failure& original) {
     return !original.reporter.empty() && !original.cause.ends_with(kUnreadException) &&
            echo.reported.starts_with(fmt::format("JobFailed: worker {} failed", original.reporter));
@@ -217,7 +220,8 @@ void Supervisor::fail(Failure failure) {
     const std::optional<Failure> later = std::exchange(failure_, failure);
     if (later) failure = *later;
   }
-  // A worker that only heard of the failure repeats its cause, perhaps sooner, and exits with 1.
+  // A worker that only heard of the failure repeats its cause, perhaps sooner, and exits with 1. If
+  // two workers give the same cause, prefer the exit code that is not 1.
   const bool is_same = !failure.reported.empty() && failure.reported == failure_->reported;
   if (is_same && failure_->exit_code == 1) failure_->exit_code = failure.exit_code;
 }
@@ -248,7 +252,7 @@ void Supervisor::dismiss(Worker& worker, int signal) {
 Task<> Supervisor::stop_all_after(Duration delay) {
   if (delay > 0s) co_await sleep(loop_, delay);
   for (Worker& worker : workers_) {
-    // One that has reported a failure is ending, and its exit handlers may still be running.
+    // A worker that has reported a failure is ending, and its exit handlers may still be running.
     if (signalled_ || worker.reported_failure.empty()) dismiss(worker, SIGTERM);
   }
   co_await sleep(loop_, kTimeToStop);

@@ -1,4 +1,4 @@
-// Runs one host's workers to the end of their job, and judges how it went.
+// Runs one host's workers to the end of their job, and decides whether the job succeeded.
 #pragma once
 
 #include <deque>
@@ -25,7 +25,8 @@ struct Outcome {
   std::vector<WorkerStatus> workers;
 };
 
-/// - A worker that is killed, or asks for it, is restarted a few times, and then done without.
+/// - A worker that is killed, or exits with kExitRestartMe, is restarted a few times. After that
+///   the job goes on without it.
 /// - A worker that fails by itself fails the job. The rest get a moment to notice, and are stopped.
 /// - Once a worker has left the job, those that don't follow soon are stragglers, and are stopped.
 ///
@@ -52,9 +53,10 @@ class Supervisor {
   void abandon(const std::string& machine);
   std::vector<WorkerStatus> status() const;
   const monitoring::Monitor& monitor() const { return monitor_; }
-  /// Whether the job is known to be over, well or badly, on other hosts too.
+  /// Whether the whole job is known to have ended, on other hosts too, in success or failure.
   bool job_is_over() const { return job_left_ || failure_; }
-  /// When the last worker here came to the last barrier: no host can have finished much before.
+  /// When the last worker of this host reached the last barrier. No host can have finished the job
+  /// much earlier.
   std::optional<Time> last_seen_running() const { return last_seen_running_; }
 
  private:
@@ -65,7 +67,7 @@ class Supervisor {
     std::string reported_failure;
     Time reported_at;
     bool left = false;
-    /// Its end is the launcher's doing, and so says nothing about the job.
+    /// The launcher has stopped this worker, so its exit says nothing about the job.
     bool dismissed = false;
   };
   struct Failure {
@@ -81,7 +83,7 @@ class Supervisor {
   Task<> keep_checking_folder();
   void on_report(Worker& worker, std::string_view line);
   /// Decides what an exit means. True if the worker should be started again.
-  bool judge(Worker& worker, const Exit& exit);
+  bool handle_exit(Worker& worker, const Exit& exit);
   Failure failure_of(const Worker& worker, const Exit& exit) const;
   void fail(Failure failure);
   void dismiss(Worker& worker, int signal);
@@ -101,7 +103,7 @@ class Supervisor {
   bool any_succeeded_ = false;
   bool signalled_ = false;
   std::optional<Failure> failure_;
-  /// The cause, should no worker make it to the end.
+  /// The first worker that was lost. It becomes the job's cause of failure if no worker finishes.
   std::optional<Failure> first_loss_;
   std::string result_;
   Scope timers_;

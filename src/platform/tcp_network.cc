@@ -15,7 +15,8 @@ namespace epocharray {
 namespace {
 
 /// A connection costs the kernel about 4 KB at each end, and on loopback a thousand workers may
-/// share the kernel. Between hosts it costs two round trips to make, so it pays to keep one to all.
+/// share the kernel. Between hosts it costs two round trips to make, so it pays to keep one to
+/// every peer.
 constexpr size_t kLoopbackConnections = 192;
 constexpr size_t kConnectionsBetweenHosts = 2048;
 /// OpenSSL keeps 14 KB for each end.
@@ -24,8 +25,8 @@ constexpr size_t kTlsConnections = 512;
 constexpr size_t kMaxUnauthenticated = 1024;
 constexpr size_t kMaxChallenged = 4096;
 
-/// Three traffic classes in, and the control traffic class out, which never waits for another
-/// connection to close.
+/// An incoming connection for each of the three traffic classes, and an outgoing one for control,
+/// which never waits for another connection to close.
 constexpr size_t kDescriptorsPerPeer = 4;
 /// For the store, the ledger and the user's program.
 constexpr size_t kOtherDescriptors = 64;

@@ -1,15 +1,15 @@
-// The real form of the network seam. Its parts are in tcp/, and each uses those below it:
+// Implements `Network`. Its parts are in tcp/, and each uses those below it:
 //
 //     calling                                  serving
-//     Client    keeps few connections          Server    keeps all that peers have made
+//     Client    bounds its connections         Server    keeps all that peers have made
 //     Outgoing  matches replies to calls       Incoming  hands requests to the worker
-//     Dialer    connects                       Acceptor  admits, and keeps strangers few
+//     Dialer    connects                       Acceptor  authenticates new connections
 //
 //     Connection  moves frames both ways, with SendQueue and FrameReader
 //     Handshake   proves that both ends hold the secret
 //     Socket      makes the system calls, through a TlsSession if there is one
 //
-// Small reads go as datagrams where they can, which is the business of udp/.
+// Small reads go as datagrams where they can, through udp/.
 #pragma once
 
 #include "io/network.h"
@@ -30,7 +30,7 @@ struct TcpOptions {
   uint32_t workers = 1;
   /// Idle outgoing connections are closed above this number. 0 picks one.
   size_t max_connections = 0;
-  /// How long a new connection may stay without saying who it is.
+  /// How long a new connection may stay without sending its greeting.
   Duration max_silence = std::chrono::seconds(10);
   /// How long a reply may wait for others on its connection. Empty picks that by the round trip.
   std::optional<Duration> reply_hold;

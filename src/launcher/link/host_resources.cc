@@ -28,7 +28,8 @@ void tighten(std::optional<T>& limit, T value) {
   limit = std::min(limit.value_or(value), value);
 }
 
-/// No limit is "max" in version 2, which is no number, and -1 or a huge number in version 1.
+/// An absent limit is "max" in cgroups version 2, which fails to parse as a number. In version 1 it
+/// is -1 or a huge number.
 void read_limits(const fs::path& cgroup, CgroupLimits& limits) {
   double quota_us = 0, period_us = 0;
   const bool has_quota = std::ifstream(cgroup / "cpu.max") >> quota_us >> period_us ||
@@ -43,8 +44,8 @@ void read_limits(const fs::path& cgroup, CgroupLimits& limits) {
 
 }  // namespace
 
-// Each line is "ID:CONTROLLERS:PATH". A container may see only the end of that path, as the top of
-// the hierarchy; going through all ancestors finds that too.
+// Each line is "ID:CONTROLLERS:PATH". In a container, that cgroup may be mounted as the top of the
+// hierarchy, and the path may not exist. Reading the top and every ancestor covers both cases.
 CgroupLimits cgroup_limits(const fs::path& root) {
   CgroupLimits limits;
   std::ifstream cgroups(root / "proc/self/cgroup");

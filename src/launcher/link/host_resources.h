@@ -1,4 +1,5 @@
-// How much of this host a process may use, and how a job that is left to choose fits into that.
+// How many cores and how much memory a process may use on this host, and the default numbers of
+// workers, threads and cache bytes that follow from those.
 #pragma once
 
 #include <cstdint>
@@ -28,10 +29,10 @@ struct HostShare {
   /// How many workers a new store gets for a job that wants the whole host. The arguments are what
   /// the user has chosen for each worker, or 0.
   int workers(int threads = 0, uint64_t cache_bytes = 0) const;
-  /// For each of that many workers: an equal share of the cores, unless memory is too short.
+  /// The threads of each worker: an equal share of the cores, unless memory is too short.
   int threads(int workers) const;
-  /// For each of that many workers: an equal share of a quarter of the memory, or less if their
-  /// threads would gain nothing from so much.
+  /// The cache of each worker: an equal share of a quarter of the memory, or less if their threads
+  /// would gain nothing from so much.
   uint64_t cache_bytes(int workers, int threads) const;
 };
 

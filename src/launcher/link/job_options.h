@@ -27,11 +27,12 @@ struct JobOptions {
   int default_workers = 4;
   int default_machines = 4;
 
-  /// What all workers have in common. No threads means an equal share of the host's cores.
+  /// What all workers have in common. If `threads` is 0, each gets an equal share of the host's
+  /// cores.
   Settings worker;
   /// Replace `worker.cache_bytes` by an equal share of what HostShare allows.
   bool fits_cache_to_host = false;
-  /// For each worker.
+  /// How often each worker may be restarted.
   int max_restarts = 3;
   /// First replace the store's ledger by one that is made from the workers' disks.
   bool rebuild_ledger = false;

@@ -23,7 +23,8 @@ struct nlohmann::adl_serializer<std::chrono::milliseconds> {
 
 namespace epocharray {
 
-// Everything but the secret, which has a variable of its own so that this one can be shown.
+// Everything but the secret, which has a variable of its own so that the settings' variable is safe
+// to print.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, name, machine, launch, expected_workers, start_order,
                                    expected_machines, resume, data_folder, ledger_folder,
                                    etcd_endpoints, etcd_prefix, etcd_cluster_id, launcher_url,
@@ -41,7 +42,7 @@ constexpr std::array kReportKinds{"failure", "result", "leaving", "left", "updat
 static_assert(kReportKinds.size() == size_t(Report::Kind::update) + 1);
 
 bool has_launcher() {
-  // A wrapper script may have closed the descriptor, and its number gone to one of our files.
+  // A wrapper script may have closed the descriptor, and one of our files may now have its number.
   struct stat status {};
   // Asked only once, since the program may change its environment while another thread reports.
   static const bool was_launched = getenv(kSettingsVariable) != nullptr;

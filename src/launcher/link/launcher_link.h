@@ -1,5 +1,5 @@
 // How a launcher and its workers talk: settings go down in the environment, and reports come up
-// through a pipe. First a worker's side.
+// through a pipe. The worker's side comes first.
 #pragma once
 
 #include <optional>
@@ -22,8 +22,9 @@ Settings standalone_settings();
 /// it if there is no launcher.
 void report_failure(const std::string& cause);
 
-/// The cause with which a worker fails the job while an exception unwinds its stack, and so can't
-/// be read. The others may report it before that worker has caught the exception and reported that.
+/// The cause that a worker gives when it fails the job during the unwinding of an exception, whose
+/// message can't be read at that time. Other workers may report this cause to their launcher before
+/// the failed worker has caught the exception and reported the real one.
 inline constexpr char kUnreadException[] = "its program threw an exception";
 
 /// Hands the launcher a text that it prints last of all on its standard output, with no prefix: a
@@ -32,14 +33,15 @@ void report_result(const std::string& text);
 
 /// Tells the launcher that this worker is about to enter the job's last barrier.
 void report_leaving();
-/// Tells the launcher that this worker has passed the job's last barrier. From then on nobody is
-/// restarted, and workers that don't get there soon are stragglers, whose fate doesn't count.
+/// Tells the launcher that this worker has passed the job's last barrier. From then on no worker is
+/// restarted. A worker that does not pass the barrier soon is a straggler: it is stopped, and its
+/// exit does not fail the job.
 void report_left();
 
 /// Hands the launcher a monitoring::Update, if there is one to hear it.
 void report_update(const std::string& line);
-/// Whether there is a launcher, and it has read every report. One that is paused gets no more
-/// updates, so that they never fill the pipe.
+/// Whether there is a launcher, and it has read every report. A launcher that is paused gets no
+/// more updates, so that they never fill the pipe.
 bool launcher_has_caught_up();
 
 /// Exit codes that the launcher understands. Any other but 0 is the program's own failure, and ends

@@ -59,7 +59,8 @@ std::vector<int> read_shape(const fs::path& file) {
   }
 }
 
-/// New workers go to the machines that have the fewest, neighbours together.
+/// Adds workers to the machines that have the fewest. New workers of one machine get consecutive
+/// numbers.
 void grow(std::vector<int>& shape, int workers, int machines) {
   std::vector<int> counts(machines);
   for (const int machine : shape) ++counts[machine];
@@ -100,7 +101,8 @@ bool is_unchanged(const fs::path& path, std::optional<std::string>& identity) tr
   return !identity || error.code() != std::errc::no_such_file_or_directory;
 }
 
-/// On one host the workers' folders lie within their machines'.
+/// One host's part of a larger store has its workers' folders at the top, or a ledger.json. A store
+/// on one host has its workers' folders inside the machines' folders.
 bool is_a_hosts_part(const fs::path& folder) {
   std::error_code unreadable;
   return fs::exists(folder / kShapeFile, unreadable) &&
@@ -153,9 +155,10 @@ StoreFolder::~StoreFolder() {
 }
 
 uint64_t StoreFolder::new_launch() const {
-  // The path holds the host's name, if there are several.
-  const std::string place = path_.string() + identity_of(path_ / kLockFile);
-  return uint64_t{checksum(std::as_bytes(std::span(place)))} << 32 | uint32_t(random_id());
+  // The upper half identifies this launcher's folder, whose path includes the host's name if there
+  // are several hosts. The lower half is random.
+  const std::string launcher_id = path_.string() + identity_of(path_ / kLockFile);
+  return uint64_t{checksum(std::as_bytes(std::span(launcher_id)))} << 32 | uint32_t(random_id());
 }
 
 std::vector<int> StoreFolder::choose_shape(const JobOptions& options) const {

@@ -31,8 +31,9 @@ class StoreFolder {
   /// A value for Settings::launch.
   uint64_t new_launch() const;
 
-  /// Each worker's machine: as remembered, and grown to what the options ask. Remembers the result.
-  /// Throws UsageError if they ask for less than the store has, since that would leave data out.
+  /// Returns each worker's machine. That is the shape stored in shape.json, grown to the numbers
+  /// that the options ask for, and then stored again. Throws UsageError if the options ask for
+  /// fewer workers or machines than the store has, since some data would be missing.
   std::vector<int> choose_shape(const JobOptions& options) const;
 
   /// Makes the folder, its lock and its shape again if someone has removed them. Throws UsageError
@@ -51,8 +52,9 @@ class StoreFolder {
   mutable std::string shape_text_;
 };
 
-/// Notices that the ledger of a store on one host is removed or replaced under a job. The job must
-/// then end, since restarted workers would begin a new store, or go on from an old copy.
+/// Detects that the ledger of a store on one host has been removed or replaced while a job runs.
+/// The job must then end, since restarted workers would begin a new store, or go on from an old
+/// copy of the ledger.
 class LedgerWatch {
  public:
   explicit LedgerWatch(const std::filesystem::path& ledger_folder);

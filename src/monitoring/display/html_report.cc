@@ -65,7 +65,8 @@ std::string table(const char* kind, std::initializer_list<const char*> heads,
                      kind, fmt::join(heads, "</th><th>"), rows);
 }
 
-/// Its parts grow to fill whatever holds them, in a row or in a column.
+/// A bar with one coloured part for each use. The parts stretch to fill their container, whether
+/// that is a row or a column.
 std::string stack(const Account& account) {
   std::string parts;
   for (size_t use = 0; use < kUses; ++use) {
@@ -116,7 +117,7 @@ std::string timeline(const History& history, const Account& total) {
       fmt::format("<div class=timeline>{}</div><div class=legend>{}</div>", columns, legend));
 }
 
-/// The brief ones come last, as one.
+/// Brief phases are added up into one last row.
 std::vector<Account> phases_to_show(const History& history, const Account& total) {
   std::vector<Account> phases;
   Account brief;
@@ -145,11 +146,11 @@ std::string phase_table(const std::vector<Account>& phases) {
                 bytes_text(traffic.fetched_bytes));
   }
   return section(
-      "Phases", "Those of one name are added up. Point at a colour for its time.",
+      "Phases", "Phases of the same name are added up. Point at a colour for its time.",
       table("phases", {"Phase", "", "Time", "Epochs", "Hits", "Read", "Written", "Fetched"}, rows));
 }
 
-/// Nothing if no phase was slow through single small calls.
+/// Empty unless some phase spent much of its time in single small calls.
 std::string advice_table(const std::vector<Account>& phases) {
   constexpr std::array kCalls{"read", "write"};
   constexpr std::array kAdvice{
@@ -207,7 +208,7 @@ std::string core_table(const std::vector<Account>& phases, const Account& total)
   }
   return section(
       "Where the cores went",
-      "Every core of every host, by the kernel's books, and what the network interfaces sent.",
+      "Every core of every host, as the kernel counted them, and what the network interfaces sent.",
       table("phases", {"Phase", "", "Core time", "Idle", "Longest wait", "Sent"}, rows) +
           fmt::format("<div class=legend>{}</div>", legend));
 }
@@ -218,7 +219,7 @@ std::string slow_machine_table(const History& history) {
     const Straggler& slow = history.slow_machines[i];
     rows += row(escaped(slow.machine), slow.epochs, time_text(slow.delay_s));
   }
-  return section("Slowest machines", "Where the last worker to come to a sync was.",
+  return section("Slowest machines", "The machine of the worker that reached a sync last.",
                  table("plain", {"Machine", "Times last", "Delay in all"}, rows));
 }
 

@@ -15,7 +15,8 @@ std::string label(const char* name, std::string value) {
   return fmt::format("{{{}=\"{}\"}}", name, value);
 }
 
-/// Most of a worker's counters only grow. These tell a present or a greatest value.
+/// Most of a worker's counters only grow. The gauges are those that hold a current value or a
+/// maximum.
 bool is_gauge(const std::string& counter) {
   return counter.starts_with("max_") || counter.ends_with("disk_bytes") ||
          counter == "tree_neighbours";

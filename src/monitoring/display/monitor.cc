@@ -28,7 +28,8 @@ constexpr double kLinePeriodOverAge = 0.01;
 
 double seconds_of(std::chrono::steady_clock::duration time) { return time / 1.0s; }
 
-/// It takes only a literal address, since the server would listen on every interface for a name.
+/// --metrics takes only a literal address, since the server would listen on every interface for a
+/// name.
 Url metrics_url(const std::string& option) try {
   Url url = Url::parse((option.find(':') == std::string::npos ? "http://127.0.0.1:" : "http://") +
                        option);
@@ -148,7 +149,7 @@ void Monitor::measure_rates() {
 
 void Monitor::show_progress(const Status& now) {
   using Progress = MonitorOptions::Progress;
-  // A program that is no client of ours, or has left the job, has the screen to itself.
+  // Show no progress for a program that has not joined the job, or has left it.
   const bool is_working = std::ranges::any_of(now.workers, [](const WorkerState& worker) {
     return !worker.counters.empty() && worker.stage < Stage::left;
   });

@@ -28,7 +28,8 @@ class Monitor {
   Monitor(RealLoop& loop, MonitorOptions options, Job job);
   ~Monitor();
 
-  /// Takes the line of an Update. `worker` is an index into Job::workers.
+  /// Takes an Update, as the line of JSON that a worker sent. `worker` is an index into
+  /// Job::workers.
   void hear(size_t worker, std::string_view line);
   void note_exit(size_t worker);
   /// Removes the bar, and writes the status file for the last time, and the report.
@@ -59,7 +60,7 @@ class Monitor {
   std::vector<Contact> contacts_;  // For each of `status_.workers`.
   Traffic traffic_;                // Of all processes so far, so that it never falls.
 
-  // The thread's own.
+  // Used only by `thread_`.
   std::deque<std::pair<Clock::time_point, Traffic>> samples_;
   double logged_at_s_ = 0;
   Clock::time_point saved_at_;

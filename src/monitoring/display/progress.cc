@@ -10,10 +10,11 @@ namespace {
 
 constexpr size_t kNameColumns = 18;
 constexpr size_t kBarColumns = 20;
-/// The others always wait a little for the last worker, which is no news.
-constexpr double kTimeoutSeconds = 3;
+/// Workers always wait a little for the last one, so waits are shown only in a phase that has
+/// lasted this long.
+constexpr double kLeastSecondsToShowWait = 3;
 
-/// What a program says of its whole run takes the place of its phases.
+/// If the program reports the progress of its whole run, that is shown in place of the phase's.
 std::optional<double> fraction_of(const Summary& summary) {
   const RunProgress& run = summary.foremost.run;
   return run.words.empty() ? summary.fraction_done : run.fraction_done;
@@ -37,7 +38,7 @@ std::vector<std::string> figures_of(const Status& status, const Summary& summary
     figures.push_back(end_text(job.run.seconds_left));
   }
   if (summary.repairing) figures.emplace_back("rebuilding copies");
-  if (job.phase_s > kTimeoutSeconds && !summary.waiting_for.empty() &&
+  if (job.phase_s > kLeastSecondsToShowWait && !summary.waiting_for.empty() &&
       summary.waiting_for.size() <= size_t(summary.workers_seen) / 4 + 1) {
     figures.push_back("waiting for " + laggards_text(status, summary, 1));
   }

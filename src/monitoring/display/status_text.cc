@@ -56,7 +56,7 @@ std::string aborts_text(const History& history) {
                      history.aborts.back().cause);
 }
 
-/// Those that need looking at come first, in case there is no room for all.
+/// If there are too many workers to list, those that need attention come first.
 std::string worker_table(const Status& status, const Summary& summary) {
   std::vector<const WorkerState*> rows;
   size_t width = std::string_view("WORKER").size();

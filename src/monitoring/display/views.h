@@ -12,7 +12,8 @@ std::string progress_line(const Status& status);
 
 /// What `epocharray status` prints.
 std::string status_text(const Status& status);
-/// Whom a sync is waiting for, and what they are doing. Empty if that is nobody in sight.
+/// Whom a sync is waiting for, and what they are doing. Empty if it waits for none of the workers
+/// in `status`.
 std::string laggards_text(const Status& status, const Summary& summary, size_t most_names);
 
 /// In Prometheus's text format.

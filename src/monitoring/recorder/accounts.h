@@ -19,7 +19,7 @@ double delay_s(const wire::Account& all);
 monitoring::HostUsage usage_in(const wire::Account& account);
 void set_usage(wire::Account& account, const monitoring::HostUsage& usage);
 
-/// Between an account's checkouts and their form in memory.
+/// These two convert between an account's checkout times and their form in memory.
 monitoring::CheckoutTimes checkouts_in(const wire::Account& account);
 void set_checkouts(wire::Account& account, const monitoring::CheckoutTimes& times);
 

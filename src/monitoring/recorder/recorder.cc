@@ -76,7 +76,7 @@ void Recorder::sample_checkouts() {
 void Recorder::sample_usage() {
   usage_sampled_at_ = context_.loop.now();
   const GenerationState* generation_state = worker_->generation_state();
-  if (generation_state != nullptr ? speaks_for_host(*generation_state)
+  if (generation_state != nullptr ? reports_for_host(*generation_state)
                                   : last_host_reading_.has_value()) {
     const monitoring::HostUsage reading = monitoring::HostUsage::of_host();
     host_usage_ += reading - last_host_reading_.value_or(reading);
@@ -112,7 +112,7 @@ std::map<std::string, uint64_t> Recorder::counters() {
 // ---- The program's progress
 
 void Recorder::begin(std::string_view phase) {
-  // A call of `recover` with nothing wrong, or one that an abort has overtaken already.
+  // The generation has been aborted again already, so no attempt begins.
   if (worker_->attempt() == nullptr) return;
   note_phase(std::string(phase.substr(0, kMaxNameBytes)));
   note_rank_info(*worker_->generation_state());
@@ -149,7 +149,7 @@ void Recorder::note_phase(std::string name) {
   state_.phase = std::move(name);
 }
 
-/// Tells of the abort once more, now that its cost is known.
+/// Reports the abort once more, now that its cost is known.
 void Recorder::end_recovery() {
   const Time now = context_.loop.now();
   monitoring::Abort& abort = recovery_->latest_abort;
@@ -250,16 +250,17 @@ wire::Account Recorder::own_account() {
     block.set_block(raw(hottest.block));
     block.set_requests(hottest.requests);
   }
-  // A worker that learns of the commit only from the ledger never hears the sum, and then its own
-  // account has to stand for the job's.
+  // A worker that learns of the commit only from the ledger never receives the job's sum. In that
+  // case its own account stands in for the sum.
   all_prepared(account);
   return account;
 }
 
 void Recorder::add(wire::Account& into, const wire::Account& other) { add_account(into, other); }
 
-/// Every worker hears the job's whole account, so only the first on each host tells its launcher.
-bool Recorder::speaks_for_host(const GenerationState& generation_state) const {
+/// Every worker receives the job's whole account, so only the first worker on each host reports it
+/// to the launcher.
+bool Recorder::reports_for_host(const GenerationState& generation_state) const {
   const Roster& roster = generation_state.roster();
   const int rank = roster.rank_of(generation_state.self());
   const bool machines_are_hosts = context_.settings.ledger_folder.empty();
@@ -267,10 +268,10 @@ bool Recorder::speaks_for_host(const GenerationState& generation_state) const {
                                                                   roster.members()[rank - 1].id));
 }
 
-/// Names are looked up now, since the commit may drop the array or end the generation state.
+/// Names are looked up now, since the commit may drop the array or end the generation.
 void Recorder::all_prepared(const wire::Account& all) {
   const GenerationState& generation_state = *worker_->generation_state();
-  if (!speaks_for_host(generation_state)) return;
+  if (!reports_for_host(generation_state)) return;
   sync_.job_account = all;
   sync_.stragglers_and_hot_blocks = {};
   const WorkerId slowest{static_cast<uint16_t>(all.slowest())};
@@ -293,8 +294,8 @@ void Recorder::all_prepared(const wire::Account& all) {
 
 Stage Recorder::stage() const {
   const GenerationState* generation_state = worker_->generation_state();
-  // The last barrier ends the generation state as an abort would, a little before the program hears
-  // of it.
+  // The last barrier ends the generation as an abort would, a little before the program hears of
+  // it. That must not show as a recovery.
   if (has_left_ || worker_->job_succeeded() ||
       (generation_state != nullptr && generation_state->job_ended())) {
     return Stage::left;

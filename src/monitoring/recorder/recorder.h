@@ -1,5 +1,6 @@
-// Keeps one worker's account of its time, and its news for the launcher. The API tells it what the
-// program does, and the protocol tells it, as its SyncObserver, how each sync goes.
+// Records how one worker spends its time, and makes the updates for its launcher. The API tells the
+// recorder what the program does, and the protocol tells it, through SyncObserver, how each sync
+// goes.
 #pragma once
 
 #include <algorithm>
@@ -15,7 +16,7 @@
 
 namespace epocharray {
 
-/// Use it on the loop, except where noted.
+/// Counts checkouts and their waits. Use it on the loop, except where noted.
 class CheckoutMeter {
  public:
   /// For each checkout that is not a lock-free hit, and was served without a wait.
@@ -25,7 +26,7 @@ class CheckoutMeter {
   /// For a checkout that ended in an abort.
   void add_interrupted(Duration time);
 
-  /// Books the checkouts that have ended since the last call under the present time of day.
+  /// Records the checkouts that have ended since the last call under the present time of day.
   /// `hits` is the running total of lock-free hits.
   void sample(uint64_t hits);
   const monitoring::CheckoutTimes& times() const { return times_; }
@@ -71,19 +72,21 @@ class RunPace {
   double recent_work_ = 0;
 };
 
-/// Nothing in a worker depends on what this does. Use it on the loop, except where noted.
+/// Only observes: no decision of a worker depends on it. Use it on the loop, except where noted.
 class Recorder final : public SyncObserver {
  public:
   explicit Recorder(Context& context);
-  /// Call it first. The constructor can't take the worker, which is made with this as its witness.
+  /// Call this first. The constructor can't take the worker, because the worker is constructed with
+  /// this recorder as its SyncObserver.
   void watch(Worker& worker) { worker_ = &worker; }
 
-  /// Any thread may call it. Waits for claims come under `writes`, and are told apart later.
+  /// Any thread may call it. Waits for claims are passed as `writes`, and `own_account` separates
+  /// them.
   void add_wait(monitoring::Use use, Duration time) {
     waited_ns_[static_cast<size_t>(use)].fetch_add(time.count(), std::memory_order_relaxed);
   }
 
-  /// Likewise.
+  /// Any thread may call it.
   void add_small_call(monitoring::SmallCalls::Kind kind, Duration time) {
     small_calls_[kind].fetch_add(1, std::memory_order_relaxed);
     small_call_ns_[kind].fetch_add(time.count(), std::memory_order_relaxed);
@@ -97,7 +100,8 @@ class Recorder final : public SyncObserver {
   void continue_phase() { is_continued_ = true; }
   /// A long loop has no more items for this worker, which now only waits for the others.
   void ran_out() { ran_out_at_ = ran_out_at_.value_or(context_.loop.now()); }
-  /// The next sync is a long loop's save. Its threads tell of their own waits for that.
+  /// The next sync is a long loop's save. The program's threads keep working through it, and record
+  /// their own waits.
   void works_through_sync() { works_through_sync_ = true; }
   /// The program's sync has returned, and begun `epoch`.
   void committed(Epoch epoch);
@@ -132,15 +136,15 @@ class Recorder final : public SyncObserver {
     Time called_at;
     Time drained_at;
     monitoring::Stage stage = monitoring::Stage::computing;
-    /// What it will add to the news if it commits. Only a worker that speaks for its host has
-    /// these.
+    /// What the sync adds to `news_` if it commits. Only the worker that reports for its host sets
+    /// these two.
     std::optional<wire::Account> job_account;
     monitoring::History stragglers_and_hot_blocks;
-    /// Up to where this worker's account counts its traffic and its usage.
+    /// The running totals at the time when this worker made its account.
     monitoring::Traffic traffic;
     monitoring::HostUsage usage;
   };
-  /// It lasts from an abort until the program goes on, through any further aborts.
+  /// A recovery lasts from an abort until the program goes on, through any further aborts.
   struct Recovery {
     Time began_at;
     monitoring::Abort latest_abort;
@@ -154,7 +158,7 @@ class Recorder final : public SyncObserver {
   void note_phase(std::string name);
   void end_recovery();
   void note_rank_info(const GenerationState& generation_state);
-  bool speaks_for_host(const GenerationState& generation_state) const;
+  bool reports_for_host(const GenerationState& generation_state) const;
 
   Context& context_;
   Worker* worker_ = nullptr;
@@ -163,7 +167,7 @@ class Recorder final : public SyncObserver {
   std::array<std::atomic<uint64_t>, 2> small_call_ns_{};
   CheckoutMeter checkouts_;  // Since the last commit.
 
-  /// Of the host, only the time in which this worker spoke for it.
+  /// The host's usage, counted only while this worker reported for its host.
   monitoring::HostUsage host_usage_;
   std::optional<monitoring::HostUsage> last_host_reading_;
   monitoring::HostUsage usage_;            // With this process's.

@@ -8,7 +8,8 @@
 
 namespace epocharray::monitoring {
 
-/// Over a few seconds. A call that checks out several blocks at once counts as one checkout.
+/// The checkouts of a few seconds. A call that checks out several blocks at once counts as one
+/// checkout.
 struct CheckoutSlice {
   static constexpr int kBinsPerDoubling = 4;
   /// From a microsecond to over an hour.
@@ -17,7 +18,7 @@ struct CheckoutSlice {
 
   int64_t unix_s = 0;  ///< When it began: a multiple of `seconds`.
   int64_t seconds = 0;
-  /// Those that succeeded, and by bin those of them that had to wait.
+  /// The checkouts that succeeded, and a histogram of the waits of those that had to wait.
   uint64_t checkouts = 0;
   std::map<int, uint64_t> waits;
   /// Those that ended in an abort instead. They have waited for the failure to be noticed.
@@ -29,7 +30,8 @@ struct CheckoutSlice {
   double wait_s_exceeded_by(uint64_t count) const;
 };
 
-/// When it is full, its slices become twice as long.
+/// A bounded series of slices. When there are too many, adjacent ones are merged into slices of
+/// twice the length.
 struct CheckoutTimes {
   static constexpr int64_t kShortestSliceSeconds = 4;
   static constexpr size_t kMaxSlices = 160;
@@ -37,7 +39,8 @@ struct CheckoutTimes {
   /// In order, all equally long, and without the empty ones.
   std::vector<CheckoutSlice> slices;
 
-  /// Its length must be the shortest, doubled any number of times. Its start is rounded down.
+  /// The slice's length must be kShortestSliceSeconds times a power of two. Its start is rounded
+  /// down.
   void add(const CheckoutSlice& slice);
   void add(const CheckoutTimes& other);
   /// The waits of all slices whose middle lies in this span of time, as one slice.

@@ -48,7 +48,7 @@ void add_delay(std::vector<Straggler>& rows, const Straggler& straggler,
                std::string Straggler::*key) {
   auto row = std::ranges::find(rows, straggler.*key, key);
   if (row == rows.end()) {
-    // The newcomer always gets a place, or many small delays could never add up.
+    // A new straggler always gets a row, or its many small delays could never add up.
     if (rows.size() >= History::kMaxStragglers) rows.pop_back();
     row = rows.emplace(rows.end());
   }
@@ -108,13 +108,13 @@ void History::add(const HotBlock& block) {
 }
 
 void History::add(const Abort& abort) {
-  const auto place = std::ranges::lower_bound(aborts, abort.generation, {}, &Abort::generation);
-  if (place != aborts.end() && place->generation == abort.generation) {
-    place->lost_s = std::max(place->lost_s, abort.lost_s);
-    place->recovery_s = std::max(place->recovery_s, abort.recovery_s);
+  const auto position = std::ranges::lower_bound(aborts, abort.generation, {}, &Abort::generation);
+  if (position != aborts.end() && position->generation == abort.generation) {
+    position->lost_s = std::max(position->lost_s, abort.lost_s);
+    position->recovery_s = std::max(position->recovery_s, abort.recovery_s);
     return;
   }
-  aborts.insert(place, abort);
+  aborts.insert(position, abort);
   if (aborts.size() <= kMaxAborts) return;
   aborts.erase(aborts.begin());
   ++earlier_aborts;

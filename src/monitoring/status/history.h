@@ -16,7 +16,7 @@ enum class Use {
   computing,
   reads,   ///< Waiting for a block from a disk or a peer.
   claims,  ///< Waiting for an arbiter.
-  writes,  ///< Waiting for room in the cache, or for the bytes that a write shows.
+  writes,  ///< Waiting for room in the cache, or for the old bytes of a write checkout.
   others,  ///< Out of work, and waiting for the slowest worker.
   sync,    ///< Draining, preparing and committing.
   lost,    ///< In attempts that were aborted, and in the recoveries from them.
@@ -82,8 +82,8 @@ struct Abort {
   double recovery_s = 0;  ///< The part of that from the abort until the program went on.
 };
 
-/// A worker keeps what it has not yet told its launcher in one of these, and the launcher all of
-/// the run in another.
+/// The launcher keeps the whole run in a History. A worker uses one for what it has not reported
+/// yet.
 struct History {
   static constexpr size_t kMaxSpans = 200;
   static constexpr size_t kMaxPhases = 200;
@@ -91,12 +91,13 @@ struct History {
   static constexpr size_t kMaxHotBlocks = 10;
   static constexpr size_t kMaxAborts = 100;
 
-  /// In order. When it is full, the two neighbours that are shortest together become one.
+  /// In order of time. When it is full, the two adjacent spans that are shortest together are
+  /// merged.
   std::vector<Account> timeline;
   /// By name, in order of appearance. When it is full, new names share the last row.
   std::vector<Account> phases;
   std::vector<Straggler> stragglers;  ///< Worst first.
-  /// The same, added up by machine. Their `worker` is the one that was last most recently.
+  /// The same, added up by machine. A row's `worker` is that machine's latest straggler.
   std::vector<Straggler> slow_machines;
   std::vector<HotBlock> hot_blocks;  ///< Hottest first.
   std::vector<Abort> aborts;         ///< The latest.
@@ -106,7 +107,7 @@ struct History {
   void add(const Account& account);
   void add(const Straggler& straggler);
   void add(const HotBlock& block);
-  /// Many workers tell of one abort, and each does so again when it knows what it has cost.
+  /// Many workers report the same abort, and each does so again when it knows what it has cost.
   void add(const Abort& abort);
   void add(const History& later);
 

@@ -83,7 +83,8 @@ std::array<double, kCoreUses> HostUsage::core_seconds() const {
   const auto seconds = [this](Field field) {
     return double(values[field]) / kMicrosecondsPerSecond;
   };
-  // Some kernels charge a process for the interrupts that it suffers. The host's total decides.
+  // Some kernels count the interrupts that hit a process as its CPU time. So the workers' time is
+  // capped at the host's busy time.
   const double busy = seconds(host_busy_us);
   const double user = std::min(seconds(cpu_user_us), busy);
   const double kernel = std::min(seconds(cpu_kernel_us), busy - user);

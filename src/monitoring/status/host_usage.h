@@ -1,4 +1,4 @@
-// What a job's hosts have spent, by the kernel's books: every core-second, and every byte sent.
+// What a job's hosts have spent, as the kernel counts it: every core-second, and every byte sent.
 #pragma once
 
 #include <array>

@@ -18,8 +18,8 @@ bool is_member(const WorkerState& worker, const WorkerState& foremost) {
          worker.stage != Stage::stopped;
 }
 
-/// Of those in the latest epoch it prefers one that is alive, then one that knows of an abort, and
-/// then the one with the freshest news.
+/// Among the workers in the latest generation and epoch, this prefers one that is alive, then one
+/// that knows of an abort, and then the one with the freshest news.
 const WorkerState* foremost_of(const std::vector<WorkerState>& workers) {
   const auto found = std::ranges::max_element(workers, {}, [](const WorkerState& worker) {
     return std::tuple(worker.generation, worker.epoch, worker.stage != Stage::stopped,
@@ -30,8 +30,9 @@ const WorkerState* foremost_of(const std::vector<WorkerState>& workers) {
 
 /// The silent workers, and those for which the others wait in a sync.
 ///
-/// Updates are not taken at the same moment, so a worker that seems an epoch behind is only late
-/// with its news, unless it has gone silent. Then its stage says nothing either.
+/// Workers send their updates at different moments. So one that seems to be an epoch behind is only
+/// late with its update, and is ignored. A silent worker always counts, whatever its last stage
+/// was.
 std::vector<size_t> laggards(const std::vector<WorkerState>& workers, const WorkerState& foremost) {
   Stage earliest = Stage::left;
   Stage latest = Stage::computing;

@@ -49,8 +49,8 @@ struct WorkerState {
   bool repairing = false;
   RunProgress run;
 
-  /// Of the present parallel loop: the items that it has finished, and those plus its remaining
-  /// ones.
+  /// For the present parallel loop: the items that this worker has finished, and its finished and
+  /// remaining items together.
   uint64_t items_done = 0;
   uint64_t items = 0;
 
@@ -82,7 +82,7 @@ struct Status {
   std::string outcome;
 
   std::vector<WorkerState> workers;
-  std::vector<std::string> silent_hosts;  ///< Those that were asked in vain.
+  std::vector<std::string> silent_hosts;  ///< Those that did not answer.
   /// The hit rate and the rates of the last few seconds come from these.
   Traffic recent_traffic;
   double recent_s = 0;
@@ -99,16 +99,17 @@ struct Summary {
 
   /// starting, running, syncing, recovering, finishing, succeeded or failed.
   std::string state;
-  /// A worker that is furthest on. The job's facts are taken from it.
+  /// The worker with the latest generation and epoch. Facts about the whole job are taken from it.
   WorkerState foremost;
-  int workers_seen = 0;  ///< Members whose states are at hand: the totals are theirs.
+  int workers_seen = 0;  ///< How many members the totals below cover.
   bool repairing = false;
   /// Of the phase with all its parts, if it has a parallel loop.
   std::optional<double> fraction_done;
   std::optional<double> seconds_left;
   uint64_t disk_bytes = 0;
   uint64_t disk_quota_bytes = 0;
-  /// Those that hold up a sync, or are silent and so will, as indices into `workers`.
+  /// The workers that hold up a sync, or are silent and so will hold up the next, as indices into
+  /// `workers`.
   std::vector<size_t> waiting_for;
 };
 

@@ -28,7 +28,8 @@ ContiguousArea::Units ContiguousArea::units_of(size_t offset, size_t bytes) {
 }
 
 std::span<std::byte> ContiguousArea::take(size_t bytes) {
-  // Doubling steps leave a bit for each unit that begins a free run of the whole length.
+  // Each step up to doubles the `length` that has been checked. In the end a bit of `starts` is set
+  // only where `count` free units begin.
   const size_t count = (bytes + kUnitBytes - 1) / kUnitBytes;
   Units starts = ~taken_;
   for (size_t length = 1; length < count; length += std::min(length, count - length)) {

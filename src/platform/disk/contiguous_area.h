@@ -7,9 +7,10 @@
 
 namespace epocharray {
 
-/// One huge page, lent out in runs as bounce buffers for the disk. To a disk, an ordinary buffer is
-/// a separate piece of memory for every 4 KiB. A virtual disk pays so much for each piece that it
-/// is cheaper to copy the bytes through here. The area takes no memory until it is used.
+/// One huge page, from which bounce buffers for the disk are allocated. An ordinary buffer is not
+/// physically contiguous, so a disk sees it as one segment for every 4 KiB. Each segment costs a
+/// virtual disk so much that it is cheaper to copy the bytes through this area. The area takes no
+/// memory until it is used.
 class ContiguousArea {
  public:
   static constexpr size_t kBytes = 2 << 20;
@@ -21,7 +22,7 @@ class ContiguousArea {
 
   ContiguousArea();
 
-  /// Empty if there is no such run now.
+  /// Allocates a buffer. Returns an empty span if no free range is long enough at present.
   std::span<std::byte> take(size_t bytes);
   void give_back(std::span<std::byte> run);
 

@@ -17,7 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::chrono::seconds kLongestDeath{5};
+constexpr std::chrono::seconds kLockTimeout{5};
 constexpr const char* kLockName = "lock";
 
 std::error_code last_error() { return {errno, std::generic_category()}; }
@@ -38,7 +38,7 @@ bool lock(int descriptor, int how) {
 /// A killed worker keeps its lock until the last of its threads has left the kernel, which can be
 /// after its launcher has died and the next one has started.
 bool lock_once_free(int descriptor) {
-  const auto deadline = std::chrono::steady_clock::now() + kLongestDeath;
+  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
   while (!lock(descriptor, LOCK_EX | LOCK_NB)) {
     if (std::chrono::steady_clock::now() >= deadline) return false;
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
@@ -86,7 +86,8 @@ std::error_code DataFolder::open(const std::vector<std::string>& names, bool try
   for (const std::string& name : names) {
     if (const std::error_code error = open_file(name, try_direct)) return error;
   }
-  // Nothing is written before this has succeeded, so only an empty file may lack a durable name.
+  // No file is written until its name has been synced here. So only an empty file may still lack a
+  // durable name.
   const bool may_be_new =
       std::ranges::any_of(files_, [](const File& file) { return file.bytes == 0; });
   return may_be_new ? sync_names() : std::error_code();
@@ -97,8 +98,9 @@ std::error_code DataFolder::open_file(const std::string& name, bool try_direct) 
   if (!opened) return last_error();
   const int descriptor = opened.get();
   File& file = files_.emplace_back(File{name, std::move(opened)});
-  // A killed process's io_uring writes can outlive it, and its lock on the folder. They keep their
-  // file open, and with it this lock, so waiting here keeps them from landing among ours.
+  // A killed process's io_uring writes may still be in flight after its lock on the folder is gone.
+  // Those writes keep their file open, and so keep the lock on the file. Waiting for that lock
+  // ensures that they have ended before ours begin.
   lock(descriptor, LOCK_EX);
   file.is_direct = try_direct && fcntl(descriptor, F_SETFL, O_DIRECT) == 0;
   if (!file.is_direct) posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
@@ -132,7 +134,7 @@ Disk::FileState DataFolder::examine_file(const std::string& name, int descriptor
   return {static_cast<uint64_t>(opened.st_size), opened.st_blocks * kStatBlockBytes};
 }
 
-/// All reads and writes name their offset, so it does no harm that this moves the file's own.
+/// All reads and writes name their offset, so it does no harm that this moves the file's position.
 std::error_code DataFolder::find_holes(FileId file, std::vector<Disk::Hole>& holes) const {
   const int descriptor = files_.at(static_cast<size_t>(file)).descriptor.get();
   for (off_t data = 0;;) {
@@ -148,7 +150,8 @@ std::error_code DataFolder::find_holes(FileId file, std::vector<Disk::Hole>& hol
 }
 
 std::error_code DataFolder::sync_names() const {
-  // The folders above may be new too. Those that this user can't open are not.
+  // The parent folders may have just been created too. One that this user can't open is not ours,
+  // and needs no sync.
   for (fs::path above = path_.parent_path(); above.has_relative_path();
        above = above.parent_path()) {
     const std::error_code error = sync_folder_if_possible(above);

@@ -20,14 +20,16 @@ class DataFolder {
     uint64_t bytes = 0;  ///< When it was opened.
   };
 
-  /// Creates the folder if need be. Throws UsageError if it is in use or can't be had.
+  /// Creates the folder if need be. Throws UsageError if another worker is using it, or it can't be
+  /// created or opened.
   explicit DataFolder(const std::filesystem::path& path);
 
   /// Keeps workers out of the folder for as long as the result is open, and creates nothing. Throws
   /// UsageError if a worker is using the folder.
   static Descriptor lock_for_reading(const std::filesystem::path& path);
 
-  /// Closes the earlier files, if any. Those that are missing are created durably.
+  /// Closes any files of an earlier call, and opens the named ones. Missing files are created
+  /// durably.
   std::error_code open(const std::vector<std::string>& names, bool try_direct);
   const std::vector<File>& files() const { return files_; }
 

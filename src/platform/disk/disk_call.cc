@@ -40,7 +40,8 @@ int transfer(const DiskCall& call) {
   return 0;
 }
 
-/// Only clean pages can be dropped. The sync that must follow a write still reports its errors.
+/// Drops the call's pages from the page cache. Only clean pages can be dropped, so written pages
+/// are written out first. The caller's later sync still reports any errors of the write.
 int leave_page_cache(const DiskCall& call) {
   const auto offset = static_cast<off_t>(call.offset);
   const auto bytes = static_cast<off_t>(call.bytes);
@@ -57,7 +58,7 @@ int leave_page_cache(const DiskCall& call) {
 int allocate(int descriptor, off_t offset, off_t bytes) {
   if (fallocate(descriptor, 0, offset, bytes) == 0) return 0;
   if (errno != EOPNOTSUPP) return -1;
-  // Such a file system says that it is full only when it is written to.
+  // A file system without fallocate can't reserve space. It reports a full disk only at the write.
   struct stat status {};
   if (fstat(descriptor, &status) != 0) return -1;
   return status.st_size >= offset + bytes ? 0 : ftruncate(descriptor, offset + bytes);

@@ -17,7 +17,8 @@ class io_context;
 
 namespace epocharray {
 
-/// Plain data that is safe to hand between threads. Its maker keeps the memory alive.
+/// Plain data that is safe to hand between threads. The caller keeps the memory of the buffers
+/// alive.
 struct DiskCall {
   DiskRequest::Kind kind{};
   int descriptor = -1;
@@ -28,8 +29,8 @@ struct DiskCall {
   /// If not empty, the disk transfers these bytes instead, and they are copied from or to `pieces`.
   /// ContiguousArea says why.
   iovec bounce_buffer{};
-  /// If set, this function is the work, and the fields above are not used. Opening the files is
-  /// one.
+  /// If set, the engine runs this function in place of a system call, and the fields above are not
+  /// used. It serves, for example, to open the files.
   std::function<std::error_code()> other_work;
 
   std::error_code error;
@@ -40,7 +41,7 @@ struct DiskCall {
   void end_transfer() const;
 };
 
-/// Does the call on this thread, to its end.
+/// Performs the call on this thread, and returns when it is complete.
 void perform_blocking(DiskCall& call);
 
 /// Runs calls without making its caller wait. Its methods may be called from any thread.

@@ -21,7 +21,7 @@ using Kind = DiskRequest::Kind;
 using Done = std::function<void(std::error_code)>;
 
 constexpr auto kStopLimit = std::chrono::seconds(2);
-/// Beyond the reads and writes, for the few syncs and changes of size that go on beside them.
+/// The depth of the third queue, which holds the few syncs and changes of a file's size.
 constexpr size_t kOtherDepth = 4;
 /// How many of the newest waiting calls a request is tried against for a merge.
 constexpr size_t kMergeWindow = 8;
@@ -29,11 +29,11 @@ constexpr size_t kMergeWindow = 8;
 /// A call, with the requests that were merged into it. It is made and destroyed on the loop.
 struct MergedCall : DiskCall {
   std::vector<std::pair<DiskRequest, Done>> requests;
-  std::list<MergedCall>::iterator place;
+  std::list<MergedCall>::iterator position;
   ContiguousArea* area = nullptr;  ///< Of its bounce buffer.
 };
 
-/// Reads don't wait behind writes, nor a sync behind either.
+/// Reads, writes and all other calls each have a queue, so that no kind waits behind another.
 constexpr size_t kQueues = 3;
 struct Queue {
   size_t depth;
@@ -51,11 +51,12 @@ struct Channel {
 
 size_t queue_number(Kind kind) { return kind == Kind::read ? 0 : kind == Kind::write ? 1 : 2; }
 
-/// Queues the requests, merges neighbours, and hands the resulting calls to an engine. Handlers on
-/// the context share it, so it outlives the FileDisk, and those that come late find it closed.
+/// Queues the requests, merges adjacent ones, and hands the resulting calls to an engine. Asio's
+/// pending handlers hold references to the scheduler, so it may outlive the FileDisk. A handler
+/// that runs after `close` does nothing.
 ///
 /// The queues have a lock of their own, so that the I/O threads keep the disk busy without waiting
-/// for the loop. Only the requests' callbacks need that.
+/// for the loop. Only the requests' callbacks run on the loop.
 class Scheduler : public std::enable_shared_from_this<Scheduler> {
  public:
   Scheduler(RealLoop& loop, const std::string& folder, FileDiskOptions options)
@@ -75,7 +76,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
         options_.io_uring && std::getenv("EPOCHARRAY_NO_IO_URING") == nullptr;
     for (size_t index = 0; index < channels_.size(); ++index) {
       const auto finished = [weak = weak_from_this(), index](std::span<DiskCall* const> calls) {
-        if (const auto self = weak.lock()) self->turn(self->channels_[index], calls);
+        if (const auto self = weak.lock()) self->poll(self->channels_[index], calls);
       };
       Channel& channel = channels_[index];
       channel.threads = make_thread_engine(loop_.context(index), finished, depth);
@@ -150,34 +151,35 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
 
   MergedCall& add_call(Kind kind) {
     MergedCall& call = calls_.emplace_back();
-    call.place = std::prev(calls_.end());
+    call.position = std::prev(calls_.end());
     call.kind = kind;
     queue_of(kind).waiting.push_back(&call);
-    if (const auto index = claim_turn(queue_number(kind))) {
-      loop_.after_unlock([self = shared_from_this(), index] { self->post_turn(*index); });
+    if (const auto index = choose_channel(queue_number(kind))) {
+      loop_.after_unlock([self = shared_from_this(), index] { self->post_poll(*index); });
     }
     return call;
   }
 
-  /// Calls wait for a turn of an I/O thread, by which time their neighbours may have joined them.
-  /// The calling thread is best, since it need not be woken.
-  /// Returns the channel whose turn the caller must post, if any.
-  std::optional<size_t> claim_turn(size_t queue) {
-    if (is_turn_coming_) return std::nullopt;
+  /// A queued call starts when an I/O thread next polls the queues, which leaves time for adjacent
+  /// requests to merge with it. This returns the channel to which the caller must post that poll:
+  /// nothing if a poll is posted already, or if all channels are full. It prefers the calling
+  /// thread's channel, since that thread need not be woken.
+  std::optional<size_t> choose_channel(size_t queue) {
+    if (is_poll_posted_) return std::nullopt;
     const std::optional<size_t> own = loop_.own_io_thread();
     const size_t first = own ? *own : loop_.next_io_thread();
     for (size_t tried = 0; tried < channels_.size(); ++tried) {
       const size_t index = (first + tried) % channels_.size();
       if (channels_[index].under_way[queue] >= queues_[queue].depth) continue;
-      is_turn_coming_ = true;
+      is_poll_posted_ = true;
       return index;
     }
     return std::nullopt;
   }
 
-  void post_turn(size_t index) {
+  void post_poll(size_t index) {
     boost::asio::post(loop_.context(index), [self = shared_from_this(), index] {
-      self->turn(self->channels_[index], {});
+      self->poll(self->channels_[index], {});
     });
   }
 
@@ -211,10 +213,10 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
 
   /// On the channel's thread, off the loop: starts what can be started, and reports what has
   /// finished.
-  void turn(Channel& channel, std::span<DiskCall* const> finished) {
+  void poll(Channel& channel, std::span<DiskCall* const> finished) {
     std::unique_lock lock(mutex_);
     if (is_closed_) return;
-    if (finished.empty()) is_turn_coming_ = false;
+    if (finished.empty()) is_poll_posted_ = false;
     std::vector<MergedCall*> ended;
     for (DiskCall* each : finished) {
       auto* const call = static_cast<MergedCall*>(each);
@@ -223,7 +225,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     const Batch batch = take_waiting(channel);
     lock.unlock();
 
-    if (batch.next_channel) post_turn(*batch.next_channel);
+    if (batch.next_channel) post_poll(*batch.next_channel);
     if (!batch.for_uring.empty()) channel.uring->start(batch.for_uring);
     if (!batch.for_threads.empty()) channel.threads->start(batch.for_threads);
     if (ended.empty()) return;
@@ -237,7 +239,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   struct Batch {
     std::vector<DiskCall*> for_uring;
     std::vector<DiskCall*> for_threads;
-    std::optional<size_t> next_channel;  ///< For what this one has no room for.
+    std::optional<size_t> next_channel;  ///< Takes the calls that don't fit in this channel.
   };
 
   Batch take_waiting(Channel& channel) {
@@ -256,13 +258,13 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
         ++under_way;
       }
       if (under_way == queue.depth && !queue.waiting.empty() && !batch.next_channel) {
-        batch.next_channel = claim_turn(number);
+        batch.next_channel = choose_channel(number);
       }
     }
     return batch;
   }
 
-  /// To the first call in the queue. False if that has to wait for one.
+  /// Gives the first call in the queue a bounce buffer, if it needs one. False if none is free.
   static bool give_bounce_buffer(Queue& queue) {
     MergedCall& call = *queue.waiting.front();
     if (queue.areas.empty() || !call.is_direct || !ContiguousArea::suits(call.bytes)) return true;
@@ -283,7 +285,8 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     if (const iovec run = std::exchange(call.bounce_buffer, {}); run.iov_len > 0) {
       call.area->give_back({static_cast<std::byte*>(run.iov_base), run.iov_len});
     }
-    // io_uring has done only a part of it. A thread does it again, and to its end.
+    // `interrupted` means that io_uring did only part of the transfer. The call is queued again,
+    // and the thread engine then repeats it in full.
     if (call.error != std::errc::interrupted) return true;
     queue.waiting.push_front(&call);
     return false;
@@ -294,7 +297,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     std::error_code error = call.error ? call.error : std::error_code();
     if (error.value() == EDQUOT || error.value() == EFBIG) error.assign(ENOSPC, error.category());
     auto requests = std::move(call.requests);
-    calls_.erase(call.place);
+    calls_.erase(call.position);
     // One bad sector should not spoil the reads that happened to be merged with it.
     const bool retry_singly = error && requests.size() > 1 && requests[0].first.kind == Kind::read;
     for (auto& [request, done] : requests) {
@@ -317,7 +320,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   std::mutex mutex_;  // For what follows, and for the calls that are waiting.
   std::vector<Channel> channels_;
   std::array<Queue, kQueues> queues_;
-  bool is_turn_coming_ = false;
+  bool is_poll_posted_ = false;
   bool is_closed_ = false;  // Set on the loop, which may therefore read it without the mutex.
 };
 

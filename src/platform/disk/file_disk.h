@@ -1,4 +1,4 @@
-// The real form of the disk seam: files with direct I/O, through io_uring or a few threads.
+// Implements `Disk`: files with direct I/O, through io_uring or a few threads.
 #pragma once
 
 #include <string>

@@ -18,7 +18,7 @@ namespace {
 
 /// The memfd begins with the path of its owner's file of blocks, and the table follows.
 constexpr size_t kPathBytes = 4096;
-/// So that no neighbour's mapping can end in a bus error.
+/// The memfd's size is sealed, so that no neighbour gets a SIGBUS from its mapping.
 constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL;
 
 /// Null on failure.
@@ -116,7 +116,8 @@ class ProcessMemory final : public SharedMemory {
   std::unique_ptr<Neighbour> attach(uint64_t handle) override {
     const auto pid = static_cast<pid_t>(handle >> 32);
     const std::string link = fmt::format("/proc/{}/fd/{}", pid, static_cast<uint32_t>(handle));
-    // In another namespace of process ids that could be anything, and opening a pipe would block.
+    // In another namespace of process ids the link could lead to any file, and opening a pipe would
+    // block.
     std::error_code error;
     if (!std::filesystem::read_symlink(link, error).string().starts_with("/memfd:epocharray")) {
       return nullptr;

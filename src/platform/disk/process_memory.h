@@ -1,5 +1,6 @@
-// The real form of the shared-memory seam: a memfd, which neighbours open through /proc, and
-// process_vm_readv. Caches thus stay private memory, and count toward only their owner's size.
+// Implements `SharedMemory`. A worker's table is a memfd, which its neighbours open through /proc.
+// They read its cache with process_vm_readv, so a cache stays private memory, and counts only
+// toward its owner's resident size.
 #pragma once
 
 #include <filesystem>

@@ -111,7 +111,8 @@ std::shared_ptr<DiskEngine> make_uring_engine(boost::asio::io_context& context,
       io_uring_queue_init(depth, &ring, 0) != 0) {
     return nullptr;
   }
-  // Before Linux 5.12, which brought this feature, its helpers were not threads of the process.
+  // Before Linux 5.12, which brought this feature, io_uring's workers were not threads of the
+  // process.
   if ((ring.features & IORING_FEAT_NATIVE_WORKERS) == 0) {
     io_uring_queue_exit(&ring);
     return nullptr;

@@ -38,27 +38,27 @@ Key derive_key(const std::string& secret, std::string_view purpose) {
 }
 
 Certificate unsigned_certificate(const Key& key, std::string_view name, uint32_t serial) {
-  Certificate temporary(X509_new());
-  X509_set_version(temporary.get(), X509_VERSION_3);
-  ASN1_INTEGER_set_uint64(X509_get_serialNumber(temporary.get()), uint64_t{serial} + 1);
-  // As good as the secret and for as long, whatever the hosts' clocks say.
-  ASN1_TIME_set_string_X509(X509_getm_notBefore(temporary.get()), "19700101000000Z");
-  ASN1_TIME_set_string_X509(X509_getm_notAfter(temporary.get()), "99991231235959Z");
-  X509_NAME_add_entry_by_txt(X509_get_subject_name(temporary.get()), "CN", MBSTRING_ASC,
+  Certificate certificate(X509_new());
+  X509_set_version(certificate.get(), X509_VERSION_3);
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), uint64_t{serial} + 1);
+  // The certificate never expires, so it is valid whatever the hosts' clocks say.
+  ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate.get()), "19700101000000Z");
+  ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate.get()), "99991231235959Z");
+  X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate.get()), "CN", MBSTRING_ASC,
                              bytes_of(name), int(name.size()), -1, 0);
-  X509_set_pubkey(temporary.get(), key.get());
-  return temporary;
+  X509_set_pubkey(certificate.get(), key.get());
+  return certificate;
 }
 
-void add_extension(const Certificate& temporary, int kind, const std::string& value) {
+void add_extension(const Certificate& certificate, int kind, const std::string& value) {
   const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
       X509V3_EXT_conf_nid(nullptr, nullptr, kind, value.c_str()));
-  EA_CHECK(extension && X509_add_ext(temporary.get(), extension.get(), -1));
+  EA_CHECK(extension && X509_add_ext(certificate.get(), extension.get(), -1));
 }
 
-void sign(const Certificate& temporary, const Certificate& issuer, const Key& issuer_key) {
-  X509_set_issuer_name(temporary.get(), X509_get_subject_name(issuer.get()));
-  EA_CHECK(X509_sign(temporary.get(), issuer_key.get(), nullptr) > 0);
+void sign(const Certificate& certificate, const Certificate& issuer, const Key& issuer_key) {
+  X509_set_issuer_name(certificate.get(), X509_get_subject_name(issuer.get()));
+  EA_CHECK(X509_sign(certificate.get(), issuer_key.get(), nullptr) > 0);
 }
 
 struct Identity {

@@ -1,5 +1,5 @@
-// Mutual TLS from a shared secret. Every holder derives the same certificate authority from it, and
-// signs a certificate for itself, so nothing has to be exchanged.
+// Mutual TLS from a shared secret. Every process that has the secret derives the same certificate
+// authority from it, and signs a certificate for itself, so nothing has to be exchanged.
 #pragma once
 
 #include <memory>

@@ -15,7 +15,8 @@ namespace http = boost::beast::http;
 
 constexpr uint64_t kMaxResponseBytes = 256 << 20;
 constexpr uint64_t kMaxRequestBytes = 4 << 10;
-/// Of headers and the like, which the parser takes only when they are whole.
+/// Limits the input that the parser has not consumed yet. It consumes a header only once that is
+/// complete.
 constexpr size_t kMaxUnparsedBytes = 64 << 10;
 constexpr size_t kReadBytes = 16 << 10;
 

@@ -11,7 +11,8 @@ namespace {
 
 using tcp::Socket;
 
-/// Whether the server has neither closed it nor sent anything, as far as is known here.
+/// Whether an idle connection can be used again: the server has neither closed it nor sent
+/// anything, as far as this end knows.
 bool is_quiet(Socket& socket) {
   std::byte byte{};
   const iovec part = tcp::iovec_of({&byte, 1});
@@ -46,12 +47,13 @@ std::shared_ptr<Socket> HttpClient::take_idle(const Url& url) {
     if (found == idle_.end()) return nullptr;
     std::shared_ptr<Socket> socket = std::move(found->socket);
     idle_.erase(found);
-    // To send on one that the server has closed would leave the outcome in needless doubt.
+    // If we sent on a connection that the server has closed, the call would fail, and its caller
+    // could not tell whether the request had been acted on.
     if (is_quiet(*socket)) return socket;
   }
 }
 
-/// Throws what the last of the host's addresses came to, if none will do.
+/// Tries each of the host's addresses. If all fail, throws the last one's error.
 Task<std::shared_ptr<Socket>> HttpClient::connect(const Url& url) {
   const std::vector<tcp::Address> addresses = co_await tcp::resolve(loop_, url.host);
   for (const tcp::Address& address : addresses) {

@@ -18,8 +18,8 @@ using tcp::Socket;
 
 constexpr Duration kHandshakeLimit = std::chrono::seconds(10);
 constexpr size_t kMaxUnproven = 2048;
-/// A launcher has up to four ports, each with two sets of unproven sockets. So strangers can hold
-/// at most half of its descriptors.
+/// A launcher has up to four ports, each with two sets of unproven sockets. So unauthenticated
+/// clients can hold at most half of its descriptors.
 constexpr size_t kSharesOfDescriptors = 16;
 constexpr size_t kCopyBytes = 16 << 10;
 
@@ -75,7 +75,8 @@ Task<> forward(RealLoop& loop, Socket& client, fs::path unix_socket) {
 }  // namespace
 
 void probe_port(const Url& url) {
-  // Not a loop's context: a thread in epoll_wait can keep a socket listening after its close.
+  // This must not be a loop's context, since a thread in epoll_wait can keep a socket listening
+  // after it was closed.
   boost::asio::io_context unwatched;
   try {
     const boost::asio::ip::tcp::acceptor probe(unwatched,
@@ -101,12 +102,13 @@ GuardedPort::GuardedPort(RealLoop& loop, const Url& url, Tls tls, Serve serve)
 Task<> GuardedPort::handle(std::shared_ptr<Socket> socket) {
   try {
     co_await admit(*socket);
-    // Without TLS nobody ever proves anything.
+    // Without TLS no client is ever authenticated, so it counts as unproven for as long as it is
+    // served.
     std::optional<tcp::UnprovenSockets::Entry> entry;
     if (!secure_) entry.emplace(shaking_hands_, *socket);
     co_await serve_(*socket);
   } catch (const std::runtime_error&) {
-    // Every connection ends so: closed, idle, garbled or from a stranger.
+    // This is how every connection ends: it was closed, idle, garbled or not authenticated.
   }
 }
 

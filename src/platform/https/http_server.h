@@ -1,4 +1,5 @@
-// Ports that only holders of the secret get past, and that a stranger's flood can't close to them.
+// Ports that admit only clients with the secret, and that stay usable under a flood of
+// unauthenticated connections.
 #pragma once
 
 #include <filesystem>
@@ -9,7 +10,7 @@
 
 namespace epocharray {
 
-/// Throws UsageError if the port is in use. Otherwise it is free again on return.
+/// Checks that the port can be bound, and releases it again. Throws UsageError if it is in use.
 void probe_port(const Url& url);
 
 /// Listens, and serves each client that TLS admits, or every client if the URL is not secure. Use
@@ -31,8 +32,8 @@ class GuardedPort {
   const Tls tls_;
   const Serve serve_;
   const std::shared_ptr<tcp::Socket> listener_;
-  /// A real client speaks at once, so silent ones are kept apart, where they only displace each
-  /// other.
+  /// A real client sends at once. So connections that have sent nothing have a set of their own, in
+  /// which they can't displace a client that is in its handshake.
   tcp::UnprovenSockets silent_;
   tcp::UnprovenSockets shaking_hands_;
   Scope scope_;
@@ -58,7 +59,7 @@ class GuardingProxy {
 };
 
 /// Serves pages to the clients that TLS admits, or to all if the URL is not secure. A request can
-/// only choose its page: there is no way to command it. Use it on the loop.
+/// only choose its page: no request changes anything. Use it on the loop.
 class HttpServer {
  public:
   struct Page {

@@ -11,8 +11,8 @@ namespace epocharray {
 /// run, which is known as *flat combining*. So the lock never stands idle while a thread wakes up,
 /// nobody starves, and under load the data behind it stays in one core's cache for many actions.
 ///
-/// No action is forgotten as long as everybody keeps two rules: after `leave_action`, try the lock
-/// once more; and after `unlock`, see to it that somebody tries the lock if `has_actions`.
+/// Every action is run as long as all threads keep two rules. After `leave_action`, try the lock
+/// once more. After `unlock`, if `has_actions`, make sure that some thread tries the lock.
 class CombiningLock {
  public:
   CombiningLock() = default;
@@ -21,8 +21,9 @@ class CombiningLock {
   /// Actions that are left are destroyed without being run.
   ~CombiningLock();
 
-  // All of these are sequentially consistent. Of a thread that leaves an action and then tries the
-  // lock, and one that unlocks and then looks for actions, at least one sees the other.
+  // All of these are sequentially consistent. So if one thread leaves an action and then tries the
+  // lock, while another unlocks and then looks for actions, either the first finds the lock
+  // released or the second finds the action.
   bool try_lock() { return !is_held_ && !is_held_.exchange(true); }
   void unlock() { is_held_ = false; }
   bool has_actions() const { return newest_ != nullptr; }

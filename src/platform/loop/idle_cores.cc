@@ -12,13 +12,13 @@
 namespace epocharray {
 namespace {
 
-constexpr Duration kLookInterval = std::chrono::milliseconds(5);
-constexpr double kWeightOfLook = 0.25;
-/// Cores are spare while fewer than this share of them run a thread, be it one that spins. Much
-/// beyond half, threads would begin to share physical cores.
+constexpr Duration kSampleInterval = std::chrono::milliseconds(5);
+constexpr double kWeightOfSample = 0.25;
+/// Idle cores exist while less than this share of the cores is running a thread. Spinning threads
+/// count. Much beyond half, threads would begin to share physical cores.
 constexpr double kBusyShare = 0.6;
 
-/// A container with a quota has no spare core, however idle its host is.
+/// A container with a quota counts as having no idle core, however idle its host is.
 double count_usable_cores() {
   std::string quota;
   if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota && quota != "max") return 0;
@@ -46,15 +46,15 @@ IdleCores::IdleCores()
       mean_running_(usable_cores_) {}
 
 void IdleCores::update(Time now) {
-  if (now < next_look_) return;
+  if (now < next_sample_) return;
   const std::optional<int> running = running_threads(load_file_);
   if (!running) {
-    next_look_ = Time::max();
+    next_sample_ = Time::max();
     return exist_.store(false);
   }
-  // On a crowded host even the look is a cost, and the answer won't change soon.
-  next_look_ = now + kLookInterval * (*running > usable_cores_ ? 20 : 1);
-  mean_running_ += kWeightOfLook * (*running - mean_running_);
+  // On a crowded host even reading the load is a cost, and the answer won't change soon.
+  next_sample_ = now + kSampleInterval * (*running > usable_cores_ ? 20 : 1);
+  mean_running_ += kWeightOfSample * (*running - mean_running_);
   // One more core for the thread that is being waited for.
   exist_.store(mean_running_ + 1 <= kBusyShare * usable_cores_, std::memory_order_relaxed);
 }

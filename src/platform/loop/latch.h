@@ -15,7 +15,8 @@ class Latch {
   void open();
   bool is_open() const { return state_.load(std::memory_order_acquire) == kOpen; }
 
-  /// These two return `is_open`, and the second may do so early.
+  /// Both return `is_open()`. `wait_for` may return before the limit, even though the latch is
+  /// closed.
   bool spin_for(Duration limit) const;
   bool wait_for(Duration limit);
   void wait();

@@ -33,13 +33,15 @@ constexpr Duration kSpinForTurn = std::chrono::microseconds(20);
 
 /// Offloading costs about a microsecond, and so does a checksum of this many bytes.
 constexpr size_t kLeastOffloadedBytes = 16 << 10;
-/// What one thread takes at a time. Waking a helper costs about as much as one piece.
+/// How many pieces of offloaded work one thread takes in a round. Waking a helper costs about as
+/// much as running one piece.
 constexpr size_t kWorkPerRound = 8;
-/// A callback may offload more. After so many rounds a thread leaves that to an I/O thread, and
-/// returns to its program or to its other events.
+/// A callback may offload more work. After this many rounds a thread leaves the rest to an I/O
+/// thread, and returns to its program or to its other events.
 constexpr int kRoundsOfIoThread = 10;
 constexpr int kRoundsOfOtherThread = 3;
-/// Others may leave actions as fast as they are run, and the turn's system calls wait for its end.
+/// Bounds a turn. Other threads may leave actions as fast as the lock's holder runs them, and the
+/// turn's system calls can't start until the turn ends.
 constexpr int kPassesOverActions = 3;
 
 /// Which loop's I/O thread this is.
@@ -57,19 +59,20 @@ struct Timer final : Pending,
   std::function<void()> callback;
 };
 
-/// Nearly every request sets a timer and cancels it, so they all share one alarm, which is only
-/// ever brought nearer. A cancelled timer may thus cause one idle wake-up, but no system call.
+/// Nearly every request sets a timer and cancels it. So all timers share one alarm, which is reset
+/// only when a new timer is due before it. Cancelling a timer then costs no system call, and at
+/// most one needless wake-up.
 class Timers {
  public:
   Timers(RealLoop& loop, asio::io_context& context) : loop_(loop), alarm_(context) {}
 
   void add(Timer& timer) {
     queue_.insert(queue_.end(), timer);
-    ring_by(timer.deadline);
+    set_alarm(timer.deadline);
   }
 
  private:
-  void ring_by(Time deadline) {
+  void set_alarm(Time deadline) {
     if (deadline >= alarm_time_) return;
     alarm_time_ = deadline;
     alarm_.expires_after(deadline - loop_.now());
@@ -79,7 +82,7 @@ class Timers {
   }
 
   void fire_due() {
-    // Timers set from here on wait for the next ring, so that they can't keep sockets waiting.
+    // Timers that the callbacks set wait for the next alarm, so that they can't starve the sockets.
     const Time now = loop_.now();
     alarm_time_ = Time::min();
     while (!queue_.empty() && queue_.begin()->deadline < now) {
@@ -89,7 +92,7 @@ class Timers {
       loop_.run_ready();
     }
     alarm_time_ = Time::max();
-    if (!queue_.empty()) ring_by(queue_.begin()->deadline);
+    if (!queue_.empty()) set_alarm(queue_.begin()->deadline);
   }
 
   RealLoop& loop_;
@@ -100,7 +103,7 @@ class Timers {
 
 /// Offloaded work that was too much for the thread whose turn asked for it. Any thread may take
 /// some, without the loop's lock.
-class Surplus {
+class SharedWorkQueue {
  public:
   using Work = std::shared_ptr<OffLoopWork>;
 
@@ -135,8 +138,8 @@ class Surplus {
 };
 
 /// Moves the first of `work` to `into`, up to one round's worth, and returns the others.
-std::span<Surplus::Work> fill_round(std::vector<Surplus::Work>& into,
-                                    std::span<Surplus::Work> work) {
+std::span<SharedWorkQueue::Work> fill_round(std::vector<SharedWorkQueue::Work>& into,
+                                            std::span<SharedWorkQueue::Work> work) {
   const size_t count = std::min(work.size(), kWorkPerRound - into.size());
   std::ranges::move(work.first(count), std::back_inserter(into));
   return work.subspan(count);
@@ -173,7 +176,7 @@ struct RealLoop::State {
 
   std::vector<IoThread> io_threads;
   Timers timers;
-  Surplus surplus;
+  SharedWorkQueue shared_work;
   uint64_t random_counter = fresh_seed();
 };
 
@@ -204,7 +207,8 @@ void RealLoop::run(size_t io_thread) {
   }
 }
 
-/// With many threads there is other work to do while one of them wakes.
+/// Only the first I/O thread spins. A worker with many threads has other work to do while one of
+/// them wakes up.
 bool RealLoop::is_worth_spinning(Time now, size_t io_thread) {
   if (io_thread > 0 || now > last_wait_.load(std::memory_order_relaxed) + kSpinAfterWait) {
     return false;
@@ -281,10 +285,12 @@ void RealLoop::spin_for_turn(const Latch& latch) {
 void RealLoop::leave() {
   WorkList work;
   unlock(&work);
-  if (!work.empty() || !state_->surplus.empty() || lock_.has_actions()) work_off(std::move(work));
+  if (!work.empty() || !state_->shared_work.empty() || lock_.has_actions())
+    run_offloaded(std::move(work));
 }
 
-/// Ends a turn. The caller gets its `share` of the offloaded work, unless that is null.
+/// Ends a turn. Up to one round of the offloaded work is moved into `share`, for the caller to run,
+/// and the rest goes to the shared queue. If `share` is null, all of it goes there.
 void RealLoop::unlock(WorkList* share) {
   run_ready();
   for (int pass = 0; pass < kPassesOverActions && lock_.has_actions(); ++pass) {
@@ -292,12 +298,12 @@ void RealLoop::unlock(WorkList* share) {
   }
   finish_turn();
   if (!calls_.empty() || !bulk_work_.empty()) {
-    std::span<Surplus::Work> calls = calls_;
-    std::span<Surplus::Work> bulk_work = bulk_work_;
+    std::span<SharedWorkQueue::Work> calls = calls_;
+    std::span<SharedWorkQueue::Work> bulk_work = bulk_work_;
     if (share != nullptr) calls = fill_round(*share, calls);
     // Bulk work keeps its order, or some of it could wait for ever.
-    if (share != nullptr && state_->surplus.empty()) bulk_work = fill_round(*share, bulk_work);
-    state_->surplus.add(calls, bulk_work);
+    if (share != nullptr && state_->shared_work.empty()) bulk_work = fill_round(*share, bulk_work);
+    state_->shared_work.add(calls, bulk_work);
     calls_.clear();
     bulk_work_.clear();
   }
@@ -309,22 +315,24 @@ void RealLoop::unlock(WorkList* share) {
 }
 
 /// Without the lock: runs this work, what its callbacks offload, and what other threads have left.
-void RealLoop::work_off(WorkList work) {
+void RealLoop::run_offloaded(WorkList work) {
   State::IoThread* const own = own_io_thread() ? &state_->io_threads[t_io_thread] : nullptr;
   if (own != nullptr) own->is_working.store(true, std::memory_order_relaxed);
   for (int rounds = own != nullptr ? kRoundsOfIoThread : kRoundsOfOtherThread; rounds > 0;) {
-    state_->surplus.take(work);
+    state_->shared_work.take(work);
     if (work.empty() && !lock_.has_actions()) break;
-    if (!state_->surplus.empty()) ask_for_help();
+    if (!state_->shared_work.empty()) ask_for_help();
     for (const auto& piece : work) piece->run();
     if (!report(work, --rounds > 0)) break;
-    if (rounds == 0 && (lock_.has_actions() || !state_->surplus.empty())) ask_for_help();
+    if (rounds == 0 && (lock_.has_actions() || !state_->shared_work.empty())) ask_for_help();
   }
   if (own != nullptr) own->is_working.store(false, std::memory_order_relaxed);
 }
 
-/// Has the callbacks of finished work run, and may replace that with more. False if there was
-/// nothing to report, and another thread has taken over.
+/// Runs the callbacks of the finished `work` on the loop, or leaves them to the lock's holder, and
+/// empties `work`. If `wants_more`, it may refill `work` with newly offloaded work. Returns false
+/// if `work` was empty and another thread holds the lock: that thread then runs the waiting
+/// actions.
 bool RealLoop::report(WorkList& work, bool wants_more) {
   if (try_lock()) {
     for (const auto& piece : work) piece->finish();
@@ -341,8 +349,9 @@ bool RealLoop::report(WorkList& work, bool wants_more) {
   return true;
 }
 
-/// The first idle thread is asked, so that a light load keeps to a few of them. If all are at work
-/// it may be this very one, once its other events have had their turn.
+/// Wakes the first idle I/O thread, so that a light load stays on a few threads. If all are busy it
+/// picks one round robin. That may be the calling thread, which then helps after handling its other
+/// events.
 void RealLoop::ask_for_help() {
   auto helper = std::ranges::find_if(state_->io_threads, [](const State::IoThread& each) {
     return !each.is_working.load(std::memory_order_relaxed);
@@ -351,7 +360,7 @@ void RealLoop::ask_for_help() {
   if (helper->is_asked_for_help.exchange(true)) return;
   asio::post(helper->context, [this, helper] {
     helper->is_asked_for_help = false;
-    work_off({});
+    run_offloaded({});
   });
 }
 

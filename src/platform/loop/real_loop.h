@@ -24,10 +24,11 @@ namespace epocharray {
 /// I/O then costs no switch of threads, and a miss sends its request itself. A thread that finds
 /// the lock taken leaves its action to the holder, so code on the loop can't rely on its thread.
 ///
-/// The lock is held only for decisions. System calls and work on a block's bytes are *offloaded*:
-/// the thread whose turn asked for them releases the lock, runs them, and takes the lock again for
-/// their callbacks. So the work spreads over threads as the turns do, without waking any. Only
-/// when more is queued than one thread should take is an I/O thread woken to help.
+/// The lock is held only for decisions. System calls and work on a block's bytes are *offloaded*. A
+/// *turn* is one hold of the lock, and the thread that has just had a turn runs the work that was
+/// offloaded in it, and then takes the lock again for the callbacks. So the work is spread over the
+/// threads that take turns, and no thread has to be woken. An I/O thread is woken to help only when
+/// more work is queued than one thread should take.
 ///
 /// `now` is CLOCK_BOOTTIME, which counts the time for which the host was suspended.
 class RealLoop final : public Loop {
@@ -65,8 +66,8 @@ class RealLoop final : public Loop {
   }
   /// For a system call that others are waiting for. It goes ahead of all other work.
   void offload_call(std::shared_ptr<OffLoopWork> call) { calls_.push_back(std::move(call)); }
-  /// Has the thread that holds the lock run `action` as soon as it has released it. It is destroyed
-  /// there too.
+  /// Has the thread that holds the lock run `action` as soon as it has released it. The action is
+  /// also destroyed outside the lock.
   void after_unlock(std::function<void()> action) { after_unlock_.push_back(std::move(action)); }
 
   /// Runs `action` on the loop, and then whatever it made ready. Returns or throws what the action
@@ -100,19 +101,20 @@ class RealLoop final : public Loop {
     if (!try_enter(action)) delegate(std::move(action));
   }
 
-  /// For a thread whose dispatched action may open the latch: spins for about one turn.
+  /// Spins until the latch opens, for about the length of one turn at most. For a thread that has
+  /// dispatched an action which may open the latch.
   void spin_for_turn(const Latch& latch);
   /// For any thread that is about to sleep on the latch. If the host has cores to spare, this first
   /// spins for a moment, which is often long enough.
   void spin_on(const Latch& latch);
 
-  /// For the real seams. Each I/O thread runs one context, and the first has the timers. Their
-  /// handlers run without the lock, and call `dispatch` or `enter`.
+  /// For the implementations of `Disk` and `Network`. Each I/O thread runs one context, and the
+  /// first has the timers. Their handlers run without the lock, and call `dispatch` or `enter`.
   size_t io_threads() const;
   boost::asio::io_context& context(size_t io_thread = 0);
-  /// Each of them in turn.
+  /// Picks an I/O thread, round robin.
   size_t next_io_thread() { return io_threads_handed_out_++ % io_threads(); }
-  /// Which of them the caller is, if any.
+  /// The calling thread's index, if it is one of this loop's I/O threads.
   std::optional<size_t> own_io_thread() const;
 
  private:
@@ -131,7 +133,7 @@ class RealLoop final : public Loop {
   void leave();
   void finish_turn();
   void unlock(WorkList* share);
-  void work_off(WorkList work);
+  void run_offloaded(WorkList work);
   bool report(WorkList& work, bool wants_more);
   void ask_for_help();
 

@@ -15,7 +15,8 @@ struct HostAndPort {
 /// Empty unless the address has the form "host:port".
 std::optional<HostAndPort> split_address(const std::string& address);
 
-/// An IPv4 address as a socket of both families shows it. An IPv6 one stays as it is.
+/// Maps an IPv4 address into IPv6, as a dual-stack socket reports it. An IPv6 address stays as it
+/// is.
 Endpoint as_ipv6(Endpoint endpoint);
 
 /// Empty if the host is a name that must be looked up.

@@ -52,7 +52,8 @@ void Client::close_if(const std::function<bool(const Outgoing&)>& condition) {
       if (condition(*connection)) chosen.push_back(connection);
     }
   }
-  // Otherwise closing one would have another dialed, which is about to be closed too.
+  // Take them all off the waiting list first. Otherwise closing one would dial another, which is
+  // about to be closed too.
   for (const auto& connection : chosen) connection->unlink();
   for (const auto& connection : chosen) connection->close("this worker broke its connections");
 }

@@ -7,17 +7,19 @@
 
 namespace epocharray::tcp {
 
-/// A worker's outgoing connections: one for each peer and traffic class in use, and few beyond
-/// those. One connection keeps only one thread busy at each end, so a worker with more I/O threads
-/// than peers spreads the calls of the traffic classes for blocks over several *stripes*.
+/// A worker's outgoing connections: one for each peer and traffic class in use, and a bounded
+/// number of idle ones. A connection keeps only one thread busy at each end. So a worker with more
+/// I/O threads than peers opens several connections to a peer, called *stripes*, and spreads its
+/// reads and writes over them.
 class Client final : Outgoing::Owner {
  public:
-  /// Above `max_connections`, idle ones are closed, and with that many busy with blocks a new one
-  /// waits its turn. The credentials must outlive it.
+  /// When more than `max_connections` are open, idle ones are closed. When that many are busy with
+  /// reads or writes, a new connection for reads or writes waits before it is dialed. The
+  /// credentials must outlive the client.
   Client(RealLoop& loop, const Credentials& credentials, size_t max_connections, size_t stripes);
   ~Client() { reset(); }
 
-  /// The result is good until the caller returns to the loop, and must be given a call.
+  /// The result is valid until the caller returns to the loop. The caller must make a call on it.
   Outgoing& connection_to(const std::string& address, TrafficClass traffic_class);
   void reset();
   void close_if(const std::function<bool(const Outgoing&)>& condition);
@@ -44,7 +46,7 @@ class Client final : Outgoing::Owner {
   size_t stripe_ = 0;
   size_t calls_on_stripe_ = 0;
   RealLoop::EndOfTurn change_stripe_;
-  /// Those that have been dialed, and of them those that are busy on a traffic class for blocks.
+  /// The connections that have been dialed, and the subset that is busy with reads or writes.
   absl::flat_hash_set<const Outgoing*> dialed_;
   absl::flat_hash_set<const Outgoing*> moving_blocks_;
   /// Both oldest first.

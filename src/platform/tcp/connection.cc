@@ -9,9 +9,10 @@
 namespace epocharray::tcp {
 namespace {
 
-// A read goes straight into the part under way, and then on into a buffer from which it must be
-// copied. Among small messages, a long look ahead gets many in one system call. Among blocks it
-// need only reach the next one's head, so that each costs one call and is not copied.
+// A read has two buffers. The first is the final destination of the header, head or payload that is
+// being received. The second is a lookahead buffer, from which the bytes must be copied. For small
+// messages, a long lookahead gets many of them in one system call. For blocks, the lookahead need
+// only reach the next frame's head: each block then costs one system call, and is hardly copied.
 constexpr size_t kLongLookaheadBytes = 16 << 10;
 constexpr size_t kShortLookaheadBytes = 1 << 10;
 
@@ -91,13 +92,13 @@ void Connection::attach(std::shared_ptr<Socket> socket) {
 void Connection::close(const std::string& reason) {
   if (std::exchange(closed_, true)) return;
   const auto keep_alive = shared_from_this();
-  let_go_of_socket();
+  release_socket();
   unsent_.clear();
   reader_ = {};
   on_closed(reason);
 }
 
-void Connection::let_go_of_socket() {
+void Connection::release_socket() {
   pause_.reset();
   if (reading_) std::exchange(reading_, nullptr)->cancel();
   if (writing_) std::exchange(writing_, nullptr)->cancel();
@@ -134,7 +135,8 @@ void Connection::after_write(const Transfer& transfer) {
   writing_.reset();
   has_backlog_ = transfer.has_backlog && transfer.progress.error == 0;
   if (transfer.progress.error != 0) {
-    // The peer may have replied before it went. The reader will close, once it has had that.
+    // The peer may have sent replies before it closed. So only shut the socket down: the reading
+    // side closes the connection once it has delivered those replies.
     socket_->shut_down();
     return unsent_.clear();
   }
@@ -154,7 +156,8 @@ void Connection::resume_reading() {
   });
 }
 
-/// Until the call has ended, the loop may look at the reader, but not change it.
+/// While the offloaded read is running, code on the loop may look at `reader_`, but must not change
+/// it.
 void Connection::read() {
   const std::span<std::byte> space = reader_.space();
   const auto transfer = make_recycled<Transfer>();

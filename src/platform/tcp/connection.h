@@ -52,15 +52,15 @@ class SendQueue {
 /// the payloads' checksums, are offloaded from the loop, one read and one write at a time.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  virtual ~Connection() { let_go_of_socket(); }
+  virtual ~Connection() { release_socket(); }
 
-  /// Lets go of the socket and of all buffers. Open calls fail later, not from inside this one.
+  /// Releases the socket and all buffers. Open calls fail later, never from inside `close`.
   void close(const std::string& reason);
 
   /// Frames go out at the end of the turn, so that those of one turn share a system call.
   SendQueue::Ticket send(FrameKind kind, uint64_t call, Packet packet);
   SendQueue::Ticket last_ticket() const { return unsent_.last_ticket(); }
-  /// Whether the frames up to this one are all with the operating system, or lost.
+  /// Whether the frames up to this one have all been handed to the kernel, or lost.
   bool is_done_through(SendQueue::Ticket ticket) const;
   /// Whether a frame has arrived only in part, or the socket has stopped taking bytes.
   bool is_midway() const { return write_blocked_ || reader_.header().kind != FrameKind{}; }
@@ -86,18 +86,19 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void skip_payload();
   void receive_payload_on_heap();
 
-  /// Tells the reader where its frame's payload goes. If it doesn't, reading pauses.
+  /// Must tell the reader where the frame's payload goes. If it does not, reading pauses until
+  /// `resume_reading`.
   virtual void place_payload(const FrameHeader& header) = 0;
   virtual void on_frame(const FrameHeader& header, Packet packet) = 0;
-  /// Asked when the socket has no more to read. If it is not zero, the next read comes after so
-  /// long, and not as soon as there is something.
+  /// Called when the socket has no more to read. A result other than zero delays the next read by
+  /// that long, where it would otherwise start as soon as bytes arrive.
   virtual Duration pause_before_read() const { return {}; }
   virtual void on_closed(const std::string& reason) = 0;
 
  private:
   struct Transfer;
 
-  void let_go_of_socket();
+  void release_socket();
   void write();
   void after_write(const Transfer& transfer);
   void read();

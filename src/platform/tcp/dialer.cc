@@ -40,7 +40,7 @@ Task<Dialer::Addresses> Dialer::resolve(std::string host) {
   co_return addresses;
 }
 
-/// Throws what the first address came to, if none will do.
+/// If all addresses fail, throws the first one's error.
 Task<std::shared_ptr<Socket>> Dialer::try_each(Addresses addresses, uint16_t port,
                                                TrafficClass traffic_class) {
   std::exception_ptr first_error;

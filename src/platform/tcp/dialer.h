@@ -9,7 +9,8 @@
 
 namespace epocharray::tcp {
 
-/// Dialing again would be no use. The message is to follow the peer's address.
+/// A failure that dialing again would not mend. The message is worded to be printed after the
+/// peer's address.
 class DialError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
@@ -21,8 +22,8 @@ class Dialer {
   /// The credentials must outlive it.
   Dialer(RealLoop& loop, const Credentials& credentials) : loop_(loop), credentials_(credentials) {}
 
-  /// Throws DialError if nothing listens there, or nothing that belongs to this job. Any other
-  /// trouble may pass, and as no request has been sent it tries again, until it is cancelled.
+  /// Throws DialError if nothing listens there, or nothing that belongs to this job. Other errors
+  /// may be transient, and no request has been sent yet, so it retries until it is cancelled.
   Task<std::shared_ptr<Socket>> dial(std::string address, TrafficClass traffic_class);
 
  private:
@@ -35,7 +36,7 @@ class Dialer {
 
   RealLoop& loop_;
   const Credentials& credentials_;
-  /// By host name, until a dial fails.
+  /// Caches lookups by host name. A failed dial removes its entry.
   absl::flat_hash_map<std::string, Addresses> resolved_;
 };
 

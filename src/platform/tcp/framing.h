@@ -22,8 +22,9 @@ struct FrameHeader {
   uint32_t payload_bytes = 0;
 };
 
-/// A header on the wire. It carries a checksum of itself, so that no damaged length is believed,
-/// and one of the head. Payloads have theirs from end to end, and the layer above compares them.
+/// A header on the wire. It carries a checksum of itself, so that a damaged length is never used,
+/// and a checksum of the head. A payload's checksum is end to end: the reader computes it, and the
+/// layer above compares it.
 using EncodedHeader = std::array<std::byte, 28>;
 EncodedHeader encode_header(FrameKind kind, uint64_t call, const Packet& packet);
 
@@ -39,7 +40,7 @@ class FrameReader {
 
   State state() const { return state_; }
   const char* error() const { return error_; }
-  /// Of the frame under way, and all zeros until that has one.
+  /// The header of the frame that is being received. All zeros until that header is complete.
   const FrameHeader& header() const { return header_; }
 
   /// Copies from `bytes` until the state changes, and returns the rest.
@@ -47,13 +48,14 @@ class FrameReader {
   /// Where the next bytes belong, for a caller that can put them there. Empty while skipping.
   std::span<std::byte> space();
   void advance(size_t bytes);
-  /// Brings the payload's checksum up to date, with so many bytes that lie in `space` but have not
-  /// been passed to `advance` yet. `take` does whatever is left.
+  /// Brings the payload's checksum up to date, including `more_bytes` that lie in `space` but have
+  /// not been passed to `advance` yet. `take` does whatever is left.
   void checksum_payload(size_t more_bytes);
 
   /// The buffer must be large enough.
   void receive_payload_into(const Buffer& buffer);
-  /// The packet will have no payload. Also allowed halfway, and then lets go of the buffer.
+  /// The packet will have no payload. This may also be called in the middle of a payload, and then
+  /// releases the buffer.
   void skip_payload();
   Packet take();
 

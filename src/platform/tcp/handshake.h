@@ -8,7 +8,7 @@
 
 namespace epocharray::tcp {
 
-/// Raise it with every change to the frames, or to the messages in them.
+/// Increment it with every change to the frames, or to the messages in them.
 constexpr uint16_t kProtocolVersion = 7;
 
 struct Credentials {
@@ -24,9 +24,10 @@ using Digest = std::array<unsigned char, 32>;
 enum class HandshakeResult : uint8_t { accepted, foreign, other_version, other_secret, other_tls };
 
 /// One end of an exchange of three greetings: the caller's, the listener's, the caller's again.
-/// Each has a fresh nonce, and an HMAC over itself and the HMAC before it. So the second and third
-/// answer a challenge. The first proves nothing, since it could be a replay. But a stranger who
-/// can't produce it is sent no HMAC, against which it could try guesses of the secret.
+/// Each has a fresh nonce, and an HMAC over itself and the previous greeting's HMAC. So the second
+/// and third each answer a challenge. The first proves nothing, since it could be a replay. Its
+/// purpose is that a caller who can't produce it is sent no HMAC, against which guesses of the
+/// secret could be tested offline.
 class Handshake {
  public:
   /// The credentials must outlive it. A listener learns the traffic class from the first greeting.
@@ -39,7 +40,7 @@ class Handshake {
 
   /// What to say, in place of a greeting, to a caller that was not accepted.
   Greeting refusal(HandshakeResult result) const;
-  /// For the caller's user, to follow the listener's address.
+  /// An error message for the caller's user, worded to be printed after the listener's address.
   std::string explain(HandshakeResult result) const;
 
   TrafficClass traffic_class() const { return traffic_class_; }

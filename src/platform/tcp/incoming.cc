@@ -8,11 +8,13 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxHeldReplies = 32;  // The writes of one extent.
 constexpr size_t kMaxHeldBytes = 256 << 10;
 constexpr int kPausesPerHold = 9;
-/// On a quicker link the wait would show, and its timer would cost about what it saves.
+/// On a faster link the hold would add noticeable latency, and its timer would cost about what it
+/// saves.
 constexpr Duration kLongRoundTrip = 500us;
 
-/// A thread may be waiting for a block, but seldom for the reply to a write. A burst of writes also
-/// takes longer to arrive.
+/// How long a reply may be held. Replies to writes are held much longer than replies to reads: a
+/// thread may be waiting for a read but seldom for a write, and a burst of writes takes longer to
+/// arrive.
 Duration hold_for(TrafficClass traffic_class, Duration round_trip) {
   if (traffic_class == TrafficClass::control || round_trip < kLongRoundTrip) return {};
   return traffic_class == TrafficClass::read ? std::min<Duration>(round_trip / 2, 1ms)

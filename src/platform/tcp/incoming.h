@@ -11,7 +11,7 @@ namespace epocharray::tcp {
 /// also frees the caller's buffers in bursts, and so its next requests share packets too.
 class Incoming final : public Connection {
  public:
-  /// What all of a worker's incoming connections share. It must outlive their being open.
+  /// What all of a worker's incoming connections share. It must live until all of them are closed.
   struct Service {
     Network::Handler handler;
     BufferPool* write_pool = nullptr;

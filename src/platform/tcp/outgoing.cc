@@ -39,7 +39,7 @@ Task<> Outgoing::connect(Dialer& dialer) {
     attach(co_await dialer.dial(address_, traffic_class_));
     resume_reading();
   } catch (const DialError& error) {
-    // Not from here, since closing destroys this task.
+    // Close from a timer, since closing destroys this task.
     closing_ = loop_.after({}, [this, reason = std::string(error.what())] { close(reason); });
   }
 }
@@ -72,7 +72,7 @@ void Outgoing::cancel(Call& call) {
   withdraw(call.ticket);
   if (header_under_way().call == call.id) skip_payload();
   detach(call);
-  rest_if_idle();
+  report_if_idle();
 }
 
 void Outgoing::fail(Call& call, const std::string& reason) {
@@ -83,7 +83,7 @@ void Outgoing::fail(Call& call, const std::string& reason) {
       });
 }
 
-void Outgoing::rest_if_idle() {
+void Outgoing::report_if_idle() {
   if (is_closed() || !busy_ || !calls_.empty()) return;
   if (!is_open()) return close("nobody wants it any more");
   busy_ = false;
@@ -111,7 +111,7 @@ void Outgoing::on_frame(const FrameHeader& header, Packet packet) {
     detach(*call);
     std::exchange(call->done, nullptr)({.reply = std::move(packet)});
   }
-  rest_if_idle();
+  report_if_idle();
 }
 
 void Outgoing::on_closed(const std::string& reason) {

@@ -27,11 +27,11 @@ class Outgoing final : public Connection,
     ~Owner() = default;
   };
 
-  /// The owner must close it before it goes itself.
+  /// The owner must close the connection before the owner is destroyed.
   Outgoing(RealLoop& loop, Owner& owner, std::string address, TrafficClass traffic_class,
            size_t stripe);
 
-  /// Calls made before this wait for it.
+  /// Starts connecting. Calls are queued until the connection is made.
   void dial(Dialer& dialer) { dialing_.spawn(connect(dialer)); }
   /// As `Network::call`. The result may outlive the connection.
   std::unique_ptr<Pending> call(Packet request, Buffer reply_space,
@@ -51,7 +51,7 @@ class Outgoing final : public Connection,
   void detach(Call& call);
   void cancel(Call& call);
   void fail(Call& call, const std::string& reason);
-  void rest_if_idle();
+  void report_if_idle();
 
   void place_payload(const FrameHeader& header) override;
   void on_frame(const FrameHeader& header, Packet packet) override;

@@ -7,7 +7,8 @@
 namespace epocharray::tcp {
 namespace {
 
-/// Flushes are rare and nearly always done at the first look, so sending doesn't track them.
+/// Flushes are rare and nearly always done at the first check, so they poll and the sending code
+/// need not track them.
 constexpr Duration kFlushPollInterval = std::chrono::milliseconds(1);
 
 }  // namespace
@@ -112,7 +113,7 @@ void Server::flush(std::function<void()> done) {
 }
 
 void Server::watch(std::list<Flush>::iterator flush, Duration delay) {
-  flush->next_look = loop_.after(delay, [this, flush] {
+  flush->next_poll = loop_.after(delay, [this, flush] {
     std::erase_if(flush->behind, [](const auto& mark) {
       const auto connection = mark.first.lock();
       return !connection || connection->is_done_through(mark.second);

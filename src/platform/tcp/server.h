@@ -20,8 +20,9 @@ class Acceptor {
     size_t unauthenticated = 0;
     /// How long each of those may take.
     Duration silence{};
-    /// Connections that have greeted us, and owe the answer to our challenge. Dropping a real one
-    /// would fail its calls, so they have no deadline and don't compete with strangers.
+    /// Connections that have sent a valid greeting, and have yet to answer our challenge. Dropping
+    /// a real peer at this stage would fail its calls. So these have no deadline, and are counted
+    /// apart from the unauthenticated ones.
     size_t challenged = 0;
   };
   using OnPeer = std::function<void(std::shared_ptr<Socket>, TrafficClass)>;
@@ -45,8 +46,9 @@ class Acceptor {
   Scope scope_;
 };
 
-/// A worker's incoming connections, at most three for each peer. The caller closes them when they
-/// are idle, as only it can know that no request is on its way. The methods are those of Network.
+/// A worker's incoming connections, at most three for each peer. An idle connection is closed by
+/// its calling end, since only that end can know that no request is on its way. The methods are
+/// those of Network.
 class Server {
  public:
   Server(RealLoop& loop, std::shared_ptr<Socket> listener, const Credentials& credentials,
@@ -64,7 +66,7 @@ class Server {
     /// The connections that still have replies to send, each with the last one to wait for.
     std::vector<std::pair<std::weak_ptr<Incoming>, SendQueue::Ticket>> behind;
     std::function<void()> done;
-    std::unique_ptr<Pending> next_look;
+    std::unique_ptr<Pending> next_poll;
   };
 
   void add(std::shared_ptr<Socket> socket, TrafficClass traffic_class);

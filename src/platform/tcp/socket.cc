@@ -21,8 +21,8 @@ constexpr int kFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 /// would wait for the window several times. The buffer takes memory only for bytes that are unread.
 constexpr int kReceiveBufferBytes = 768 << 10;  // Linux doubles it. More brought more ACKs.
 
-/// A size that is set is never tuned again. So where the system grants less, as older ones do by
-/// default, it is better left alone.
+/// Once SO_RCVBUF is set, Linux no longer tunes the buffer. So if the system's limit is below the
+/// size that we want, as it is by default on older systems, it is better not to set it.
 bool may_widen_window() {
   static const bool is_granted = [] {
     int most_bytes = 0;
@@ -40,7 +40,7 @@ msghdr message_of(std::span<const iovec> parts) {
   return {.msg_iov = const_cast<iovec*>(parts.data()), .msg_iovlen = parts.size()};
 }
 
-/// A short count means the same as EAGAIN, and spares the call that would only fetch that.
+/// A short count is treated like EAGAIN, which saves the next call that would only return EAGAIN.
 Progress progress_of(ssize_t result, std::span<const iovec> parts) {
   if (result < 0) return errno == EAGAIN ? Progress{.blocked = true} : Progress{.error = errno};
   size_t asked_bytes = 0;
@@ -105,8 +105,8 @@ std::shared_ptr<Socket> Socket::listen(RealLoop& loop, const Endpoint& endpoint)
   return socket;
 }
 
-/// Linux acknowledges a connection's first packets at once. But ours begin with questions and
-/// answers, which can carry those acknowledgements.
+/// Linux acknowledges a connection's first packets at once. But ours begin with a handshake of
+/// requests and replies, which can carry those acknowledgements.
 void Socket::delay_first_acks() { set_option(IPPROTO_TCP, TCP_QUICKACK, 0); }
 
 std::shared_ptr<Socket> Socket::accept() {
@@ -197,7 +197,8 @@ Task<> Socket::write_all(std::span<const std::byte> bytes) {
   }
 }
 
-/// Asio destroys its handlers off the loop, so the callback itself stays here.
+/// Asio destroys its handlers off the loop, so the callback is kept in the socket and not in the
+/// handler.
 auto Socket::make_handler(Event event, std::function<void()> callback) {
   const auto index = static_cast<size_t>(event);
   EA_CHECK(!waiters_[index]);

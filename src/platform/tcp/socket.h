@@ -15,7 +15,7 @@ class TlsSession;
 
 using Endpoint = boost::asio::ip::tcp::endpoint;
 
-/// What one attempt to move bytes came to.
+/// The result of one attempt to read or write.
 struct Progress {
   size_t bytes = 0;
   /// Trying again is futile until the socket is ready.
@@ -43,7 +43,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   Socket(RealLoop& loop, int descriptor);
   ~Socket();
 
-  /// Null if nobody is waiting.
+  /// Null if no connection is pending.
   std::shared_ptr<Socket> accept();
   uint16_t local_port();
   /// See round_trip.h.
@@ -64,16 +64,17 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void encrypt_with(std::unique_ptr<TlsSession> session);
   /// Whether TLS holds bytes that `write` took. Another `write`, even of nothing, sends them.
   bool has_backlog() const;
-  /// Beneath TLS.
+  /// These bypass TLS.
   Progress read_raw(std::span<const iovec> parts);
   Progress write_raw(std::span<const iovec> parts);
 
-  /// One waiter for each event. It is not called after the socket's destruction.
+  /// Calls back when the event happens. Each event may have one waiter, which is not called after
+  /// the socket's destruction.
   void when(Event event, std::function<void()> callback);
   /// Like `when`, but makes its system call after the turn. `close` must not be used after this.
   void when_after_turn(Event event, std::function<void()> callback);
   void forget_waiters() { waiters_ = {}; }
-  /// Has the next I/O thread in turn watch this socket. Nobody may be waiting.
+  /// Hands the socket to another I/O thread, chosen round robin. The socket must have no waiters.
   void move_to_next_io_thread();
   /// Like `when`, but assumes that the event has happened: it calls back once the other sockets
   /// have had their turn.

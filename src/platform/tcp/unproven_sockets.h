@@ -1,4 +1,5 @@
-// What every listening port needs in order to outlast a flood of connections from strangers.
+// What every listening port needs in order to outlast a flood of connections that don't
+// authenticate.
 #pragma once
 
 #include <map>
@@ -13,13 +14,13 @@ Task<> accept_forever(RealLoop& loop, Socket& listener,
                       std::function<void(std::shared_ptr<Socket>)> on_connection);
 
 /// A bounded set of connections whose other ends have yet to prove that they hold the secret. When
-/// it is full, a newcomer makes it close the one that came first. So idle strangers can't keep a
-/// real peer out, however many they are.
+/// the set is full, adding a connection closes the oldest. So no number of idle connections can
+/// keep a real peer out.
 class UnprovenSockets {
  public:
   explicit UnprovenSockets(size_t limit) : limit_(limit) {}
 
-  /// Counts a socket among them for as long as it lives.
+  /// Keeps a socket in the set for as long as the entry lives.
   class Entry {
    public:
     Entry(UnprovenSockets& set, Socket& socket);

@@ -28,15 +28,16 @@ struct Datagram {
   uint32_t host = 0;
   std::string head;
   std::string payload;
-  /// An answer tells the caller the cookie of its address, and a request must show that.
+  /// Every answer carries the cookie of the caller's address and port, and every request must carry
+  /// that cookie.
   uint64_t cookie = 0;
 };
 
 bool fits_in_datagram(const Packet& packet);
 
-/// Every datagram ends with an HMAC under a key that follows from the job's secret, so a stranger
-/// can neither make a request nor forge an answer. One who repeats a recorded request from another
-/// address or port has the wrong cookie. For one thread at a time.
+/// Every datagram ends with an HMAC under a key derived from the job's secret, so nobody without
+/// the secret can make a request or forge an answer. A recorded request that is replayed from
+/// another address or port has the wrong cookie. For one thread at a time.
 class Signer {
  public:
   explicit Signer(const tcp::Credentials& credentials);

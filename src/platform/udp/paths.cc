@@ -24,9 +24,10 @@ std::optional<Paths::Path> Paths::take(const std::string& address) {
   return std::nullopt;
 }
 
-/// A stranger who repeats one of our requests is declined with a cookie for its own address, and
-/// can pass that answer on to us. If we took that cookie, it could repeat our next request and get
-/// the data. So a cookie counts only if it comes from the very port that we have probed.
+/// An attacker who replays one of our requests is declined, with a cookie for the attacker's own
+/// address, and can forward that answer to us. If we accepted that cookie, the attacker could
+/// replay our next request and get the data. So a cookie counts only if it comes from the address
+/// and port that we have probed.
 void Paths::note_answer(const Endpoint& from, const Datagram& answer) {
   if (answer.host >= hosts_.size()) return;
   Host& host = hosts_[answer.host];

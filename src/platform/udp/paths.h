@@ -25,8 +25,9 @@ class Paths {
 
   Paths(RealLoop& loop, Port& port) : loop_(loop), port_(port) {}
 
-  /// For one request to "host:port", which the caller must then send. If there is no path, this
-  /// may start a probe for later requests.
+  /// Returns the path for one request to "host:port". The caller must then send that request, since
+  /// the host is now expected to answer. If there is no path, this may start a probe for later
+  /// requests.
   std::optional<Path> take(const std::string& address);
   void note_answer(const Endpoint& from, const Datagram& answer);
 

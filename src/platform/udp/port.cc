@@ -105,7 +105,7 @@ void Port::start_receiving() {
   loop_.offload_call(receiving_);
 }
 
-/// Returns whether it has stopped for lack of room.
+/// Returns whether the batch is full, so that more datagrams may be waiting.
 bool Port::receive_now(Batch& batch) {
   std::array<std::array<char, kMaxDatagramBytes>, kDatagramsPerRead> bytes;
   std::array<Endpoint, kDatagramsPerRead> peers;

@@ -44,7 +44,7 @@ class Port {
   RealLoop::EndOfTurn send_at_end_of_turn_;
   std::shared_ptr<OffLoopWork> sending_;
   std::shared_ptr<OffLoopWork> receiving_;
-  /// Each is used only by the work above.
+  /// Used only by `sending_` and `receiving_` respectively, which may run at the same time.
   Signer signer_;
   Signer verifier_;
 };

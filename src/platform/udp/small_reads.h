@@ -20,7 +20,7 @@ class SmallReads {
              tcp::Client& connections);
   ~SmallReads();
 
-  /// Until then, callers are sent to their connections.
+  /// Until this is called, requests are declined, and their callers use connections.
   void serve(Network::Handler handler) { handler_ = std::move(handler); }
 
   /// As Network::call, on the read traffic class. Null if this call can't go as a datagram, and
@@ -47,7 +47,7 @@ class SmallReads {
   Signer cookies_;
   Network::Handler handler_;
   const std::shared_ptr<size_t> open_requests_ = std::make_shared<size_t>();
-  /// Starts at random, so that no reply to an earlier process on this port is believed.
+  /// Starts at random, so that no reply to an earlier process on this port is accepted.
   uint64_t last_call_;
   absl::flat_hash_map<uint64_t, Call*> calls_;
 };

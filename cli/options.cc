@@ -13,7 +13,7 @@ namespace {
 
 constexpr double kLongestTimeSeconds = 1e6;
 
-/// What is no number at all passes, and is refused when it is converted.
+/// Text that is not a number passes this check. CLI11 refuses it later, when it converts it.
 CLI::Validator refuse_numbers(bool (*is_wrong)(double), const char* rule) {
   const auto complaint = [is_wrong, rule](const std::string& text) {
     double number = 0;

@@ -21,7 +21,8 @@ void add_time_option(CLI::App& app, const std::string& name, std::chrono::millis
 void add_names_option(CLI::App& app, const std::string& name, std::vector<std::string>& names,
                       const std::string& help);
 
-/// Checks for an option. Those of CLI11 quote the largest double, with all its 309 digits.
+/// Validators for numbers. We don't use CLI11's, whose messages quote the largest double with all
+/// its 309 digits.
 CLI::Validator above_zero();
 /// An unsigned option needs it too, or -1 would be taken for the largest number.
 CLI::Validator not_negative();

@@ -39,9 +39,9 @@ void add_worker_settings(CLI::App& app, Settings& worker) {
   app.add_flag("!--no-machine-sharing", worker.machine_sharing,
                "A machine's workers use sockets, and never read each other's memory or files");
   add_size_option(app, "--scrub-rate", worker.scrub_bytes_per_s,
-                  "How much of its copies each host checks in a second; 0 for none");
+                  "Bytes per second that each host reads to find corrupt copies; 0 turns this off");
   add_time_option(app, "--failure-timeout", worker.failure_timeout,
-                  "How long a silent worker is taken to be only slow");
+                  "How long a worker may be silent before it counts as failed");
   add_time_option(app, "--save-interval", worker.save_interval,
                   "How often a long pass saves its work; by default as often as is cheap");
   add_time_option(app, "--start-timeout", worker.start_timeout,

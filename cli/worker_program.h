@@ -17,7 +17,7 @@ struct ClusterDefaults {
   uint32_t block_bytes = 0;  ///< 0 is the store's own.
   /// The command looks at a store that exists, so --dir must name one.
   bool needs_store = false;
-  /// The command is a long computation: it gets workers for all cores, and says what it has got.
+  /// The command is a long computation: it gets workers for all cores, and prints how many it has.
   bool takes_whole_host = false;
 };
 
@@ -26,7 +26,8 @@ struct ClusterDefaults {
 /// command line, on a temporary store if there is no --dir.
 Action worker_program(CLI::App& app, const ClusterDefaults& defaults, Action worker_main);
 
-/// After `worker_program`, for an option whose result would be lost with a temporary store.
+/// Makes `option` require --dir, because its result would be lost with a temporary store. Call it
+/// after `worker_program`.
 void require_dir_for(CLI::App& app, CLI::Option* option);
 
 /// Throws UsageError unless the folder holds a store for one host.
@@ -35,8 +36,8 @@ void require_store(const std::string& folder);
 /// Prints a line at once, if this is the job's first worker.
 void print_once(const Job& job, const std::string& line);
 
-/// The options alone, for a command that starts its own LocalCluster. They are complete, with this
-/// process's command line as the program, once parsing is over.
+/// Adds the same options as `worker_program`, for a command that starts its own LocalCluster. They
+/// are complete, with this process's command line as the program, once parsing is over.
 std::shared_ptr<JobOptions> add_job_options(CLI::App& app, const ClusterDefaults& defaults);
 
 }  // namespace epocharray::cli

@@ -18,7 +18,7 @@ std::string shown(const bench::Figures& value) {
   return value.is_number_float() ? fmt::format("{:.5g}", value.get<double>()) : value.dump();
 }
 
-/// Rows that all have the same keys, of which the first is their name.
+/// Formats rows that all have the same keys. The first key is the row's name.
 std::string as_table(const bench::Figures& rows) {
   std::string text;
   for (size_t line = 0; line <= rows.size(); ++line) {
@@ -40,7 +40,8 @@ std::string as_lines(const bench::Figures& figures) {
   return text;
 }
 
-/// Adds what all benchmarks take, and the cluster's options. Their workers have one compute thread.
+/// Adds the options that all benchmarks share, and those of the cluster. A benchmark's workers have
+/// one compute thread.
 template <class Options>
 Action benchmark(CLI::App& app, ClusterDefaults defaults, std::shared_ptr<Options> options,
                  bench::Figures (*run)(Job&, const Options&)) {
@@ -104,7 +105,7 @@ Action define_bench_mixed(CLI::App& app) {
   auto options = std::make_shared<bench::MixedOptions>();
   add_positive_option(app, "--seconds", options->seconds, "How long to measure");
   add_positive_option(app, "--array-over-cache", options->array_over_cache,
-                      "The array's size, in caches");
+                      "The array's size, as a multiple of the caches");
   app.footer("Example: epocharray bench mixed --workers 4 --seconds 30");
   return benchmark(app, {.workers = 16, .machines = 4, .cache_bytes = 128 * kMiB}, options,
                    bench::mixed);
@@ -142,10 +143,10 @@ Action define_bench_patterns(CLI::App& app) {
 Action define_bench_pressure(CLI::App& app) {
   auto options = std::make_shared<bench::PressureOptions>();
   add_positive_option(app, "--epochs", options->epochs, "How many");
-  app.add_option("--pinned", options->pinned, "The part of each cache that is pinned")
+  app.add_option("--pinned", options->pinned, "The fraction of each cache that is pinned")
       ->capture_default_str()
       ->check(CLI::Range(0.0, 1.0));
-  app.add_option("--reused", options->reused, "The part that is reused")
+  app.add_option("--reused", options->reused, "The fraction of each cache that is reused")
       ->capture_default_str()
       ->check(CLI::Range(0.0, 1.0));
   app.footer("Example: epocharray bench pressure --epochs 20 --pinned 0.25");

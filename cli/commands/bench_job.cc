@@ -52,7 +52,7 @@ std::string summary(const nlohmann::ordered_json& figures) {
       "{} points, {:.1f} times the caches of {} workers, in {:.1f} s\n"
       "  nearest neighbours  {:.0f} points per core and second\n"
       "  gravity             {:.0f} points per core and second, rms error {:.1e}\n"
-      "  memory              the cache and {:.0f} MiB\n"
+      "  memory per worker   its cache, plus {:.0f} MiB at the peak\n"
       "  disk                {:.2f} times the array, with both copies\n",
       figures["points"].get<uint64_t>(), number("array_over_cache"), number("workers"),
       number("seconds"), number("knn_points_per_core_s"), number("gravity_points_per_core_s"),

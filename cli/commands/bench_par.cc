@@ -16,7 +16,7 @@ void add_options(CLI::App& app, bench::ParOptions& options) {
   add_positive_option(app, "--host-count", options.hosts,
                       "How many hosts like this one the job runs on");
   add_positive_option(app, "--network-mb-per-s", options.network_mb_per_s,
-                      "What a host sends while all do");
+                      "The rate at which one host sends while all hosts are sending");
   add_positive_option(app, "--max-points-in-memory", options.max_points_in_memory,
                       "nanoflann gets no more than these; each takes 56 bytes");
   add_size_option(app, "--bytes", options.disk_bytes, "The file with which the disk is measured");

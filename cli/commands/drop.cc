@@ -15,15 +15,16 @@ namespace {
 using Names = std::vector<std::string>;
 
 constexpr const char* kExamples =
-    R"(All go in one commit, or none does. Unlike after any program of your own, the store's last run
-can still be resumed afterwards, provided that it has no further use for these arrays.
+    R"(The arrays are dropped in one commit: all of them, or none. The store's last run can still be
+resumed afterwards, provided that it no longer uses these arrays.
 
 Examples:
   epocharray drop old_stars --dir store
   epocharray drop '_knn.*' --dir store
   epocharray run --hosts a,b,c --dir store --secret-file key -- epocharray drop old_stars)";
 
-/// An array's own name never counts as a pattern. Throws UsageError if one fits no array.
+/// An argument that is an array's exact name is not read as a pattern. Throws UsageError if an
+/// argument matches no array.
 std::set<std::string> arrays_named_by(const Names& patterns, const Job& job) {
   std::set<std::string> names;
   for (const std::string& pattern : patterns) {

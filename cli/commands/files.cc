@@ -113,8 +113,8 @@ int export_as_worker(const Options& options, const std::string& folder) {
   return to_file(job, *select_columns(table, options.columns), options.path);
 }
 
-/// A folder without a ledger can't take a job. Its files are then only read, by the workers of a
-/// job that has a temporary store.
+/// No job can run in a folder without a ledger. So the job gets a temporary store, and its workers
+/// only read the files in that folder.
 int launch_export(const Options& options, JobOptions cluster) {
   if (!has_only_disks(cluster.folder)) {
     require_store(cluster.folder);

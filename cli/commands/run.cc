@@ -37,17 +37,19 @@ void add_host_options(CLI::App& app, HostOptions& hosts, JobOptions& options) {
   app.add_option("--host", hosts.self, "This host; one that is not listed joins the running job");
   app.add_option("--workers-per-host", hosts.workers_per_host, "1 if not given")
       ->check(CLI::Range(1, kMaxWorkers).description(""));
-  app.add_option("--secret-file", hosts.secret_file, "Only holders of these bytes get in");
+  app.add_option("--secret-file", hosts.secret_file,
+                 "A file with the job's secret, the same on every host");
   app.add_flag("--new", options.may_be_new,
-               "Make a new store once most hosts have said that they are empty, and not all; you "
-               "vouch for the others");
+               "Make a new store once most hosts have reported that they are empty, without "
+               "waiting for all; you vouch that the others are empty too");
   CLI::Option* etcd = app.add_option("--etcd", worker.etcd_endpoints,
                                      "URLs of the site's etcd; without it, launchers start one")
                           ->delimiter(',')
                           ->allow_extra_args(false);
-  app.add_option("--etcd-prefix", worker.etcd_prefix, "What our keys there begin with")
+  app.add_option("--etcd-prefix", worker.etcd_prefix, "The prefix of the job's keys in that etcd")
       ->needs(etcd);
-  app.add_option("--etcd-ca", worker.etcd_ca_file, "That etcd's authority, in PEM")->needs(etcd);
+  app.add_option("--etcd-ca", worker.etcd_ca_file, "That etcd's CA certificate, in PEM")
+      ->needs(etcd);
   CLI::Option* key = app.add_option("--etcd-key", worker.etcd_key_file, "The key of --etcd-cert");
   key->needs(app.add_option("--etcd-cert", worker.etcd_cert_file, "Our certificate for that etcd")
                  ->needs(etcd, key));

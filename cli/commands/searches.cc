@@ -1,5 +1,5 @@
-// fof, pairs and match: groups, pair counts and all pairs within a radius. And tree, which builds
-// what they search.
+// fof, pairs and match: groups, pair counts and all pairs within a radius. Also tree, which builds
+// and saves the tree that they search.
 #include "trees/tasks/searches.h"
 
 #include <fmt/format.h>
@@ -148,7 +148,8 @@ Action define_pairs(CLI::App& app) {
   app.add_option("--weight", task->points.columns.weight, "The column with each point's weight");
   add_reference_options(app, task->references, "Pair each point with each of these");
   app.add_option("--reference-weight", task->references.columns.weight,
-                 "By default the column of --weight, or 1 if they have none of that name");
+                 "The references' weights; by default the column that --weight names, or 1 "
+                 "if they lack it");
   app.add_option("-o,--output", task->output.name, "Also write the bins to this file");
   app.footer(kPairsHelp);
   return task_program(app, task, pairs);

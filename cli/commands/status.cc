@@ -35,7 +35,8 @@ constexpr const char* kReportExamples = R"(Examples:
     epocharray report --hosts node[01-16] --secret-file ~/secret -o run.html)";
 
 Status status_in(const fs::path& folder) {
-  // In this order, since a launcher writes its last status before it lets go of the folder.
+  // Test the lock before reading the file. A launcher writes its last status before it unlocks the
+  // folder, so an unlocked folder without a final status means that the launcher died.
   const bool is_running = is_in_use(folder);
   std::optional<Status> status = monitoring::read_status_file(folder);
   if (!status) return {};
@@ -47,7 +48,7 @@ Status status_in(const fs::path& folder) {
   return std::move(*status);
 }
 
-/// Where the options say that a job is.
+/// Gets a job's status from where the options say: a folder, or the launchers of some hosts.
 class Source {
  public:
   explicit Source(CLI::App& app) {
@@ -63,7 +64,7 @@ class Source {
 
  private:
   /// A job on several hosts has a subfolder for each host. If the file system is shared, all of
-  /// them are in sight.
+  /// them can be read here.
   Status from_folder() const {
     Status all = status_in(folder_);
     std::error_code missing;

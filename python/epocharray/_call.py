@@ -15,10 +15,12 @@ from .errors import UsageError
 from .job import Job, join
 from .phase import Phase
 
-# The options that may be astropy Quantities. The others have these powers of length, velocity and mass.
+# The options that may be astropy Quantities: lengths, and others with their powers of length,
+# velocity and mass.
 LENGTHS = ("box", "radius", "edges", "link", "softening")
 DIMENSIONS = {"dt": (1, -1, 0), "until": (1, -1, 0), "G": (1, 2, -1)}
-# Those that name columns, but may also give the values themselves, and the input that these belong to.
+# The options that take either a column's name or the values themselves, each with the input that it
+# belongs to.
 VALUES = {"velocity": "input", "mass": "input", "weight": "input", "reference_weight": "reference"}
 # What messages call the rows that were given in memory.
 WORDS = {"input": "the points", "reference": "the reference"}
@@ -38,8 +40,8 @@ def takes_job_first(function: Callable[..., Any]) -> Callable[..., Any]:
 class Call(contextlib.ExitStack):
     """One science call. Its results can be fetched until its `with` block ends.
 
-    `options` have the names of the command's, and each goes either to the command or to the function
-    of that name in `_native`. But `job`, `quiet` and `table` are for this class.
+    `options` are named as the command's options are. They are passed to the command, or with a job to
+    the function of the same name in `_science`. Only `job`, `quiet` and `table` are used here.
     """
 
     def __init__(self, command: str, points: Any, options: Mapping[str, Any]) -> None:
@@ -100,7 +102,8 @@ class Call(contextlib.ExitStack):
                 options[name] = self._name_of(name, rows.get(name, options[name]))
 
     def _take_lengths(self) -> None:
-        """The library converts them, since only it can see the units of a file."""
+        """Passes lengths with units as numbers and one `length_unit`. The library converts them,
+        since only it can see the units of a file."""
         lengths = {name: self.options[name] for name in LENGTHS if name in self.options}
         if not any(map(_has_units, lengths.values())):
             return

@@ -1,7 +1,7 @@
 """Runs the `epocharray` command for a science call that was given no job.
 
-The command starts workers on all cores, and removes their store afterwards. So nothing is left in
-this process that a second call, or an interrupted one, could stumble over.
+The command starts workers on all cores, and removes their store afterwards. So this process
+keeps no state, and neither an earlier call nor an interrupted one can affect the next.
 """
 import json
 import os
@@ -69,7 +69,7 @@ def _arguments(options: Mapping[str, Any]) -> list[str]:
 
 
 def _executable() -> str:
-    """That of the same build or installation, if there is one."""
+    """The command of the same build or installation as this package, or else that on the PATH."""
     for folder in pathlib.Path(__file__).absolute().parents[1:5]:
         if found := shutil.which("epocharray", path=str(folder / "bin")):
             return found

@@ -1,4 +1,4 @@
-"""Between a shape with a dtype, and the records and type string of the store."""
+"""Converts between a shape with a dtype, and the store's records and type strings."""
 import ast
 import math
 import re
@@ -25,7 +25,7 @@ class Row(NamedTuple):
 
     @classmethod
     def parse(cls, text: str, record_bytes: int) -> "Row":
-        """From the likes of "(3,)<f8" and "[('id', '<u8'), ...]". No text means opaque."""
+        """Parses a type such as "(3,)<f8" or "[('id', '<u8'), ...]". Empty means opaque bytes."""
         parts = re.fullmatch(r"(\(.*?\))?(.*)", text or f"V{record_bytes}", re.DOTALL)
         assert parts is not None
         shape, element = parts.groups("()")
@@ -40,5 +40,5 @@ class Row(NamedTuple):
         return f"{self.shape or ''}{dtype_to_descr(self.dtype)}"  # type: ignore
 
     def record_bytes(self, block_bytes: int) -> int:
-        """A row is one record. If that would not fit in a block, each of its elements is."""
+        """A row is one record. If that would not fit in a block, each element is a record."""
         return self.nbytes if self.nbytes <= block_bytes else self.dtype.itemsize

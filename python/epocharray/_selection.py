@@ -1,4 +1,4 @@
-"""What stands between the brackets of x[...], in one form for all its spellings."""
+"""Turns the key of x[key], however it is spelled, into one standard form."""
 import math
 import operator
 from typing import Any, Iterator, NamedTuple, Sequence, Union
@@ -13,7 +13,7 @@ Axis = Union[range, NDArray[np.int64]]
 class Selection(NamedTuple):
     axes: list[Axis]
     shape: tuple[int, ...]
-    """Of the result, which lacks the axes that an integer chose from."""
+    """The result's shape, which lacks the axes that were indexed with an integer."""
     fields: list[str]
 
     @property

@@ -1,4 +1,4 @@
-"""Between the tables that users hold in memory, and the rows that the science calls read and write.
+"""Converts between users' tables in memory and the rows that the science calls read and write.
 
 astropy is never imported for a user who has given none of its objects.
 """
@@ -55,7 +55,7 @@ class Rows:
             np.repeat([kind["type"] for kind in kinds], [kind["rows"] for kind in kinds]))
 
     def add_values(self, name: str, values: Any) -> str:
-        """As a column, whose name it returns. One number will do for all rows."""
+        """Adds the values as a column, and returns its name. One number stands for all rows."""
         if np.ndim(values) == 0:
             values = np.broadcast_to(values, self.count, subok=True)
         if len(values) != self.count:
@@ -99,12 +99,12 @@ class Rows:
         return str(dtype_to_descr(self.dtype))  # type: ignore
 
     def units(self, options: dict[str, Any]) -> tuple[str, str, str]:
-        """Of the positions, velocities and masses that a call with these options would read."""
+        """The units of the positions, velocities and masses that a call with `options` would read."""
         from . import _science  # Only now, since it loads HDF5 and CFITSIO.
         return _science.units_of(self.descr, json.dumps(self.annotations), options)
 
     def save(self, path: str) -> None:
-        """As .npy, a few megabytes at a time, with the comment in which we keep units there."""
+        """Writes a .npy file, a few megabytes at a time. The units go in a comment in its header."""
         header = (f"{{'descr': {self.descr}, 'fortran_order': False, 'shape': ({self.count},)}} "
                   f"# epocharray: {json.dumps(self.annotations)}\n").encode()
         step = BYTES_PER_WRITE // self.dtype.itemsize + 1

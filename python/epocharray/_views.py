@@ -5,9 +5,9 @@ A write gets memory of its own, which is copied into the cache when its `with` b
 The view of a read owns its checkout, and every slice or memoryview of it keeps the view alive. So
 the cache's frame stays pinned for exactly as long as any of them exists. Nothing else releases it.
 
-A sync needs all checkouts back, but `with x.read(...) as view:` leaves the variable `view` behind.
-So before a sync, such variables are bound to copies. If the view lives on even then, something
-else is using it, and the sync is refused.
+A sync needs all checkouts to be released, but the variable in `with x.read(...) as view:` still
+refers to the view after the block. So before a sync, such variables are rebound to copies. If the
+view is still alive even then, something else is using it, and the sync is refused.
 """
 import gc
 import sys
@@ -61,17 +61,17 @@ class Write:
             write.cancel()  # It does nothing after a release.
 
 
-def let_go() -> None:
+def release_leftovers() -> None:
     """Ends the views that were left behind, if only variables of the callers refer to them."""
     if _left_behind:
         _bind_variables_to_copies(sys._getframe(1))
 
 
-def let_go_for_sync() -> None:
-    let_go()
+def release_for_sync() -> None:
+    release_leftovers()
     if _left_behind:
         gc.collect()  # The traceback of a handled exception may be all that holds one.
-        let_go()
+        release_leftovers()
     if _left_behind:
         raise UsageError("a view, or a slice of one, is still in use after its `with` block and "
                          "would outlive the sync; keep a .copy() of it instead")

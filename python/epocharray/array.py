@@ -14,9 +14,10 @@ from .errors import UsageError
 
 Rows = Union[int, slice]
 
-# What is converted or picked from at a time: little enough to stay in the processor's cache.
+# How much is converted or selected from at a time: little enough to stay in the processor's cache.
 _PIECE_BYTES = 2 << 20
-# Rows from a list go in larger pieces: each is claimed as one, and may touch every block.
+# Rows from a list go in larger pieces: each piece is claimed in one batch, and may touch every
+# block.
 _LISTED_BYTES = 64 << 20
 # With gaps up to this, reading everything and skipping in memory is faster than asking for each.
 _MAX_GAP_BYTES = 4096
@@ -37,7 +38,7 @@ class Array:
     def __init__(self, native: _native.Array, row: Row) -> None:
         self._native, self._row = native, row
         self._records_per_row = row.nbytes // native.record_bytes
-        # So many leading axes choose records. The others choose within a record.
+        # This many leading axes select records. The other axes select within a record.
         self._record_axes = 1 if self._records_per_row == 1 else self.ndim
         self._holds_numbers = self.ndim == 1 and self.dtype.kind in "iuf"
 
@@ -115,9 +116,10 @@ class Array:
     def __setitem__(self, key: Any, value: Any) -> None:
         """`x[indices] = values` is a scatter: of repeated indices the last wins, as in NumPy.
 
-        Overlap changes nothing if `value` is a C-contiguous array of this dtype that fills whole
-        rows, or if a list or a mask chooses up to 64 MiB of rows. Otherwise a part may have been
-        written. Rows that are larger than a block are written one by one, unless they are consecutive.
+        If this raises Overlap, nothing has been written, provided that `value` is a C-contiguous
+        array of this dtype that fills whole rows, or that a list or a mask chooses up to 64 MiB of
+        rows. Otherwise a part may have been written. Rows that are larger than a block are written
+        one by one, unless they are consecutive.
         """
         if self._is_one_number(key) and isinstance(value, (int, float, np.number)):
             return self._native.put([key], np.asarray(value, self.dtype).reshape(1))
@@ -186,12 +188,12 @@ class Array:
         shape = tuple(rows) if isinstance(rows, Sequence) else (rows, *self._row.shape)
         if shape[1:] != self._row.shape or shape[0] < 0:
             raise ValueError(f"{self!r} can't take the shape {shape}")
-        _views.let_go()
+        _views.release_leftovers()
         self._native.resize(shape[0] * self._records_per_row)
 
     def drop(self) -> None:
         """Collective. Removes the array from the store."""
-        _views.let_go()
+        _views.release_leftovers()
         self._native.drop()
 
     def _records(self, start: Rows, stop: Optional[int] = None) -> tuple[int, int]:

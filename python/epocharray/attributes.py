@@ -36,7 +36,7 @@ class Attributes(MutableMapping[str, Any]):
         return len(self._native.attribute_names())
 
     def clear(self) -> None:
-        for name in self:  # The inherited one would wait for ever to see them go.
+        for name in self:  # The inherited method would never end: deletions show only after a sync.
             del self[name]
 
     def _set(self, name: str, text: str) -> None:

@@ -42,7 +42,7 @@ class JobFailed(Error):
 
 
 class Overtaken(BaseException):
-    """No error: it unwinds a step of `Job.loop` that the others have finished. The loop catches it."""
+    """Not an error: it unwinds a step of `Job.loop` that the others have finished. The loop catches it."""
 
 
 # In the order of ErrorKind, which starts at 1.
@@ -63,7 +63,7 @@ def _describe(error: BaseException) -> str:
     return text.encode(errors="replace").decode()
 
 
-def _last_words(error: Optional[BaseException]) -> int:
+def _report_child_exit(error: Optional[BaseException]) -> int:
     """For a child that was forked in a phase: prints why it ends, and returns its exit code."""
     error = error or UsageError("a process that was forked in a phase can't return from its body")
     code = error.code if isinstance(error, SystemExit) else 1
@@ -78,7 +78,7 @@ def _last_words(error: Optional[BaseException]) -> int:
 
 
 def _cause_of(error: BaseException) -> tuple[int, str]:
-    """The ErrorKind and the message by which the library judges what a phase raised."""
+    """The ErrorKind and the message that the library is given for what a phase raised."""
     for kind, known in enumerate(_KINDS, 1):
         if isinstance(error, known):
             return kind, str(error)

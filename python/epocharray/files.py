@@ -1,4 +1,4 @@
-"""Between files and the store's arrays. See docs/files.md for the formats.
+"""Copies between files and the store's arrays. See docs/files.md for the formats.
 
 These are collective, run phases of their own, and so are called between phases.
 """

@@ -30,7 +30,7 @@ def join() -> "Job":
     """
     global _joined
     if _joined is None or not _joined._job.is_open():
-        _views.let_go()
+        _views.release_leftovers()
         if _has_launcher() and isinstance(sys.stdout, io.TextIOWrapper):
             sys.stdout.reconfigure(line_buffering=True)  # The launcher's pipe is no terminal.
         _joined = Job(_native.Job.join())
@@ -67,8 +67,8 @@ class Job(Reductions):
 
     A program either uses `phase`, which deals with failures, or keeps its own loop around `sync`
     and `recover`. A replacement worker runs the program from its first line and skips the phases
-    that were saved. So between phases a program may go by Results, attrs and the list of arrays,
-    but not by rank or size, and it can't use an array's contents there.
+    that were saved. So between phases a program's decisions may depend on Results, attrs and the
+    list of arrays, but not on rank or size, and it can't use an array's contents there.
 
     Every worker makes the calls marked collective in the same order, from one thread.
     """
@@ -80,7 +80,7 @@ class Job(Reductions):
             raise ValueError(f"an array can't have {rows} rows")
         row = Row.of(np.dtype(dtype), tuple(rest))
         record_bytes = row.record_bytes(self.block_bytes)
-        _views.let_go()
+        _views.release_leftovers()
         return Array(self._job.array(name, rows * row.nbytes // record_bytes, record_bytes,
                                      row.text()), row)
 
@@ -112,7 +112,7 @@ class Job(Reductions):
         """
         def attempt(native: _native.Phase) -> None:
             body(Phase(self._job, native))
-            _views.let_go_for_sync()
+            _views.release_for_sync()
 
         if self._has_contributed and not _is_at_prompt():
             raise UsageError("a reduction or attribute was given outside a phase")
@@ -136,33 +136,33 @@ class Job(Reductions):
         def advance() -> None:
             nonlocal state
             state = step(state)
-            _views.let_go_for_sync()
+            _views.release_for_sync()
 
         if self._has_contributed:
             raise UsageError("a reduction or attribute was given outside a phase")
-        _views.let_go_for_sync()
+        _views.release_for_sync()
         self._job.loop(name, lambda: pickle.dumps(state), restore, lambda: bool(goes_on(state)),
                        advance)
         return state
 
     def set_progress(self, words: str, done: float, total: float) -> None:
-        """Tells those who watch how far the whole run is, in your words and in any unit of work."""
+        """Sets what the progress bar and `status` show of the whole run. Any unit of work will do."""
         self._job.set_progress(words, done, total)
 
     def sync(self) -> Results:
         """Collective. Ends the epoch. On return its writes are on the disks of two machines."""
-        _views.let_go_for_sync()
+        _views.release_for_sync()
         return Results(self._job.sync())
 
     def recover(self) -> None:
         """After EpochAborted, Fenced or a sync that was refused: waits until the job runs again,
         at its last commit. The reductions given since then are forgotten."""
-        _views.let_go()
+        _views.release_leftovers()
         self._job.recover()
 
     def leave(self) -> None:
         """Collective. Serves the others until all have left. Unsynced writes are dropped."""
-        _views.let_go()
+        _views.release_leftovers()
         self._job.leave()
 
     def fail(self, cause: str) -> None:

@@ -1,4 +1,4 @@
-"""Parallel loops, and the small values that ride on a sync."""
+"""Parallel loops, and the reductions that a sync computes."""
 import io
 import operator
 import pickle
@@ -15,7 +15,7 @@ from .errors import UsageError
 
 
 class Results(Mapping[str, Any]):
-    """The reductions of one sync, the same on every worker. A name is missing if nobody gave to it.
+    """The reductions of one sync, the same on every worker. A name with no contribution is absent.
 
     A reduction of one number is a number, and of more a flat array. A gather is a list.
     """
@@ -43,7 +43,7 @@ class Results(Mapping[str, Any]):
 
 
 class Reductions:
-    """Contributions to the next sync, 4 MiB in all. Any thread may give any number of times.
+    """Contributions to the next sync, 4 MiB in all. Any thread may contribute, many times.
 
     Arrays combine element by element. Under one name, all must give integers or all floats.
     Integers are reduced as int64: a sum wraps, and min and max refuse a larger uint64.
@@ -113,9 +113,9 @@ class Phase(Reductions):
     def share(self, items: Union[int, Array], rows: Optional[int] = None) -> Iterator[Any]:
         """Collective. This worker's part of range(items), or of an array in slices of `rows`.
 
-        Each item goes to exactly one worker: at first to the one that has its data, but one that
-        has run out takes from the others. Its end is no barrier. The next `share` or `for_each`
-        ends it, so they can't be nested or zipped: that is a UsageError.
+        Each item goes to exactly one worker. It is first assigned to the worker that has its data,
+        but a worker that has run out steals from the others. The end of the loop is not a barrier.
+        The next `share` or `for_each` ends this one, so nesting or zipping them is a UsageError.
         """
         count, over, item_at = self._plan(items, rows)
         return map(item_at, iter(self._native.share(count, over).next, None))

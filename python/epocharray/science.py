@@ -6,10 +6,10 @@ astropy Table or SkyCoord, or an Array of the store.
 Without a job, a call runs on all cores of this host. It returns a structured array, or a QTable with
 units if it was given something of astropy's. The bodies of a snapshot are a QTable too.
 
-With a job as its first argument, it is collective, runs
-on that job's workers between phases, and leaves its result in the store, as an Array.
+With a job as its first argument, a call is collective. It runs on that job's workers between phases,
+and leaves its result in the store, as an Array.
 
-All calls take the options of the command of their name as keywords. These are common to them:
+Each call takes, as keywords, the options of the command of the same name. All calls have these:
 
 output      A file, and the call then returns no table. With a job, a name without an extension is an
             array, which replaces any of that name.

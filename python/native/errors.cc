@@ -14,7 +14,7 @@ class Raised : public Error {
   Raised(ErrorKind kind, const std::string& message, py::error_already_set original)
       : Error(kind, message), original(std::move(original)) {}
 
-  py::error_already_set original;  // It takes the GIL itself to let go.
+  py::error_already_set original;  // Its destructor takes the GIL itself.
 };
 
 }  // namespace
@@ -39,7 +39,7 @@ py::object with_traceback(const py::error_already_set& raised) {
 }
 
 void end_forked_child(const py::handle& error) {
-  std::_Exit(errors().attr("_last_words")(error).cast<int>());
+  std::_Exit(errors().attr("_report_child_exit")(error).cast<int>());
 }
 
 void pass_through_library(const py::error_already_set& raised) {

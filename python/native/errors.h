@@ -9,13 +9,13 @@ namespace epocharray::python {
 
 namespace py = pybind11;
 
-/// Makes an Error raise its class in epocharray.errors. Each extension registers it.
+/// Turns an Error into the matching exception of epocharray.errors. Each extension registers it.
 EA_EXPORTED void translate_error(std::exception_ptr thrown);
 
 /// The exception as a Python object.
 EA_EXPORTED py::object with_traceback(const py::error_already_set& raised);
 
-/// Rethrows what a Python callback raised, in a form that Job::phase can judge and quote. It
+/// Rethrows what a Python callback raised, in a form that Job::phase can classify and report. It
 /// reaches Python again as the same object, with its traceback.
 EA_EXPORTED [[noreturn]] void pass_through_library(const py::error_already_set& raised);
 

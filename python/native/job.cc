@@ -5,7 +5,7 @@
 namespace epocharray::python {
 namespace {
 
-/// Python may keep it after the attempt is over.
+/// Python may keep this handle after the attempt is over. `phase` is then null.
 struct PhaseHandle {
   SessionPtr session;
   Phase* phase = nullptr;
@@ -32,7 +32,7 @@ py::array_t<T> to_numpy(const std::vector<T>& values) {
   return py::array_t<T>(std::ssize(values), values.data());
 }
 
-/// A result says what it holds only by refusing to be anything else.
+/// Results can't be asked for a value's type, so each accessor is tried until one does not throw.
 py::object value_of(const Results& results, const std::string& name) try {
   return py::bytes(results.gathered_bytes(name));
 } catch (const UsageError&) {
@@ -64,7 +64,7 @@ py::dict run_phase(const SessionPtr& session, const std::string& name, const py:
 
 void run_loop(Session& session, const std::string& name, const py::function& save,
               const py::function& restore, const py::function& goes_on, const py::function& step) {
-  // These run between phases, so their exceptions need not be judged by the library.
+  // These run between phases, so their exceptions need not be classified by the library.
   const auto with_gil = [](auto action) {
     return [action](const auto&... arguments) {
       const py::gil_scoped_acquire gil;

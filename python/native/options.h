@@ -23,13 +23,13 @@ class Options {
       throw py::type_error("`" + name + "` can't be " + std::string(py::repr(given)));
     }
   }
-  /// One number will do for a list.
+  /// A single number is taken as a list of one.
   void take(const std::string& name, std::vector<double>& values);
 
   trees::ColumnChoice columns(const std::string& prefix = "");
   trees::PointInput points();
   trees::PointInput references();
-  /// Valid as long as this.
+  /// The result refers to this object, and must not outlive it.
   trees::InputOptions input();
   trees::Destination output();
   /// Throws TypeError if a keyword is left.

@@ -27,7 +27,7 @@ py::dict tree(Session& session, const py::dict& keywords) {
   Options options(keywords);
   TreeTask task{.points = options.points(), .input = options.input()};
   options.take("name", task.name);
-  options.output();  // It has none.
+  options.output();  // A tree has no output, so these keywords are taken and ignored.
   options.finish();
   return py::dict("points"_a = session.call([&](Job& job) { return run_tree(job, task); }).points);
 }

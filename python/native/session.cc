@@ -22,7 +22,8 @@ SessionPtr Session::join() {
 }
 
 Session::~Session() {
-  if (is_forked()) new std::shared_ptr<Job>(job_);  // Its destructor would wait for those threads.
+  // A forked child lacks the Job's threads, so the Job's destructor would wait for ever.
+  if (is_forked()) new std::shared_ptr<Job>(job_);  // Leaked on purpose.
 }
 
 bool Session::is_open() const { return job_ != nullptr && !is_forked(); }

@@ -1,4 +1,4 @@
-// The life of a Job inside an interpreter, where handles outlive whatever they like.
+// The life of a Job inside an interpreter, where a Python handle may outlive the job.
 #pragma once
 
 #include <pybind11/numpy.h>

@@ -46,7 +46,7 @@ ea_test(reopen_test COMPUTES SOURCES recovery/reopen/reopen_plan_test.cc DEPENDS
 ea_test(stealing_test SOURCES data/stealing/assignment_test.cc DEPENDS ea_stealing)
 ea_test(sync_test SOURCES cluster/collectives/changes_test.cc commit/save_poll_test.cc
         DEPENDS ea_commit)
-ea_test(observe_test SOURCES monitoring/observe_test.cc DEPENDS ea_display ea_recorder)
+ea_test(monitoring_test SOURCES monitoring/monitoring_test.cc DEPENDS ea_display ea_recorder)
 ea_test(fetch_test SOURCES data/fetch/hot_blocks_test.cc data/fetch/relay_tree_test.cc
         DEPENDS ea_fetch ea_ledger_record)
 ea_test(view_test SOURCES data/view/scatter_order_test.cc DEPENDS ea_view)

@@ -26,12 +26,12 @@ constexpr const char* kPeerSocket = "peer:0";
 constexpr const char* kProgressFile = "progress";
 
 constexpr Duration kRestartDelay = 1s;
-/// The rollback mark is advanced this often, so a younger snapshot of the folder goes unnoticed.
+/// The rollback mark is advanced this often, so a rollback by less than this goes unnoticed.
 constexpr Duration kFolderCheckPeriod = 20ms;
 constexpr int kMostCores = 4;
 constexpr int kNiceness = -5;
 
-/// Beside this program, where `make dist` puts it, or else in PATH.
+/// Looks for etcd beside this program, where `make dist` puts it, or else in PATH.
 fs::path find_etcd() {
   std::vector<std::string> folders;
   const char* path = getenv("PATH");
@@ -69,7 +69,7 @@ std::vector<std::string> go_settings() {
 }
 
 /// The lines in which etcd says why it stops.
-bool is_last_word(std::string_view line) {
+bool is_fatal_line(std::string_view line) {
   return line.starts_with("panic:") || boost::contains(line, " C | ") ||
          boost::contains(line, "permanently removed");
 }
@@ -115,8 +115,8 @@ MemberState EtcdProcess::state() const {
   return is_failing_ ? MemberState::failing : MemberState::started;
 }
 
-/// From here on the member may be given a vote, so it must never again start without its data. It
-/// is therefore told of no other member, which makes etcd exit if it finds no data.
+/// A healthy member may be promoted to a voter, and a voter must never start without its data. So
+/// from now on its flags name no other member, which makes etcd exit if it finds no data.
 void EtcdProcess::note_healthy() {
   cluster_flags_ = flags_to_join({});
   healthy_process_runs_ = has_process_;
@@ -135,7 +135,8 @@ void EtcdProcess::start_new_cluster(uint64_t token) {
   run_with(std::move(flags));
 }
 
-/// The folder leaves in one step, because a part of its files could still pass for a member.
+/// The folder is renamed away before it is deleted, because a partly deleted folder could still
+/// pass for a member.
 void EtcdProcess::erase() {
   running_.clear();
   has_member_ = is_intact_ = is_failing_ = has_crashed_ = false;
@@ -178,13 +179,13 @@ Task<> EtcdProcess::run_once() {
   write_file(folder_ / "cert.pem", credentials_.certificate, Durability::cached);
   write_file(folder_ / "key.pem", credentials_.key, Durability::cached);
   remove_sockets(folder_);
-  std::string last_word;
-  const Process::OnLine keep_last_word = [&](std::string_view line) {
-    if (is_last_word(line)) last_word = fmt::format(": {}", line);
+  std::string fatal_line;
+  const Process::OnLine keep_fatal_line = [&](std::string_view line) {
+    if (is_fatal_line(line)) fatal_line = fmt::format(": {}", line);
   };
   Process::Plan plan{.command = command(),
                      .environment = go_settings(),
-                     .outputs = {keep_last_word, keep_last_word},
+                     .outputs = {keep_fatal_line, keep_fatal_line},
                      .folder = folder_};
   Process process(loop_, std::move(plan));
   has_process_ = true;
@@ -197,10 +198,10 @@ Task<> EtcdProcess::run_once() {
   const Exit exit = co_await process.wait();
   if (!is_failing_)
     monitoring::announce(LogLevel::warning,
-                         "this host's member of the ledger " + exit.describe() + last_word);
+                         "this host's member of the ledger " + exit.describe() + fatal_line);
   if (exit.signal != SIGKILL) is_failing_ = true;
-  // This is how etcd reports damage to its database. A restart would index what is left of that,
-  // and answer from it.
+  // etcd reports a damaged database by exiting with an error. If it were restarted, it would index
+  // what is left of the database, and answer from that.
   has_crashed_ = healthy_process_runs_ && exit.code != 0;
 }
 
@@ -217,8 +218,8 @@ Task<> EtcdProcess::watch_folder(const Process& process) {
       LogLevel::warning,
       "the folder of this host's member of the ledger was removed or replaced; stopping it");
   process.signal(SIGKILL);
-  // What is in that place now may be an old copy, so the member is quarantined like one found at a
-  // start.
+  // Whatever is at that path now may be an old copy. So the member is quarantined, like one that a
+  // starting launcher can't vouch for.
   is_intact_ = false;
   is_folder_lost_ = true;
   mark_.erase();
@@ -245,12 +246,12 @@ std::vector<std::string> EtcdProcess::command() const {
       "--advertise-client-urls=" + client.text(), "--initial-advertise-peer-urls=" + peer.text(),
       // A member that was cut off must not force an election when it is back.
       "--pre-vote",
-      // That check would hold each new member back for five seconds, and so a new store for twenty.
-      // The controller makes its own.
+      // etcd's strict check would delay each new member by five seconds, and so a new store by
+      // twenty. The controller checks for itself that a change keeps the quorum.
       "--strict-reconfig-check=false",
       // The defaults would keep 100,000 old records in memory and on disk.
       "--snapshot-count=1000", "--max-snapshots=2", "--max-wals=2"};
-  // With these it dials the other members' proxies.
+  // With these credentials etcd dials the other members' proxies.
   for (const char* file : {"trusted-ca", "cert", "key"}) {
     command.push_back(fmt::format("--peer-{0}-file={0}.pem", file));
   }

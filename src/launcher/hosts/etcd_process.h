@@ -11,7 +11,7 @@
 namespace epocharray {
 
 /// Restarts the member when it dies, unless it has crashed, and stops it when destroyed. Use it on
-/// the loop. The functions that LedgerEnv has too mean what they do there.
+/// the loop. Functions that have a counterpart in LedgerEnv are documented there.
 class EtcdProcess {
  public:
   /// Opens etcd's two ports, and starts nothing. Throws UsageError if there is no etcd program of a
@@ -56,7 +56,7 @@ class EtcdProcess {
   bool is_failing_ = false;
   bool has_crashed_ = false;
   bool is_folder_lost_ = false;
-  /// What etcd is to do if it finds no data. Once it has data, it ignores them.
+  /// The flags that tell etcd which cluster to join or create. It ignores them once it has data.
   std::vector<std::string> cluster_flags_;
   Scope running_;
 };

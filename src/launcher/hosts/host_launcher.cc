@@ -26,7 +26,7 @@ using namespace std::chrono_literals;
 constexpr Duration kTimeToFreePorts = 3s;
 constexpr std::ptrdiff_t kLingerBatch = 128;
 constexpr Duration kLingerPoll = 100ms;
-/// Beyond the time after which other launchers stop their stragglers.
+/// How long a launcher lingers beyond the time after which other launchers stop their stragglers.
 constexpr Duration kLingerMargin = 5s;
 
 std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& hosts,
@@ -140,7 +140,8 @@ class HostLauncher {
     const Time deadline = supervisor_.job_is_over()
                               ? since + 2 * options_.worker.failure_timeout + kLingerMargin
                               : Time::max();
-    // Another host's workers may exit, and its next job start, well before this host's have gone.
+    // Another host's workers may exit, and the next job may start there, well before this host's
+    // workers have exited. A launcher that started after this time belongs to the next job.
     const Time next_job_from =
         supervisor_.job_is_over() ? supervisor_.last_seen_running().value_or(since) : since;
     std::vector<std::string> unchecked = agent_.known_hosts();
@@ -153,7 +154,7 @@ class HostLauncher {
       const std::vector<LauncherStatus> answers = co_await env_.poll(asked, options);
       const size_t before = unchecked.size();
       for (const LauncherStatus& answer : answers) {
-        // A younger launcher is of the next job, and is itself waiting for this host.
+        // Don't wait for a launcher of the next job, which is itself waiting for this host.
         const bool shares_ledger = answer.binding.ledger == agent_.binding().ledger;
         const Time too_young = shares_ledger ? next_job_from : *workers_started_;
         if (answer.busy && asked_at - answer.age_ms * 1ms < too_young) {

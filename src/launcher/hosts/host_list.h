@@ -14,9 +14,9 @@ constexpr uint16_t kDefaultPort = 14700;
 struct HostList {
   /// The same, in the same order, on all hosts that start together.
   std::vector<std::string> hosts;
-  /// Not among them if this host joins a job that is under way.
+  /// This host. It is not among `hosts` if this host joins a job that is under way.
   std::string self;
-  /// The launcher's. etcd takes the next two, and the workers those after that.
+  /// The launcher's port. etcd takes the next two, and the workers those after that.
   uint16_t port = kDefaultPort;
 
   /// This host's index, or the number of hosts if it is not listed.

@@ -15,7 +15,7 @@ class StatusClient {
   StatusClient(HostList hosts, const std::string& secret);
   ~StatusClient();
 
-  /// Of all hosts that answer. If none does, it has no workers.
+  /// The merged status of all hosts that answer. If none does, the result has no workers.
   monitoring::Status ask_all();
 
  private:

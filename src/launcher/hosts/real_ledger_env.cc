@@ -22,8 +22,9 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-/// More handshakes at once would use up each other's time. With fewer, hosts that are slow to
-/// answer a first packet would make a poll of hundreds take a quarter of a minute.
+/// With more TLS handshakes at once, they would compete for the CPU and time out. With fewer, a
+/// poll of hundreds of hosts would take a quarter of a minute if the hosts are slow to answer a
+/// first packet.
 constexpr size_t kAskedAtOnce = 128;
 constexpr Duration kProbeLimit = 1s;
 constexpr const char* kHostsKey = "/hosts/";
@@ -55,7 +56,7 @@ class RealLedgerEnv::Api final : public EtcdApi {
   Api& aim(uint64_t ledger, const std::vector<std::string>& endpoints) {
     prefix_ = prefix_of(env_.settings_, ledger);
     client_.set_endpoints(endpoints);
-    client_.insist_on(env_.member_ ? ledger : 0);
+    client_.require_cluster_id(env_.member_ ? ledger : 0);
     return *this;
   }
   void use_endpoint(size_t index) { client_.use_endpoint(index); }
@@ -284,7 +285,8 @@ Task<LedgerBinding> RealLedgerEnv::create_ledger(ClusterStatus status, std::stri
 EtcdApi& RealLedgerEnv::etcd(const LedgerBinding& binding) {
   const std::vector<std::string> endpoints = endpoints_of(binding);
   any_voter_->aim(binding.ledger, endpoints);
-  // All launchers find a new ledger through its first member, and would go on asking only that one.
+  // All launchers find a new ledger through its first member, and would keep using that one. So
+  // once the ledger has all its voters, the hosts without a member spread over them.
   const bool has_grown = std::ssize(endpoints) == wanted_voters(int(hosts_.hosts.size()));
   if (has_grown && !std::exchange(has_chosen_voter_, true) && binding.member_id == 0)
     any_voter_->use_endpoint(hosts_.order());

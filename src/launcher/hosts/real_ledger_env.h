@@ -1,4 +1,4 @@
-// The real form of the seam in ledger_env.h.
+// Implements `LedgerEnv` with HTTPS, this host's disk and a real etcd.
 #pragma once
 
 #include "base/settings.h"

@@ -17,14 +17,16 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kMarkFile = "mark";
-/// A folder that can't be seen may only be unmounted, or in another launcher's container.
+/// A mark whose folder is missing is kept this long, since the folder may only be unmounted, or be
+/// in another launcher's container.
 constexpr auto kOrphanAfter = std::chrono::hours(24);
 
 struct Mark {
   std::string folder;
   /// 0 if there is no mark.
   uint64_t counter = 0;
-  /// As `identity_of` gives it. A copy of the folder may be incomplete, so it is never vouched for.
+  /// The folder's `identity_of`. A copy of the folder has another one and never matches, since it
+  /// may be incomplete.
   std::string identity;
 };
 
@@ -41,7 +43,8 @@ bool overwrite(const fs::path& path, std::string_view text) {
   return file && write_all(file.get(), text);
 }
 
-/// Also removes the marks of folders that are long gone.
+/// Returns the path of the folder's mark in /dev/shm. Also removes the marks of folders that are
+/// long gone.
 fs::path place_in_memory(const fs::path& folder) {
   // Another user who had made this folder first could forge marks.
   const fs::path marks = fmt::format("/dev/shm/epocharray-{}", geteuid());

@@ -1,8 +1,8 @@
 // Tells whether the folder of a member of etcd was put back to a snapshot.
 //
-// Nothing on a disk can show that. So while the member runs, its launcher keeps raising a counter,
-// both in that folder and in the host's memory, and the next launcher compares the two. After a
-// reboot there is nothing to compare, which is always safe: the member is then quarantined.
+// Nothing on a disk can show that. So while the member runs, its launcher keeps incrementing a
+// counter, both in that folder and in the host's memory, and the next launcher compares the two.
+// After a reboot there is nothing to compare, which is always safe: the member is then quarantined.
 #pragma once
 
 #include <filesystem>
@@ -21,7 +21,7 @@ class RollbackMark {
 
  private:
   const std::filesystem::path folder_;
-  /// Empty if there is no safe place for it.
+  /// The mark's copy in /dev/shm. Empty if there is no safe place for it.
   const std::filesystem::path in_memory_;
   uint64_t counter_;
 };

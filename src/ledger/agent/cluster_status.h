@@ -1,5 +1,6 @@
 // The key through which the controller of the launchers' own etcd (ledger/agent/controller.h) tells
-// launchers and workers how that etcd stands. A site's etcd has the key too, and it never changes.
+// launchers and workers which members that etcd has, and how many losses it would survive. A site's
+// etcd has the key too, and it never changes.
 #pragma once
 
 #include <algorithm>
@@ -8,8 +9,9 @@
 
 namespace epocharray {
 
-/// Each host has a voter, up to five. But two voters would be less safe than one. Four survive no
-/// more losses than three do, but a silent one of four can be removed without any risk.
+/// How many voters the ledger should have: one for each host, up to five. Two hosts get one voter,
+/// since two voters would be less safe than one. Four voters survive no more losses than three, but
+/// a silent one of four can be removed without any risk.
 inline int wanted_voters(int hosts) { return hosts < 3 ? 1 : std::min(hosts, 5); }
 
 struct EtcdMember {
@@ -29,9 +31,10 @@ struct ClusterStatus {
   bool replacing = false;
   /// The controller is changing the members, or is about to, and expects that to succeed.
   bool reconfiguring = false;
-  /// The ledger was made without an answer from every host, and most have yet to join it.
+  /// The ledger was created with --new while some hosts were silent, and a majority of the hosts
+  /// has not joined it yet.
   bool tentative = false;
-  /// A worker's disk records a later commit than the ledger does. Only a rebuilding mends that.
+  /// A worker's disk records a later commit than the ledger does. Only --rebuild-ledger mends that.
   bool outdated = false;
   /// The Raft term of the controller that wrote this.
   uint64_t term = 0;
@@ -41,22 +44,24 @@ struct ClusterStatus {
 /// The result of a linearizable read.
 struct StatusReading {
   ClusterStatus status;
-  /// Of the key's last change; 0 if there is no such key.
+  /// The revision of the status key's last change; 0 if there is no such key.
   uint64_t revision = 0;
-  /// Of etcd as a whole.
+  /// The revision of etcd as a whole.
   uint64_t latest_revision = 0;
   uint64_t term = 0;
 
-  /// Whether a controller of the present term wrote it.
+  /// Whether the controller of the present Raft term wrote the status.
   bool is_current() const { return status.term == term; }
 
   Ledger::Tolerance fault_tolerance(int machines) const {
     using enum Ledger::Tolerance;
     if (status.outdated) return not_yet;
-    // Each new term may mean that a leader was lost, before its controller could say so.
+    // Each Raft term since the status was written may mean that a leader was lost, which its own
+    // controller could not record. So the tolerance counts as one less for each such term.
     if (status.tolerance <= int64_t(term - status.term))
       return is_current() && !status.reconfiguring ? wants_machine : not_yet;
-    // The voter that is being replaced counts, so that a first loss makes no commit wait.
+    // A voter that is being replaced counts as healthy here, so that no commit waits after a first
+    // loss.
     return status.healthy_voters + status.replacing < wanted_voters(machines) ? growing : enough;
   }
 };

@@ -12,10 +12,10 @@ namespace {
 using namespace std::chrono_literals;
 using Step = Reconfiguration::Step;
 
-constexpr Duration kRoundAtRest = 200ms;
-constexpr Duration kRoundInHaste = 20ms;
-/// After an election, for the voters to find the new leader. Reporting them down any sooner would
-/// make commits wait for nothing.
+constexpr Duration kIdleRoundPeriod = 200ms;
+constexpr Duration kBusyRoundPeriod = 20ms;
+/// How long after an election the voters get to find the new leader. Reporting them down any sooner
+/// would make commits wait needlessly.
 constexpr Duration kTimeToFollow = 1s;
 constexpr int kSparesWanted = 5;
 constexpr int kHostsAskedAtOnce = 16;
@@ -37,7 +37,7 @@ Task<> Controller::reconcile_forever() {
     } catch (const std::exception&) {
       // An election, or a learner that has not caught up. The next round looks again.
     }
-    co_await sleep(loop_, is_changing ? kRoundInHaste : kRoundAtRest);
+    co_await sleep(loop_, is_changing ? kBusyRoundPeriod : kIdleRoundPeriod);
   }
 }
 
@@ -72,13 +72,14 @@ Task<bool> Controller::reconcile() {
 
 void Controller::note_in_status(const Reconfiguration& change) {
   const bool is_voter_down = change.healthy_voters < change.voters;
-  const bool is_hopeful = change.step == Step::promote || !has_failed_before(change.member.host);
+  const bool is_likely_to_succeed =
+      change.step == Step::promote || !has_failed_before(change.member.host);
   is_replacing_ =
       change.step != Step::none && (is_replacing_ || (is_voter_down && !find_spares().empty()));
   status_.tolerance = change.tolerance();
   status_.healthy_voters = change.healthy_voters;
   status_.replacing = is_replacing_ || (is_voter_down && !has_polled_hosts_);
-  status_.reconfiguring = !has_polled_hosts_ || (change.step != Step::none && is_hopeful);
+  status_.reconfiguring = !has_polled_hosts_ || (change.step != Step::none && is_likely_to_succeed);
   status_.term = setup_.term;
 }
 
@@ -95,7 +96,7 @@ Task<> Controller::poll_hosts_forever() {
       if (!status_.tentative && std::ssize(find_spares()) >= kSparesWanted) break;
     }
     has_polled_hosts_ = true;
-    co_await sleep(loop_, kRoundAtRest);
+    co_await sleep(loop_, kIdleRoundPeriod);
   }
 }
 
@@ -113,7 +114,7 @@ Task<> Controller::refresh(std::vector<std::string> hosts) {
 
 Reconfiguration Controller::plan() {
   std::vector<MemberHealth> members;
-  for (const EtcdMember& member : status_.members) members.push_back(judge(member));
+  for (const EtcdMember& member : status_.members) members.push_back(health_of(member));
   warn_of_broken_hosts(members);
   const Duration timeout = std::min(setup_.failure_timeout, kTimeToStart);
   const Reconfiguration change = plan_reconfiguration(members, find_spares(), timeout);
@@ -121,7 +122,7 @@ Reconfiguration Controller::plan() {
   return change;
 }
 
-MemberHealth Controller::judge(const EtcdMember& member) {
+MemberHealth Controller::health_of(const EtcdMember& member) {
   MemberHealth health{member};
   if (const auto found = hosts_.find(member.host); found != hosts_.end()) {
     const LauncherStatus& host = found->second;
@@ -166,7 +167,8 @@ void Controller::warn_of_broken_hosts(std::span<const MemberHealth> members) {
   for (const MemberHealth& health : members) {
     const std::string& host = health.member.host;
     if (!health.down_for) failed_launchers_.erase(host);
-    // A host that does not answer is down, not broken. One that has just come back needs a moment.
+    // A host that does not answer is merely down, and gets no warning. Nor does one whose launcher
+    // has only just started.
     if (!hosts_.contains(host)) continue;
     const bool is_new = hosts_.at(host).age_ms * 1ms < kTimeToStart;
     if (health.down_for < kTimeToStart || is_new || has_failed_before(host)) continue;
@@ -189,8 +191,9 @@ bool Controller::most_hosts_have_joined() const {
   return 2 * joined > setup_.listed_hosts.size();
 }
 
-/// The last defence against members that had forgotten commits. The disks were read before the
-/// ledger is, so a commit in between can't raise a false alarm.
+/// Whether some disk records a later commit than the ledger does. This is the last defence against
+/// members that have forgotten commits. The disks were read before the ledger, so a commit in
+/// between can't cause a false alarm.
 Task<bool> Controller::is_outdated() {
   if (saved_epochs_ == checked_epochs_) co_return false;
   SavedEpochs on_disks = saved_epochs_;
@@ -204,8 +207,9 @@ Task<bool> Controller::is_outdated() {
 
 Task<> Controller::carry_out(Reconfiguration change) {
   if (change.step == Step::none || change.step == Step::wait) co_return;
-  // This round may have waited for a silent host, or have been paused. A change that counted on a
-  // member which was lost meanwhile could cost the quorum, so those that answered are asked again.
+  // The answers behind `change` may be old, if this round waited for a silent host or the launcher
+  // was paused. If a member has been lost since, the change could cost the quorum. So ask the hosts
+  // that answered once more, and make the change only if the plan is still the same.
   std::vector<std::string> asked = hosts_of(status_.members);
   std::erase_if(asked, [this](const std::string& host) { return !hosts_.contains(host); });
   co_await refresh(asked);

@@ -14,7 +14,8 @@ class Controller {
     uint64_t ledger = 0;
     uint64_t term = 0;
     Duration failure_timeout{};
-    /// The hosts of --hosts, and those together with the hosts that have joined since.
+    /// `listed_hosts` are those of --hosts. `known_hosts` also has the hosts that have joined
+    /// since.
     const std::vector<std::string>& listed_hosts;
     const std::vector<std::string>& known_hosts;
     std::string open_ports_command;
@@ -31,9 +32,9 @@ class Controller {
   Task<> poll_hosts_forever();
   Task<> refresh(std::vector<std::string> hosts);
 
-  /// For the members in `status_`, by the latest answers.
+  /// The next change to the members in `status_`, given the hosts' latest answers.
   Reconfiguration plan();
-  MemberHealth judge(const EtcdMember& member);
+  MemberHealth health_of(const EtcdMember& member);
   std::vector<std::string> find_spares() const;
   bool has_failed_before(const std::string& name) const;
   void warn_of_broken_hosts(std::span<const MemberHealth> members);
@@ -50,15 +51,16 @@ class Controller {
   /// The answers to the latest poll, of the hosts that belong to this store or to none yet.
   std::map<std::string, LauncherStatus> hosts_;
   bool has_polled_hosts_ = false;
-  /// From the moment that a voter is down and a spare is known, until nothing is left to change.
+  /// True from when a voter is down and a spare host is known, until no change is left to make.
   bool is_replacing_ = false;
   ClusterStatus status_{.tentative = true};
   /// By member id.
   std::map<uint64_t, Time> down_since_;
-  /// By host, the launcher that failed to start a member. Commits wait only briefly for its next
-  /// try.
+  /// By host, the id of the launcher that failed to start a member. Commits wait only briefly when
+  /// that host is tried again.
   std::map<std::string, uint64_t> failed_launchers_;
-  /// What the hosts' disks record, and how much of that the ledger has been checked against.
+  /// The commits that the hosts' disks record, and those that the ledger has last been checked
+  /// against.
   SavedEpochs saved_epochs_;
   SavedEpochs checked_epochs_;
   uint64_t compacted_at_ = 0;

@@ -11,9 +11,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPollInHaste = 50ms;
-constexpr Duration kPollAtRest = 1s;
-/// This is also how far the note of a member's progress can lag behind its log.
+constexpr Duration kFastPoll = 50ms;
+constexpr Duration kIdlePoll = 1s;
+/// This is also how far a member's saved progress can lag behind its log.
 constexpr Duration kProbePeriod = 200ms;
 /// How often a member's revision is compared with the other voters'.
 constexpr Duration kComparePeriod = 2s;
@@ -22,8 +22,9 @@ constexpr Duration kSlowestPoll = 4s;
 /// How long a launcher waits for something that normally takes a moment: for most hosts to answer,
 /// for its own member to answer, or before it explains a slow start.
 constexpr Duration kGrace = 10s;
-/// The first hosts of the list ask each other, and only they may make a ledger. The others ask one
-/// of them and a few neighbours, because all asking all would swamp a job of hundreds.
+/// The first hosts of the list are the *seeds*. They poll each other, and only they may create a
+/// ledger. Every other host polls one seed and a few neighbours, because polls between all pairs
+/// would swamp a job of hundreds of hosts.
 constexpr size_t kSeedHosts = 8;
 constexpr size_t kNeighbours = 3;
 constexpr const char* kFewHostsAnswer =
@@ -135,8 +136,9 @@ Task<std::vector<LauncherStatus>> LedgerAgent::ask(std::vector<std::string> host
   hosts.erase(std::unique(hosts.begin(), hosts.end()), hosts.end());
   const Duration asked_at = age();
   LedgerEnv::PollOptions options;
-  // Nobody waits for a host beyond the seeds, so it can afford a long timeout. If hundreds gave up
-  // their handshakes and began again, that would only add to the seeds' load.
+  // Nobody waits for a host that is not a seed, so such a host can afford a long timeout. If
+  // hundreds of them gave up their handshakes and began again, that would only add to the seeds'
+  // load.
   if (order_ >= kSeedHosts) options.timeout = kSlowestPoll;
   std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
   some_were_silent_ = answers.size() < hosts.size();
@@ -144,7 +146,7 @@ Task<std::vector<LauncherStatus>> LedgerAgent::ask(std::vector<std::string> host
 }
 
 /// A launcher asks the same hosts in every round, because a new connection costs far more than a
-/// question. It adds a random one only if too few have answered, or some were silent.
+/// request. It adds a random one only if too few have answered, or some were silent.
 std::vector<std::string> LedgerAgent::a_few_hosts() {
   const std::vector<std::string>& listed = options_.hosts;
   const size_t seeds = std::min(kSeedHosts, listed.size());
@@ -178,7 +180,8 @@ Task<> LedgerAgent::search() {
 }
 
 Task<> LedgerAgent::create_if_all_are_empty() {
-  // In a site's etcd nothing would keep two creators apart, so there only the first host is one.
+  // In a site's etcd nothing would stop two hosts from both creating a ledger, so there only the
+  // first host may create one.
   const bool may_go_without_some = options_.may_be_new && age() >= kGrace;
   const LauncherStatus* first = peers_.first_host();
   const bool is_first_up = first != nullptr && first->host == options_.self && order_ < kSeedHosts;
@@ -353,8 +356,8 @@ Task<> LedgerAgent::follow_ledger_forever() {
 Task<> LedgerAgent::follow_ledger() {
   const uint64_t ledger = target().ledger;
   EtcdApi& etcd = env_.etcd(target());
-  // This write comes before anything is done to a quarantined member. Once a quorum has accepted it
-  // without that member, the quorum holds all that the member may have forgotten.
+  // This write must come before a quarantined member is started or erased. If a quorum accepts a
+  // write without that member, then that quorum has everything that the member may have forgotten.
   const bool is_quarantined = env_.member_state() == MemberState::quarantined;
   const uint64_t starts = member_starts_;
   if (is_quarantined || (registered_with_ != ledger && !options_.at_site))
@@ -365,7 +368,7 @@ Task<> LedgerAgent::follow_ledger() {
   if (reading.revision == 0)
     co_return fail("etcd has lost this store's keys. " + options_.rebuild_advice);
   reading_ = reading;
-  obey(reading);
+  apply_status(reading);
   if (is_quarantined && member_starts_ == starts) end_quarantine();
   if (self_.binding.member_id != 0) co_await read_known_hosts(etcd);
   if (self_.state == State::ready) co_return;
@@ -381,8 +384,8 @@ Task<> LedgerAgent::follow_ledger() {
   const bool is_stable = reading.is_current() && status.tolerance >= 0 &&
                          reading.fault_tolerance(1) != Ledger::Tolerance::not_yet;
   if (!options_.at_site && (!is_stable || status.tentative)) co_return;
-  // This host's folder may be of another store, whose ledger has its only member here. That ledger
-  // would seem to work, so the other hosts must be heard first.
+  // This host's folder may belong to another store, whose ledger has its only member here. That
+  // ledger would seem to work, so first hear from the other hosts which store they belong to.
   self_.obstacle = kFewHostsAnswer;
   if (!has_heard_enough() && !options_.rebuild) co_return;
   if (options_.rebuild) {
@@ -394,7 +397,7 @@ Task<> LedgerAgent::follow_ledger() {
   if (!self_.has_failed) enter(State::ready);
 }
 
-void LedgerAgent::obey(const StatusReading& reading) {
+void LedgerAgent::apply_status(const StatusReading& reading) {
   const std::vector<EtcdMember>& members = reading.status.members;
   LedgerBinding binding{target().ledger, members, reading.revision, self_.binding.member_id};
   const auto own = std::ranges::find(members, options_.self, &EtcdMember::host);
@@ -409,8 +412,9 @@ void LedgerAgent::obey(const StatusReading& reading) {
   if (is_new_learner) start_member();
 }
 
-/// For when a quorum has accepted a write without the member. Raft mends an old log, but nothing
-/// mends a damaged database, which a crash may mean.
+/// Call this once a quorum has accepted a write without the quarantined member. A member that may
+/// have an old log can then start, since Raft brings it up to date. A member that has crashed is
+/// erased instead: its database may be damaged, which Raft does not repair.
 void LedgerAgent::end_quarantine() {
   if (env_.member_state() != MemberState::quarantined) return;
   if (!env_.member_has_crashed()) return start_member();
@@ -422,7 +426,7 @@ void LedgerAgent::end_quarantine() {
 Task<> LedgerAgent::read_known_hosts(EtcdApi& etcd) {
   if (loop_.now() < known_hosts_due_) co_return;
   const std::vector<std::string> registered = co_await etcd.registered_hosts();
-  known_hosts_due_ = loop_.now() + kPollAtRest;
+  known_hosts_due_ = loop_.now() + kIdlePoll;
   for (const std::string& host : registered) {
     if (std::ranges::count(known_hosts_, host) == 0) known_hosts_.push_back(host);
   }
@@ -445,7 +449,7 @@ Task<> LedgerAgent::watch_member_forever() {
     } catch (const std::exception&) {
       member_is_healthy_ = false;  // The disk has failed.
     }
-    co_await sleep(loop_, member_is_healthy_ ? kProbePeriod : kPollInHaste);
+    co_await sleep(loop_, member_is_healthy_ ? kProbePeriod : kFastPoll);
   }
 }
 
@@ -466,7 +470,8 @@ void LedgerAgent::note_probe(const std::optional<EtcdApi::Probe>& probe) {
       std::exchange(self_.progress, probe->committed_index) != probe->committed_index) {
     env_.save_progress(self_.progress);
   }
-  // A member may be silent because it waits for a quorum. If the ledger has one, the member hangs.
+  // A member may be silent because it is waiting for a quorum. But if the ledger answers, there is
+  // a quorum, and so a member that stays silent has hung.
   if (probe || !reading_ || env_.member_state() != MemberState::started)
     member_answered_at_ = loop_.now();
   if (loop_.now() - member_answered_at_ < 2 * kGrace) return;
@@ -474,8 +479,9 @@ void LedgerAgent::note_probe(const std::optional<EtcdApi::Probe>& probe) {
   start_member();
 }
 
-/// Each member applies the log to a database of its own. One that has lost a part of that still
-/// votes rightly, but answers from another state, and etcd does not notice.
+/// Each member applies the Raft log to a database of its own. A member that has lost part of its
+/// database still votes correctly, but it answers reads from a wrong state, and etcd does not
+/// notice. So the launcher compares its member with the others.
 Task<> LedgerAgent::compare_member_forever() {
   while (true) {
     while (!member_is_healthy_) co_await sleep(loop_, kProbePeriod);
@@ -493,9 +499,10 @@ Task<> LedgerAgent::compare_member_forever() {
   }
 }
 
-/// The reads are linearizable and this member is read last, so if it is sound, it is behind none of
-/// the others. Those that it is behind must be a quorum: then one damaged member can't have the
-/// sound ones erased, and the ledger can do without this one.
+/// The reads are linearizable and this member is read last, so a sound member is never behind
+/// another. This member counts as diverged only if it is behind a quorum of the voters. That way
+/// one damaged member can't get the sound ones erased, and the ledger keeps its quorum without this
+/// member.
 Task<bool> LedgerAgent::has_member_diverged() {
   const LedgerBinding binding = self_.binding;
   int voters = 0;
@@ -514,8 +521,9 @@ Task<bool> LedgerAgent::has_member_diverged() {
 
 // ---- Shared steps
 
-/// A learner may have no files yet, even after a restart of its host, and must be told whom to
-/// join. A voter is never told, because it must not come back empty with its vote.
+/// A learner may have no files yet, even after a restart of its host, so it is given the list of
+/// members to join. A voter is never given that list: if it has lost its files, it must fail to
+/// start and not come back empty with a vote.
 void LedgerAgent::start_member() {
   const std::vector<EtcdMember>& members = self_.binding.members;
   const auto own = std::ranges::find(members, self_.binding.member_id, &EtcdMember::id);
@@ -544,7 +552,7 @@ void LedgerAgent::fail(std::string reason) {
   changed_.notify_all();
 }
 
-/// After the grace period a launcher goes by the hosts that did answer. That is safe, because no
+/// After the grace period a launcher decides by the hosts that did answer. That is safe, because no
 /// caller creates or erases anything on the strength of this.
 bool LedgerAgent::has_heard_enough() const { return peers_.has_sample() || age() >= kGrace; }
 
@@ -554,7 +562,7 @@ Duration LedgerAgent::poll_period() const {
   const bool at_rest = self_.state == State::ready && reading_ && !reading_->status.reconfiguring;
   const Duration per_host = at_rest ? 100ms : self_.state == State::ready ? 40ms : 2ms;
   const Duration by_order = self_.binding.member_id != 0 ? 0ms : per_host * int64_t(order_);
-  return std::clamp(by_order, at_rest ? kPollAtRest : kPollInHaste, kSlowestPoll);
+  return std::clamp(by_order, at_rest ? kIdlePoll : kFastPoll, kSlowestPoll);
 }
 
 }  // namespace epocharray

@@ -17,9 +17,9 @@ class LedgerAgent {
     std::string self;
     /// The ledger is in a site's etcd, so there are no members to look after.
     bool at_site = false;
-    /// The operator's word that the hosts which stay silent hold no store: --new.
+    /// --new: the operator vouches that the hosts which stay silent hold no store.
     bool may_be_new = false;
-    /// The operator's word that the hosts which are not listed are gone: --rebuild-ledger.
+    /// --rebuild-ledger: the operator vouches that the hosts which are not listed are gone.
     bool rebuild = false;
     Duration failure_timeout{};
     Duration start_timeout{};
@@ -38,12 +38,12 @@ class LedgerAgent {
   /// Returns when workers may start. If that takes long it logs why, and in the end it throws.
   Task<> wait_until_ready();
 
-  /// The launcher fills in what concerns its job.
+  /// The caller fills in the fields that describe its job.
   LauncherStatus status(bool with_disks = false) const;
   const LedgerBinding& binding() const { return self_.binding; }
   /// Whether other hosts' workers may depend on this launcher.
   bool is_needed_by_others() const;
-  /// Those listed, and on a member's host also those that have joined since.
+  /// The hosts of --hosts. On a host with a member, also the hosts that have joined since.
   const std::vector<std::string>& known_hosts() const { return known_hosts_; }
 
  private:
@@ -68,7 +68,7 @@ class LedgerAgent {
   // Asking the ledger.
   Task<> follow_ledger_forever();
   Task<> follow_ledger();
-  void obey(const StatusReading& reading);
+  void apply_status(const StatusReading& reading);
   void end_quarantine();
   Task<> read_known_hosts(EtcdApi& etcd);
 
@@ -93,16 +93,16 @@ class LedgerAgent {
   Loop& loop_;
   LedgerEnv& env_;
   const Options options_;
-  /// This host's place in --hosts.
+  /// This host's index in --hosts.
   const size_t order_;
   const Time started_ = loop_.now();
 
   LauncherStatus self_;
   PeerTable peers_;
   bool some_were_silent_ = false;
-  /// A ledger that other hosts belong to. This one joins it only when the ledger itself answers.
+  /// A ledger that other hosts belong to. This host joins it only when the ledger itself answers.
   LedgerBinding heard_of_;
-  /// While it coordinates a rebuilding: the summaries of the disks, by host.
+  /// While this host coordinates a rebuild: the summaries of the disks, by host.
   std::map<std::string, std::vector<std::string>> offers_;
   /// The ledger that has accepted a write from this launcher.
   uint64_t registered_with_ = 0;

@@ -1,5 +1,5 @@
-// The seam between a launcher's decisions about the ledger (ledger_agent.h, controller.h) and the
-// world: the other launchers, this host's disk, its member of etcd, and etcd's API.
+// The interface between a launcher's decisions about the ledger (ledger_agent.h, controller.h) and
+// the world: the other launchers, this host's disk, its member of etcd, and etcd's API.
 #pragma once
 
 #include <map>
@@ -37,12 +37,13 @@ struct LedgerBinding {
   /// As of this revision of the status key. Empty in a site's etcd.
   std::vector<EtcdMember> members;
   uint64_t revision = 0;
-  /// Of the member whose files are on this host.
+  /// The id of the member whose files are on this host.
   uint64_t member_id = 0;
   bool operator==(const LedgerBinding&) const = default;
 };
 
-/// The highest epoch that some disk records as committed, by history: a store in one incarnation.
+/// For each *history*, which is one incarnation of one store, the highest epoch that some disk
+/// records as committed.
 using SavedEpochs = std::map<uint64_t, uint64_t>;
 
 /// What a launcher tells any holder of the secret who asks. Launchers send each other nothing else.
@@ -56,12 +57,13 @@ struct LauncherStatus {
   /// The Raft index that its member was last seen to have committed.
   uint64_t progress = 0;
   bool has_data = false;
-  /// Of its own disks when it started, and of the disks of the hosts that it has asked.
+  /// What its own disks recorded when it started, merged with what the hosts that it has polled
+  /// report.
   SavedEpochs saved_epochs;
   /// In words for the operator, why it is not ready. If it has failed, why it never will be.
   std::string obstacle;
   bool has_failed = false;
-  /// Summaries of its workers' disks, if it takes part in a rebuilding and was asked for them.
+  /// Summaries of its workers' disks, if it takes part in a rebuild and was asked for them.
   std::vector<std::string> disks;
 
   /// Its workers are running, or are yet to start.
@@ -84,7 +86,7 @@ class EtcdApi {
   /// Adds this host's name to a list. A host that joins a running job is in nobody's --hosts.
   virtual Task<> register_host() = 0;
   virtual Task<std::vector<std::string>> registered_hosts() = 0;
-  /// From the workers' record. Empty if there is none.
+  /// The last commit in the ledger's record. Empty if there is no record yet.
   virtual Task<SavedEpochs> last_commit() = 0;
 
   struct Probe {
@@ -130,16 +132,18 @@ class LedgerEnv {
     bool member_is_intact = false;
   };
   virtual Found examine_folder() = 0;
-  /// Durably.
+  /// Writes ledger.json durably.
   virtual void save(const LedgerBinding& binding) = 0;
-  /// Beside the member's files, so that the two are put back together. Not durably.
+  /// Saves the member's Raft index, not durably. It goes in the member's folder, so that a rollback
+  /// of that folder rolls it back too.
   virtual void save_progress(uint64_t index) = 0;
 
   /// Never `healthy`: it is the caller who probes. `note_healthy` ends the state `failing`.
   virtual MemberState member_state() const = 0;
   virtual void note_healthy() = 0;
-  /// Whether the process that was last noted healthy still runs. A probe needs a second to find
-  /// that it does not, and by then the job may have recovered, and committed on the strength of it.
+  /// Whether the process that was last noted healthy still runs. A probe would take a second to
+  /// notice its death, and by then the job may have recovered and committed, counting on that
+  /// member.
   virtual bool healthy_process_runs() const = 0;
   /// Whether the member is quarantined because a healthy process has exited with an error.
   virtual bool member_has_crashed() const = 0;
@@ -152,7 +156,7 @@ class LedgerEnv {
   /// Makes a ledger with that status, and with that record unless it is empty. Unless it is in a
   /// site's etcd, its only member is on this host. Throws std::runtime_error.
   virtual Task<LedgerBinding> create_ledger(ClusterStatus status, std::string record) = 0;
-  /// The way to a ledger: through any of its voters, or only through this host's member.
+  /// Clients of a ledger. The first uses any of its voters, and the second only this host's member.
   virtual EtcdApi& etcd(const LedgerBinding& binding) = 0;
   virtual EtcdApi& local_etcd(uint64_t ledger) = 0;
   /// etcd's revision, by a linearizable read through the member on that host. 0 if there is no

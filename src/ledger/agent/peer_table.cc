@@ -10,7 +10,8 @@ using namespace std::chrono_literals;
 
 /// All launchers of a job hear of its end well within this time of each other.
 constexpr Duration kTimeToHearOfEnd = 1s;
-/// Among hundreds of hosts, a launcher goes by so many answers, and not by a true majority.
+/// Among hundreds of hosts, a launcher decides by a sample of this many answers, and does not wait
+/// for a true majority.
 constexpr size_t kLargestSample = 5;
 
 /// How many voters' hosts may stay silent. Any commit is on a quorum of members. After taking away
@@ -30,7 +31,8 @@ uint64_t PeerTable::Entry::ledger() const {
 std::vector<LauncherStatus> PeerTable::update(const std::vector<std::string>& asked,
                                               std::vector<LauncherStatus> answers, Duration age,
                                               uint64_t own_ledger) {
-  // A sign of a store stands until that host itself says otherwise.
+  // Forget that a host was empty, unless it says so again. Any other answer is a sign of a store,
+  // and is kept until that host itself says otherwise.
   for (const std::string& host : asked) {
     const auto known = entries_.find(host);
     if (known != entries_.end() && known->second.is_empty()) entries_.erase(known);
@@ -127,7 +129,8 @@ bool may_start_without_quorum(const LauncherStatus& self,
         std::tie(peer->progress, peer->host) > std::tie(self.progress, self.host);
     ahead += runs || (peer->member == MemberState::quarantined && is_further);
   }
-  // A learner may have been promoted since the list was made, so both readings must allow it.
+  // A learner may have been promoted since the list was made. So the limit on silent hosts must
+  // hold both with and without counting learners as voters.
   return silent_voters <= silence_allowed(voters) &&
          silent <= silence_allowed(int(members.size())) && (own->learner || ahead <= voters / 2);
 }

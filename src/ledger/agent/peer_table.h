@@ -24,12 +24,13 @@ class PeerTable {
   /// The ledger that most hosts belong to, with the newest list of its members that any of them
   /// has. With `only`, no other ledger counts. Its `ledger` is 0 if there is none.
   LedgerBinding best_known_ledger(uint64_t only = 0) const;
-  /// Whether most hosts belong to another ledger than this one.
+  /// Whether most hosts belong to a ledger other than `ledger`.
   bool outvotes(uint64_t ledger) const;
 
   /// The listed hosts whose latest answer was not "I hold nothing, and am looking for a ledger".
   std::vector<std::string> hosts_not_known_empty() const;
-  /// In words for the operator, why one of them may have a store. Empty if they are only silent.
+  /// In words for the operator, why one of the hosts may have a store. Empty if they are only
+  /// silent.
   std::string sign_of_a_store() const;
   /// The first listed host that has answered, or null.
   const LauncherStatus* first_host() const;
@@ -53,11 +54,17 @@ class PeerTable {
 /// launcher, with the newest list of members that it has heard of, and `answers` are fresh ones
 /// from their hosts.
 ///
-/// Raft counts on each member to remember what it acknowledged. A member whose disk was put back
-/// does not, and together with one that merely lags it could elect a leader that lacks a commit. So
-/// no member starts until so many hosts have answered that, even if one disk is old, one of them
-/// has every commit. Then only a bare quorum starts, with the members that had got furthest. A bare
-/// quorum can't elect a leader without the vote of the best log in it.
+/// Raft relies on each member to remember what it has acknowledged. A member whose disk was
+/// restored from an old copy has forgotten some of that. Together with a member that merely lags,
+/// it could elect a leader that lacks a commit. Two rules prevent this, provided that at most one
+/// disk is old.
+///
+/// First, no member starts until so many hosts have answered that one of their members must have
+/// every commit, even after leaving out the one with the old disk.
+///
+/// Second, only a bare quorum starts: the members whose logs had got furthest. A bare quorum needs
+/// every one of its votes to elect a leader, and the member with the best log votes only for a log
+/// that is as good.
 bool may_start_without_quorum(const LauncherStatus& self,
                               const std::vector<LauncherStatus>& answers);
 

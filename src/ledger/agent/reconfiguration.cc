@@ -9,7 +9,8 @@ bool is_worse(const MemberHealth& a, const MemberHealth& b) {
   return std::tie(a.is_gone, a.down_for) > std::tie(b.is_gone, b.down_for);
 }
 
-/// A new etcd makes two calls to the listed members, and waits 10 s in each for one that is paused.
+/// A learner gets three times as long to start while a voter is down. A new etcd process makes two
+/// calls to the listed members, and each waits 10 s for a member that is paused.
 Step step_for_learner(const MemberHealth& learner, bool is_a_voter_down) {
   if (!learner.down_for) return Step::promote;
   const Duration limit = kTimeToStart * (is_a_voter_down ? 3 : 1);
@@ -34,7 +35,8 @@ Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
     return Reconfiguration{step, member, voters, healthy};
   };
   const int tolerance = next(Step::none).tolerance();
-  // The ledger has a quorum, or there would be no controller. So it is this view that is wrong.
+  // The ledger has a quorum, or there would be no controller. So if fewer voters seem healthy, our
+  // information is wrong, and we change nothing.
   if (tolerance < 0) return next(Step::none);
 
   const bool can_grow = healthy < wanted_voters(healthy + (learner != nullptr) + spares.size());

@@ -7,8 +7,8 @@
 
 namespace epocharray {
 
-/// For a new member to start and answer. Commits may wait meanwhile, so a voter is not given longer
-/// either, however long the failure timeout is.
+/// How long a new member gets to start and answer. Commits may be waiting meanwhile, so this also
+/// caps the controller's timeout for a silent voter, however long the failure timeout is.
 constexpr Duration kTimeToStart = std::chrono::seconds(10);
 
 struct MemberHealth {
@@ -23,7 +23,7 @@ struct MemberHealth {
 struct Reconfiguration {
   enum class Step { none, wait, add, promote, remove };
   Step step = Step::none;
-  /// The one that the step is about. For `add` it has no id yet.
+  /// The member that the step is about. For `add` it has no id yet.
   EtcdMember member;
   int voters = 0;
   int healthy_voters = 0;

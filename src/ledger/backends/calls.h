@@ -1,4 +1,5 @@
-// What both ledgers need to turn a task into a call of the Ledger seam.
+// Turns a task into a call with a callback, as the `Ledger` interface has them. Both backends use
+// it.
 #pragma once
 
 #include <boost/asio/io_context.hpp>

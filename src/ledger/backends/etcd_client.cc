@@ -13,8 +13,8 @@ using namespace std::chrono_literals;
 
 /// An election takes one to two seconds, so this covers two.
 constexpr Duration kCallLimit = 4s;
-/// Tries get longer until one succeeds. Otherwise a crowd of clients could keep a busy server at
-/// handshakes that they then all give up.
+/// The timeout of a try grows until one succeeds. Otherwise many clients could keep a busy server
+/// occupied with handshakes that all time out.
 constexpr Duration kShortestTry = 600ms;
 constexpr Duration kLongestTry = 3s;
 /// For a request that can't be repeated, giving up early costs more than waiting.
@@ -30,7 +30,7 @@ EtcdClient::EtcdClient(RealLoop& loop, Tls tls, std::function<void()> on_trouble
       on_trouble_(std::move(on_trouble)),
       cursor_(loop.random() >> 1) {}
 
-void EtcdClient::insist_on(uint64_t cluster_id) {
+void EtcdClient::require_cluster_id(uint64_t cluster_id) {
   if (std::exchange(cluster_id_, cluster_id) != cluster_id) revision_seen_ = 0;
 }
 
@@ -50,7 +50,7 @@ void EtcdClient::set_endpoints(const std::vector<std::string>& urls) {
   move_to(current);
 }
 
-/// Does nothing unless it is among the endpoints.
+/// Does nothing unless `url` is among the endpoints.
 void EtcdClient::move_to(const std::string& url) {
   const auto found = std::ranges::find(endpoints_, url, &Url::text);
   if (found == endpoints_.end()) return;
@@ -130,7 +130,7 @@ Task<Json> EtcdClient::try_each_endpoint(std::string path, std::string body, boo
 }
 
 void EtcdClient::move_on_from(size_t cursor) {
-  // Calls that fail side by side must move on by one endpoint, not by one each.
+  // Concurrent calls that fail must move on by one endpoint, not by one each.
   if (cursor == cursor_) ++cursor_;
   if (on_trouble_) on_trouble_();
 }

@@ -18,14 +18,18 @@ class EtcdClient {
   EtcdClient(RealLoop& loop, Tls tls, std::function<void()> on_trouble = nullptr);
 
   void set_endpoints(const std::vector<std::string>& urls);
-  /// Takes an answer from any other etcd for a failure. A host that was given another store's
-  /// folder runs one at the very address of ours. 0 takes any.
-  /// With an id and several endpoints, an answer from an older revision than one that the client
-  /// had seen before it asked is a failure too. Only a member with a damaged database gives one.
-  void insist_on(uint64_t cluster_id);
+  /// Treats an answer from any other etcd cluster as a failure. A host that was given another
+  /// store's folder would run such a cluster at the same address as ours. An id of 0 accepts any
+  /// cluster.
+  ///
+  /// With an id and several endpoints, an answer also counts as a failure if its revision is older
+  /// than one that the client had seen before the request. Only a member with a damaged database
+  /// gives such an answer.
+  void require_cluster_id(uint64_t cluster_id);
   /// The index wraps around. Without this call the client begins with a random endpoint.
   void use_endpoint(size_t index) { cursor_ = index; }
-  /// Makes tries that much longer. To give one up costs the server a new handshake.
+  /// Adds `extra` to the timeout of each try. A try that is given up costs the server a new
+  /// handshake.
   void extend_timeouts(Duration extra) { extra_timeout_ = extra; }
   /// Empty if there is none.
   std::string current_endpoint() const;

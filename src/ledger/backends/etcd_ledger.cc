@@ -16,7 +16,7 @@ constexpr const char* kBaseKey = "/base";
 constexpr Duration kStatusLifetime = 1s;
 constexpr Duration kTimeoutPerWorker = 10ms;
 constexpr Duration kLauncherLimit = 2s;
-constexpr Duration kBetweenQuestions = 500ms;
+constexpr Duration kEndpointsRefreshPause = 500ms;
 constexpr Duration kFirstPauseBeforeReturn = 2s;
 constexpr Duration kLongestPauseBeforeReturn = 60s;
 
@@ -59,7 +59,7 @@ class EtcdLedger final : public Ledger {
                                         settings.etcd_key_file)),
         etcd_(loop, tls_, [this] { trouble_.notify_all(); }) {
     etcd_.set_endpoints(settings.etcd_endpoints);
-    etcd_.insist_on(settings.etcd_cluster_id);
+    etcd_.require_cluster_id(settings.etcd_cluster_id);
     // Commits depend on the first workers, so those give up on a silent member soonest. The
     // hundreds of others wait longer, because their retries could swamp etcd.
     etcd_.extend_timeouts(kTimeoutPerWorker * settings.start_order);
@@ -105,7 +105,7 @@ class EtcdLedger final : public Ledger {
     throw std::runtime_error("the base of its record is missing");
   }
 
-  /// Nothing if that takes another base.
+  /// Returns nothing if the record needs a base that is neither in the reply nor known.
   std::optional<Reading> reading_from(const Json& reply, Version known, bool with_base) {
     if (reply.value("succeeded", false)) return Reading{.version = known};
     const Json* delta = found_by(reply, 0);
@@ -131,7 +131,7 @@ class EtcdLedger final : public Ledger {
   }
 
   Task<Registrations> post(Json request) {
-    // A try that was given up could land after a later notice, and undo it.
+    // A try that was given up could land after a later registration, and undo it.
     co_await etcd_.call_once("kv/put", request);
     co_return Registrations();
   }
@@ -178,14 +178,15 @@ class EtcdLedger final : public Ledger {
         const HttpResponse response = co_await http.post(launcher, kEndpointsPath, "{}", limits);
         etcd_.set_endpoints(Json::parse(response.body));
       } catch (const std::exception&) {
-        // The endpoints that we have must do until the next trouble.
+        // The endpoints that we have must do until the next failed try.
       }
-      co_await sleep(loop_, kBetweenQuestions);
+      co_await sleep(loop_, kEndpointsRefreshPause);
     }
   }
 
-  /// This host's own voter saves each commit a round trip, and two if it leads. But one slow
-  /// answer, as in the rush of a start, sends the client elsewhere. A voter that is often slow is
+  /// Moves the client back to this host's own voter, which saves each commit a round trip, or two
+  /// if that voter is the leader. One slow answer, as is common while a job starts, is enough to
+  /// send the client elsewhere. The pause between returns doubles, so a voter that is often slow is
   /// tried ever more rarely.
   Task<> prefer_own_host() {
     const std::string host = Url::parse(launcher_url_).host;
@@ -203,7 +204,7 @@ class EtcdLedger final : public Ledger {
   const std::string base_key_;
   const std::string registration_prefix_;
   const std::string launcher_url_;
-  /// How long a status is believed: much less than it takes a job to commit again after a loss.
+  /// How long a status is cached: much less than it takes a job to commit again after a loss.
   const Duration status_lifetime_;
   const Tls tls_;
   Signal trouble_{loop_};

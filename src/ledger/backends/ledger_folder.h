@@ -2,11 +2,12 @@
 //
 //     record/head-7-93f0     empty; its name says which record is in force
 //     record/record-7-93f0   version 7, with a checksum; the suffix is its writer's random number
-//     notices/NAME           one notice, with a checksum
+//     notices/NAME           one registration, with a checksum
 //     reserve                space to give up when the file system is full
 //
-// A swap makes its record durable, and then renames the head that it read. Of several that try, one
-// finds it still there. No head's name ever recurs, so a writer can't win after a long pause.
+// A swap makes its record durable, and then renames the head that it read. If several swaps race,
+// only one finds that head still there. No head's name ever recurs, so a writer can't win after a
+// long pause.
 #pragma once
 
 #include <filesystem>
@@ -31,8 +32,8 @@ class LedgerFolder {
   void tidy();
 
   /// On a full file system the ledger must still record that an array is dropped. So it keeps some
-  /// space in reserve while there is plenty, and releases it after a call has failed for want of
-  /// any.
+  /// space in reserve while there is plenty, and releases it after a call has failed for lack of
+  /// space.
   void keep_reserve() const;
   void release_reserve() const noexcept;
 
@@ -61,7 +62,8 @@ class LedgerFolder {
   std::optional<Name> last_head_;
 };
 
-/// The ledger of a job on one host: a LedgerFolder, worked by threads of its own. As `open_ledger`.
+/// The ledger of a job on one host: a LedgerFolder, called from threads of its own. As
+/// `open_ledger`.
 std::unique_ptr<Ledger> open_embedded_ledger(RealLoop& loop, const std::filesystem::path& folder);
 
 }  // namespace epocharray

@@ -1,9 +1,9 @@
 // Keeps the ledger's record in two parts, so that a commit sends etcd only the end of it.
 //
-// The record lists every worker, but a commit changes only a few of its last bytes. And etcd holds
-// thousands of old values in memory. So the *base* is some earlier record, which is seldom
-// replaced, and the *delta* says how much of that still stands, and what follows. They change in
-// one transaction.
+// The record lists every worker, but a commit changes only a few of its last bytes. Writing all of
+// it each time would be costly, since etcd holds thousands of old values in memory. So the *base*
+// is some earlier record, which is seldom replaced. The *delta* says how many leading bytes of the
+// base are still valid, and holds the bytes that follow them. The two change in one transaction.
 #pragma once
 
 #include <cstdint>

@@ -23,9 +23,9 @@ const wire::Member* find(const std::vector<wire::Member>& members, uint32_t work
   return found == members.end() ? nullptr : &*found;
 }
 
-/// If an error has ended the last generation: the workers of every machine that has had several.
-/// A machine's workers share its memory and its disk. All such machines go at once, or each would
-/// rejoin at the abort that the next one causes.
+/// If an error ended the last generation, returns the workers of every machine that has had several
+/// errors. A machine's workers share its memory and its disk. All such machines are excluded at
+/// once, or each would rejoin at the abort that the next one causes.
 Workers machines_with_errors(const wire::LedgerRecord& record,
                              const std::vector<wire::Member>& members) {
   const auto& attempts = record.failed_attempts();
@@ -60,7 +60,7 @@ Workers failing_worker(const wire::LedgerRecord& record, const std::vector<wire:
   return {};
 }
 
-/// What is known of a machine that has quarrelled.
+/// What is known of a machine that took part in a partial partition.
 struct Suspect {
   Suspect(const wire::LedgerRecord& record, const std::vector<wire::Member>& members,
           const std::string& machine) {
@@ -89,7 +89,8 @@ struct Suspect {
   uint64_t last_excluded = 0;  // A generation.
 };
 
-/// The machine that has the most is cut off from machines that are alive and well.
+/// Returns the workers of the machine with the most partial partitions, if it has enough of them.
+/// That machine is cut off from machines that are alive.
 Workers cut_machine(const wire::LedgerRecord& record, const std::vector<wire::Member>& members) {
   std::map<std::string, int> partial_partitions;
   for (const wire::Suspicion& suspicion : record.suspicions()) {
@@ -98,15 +99,16 @@ Workers cut_machine(const wire::LedgerRecord& record, const std::vector<wire::Me
         find(members, suspicion.reporter()) == nullptr) {
       continue;
     }
-    const std::string& accusing = machine_of(record, suspicion.reporter());
-    if (accusing == machine_of(record, suspicion.suspected())) continue;
-    ++partial_partitions[accusing];
+    const std::string& reporting = machine_of(record, suspicion.reporter());
+    if (reporting == machine_of(record, suspicion.suspected())) continue;
+    ++partial_partitions[reporting];
     ++partial_partitions[machine_of(record, suspicion.suspected())];
   }
 
-  // Between two equal sides, the one that reaches fewer machines goes, and a disk that counts
-  // stays. Otherwise they take turns: if the job can't go on without one, the next exclusion tries
-  // the other.
+  // On a tie, exclude the machine that reaches fewer others, and then the one whose disks lack the
+  // last commit. If that is a tie too, exclude the one that was excluded less recently. The two
+  // sides then alternate, so if the job can't go on without one, the next exclusion tries the
+  // other.
   std::optional<std::tuple<int, uint32_t, bool, int64_t>> worst;
   Workers excluded;
   for (const auto& [machine, count] : partial_partitions) {
@@ -136,7 +138,7 @@ void add_backoff(wire::LedgerRecord& record, uint32_t worker, bool is_for_cut) {
 
 }  // namespace
 
-void exclude_troublemakers(wire::LedgerRecord& record, std::vector<wire::Member>& members) {
+void exclude_failing_workers(wire::LedgerRecord& record, std::vector<wire::Member>& members) {
   Workers excluded = machines_with_errors(record, members);
   if (excluded.empty()) excluded = failing_worker(record, members);
   const bool is_for_cut = excluded.empty();

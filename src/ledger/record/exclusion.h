@@ -1,6 +1,6 @@
-// What to do about workers that keep registering, and keep breaking the generation. A *partial
-// partition* is a suspicion between two machines that both register again, so it tells of a cut
-// between them.
+// Excludes workers that keep registering, and keep causing aborts. If one machine suspects another
+// and both then register again, both are alive and the network between them must be cut. Each such
+// suspicion is counted as a *partial partition*.
 #pragma once
 
 #include <vector>
@@ -13,16 +13,18 @@ namespace epocharray {
 /// many.
 constexpr uint32_t kMaxBackOffDoublings = 3;
 
-/// Removes from `members` the machines on which errors repeat, a worker in a crash loop, or one
-/// side of a one-way or partial cut, if the record of the failures since the last commit shows any
-/// of those. Records that, and lengthens their back-off.
-void exclude_troublemakers(wire::LedgerRecord& record, std::vector<wire::Member>& members);
+/// Looks at the failures since the last commit, and removes from `members` the first of these that
+/// it finds: the machines on which errors repeat, a worker in a crash loop, or one side of a
+/// one-way or partial cut. Records the exclusion, and lengthens the back-off of those workers.
+void exclude_failing_workers(wire::LedgerRecord& record, std::vector<wire::Member>& members);
 
-/// Whether this worker should say, when it registers, how many machines it can't reach. That takes
-/// time, so it is not asked for after a first suspicion, which is mostly of a dead machine.
+/// Whether this worker should say, when it registers, how many machines it can't reach. Finding
+/// that out takes time, so it is not done after a first suspicion, which mostly just means that a
+/// machine is dead.
 bool is_in_repeated_partition(const wire::LedgerRecord& record, uint32_t worker);
 
-/// How many back-offs a worker has, if the closing of the record's generation excluded it; else 0.
+/// How many back-offs a worker has, if the view change that began the record's generation excluded
+/// it; else 0.
 uint32_t backoffs_of(const wire::LedgerRecord& record, const std::string& name);
 
 }  // namespace epocharray

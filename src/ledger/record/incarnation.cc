@@ -37,8 +37,9 @@ std::string why_not_replaceable(const wire::Incarnation& disk, CommitId committe
   }
   const wire::Incarnation::Ancestor* ancestor = find_ancestor(ledger, committed.incarnation);
   if (ancestor == nullptr) return "has commits from a separate reopening of the store";
-  // One commit more may have been under way when the old ledger was lost, and no sync returned for
-  // it. A second one proves that the first was saved, and that the reopening missed it.
+  // The disk may be one commit ahead: that commit may have been under way when the old ledger was
+  // lost, so that no sync returned for it. If the disk is two ahead, the first of the two was
+  // confirmed as saved, and the reopening missed it.
   if (raw(committed.stamp.epoch) > ancestor->last_epoch() + 1) {
     return fmt::format("is at epoch {}, but the store was reopened without it at epoch {}",
                        raw(committed.stamp.epoch), ancestor->last_epoch());

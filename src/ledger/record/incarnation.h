@@ -28,9 +28,10 @@ inline CommitId last_commit_id(const wire::LedgerRecord& record) {
 /// Null unless `incarnation` has replaced the one with that id, directly or through others.
 const wire::Incarnation::Ancestor* find_ancestor(const wire::Incarnation& incarnation, uint64_t id);
 
-/// For a disk of incarnation `disk`, at the commit `committed`, that meets the ledger of another
-/// incarnation. Unless it holds that ledger's last commit, such a disk is erased. This returns why
-/// that could destroy saved data, as the end of a sentence about the disk, or else nothing.
+/// A disk of incarnation `disk`, at the commit `committed`, has met the ledger of another
+/// incarnation. Unless it holds that ledger's last commit, such a disk is erased. If erasing it
+/// could destroy saved data, this returns the reason, worded to follow the disk's name. Otherwise
+/// it returns an empty string.
 std::string why_not_replaceable(const wire::Incarnation& disk, CommitId committed,
                                 const wire::Incarnation& ledger);
 

@@ -14,7 +14,7 @@ class LedgerClient {
 
   /// The newest record seen so far. It changes at any wait, so don't keep the reference.
   const wire::LedgerRecord& record() const { return record_; }
-  /// When this worker first saw the record's generation, which is after that was raised.
+  /// When this worker first saw the record's generation, which is after its view change started.
   Time generation_seen_at() const { return generation_seen_at_; }
   bool exists() const { return version_ != 0; }
   /// Why the ledger is out of reach, or can be read but not changed. Empty if all is well.
@@ -38,7 +38,7 @@ class LedgerClient {
   Task<> start_view_change(Generation generation, Cause cause, WorkerId reporter = WorkerId::none);
 
   Task<bool> try_post(const wire::Registration& registration);
-  /// Those for this store and generation; none if the ledger is out of reach.
+  /// The registrations for this store and generation; none if the ledger is out of reach.
   Task<std::vector<wire::Registration>> registrations(uint64_t generation);
   Task<Ledger::Tolerance> fault_tolerance(int machines);
   void avoid(const std::string& machine) { ledger_.avoid(machine); }
@@ -51,8 +51,8 @@ class LedgerClient {
   Ledger::Version version_ = 0;
   wire::LedgerRecord record_;
   Time generation_seen_at_{};
-  std::string trouble_;  // Of the last read.
-  // Of the last swap or use of the registrations, until the record changes.
+  std::string trouble_;  // The error of the last read.
+  // The error of the last swap or use of the registrations. It is kept until the record changes.
   std::string write_trouble_;
 };
 

@@ -77,8 +77,8 @@ bool is_of_job(const wire::LedgerRecord& record, uint64_t launch) {
 }
 
 bool continues_job(const wire::LedgerRecord& record,
-                   std::span<const wire::Registration> registrations, const Settings& closer) {
-  if (!closer.resume && !is_of_job(record, closer.launch)) return false;
+                   std::span<const wire::Registration> registrations, const Settings& finisher) {
+  if (!finisher.resume && !is_of_job(record, finisher.launch)) return false;
   return std::ranges::any_of(registrations, [&](const wire::Registration& registration) {
     return is_of_job(record, registration.launch());
   });
@@ -86,9 +86,9 @@ bool continues_job(const wire::LedgerRecord& record,
 
 std::vector<wire::Registration> eligible(const wire::LedgerRecord& record,
                                          std::span<const wire::Registration> registrations,
-                                         const Settings& closer) {
+                                         const Settings& finisher) {
   std::vector<wire::Registration> found(registrations.begin(), registrations.end());
-  if (continues_job(record, registrations, closer)) return found;
+  if (continues_job(record, registrations, finisher)) return found;
   std::erase_if(found, [&](const wire::Registration& registration) {
     return is_of_job(record, registration.launch());
   });

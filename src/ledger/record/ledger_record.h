@@ -19,7 +19,7 @@ std::string serialize(wire::LedgerRecord record);
 wire::LedgerRecord parse_ledger_record(std::string_view bytes);
 
 bool is_running(const wire::LedgerRecord& record, Generation generation);
-/// The cause of the last raise, or of the job's failure. Nothing after a clean end.
+/// The cause of the last view change, or of the job's failure. Nothing after a clean end.
 std::optional<Cause> last_cause(const wire::LedgerRecord& record);
 
 /// The member of that name, or null.
@@ -32,22 +32,24 @@ inline WorkerId id_of(const wire::Member& member) {
 }
 
 /// A *launch* is one start of a launcher, and a worker belongs to the job that its launch does.
-/// Whether that launch was part of a job that is over.
+/// Returns whether `launch` was part of a job that is over.
 bool is_retired(const wire::LedgerRecord& record, uint64_t launch);
-/// Whether that launch is part of the job that the record describes.
+/// Whether `launch` is part of the job that the record describes.
 bool is_of_job(const wire::LedgerRecord& record, uint64_t launch);
 
-/// Whether the record's job goes on if the worker with the settings `closer` finishes the view
-/// change.
+/// Whether the record's job goes on if the view change is finished by the worker whose settings are
+/// `finisher`.
 ///
-/// A registration outlives its worker, so it does not prove that the job is alive. An outsider that
-/// believed it could take up a dead job's run, and skip its phases. So only a worker of the job, or
-/// one with --resume, can continue it, and only if some worker of the job has registered.
+/// A registration outlives its worker, so it does not prove that the job is alive. A worker of
+/// another job that relied on one could continue a dead job's run, and skip the phases that it had
+/// saved. So only a worker of the job, or one with --resume, can continue it, and only if some
+/// worker of the job has registered.
 bool continues_job(const wire::LedgerRecord& record,
-                   std::span<const wire::Registration> registrations, const Settings& closer);
-/// The workers that `closer` would put on the list. A new job takes none of the old one's.
+                   std::span<const wire::Registration> registrations, const Settings& finisher);
+/// The registrations that `finisher` would accept as members. A new job accepts none of the old
+/// job's workers.
 std::vector<wire::Registration> eligible(const wire::LedgerRecord& record,
                                          std::span<const wire::Registration> registrations,
-                                         const Settings& closer);
+                                         const Settings& finisher);
 
 }  // namespace epocharray

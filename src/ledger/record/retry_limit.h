@@ -14,9 +14,9 @@ namespace epocharray {
 /// Enough for the exclusion of five machines with an error of their own.
 constexpr int kMaxFailedAttempts = 12;
 
-/// How long workers wait before they register for the record's open list. After repeated errors
-/// within workers that grows, so that a cause which passes, such as a shortage of memory, gets
-/// about twenty failure timeouts to do so.
+/// How long workers wait before they register for the view change that is under way. The pause
+/// grows with repeated errors within workers, so that a transient cause, such as a shortage of
+/// memory, has about twenty failure timeouts to go away.
 Duration pause_before_retry(const wire::LedgerRecord& record, const Settings& settings);
 
 /// The cause with which to end the record's generation: `cause` itself, or one that is not worth

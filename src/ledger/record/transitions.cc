@@ -14,7 +14,8 @@ namespace {
 
 constexpr size_t kMaxCauseBytes = 4096;
 constexpr int kMaxSuspicions = 64;
-/// The first commit after a loss waits for a lease, while an expired one only holds up checkouts.
+/// A lease lasts half the failure timeout. It is kept short because the first commit after a loss
+/// must wait for the lost worker's lease, whereas a lease that expires early only delays checkouts.
 constexpr int kLeasesPerTimeout = 2;
 /// The list grows by one for each launcher's folder that has left the store, or was emptied.
 constexpr size_t kMaxEarlierLaunches = 4096;
@@ -34,20 +35,20 @@ void add_failed_attempt(wire::LedgerRecord& record, WorkerId worker) {
 }
 
 /// Gives each registered worker its old identity or a new one.
-std::vector<wire::Member> identity(wire::LedgerRecord& record,
-                                   std::span<const wire::Registration> registrations) {
+std::vector<wire::Member> assign_identities(wire::LedgerRecord& record,
+                                            std::span<const wire::Registration> registrations) {
   std::map<std::string, int> identities;
   for (int index = 0; index < record.identities_size(); ++index) {
     identities[record.identities(index).name()] = index;
   }
   std::vector<wire::Member> members;
   for (const wire::Registration& registration : registrations) {
-    const auto [place, is_new] =
+    const auto [entry, is_new] =
         identities.try_emplace(registration.identity().name(), record.identities_size());
-    *(is_new ? record.add_identities() : record.mutable_identities(place->second)) =
+    *(is_new ? record.add_identities() : record.mutable_identities(entry->second)) =
         registration.identity();
     members.push_back(registration.member());
-    members.back().set_worker(place->second + 1);
+    members.back().set_worker(entry->second + 1);
   }
   return members;
 }
@@ -63,8 +64,9 @@ void note_old_leases(wire::LedgerRecord& record, std::span<const wire::Member> s
   }
 }
 
-/// Whatever is left of the record's job must never join a later one, however long it sleeps. Of
-/// each launcher's folder, or *place*, only the latest launch can be alive, so only that is kept.
+/// Retires the launches of the record's job, so that none of its workers can join a later job,
+/// however long it was paused. Of the launches with one launcher id, only the latest can be alive,
+/// so only that one is remembered.
 void retire_launches(wire::LedgerRecord& record) {
   std::set<uint32_t> launcher_ids;
   for (const uint64_t launch : record.launches()) launcher_ids.insert(launcher_id_of(launch));
@@ -79,8 +81,9 @@ void retire_launches(wire::LedgerRecord& record) {
   record.clear_resuming_launches();
 }
 
-/// The hosts of a job that is being resumed come one by one, and some may be cut off again before
-/// the rest are there. They are no remnant of the job that died, and must be let back in.
+/// The hosts of a job that is being resumed arrive one by one, and some may be cut off again before
+/// the rest are there. Their launches don't belong to the job that died, so they are not retired,
+/// and can rejoin.
 void retire_all_but_resuming_launches(wire::LedgerRecord& record) {
   const auto resuming = record.resuming_launches();
   auto& launches = *record.mutable_launches();
@@ -97,28 +100,31 @@ void add_launch(wire::LedgerRecord& record, uint64_t launch) {
   if (!is_of_job(record, launch)) record.add_launches(launch);
 }
 
-/// The job is alive, so these have joined it, even if they get to close the next list alone.
+/// The job was alive when the waiting launches asked to join, so they now belong to it. That holds
+/// even if they are the only ones to register in the next view change.
 void adopt_waiting_launches(wire::LedgerRecord& record) {
   for (const uint64_t launch : record.waiting_launches()) add_launch(record, launch);
 }
 
-/// They need the last commit. Before the first there is none to lack, but a job that was started on
-/// several machines still waits for a second one.
+/// Whether these workers can start a job of their own: one of them must have the last commit.
+/// Before the first commit there is none to have, but a job that was started on several machines
+/// must still have workers on two.
 bool can_take_over(const wire::LedgerRecord& record,
-                   std::span<const wire::Registration> registrations, const Settings& closer) {
+                   std::span<const wire::Registration> registrations, const Settings& finisher) {
   return std::ranges::any_of(registrations, [&](const wire::Registration& registration) {
     if (record.commit_epoch() > 0) return registration.member().has_commit();
-    return closer.expected_machines == 1 ||
+    return finisher.expected_machines == 1 ||
            registration.identity().machine() != registrations.front().identity().machine();
   });
 }
 
 /// Decides whether these workers go on with the record's job, or begin one of their own.
 void choose_run(wire::LedgerRecord& record, std::span<const wire::Registration> registrations,
-                const Settings& closer, uint64_t random) {
-  if (!continues_job(record, registrations, closer)) {
-    // If they can only wait, the unfinished job may yet come back and adopt them.
-    if (!can_take_over(record, registrations, closer) && !record.launches().empty()) return;
+                const Settings& finisher, uint64_t random) {
+  if (!continues_job(record, registrations, finisher)) {
+    // Workers that can't take over can only wait. Leave the record's run as it is, since the
+    // unfinished job may yet come back and take them in.
+    if (!can_take_over(record, registrations, finisher) && !record.launches().empty()) return;
     const bool resume = std::ranges::any_of(registrations, &wire::Registration::resume);
     if (!resume || record.run() == 0) {
       record.set_run(random | 1);
@@ -176,10 +182,10 @@ void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registrati
               return natural_order(a.identity()) < natural_order(b.identity());
             });
   choose_run(record, registrations, settings, random);
-  std::vector<wire::Member> members = identity(record, registrations);
+  std::vector<wire::Member> members = assign_identities(record, registrations);
   // Whoever has registered has given up its lease, even if it is now excluded.
   note_old_leases(record, members);
-  exclude_troublemakers(record, members);
+  exclude_failing_workers(record, members);
 
   record.mutable_members()->Assign(members.begin(), members.end());
   if (worker_id_of(record, members.front()).machine() !=

@@ -47,7 +47,7 @@ TEST_F(Transitions, AStoreKeepsTwoCopiesOnceItHasHadTwoMachines) {
   EXPECT_EQ(record_.copies(), 2U);
 }
 
-TEST_F(Transitions, AProcessThatIsLeftOutIsOwedItsLeaseUntilACommit) {
+TEST_F(Transitions, TheLeaseOfAProcessThatIsLeftOutIsWaitedForUntilACommit) {
   reassemble(record_, registrations_);
   EXPECT_EQ(record_.old_lease_ms(), 0U);
   restart(1);
@@ -58,7 +58,7 @@ TEST_F(Transitions, AProcessThatIsLeftOutIsOwedItsLeaseUntilACommit) {
   EXPECT_EQ(record_.old_lease_ms(), 0U);
 }
 
-TEST_F(Transitions, OnlyAJobThatFailedLeavesADebtToTheNext) {
+TEST_F(Transitions, OnlyAJobThatFailedLeavesOldLeasesToTheNext) {
   wire::LedgerRecord failed = record_;
   end_job(failed, Cause{ErrorKind::job_failed, "oops"});
   end_job(record_, std::nullopt);
@@ -95,7 +95,7 @@ TEST_F(Transitions, HostsThatResumeOneAfterTheOtherAreOneJobUntilItsFirstCommit)
   EXPECT_TRUE(is_retired(record_, host(3)));
 }
 
-TEST_F(Transitions, ALaunchStaysRetiredUntilItsPlaceHasHadAnother) {
+TEST_F(Transitions, ALaunchStaysRetiredUntilANewerOneHasItsLauncherId) {
   const uint64_t elsewhere = uint64_t{1} << 32;
   for (uint64_t job = 1; job <= 9; ++job) launch_anew(elsewhere + job, false);
   EXPECT_TRUE(is_retired(record_, kLaunch));
@@ -107,7 +107,7 @@ TEST_F(Transitions, ALaunchStaysRetiredUntilItsPlaceHasHadAnother) {
   EXPECT_FALSE(is_retired(record_, kLaunch));
 }
 
-TEST_F(Transitions, ACommitOpensAListThatWaitsForTheJoiners) {
+TEST_F(Transitions, ACommitStartsAViewChangeThatWaitsForTheJoiners) {
   record_.add_waiting("w7");
   commit(record_, 0);
   EXPECT_EQ(record_.state(), wire::LedgerRecord::OPEN);
@@ -200,7 +200,7 @@ TEST_F(Transitions, TimeoutGrowsWhileNothingIsCommitted) {
   EXPECT_EQ(abort_times(0), 1);
 }
 
-TEST_F(Transitions, ACommitForgivesSuspicions) {
+TEST_F(Transitions, ACommitClearsSuspicions) {
   for (int crash = 0; crash < 10; ++crash) {
     restart(3);
     reassemble(record_, registrations_, 1, 3);
@@ -226,7 +226,7 @@ TEST_F(Transitions, TwoSidesOfACutTakeTurnsAtBeingExcluded) {
   EXPECT_NE(first_side_stays(), at_first);
 }
 
-TEST_F(Transitions, ARecordIsCheckedBeforeItIsBelieved) {
+TEST_F(Transitions, ARecordIsValidatedWhenItIsParsed) {
   const auto parse_with = [&](auto set, uint32_t value) {
     wire::LedgerRecord changed = record_;
     (changed.*set)(value);

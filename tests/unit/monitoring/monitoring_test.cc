@@ -51,7 +51,7 @@ TEST(History, StaysSmallAndLosesNoTimeOverManyEpochsAndWorkers) {
   EXPECT_EQ(history.aborts.size() + history.earlier_aborts, kEpochs);
 }
 
-TEST(History, CountsAnAbortOnceWhoeverTellsOfIt) {
+TEST(History, CountsAnAbortOnceHoweverManyWorkersReportIt) {
   History history;
   for (const double lost_s : {0.0, 3.0, 2.0}) history.add(Abort{.generation = 4, .lost_s = lost_s});
   ASSERT_EQ(history.aborts.size(), 1);

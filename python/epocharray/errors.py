@@ -42,7 +42,7 @@ class JobFailed(Error):
 
 
 class Overtaken(BaseException):
-    """Not an error: it unwinds a step of `Job.loop` that the others have finished. The loop catches it."""
+    """Not an error. `Job.loop` uses it to unwind a step that the other workers have finished."""
 
 
 # In the order of ErrorKind, which starts at 1.

@@ -112,7 +112,7 @@ std::map<std::string, uint64_t> Recorder::counters() {
 // ---- The program's progress
 
 void Recorder::begin(std::string_view phase) {
-  // The generation has been aborted again already, so no attempt begins.
+  // No attempt begins if the generation has been aborted again already, or a sync is under way.
   if (worker_->attempt() == nullptr) return;
   note_phase(std::string(phase.substr(0, kMaxNameBytes)));
   note_rank_info(*worker_->generation_state());

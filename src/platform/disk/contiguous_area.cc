@@ -28,8 +28,8 @@ ContiguousArea::Units ContiguousArea::units_of(size_t offset, size_t bytes) {
 }
 
 std::span<std::byte> ContiguousArea::take(size_t bytes) {
-  // Each step up to doubles the `length` that has been checked. In the end a bit of `starts` is set
-  // only where `count` free units begin.
+  // A bit of `starts` is set where `length` free units begin. Each step doubles `length`, until it
+  // reaches `count`.
   const size_t count = (bytes + kUnitBytes - 1) / kUnitBytes;
   Units starts = ~taken_;
   for (size_t length = 1; length < count; length += std::min(length, count - length)) {

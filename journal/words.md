@@ -29,6 +29,8 @@ The earlier entries of this journal still use the old words, as does the code th
 | slack | fault tolerance |
 | tip | delta |
 | `observe` (the namespace) | `monitoring` |
+| closer (of the list) | finisher (of a view change) |
+| seam | interface (of `io/`) |
 
 | The data path | Now |
 |---|---|

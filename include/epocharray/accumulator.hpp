@@ -21,9 +21,10 @@ inline constexpr Reduce max = Reduce::max;
 
 /// What `accumulate` returns. It is a cheap handle that any thread may use until the epoch ends.
 ///
-/// The sync combines each record with all values that any worker has added to it, element by
-/// element. Until then no read sees them, and an abort drops them. The record's committed value
-/// takes part, so a minimum over an array that was never written starts from zero.
+/// The sync combines each record, element by element, with all values that any worker has added to
+/// it. Before the sync no read sees the added values, and an abort drops them. The record's
+/// committed value takes part too, so a minimum over an array that was never written starts from
+/// zero.
 ///
 /// Integer sums are exact, and wrap around. A floating-point sum is rounded after each addition, in
 /// an order that depends on timing, so its last bits may differ between two runs. Both copies of
@@ -51,7 +52,7 @@ class Accumulator {
   void add(std::span<const std::uint64_t> indices, std::span<const T> values) const {
     raw_.add(indices, std::as_bytes(values));
   }
-  /// Values are buffered, so single ones are cheap too.
+  /// Adds to one record. Values are buffered, so this is cheap too.
   void add(std::uint64_t index, const T& value) const { add({&index, 1}, {&value, 1}); }
 
  private:
@@ -60,7 +61,7 @@ class Accumulator {
 
 namespace detail {
 
-/// The numbers that a record consists of, as NumPy spells them.
+/// The type of the numbers that a record consists of, as NumPy spells it.
 template <class T>
 struct Element {
   static std::string type() { return record_type<T>(); }
@@ -74,15 +75,16 @@ struct Element<std::array<T, N>> : Element<T> {};
 class Accumulating : public Reductions {
  public:
   /// Collective, and a barrier. For the rest of this epoch every worker may add to any record of
-  /// the array, and plain writes, discards, `resize` and `drop` of it throw UsageError.
+  /// the array, while plain writes, `discard`, `resize` and `drop` of the array throw UsageError.
+  /// Each array that accumulates takes an eighth of the cache, up to 64 MiB, and 4 MiB outside the
+  /// cache.
   ///
-  /// It throws UsageError on every worker if any has written, discarded or resized the array in
-  /// this epoch; the epoch goes on. If the workers name different arrays or operators, the epoch is
-  /// rolled back with a UsageError. Each such array takes an eighth of the cache, up to 64 MiB, and
-  /// 4 MiB beside it.
+  /// If any worker has written, discarded or resized the array in this epoch, the call throws
+  /// UsageError on every worker, and the epoch goes on. If the workers name different arrays or
+  /// operators, the epoch is rolled back with a UsageError.
   ///
-  /// A record must be a number, or several of one type. `element_type` says which, as in "<f8", if
-  /// the array's own type does not.
+  /// A record must be one number, or several numbers of one type. If the array's own type does not
+  /// say which type that is, pass it as `element_type`, for example "<f8".
   RawAccumulator accumulate(const RawArray& array, Reduce how,
                             std::string_view element_type = {}) const;
   /// T is a number, a std::array of numbers, or a struct with a `kRecordType` such as "(3,)<f4".

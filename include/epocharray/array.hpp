@@ -14,20 +14,20 @@ namespace epocharray {
 
 struct Chunks;
 
-/// What the catalogue says of an array.
+/// An array's entry in the *catalogue*, which is the store's list of arrays and attributes.
 struct ArrayInfo {
   std::string name;
   std::uint64_t size = 0;  ///< In records.
   std::uint32_t record_bytes = 1;
-  /// The record as NumPy spells it: "<f8", "(3,)<f4", "[('id', '<u8'), ...]". Empty means opaque,
-  /// and matches every type of the same size.
+  /// The record's type as NumPy spells it: "<f8", "(3,)<f4", "[('id', '<u8'), ...]". An empty type
+  /// means opaque bytes, and matches every type of the same size.
   std::string type;
 };
 
 /// What a prefetch prepares for.
 enum class Intent { read, write, overwrite };
 
-/// Records, and the rank of the worker that should hold them.
+/// A range of records, and the rank of the worker that should hold them. See RawArray::place.
 struct Home {
   Range range;
   int rank = 0;
@@ -36,49 +36,58 @@ struct Home {
 /// An array whose record type is known only at run time. Ranges count records; checkouts and
 /// buffers hold their bytes. Most programs use Array<T>, below, which has the same calls.
 ///
-/// An array is cut into *blocks*, the unit of caching, and records never straddle those. A read
-/// sees the last sync, plus this worker's own writes since. A write first *claims* its bytes: until
-/// the next sync, no other worker may write them, and none can see them.
+/// An array is cut into *blocks*, which are the unit of caching. No record straddles two blocks. A
+/// read sees the array as of the last sync, plus this worker's own writes since then. A write first
+/// *claims* its bytes, so that no other worker may write them until the next sync. Other workers
+/// see the new bytes only after that sync.
 ///
-/// It is a cheap handle that may be copied. Any thread may use it, except for the calls marked
-/// collective, which every worker makes in the same order, from one thread.
+/// A RawArray is a cheap handle that may be copied. Any thread may use it, except for the calls
+/// marked collective, which every worker makes in the same order, from one thread.
 class RawArray {
  public:
   RawArray() = default;
   explicit RawArray(std::shared_ptr<detail::ArrayState> state) : state_(std::move(state)) {}
 
-  // ---- Its shape, and where it lies
+  // ---- Shape and location
 
   const ArrayInfo& info() const;
   const std::string& name() const { return info().name; }
   std::uint64_t size() const { return info().size; }
   std::uint64_t records_per_block() const;
-  /// An *extent* is a run of blocks with one owner. A worker that rewrites all of it becomes that
-  /// owner, if it has room.
+  /// An *extent* is a run of consecutive blocks that one worker owns. A worker that rewrites a
+  /// whole extent becomes its owner, if that worker has room.
   std::uint64_t records_per_extent() const;
   /// The records of the block that holds `record`, up to the array's end.
   Range block_of(std::uint64_t record) const;
   /// The rank of the worker that owns `record`, or -1 if its extent was never written.
   int home_of(std::uint64_t record) const;
-  /// What the committed blocks that this worker owns take on its disk, after compression. The sum
-  /// over all workers is one copy of the array. It first waits for this worker's repairs, if any.
+  /// The disk space, after compression, of the array's committed blocks that this worker owns. The
+  /// sum over all workers is the size of one copy of the array. If this worker is rebuilding lost
+  /// copies, the call first waits for that to end.
   std::uint64_t owned_disk_bytes() const;
-  /// The array in pieces for Phase::for_each: of `records` each, or by default of one block.
+  /// Cuts the array into ranges for Phase::for_each. Each has `records` records, or by default one
+  /// block.
   Chunks chunks(std::uint64_t records = 0) const;
 
-  // ---- Its contents
+  // ---- Contents
 
-  /// Checkouts, each within one block. `write` starts with the present bytes. `overwrite` does not
-  /// fetch them, and starts with zeros. Either way all of its bytes are written at its release.
-  /// Both throw Overlap if another worker has claimed any of the bytes in this epoch. While they
-  /// are held, any other call by this worker that would write the same bytes throws UsageError.
+  /// Checkouts. The range must lie within one block.
+  ///
+  /// The memory of a `write` starts with the present bytes. An `overwrite` does not fetch them, and
+  /// its memory starts as zeros. Either way, the release writes every byte of the checkout. Both
+  /// calls throw Overlap if another worker has claimed any of the bytes in this epoch. While a
+  /// write checkout is held, any other call by this worker that would write the same bytes throws
+  /// UsageError.
   Checkout<const std::byte> read(Range range) const;
   Checkout<std::byte> write(Range range) const;
   Checkout<std::byte> overwrite(Range range) const;
 
-  /// Batches: one checkout for each block of each range, in order, with the misses overlapped.
-  /// A batch of writes is claimed as one, so a refusal leaves no trace. Where its ranges overlap,
-  /// their checkouts share memory, so releasing one writes what the others have put there too.
+  /// Batches. Each returns one checkout for each block of each range, in order, and fetches the
+  /// missing blocks concurrently.
+  ///
+  /// A batch of writes claims either all of its bytes or none, so a refused batch leaves no trace.
+  /// Where its ranges overlap, their checkouts share memory. Releasing one of those checkouts then
+  /// also writes what the program has put into the shared bytes through the others.
   std::vector<Checkout<const std::byte>> read_batch(std::span<const Range> ranges) const;
   std::vector<Checkout<std::byte>> write_batch(std::span<const Range> ranges) const;
   std::vector<Checkout<std::byte>> overwrite_batch(std::span<const Range> ranges) const;
@@ -87,48 +96,58 @@ class RawArray {
   /// changes no byte. After CacheExhausted, a put of many blocks may have written the first ones.
   void get(std::uint64_t first, std::span<std::byte> into) const;
   void put(std::uint64_t first, std::span<const std::byte> from) const;
-  /// Copies one record for each index. Indices may come in any order, and may repeat. Peers send
-  /// only those records, unless a block is wanted so often that it is worth caching. The misses of
-  /// one call overlap, so give it thousands of indices if you have them. Throws UsageError, and
-  /// copies nothing, if an index is out of bounds or the lengths differ.
+  /// Copies one record for each index. Indices may come in any order, and may repeat. Other workers
+  /// send only the records asked for, unless a block is read so often that it is worth caching. One
+  /// call fetches its missing records concurrently, so give it thousands of indices if you have
+  /// them. Throws UsageError, and copies nothing, if an index is out of bounds or `into` has the
+  /// wrong length.
   void gather(std::span<const std::uint64_t> indices, std::span<std::byte> into) const;
-  /// The same for ranges, whose records are copied back to back.
+  /// Like `gather`, but for ranges. Their records are copied back to back.
   void get_scattered(std::span<const Range> ranges, std::span<std::byte> into) const;
 
-  /// Writes the nth of `records` at the nth of `indices`, which may come in any order. Of repeated
-  /// indices the last wins, as in NumPy. All records are claimed as one, in one round trip, so a
-  /// scatter that throws Overlap or UsageError changes no byte. While it runs it takes 2 MiB of
-  /// memory, or one byte for each record if that is more. Batches of thousands are fastest.
+  /// Writes the nth of `records` at the nth of `indices`, which may come in any order. If an index
+  /// repeats, its last record wins, as in NumPy. The call claims either all records or none, in one
+  /// round trip, so a scatter that throws Overlap or UsageError changes no byte. While it runs it
+  /// takes 2 MiB of memory, or one byte for each record if that is more. Batches of thousands are
+  /// fastest.
   void scatter(std::span<const std::uint64_t> indices, std::span<const std::byte> records) const;
 
-  /// Starts what later checkouts would wait for, and returns at once: the fetches, and for writes
-  /// the messages that make claims quick. It claims no byte. It is only a hint, and what exceeds
-  /// half the cache is queued or dropped. One small range may be fetched without the rest of its
-  /// block, as for a small read, so name all that you will read.
+  /// Starts the work that later checkouts of these ranges would wait for, and returns at once. That
+  /// work is the fetches, and for writes also the messages that make the later claims quick. No
+  /// byte is claimed yet.
+  ///
+  /// It is only a hint: whatever exceeds half the cache is queued or dropped. A single small range
+  /// may be fetched without the rest of its block, as for a small read, so name all the records
+  /// that you will read.
   void prefetch(std::span<const Range> ranges, Intent intent = Intent::read) const;
   void prefetch(Range range, Intent intent = Intent::read) const { prefetch({&range, 1}, intent); }
-  /// Before this worker writes new extents that others will read, says who should own them. A write
-  /// crosses the network anyway for its second copy, and this sends that copy to its reader. It is
-  /// only a hint. It lasts until the sync, is for extents that nobody has written or prepared to
-  /// write, and gives way if that worker owns more than its share. It also does what a prefetch for
-  /// an overwrite does.
+  /// Says which workers should own new extents. Call it before this worker writes extents that
+  /// another worker will read. Every write crosses the network anyway, to make the second copy, and
+  /// with this hint that copy goes to the reader. The call also does the work of a prefetch with
+  /// Intent::overwrite.
+  ///
+  /// It is only a hint, and lasts until the next sync. It applies only to extents that nobody has
+  /// written or prepared to write, and is ignored if the named worker owns more than its share.
   void place(std::span<const Home> homes) const;
-  /// The same for extents that will be read both here and on one other machine, such as the edge of
-  /// this worker's part of a grid. Their backups go to the machines of these ranks, which then read
-  /// them from their own disks. The hint gives way if that machine holds more than its share, or if
-  /// this worker already keeps backups on eight machines beyond the usual ones. Give an extent to
-  /// this call or to `place`, not to both.
+  /// Like `place`, for new extents that will be read both here and on one other machine, such as
+  /// the edge of this worker's part of a grid. The extents' backups go to the machines of the named
+  /// ranks, which can then read them from their own disks.
+  ///
+  /// The hint is ignored if the named machine holds more than its share, or if this worker already
+  /// keeps backups on eight machines beyond its usual ones. Give an extent to this call or to
+  /// `place`, not to both.
   void place_backups(std::span<const Home> homes) const;
   /// Whether a read of `record` would return without waiting.
   bool cached(std::uint64_t record) const;
 
-  /// Writes zeros, and frees the disk of whole blocks at the commit. It claims, as a write does.
+  /// Sets the records to zeros. The commit frees the disk space of the blocks that the range covers
+  /// whole. The records are claimed, as by a write.
   void discard(Range range) const;
 
   // ---- The catalogue (see Job::array for when a change commits)
 
-  /// Collective. Records that an array gains are zeros, also if it once had them. An array that has
-  /// shrunk can't grow again before the next sync: that is a UsageError.
+  /// Collective. The records that an array gains are zeros, even if the array was once that long.
+  /// An array that has shrunk can't grow again before the next sync: that is a UsageError.
   void resize(std::uint64_t records) const;
   /// Collective. Removes the array and frees its disk.
   void drop() const;
@@ -170,7 +189,7 @@ std::string record_type() {
   }
 }
 
-/// A RawArray whose checkouts and copies are of T. See there for each call.
+/// A RawArray whose checkouts and copies are of T. RawArray describes each call.
 template <class T>
 class Array : public RawArray {
   static_assert(std::is_trivially_copyable_v<T>, "records are copied as bytes");
@@ -219,7 +238,7 @@ class Array : public RawArray {
   void scatter(std::span<const std::uint64_t> indices, std::span<const T> records) const {
     RawArray::scatter(indices, std::as_bytes(records));
   }
-  /// One record. Each is a whole checkout, so prefer ranges in a loop.
+  /// Reads or writes one record. Each call costs as much as a checkout, so in a loop prefer ranges.
   T get(std::uint64_t index) const { return read({index, index + 1})[0]; }
   void set(std::uint64_t index, const T& value) const { put(index, {&value, 1}); }
 

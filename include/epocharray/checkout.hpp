@@ -21,14 +21,16 @@ struct Range {
   friend bool operator==(const Range&, const Range&) = default;
 };
 
-/// Records within one block: read-only if T is const. The memory stays valid until release, even
-/// across an abort; but a write belongs to the attempt that opened it, and is rolled back with it.
-/// It may be moved to another thread, and must not outlive its Job.
+/// Gives the program some records of one block, in place. They are read-only if T is const. The
+/// memory stays valid until the checkout is released, even across an abort. But a write belongs to
+/// the attempt in which it was opened, and is rolled back with that attempt. A checkout may be
+/// moved to another thread, and must not outlive its Job.
 ///
-/// A checkout sees the last commit, plus every write that this worker released before it began.
-/// A write is private until its release, so a read of the same records sees the old bytes. If that
-/// read is still held at the release, it shows the new bytes from then on. A worker's threads share
-/// its writes, so one must not release a write of bytes that another is using.
+/// A checkout sees the last commit, plus every write that this worker released before the checkout
+/// began. A write is private until it is released, so until then a read checkout of the same
+/// records shows the old bytes. If that read checkout is still held when the write is released, its
+/// memory changes to the new bytes. A thread must therefore not release a write of bytes that
+/// another thread of the same worker is using.
 template <class T>
 class Checkout {
  public:
@@ -42,8 +44,9 @@ class Checkout {
     }
     return *this;
   }
-  /// Releases it. But a write that an exception unwinds may be unfinished, and is cancelled. Call
-  /// `release` on a finished write that must outlast an exception which the program catches.
+  /// Releases the checkout. But a write that is destroyed because of an exception may be
+  /// unfinished, so it is cancelled instead. To keep a finished write through an exception that the
+  /// program catches, call `release` first.
   ~Checkout() { end_as(detail::WriteEnd::release_unless_unwinding); }
 
   /// Ends the checkout early. For a write, this is when the bytes count as written.

@@ -17,9 +17,9 @@ struct ArrayState;
 struct HeldWrite;
 struct ResultsState;
 
-/// A *pin* keeps a frame of the cache in place, and is a word that is not 0. The word either counts
-/// several pins, or has this value and belongs to one alone, whose release then needs no locked
-/// instruction.
+/// A *pin* keeps a frame of the cache in place. It is a word in memory that is not 0. The word
+/// either counts several pins, or has this value and stands for a single pin, which can then be
+/// released without a locked instruction.
 inline constexpr std::uint32_t kSolePin = 1U << 31;
 
 /// Any thread may release any pin.
@@ -35,15 +35,17 @@ inline void unpin(std::atomic<std::uint32_t>* pin) noexcept {
 struct Hold {
   std::byte* data = nullptr;
   std::uint32_t bytes = 0;
-  std::atomic<std::uint32_t>* pin = nullptr;  // Of a read.
+  // Set for a read. For a write, `write` is set instead.
+  std::atomic<std::uint32_t>* pin = nullptr;
   HeldWrite* write = nullptr;
 };
 
 enum class WriteEnd { release, cancel, release_unless_unwinding };
-/// Also frees `write`.
+/// Releases or cancels the write, and frees `write`.
 void end_write(HeldWrite* write, WriteEnd end) noexcept;
 
-/// Small enough to be returned in registers. Empty unless the records were ready in the cache.
+/// The result of a lookup in the cache, small enough to be returned in registers. It is empty
+/// unless the records were ready there.
 struct Hit {
   std::byte* data = nullptr;
   std::atomic<std::uint32_t>* pin = nullptr;

@@ -26,9 +26,10 @@ typedef enum ea_status {
   EA_SYSTEM_ERROR /* Out of memory, say. */
 } ea_status;
 
-/* The message of this thread's latest failure. Valid until its next. */
+/* The message of this thread's latest failure. It is valid until the thread's next failure. */
 const char* ea_last_error(void);
-/* Sets that message, and returns EA_JOB_FAILED: for a phase's body to return. */
+/* Sets that message and returns EA_JOB_FAILED. A phase's body fails with `return ea_error("why")`.
+ * */
 ea_status ea_error(const char* message);
 
 typedef struct ea_job ea_job;
@@ -40,7 +41,7 @@ typedef struct ea_accumulator ea_accumulator;
 /* ---- The job */
 
 ea_status ea_join(ea_job** job);
-/* Both free the job, whatever they return. Close its arrays and release its checkouts first. */
+/* Both free the job, whatever they return. First close its arrays and release its checkouts. */
 ea_status ea_leave(ea_job* job);
 ea_status ea_fail(ea_job* job, const char* cause);
 
@@ -50,17 +51,18 @@ int ea_threads(const ea_job* job);
 uint64_t ea_epoch(const ea_job* job);
 uint64_t ea_generation(const ea_job* job);
 
-/* ---- Phases, or a loop of one's own */
+/* ---- Phases, or explicit syncs */
 
-/* At the first call that fails, a body returns that call's status. */
+/* As soon as a call inside a body fails, the body must return that call's status. */
 typedef ea_status (*ea_phase_body)(ea_phase* phase, void* context);
 ea_status ea_run_phase(ea_job* job, const char* name, ea_phase_body body, void* context);
 
-/* Collective. Begin a parallel loop: over the items 0 to count - 1, or over an array in chunks of
- * `records`. With 0 records, the library chooses large ones. */
+/* Collective. These begin a parallel loop, over the items 0 to count - 1, or over an array in
+ * chunks of `records` records. If `records` is 0, the library chooses large chunks. */
 ea_status ea_share_items(ea_phase* phase, uint64_t count);
 ea_status ea_share_array(ea_phase* phase, const ea_array* array, uint64_t records);
-/* This worker's next item or chunk; an empty range once there is none. Any thread may ask. */
+/* Gives this worker's next item or chunk, or an empty range if none is left. Any thread may call
+ * it. */
 ea_status ea_next(ea_phase* phase, uint64_t* begin, uint64_t* end);
 
 ea_status ea_sync(ea_job* job);
@@ -68,7 +70,8 @@ ea_status ea_recover(ea_job* job);
 
 /* ---- Arrays */
 
-/* Opens it or creates it. `type` is as in ArrayInfo, and may be null. */
+/* Opens the array, or creates it if it does not exist. `type` is as in ArrayInfo, and may be null.
+ * */
 ea_status ea_create(ea_job* job, const char* name, uint64_t records, uint32_t record_bytes,
                     const char* type, ea_array** array);
 ea_status ea_open(ea_job* job, const char* name, ea_array** array);
@@ -90,7 +93,8 @@ ea_status ea_scatter(const ea_array* array, const uint64_t* indices, size_t coun
                      const void* records);
 
 typedef enum ea_intent { EA_READ, EA_WRITE, EA_OVERWRITE } ea_intent;
-/* Within one block. `*data` is valid until the release, and after EA_READ must not be written. */
+/* The range must lie within one block. `*data` is valid until the checkout ends. With EA_READ it
+ * must not be written. */
 ea_status ea_check_out(const ea_array* array, uint64_t begin, uint64_t end, ea_intent intent,
                        ea_checkout** checkout, void** data);
 /* Either one ends the checkout, and frees it. A write counts only if it is released. */
@@ -112,8 +116,8 @@ ea_status ea_reduce_reals(ea_job* job, const char* name, ea_reduce how, const do
 ea_status ea_gather(ea_job* job, const char* name, uint64_t key, const void* bytes, size_t count);
 ea_status ea_set_attribute(ea_job* job, const char* name, const char* value);
 
-/* The results of the latest phase or sync. Each fills in up to `room` elements, and sets `*count`,
- * unless that is null, to the number that there are. */
+/* These read the results of the latest phase or sync. Each fills in up to `room` elements. Unless
+ * `count` is null, it sets `*count` to the number of elements that the result has. */
 ea_status ea_integers(const ea_job* job, const char* name, int64_t* values, size_t room,
                       size_t* count);
 ea_status ea_reals(const ea_job* job, const char* name, double* values, size_t room, size_t* count);
@@ -124,7 +128,7 @@ ea_status ea_attribute(const ea_job* job, const char* name, char* value, size_t 
 
 /* ---- Sums, minima and maxima into an array: see accumulator.hpp */
 
-/* Collective. The array's type must say what its numbers are, as "<f8" or "(3,)<f4" do. */
+/* Collective. The array's type must name the type of its numbers, as "<f8" or "(3,)<f4" do. */
 ea_status ea_accumulate(ea_job* job, const ea_array* array, ea_reduce how,
                         ea_accumulator** accumulator);
 /* `values` has one record for each of the `count` indices. */

@@ -32,11 +32,14 @@ class ErrorOf : public Error {
   explicit ErrorOf(const std::string& message) : Error(Kind, message) {}
 };
 
-/// Another worker claimed some of these bytes in this epoch. Leaves no trace; the epoch goes on.
+/// Another worker has claimed some of these bytes in this epoch. The call has had no effect, and
+/// the epoch goes on.
 using Overlap = ErrorOf<ErrorKind::overlap>;
-/// This attempt will never commit. `Job::recover` returns at the last commit.
+/// The epoch has been rolled back. `Job::phase` retries by itself. A program that uses `Job::sync`
+/// calls `Job::recover`, and goes on from the last commit.
 using EpochAborted = ErrorOf<ErrorKind::epoch_aborted>;
-/// This worker lost touch and does not know the outcome. `Job::recover` rejoins.
+/// This worker has lost touch with the job, and does not know whether the epoch was committed.
+/// `Job::recover` joins the job again.
 using Fenced = ErrorOf<ErrorKind::fenced>;
 /// This worker has pinned more than its cache can hold. The epoch goes on.
 using CacheExhausted = ErrorOf<ErrorKind::cache_exhausted>;
@@ -49,8 +52,9 @@ using UsageError = ErrorOf<ErrorKind::usage>;
 /// Another worker's program threw, or the job is over. The epoch is rolled back, and not retried.
 using JobFailed = ErrorOf<ErrorKind::job_failed>;
 
-/// No error, and no std::exception: it unwinds a step of `Job::loop` that the other workers have
-/// finished. The loop catches it. A program that catches everything must throw it on.
+/// Thrown inside a step of `Job::loop` when the other workers have already finished that step. The
+/// loop catches it, and goes on from their saved state. It is not an error, and not a
+/// std::exception. A program that uses `catch (...)` inside a step must rethrow it.
 class Overtaken {};
 
 /// Throws the class that belongs to `kind`.

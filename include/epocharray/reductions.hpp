@@ -1,4 +1,4 @@
-// Small values that ride on a sync, and are saved with it.
+// Small values that are combined over all workers at a sync, and saved with it.
 #pragma once
 
 #include <concepts>
@@ -17,23 +17,25 @@ namespace epocharray {
 
 enum class Reduce { sum, min, max };
 
-/// What Job and Phase have in common: contributions to the next sync, which returns them as its
-/// Results. Any thread may contribute any number of times, or never. All of one sync's results
-/// together may take 4 MiB; larger things belong in an array.
+/// The calls by which Job and Phase contribute to the next sync. The sync combines all workers'
+/// contributions, and returns them as its Results. Any thread may contribute any number of times,
+/// or never. All of one sync's results together may take 4 MiB; larger things belong in an array.
 class Reductions {
  public:
-  /// Combines element by element. Integers wrap. The order of a floating-point sum may vary.
-  /// If any contribution to an element is NaN, so is its result.
+  /// Combines all contributions of this name, element by element. Integer sums wrap around. The
+  /// order of a floating-point sum may vary. If any contribution to an element is NaN, so is the
+  /// result.
   void reduce(std::string_view name, Reduce how, std::span<const std::int64_t> values) const;
   void reduce(std::string_view name, Reduce how, std::span<const double> values) const;
 
-  /// The same for one number. An integer counts as an int64_t, and anything else as a double.
-  /// Integers are reduced as int64, so `min` and `max` refuse a larger one with a UsageError.
+  /// The same for one number. An integer counts as an int64_t, and anything else as a double. So
+  /// `min` and `max` throw UsageError for an unsigned value that does not fit in an int64_t.
   void sum(std::string_view name, auto value) const { scalar(name, Reduce::sum, value); }
   void min(std::string_view name, auto value) const { scalar(name, Reduce::min, value); }
   void max(std::string_view name, auto value) const { scalar(name, Reduce::max, value); }
 
-  /// Collects the contributions themselves, joined in the order of their keys.
+  /// Collects all contributions of this name. The result is their concatenation, in the order of
+  /// their keys.
   void gather_bytes(std::string_view name, std::uint64_t key, std::span<const std::byte>) const;
   template <class T>
     requires std::is_trivially_copyable_v<T>
@@ -41,9 +43,10 @@ class Reductions {
     gather_bytes(name, key, std::as_bytes(std::span(&value, 1)));
   }
 
-  /// Sets an attribute of the store at the commit; an empty value removes it. Workers that set the
-  /// same one in one epoch must agree. An attribute named ARRAY:KEY is removed when that array is
-  /// dropped in a later epoch.
+  /// Sets an *attribute*, which is a named string in the store, when the epoch commits. An empty
+  /// value removes the attribute. Workers that set the same attribute in one epoch must give the
+  /// same value. An attribute named ARRAY:KEY is removed when that array is dropped in a later
+  /// epoch.
   void set_attribute(std::string_view name, std::string_view value) const;
 
  protected:

@@ -25,7 +25,7 @@ struct detail::AccumulatorState {
   uint64_t attempt = 0;
   std::deque<Shard> shards;
 
-  /// With the shard's mutex held.
+  /// The caller must hold the shard's mutex.
   void send(Shard& shard) const {
     const Updates updates = shard.buffer.take();
     client->runtime().in_attempt<void>(monitoring::Use::writes, [&](Attempt& current) -> Task<> {

@@ -18,9 +18,9 @@ class Accumulators {
 
   /// Before a sync: sends what is buffered, and refuses further values.
   void flush();
-  /// After a sync that was refused, so that the epoch goes on.
+  /// Accepts values again. For when a sync was refused, so that the epoch goes on.
   void reopen();
-  /// Once the epoch has ended, in whatever way.
+  /// Closes and forgets all accumulators. Call it once the epoch has ended, in whatever way.
   void clear();
 
  private:

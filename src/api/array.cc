@@ -1,4 +1,4 @@
-// RawArray: an array's shape, where it lies, and changes of its size.
+// RawArray: an array's shape and location, and changes of its size.
 #include "api/client.h"
 
 namespace epocharray {
@@ -29,7 +29,8 @@ uint64_t RawArray::owned_disk_bytes() const {
   const ArrayState& array = existing(state_);
   auto& runtime = array.client->runtime();
   runtime.save_gate().before_looking_at_job();
-  // A program may choose its way by this sum, so a failure must not change it.
+  // A program may branch on this sum, so a failure must not change it. Copies that are still being
+  // rebuilt would be missing from the sum.
   runtime.wait([](Worker& worker) -> Task<> {
     if (worker.attempt() == nullptr || !worker.generation_state()->is_repairing()) co_return;
     co_await worker.in_attempt<void>(

@@ -18,7 +18,8 @@ RawArray ArrayHandles::handle(const wire::Array& array) {
   return RawArray(state);
 }
 
-/// The id of an array whose creation was rolled back goes to the next one, which may be another.
+/// If an array's creation is rolled back, its id is given to the next array that is created. That
+/// may be a different array, so the name and the type are compared too.
 void ArrayHandles::update(const Catalogue& catalogue) {
   std::erase_if(handles_, [&](const auto& handle) {
     const auto state = handle.lock();
@@ -28,7 +29,7 @@ void ArrayHandles::update(const Catalogue& catalogue) {
                         array->record_bytes() == state->info.record_bytes &&
                         array->type() == state->info.type;
     const uint64_t size = exists ? array->size() : 0;
-    // The items of a long loop may be reading the arrays that are unchanged.
+    // Store only what has changed: a long loop's items may be reading the other arrays' states.
     if (state->exists != exists) state->exists = exists;
     if (state->info.size != size) state->info.size = size;
     return false;

@@ -7,8 +7,8 @@
 
 namespace epocharray {
 
-/// The program's handles of arrays. It keeps their sizes up to date, and tells them when their
-/// array is gone. Only collective calls change it.
+/// Tracks the array handles that the program holds. It keeps their sizes up to date, and marks them
+/// when their array is gone. Only collective calls change it.
 class ArrayHandles {
  public:
   ArrayHandles(detail::Client* client, uint32_t block_bytes)

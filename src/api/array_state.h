@@ -1,4 +1,4 @@
-// What stands behind a RawArray.
+// The state behind a RawArray.
 #pragma once
 
 #include "base/ids.h"
@@ -6,8 +6,8 @@
 
 namespace epocharray::detail {
 
-/// What all handles of one array share. ProgramView changes it, and only in collective calls, so
-/// any thread may read it without a lock.
+/// What all handles of one array share. Only ArrayHandles changes it, and only in collective calls,
+/// so any thread may read it without a lock.
 struct ArrayState {
   Client* client = nullptr;
   ArrayId id{};
@@ -16,7 +16,8 @@ struct ArrayState {
   bool exists = false;
 
   BlockId block_of(uint64_t record) const { return block_at(id, record / records_per_block); }
-  /// Where `blocks` blocks end, counted from the one that holds `record`; but at most `limit`.
+  /// The record at which `blocks` blocks end, starting with the block that holds `record`. The
+  /// result is at most `limit`.
   uint64_t end_of_blocks(uint64_t record, uint64_t blocks, uint64_t limit) const {
     return std::min(limit, (record / records_per_block + blocks) * records_per_block);
   }
@@ -24,13 +25,13 @@ struct ArrayState {
   void check_bounds(Range range) const;
 };
 
-/// For a call with one record for each index. Throws UsageError unless `record_bytes` are as many
-/// records as that, and every index lies within the array.
+/// For a call that takes one record for each index. Throws UsageError unless every index lies
+/// within the array, and `record_bytes` is the total size of that many records.
 void check_indices(const ArrayInfo& array, std::span<const uint64_t> indices, size_t record_bytes);
 
 /// The state of a handle. Throws UsageError if its array does not exist.
 const ArrayState& existing(const std::shared_ptr<ArrayState>& state);
-/// The same, and also if the program may not use an array's contents now.
+/// The same, but it also throws if the program may not use an array's contents now (see Rules).
 const ArrayState& for_access(const std::shared_ptr<ArrayState>& state);
 
 }  // namespace epocharray::detail

@@ -49,7 +49,7 @@ ea_status guarded(auto action) noexcept {
   }
 }
 
-/// The reverse of `guarded`.
+/// The reverse of `guarded`: turns a status back into an exception.
 [[noreturn]] void throw_status(ea_status status) {
   const bool is_kind = status >= EA_OVERLAP && status <= EA_JOB_FAILED;
   throw_error(is_kind ? static_cast<ErrorKind>(status) : ErrorKind::job_failed,

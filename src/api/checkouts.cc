@@ -1,4 +1,5 @@
-// RawArray: checkouts and hints. A hit is answered here; all else goes on to Access, on the loop.
+// RawArray: checkouts and hints. A cache hit is answered here, on the calling thread. Everything
+// else goes to Access, on the event loop.
 #include "api/checkouts.h"
 
 #include <fmt/format.h>
@@ -20,7 +21,8 @@ using detail::ArrayState;
 using detail::Hold;
 using monitoring::Use;
 
-/// Spares a prefetch the loop's lock, in the common case that it has nothing to do.
+/// If the range lies within one block, and that block is cached, asks the cache to keep the block
+/// and returns true. In that common case a prefetch need not take the loop's lock.
 bool keep_if_one_cached_block(const ArrayState& array, Range range) {
   const uint64_t index = range.begin / array.records_per_block;
   return range.begin < range.end && range.end <= array.info.size &&
@@ -109,8 +111,8 @@ std::vector<Checkout<std::byte>> detail::open_writes(const ArrayState& array,
   return checkouts;
 }
 
-/// The lease is checked after the pin. A sync closes the gate before it looks for pins, so either
-/// it sees this pin, or this sees the closed gate.
+/// The HitGate is checked after the frame is pinned. A sync closes that gate before it looks for
+/// pins. So either the sync sees this pin, or this thread sees the closed gate.
 [[gnu::flatten]] detail::Hit detail::try_hit(const ArrayState* array, Range range) noexcept {
   if (array == nullptr || range.begin >= range.end || range.end > array->info.size) [[unlikely]] {
     return {};
@@ -144,7 +146,8 @@ void detail::end_write(HeldWrite* write, WriteEnd end) noexcept {
   }
   held->client->runtime().enter([&](Worker& worker) {
     OpenWrite open = std::move(held->write);
-    // A write that was opened in an earlier attempt has been rolled back, and has only its memory.
+    // A write that was opened in an earlier attempt has been rolled back. Only its memory is left
+    // to free.
     Attempt* attempt = worker.attempt();
     if (attempt == nullptr || attempt->number() != held->attempt) return;
     if (end == WriteEnd::release) return attempt->access().release(std::move(open));

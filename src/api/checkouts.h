@@ -1,4 +1,4 @@
-// What copies share with checkouts.
+// The helpers that copies.cc shares with checkouts.cc.
 #pragma once
 
 #include "api/array_state.h"
@@ -7,7 +7,8 @@
 
 namespace epocharray::detail {
 
-/// Nothing unless the records, which are in bounds, are some of one block but not all of it.
+/// The range as a part of one block. Returns nothing if the range is empty, fills its block, or
+/// crosses into another block. The range must be in bounds.
 inline std::optional<BlockPart> as_block_part(const ArrayState& array, Range range) {
   const uint64_t index = range.begin / array.records_per_block;
   const uint64_t place = range.begin - index * array.records_per_block;

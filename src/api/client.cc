@@ -24,7 +24,7 @@ Worker::RankInfo wait_until_running(Runtime& runtime) {
 }
 
 /// A worker that was cut off, or came late, may find that the others have finished the program.
-/// There is then nothing to return to, and nothing has gone wrong.
+/// There is then no job to return to and nothing has gone wrong, so the process exits with 0.
 Worker::RankInfo recover_or_retire(Runtime& runtime) try {
   return wait_until_running(runtime);
 } catch (const Fenced&) {
@@ -34,7 +34,8 @@ Worker::RankInfo recover_or_retire(Runtime& runtime) try {
   std::_Exit(0);
 }
 
-/// Unlike with `cause_of`, what is no Error is the program's own failure, and not worth a retry.
+/// Unlike `cause_of`, this takes an exception that is not an Error for the program's own failure,
+/// which is not worth a retry.
 Cause cause_of_current_exception() try { throw; } catch (const Error& error) {
   return {error.kind(), error.what()};
 } catch (const std::exception& error) {
@@ -93,7 +94,7 @@ Results Client::phase(std::string_view name, const std::function<void(Phase&)>& 
     rules_.exit_phase();
     if (rules_.is_interactive()) contribution_.clear();
   });
-  // What was given at the prompt rides on the first attempt's sync.
+  // In an interactive job, contributions made before the phase go into the first attempt's sync.
   bool keeps_contribution = rules_.is_interactive();
   return results_of(run_phase(name, [&] {
     if (!std::exchange(keeps_contribution, false)) contribution_.clear();
@@ -112,12 +113,14 @@ Results Client::save_phase(std::string_view name, Reads reads) {
   return results_of(std::move(outcome));
 }
 
-/// Each round looks for a saved phase first: the attempt that was aborted here may have committed.
+/// Before each attempt this checks whether the phase is saved already. An attempt that was aborted
+/// on this worker may have been committed all the same.
 wire::Outcome Client::run_phase(std::string_view name, const Body& body) {
   for (;;) {
     replay_.count_failure_of([&] { rank_info_ = recover_or_retire(runtime_); });
     failure_.reset();
-    // Its refusal is not counted, or it could pass for the failure that the saved run had there.
+    // An exception from `skip_if_saved` is not counted as a failed phase. If it were, it could be
+    // mistaken for a failure that the saved run had at this place.
     std::optional<wire::Outcome> outcome = skip_if_saved(name);
     if (!outcome) replay_.count_failure_of([&] { outcome = try_phase(name, body); });
     if (outcome) return std::move(*outcome);
@@ -129,7 +132,7 @@ std::optional<wire::Outcome> Client::skip_if_saved(std::string_view name) {
       [&](Worker& worker) { return replay_.skip_if_saved(name, worker.metadata()); });
 }
 
-/// Nothing if the attempt was aborted, and is worth another.
+/// Returns nothing if the attempt was aborted and should be retried.
 std::optional<wire::Outcome> Client::try_phase(std::string_view name, const Body& body) {
   note_attempt(name);
   try {
@@ -143,8 +146,8 @@ std::optional<wire::Outcome> Client::try_phase(std::string_view name, const Body
   return std::nullopt;
 }
 
-/// Returns whether to try again. All workers go by the cause that reached the ledger first: if that
-/// was a failure of some machine, this worker's exception may only be a consequence of it.
+/// Returns whether to try again. All workers go by the cause that reached the ledger first. If that
+/// cause was the failure of a machine, this worker's exception may only be a consequence of it.
 bool Client::abort_for_current_exception(std::string_view phase) {
   Cause cause = cause_of_current_exception();
   const bool was_interruption = cause.worth_retrying();
@@ -189,12 +192,13 @@ void Client::loop(std::string_view name, const PhaseLoop& loop) {
   choose(Style::phases, "loop");
   const Replay::Loop open = replay_.enter_loop(name);
   const Finally close([this] { replay_.exit_loop(); });
-  // The entry is saved too, so that nested loops never begin at the same ordinal.
+  // The state is also saved on entry, so that nested loops never begin at the same ordinal.
   loop.restore(iterate(open, loop, /*is_entry=*/true));
   while (loop.goes_on()) loop.restore(iterate(open, loop, /*is_entry=*/false));
 }
 
-/// Returns the state that was saved after this iteration, or after a later one.
+/// Runs one step (none on entry), and saves the loop's state. Returns the saved state, which is
+/// that of a later step if the other workers are ahead.
 std::string Client::iterate(const Replay::Loop& open, const PhaseLoop& loop, bool is_entry) try {
   if (!is_entry) loop.step();
   const Finally exit_phase([this] { rules_.exit_phase(); });
@@ -219,8 +223,8 @@ std::string Client::iterate(const Replay::Loop& open, const PhaseLoop& loop, boo
 
 // ---- Outside phases
 
-/// A program with its own loop replays only the small phases at its start. After those it goes by
-/// the store's present state.
+/// A program that calls `sync` itself replays only the small phases that edit the catalogue at its
+/// start. After those it sees the store's present catalogue.
 void Client::catch_up_if_replayed() {
   if (rules_.style() == Style::phases) return;
   runtime_.enter([&](Worker& worker) {
@@ -249,7 +253,7 @@ void Client::edit(const wire::Edit& edit) {
   } else if (const std::optional<wire::Outcome> saved = skip_if_saved(name)) {
     check_same_edit(edit, saved->step());
   } else {
-    // The epoch may hold writes that only the program can redo, so an abort is its business.
+    // The epoch may hold writes that only the program can redo, so an abort is passed on to it.
     commit_phase(name, body());
   }
   catch_up_if_replayed();
@@ -273,7 +277,7 @@ void Client::retry_between_phases(const std::function<void()>& action) {
   }
 }
 
-// ---- A loop of the program's own
+// ---- Programs that call sync and recover themselves
 
 Results Client::sync() {
   choose(Style::own_loop, "sync");

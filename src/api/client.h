@@ -1,4 +1,4 @@
-// What stands behind a Job: it runs the program's phases, syncs and recoveries.
+// The implementation of Job: it runs the program's phases, syncs and recoveries.
 #pragma once
 
 #include "api/accumulators.h"
@@ -11,8 +11,8 @@
 
 namespace epocharray::detail {
 
-/// It lives in the program's threads, and reaches the Worker through its Runtime. The calls that
-/// are collective in the public API come from one thread; any may make the rest.
+/// The Client runs on the program's threads, and reaches the Worker through its Runtime. Calls that
+/// are collective in the public API must come from one thread. Any thread may make the others.
 class Client {
  public:
   /// Returns once the job runs.
@@ -20,7 +20,7 @@ class Client {
 
   Runtime& runtime() { return runtime_; }
   Rules& rules() { return rules_; }
-  /// As the program has reached it. In a replay that is behind the store's.
+  /// The catalogue at the program's present position. During a replay it is older than the store's.
   const Catalogue& catalogue();
   ArrayHandles& handles() { return handles_; }
   const Worker::RankInfo& rank_info();
@@ -30,7 +30,7 @@ class Client {
   Accumulators& accumulators() { return accumulators_; }
   /// Throws UsageError between phases.
   Contribution& contribution();
-  /// Until this is called with null, what the calling thread contributes goes there instead.
+  /// Sends the calling thread's contributions to `held` instead, until this is called with null.
   static void hold_contributions_in(Contribution* held);
 
   /// Whether any prefetch of this epoch has asked for only a part of a block. If none has, `cached`
@@ -40,7 +40,8 @@ class Client {
   }
   void note_prefetched_part() { has_prefetched_parts_.store(true, std::memory_order_relaxed); }
 
-  /// For the hit path. If false, the slow path finds out why.
+  /// Whether a read may use the cache without entering the loop. If not, the slow path finds out
+  /// why.
   bool allows_hits() const { return !rules_.is_between_phases() && runtime_.gate().is_open(); }
 
   /// These five are as in Job.
@@ -49,17 +50,19 @@ class Client {
   Results sync();
   void recover();
   void leave();
-  /// Within a phase's body: commits the phase, and makes the rest of the body the next one, which
-  /// has the same name. An abort after this runs the whole body again, as that next phase.
+  /// For use inside a phase's body. Commits the phase, so that the rest of the body is the next
+  /// phase, which has the same name. An abort after this runs the whole body again, as that next
+  /// phase.
   Results save_phase(std::string_view name, Reads reads);
   /// Ends the job for everyone. `message` is used if no phase has failed.
   void fail_job(const std::string& message);
 
   /// Makes the edit in the running epoch, or as a small phase of its own.
   void edit(const wire::Edit& edit);
-  /// The same; but between phases, it leaves the edit to the next one.
+  /// Like `edit`, but between phases it leaves the creation to the next phase.
   void defer(const wire::Edit& creation);
-  /// Runs `action`, and again after an abort, if the program has nothing to lose by that.
+  /// Runs `action`. After an abort it recovers and runs `action` again, provided that the rollback
+  /// has taken nothing from the program (Rules::has_nothing_to_lose).
   void retry_between_phases(const std::function<void()>& action);
 
  private:
@@ -93,7 +96,8 @@ class Client {
   std::optional<Cause> failure_;  // Why the latest phase failed, if it did.
 };
 
-/// Throws UsageError if this thread is running an item of a for_each. `call` is collective.
+/// Throws UsageError if this thread is running an item of a for_each. `call` is the name of a
+/// collective call, for the message.
 void check_not_in_loop(std::string_view call);
 
 }  // namespace epocharray::detail

@@ -1,4 +1,4 @@
-// A worker's share of the next sync's results.
+// A worker's contribution to the next sync's results.
 #pragma once
 
 #include <map>

@@ -17,7 +17,8 @@ using monitoring::Use;
 /// How far `get` prefetches, and how many blocks `put` pins at once, if the cache is big enough.
 constexpr uint64_t kGetAheadBlocks = 128;
 constexpr uint64_t kPutBlocks = 16;
-/// A gather reads a block once for so many indices. It needs 8 bytes for each, beside the cache.
+/// A gather handles this many indices at a time, and reads each block once for all of them. Each
+/// index takes 8 bytes of memory outside the cache.
 constexpr size_t kGatherWindow = 1 << 21;
 
 Range records_of(const ArrayState& array, uint64_t first, size_t bytes) {
@@ -30,7 +31,8 @@ Range records_of(const ArrayState& array, uint64_t first, size_t bytes) {
   return range;
 }
 
-/// All threads together keep to a sixteenth of the cache.
+/// Limits `wanted`, so that the windows of all threads together take at most a sixteenth of the
+/// cache.
 uint64_t window_blocks(const ArrayState& array, uint64_t wanted) {
   const auto threads = static_cast<uint64_t>(array.client->runtime().settings().threads);
   return std::clamp<uint64_t>(array.client->cache().frames() / 16 / threads, 1, wanted);
@@ -82,7 +84,8 @@ void gather_window(const ArrayState& array, std::span<const uint64_t> indices, s
     std::memcpy(into + position * record_bytes, hit.data, record_bytes);
     detail::unpin(hit.pin);
   }
-  // The loop takes them in slices. In the caller's order, every slice could read every block.
+  // The loop takes the misses in slices. If they stayed in the caller's order, every slice might
+  // read every block.
   if (misses.size() > ScatteredReads::kMaxSegments) group_by_index(misses, indices);
   for (std::span<const uint32_t> rest = misses; !rest.empty();) {
     std::vector<WantedBytes> wanted;
@@ -162,7 +165,7 @@ void RawArray::put(uint64_t first, std::span<const std::byte> from) const {
   if (const auto part = as_block_part(array, range)) return put_in_block(array, first, *part, from);
   // At least two blocks, so that `from` may be a read checkout of the records that are replaced.
   const uint64_t window = std::max<uint64_t>(2, window_blocks(array, kPutBlocks));
-  // If it takes several batches, a refusal must come before the first.
+  // A put of several batches claims all its bytes first, so that a refusal changes nothing.
   if (array.end_of_blocks(first, window, range.end) < range.end) {
     array.client->runtime().in_attempt<void>(
         Use::writes, [&](Attempt& attempt) { return attempt.access().claim(array.id, range); });

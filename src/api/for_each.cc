@@ -7,7 +7,8 @@
 namespace epocharray {
 namespace {
 
-/// Chunks are grouped into tasks, but each worker should have several, for its threads and thieves.
+/// Chunks are grouped into tasks. Each worker should have several tasks, so that all its threads
+/// have work and other workers can steal some.
 constexpr uint64_t kTasksPerWorker = 8;
 
 thread_local int t_thread_index = 0;
@@ -20,7 +21,7 @@ uint64_t chunks_per_task(const Chunks& chunks, int workers) {
                                      chunks.count() / (workers * kTasksPerWorker))));
 }
 
-/// Returns the first exception. After one, no thread takes another item.
+/// Returns the first exception that an item throws. After that, no thread takes another item.
 std::exception_ptr run_items(detail::Client& client, const Share& share,
                              const std::function<void(uint64_t)>& body) {
   std::atomic<bool> has_failed = false;

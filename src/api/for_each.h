@@ -12,8 +12,8 @@ uint64_t open_loop(Client& client, Assignment assignment);
 std::optional<uint64_t> take_item(Client& client, uint64_t loop,
                                   const std::function<void(uint64_t)>& ahead);
 
-/// Runs `work` on each of the worker's threads, of which the caller is the first. It must not
-/// throw.
+/// Runs `work` on each of the worker's threads, and waits for all. The calling thread is the first
+/// of them. `work` must not throw.
 void run_on_threads(Client& client, const std::function<void()>& work);
 
 }  // namespace epocharray::detail

@@ -1,4 +1,4 @@
-// Job: joining, leaving and the catalogue. Phases and syncs are the Client's.
+// Job: joining, leaving and the catalogue. Phases and syncs are implemented by Client.
 #include <fmt/format.h>
 
 #include "api/client.h"

@@ -27,7 +27,8 @@ LongLoop::LongLoop(Client& client, std::string_view name, const std::function<It
       body_(body),
       before_sync_(before_sync) {}
 
-/// The calling thread runs items, since it has the program's heap, and perhaps its signals.
+/// The calling thread runs items, and the saver gets a new thread. That is because the calling
+/// thread has the program's malloc arena, and may be the one that handles its signals.
 std::vector<Results> LongLoop::run() {
   if (client_.rules().is_in_phase()) throw UsageError("Job::for_each was called inside a phase");
   gate_.begin_loop(settings_.threads);
@@ -40,8 +41,8 @@ std::vector<Results> LongLoop::run() {
 
 // ---- The saver
 
-/// A worker that has unfinished items saves from within the phase's body. One that has none returns
-/// from it, and learns from the results whether others have.
+/// A worker that has unfinished items saves from within the phase's body. A worker that has none
+/// returns from the body, and learns from the phase's results whether other workers have any left.
 void LongLoop::run_phases() {
   SaveGate::enter_as_saver();
   const Finally end_loop([this] { gate_.end_loop(); });
@@ -57,8 +58,9 @@ void LongLoop::take_in(Results results) {
   results_.push_back(std::move(results));
 }
 
-/// All threads have stopped before the worker recovers, so none reads in a generation in which its
-/// item may be another's, and its input gone.
+/// After an abort, this stops all threads before the worker recovers. Otherwise a thread could read
+/// in the new generation, where its item may belong to another worker and the item's input may be
+/// gone.
 void LongLoop::run_attempt(const Phase& phase) try {
   if (!phase_) phase_.emplace(phase);
   items_ = describe_();
@@ -72,12 +74,14 @@ void LongLoop::run_attempt(const Phase& phase) try {
   throw;
 }
 
-/// This worker's queue. Items that have outlasted an abort are not in it, if they are to go on.
+/// Returns this worker's queue. An item that has outlasted an abort and may go on is running
+/// already, and is left out of the queue.
 Assignment LongLoop::assign_items() {
   const Worker::RankInfo& rank_info = client_.rank_info();
   Assignment assignment = unfinished_.first_share(items_, rank_info.stamp.generation,
                                                   rank_info.rank, rank_info.machine_starts);
-  // In a commit that this worker has missed, another may have run its item and saved some output.
+  // If this worker has missed a commit, another worker may have run one of its items and saved some
+  // output in that commit. No item may then go on.
   const bool has_missed_none =
       std::exchange(epoch_, rank_info.stamp.epoch) == rank_info.stamp.epoch;
   const std::vector<uint64_t> kept =
@@ -107,15 +111,16 @@ void LongLoop::wait_until_save_is_due() {
       if (has_run_out) return;
       continue;
     }
-    // If the poll is overdue, a machine has probably failed. Whatever an item wrote now would be
-    // rolled back, and take the whole item with it.
+    // If the poll is overdue, a machine has probably failed, so the threads pause. Whatever an item
+    // wrote now would be rolled back, and the whole item would have to run again.
     gate_.pause_at(now() + usual_period / 2);
     if (is_save_due(poll(!has_run_out))) return;
     gate_.reopen();
   }
 }
 
-/// An interval that the user has given counts whatever the saves cost.
+/// If the user has set a save interval, the costs of a save are left at 0, so that every poll finds
+/// a save due.
 wire::SavePoll LongLoop::poll(bool has_work) {
   const SaveGate::Times times = gate_.times();
   wire::SavePoll mine;
@@ -143,7 +148,7 @@ double LongLoop::cores_per_thread() const {
   return std::min(1.0, 1.0 * settings_.cores / workers / settings_.threads);
 }
 
-/// False, without a sync, if this worker has nothing unfinished.
+/// Returns false, and does not sync, if this worker has no unfinished items.
 bool LongLoop::save() {
   const std::vector<uint64_t> under_way = gate_.close();
   Assignment kept{.items = client_.runtime().in_attempt<std::deque<Range>>(
@@ -179,7 +184,7 @@ void LongLoop::work() {
     } catch (...) {
       gate_.fail(std::current_exception());
     }
-    // Only after `fail`, or a save could take an item that has failed for finished.
+    // This must come after `fail`, or a save could count a failed item as finished.
     gate_.end_item();
   }
 }

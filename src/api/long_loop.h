@@ -1,4 +1,4 @@
-// Job::for_each: a parallel loop that takes as many phases as its time asks for.
+// Job::for_each: a parallel loop that saves its work as it goes, and so may take several phases.
 #pragma once
 
 #include "api/for_each.h"
@@ -6,21 +6,23 @@
 
 namespace epocharray::detail {
 
-/// The worker's threads run the items, and one more, the *saver*, runs the phases. When the workers
-/// agree that a save is due, it closes the SaveGate, lists the worker's unfinished items in the
-/// phase's results, and syncs. Afterwards all go on where they were, and the worker keeps its
-/// queue.
+/// The worker's threads run the items, and one more thread, the *saver*, runs the phases. When the
+/// workers agree that a save is due, the saver closes the SaveGate, lists this worker's unfinished
+/// items in the phase's results, and syncs. Afterwards all threads go on where they were, and the
+/// worker keeps its queue.
 ///
-/// Only a new generation reads that list, and deals its items out afresh. So an item may be run
-/// again from its start, although the epoch in which it began was committed. That is why its
-/// reductions are held back until it ends. An item that has outlasted an abort goes on only if
-/// nothing was committed without this worker and the new deal gives it to this worker, and so still
-/// runs once.
+/// The list of unfinished items is used only by a new generation, which assigns them afresh. So an
+/// item may be run again from its start, although the epoch in which it began was committed. That
+/// is why an item's reductions are held back until it ends.
+///
+/// An item can outlast an abort (see SaveGate). It then goes on only if nothing was committed
+/// without this worker, and the new generation assigns the item to this worker again. So it still
+/// counts only once.
 class LongLoop {
  public:
   using Body = std::function<void(Phase&, uint64_t)>;
 
-  /// The arguments must outlive it.
+  /// The arguments must outlive the LongLoop.
   LongLoop(Client& client, std::string_view name, const std::function<Items()>& describe,
            const Body& body, const std::function<void(Phase&)>& before_sync);
 
@@ -50,7 +52,7 @@ class LongLoop {
   const std::function<void(Phase&)>& before_sync_;
   std::vector<Results> results_;
   UnfinishedItems unfinished_;
-  Epoch epoch_{};  // The latest in which the items that are under way were this worker's.
+  Epoch epoch_{};  // The latest epoch in which the running items were assigned to this worker.
   // The saver changes these only while no thread holds the gate.
   Items items_;
   uint64_t loop_ = 0;

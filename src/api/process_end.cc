@@ -12,13 +12,15 @@
 namespace epocharray::detail {
 namespace {
 
-// For the handlers, which have no other way to find them. None has a destructor for exit() to run.
+// These are globals because the handlers have no other way to find them. None of them has a
+// destructor that exit() would run.
 std::atomic<Client*> g_client = nullptr;
 /// A forked child inherits the handlers, but not the job.
 std::atomic<pid_t> g_client_pid = 0;
 /// Held while exit() uses the Client, which another thread may be about to destroy.
 std::mutex g_exiting;
-/// A thread that the failure of the job interrupts must not override the code given to exit().
+/// The process's exit code after a failure. When exit() fails the job, other threads get exceptions
+/// and may end the process first. They must use the code that was given to exit().
 std::atomic<int> g_failure_code = 1;
 std::terminate_handler g_previous_terminate = nullptr;
 
@@ -27,7 +29,7 @@ void fail_job(const std::string& message) {
   report_failure(message);
   Client* const client = g_client;
   if (client == nullptr) return;
-  // In a thread of its own, since this one may be holding the loop.
+  // On a new thread, because the calling thread may be holding the loop's lock.
   const std::future<void> told = std::async(std::launch::async, [&] { client->fail_job(message); });
   if (told.wait_for(client->runtime().settings().failure_timeout) == std::future_status::timeout) {
     std::fflush(nullptr);
@@ -75,8 +77,8 @@ void catch_terminate() {
 void set_client(Client* client) {
   const std::lock_guard lock(g_exiting);
   g_client = client;
-  // Registered this late, it runs before the destructors of the statics that joining has made.
-  // Unlike atexit, on_exit passes the code.
+  // The handler is registered this late so that it runs before the destructors of the statics that
+  // joining has made. Unlike atexit, on_exit passes the exit code.
   if (client != nullptr && g_client_pid.exchange(getpid()) == 0) on_exit(end_job_at_exit, nullptr);
 }
 

@@ -1,5 +1,6 @@
-// The ways for a process to end that skip the Job's destructor: an uncaught exception, and exit().
-// The launcher must not take either for a crash, and start the program again.
+// Handles the two ways for a process to end that skip the Job's destructor: an uncaught exception,
+// and exit(). The launcher must not mistake either for a crash, because it would start the program
+// again.
 #pragma once
 
 #include <string>
@@ -11,8 +12,8 @@ class Client;
 /// From now on an uncaught exception is the program's own failure, with exit code 1.
 void catch_terminate();
 
-/// Names the one Client of this process, whose job is to end with the process; null before it is
-/// destroyed. Thread-safe.
+/// Registers the one Client of this process, whose job is to end when the process does. Pass null
+/// before the Client is destroyed. Thread-safe.
 void set_client(Client* client);
 bool has_client();
 

@@ -1,4 +1,4 @@
-// What a program may do at the place where it is.
+// What a program may do inside a phase, between phases, and before the first one.
 #pragma once
 
 #include <atomic>
@@ -14,12 +14,14 @@ namespace epocharray::detail {
 /// for collective calls.
 class Rules {
  public:
-  /// A program shows how it deals with failures by its first call of `phase`, `sync` or `recover`.
+  /// How a program deals with failures. Its first call of `phase`, `sync` or `recover` decides
+  /// that. With `own_loop`, the program calls `sync` and `recover` itself.
   enum class Style { undecided, phases, own_loop };
 
   /// See Job::make_interactive. The style then stays undecided.
   void make_interactive() { is_interactive_ = true; }
-  /// For a `call` that belongs to this style. Returns whether that has decided it.
+  /// Notes that the program makes `call`, which belongs to `style`. Returns true if this call is
+  /// the one that decides the program's style.
   bool choose(Style style, std::string_view call);
   void enter_phase();
   void exit_phase();
@@ -29,7 +31,7 @@ class Rules {
   void check_no_items_skipped() const;
   void note_leaving() { has_left_ = true; }
 
-  /// Before any use of an array's contents, but for a hit.
+  /// Call it before any use of an array's contents, except a cache hit.
   void begin_access();
   void check_contribution() const;
 
@@ -40,7 +42,8 @@ class Rules {
   bool is_between_phases() const { return is_between_phases_; }
   /// Whether the program used an array's contents before it had chosen a style.
   bool has_accessed_early() const { return has_accessed_early_; }
-  /// Whether a rollback now would take nothing from the program, which then does not expect one.
+  /// Whether a rollback now would undo nothing that the program has done. The program then does not
+  /// expect an abort, so the library must hide it.
   bool has_nothing_to_lose() const;
   bool has_left() const { return has_left_; }
 

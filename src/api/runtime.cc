@@ -28,7 +28,8 @@ constexpr Duration kCoarseness = std::chrono::milliseconds(20);
 
 using ReadClock = int (*)(clockid_t, timespec*);
 
-/// The kernel's own function, where it has this name. The C library's wrapper costs a nanosecond.
+/// Returns the vDSO's clock_gettime, on systems that export it under this name. Going through the C
+/// library's wrapper costs a nanosecond more.
 ReadClock fastest_clock_gettime() {
   void* const vdso = dlopen("linux-vdso.so.1", RTLD_LAZY | RTLD_NOLOAD);
   void* const function = vdso != nullptr ? dlsym(vdso, "__vdso_clock_gettime") : nullptr;
@@ -153,7 +154,8 @@ void Runtime::run(Task<> task, Call& call, monitoring::Use use) {
   const Duration waited = blocked_at ? loop_.now() - *blocked_at : Duration::zero();
   if (blocked_at) recorder_->add_wait(use, waited);
   if (call.error) {
-    // The loop may still hold the exception. Taking a turn orders its release before ours.
+    // The loop may still hold a reference to the exception. Entering the loop orders the release of
+    // that reference before the release of ours.
     loop_.enter([&] {
       if (is_checkout && cause_of(call.error).worth_retrying()) {
         recorder_->checkouts().add_interrupted(waited);
@@ -164,8 +166,9 @@ void Runtime::run(Task<> task, Call& call, monitoring::Use use) {
   if (is_checkout && blocked_at) recorder_->checkouts().add_wait(waited);
 }
 
-/// A long loop's saver takes no turns itself. They would bring the sync's work to its thread, and
-/// so leave 2 MiB in a heap that nothing else uses.
+/// Queues the task for whichever thread runs the loop next. A long loop's saver leaves even the
+/// queueing to an I/O thread, so that it never runs the loop itself. If it did, the sync's work
+/// would run on the saver's thread, and leave 2 MiB in a malloc arena that nothing else uses.
 void Runtime::hand_over(Task<>& task, Call& call) {
   const auto dispatch = [this, &task] {
     loop_.dispatch([this, &task] { calls_.spawn(std::move(task)); });
@@ -209,7 +212,7 @@ void Runtime::tear_down() {
   });
 }
 
-/// Never on the loop: the write blocks if the launcher has been stopped.
+/// Never call this on the loop: the write blocks if the launcher has been stopped.
 void Runtime::send_update() {
   const std::lock_guard in_order(updating_);
   report_update(to_line(record([](Recorder& recorder) { return recorder.take_update(); })));

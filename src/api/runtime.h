@@ -13,14 +13,16 @@
 
 namespace epocharray {
 
-/// The lease, in the form in which every hit checks it. A flag that another thread clears would
-/// lose the race after SIGCONT, so the hit reads the time itself, from the coarse clocks.
+/// Tells a cache hit, without a lock, whether the worker's lease is still valid. A flag that
+/// another thread clears would not do: when a stopped process continues, a hit could run before
+/// that thread does. So every hit reads the time itself, from the coarse clocks.
 ///
-/// It needs two of those: the monotonic one stands still while a host is suspended, and the wall
-/// clock can be set back. But they move on the same ticks. So as long as the wall clock shows the
-/// very nanosecond at which this thread last read both, the other need not be read again.
+/// Two clocks are needed, because the monotonic clock stands still while a host is suspended, and
+/// the wall clock can be set back. But both move on the same ticks. So while the wall clock shows
+/// the very nanosecond at which this thread last read both, the monotonic clock need not be read
+/// again.
 ///
-/// Any thread may call `is_open`. If it says no, the checkout takes the slow path.
+/// Any thread may call `is_open`. If it returns false, the checkout takes the slow path.
 class alignas(64) HitGate {
  public:
   HitGate();
@@ -34,7 +36,7 @@ class alignas(64) HitGate {
            wall_ns < wall_until_ns_.load(std::memory_order_relaxed);
   }
 
-  /// On the loop. A time that has passed closes it.
+  /// Call it on the loop. A time that has passed closes the gate.
   void open_until(Time until, const Loop& loop);
 
  private:
@@ -56,9 +58,9 @@ class alignas(64) HitGate {
   std::atomic<int64_t> wall_until_ns_ = 0;
 };
 
-/// The Worker is coroutines on a loop, and the program is threads that call functions. This is the
-/// bridge: a thread takes the loop's lock, runs the task itself as far as it goes, and sleeps only
-/// if that has to wait. Thread-safe.
+/// The bridge between the program, which is threads that call functions, and the Worker, which is
+/// coroutines on an event loop. A calling thread takes the loop's lock, runs its task as far as the
+/// task can go, and sleeps only if the task has to wait. Thread-safe.
 class Runtime {
  public:
   /// `interrupted` is as for Job::join.
@@ -84,8 +86,9 @@ class Runtime {
     return wait_for_task(start(*worker_), use);
   }
 
-  /// The same for Worker::in_attempt. Any time that it blocks for is put down to `use`. A read
-  /// may be run more than once.
+  /// Runs `operation` through Worker::in_attempt, and blocks until it ends. Reports count the time
+  /// spent blocked under `use`. During a long loop, an operation that reads may be run more than
+  /// once.
   template <class T>
   T in_attempt(monitoring::Use use, std::function<Task<T>(Attempt&)> operation) {
     if (use == monitoring::Use::writes) save_gate_.before_write();
@@ -119,9 +122,9 @@ class Runtime {
   void add_small_call(monitoring::SmallCalls::Kind kind, Duration time) {
     recorder_->add_small_call(kind, time);
   }
-  /// Tells the launcher now what it would otherwise hear within an update period.
+  /// Sends the launcher a status update now, instead of at the end of the update period.
   void send_update();
-  /// Ends the thread that does so unasked.
+  /// Ends the thread that sends the periodic updates.
   void stop_updates() { updater_ = {}; }
 
  private:

@@ -35,7 +35,8 @@ void SaveGate::release(Thread& thread) {
   if (state_ != State::open) for_saver_.notify_one();
 }
 
-/// The saver hands the lock over, so a thread gets on in each phase, however short those are.
+/// The saver hands the gate directly to the waiting threads. So each thread makes progress in every
+/// phase, however short the phases are.
 void SaveGate::wait_to_hold(Lock& lock, Thread& thread) {
   release(thread);
   thread.is_waiting = true;
@@ -52,8 +53,8 @@ void SaveGate::wait_to_hold(Lock& lock, Thread& thread) {
   if (thread.item && !thread.holds) std::rethrow_exception(error_);
 }
 
-/// The thread may have a lock of the program's, which one that holds is waiting for. So it is let
-/// in for as long as the save has not begun.
+/// This thread may hold one of the program's own locks, for which a thread that holds the gate is
+/// waiting. To avoid a deadlock, this thread is admitted for as long as the save has not begun.
 void SaveGate::hold_within_item(Thread& thread) {
   if (thread.holds) return;
   Lock lock(mutex_);
@@ -94,7 +95,8 @@ void SaveGate::before_looking_at_job() {
   t_thread->depends_on_generation = true;
 }
 
-/// An item that waits at a safepoint is left as it is, since its helpers are idle.
+/// Makes every running item hold the gate, since the helper may be working for any of them. An item
+/// that waits at a safepoint is left alone, because its helpers must be idle there.
 void SaveGate::note_helper() {
   if (!is_in_use() || t_is_saver || is_helped_) return;
   is_helper_exposed_ = true;
@@ -142,7 +144,8 @@ void SaveGate::safepoint() {
   if (!thread.is_in_overlap) {
     return gate.is_pausing() ? gate.wait_to_hold(lock, thread) : gate.hold(thread);
   }
-  // Threads that write in each stretch could otherwise keep a save out for ever, by turns.
+  // Without this wait, threads that write between every two safepoints could hold the gate in turn,
+  // and keep a save out for ever.
   if (was_holding) {
     gate.for_threads_.wait(lock, [&] { return gate.state_ != State::closing || thread.holds; });
   }
@@ -194,8 +197,9 @@ void SaveGate::repeatable(const std::function<void()>& writes) {
 void SaveGate::enter(int index) { t_thread = &threads_[index]; }
 void SaveGate::leave() { t_thread = nullptr; }
 
-/// A thread whose items overlap begins the next one although a save is near. It will soon let go,
-/// and then has work for as long as the save waits for other workers.
+/// A thread whose last item used an overlap begins its next item even if a save is near. It will
+/// soon release the gate in the next overlap, and then has work to do while the save waits for
+/// other workers.
 bool SaveGate::wait_for_turn() {
   Thread& thread = *t_thread;
   Lock lock(mutex_);
@@ -263,7 +267,7 @@ void SaveGate::begin_phase() {
       times_.last_wait_s += seconds_since(thread.since);
       options_.on_wait(now() - thread.since);
     }
-    // No thread holds, so none is writing. What they wrote before has been committed.
+    // No thread holds the gate, so none is writing. What they wrote before has been committed.
     thread.has_written_in_epoch = thread.has_run_out = false;
   }
   state_ = State::open;
@@ -312,7 +316,8 @@ std::vector<uint64_t> SaveGate::items_under_way() const {
   return items;
 }
 
-/// Returns once all threads wait, and those that do so within an item may stay.
+/// Ends the waiting items that can't outlast the abort or that `may_stay` rejects. Returns once
+/// every thread is waiting, either between items or in an item that stays.
 void SaveGate::end_items(Lock& lock, const std::function<bool(const Thread&)>& may_stay) {
   const Time deadline = now() + options_.timeout;
   for (;;) {

@@ -1,4 +1,4 @@
-// Between the threads that run a long loop's items, and the one that saves their work.
+// Coordinates the threads that run a long loop's items with the thread that saves their work.
 #pragma once
 
 #include <atomic>
@@ -13,23 +13,29 @@
 
 namespace epocharray {
 
-/// It is a reader-writer lock. An item's thread normally *holds* it, and a save waits until none
-/// does. An item is *clean* while it has done nothing that a commit would save, or only what may be
-/// done twice. The thread of a clean item lets go for a moment at each safepoint, and for the whole
-/// of an *overlap* (Phase::overlap_saves), in which it reads and computes during the save. An item
-/// that is under way at a save is listed as unfinished, so it may be run again from its start.
+/// The gate is a reader-writer lock. A thread that runs an item normally *holds* the gate, as a
+/// reader, and a save waits until no thread holds it.
 ///
-/// An item in an overlap also outlasts an abort, if the abort has taken nothing from it. It has
-/// read only what the loop leaves unchanged, and that is the same in every generation.
+/// An item is *clean* while it has done nothing that a commit would save, apart from writes that
+/// may be repeated. The thread of a clean item releases the gate for a moment at each safepoint. It
+/// also releases the gate for the whole of an *overlap* (Phase::overlap_saves), in which it goes on
+/// reading and computing during a save. An item that is under way at a save is listed as
+/// unfinished, so it may later be run again from its start.
 ///
-/// Thread-safe. On any thread but the loop's own, what concerns "this thread's item" does nothing.
+/// An item in an overlap also *outlasts* an abort, if the abort has undone nothing that the item
+/// did. That is safe because the item has read only data that the loop leaves unchanged, and those
+/// data are the same in every generation.
+///
+/// Thread-safe. The calls about "this thread's item" do nothing on a thread that does not run the
+/// loop's items. A *helper* is such a thread that the program has started, perhaps to help an item.
 class SaveGate {
  public:
   struct Options {
-    /// How long items get to stop after a failure. Then none may outlast it, since one that waits
-    /// may have a lock of the program's own that another needs in order to stop.
+    /// How long the items get to stop after a failure. Once this time is up, no item may outlast
+    /// the failure. An item that waits here may hold one of the program's own locks, which another
+    /// item needs before it can stop.
     Duration timeout{};
-    /// Told of each wait of a thread for a save.
+    /// Called with the time for which a thread has waited for a save.
     std::function<void(Duration)> on_wait;
     /// If set, a thread that waits calls it ten times a second.
     std::function<void()> while_waiting;
@@ -45,13 +51,16 @@ class SaveGate {
   void before_read();
   /// Before a write, a claim or a discard. Waits for a save that is under way.
   void before_write();
-  /// Before a reduction or an attribute. Those of the loop's own threads are held back anyway.
+  /// Before a reduction or an attribute. It matters only for helpers, because the contributions of
+  /// the loop's own threads are held back until their item ends.
   void before_contribution();
   /// Before a look at ranks, homes or the catalogue, which a save or a recovery changes.
   void before_looking_at_job();
-  /// A read has thrown `abort`. True if this thread's item has outlasted it and may read again.
+  /// For a read that has thrown `abort`. Returns true, after the recovery, if this thread's item
+  /// has outlasted the abort and may read again.
   bool outlast(const std::exception_ptr& abort);
-  /// This thread is about to be thrown an abort, and its item might go on as if it hadn't.
+  /// Call it before an abort is thrown to this thread's item. The item might catch the exception
+  /// and go on as if nothing had failed, so it must not outlast the abort.
   static void note_interrupted();
 
   // ---- For Phase. These throw the loop's error if the item must end.
@@ -66,20 +75,22 @@ class SaveGate {
   /// Makes the calling thread the loop's thread of that index, until `leave`.
   void enter(int index);
   static void leave();
-  /// Returns, holding, once this thread should begin an item. False if the loop has ended.
+  /// Waits until this thread should begin an item, and returns with the gate held. Returns false if
+  /// the loop has ended.
   bool wait_for_turn();
   void begin_item(uint64_t item);
-  /// Returns, holding, once the item may count as finished.
+  /// Waits until the item may count as finished, and returns with the gate held.
   void finish_item();
   void end_item();
   /// There is no item left for this thread in this phase.
   void note_ran_out();
-  /// The thread began no item in its turn, so it must not get another while a save is near.
+  /// The thread has begun no item since `wait_for_turn`, so its next call must wait if a save is
+  /// near.
   void note_no_item();
-  /// The first error counts, until `resume`.
+  /// Notes that an item has failed. Only the first error is kept, until `resume` clears it.
   void fail(std::exception_ptr error);
 
-  // ---- For the thread that saves. Those that wait throw the error of `fail`.
+  // ---- For the thread that saves. The calls that wait throw the error given to `fail`.
 
   /// The threads wait until `resume` and `begin_phase`.
   void begin_loop(int threads);
@@ -88,19 +99,19 @@ class SaveGate {
   static bool is_saver() { return t_is_saver; }
   /// Lets all threads go on.
   void begin_phase();
-  /// Returns then, or as soon as all threads have run out of items. Returns whether they have.
+  /// Waits until `time`, or until all threads have run out of items. Returns whether they have.
   bool wait_until(Time time);
-  /// From then on no thread leaves an overlap or a safepoint, until `reopen` or `begin_phase`.
+  /// From `time` on, no thread leaves an overlap or a safepoint, until `reopen` or `begin_phase`.
   void pause_at(Time time);
   void reopen();
-  /// Returns once no thread holds, with the items that are under way.
+  /// Waits until no thread holds the gate, and returns the items that are under way.
   std::vector<uint64_t> close();
 
   /// The attempt has failed. Returns once each item has either ended, or waits to be resumed.
   void stop(std::exception_ptr error);
   /// Ends the waiting items that `is_mine` does not accept, and returns the others.
   std::vector<uint64_t> resume(const std::function<bool(uint64_t)>& is_mine);
-  /// Ends the waiting items, and the threads' turns.
+  /// Ends the waiting items, and makes `wait_for_turn` return false.
   void end_loop();
 
   /// Sums over the threads, for the running phase.
@@ -108,7 +119,7 @@ class SaveGate {
     double phase_s = 0;
     double held_s = 0;
     double held_squared_s = 0;
-    double last_wait_s = 0;  ///< For the save that began it.
+    double last_wait_s = 0;  ///< The wait for the save that began the phase.
   };
   Times times() const;
 
@@ -122,11 +133,11 @@ class SaveGate {
     Time since;  // When it began to hold, or to wait.
     bool is_waiting = false;
     bool has_run_out = false;
-    bool must_end = false;  // Its item.
+    bool must_end = false;  // Whether its item must end.
     std::atomic<bool> is_in_overlap = false;
-    // These are the thread's own. Others look at them only while it waits.
-    bool has_written = false;           // What can't be done twice.
-    bool has_written_in_epoch = false;  // Anything.
+    // Only the thread itself changes these. Other threads look at them only while it waits.
+    bool has_written = false;           // A write that may not be repeated.
+    bool has_written_in_epoch = false;  // Any write.
     bool depends_on_generation = false;
     bool has_overlapped = false;  // Its latest item was still clean at the end of an overlap.
   };
@@ -150,13 +161,12 @@ class SaveGate {
 
   const Options options_;
   std::atomic<bool> is_in_use_ = false;
-  // A thread that is not the loop's has had an effect. It may be helping any item, so none is
-  // clean.
+  // A helper has written or contributed. It may be helping any item, so no item is clean.
   std::atomic<bool> is_helped_ = false;
-  // Such a thread has come to where it may be thrown an abort, so no item can outlast one.
+  // A helper has made a call that can throw an abort, so no item can outlast an abort.
   std::atomic<bool> is_helper_exposed_ = false;
 
-  mutable std::mutex mutex_;  // For the rest.
+  mutable std::mutex mutex_;  // Guards the members below.
   std::condition_variable for_threads_;
   std::condition_variable for_saver_;
   std::deque<Thread> threads_;

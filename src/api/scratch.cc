@@ -23,7 +23,8 @@ class LentFrames {
     });
   }
 
-  /// Goes on from where an abort interrupted the last call.
+  /// Takes frames until it has `count`. If an abort interrupts it, the next call goes on from
+  /// there.
   void take(size_t count) {
     Memory& memory = runtime_.enter([](Worker& worker) -> Memory& { return worker.memory(); });
     runtime_.in_attempt<void>(monitoring::Use::writes, [&](Attempt& attempt) -> Task<> {
@@ -62,7 +63,7 @@ Scratch detail::take_scratch(Client& client, uint64_t bytes) {
   };
   const std::shared_ptr<Parts> parts(new Parts{LentFrames(client.runtime())});
   const uint64_t frames = (bytes + client.block_bytes() - 1) / client.block_bytes();
-  // It waits as a write does, but a commit saves nothing of it.
+  // Taking frames waits as a write does. But a commit saves nothing of it, so the item stays clean.
   Phase::repeatable([&] { client.retry_between_phases([&] { parts->frames.take(frames); }); });
   parts->memory = map_memory(bytes);
   madvise(parts->memory.get(), bytes, MADV_HUGEPAGE);

@@ -10,9 +10,9 @@
 
 namespace epocharray {
 
-/// A shared view of bytes. A disk or socket operation keeps a copy until it ends, so abandoning
-/// the operation never frees memory under it. Copy and destroy it on the loop only: the last copy
-/// may return the memory to a pool.
+/// A view of bytes that shares their ownership. A disk or socket operation keeps a copy of its
+/// Buffer until it ends, so abandoning the operation never frees memory that is still in use. Copy
+/// and destroy a Buffer on the loop only, because the last copy may return the memory to a pool.
 class Buffer {
  public:
   Buffer() = default;

@@ -31,7 +31,7 @@ class Descriptor {
 
 [[noreturn]] void throw_errno(std::string_view action, const std::filesystem::path& path);
 
-/// Whether the path leads to the very file or folder that is open.
+/// Whether `path` still names the file or folder that `opened` refers to.
 bool is_open_as(const Descriptor& opened, const std::filesystem::path& path);
 
 /// Writes all of `bytes`. False, with errno set, if it can't.
@@ -42,8 +42,8 @@ std::optional<std::string> read_file(const std::filesystem::path& path);
 
 enum class Durability { cached, synced };
 
-/// Makes a file that only its user can read. With `synced` its bytes are durable, but a new file's
-/// name is not until `sync_folder`.
+/// Makes a file that only its user can read. With `synced` its bytes are durable. The name of a new
+/// file is durable only after `sync_folder`.
 void write_file(const std::filesystem::path& path, std::string_view bytes, Durability durability);
 
 /// Readers see the old bytes or the new, never a mixture. With `synced` the name is durable too.
@@ -55,7 +55,7 @@ void sync_folder(const std::filesystem::path& folder);
 void make_private_folder(const std::filesystem::path& folder);
 
 /// A text that stays the same for the life of a file or folder, but differs for any copy of it. It
-/// includes the time of birth, because inode numbers are reused.
+/// includes the creation time, because inode numbers are reused.
 std::string identity_of(const std::filesystem::path& path);
 
 }  // namespace epocharray

@@ -10,7 +10,7 @@ namespace epocharray {
 enum class StoreId : uint64_t { none = 0 };
 /// Never reused within a store.
 enum class ArrayId : uint32_t {};
-/// The array in the upper half, the block's index within it in the lower.
+/// The upper 32 bits are the ArrayId, and the lower 32 are the block's index within that array.
 enum class BlockId : uint64_t {};
 enum class ExtentId : uint64_t {};
 /// A worker's lasting number in its store. Unlike its rank, it survives changes of membership.
@@ -28,8 +28,9 @@ constexpr Id next(Id id) {
   return static_cast<Id>(raw(id) + 1);
 }
 
-/// The fence on every message and record. As the name of a commit, it is the generation that made
-/// the commit and the epoch that the commit began. A new store is at {0, 0}.
+/// Every message and record carries a stamp, by which stale ones are refused (fencing). A stamp
+/// also names a commit: by the generation that made the commit, and the epoch that the commit
+/// began. A new store is at {0, 0}.
 struct Stamp {
   Generation generation{};
   Epoch epoch{};

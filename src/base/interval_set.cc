@@ -6,7 +6,7 @@
 namespace epocharray {
 namespace {
 
-/// About how many steps of a pass over two sets cost as much as one search or insertion.
+/// One binary search or insertion costs about as much as this many steps of a linear merge.
 constexpr size_t kMergedIntervals = 8;
 
 }  // namespace

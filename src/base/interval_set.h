@@ -46,7 +46,7 @@ class IntervalSet {
 
   /// What lies inside `window`, counted from the window's start.
   IntervalSet slice(Interval window) const;
-  /// What this set lacks of [0, limit).
+  /// The bytes of [0, limit) that are not in this set.
   IntervalSet gaps(uint32_t limit) const;
 
   /// From its first byte to its last.
@@ -69,7 +69,7 @@ class IntervalSet {
   absl::InlinedVector<Interval, kInlineIntervals> intervals_;
 };
 
-/// Copies `bytes` of one block to the same places in another.
+/// Copies the set `bytes` from one block to the same offsets in another.
 void copy(const IntervalSet& bytes, const Buffer& from, const Buffer& to);
 
 }  // namespace epocharray

@@ -19,7 +19,7 @@ enum class LogLevel {
 std::optional<std::string> format_log_line(LogLevel level, std::string_view message);
 
 /// Writes that line with one system call. It takes no lock, because it may run on the event loop
-/// while the program holds stdio's.
+/// while the program holds stdio's lock.
 void write_log_line(LogLevel level, std::string_view message);
 
 }  // namespace epocharray

@@ -1,9 +1,10 @@
-// Sets and maps over block or extent numbers, kept in the form in which they are sent.
+// Run lists: sets and maps over block or extent numbers, kept in the form in which they are sent.
 //
-// A list is a string of ascending runs, each a varint gap with two flags, then a length unless it
-// is 1 and a value unless it is 0. A scattered block costs one or two bytes, and a consecutive run
-// of any length a few. Lists are only ever built, merged and read in order, so they are never
-// unpacked, and a sync's memory is that of its messages.
+// A run list is a string of ascending runs. Each run is a varint that holds two flags and the gap
+// since the previous run. A varint length follows unless the length is 1, and then a varint value
+// unless the value is 0. So a lone block costs one or two bytes, and a run of any length costs a
+// few. Lists are only ever built, merged and read in order. They are never unpacked, so a sync
+// needs no more memory than its messages take.
 #pragma once
 
 #include <algorithm>
@@ -39,7 +40,7 @@ class RunWriter {
   Run open_;
 };
 
-/// Throws Malformed. The list must outlive it.
+/// Its calls throw Malformed. The list must outlive the reader.
 class RunReader {
  public:
   explicit RunReader(std::string_view list) : rest_(list) { advance(); }
@@ -48,7 +49,7 @@ class RunReader {
   const std::optional<Run>& peek() const { return run_; }
   /// Drops everything below `number`.
   void skip_to(uint64_t number);
-  /// For ascending numbers.
+  /// The numbers of successive calls must not descend, because this skips to `number`.
   bool contains(uint64_t number);
 
  private:
@@ -70,9 +71,9 @@ void for_each_in(std::string_view list, Visit visit) {
 
 bool has_more_than(std::string_view list, uint64_t limit);
 
-/// Calls `visit(id)` for each id that is both in the list and in a set of at most `set_size`, and
-/// perhaps for others in the list. Whichever is shorter is walked: the list, which may cover
-/// terabytes, or the vector that `members()` returns.
+/// Calls `visit(id)` for each id that is both in the list and in a set, and perhaps for other ids
+/// of the list. The set has at most `set_size` ids, and `members()` returns them as a vector.
+/// Whichever is shorter is walked: the set, or the list, which may cover terabytes.
 template <class Members, class Visit>
 void for_each_in_both(std::string_view list, uint64_t set_size, Members members, Visit visit) {
   using Id = typename decltype(members())::value_type;

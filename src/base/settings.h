@@ -13,18 +13,19 @@ namespace epocharray {
 struct Settings {
   /// Unique in the job, and the same for a replacement: "host/3".
   std::string name;
-  /// What fails together.
+  /// Workers with the same machine name are expected to fail together.
   std::string machine;
   /// Shared by all processes that one launcher starts, replacements included. See `launcher_id_of`.
   uint64_t launch = 0;
-  /// How many workers the whole job starts with, and this one's place among them.
+  /// How many workers the whole job starts with, and this worker's index among them.
   uint32_t expected_workers = 1;
   uint32_t start_order = 0;
   /// How many machines the job was asked for. With more than one, it never commits on one alone.
   uint32_t expected_machines = 1;
   /// Tells builds of the program apart. The worker fills it in itself.
   uint32_t build = 0;
-  /// How the machine's other workers find this one's directory. The worker fills it in itself.
+  /// The handle by which the machine's other workers find this worker's directory in shared memory.
+  /// The worker fills it in itself.
   uint64_t shared_memory = 0;
   /// Go on with the store's last run instead of starting a new one.
   bool resume = false;
@@ -35,10 +36,11 @@ struct Settings {
   std::vector<std::string> etcd_endpoints;
   /// This store's keys in etcd begin with it.
   std::string etcd_prefix;
-  /// If the launchers keep that etcd: its id, and where this host's launcher tells its members.
+  /// If the launchers run that etcd: its cluster id, and the URL at which this host's launcher
+  /// lists etcd's members.
   uint64_t etcd_cluster_id = 0;
   std::string launcher_url;
-  /// If the site does: PEM files, each optional.
+  /// If the site runs that etcd: PEM files, each optional.
   std::string etcd_ca_file;
   std::string etcd_cert_file;
   std::string etcd_key_file;
@@ -55,7 +57,7 @@ struct Settings {
   uint32_t block_bytes = 0;
   /// How long the manifest's log may grow before a checkpoint replaces it.
   uint64_t manifest_log_bytes = 256 << 10;
-  /// Memory for claims, beside the share that they get of a large cache.
+  /// Memory for claims, in addition to the share of a large cache that they get.
   uint64_t claim_bytes = 4 << 20;
   int threads = 1;
   /// How many cores this process may run on. The worker fills it in itself.
@@ -68,7 +70,7 @@ struct Settings {
   uint64_t scrub_bytes_per_s = 8 << 20;
 
   std::chrono::milliseconds failure_timeout{5'000};
-  /// How often a long loop saves its work. 0 goes by what the saves cost.
+  /// How often a long loop saves its work. With 0, the cost of the saves decides.
   std::chrono::milliseconds save_interval{0};
   /// How long a starting job waits for all expected workers before it goes on without some.
   std::chrono::milliseconds start_timeout{60'000};
@@ -76,18 +78,20 @@ struct Settings {
   std::chrono::milliseconds unavailable_timeout{120'000};
 };
 
-/// A launch's lower half is random, and its upper half stands for the folder that its launcher has
-/// locked. So of the launches of one place, only the latest can still have workers.
+/// The lower half of `Settings::launch` is random. The upper half is the *launcher id*, which
+/// stands for the folder that the launcher has locked. So of all launches with one launcher id,
+/// only the latest can still have workers.
 constexpr uint32_t launcher_id_of(uint64_t launch) { return static_cast<uint32_t>(launch >> 32); }
 
-/// How many threads serve a worker's sockets and disk: one for each of the program's, as separate
-/// workers would have. A small cache has too few buffers to keep many busy.
+/// How many threads serve a worker's sockets and disk. There is one for each of the program's
+/// threads, as if those were separate workers. A small cache gets fewer, because it has too few
+/// buffers to keep many busy.
 constexpr size_t io_threads_for(const Settings& settings) {
   const size_t most = std::clamp<size_t>(settings.cache_bytes / (16 << 20), 1, 16);
   return std::clamp<size_t>(settings.threads, 1, most);
 }
 
-/// How many pairs of huge pages the blocks pass through on their way to and from the disk.
+/// How many bounce buffers, of two huge pages each, carry blocks to and from the disk.
 constexpr size_t bounce_areas_for(const Settings& settings) {
   return std::clamp<size_t>(settings.cache_bytes / (128 << 20), 1, io_threads_for(settings));
 }

@@ -14,7 +14,7 @@ inline void append_varint(std::string& bytes, uint64_t number) {
   bytes.push_back(static_cast<char>(number));
 }
 
-/// Cuts it off the front of `bytes`. Throws Malformed.
+/// Reads a number, and removes it from the front of `bytes`. Throws Malformed.
 inline uint64_t take_varint(std::string_view& bytes) {
   uint64_t number = 0;
   for (int shift = 0; shift < 64 && !bytes.empty(); shift += 7) {

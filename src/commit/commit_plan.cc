@@ -14,7 +14,8 @@ Cut end_of(const wire::Array& array, uint32_t block_bytes) {
           static_cast<uint32_t>(array.size() % geometry.records_per_block * array.record_bytes())};
 }
 
-/// The arrays whose last edit shrinks them to somewhere inside an extent, by that extent.
+/// The new ends of the arrays whose last edit shrinks them to a point inside an extent, keyed by
+/// that extent.
 std::map<ExtentId, Cut> cuts_of(const wire::Step& step, uint32_t block_bytes) {
   std::map<uint32_t, const wire::Edit*> last_edits;
   for (const wire::Edit& edit : step.edits()) last_edits[edit.array().id()] = &edit;

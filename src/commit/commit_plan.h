@@ -15,20 +15,21 @@ struct Cut {
   uint32_t offset = 0;
 };
 
-/// Costs time in proportion to the changes alone.
+/// Making the plan takes time in proportion to the changes, not to the size of the store.
 struct CommitPlan {
   /// `strays` are extents on this disk that the layout gives to others.
   CommitPlan(const Metadata& metadata, const Layout& layout, const wire::Delta& delta,
              WorkerId self, const std::vector<ExtentId>& strays);
 
-  std::vector<ExtentId> arriving;  ///< Moved extents that this worker holds afterwards.
-  std::vector<ExtentId> leaving;   ///< Ascending: all that it may have, and won't afterwards.
-  std::vector<Cut> cuts;           ///< In extents that it holds afterwards.
+  std::vector<ExtentId> arriving;  ///< Moved extents that this worker holds after the commit.
+  /// Extents that this worker may have now, and won't have after the commit. They ascend.
+  std::vector<ExtentId> leaving;
+  std::vector<Cut> cuts;           ///< Only in extents that this worker holds after the commit.
   uint64_t map_digest = 0;
 };
 
-/// Drops from the cache what the commit changes, except the blocks for which `is_current`.
-/// Returns how many entries that was.
+/// Drops from the cache the blocks that the commit changes, except those for which `is_current` is
+/// true. Returns how many it dropped.
 uint64_t invalidate(Cache& cache, const wire::Changes& changes, uint32_t block_bytes,
                     const std::function<bool(BlockId)>& is_current);
 

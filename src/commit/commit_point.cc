@@ -9,7 +9,7 @@ namespace {
 using Tolerance = Ledger::Tolerance;
 
 constexpr int kMachinesForTolerance = 3;
-/// For a launcher to start a member of the ledger, and for that to catch up.
+/// Long enough for a launcher to start a member of the ledger, and for that member to catch up.
 constexpr Duration kVoterTimeout = std::chrono::seconds(20);
 constexpr Duration kQuietWait = std::chrono::seconds(2);
 constexpr Duration kLongestPoll = std::chrono::milliseconds(50);
@@ -40,8 +40,8 @@ Task<> CommitPoint::commit(Epoch prepared, uint64_t map_digest) {
   if (!is_running(ledger_.record(), generation_)) throw EpochAborted(kGenerationEnded);
 }
 
-/// A ledger that answers reads keeps the leases alive. If it accepts no writes, nothing else would
-/// end this generation.
+/// Aborts if the write keeps failing. A ledger that answers reads keeps the leases alive, so if it
+/// accepts no writes, nothing else would end this generation.
 Task<> CommitPoint::update_ledger(const LedgerClient::Change& change) {
   TaskGroup updating(context_.loop);
   updating.spawn(ledger_.update(change));
@@ -58,8 +58,9 @@ bool CommitPoint::awaits_stale_leases() const {
          view_change_started_by_ + std::chrono::milliseconds(ledger_.record().old_lease_ms());
 }
 
-/// A process that was left out of the list may be paused, and would wake to answer from its cache.
-/// Its lease dates from before the view change that opened this generation.
+/// A process that was left out of this generation may only be paused, and could wake up and read
+/// from its cache. Its lease was granted before the view change that began this generation, so the
+/// wait counts from the start of that view change.
 Task<> CommitPoint::wait_for_stale_leases() {
   const Duration old_lease = std::chrono::milliseconds(ledger_.record().old_lease_ms());
   const Time safe = view_change_started_by_ +
@@ -93,10 +94,10 @@ Task<> CommitPoint::wait_for_fault_tolerance() {
 }
 
 /// Workers can be in the job before their machine has a voter, so the commit waits for that voter.
-/// It does not wait for ever, because the machine may be unable to run one.
+/// It does not wait for ever, because the machine may be unable to run a voter.
 ///
-/// Machines join only between generations. So once a generation has committed, a ledger that is
-/// `growing` has lost a voter, and is safe enough while it replaces that.
+/// Machines join only between generations. So if the ledger is `growing` after this generation's
+/// first commit, it has lost a voter. It is safe enough while it replaces that voter.
 bool CommitPoint::may_commit_with(Tolerance tolerance) {
   if (tolerance == Tolerance::not_yet) return false;
   if (tolerance == Tolerance::enough || (tolerance == Tolerance::growing && !is_first_commit_)) {

@@ -1,4 +1,4 @@
-// The root's writes to the ledger.
+// The writes to the ledger by which the root of the sync tree commits an epoch or ends the job.
 #pragma once
 
 #include <optional>
@@ -9,15 +9,16 @@ namespace epocharray {
 
 class CommitPoint {
  public:
-  /// Make it when the generation's list, with so many `machines`, has been seen closed.
+  /// Construct it after seeing the view change finish. The generation has `machines` machines.
   CommitPoint(Context& context, LedgerClient& ledger, Generation generation, int machines);
 
-  /// Makes the prepared epoch the last commit. Throws EpochAborted if the generation is over by
-  /// then: the ledger alone says whether the commit was made.
+  /// Makes the prepared epoch the last commit. Throws EpochAborted if the generation has ended by
+  /// then. In that case only the ledger can tell whether the commit was made.
   Task<> commit(Epoch prepared, uint64_t map_digest);
   /// Ends the job cleanly. Throws EpochAborted if the generation ended in some other way first.
   Task<> end_job();
-  /// Whether a commit would have to wait for them. Only a hint: it leaves out the clocks' drift.
+  /// Whether a commit would have to wait for old leases to expire. Only a hint, because it ignores
+  /// the clocks' drift.
   bool awaits_stale_leases() const;
 
  private:

@@ -88,7 +88,8 @@ Task<> SyncSteps::finish_blocks(Merger& merger, Repairs& repairs, const CommitPl
   if (repairs.repairer) co_await repairs.repairer->finish(plan.leaving);
 }
 
-/// Runs the step. If that lacks a block whose other copy is away, this waits for it to come back.
+/// Runs `step`. If it needs a block whose only sound copy is on an absent worker, this waits for
+/// that worker to come back.
 Task<> SyncSteps::wait_if_curable(Task<> step) {
   std::exception_ptr error;
   try {

@@ -1,4 +1,4 @@
-// The steps of a sync, as one worker goes through them. docs/architecture.md tells the whole.
+// The steps of a sync, as one worker goes through them. docs/architecture.md gives the overview.
 #pragma once
 
 #include <string>
@@ -14,8 +14,9 @@
 
 namespace epocharray {
 
-/// An account rides up the tree with the prepare round and its sum comes back down, but no
-/// decision depends on it and it is never saved. This base class sends none, and hears nothing.
+/// Lets the monitoring follow a sync. Each worker's wire::Account goes up the tree with the prepare
+/// round, and the sum comes back down. No decision depends on an account, and it is never saved.
+/// This base class sends no account, and ignores all events.
 class SyncObserver {
  public:
   virtual ~SyncObserver() = default;
@@ -30,22 +31,23 @@ class SyncObserver {
   virtual void aborted(Generation /*ended*/, const std::string& /*cause*/) {}
 };
 
-/// What the program's other threads do during a sync. If their reads go on, each sees the epoch or
-/// its commit, so they must keep to blocks that no other worker changes.
+/// Whether the program's other threads may go on reading during a sync. If they do, each read sees
+/// the state either before or after the commit, so they must read only blocks that no other worker
+/// changes.
 enum class Reads { stop, go_on };
 
-/// Lives for one generation. What a step throws must abort that generation. Up to the end of
-/// `commit` nothing has changed that a rollback could not forget: the caller then puts the commit
-/// in force.
+/// Lives for one generation. If a step throws, the caller must abort that generation. Up to the end
+/// of `commit`, the steps change nothing that a rollback could not discard. The caller then applies
+/// the commit.
 class SyncSteps {
  public:
-  /// What the block report has left for a generation's first sync to see to.
+  /// The work that the block report leaves for a generation's first sync.
   struct Repairs {
     std::optional<Repairer> repairer;  ///< If this worker has extents to rebuild.
     std::vector<ExtentId> strays;      ///< On its disk, but given to others.
   };
 
-  /// Make it when the generation's list has been seen closed.
+  /// Construct it after seeing the view change finish.
   SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Rounds& rounds,
             DurableState& durable_state, DownReplicas& down_replicas, SyncObserver& sync_observer);
 

@@ -13,7 +13,8 @@ std::shared_ptr<std::byte> map_memory(size_t bytes) {
   return {static_cast<std::byte*>(memory), [bytes](std::byte* data) { munmap(data, bytes); }};
 }
 
-/// A task in the queue. A released buffer goes straight to it, so that nobody can jump the queue.
+/// A task that waits for a buffer. A released buffer goes straight to the first such task, so that
+/// nobody can jump the queue.
 struct BufferPool::Borrower : Waiter {
   explicit Borrower(Loop& loop) : served(loop) {}
   Signal served;

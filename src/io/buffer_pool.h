@@ -10,8 +10,9 @@ namespace epocharray {
 /// Page-aligned zeroed memory that costs nothing until it is touched.
 std::shared_ptr<std::byte> map_memory(size_t bytes);
 
-/// A fixed number of equal buffers, aligned for direct I/O. Whoever finds none left waits, which
-/// is how every queue of block data pushes back. Use it on the loop. Buffers may outlive the pool.
+/// A fixed number of equal buffers, aligned for direct I/O. A caller that finds none free waits,
+/// which gives every queue of block data its backpressure. Use it on the loop. Buffers may outlive
+/// the pool.
 class BufferPool {
  public:
   BufferPool(Loop& loop, size_t count, size_t buffer_bytes);

@@ -1,4 +1,4 @@
-// The seam for the disk: a few files with fixed names in one worker's folder.
+// The interface to the disk: a few files with fixed names in one worker's folder.
 #pragma once
 
 #include <cstdint>
@@ -43,8 +43,8 @@ struct DiskRequest {
   std::shared_ptr<const ForeignFile> foreign_file;
 };
 
-/// Requests run side by side and end in any order, or never. A power loss keeps any part of the
-/// changes that were not synced, sector by sector. Destroying the Disk drops its callbacks.
+/// Requests run concurrently, and end in any order, or never. After a power loss, any sector of a
+/// change that was not synced may be either old or new. Destroying the Disk drops its callbacks.
 class Disk {
  public:
   struct Opened {
@@ -74,15 +74,15 @@ class Disk {
   /// again, with the same names, when nothing is under way.
   virtual void open(std::vector<std::string> names, std::function<void(Opened)> done) = 0;
 
-  /// A full file system, or a quota of its own, is `std::errc::no_space_on_device`. The caller
-  /// bounds the number of requests, by the buffers that it has.
+  /// A full file system, or one that has reached its quota, gives `std::errc::no_space_on_device`.
+  /// The Disk does not limit the number of requests: the caller's supply of buffers does.
   virtual void start(DiskRequest request, std::function<void(std::error_code)> done) = 0;
 
   /// Looks at the names and sizes of the open files, which other programs may have changed.
   virtual void examine(std::function<void(Examined)> done) = 0;
-  /// Lists the file's holes in ascending order. The last one begins at the file's end or before,
-  /// and has no end. Space that was never written may be listed too, and a file system may know of
-  /// no hole but the last. This takes time in proportion to the file's size.
+  /// Lists the file's holes in ascending order. The last hole begins at or before the file's end,
+  /// and has no end. Space that was allocated but never written may be listed too, and some file
+  /// systems report only that last hole. This takes time in proportion to the file's size.
   virtual void find_holes(FileId file,
                           std::function<void(std::error_code, std::vector<Hole>)> done) = 0;
 };

@@ -1,4 +1,4 @@
-// The seam for the ledger: one small durable record, and a list of registrations beside it.
+// The interface to the ledger: one small durable record, and a list of registrations beside it.
 #pragma once
 
 #include <cstdint>
@@ -23,7 +23,7 @@ class Ledger {
   struct Swap {
     /// Not empty if the outcome is unknown. The swap may then still take effect, even much later.
     std::string error;
-    /// It may be false for a swap that won, if another one has replaced its record since.
+    /// It may be false for a swap that won, if a later swap has already replaced the record.
     bool won = false;
     Version version = 0;  ///< The new version, if it won.
   };
@@ -34,10 +34,10 @@ class Ledger {
 
   /// Whether the ledger itself would survive the loss of one more machine.
   enum class Tolerance {
-    not_yet,        ///< No, but there are machines enough to mend that. Also if it is unknown.
-    wants_machine,  ///< No, and it knows of at most two machines that could help.
+    not_yet,        ///< No, but there are enough machines to fix that. Also if unknown.
+    wants_machine,  ///< No, and it knows of at most two machines that could run a voter.
     growing,        ///< Yes, but it has fewer voters than the job's machines allow.
-    enough,         ///< Yes, or that is somebody else's business.
+    enough,         ///< Yes, or the launchers are not responsible for that.
   };
 
   virtual ~Ledger() = default;
@@ -52,11 +52,12 @@ class Ledger {
                     std::function<void(std::string error)> done) = 0;
   virtual void registrations(std::function<void(Registrations)> done) = 0;
 
-  /// A hint that this machine has fallen silent, so a server of the ledger there is best not asked.
+  /// A hint that `machine` has fallen silent, so that calls should prefer the ledger's other
+  /// servers.
   virtual void avoid(const std::string& /*machine*/) {}
 
-  /// For a job that runs on so many `machines`. The call is cheap, since it may answer from a check
-  /// of the last second or two.
+  /// `machines` is the number of machines that the job runs on. The call is cheap, because it may
+  /// answer from a check that is a second or two old.
   virtual void fault_tolerance(int machines, std::function<void(Tolerance)> done) = 0;
 };
 

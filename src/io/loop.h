@@ -1,4 +1,4 @@
-// The seam for time, randomness and scheduling.
+// The interface to time, randomness and scheduling.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -15,7 +15,8 @@ using Duration = std::chrono::nanoseconds;
 /// A reading of one machine's monotonic clock. It means nothing on another machine.
 using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 
-/// Something under way. Destroying it cancels its callback, and is allowed inside that callback.
+/// An operation that is under way. Destroying this object cancels the operation's callback, and is
+/// allowed inside that callback.
 class Pending {
  public:
   virtual ~Pending() = default;
@@ -30,8 +31,9 @@ using WaiterList = boost::intrusive::list<Waiter, boost::intrusive::constant_tim
 
 class OffLoopWork;
 
-/// All of a worker's protocol code runs "on the loop": one piece at a time, and never blocking.
-/// Every seam calls back on the loop, and never from inside the call that started the operation.
+/// All of a worker's protocol code runs "on the loop": one callback or coroutine at a time, and
+/// never blocking. Every interface of io/ calls back on the loop, and never from inside the call
+/// that started the operation.
 class Loop {
  public:
   virtual ~Loop() = default;
@@ -40,8 +42,8 @@ class Loop {
   virtual uint64_t random() = 0;
   [[nodiscard]] virtual std::unique_ptr<Pending> after(Duration, std::function<void()>) = 0;
 
-  /// Has some thread run the work soon, outside the loop. Tasks use this through OffLoop, and do
-  /// the work themselves if it is too small to be worth that.
+  /// `offload` has some thread run the work soon, outside the loop. Tasks use it through OffLoop,
+  /// which instead does the work at once if it is too small to be worth offloading.
   virtual bool is_worth_offloading(size_t /*bytes*/) { return false; }
   virtual void offload(std::shared_ptr<OffLoopWork> /*work*/) { std::abort(); }
 

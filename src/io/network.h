@@ -1,4 +1,4 @@
-// The seam for the network: calls between workers.
+// The interface to the network: calls between workers.
 #pragma once
 
 #include <optional>
@@ -11,8 +11,7 @@
 
 namespace epocharray {
 
-/// Each traffic class has its own connections, so that nothing waits behind another traffic class's
-/// bytes.
+/// Each class has its own connections, so that no message waits behind the bytes of another class.
 enum class TrafficClass : uint8_t {
   control,  ///< Heartbeats, claims, stealing, and the sync's rounds.
   read,     ///< Fetches: blocks come back in the replies.
@@ -23,7 +22,7 @@ enum class TrafficClass : uint8_t {
 struct Packet {
   std::string head;
   Buffer payload;
-  /// Of the payload as it arrived, if the network has worked that out on the way.
+  /// The checksum of the payload as it arrived, if the network computed that while receiving it.
   std::optional<uint32_t> received_checksum;
   /// For a request that does no harm if it is delivered twice, or long after its call has ended.
   bool is_idempotent = false;
@@ -31,11 +30,10 @@ struct Packet {
 
 constexpr size_t kMaxHeadBytes = 16 << 20;
 constexpr size_t kMaxPayloadBytes = 256 << 20;
-/// An idempotent call on the read traffic class is cheaper if its `reply_space` is no larger than
-/// this.
+/// An idempotent call of TrafficClass::read is cheaper if its `reply_space` is at most this large.
 constexpr size_t kSmallReplyBytes = 1200;
 
-/// The way back to a caller. Destroying it unanswered fails the call.
+/// Sends the reply to one call. Destroying it without a reply fails the call.
 class Responder {
  public:
   virtual ~Responder() = default;
@@ -45,9 +43,9 @@ class Responder {
 
 /// Use and destroy it on the loop.
 ///
-/// A request that is not idempotent is delivered at most once, and none is sent again after a
-/// broken connection. Calls may overtake each other. They have no deadline here: a silent peer
-/// leaves them open.
+/// A request that is not idempotent is delivered at most once, and no request is sent again after
+/// its connection has broken. Calls may overtake each other. They have no deadline at this level,
+/// so a call to a silent peer stays open.
 class Network {
  public:
   struct Outcome {
@@ -63,8 +61,9 @@ class Network {
 
   /// Starts handing over requests. Until then they wait.
   virtual void serve(Handler handler) = 0;
-  /// Payloads on the write traffic class land in buffers of this pool; while it has none, their
-  /// connection is not read. Without a pool such requests fail. Other payloads land on the heap.
+  /// Payloads of TrafficClass::write land in buffers of this pool. While the pool has no free
+  /// buffer, their connection is not read. Without a pool such requests fail. Other payloads land
+  /// on the heap.
   virtual void receive_writes_into(BufferPool* pool) = 0;
 
   /// The reply's payload lands at the start of `reply_space` if there is one; if it does not fit,

@@ -42,7 +42,7 @@ class OffLoopWork {
   const std::function<void()> done_;
 };
 
-/// Lets a task wait for work that handles about so many bytes:
+/// Lets a task wait for work that runs outside the loop. `bytes` is about how much data it handles:
 ///
 ///     OffLoop expanding(loop, block.size(), [&] { is_sound = expand(block, encoded_bytes); });
 ///     co_await expanding.done();

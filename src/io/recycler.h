@@ -9,13 +9,15 @@
 
 namespace epocharray {
 
-/// Moving one block makes and frees some twenty coroutine frames. Most are too large for malloc's
-/// fast path, and many are freed by another thread than made them. A loop's lock already orders all
-/// of that, so the thread that holds it can use plain lists. Other threads use the heap, and memory
-/// from either may be given back to the other.
+/// Moving one block allocates and frees some twenty coroutine frames. Most are too large for
+/// malloc's fast path, and many are freed by a different thread from the one that allocated them.
+/// The loop's lock already serializes all of this, so the thread that holds the lock can use plain
+/// free lists. Other threads use the heap. Memory that came from the lists may be freed to the
+/// heap, and the reverse.
 class Recycler {
  public:
-  /// Each of the threads that work for the loop has its own blocks under way.
+  /// The limit grows with `threads`, because each thread that runs the loop has its own blocks
+  /// under way.
   explicit Recycler(size_t threads) : max_kept_bytes_(threads * kKeptBytesPerThread) {}
   Recycler(const Recycler&) = delete;
   Recycler& operator=(const Recycler&) = delete;
@@ -25,7 +27,7 @@ class Recycler {
     }
   }
 
-  /// For the calling thread, from now on. It may be null.
+  /// Makes the calling thread use `recycler` from now on. With null, the thread uses the heap.
   static void use(Recycler* recycler) { t_in_use = kIsEnabled ? recycler : nullptr; }
 
   static void* allocate(size_t bytes) {

@@ -1,4 +1,4 @@
-// The seam for reading what another worker of the same machine holds, without its help.
+// The interface for reading the data of another worker on the same machine, without its help.
 #pragma once
 
 #include <memory>
@@ -16,7 +16,8 @@ class Neighbour {
  public:
   virtual ~Neighbour() = default;
 
-  /// What it got from `SharedMemory::create`. This stays mapped even if the process dies.
+  /// The table that the neighbour got from `SharedMemory::create`. It stays mapped even if the
+  /// neighbour dies.
   virtual std::span<const uint64_t> table() const = 0;
   /// Copies words of the table, without making their pages part of this process's resident set.
   virtual bool read_table(size_t first_word, std::span<uint64_t> into) = 0;
@@ -37,7 +38,8 @@ class SharedMemory {
   virtual std::span<uint64_t> create(size_t words) = 0;
   /// What the neighbours pass to `attach`. It is 0 while there is no table.
   virtual uint64_t handle() const = 0;
-  /// Null if there is no such table, or no access to it. It may also give a stranger's table.
+  /// Returns null if there is no such table, or no access to it. The result may also be the table
+  /// of an unrelated process, so the caller must check its contents.
   virtual std::unique_ptr<Neighbour> attach(uint64_t handle) = 0;
 };
 

@@ -1,6 +1,6 @@
-// Coroutines for the protocol code. They are cancelled by destruction: a Scope owns the tasks that
-// it spawned, a task owns the one that it awaits, and destroying either unwinds all beneath it.
-// That is how an abort forgets an epoch.
+// Coroutines for the protocol code. They are cancelled by destruction. A Scope owns the tasks that
+// it has spawned, and a task owns the task that it awaits, so destroying either unwinds everything
+// beneath it. That is how an abort discards all the work of an epoch.
 //
 // GCC 12 destroys some temporaries twice if they are built inside a co_await expression (braced
 // aggregates, capturing lambdas, the arms of ?:). Give those a name first. It also miscompiles
@@ -84,8 +84,8 @@ class [[nodiscard]] Task {
   Handle handle_;
 };
 
-/// Owns tasks that run side by side. Declare it after the members that they use, and never clear
-/// or destroy it from inside one of them.
+/// Owns tasks that run concurrently. Declare it after the members that those tasks use, and never
+/// clear or destroy it from inside one of its own tasks.
 class Scope {
  public:
   /// `on_error` gets the exceptions that escape a task. Without it they stop the process.
@@ -171,9 +171,10 @@ class TaskGroup {
   explicit TaskGroup(Loop& loop) : loop_(loop), finished_(loop) {}
 
   void spawn(Task<> task) { scope_.spawn(count(std::move(task))); }
-  /// Waits until at most `limit` tasks are running. Throws as soon as one of them has.
+  /// Waits until at most `limit` tasks are running. Rethrows as soon as any task has thrown.
   Task<> wait(size_t limit = 0);
-  /// Returns whether all have finished by then. If not, they go on.
+  /// Waits for all tasks, but at most for `limit`. Returns whether all have finished. If not, they
+  /// go on.
   Task<bool> wait_for(Duration limit);
 
  private:

@@ -16,12 +16,12 @@ Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, Lease& lease,
 /// members. Empty if it can.
 std::string find_obstacle(const Layout& layout, const Metadata& metadata, const Settings& settings);
 
-/// What follows from the layout for this worker's disk.
+/// What this worker must do to bring its disk in line with the layout.
 struct Duties {
   Duties(const Layout& layout, DurableState& durable_state, WorkerId self);
   std::vector<ExtentId> to_rebuild;
   std::vector<ExtentId> strays;  ///< Held, but given to others. The next commit drops them.
-  uint64_t seals_reused = 0;     ///< Extents that an aborted generation has rebuilt here already.
+  uint64_t seals_reused = 0;     ///< Extents that an aborted generation rebuilt here already.
 };
 
 }  // namespace epocharray

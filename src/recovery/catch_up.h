@@ -10,13 +10,14 @@ namespace epocharray {
 /// outgrow any message.
 constexpr size_t kSnapshotChunkBytes = 4 << 20;
 
-/// Brings a disk that is not at the ledger's last commit to it, as an empty one, and gives every
-/// disk its copy of `record`, which must outlive the task. False if no member knows that commit.
+/// If the disk is not at the ledger's last commit, installs that commit's metadata from another
+/// member, and leaves the disk without blocks. In any case it updates the disk's copy of `record`,
+/// which must outlive the task. Returns false if no member has that commit.
 Task<bool> catch_up(Context& context, Peers& peers, DurableState& durable_state,
                     const wire::LedgerRecord& record);
 
-/// The other side. Nothing commits while a member is catching up, so all chunks are of one
-/// snapshot.
+/// Serves the snapshot to members that are catching up. Nothing commits while a member is catching
+/// up, so all chunks belong to the same snapshot.
 class SnapshotServer {
  public:
   explicit SnapshotServer(const DurableState& durable_state) : durable_state_(durable_state) {}

@@ -1,4 +1,4 @@
-// The wait for a replica that is only away, when the copies of a block that are here are corrupt.
+// When all copies of a block that the members have are corrupt, waits for a replica that is down.
 #pragma once
 
 #include "cluster/ownership/ownership_map.h"
@@ -7,14 +7,15 @@
 
 namespace epocharray {
 
-/// It outlives the generations, so that an epoch waits once, however often it is tried.
+/// It outlives the generations, so that an epoch has one deadline, however often it is retried.
 class DownReplicas {
  public:
   DownReplicas(Context& context, LedgerClient& ledger) : context_(context), ledger_(ledger) {}
 
-  /// To be awaited before `error` is passed on. It waits only for a DataUnavailable, while some
-  /// replica of `map` is no member, and until the time is up. Throws EpochAborted as soon as a
-  /// worker asks to join, so that the next attempt has its disk.
+  /// Await this before passing `error` on. It waits only if the error is a DataUnavailable and some
+  /// replica in `map` is not a member, and only until `Settings::unavailable_timeout` has passed.
+  /// Throws EpochAborted as soon as a worker asks to join, so that the next attempt can use that
+  /// worker's disk.
   Task<> wait_if_curable(std::exception_ptr error, const Peers& peers, const OwnershipMap& map);
 
  private:

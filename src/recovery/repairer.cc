@@ -7,7 +7,8 @@
 namespace epocharray {
 namespace {
 
-/// Enough to keep several sources busy, and the buffers in use while others wait for their seals.
+/// Enough to keep several sources busy, and to keep the buffers in use while some extents wait to
+/// be sealed.
 constexpr size_t kParallelExtents = 6;
 
 }  // namespace
@@ -25,7 +26,7 @@ Repairer::Repairer(Context& context, Peers& peers, const Layout& layout, Store& 
 Task<> Repairer::run(std::vector<ExtentId> extents) {
   running_ = true;
   const Time start = context_.loop.now();
-  // Neighbouring extents tend to have the same source.
+  // Shuffle the extents, because neighbouring ones tend to have the same source.
   for (size_t left = extents.size(); left > 1; --left) {
     std::swap(extents[left - 1], extents[context_.loop.random() % left]);
   }
@@ -47,7 +48,7 @@ Task<> Repairer::rebuild(ExtentId extent) {
   wire::Request request;
   request.mutable_list_blocks()->set_extent(raw(extent));
   const Answer listing = co_await peers_.call(source, std::move(request));
-  if (!listing.head.has_stored_blocks()) throw Malformed("muster: a source lacks its extent");
+  if (!listing.head.has_stored_blocks()) throw Malformed("block report: a source lacks its extent");
 
   std::exception_ptr failure;
   TaskGroup copies(context_.loop);
@@ -63,7 +64,7 @@ Task<> Repairer::rebuild(ExtentId extent) {
     co_await store_.seal(extent);
     context_.counters.add(Counter::extents_repaired);
   } catch (const Error&) {
-    // It matters only if the program keeps the extent: it may be about to drop the array.
+    // The failure matters only if the program keeps the extent. It may be about to drop the array.
     failures_[extent] = std::current_exception();
   }
 }
@@ -82,7 +83,7 @@ Task<> Repairer::copy_block(WorkerId source, BlockId block, Buffer buffer,
   }
 }
 
-/// Empty if neither the source nor a third copy has a sound copy.
+/// The result is empty if neither the source nor the worker with a third copy has the block intact.
 Task<Payload> Repairer::fetch_copy(WorkerId source, BlockId block, Buffer buffer) {
   for (const WorkerId peer : {source, layout_.third_copy(extent_of(block))}) {
     if (peer == WorkerId::none || peer == peers_.self()) continue;

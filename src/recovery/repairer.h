@@ -1,6 +1,6 @@
-// Rebuilds the extents that the layout gives this worker and its disk lacks. If the store's blocks
-// file is suspect, it also reads every block that the disk should have, and mends those it has
-// lost.
+// Rebuilds the extents that the layout gives this worker and its disk lacks. If the store's file of
+// blocks is suspect, it also reads every block that the disk should have, and replaces the lost
+// ones.
 #pragma once
 
 #include <map>
@@ -18,9 +18,9 @@ class Repairer {
   /// Returns when every extent is sealed or checked, has failed, or is no longer wanted.
   Task<> run(std::vector<ExtentId> extents);
 
-  /// Gives up the extents that the coming commit takes from this worker anyway, and waits for the
-  /// rest. Throws DataUnavailable or OutOfDisk if one of those could not be rebuilt. `unwanted`
-  /// must ascend.
+  /// Gives up the `unwanted` extents, which the coming commit takes from this worker anyway, and
+  /// waits for the rest. Throws DataUnavailable or OutOfDisk if one of the rest could not be
+  /// rebuilt. `unwanted` must ascend.
   Task<> finish(std::vector<ExtentId> unwanted);
   Task<> wait() const;
   bool is_running() const { return running_; }

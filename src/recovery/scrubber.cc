@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 /// Reads come in bursts, so that an idle worker is not woken for every block.
 constexpr Duration kBurst = 250ms;
-/// A small store is not read over and over.
+/// So that a small store is not read over and over.
 constexpr Duration kShortestPass = 10s;
 
 }  // namespace
@@ -46,7 +46,8 @@ Task<uint64_t> Scrubber::check_manifest_record() {
   }
   if (!check.is_last) co_return check.bytes_read;
 
-  // Jobs that are shorter than a pass would otherwise all check the same blocks.
+  // The first pass starts at a random extent. Otherwise all jobs that are shorter than a pass would
+  // check the same blocks.
   const std::vector<ExtentId> starts = std::exchange(is_first_pass_, false)
                                            ? durable_state_.store().held()
                                            : std::vector<ExtentId>();

@@ -11,9 +11,9 @@ namespace epocharray {
 
 /// Why a generation ends, and so what the program is told.
 struct Cause {
-  /// Only the cluster's faults are retried without a limit: see retry_limit.h.
+  /// Only the cluster's faults are retried without a limit: see `limit_retries`.
   enum class Origin {
-    cluster,  ///< A crash, a pause, a cut, or a change of membership.
+    cluster,  ///< A crash, a pause, a partition, or a change of membership.
     worker,   ///< An error within the worker that ends the generation, such as std::bad_alloc.
     program,  ///< The program threw EpochAborted or Fenced of its own accord.
   };
@@ -31,10 +31,12 @@ struct Cause {
   }
 };
 
-/// The message of a worker that finds the generation raised. The ledger has the real cause.
+/// The message of a worker that finds that another has started a view change. The ledger has the
+/// real cause.
 constexpr const char* kGenerationEnded = "the generation has ended";
 
-/// An Error keeps its kind. Anything else is a fault of ours or of a peer's, worth another attempt.
+/// An Error keeps its kind. Any other exception is a fault in this worker or in a peer, and is
+/// worth another attempt.
 inline Cause cause_of(const std::exception_ptr& exception) {
   try {
     std::rethrow_exception(exception);

@@ -11,8 +11,9 @@ constexpr int kTicksPerTimeout = 20;
 constexpr int kTicksBeforePing = 2;
 /// A peer that answers pings but nothing else may only be overloaded, so it gets much longer.
 constexpr int kTimeoutsForProgress = 12;
-/// A dead machine is found by its neighbours in the tree. Other links only tell of a partial cut,
-/// and in a large job there are so many that one of them is bound to stall now and then.
+/// A dead machine is found by its neighbours in the tree. Silence on any other link can only add
+/// news of a partial partition. A large job has so many links that one of them is bound to stall
+/// now and then, so those links get longer.
 constexpr int kTimeoutsForOneOfManyLinks = 3;
 constexpr int kFewMachines = 16;
 constexpr size_t kPaddingBytes = 16 << 10;
@@ -32,12 +33,13 @@ size_t bytes_on_wire(const Packet& packet) {
   return kFrameHeaderBytes + packet.head.size() + packet.payload.size();
 }
 
-/// Their answers show that the peer is there, but not that it gets any work done.
+/// The answer to a heartbeat shows that the peer is there, but not that it gets any work done.
 bool is_heartbeat(const wire::Request& request) {
   return request.has_ping() || request.has_probe();
 }
 
-/// These wait for the other's program, which may take any time; a heartbeat has its own deadline.
+/// Most of these wait for the peer's program, which may take any time. A heartbeat has its own
+/// deadline.
 bool may_wait_for_ever(const wire::Request& request) {
   return request.has_watch() || request.has_round() || request.has_steal() || is_heartbeat(request);
 }
@@ -131,7 +133,7 @@ Task<Answer> Peers::call(WorkerId peer, wire::Request request, Payload payload,
         throw Malformed("reply: it belongs to another epoch");
       }
       Payload bytes = verified(outcome.reply, head.payload_checksum());
-      // After a late reply the commit is on its way here, and will cancel the caller.
+      // After a late reply, news of the commit is on its way here, and will cancel the caller.
       if (!head.late()) co_return Answer{std::move(head), std::move(bytes)};
     }
   } catch (const Malformed& error) {
@@ -239,9 +241,10 @@ Task<> Peers::ping(WorkerId peer) {
   health.pinging = false;
 }
 
-/// Tells a link that loses large packets from a peer that is busy, which answers at once. On such a
-/// link the probe holds up the pings behind it, and the peer is suspected of silence, long before
-/// those who only wait for this worker give up with it.
+/// Sends a padded request, to tell a link that loses large packets from a peer that is only busy. A
+/// busy peer answers the probe at once. On a bad link the probe holds up the pings behind it, so
+/// the peer is suspected of silence. That happens long before the workers that are only waiting for
+/// this worker would suspect this worker.
 Task<> Peers::probe(WorkerId peer) {
   wire::Request request;
   request.mutable_probe();

@@ -1,4 +1,4 @@
-// Calls between the members of one generation, with the fence and the failure detector.
+// Calls between the members of one generation. This stamps each call, and detects failed peers.
 #pragma once
 
 #include <array>
@@ -27,8 +27,8 @@ struct Answer {
   Payload payload;
 };
 
-/// A request that awaits its reply. If it is destroyed unanswered, its epoch is over, and the
-/// caller is told that.
+/// A request that awaits its reply. Destroying it unanswered means that its epoch is over, and
+/// sends the caller a reply that says so (`late`).
 class Incoming {
  public:
   /// Throws Malformed, also for a payload that fails its checksum.
@@ -53,7 +53,7 @@ class Incoming {
 };
 
 /// A call either returns its answer or never returns. If the peer is dead or silent, the generation
-/// is aborted, and that cancels the caller. So the protocol above has no error paths for it.
+/// is aborted, and that cancels the caller. So the layers above need no error paths for calls.
 class Peers {
  public:
   using Handler = std::function<void(Incoming)>;
@@ -77,12 +77,12 @@ class Peers {
   Task<> tell(WorkerId peer, wire::Request request, Payload payload);
   Task<> tell(WorkerId peer, wire::Request request) { return tell(peer, std::move(request), {}); }
 
-  /// Has the connection for writes made now, once in a generation. That takes two round trips,
+  /// Opens the connection for writes now, once in a generation. Connecting takes two round trips,
   /// which can then overlap with those of the claim.
   void connect_for_writes(WorkerId replica);
 
-  /// Watches a tree neighbour. Returns when that announces the generation's end, with the worker
-  /// whose silence was the cause, if any.
+  /// Watches a neighbour in the sync tree. Returns when the neighbour announces the generation's
+  /// end. The result is the worker whose silence was the cause, if any.
   Task<WorkerId> watch(WorkerId neighbour);
 
  private:

@@ -33,7 +33,7 @@ int fan_out_across(int machines) {
 }  // namespace
 
 void Roster::check(const wire::LedgerRecord& record) {
-  if (record.identities_size() >= UINT16_MAX) throw Malformed("list of seats");
+  if (record.identities_size() >= UINT16_MAX) throw Malformed("list of identities");
   std::vector<bool> is_listed(record.identities_size() + 1);
   for (const wire::Member& member : record.members()) {
     if (member.worker() == 0 || member.worker() >= is_listed.size() || is_listed[member.worker()]) {
@@ -95,8 +95,8 @@ std::vector<WorkerId> Roster::partners(WorkerId id) const {
   const int after = machine_starts_[machine + 1];
   const int elsewhere = size() - (after - machine_starts_[machine]);
   const int count = elsewhere <= kMaxPartners ? elsewhere : kPartners;
-  // Even steps through the other machines' workers, shifted by this worker's place on its own
-  // machine, so that everyone is the partner of about equally many.
+  // Take even steps through the other machines' workers, shifted by this worker's index on its own
+  // machine, so that every worker is the partner of about equally many.
   const int place = rank_of(id) - machine_starts_[machine];
   std::vector<WorkerId> partners;
   for (int step = 0; step < count; ++step) {

@@ -1,4 +1,5 @@
-// The members of one generation, and the shapes that every worker derives from that list alike.
+// The members of one generation, and what every worker derives from that list: ranks, the sync tree
+// and the partners for backups.
 #pragma once
 
 #include <optional>
@@ -23,7 +24,8 @@ class Roster {
     uint64_t shared_memory = 0;
   };
 
-  /// From a closed list, in which a machine's workers stand together. Throws Malformed.
+  /// For a record whose view change has finished. It lists a machine's workers consecutively.
+  /// Throws Malformed.
   explicit Roster(const wire::LedgerRecord& record);
   /// Throws Malformed unless each member has an identity of its own.
   static void check(const wire::LedgerRecord& record);
@@ -37,7 +39,7 @@ class Roster {
   int rank_of(WorkerId id) const { return raw(id) < ranks_.size() ? ranks_[raw(id)] : -1; }
   bool contains(WorkerId id) const { return rank_of(id) >= 0; }
   bool same_machine(WorkerId a, WorkerId b) const { return member(a).machine == member(b).machine; }
-  /// Also true of pretend machines, which reach each other without a network.
+  /// Also true of workers whose machines are simulated on one host, and so need no network.
   bool same_host(WorkerId a, WorkerId b) const;
   std::span<const Member> members_on(int machine) const {
     return {members_.begin() + machine_starts_[machine],
@@ -63,7 +65,8 @@ class Roster {
   std::optional<WorkerId> parent(WorkerId id) const;
   std::vector<WorkerId> children(WorkerId id) const;
 
-  /// Where an owner's backups go: at most 32 workers, all on other machines.
+  /// An owner's *partners* are the workers that may get its backups. There are at most 32, all on
+  /// other machines.
   std::vector<WorkerId> partners(WorkerId id) const;
   /// For each machine, whether a worker there and one on this machine are partners, either way.
   std::vector<bool> partner_machines(int machine) const;

@@ -30,16 +30,16 @@ Task<Payload> Rounds::ask_parent(wire::Round::Kind kind, Payload part) {
   request.mutable_round()->set_kind(kind);
   const size_t bytes_up = part.bytes.size();
   Answer answer = co_await peers_.call(*parent_, std::move(request), std::move(part), Buffer());
-  // For the counter, which sums a sync's two rounds. The request's head is not at hand, but it has
-  // the same fields as the reply's, and the addressee.
+  // An estimate for the counter, which sums a sync's two rounds. The request's head is no longer at
+  // hand, but it has the same fields as the reply's head, plus the addressee.
   const size_t bytes = bytes_up + answer.payload.bytes.size() + 2 * answer.head.ByteSizeLong() + 16;
   link_bytes_ = kind == wire::Round::PREPARE ? link_bytes_ + bytes : bytes;
   if (kind == wire::Round::PREPARE) context_.counters.add(Counter::sync_link_bytes, link_bytes_);
   co_return std::move(answer.payload);
 }
 
-/// Other machines come first, as their replies have further to go. And a worker of this machine
-/// that is woken may take this one's core.
+/// Children on other machines are answered first, because their replies have further to go. Also, a
+/// worker of this machine that is woken by its reply may take this worker's core.
 void Rounds::answer_children(wire::Round::Kind kind, const Payload& decision) {
   std::vector<Incoming> calls = std::exchange(arrived_[kind], {});
   EA_CHECK(calls.size() >= children_.size());  // A round decides nothing without every worker.

@@ -18,8 +18,8 @@ class Rounds {
   /// Keeps a child's request until this worker gets to that round.
   void receive(Incoming call);
 
-  /// Merges the parts of the whole tree, lets the root `decide`, and returns to everyone what the
-  /// root made of it.
+  /// Merges the parts of all workers on the way up the tree. The root then calls `decide`, which
+  /// may change the merged part, and every worker gets the result.
   template <class Part>
   Task<Part> exchange(wire::Round::Kind kind, Part part, std::function<void(Part&, Part)> merge,
                       std::function<Task<>(Part&)> decide) {

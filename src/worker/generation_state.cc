@@ -59,7 +59,8 @@ void GenerationState::note_silent(WorkerId worker) {
   ledger_.avoid(roster_.machine_name(worker));
 }
 
-/// The news is passed on at once, so that all workers turn to the ledger at the same time.
+/// Waits for a neighbour to announce a view change. The news is passed on at once, so that all
+/// workers turn to the ledger at the same time.
 Task<> GenerationState::watch(WorkerId neighbour) {
   const WorkerId silent = co_await peers_.watch(neighbour);
   note_silent(silent);
@@ -77,8 +78,8 @@ void GenerationState::announce_end() {
 void GenerationState::keep_only_committed_frames() {
   if (!attempt_) return;
   Cache& cache = memory_.cache;
-  // After the drain the epoch may yet commit, and this worker hear of that only from the ledger.
-  // The changes include its own writes.
+  // After the drain the epoch may still commit, and this worker may learn that only from the
+  // ledger. So the changed blocks are dropped. They include this worker's own writes.
   if (drained_) {
     invalidate(cache, *drained_, durable_state_.metadata().block_bytes(),
                [](BlockId) { return false; });
@@ -149,7 +150,7 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
   layout_->amend(holdings);
   const std::string obstacle = find_obstacle(*layout_, metadata, context_.settings);
   if (!obstacle.empty()) co_return block(obstacle);
-  // Each member recorded the commit before it came to the block report.
+  // Each member recorded the last commit on its disk before it sent its block report.
   durable_state_.note_confirmed();
 
   Duties duties(*layout_, durable_state_, self());
@@ -179,7 +180,7 @@ std::optional<int> GenerationState::fewest_copies() const {
   return is_repairing() ? 1 : static_cast<int>(layout_->copies());
 }
 
-/// Joiners normally join at a commit, but there will be none.
+/// Joiners are normally admitted at a commit, but a blocked generation will never commit.
 void GenerationState::admit_joiners_if_blocked() {
   if (obstacle_.empty() || ledger_.record().waiting().empty()) return;
   abort({ErrorKind::epoch_aborted, "worker " + ledger_.record().waiting(0) + " is joining"});

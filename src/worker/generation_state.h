@@ -9,9 +9,9 @@
 
 namespace epocharray {
 
-/// It holds the block report, and then one Attempt after another, each of which a sync ends. On a
-/// failure it only notes the cause: the Worker starts a view change, and then destroys the
-/// generation state.
+/// Runs the block report, and then one Attempt after another, each of which ends with a sync. On a
+/// failure this class only notes the cause. The Worker then starts a view change, and destroys the
+/// GenerationState.
 class GenerationState {
  public:
   struct Observer {
@@ -25,7 +25,7 @@ class GenerationState {
   GenerationState(Context& context, Network& network, LedgerClient& ledger,
                   DurableState& durable_state, Memory& memory, Scrubber& scrubber,
                   DownReplicas& down_replicas, Observer observer);
-  /// `confirmed` is when a read began that showed this generation running.
+  /// `confirmed` is the start time of a read of the ledger that showed this generation running.
   void start(Time confirmed);
 
   const Roster& roster() const { return roster_; }
@@ -44,16 +44,17 @@ class GenerationState {
   /// report.
   std::optional<int> fewest_copies() const;
 
-  /// To be awaited before `error` is passed on. If it is a DataUnavailable that a worker who is
-  /// away could cure, this waits, and throws EpochAborted if one comes.
+  /// Await this before passing `error` on. If the error is a DataUnavailable that the return of an
+  /// absent worker could cure, this waits for such a worker, and throws EpochAborted if one comes.
   Task<> wait_if_curable(std::exception_ptr error);
 
   void handle(Incoming call);
-  /// Ends in a confirmed commit of the replica, in `job_ended`, or in an abort.
+  /// The sync ends in one of three ways: a confirmed commit of the DurableState, `job_ended`, or an
+  /// abort.
   void begin_sync(wire::Outcome contribution, Reads reads);
   bool is_syncing() const { return is_syncing_; }
   bool allows_reads() const { return !is_syncing_ || reads_in_sync_ == Reads::go_on; }
-  /// Whether a commit would wait for what a failure has left behind.
+  /// Whether a commit would have to wait for repairs, or for old leases to expire.
   bool is_recovering() const { return is_repairing() || steps_.awaits_stale_leases(); }
   bool is_repairing() const { return repairs_.repairer && repairs_.repairer->is_running(); }
   Task<> wait_for_repairs() const {
@@ -61,13 +62,13 @@ class GenerationState {
   }
   bool job_ended() const { return job_ended_; }
 
-  /// The first cause counts.
+  /// Only the first cause is kept.
   void abort(Cause cause);
   const std::optional<Cause>& abort_cause() const { return abort_cause_; }
   /// Tells the neighbours in the tree that a view change has started.
   void announce_end();
-  /// For a generation state that is about to be destroyed. Leaves in the cache only what is right
-  /// both at the last commit, and at the next one if this worker has prepared that.
+  /// Call it just before this object is destroyed. It leaves in the cache only the blocks that are
+  /// valid at the last commit, and also at the next commit if this worker may have prepared that.
   void keep_only_committed_frames();
 
  private:
@@ -93,7 +94,7 @@ class GenerationState {
   const Roster roster_;
   const uint64_t run_;
   std::optional<Cause> abort_cause_;
-  WorkerId silent_worker_ = WorkerId::none;  // If its silence is the cause.
+  WorkerId silent_worker_ = WorkerId::none;  // The worker whose silence caused the abort, if any.
   bool is_end_announced_ = false;
   std::optional<wire::Changes> drained_;  // All workers' changes, until the commit is applied.
   std::string obstacle_;

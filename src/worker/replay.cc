@@ -10,7 +10,7 @@
 namespace epocharray {
 namespace {
 
-/// Throws UsageError unless that is the saved edit of that index.
+/// Throws UsageError unless `edit` equals the saved edit at `index`.
 void check_edit(const wire::Edit& edit, const wire::Step& saved, int index) {
   if (index >= 0 && index < saved.edits_size() &&
       saved.edits(index).SerializeAsString() == edit.SerializeAsString()) {

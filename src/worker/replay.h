@@ -14,9 +14,9 @@ namespace epocharray {
 /// Each phase that the run has saved is skipped, and the program gets the saved results. So during
 /// a replay the program sees an older catalogue than the store's, and this class keeps that too.
 ///
-/// A phase is known by its *ordinal*, which counts the saved phases before it. One that throws is
-/// not saved and takes no ordinal, so those are counted too. Otherwise a worker that missed a
-/// failure could take the program's next phase for the one that failed.
+/// A phase is known by its *ordinal*, which is the number of saved phases before it. A phase that
+/// throws is not saved and takes no ordinal, so failed phases are counted separately. Otherwise a
+/// worker that missed a failure could take the program's next phase for the one that failed.
 ///
 /// It does no I/O and never waits, so the public API and the simulator both drive it:
 ///
@@ -37,16 +37,18 @@ class Replay {
 
   // ---- Phases
 
-  /// Passes the program's next phase if the run has saved it, and returns what its sync returned.
-  /// Throws UsageError if another phase was saved there. Throws Overtaken if an open loop has saved
-  /// a later state in its place: the program must then unwind to that loop.
+  /// If the run has saved the program's next phase, advances past that phase and returns what its
+  /// sync returned. Throws UsageError if a different phase was saved at this position. Throws
+  /// Overtaken if an enclosing loop has saved a later state in the phase's place: the program must
+  /// then unwind to that loop.
   std::optional<wire::Outcome> skip_if_saved(std::string_view name, const Metadata& metadata);
   bool is_past_saved_phases(const Metadata& metadata) const;
-  /// The program's next phase, as a sync compares it among the workers and saves it.
+  /// Describes the program's next phase, in the form that a sync compares among the workers and
+  /// saves.
   wire::Step step(std::string_view name) const;
-  /// Passes a sync, which need not be a phase's.
+  /// Advances past a committed sync, which need not be that of a phase.
   void committed(const wire::Outcome& outcome);
-  /// If `action` throws, the phase has failed.
+  /// Runs `action`. If it throws, this counts a failed phase and rethrows.
   void count_failure_of(const std::function<void()>& action);
 
   // ---- The catalogue, as the program has reached it
@@ -54,12 +56,13 @@ class Replay {
   const Catalogue& catalogue() const { return catalogue_; }
   /// An edit of the running epoch.
   void edit(const wire::Edit& edit);
-  /// The program sees this array at once, and each attempt at the next phase begins by making it.
+  /// The program sees the new array at once, and each attempt at the next phase begins by creating
+  /// it.
   void defer(const wire::Edit& creation);
   const std::vector<wire::Edit>& deferred() const { return deferred_; }
   /// Forgets the edits of an aborted attempt.
   void roll_back();
-  /// Goes straight to some commit's catalogue.
+  /// Replaces the catalogue by that of some commit.
   void jump_to(const Catalogue& catalogue);
 
   // ---- Loops of phases (Job::loop)
@@ -70,16 +73,17 @@ class Replay {
     std::string phase_name;
     uint64_t first_ordinal;
 
-    /// Marks a worker's contribution to that phase.
+    /// Marks a worker's contribution to the sync as that of the phase which saves this loop's
+    /// state.
     void mark(wire::Outcome& contribution) const;
   };
 
   /// Loops nest: `exit_loop` ends the latest.
   Loop enter_loop(std::string_view name);
   void exit_loop() { open_loops_.pop_back(); }
-  /// Call it when any exception has left an iteration, since a program may have turned Overtaken
-  /// into another. If this is the loop that was overtaken, it passes all phases up to the saved
-  /// state, and returns the outcome of the phase that saved it.
+  /// Call it whenever an exception leaves an iteration, since the program may have turned Overtaken
+  /// into a different exception. If `loop` is the loop that was overtaken, this advances past all
+  /// phases up to the saved state, and returns the outcome of the phase that saved that state.
   std::optional<wire::Outcome> skip_to_saved_state(const Loop& loop);
 
  private:
@@ -95,13 +99,14 @@ class Replay {
   Catalogue catalogue_;
   std::vector<wire::Edit> deferred_;
   std::vector<Loop> open_loops_;
-  // The saved state of one of them, from when `skip_if_saved` finds it until that loop takes it.
+  // The saved state of an open loop, from when `skip_if_saved` finds it until that loop takes it.
   std::optional<wire::Outcome> overtaken_by_;
 };
 
 /// A change of the catalogue outside a phase is a small phase of this name.
 std::string name_of(const wire::Edit& edit);
-/// That name says nothing of sizes and types. Throws UsageError unless those were saved too.
+/// That name says nothing of sizes and types, so this compares the whole edit with the saved one.
+/// Throws UsageError if they differ.
 void check_same_edit(const wire::Edit& edit, const wire::Step& saved);
 
 }  // namespace epocharray

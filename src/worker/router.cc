@@ -50,7 +50,8 @@ void Router::route(Incoming call) {
 void Router::hold(Incoming call) {
   admission_.hurry();
   if (held_.empty()) held_since_ = context_.loop.now();
-  // A worker that is still waiting for a busy ledger to show it the list is not dead.
+  // Pings are answered for a while. This worker may still be waiting for a busy ledger to show it
+  // the new members, and must not be taken for dead meanwhile.
   const Duration grace = context_.settings.failure_timeout * kTimeoutsToReadList;
   if (call.request().has_ping() && context_.loop.now() < held_since_ + grace) return call.reply();
   held_.push_back(std::move(call));

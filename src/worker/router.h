@@ -1,4 +1,4 @@
-// The fence by generation, through which every request from a peer comes in.
+// Every request from a peer comes in through the Router, which refuses those of other generations.
 #pragma once
 
 #include "cluster/membership/admission.h"
@@ -7,19 +7,20 @@
 
 namespace epocharray {
 
-/// A request goes to the generation state of its generation. A peer may see a list closed before
-/// this worker does, so one for the generation that it has registered for is held. All others are
-/// refused, but for probes, which belong to no generation.
+/// A request of the current generation goes to the GenerationState. A peer may see a view change
+/// finish before this worker does, so a request of the generation that this worker has registered
+/// for is held. All other requests are refused, except probes, which belong to no generation.
 class Router {
  public:
   /// Serves the network until it is destroyed.
   Router(Context& context, Network& network, Admission& admission);
   ~Router();
 
-  /// The generation state gets what was held for it, and all that follows until `disconnect`.
+  /// Gives `generation_state` the requests that were held for it, and all later ones until
+  /// `disconnect`.
   void connect(GenerationState& generation_state);
   void disconnect();
-  /// For a worker that will begin no other generation state.
+  /// For a worker that will never join another generation.
   void hold_no_more() { holds_requests_ = false; }
 
  private:
@@ -32,7 +33,7 @@ class Router {
   Admission& admission_;
   ProbeServer probes_;
   GenerationState* generation_state_ = nullptr;
-  Generation served_{};  // That of the latest generation state.
+  Generation served_{};  // The latest generation that was connected.
   bool holds_requests_ = true;
   std::vector<Incoming> held_;
   Time held_since_{};

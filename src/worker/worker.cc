@@ -10,7 +10,8 @@ namespace {
 /// A disk gets longer than a peer does, since nothing else can do its work.
 constexpr int kTimeoutsForDisk = 6;
 
-/// A lone worker has no other copy to go on with, so it gains nothing by failing before its sync.
+/// How often the store checks its files between syncs; zero means never. A lone worker has no other
+/// copy to go on with, so it gains nothing by finding damage before its sync.
 Duration watch_period(const Settings& settings) {
   return settings.expected_workers > 1 ? Duration(settings.failure_timeout) / 2 : Duration::zero();
 }
@@ -90,7 +91,8 @@ Task<> Worker::serve_generation() {
   GenerationState::Observer observer{[this] { on_change(); },
                                      [this](const std::exception_ptr& error) { stop_for(error); },
                                      *hooks_.sync_observer};
-  // A disk at the last commit has prepared every commit so far, and each has purged the cache.
+  // A disk that is at the last commit has prepared every commit so far, and each of those has
+  // dropped its changed blocks from the cache. Otherwise any cached block may be stale.
   if (!durable_state_->has_last_commit(ledger_.record())) {
     memory_->cache.erase_if([](const Cache::Entry&) { return true; });
   }
@@ -126,16 +128,18 @@ void Worker::drop_connections_to_former_members() {
   peer_processes_ = std::move(processes);
 }
 
-/// Ends the generation state, settles its last epoch by the ledger, and has the program told.
+/// Ends the generation, learns from the ledger whether its last epoch committed, and sets the cause
+/// that the program will get.
 Task<> Worker::roll_back(Cause cause) {
-  // The view change comes before the connections are broken, or the peers would race it with a
-  // cause of their own: that this worker is lost.
+  // The view change is started before the connections are broken. Otherwise the peers would race to
+  // record a cause of their own, namely that this worker is lost.
   TaskGroup view_change(context_.loop);
   view_change.spawn(start_view_change(cause, generation_state_->self()));
   const bool has_started = co_await view_change.wait_for(context_.settings.failure_timeout);
   if (has_started) generation_state_->announce_end();
   generation_state_->keep_only_committed_frames();
-  // Repeated silence suggests a cut. Telling which side has it takes new connections.
+  // Repeated silence suggests a network partition. Finding out which side is cut off takes new
+  // connections.
   end_generation(has_started && ledger_.record().timeout_aborts() < 2 ? Connections::keep_idle
                                                                       : Connections::break_all);
   if (!has_started) {
@@ -149,8 +153,8 @@ Task<> Worker::roll_back(Cause cause) {
   set_abort_cause(durable_state_->reconcile(ledger_.record()));
 }
 
-/// Bounded, since a machine that has just died takes no bytes. Whoever misses the last reply learns
-/// of the job's end from the ledger.
+/// The wait is bounded, since a machine that has just died accepts no bytes. A worker that misses
+/// the last reply learns of the job's end from the ledger.
 Task<> Worker::flush_replies() {
   const auto flushed = std::make_shared<Signal>(context_.loop);
   seams_.network.flush([flushed] { flushed->notify_all(); });
@@ -158,7 +162,8 @@ Task<> Worker::flush_replies() {
 }
 
 Task<> Worker::start_view_change(Cause cause, WorkerId self) {
-  // Most workers only hear of another's raise, and a read costs the ledger less than a lost swap.
+  // Most workers find that another has started the view change already, and a read costs the ledger
+  // less than a failed swap.
   if (cause.worth_retrying()) co_await ledger_.refresh();
   co_await ledger_.start_view_change(served_, cause, self);
   const std::optional<Cause> recorded = last_cause(ledger_.record());
@@ -197,7 +202,8 @@ void Worker::set_abort_cause(bool has_commit) {
                                record.commit_epoch(), context_.settings.name)};
   } else {
     context_.counters.add(Counter::aborts);
-    // The cause of a later generation's end is no reason not to try this one's epoch again.
+    // If later generations have ended too, the recorded cause is theirs. It is no reason not to
+    // retry the epoch of this generation.
     if (record.generation() != raw(served_) + 1) abort_cause.kind = ErrorKind::epoch_aborted;
   }
   interrupt(std::move(abort_cause));
@@ -382,8 +388,8 @@ Task<wire::SavePoll> Worker::poll(std::string loop, wire::SavePoll mine) {
   co_return all.poll();
 }
 
-/// The generation state normally confirms its commit. If it is aborted first, the next list
-/// decides.
+/// The GenerationState normally confirms its own commit. If it is aborted first, the members of the
+/// next generation decide whether the commit counts as confirmed (`shows_confirmed`).
 Task<> Worker::wait_for_confirmation() {
   const Duration timeout = context_.settings.failure_timeout;
   const Stamp commit = durable_state_->store().committed();

@@ -10,13 +10,15 @@
 
 namespace epocharray {
 
-/// One call of the program's. It runs as a task of the attempt, so an abort cancels it, while its
-/// caller waits outside and survives that. The two share this object.
+/// One call that the program has made. It runs as a task of the Attempt, so an abort cancels it.
+/// Its caller waits outside the Attempt, and so survives the abort. The task and the caller share
+/// this object.
 template <class T>
 struct Operation {
   explicit Operation(Loop& loop) : ended(loop) {}
 
-  /// Errors that are the program's business go to the caller. Others escape, and end the attempt.
+  /// An Error that the program should handle goes to the caller. Other exceptions escape, and end
+  /// the attempt.
   static Task<> run(std::function<Task<T>(Attempt&)> body, GenerationState& generation_state,
                     std::shared_ptr<Operation> operation) {
     const Finally end([&] {
@@ -45,16 +47,17 @@ struct Operation {
   std::exception_ptr error;
 };
 
-/// What a worker's program must be told before it may go on. An *abort cause* says why the
-/// generation that the program was in has ended, and stands until the program has recovered. A
-/// *stop* is for good.
+/// The errors that a worker's program must get before it may go on. An *abort cause* says why the
+/// program's generation has ended, and stands until the program has recovered. A *stop* is
+/// permanent.
 class AbortState {
  public:
   bool has_abort_cause() const { return abort_cause_.has_value(); }
   bool is_stopped() const { return stopped_by_ != nullptr; }
   std::string why_stopped() const { return cause_of(stopped_by_).message; }
 
-  /// It replaces the last one, unless that must not be retried and the program has yet to see it.
+  /// Replaces the previous cause, unless that one must not be retried and the program has not seen
+  /// it yet.
   void pass(Cause abort_cause) {
     if (has_unseen_failure()) return;
     abort_cause_ = std::move(abort_cause);
@@ -84,13 +87,13 @@ class AbortState {
   std::exception_ptr stopped_by_;
 };
 
-/// It joins the job's generations one after another, for as long as the job lasts, whatever the
-/// program is doing. The program must acknowledge each change with `recover`; until it has, its
-/// calls throw the abort cause on the generation that it was in.
+/// The Worker joins the job's generations one after another, for as long as the job lasts, whatever
+/// the program is doing. The program must acknowledge each change with `recover`. Until it has, its
+/// calls throw the cause that ended the generation that it was in.
 ///
-///   Worker   the process's life: ledger, disk, cache
-///     GenerationState     one generation: peers, lease, layout, repair, syncs
-///       Attempt  one epoch: claims, drafts, merges, fetches
+///   Worker              the process: ledger, disk, cache
+///     GenerationState   one generation: peers, lease, layout, repair, syncs
+///       Attempt         one epoch: claims, dirty blocks, merges, fetches
 ///
 /// Use it on the loop only.
 class Worker {
@@ -102,7 +105,8 @@ class Worker {
     SharedMemory& shared_memory;
   };
   struct Hooks {
-    /// Until when, by the loop's clock, a hit in `cache()` may be used without asking the worker.
+    /// Sets the time, by the loop's clock, until which cache hits may be used without asking the
+    /// worker.
     std::function<void(Time)> allow_hits_until;
     /// The process should exit now. If it doesn't, the worker stays silent.
     std::function<void(const DiskFailure&)> disk_failed;
@@ -145,20 +149,23 @@ class Worker {
   /// What the extents of this array that this worker owns take on its disk. 0 without an attempt.
   uint64_t owned_disk_bytes(ArrayId array);
 
-  /// Ends the epoch. The edits are added to the step. Throws UsageError if checkouts are held.
-  /// Returns once the commit is confirmed (commit/commit_confirmation.h). If a commit was made, but
-  /// can't be confirmed, it throws Fenced, which leaves the outcome open.
-  /// If reads go on, read checkouts may be held.
+  /// Ends the epoch, and returns once the commit is confirmed (commit/commit_confirmation.h). The
+  /// attempt's edits of the catalogue are added to the contribution's step.
+  ///
+  /// Throws UsageError if checkouts are held, except that Reads::go_on allows read checkouts. If
+  /// the commit was made but can't be confirmed, it throws Fenced, which tells the program that the
+  /// outcome is unknown.
   Task<wire::Outcome> sync(wire::Outcome contribution, Reads reads = Reads::stop);
-  /// Collective. Adds up every worker's part, for the long loop of that name.
+  /// Collective. Adds up all workers' answers to a poll of the long loop called `loop`.
   Task<wire::SavePoll> poll(std::string loop, wire::SavePoll mine);
-  /// The last barrier.
+  /// Collective. The barrier that ends the job.
   Task<> leave();
   /// Aborts the epoch everywhere, and returns the abort cause: `cause`, unless another came first.
   Task<Cause> abort(Cause cause);
   /// Ends the job as failed, if this worker is still one of its members.
   Task<> fail_job(Cause cause);
-  /// The same, and then stops: every call throws `cause`, those that are waiting too.
+  /// Like `fail_job`, and then stops this worker. Every call throws `cause`, including those that
+  /// are waiting.
   Task<> give_up(Cause cause);
   /// Whether the job has passed its last barrier, with or without this worker.
   bool job_succeeded() const { return job_succeeded_; }
@@ -211,9 +218,9 @@ class Worker {
   std::optional<Memory> memory_;
   std::optional<Scrubber> scrubber_;
   std::unique_ptr<GenerationState> generation_state_;
-  Generation served_{};             // That of the latest generation state.
-  Generation last_list_checked_{};  // Of the latest closed list that `check_disk` has dealt with.
-  std::set<uint64_t> peer_processes_;  // The members of the latest generation state.
+  Generation served_{};             // The latest generation that this worker has joined.
+  Generation last_list_checked_{};  // The latest running generation that `check_disk` has seen.
+  std::set<uint64_t> peer_processes_;  // The members of generation `served_`.
   int operations_ = 0;
   int reads_through_syncs_ = 0;  // Those among the operations.
   AbortState abort_state_;

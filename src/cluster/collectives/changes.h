@@ -1,4 +1,4 @@
-// How what two workers bring to a sync becomes one. All of these throw UsageError if the two
+// Combines the contributions of two workers to a sync. Each `combine` throws UsageError if the two
 // contradict each other.
 #pragma once
 
@@ -8,8 +8,8 @@
 namespace epocharray {
 
 constexpr size_t kMaxOutcomeBytes = 4 << 20;
-/// Of all saved phases of a run. They are part of the snapshot, which can't be encoded beyond 2
-/// GiB.
+/// The limit for all saved phases of a run together. They are part of the snapshot, which can't be
+/// encoded if it exceeds 2 GiB.
 constexpr size_t kMaxSavedBytes = 1 << 30;
 
 void combine(wire::Reduction& into, const wire::Reduction& other);
@@ -18,7 +18,8 @@ void combine(wire::Changes& into, wire::Changes other, const Roster& roster);
 
 /// At the root: orders the gathered parts, and checks the size.
 void finish(wire::Outcome& outcome);
-/// Checks that a run which has saved so many bytes may save this outcome too, if it is a phase's.
+/// If `outcome` is that of a phase, throws UsageError unless it fits under kMaxSavedBytes together
+/// with the `saved_bytes` that the run has saved already.
 void check_room_to_save(const wire::Outcome& outcome, size_t saved_bytes);
 
 /// "phase 3 'drift'", for messages.

@@ -20,11 +20,13 @@ void combine(wire::SavePoll& into, const wire::SavePoll& other) {
   into.set_last_wait_s(into.last_wait_s() + other.last_wait_s());
 }
 
-/// A thread waits as long as it did at the last save, and at least as long as another takes to let
-/// the save begin. That is half a hold, and a long hold is the likelier to be under way.
+/// A thread is expected to wait as long as it did at the last save, and at least as long as another
+/// thread takes to release the SaveGate. That takes half the length of a hold, and a long hold is
+/// more likely to be under way than a short one. Hence the sum of the squares.
 ///
-/// Where threads share cores, others use the share of one that waits. That helps less the more of
-/// them wait too, and they do about as often as they hold.
+/// Where threads share cores, the other threads use the share of a thread that waits. That helps
+/// less when more of them wait too, and the fraction that waits is about the fraction of the time
+/// for which they hold the gate.
 double idle_seconds_of_save(const wire::SavePoll& all) {
   if (all.phase_s() <= 0) return 0;
   const double wait_s =
@@ -32,7 +34,8 @@ double idle_seconds_of_save(const wire::SavePoll& all) {
   return wait_s * std::max(all.cores() / all.threads(), all.held_s() / all.phase_s());
 }
 
-/// A commit would wait for the recovery, with every thread that needs to write.
+/// No save is due during a recovery. The commit would wait for the recovery to end, and so would
+/// every thread that needs to write.
 bool is_save_due(const wire::SavePoll& all) {
   if (!all.has_work()) return true;
   return !all.is_recovering() &&

@@ -13,8 +13,8 @@ void combine(wire::SavePoll& into, const wire::SavePoll& other);
 /// For how long a save would leave the cores idle.
 double idle_seconds_of_save(const wire::SavePoll& all);
 
-/// Whether the phase should end now: because its work is done, or because it has been so long that
-/// a save costs only a small share of it.
+/// Whether the phase should end now. It should if its work is done, or if it has run for so long
+/// that a save costs only a small share of its time.
 bool is_save_due(const wire::SavePoll& all);
 
 }  // namespace epocharray

@@ -35,7 +35,7 @@ Task<bool> Admission::join() {
     if (job_is_over()) co_return false;
 
     const wire::Member* listed = find_member(record, name);
-    Cause cause;  // For a view change, if only that can get this worker onto a list.
+    Cause cause;  // Gets a message if only a view change can make this worker a member.
     if (record.state() == Record::ENDED) {
       cause.message = "a job is starting";
     } else if (record.state() == Record::OPEN) {
@@ -63,7 +63,7 @@ Task<bool> Admission::join() {
     } else if (!is_running(ledger_.record(), registered_for())) {
       if (!has_news_) co_await news_.wait_for(pause);
     } else if (find_member(ledger_.record(), name) == nullptr) {
-      co_await sleep(context_.loop, pause);  // The list was closed without this worker.
+      co_await sleep(context_.loop, pause);  // The view change finished without this worker.
     }
   }
 }
@@ -83,8 +83,8 @@ bool Admission::job_is_over() const {
          (run_ != 0 && run_ != record.run()) || is_retired(record, context_.settings.launch);
 }
 
-/// Only those that may have to finish the view change need to ask the ledger often. The others hear
-/// from their neighbours in the tree that it is closed.
+/// Only the workers that may have to finish the view change need to ask the ledger often. The
+/// others hear from their neighbours in the tree that it has finished.
 Duration Admission::longest_pause() const {
   const Duration window = shortest_window(ledger_.record(), context_.settings);
   if (ledger_.record().state() == Record::RUNNING) return window / 8;

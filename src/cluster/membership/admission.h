@@ -8,27 +8,28 @@ namespace epocharray {
 
 /// It reads the ledger again and again, and does what the record calls for:
 ///
-///   no job is running                        starts a view change, which opens a list
-///   a list is open                           registers, and may close it: Registration
-///   the job runs without this worker         asks to join: Joiner
-///   it runs with this worker's predecessor   starts a view change
-///   it runs with this process                is done
+///   no job is running                          starts a view change
+///   a view change is under way                 registers, and may finish it (Registrar)
+///   the job runs without this worker           asks to join (Joiner)
+///   it lists an older process of this worker   starts a view change
+///   it lists this process                      is done
 class Admission {
  public:
-  /// Called with every record that is read. It settles what the worker's disk has prepared, throws
-  /// if the disk does not belong with this ledger, and says whether it has recorded the last
-  /// commit durably. It must not use the record after a wait.
+  /// Called with every record that is read. It commits or drops what the worker's disk has
+  /// prepared, and throws if the disk does not belong with this ledger. It returns whether the disk
+  /// has durably recorded the last commit. It must not use the record after a wait.
   using CheckDisk = std::function<Task<bool>(const wire::LedgerRecord&)>;
 
   Admission(Context& context, LedgerClient& ledger, Network& network, CheckDisk check_disk);
 
   /// Random, and new for each process.
   uint64_t process() const { return process_; }
-  /// The generation that this worker has registered for, and is waiting to see closed.
+  /// The generation that this worker has registered for, and whose view change it waits to see
+  /// finished.
   Generation registered_for() const { return registrar_.generation(); }
-  /// When the read began that showed this worker admitted: its first lease runs from there.
+  /// The start time of the read that showed this worker admitted. Its first lease runs from then.
   Time confirmed_at() const { return confirmed_at_; }
-  /// A peer says that the list is closed: look now.
+  /// A peer has seen the view change finish, so read the ledger now.
   void hurry() {
     has_news_ = true;
     news_.notify_all();
@@ -51,8 +52,9 @@ class Admission {
   const uint64_t process_;
   Registrar registrar_;
   Joiner joiner_;
-  uint64_t run_ = 0;          // Once its launch belongs to the job.
-  uint64_t awaited_run_ = 0;  // Once it has waited for a job that had not adopted it yet.
+  uint64_t run_ = 0;          // Set once this worker's launch belongs to the job.
+  // Set once it has waited for a job that its launch did not belong to yet.
+  uint64_t awaited_run_ = 0;
   Time confirmed_at_{};
   bool has_news_ = false;
   Signal news_;

@@ -45,7 +45,8 @@ void Joiner::back_off_if_excluded() {
                            std::chrono::duration<double>(back_off).count()));
 }
 
-/// Later tries are only of those that were silent: in a large, busy job somebody always is.
+/// Probes the links to the job's machines. Later tries probe only the machines that were silent
+/// before, because in a large, busy job some machine is silent at every try.
 Task<> Joiner::try_links() {
   const Generation generation{ledger_.record().generation()};
   if (std::exchange(tried_links_in_, generation) != generation) {

@@ -8,20 +8,25 @@
 
 namespace epocharray {
 
-/// It costs the job no abort: it notes its name in the ledger, and the next commit lets it in.
-/// Both tasks take one step, going by the record as last read, and are called again and again.
+/// A joiner costs the job no abort. It notes its name in the ledger, and the next commit admits it.
+/// Each of the two public tasks takes one step, based on the record as last read, and is called
+/// again and again.
 class Joiner {
  public:
   Joiner(Context& context, LedgerClient& ledger, Network& network)
       : context_(context), ledger_(ledger), network_(network) {}
 
   Task<> ask_to_join();
-  /// A worker that was excluded stays out of all lists for a while, and longer with each back-off.
+  /// A worker that was excluded joins no generation for a while. That time doubles with each
+  /// back-off.
   bool is_backing_off() const { return context_.loop.now() < back_off_until_; }
 
-  /// If all members die, only a joiner is left to start a view change. It asks through the
-  /// ledger, by a *liveness probe*, since one that merely can't reach the members must not abort
-  /// them. `pause` is the time between calls, so an outage of the ledger is not held against them.
+  /// If all members die, only a joiner is left to start a view change. But a joiner that merely
+  /// can't reach the members must not abort them. So it asks through the ledger whether they are
+  /// alive, with a *liveness probe*.
+  ///
+  /// `pause` is the time between two calls. Only those pauses count as waiting, so that an outage
+  /// of the ledger is not held against the members.
   Task<bool> members_are_gone(Duration pause);
 
  private:

@@ -80,15 +80,16 @@ Task<> Lease::renew_from_parent(WorkerId parent) {
   }
 }
 
-/// A parent that answers, but has no lease to give, is left to see to that. Otherwise a ledger that
-/// is a little slow for the root would be asked by every worker, and become slower still.
+/// Whether this worker should read the ledger itself, because its parent is silent. A parent that
+/// answers, but has no lease to give, is left to renew its own. Otherwise, if the ledger were a
+/// little slow for the root, every worker would ask it, and it would become slower still.
 bool Lease::is_let_down_by_parent() const {
   const Time now = context_.loop.now();
   const Duration period = length_ / kRenewalsPerLease;
   if (!parent_asked_at_) return false;
   // A view change is now to be expected, and its announcement may not get through.
   if (now - *parent_asked_at_ >= length_) return true;
-  // Early enough for the children to be served in time.
+  // Ask early enough that this worker's children get their renewals in time.
   return until_ - now < 3 * period && now - *parent_asked_at_ >= period;
 }
 
@@ -107,7 +108,7 @@ Task<> Lease::renew_from_ledger(bool is_root) {
     }
     const bool reached = co_await ledger_.try_refresh();
     if (!reached) {
-      // An election in the ledger's own cluster is only slowness.
+      // The ledger's own cluster may be holding an election, which is no reason to abort at once.
       if (!failing_since) failing_since = context_.loop.now();
       if (asked - *failing_since < context_.settings.failure_timeout || asked < until_) continue;
       abort_({ErrorKind::epoch_aborted,

@@ -9,12 +9,14 @@ namespace epocharray {
 /// The most by which two machines' clocks may differ in speed.
 constexpr double kClockDrift = 0.02;
 
-/// The root renews its lease by reading the ledger, and the others by asking their parent. One
-/// whose parent is silent reads the ledger too, and so learns the verdict if there is one.
+/// The root renews its lease by reading the ledger, and the other workers by asking their parents.
+/// A worker whose parent is silent reads the ledger too, and so learns of an abort if there was
+/// one.
 ///
-/// The ledger's word alone is not enough. An operator may have taken this machine for gone, ledger
-/// and all, and reopened the store without it. That stops the workers of all other machines first.
-/// So a lease from the ledger counts only from when another machine, too, was last heard to answer.
+/// The ledger's answer alone is not enough. An operator may have given up this machine for lost,
+/// together with the ledger, and reopened the store without it. Such a reopening first stops the
+/// workers of all other machines. So a lease from the ledger counts only from the last time at
+/// which a worker of another machine also answered.
 class Lease {
  public:
   /// `renewed` is called whenever `until` has grown, and `ledger_read` after each read that found
@@ -22,10 +24,11 @@ class Lease {
   Lease(Context& context, LedgerClient& ledger, Peers& peers, Abort abort,
         std::function<void()> renewed, std::function<void()> ledger_read);
 
-  /// `confirmed` is when a read of the ledger began that showed this generation running.
+  /// `confirmed` is the start time of a read of the ledger that showed this generation running.
   void start(Time confirmed);
-  /// Returns once a worker of another machine has answered, if there is one. The root awaits this
-  /// before it ends the block report, which backs the leases that all members started with.
+  /// Returns once a worker of another machine has answered, if the job has another machine. The
+  /// root awaits this before it ends the block report. That answer makes the first leases of all
+  /// members valid, since they came from the ledger alone.
   Task<> hear_from_another_machine();
 
   Time until() const { return until_; }

@@ -43,7 +43,7 @@ std::set<std::string> one_on_each_machine(const wire::LedgerRecord& record,
                                           const std::string& own_machine) {
   std::map<std::string, std::string> by_machine;
   for (const wire::Member& member : record.members()) {
-    // The last, as a machine's first worker has the most connections already.
+    // The last member wins, because a machine's first worker has the most connections already.
     by_machine[worker_id_of(record, member).machine()] = member.address();
   }
   by_machine.erase(own_machine);
@@ -69,7 +69,8 @@ Task<std::set<std::string>> find_silent(Context& context, Network& network,
   }
   co_await calling.wait_for(timeout);
   context.counters.add(Counter::machines_unreached, silent.size());
-  // TCP tries ever more seldom, so a connection that hangs now would go on hanging after a cure.
+  // TCP retransmits at ever longer intervals, so a connection that hangs now would go on hanging
+  // after the link has been repaired.
   if (!silent.empty()) network.reset();
   co_return silent;
 }
@@ -79,7 +80,8 @@ void ProbeServer::answer(Incoming probe) {
   scope_.spawn(call_back_and_answer(std::move(probe)));
 }
 
-/// It gives up when the prober does, so that the next probe is not left to a connection that hangs.
+/// Gives up at the same time as the prober does, so that the next probe does not use a connection
+/// that hangs.
 Task<> ProbeServer::call_back_and_answer(Incoming probe) {
   const wire::Probe& asked = probe.request().probe();
   const Duration timeout = milliseconds(asked.timeout_ms());

@@ -1,7 +1,8 @@
 // Finds out which machines a worker can work with, without costing the job an abort.
 //
-// A ping would not tell: it also gets through from a machine that accepts no connections, and over
-// a link that loses large packets. So a *probe* is padded, and the other side must call back.
+// A ping is not enough for that. It also gets through from a machine that accepts no connections,
+// and over a link that loses large packets. So a *probe* is padded, and the other side must call
+// back.
 #pragma once
 
 #include <set>
@@ -11,7 +12,7 @@
 namespace epocharray {
 
 /// Probes one of the record's members on each other machine, and returns the addresses that were
-/// silent. Only for a worker that is in no generation: it may break all connections.
+/// silent. It may break all connections, so call it only while this worker is in no generation.
 Task<std::set<std::string>> find_silent_machines(Context& context, Network& network,
                                                  const wire::LedgerRecord& record);
 /// The same for these addresses, which get `timeout` to answer.

@@ -27,7 +27,7 @@ std::string describe_odd_builds(std::span<const wire::Registration> registration
   }
   if (machines.size() == 1) return "";
   std::string text =
-      "warning: the workers run different builds, which may not give the same answers";
+      "the workers run different builds, which may not give the same answers";
   for (const auto& [build, names] : machines) {
     text += fmt::format("; {:08x} on {}", build, *names.begin());
     if (names.size() > 1) text += fmt::format(" and {} more", names.size() - 1);
@@ -76,8 +76,9 @@ wire::Registration Registrar::own_registration(bool has_commit) const {
   return registration;
 }
 
-/// Anyone may finish the view change, but if all read all registrations the ledger would drown. So
-/// they take turns, and the later ones only ever act if the earlier ones are gone.
+/// Any worker may finish the view change, but the ledger would be overloaded if all of them read
+/// all registrations. So they start at staggered times, and the later ones act only if the earlier
+/// ones are gone.
 Duration Registrar::time_to_first_look() const {
   const auto order = static_cast<double>(closing_order());
   const double windows = std::max(std::log2(1 + order) / 4, order / kSlotsPerWindow);
@@ -128,7 +129,8 @@ Task<> Registrar::try_closing() {
 
 Duration Registrar::window() const { return shortest_window(ledger_.record(), context_.settings); }
 
-/// By rank, but nobody waits for the turns of a machine that has fallen silent.
+/// The order is by rank. But the workers of a machine that has fallen silent are skipped, so that
+/// nobody waits for them.
 size_t Registrar::closing_order() const {
   const Record& record = ledger_.record();
   const wire::Member* silent = silent_member(record);

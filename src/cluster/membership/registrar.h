@@ -1,4 +1,4 @@
-// What a worker does while a generation's list is open.
+// What a worker does while a view change is under way.
 #pragma once
 
 #include "io/network.h"
@@ -6,25 +6,26 @@
 
 namespace epocharray {
 
-/// It posts a registration beside the ledger's record. Any worker that has done so may read the
-/// registrations and finish the view change, once they are complete or the window for the missing
-/// ones has passed.
+/// The worker posts a registration beside the ledger's record. Any worker that has registered may
+/// read all registrations and finish the view change. It does so once all expected workers have
+/// registered, or the window for the missing ones has passed.
 class Registrar {
  public:
   Registrar(Context& context, LedgerClient& ledger, Network& network, uint64_t process)
       : context_(context), ledger_(ledger), network_(network), process_(process) {}
 
-  /// Takes one step, going by the record as last read, and is called again and again: it registers,
-  /// unless it has, and tries to finish the view change when its turn has come.
+  /// Takes one step, based on the record as last read, and is called again and again. It registers
+  /// this worker if it has not done so yet, and tries to finish the view change when this worker is
+  /// due to.
   Task<> advance(bool has_commit);
 
-  /// The last one that this worker has registered for.
+  /// The latest generation that this worker has registered for.
   Generation generation() const { return registered_for_; }
-  /// This worker's place among those who take turns at closing a list.
+  /// This worker's position in the order in which workers try to finish a view change.
   size_t closing_order() const;
 
  private:
-  /// What this worker has seen of one open list.
+  /// What this worker has seen of one view change.
   struct Opening {
     uint64_t generation = 0;
     Time since{};

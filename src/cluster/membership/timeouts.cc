@@ -7,10 +7,11 @@
 namespace epocharray {
 namespace {
 
-/// More than it takes to exclude one side of a cut, which should not be slowed down.
+/// This is more aborts than it takes to exclude one side of a partition, so that the doubling does
+/// not slow that down.
 constexpr uint32_t kTimeoutAbortsPerDoubling = 4;
 constexpr uint32_t kMaxDoublings = 3;
-/// Each doubling beyond this adds a window.
+/// Each doubling of the number of workers beyond this adds one window to the wait.
 constexpr unsigned kFewWorkers = 16;
 
 std::set<std::string_view> names_in(std::span<const wire::Registration> registrations) {
@@ -42,8 +43,9 @@ size_t count_of_job(const wire::LedgerRecord& record,
   });
 }
 
-/// One machine can be done without. Two may well have both copies of something, so that closing
-/// early would gain nothing; and the more workers there are, the likelier that some are just slow.
+/// The job can do without one machine, so that case gets the shortest window. Two missing machines
+/// may well hold both copies of something, and then finishing the view change early would gain
+/// nothing. Also, the more workers there are, the likelier it is that some are just slow.
 Duration recovery_window(const wire::LedgerRecord& record,
                          std::span<const wire::Registration> registrations,
                          const Settings& settings) {
@@ -104,7 +106,8 @@ bool all_but_silent_registered(const wire::LedgerRecord& record,
   return joiners_are_in(record, present);
 }
 
-/// A worker that its parent has let down reads the ledger every twentieth of the timeout.
+/// Just over a twentieth of the timeout, which is how often a worker reads the ledger when its
+/// parent is silent.
 Duration grace_for_silent(const Settings& settings) {
   return Duration(settings.failure_timeout) / 14;
 }
@@ -114,16 +117,16 @@ Duration registration_window(const wire::LedgerRecord& record,
                              const Settings& settings) {
   if (continues_job(record, registrations, settings))
     return recovery_window(record, registrations, settings);
-  // This list would end the last job. If that job has not ended by itself, its workers may be
-  // alive, and need time to notice that the list is open.
+  // Finishing this view change would end the previous job. If that job has not ended by itself, its
+  // workers may be alive, and need time to notice the view change.
   const Duration to_registration = 2 * settings.failure_timeout;
   const size_t of_job = count_of_job(record, registrations);
   const bool are_all_here = registrations.size() - of_job >= settings.expected_workers;
   const Duration window = are_all_here ? to_registration + shortest_window(record, settings)
                                        : Duration(settings.start_timeout);
   if (of_job == 0) return window;
-  // If those that have registered are alive, they must get to finish the view change first, however
-  // short this worker's start timeout is.
+  // Some workers of the previous job have registered. If they are alive, they must get to finish
+  // the view change first, however short this worker's start timeout is.
   return std::max(window, to_registration + recovery_window(record, registrations, settings));
 }
 

@@ -38,11 +38,12 @@ class Catalogue {
   ArrayId unused_id() const { return ArrayId{last_id_ + 1}; }
 
   void apply(const wire::Edit& edit);
-  /// Its edits and its attributes.
+  /// Applies the outcome's edits and attributes.
   void apply(const wire::Outcome& outcome);
 
  private:
-  /// Those named ARRAY:KEY. They must not describe a later array of the same name.
+  /// Drops the attributes named ARRAY:KEY, so that they don't describe a later array of the same
+  /// name.
   void drop_attributes_of(const std::string& array_name);
   void put(const wire::Array& array);
 

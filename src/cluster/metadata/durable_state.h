@@ -7,7 +7,8 @@
 
 namespace epocharray {
 
-/// Moves the two from one commit to the next together, and keeps them in line with the ledger.
+/// Moves the store and the metadata together from one commit to the next, and keeps them in line
+/// with the ledger.
 class DurableState {
  public:
   /// `block_bytes` is the ledger's.
@@ -21,7 +22,7 @@ class DurableState {
   /// store's or is ahead of the ledger.
   bool reconcile(const wire::LedgerRecord& record);
   bool has_last_commit(const wire::LedgerRecord& record) const;
-  /// Starts over at the record's last commit, holding nothing.
+  /// Starts over at the record's last commit, with that commit's metadata and no blocks.
   Task<> install_snapshot(const wire::LedgerRecord& record, std::string snapshot);
   /// For a disk at the record's last commit: brings its copy of the record up to date, durably.
   /// After a reopening, this is what moves the disk to the new incarnation.
@@ -33,7 +34,7 @@ class DurableState {
   /// Replaces the manifest's log by a checkpoint, in the background, if the store wants that.
   void checkpoint_if_wanted();
 
-  /// How often `commit` has run, and the outcome of the last time.
+  /// How many times `commit` has run, and the outcome of the latest commit.
   uint64_t commits() const { return commits_; }
   const wire::Outcome& last_outcome() const { return last_outcome_; }
   /// Whether that commit is known to be recorded on two machines (commit_confirmation.h).

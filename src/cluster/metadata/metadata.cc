@@ -54,13 +54,14 @@ std::string Metadata::snapshot() const {
   *snapshot.mutable_catalogue_at_run_start() = catalogue_at_run_start_.encode();
   *snapshot.mutable_ledger() = ledger_;
   std::string bytes = snapshot.SerializeAsString();
-  // They can be far larger than all the rest, so they are not first copied into the message.
+  // The saved phases can be far larger than all the rest, so they are not first copied into the
+  // message.
   append_field(bytes, wire::Snapshot::kSavedPhasesFieldNumber, phases_.encoded());
   EA_CHECK(bytes.size() <= INT_MAX);  // Or it could not be read again.
   return bytes;
 }
 
-/// A few bytes can name any number of extents, so each run is held against the catalogue first.
+/// A few bytes can name any number of extents, so each run is checked against the catalogue first.
 void Metadata::for_each_placement(std::string_view list, const Ends& new_ends,
                                   const Visit& visit) const {
   for (RunReader runs(list); runs.peek();) {
@@ -108,8 +109,8 @@ void Metadata::apply(const wire::Delta& delta) {
   if (delta.outcome().step().kind() == wire::Step::PHASE) save_phase(delta.outcome());
 }
 
-/// A replay can't work the catalogue out from phases that are forgotten, so it is saved with a
-/// loop.
+/// A loop's earlier phases are forgotten, so a replay can't work out the catalogue from them. The
+/// catalogue is therefore saved with the loop's state.
 void Metadata::save_phase(wire::Outcome outcome) {
   if (!outcome.step().has_loop()) return phases_.append(std::move(outcome));
   *outcome.mutable_step()->mutable_loop()->mutable_catalogue() = catalogue_.encode();

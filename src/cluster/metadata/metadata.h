@@ -9,7 +9,7 @@
 
 namespace epocharray {
 
-/// What reads encoded bytes or deltas throws Malformed.
+/// The calls that read encoded bytes or deltas throw Malformed.
 class Metadata {
  public:
   explicit Metadata(uint32_t block_bytes, std::string_view snapshot = {});
@@ -23,7 +23,7 @@ class Metadata {
   const wire::LedgerCopy& ledger() const { return ledger_; }
   void set_ledger(wire::LedgerCopy copy) { ledger_ = std::move(copy); }
 
-  /// What a replay of `run` starts from, and skips.
+  /// The catalogue that a replay of `run` starts from, and the phases that it skips.
   const Catalogue& catalogue_at_start_of(uint64_t run) const {
     return run == run_ ? catalogue_at_run_start_ : catalogue_;
   }
@@ -31,8 +31,9 @@ class Metadata {
   size_t bytes_saved_by(uint64_t run) const { return run == run_ ? phases_.encoded().size() : 0; }
   wire::Outcome saved_phase(uint64_t ordinal) const { return phases_.at(ordinal); }
 
-  /// Visits what `delta` would do to the map: its moves, less those beyond the end of an array, and
-  /// the release of all that it shrinks away or drops. An extent is visited at most once.
+  /// Visits the changes that `delta` would make to the map. Those are its moves, except any beyond
+  /// the end of an array, and the release of all extents that it removes by shrinking or dropping
+  /// an array. An extent is visited at most once.
   using Visit = std::function<void(ExtentId extent, Placement from, Placement to)>;
   void for_each_move(const wire::Delta& delta, const Visit& visit) const;
 

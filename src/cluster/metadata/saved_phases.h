@@ -6,8 +6,8 @@
 
 namespace epocharray {
 
-/// The outcomes of one run's committed phases, for replay. They are kept encoded, and a phase that
-/// is just like the one before takes no more room, since a run may have millions.
+/// The outcomes of one run's committed phases, for replay. A run may have millions. So they are
+/// kept encoded, and a phase that equals the one before takes no more room.
 class SavedPhases {
  public:
   SavedPhases() = default;
@@ -17,8 +17,8 @@ class SavedPhases {
 
   uint64_t count() const { return count_; }
   void append(wire::Outcome outcome);
-  /// Forgets the phases from the outcome's `loop.first_ordinal` on. `at` then gives this outcome
-  /// for each of their ordinals, and for one more. Throws Malformed.
+  /// Forgets the phases from the outcome's `loop.first_ordinal` on, and appends `outcome`. `at`
+  /// then returns this outcome for the new ordinal and for each forgotten one. Throws Malformed.
   void replace_loop(wire::Outcome outcome);
   /// Quick for ascending ordinals.
   wire::Outcome at(uint64_t ordinal) const;

@@ -14,8 +14,8 @@ namespace {
 
 /// Below this many extents for each worker, a newcomer's share isn't worth moving.
 constexpr int64_t kMinShareToRebalance = 4;
-/// In choosing who rebuilds a copy, one that is to be rebuilt counts as much as so many on the
-/// disk.
+/// When choosing the worker that rebuilds a copy, each extent that a worker must rebuild already
+/// counts as much as this many extents on its disk.
 constexpr int64_t kWeightOfRepair = 8;
 
 using Workers = absl::InlinedVector<WorkerId, 4>;
@@ -34,7 +34,7 @@ class Layout::Holdings {
     }
     for (const wire::BlockReport::Holding& holding : block_report.holdings()) {
       const WorkerId worker{static_cast<uint16_t>(holding.worker())};
-      if (!roster.contains(worker)) throw Malformed("muster");
+      if (!roster.contains(worker)) throw Malformed("block report");
       missing_[roster.rank_of(worker)] = RunReader(holding.missing());
       if (!holding.missing().empty()) machine_if_complete_[raw(worker)] = kIncomplete;
       for (RunReader runs(holding.extra()); runs.peek(); runs.skip_to(runs.peek()->end)) {
@@ -142,9 +142,10 @@ int64_t Layout::fair_share() const {
   return extents * copies_ / roster_.size();
 }
 
-/// The next commit waits for the last repair. If the emptiest workers got all the copies, they
-/// would take many times as long, above all since the emptiest are often the slowest. A newcomer is
-/// filled in any case.
+/// The measure by which repairs are spread over the workers. The next commit waits for the last
+/// repair. If the emptiest workers got all the new copies, the repairs would take many times as
+/// long, above all because the emptiest workers are often the slowest. So assigned repairs weigh
+/// more than held extents, except on a newcomer, which has to be filled in any case.
 int64_t Layout::burden(WorkerId worker) const {
   const bool is_new = committed_.tally().held(worker) == 0;
   return committed_.tally().held(worker) + (is_new ? 1 : kWeightOfRepair) * replaced_.held(worker);
@@ -157,7 +158,8 @@ Placement Layout::restore_copies(Placement placement, std::span<const WorkerId> 
     return roster_.contains(worker) && !roster_.same_machine(worker, survivor);
   };
 
-  // Best is a second copy that exists, then the worker that lost it, then a partner.
+  // The best choice for the second replica is a worker that has a copy already. Next best is the
+  // worker that lost its copy, and then a partner of the survivor.
   WorkerId second = placement.other_than(survivor);
   if (const auto copy = std::find_if(sources.begin(), sources.end(), is_elsewhere);
       copy != sources.end()) {

@@ -27,7 +27,7 @@ class Layout {
 
   Placement at(ExtentId extent) const;
   /// A member outside the placement that keeps a copy until the commit, if there is one. It is the
-  /// last resort while the new replica has no copy yet and the other one's is corrupt.
+  /// last resort when the new replica has no copy yet, and the other replica's copy is corrupt.
   WorkerId third_copy(ExtentId extent) const { return third_copies_.at(extent).owner; }
   const OwnershipMap& amendments() const { return amendments_; }
   /// A run list of the extents of which no member has a copy.

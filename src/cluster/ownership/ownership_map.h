@@ -78,7 +78,7 @@ class OwnershipMap {
   bool empty() const { return pages_.empty(); }
   const Tally& tally() const { return tally_; }
 
-  /// A sum over the extents, so that it follows a change at the cost of that change alone.
+  /// A sum of one hash for each extent, so that a change updates it without a walk over the map.
   uint64_t digest() const { return digest_; }
   static uint64_t digest_of(ExtentId extent, Placement placement);
 

@@ -9,9 +9,9 @@ namespace {
 constexpr double kShareSlack = 1.25;
 constexpr double kExtraExtents = 4;
 /// A partner that holds between these multiples of the partners' mean gets an even share of the new
-/// backups. A slow machine holds less than others, because they have taken over some of its work.
-/// If the backups filled its disk up to theirs, it would be slower still, and all would wait for
-/// it.
+/// backups. The aim is not to level the disks. A slow machine holds less than the others, because
+/// they have taken over some of its work. If it got more backups to make up for that, it would be
+/// slower still, and all would wait for it.
 constexpr double kLeastUsualHolding = 0.7;
 constexpr double kMostUsualHolding = 1.1;
 /// A backup goes to a reader's machine only while that holds at most this much more than others.
@@ -42,8 +42,9 @@ Placement Placer::choose(WorkerId preferred, WorkerId reader) {
   return place_at(has_room ? self_ : lighter_of_two(), reader);
 }
 
-/// The copy that stays with the writer costs no transfer. But it is kept only if the two machines
-/// share data anyway, or the loss of both at once would lose data more often than it does now.
+/// Whether this worker may be the backup of an extent that it writes for `owner`. A copy that stays
+/// with the writer costs no transfer. But that is allowed only if the two machines share data
+/// anyway. Otherwise there would be more pairs of machines whose simultaneous loss loses data.
 bool Placer::may_back_up(WorkerId owner) {
   if (layout_.copies() == 1 || limits_.disk_is_filling()) return false;
   return shares_data_with(layout_.roster().member(owner).machine);
@@ -56,8 +57,9 @@ bool Placer::shares_data_with(int machine) {
   return partner_machines_[machine];
 }
 
-/// Whether this worker may keep backups there. The extra machines are read from the map, so one
-/// makes room for another once the last extent with a backup there has been dropped.
+/// Whether this worker may keep backups on `machine`. The extra machines in use are read from the
+/// map. So a machine stops counting against the limit once the last extent with a backup there has
+/// been dropped.
 bool Placer::admit_machine(int machine) {
   if (shares_data_with(machine)) return true;
   if (!extra_machines_) {
@@ -73,8 +75,9 @@ bool Placer::admit_machine(int machine) {
   return extra_machines_->contains(machine);
 }
 
-/// What this worker owns may be going to others in this very epoch, as when all pass their parts
-/// on. It can't know, so the old and the new are each held to the share, and not their sum.
+/// The extents that this worker owns may be going to other workers in this very epoch, as when
+/// every worker passes its part on. This worker can't know that. So its old extents and its new
+/// ones must each stay within the share, but their sum need not.
 bool Placer::may_take_over() const {
   return has_room_for(std::max(layout_.owned(self_), chosen_.owned(self_)));
 }
@@ -99,15 +102,18 @@ WorkerId Placer::lighter_of_two() {
   return load(first) <= load(second) ? first : second;
 }
 
-/// A worker on the reader's machine: one of the owner's partners if it has any there, and otherwise
-/// the one with the owner's place, so that a machine's workers load the other's evenly. Or none.
+/// Chooses a backup on the reader's machine, or returns none. It prefers one of the owner's
+/// partners. If there is none on that machine, it takes the worker that has the same index there as
+/// the owner has on its own machine, so that the workers of one machine load those of the other
+/// evenly.
 WorkerId Placer::backup_near(WorkerId owner, WorkerId reader) {
   const Roster& roster = layout_.roster();
   if (layout_.copies() == 1 || reader == WorkerId::none || roster.same_machine(owner, reader)) {
     return WorkerId::none;
   }
   const std::vector<WorkerId> partners = roster.partners(owner);
-  // We take it that as many workers name this reader now as this one has readers.
+  // Other workers are choosing this reader too. Assume that there are as many of them as this
+  // worker may have readers.
   const auto weight = static_cast<int64_t>(std::min(kMaxExtraMachines, partners.size()));
   const auto load = [&](WorkerId worker) {
     return layout_.held(worker) + weight * chosen_.held(worker);
@@ -131,8 +137,9 @@ WorkerId Placer::backup_near(WorkerId owner, WorkerId reader) {
   return is_allowed ? backup : WorkerId::none;
 }
 
-/// A worker that writes for owners everywhere would otherwise need a connection to each of their
-/// partners. This way it needs one to each machine, and the same machines share the data.
+/// Without this, a worker that writes for owners everywhere would need a connection to each of
+/// their partners. With it, the worker needs one connection to each machine, and the same pairs of
+/// machines share data.
 WorkerId Placer::counterpart_beside(WorkerId partner) const {
   const Roster& roster = layout_.roster();
   if (roster.same_machine(partner, self_)) return partner;
@@ -146,7 +153,7 @@ WorkerId Placer::backup_for(WorkerId owner) {
   if (owner != self_) {
     for (WorkerId& partner : partners) partner = counterpart_beside(partner);
   }
-  // A partner has as many other workers choosing it at this moment as this one has partners.
+  // About as many workers are choosing each partner at this moment as this worker has partners.
   const auto weight = static_cast<double>(partners.size());
   double mean = 0;
   for (const WorkerId partner : partners)

@@ -10,26 +10,27 @@
 
 namespace epocharray {
 
-/// Lives for one epoch. It knows the others' loads only as of the last commit.
+/// Lives for one epoch. It knows the other workers' loads only as of the last commit.
 class Placer {
  public:
   struct Limits {
     /// How many extents all arrays have together, written or not.
     std::function<uint64_t()> declared_extents;
     std::function<bool()> disk_is_filling;
-    /// Those of the last commit that are on this worker's disk.
+    /// The extents of the last commit that are on this worker's disk.
     std::function<std::vector<ExtentId>()> held_extents = [] { return std::vector<ExtentId>(); };
   };
 
-  /// Beside the machines with which its own shares data anyway, a worker keeps backups on at most
-  /// so many. Each of those makes one more pair of machines that must not be lost at once.
+  /// A worker's backups normally go to the machines that its own machine shares data with anyway.
+  /// It may keep backups on at most this many other machines. The limit exists because each of
+  /// those adds one more pair of machines that must not be lost at once.
   static constexpr size_t kMaxExtraMachines = 8;
 
   Placer(Loop& loop, const Layout& layout, WorkerId self, Limits limits);
 
-  /// For a new extent: this worker as the owner if it has room, or else a lightly loaded one.
-  /// A `preferred` owner comes before both, if it has room. The backup goes to the machine of the
-  /// `reader`, if that has room and is within the bound above.
+  /// Places a new extent. The owner is the `preferred` worker if that has room, or else this worker
+  /// if it has room, or else a lightly loaded worker. The backup goes to the machine of the
+  /// `reader`, if that machine has room and kMaxExtraMachines allows it.
   Placement choose(WorkerId preferred = WorkerId::none, WorkerId reader = WorkerId::none);
   /// For another worker's extent that this one rewrites.
   bool may_take_over() const;
@@ -46,7 +47,8 @@ class Placer {
   Placement place_at(WorkerId owner, WorkerId reader = WorkerId::none);
   WorkerId backup_near(WorkerId owner, WorkerId reader);
   WorkerId lighter_of_two();
-  /// The worker that has this one's place on the partner's machine.
+  /// The worker on the partner's machine that has the same index there as this worker has on its
+  /// own.
   WorkerId counterpart_beside(WorkerId partner) const;
   WorkerId backup_for(WorkerId owner);
 

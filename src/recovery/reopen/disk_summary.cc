@@ -54,7 +54,8 @@ DiskSummary summarize_folder(const std::filesystem::path& folder, std::string na
   const Descriptor lock = DataFolder::lock_for_reading(folder);
   StoreInspector disk(folder);
   DiskSummary summary = summarize_manifest(disk.manifest(), name);
-  // With one copy no other disk could make up for a lost block, so that must not stop a reopening.
+  // In a store with one copy, no other disk could make up for a lost block. So a lost block must
+  // not prevent the reopening.
   if (summary.ledger().copies() < 2) return summary;
   disk.forget_lost_extents();
   return summarize_manifest(disk.manifest(), std::move(name));

@@ -1,7 +1,7 @@
 // Reopening a store whose ledger is lost, from the workers' disks alone. journal/reopening.md has
 // the reasoning, and tests/model/reopen.pml checks it.
 //
-// On the operator's word that the ledger and all absent hosts are gone, the caller
+// Once the operator has confirmed that the ledger and all absent hosts are gone, the caller
 //   1. makes sure that no worker runs on the listed hosts, and that none of those hosts will follow
 //      the old ledger again;
 //   2. calls `summarize_folder` for every worker's folder on each of them;
@@ -48,9 +48,10 @@ struct ReopenPlan {
   /// The new ledger's first record, for `serialize` in ledger/record/ledger_record.h. No job is
   /// running in it, and the first commit will wait until every old lease has run out.
   wire::LedgerRecord record;
-  /// The folders, by name, that are not empty and lack that commit. Their workers join as empty.
+  /// The folders, by name, that are not empty but lack the chosen commit. Their workers join as
+  /// empty.
   std::vector<std::string> stale_disks;
-  /// The machines that the store has known, and of which no disk with that commit is here.
+  /// The machines that the store has known, and from which no disk with the chosen commit is here.
   std::vector<std::string> absent_machines;
   /// A sentence or two for the operator: the epoch, and what was left out.
   std::string description;
@@ -60,8 +61,9 @@ struct ReopenPlan {
 /// has recorded. Disks that have only prepared that commit count as holding it.
 ///
 /// It is a pure function, and the order of `disks` does not matter. `random` must be new for each
-/// call, as it becomes the incarnation's id. `lease` is the failure timeout of the job to come; the
-/// longer of it and the one on the disks is waited for.
+/// call, because it becomes the incarnation's id. `lease` is the failure timeout of the coming job.
+/// The first commit will wait for `lease` or for the longest lease that the disks record, whichever
+/// is longer.
 ///
 /// Throws DataUnavailable, naming the arrays' ranges and the absent machines, unless every extent
 /// of that commit has a copy on these disks. Throws UsageError if all disks are empty, if they are

@@ -43,9 +43,9 @@ Disks disks_of_one_store(std::span<const DiskSummary> summaries) {
 
 // ---- Which commit
 
-/// For each incarnation that no other one here has replaced, its disk with the highest commit.
-/// There are several only if a reopening was abandoned after a few disks had moved to it, and the
-/// next one was made without those disks.
+/// Finds the incarnations that no other incarnation on these disks has replaced, and returns for
+/// each the disk with the highest commit. There are several only if a reopening was abandoned after
+/// a few disks had moved to it, and the next reopening was made without those disks.
 Disks leading_disks(const Disks& disks) {
   std::map<uint64_t, const DiskSummary*> leaders;
   for (const DiskSummary* disk : disks) {
@@ -65,7 +65,8 @@ Disks leading_disks(const Disks& disks) {
   return leading;
 }
 
-/// Whether the other disk's last commit was made in this disk's incarnation, or in an ancestor.
+/// Whether the last commit of `other` was made in the incarnation of `disk`, or in an ancestor of
+/// it.
 bool knows_origin(const DiskSummary& disk, const DiskSummary& other) {
   const uint64_t origin = committed(other).incarnation;
   return origin == incarnation_of(disk).id() ||
@@ -82,9 +83,10 @@ bool knows_origin(const DiskSummary& disk, const DiskSummary& other) {
       fmt::join(names, " and ")));
 }
 
-/// The leading disks of the incarnations to go on from, which are all at one commit. An incarnation
-/// that has committed was on two machines, so every later reopening descends from it. One that does
-/// not was therefore abandoned earlier.
+/// Returns the leading disks of the incarnations to go on from, which are all at the same commit.
+/// An incarnation that has made a commit was recorded on two machines, so every later reopening
+/// descends from it. An incarnation that does not descend from it must therefore be an earlier one
+/// that was abandoned.
 Disks choose_incarnations(const Disks& disks) {
   const Disks leading = leading_disks(disks);
   Disks chosen;
@@ -175,7 +177,8 @@ wire::LedgerRecord first_record(const Disks& disks, const Disks& chosen, uint64_
 
 // ---- Whether the disks are enough
 
-/// Refuses now what a worker would refuse later, and what no ledger could have led to.
+/// Refuses a disk that its worker would refuse later, or that contradicts the leader in a way that
+/// no history of one ledger could explain.
 void check_agrees(const DiskSummary& disk, const DiskSummary& leader,
                   const wire::LedgerRecord& record) {
   const std::string why =

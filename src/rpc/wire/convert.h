@@ -1,4 +1,5 @@
-// Between messages and the types that the code works with. What reads throws Malformed.
+// Conversions between messages and the types that the code works with. `parse` and `decode` throw
+// Malformed.
 #pragma once
 
 #include <string_view>

@@ -9,6 +9,7 @@ The earlier entries of this journal still use the old words, as does the code th
 | Membership and recovery | Now |
 |---|---|
 | raise (the generation); close the list | start a view change; finish it |
+| an open list; a closed list | a view change that is under way; one that has finished |
 | `Term` | `GenerationState` |
 | `Replica` (the class) | `DurableState` |
 | muster | block report |

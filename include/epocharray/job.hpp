@@ -124,11 +124,13 @@ class Phase : public Accumulating {
   /// safepoint, or for the item's end if its safepoints no longer have any effect. Threads that the
   /// item has started itself must not make such queries during `work`.
   ///
-  /// If a machine fails, `work` waits for the recovery and then goes on where it was. It gets the
-  /// abort's exception instead, and the item runs again from its start, in these cases:
+  /// If a machine fails, `work` waits for the recovery and then goes on where it was. But it may
+  /// get the abort's exception instead, so that the item runs again from its start, if:
   /// - the item has made one of those queries, or has written since the last save;
   /// - the recovery has assigned the item to another worker;
-  /// - the job has saved without this worker.
+  /// - the job has saved without this worker;
+  /// - a thread that some item has started itself has used an array, other than by cache hits;
+  /// - another item of this worker was slow to stop after the failure.
   static void overlap_saves(const std::function<void()>& work);
   /// Runs `writes` without turning off the item's safepoints. It must do no harm if these writes
   /// are saved and the item then runs again from its start. That is so, for example, if they
@@ -231,7 +233,7 @@ class Job : public Accumulating {
   ///
   /// A replay knows only the saved phases, and can't repeat such an error. So if a program catches
   /// the error and goes on, even by running the same phase again, the job can no longer take in a
-  /// replacement worker or be resumed. Either attempt ends in a UsageError.
+  /// replacement worker or be resumed. Trying either ends in a UsageError.
   Results phase(std::string_view name, const std::function<void(Phase&)>& body);
 
   /// Collective. Does `while (goes_on()) step();` for a long run, where `step` runs phases. After

@@ -6,7 +6,6 @@
 #include <mutex>
 
 #include "api/client.h"
-#include "api/scratch.h"
 
 namespace epocharray {
 

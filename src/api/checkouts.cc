@@ -121,8 +121,8 @@ std::vector<Checkout<std::byte>> detail::open_writes(const ArrayState& array,
   const uint64_t index = (per_block & (per_block - 1)) == 0
                              ? range.begin >> __builtin_ctzll(per_block)
                              : range.begin / per_block;
-  const uint64_t place = range.begin - index * per_block;
-  if (place + range.size() > per_block) [[unlikely]] {
+  const uint64_t offset = range.begin - index * per_block;
+  if (offset + range.size() > per_block) [[unlikely]] {
     return {};
   }
   Client& client = *array->client;
@@ -130,7 +130,7 @@ std::vector<Checkout<std::byte>> detail::open_writes(const ArrayState& array,
   if (pin.count == nullptr) [[unlikely]] {
     return {};
   }
-  const Hit hit{pin.data + place * array->info.record_bytes, pin.count};
+  const Hit hit{pin.data + offset * array->info.record_bytes, pin.count};
   if (client.allows_hits()) [[likely]] {
     return hit;
   }

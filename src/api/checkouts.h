@@ -11,16 +11,16 @@ namespace epocharray::detail {
 /// crosses into another block. The range must be in bounds.
 inline std::optional<BlockPart> as_block_part(const ArrayState& array, Range range) {
   const uint64_t index = range.begin / array.records_per_block;
-  const uint64_t place = range.begin - index * array.records_per_block;
+  const uint64_t offset = range.begin - index * array.records_per_block;
   if (range.empty() || range.size() >= array.records_per_block ||
-      place + range.size() > array.records_per_block) {
+      offset + range.size() > array.records_per_block) {
     return std::nullopt;
   }
   const auto bytes_of = [&](uint64_t records) {
     return static_cast<uint32_t>(records) * array.info.record_bytes;
   };
   return BlockPart{block_at(array.id, index),
-                   {bytes_of(place), bytes_of(place + range.size())},
+                   {bytes_of(offset), bytes_of(offset + range.size())},
                    array.info.record_bytes,
                    bytes_of(array.records_per_block)};
 }

@@ -100,4 +100,7 @@ class Client {
 /// collective call, for the message.
 void check_not_in_loop(std::string_view call);
 
+/// As Job::scratch.
+Scratch take_scratch(Client& client, uint64_t bytes);
+
 }  // namespace epocharray::detail

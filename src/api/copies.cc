@@ -129,10 +129,7 @@ void RawArray::get(uint64_t first, std::span<std::byte> into) const {
 void RawArray::gather(std::span<const uint64_t> indices, std::span<std::byte> into) const {
   const ArrayState& array = for_access(state_);
   detail::check_indices(array.info, indices, into.size());
-  const auto has_gap = [](uint64_t index, uint64_t next) { return next != index + 1; };
-  if (indices.size() > 1 && std::ranges::adjacent_find(indices, has_gap) == indices.end()) {
-    return get(indices.front(), into);
-  }
+  if (indices.size() > 1 && are_consecutive(indices)) return get(indices.front(), into);
   for (size_t first = 0; first < indices.size(); first += kGatherWindow) {
     gather_window(array, indices.subspan(first, std::min(kGatherWindow, indices.size() - first)),
                   into.data() + first * array.info.record_bytes);

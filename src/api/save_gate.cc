@@ -327,10 +327,10 @@ void SaveGate::end_items(Lock& lock, const std::function<bool(const Thread&)>& m
       thread.must_end = is_late || !can_outlast(thread) || !may_stay(thread);
     }
     for_threads_.notify_all();
-    const auto is_settled = [](const Thread& thread) {
+    const auto is_at_rest = [](const Thread& thread) {
       return thread.is_waiting && !thread.must_end;
     };
-    if (std::ranges::all_of(threads_, is_settled)) return;
+    if (std::ranges::all_of(threads_, is_at_rest)) return;
     is_late ? for_saver_.wait(lock) : void(for_saver_.wait_until(lock, deadline));
   }
 }

@@ -1,6 +1,4 @@
 // Job::scratch: memory for the program, in exchange for frames of the cache.
-#include "api/scratch.h"
-
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <unistd.h>

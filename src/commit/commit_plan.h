@@ -24,7 +24,7 @@ struct CommitPlan {
   std::vector<ExtentId> arriving;  ///< Moved extents that this worker holds after the commit.
   /// Extents that this worker may have now, and won't have after the commit. They ascend.
   std::vector<ExtentId> leaving;
-  std::vector<Cut> cuts;           ///< Only in extents that this worker holds after the commit.
+  std::vector<Cut> cuts;  ///< Only in extents that this worker holds after the commit.
   uint64_t map_digest = 0;
 };
 

@@ -3,7 +3,7 @@
 namespace epocharray {
 namespace {
 
-constexpr int kTimeoutsToReadList = 2;
+constexpr int kTimeoutsToReadMembers = 2;
 
 }  // namespace
 
@@ -52,7 +52,7 @@ void Router::hold(Incoming call) {
   if (held_.empty()) held_since_ = context_.loop.now();
   // Pings are answered for a while. This worker may still be waiting for a busy ledger to show it
   // the new members, and must not be taken for dead meanwhile.
-  const Duration grace = context_.settings.failure_timeout * kTimeoutsToReadList;
+  const Duration grace = context_.settings.failure_timeout * kTimeoutsToReadMembers;
   if (call.request().has_ping() && context_.loop.now() < held_since_ + grace) return call.reply();
   held_.push_back(std::move(call));
 }

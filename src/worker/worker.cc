@@ -177,10 +177,10 @@ Task<bool> Worker::check_disk(const wire::LedgerRecord& record) {
   const Stamp commit = durable_state_->store().committed();
   const bool is_confirmed = shows_confirmed(record, commit, context_.settings.machine);
   const Generation generation{record.generation()};
-  const bool is_closed = record.state() == wire::LedgerRecord::RUNNING;
+  const bool is_generation_running = record.state() == wire::LedgerRecord::RUNNING;
   co_await durable_state_->store().record_commit();
   if (is_confirmed) durable_state_->note_confirmed();
-  if (is_closed) last_list_checked_ = generation;
+  if (is_generation_running) last_running_checked_ = generation;
   changed_.notify_all();
   co_return has_commit;
 }
@@ -405,7 +405,7 @@ Task<> Worker::wait_for_confirmation() {
     if (generation_state_ || ledger_.trouble().empty()) ledger_seen = context_.loop.now();
     if (abort_state_.is_stopped()) {
       problem = abort_state_.why_stopped();
-    } else if (last_list_checked_ > commit.generation) {
+    } else if (last_running_checked_ > commit.generation) {
       problem = "no other machine that is here has recorded it";
     } else if (context_.loop.now() - ledger_seen >= timeout) {
       problem = "it can't reach the ledger: " + ledger_.trouble();

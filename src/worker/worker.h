@@ -218,8 +218,8 @@ class Worker {
   std::optional<Memory> memory_;
   std::optional<Scrubber> scrubber_;
   std::unique_ptr<GenerationState> generation_state_;
-  Generation served_{};             // The latest generation that this worker has joined.
-  Generation last_list_checked_{};  // The latest running generation that `check_disk` has seen.
+  Generation served_{};                // The latest generation that this worker has joined.
+  Generation last_running_checked_{};  // The latest running generation that `check_disk` has seen.
   std::set<uint64_t> peer_processes_;  // The members of generation `served_`.
   int operations_ = 0;
   int reads_through_syncs_ = 0;  // Those among the operations.

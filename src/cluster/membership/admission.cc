@@ -23,7 +23,7 @@ Admission::Admission(Context& context, LedgerClient& ledger, Network& network, C
 Task<bool> Admission::join() {
   const std::string& name = context_.settings.name;
   const Duration first_pause =
-      std::min<Duration>(1ms + 5ms * registrar_.closing_order(), longest_pause());
+      std::min<Duration>(1ms + 5ms * registrar_.finishing_order(), longest_pause());
   for (Duration pause = first_pause;; pause = std::min(pause * 3 / 2, longest_pause())) {
     has_news_ = false;
     confirmed_at_ = context_.loop.now();
@@ -88,7 +88,7 @@ bool Admission::job_is_over() const {
 Duration Admission::longest_pause() const {
   const Duration window = shortest_window(ledger_.record(), context_.settings);
   if (ledger_.record().state() == Record::RUNNING) return window / 8;
-  return std::min<Duration>(10ms * (2 + registrar_.closing_order()), window / 3);
+  return std::min<Duration>(10ms * (2 + registrar_.finishing_order()), window / 3);
 }
 
 }  // namespace epocharray

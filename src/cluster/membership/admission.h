@@ -52,7 +52,7 @@ class Admission {
   const uint64_t process_;
   Registrar registrar_;
   Joiner joiner_;
-  uint64_t run_ = 0;          // Set once this worker's launch belongs to the job.
+  uint64_t run_ = 0;  // Set once this worker's launch belongs to the job.
   // Set once it has waited for a job that its launch did not belong to yet.
   uint64_t awaited_run_ = 0;
   Time confirmed_at_{};

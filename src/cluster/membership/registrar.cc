@@ -26,8 +26,7 @@ std::string describe_odd_builds(std::span<const wire::Registration> registration
     machines[registration.build()].insert(registration.identity().machine());
   }
   if (machines.size() == 1) return "";
-  std::string text =
-      "the workers run different builds, which may not give the same answers";
+  std::string text = "the workers run different builds, which may not give the same answers";
   for (const auto& [build, names] : machines) {
     text += fmt::format("; {:08x} on {}", build, *names.begin());
     if (names.size() > 1) text += fmt::format(" and {} more", names.size() - 1);
@@ -39,7 +38,7 @@ std::string describe_odd_builds(std::span<const wire::Registration> registration
 
 Task<> Registrar::advance(bool has_commit) {
   const uint64_t generation = ledger_.record().generation();
-  if (opening_.generation != generation) {
+  if (view_change_.generation != generation) {
     const Time now = context_.loop.now();
     const Duration pause = pause_before_retry(ledger_.record(), context_.settings);
     if (now < ledger_.generation_seen_at() + pause) co_return;
@@ -53,9 +52,9 @@ Task<> Registrar::advance(bool has_commit) {
     registered_for_ = Generation{generation};
     const bool posted = co_await ledger_.try_post(registration);
     if (!posted) co_return;
-    opening_ = {generation, now, now + time_to_first_look(), now};
+    view_change_ = {generation, now, now + time_to_first_look(), now};
   }
-  if (context_.loop.now() >= opening_.next_look) co_await try_closing();
+  if (context_.loop.now() >= view_change_.next_look) co_await try_finishing();
 }
 
 wire::Registration Registrar::own_registration(bool has_commit) const {
@@ -80,34 +79,35 @@ wire::Registration Registrar::own_registration(bool has_commit) const {
 /// all registrations. So they start at staggered times, and the later ones act only if the earlier
 /// ones are gone.
 Duration Registrar::time_to_first_look() const {
-  const auto order = static_cast<double>(closing_order());
+  const auto order = static_cast<double>(finishing_order());
   const double windows = std::max(std::log2(1 + order) / 4, order / kSlotsPerWindow);
   return std::chrono::duration_cast<Duration>(window() * windows);
 }
 
-Task<> Registrar::try_closing() {
-  const uint64_t generation = opening_.generation;
+Task<> Registrar::try_finishing() {
+  const uint64_t generation = view_change_.generation;
   const std::vector<wire::Registration> registrations = co_await ledger_.registrations(generation);
   const Settings& settings = context_.settings;
   const std::vector<wire::Registration> joining =
       eligible(ledger_.record(), registrations, settings);
   const Time now = context_.loop.now();
-  opening_.next_look = now + window() * closing_order() / kSlotsPerWindow;
+  view_change_.next_look = now + window() * finishing_order() / kSlotsPerWindow;
   if (joining.empty()) {
-    opening_.generation = 0;  // The registry was out of reach or has been lost: post again.
+    view_change_.generation = 0;  // The registry was out of reach or has been lost: post again.
     co_return;
   }
-  if (registrations.size() > opening_.arrivals) {
+  if (registrations.size() > view_change_.arrivals) {
     // The first look says nothing about when those workers arrived.
-    if (opening_.arrivals > 0) opening_.last_arrival = now;
-    opening_.arrivals = registrations.size();
+    if (view_change_.arrivals > 0) view_change_.last_arrival = now;
+    view_change_.arrivals = registrations.size();
   }
 
   const Duration limit = registration_window(ledger_.record(), registrations, settings);
   // While workers are still trickling in, the hosts are slow and not dead.
-  const bool waited = now - opening_.since >= limit && now - opening_.last_arrival >= window() / 3;
+  const bool waited =
+      now - view_change_.since >= limit && now - view_change_.last_arrival >= window() / 3;
   const bool is_complete = all_registered(ledger_.record(), registrations, settings) ||
-                           (now - opening_.since >= grace_for_silent(settings) &&
+                           (now - view_change_.since >= grace_for_silent(settings) &&
                             all_but_silent_registered(ledger_.record(), registrations, settings));
   if (!waited && !is_complete) co_return;
 
@@ -131,7 +131,7 @@ Duration Registrar::window() const { return shortest_window(ledger_.record(), co
 
 /// The order is by rank. But the workers of a machine that has fallen silent are skipped, so that
 /// nobody waits for them.
-size_t Registrar::closing_order() const {
+size_t Registrar::finishing_order() const {
   const Record& record = ledger_.record();
   const wire::Member* silent = silent_member(record);
   const std::string* skipped =

@@ -22,11 +22,11 @@ class Registrar {
   /// The latest generation that this worker has registered for.
   Generation generation() const { return registered_for_; }
   /// This worker's position in the order in which workers try to finish a view change.
-  size_t closing_order() const;
+  size_t finishing_order() const;
 
  private:
   /// What this worker has seen of one view change.
-  struct Opening {
+  struct ViewChange {
     uint64_t generation = 0;
     Time since{};
     Time next_look{};
@@ -36,7 +36,7 @@ class Registrar {
 
   wire::Registration own_registration(bool has_commit) const;
   Duration time_to_first_look() const;
-  Task<> try_closing();
+  Task<> try_finishing();
   Duration window() const;
 
   Context& context_;
@@ -44,7 +44,7 @@ class Registrar {
   Network& network_;
   const uint64_t process_;
   Generation registered_for_{};
-  Opening opening_;
+  ViewChange view_change_;
 };
 
 }  // namespace epocharray

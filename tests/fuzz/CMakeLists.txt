@@ -29,8 +29,7 @@ ea_fuzzer(metadata_fuzzer SOURCES metadata_fuzzer.cc DEPENDS ea_sim ea_commit)
 ea_fuzzer(request_fuzzer SOURCES request_fuzzer.cc DEPENDS ea_sim ea_worker)
 ea_fuzzer(run_list_fuzzer SOURCES run_list_fuzzer.cc DEPENDS ea_base)
 ea_fuzzer(codec_fuzzer SOURCES codec_fuzzer.cc DEPENDS ea_codec)
-# With its few sources rather than ea_tree_files, which would bring in all of the worker.
+# With its one source rather than ea_formats, which would bring in HDF5 and CFITSIO.
 ea_fuzzer(csv_fuzzer SOURCES csv_fuzzer.cc ${PROJECT_SOURCE_DIR}/dataflow/formats/csv_text.cc
-          ${PROJECT_SOURCE_DIR}/dataflow/tables/file.cc ${PROJECT_SOURCE_DIR}/dataflow/tables/input_file.cc
-          DEPENDS ea_base fmt::fmt ${ISAL_LIBRARY})
+          DEPENDS ea_tables)
 target_include_directories(csv_fuzzer PRIVATE ${PROJECT_SOURCE_DIR})

@@ -96,4 +96,4 @@ see [launchers-state-machine.md](launchers-state-machine.md).
 | `leaver_shares` (of `bench job`) | `migrant_shares` |
 
 Formats on disk have not changed. So a few old words remain in the ledger's keys and folders (`notices`), in the keys of a saved
-tree (`lanes`, `districts`), and in the names of a sort's arrays.
+tree (`lanes`, `districts`).

@@ -93,11 +93,10 @@ Runs::Shape shape_by_partition(const Grouping& partitions, std::uint64_t runs,
           {partitions.count(), partitions.shards, partitions.waves}};
 }
 
-// "District" is the old word for a partition. It stays in the names that a store saves.
 Runs refine(Job& job, const Layout& layout, Runs by_partition, const Refinement& how) {
   by_partition.index(job, layout.thread_bytes);
   const ArrayInfo& info = by_partition.records().info();
-  const Offsets sizes(job, how.name + ".district_sizes", how.partitions.count(),
+  const Offsets sizes(job, how.name + ".partition_sizes", how.partitions.count(),
                       by_partition.measurer());
   EA_CHECK(sizes.total() == by_partition.total_records());
   const Slices slices(layout, how.partitions, sizes, info.record_bytes);
@@ -126,7 +125,7 @@ Runs refine(Job& job, const Layout& layout, Runs by_partition, const Refinement&
   runs.take_in(run_pass(
       job, {.name = "refine " + how.name, .schedule = schedule, .body = body, .release = release}));
   EA_CHECK(runs.total_records() == sizes.total());
-  job.phase("drop the districts of " + how.name, [&](Phase&) {
+  job.phase("drop the partitions of " + how.name, [&](Phase&) {
     by_partition.drop();
     sizes.drop();
   });

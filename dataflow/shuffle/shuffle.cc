@@ -52,7 +52,7 @@ struct Shuffle::State {
         run_records(run_records_for(layout, shape)),
         runs_per_item(ceil_div(shape.item_records, run_records)),
         partitions(partitions_for(job, layout, shape, run_records)),
-        runs(job, partitions ? shape.name + ".by_district" : shape.name,
+        runs(job, partitions ? shape.name + ".by_partition" : shape.name,
              {.record_bytes = shape.record_bytes},
              partitions ? shape_by_partition(*partitions, shape.items * runs_per_item, run_records)
                         : Runs::Shape{shape.items * runs_per_item, run_records, shape.buckets,

@@ -58,7 +58,7 @@ bool shows_confirmed(const wire::LedgerRecord& record, Stamp commit, const std::
   return record.state() == wire::LedgerRecord::RUNNING &&
          record.generation() > raw(commit.generation) &&
          std::ranges::any_of(record.members(), [&](const wire::Member& member) {
-           return member.has_commit() && worker_id_of(record, member).machine() != machine;
+           return member.has_commit() && member_identity(record, member).machine() != machine;
          });
 }
 

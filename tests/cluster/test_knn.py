@@ -158,7 +158,7 @@ def test_caches_of_one_mib_sort_more_points_than_one_thread_could_sample(start, 
     wait_until(lambda: allocated_bytes(folder.glob("store/*/*/blocks")) > 30 << 20, "the load")
     send(job.workers()[1], signal.SIGKILL)
     assert "restarting it" in job.succeeds().stderr
-    assert "join the districts" in start("status", "--dir", "store", "--json").succeeds().stdout
+    assert "join the partitions" in start("status", "--dir", "store", "--json").succeeds().stdout
     with h5py.File(folder / "out.h5") as out:
         np.testing.assert_array_equal(out["ids"], by_the_tie_rule(points, points, 2, True, 3)[0])
 

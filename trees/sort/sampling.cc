@@ -109,9 +109,9 @@ class Sampler {
     const std::uint64_t most = std::min<std::uint64_t>(
         layout.thread_bytes / sizeof(SamplePoint), 4 * ceil_div(sample.size(), layout.partitions));
     const Shuffle by_partition =
-        shuffle_array(job, name + ".sample_by_district", sample, layout, layout.partitions, route);
+        shuffle_array(job, name + ".sample_by_partition", sample, layout, layout.partitions, route);
     const ThreadScratch scratch(job, most * sizeof(SamplePoint));
-    job.phase("cut the districts of " + name, [&](Phase& phase) {
+    job.phase("cut the partitions of " + name, [&](Phase& phase) {
       const RawArray stored = new_partition_planes();
       phase.for_each(
           {.count = layout.partitions, .by_machine = true}, [&](std::uint64_t partition) {

@@ -242,7 +242,7 @@ void NodeArray::put_top(Job& job, const Buckets& buckets, const Summarizer* summ
         });
   });
   if (buckets.partitions() == 1) return;
-  job.phase("join the districts of " + array_.name(), [&](Phase& phase) {
+  job.phase("join the partitions of " + array_.name(), [&](Phase& phase) {
     phase.for_each(1, [&](std::uint64_t) {
       const auto root_of = [&](std::uint64_t partition) {
         return partition_top(buckets, partition);

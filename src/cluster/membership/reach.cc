@@ -44,7 +44,7 @@ std::set<std::string> one_on_each_machine(const wire::LedgerRecord& record,
   std::map<std::string, std::string> by_machine;
   for (const wire::Member& member : record.members()) {
     // The last member wins, because a machine's first worker has the most connections already.
-    by_machine[worker_id_of(record, member).machine()] = member.address();
+    by_machine[member_identity(record, member).machine()] = member.address();
   }
   by_machine.erase(own_machine);
   std::set<std::string> addresses;

@@ -135,11 +135,11 @@ size_t Registrar::finishing_order() const {
   const Record& record = ledger_.record();
   const wire::Member* silent = silent_member(record);
   const std::string* skipped =
-      silent != nullptr ? &worker_id_of(record, *silent).machine() : nullptr;
+      silent != nullptr ? &member_identity(record, *silent).machine() : nullptr;
   size_t order = 0;
   for (const wire::Member& member : record.members()) {
     if (member.process() == process_) return order;
-    if (skipped == nullptr || worker_id_of(record, member).machine() != *skipped) ++order;
+    if (skipped == nullptr || member_identity(record, member).machine() != *skipped) ++order;
   }
   return context_.settings.start_order;
 }

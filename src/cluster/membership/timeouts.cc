@@ -25,7 +25,7 @@ size_t machines_with_missing_members(const wire::LedgerRecord& record,
                                      const std::set<std::string_view>& present) {
   std::set<std::string_view> machines;
   for (const wire::Member& member : record.members()) {
-    const wire::Identity& identity = worker_id_of(record, member);
+    const wire::Identity& identity = member_identity(record, member);
     if (!present.contains(identity.name())) machines.insert(identity.machine());
   }
   return machines.size();
@@ -92,14 +92,14 @@ bool all_but_silent_registered(const wire::LedgerRecord& record,
   const wire::Member* silent = silent_member(record);
   if (silent == nullptr || !continues_job(record, registrations, settings)) return false;
   const std::set<std::string_view> present = names_in(registrations);
-  const std::string& machine = worker_id_of(record, *silent).machine();
+  const std::string& machine = member_identity(record, *silent).machine();
   // If one of that machine's workers is here, the others are only slow.
   const bool machine_is_up =
       std::ranges::any_of(registrations, [&](const wire::Registration& registration) {
         return registration.identity().machine() == machine;
       });
   for (const wire::Member& member : record.members()) {
-    const wire::Identity& identity = worker_id_of(record, member);
+    const wire::Identity& identity = member_identity(record, member);
     const bool is_excused = &member == silent || (!machine_is_up && identity.machine() == machine);
     if (!is_excused && !present.contains(identity.name())) return false;
   }

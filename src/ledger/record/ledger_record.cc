@@ -53,7 +53,8 @@ bool is_running(const wire::LedgerRecord& record, Generation generation) {
   return record.state() == wire::LedgerRecord::RUNNING && record.generation() == raw(generation);
 }
 
-const wire::Identity& worker_id_of(const wire::LedgerRecord& record, const wire::Member& member) {
+const wire::Identity& member_identity(const wire::LedgerRecord& record,
+                                      const wire::Member& member) {
   if (member.worker() == 0 || member.worker() > static_cast<uint32_t>(record.identities_size())) {
     throw Malformed("list of members");
   }
@@ -62,7 +63,7 @@ const wire::Identity& worker_id_of(const wire::LedgerRecord& record, const wire:
 
 const wire::Member* find_member(const wire::LedgerRecord& record, const std::string& name) {
   for (const wire::Member& member : record.members()) {
-    if (worker_id_of(record, member).name() == name) return &member;
+    if (member_identity(record, member).name() == name) return &member;
   }
   return nullptr;
 }

@@ -26,7 +26,7 @@ std::optional<Cause> last_cause(const wire::LedgerRecord& record);
 const wire::Member* find_member(const wire::LedgerRecord& record, const std::string& name);
 /// An *identity* has the name and machine of a worker that the store has known, and outlasts its
 /// jobs.
-const wire::Identity& worker_id_of(const wire::LedgerRecord& record, const wire::Member& member);
+const wire::Identity& member_identity(const wire::LedgerRecord& record, const wire::Member& member);
 inline WorkerId id_of(const wire::Member& member) {
   return WorkerId{static_cast<uint16_t>(member.worker())};
 }

@@ -188,8 +188,8 @@ void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registrati
   exclude_failing_workers(record, members);
 
   record.mutable_members()->Assign(members.begin(), members.end());
-  if (worker_id_of(record, members.front()).machine() !=
-      worker_id_of(record, members.back()).machine()) {
+  if (member_identity(record, members.front()).machine() !=
+      member_identity(record, members.back()).machine()) {
     record.set_copies(2);
   }
   record.clear_waiting();

@@ -131,6 +131,9 @@ class Host:
         self.launcher.wait()
         self.launcher = None
         sh(f"until umount {self.disk}; do sleep 0.1; done; ip netns delete {self.name}")
+        # A copy of the mount in a dying namespace can outlast umount. Until it is gone, `mount`
+        # reuses its loop device, and so gets the old file system, in which all I/O fails.
+        sh(f'while [ -n "$(losetup -j {self.image})" ]; do sleep 0.02; done')
 
     @contextlib.contextmanager
     def firewall(self, incoming="", outgoing=""):

@@ -72,6 +72,7 @@ wire::Registration Registrar::own_registration(bool has_commit) const {
   registration.set_launch(settings.launch);
   registration.set_resume(settings.resume);
   registration.set_build(settings.build);
+  if (settings.command != 0) registration.set_job(settings.command ^ settings.build);
   return registration;
 }
 

@@ -5,6 +5,7 @@
 #include <future>
 #include <thread>
 
+#include "base/hash.h"
 #include "epocharray/errors.hpp"
 #include "launcher/hosts/job_status.h"
 #include "launcher/hosts/real_ledger_env.h"
@@ -29,6 +30,16 @@ constexpr Duration kLingerPoll = 100ms;
 /// How long a launcher lingers beyond the time after which other launchers stop their stragglers.
 constexpr Duration kLingerMargin = 5s;
 
+/// Leaves out this host's name, which the built-in commands pass on to their workers.
+uint64_t digest_of_command(const JobOptions& options, const std::string& host) {
+  std::error_code ignored;
+  std::string text = fs::current_path(ignored);
+  for (const std::string& word : options.program) {
+    if (word != host && word != "--host=" + host) text += '\0' + word;
+  }
+  return scramble(checksum(std::as_bytes(std::span(text))));
+}
+
 std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& hosts,
                                    const JobOptions& options) {
   const int count = int(folder.choose_shape(options).size());
@@ -37,6 +48,7 @@ std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& ho
   check_range("--workers-per-host", count, 1, kMaxWorkers / int(hosts.hosts.size()));
   Settings common = settings_for_launch(options, count);
   common.launch = folder.new_launch();
+  common.command = digest_of_command(options, hosts.self);
   common.machine = common.host = hosts.self;
   common.expected_workers = count * hosts.hosts.size();
   common.expected_machines = std::max(hosts.hosts.size(), hosts.order() + 1);

@@ -118,16 +118,30 @@ bool can_take_over(const wire::LedgerRecord& record,
   });
 }
 
+/// Whether these are hosts of the record's job that its members died too early to admit. The run
+/// has no phases to replay yet, so they can go on with it, and the members may return. A second
+/// launch on a member's host is someone running the command again, which begins another job.
+bool are_late_hosts(const wire::LedgerRecord& record,
+                    std::span<const wire::Registration> registrations) {
+  return std::ranges::all_of(registrations, [&](const wire::Registration& registration) {
+    return registration.job() != 0 && registration.job() == record.uncommitted_job() &&
+           !registration.resume() &&
+           std::ranges::count(record.launches(), launcher_id_of(registration.launch()),
+                              launcher_id_of) == 0;
+  });
+}
+
 /// Decides whether these workers go on with the record's job, or begin one of their own.
 void choose_run(wire::LedgerRecord& record, std::span<const wire::Registration> registrations,
                 const Settings& finisher, uint64_t random) {
-  if (!continues_job(record, registrations, finisher)) {
+  if (!continues_job(record, registrations, finisher) && !are_late_hosts(record, registrations)) {
     // Workers that can't take over can only wait. Leave the record's run as it is, since the
     // unfinished job may yet come back and take them in.
     if (!can_take_over(record, registrations, finisher) && !record.launches().empty()) return;
     const bool resume = std::ranges::any_of(registrations, &wire::Registration::resume);
     if (!resume || record.run() == 0) {
       record.set_run(random | 1);
+      record.set_uncommitted_job(registrations.front().job());
       record.clear_resuming_launches();
     }
     retire_all_but_resuming_launches(record);  // Any that are left are of a job that died.
@@ -219,6 +233,7 @@ void commit(wire::LedgerRecord& record, uint64_t map_digest) {
   record.set_commit_epoch(record.commit_epoch() + 1);
   record.set_map_digest(map_digest);
   record.clear_old_lease_ms();
+  record.clear_uncommitted_job();
   record.clear_resuming_launches();
   record.clear_suspicions();
   record.clear_timeout_aborts();
@@ -234,6 +249,7 @@ void end_job(wire::LedgerRecord& record, const std::optional<Cause>& failure) {
   record.set_generation(record.generation() + 1);
   record.set_state(wire::LedgerRecord::ENDED);
   record.clear_cause();
+  record.clear_uncommitted_job();
   if (failure) {
     set_cause(record, *failure);
     note_old_leases(record, {});

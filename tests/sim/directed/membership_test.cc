@@ -143,20 +143,43 @@ TEST(Membership, ANewcomerThatCannotRunAloneDoesNotEndAJobWhoseMachinesAreDown) 
   });
 }
 
-TEST(Membership, NewcomersThatCanRunBeginAnewAndTheOthersJoinThem) {
-  auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+/// All members lose power before the first commit, and two more hosts start with `command`.
+void add_hosts_while_all_are_down(Script& script, uint64_t command) {
+  script.run_until([&] { return script.cluster.oracle.ledger().members_size() == 3; });
+  for (size_t machine = 0; machine < 3; ++machine) {
+    script.faults.cut_power(script.machine(machine), 40 * script.timeout());
+  }
+  script.cluster.add_machine(1).command = command;
+  script.cluster.add_machine(1).command = command;
+}
+
+// The oracle checks that the run keeps its id. Seeds 58911 and 117982 found this.
+TEST(Membership, LateHostsGoOnWithTheRunAndItsFirstHostsRejoin) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Script script(scenario, {computing_for(1s), create_and_fill, computing_for(60s), read_all});
     const wire::LedgerRecord& ledger = script.cluster.oracle.ledger();
-    script.run_until([&] { return ledger.members_size() == 3; });
-    for (size_t machine = 0; machine < 3; ++machine) {
-      script.faults.cut_power(script.machine(machine), 40 * script.timeout());
-    }
-    script.faults.add_machine(1);
-    script.faults.add_machine(1);
-    script.run_until([&] { return ledger.commit_epoch() > 0 && ledger.members_size() == 5; });
+    add_hosts_while_all_are_down(script, script.machine(0).command);
+    script.run_to_epoch(1);
+    EXPECT_EQ(ledger.members_size(), 2);
+    script.run_until([&] { return ledger.members_size() == 5; });
     return script.finish();
   });
-  EXPECT_GT(counts["sim.runs_begun_anew"], 0);
+}
+
+TEST(Membership, HostsWithAnotherCommandBeginARunThatTheFirstHostsCannotJoin) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {computing_for(1s), create_and_fill, computing_for(60s), read_all});
+    add_hosts_while_all_are_down(script, script.machine(0).command + 1);
+    Report& report = script.cluster.report;
+    script.run_until([&] { return report.failed(); });
+    EXPECT_EQ(std::exchange(report.failure, ""), "the job lost its run id");  // As it must here.
+    script.cluster.on_swap = [&](const wire::LedgerRecord&) {
+      EXPECT_LE(script.cluster.oracle.ledger().members_size(), 2);
+    };
+    script.run_until([&] { return script.was_told(ErrorKind::fenced); });
+    EXPECT_THAT(script.errors, Contains(Property(&Error::what, HasSubstr("another has begun"))));
+    return report.counts;
+  });
 }
 
 // Only silence can be a false alarm, so only silence is a reason to wait longer the next time.

@@ -17,7 +17,6 @@ Process::Process(Cluster& cluster, Node& node, Settings settings, uint64_t port)
           loop, std::move(settings),
           [&cluster, &node](LogLevel, const std::string& line) { cluster.log(node.name, line); }},
       network(cluster.fabric, loop, node.machine.id, port),
-      first_generation(cluster.oracle.ledger().generation()),
       cluster_(cluster),
       node_(node),
       ledger_(cluster.world, cluster.links, cluster.ledger, loop, node.machine.id),
@@ -94,6 +93,7 @@ Settings Cluster::settings_of(const Node& node) const {
   return {.name = node.name,
           .machine = fmt::format("m{}", static_cast<int>(node.machine.home)),
           .launch = node.machine.launch,
+          .command = node.machine.command,
           .expected_workers = static_cast<uint32_t>(expected_workers_),
           .start_order = node.order,
           .expected_machines = static_cast<uint32_t>(scenario.machines.size()),
@@ -168,7 +168,6 @@ void Cluster::observe(const std::string& record) {
                     fmt::join(members, " "), fmt::join(now.waiting(), " "), now.cause().message()));
   }
   if (is_commit) audit_commit();
-  if (before.run() != 0 && now.run() != before.run()) relaunch_those_of(before);
   if (job_has_ended()) stop_unadmitted_workers();
   if (on_swap) on_swap(before);
 }
@@ -203,29 +202,6 @@ void Cluster::stop_unadmitted_workers() {
     if (std::ranges::count(oracle.ledger().ended_launches(), node.machine.launch) > 0) continue;
     if (node.process && node.process->context.counters[Counter::join_requests] == 0) kill(node);
     node.has_finished = true;
-  }
-}
-
-/// A new run turns the workers of the run that it replaced away for good, so their operator starts
-/// them again. None of them may have been running since before the new run's view change started,
-/// because such a worker would have had time to register.
-void Cluster::relaunch_those_of(const wire::LedgerRecord& replaced_run) {
-  ++report.counts["sim.runs_begun_anew"];
-  for (Machine& machine : machines) {
-    if (machine.is_crippled || std::ranges::count(replaced_run.launches(), machine.launch) == 0) {
-      continue;
-    }
-    machine.launch = world.random().bits();
-    for (Node* node : machine.nodes) {
-      if (node->process && node->process->first_generation < replaced_run.generation()) {
-        report.fail("the job lost its run id, although " + node->name + " was alive");
-      }
-      world.schedule({}, [this, node] {
-        if (!node->process) return;
-        kill(*node);
-        start(*node);
-      });
-    }
   }
 }
 

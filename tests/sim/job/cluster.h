@@ -27,8 +27,6 @@ class Process {
   SimLoop& loop;
   Context context;
   SimNetwork network;
-  /// Of the ledger, when this process started.
-  const uint64_t first_generation;
 
   /// Null until the process has first run.
   Worker* worker() { return worker_ ? &*worker_ : nullptr; }
@@ -55,6 +53,7 @@ struct Machine {
   MachineId id{};
   int64_t drift_ppm = 0;
   uint64_t launch = 0;
+  uint64_t command = 1;
   /// The machine that its workers are on, as far as they and the audit know. Normally its own.
   MachineId home = id;
   /// Its launcher's --start-timeout, if that is not the scenario's.
@@ -129,7 +128,6 @@ class Cluster {
   void observe(const std::string& record);
   void audit_commit();
   void stop_unadmitted_workers();
-  void relaunch_those_of(const wire::LedgerRecord& replaced_run);
 
   bool resume_ = false;
   size_t expected_workers_ = scenario.workers();

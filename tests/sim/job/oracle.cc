@@ -51,20 +51,6 @@ void apply(const Uncommitted::Update& update, Commit& commit) {
   commit.blocks[update.block] = std::make_shared<std::string>(std::move(block));
 }
 
-/// Launches that the job never admitted can't tell it from an earlier job that died. If none of its
-/// own is left, they begin a run of their own. That is their right only while nothing has been
-/// committed, and only if they are on enough machines to run.
-bool may_begin_anew(const wire::LedgerRecord& before, const wire::LedgerRecord& after) {
-  std::set<std::string> machines;
-  for (const wire::Member& member : after.members()) {
-    machines.insert(after.identities(static_cast<int>(member.worker()) - 1).machine());
-  }
-  return after.commit_epoch() == 0 && machines.size() > 1 &&
-         std::ranges::none_of(after.launches(), [&](uint64_t launch) {
-           return std::ranges::count(before.launches(), launch) > 0;
-         });
-}
-
 void zero_beyond_ends(Commit& commit) {
   for (auto block = commit.blocks.begin(); block != commit.blocks.end();) {
     const uint64_t used = bytes_in_use(commit.arrays, block->first);
@@ -101,9 +87,7 @@ void for_each_block(const wire::Array& array, Range range,
 
 bool Oracle::observe(const wire::LedgerRecord& record) {
   const wire::LedgerRecord before = std::exchange(ledger_, record);
-  if (before.run() != 0 && record.run() != before.run() && !may_begin_anew(before, record)) {
-    report_.fail("the job lost its run id");
-  }
+  if (before.run() != 0 && record.run() != before.run()) report_.fail("the job lost its run id");
   const Stamp stamp = wire::last_commit(record);
   if (stamp == last_commit().stamp) return false;
   if (stamp.epoch != next(last_commit().stamp.epoch) ||

@@ -95,6 +95,29 @@ TEST_F(Transitions, HostsThatResumeOneAfterTheOtherAreOneJobUntilItsFirstCommit)
   EXPECT_TRUE(is_retired(record_, host(3)));
 }
 
+TEST_F(Transitions, OnlyLateHostsOfTheSameJobKeepARunAndOnlyUntilItCommits) {
+  const auto launch_on = [this](uint64_t host, uint64_t job) {
+    const uint64_t run = record_.run();
+    for (wire::Registration& registration : registrations_) registration.set_job(job);
+    const uint64_t launch = host << 32 | record_.generation();
+    launch_anew(launch, false);
+    EXPECT_TRUE(is_of_job(record_, launch));
+    return record_.run() == run ? record_.launches_size() : -record_.launches_size();
+  };
+  constexpr int kNewRun = -1;
+  commit(record_, 0);  // An earlier job's commits don't count.
+  EXPECT_EQ(launch_on(1, 7), kNewRun);
+  EXPECT_EQ(launch_on(2, 7), 2);
+  EXPECT_EQ(launch_on(1, 7), kNewRun) << "the command was run again";
+  EXPECT_EQ(launch_on(2, 8), kNewRun) << "another command";
+  commit(record_, 0);
+  EXPECT_EQ(launch_on(3, 8), kNewRun) << "it would replay a dead job's phases";
+  end_job(record_, std::nullopt);
+  EXPECT_EQ(launch_on(4, 8), kNewRun);
+  EXPECT_EQ(launch_on(5, 0), kNewRun);
+  EXPECT_EQ(launch_on(6, 0), kNewRun) << "unknown commands are not the same";
+}
+
 TEST_F(Transitions, ALaunchStaysRetiredUntilANewerOneHasItsLauncherId) {
   const uint64_t elsewhere = uint64_t{1} << 32;
   for (uint64_t job = 1; job <= 9; ++job) launch_anew(elsewhere + job, false);

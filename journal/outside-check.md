@@ -186,3 +186,13 @@ list alone. The others ended with `Fenced`. An outsider now waits for the job's 
 cases on five hosts then finish. `Membership.ALauncherThatIsRestartedWithAShortStartTimeoutDoesNotEndALiveJob` in the simulator fails without that wait, which
 is now part of `registration_window`. The review also found that eef729c took the jitter from a storm's first two strikes. It is back: until those
 have struck, the job runs in slices of 10 ms, and then for the random time.
+
+## Two later failures of the check itself
+
+**Two members paused after a loss and a join.** `aimed-joins` at first lost a host of five, added one, and paused two members right after the newcomer's first commit.
+The job stood still. A second reader judged that this asked for more than is promised. A lost member counts as one of the two until it is replaced, and
+`fault_tolerance` lets a commit pass during a replacement on purpose, even a newcomer's first. The job now runs without the earlier loss.
+
+**A disk that failed again after its reboot.** `aimed-blocks-three` once got `EIO` in its own driver. If anything holds an unmounted file system for a moment longer, `mount -o loop`
+reuses its loop device, and gets the old file system, which the driver had shut down. A second mount namespace reproduces this. We did not see what held it in that run.
+A power loss now ends only when the loop device is free, as in the inside check.

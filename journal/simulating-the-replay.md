@@ -74,9 +74,28 @@ Of 50,000 seeds at f236cc9 and 30,000 at 6632516, five failed. None broke an ass
 | 16710 | A hole that was punched into the blocks file went unnoticed, and a commit had one sound copy of a block. | A fault of the store, which is [mended](live-folders.md#what-we-got-wrong) and has a directed test |
 | 21680 | One machine was cut off for good between two reopenings, and the second left out another. The job rightly waited for its data. | A fault of the simulator, which took that for one loss between commits |
 | 38323 | All machines were down before the first commit. A newcomer on one machine, which could only wait, took the store over and so turned them away. | It now leaves the job be, as one without the data always did. It has a directed test. |
-| 58911 and 117982 | A job's only member died before the first commit, and hosts that it had never admitted began a run of their own. | A fault of the oracle, which demanded the old run's id. Those hosts can't tell that job from an earlier one that died. It now allows this if nothing was committed, the newcomers are on two machines, and no old worker had time to register. The job must still finish. |
+| 58911 and 117982 | A job's only member died before the first commit, and hosts that it had never admitted began a run of their own. | A fault of the system, which is [mended](#hosts-that-a-job-never-admitted). |
 
 None is in the replay. The new program only gave each seed another meaning.
+
+## Hosts that a job never admitted
+
+In seeds 58911 and 117982 the late hosts' new run turned the first host away for good, so someone had to start it again.
+We first blamed the oracle, and 125228f let it accept this. An independent check found that weaker than the promise that a job needs nobody's help.
+The oracle has its old rule again, and the simulator no longer relaunches those hosts.
+
+| Option | Judgement |
+|---|---|
+| The launchers agree on a job id | Hosts that start at different times never meet, and these are the ones that matter. |
+| Anyone may go on with a run that has not committed | A sleeper would wake into another program's job. |
+| **Only hosts with the same command may** | Needs no message and no option. |
+
+Each registration carries a digest of the program's arguments, its working folder and the library's build. The ledger keeps that digest from the start of a
+run until the run first commits or ends, so there is never a phase to replay. Hosts with that digest keep the run, and its first hosts rejoin when they are back.
+A second launch from a member's own folder still begins a new run: someone has run the command again, perhaps on other input.
+
+Two limits remain. Hosts of one job whose digests differ, as with a different `--dir` on each for a built-in command, are taken for another job as before.
+And if the same command is run again only on hosts that the first try never admitted, a sleeper of that try can join it. Nothing tells those two cases apart.
 
 ## A test that could not fail
 

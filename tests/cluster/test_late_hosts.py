@@ -1,10 +1,12 @@
-"""Hosts that start with empty folders, while one of them still has the last job's store."""
+"""Hosts that start late, or with empty folders while one of them has the last job's store."""
 import json
 import shutil
+import signal
+import sys
 
 import pytest
 
-from harness import BUILD
+from harness import BUILD, send
 
 JOB = "--cache", "8MiB", "--start-timeout", 30, "--", BUILD / "bin" / "example-drift"
 
@@ -56,3 +58,48 @@ def test_while_that_host_is_away_the_others_make_none_and_can_be_started_again(m
     shutil.rmtree(hosts.folder(2))
     for launcher in hosts.launch_all(*JOB).values():
         launcher.succeeds(90)
+
+
+GATED = """
+import os, time, epocharray
+def wait_for(file):
+    while not os.path.exists(file):
+        time.sleep(0.05)
+wait_for(os.environ["GATE"])
+job = epocharray.join()
+print("admitted", flush=True)
+wait_for("commit")
+job.phase("first", lambda phase: None)
+print("committed", flush=True)
+while job.phase("more", lambda phase: (time.sleep(0.1), phase.sum("n", 1)))["n"] < HOSTS:
+    pass
+"""
+
+
+@pytest.mark.parametrize("is_same_job", [True, False])
+def test_members_that_sleep_before_the_first_commit_rejoin_only_their_own_job(make_hosts, folder,
+                                                                              is_same_job):
+    hosts = make_hosts(4)
+
+    def launch(host, gate, hosts_to_end):
+        return hosts.launch(host, "--cache", "8MiB", "--failure-timeout", 1, "--start-timeout", 8,
+                            "--", sys.executable, "-c", GATED.replace("HOSTS", str(hosts_to_end)),
+                            env={"GATE": gate, "PYTHONPATH": str(BUILD / "python")})
+
+    early = [launch(host, ".", 4) for host in (0, 1)]
+    late = [launch(host, "late", 4 if is_same_job else 2) for host in (2, 3)]
+    for launcher in early:
+        launcher.wait_for_output("admitted")
+    sleepers = [pid for launcher in early for pid in launcher.workers().values()]
+    for pid in sleepers:
+        send(pid, signal.SIGSTOP)
+    (folder / "late").touch()
+    (folder / "commit").touch()
+    late[0].wait_for_output("committed")
+    for pid in sleepers:
+        send(pid, signal.SIGCONT)
+    for launcher in late + early * is_same_job:
+        launcher.succeeds(90)
+    for launcher in early * (not is_same_job):
+        launcher.wait_for_output("another has begun")
+        assert "committed" not in launcher.stdout

@@ -93,6 +93,7 @@ The oracle has its old rule again, and the simulator no longer relaunches those 
 Each registration carries a digest of the program's arguments, its working folder and the library's build. The ledger keeps that digest from the start of a
 run until the run first commits or ends, so there is never a phase to replay. Hosts with that digest keep the run, and its first hosts rejoin when they are back.
 A second launch from a member's own folder still begins a new run: someone has run the command again, perhaps on other input.
+Both seeds fail with the mend taken out, and pass with it, as do seeds 55,001 to 60,000.
 
 Two limits remain. Hosts of one job whose digests differ, as with a different `--dir` on each for a built-in command, are taken for another job as before.
 And if the same command is run again only on hosts that the first try never admitted, a sleeper of that try can join it. Nothing tells those two cases apart.

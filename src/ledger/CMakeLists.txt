@@ -9,6 +9,6 @@ ea_library(ledger_agent
   DEPENDS ea_io)
 
 ea_library(ledger
-  SOURCES backends/etcd_client.cc backends/etcd_ledger.cc backends/ledger_folder.cc
-          backends/open_ledger.cc backends/record_split.cc
+  SOURCES backends/confirmed_reads.cc backends/etcd_client.cc backends/etcd_ledger.cc
+          backends/ledger_folder.cc backends/open_ledger.cc backends/record_split.cc
   DEPENDS ea_https ea_ledger_agent nlohmann_json::nlohmann_json)

@@ -54,6 +54,11 @@ Task<bool> Controller::reconcile() {
   };
   if (is_early && std::ranges::any_of(members, has_yet_to_follow)) co_return true;
   const bool outdated = co_await is_outdated();
+  if (outdated) {
+    // That verdict is final, so it must not rest on a damaged member. Such a one is soon erased.
+    const bool is_sound = co_await is_level_with_another_voter(members);
+    if (!is_sound) co_return true;
+  }
 
   status_.members = members;
   status_.tentative = last.status.tentative && !most_hosts_have_joined();
@@ -189,6 +194,19 @@ bool Controller::most_hosts_have_joined() const {
     return hosts_.contains(host) && hosts_.at(host).binding.ledger == setup_.ledger;
   });
   return 2 * joined > setup_.listed_hosts.size();
+}
+
+/// The reads are linearizable and this member is read last, so a sound one is behind no other.
+Task<bool> Controller::is_level_with_another_voter(std::vector<EtcdMember> members) {
+  std::erase_if(members, [](const EtcdMember& member) { return member.learner; });
+  if (members.size() == 1) co_return true;
+  for (const EtcdMember& member : members) {
+    if (member.host == setup_.self) continue;
+    const uint64_t other = co_await env_.revision_on(member.host, setup_.ledger);
+    const StatusReading own = co_await etcd_.read_status();
+    if (other != 0 && other <= own.latest_revision) co_return true;
+  }
+  co_return false;
 }
 
 /// Whether some disk records a later commit than the ledger does. This is the last defence against

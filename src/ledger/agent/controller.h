@@ -19,6 +19,7 @@ class Controller {
     const std::vector<std::string>& listed_hosts;
     const std::vector<std::string>& known_hosts;
     std::string open_ports_command;
+    std::string self;
   };
   Controller(Loop& loop, LedgerEnv& env, const Setup& setup);
 
@@ -39,6 +40,7 @@ class Controller {
   bool has_failed_before(const std::string& name) const;
   void warn_of_broken_hosts(std::span<const MemberHealth> members);
   bool most_hosts_have_joined() const;
+  Task<bool> is_level_with_another_voter(std::vector<EtcdMember> members);
   Task<bool> is_outdated();
   Task<> carry_out(Reconfiguration change);
 

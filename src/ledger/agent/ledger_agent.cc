@@ -460,10 +460,10 @@ void LedgerAgent::note_probe(const std::optional<EtcdApi::Probe>& probe) {
   // A member that is only slow to answer may still lead. Its controller checks that in each round.
   if (!leads && (probe || env_.member_state() != MemberState::started)) controller_.reset();
   if (leads && (!controller_ || controller_->term() != probe->term)) {
-    controller_.emplace(
-        loop_, env_,
-        Controller::Setup{self_.binding.ledger, probe->term, options_.failure_timeout,
-                          options_.hosts, known_hosts_, options_.open_ports_command});
+    controller_.emplace(loop_, env_,
+                        Controller::Setup{self_.binding.ledger, probe->term,
+                                          options_.failure_timeout, options_.hosts, known_hosts_,
+                                          options_.open_ports_command, options_.self});
   }
   if (member_is_healthy_) env_.note_healthy();
   if (member_is_healthy_ &&

@@ -50,11 +50,15 @@ void EtcdClient::set_endpoints(const std::vector<std::string>& urls) {
   move_to(current);
 }
 
-/// Does nothing unless `url` is among the endpoints.
 void EtcdClient::move_to(const std::string& url) {
   const auto found = std::ranges::find(endpoints_, url, &Url::text);
   if (found == endpoints_.end()) return;
   while (endpoints_.begin() + std::ptrdiff_t(cursor_ % endpoints_.size()) != found) ++cursor_;
+}
+
+void EtcdClient::distrust_answers() {
+  revision_seen_ = 0;
+  move_on_from(cursor_);
 }
 
 bool EtcdClient::is_away_from(const std::string& host) const {
@@ -175,14 +179,10 @@ Json put(std::string_view key, std::string_view value) {
   return {{"key", encode(key)}, {"value", encode(value)}};
 }
 
-Json if_unchanged(std::string_view key, uint64_t revision) {
+Json put_if_unchanged(std::string_view key, uint64_t revision, std::string_view value) {
   const Json test{
       {"key", encode(key)}, {"target", "MOD"}, {"mod_revision", std::to_string(revision)}};
-  return {{"compare", Json::array({test})}};
-}
-
-Json put_if_unchanged(std::string_view key, uint64_t revision, std::string_view value) {
-  Json request = if_unchanged(key, revision);
+  Json request{{"compare", Json::array({test})}};
   request["success"][0]["request_put"] = put(key, value);
   return request;
 }

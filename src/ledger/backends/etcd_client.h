@@ -33,6 +33,13 @@ class EtcdClient {
   void extend_timeouts(Duration extra) { extra_timeout_ = extra; }
   /// Empty if there is none.
   std::string current_endpoint() const;
+  size_t endpoint_count() const { return endpoints_.size(); }
+  /// Does nothing unless it is among the endpoints.
+  void move_to(const std::string& url);
+  /// Moves on to the next endpoint if this is the current one.
+  void move_past(const std::string& url) { cursor_ += url == current_endpoint(); }
+  /// Moves on, and forgets the revisions seen, since a damaged member may have reported them.
+  void distrust_answers();
   /// Moves on to the next endpoint if the current one is on this host.
   void avoid(const std::string& host);
   /// Whether there is an endpoint on this host, and the client uses another.
@@ -48,7 +55,6 @@ class EtcdClient {
  private:
   Task<Json> try_each_endpoint(std::string path, std::string body, bool repeatable);
   Json parse_own_reply(const HttpResponse& response, uint64_t revision_seen);
-  void move_to(const std::string& url);
   void move_on_from(size_t cursor);
 
   RealLoop& loop_;
@@ -75,8 +81,6 @@ uint64_t number_at(const Json& object, const char* field);
 Json get(std::string_view key);
 Json get_all_under(std::string_view prefix);
 Json put(std::string_view key, std::string_view value);
-/// For "kv/txn": a test of the key's last change, to which the caller adds success or failure.
-Json if_unchanged(std::string_view key, uint64_t revision);
 /// For "kv/txn": a put that happens only if the key last changed at `revision`, or 0 for never.
 Json put_if_unchanged(std::string_view key, uint64_t revision, std::string_view value);
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "ledger/backends/calls.h"
+#include "ledger/backends/confirmed_reads.h"
 #include "ledger/backends/record_split.h"
 
 namespace epocharray {
@@ -19,6 +20,11 @@ constexpr Duration kLauncherLimit = 2s;
 constexpr Duration kEndpointsRefreshPause = 500ms;
 constexpr Duration kFirstPauseBeforeReturn = 2s;
 constexpr Duration kLongestPauseBeforeReturn = 60s;
+constexpr Duration kLoneVoterPoll = 5s;
+/// Two members must answer, even while one is down. Our endpoints are all the voters, and any
+/// quorum of several has two. A site's may be only some of them.
+constexpr size_t kOurEndpointsToConfirm = 2;
+constexpr size_t kSiteEndpointsToConfirm = 3;
 
 template <class Result>
 Task<Result> catching(Task<Result> task) {
@@ -31,10 +37,25 @@ Task<Result> catching(Task<Result> task) {
   co_return failed;
 }
 
-/// The key that the `index`th request of a transaction has found, if any.
-const Json* found_by(const Json& reply, size_t index) {
-  const Json& range = reply.at("responses").at(index).at("response_range");
-  return range.contains("kvs") ? &range["kvs"].at(0) : nullptr;
+/// The version of the record, from a read whose first range is the delta.
+Ledger::Version version_in(const ConfirmedReads::Found& found) {
+  const Json& delta = found.ranges.at(0);
+  return delta.empty() ? 0 : etcd::number_at(delta.at(0), "mod_revision");
+}
+
+/// From a read that has found the delta, and may have the base as its second range.
+RecordSplit::Parts parts_in(const ConfirmedReads::Found& found) {
+  RecordSplit::Parts parts{etcd::bytes_at(found.ranges.at(0).at(0), "value")};
+  if (found.ranges.size() > 1 && !found.ranges[1].empty()) {
+    parts.base = etcd::bytes_at(found.ranges[1].at(0), "value");
+  }
+  return parts;
+}
+
+std::vector<Json> record_ranges(const std::string& prefix, bool with_base) {
+  std::vector<Json> ranges(1, etcd::get(prefix + kDeltaKey));
+  if (with_base) ranges.push_back(etcd::get(prefix + kBaseKey));
+  return ranges;
 }
 
 Json swap_request(const std::string& prefix, Ledger::Version expected,
@@ -49,20 +70,22 @@ class EtcdLedger final : public Ledger {
   EtcdLedger(RealLoop& loop, const Settings& settings)
       : loop_(loop),
         prefix_(settings.etcd_prefix),
-        delta_key_(settings.etcd_prefix + kDeltaKey),
-        base_key_(settings.etcd_prefix + kBaseKey),
         registration_prefix_(settings.etcd_prefix + "/notices/"),
         launcher_url_(settings.launcher_url),
         status_lifetime_(std::min<Duration>(kStatusLifetime, settings.failure_timeout / 5)),
         tls_(is_ours() ? tls_from_secret(settings.secret)
                        : tls_from_files(settings.etcd_ca_file, settings.etcd_cert_file,
                                         settings.etcd_key_file)),
-        etcd_(loop, tls_, [this] { trouble_.notify_all(); }) {
-    etcd_.set_endpoints(settings.etcd_endpoints);
-    etcd_.require_cluster_id(settings.etcd_cluster_id);
-    // Commits depend on the first workers, so those give up on a silent member soonest. The
-    // hundreds of others wait longer, because their retries could swamp etcd.
-    etcd_.extend_timeouts(kTimeoutPerWorker * settings.start_order);
+        etcd_(loop, tls_, [this] { trouble_.notify_all(); }),
+        second_(loop, tls_, [this] { trouble_.notify_all(); }),
+        confirmed_(etcd_, second_, is_ours() ? kOurEndpointsToConfirm : kSiteEndpointsToConfirm) {
+    for (EtcdClient* client : {&etcd_, &second_}) {
+      client->set_endpoints(settings.etcd_endpoints);
+      client->require_cluster_id(settings.etcd_cluster_id);
+      // Commits depend on the first workers, so those give up on a silent member soonest. The
+      // hundreds of others wait longer, because their retries could swamp etcd.
+      client->extend_timeouts(kTimeoutPerWorker * settings.start_order);
+    }
     if (is_ours()) etcd_.use_endpoint(0);
     if (is_ours()) background_.spawn(follow_members());
     if (is_ours()) background_.spawn(prefer_own_host());
@@ -83,7 +106,11 @@ class EtcdLedger final : public Ledger {
   void registrations(std::function<void(Registrations)> done) override {
     calls_.start(catching(registrations()), std::move(done));
   }
-  void avoid(const std::string& machine) override { etcd_.avoid(machine); }
+  void avoid(const std::string& machine) override {
+    etcd_.avoid(machine);
+    second_.move_past(etcd_.current_endpoint());
+    second_.avoid(machine);
+  }
   void fault_tolerance(int machines, std::function<void(Tolerance)> done) override {
     calls_.start(fault_tolerance(machines), std::move(done));
   }
@@ -94,38 +121,46 @@ class EtcdLedger final : public Ledger {
 
   Task<Reading> read(Version known) {
     for (const bool with_base : {known == 0, true}) {
-      // A transaction that writes nothing is served as a linearizable read, with no disk I/O.
-      Json request = etcd::if_unchanged(delta_key_, known);
-      request["failure"][0]["request_range"] = etcd::get(delta_key_);
-      if (with_base) request["failure"][1]["request_range"] = etcd::get(base_key_);
-      const Json reply = co_await etcd_.call("kv/txn", request);
-      std::optional<Reading> reading = reading_from(reply, known, with_base);
+      const ConfirmedReads::Found found =
+          co_await confirmed_.read(record_ranges(prefix_, with_base));
+      std::optional<Reading> reading = reading_from(found, known);
       if (reading) co_return std::move(*reading);
     }
+    confirmed_.change_members();
     throw std::runtime_error("the base of its record is missing");
   }
 
-  /// Returns nothing if the record needs a base that is neither in the reply nor known.
-  std::optional<Reading> reading_from(const Json& reply, Version known, bool with_base) {
-    if (reply.value("succeeded", false)) return Reading{.version = known};
-    const Json* delta = found_by(reply, 0);
-    if (delta == nullptr) return Reading();
-    RecordSplit::Parts parts{etcd::bytes_at(*delta, "value")};
-    if (const Json* base = with_base ? found_by(reply, 1) : nullptr) {
-      parts.base = etcd::bytes_at(*base, "value");
+  /// Returns nothing if the record needs a base that was neither found nor known.
+  std::optional<Reading> reading_from(const ConfirmedReads::Found& found, Version known) {
+    const Version version = version_in(found);
+    if (version == known || version == 0) return Reading{.version = version};
+    try {
+      std::optional<std::string> record = split_.join(version, parts_in(found));
+      if (!record) return std::nullopt;
+      return Reading{.version = version, .record = std::move(*record)};
+    } catch (const std::runtime_error&) {
+      confirmed_.change_members();
+      throw;
     }
-    const Version version = etcd::number_at(*delta, "mod_revision");
-    std::optional<std::string> record = split_.join(version, parts);
-    if (!record) return std::nullopt;
-    return Reading{.version = version, .record = std::move(*record)};
   }
 
+  /// A swap that is said to have lost needs no second member, because its caller reads next.
   Task<Swap> swap(Version expected, RecordSplit::Parts parts) {
     const Json request = swap_request(prefix_, expected, parts);
     const Json reply = co_await etcd_.call_once("kv/txn", request);
     Swap swap{.won = reply.value("succeeded", false)};
     if (!swap.won) co_return swap;
     swap.version = etcd::number_at(reply.at("header"), "revision");
+    if (confirmed_.has_second_member()) {
+      const uint64_t member = etcd::number_at(reply.at("header"), "member_id");
+      const ConfirmedReads::Found found =
+          co_await confirmed_.ask_other_than(member, record_ranges(prefix_, false));
+      if (version_in(found) > swap.version) co_return Swap();
+      if (version_in(found) < swap.version || parts_in(found).delta != parts.delta) {
+        confirmed_.change_members();
+        throw std::runtime_error("two of its members disagree about a write");
+      }
+    }
     split_.join(swap.version, parts);
     co_return swap;
   }
@@ -139,12 +174,12 @@ class EtcdLedger final : public Ledger {
   Task<Registrations> registrations() {
     Json request = etcd::get_all_under(registration_prefix_);
     request["min_mod_revision"] = std::to_string(registry_revision_ + 1);
-    const Json reply = co_await etcd_.call("kv/range", request);
+    const std::vector<Json> ranges(1, request);
+    const ConfirmedReads::Found found = co_await confirmed_.read(ranges);
     // Of two calls that overlap, the older answer must not undo the newer.
-    if (const uint64_t revision = etcd::number_at(reply.at("header"), "revision");
-        revision > registry_revision_) {
-      registry_revision_ = revision;
-      for (const Json& entry : reply.value("kvs", Json::array())) {
+    if (found.revision > registry_revision_) {
+      registry_revision_ = found.revision;
+      for (const Json& entry : found.ranges.at(0)) {
         registry_[entry.at("key")] = etcd::bytes_at(entry, "value");
       }
     }
@@ -173,10 +208,17 @@ class EtcdLedger final : public Ledger {
     const Url launcher = Url::parse(launcher_url_);
     const HttpClient::Limits limits{kLauncherLimit, kLauncherLimit};
     while (true) {
-      co_await trouble_.wait();
+      // A lone voter that gains others causes no trouble, but its word is then no longer enough.
+      if (confirmed_.has_second_member()) {
+        co_await trouble_.wait();
+      } else {
+        co_await trouble_.wait_for(kLoneVoterPoll);
+      }
       try {
         const HttpResponse response = co_await http.post(launcher, kEndpointsPath, "{}", limits);
-        etcd_.set_endpoints(Json::parse(response.body));
+        const std::vector<std::string> endpoints = Json::parse(response.body);
+        etcd_.set_endpoints(endpoints);
+        second_.set_endpoints(endpoints);
       } catch (const std::exception&) {
         // The endpoints that we have must do until the next failed try.
       }
@@ -200,8 +242,6 @@ class EtcdLedger final : public Ledger {
 
   RealLoop& loop_;
   const std::string prefix_;
-  const std::string delta_key_;
-  const std::string base_key_;
   const std::string registration_prefix_;
   const std::string launcher_url_;
   /// How long a status is cached: much less than it takes a job to commit again after a loss.
@@ -209,6 +249,9 @@ class EtcdLedger final : public Ledger {
   const Tls tls_;
   Signal trouble_{loop_};
   EtcdClient etcd_;
+  /// Asks another member than `etcd_` does.
+  EtcdClient second_;
+  ConfirmedReads confirmed_;
   StatusReading status_;
   Time status_expires_;
   RecordSplit split_;
@@ -238,15 +281,9 @@ Task<StatusReading> read_cluster_status(EtcdClient& client, std::string prefix) 
 }
 
 Task<std::string> read_etcd_record(EtcdClient& client, std::string prefix) {
-  Json request;
-  request["success"][0]["request_range"] = etcd::get(prefix + kDeltaKey);
-  request["success"][1]["request_range"] = etcd::get(prefix + kBaseKey);
-  const Json reply = co_await client.call("kv/txn", request);
-  const Json* delta = found_by(reply, 0);
-  if (delta == nullptr) co_return "";
-  RecordSplit::Parts parts{etcd::bytes_at(*delta, "value")};
-  if (const Json* base = found_by(reply, 1)) parts.base = etcd::bytes_at(*base, "value");
-  co_return RecordSplit().join(etcd::number_at(*delta, "mod_revision"), parts).value();
+  const ConfirmedReads::Found found = co_await read_ranges(client, record_ranges(prefix, true));
+  if (version_in(found) == 0) co_return "";
+  co_return RecordSplit().join(version_in(found), parts_in(found)).value();
 }
 
 Json create_ledger_request(const std::string& prefix, const ClusterStatus& status,

@@ -4,12 +4,14 @@
 #include <cstring>
 #include <stdexcept>
 
+#include "base/hash.h"
+
 namespace epocharray {
 namespace {
 
 constexpr size_t kWordBytes = sizeof(uint64_t);
-/// The base's id, and how many of its bytes the record begins with.
-constexpr size_t kDeltaHeaderBytes = 2 * kWordBytes;
+/// The base's id, how many of its bytes the record begins with, and the record's checksum.
+constexpr size_t kDeltaHeaderBytes = 3 * kWordBytes;
 
 std::string word(uint64_t value) { return {reinterpret_cast<const char*>(&value), kWordBytes}; }
 
@@ -20,8 +22,14 @@ uint64_t word_at(std::string_view bytes, size_t index) {
   return value;
 }
 
+/// Never 0, so that a delta of zeros does not pass for an empty record.
+uint64_t checksum_of(std::string_view record) {
+  return uint64_t{1} << 32 | checksum(std::as_bytes(std::span(record)));
+}
+
 std::string make_delta(uint64_t base_id, std::string_view record, size_t shared_bytes) {
-  return (word(base_id) + word(shared_bytes)).append(record.substr(shared_bytes));
+  return (word(base_id) + word(shared_bytes) + word(checksum_of(record)))
+      .append(record.substr(shared_bytes));
 }
 
 }  // namespace
@@ -41,12 +49,14 @@ RecordSplit::Parts RecordSplit::split(uint64_t expected, std::string_view record
 std::optional<std::string> RecordSplit::join(uint64_t version, const Parts& parts) {
   const uint64_t id = word_at(parts.delta, 0);
   const uint64_t shared_bytes = word_at(parts.delta, 1);
+  const uint64_t expected_checksum = word_at(parts.delta, 2);
   std::string_view base = id == 0 ? std::string_view() : parts.base ? *parts.base : base_;
   if (id != 0 && (base.empty() || word_at(base, 0) != id)) return std::nullopt;
   const std::string_view old_record = base.substr(std::min(base.size(), kWordBytes));
   if (shared_bytes > old_record.size()) throw std::runtime_error("its record's base is too short");
   std::string record(old_record.substr(0, shared_bytes));
   record.append(parts.delta, kDeltaHeaderBytes);
+  if (checksum_of(record) != expected_checksum) throw std::runtime_error("its record is damaged");
   if (version > version_) {
     version_ = version;
     if (base.data() != base_.data()) base_ = base;

@@ -4,6 +4,7 @@
 // it each time would be costly, since etcd holds thousands of old values in memory. So the *base*
 // is some earlier record, which is seldom replaced. The *delta* says how many leading bytes of the
 // base are still valid, and holds the bytes that follow them. The two change in one transaction.
+// The delta also has a checksum of the whole record, since etcd keeps none.
 #pragma once
 
 #include <cstdint>

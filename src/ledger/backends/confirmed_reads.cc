@@ -1,0 +1,79 @@
+#include "ledger/backends/confirmed_reads.h"
+
+namespace epocharray {
+namespace {
+
+using Found = ConfirmedReads::Found;
+
+/// A transaction that writes nothing is served as a linearizable read, with no disk I/O.
+Json request_for(const std::vector<Json>& ranges) {
+  Json request;
+  for (const Json& range : ranges) request["success"].push_back({{"request_range", range}});
+  return request;
+}
+
+Found found_in(const Json& reply) {
+  Found found{.revision = etcd::number_at(reply.at("header"), "revision"),
+              .member = etcd::number_at(reply.at("header"), "member_id")};
+  for (const Json& response : reply.at("responses")) {
+    found.ranges.push_back(response.at("response_range").value("kvs", Json::array()));
+  }
+  return found;
+}
+
+}  // namespace
+
+Task<Found> read_ranges(EtcdClient& client, std::vector<Json> ranges) {
+  const Json reply = co_await client.call("kv/txn", request_for(ranges));
+  co_return found_in(reply);
+}
+
+Task<Found> ConfirmedReads::read(std::vector<Json> ranges) {
+  for (size_t pair = 0; pair <= first_.endpoint_count(); ++pair) {
+    Found earlier = co_await read_ranges(first_, ranges);
+    if (!has_second_member()) co_return earlier;
+    Found later = co_await ask_other_than(earlier.member, ranges);
+    if (later.ranges == earlier.ranges) {
+      earlier.revision = std::min(earlier.revision, later.revision);
+      co_return earlier;
+    }
+    // A write may have come between the two. The later answer is recent enough, whichever member is
+    // sound, but it needs a second member's word too.
+    if (later.revision > earlier.revision) {
+      const bool is_true = co_await is_confirmed(later, ranges);
+      if (is_true) co_return later;
+    }
+    change_members();
+  }
+  throw std::runtime_error("no two of its members agree");
+}
+
+/// Reads at the revision of `found`, so that further writes can't starve the reader.
+Task<bool> ConfirmedReads::is_confirmed(const Found& found, std::vector<Json> ranges) {
+  for (Json& range : ranges) range["revision"] = std::to_string(found.revision);
+  try {
+    const Json reply = co_await first_.call_once("kv/txn", request_for(ranges));
+    const Found check = found_in(reply);
+    co_return check.member != found.member&& check.ranges == found.ranges;
+  } catch (const std::runtime_error&) {
+    co_return false;  // It may never reach that revision, or have compacted it.
+  }
+}
+
+Task<Found> ConfirmedReads::ask_other_than(uint64_t member, std::vector<Json> ranges) {
+  second_.move_past(first_.current_endpoint());
+  for (size_t tries = 0; tries < second_.endpoint_count(); ++tries) {
+    Found found = co_await read_ranges(second_, ranges);
+    if (found.member != member) co_return found;
+    second_.move_past(second_.current_endpoint());
+  }
+  throw std::runtime_error("only one of its members answers");
+}
+
+void ConfirmedReads::change_members() {
+  first_.distrust_answers();
+  second_.distrust_answers();
+  second_.move_to(first_.current_endpoint());
+}
+
+}  // namespace epocharray

@@ -1,0 +1,48 @@
+// Reads of etcd that two of its members agree on.
+//
+// Raft keeps the members' logs equal, but each member answers from its own database, and tests each
+// swap against it. One whose database is damaged goes on voting, and nothing in its answers shows
+// the damage. Of two members that agree, one is sound.
+#pragma once
+
+#include "ledger/backends/etcd_client.h"
+
+namespace epocharray {
+
+class ConfirmedReads {
+ public:
+  /// What one member has found.
+  struct Found {
+    /// For each range, the array of its keys and values.
+    std::vector<Json> ranges;
+    uint64_t revision = 0;
+    uint64_t member = 0;
+  };
+
+  /// Both clients must have the same endpoints. With fewer than `fewest_endpoints`, one member's
+  /// word is taken.
+  ConfirmedReads(EtcdClient& first, EtcdClient& second, size_t fewest_endpoints)
+      : first_(first), second_(second), fewest_endpoints_(fewest_endpoints) {}
+
+  bool has_second_member() const { return first_.endpoint_count() >= fewest_endpoints_; }
+
+  /// A linearizable read of these requests for "kv/range". Throws as EtcdClient does, and if no two
+  /// members agree.
+  Task<Found> read(std::vector<Json> ranges);
+  /// The same read, on the word of any one member but `member`.
+  Task<Found> ask_other_than(uint64_t member, std::vector<Json> ranges);
+  /// After two members have disagreed. Which of them is damaged is unknown, so pairs take turns.
+  void change_members();
+
+ private:
+  Task<bool> is_confirmed(const Found& found, std::vector<Json> ranges);
+
+  EtcdClient& first_;
+  EtcdClient& second_;
+  const size_t fewest_endpoints_;
+};
+
+/// Asks one member for its latest state.
+Task<ConfirmedReads::Found> read_ranges(EtcdClient& client, std::vector<Json> ranges);
+
+}  // namespace epocharray

@@ -1,0 +1,94 @@
+// A member of etcd that has a sound log and a damaged database must fool no client.
+#include <gmock/gmock.h>
+
+#include "fake_etcd.h"
+#include "launcher/link/secret.h"
+#include "ledger_harness.h"
+
+namespace epocharray {
+namespace {
+
+using Database = FakeEtcd::Database;
+
+void lose_last_write(Database& database) { database.pop_back(); }
+
+void change_every_value(Database& database) {
+  for (auto& [key, entry] : database.back()) {
+    std::string value = etcd::bytes_at(entry, "value");
+    value.back() ^= 1;
+    entry["value"] = etcd::encode(value);
+  }
+}
+
+/// The parameter is the damaged member. Clients begin with member 0.
+class DamagedMember : public testing::TestWithParam<size_t> {
+ protected:
+  Settings settings() const {
+    return {.etcd_endpoints = {etcd_.url(0), etcd_.url(1), etcd_.url(2)},
+            .launcher_url = "http://127.0.0.1:1",
+            .secret = generate_secret()};
+  }
+
+  FakeEtcd etcd_;
+  BlockingLedger root_{settings()};
+  BlockingLedger other_{settings()};
+  const Ledger::Version running_ = root_.swap(0, "running").version;
+};
+
+TEST_P(DamagedMember, DoesNotLetASwapWinThatTheOthersRefuse) {
+  ASSERT_TRUE(other_.swap(running_, "view change").won);
+  etcd_.damage(GetParam(), lose_last_write);
+  EXPECT_FALSE(root_.swap(running_, "commit").won);
+  EXPECT_EQ(root_.read(running_).record, "view change");
+  EXPECT_EQ(BlockingLedger(settings()).read().record, "view change");
+}
+
+TEST_P(DamagedMember, DoesNotSayThatTheRecordIsUnchanged) {
+  ASSERT_TRUE(other_.swap(running_, "view change").won);
+  etcd_.damage(GetParam(), lose_last_write);
+  EXPECT_EQ(root_.read(running_).record, "view change");
+}
+
+TEST_P(DamagedMember, DoesNotPassOffAChangedValue) {
+  ASSERT_EQ(root_.post("worker", "registration"), "");
+  etcd_.damage(GetParam(), change_every_value);
+  EXPECT_EQ(other_.read().record, "running");
+  EXPECT_THAT(root_.registrations().values, testing::ElementsAre("registration"));
+}
+
+TEST_P(DamagedMember, DoesNotPassOffAWriteThatNobodyMade) {
+  etcd_.damage(GetParam(), [](Database& database) {
+    database.push_back(database.back());
+    database.back().begin()->second["mod_revision"] = std::to_string(database.size());
+  });
+  EXPECT_EQ(other_.read().version, running_);
+}
+
+TEST_P(DamagedMember, DoesNotStopTheWrites) {
+  ASSERT_TRUE(root_.swap(running_, "0").won);
+  etcd_.damage(GetParam(), lose_last_write);
+  for (int count = 0; count < 5; ++count) {
+    const Ledger::Reading reading = other_.read();
+    ASSERT_EQ(reading.record, std::to_string(count));
+    EXPECT_TRUE(other_.swap(reading.version, std::to_string(count + 1)).won);
+  }
+}
+
+TEST_P(DamagedMember, IsCaughtByTheChecksumIfItIsTheOnlyEndpoint) {
+  etcd_.damage(GetParam(), change_every_value);
+  BlockingLedger ledger({.etcd_endpoints = {etcd_.url(GetParam())}});
+  EXPECT_THAT(ledger.read().error, testing::HasSubstr("damaged"));
+}
+
+INSTANTIATE_TEST_SUITE_P(EachOfThree, DamagedMember, testing::Values(0, 1, 2));
+
+TEST(ConfirmedReads, AreNotStarvedByWrites) {
+  FakeEtcd etcd;
+  BlockingLedger ledger({.etcd_endpoints = {etcd.url(0), etcd.url(1), etcd.url(2)}});
+  etcd.keep_writing(etcd::put(Settings().etcd_prefix + "/notices/worker", "registration"));
+  ledger.read();
+  EXPECT_THAT(ledger.registrations().values, testing::ElementsAre("registration"));
+}
+
+}  // namespace
+}  // namespace epocharray

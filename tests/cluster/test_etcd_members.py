@@ -482,3 +482,54 @@ def test_a_member_whose_database_has_lost_revisions_is_replaced(make_job, victim
     job.destroy((victim + 1) % 3)
     job.goes_on()
     job.stop()
+
+
+def restart_with_a_damaged_leader(job, old_databases, launch):
+    """At first only one other host returns, so no quorum is ahead of the leader to have it erased."""
+    job.wait_for_voters([0, 1, 2])
+    victim = job.leader()
+    sound, late = {0, 1, 2} - {victim}
+    time.sleep(0.5)  # etcd writes its database every 100 ms.
+    job.hosts.crash(sound, late)
+    # With the longer log, it alone can be elected.
+    job.hosts.etcdctl(victim, "--command-timeout=300ms", "put", "any", "value")
+    job.hosts.crash(victim)
+    roll_back_the_database(job, victim, old_databases[victim])
+    launch(victim, sound)
+    job.leader()
+    time.sleep(4)
+    launch(late)
+
+
+def databases_of(hosts):
+    return [(hosts.member_folder(host) / "member/snap/db").read_bytes() for host in range(3)]
+
+
+def test_new_workers_do_not_believe_a_damaged_leader(make_job):
+    job = make_job(3)
+    job.launch(0, 1, 2)
+    job.goes_on()
+    job.stop()
+    old_databases = databases_of(job.hosts)
+    job.launch(0, 1, 2)
+    job.goes_on()
+    restart_with_a_damaged_leader(job, old_databases, job.launch)
+    job.goes_on()
+    job.stop()
+
+
+def test_a_damaged_leader_does_not_declare_the_ledger_older_than_the_disks(make_job):
+    job = make_job(3)
+
+    def launch(*hosts, **parameters):
+        for host in hosts:
+            job.launchers[host] = job.hosts.launch(host, "--", *command_line("Driven.CheckAndWrite"),
+                                                   env=environment(words=1000, **parameters))
+
+    launch(0, 1, 2, write=1)
+    job.stop()
+    old_databases = databases_of(job.hosts)
+    launch(0, 1, 2, expect=1, write=2, linger=1)
+    wait_until(lambda: any("done" in each.stdout for each in job.launchers.values()), "a commit", 90)
+    restart_with_a_damaged_leader(job, old_databases, lambda *hosts: launch(*hosts, expect=2))
+    job.stop()

@@ -203,8 +203,8 @@ Task<bool> Controller::is_level_with_another_voter(std::vector<EtcdMember> membe
   for (const EtcdMember& member : members) {
     if (member.host == setup_.self) continue;
     const uint64_t other = co_await env_.revision_on(member.host, setup_.ledger);
-    const StatusReading own = co_await etcd_.read_status();
-    if (other != 0 && other <= own.latest_revision) co_return true;
+    const uint64_t own = co_await env_.revision_on(setup_.self, setup_.ledger);
+    if (other != 0 && other <= own) co_return true;
   }
   co_return false;
 }

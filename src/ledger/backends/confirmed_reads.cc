@@ -51,12 +51,16 @@ Task<Found> ConfirmedReads::read(std::vector<Json> ranges) {
 /// Reads at the revision of `found`, so that further writes can't starve the reader.
 Task<bool> ConfirmedReads::is_confirmed(const Found& found, std::vector<Json> ranges) {
   for (Json& range : ranges) range["revision"] = std::to_string(found.revision);
+  const std::string endpoint = first_.current_endpoint();
   try {
     const Json reply = co_await first_.call_once("kv/txn", request_for(ranges));
     const Found check = found_in(reply);
     co_return check.member != found.member&& check.ranges == found.ranges;
   } catch (const std::runtime_error&) {
-    co_return false;  // It may never reach that revision, or have compacted it.
+    // It may never reach that revision, or have compacted it. The caller moves on from it, and a
+    // second step could skip the only sound pair.
+    first_.move_to(endpoint);
+    co_return false;
   }
 }
 

@@ -126,14 +126,48 @@ leader it can hand its database to a learner.
 |---|---|
 | `--experimental-initial-corrupt-check` | It compares hashes at the starting member's own revision, so one that has lost its newest revisions looks like one that lags. A sound member that starts beside a damaged one would exit. Not tried. |
 | `--experimental-corrupt-check-time` | Its alarm stops the whole cluster from serving until an operator clears it. Not tried. |
-| Confirm every answer with a second member | Closes the gap below, but adds a round trip to each commit and each lease, and a timeout when the second is paused. Not built. |
+| Confirm every answer with a second member | Adds a round trip to each commit and each lease, and a timeout when the second is paused. Built later: see below. |
 | **Erase a member that has crashed** | It never answers from those files, if the others have a quorum. A crash for another reason costs a new member. |
 | **Compare revisions** | Finds damage that caused no crash, such as during a power loss. It takes one read of each voter every two seconds, on each voter's host. Only a quorum that is ahead counts, so one damaged member can't have the sound ones erased. |
 | **Clients refuse an older revision, and move on** | Costs nothing, and covers the time until the member is erased. |
 
-The last three are built. `test_a_member_whose_database_has_lost_revisions_is_replaced` gives a real etcd an old database with a new applied index.
+The last three were built first. `test_a_member_whose_database_has_lost_revisions_is_replaced` gives a real etcd an old database with a new applied index.
 Before the mend the member stayed, and a worker's count went back from 99 to 9. The simulator has both kinds of damage, but models only the revision that a
 damaged member reports, and not its wrong answers.
+
+### Two members must agree
+
+Those three left a gap. A member that was damaged without a crash answered until it was compared, which takes two seconds, or as long as the
+others have no quorum. It could fool any client that had seen nothing newer. We went through the workers' own checks, and none of them helps:
+
+| The member has lost | What follows | Promise broken |
+|---|---|---|
+| The start of a view change | The old root's swap wins there alone. Workers that have not heard of the view change record the commit and confirm it to each other, since the confirmation proves only that disks have heard the root. A sync returns for an epoch that the ledger has aborted. | Saved; one outcome |
+| A commit | A worker that missed the announcement starts a view change there, finds no commit, and drops its prepare record. If both replicas of a block do so, the commit is lost. | Saved |
+| The start of a view change | It tells the old root that the record is unchanged. If one other machine of the old generation still answers, the leases go on. | No stale answers |
+| Commits, and it leads after a restart | Its controller finds the disks ahead of the ledger, and the launchers demand `--rebuild-ledger`. | The job finishes |
+
+The first three follow from the code. Tests show the false answers that they begin with, and not the rest. The mend has three parts:
+
+- **A second member confirms** each read, and each swap that has won (`ConfirmedReads`). If a write came between two reads, the later one is checked
+  at its own revision, so writes can't starve a reader. If two members disagree, other pairs are tried. Any quorum of several voters has two members, so no loss
+  that the ledger survives stops this. But with three voters, one of them damaged and one away, the job waits.
+- **The record has a checksum,** for a ledger with one member or one URL. This changed the format of its key, so an older store on several hosts needs `--rebuild-ledger`.
+- **The controller declares the ledger outdated** only if its own member is level with another voter.
+
+The confirmation can't leave the sync's critical path, because a worker that has applied a commit can't undo it. These are medians of five alternating runs
+of `bench sync --blocks 300`, with three hosts on one machine under a load of 50. The ranges are in brackets.
+
+| | The sync, ms | Its step in the ledger, ms |
+|---|---|---|
+| One member's word | 6.7 (4.6 to 9.9) | 2.9 (2.2 to 3.4) |
+| **The swap, then a read of a second member** | 8.7 (8.1 to 11.4) | 4.8 (4.6 to 5.9) |
+| The swap sent to two members at once (only a sketch; it doubles etcd's log) | 8.7 (5.4 to 13.3) | 4.7 (3.2 to 16.2) |
+
+Each worker also holds a second connection to etcd, and reads twice as often. That was not measured on many machines.
+
+`damaged_member_test.cc` damages each of three fake members in five ways. Two tests in `test_etcd_members.py` restart a real leader with an old database beside one
+sound member. Before the mend, workers won the same counts twice in the first, and the second ended with the demand to rebuild in one run of two.
 
 ## What it costs
 
@@ -160,9 +194,8 @@ member, and stayed with it. Percent of a core, for launcher and etcd together, i
 
 ## What remains
 
-- A member that was damaged without a crash, or that had to be restarted for lack of a quorum, answers until it is compared: some two seconds,
-  or for as long as the other voters have no quorum of their own. A client that has seen nothing newer than that member has would believe it. Damage that changes
-  a value and no revision is not found at all, since etcd keeps no checksum of its values.
+- A damaged member is believed where there is no second to ask, or if it has handed its database to another as the leader. One with a changed value and
+  sound revisions is passed over, but not replaced. Registrations have no checksum, and `ClusterStatus` is taken on one member's word.
 - With three voters and one host away, a member that crashes waits for that host, as after a reboot.
 - A paused launcher now takes its member out of reach, since it keeps the member's ports.
 - After a reboot, members are ranked by an index that lags by up to 200 ms. A snapshot that young, together with lagging

@@ -196,6 +196,8 @@ member, and stayed with it. Percent of a core, for launcher and etcd together, i
 
 - A damaged member is believed where there is no second to ask, or if it has handed its database to another as the leader. One with a changed value and
   sound revisions is passed over, but not replaced. Registrations have no checksum, and `ClusterStatus` is taken on one member's word.
+- A controller whose own member has a changed record can't compare it with the disks, and writes no status while that member leads. Workers then
+  wait, and may give up. This follows from the code, and was not tested.
 - With three voters and one host away, a member that crashes waits for that host, as after a reboot.
 - A paused launcher now takes its member out of reach, since it keeps the member's ports.
 - After a reboot, members are ranked by an index that lags by up to 200 ms. A snapshot that young, together with lagging

@@ -83,4 +83,8 @@ down where each would go. They then checked those guesses by reading the code. N
 So two were right, three partly right and none wrong, and the main folder was right each time. The sentences did worse than the
 layout: the reader marked 53 places that needed two readings or used an undefined term. The page never said what epocharray is, did not
 define sync, member or store, and had two diagrams of the launchers that the reader could not follow. The same engineer rewrote those
-places, and replaced the diagrams by tables. No second newcomer has read the new page.
+places, and replaced the diagrams by tables. 
+
+A second engineer then did the same with the new page, and five other changes. The score was again two right, three partly right and none wrong.
+Each time the folder was right, and what they missed was a class: `Routes` for the delay of a hedge, `Joiner` for the length of an exclusion, and the
+list through which a setting reaches a worker. They marked eight sentences, which have been rewritten.

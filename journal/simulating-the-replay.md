@@ -98,6 +98,10 @@ Both seeds fail with the mend taken out, and pass with it, as do seeds 55,001 to
 Two limits remain. Hosts of one job whose digests differ, as with a different `--dir` on each for a built-in command, are taken for another job as before.
 And if the same command is run again only on hosts that the first try never admitted, a sleeper of that try can join it. Nothing tells those two cases apart.
 
+An independent reading of that mend found three things. If another command resumed the run in between, the first command's hosts could still go on with it; they no longer can.
+The test of seed 38323 had stopped reaching its guard, and now also has a newcomer with another command. And the digest knew nothing of a script's contents. It now covers the size and the first
+MiB of each file that the command names. It can't cover the environment, or files that the program opens by itself, so guarantees.md lists that as an assumption.
+
 ## A test that could not fail
 
 `simulate_a_lost_wake_up` played seed 616396, in which a miss had once waited for ever. At fbbf664 it passed with the fix taken out. It is now

@@ -17,7 +17,7 @@ struct Settings {
   std::string machine;
   /// Shared by all processes that one launcher starts, replacements included. See `launcher_id_of`.
   uint64_t launch = 0;
-  /// A digest of the program and its arguments, which all hosts of a job share. 0 if unknown.
+  /// A digest of the command and the files that it names, which all hosts share. 0 if unknown.
   uint64_t command = 0;
   /// How many workers the whole job starts with, and this worker's index among them.
   uint32_t expected_workers = 1;

@@ -76,18 +76,25 @@ while job.phase("more", lambda phase: (time.sleep(0.1), phase.sum("n", 1)))["n"]
 """
 
 
-@pytest.mark.parametrize("is_same_job", [True, False])
+@pytest.mark.parametrize("difference", [None, "an argument", "the script"])
 def test_members_that_sleep_before_the_first_commit_rejoin_only_their_own_job(make_hosts, folder,
-                                                                              is_same_job):
+                                                                              difference):
     hosts = make_hosts(4)
+    is_same_job = difference is None
 
-    def launch(host, gate, hosts_to_end):
+    def launch(host, gate, *arguments):
         return hosts.launch(host, "--cache", "8MiB", "--failure-timeout", 1, "--start-timeout", 8,
-                            "--", sys.executable, "-c", GATED.replace("HOSTS", str(hosts_to_end)),
+                            "--", sys.executable, "gated.py", *arguments,
                             env={"GATE": gate, "PYTHONPATH": str(BUILD / "python")})
 
-    early = [launch(host, ".", 4) for host in (0, 1)]
-    late = [launch(host, "late", 4 if is_same_job else 2) for host in (2, 3)]
+    script = GATED.replace("HOSTS", "4" if is_same_job else "2")
+    (folder / "gated.py").write_text(script)
+    early = [launch(host, ".") for host in (0, 1)]
+    if difference == "the script":
+        for launcher in early:
+            launcher.wait_for_output("waiting for a ledger")
+        (folder / "gated.py").write_text(script + "# edited\n")
+    late = [launch(host, "late", *["other"] * (difference == "an argument")) for host in (2, 3)]
     for launcher in early:
         launcher.wait_for_output("admitted")
     sleepers = [pid for launcher in early for pid in launcher.workers().values()]

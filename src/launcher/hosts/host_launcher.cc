@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
 #include <future>
 #include <thread>
 
@@ -30,12 +31,24 @@ constexpr Duration kLingerPoll = 100ms;
 /// How long a launcher lingers beyond the time after which other launchers stop their stragglers.
 constexpr Duration kLingerMargin = 5s;
 
-/// Leaves out this host's name, which the built-in commands pass on to their workers.
+/// The size and the beginning of the file that `word` names, if there is one.
+std::string sample_of_file(const std::string& word) {
+  constexpr uintmax_t kSampleBytes = 1 << 20;
+  std::error_code error;
+  const uintmax_t size = fs::file_size(word, error);
+  if (error) return {};
+  std::string bytes(std::min(size, kSampleBytes), 0);
+  std::ifstream(word, std::ios::binary).read(bytes.data(), std::ssize(bytes));
+  return std::to_string(size) + bytes;
+}
+
+/// Covers the files that the command names, so that an edited script counts as another job. It
+/// leaves out this host's name, which the built-in commands pass on to their workers.
 uint64_t digest_of_command(const JobOptions& options, const std::string& host) {
   std::error_code ignored;
   std::string text = fs::current_path(ignored);
   for (const std::string& word : options.program) {
-    if (word != host && word != "--host=" + host) text += '\0' + word;
+    if (word != host && word != "--host=" + host) text += '\0' + word + sample_of_file(word);
   }
   return scramble(checksum(std::as_bytes(std::span(text))));
 }

@@ -144,6 +144,8 @@ void choose_run(wire::LedgerRecord& record, std::span<const wire::Registration> 
       record.set_uncommitted_job(registrations.front().job());
       record.clear_resuming_launches();
     }
+    // Another command has resumed the run, so the first one's hosts may no longer go on with it.
+    if (record.uncommitted_job() != registrations.front().job()) record.clear_uncommitted_job();
     retire_all_but_resuming_launches(record);  // Any that are left are of a job that died.
     record.clear_suspicions();
     record.clear_timeout_aborts();

@@ -129,18 +129,20 @@ TEST(Membership, ALauncherThatIsRestartedWithAShortStartTimeoutDoesNotEndALiveJo
 
 // Before the first commit, a newcomer's empty disk is as good as any. Seed 38323 found this.
 TEST(Membership, ANewcomerThatCannotRunAloneDoesNotEndAJobWhoseMachinesAreDown) {
-  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
-    Script script(scenario, {computing_for(1s), create_and_fill, read_all});
-    const wire::LedgerRecord& ledger = script.cluster.oracle.ledger();
-    script.run_until([&] { return ledger.members_size() == 3; });
-    const uint64_t run = ledger.run();
-    script.faults.add_machine(1);
-    script.faults.start_late(script.machine(3), 20 * script.timeout());
-    script.run_until([&] { return ledger.members_size() == 1; });
-    script.run_to_epoch(1);
-    EXPECT_EQ(ledger.run(), run);
-    return script.finish();
-  });
+  for (const bool has_another_command : {false, true}) {
+    with_many_seeds({1, 1, 1}, [=](const Scenario& scenario) {
+      Script script(scenario, {computing_for(1s), create_and_fill, read_all});
+      const wire::LedgerRecord& ledger = script.cluster.oracle.ledger();
+      script.run_until([&] { return ledger.members_size() == 3; });
+      const uint64_t run = ledger.run();
+      script.cluster.add_machine(1).command += has_another_command;
+      script.faults.start_late(script.machine(3), 20 * script.timeout());
+      script.run_until([&] { return ledger.members_size() == 1; });
+      script.run_to_epoch(1);
+      EXPECT_EQ(ledger.run(), run);
+      return script.finish();
+    });
+  }
 }
 
 /// All members lose power before the first commit, and two more hosts start with `command`.

@@ -58,8 +58,13 @@ Task<> Client::read_during_sync(ArrayId array, Range range) {
   }
   if (was_stale) report_.fail("rollback: " + name() + " answered after the job had gone on");
   check_is_of_either_epoch(segments[0]);
+  const std::span<const std::byte> held = segments[0].span();
+  const std::vector<std::byte> at_first(held.begin(), held.end());
   co_await sleep(loop(), std::chrono::microseconds(random_.below(3000)));
   check_is_of_either_epoch(segments[0]);
+  if (!std::ranges::equal(held, at_first)) {
+    report_.fail("snapshot: a checkout that " + name() + " held during a sync has changed");
+  }
 }
 
 void Client::check_is_of_either_epoch(const Segment& segment) {

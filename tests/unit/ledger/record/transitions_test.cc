@@ -249,6 +249,27 @@ TEST_F(Transitions, TwoSidesOfACutTakeTurnsAtBeingExcluded) {
   EXPECT_NE(first_side_stays(), at_first);
 }
 
+TEST(Runs, AFirstCommandCannotGoOnWithARunThatAnotherHasResumed) {
+  std::vector<wire::Registration> registrations = registrations_of(2, 1);
+  wire::LedgerRecord record = new_ledger(StoreId{7}, kMinBlockBytes);
+  const auto start = [&](uint64_t host, uint64_t job, bool resume) {
+    const uint64_t launch = host << 32 | (record.generation() + 1);
+    for (wire::Registration& registration : registrations) {
+      registration.set_job(job);
+      registration.set_launch(launch);
+      registration.set_resume(resume);
+    }
+    reassemble(record, registrations);
+    return launch;
+  };
+  start(1, 7, false);
+  const uint64_t resumed = start(2, 8, true);
+  const uint64_t run = record.run();
+  start(1, 7, false);
+  EXPECT_TRUE(is_retired(record, resumed));
+  EXPECT_NE(record.run(), run);
+}
+
 TEST_F(Transitions, ARecordIsValidatedWhenItIsParsed) {
   const auto parse_with = [&](auto set, uint32_t value) {
     wire::LedgerRecord changed = record_;

@@ -67,6 +67,17 @@ The build required spdlog, and no file used it. We dropped it. A line of the log
 program holds stdio's lock, and the launcher must print it above its progress bar. spdlog would have needed a sink of our own for each, and would have been one more
 library for every program to load.
 
+## What it cost the main job
+
+Nothing that we can measure. These are alternating runs on two quiet hosts of 32 cores, all with right answers.
+
+| Seconds | | | |
+|---|---|---|---|
+| Before the move and the renaming (e070cdd1) | 20.1 | 20.7 | 21.2 |
+| After them (836386d8) | 20.9 | 20.4 | 21.9 |
+| On the second host, 973ad02 | 27.4 | 33.2 | 36.0 |
+| ... and 5f4cf095 | 21.0 | 25.6 | 25.9 |
+
 ## A newcomer's test
 
 An engineer who had not seen the tree read only docs/architecture.md, chose five changes that its table did not list, and wrote

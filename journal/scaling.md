@@ -129,3 +129,31 @@ region's face, which would make much of the halo local; and asking one worker of
 **Flushes under way.** Workers of 8 threads waited for their writes for a quarter of the time, with an idle network and disk. They could have 512 blocks
 under way. Four times as many took the job on 16 machines from 133 s to 117. For workers of two threads the same factor gave 113 s against 108, so the
 number now grows with the threads after the first. That rule was not run itself: it gives 8 threads nearly the larger number, and two the old one.
+
+## The third attempt: 1.2 times par on 32 machines
+
+The runs are in scaling/thirty-two.jsonl, and docs/scaling.md has their tables. Five lines of work went on side by side, each with its own entry:
+[halos.md](halos.md), [small-workers.md](small-workers.md), [load-at-scale.md](load-at-scale.md), [fewer-packets.md](fewer-packets.md) and
+[overlapping-saves.md](overlapping-saves.md). On 8 machines they gain only 5% together, because a region there has few neighbours. On 32 the job takes 0.71 to 0.77 of the time of 973ad02.
+
+**Why par is still out of reach for ten workers.** In a run of 191 s a machine has 382 core-seconds, and par allows 312.
+
+| | Core-seconds | What could remove it |
+|---|---|---|
+| The program | 168 | One worker needs 126. The difference comes from small buckets, which have more arrivals and larger halos. Workers that sorted one large bucket together would not have it. |
+| Moving 8.5 GB between machines, and 27 GB to and from the disk | 165 | Three quarters of the network's bytes are the second copies of five passes. A tighter codec would save perhaps 8% of them. |
+| Idle | 48 | A third of it is in the load and the sort, whose items take several seconds each. |
+
+No one of these gives 70 core-seconds. One worker for each machine is the shape that does, and it is the customer's.
+
+**Two suspicions that were wrong.**
+
+- We suspected the cache's preference for remote blocks of making some buckets thrash. With a weight of 2 in place of 8 the job took 191.4 s against 190.8, with the same number of misses. It stays at 8.
+- On machines of 8 cores the first sort took 41 s in one run, against 23 at fbbf664, and we suspected the new changes. So we ran it with each taken out: long runs, no saves, no placed backups,
+  and four changes at once. Those took 25.2, 24.3, 25.1 and 23.3 s, and the unchanged code 25.4. So the one run was an outlier, although the new code may be a tenth slower there. **Why these cores idle for half of the sort is still unknown.**
+
+**The VMs' speed decides more than their number.** One worker on each of 8 machines took 108 s on one set and 149 s on another, with nearly the same code. Par rose only from 136 s to 171. On that second
+set, 8 machines and 32 took the same time for the same work each.
+
+**What was not run.** The marks do not hold on 32 machines, so we did not go on to 100 or 400. For 400, watch the map and the load's syncs, which
+[load-at-scale.md](load-at-scale.md) estimates at 10 MB and 20 MB for each worker. Workers also read etcd twice as often as in any run above 32 machines.

@@ -87,5 +87,5 @@ A first version hung: a thread that waited for a core kept a save from beginning
 ## What is left
 
 In the first step on 28 VMs, a few of 4,200 buckets wait for nearly every block that they load, about 1,800 times, and one took 17 s. The cache then has about 54 MB for
-blocks. With 68 MB, in the second step, the worst bucket waited 197 times. On 20 VMs, with 55 MB and before the cache preferred remote blocks, it was 250. We suspect that
-preference, and have not tested it.
+blocks. With 68 MB, in the second step, the worst bucket waited 197 times. On 20 VMs, with 55 MB and before the cache preferred remote blocks, it was 250. We suspected that
+preference, but a quarter of its weight changed neither the job's time nor its misses ([scaling.md](scaling.md)).

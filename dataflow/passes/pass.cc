@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/reduce.h"
 #include "dataflow/passes/exact_sum.h"
 
 namespace epocharray::dataflow {
@@ -12,11 +13,7 @@ namespace {
 template <class T>
 void combine(std::vector<T>& total, const std::vector<T>& part, Reduce how) {
   const std::size_t common = std::min(total.size(), part.size());
-  for (std::size_t i = 0; i < common; ++i) {
-    total[i] = how == Reduce::sum   ? total[i] + part[i]
-               : how == Reduce::min ? std::min(total[i], part[i])
-                                    : std::max(total[i], part[i]);
-  }
+  for (std::size_t i = 0; i < common; ++i) total[i] = reduced(how, total[i], part[i]);
   total.insert(total.end(), part.begin() + common, part.end());
 }
 

@@ -109,7 +109,7 @@ class RawArray {
   /// repeats, its last record wins, as in NumPy. The call claims either all records or none, in one
   /// round trip, so a scatter that throws Overlap or UsageError changes no byte. While it runs it
   /// takes 2 MiB of memory, or one byte for each record if that is more. Batches of thousands are
-  /// fastest.
+  /// fastest. `indices` and `records` may lie in checkouts, even of the records that are written.
   void scatter(std::span<const std::uint64_t> indices, std::span<const std::byte> records) const;
 
   /// Starts the work that later checkouts of these ranges would wait for, and returns at once. That

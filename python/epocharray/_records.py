@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
+from numpy.typing import NDArray
 
 
 class Row(NamedTuple):
@@ -42,3 +43,39 @@ class Row(NamedTuple):
     def record_bytes(self, block_bytes: int) -> int:
         """A row is one record. If that would not fit in a block, each element is a record."""
         return self.nbytes if self.nbytes <= block_bytes else self.dtype.itemsize
+
+
+def as_values(value: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
+    """An array that NumPy can assign to one of `dtype`. It is not converted if it is one already."""
+    value = _with_fields_in_order(value, dtype) if dtype.names else value
+    return value if isinstance(value, np.ndarray) else np.asarray(value, dtype)
+
+
+def _with_fields_in_order(value: Any, dtype: np.dtype[Any]) -> Any:
+    """NumPy assigns fields by position, whatever their names."""
+    if isinstance(value, list):
+        return [_with_fields_in_order(item, dtype) for item in value]
+    if not getattr(getattr(value, "dtype", None), "names", None):
+        return value
+    records = np.asarray(value)
+    ordered = _ordered_like(records.dtype, dtype)
+    return records if ordered == records.dtype else records.view(ordered)
+
+
+def _ordered_like(given: np.dtype[Any], wanted: np.dtype[Any]) -> np.dtype[Any]:
+    """The same bytes as `given`, with the fields listed in the order of their namesakes."""
+    fields, names, targets = given.base.fields, given.base.names, wanted.base.names
+    if not (fields and names and targets):
+        return given
+    if set(names) == set(targets):
+        names = targets
+    elif any(name.lower() != target.lower() and name.lower() in map(str.lower, targets)
+             for name, target in zip(names, targets)) or len(names) != len(targets):
+        raise ValueError(f"the fields {names} can't be assigned to the fields {targets}: give them "
+                         "the same names, or assign each by itself")
+    ordered = np.dtype({"names": names,
+                        "formats": [_ordered_like(fields[name][0], wanted.base[target])
+                                    for name, target in zip(names, targets)],
+                        "offsets": [fields[name][1] for name in names],
+                        "itemsize": given.base.itemsize})
+    return np.dtype((ordered, given.shape))

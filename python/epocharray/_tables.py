@@ -129,10 +129,18 @@ def _columns_of(table: Any) -> Mapping[Any, Any]:
 
 def _columns_of_coordinates(places: Any) -> dict[str, Any]:
     """In ICRS, so that two catalogues in different frames can be matched."""
-    places = places.icrs.reshape(-1)
-    if places.distance.unit.physical_type == "length":
-        return {"position": places.cartesian.xyz.T}
-    return {"ra": places.ra.to("deg"), "dec": places.dec.to("deg")}
+    icrs = places.icrs.reshape(-1)
+    if not _has_distances(places):
+        return {"ra": icrs.spherical.lon.to("deg"), "dec": icrs.spherical.lat.to("deg")}
+    if not _has_distances(icrs):
+        raise ValueError("these coordinates lose their distances in ICRS: give the distances a unit")
+    return {"position": icrs.cartesian.xyz.T}
+
+
+def _has_distances(places: Any) -> bool:
+    """astropy gives a direction the distance 1, without a unit."""
+    distances = places.spherical.distance
+    return bool(distances.unit != "" or (abs(distances.value - 1) > 1e-6).any())
 
 
 def _header_in(meta: Any) -> dict[str, Any]:

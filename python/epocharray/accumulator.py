@@ -19,8 +19,12 @@ class Accumulator:
 
     def add(self, rows: ArrayLike, values: ArrayLike) -> None:
         """As `np.add.at(array, rows, values)`, for the first axis: rows may repeat, and the values
-        are broadcast. If an index or a shape is wrong, nothing is added."""
+        are broadcast. If an index or a shape is wrong, nothing is added. A tuple that indexes
+        several axes is refused."""
         array = self._array
+        if isinstance(rows, tuple) and len(rows) != 1 and (array.ndim > 1 or np.ndim(rows) > 1):
+            raise IndexError(f"only whole rows of {array!r} can be added to, and a tuple would index "
+                             "several axes; for a mesh, use a flat array and np.ravel_multi_index")
         indices = row_indices(rows, len(array))
         given = np.asarray(values)
         if given.size > 0 and given.dtype.kind not in ("biuf" if array.dtype.kind == "f" else "biu"):

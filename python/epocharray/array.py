@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from . import _native, _views
-from ._records import Row
+from ._records import Row, as_values
 from ._selection import (Axis, Selection, are_whole, is_run, numpy_index, pieces, run_starts,
                          select)
 from .errors import UsageError
@@ -115,6 +115,7 @@ class Array:
 
     def __setitem__(self, key: Any, value: Any) -> None:
         """`x[indices] = values` is a scatter: of repeated indices the last wins, as in NumPy.
+        Fields are matched by name, as in h5py.
 
         If this raises Overlap, nothing has been written, provided that `value` is a C-contiguous
         array of this dtype that fills whole rows, or that a list or a mask chooses up to 64 MiB of
@@ -122,23 +123,26 @@ class Array:
         one by one, unless they are consecutive.
         """
         if self._is_one_number(key) and isinstance(value, (int, float, np.number)):
+            _views.release_for_write(self._place(range(key, key + 1)))
             return self._native.put([key], np.asarray(value, self.dtype).reshape(1))
         chosen = select(key, self.shape)
         dtype = self._dtype_of(chosen.fields)
-        values = value if isinstance(value, np.ndarray) else np.asarray(value, dtype.base)
+        place = self._place(chosen.axes[0])
+        values = _views.detached(as_values(value, dtype.base), place)
         values = np.broadcast_to(values, chosen.shape + dtype.shape)
         values = values.reshape(chosen.lengths + dtype.shape)
         if values.size == 0:
             return
+        _views.release_for_write(place, key, value)
         if self._is_one_run(chosen) and values.dtype == dtype and values.flags.c_contiguous:
             return self._native.put([chosen.axes[0][0] * self._records_per_row], values)
         outer = self._record_axes
         replaces_records = not chosen.fields and are_whole(chosen.axes[outer:], self.shape[outer:])
         if replaces_records and outer == 1 and values.dtype == dtype and values.flags.c_contiguous:
             return self._native.put(run_starts(chosen.axes[:1], self.shape), values)
-        for place, axes in self._pieces(chosen):
+        for part, axes in self._pieces(chosen):
             records = self._blank_records(axes) if replaces_records else self._get_records(axes)
-            _fields_of(records, chosen.fields)[self._within_records(chosen)] = values[place]
+            _fields_of(records, chosen.fields)[self._within_records(chosen)] = values[part]
             self._native.put(run_starts(axes, self.shape), records)
 
     def read_direct(self, into: NDArray[Any], start: int = 0) -> None:
@@ -158,12 +162,14 @@ class Array:
     def read(self, start: Rows, stop: Optional[int] = None) -> ContextManager[NDArray[Any]]:
         """`with x.read(rows) as view:` gives a read-only view of the cache, within one block.
 
-        No view can dangle: one that is used after the block still has its values. But what is
-        kept beyond the epoch must be a copy.
+        Within the block, the view shows this worker's later writes too. No view can dangle: one
+        that is used after the block still has its values. But what is kept beyond the epoch, or
+        beyond a write of its rows, must be a copy.
         """
         begin, end = self._records(start, stop)
         shape = self._shape_of(end - begin)
-        return _views.Read(lambda: self._native.read(begin, end, self.dtype, shape))
+        return _views.Read(self._place_of_records(begin, end),
+                           lambda: self._native.read(begin, end, self.dtype, shape))
 
     def write(self, start: Rows, stop: Optional[int] = None) -> ContextManager[NDArray[Any]]:
         """As `read`, but the view is private, and is written when the `with` block ends. If the
@@ -181,7 +187,9 @@ class Array:
 
     def discard(self, start: Rows, stop: Optional[int] = None) -> None:
         """Writes zeros, and frees the rows' disk at the commit."""
-        self._native.discard(*self._records(start, stop))
+        begin, end = self._records(start, stop)
+        _views.release_for_write(self._place_of_records(begin, end))
+        self._native.discard(begin, end)
 
     def resize(self, rows: Union[int, Sequence[int]]) -> None:
         """Collective. Only the first axis can change. New rows are zeros."""
@@ -210,7 +218,14 @@ class Array:
     def _write(self, start: Rows, stop: Optional[int], intent: _native.Intent) -> _views.Write:
         begin, end = self._records(start, stop)
         shape = self._shape_of(end - begin)
-        return _views.Write(lambda: self._native.write(begin, end, intent, self.dtype, shape))
+        return _views.Write(self._place_of_records(begin, end),
+                            lambda: self._native.write(begin, end, intent, self.dtype, shape))
+
+    def _place(self, rows: Axis) -> _views.Place:
+        return _views.Place(self.name, rows)
+
+    def _place_of_records(self, begin: int, end: int) -> _views.Place:
+        return self._place(range(begin // self._records_per_row, end // self._records_per_row))
 
     def _shape_of(self, records: int) -> tuple[int, ...]:
         return (records // self._records_per_row, *self._row.shape)

@@ -52,6 +52,16 @@ void put_in_block(const ArrayState& array, uint64_t first, const BlockPart& part
   });
 }
 
+/// A read checkout is the cached block itself, which a write changes. So if `values` lie in the
+/// cache, this copies them to `copy`. They are then at most one block.
+template <class T>
+std::span<const T> outside_cache(const ArrayState& array, std::span<const T> values,
+                                 std::vector<T>& copy) {
+  if (!array.client->cache().contains(values.data())) return values;
+  copy.assign(values.begin(), values.end());
+  return copy;
+}
+
 bool are_consecutive(std::span<const uint64_t> indices) {
   const auto skips = [](uint64_t index, uint64_t next) { return next != index + 1; };
   return std::ranges::adjacent_find(indices, skips) == indices.end();
@@ -149,7 +159,10 @@ void RawArray::scatter(std::span<const uint64_t> indices,
   detail::check_indices(array.info, indices, records.size());
   if (indices.empty()) return;
   if (are_consecutive(indices)) return put(indices.front(), records);
-  ScatterOrder order(indices);
+  std::vector<uint64_t> copied_indices;
+  std::vector<std::byte> copied_records;
+  ScatterOrder order(outside_cache(array, indices, copied_indices));
+  records = outside_cache(array, records, copied_records);
   array.client->runtime().in_attempt<void>(Use::writes, [&](Attempt& attempt) {
     return attempt.access().scatter(array.id, order, records);
   });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/buffer.h"
@@ -32,6 +33,10 @@ class BufferPool {
     return static_cast<size_t>(buffer.data() - address_of(0)) / buffer_bytes_;
   }
   std::byte* address_of(size_t index) const { return memory_ + index * buffer_bytes_; }
+  bool contains(const void* address) const {
+    return std::less_equal<const void*>()(memory_, address) &&
+           std::less<const void*>()(address, address_of(count_));
+  }
 
   /// Notified whenever a buffer becomes free.
   Signal& released() { return shared_->released; }

@@ -37,6 +37,10 @@ def test_small_reads_from_other_machines(make_store, name):
     make_store(workers=4, machines=4).passes(f"Driven.{name}", "--threads", 2, "--max-restarts", 0)
 
 
+def test_a_scatters_indices_may_lie_in_a_checkout_of_their_target(make_store):
+    make_store(workers=2, block_size=MIB, cache=64 * MIB).passes("Driven.ScatterWithIndicesInACheckoutOfTheirTarget")
+
+
 def test_machines_may_differ_in_their_number_of_workers(make_store):
     make_store(workers=5, machines=3).passes("Arrays.EveryWorkerKnowsEachRanksMachine")
 

@@ -149,3 +149,12 @@ def test_a_call_is_interrupted_and_the_next_one_works(folder, send):
         assert python.communicate(timeout=60)[0] == "2000\n"
     with pytest.raises(ProcessLookupError):
         os.killpg(python.pid, 0)
+
+
+def test_a_skycoord_with_distances_is_searched_in_space():
+    x, y, z = POINTS.T
+    cartesian = SkyCoord(x=x, y=y, z=z, unit="Mpc", representation_type="cartesian")
+    angles = cartesian.spherical
+    for places in cartesian, SkyCoord(angles.lon, angles.lat, angles.distance.value, frame="galactic"):
+        assert_array_equal(ea.knn(places, k=3, **SMALL)["ids"], IDS)
+    assert ea.knn(SkyCoord(STARS.spherical), k=1, **SMALL)["distances"].unit == u.deg

@@ -169,6 +169,72 @@ def scatters(job):
     assert (x[:] == winner).all()
 
 
+def own_array(job, *description):
+    """Each worker gets an array to itself."""
+    return [job.array(f"of {rank}", *description) for rank in range(job.size)][job.rank]
+
+
+def assignments_from_views(job):
+    x = own_array(job, (200_000, 2), "i8")
+    model = np.arange(x.size).reshape(x.shape)
+    for key, rows in ((slice(9, None, -1), ...), ([3, 1, 2, 0, 9, 8, 7, 6, 5, 4], ...),
+                      ((slice(None), slice(None, None, -1)), 3)):  # The last takes several pieces.
+        x[:] = model
+        model[key] = model[:10][rows].copy()
+        with x.read(0, 10) as view:
+            x[key] = view[rows]
+        assert_array_equal(x[:], model)
+
+
+def views_keep_their_values(job):
+    x = own_array(job, 9, "i8")
+
+    def write_in_place():
+        with x.write(0, 9) as rows:
+            rows[:] = 7
+
+    for write in (lambda: x.__setitem__(2, 7), lambda: x.__setitem__([8, 2], 7), write_in_place,
+                  lambda: x.discard(0, 9)):
+        x[:] = 1
+        with x.read(0, 5) as before:
+            kept = [before[1:]]
+        x[6] = 3
+        with raises(ea.UsageError, match="copy"):
+            write()
+        assert (kept.pop() == 1).all()
+        with x.read(0, 5) as before:
+            pass
+        write()
+        assert (before == 1).all() and x[2] != 1
+    with x.read(0, 5) as before:
+        x[:] = np.arange(9)
+    x[4::-1] = before
+    assert before.tolist() == [0, 1, 2, 3, 4] and x[:5].tolist() == [4, 3, 2, 1, 0]
+
+
+def fields_by_name(job):
+    x = own_array(job, 2, [("mass", "f8"), ("place", [("ra", "f8"), ("dec", "f8")])])
+    table = np.array([((-30, 200), 1)] * 2, [("place", [("dec", "f4"), ("ra", "f4")]), ("mass", "i2")])
+    for value in table, table[0], list(table), (1, (200, -30)):
+        x[:] = np.zeros((), x.dtype)
+        x[:] = value
+        assert x[:].tolist() == [(1, (200, -30))] * 2
+    x["place"] = np.array((5, 6), "f8,f8")
+    with raises(ValueError, match="fields"):
+        x["place"] = np.array((7, 8), [("DEC", "f8"), ("alpha", "f8")])
+    assert x[0].tolist() == (1, (5, 6))
+
+
+def accumulating_at_a_tuple(job):
+    mesh = job.array("mesh", (4, 4), "i8")
+    accumulator = job.accumulate(mesh)
+    with raises(IndexError, match="ravel_multi_index"):
+        accumulator.add(([0, 1, 1], [2, 3, 3]), 1)
+    accumulator.add(np.nonzero([0, 1, 0, 1]), 1)
+    job.sync()
+    assert mesh[:, 0].tolist() == [0, job.size, 0, job.size]
+
+
 def cancelled_writes(job):
     x = job.array("x", 100_000, "i8")
     mine = next(rows for index, rows in enumerate(x.blocks()) if index == job.rank)

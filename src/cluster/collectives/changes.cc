@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 
+#include "base/reduce.h"
 #include "base/run_list.h"
 #include "cluster/collectives/save_poll.h"
 #include "epocharray/errors.hpp"
@@ -12,23 +12,13 @@
 namespace epocharray {
 namespace {
 
-template <class T>
-T reduce(wire::Reduction::Kind kind, T a, T b) {
-  // std::min and std::max keep a NaN only on the left, and which side is which is up to chance.
-  if (std::isnan(b)) return b;
-  if (kind == wire::Reduction::MIN) return std::min(a, b);
-  if (kind == wire::Reduction::MAX) return std::max(a, b);
-  if constexpr (std::is_integral_v<T>) {
-    return static_cast<T>(static_cast<uint64_t>(a) + static_cast<uint64_t>(b));
-  } else {
-    return a + b;
-  }
-}
-
 template <class Values>
 void reduce_each(wire::Reduction::Kind kind, Values& into, const Values& other) {
+  const Reduce how = kind == wire::Reduction::MIN   ? Reduce::min
+                     : kind == wire::Reduction::MAX ? Reduce::max
+                                                    : Reduce::sum;
   for (int index = 0; index < into.size(); ++index) {
-    into[index] = reduce(kind, into[index], other[index]);
+    into[index] = reduced(how, into[index], other[index]);
   }
 }
 

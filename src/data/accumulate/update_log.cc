@@ -4,8 +4,9 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include <algorithm>
-#include <cmath>
 #include <map>
+
+#include "base/reduce.h"
 
 namespace epocharray {
 namespace {
@@ -15,25 +16,13 @@ namespace {
 constexpr size_t kBookkeepingBytes = 56;
 
 template <class T, Reduce how>
-T combined(T a, T b) {
-  if constexpr (how == Reduce::sum && std::is_integral_v<T>) {
-    return static_cast<T>(static_cast<uint64_t>(a) + static_cast<uint64_t>(b));
-  } else if constexpr (how == Reduce::sum) {
-    return a + b;
-  } else {
-    // std::min and std::max keep a NaN only if it is on the left.
-    return std::isnan(b) ? b : how == Reduce::min ? std::min(a, b) : std::max(a, b);
-  }
-}
-
-template <class T, Reduce how>
 void combine_records(std::byte* into, const std::byte* value, uint32_t bytes) {
   for (uint32_t offset = 0; offset < bytes; offset += sizeof(T)) {
     T a;
     T b;
     std::memcpy(&a, into + offset, sizeof a);
     std::memcpy(&b, value + offset, sizeof b);
-    a = combined<T, how>(a, b);
+    a = reduced(how, a, b);
     std::memcpy(into + offset, &a, sizeof a);
   }
 }

@@ -100,6 +100,8 @@ class Cache {
   /// The blocks that have an entry, in no order.
   std::vector<BlockId> blocks() const;
   size_t frames() const { return pool_.count(); }
+  /// Whether `address` lies in one of the frames. For any thread.
+  bool contains(const void* address) const { return pool_.contains(address); }
   size_t lent_frames() const;
   /// How many entries arrived by prefetch and have not been used. A hit does not update this count,
   /// so it may be too high. Each call of `recount_unused_prefetches` rechecks a few hundred

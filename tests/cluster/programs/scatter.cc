@@ -51,6 +51,29 @@ TEST(Scatter, EachWorkerSeesItsOwnRecordsAtOnceAndAllAfterTheSync) {
   EXPECT_LT(growth["claim_round_trips"], (own.size() / 3000 + 50) * job.size());
 }
 
+/// Inverts a permutation that fills a block, with a read checkout of it as one of the arguments.
+void invert_in_place(bool reads_indices) {
+  Job job = Job::join();
+  const Words array = job.array<uint64_t>("a", job.block_bytes() / sizeof(uint64_t));
+  std::vector<uint64_t> ascending(array.size());
+  std::iota(ascending.begin(), ascending.end(), 0);
+  std::vector<uint64_t> order = ascending;
+  std::ranges::shuffle(order, std::mt19937_64(1));
+  if (job.rank() == 0) array.put(0, reads_indices ? order : ascending);
+  job.sync();
+  if (job.rank() == 0) {
+    const auto held = array.read(all_of(array));
+    array.scatter(reads_indices ? held.span() : order, reads_indices ? ascending : held.span());
+  }
+  job.sync();
+  for (const uint64_t index : ascending) ASSERT_EQ(array.get(order[index]), index);
+}
+
+TEST(Scatter, TheRecordsMayLieInACheckoutOfTheirTarget) { invert_in_place(false); }
+
+/// It takes a block of more indices than are sorted at once.
+TEST(Driven, ScatterWithIndicesInACheckoutOfTheirTarget) { invert_in_place(true); }
+
 TEST(Scatter, OfRepeatedIndicesTheLastWins) {
   Job job = Job::join();
   const Words array = job.array<uint64_t>("a", 1000 * job.size());

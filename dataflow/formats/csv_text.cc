@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::uint64_t kBytesPerExtension = 16 << 10;
 constexpr std::uint64_t kMaxLineBytes = 16 << 20;
-constexpr int kExactBitsOfDouble = 53;
+constexpr int kExactBitsOfDouble = 53, kMoreThanAnyInteger = 65;
 
 bool is_blank(char c) { return c == ' ' || c == '\t' || c == '\r'; }
 
@@ -23,6 +23,16 @@ std::optional<T> number_in(std::string_view field) {
   const auto [end, error] = std::from_chars(field.data(), field.data() + field.size(), value);
   if (error != std::errc() || end != field.data() + field.size()) return std::nullopt;
   return value;
+}
+
+/// Whether this is an integer whose digits a double would change, as it would a long id's. A round
+/// number, such as a mass in grams, keeps all that it has.
+bool loses_digits_as_double(std::string_view field) {
+  if (field.starts_with('+') || field.starts_with('-')) field.remove_prefix(1);
+  if (!std::ranges::all_of(field, [](char c) { return c >= '0' && c <= '9'; })) return false;
+  field.remove_prefix(std::min(field.find_first_not_of('0'), field.size()));
+  if (field.find_last_not_of('0') + 1 <= std::numeric_limits<double>::digits10) return false;
+  return fmt::format("{:.0f}", number_in<double>(field).value_or(0)) != field;
 }
 
 template <class T>
@@ -72,13 +82,17 @@ std::string read_lines(const InputFile& file, Range range) {
 }
 
 bool Lines::next() {
+  // In a TSV file, a line of tabs is a row of missing values.
+  const auto is_nothing = [this](char c) {
+    return is_blank(c) && (c == ' ' || c != dialect_->separator);
+  };
   while (!rest_.empty()) {
     const std::string_view text(rest_.data(), rest_.size());
     const std::size_t length = std::min(text.find('\n'), text.size());
     char *const start = rest_.data(), *const end = start + length;
     rest_ = rest_.subspan(std::min(length + 1, text.size()));
     ++count_;
-    if (std::all_of(start, end, is_blank) || *start == '#') continue;
+    if (std::all_of(start, end, is_nothing) || *start == '#') continue;
     split(start, end);
     return true;
   }
@@ -131,6 +145,7 @@ void Evidence::add(std::string_view field) {
     has_negative = 1;
     note_integer(*negative < 0 ? ~*negative : 0);
   } else {
+    if (loses_digits_as_double(field)) integer_bits = kMoreThanAnyInteger;
     (is_missing(field) || is_number(field) ? has_real : has_text) = 1;
   }
 }

@@ -90,8 +90,10 @@ std::string type_for(int code, LONGLONG width) {
 /// digit, which rounds a long integer and can miss the nearest float. But it also knows the rarer
 /// forms, such as a decimal point that is only implied, so for those forms CFITSIO's value is kept.
 /// A field that is blank, or equals `null`, is missing: the library would read it as a number.
+/// Of a scaled field, only that is checked.
 template <class T>
-void parse_exactly(std::string field, const std::string& null, std::span<std::byte> value) {
+void parse_exactly(std::string field, const std::string& null, bool is_scaled,
+                   std::span<std::byte> value) {
   std::erase(field, ' ');
   if (field.empty() || field == null) {
     const T missing =
@@ -99,6 +101,7 @@ void parse_exactly(std::string field, const std::string& null, std::span<std::by
     std::memcpy(value.data(), &missing, sizeof(T));
     return;
   }
+  if (is_scaled) return;
   if (field.starts_with('+')) field.erase(0, 1);
   if constexpr (std::is_floating_point_v<T>) {
     T theirs;
@@ -171,7 +174,8 @@ class FitsReader : public TableReader {
     int code;
     bool marks_nulls;  ///< The library is to replace what the file calls null: by NaN, or
                        ///< kAsciiNull.
-    Range digits;      ///< Where a row has it, if it is an unscaled number in an ASCII table.
+    Range digits;      ///< Where a row has it, if it is a number in an ASCII table.
+    bool is_scaled;
     std::string null;  ///< Its TNULL, without blanks.
   };
 
@@ -199,9 +203,10 @@ class FitsReader : public TableReader {
     if (is_ascii && stored != TSTRING) {
       stored = stored == TFLOAT || stored == TDOUBLE ? TDOUBLE : TLONGLONG;
       const std::uint64_t start = first_character - 1;
-      if (scale == 1 && zero == 0) digits = {start, start + width};
+      digits = {start, start + width};
     }
-    const int code = reading_code(stored, scale, zero);
+    const bool is_scaled = scale != 1 || zero != 0;
+    const int code = !digits.empty() && is_scaled ? TDOUBLE : reading_code(stored, scale, zero);
     column.type = type_for(code, width);
     if (!is_ascii) column.shape = shape_of(number, code == TSTRING ? repeat / width : repeat);
     column.unit = tidy_unit(text_keyword(file_.get(), fmt::format("TUNIT{}", number)).value_or(""));
@@ -212,7 +217,7 @@ class FitsReader : public TableReader {
     }
     const bool marks_nulls =
         is_ascii ? code == TDOUBLE || code == TLONGLONG : code == TDOUBLE && stored != TDOUBLE;
-    fields_.push_back({number, code, marks_nulls, digits, null});
+    fields_.push_back({number, code, marks_nulls, digits, is_scaled, null});
     columns.push_back(std::move(column));
   }
 
@@ -269,7 +274,7 @@ class FitsReader : public TableReader {
                        reinterpret_cast<unsigned char*>(text.data()), &status);
     for (std::size_t i = 0; i < count; ++i) {
       parse(text.substr(i * stored_row_bytes_ + field.digits.begin, field.digits.size()),
-            field.null, values.subspan(i * 8, 8));
+            field.null, field.is_scaled, values.subspan(i * 8, 8));
     }
     return status;
   }

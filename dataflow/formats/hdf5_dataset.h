@@ -1,8 +1,7 @@
 // Reading rows from an HDF5 dataset.
 #pragma once
 
-#include "dataflow/formats/hdf5_library.h"
-#include "dataflow/tables/recent.h"
+#include "dataflow/formats/hdf5_storage.h"
 
 namespace epocharray::dataflow::hdf5 {
 
@@ -13,14 +12,12 @@ class Dataset {
   /// how many threads will read the dataset, one at a time.
   Dataset(hid_t file, const std::string& path, const std::string& name, int threads = 1);
 
-  std::uint64_t rows() const { return shape_.empty() ? 0 : shape_[0]; }
+  std::uint64_t rows() const { return storage_.shape().empty() ? 0 : storage_.shape()[0]; }
   /// One nameless column, or a column for each member of a compound type. Empty if the dataset
   /// can't be read as rows.
   const Columns& columns() const { return columns_; }
   const std::vector<std::string>& left_out() const { return left_out_; }
-  /// The file that holds the dataset, to which a link may have led, and a virtual dataset's
-  /// sources.
-  const std::vector<std::string>& files() const { return files_; }
+  const std::set<std::string>& files() const { return storage_.files(); }
 
   void read(std::uint64_t first_row, std::span<std::byte> into) const;
 
@@ -30,9 +27,7 @@ class Dataset {
   void read_from_file(std::uint64_t first_row, std::span<std::byte> into) const;
 
   std::string origin_;
-  Handle dataset_;
-  std::vector<std::string> files_;
-  std::vector<hsize_t> shape_;
+  Storage storage_;
   Columns columns_;
   std::vector<std::string> left_out_;
   std::optional<Handle> memory_type_;

@@ -170,7 +170,6 @@ std::vector<std::string> parts_named(std::string part, const Snapshot& snapshot)
     return snapshot.collisionless_groups().empty() ? groups : snapshot.collisionless_groups();
   }
   groups = absl::StrSplit(part, ',');
-  const auto is_kind = [](const std::string& name) { return name == group_of(int(type_of(name))); };
   if (!std::ranges::all_of(groups, is_kind)) return {part};
   std::ranges::sort(groups, {}, type_of);
   groups.erase(std::ranges::unique(groups).begin(), groups.end());

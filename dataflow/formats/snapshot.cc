@@ -1,5 +1,6 @@
 #include "dataflow/formats/snapshot.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <charconv>
@@ -23,6 +24,12 @@ constexpr double kUnitRounding = 2e-4;
 /// gas has masses of its own, and above 1 because the constants are rounded.
 constexpr double kLeastShareInMassTable = 0.75, kMostShareInMassTable = 1.02;
 constexpr int kGas = 0, kStars = 4, kBlackHoles = 5, kSwiftsNeutrinos = 6;
+constexpr char kSwiftsLength[] = "Unit length in cgs (U_L)",
+               kSwiftsMass[] = "Unit mass in cgs (U_M)", kSwiftsTime[] = "Unit time in cgs (U_t)";
+
+double value_at(const std::vector<double>& values, std::size_t index) {
+  return index < values.size() ? values[index] : 0;
+}
 
 std::vector<double> header_numbers(hid_t file, const char* name) {
   return numbers_attribute(file, "Header", name);
@@ -43,6 +50,19 @@ bool has_attribute(hid_t file, const char* group, const char* name) {
   return H5Aexists_by_name(file, group, name, H5P_DEFAULT) > 0;
 }
 
+/// Whoever splits or merges a snapshot leaves the run's parameters as they were.
+double file_count_of(hid_t file) {
+  for (const char* name : {"NumFilesPerSnapshot", "NumFiles"}) {
+    if (const auto values = header_numbers(file, name); !values.empty()) return values[0];
+  }
+  return parameter(file, {"NumFilesPerSnapshot", "NumFiles"}).value_or(1);
+}
+
+bool has_rows(hid_t file, const std::string& name) {
+  const hid_t dataset = H5Dopen2(file, name.c_str(), H5P_DEFAULT);
+  return dataset >= 0 && H5Sget_simple_extent_npoints(*Handle(H5Dget_space(*Handle(dataset)))) > 0;
+}
+
 /// The codes give a box to an isolated system too.
 bool is_said_to_be_open(hid_t file) {
   const bool is_gadget4 = has_attribute(file, "Parameters", "SofteningComovingClass0");
@@ -53,6 +73,22 @@ bool is_said_to_be_open(hid_t file) {
           !has_attribute(file, "Config", "PERIODIC"));
 }
 
+/// AREPO and GADGET-4 keep one length in `BoxSize`, and the box's shape among their options.
+double stretch_of(hid_t file, char axis) {
+  const auto option = [&](const std::string& name, double otherwise) {
+    if (!has_attribute(file, "Config", name.c_str())) return otherwise;
+    const std::vector<double> values = numbers_attribute(file, "Config", name.c_str());
+    double value = values.empty() ? NAN : values[0];
+    if (values.empty() && !absl::SimpleAtod(text_attribute(file, "Config", name.c_str()), &value)) {
+      throw UsageError(fmt::format(
+          "the snapshot's Config/{} shapes its box, but is no number; set it to its value", name));
+    }
+    return value;
+  };
+  return option(fmt::format("LONG_{}", axis), 1) /
+         std::exp2(option(fmt::format("LONG_{}_BITS", axis), 0));
+}
+
 /// A box of size 0 is how GADGET says that there is none.
 std::optional<std::array<double, 3>> box_of(hid_t file) {
   if (is_said_to_be_open(file)) return std::nullopt;
@@ -61,7 +97,8 @@ std::optional<std::array<double, 3>> box_of(hid_t file) {
       const std::vector<double> lengths = numbers_attribute(file, group, name);
       if (lengths.empty() || !(lengths[0] > 0)) continue;
       const auto length = [&](std::size_t axis) {
-        return lengths[std::min(axis, lengths.size() - 1)];
+        return lengths.size() == 1 ? lengths[0] * stretch_of(file, "XYZ"[axis])
+                                   : lengths[std::min(axis, lengths.size() - 1)];
       };
       return std::array{length(0), length(1), length(2)};
     }
@@ -71,9 +108,7 @@ std::optional<std::array<double, 3>> box_of(hid_t file) {
 
 /// SWIFT names a unit of time, and has neither h nor the scale factor in its units. GADGET and its
 /// descendants name a unit of velocity, and have both h and the scale factor in their units.
-std::optional<double> swift_time_unit(hid_t file) {
-  return parameter(file, {"Unit time in cgs (U_t)"});
-}
+std::optional<double> swift_time_unit(hid_t file) { return parameter(file, {kSwiftsTime}); }
 
 std::optional<Cosmology> cosmology_of(hid_t file) {
   const std::optional<double> time = parameter(file, {"Time"});
@@ -99,17 +134,21 @@ std::optional<Cosmology> cosmology_of(hid_t file) {
                    parameter(file, {"w_a"}).value_or(0)};
 }
 
-/// In cgs. Each is 0 if the file doesn't say.
+/// In cgs. Each is 0 if the file doesn't say. Except in SWIFT, lengths and masses are in these
+/// units over h.
 struct CodeUnits {
   double length, velocity, mass;
 
-  explicit CodeUnits(hid_t file)
-      : length(
-            parameter(file, {"Unit length in cgs (U_L)", "UnitLength_in_cm", "UnitLength_In_CGS"})
-                .value_or(0)),
-        velocity(parameter(file, {"UnitVelocity_in_cm_per_s", "UnitVelocity_In_CGS"}).value_or(0)),
-        mass(parameter(file, {"Unit mass in cgs (U_M)", "UnitMass_in_g", "UnitMass_In_CGS"})
-                 .value_or(0)) {
+  explicit CodeUnits(hid_t file) {
+    // GIZMO has divided by h already.
+    const auto unit = [&](const char* swifts, const char* gadgets, const char* gizmos) {
+      const double h = parameter(file, {"HubbleParam"}).value_or(1);
+      return parameter(file, {swifts, gadgets})
+          .value_or(parameter(file, {gizmos}).value_or(0) * (h > 0 ? h : 1));
+    };
+    length = unit(kSwiftsLength, "UnitLength_in_cm", "UnitLength_In_CGS");
+    mass = unit(kSwiftsMass, "UnitMass_in_g", "UnitMass_In_CGS");
+    velocity = parameter(file, {"UnitVelocity_in_cm_per_s", "UnitVelocity_In_CGS"}).value_or(0);
     if (const std::optional<double> time = swift_time_unit(file)) velocity = length / *time;
   }
 };
@@ -133,13 +172,25 @@ void infer_units(const TableHeader& header, double total_mass, CodeUnits& units)
   }
 }
 
+/// In cgs. SWIFT writes the G that the run used only in its internal units, and nature's beside it.
+double swifts_gravitational_constant(hid_t file) {
+  const auto number = [&](const char* group, const char* name) {
+    return value_at(numbers_attribute(file, group, name), 0);
+  };
+  const char* units = number("InternalCodeUnits", kSwiftsTime) > 0 ? "InternalCodeUnits" : "Units";
+  const double used = number("PhysicalConstants/InternalUnits", "newton_G") *
+                      std::pow(number(units, kSwiftsLength), 3) / number(units, kSwiftsMass) /
+                      std::pow(number(units, kSwiftsTime), 2);
+  return used > 0 ? used : number("PhysicalConstants/CGS", "newton_G");
+}
+
 /// A run may have set its own G. Otherwise it follows from the units, in which h cancels.
 std::optional<double> gravitational_constant_of(hid_t file, const CodeUnits& units) {
   const double own =
       parameter(file, {"GravityConstantInternal", "Gravitational_Constant_In_Code_Inits"})
           .value_or(0);
-  const std::vector<double> swifts = numbers_attribute(file, "PhysicalConstants/CGS", "newton_G");
-  const double in_cgs = swifts.empty() ? kGravitationalConstant.in_cgs : swifts[0];
+  const double swifts = swifts_gravitational_constant(file);
+  const double in_cgs = swifts > 0 ? swifts : kGravitationalConstant.in_cgs;
   const double constant =
       own > 0 ? own : in_cgs * units.mass / (units.length * units.velocity * units.velocity);
   return std::isnormal(constant) && constant > 0 ? std::optional(constant) : std::nullopt;
@@ -167,17 +218,13 @@ std::string spell_unit(double in_cgs, std::initializer_list<const char*> usual,
   return fmt::format("{:.7g} {}{}", multiple, *std::rbegin(usual), suffix);
 }
 
-double value_at(const std::vector<double>& values, std::size_t index) {
-  return index < values.size() ? values[index] : 0;
-}
-
 /// A comoving length, and the limit on the physical one.
 using Softening = std::pair<double, double>;
 
 Softening swifts_softening(hid_t file, int type) {
   const char* matter = type == kGas || type == kStars || type == kBlackHoles ? "baryon" : "DM";
   const auto unit_in = [&](const char* group) {
-    return value_at(numbers_attribute(file, group, "Unit length in cgs (U_L)"), 0);
+    return value_at(numbers_attribute(file, group, kSwiftsLength), 0);
   };
   const double internal = unit_in("InternalCodeUnits"), stored = unit_in("Units");
   const auto length = [&](const char* which) {
@@ -210,6 +257,8 @@ Softening gadgets_softening(hid_t file, int type) {
 
 std::string group_of(int type) { return fmt::format("{}{}", kGroupPrefix, type); }
 
+bool is_kind(const std::string& name) { return name == group_of(int(type_of(name))); }
+
 std::string usual_name(const std::string& name) {
   if (name == "Velocity") return kVelocities;
   return name == "Mass" || name == "DynamicalMasses" ? kMasses : name;
@@ -226,7 +275,7 @@ std::size_t type_of(std::string_view part) {
 Snapshot::Snapshot(hid_t file)
     : file_(file),
       is_from_swift_(swift_time_unit(file).has_value()),
-      file_count_(parameter(file, {"NumFilesPerSnapshot", "NumFiles"}).value_or(1)),
+      file_count_(file_count_of(file)),
       total_(header_numbers(file, "NumPart_Total")),
       total_high_(header_numbers(file, "NumPart_Total_HighWord")),
       here_(header_numbers(file, "NumPart_ThisFile")),
@@ -253,6 +302,8 @@ Snapshot::Snapshot(hid_t file)
   if (!cosmology || cosmology->scale_factor == 1 || cosmology->velocity_exponent == 0) {
     velocity_unit_ = spell_unit(units.velocity, {"km/s", "cm/s"}, "");
   }
+  if (header_.gravitational_constant)
+    header_.units_of_constant = {length_unit_, velocity_unit_, mass_unit_};
 }
 
 void Snapshot::annotate(std::string_view part, TableReader& table) const {
@@ -297,12 +348,16 @@ std::vector<std::string> Snapshot::files(const std::string& path) const {
 }
 
 std::vector<std::string> Snapshot::groups() const {
-  std::vector<std::string> names;
+  std::set<std::size_t> types;
   for (std::size_t type = 0; type < total_.size(); ++type) {
-    if (total_[type] != 0 || value_at(total_high_, type) != 0) {
-      names.push_back(group_of(int(type)));
-    }
+    if (total_[type] != 0 || value_at(total_high_, type) != 0) types.insert(type);
   }
+  // Whoever adds particles by hand may forget to count them.
+  for (const std::string& name : total_.empty() ? std::vector<std::string>() : names_in(file_)) {
+    if (is_kind(name) && has_rows(file_, name + "/" + kCoordinates)) types.insert(type_of(name));
+  }
+  std::vector<std::string> names;
+  for (const std::size_t type : types) names.push_back(group_of(int(type)));
   return names;
 }
 
@@ -328,7 +383,8 @@ ParticleKind Snapshot::kind(int type) const {
 bool Snapshot::is_elsewhere(std::string_view part) const {
   if (!(file_count_ > 1) || part.empty()) return false;
   if (const std::size_t type = type_of(part); type != SIZE_MAX) {
-    return type < here_.size() && here_[type] == 0;
+    return type < here_.size() && here_[type] == 0 &&
+           !has_rows(file_, group_of(int(type)) + "/" + kCoordinates);
   }
   // A file of a catalogue that has no haloes has an empty group for them.
   const std::string group(part.substr(0, part.find('/')));

@@ -15,6 +15,8 @@ inline constexpr char kMasses[] = "Masses";
 std::string group_of(int type);
 /// The N of "PartTypeN" or "PartTypeN/...". SIZE_MAX for any other name.
 std::size_t type_of(std::string_view part);
+/// Whether `name` is just "PartTypeN".
+bool is_kind(const std::string& name);
 /// kVelocities or kMasses for the other names that some codes give those datasets; else `name`.
 std::string usual_name(const std::string& name);
 
@@ -26,7 +28,7 @@ class Snapshot {
 
   /// The files of the snapshot that `path` belongs to.
   std::vector<std::string> files(const std::string& path) const;
-  /// The groups that have particles in any of those files.
+  /// The groups that have particles in any of those files. The file must still be open.
   std::vector<std::string> groups() const;
   /// The groups whose particles only feel gravity: not gas, and not SWIFT's neutrinos, whose masses
   /// need weights.

@@ -24,26 +24,36 @@ std::optional<std::size_t> find_like(const Columns& columns, const Column& like)
   return found - columns.begin();
 }
 
-using Widen = void (*)(const std::byte* from, std::byte* to);
+/// Returns false if the wider type does not hold the value exactly.
+using Widen = bool (*)(const std::byte* from, std::byte* to);
 
-/// To a double, or to an integer of 8 bytes. Null for a type that holds no numbers.
-Widen widener_of(const std::string& type) {
+/// Null for a type that holds no numbers.
+template <class Wide>
+Widen widener_to(const std::string& type) {
   return for_number_type(type, []<class Type>(Type) -> Widen {
     return [](const std::byte* from, std::byte* to) {
-      using Wide =
-          std::conditional_t<std::is_integral_v<decltype(Type::load(from))>, std::int64_t, double>;
+      const auto value = Type::load(from);
       // NOLINTNEXTLINE(bugprone-signed-char-misuse): an int8 is a number here.
-      const auto wide = static_cast<Wide>(Type::load(from));
+      const auto wide = static_cast<Wide>(value);
       std::memcpy(to, &wide, sizeof(wide));
+      return std::is_floating_point_v<decltype(value)> ||
+             static_cast<long double>(wide) == static_cast<long double>(value);
     };
   });
 }
 
-/// A type that holds the values of both types, or an empty string.
+/// `wide` is a result of `common_type`.
+Widen widener_of(const std::string& type, const std::string& wide) {
+  return wide[1] == 'f'   ? widener_to<double>(type)
+         : wide[1] == 'u' ? widener_to<std::uint64_t>(type)
+                          : widener_to<std::int64_t>(type);
+}
+
+/// A type for the values of both types, or an empty string.
 std::string common_type(const std::string& a, const std::string& b) {
   if (a == b) return a;
-  if (!widener_of(a) || !widener_of(b) || (a[1] == 'f') != (b[1] == 'f')) return "";
-  return a[1] == 'f' ? "<f8" : a[1] == 'u' && b[1] == 'u' ? "<u8" : "<i8";
+  if (!widener_to<double>(a) || !widener_to<double>(b)) return "";
+  return a[1] == 'f' || b[1] == 'f' ? "<f8" : a[1] == 'u' && b[1] == 'u' ? "<u8" : "<i8";
 }
 
 class Stack : public TableReader {
@@ -129,14 +139,20 @@ class Stack : public TableReader {
     for (std::size_t i = 0; i < sources_.size(); ++i) {
       if (!wanted[i]) continue;
       const Column& column = theirs[sources_[i][kind]];
-      const Widen widen = column.type == columns[i].type ? nullptr : widener_of(column.type);
+      const Widen widen =
+          column.type == columns[i].type ? nullptr : widener_of(column.type, columns[i].type);
       const std::uint64_t value_bytes = column.bytes(), element = column.element_bytes();
       const std::byte* from = &source[offset_of(theirs, sources_[i][kind])];
       std::byte* to = &into[offset_of(columns, i)];
       for (std::uint64_t row = 0; row < count; ++row, from += their_bytes, to += bytes) {
         if (!widen) std::memcpy(to, from, value_bytes);
-        for (std::uint64_t j = 0; widen && j * element < value_bytes; ++j)
-          widen(from + j * element, to + j * 8);
+        for (std::uint64_t j = 0; widen && j * element < value_bytes; ++j) {
+          if (widen(from + j * element, to + j * 8)) continue;
+          throw UsageError(fmt::format(
+              "{}: row {} of '{}' can't be joined exactly with the other kinds' values, which have "
+              "another type. Give them one type, or read one kind at a time",
+              kind_tables[kind]->origin, first + row, column.name));
+        }
       }
     }
     if (columns.size() == sources_.size()) return;

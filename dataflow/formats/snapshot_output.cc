@@ -50,6 +50,7 @@ class SnapshotMaker {
     } else {
       complete_for_gadget();
     }
+    if (!header_.cosmology) mark_as_static();
     std::vector<Placement> places;
     for (std::size_t kind = 0; kind < header_.kinds.size(); ++kind) add_kind(kind, places);
     for (const auto& [dataset, name] : shape_.joined) join(dataset, name);
@@ -157,7 +158,13 @@ class SnapshotMaker {
     const std::optional<Cosmology>& cosmology = header_.cosmology;
     if (!cosmology) {
       top.set("Time", header_.time.value_or(0));
-      return top.add("Redshift", 0);
+      top.add("Redshift", 0);
+      if (!copied.cosmology) return;
+      top.set("Redshift", 0);
+      for (const char* name : {"Scale-factor", "ExpansionFactor"}) top.update(name, 1);
+      if (!exists("Cosmology")) return;
+      group("Cosmology").update("Redshift", 0);
+      return group("Cosmology").update("Scale-factor", 1);
     }
     if (copied.cosmology == cosmology && top.has("Time")) return;
     const double a = cosmology->scale_factor;
@@ -203,6 +210,18 @@ class SnapshotMaker {
       if (!group("Parameters").has(parameter.c_str()))
         group("Parameters").set_text(parameter.c_str(), fmt::format("{}", value));
     }
+  }
+
+  /// The source's header may say that space expands, or seem to: an Omega and a time of 1 do.
+  void mark_as_static() const {
+    if (!Snapshot(*file_).header().cosmology) return;
+    for (const char* name : {"Cosmology", "Parameters", "RuntimePars", "Policy", "Header"}) {
+      if (!exists(name)) continue;
+      for (const char* flag :
+           {"Cosmological run", "cosmological integration", "ComovingIntegrationOn"})
+        group(name).update(flag, 0);
+    }
+    if (!is_swift_) group("Header").add("ComovingIntegrationOn", 0, H5T_STD_I32LE);
   }
 
   void add_kind(std::size_t index, std::vector<Placement>& places) const {
@@ -265,6 +284,8 @@ class SnapshotMaker {
       read.rows = kind.rows;
     }
     known.other_particles = header_.other_particles;
+    if (known.gravitational_constant == header_.gravitational_constant)
+      known.units_of_constant = header_.units_of_constant;
     add_text_attribute(*file_, kHeaderAttribute, encode_difference(header_, known), failure_);
   }
 

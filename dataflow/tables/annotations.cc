@@ -56,6 +56,7 @@ std::string encode_annotations(const TableHeader& header, const Columns& columns
   if (header.is_snapshot) json["snapshot"] = true;
   put(json, "box", header.box);
   put(json, "G", header.gravitational_constant);
+  put(json, "G_units", header.units_of_constant);
   put(json, "cosmology", header.cosmology);
   put(json, "time", header.time);
   if (!header.kinds.empty()) json["kinds"] = header.kinds;
@@ -89,6 +90,7 @@ void decode_annotations(const std::string& text, TableReader& table) try {
   header.is_snapshot = json.value("snapshot", header.is_snapshot);
   get(json, "box", header.box);
   get(json, "G", header.gravitational_constant);
+  get(json, "G_units", header.units_of_constant);
   get(json, "cosmology", header.cosmology);
   get(json, "time", header.time);
   header.kinds = json.value("kinds", header.kinds);

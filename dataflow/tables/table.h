@@ -80,8 +80,10 @@ struct TableHeader {
   /// The rows come from a simulation, and so are in its units, even if the file names none.
   bool is_snapshot = false;
   std::optional<std::array<double, 3>> box;  ///< The lengths of a box, which may be periodic.
-  /// In the units of the positions, velocities and masses.
   std::optional<double> gravitational_constant;
+  /// The units of length, velocity and mass that it is in. Each is empty if it is not known. Older
+  /// outputs have no such record.
+  std::optional<std::array<std::string, 3>> units_of_constant;
   /// If there is a cosmology, positions are comoving, and its scale factor tells the time.
   std::optional<Cosmology> cosmology;
   /// The time, if there is no cosmology. It is in the unit of the positions over that of the

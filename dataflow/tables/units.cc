@@ -188,6 +188,12 @@ std::optional<double> conversion_factor(std::string_view from, std::string_view 
   return a->in_cgs / b->in_cgs;
 }
 
+bool is_logarithmic(std::string_view unit) {
+  const std::string lower = absl::AsciiStrToLower(std::string(unit));
+  return std::ranges::any_of(std::array{"dex", "log", "ln(", "lg", "mag", "["},
+                             [&](const char* start) { return lower.starts_with(start); });
+}
+
 std::string tidy_unit(std::string_view text) {
   static constexpr Named<bool> kNoUnit[] = {{"- -- --- none null n/a unknown dimensionless", true}};
   std::string unit(text);

@@ -42,6 +42,9 @@ std::optional<double> degrees_in(std::string_view unit);
 /// the same thing, or if they differ and one is unknown.
 std::optional<double> conversion_factor(std::string_view from, std::string_view to);
 
+/// Whether numbers in this unit are logarithms: "dex(solMass)", "log(Mpc)", "[Msun]" or "mag".
+bool is_logarithmic(std::string_view unit);
+
 /// The text without surrounding blanks. Empty if the text is one of the ways in which files say "no
 /// unit".
 std::string tidy_unit(std::string_view text);

@@ -152,6 +152,74 @@ def test_a_virtual_dataset_needs_all_its_files(folder, imported, refused):
     refused("snap_007.1.hdf5, which is missing", "import", "whole.hdf5", "x")
 
 
+def write_virtual(path, sources, rows, **options):
+    """`sources` has the file of each slice of the rows."""
+    layout = h5py.VirtualLayout((rows, 3), "f8")
+    for name, part in sources.items():
+        layout[part] = h5py.VirtualSource(name, "data", (len(range(rows)[part]), 3))
+    with h5py.File(path, "w") as file:
+        file.create_virtual_dataset("data", layout, **options)
+
+
+def write_parts(folder, values, count):
+    for index, part in enumerate(np.split(values, count)):
+        with h5py.File(folder / f"part{index}.h5", "w") as file:
+            file["data"] = part
+
+
+def test_a_damaged_part_of_a_virtual_dataset_is_named(folder, imported, refused):
+    values = RANDOM.random((200, 3))
+    write_parts(folder, values, 2)
+    write_virtual(folder / "whole.h5", {"part0.h5": slice(0, None, 2), "part1.h5": slice(1, None, 2)}, 200)
+    write_virtual(folder / "outer.h5", {"whole.h5": slice(None)}, 200)
+    assert_array_equal(imported("outer.h5")[0], values.reshape(2, 100, 3).swapaxes(0, 1).reshape(200, 3))
+    with h5py.File(folder / "part1.h5", "r+") as file:
+        refused("part1.h5", "import", "outer.h5", "x")
+        del file["data"]
+    refused("part1.h5", "import", "whole.h5", "x")
+    with h5py.File(folder / "part1.h5", "w") as file:
+        file["data"] = values[:99]
+    refused("part1.h5", "import", "whole.h5", "x")
+    (folder / "part1.h5").write_bytes(b"")
+    refused("part1.h5", "import", "whole.h5", "x")
+
+    write_virtual(folder / "gap.h5", {"part0.h5": slice(100)}, 101)
+    refused("no source for row 100", "import", "gap.h5", "x")
+    write_virtual(folder / "gap.h5", {"part0.h5": slice(100)}, 101, fillvalue=-7)
+    assert_array_equal(imported("gap.h5")[0], [*values[:100], [-7] * 3])
+
+
+def test_parts_that_a_pattern_names_and_raw_files_must_be_whole(folder, imported, refused):
+    values = RANDOM.random((300, 3))
+    write_parts(folder, values, 3)
+    space, creation = h5py.h5s.create_simple((0, 3), (h5py.h5s.UNLIMITED, 3)), h5py.h5p.create(h5py.h5p.DATASET_CREATE)
+    space.select_hyperslab((0, 0), (h5py.h5s.UNLIMITED, 1), (100, 1), (100, 3))
+    creation.set_virtual(space, b"part%b.h5", b"data", h5py.h5s.create_simple((100, 3)))
+    with h5py.File(folder / "whole.h5", "w") as file:
+        h5py.h5d.create(file.id, b"data", h5py.h5t.NATIVE_DOUBLE, space, creation)
+    assert_array_equal(imported("whole.h5")[0], values)
+    (folder / "part1.h5").unlink()
+    refused("part1.h5", "import", "whole.h5", "x")
+
+    values.tofile(folder / "raw.bin")
+    with h5py.File(folder / "raw.h5", "w") as file:
+        file.create_dataset("data", values.shape, "f8", external=[("raw.bin", 0, h5py.h5f.UNLIMITED)])
+    assert_array_equal(imported("raw.h5")[0], values)
+    values[:-1].tofile(folder / "raw.bin")
+    refused("raw.bin, which is cut short", "import", "raw.h5", "x")
+
+
+def test_a_line_of_tabs_is_a_row(folder, imported):
+    (folder / "in.tsv").write_text("ra\tdec\n10\t0\n\t\n \n20\t0\n")
+    assert_array_equal(imported("in.tsv")[0]["ra"], [10, np.nan, 20])
+
+
+def test_an_integer_of_more_than_64_bits_keeps_its_digits(folder, imported):
+    ids = [b"123456789012345678901234", b"123456789012345678901235"]
+    (folder / "in.csv").write_bytes(b"id,grams\n%s,%d\n%s,%d\n" % (ids[0], 1989 * 10**30, ids[1], 2**100))
+    assert imported("in.csv")[0].tolist() == [(ids[0], 1.989e33), (ids[1], 2.0**100)]
+
+
 @pytest.mark.sanitize
 def test_fits_tables_from_astropy(folder, imported):
     fields = [*NUMBERS[1:], ("matrix", "f4", (2, 3)), ("name", "S6"), ("names", "S6", (2,)),

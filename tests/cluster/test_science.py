@@ -114,6 +114,27 @@ def test_no_default_is_taken_beside_a_column_that_could_be_meant(first_totals, r
     assert_energies(first_totals("bare.csv"), mass=1, velocity=0 * VELOCITY)
 
 
+def test_no_default_is_taken_beside_what_could_not_be_read_as_numbers(first_totals, refused, folder):
+    (folder / "r.csv").write_text("x,y,z,U,V,W,M\n0,0,0,1,2,3,5\n1,0,0,NA,NA,NA,NA\n")
+    refused("could be among: U, V, W, M", "nbody", "r.csv", "--steps", 0)
+    refused("could be among: U, V, W, M", "nbody", "r.csv", "--steps", 0, "--velocity", 0)
+    with h5py.File(folder / "long.h5", "w") as file:
+        file["position"], file["velocity"], file["mass"] = POSITION, VELOCITY.astype(np.longdouble), MASS
+    refused("could be among: velocity", "nbody", "long.h5", "--steps", 0)
+    Table([[f"star {row}" for row in range(COUNT)], *POSITION.T], names="name x y z".split()).write(folder / "named.csv")
+    assert_energies(first_totals("named.csv"), mass=1, velocity=0 * VELOCITY)
+
+
+def test_logarithms_are_no_masses(run, refused, folder):
+    with h5py.File(folder / "in.h5", "w") as file:
+        file["position"] = [[0.0, 0, 0], [1, 0, 0]]
+        file.create_dataset("mass", data=[9.0, 11]).attrs["unit"] = "dex(solMass)"
+    refused("holds logarithms", "nbody", "in.h5", "--steps", 0, "--G", 1)
+    run("fof", "in.h5", "--link", 2, "-o", "out.h5")
+    with h5py.File(folder / "out.h5") as file:
+        assert np.isnan(file["groups/mass"][0])
+
+
 def test_a_redshift_is_not_taken_for_the_third_of_X_Y_Z(nearest, folder):
     Table([MASS, *POSITION.T], names=[*"zXYZ"]).write(folder / "in.csv")
     assert_allclose(nearest("in.csv"), nearest_in_space(POSITION))
@@ -166,6 +187,47 @@ def test_galaxies_in_grams_move_as_they_do_in_solar_masses(run, folder, length, 
 def test_G_comes_from_a_snapshots_units(first_totals, folder, layout, constant):
     write_snapshot(folder / "snap.hdf5", **layout)
     assert_energies(first_totals("snap.hdf5"), constant)
+
+
+def test_swifts_own_G_is_converted_from_its_internal_units(first_totals, folder):
+    def units(length):
+        return {"Unit length in cgs (U_L)": [length], "Unit mass in cgs (U_M)": [1.0], "Unit time in cgs (U_t)": [1.0]}
+
+    write_snapshot(folder / "swift.hdf5", Units=units(1.0), InternalCodeUnits=units(2.0),
+                   PhysicalConstants__CGS={"newton_G": [G.cgs.value]}, PhysicalConstants__InternalUnits={"newton_G": [1.0]})
+    assert_energies(first_totals("swift.hdf5"), 8)
+
+
+def test_a_recorded_G_follows_the_units_of_the_columns(run, first_totals, folder):
+    Table({"position": POSITION * u.kpc, "velocity": VELOCITY * u.km / u.s, "mass": MASS * u.Msun,
+           "halo_mass": MASS * u.Unit("1e10 Msun")}).write(folder / "in.fits")
+    run("nbody", "in.fits", "--steps", 0, "--G", 2, "-o", "out.fits")
+    assert_energies(first_totals("out.fits"), 2)
+    assert_energies(first_totals("out.fits", "--mass", "halo_mass"), 2e10)
+    table = Table.read(folder / "out.fits")
+    table["position"].unit = u.pc
+    table.write(folder / "pc.fits")
+    assert_energies(first_totals("pc.fits"), 2000)
+
+
+def test_the_units_of_gizmo_have_h_in_them_already(run, folder):
+    write_snapshot(folder / "gizmo.hdf5", {"HubbleParam": 0.68, "UnitLength_In_CGS": 3.085678e24 / 0.68,
+                                           "UnitMass_In_CGS": 1.989e43 / 0.68, "UnitVelocity_In_CGS": 1e5})
+    said = run("nbody", "gizmo.hdf5", "--steps", 0).stdout
+    assert "Coordinates [Mpc/h]" in said and "Masses [1.000297e+10 solMass/h]" in said
+
+
+@pytest.mark.parametrize("config, sides", [({"LONG_X": 4.0}, [4, 1, 1]), ({"LONG_Z_BITS": 2.0}, [1, 1, 0.25])])
+def test_a_stretched_box_is_no_cube(nearest, folder, config, sides):
+    write_snapshot(folder / "snap.hdf5", {"BoxSize": 1.0}, Config=config)
+    with h5py.File(folder / "snap.hdf5", "a") as file:
+        file["PartType1/Coordinates"][:] = POSITION * sides
+    assert_allclose(nearest("snap.hdf5"), nearest_in_space(POSITION * sides, sides), rtol=1e-5)
+
+
+def test_a_density_that_lacks_the_gas_is_said_to_give_a_wrong_H0(run, folder):
+    write_snapshot(folder / "ics.hdf5", {"NumPart_Total": [1, COUNT], "BoxSize": 1.0, "Redshift": 9.0, "Omega0": 1.0})
+    assert "lacks the masses of PartType0" in run("nbody", "ics.hdf5", "--G", 1, "--steps", 0).stdout
 
 
 def test_G_is_asked_for_where_it_does_not_follow(first_totals, refused, folder):
@@ -349,6 +411,23 @@ def test_a_masked_value_is_no_coordinate(refused, folder):
     stars["dec"].mask[7] = True
     stars.write(folder / "in.h5", path="stars", serialize_meta=True)
     refused("row 7 ", "knn", "in.h5:stars", "-o", "nearest.h5")
+
+
+@pytest.mark.parametrize("columns", [[*POSITION.T], [POSITION]])
+def test_a_mask_in_words_is_a_mask(refused, folder, columns):
+    table = Table(columns, names=["x", "y", "z"] if len(columns) > 1 else ["position"], masked=True)
+    table.columns[0].mask[7] = True
+    table.write(folder / "in.ecsv", serialize_method="data_mask")
+    refused("row 7 ", "knn", "in.ecsv", "-o", "nearest.h5")
+
+
+def test_a_blank_field_of_a_scaled_column_is_no_coordinate(refused, folder):
+    table = fits.TableHDU.from_columns([fits.Column(name, "I6", array=[10, 20, 777777, 40]) for name in "xyz"])
+    table.header.update(XSCAL1=0.1, XSCAL2=0.1, XSCAL3=0.1)  # astropy would apply a TSCAL.
+    table.writeto(folder / "in.fits")
+    whole = (folder / "in.fits").read_bytes()
+    (folder / "in.fits").write_bytes(whole.replace(b"777777", b" " * 6).replace(b"XSCAL", b"TSCAL"))
+    refused("row 2 ", "knn", "in.fits", "-k", 1, "-o", "nearest.h5")
 
 
 @pytest.mark.parametrize("form, text", [("F12.5", ""), ("I12", ""), ("I12", "-999")])

@@ -1,5 +1,6 @@
 """Snapshots of GADGET and SWIFT go through `nbody` with their kinds, ids, header and other columns."""
 import contextlib
+import functools
 import os
 import signal
 
@@ -108,6 +109,40 @@ def test_the_kinds_are_one_table(run, folder, write):
     assert "without PartType0" in run("knn", name, "-k", 1, "-o", "out.npy").stdout
     points = joined(kinds, "Coordinates")
     assert_array_equal(np.load(folder / "out.npy")["ids"], cKDTree(points, boxsize=BOX).query(points, [2])[1])
+
+
+def test_a_kind_that_was_added_by_hand_is_read_or_refused(start, run, folder):
+    kinds = particles()
+    name = write_gadget(folder, kinds, files=1)
+    with h5py.File(folder / name, "a") as file:
+        file["Header"].attrs["NumPart_Total"] = file["Header"].attrs["NumPart_ThisFile"] = [40, 300, 0, 0, 70, 0]
+        del file["PartType5/Velocities"]
+        file["PartType5/Velocities"] = kinds[5]["Velocities"] = np.arange(15).reshape(5, 3)
+    run("nbody", name, "--steps", 0, "-o", "out.hdf5")
+    assert_array_equal(in_file(folder / "out.hdf5", "Velocities"), joined(kinds, "Velocities"))
+    with h5py.File(folder / name, "a") as file:
+        del file["PartType5/Velocities"]
+    run("import", name, "imported", "--dir", "store")
+    for source in name, "imported":
+        command = start("nbody", source, "--steps", 0, "--dir", "store", *CLUSTER)
+        assert command.wait() == 2 and "--velocity 0" in command.stderr
+
+
+@pytest.mark.parametrize("files, files_of_the_run", [(3, 1), (1, 3)])
+def test_the_header_tells_the_number_of_files(run, folder, files, files_of_the_run):
+    write_files(folder, particles(), files, {}, Parameters={"NumFilesPerSnapshot": files_of_the_run})
+    run("knn", "snap.0.hdf5" if files > 1 else "snap.hdf5", "-k", 1, "-o", "out.npy")
+    assert len(np.load(folder / "out.npy")) == 375
+
+
+@pytest.mark.parametrize("write, options", [
+    (functools.partial(write_gadget, a=1), ["--static"]), (functools.partial(write_swift, a=0.5), ["--open", "--G", 43]),
+    (lambda *arguments: write_files(*arguments, 1, {"BoxSize": BOX, "Time": 0.0, "Omega0": 0.3}) or "snap.hdf5", ["--G", 43])])
+def test_a_static_run_goes_on_from_its_time_whatever_its_cosmology(run, folder, write, options):
+    steps = ("--dt", 0.5, "--softening", 2)
+    run("nbody", write(folder, particles()), *options, *steps, "--until", 1, "-o", "half.hdf5")
+    last = run("nbody", "half.hdf5", *steps, "--until", 2, "--json").result()["last"]
+    assert (last["step"], last["time"]) == (2, 2)
 
 
 def test_a_box_that_the_header_calls_open_is_open(run, folder):

@@ -66,12 +66,15 @@ Names usual_velocity(const Columns& columns) {
                                  {"velocities_0", "velocities_1", "velocities_2"}});
 }
 
-bool is_identifier(const Column& column) {
-  const std::string name = absl::AsciiStrToLower(column.name);
-  return name == "id" || name == "ids" || name == "particleids" || name.ends_with("_id");
+/// Whether the name is that of an id, or of something else that is surely no velocity or mass.
+bool is_label(const std::string& path) {
+  const std::string name = absl::AsciiStrToLower(path.substr(path.rfind('/') + 1));
+  return name == "id" || name == "ids" || name == "particleids" || name.ends_with("_id") ||
+         name == "name" || name == "names" || name.ends_with("_name") || name == "header";
 }
 
-/// The columns that nothing has been chosen for, and that hold numbers other than ids.
+/// The columns that nothing has been chosen for, and that may hold numbers other than ids. Text
+/// may: one field such as "NA" makes text of a whole column.
 Columns unused_numbers(const TableReader& table, const ColumnChoice& chosen) {
   std::set<std::size_t> used;
   for (const Names& names :
@@ -83,11 +86,19 @@ Columns unused_numbers(const TableReader& table, const ColumnChoice& chosen) {
   Columns unused;
   for (std::size_t index = 0; index < table.columns.size(); ++index) {
     const Column& column = table.columns[index];
-    if (!used.contains(index) && holds_numbers(column) && !is_identifier(column)) {
+    if (!used.contains(index) && (holds_numbers(column) || column.type[1] == 'S') &&
+        !is_label(column.name)) {
       unused.push_back(column);
     }
   }
   return unused;
+}
+
+/// Adds what the file has, and the table lacks. Nothing is known of it but its name.
+void add_left_out(const TableReader& table, Columns& candidates) {
+  for (const std::string& name : table.left_out) {
+    if (!is_label(name)) candidates.push_back({name + " (which can't be read as a column)"});
+  }
 }
 
 bool is_scalar(const Column& column) { return column.bytes() == column.element_bytes(); }
@@ -116,6 +127,12 @@ void check_may_be_at_rest(const TableReader& table, Columns unused) {
   std::erase_if(unused, [&](const Column& column) {
     return !is_vector(column) && !(has_three_scalars && is_scalar(column));
   });
+  add_left_out(table, unused);
+  if (unused.empty() && table.header.kinds.size() > 1) {
+    throw UsageError(table.origin +
+                     ": not all of its kinds of particle have Velocities. Add them, or give "
+                     "--velocity 0 for bodies at rest");
+  }
   if (unused.empty()) return;
   throw UsageError(fmt::format(
       "{}: no column has a usual name for a velocity, but it could be among: {}. Name it with "
@@ -125,6 +142,7 @@ void check_may_be_at_rest(const TableReader& table, Columns unused) {
 
 void check_may_have_unit_masses(const TableReader& table, Columns unused) {
   std::erase_if(unused, std::not_fn(is_scalar));
+  add_left_out(table, unused);
   if (unused.empty() && !table.header.is_snapshot) return;
   throw UsageError(fmt::format(
       "{}: no column has a usual name for a mass{}. Name it with --mass, or give every body the "
@@ -183,9 +201,20 @@ void choose_coordinates(const TableReader& table, ColumnChoice& chosen) {
 
 Doubts choose_dynamics(const TableReader& table, ColumnChoice& chosen, bool may_doubt) {
   if (chosen.velocity.empty()) chosen.velocity = usual_velocity(table.columns);
-  if (const Names usual = first_present(table.columns, {{"mass"}, {"masses"}});
-      chosen.mass.empty() && !usual.empty()) {
-    chosen.mass = usual[0];
+  const Names usual = first_present(table.columns, {{"mass"}, {"masses"}});
+  const bool is_mass_named = !chosen.mass.empty();
+  if (!is_mass_named && !usual.empty()) chosen.mass = usual[0];
+  Doubts doubts;
+  const Columns columns = with_chosen_units(table, chosen);
+  if (const auto index = chosen.mass.empty() ? std::nullopt : find_column(columns, chosen.mass);
+      index && is_logarithmic(columns[*index].unit)) {
+    if (is_mass_named || !may_doubt) {
+      throw UsageError(fmt::format(
+          "{}: '{}' is in '{}', so it holds logarithms. Name a column of masses with --mass",
+          table.origin, chosen.mass, columns[*index].unit));
+    }
+    doubts.mass = true;
+    chosen.mass = "1";
   }
   const Columns unused = unused_numbers(table, chosen);
   const auto fails = [&](auto check) {
@@ -197,7 +226,6 @@ Doubts choose_dynamics(const TableReader& table, ColumnChoice& chosen, bool may_
     }
     return false;
   };
-  Doubts doubts;
   if (chosen.velocity.empty()) {
     doubts.velocity = fails(check_may_be_at_rest);
     chosen.velocity = {"0"};

@@ -21,6 +21,25 @@ auto* converter_for(const Column& column) {
   });
 }
 
+/// astropy stores the mask of the column NAME as NAME.mask. In text, a vector's parts are NAME_0
+/// and NAME.mask_0.
+std::optional<std::size_t> mask_of(const Columns& columns, const Column& column) {
+  std::optional<std::size_t> index = find_column(columns, column.name + ".mask");
+  if (const std::size_t end = column.name.rfind('_'); !index && end != std::string::npos) {
+    index = find_column(columns, std::string(column.name).insert(end, ".mask"));
+  }
+  return index && columns[*index].shape == column.shape ? index : std::nullopt;
+}
+
+/// A mask holds numbers, booleans, or the words True and False.
+auto* mask_reader_for(const Column& mask) {
+  if (auto* const convert = converter_for(mask)) return convert;
+  return +[](const std::byte* from) -> double {
+    const auto first = static_cast<char>(*from);
+    return first != 0 && first != '0' && first != 'F' && first != 'f';
+  };
+}
+
 double null_of(const Column& column) {
   if (!column.null) return NAN;
   return column.type[1] == 'u' ? double(std::uint64_t(*column.null)) : double(*column.null);
@@ -97,10 +116,16 @@ PointDecoder::Fields PointDecoder::take(const Names& names, std::size_t count,
           table_->origin, column.name));
     }
     wanted_[index] = true;
-    std::optional<std::uint64_t> mask = take_mask(column);
-    for (std::uint64_t at = 0; at < column.bytes(); at += column.element_bytes()) {
-      fields.push_back({index, offset_of(columns_, index) + at, convert, null_of(column), 1, mask});
-      if (mask) ++*mask;
+    const std::optional<std::size_t> mask = mask_of(columns_, column);
+    if (mask) wanted_[*mask] = true;
+    for (std::uint64_t part = 0; part * column.element_bytes() < column.bytes(); ++part) {
+      const auto offset = [&](std::size_t of) {
+        return offset_of(columns_, of) + part * columns_[of].element_bytes();
+      };
+      Field& field = fields.emplace_back(Field{index, offset(index), convert, null_of(column)});
+      if (!mask) continue;
+      field.mask_offset = offset(*mask);
+      field.mask = mask_reader_for(columns_[*mask]);
     }
   }
   if (fields.size() != count) {
@@ -108,14 +133,6 @@ PointDecoder::Fields PointDecoder::take(const Names& names, std::size_t count,
                                  meaning, count, fmt::join(names, ","), fields.size()));
   }
   return fields;
-}
-
-std::optional<std::uint64_t> PointDecoder::take_mask(const Column& column) {
-  const std::optional<std::size_t> index = find_column(columns_, column.name + ".mask");
-  if (!index || columns_[*index].type != "|b1" || columns_[*index].shape != column.shape)
-    return std::nullopt;
-  wanted_[*index] = true;
-  return offset_of(columns_, *index);
 }
 
 std::string PointDecoder::unify(Fields& fields, std::string_view meaning) const {
@@ -166,7 +183,7 @@ void PointDecoder::take_distance(Field& distance) {
   }
   const std::optional<Unit> unit = parse_unit(column.unit);
   const bool is_length = unit && unit->is_length();
-  if ((is_named_parallax(column) && !is_length) || absl::EqualsIgnoreCase(column.unit, "mag")) {
+  if ((is_named_parallax(column) && !is_length) || is_logarithmic(column.unit)) {
     throw UsageError(fmt::format(
         "{0}: '{1}' {2}, and does not seem to be a distance. Say what it is with --units: "
         "{1}=mas for a parallax, or {1}=pc for a distance",

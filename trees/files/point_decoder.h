@@ -79,7 +79,9 @@ class PointDecoder {
     double (*convert)(const std::byte*) = nullptr;
     double null = 0;  ///< NaN if the column has none.
     double factor = 1;
-    std::optional<std::uint64_t> mask_offset;  ///< Of a byte that is not 0 if the number is masked.
+    std::uint64_t mask_offset = 0;
+    double (*mask)(const std::byte*) =
+        nullptr;  ///< If set, it gives 0 unless the number is masked.
 
     double in(const std::byte* row) const;
   };
@@ -87,8 +89,6 @@ class PointDecoder {
 
   /// The columns must have `count` numbers between them.
   Fields take(const Names& names, std::size_t count, std::string_view meaning);
-  /// astropy stores the mask of the column NAME as NAME.mask. Returns where that starts in a row.
-  std::optional<std::uint64_t> take_mask(const Column& column);
   /// Converts the fields to the unit of the first, and returns that.
   std::string unify(Fields& fields, std::string_view meaning) const;
   void take_sky(const Names& names);

@@ -60,7 +60,7 @@ const char* check_weight(double weight) {
 
 double PointDecoder::Field::in(const std::byte* row) const {
   const double number = convert(row + offset);
-  const bool is_masked = mask_offset && row[*mask_offset] != std::byte{0};
+  const bool is_masked = mask != nullptr && mask(row + mask_offset) != 0;
   return number == null || is_masked ? NAN : number * factor;
 }
 

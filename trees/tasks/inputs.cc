@@ -15,6 +15,8 @@ using Units = PointDecoder::Units;
 
 /// A header may give its box as a float32.
 constexpr double kBoxRounding = 1e-6;
+/// The codes differ by less than this in their values of G and of the Sun's mass.
+constexpr double kRoundingOfG = 2e-3;
 constexpr char kExamplesOfG[] =
     "It is 43009.2 in kpc, km/s and 1e10 solar masses, and 43.0092 in Mpc";
 
@@ -48,6 +50,35 @@ std::string describe_time_unit(const Units& units) {
                      name, power_of_h == 0 ? "" : "/h");
 }
 
+/// The header's G, in the units of the columns that are used. Those may be other columns than it
+/// was meant for, or may have been converted since.
+double constant_in_header(const PointDecoder& input) {
+  const TableHeader& header = input.table().header;
+  const Units& units = input.units();
+  double constant = *header.gravitational_constant;
+  const auto refuse = [&] {
+    throw UsageError(fmt::format(
+        "{}: its header has G = {:.6g}, which is not meant for these units: "
+        "{}. Give it with --G. {}",
+        input.table().origin, *header.gravitational_constant, input.description(), kExamplesOfG));
+  };
+  if (!header.units_of_constant) {
+    if (std::abs(constant_in(units).value_or(constant) / constant - 1) > kRoundingOfG) refuse();
+    return constant;
+  }
+  const auto convert = [&](const std::string& from, const std::string& to, int power) {
+    if (from.empty() || to.empty()) return;
+    const std::optional<double> factor = conversion_factor(from, to);
+    if (!factor) refuse();
+    constant *= std::pow(*factor, power);
+  };
+  const auto& [length, velocity, mass] = *header.units_of_constant;
+  convert(length, units.length, 1);
+  convert(velocity, units.velocity, 2);
+  convert(mass, units.mass, -1);
+  return constant;
+}
+
 GravitationalConstant infer_constant(const PointDecoder& input, bool has_chosen_units,
                                      bool is_comoving) {
   const TableHeader& header = input.table().header;
@@ -63,7 +94,7 @@ GravitationalConstant infer_constant(const PointDecoder& input, bool has_chosen_
   }
   const Units& units = input.units();
   if (header.gravitational_constant && !has_chosen_units) {
-    return {*header.gravitational_constant, false, {"from the header"}};
+    return {constant_in_header(input), false, {"from the header"}};
   }
   if (const std::optional<double> constant = constant_in(units)) {
     return {*constant, false, {"from the columns' units"}};

@@ -151,8 +151,12 @@ class Run {
 
   TableHeader header_now() const {
     TableHeader header = setup_.header;
-    if (is_comoving()) header.cosmology->scale_factor = now().time;
-    if (!header.cosmology && now().step > 0) header.time = now().time;
+    if (is_comoving()) {
+      header.cosmology->scale_factor = now().time;
+    } else if (now().step > 0) {  // The bodies have left the input's universe, if it had one.
+      header.cosmology.reset();
+      header.time = now().time;
+    }
     return header;
   }
 

@@ -153,7 +153,10 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened)
   physics.gravitational_constant = constant.value;
   physics.mass_scale = input.mass_scale();
   // Record G and the box, so that a run which starts from the output uses the same.
-  if (!constant.is_default) header.gravitational_constant = constant.value;
+  if (!constant.is_default) {
+    header.gravitational_constant = constant.value;
+    header.units_of_constant = {input.units().length, input.units().velocity, input.units().mass};
+  }
   if (opened.space.periodic()) header.box = opened.space.lengths();
 
   if (const auto line = choose_softening(task, header, opened.length_factor, physics))
@@ -182,6 +185,12 @@ std::optional<std::string> NbodySetup::derive_hubble_constant(double total_mass,
   std::string line =
       fmt::format("comoving, with Omega_m = {:g} and H0 = {:.6g}{}", omega_matter, hubble_constant,
                   is_from_density ? ", from G and the density" : "");
+  if (is_from_density && !header.other_particles.empty()) {
+    return fmt::format(
+        "{}. Warning: that density lacks the masses of {}, so H0 and the velocities will be wrong. "
+        "To take all particles, name the input as FILE:all",
+        line, fmt::join(header.other_particles, ", "));
+  }
   const double of_bodies = matter_term / (hubble_constant * hubble_constant);
   if (std::abs(of_bodies / omega_matter - 1) <= kMostErrorOfDensity) return line;
   return fmt::format(

@@ -1,0 +1,11 @@
+# Integers of more than 64 bits in a CSV file were rounded
+
+**How it showed.** Two ids of 24 digits became the same float64 in `import` and in the columns that `nbody` copies.
+
+**Cause.** `Evidence::add` counted an integer that fits no integer type as a real number.
+
+**Fix.** Such a column is text, unless a double keeps all digits of each of those integers, as it does for a mass in grams.
+
+**Test.** `test_an_integer_of_more_than_64_bits_keeps_its_digits` in tests/cluster/test_formats.py.
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# With `--G` and no units, a comoving run without its gas took a wrong H0, and gave no warning
+
+**How it showed.** H0 was 0.917 for 1, and the velocities 4% too low. docs/nbody.md promises a warning when the masses fall short
+of Omega_m.
+
+**Cause.** H0 was derived from the bodies' mass, and that same mass was then checked against it.
+
+**Fix.** If H0 comes from the density and kinds of particle were left out, the promised warning names them, and says to give
+`:all`.
+
+**Test.** `test_a_density_that_lacks_the_gas_is_said_to_give_a_wrong_H0` in tests/cluster/test_science.py.
+
+**Cost.** None.

@@ -1,0 +1,12 @@
+# The stretched box of a GADGET-4 or AREPO snapshot was taken for a cube
+
+**How it showed.** With `LONG_X=4`, 15,055 of 20,000 nearest neighbours were wrong.
+
+**Cause.** These codes keep one number in `BoxSize`, and the shape in the group `Config`. We read only the former.
+
+**Fix.** Each side is multiplied by `LONG_X`, or divided by 2 to the power of `LONG_X_BITS`, and so on. A file in which such an
+option is no number is refused.
+
+**Test.** `test_a_stretched_box_is_no_cube` in tests/cluster/test_science.py.
+
+**Cost.** None.

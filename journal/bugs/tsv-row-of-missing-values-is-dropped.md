@@ -1,0 +1,12 @@
+# A TSV row whose fields were all missing was dropped
+
+**How it showed.** pandas writes a line of one tab for an object without a position. That line was skipped, so every later result
+belonged to the wrong row.
+
+**Cause.** `Lines::next` skipped a line of blanks, and counted the tab as one even where it is the separator.
+
+**Fix.** A line that holds the separator is a row, unless the separator is a space.
+
+**Test.** `test_a_line_of_tabs_is_a_row` in tests/cluster/test_formats.py.
+
+**Cost.** A stray line of tabs in a TSV file is now a bad row, and is named.

@@ -13,7 +13,8 @@
 namespace epocharray::trees {
 
 /// T is a number, or a struct whose `kRecordType` names its fields, which become the columns. The
-/// points' ids must be their rows, as they are for points that were read from a table.
+/// points' ids must be their rows, as they are for points that were read from a table. A row that
+/// the tree has skipped gets NaN, or an integer with all bits set.
 template <class T>
 class PointResults {
   static_assert(std::is_trivially_copyable_v<T>, "results are copied as bytes");
@@ -21,7 +22,7 @@ class PointResults {
  public:
   /// Collective. The object serves one sweep over `tree`.
   PointResults(Job& job, const Tree& tree, const Destination& destination)
-      : output_(job, destination, tree.layout.points,
+      : output_(job, destination, tree.layout.rows(),
                 columns_of_record(record_type<T>(), sizeof(T))),
         by_row_(job, "_results." + destination.name, tree, sizeof(T)) {}
 

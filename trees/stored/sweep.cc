@@ -87,14 +87,17 @@ std::span<const SourcePoint> StoredTreeReader::read_sources(const Node& leaf) {
 std::span<const Point> StoredTreeReader::read_points(const Node& leaf) {
   reads_states_ = true;
   whole_points_.resize(leaf.points.size());
-  tree_.points.get(leaf.points.begin, whole_points_);
+  tree_.get(leaf.points.begin, whole_points_);
   return whole_points_;
 }
 
 bool StoredTreeReader::all_contents(const Node& node, auto test) const {
   if (!node.is_leaf()) return test(tree_.nodes.array(), {node.children, node.children + 2});
   const bool has_sources = test(tree_.points.sources(), node.points);
-  return (!reads_states_ || test(tree_.points.states(), node.points)) && has_sources;
+  if (!reads_states_) return has_sources;
+  const bool has_states = test(tree_.points.states(), node.points);
+  const bool has_results = !tree_.neighbourhoods || test(*tree_.neighbourhoods, node.points);
+  return has_sources && has_states && has_results;
 }
 
 bool StoredTreeReader::has_contents(const Node& node) { return all_contents(node, is_cached); }

@@ -323,6 +323,37 @@ TEST_F(Trees, ASweepsResultsComeOutInTheOrderOfTheIds) {
   EXPECT_EQ(job_.arrays().size(), 1);
 }
 
+TEST_F(Trees, ResultsHaveARowForEachRowThatTheTreeHasSkipped) {
+  const auto odd_rows = [](uint64_t first, std::span<Point> points) {
+    Generator(Distribution::uniform, 1000, 1).fill(first, points);
+    for (Point& point : points) point.id = 2 * point.id + 1;
+  };
+  tree_ = build_tree(job_, load_points(job_, "points", 1000, odd_rows, {.skipped_rows = 1000}));
+  PointResults<int64_t> ids(job_, tree_, {"ids", true});
+  ids.write(sweep(job_, "ids", tree_, [&](const Batch& batch) {
+    std::vector<int64_t> found(batch.points.size());
+    std::ranges::transform(batch.points, found.begin(), &Point::id);
+    ids.set(batch, found);
+  }));
+  job_.phase("look", [&](Phase&) {
+    std::vector<int64_t> stored(2000);
+    job_.open<int64_t>("ids").get(0, stored);
+    for (int64_t row = 0; row < std::ssize(stored); ++row)
+      ASSERT_EQ(stored[row], row % 2 ? row : -1);
+  });
+}
+
+TEST_F(Trees, ARulesSourcesHaveTheirLatestNeighbourhoods) {
+  build();
+  store_neighbours();
+  sweep(job_, "read the sources", tree_, [&](const Batch& batch) {
+    StoredTreeReader sources(tree_);
+    for (const Point& point : sources.read_points({.points = batch.range()})) {
+      ASSERT_EQ(point.neighbourhood.kth_distance, model_[point.id].neighbourhood.kth_distance);
+    }
+  });
+}
+
 TEST_F(Trees, ResultsOfPointsWhoseIdsAreNotTheirRowsAreRefused) {
   const auto source = [](uint64_t first, std::span<Point> points) {
     Generator(Distribution::uniform, 1000, 1).fill(first, points);

@@ -13,6 +13,6 @@ std::shared_ptr<const TableReader> open_csv(Job& job, const Location& location);
 /// Makes an empty file. Throws UsageError if the columns can't be written as text.
 std::vector<Placement> create_csv(const std::string& path, std::uint64_t rows, const Columns&,
                                   const TableHeader&);
-void write_csv(Job& job, const TableReader& table, const std::string& path);
+void write_csv(Job& job, const TableReader& table, const PartialFile& partial);
 
 }  // namespace epocharray::dataflow

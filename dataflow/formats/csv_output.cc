@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "dataflow/formats/csv.h"
+#include "dataflow/formats/partial_file.h"
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/file.h"
 #include "dataflow/tables/numbers.h"
@@ -119,8 +120,8 @@ std::vector<Placement> create_csv(const std::string& path, std::uint64_t, const 
   return {};
 }
 
-void write_csv(Job& job, const TableReader& table, const std::string& path) {
-  const std::vector<Field> fields = fields_of(table.columns, path);
+void write_csv(Job& job, const TableReader& table, const PartialFile& partial) {
+  const std::vector<Field> fields = fields_of(table.columns, partial.path());
   const std::uint64_t step =
       std::max(kMinChunkBytes / row_bytes(table.columns), table.rows / kMaxChunks) + 1;
   const std::uint64_t chunks = table.rows / step + 1;
@@ -136,13 +137,11 @@ void write_csv(Job& job, const TableReader& table, const std::string& path) {
   std::vector<std::uint64_t> offsets = measured.gathered<std::uint64_t>("bytes");
   std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), std::uint64_t{0});
 
-  job.phase("write the output", [&](Phase& phase) {
-    const File file(path, O_WRONLY);
-    phase.for_each(chunks, [&](std::uint64_t chunk) {
-      const std::string text = text_of_chunk(chunk);
-      file.write(offsets[chunk], std::as_bytes(std::span(text)));
-    });
-    file.sync();
+  partial.fill("write the output", Schedule::even(chunks, 1, 1), [&](Phase&, std::uint64_t chunk) {
+    const std::string text = text_of_chunk(chunk);
+    File file(partial.path(), O_WRONLY);
+    file.write(offsets[chunk], std::as_bytes(std::span(text)));
+    file.close();
   });
 }
 

@@ -55,6 +55,11 @@ void FileWriter::write(std::uint64_t first_row, std::span<const std::byte> rows)
   }
 }
 
+void FileWriter::close() {
+  buffered_.close();
+  if (direct_) direct_->close();
+}
+
 std::span<std::byte> FileWriter::aligned_room(std::uint64_t bytes) {
   if (room_.size() < bytes + kAlignment) room_.resize(bytes + kAlignment);
   return std::span(room_).subspan(-reinterpret_cast<std::uintptr_t>(room_.data()) % kAlignment,

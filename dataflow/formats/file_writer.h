@@ -25,6 +25,8 @@ class FileWriter {
 
   /// `rows` are in the file's representation already.
   void write(std::uint64_t first_row, std::span<const std::byte> rows);
+  /// The rows count as written only once this has returned.
+  void close();
 
  private:
   std::span<std::byte> aligned_room(std::uint64_t bytes);

@@ -104,12 +104,13 @@ void encode_column(const Column& column, std::span<std::byte> from_first, std::u
 std::vector<Placement> create_fits(const std::string& path, std::uint64_t rows,
                                    const Columns& columns, const TableHeader& header) {
   const std::uint64_t header_offset = create_without_rows(path, columns, header);
-  const File file(path, O_WRONLY);
+  File file(path, O_WRONLY);
   const std::uint64_t data_offset = file.size();
   const std::string count = fmt::format("{:20}", rows);
   file.write(header_offset + kRowCountOffset, std::as_bytes(std::span(count)));
   const std::uint64_t records = (rows * row_bytes(columns) + kRecordBytes - 1) / kRecordBytes;
   file.resize(data_offset + records * kRecordBytes);
+  file.close();
   return places_in_rows(data_offset, columns);
 }
 

@@ -5,6 +5,8 @@
 
 namespace epocharray::dataflow {
 
+class PartialFile;
+
 /// "snap.hdf5:PartType1", taken apart. The rows of several files follow one another.
 struct Location {
   std::vector<std::string> paths;
@@ -38,7 +40,7 @@ struct Format {
   void (*encode)(const Columns& columns, std::span<std::byte> rows) = nullptr;
   /// Only for a format whose rows vary in size, and so have no places. Collective. Fills the file
   /// that `create` made, durably.
-  void (*write)(Job& job, const TableReader& table, const std::string& path) = nullptr;
+  void (*write)(Job& job, const TableReader& table, const PartialFile& file) = nullptr;
   /// False for a format that has only annotation_comment to record units and null values in.
   bool has_keywords = false;
   /// Only for a format that holds several tables. Like `create`, but adds a table to a file that

@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <cstdio>
+#include <cstdlib>
+
 #include "dataflow/tables/file.h"
 
 namespace epocharray::dataflow::hdf5 {
@@ -83,6 +86,18 @@ std::vector<std::string> attribute_names(hid_t object) {
   return names;
 }
 
+/// If the library can't close a file, it keeps the id of what it has freed, and its own clean-up
+/// crashes when the process exits. The process then has to end before that clean-up.
+bool release(hid_t id) {
+  if (H5Idec_ref(id) >= 0) return true;
+  const auto end_at_once = [](int code, void*) {
+    std::fflush(nullptr);
+    std::_Exit(code);
+  };
+  ::on_exit(end_at_once, nullptr);
+  return false;
+}
+
 }  // namespace
 
 std::unique_lock<std::recursive_mutex> lock() {
@@ -113,7 +128,11 @@ Handle::Handle(hid_t id, const std::string& failure) : id_(id) {
 
 Handle::~Handle() {
   const auto held = lock();
-  if (id_ >= 0) H5Idec_ref(id_);
+  if (id_ >= 0) release(id_);
+}
+
+void Handle::close(const std::string& failure) {
+  if (!release(std::exchange(id_, H5I_INVALID_HID))) fail(failure);
 }
 
 Handle open_for_reading(const std::string& path) {

@@ -28,6 +28,9 @@ class Handle {
   ~Handle();
 
   hid_t operator*() const { return id_; }
+  /// For a file that was written, once all else in it is closed. Unlike the destructor, it throws
+  /// if the file system reports an error.
+  void close(const std::string& failure);
 
  private:
   hid_t id_;

@@ -64,14 +64,14 @@ std::vector<Placement> create_hdf5(const std::string& path, std::uint64_t rows,
                                    const Columns& columns, const TableHeader& header) {
   const auto held = lock();
   const std::string failure = path + ": HDF5 can't write this file";
-  const Handle file = create_file(path, rows, rows * row_bytes(columns));
+  Handle file = create_file(path, rows, rows * row_bytes(columns));
   std::vector<Placement> places;
   for (const Column& column : columns) {
     const bool is_stored = columns.size() == 1 || !column.is_padding();
     places.push_back(is_stored ? add_dataset(*file, path, rows, column) : Placement());
   }
   add_text_attribute(*file, kHeaderAttribute, encode_annotations(header), failure);
-  if (H5Fflush(*file, H5F_SCOPE_GLOBAL) < 0) fail(failure);
+  file.close(failure);
   return places;
 }
 
@@ -80,15 +80,15 @@ std::vector<Placement> add_hdf5_table(const std::string& path, const std::string
                                       const TableHeader& header) {
   const auto held = lock();
   const std::string failure = path + ": HDF5 can't write this file";
-  const Handle file(H5Fopen(path.c_str(), H5F_ACC_RDWR, H5P_DEFAULT), failure);
+  Handle file(H5Fopen(path.c_str(), H5F_ACC_RDWR, H5P_DEFAULT), failure);
   const Handle properties(H5Pcreate(H5P_GROUP_CREATE), failure);
   H5Pset_link_creation_order(*properties, H5P_CRT_ORDER_TRACKED | H5P_CRT_ORDER_INDEXED);
-  const Handle group(H5Gcreate2(*file, name.c_str(), H5P_DEFAULT, *properties, H5P_DEFAULT),
-                     failure);
+  Handle group(H5Gcreate2(*file, name.c_str(), H5P_DEFAULT, *properties, H5P_DEFAULT), failure);
   std::vector<Placement> places;
   for (const Column& column : columns) places.push_back(add_dataset(*group, path, rows, column));
   add_text_attribute(*group, kHeaderAttribute, encode_annotations(header), failure);
-  if (H5Fflush(*file, H5F_SCOPE_GLOBAL) < 0) fail(failure);
+  group.close(failure);
+  file.close(failure);
   return places;
 }
 

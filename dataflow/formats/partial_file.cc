@@ -2,11 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <charconv>
 #include <filesystem>
+#include <mutex>
 #include <random>
 
+#include "dataflow/formats/format.h"
 #include "dataflow/tables/file.h"
 
 namespace epocharray::dataflow {
@@ -16,6 +19,7 @@ namespace fs = std::filesystem;
 
 using Tag = std::uint64_t;
 constexpr std::size_t kTagDigits = 16;
+constexpr char kGivenUp[] = "output.given_up";
 
 std::string path_with(const std::string& name, Tag tag) {
   return fmt::format("{}.partial-{:0{}x}", name, tag, kTagDigits);
@@ -43,6 +47,55 @@ std::vector<Tag> tags_in_use(const std::string& name) {
   return tags;
 }
 
+/// Makes the file unreadable for those who can't read the one that it will replace. `more` is added
+/// to that one's mode. Not every file system has permissions, so errors are ignored.
+void take_permissions(const std::string& path, const std::string& of, mode_t more = 0) {
+  struct stat old {};
+  if (::stat(of.c_str(), &old) != 0 || !S_ISREG(old.st_mode)) return;
+  std::ignore = ::chown(path.c_str(), -1, old.st_gid);
+  ::chmod(path.c_str(), (old.st_mode & ACCESSPERMS) | more);
+}
+
+std::vector<Placement> create_durably(const std::string& path, const std::string& name,
+                                      const PartialFile::Create& create) {
+  std::error_code ignored;
+  if (fs::is_directory(name, ignored)) throw UsageError(name + ": it is a folder");
+  try {
+    std::vector<Placement> places = create(path);
+    take_permissions(path, name, S_IRUSR | S_IWUSR);
+    const File file(path, O_WRONLY);
+    if (file.size() >= kLargeFileBytes) file.allocate();
+    file.sync();
+    File(folder_of(name), O_RDONLY).sync();
+    return places;
+  } catch (const UsageError&) {
+    fs::remove(path, ignored);
+    throw;
+  }
+}
+
+/// Tells a finished file from any other that has had its name, on every host. An inode's number
+/// alone can't: numbers are reused, and sshfs makes up its own.
+struct Identity {
+  std::uint64_t bytes = 0;
+  std::uint64_t inode = 0;
+  std::int64_t time_s = 0, time_ns = 0;
+
+  friend bool operator==(const Identity&, const Identity&) = default;
+};
+
+/// Nothing if there is no such file. The time of birth is preferred, since the late write of a
+/// paused worker does not change it.
+std::optional<Identity> identity_of(const std::string& path) {
+  struct statx file {};
+  const unsigned wanted = STATX_BASIC_STATS | STATX_BTIME;
+  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, wanted, &file) != 0) return std::nullopt;
+  if ((file.stx_mask & STATX_BTIME) != 0 && file.stx_btime.tv_sec != 0) {
+    return Identity{file.stx_size, file.stx_ino, file.stx_btime.tv_sec, file.stx_btime.tv_nsec};
+  }
+  return Identity{file.stx_size, 0, file.stx_mtime.tv_sec, file.stx_mtime.tv_nsec};
+}
+
 Results on_one_worker(Job& job, const std::string& name, const std::function<void(Phase&)>& work) {
   return job.phase(name,
                    [&](Phase& phase) { phase.for_each(1, [&](std::uint64_t) { work(phase); }); });
@@ -50,19 +103,22 @@ Results on_one_worker(Job& job, const std::string& name, const std::function<voi
 
 }  // namespace
 
-PartialFile::PartialFile(Job& job, std::string name, const Create& create)
-    : job_(job), name_(std::move(name)) {
+PartialFile::PartialFile(Job& job, std::string name, const Create& create, Need need)
+    : job_(job), name_(std::move(name)), need_(need) {
   std::vector<Tag> created_here;
-  const Results results = on_one_worker(job_, "create the output", [&](Phase& phase) {
-    const std::vector<Tag> leftovers = tags_in_use(name_);
-    const Tag tag = created_here.emplace_back(unused_tag());
-    const std::vector<Placement> places = create(path_with(name_, tag));
-    File(path_with(name_, tag), O_WRONLY).sync();
-    File(folder_of(name_), O_RDONLY).sync();
-    phase.gather("tag", 0, tag);
-    phase.gather_bytes("places", 0, std::as_bytes(std::span(places)));
-    phase.gather_bytes("leftovers", 0, std::as_bytes(std::span(leftovers)));
+  const Results results = job_.phase("create the output", [&](Phase& phase) {
+    has_seen_creation_ = true;
+    phase.for_each(need_ == Need::unwanted ? 0 : 1, [&](std::uint64_t) {
+      const std::vector<Tag> leftovers = tags_in_use(name_);
+      const Tag tag = created_here.emplace_back(unused_tag());
+      const std::vector<Placement> places = create_durably(path_with(name_, tag), name_, create);
+      phase.gather("tag", 0, tag);
+      phase.gather_bytes("places", 0, std::as_bytes(std::span(places)));
+      phase.gather_bytes("leftovers", 0, std::as_bytes(std::span(leftovers)));
+    });
   });
+  is_given_up_ = results.gathered<Tag>("tag").empty();
+  if (is_given_up_) return;
   const Tag chosen = results.gathered<Tag>("tag").front();
   path_ = path_with(name_, chosen);
   places_ = results.gathered<Placement>("places");
@@ -80,30 +136,85 @@ PartialFile::PartialFile(Job& job, std::string name, const Create& create)
   }
 }
 
+// A worker that has seen the creation never gives up for a missing file. It may be on a host that
+// lacks the folder, and another try would end in the same way.
+bool PartialFile::should_give_up() const {
+  if (need_ != Need::replaceable) return need_ == Need::unwanted;
+  return is_given_up_ || (!has_seen_creation_ && !identity_of(path_));
+}
+
+PassResults PartialFile::fill(const std::string& pass, const Schedule& schedule,
+                              const std::function<void(Phase&, std::uint64_t)>& write) const {
+  // This is open from before the worker's first write. The kernel could forget an error in writing
+  // back a file that nobody has open.
+  std::optional<File> held;
+  std::mutex holding;
+  const auto body = [&](Phase& phase, std::uint64_t item) {
+    if (should_give_up()) return phase.max(kGivenUp, 1);
+    if (const std::lock_guard lock(holding); !held) held.emplace(path_, O_WRONLY);
+    write(phase, item);
+  };
+  // A saved item is not run again, so its rows must be durable before the sync, even if this host
+  // then fails.
+  const auto sync = [&](Phase&) {
+    if (const std::lock_guard lock(holding); held) held->sync();
+  };
+  PassResults results =
+      run_pass(job_, {.name = pass, .schedule = schedule, .body = body, .before_sync = sync});
+  is_given_up_ |= results.integer(kGivenUp, Reduce::max) != 0;
+  return results;
+}
+
 void PartialFile::publish() const {
   const std::uint64_t epoch_before = job_.epoch();
-  on_one_worker(job_, "name the output", [&](Phase&) {
+  is_given_up_ = is_given_up_ || !take_the_name();
+  if (is_given_up_) return remove();
+  const bool was_replayed = job_.epoch() == epoch_before;
+  if (was_replayed && need_ == Need::required)
+    check_still_exists(name_, "start again without --resume");
+}
+
+/// False if the file is given up. An attempt that was aborted may have renamed it already, so its
+/// identity is saved first: a file that merely has the name may be an older output.
+bool PartialFile::take_the_name() const {
+  const auto look = [&](Phase& phase) {
+    if (should_give_up()) return;
+    const std::optional<Identity> identity = identity_of(path_);
+    if (!identity) throw UsageError(path_ + ": " + std::generic_category().message(errno));
+    take_permissions(path_, name_);
+    phase.gather("identity", 0, *identity);
+  };
+  const auto ours = on_one_worker(job_, "finish the output", look).gathered<Identity>("identity");
+  if (ours.empty()) return false;
+
+  const auto rename = [&](Phase& phase) {
+    if (need_ == Need::unwanted) return;
     std::error_code error;
     fs::rename(path_, name_, error);
-    // An attempt that was aborted may have done it already.
-    const bool was_done = error == std::errc::no_such_file_or_directory && fs::exists(name_);
-    if (error && !was_done) throw UsageError(path_ + ": " + error.message());
-    File(folder_of(name_), O_RDONLY).sync();
-  });
-  const bool was_replayed = job_.epoch() == epoch_before;
-  if (was_replayed) check_still_exists(name_);
+    const File folder(folder_of(name_), O_RDONLY);  // NFS then forgets what had the name.
+    const bool was_gone = error == std::errc::no_such_file_or_directory;
+    if (error && !(was_gone && identity_of(name_) == ours[0])) {
+      if (was_gone && need_ == Need::replaceable) return;
+      throw UsageError(path_ + ": " + error.message());
+    }
+    folder.sync();
+    phase.gather("named", 0, 1);
+  };
+  return !on_one_worker(job_, "name the output", rename).gathered<int>("named").empty();
 }
 
 void PartialFile::remove() const {
-  on_one_worker(job_, "remove the output", [&](Phase&) { fs::remove(path_); });
+  on_one_worker(job_, "remove the output", [&](Phase&) {
+    std::error_code ignored;  // Its disk may be gone.
+    fs::remove(path_, ignored);
+  });
 }
 
-void check_still_exists(const std::string& name) {
+void check_still_exists(const std::string& name, const std::string& remedy) {
   const File folder(folder_of(name), O_RDONLY);  // NFS then forgets that the name was missing.
   if (!fs::exists(name)) {
-    throw UsageError(
-        name +
-        ": the run that this one continues wrote it, but it is gone: start again without --resume");
+    throw UsageError(fmt::format("{}: the run that this one continues wrote it, but it is gone: {}",
+                                 name, remedy));
   }
 }
 

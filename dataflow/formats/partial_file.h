@@ -10,9 +10,19 @@
 // - a rename or a removal was decided by a commit, and either does that or finds the name gone.
 #pragma once
 
+#include "dataflow/passes/pass.h"
 #include "dataflow/tables/table.h"
 
 namespace epocharray::dataflow {
+
+/// How much a caller needs a file. A resumed run has to go through the phases that it has saved,
+/// even if their file is gone or is no longer wanted. So a file can be *given up*: its remaining
+/// phases then write nothing, and it is removed instead of named.
+enum class Need {
+  required,     ///< It is an error if the file is gone.
+  replaceable,  ///< The caller can write it again. It is given up if it went during a stop.
+  unwanted,     ///< It is given up, unless it has its name already.
+};
 
 class PartialFile {
  public:
@@ -20,8 +30,10 @@ class PartialFile {
   using Create = std::function<std::vector<Placement>(const std::string& path)>;
 
   /// Collective. Creates NAME.partial-TAG, and removes those that earlier attempts and jobs left.
-  PartialFile(Job& job, std::string name, const Create& create);
+  PartialFile(Job& job, std::string name, const Create& create, Need need = Need::required);
 
+  /// It follows from the saved phases, so all workers agree on it.
+  bool is_given_up() const { return is_given_up_; }
   const std::string& path() const { return path_; }
   const std::vector<Placement>& places() const { return places_; }
   /// The same file, without the places of its first `count` columns.
@@ -31,20 +43,32 @@ class PartialFile {
     return rest;
   }
 
-  /// Collective. Gives the file its name. Its contents must be durable. Throws UsageError on a
-  /// worker that replays this, if the file has been removed since.
+  /// Collective. A pass whose items write to the file. Each must close what it opens, and check
+  /// that. The rows of every saved item are then durable.
+  PassResults fill(const std::string& pass, const Schedule& schedule,
+                   const std::function<void(Phase&, std::uint64_t item)>& write) const;
+  /// Collective. Gives the filled file its name, and the permissions of any file that it replaces.
+  /// Throws UsageError on a worker that replays this, if a required file has been removed since.
   void publish() const;
   /// Collective.
   void remove() const;
 
  private:
+  /// This worker's own view, for use inside a phase.
+  bool should_give_up() const;
+  bool take_the_name() const;
+
   Job& job_;
   std::string name_;
+  Need need_;
   std::string path_;
   std::vector<Placement> places_;
+  bool has_seen_creation_ = false;  // Otherwise this worker has replayed it.
+  mutable bool is_given_up_ = false;
 };
 
-/// For an output whose writing was replayed. Throws UsageError if it has been removed since.
-void check_still_exists(const std::string& name);
+/// For an output whose writing was replayed. Throws UsageError, which ends in `remedy`, if it has
+/// been removed since.
+void check_still_exists(const std::string& name, const std::string& remedy);
 
 }  // namespace epocharray::dataflow

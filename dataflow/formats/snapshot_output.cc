@@ -55,7 +55,7 @@ class SnapshotMaker {
     for (std::size_t kind = 0; kind < header_.kinds.size(); ++kind) add_kind(kind, places);
     for (const auto& [dataset, name] : shape_.joined) join(dataset, name);
     record_the_rest();
-    if (H5Fflush(*file_, H5F_SCOPE_GLOBAL) < 0) fail(failure_);
+    file_.close(failure_);
     return places;
   }
 

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <system_error>
+#include <utility>
 
 #include "epocharray/errors.hpp"
 
@@ -15,7 +16,11 @@ File::File(std::string path, int flags)
   check(descriptor_ >= 0);
 }
 
-File::~File() { ::close(descriptor_); }
+File::~File() {
+  if (descriptor_ >= 0) ::close(descriptor_);
+}
+
+void File::close() { check(::close(std::exchange(descriptor_, -1)) == 0); }
 
 void File::check(bool succeeded) const {
   const int error = errno;
@@ -54,7 +59,9 @@ void File::write(std::uint64_t offset, std::span<const std::byte> from) const {
 }
 
 bool File::try_write(std::uint64_t offset, std::span<const std::byte> from) const {
-  return ::pwrite(descriptor_, from.data(), from.size(), offset) == std::ssize(from);
+  const ssize_t count = TEMP_FAILURE_RETRY(::pwrite(descriptor_, from.data(), from.size(), offset));
+  check(count >= 0 || errno == EINVAL);  // Any other error may be that of an earlier write.
+  return count == std::ssize(from);
 }
 
 // The free space is checked first. A failed fallocate keeps the blocks that it got, and so would

@@ -25,12 +25,15 @@ class File {
   void resize(std::uint64_t bytes) const;
   void read(std::uint64_t offset, std::span<std::byte> into) const;
   void write(std::uint64_t offset, std::span<const std::byte> from) const;
-  /// For direct I/O, whose alignment the file system may refuse. False if not all was written.
+  /// For direct I/O. False if the file system refuses the alignment, or takes only a part.
   bool try_write(std::uint64_t offset, std::span<const std::byte> from) const;
   /// Gives the file all of its blocks now, where the file system can. Throws if the disk is too
   /// small.
   void allocate() const;
   void sync() const;
+  /// Call it after writing. A network file system may report a failed write only now, and only to
+  /// the descriptor that wrote.
+  void close();
 
  private:
   void check(bool succeeded) const;

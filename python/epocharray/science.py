@@ -104,7 +104,8 @@ def tree(points: Any, name: str, **options: Any) -> Any:
     """Builds the points' tree once, and saves it in the store. Without a job it needs `dir`.
 
     Every call then takes `name` for the points or the reference, or the Array that this returns if
-    it has a job. `velocity` and `mass` are as for `fof`, and `weight` as for `pairs`.
+    it has a job. `velocity` and `mass` are as for `fof`, and `weight` as for `pairs`. The options become
+    the defaults of those calls. So if `box` is a Quantity, their plain lengths are in its unit.
     """
     with Call("tree", points, dict(options, name=name)) as call:
         call.run(None)

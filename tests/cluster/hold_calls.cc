@@ -1,6 +1,7 @@
 // A library to preload into a job, which holds a thread just before a system call on a partial
 // output file. If a file hold.CALL is in the working folder, the first thread to make that call
-// turns it into held.CALL, writes its pid there, and waits until the test removes it.
+// turns it into held.CALL, writes its pid there, and waits until the test removes it. With
+// hold.renamed, it waits after the rename.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <unistd.h>
@@ -56,5 +57,7 @@ extern "C" int fsync(int descriptor) {
 
 extern "C" int rename(const char* from, const char* to) noexcept {
   hold("rename", from);
-  return real<decltype(rename)>("rename")(from, to);
+  const int result = real<decltype(rename)>("rename")(from, to);
+  if (result == 0) hold("renamed", from);
+  return result;
 }

@@ -329,6 +329,44 @@ def test_a_saved_tree_serves_every_command_on_other_clusters_without_its_file(st
     assert not left["trees"] and "T" not in str([[array["name"] for array in left["arrays"]], *left["attributes"]])
 
 
+SMALL_STORE = ("--workers", 1, "--threads", 1, "--cache", "16MiB", "--json", "--dir", "store")
+
+
+@pytest.mark.parametrize("column, given", [("mass", ()), ("velocity", ()), ("w", ("--weight", "w"))])
+def test_a_saved_tree_gives_the_answers_of_its_file_if_rows_lack_what_a_search_does_not_use(start, folder, column, given):
+    table = np.ones(2000, [("position", "f8", 3), (column, "f8", (3,) if column == "velocity" else ())])
+    table["position"] = np.random.default_rng(8).random((len(table), 3))
+    table[column][::3], table["position"][-1] = np.nan, np.nan
+    np.save(folder / "in.npy", table)
+    position = table["position"][:-1]
+    start("tree", "in.npy", "--skip-bad", *given, "--name", "T", *SMALL_STORE).succeeds()
+    counted = start("pairs", "T", "--edges", "0,0.1", *SMALL_STORE).succeeds()
+    assert counted.result()["counts"] == list(scipy.pair_counts(position, [0, 0.1]))
+    assert ("builds its own" in counted.stdout) == (column == "w")
+    for source in "in.npy", "T":
+        start("fof", source, "--skip-bad", "--link", 0.05, "-o", "out.h5", *SMALL_STORE).succeeds()
+        found = read(folder / "out.h5")
+        assert_array_equal(found["group"], np.r_[scipy.groups(position, 0.05), -1])
+        if column != "w":
+            is_unknown = np.isnan(found["groups"][column].reshape(len(found["groups"]["members"]), -1)).all(axis=1)
+            assert_array_equal(np.flatnonzero(is_unknown), np.unique(found["group"][::3]))
+
+
+@pytest.mark.parametrize("first, later, together", [
+    ("--sky a,b --units a=rad,b=rad", "--units w=Msun", "--sky a,b --units a=rad,b=rad"),
+    ("--sky a,b --units a=rad,b=rad", "--units b=deg", "--sky a,b --units a=rad"),
+    ("--sky a,b --length-unit arcmin", "", "--sky a,b --length-unit arcmin"),
+    ("--box 100", "--units position=Mpc", "--box 100 --units position=Mpc"),
+    ("--box 0.1 --length-unit Mpc", "--length-unit kpc", "--box 100")])
+def test_what_a_tree_was_given_stays_the_default_beside_later_options(start, folder, first, later, together):
+    a, b, w, *position = np.random.default_rng(9).random((6, 1000))
+    Table({"a": a, "b": b, "w": w, "position": np.transpose(position) * 100}, units={"position": "kpc"}).write(folder / "in.fits")
+    start("tree", "in.fits", *first.split(), "--name", "T", *SMALL_STORE).succeeds()
+    got, expected = (start("pairs", source, *options.split(), "--edges", "0,5", *SMALL_STORE).succeeds().result()
+                     for source, options in (("T", later), ("in.fits", together)))
+    assert got["counts"] == expected["counts"]
+
+
 # ---- Python
 
 PYTHON_CALLS = """

@@ -1,9 +1,6 @@
 #include "trees/files/body_output.h"
 
-#include <fcntl.h>
-
 #include <cstring>
-#include <filesystem>
 
 #include "dataflow/formats/file_writer.h"
 #include "dataflow/formats/hdf5.h"
@@ -17,8 +14,8 @@ namespace {
 constexpr char kCopyOfInput[] = "_bodies.input";
 
 /// In a snapshot, it is enough if one kind of particle has the column.
-void check_kept_columns_exist(const PointDecoder& input) {
-  for (const std::string& name : input.kept_columns()) {
+void check_kept_columns_exist(const PointDecoder& input, const Extras& extras) {
+  for (const std::string& name : extras.keep) {
     const auto has_it = [&](const auto& table) {
       return find_column(table->columns, name).has_value();
     };
@@ -30,44 +27,38 @@ void check_kept_columns_exist(const PointDecoder& input) {
 }  // namespace
 
 BodyOutput::BodyOutput(Job& job, const Destination& destination, const PointDecoder& input,
-                       const TableHeader& header, bool with_forces)
-    : job_(job), destination_(destination), input_(input), with_forces_(with_forces) {
-  check_kept_columns_exist(input);
+                       const TableHeader& header, Extras extras)
+    : job_(job), destination_(destination), input_(input), extras_(std::move(extras)) {
+  check_kept_columns_exist(input, extras_);
   if (!header.kinds.empty() && !destination.is_array &&
       format_of(destination.name).create == create_hdf5) {
     create_snapshot_file(header);
     return;
   }
-  parts_.emplace_back(input, header, with_forces);
+  parts_.emplace_back(input, header, extras_);
   table_.emplace(job, destination, input.table().rows, parts_[0].columns(), header);
 }
 
 BodyOutput::~BodyOutput() = default;
 
 void BodyOutput::create_snapshot_file(TableHeader header) {
-  if (std::error_code ignored; std::filesystem::is_directory(destination_.name, ignored)) {
-    throw UsageError(destination_.name + ": it is a folder");
-  }
   const PointDecoder::Units& units = input_.units();
   SnapshotShape shape{std::move(header), {},        &input_.table(), units.length,
                       units.velocity,    units.mass};
   for (std::size_t kind = 0; kind < shape.header.kinds.size(); ++kind) {
-    const BodyRows& part = parts_.emplace_back(input_, shape.header, with_forces_, kind);
+    const BodyRows& part = parts_.emplace_back(input_, shape.header, extras_, kind);
     shape.columns.push_back(part.columns());
     shape.header.kinds[kind].common_mass = part.common_mass();
   }
-  if (with_forces_) shape.joined = {{"Acceleration", "acceleration"}, {"Potential", "potential"}};
-  snapshot_.emplace(job_, destination_.name, [&](const std::string& path) {
-    std::vector<Placement> places = create_snapshot(path, shape);
-    if (const File file(path, O_WRONLY); file.size() >= kLargeFileBytes) file.allocate();
-    return places;
-  });
+  if (extras_.forces) shape.joined = {{"Acceleration", "acceleration"}, {"Potential", "potential"}};
+  const auto create = [&](const std::string& path) { return create_snapshot(path, shape); };
+  snapshot_.emplace(job_, destination_.name, create, destination_.need);
 }
 
 void BodyOutput::abandon() const { table_ ? table_->abandon() : snapshot_->remove(); }
 
 std::size_t BodyOutput::body_bytes() const {
-  return with_forces_ ? sizeof(Body) : offsetof(Body, acceleration);
+  return extras_.forces ? sizeof(Body) : offsetof(Body, acceleration);
 }
 
 PassResults BodyOutput::collect(const Tree& tree, const Complete& complete) {
@@ -132,16 +123,13 @@ void BodyOutput::write_snapshot(const RowShuffle& by_row) const {
         FileWriter writer(*snapshot_, part.columns(), is_direct, first_place);
         part.make(begin, bodies.subspan(begin - first_row, end - begin),
                   std::bind_front(&FileWriter::write, &writer));
+        writer.close();
       }
       first_place += part.columns().size();
     }
   };
-  // A saved phase is not run again, so its rows must be durable before the sync, even if this host
-  // then fails.
-  run_pass(job_, {.name = "write the snapshot",
-                  .schedule = by_row.schedule(),
-                  .body = [&](Phase&, std::uint64_t bucket) { read_bucket(by_row, bucket, take); },
-                  .before_sync = [&](Phase&) { File(snapshot_->path(), O_WRONLY).sync(); }});
+  snapshot_->fill("write the snapshot", by_row.schedule(),
+                  [&](Phase&, std::uint64_t bucket) { read_bucket(by_row, bucket, take); });
   snapshot_->publish();
 }
 

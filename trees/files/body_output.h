@@ -17,6 +17,14 @@ struct Body {
   double potential = 0;
 };
 
+/// What an output has besides the bodies' ids, positions, velocities and masses.
+struct Extras {
+  bool forces = false;
+  std::vector<std::string> keep;  ///< As in ColumnChoice.
+
+  friend bool operator==(const Extras&, const Extras&) = default;
+};
+
 class BodyRows;
 
 /// One output of a run, with the other columns of its input. A snapshot that goes to HDF5 is
@@ -32,8 +40,11 @@ class BodyOutput {
   /// This throws if the path can't be written. So a run that doesn't know its final time yet should
   /// make a BodyOutput at its start, to test the path, and abandon it.
   BodyOutput(Job& job, const Destination& destination, const PointDecoder& input,
-             const TableHeader& header, bool with_forces = false);
+             const TableHeader& header, Extras extras = {});
   ~BodyOutput();
+
+  /// As for a PartialFile.
+  bool is_given_up() const { return table_ ? table_->is_given_up() : snapshot_->is_given_up(); }
 
   /// Collective. Takes the bodies by a sweep, which leaves the tree as it is, and returns its
   /// results. `complete` may convert the velocities, and add the forces.
@@ -57,7 +68,7 @@ class BodyOutput {
   Job& job_;
   Destination destination_;
   const PointDecoder& input_;
-  bool with_forces_;
+  Extras extras_;
   std::vector<BodyRows> parts_;  // One for a table, or one for each kind of a snapshot.
   std::optional<OutputTable> table_;
   std::optional<PartialFile> snapshot_;

@@ -40,8 +40,7 @@ bool was_read(const PointDecoder& input, const std::string& name) {
   return false;
 }
 
-bool is_kept(const PointDecoder& input, const std::string& name) {
-  const std::vector<std::string>& kept = input.kept_columns();
+bool is_kept(const std::vector<std::string>& kept, const std::string& name) {
   const auto names_it = [&](const std::string& word) { return absl::EqualsIgnoreCase(word, name); };
   return kept.empty() || name == kIds || std::ranges::any_of(kept, names_it);
 }
@@ -53,7 +52,7 @@ bool has_root_of_a(const TableHeader& header) {
 
 }  // namespace
 
-BodyRows::BodyRows(const PointDecoder& input, const TableHeader& header, bool with_forces)
+BodyRows::BodyRows(const PointDecoder& input, const TableHeader& header, const Extras& extras)
     : source_(input.shared_table()),
       rows_{0, source_->rows},
       wanted_(source_->columns.size()),
@@ -65,11 +64,11 @@ BodyRows::BodyRows(const PointDecoder& input, const TableHeader& header, bool wi
   }
   add_motion(input, header, "position", "velocity");
   add(Value::mass, {"mass", mass_scale_ == 1 ? "<f4" : "<f8", {}, input.units().mass});
-  if (with_forces) add_forces(input, header, "acceleration", "potential");
-  copy_others(input, "");
+  if (extras.forces) add_forces(input, header, "acceleration", "potential");
+  copy_others(input, extras, "");
 }
 
-BodyRows::BodyRows(const PointDecoder& input, const TableHeader& header, bool with_forces,
+BodyRows::BodyRows(const PointDecoder& input, const TableHeader& header, const Extras& extras,
                    std::size_t kind)
     : source_(input.shared_table()),
       rows_{header.kinds[kind].first_row, header.kinds[kind].first_row + header.kinds[kind].rows},
@@ -92,8 +91,8 @@ BodyRows::BodyRows(const PointDecoder& input, const TableHeader& header, bool wi
     columns_.back().unit = input.units().mass;
   }
   if (!find_column(theirs, kIds)) add(Value::row, {kIds, "<u8"});
-  if (with_forces) add_forces(input, header, "Acceleration", "Potential");
-  copy_others(input, hdf5::kTypeColumn);
+  if (extras.forces) add_forces(input, header, "Acceleration", "Potential");
+  copy_others(input, extras, hdf5::kTypeColumn);
 }
 
 void BodyRows::add(Value value, Column column) {
@@ -122,11 +121,12 @@ void BodyRows::copy(std::size_t index) {
   wanted_[index] = true;
 }
 
-void BodyRows::copy_others(const PointDecoder& input, const std::string& except) {
+void BodyRows::copy_others(const PointDecoder& input, const Extras& extras,
+                           const std::string& except) {
   for (std::size_t index = 0; index < wanted_.size(); ++index) {
     const std::string& name = source_->columns[index].name;
     if (wanted_[index] || name.empty() || name == except) continue;
-    if (!is_superseded(name) && !was_read(input, name) && is_kept(input, name)) copy(index);
+    if (!is_superseded(name) && !was_read(input, name) && is_kept(extras.keep, name)) copy(index);
   }
 }
 

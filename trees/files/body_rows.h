@@ -9,9 +9,9 @@ namespace epocharray::trees {
 class BodyRows {
  public:
   /// For a table: `id`, `position`, `velocity`, `mass`, perhaps the forces, and the other columns.
-  BodyRows(const PointDecoder& input, const TableHeader& header, bool with_forces);
+  BodyRows(const PointDecoder& input, const TableHeader& header, const Extras& extras);
   /// For the kind of that index in a snapshot, with GADGET's names.
-  BodyRows(const PointDecoder& input, const TableHeader& header, bool with_forces,
+  BodyRows(const PointDecoder& input, const TableHeader& header, const Extras& extras,
            std::size_t kind);
 
   const Columns& columns() const { return columns_; }
@@ -43,7 +43,7 @@ class BodyRows {
   void copy(std::size_t index);
   /// Copies all other columns, except those that the points were read from, and those that would be
   /// out of date.
-  void copy_others(const PointDecoder& input, const std::string& except);
+  void copy_others(const PointDecoder& input, const Extras& extras, const std::string& except);
   void fill_column(std::size_t index, std::uint64_t first_row, std::span<const Body> bodies,
                    std::span<const std::byte> source, std::span<std::byte> rows) const;
 

@@ -1,6 +1,6 @@
 #include "trees/files/output.h"
 
-#include <fcntl.h>
+#include <fmt/format.h>
 
 #include <filesystem>
 
@@ -8,7 +8,6 @@
 #include "dataflow/formats/format.h"
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/dtype.h"
-#include "dataflow/tables/file.h"
 #include "trees/files/input.h"
 #include "trees/files/saved_tree.h"
 
@@ -76,23 +75,20 @@ OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t
     companion_ = std::make_shared<OutputTable>(job, companion_of(destination, companion->name),
                                                companion->rows, companion->columns, header_);
   }
-  if (format_ != nullptr) create_file(is_within ? &*companion : nullptr);
+  if (format_ != nullptr) create_file(is_within ? &*companion : nullptr, destination.need);
 }
 
-void OutputTable::create_file(const Companion* within) {
-  if (std::error_code ignored; std::filesystem::is_directory(name_, ignored)) {
-    throw UsageError(name_ + ": it is a folder");
-  }
-  partial_.emplace(job_, name_, [&](const std::string& path) {
+void OutputTable::create_file(const Companion* within, Need need) {
+  const auto create = [&](const std::string& path) {
     std::vector<Placement> places = format_->create(path, rows_, columns_, header_);
     if (within != nullptr) {
       const std::vector<Placement> more =
           format_->add_table(path, within->name, within->rows, within->columns, header_);
       places.insert(places.end(), more.begin(), more.end());
     }
-    if (const File file(path, O_WRONLY); file.size() >= kLargeFileBytes) file.allocate();
     return places;
-  });
+  };
+  partial_.emplace(job_, name_, create, need);
   if (within == nullptr) return;
   OutputTable part = *this;
   part.rows_ = within->rows;
@@ -107,15 +103,15 @@ PassResults OutputTable::fill_file(const Schedule& schedule, const Produce& prod
   const auto body = [&](Phase& phase, std::uint64_t item) {
     FileWriter writer(*partial_, columns_, is_direct);
     produce(phase, item, [&](std::uint64_t first_row, std::span<std::byte> rows) {
+      if (const std::uint64_t end = first_row + rows.size() / row_bytes(columns_); end > rows_) {
+        throw UsageError(fmt::format("{}: it has {} rows, and no row {}", name_, rows_, end - 1));
+      }
       if (format_->encode != nullptr) format_->encode(columns_, rows);
       writer.write(first_row, rows);
     });
+    writer.close();
   };
-  // A saved phase is not run again, so its rows must be durable before the sync, even if this host
-  // then fails.
-  const auto sync_file = [&](Phase&) { File(partial_->path(), O_WRONLY).sync(); };
-  PassResults results = run_pass(
-      job_, {.name = kPassName, .schedule = schedule, .body = body, .before_sync = sync_file});
+  PassResults results = partial_->fill(kPassName, schedule, body);
   if (!is_companion_) partial_->publish();
   return results;
 }
@@ -154,7 +150,7 @@ void OutputTable::abandon() const {
 
 void OutputTable::copy_from(const TableReader& table) const {
   if (format_ != nullptr && format_->write != nullptr) {
-    format_->write(job_, table, partial_->path());
+    format_->write(job_, table, *partial_);
     return partial_->publish();
   }
   const std::uint64_t bytes = row_bytes(columns_), step = FileWriter::rows_per_write(bytes);

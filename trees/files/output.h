@@ -16,6 +16,7 @@ struct Destination {
   std::string name;  ///< A path, or the name of an array.
   /// Whether it is an array of the store. That replaces any array of the same name.
   bool is_array = false;
+  Need need = Need::required;  ///< Of a file. An array is never given up.
 };
 
 /// Throws UsageError if writing to `output` would replace a file of `input`.
@@ -52,6 +53,9 @@ class OutputTable {
   OutputTable(Job& job, const Destination& destination, std::uint64_t rows, Columns columns,
               TableHeader header = {}, const std::optional<Companion>& companion = std::nullopt);
 
+  /// As for a PartialFile.
+  bool is_given_up() const { return partial_ && partial_->is_given_up(); }
+
   /// The companion must be written before this table is.
   const OutputTable& companion() const { return *companion_; }
 
@@ -67,7 +71,7 @@ class OutputTable {
   void abandon() const;
 
  private:
-  void create_file(const Companion* within);
+  void create_file(const Companion* within, Need need);
   /// `is_direct` as for FileWriter.
   PassResults fill(const Schedule& schedule, const Produce& produce, bool is_direct) const;
   PassResults fill_file(const Schedule& schedule, const Produce& produce, bool is_direct) const;

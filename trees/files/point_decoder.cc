@@ -80,7 +80,7 @@ PointDecoder::PointDecoder(std::shared_ptr<const TableReader> table, ColumnChoic
     : table_(std::move(table)),
       columns_(with_chosen_units(*table_, chosen)),
       wanted_(columns_.size()),
-      kept_columns_(chosen.keep) {
+      dynamics_(dynamics) {
   choose_coordinates(*table_, chosen);
   if (chosen.sky.empty()) {
     position_ = take(chosen.position, 3, "a position");

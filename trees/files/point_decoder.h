@@ -33,7 +33,8 @@ class PointDecoder {
   /// Collective. Chooses `mass_scale` from a sample of the rows.
   void fit_masses(Job& job);
   /// From now on, `load_points` leaves bad rows out instead of refusing them, and then calls this
-  /// on every worker with their number.
+  /// on every worker with their number. With Dynamics::if_clear, a bad velocity or mass then
+  /// spoils no row, but is NaN.
   using OnSkipped = std::function<void(std::uint64_t count)>;
   void skip_bad_rows(OnSkipped on_skipped) { on_skipped_ = std::move(on_skipped); }
 
@@ -49,8 +50,6 @@ class PointDecoder {
   /// table's masses are too large or too small for float32.
   double mass_scale() const { return mass_scale_; }
   const std::shared_ptr<const TableReader>& shared_table() const { return table_; }
-  /// As in ColumnChoice.
-  const std::vector<std::string>& kept_columns() const { return kept_columns_; }
   const TableReader& table() const { return *table_; }
   /// The header's box, in the unit of the decoded positions. Sky coordinates have none.
   std::optional<Position> box() const;
@@ -106,12 +105,12 @@ class PointDecoder {
   std::shared_ptr<const TableReader> table_;
   Columns columns_;  // The table's, with the units that the user gave.
   TableReader::Wanted wanted_;
-  Names kept_columns_;
   Fields position_, sky_, velocity_, mass_, weight_;
   bool has_parallax_ = false;  // The third field of `sky_` is then the inverse of a distance.
   double common_mass_ = 1;     // If `mass_` is empty.
   double mass_scale_ = 1;
   std::optional<double> common_weight_;
+  Dynamics dynamics_;
   Doubts doubts_;
   OnSkipped on_skipped_;
   Space space_;

@@ -117,16 +117,21 @@ void PointDecoder::decode(std::uint64_t first_row, std::span<const std::byte> ro
                           std::span<Point> points) const {
   const std::uint64_t bytes = row_bytes(table_->columns);
   const double per_mass = 1 / mass_scale_;
+  const bool needs_dynamics = dynamics_ != Dynamics::if_clear || !on_skipped_;
   for (std::size_t i = 0; i < points.size(); ++i) {
     const std::byte* row = &rows[i * bytes];
     const double mass = mass_in(row) * per_mass;
     Point& point = points[i];
-    point = {.id = first_row + i, .position = position_in(row), .mass = float(mass)};
-    bool is_good = check_mass(mass) == nullptr;
+    bool is_good = true;
+    const auto or_nan = [&](double value, const char* wrong) {
+      is_good &= wrong == nullptr || !needs_dynamics;
+      return wrong == nullptr ? float(value) : NAN;
+    };
+    point = {.id = first_row + i, .position = position_in(row)};
+    point.mass = or_nan(mass, check_mass(mass));
     for (std::size_t axis = 0; axis < velocity_.size(); ++axis) {
       const double velocity = velocity_[axis].in(row);
-      point.velocity[axis] = float(velocity);
-      is_good &= check_velocity(velocity) == nullptr;
+      point.velocity[axis] = or_nan(velocity, check_velocity(velocity));
     }
     point.user = std::bit_cast<std::uint64_t>(common_weight_.value_or(0));
     for (const Field& field : weight_) {

@@ -11,7 +11,8 @@
 namespace epocharray::trees {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ColumnChoice, position, sky, velocity, mass, units, weight)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TreeRecipe, columns, box, open, skip_bad, length_unit)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TreeRecipe, columns, box, open, skip_bad,
+                                                length_unit, options_unit, keeps_bad_dynamics)
 
 namespace {
 

@@ -18,7 +18,10 @@ struct TreeRecipe {
   std::vector<double> box;
   bool open = false;
   bool skip_bad = false;
-  std::string length_unit;  ///< Of the tree's points.
+  std::string length_unit;   ///< Of the tree's points, and of `box`.
+  std::string options_unit;  ///< What --length-unit gave, if anything.
+  /// Whether the tree has the rows that lack only a velocity or a mass. Older trees don't.
+  bool keeps_bad_dynamics = false;
 };
 
 /// Runs no phase. Nothing if there is no saved tree of that name.

@@ -12,7 +12,9 @@ const char* difference(const OpenedInputs& inputs, std::size_t set, const TreeRe
                        const Tree& tree) {
   const ColumnChoice &wanted = inputs.origins[set].columns, &saved = recipe.columns;
   if (wanted.position != saved.position || wanted.sky != saved.sky) return "other coordinates";
-  if (wanted.units != saved.units || inputs.sets[set].units().length != recipe.length_unit) {
+  const TableReader& table = inputs.sets[set].table();
+  if (with_chosen_units(table, wanted) != with_chosen_units(table, saved) ||
+      inputs.sets[set].units().length != recipe.length_unit) {
     return "other units";
   }
   if (inputs.dynamics != PointDecoder::Dynamics::ignored &&
@@ -20,6 +22,11 @@ const char* difference(const OpenedInputs& inputs, std::size_t set, const TreeRe
     return "other velocities or masses";
   }
   if (!wanted.weight.empty() && wanted.weight != saved.weight) return "other weights";
+  const bool has_own_weights = !saved.weight.empty() && find_column(table.columns, saved.weight);
+  if (tree.layout.skipped_rows > 0 &&
+      (!recipe.keeps_bad_dynamics || (has_own_weights && wanted.weight.empty()))) {
+    return "more columns, for which it may have left out rows";
+  }
   return inputs.space == tree.space ? nullptr : "another box";
 }
 

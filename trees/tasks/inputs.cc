@@ -136,15 +136,25 @@ PointInput with_saved_choice(const Job& job, PointInput input) {
   }
   if (given.velocity.empty()) given.velocity = saved.velocity;
   if (given.mass.empty()) given.mass = saved.mass;
-  if (given.units.empty()) given.units = saved.units;
+  // Of two units for a column, the later one counts.
+  given.units.insert(given.units.begin(), saved.units.begin(), saved.units.end());
   return input;
 }
 
 /// Unless the options say what the space is, a saved tree's recipe does.
-void take_saved_space(const TreeRecipe& recipe, const PointDecoder& set, InputOptions& options) {
+void take_saved_space(const TreeRecipe& recipe, const ColumnChoice& chosen, const PointDecoder& set,
+                      InputOptions& options) {
   if (options.open || !options.box.empty()) return;
   options.open = recipe.open;
-  const double factor = conversion_factor(recipe.length_unit, set.units().length).value_or(1);
+  if (recipe.box.empty()) return;
+  // A box that was given without a unit is in that of the tree's columns, which `chosen` may
+  // correct.
+  const ColumnChoice corrected{
+      .position = recipe.columns.position, .sky = recipe.columns.sky, .units = chosen.units};
+  const std::string unit = recipe.options_unit.empty()
+                               ? PointDecoder(set.shared_table(), corrected).units().length
+                               : recipe.length_unit;
+  const double factor = conversion_factor(unit, set.units().length).value_or(1);
   for (const double length : recipe.box) options.box.push_back(length * factor);
 }
 
@@ -200,6 +210,19 @@ void choose_space(const InputOptions& options, OpenedInputs& inputs) {
   for (PointDecoder& set : inputs.sets) set.set_space(inputs.space);
 }
 
+/// The --length-unit that the saved trees among the inputs were given, if any.
+std::string saved_options_unit(const Job& job, const std::vector<PointInput>& origins) {
+  std::set<std::string> units;
+  for (const PointInput& input : origins)
+    units.insert(saved_recipe(job, input.name).value_or(TreeRecipe()).options_unit);
+  units.erase("");
+  if (units.size() > 1) {
+    throw UsageError(fmt::format("the trees take options in {}: choose with --length-unit",
+                                 fmt::join(units, " and in ")));
+  }
+  return units.empty() ? "" : *units.begin();
+}
+
 void take_length_unit(OpenedInputs& inputs) {
   const std::string& given = inputs.options.length_unit;
   if (given.empty()) return;
@@ -249,11 +272,14 @@ OpenedInputs open_inputs(Job& job, const PointInput& points, const PointInput& r
     inputs.explanation.emplace_back(
         "only one input has a unit of length, and the other is taken to be in the same");
   }
+  if (options.length_unit.empty())
+    inputs.options.length_unit = saved_options_unit(job, inputs.origins);
   take_length_unit(inputs);
   for (std::size_t i = 0; i < inputs.sets.size(); ++i) {
     if (dynamics != PointDecoder::Dynamics::ignored) inputs.sets[i].fit_masses(job);
     const std::optional<TreeRecipe> recipe = saved_recipe(job, inputs.origins[i].name);
-    if (recipe) take_saved_space(*recipe, inputs.sets[i], inputs.options);
+    if (recipe)
+      take_saved_space(*recipe, inputs.origins[i].columns, inputs.sets[i], inputs.options);
     if (options.skip_bad || (recipe && recipe->skip_bad)) skip_bad_rows(options.explain, i, inputs);
   }
   choose_space(inputs.options, inputs);

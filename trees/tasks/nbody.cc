@@ -1,5 +1,6 @@
 // A run of `nbody` is one loop, whose iterations either take some steps or write one file. Nothing
 // follows the loop, so a run that has finished can be resumed with a later end.
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <charconv>
@@ -15,6 +16,9 @@ namespace {
 namespace fs = std::filesystem;
 using gravity::Simulation;
 
+/// Between the names in a saved state: ASCII's unit separator.
+constexpr char kSeparator[] = "\x1f";
+
 /// run.h5 gives run_000100.h5.
 Destination snapshot_of(const Destination& output, std::uint64_t step) {
   const std::string extension = output.is_array ? "" : fs::path(output.name).extension();
@@ -22,16 +26,26 @@ Destination snapshot_of(const Destination& output, std::uint64_t step) {
   return {fmt::format("{}_{:06}{}", stem, step, extension), output.is_array};
 }
 
-/// A run may start from a snapshot that an earlier run wrote under the same name, and must not
-/// overwrite it.
+void check_snapshot_keeps_input(const Destination& snapshot, const TableReader& input) {
+  check_keeps_input(snapshot, input);
+  if (snapshot.is_array && snapshot.name == input.array) {
+    throw UsageError(snapshot.name + ": a snapshot would replace this input; give another output");
+  }
+}
+
+/// A run may start from a snapshot that an earlier run wrote under the same name, or from a link to
+/// one. Each snapshot is checked when it is due, but this finds out at the start.
 void check_snapshots_keep_input(const NbodyTask& task, const TableReader& input) {
   if (task.snapshot_every == 0) return;
-  for (const fs::path path : input.files) {
-    const std::string stem = path.stem(), digits = stem.substr(stem.rfind('_') + 1);
+  std::vector<fs::path> names{input.array};
+  for (std::error_code ignored; const std::string& path : input.files)
+    names.insert(names.end(), {path, fs::canonical(path, ignored)});
+  for (const fs::path& name : names) {
+    const std::string stem = name.stem(), digits = stem.substr(stem.rfind('_') + 1);
     std::uint64_t step = 0;
     std::from_chars(digits.data(), digits.data() + digits.size(), step);
-    if (step > 0 && step % task.snapshot_every == 0)
-      check_keeps_input(snapshot_of(task.output, step), input);
+    if (step > 0 && step % task.snapshot_every == 0 && step <= task.steps.value_or(step))
+      check_snapshot_keeps_input(snapshot_of(task.output, step), input);
   }
 }
 
@@ -69,8 +83,8 @@ class Run {
     job_.loop("nbody",
               {[this] { return save(); }, [this](const std::string& saved) { restore(saved); },
                [this] { return goes_on(); }, [this] { iterate(); }});
-    if (!has_iterated_ && !output_.name.empty() && !output_.is_array)
-      check_still_exists(output_.name);
+    if (!has_written_output_ && !output_.name.empty() && !output_.is_array)
+      check_still_exists(output_.name, "resume with another output");
     if (!task_.keeps_bodies)
       job_.phase("drop the bodies", [&](Phase&) { simulation_->tree().drop(); });
     return {input_.table().rows, setup_.physics.gravitational_constant,
@@ -79,7 +93,7 @@ class Run {
   }
 
  private:
-  /// These and the output's name are the options that a resumed run may change. An iteration uses
+  /// These, `output_` and `keep_` are the options that a resumed run may change. An iteration uses
   /// the options that were saved before it began, since some of its phases may be replayed.
   struct Plan {
     gravity::Goal goal;
@@ -97,13 +111,16 @@ class Run {
   const gravity::Leapfrog::State& now() const { return simulation_->leapfrog().state(); }
   bool is_comoving() const { return setup_.physics.expansion.has_value(); }
   bool has_other_options() const {
-    return state_.plan != wanted_ || output_.name != task_.output.name;
+    return state_.plan != wanted_ || output_.name != task_.output.name ||
+           keep_ != task_.bodies.columns.keep;
   }
 
   /// Finds out now, and not after days, whether the output can be written.
   void try_output() const {
     if (task_.output.name.empty()) return;
-    BodyOutput(job_, task_.output, input_, setup_.header, task_.with_forces).abandon();
+    BodyOutput(job_, task_.output, input_, setup_.header,
+               {task_.with_forces, task_.bodies.columns.keep})
+        .abandon();
   }
 
   void apply_new_options() {
@@ -111,6 +128,7 @@ class Run {
     state_.plan = wanted_;
     state_.is_finished = false;
     output_ = task_.output;
+    keep_ = task_.bodies.columns.keep;
   }
 
   void weigh() {
@@ -129,7 +147,6 @@ class Run {
   }
 
   void iterate() {
-    has_iterated_ = true;
     if (!state_.is_finished) work();
     if (has_other_options()) apply_new_options();
   }
@@ -138,14 +155,19 @@ class Run {
     const auto [goal, every, with_forces] = state_.plan;
     const std::uint64_t step = now().step;
     if (every > 0 && step % every == 0 && step > state_.last_snapshot) {
-      write(snapshot_of(output_, step));
-      state_.last_snapshot = step;
+      const Destination snapshot = snapshot_of(output_, step);
+      if (!has_other_options()) check_snapshot_keeps_input(snapshot, input_.table());
+      if (write(snapshot)) state_.last_snapshot = step;
     } else if (!simulation_->leapfrog().has_reached(goal)) {
       const std::uint64_t next_snapshot = every > 0 ? (step / every + 1) * every : UINT64_MAX;
       simulation_->advance({std::min(goal.steps, next_snapshot), goal.time});
-    } else {
-      output_.name.empty() ? simulation_->measure() : write(output_);
+    } else if (output_.name.empty()) {
+      simulation_->measure();
       state_.is_finished = true;
+    } else {
+      const std::uint64_t epoch_before = job_.epoch();
+      state_.is_finished = write(output_);
+      has_written_output_ = job_.epoch() != epoch_before;
     }
   }
 
@@ -160,13 +182,17 @@ class Run {
     return header;
   }
 
-  /// The closing kick is given only to what is written, so a snapshot does not disturb the run.
-  void write(const Destination& destination) {
+  /// False if the file is given up, because it is gone or the options have changed. The next
+  /// iteration then begins it again. The closing kick is given only to what is written, so a
+  /// snapshot does not disturb the run.
+  bool write(Destination destination) {
+    destination.need = has_other_options() ? Need::unwanted : Need::replaceable;
     const TableHeader header = header_now();
     const double to_file = !is_comoving() ? 1
                                           : std::pow(setup_.physics.start_time / now().time,
                                                      1 + header.cosmology->velocity_exponent);
-    BodyOutput output(job_, destination, input_, header, state_.plan.with_forces);
+    BodyOutput output(job_, destination, input_, header, {state_.plan.with_forces, keep_});
+    if (output.is_given_up()) return false;
     const auto sweep_with = [&](const Simulation::Probe& probe) {
       return output.collect(simulation_->tree(), [&](const Batch& batch, std::span<Body> bodies) {
         for (auto body = bodies.begin(); const gravity::Measured& measured : probe(batch)) {
@@ -179,6 +205,7 @@ class Run {
     };
     simulation_->measure(sweep_with);
     output.write();
+    return !output.is_given_up();
   }
 
   std::string place_in_words(std::uint64_t step, double time) const {
@@ -197,13 +224,18 @@ class Run {
 
   std::string save() const {
     const std::string state(reinterpret_cast<const char*>(&state_), sizeof state_);
-    return state + output_.name + '\0' + simulation_->save();
+    std::string names = output_.name;
+    for (const std::string& column : keep_) names += kSeparator + column;
+    return state + names + '\0' + simulation_->save();
   }
 
   void restore(const std::string& saved) {
     saved.copy(reinterpret_cast<char*>(&state_), sizeof state_);
-    output_.name = &saved.at(sizeof state_);
-    simulation_->restore(saved.substr(sizeof state_ + output_.name.size() + 1));
+    const std::string names = &saved.at(sizeof state_);
+    keep_ = absl::StrSplit(names, kSeparator);
+    output_.name = keep_.front();
+    keep_.erase(keep_.begin());
+    simulation_->restore(saved.substr(sizeof state_ + names.size() + 1));
   }
 
   Job& job_;
@@ -213,8 +245,9 @@ class Run {
   const Plan wanted_;
   State state_{wanted_};
   Destination output_ = task_.output;
+  std::vector<std::string> keep_ = task_.bodies.columns.keep;
   std::optional<Simulation> simulation_;
-  bool has_iterated_ = false;
+  bool has_written_output_ = false;  // Not merely replayed.
 };
 
 }  // namespace

@@ -188,7 +188,7 @@ PairsOutcome run_pairs(Job& job, const PairsTask& task) {
                                 : count_pairs(job, trees.points(), bins);
   trees.drop();
   const std::string& unit =
-      task.input.length_unit.empty() ? distances.unit() : task.input.length_unit;
+      inputs.options.length_unit.empty() ? distances.unit() : inputs.options.length_unit;
   if (!task.output.name.empty()) write_bins(job, task, totals, unit);
   return {totals, trees.points().layout.points, trees.references().layout.points, inputs.space,
           *inputs.skipped_rows};
@@ -206,7 +206,8 @@ TreeOutcome run_tree(Job& job, const TreeTask& task) {
                  {kSearchTreeShape.leaf_points, input.has_weights() ? &weight_sums() : nullptr});
   save_tree(job, task.name, tree, input.shared_table(),
             {inputs.origins[0].columns, inputs.options.box, inputs.options.open,
-             input.on_skipped() != nullptr, input.units().length});
+             input.on_skipped() != nullptr, input.units().length, inputs.options.length_unit,
+             /*keeps_bad_dynamics=*/true});
   return {tree.layout.points, *inputs.skipped_rows};
 }
 

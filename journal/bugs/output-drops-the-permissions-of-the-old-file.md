@@ -1,0 +1,12 @@
+# An output that replaced a file of mode 0600 had mode 0644
+
+**How it showed.** Results that a user had made private became readable by everybody when the command was run again.
+
+**Cause.** An output is a new file that is renamed over the old one, so it had the default mode and group.
+
+**Fix.** The partial file takes the mode and the group of the file that it will replace before any row is written. Its
+owner may write it until it is finished. Access control lists are not copied.
+
+**Test.** `test_an_output_has_the_permissions_of_the_file_that_it_replaces` in tests/cluster/test_whole_outputs.py.
+
+**Cost.** None.

@@ -1,0 +1,145 @@
+"""An output that has its name is whole and this job's, and a stopped `nbody` can always write one."""
+import os
+import signal
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+from harness import TEST_PROGRAMS
+from test_stale_output import HOLDING, Hold
+
+STORE = ("--workers", 2, "--threads", 1, "--cache", "16MiB", "--dir", "store")
+RUN = ("nbody", "in.npy", "--steps", 2, "--dt", 0.01, "--softening", 0.05, *STORE)
+
+
+@pytest.fixture
+def bodies(folder):
+    rows = np.zeros(3000, [("position", "f8", 3), ("velocity", "f4", 3), ("mass", "f4"), ("age", "f8"), ("metal", "f8")])
+    random = np.random.default_rng(1)
+    rows["position"], rows["mass"] = random.normal(size=(len(rows), 3)), 1 / len(rows)
+    rows["age"], rows["metal"] = 100 + random.random(len(rows)), -random.random(len(rows))
+    np.save(folder / "in.npy", rows)
+    return rows
+
+
+@pytest.fixture
+def stop_at(start, folder):
+    """Kills a command as it is about to make a call on its output."""
+    def stop(call, *words):
+        hold = Hold(folder, call)
+        command = start(*words, env=HOLDING)
+        hold.wait_for_pid()
+        command.kill()
+        hold.release()
+    return stop
+
+
+def losing(byte):
+    return {"LD_PRELOAD": str(TEST_PROGRAMS / "liblate_errors.so"), "LOST_BYTE": str(byte)}
+
+
+def remove_partial_files(folder):
+    assert [path.unlink() for path in folder.glob("*.partial-*")]
+
+
+def outputs_in(folder):
+    return sorted(path.name for pattern in ("out*", "new*") for path in folder.glob(pattern))
+
+
+@pytest.mark.parametrize("name, byte", [("out.npy", 0), ("out.npy", 50_000), ("out.h5", 0), ("out.h5", 50_000),
+                                        ("out.fits", 3210), ("out.fits", 50_000), ("out.csv", 50_000)])
+def test_a_write_that_fails_late_fails_the_command(start, folder, bodies, name, byte):
+    start("import", "in.npy", "x", *STORE).succeeds()
+    failed = start("export", "x", name, *STORE, env=losing(byte))
+    assert failed.wait() == 2 and "quota" in failed.stderr and not (folder / name).exists()
+    start("export", "x", name, *STORE, "--resume").succeeds()
+    start("import", name, "y", *STORE).succeeds()
+    start("export", "y", "back.npy", *STORE).succeeds()
+    assert_array_equal(np.load(folder / "back.npy")["metal"], bodies["metal"])
+
+
+@pytest.mark.parametrize("call", ["write", "rename"])
+def test_an_older_file_does_not_pass_for_an_output_that_was_removed(start, folder, bodies, call):
+    np.save(folder / "in.npy", np.tile(bodies, 5))  # So that a write does not begin at 0.
+    start("import", "in.npy", "x", *STORE).succeeds()
+    start("export", "x", "out.csv", *STORE).succeeds()
+    hold = Hold(folder, call)
+    command = start("export", "x", "out.csv", *STORE, env=HOLDING)
+    hold.wait_for_pid()
+    remove_partial_files(folder)
+    hold.release()
+    assert command.wait() == 2 and "No such file" in command.stderr
+
+
+def test_an_output_whose_worker_is_lost_just_after_the_rename_has_its_name(start, folder, bodies):
+    start("import", "in.npy", "x", *STORE).succeeds()
+    hold = Hold(folder, "renamed")
+    command = start("export", "x", "out.npy", *STORE, env=HOLDING)
+    os.kill(hold.wait_for_pid(), signal.SIGKILL)
+    command.succeeds()
+    assert_array_equal(np.load(folder / "out.npy"), bodies)
+
+
+@pytest.mark.parametrize("mode", [0o600, 0o444])
+def test_an_output_has_the_permissions_of_the_file_that_it_replaces(start, folder, bodies, mode):
+    (folder / "out.npy").touch(mode)
+    start("knn", "in.npy", "-o", "out.npy", *STORE).succeeds()
+    assert (folder / "out.npy").stat().st_mode & 0o777 == mode
+
+
+@pytest.mark.parametrize("is_link_to_link", [False, True])
+def test_a_snapshot_does_not_replace_an_input_that_is_named_through_a_link(start, folder, bodies, is_link_to_link):
+    if is_link_to_link:
+        (folder / "out_000002.npy").symlink_to((folder / "in.npy").rename(folder / "first.npy"))
+    else:
+        (folder / "in.npy").rename(folder / "out_000002.npy")
+    (folder / "in.npy").symlink_to("out_000002.npy")
+    refused = start(*RUN, "--snapshot-every", 1, "-o", "out.npy")
+    assert refused.wait() == 2 and "would replace this input" in refused.stderr
+    assert_array_equal(np.load(folder / "in.npy"), bodies)
+    start(*RUN, "--snapshot-every", 1, "-o", "new.npy", "--resume").succeeds()
+
+
+@pytest.mark.parametrize("extension", ["npy", "csv"])
+def test_a_run_whose_output_does_not_fit_is_resumed_with_another(start, folder, bodies, extension):
+    start(*RUN, "-o", "clean.npy").succeeds()
+    assert start(*RUN, "-o", f"out.{extension}", env=losing(50_000)).wait() == 2
+    (folder / f"out.{extension}").mkdir()  # So the old output can never be finished.
+    start(*RUN, "-o", "new.npy", "--resume").succeeds()
+    assert outputs_in(folder) == ["new.npy", f"out.{extension}"]
+    assert (folder / "new.npy").read_bytes() == (folder / "clean.npy").read_bytes()
+
+
+@pytest.mark.parametrize("call", ["write", "rename", "renamed"])
+def test_a_snapshot_that_went_while_the_run_was_stopped_is_written_again(start, stop_at, folder, bodies, call):
+    start(*RUN, "--snapshot-every", 1, "-o", "clean.npy").succeeds()
+    stop_at(call, *RUN, "--snapshot-every", 1, "-o", "out.npy")
+    assert [path.unlink() for path in folder.glob("out_000001.npy*")]
+    start(*RUN, "--snapshot-every", 1, "-o", "out.npy", "--resume").succeeds()
+    assert outputs_in(folder) == ["out.npy", "out_000001.npy", "out_000002.npy"]
+    for name in outputs_in(folder):
+        assert (folder / name).read_bytes() == (folder / name.replace("out", "clean")).read_bytes()
+
+
+def test_a_snapshot_that_is_moved_as_its_worker_is_lost_does_not_end_the_run(start, folder, bodies):
+    hold = Hold(folder, "renamed")
+    command = start(*RUN, "--snapshot-every", 1, "-o", "out.npy", env=HOLDING)
+    namer = hold.wait_for_pid()
+    (folder / "out_000001.npy").rename(folder / "archived.npy")
+    os.kill(namer, signal.SIGKILL)
+    command.succeeds()
+
+
+@pytest.mark.parametrize("name", ["out.h5", "out.npy", "out.csv"])
+def test_a_run_that_is_resumed_with_another_keep_writes_those_columns(start, stop_at, folder, bodies, name):
+    if name == "out.npy":
+        stop_at("write", *RUN, "-o", name)
+    else:  # The first write to these formats is not one that can be held.
+        assert start(*RUN, "-o", name, env=losing(50_000)).wait() == 2
+    start(*RUN, "-o", name, "--keep", "metal", "--resume").succeeds()
+    start("import", name, "y", *STORE).succeeds()
+    start("export", "y", "back.npy", *STORE).succeeds()
+    written = np.load(folder / "back.npy")
+    assert "age" not in written.dtype.names
+    assert_array_equal(written["metal"], bodies["metal"])

@@ -58,8 +58,12 @@ std::string why_not_current(const StoreInspector& disk, const wire::LedgerRecord
   if (raw(disk.id()) != ledger.store()) return "it belongs to another store";
   const wire::Incarnation incarnation =
       wire::parse<wire::Snapshot>(disk.metadata().snapshot).ledger().incarnation();
-  if (commit_id(incarnation, disk.committed()) == last_commit_id(ledger)) return "";
+  const CommitId commit = commit_id(incarnation, disk.committed());
+  if (commit == last_commit_id(ledger)) return "";
   if (incarnation.id() != ledger.incarnation().id()) return "the store was reopened without it";
+  const std::string foreign =
+      why_foreign(incarnation, commit, ledger.incarnation(), ledger.commit_epoch());
+  if (!foreign.empty()) return "it " + foreign;
   return fmt::format("it is at epoch {}, and the store at {}", raw(disk.committed().epoch),
                      ledger.commit_epoch());
 }

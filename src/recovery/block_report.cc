@@ -25,39 +25,45 @@ std::string describe_unavailable(const Layout& layout, const Metadata& metadata)
 
 /// A run list of the extents that the map gives this worker and its disk lacks. The map is walked
 /// only if a count shows that there are some.
-std::string missing_extents(DurableState& durable_state, WorkerId self) {
-  const OwnershipMap& map = durable_state.metadata().map();
-  const Store& store = durable_state.store();
-  const int64_t present = std::ranges::count_if(
-      store.held(), [&](ExtentId extent) { return map.at(extent).includes(self); });
+std::string missing_extents(const OwnershipMap& map, std::span<const ExtentId> held,
+                            WorkerId self) {
+  const int64_t present =
+      std::ranges::count_if(held, [&](ExtentId extent) { return map.at(extent).includes(self); });
   if (present == map.tally().held(self)) return "";
   RunWriter missing;
   map.scan([&](ExtentId extent, Placement placement) {
-    if (placement.includes(self) && !store.holds(extent)) missing.add(raw(extent));
+    if (placement.includes(self) && !std::ranges::binary_search(held, extent))
+      missing.add(raw(extent));
   });
   return missing.finish();
 }
 
 }  // namespace
 
-Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, Lease& lease,
-                                               DurableState& durable_state, WorkerId self) {
-  const OwnershipMap& map = durable_state.metadata().map();
+Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, const OwnershipMap& map,
+                                               std::span<const ExtentId> held, WorkerId self) {
   RunWriter extra;
-  for (const ExtentId extent : durable_state.store().held()) {
+  for (const ExtentId extent : held) {
     if (!map.at(extent).includes(self)) extra.add(raw(extent));
   }
 
   wire::BlockReport mine;
   wire::BlockReport::Holding& holding = *mine.add_holdings();
   holding.set_worker(raw(self));
-  holding.set_missing(missing_extents(durable_state, self));
+  holding.set_missing(missing_extents(map, held, self));
   holding.set_extra(extra.finish());
   if (holding.missing().empty() && holding.extra().empty()) mine.Clear();
   return rounds.exchange<wire::BlockReport>(
       wire::Round::BLOCK_REPORT, std::move(mine),
       [](wire::BlockReport& into, const wire::BlockReport& other) { into.MergeFrom(other); },
+      [](wire::BlockReport&) -> Task<> { co_return; });
+}
+
+Task<> wait_until_all_have_caught_up(Rounds& rounds, Lease& lease) {
+  Task<wire::BlockReport> round = rounds.exchange<wire::BlockReport>(
+      wire::Round::CAUGHT_UP, {}, [](wire::BlockReport&, const wire::BlockReport&) {},
       [&lease](wire::BlockReport&) { return lease.hear_from_another_machine(); });
+  co_await round;
 }
 
 std::string find_obstacle(const Layout& layout, const Metadata& metadata,
@@ -76,8 +82,9 @@ std::string find_obstacle(const Layout& layout, const Metadata& metadata,
 
 Duties::Duties(const Layout& layout, DurableState& durable_state, WorkerId self) {
   // All other extents that the layout gives this worker are where the map says.
-  const std::string candidates =
-      merge_runs(missing_extents(durable_state, self), layout.amendments().encode());
+  const std::vector<ExtentId> held = durable_state.store().held();
+  const std::string candidates = merge_runs(
+      missing_extents(durable_state.metadata().map(), held, self), layout.amendments().encode());
   for_each_in(candidates, [&](uint64_t number, uint32_t) {
     const ExtentId extent{number};
     if (!layout.at(extent).includes(self)) return;
@@ -87,7 +94,7 @@ Duties::Duties(const Layout& layout, DurableState& durable_state, WorkerId self)
       ++seals_reused;
     }
   });
-  for (const ExtentId extent : durable_state.store().held()) {
+  for (const ExtentId extent : held) {
     if (!layout.at(extent).includes(self)) strays.push_back(extent);
   }
 }

@@ -8,9 +8,14 @@
 
 namespace epocharray {
 
-/// Tells everyone how each member's disk differs from the map.
-Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, Lease& lease,
-                                               DurableState& durable_state, WorkerId self);
+/// Tells everyone how each member's disk differs from the map. `held` are the extents that this one
+/// has as of the last commit, in ascending order.
+Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, const OwnershipMap& map,
+                                               std::span<const ExtentId> held, WorkerId self);
+
+/// The round that follows `catch_up`. After it every member's disk records the last commit, and
+/// this generation's copy of the ledger.
+Task<> wait_until_all_have_caught_up(Rounds& rounds, Lease& lease);
 
 /// Why the job can't go on with this layout, such as the ranges that have no copy among the
 /// members. Empty if it can.

@@ -16,24 +16,28 @@ Task<std::string> fetch_snapshot(Peers& peers, WorkerId source) {
 
 }  // namespace
 
-Task<bool> catch_up(Context& context, Peers& peers, DurableState& durable_state,
-                    const wire::LedgerRecord& record) {
-  if (durable_state.has_last_commit(record)) {
-    co_await durable_state.copy_ledger(record);
-    co_return true;
-  }
+Task<std::optional<Metadata>> fetch_metadata(Context& context, Peers& peers,
+                                             const wire::LedgerRecord& record) {
   std::string snapshot;
   if (record.commit_epoch() != 0) {
     std::vector<WorkerId> sources;
     for (const Roster::Member& member : peers.roster().members()) {
       if (member.has_commit) sources.push_back(member.id);
     }
-    if (sources.empty()) co_return false;
+    if (sources.empty()) co_return std::nullopt;
     snapshot = co_await fetch_snapshot(peers, sources[context.loop.random() % sources.size()]);
-    context.counters.add(Counter::snapshots_installed);
   }
-  co_await durable_state.install_snapshot(record, std::move(snapshot));
-  co_return true;
+  co_return Metadata(record.block_bytes(), snapshot);
+}
+
+Task<> catch_up(Context& context, DurableState& durable_state, const wire::LedgerRecord& record,
+                std::optional<Metadata> fetched) {
+  if (!fetched) {
+    co_await durable_state.copy_ledger(record);
+    co_return;
+  }
+  if (record.commit_epoch() != 0) context.counters.add(Counter::snapshots_installed);
+  co_await durable_state.install_snapshot(record, std::move(*fetched));
 }
 
 void SnapshotServer::answer(Incoming call) {

@@ -10,11 +10,15 @@ namespace epocharray {
 /// outgrow any message.
 constexpr size_t kSnapshotChunkBytes = 4 << 20;
 
-/// If the disk is not at the ledger's last commit, installs that commit's metadata from another
-/// member, and leaves the disk without blocks. In any case it updates the disk's copy of `record`,
-/// which must outlive the task. Returns false if no member has that commit.
-Task<bool> catch_up(Context& context, Peers& peers, DurableState& durable_state,
-                    const wire::LedgerRecord& record);
+/// Gets the metadata of the ledger's last commit from another member, and changes no disk. Returns
+/// nothing if no member has that commit. `record` must outlive the task, here and below.
+Task<std::optional<Metadata>> fetch_metadata(Context& context, Peers& peers,
+                                             const wire::LedgerRecord& record);
+
+/// Updates the disk's copy of `record`. If metadata had to be `fetched`, it erases the disk and
+/// installs that. So call it only once the block report has found every extent on other disks.
+Task<> catch_up(Context& context, DurableState& durable_state, const wire::LedgerRecord& record,
+                std::optional<Metadata> fetched);
 
 /// Serves the snapshot to members that are catching up. Nothing commits while a member is catching
 /// up, so all chunks belong to the same snapshot.

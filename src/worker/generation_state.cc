@@ -133,24 +133,40 @@ void GenerationState::handle(Incoming call) try {
   on_error(std::current_exception());
 }
 
+/// No disk is changed until the members are known to have all that the job needs. A disk that is
+/// behind counts as empty, but if the others lack something, it may be the operator's last hope.
 Task<> GenerationState::assemble(wire::LedgerRecord record) {
-  const bool caught_up = co_await catch_up(context_, peers_, durable_state_, record);
-  if (!caught_up) {
-    co_return block(
-        fmt::format("none of the {} workers that are here has the store's last commit "
-                    "(epoch {}) on its disk",
-                    roster_.size(), record.commit_epoch()));
+  std::optional<Metadata> fetched;
+  if (!durable_state_.has_last_commit(record)) {
+    fetched = co_await fetch_metadata(context_, peers_, record);
+    if (!fetched) {
+      co_return block(
+          fmt::format("none of the {} workers that are here has the store's last commit "
+                      "(epoch {}) on its disk",
+                      roster_.size(), record.commit_epoch()),
+          0);
+    }
   }
   const Metadata& metadata = durable_state_.metadata();
-  EA_CHECK(metadata.map().digest() == record.map_digest());
+  const Metadata& last_commit = fetched ? *fetched : metadata;
+  EA_CHECK(last_commit.map().digest() == record.map_digest());
 
+  std::vector<ExtentId> held;
+  if (!fetched) held = durable_state_.store().held();
   const wire::BlockReport holdings =
-      co_await exchange_block_reports(rounds_, lease_, durable_state_, self());
-  layout_.emplace(metadata.map(), roster_, record.copies());
-  layout_->amend(holdings);
-  const std::string obstacle = find_obstacle(*layout_, metadata, context_.settings);
-  if (!obstacle.empty()) co_return block(obstacle);
-  // Each member recorded the last commit on its disk before it sent its block report.
+      co_await exchange_block_reports(rounds_, last_commit.map(), held, self());
+  const auto lay_out = [&](const Metadata& commit) {
+    layout_.emplace(commit.map(), roster_, record.copies()).amend(holdings);
+  };
+  lay_out(last_commit);
+  const std::string obstacle = find_obstacle(*layout_, last_commit, context_.settings);
+  const int copies = layout_->unavailable().empty() ? 1 : 0;
+  if (fetched) layout_.reset();  // It refers to the fetched map.
+  if (!obstacle.empty()) co_return block(obstacle, copies);
+
+  co_await catch_up(context_, durable_state_, record, std::move(fetched));
+  if (!layout_) lay_out(metadata);
+  co_await wait_until_all_have_caught_up(rounds_, lease_);
   durable_state_.note_confirmed();
 
   Duties duties(*layout_, durable_state_, self());
@@ -166,7 +182,8 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
   scope_.spawn(repairs_.repairer->run(std::move(duties.to_rebuild)));
 }
 
-void GenerationState::block(std::string obstacle) {
+void GenerationState::block(std::string obstacle, int fewest_copies) {
+  copies_when_blocked_ = fewest_copies;
   obstacle_ = std::move(obstacle);
   context_.counters.add(Counter::generations_blocked);
   if (!rounds_.parent())
@@ -175,7 +192,7 @@ void GenerationState::block(std::string obstacle) {
 }
 
 std::optional<int> GenerationState::fewest_copies() const {
-  if (!obstacle_.empty()) return layout_ && layout_->unavailable().empty() ? 1 : 0;
+  if (!obstacle_.empty()) return copies_when_blocked_;
   if (!attempt_) return std::nullopt;
   return is_repairing() ? 1 : static_cast<int>(layout_->copies());
 }

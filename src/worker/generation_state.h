@@ -75,7 +75,7 @@ class GenerationState {
   Task<> assemble(wire::LedgerRecord record);
   Task<> watch(WorkerId neighbour);
   void note_silent(WorkerId worker);
-  void block(std::string obstacle);
+  void block(std::string obstacle, int fewest_copies);
   void admit_joiners_if_blocked();
   void begin_attempt();
 
@@ -98,6 +98,7 @@ class GenerationState {
   bool is_end_announced_ = false;
   std::optional<wire::Changes> drained_;  // All workers' changes, until the commit is applied.
   std::string obstacle_;
+  int copies_when_blocked_ = 0;
   bool is_syncing_ = false;
   Reads reads_in_sync_ = Reads::stop;
   bool job_ended_ = false;

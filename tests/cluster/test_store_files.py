@@ -7,7 +7,7 @@ import struct
 
 import pytest
 
-from harness import EPOCHARRAY
+from harness import EPOCHARRAY, copy_folder
 from programs import KIB
 
 PROGRAM = "Driven.CheckAndWrite"
@@ -219,6 +219,36 @@ def test_a_job_without_two_of_its_machines_names_what_it_lacks_and_erases_nothin
         (folder / machine).rename(store.path / machine)
     verify(store, ok=True)
     store.passes(PROGRAM, expect=1, words=WORDS)
+
+
+def contents_of(folder):
+    return {path.relative_to(folder): path.read_bytes() for path in folder.glob("*/*")}
+
+
+def test_a_job_that_cannot_run_keeps_the_disks_that_were_restored_from_a_backup(store, folder):
+    copy_folder(store.path, folder / "backup")
+    store.passes(PROGRAM, expect=1, write=2, words=WORDS)
+    for machine in "machine-1", "machine-2":
+        swap(store.path / machine, folder / "backup" / machine)
+    before = [contents_of(machine) for machine in sorted(store.path.glob("machine-*"))]
+    job = store.run(PROGRAM, "--unavailable-timeout", 1, expect=2, words=WORDS)
+    assert job.wait() == 1 and "no copy is within reach" in job.cause
+    assert [contents_of(machine) for machine in sorted(store.path.glob("machine-*"))] == before
+
+
+@pytest.mark.parametrize("options", [(), ("--rebuild-ledger",)])
+def test_a_folder_from_a_copy_of_the_store_is_refused_and_kept(store, make_store, options):
+    other = make_store("other", workers=6, machines=3)
+    copy_folder(store.path, other.path)
+    for each, version in (store, 2), (other, 3):
+        each.passes(PROGRAM, expect=1, write=version, words=WORDS)
+    swap(store.path / "machine-1", other.path / "machine-1")
+    job = store.run(PROGRAM, *options, expect=2, words=WORDS)
+    assert job.wait() != 0 and "another store" in job.cause
+    swap(store.path / "machine-1", other.path / "machine-1")
+    for each, version in (store, 2), (other, 3):
+        verify(each, ok=True)
+        each.passes(PROGRAM, expect=version, words=WORDS)
 
 
 def swap(one, other):

@@ -58,6 +58,10 @@ class SimDisk::Attachment final : public Disk {
   void start(DiskRequest request, std::function<void(std::error_code)> done) override {
     EA_CHECK(raw_file(request) < files_.size() && is_aligned(request));
     File* file = files_[raw_file(request)];
+    const bool empties = request.kind == Kind::truncate && request.offset == 0;
+    if (empties && !file->visible.empty() && disk_.on_emptied) {
+      disk_.on_emptied(names_[raw_file(request)]);
+    }
     Operation operation{file, std::move(request), file->changes_ever, std::move(done)};
     schedule(under_way_.insert(under_way_.end(), std::move(operation)), latency());
   }

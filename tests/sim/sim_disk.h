@@ -82,6 +82,8 @@ class SimDisk {
 
   Faults faults;
   Counts counts;
+  /// Called with a file's name, just before a process cuts all of its bytes off.
+  std::function<void(const std::string&)> on_emptied;
 
  private:
   class Attachment;

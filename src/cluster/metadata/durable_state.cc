@@ -26,12 +26,14 @@ void DurableState::check_belongs_to(const wire::LedgerRecord& record) const {
         folder, raw(store_->id()), record.store()));
   }
   const Stamp mine = store_->committed();
-  if (incarnation().id() != record.incarnation().id()) {
-    const std::string why =
-        why_not_replaceable(incarnation(), commit_id(incarnation(), mine), record.incarnation());
-    if (why.empty()) return;
-    throw UsageError(fmt::format("{} {}; nothing was erased", folder, why));
-  }
+  const CommitId commit = commit_id(incarnation(), mine);
+  const bool was_reopened = incarnation().id() != record.incarnation().id();
+  const std::string why =
+      was_reopened
+          ? why_not_replaceable(incarnation(), commit, record.incarnation())
+          : why_foreign(incarnation(), commit, record.incarnation(), record.commit_epoch());
+  if (!why.empty()) throw UsageError(fmt::format("{} {}; nothing was erased", folder, why));
+  if (was_reopened) return;
   const Stamp theirs = wire::last_commit(record);
   if ((mine.epoch >= theirs.epoch && mine != theirs) ||
       raw(store_->prepared().value_or(mine).generation) > record.generation()) {
@@ -51,6 +53,8 @@ bool DurableState::reconcile(const wire::LedgerRecord& record) {
     commit();
   } else if (!prepared) {
     store_->rollback();
+  } else if (!has_last_commit(record)) {
+    // The prepared epoch may be one that was committed. A disk that is behind keeps all it has.
   } else if (raw(prepared->generation) < record.generation() ||
              incarnation().id() != record.incarnation().id()) {
     // Only now is it certain that the old root's swap will never land.
@@ -65,11 +69,11 @@ bool DurableState::has_last_commit(const wire::LedgerRecord& record) const {
          commit_id(incarnation(), store_->committed()) == last_commit_id(record);
 }
 
-Task<> DurableState::install_snapshot(const wire::LedgerRecord& record, std::string snapshot) {
+Task<> DurableState::install_snapshot(const wire::LedgerRecord& record, Metadata metadata) {
   // After this wait the store goes on with its part even if this task is cancelled, so the metadata
   // and the store change together.
   co_await store_->quiesce();
-  metadata_ = Metadata(metadata_.block_bytes(), std::exchange(snapshot, {}));
+  metadata_ = std::move(metadata);
   metadata_.set_ledger(copy_for_disk(record, context_.settings.machine));
   is_ledger_copy_durable_ = true;
   co_await store_->install_snapshot(StoreId{record.store()}, metadata_.block_bytes(),

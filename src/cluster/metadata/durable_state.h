@@ -18,12 +18,12 @@ class DurableState {
   const Metadata& metadata() const { return metadata_; }
 
   /// Commits or drops what is prepared, if the record says which. Returns whether this disk is then
-  /// at the record's last commit. Throws UsageError, and changes nothing, if the disk is another
-  /// store's or is ahead of the ledger.
+  /// at the record's last commit. Throws UsageError, and changes nothing, if the disk's commit is
+  /// not in the ledger's history.
   bool reconcile(const wire::LedgerRecord& record);
   bool has_last_commit(const wire::LedgerRecord& record) const;
   /// Starts over at the record's last commit, with that commit's metadata and no blocks.
-  Task<> install_snapshot(const wire::LedgerRecord& record, std::string snapshot);
+  Task<> install_snapshot(const wire::LedgerRecord& record, Metadata metadata);
   /// For a disk at the record's last commit: brings its copy of the record up to date, durably.
   /// After a reopening, this is what moves the disk to the new incarnation.
   Task<> copy_ledger(const wire::LedgerRecord& record);

@@ -5,9 +5,24 @@
 #include <algorithm>
 
 namespace epocharray {
+namespace {
+
+/// There is about one for each job. A disk that has missed more is refused, and must be emptied by
+/// hand.
+constexpr int kMaxAuthors = 1024;
+
+uint64_t author_of(const wire::Incarnation& incarnation, uint64_t epoch) {
+  const auto& authors = incarnation.authors();
+  const auto found = std::find_if(authors.rbegin(), authors.rend(), [epoch](const auto& author) {
+    return author.first_epoch() <= epoch;
+  });
+  return found == authors.rend() ? 0 : found->process();
+}
+
+}  // namespace
 
 CommitId decode(const wire::CommitId& id) {
-  return {id.incarnation(), {Generation{id.generation()}, Epoch{id.epoch()}}};
+  return {id.incarnation(), {Generation{id.generation()}, Epoch{id.epoch()}}, id.author()};
 }
 
 wire::CommitId encode(CommitId id) {
@@ -15,12 +30,43 @@ wire::CommitId encode(CommitId id) {
   encoded.set_incarnation(id.incarnation);
   encoded.set_generation(raw(id.stamp.generation));
   encoded.set_epoch(raw(id.stamp.epoch));
+  encoded.set_author(id.author);
   return encoded;
 }
 
 CommitId commit_id(const wire::Incarnation& incarnation, Stamp stamp) {
   const CommitId base = decode(incarnation.base());
-  return stamp == base.stamp ? base : CommitId{incarnation.id(), stamp};
+  if (stamp == base.stamp) return base;
+  return {incarnation.id(), stamp, author_of(incarnation, raw(stamp.epoch))};
+}
+
+void begin_authorship(wire::LedgerRecord& record) {
+  auto& authors = *record.mutable_incarnation()->mutable_authors();
+  // The last author may have committed nothing.
+  while (!authors.empty() && authors.rbegin()->first_epoch() > record.commit_epoch()) {
+    authors.RemoveLast();
+  }
+  const uint64_t process = record.members(0).process();
+  if (!authors.empty() && authors.rbegin()->process() == process) return;
+  if (authors.size() >= kMaxAuthors) authors.DeleteSubrange(0, 1);
+  wire::Incarnation::Author& author = *authors.Add();
+  author.set_process(process);
+  author.set_first_epoch(record.commit_epoch() + 1);
+}
+
+std::string why_foreign(const wire::Incarnation& disk, CommitId committed,
+                        const wire::Incarnation& ledger, uint64_t last_epoch) {
+  const uint64_t epoch = std::min(raw(committed.stamp.epoch), last_epoch);
+  const uint64_t author = author_of(disk, epoch);
+  // If the disk is ahead by more authors than it remembers, the caller refuses it for that.
+  if (author == author_of(ledger, epoch) || (author == 0 && epoch < raw(committed.stamp.epoch))) {
+    return "";
+  }
+  return fmt::format(
+      "belongs to another store: its epoch {} is not in this store's history. It may be from a "
+      "copy of the store, or from before the store was put back to a backup. Put the right folder "
+      "there, or move this one away",
+      epoch);
 }
 
 const wire::Incarnation::Ancestor* find_ancestor(const wire::Incarnation& incarnation,
@@ -44,7 +90,7 @@ std::string why_not_replaceable(const wire::Incarnation& disk, CommitId committe
     return fmt::format("is at epoch {}, but the store was reopened without it at epoch {}",
                        raw(committed.stamp.epoch), ancestor->last_epoch());
   }
-  return "";
+  return why_foreign(disk, committed, ledger, ancestor->last_epoch());
 }
 
 wire::LedgerCopy copy_for_disk(const wire::LedgerRecord& record, const std::string& machine) {

@@ -1,6 +1,11 @@
 // A store's incarnations. Each reopening from the disks (recovery/reopen/reopen.h) makes a new
 // ledger, whose generations and epochs may repeat numbers that the old one gave to other commits.
 // So a commit is named by the incarnation that made it as well as by its stamp.
+//
+// A copy of a store repeats even the incarnation, and so does a ledger that is put back to a
+// backup. So the name also has the commit's *author*: the random id of the process that was its
+// generation's first member. A process follows one ledger, so two histories that have the same
+// author for an epoch are the same up to that epoch.
 #pragma once
 
 #include <string>
@@ -12,6 +17,8 @@ namespace epocharray {
 struct CommitId {
   uint64_t incarnation = 0;
   Stamp stamp;
+  /// 0 for a commit that is older than the list of authors.
+  uint64_t author = 0;
   friend bool operator==(const CommitId&, const CommitId&) = default;
 };
 
@@ -24,6 +31,15 @@ CommitId commit_id(const wire::Incarnation& incarnation, Stamp stamp);
 inline CommitId last_commit_id(const wire::LedgerRecord& record) {
   return commit_id(record.incarnation(), wire::last_commit(record));
 }
+
+/// Makes the record's first member the author of the commits to come.
+void begin_authorship(wire::LedgerRecord& record);
+
+/// Why a disk of incarnation `disk`, at the commit `committed`, is no part of the history that
+/// `ledger` tells of up to `last_epoch`. It is worded to follow the disk's name, and is empty if
+/// the two histories agree as far as both go.
+std::string why_foreign(const wire::Incarnation& disk, CommitId committed,
+                        const wire::Incarnation& ledger, uint64_t last_epoch);
 
 /// Null unless `incarnation` has replaced the one with that id, directly or through others.
 const wire::Incarnation::Ancestor* find_ancestor(const wire::Incarnation& incarnation, uint64_t id);

@@ -21,6 +21,10 @@ wire::LedgerRecord new_ledger(StoreId store, uint32_t block_bytes) {
 std::string serialize(wire::LedgerRecord record) {
   // Two messages, one after the other, are read as one.
   wire::LedgerRecord lists;
+  if (record.incarnation().authors_size() != 0) {
+    lists.mutable_incarnation()->mutable_authors()->Swap(
+        record.mutable_incarnation()->mutable_authors());
+  }
   lists.mutable_identities()->Swap(record.mutable_identities());
   lists.mutable_members()->Swap(record.mutable_members());
   lists.mutable_exclusions()->Swap(record.mutable_exclusions());
@@ -33,6 +37,7 @@ std::string serialize(wire::LedgerRecord record) {
 
 wire::LedgerRecord parse_ledger_record(std::string_view bytes) {
   auto record = wire::parse<wire::LedgerRecord>(bytes);
+  if (record.format() == 1) record.set_format(kLedgerFormat);
   if (record.format() != kLedgerFormat) {
     throw UsageError(fmt::format("the ledger has format {}, but this version knows only {}",
                                  record.format(), kLedgerFormat));

@@ -10,7 +10,8 @@
 
 namespace epocharray {
 
-constexpr uint32_t kLedgerFormat = 1;
+/// Format 1 has no authors of commits. It is read, and written back in this format.
+constexpr uint32_t kLedgerFormat = 2;
 
 wire::LedgerRecord new_ledger(StoreId store, uint32_t block_bytes);
 /// The long lists come first, since a ledger may send only what follows the first change.

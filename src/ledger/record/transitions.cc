@@ -7,6 +7,7 @@
 #include <set>
 
 #include "ledger/record/exclusion.h"
+#include "ledger/record/incarnation.h"
 #include "ledger/record/retry_limit.h"
 
 namespace epocharray {
@@ -204,6 +205,7 @@ void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registrati
   exclude_failing_workers(record, members);
 
   record.mutable_members()->Assign(members.begin(), members.end());
+  begin_authorship(record);
   if (member_identity(record, members.front()).machine() !=
       member_identity(record, members.back()).machine()) {
     record.set_copies(2);

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "base/run_list.h"
 #include "cluster/metadata/metadata.h"
 #include "ledger/record/incarnation.h"
@@ -26,6 +28,16 @@ DiskSummary::State state_of(const store::Replayed& manifest, const Metadata& met
   return state;
 }
 
+std::set<std::string> machines_with_blocks(const Metadata& metadata) {
+  std::set<std::string> machines;
+  WorkerId worker = WorkerId::none;
+  for (const wire::Identity& identity : metadata.ledger().identities()) {
+    worker = next(worker);
+    if (metadata.map().tally().held(worker) > 0) machines.insert(identity.machine());
+  }
+  return machines;
+}
+
 }  // namespace
 
 DiskSummary summarize_manifest(store::Replayed manifest, std::string name) {
@@ -42,6 +54,7 @@ DiskSummary summarize_manifest(store::Replayed manifest, std::string name) {
   }
   *summary.mutable_ledger() = metadata.ledger();
   *summary.mutable_committed() = state_of(manifest, metadata);
+  for (const std::string& machine : machines_with_blocks(metadata)) summary.add_machines(machine);
   if (manifest.prepared) {
     metadata.apply(wire::parse<wire::Delta>(manifest.metadata.prepared_delta));
     store::resolve_prepared(manifest, true);

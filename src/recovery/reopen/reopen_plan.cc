@@ -127,6 +127,7 @@ wire::Incarnation next_incarnation(const Disks& disks, const Disks& chosen, uint
   wire::Incarnation incarnation;
   incarnation.set_id(random | 1);
   *incarnation.mutable_base() = encode(base);
+  *incarnation.mutable_authors() = incarnation_of(*chosen[0]).authors();
   const auto add_ancestor = [&](uint64_t id, uint64_t last_epoch) {
     if (find_ancestor(incarnation, id) != nullptr) return;
     if (incarnation.ancestors_size() == kMaxAncestors) return;
@@ -183,7 +184,9 @@ void check_agrees(const DiskSummary& disk, const DiskSummary& leader,
                   const wire::LedgerRecord& record) {
   const std::string why =
       why_not_replaceable(incarnation_of(disk), committed(disk), record.incarnation());
-  if (!why.empty()) throw UsageError(fmt::format("{} {}", disk.name(), why));
+  if (!why.empty()) {
+    throw UsageError(fmt::format("going by {}, {} {}", leader.name(), disk.name(), why));
+  }
   const CommitId base = committed(leader);
   const DiskSummary::State* state = state_at(disk, base);
   const bool has_rival = committed(disk).incarnation == base.incarnation &&

@@ -41,8 +41,8 @@ Task<> Audit::examine(Loop& loop, Disk& disk, MachineId machine, Corrupt corrupt
   Store& store = durable_state.store();
   if (store.id() == StoreId::none) co_return;
   if (store.prepared() == commit_.stamp) durable_state.commit();
-  is_at_commit = commit_id(durable_state.metadata().ledger().incarnation(), store.committed()) ==
-                 CommitId{commit_.incarnation, commit_.stamp};
+  const CommitId id = commit_id(durable_state.metadata().ledger().incarnation(), store.committed());
+  is_at_commit = id.incarnation == commit_.incarnation && id.stamp == commit_.stamp;
   if (!is_at_commit) co_return;
   if (!owned_) {
     owned_.emplace();

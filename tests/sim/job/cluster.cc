@@ -22,6 +22,9 @@ Process::Process(Cluster& cluster, Node& node, Settings settings, uint64_t port)
       ledger_(cluster.world, cluster.links, cluster.ledger, loop, node.machine.id),
       disk_(node.disk.attach(loop)),
       shared_memory_(cluster.shared_tables, loop, node.disk) {
+  node.disk.on_emptied = [&cluster, &node](const std::string& name) {
+    if (name == "blocks") cluster.audit_erasure(node);
+  };
   loop.post({}, [this] { start(); });
 }
 
@@ -193,6 +196,24 @@ void Cluster::audit_commit() {
                             raw(commit.stamp.epoch), describe(*block), commit.copies));
   }
   ++report.counts["sim.commits_audited"];
+}
+
+/// A disk that was lost since the block report counts, as the worker could not know of that.
+void Cluster::audit_erasure(const Node& erased) {
+  Audit audit(oracle.last_commit(), report);
+  for (const Node& node : nodes) {
+    if (&node == &erased) continue;
+    if (node.machine.has_rotten_manifest) return;  // There is no telling what it held.
+    audit.add(node.disk, node.machine.home, Audit::Corrupt::counts);
+    for (const SimDisk& disk : node.lost_disks) {
+      audit.add(disk, node.machine.home, Audit::Corrupt::counts);
+    }
+  }
+  if (audit.has_lost_something()) {
+    report.fail(fmt::format("saved: {} erases its disk, though no other has all of epoch {}",
+                            erased.name, raw(oracle.last_commit().stamp.epoch)));
+  }
+  ++report.counts["sim.erasures_audited"];
 }
 
 /// A worker of a launch that the job never admitted, and that has not seen it run, would now begin

@@ -118,6 +118,9 @@ class Cluster {
   bool is_finished() const;
   /// Whether the disks that are left lack some of the last commit.
   bool has_lost_data();
+  /// Call it as that worker empties its file of blocks. Other disks must have all of the last
+  /// commit.
+  void audit_erasure(const Node& erased);
   /// Kills what is still running, and completes the report.
   Report finish();
 

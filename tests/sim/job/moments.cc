@@ -15,8 +15,8 @@ std::optional<Moment> moment_of(const wire::Request& request) {
   if (request.has_list_blocks()) return Moment::repair;
   if (request.has_confirm_commit()) return Moment::confirm;
   if (!request.has_round()) return std::nullopt;
-  if (request.round().kind() == wire::Round::BLOCK_REPORT) return Moment::block_report;
-  return request.round().kind() == wire::Round::DRAIN ? Moment::drain : Moment::prepare;
+  if (request.round().kind() == wire::Round::DRAIN) return Moment::drain;
+  return request.round().kind() == wire::Round::PREPARE ? Moment::prepare : Moment::block_report;
 }
 
 std::optional<Moment> moment_of(const wire::LedgerRecord& before, const wire::LedgerRecord& after) {

@@ -1,6 +1,7 @@
 #include "dataflow/formats/fits_compressed.h"
 
 #include <fmt/format.h>
+#include <isa-l/igzip_lib.h>
 
 extern "C" {
 #include <fitsio2.h>
@@ -10,7 +11,11 @@ namespace epocharray::dataflow::fits {
 namespace {
 
 constexpr char kScheme[] = "epocharray://";
-constexpr std::size_t kGzipOverheadBytes = 1024;
+constexpr int kRiceBlock = 32;
+/// Neither gzip nor Rice shrinks anything by more than this.
+constexpr std::uint64_t kMostCompression = 1100;
+
+using Bytes = std::vector<unsigned char>;
 
 /// CFITSIO's drivers know a file by a number, which we put in the place of its name.
 struct Driver {
@@ -76,28 +81,106 @@ int descriptor_bytes(const std::string& form) {
   return letter == std::string::npos ? 0 : form[letter] == 'P' ? 8 : form[letter] == 'Q' ? 16 : 0;
 }
 
-void copy_compressed_column(fitsfile* from, fitsfile* to, int column, LONGLONG row, int& status) {
-  LONGLONG length = 0, offset = 0;
-  // TSCAL and TZERO are meant for the values, and not for these bytes.
-  for (fitsfile* file : {from, to}) fits_set_tscale(file, column, 1, 0, &status);
-  fits_read_descriptll(from, column, row, &length, &offset, &status);
-  std::vector<unsigned char> bytes(status == 0 ? length : 0);
-  fits_read_col_byt(from, column, row, 1, length, 0, bytes.data(), nullptr, &status);
-  fits_write_col_byt(to, column, 1, 1, length, bytes.data(), &status);
+/// Returns false unless `packed` is a sound gzip stream of just that many bytes.
+bool gunzip(Bytes& packed, Bytes& into) {
+  const auto inflater = std::make_unique<inflate_state>();
+  isal_inflate_init(inflater.get());
+  inflater->crc_flag = ISAL_GZIP;
+  inflater->next_in = packed.data();
+  inflater->avail_in = packed.size();
+  inflater->next_out = into.data();
+  inflater->avail_out = into.size();
+  return isal_inflate(inflater.get()) == ISAL_DECOMP_OK &&
+         inflater->block_state == ISAL_BLOCK_FINISH && inflater->avail_out == 0;
 }
 
-/// Writes zeros in place of a column that points into the heap, since the heap is not copied with a
-/// tile.
-void put_zeros(fitsfile* to, int column, int width, LONGLONG rows, int& status) {
-  fits_update_key_str(to, fmt::format("ZFORM{}", column).c_str(), fmt::format("{}B", width).c_str(),
-                      nullptr, &status);
-  fits_update_key_str(to, fmt::format("ZCTYP{}", column).c_str(), "GZIP_1", nullptr, &status);
-  std::vector<char> zeros(width * rows);
-  std::size_t room = zeros.size() + kGzipOverheadBytes, length = 0;
-  std::vector<char> gzipped(room);
-  char* start = gzipped.data();
-  compress2mem_from_mem(zeros.data(), zeros.size(), &start, &room, nullptr, &length, &status);
-  fits_write_col(to, TBYTE, column, 1, 1, static_cast<LONGLONG>(length), start, &status);
+/// Gives big-endian integers.
+template <class T>
+bool undo_rice(int (*decode)(unsigned char*, int, T*, int, int), Bytes& packed, Bytes& into) {
+  // The decoder looks for the end of its input only between blocks, and skips zeros without limit.
+  const auto length = static_cast<int>(packed.size());
+  packed.resize(packed.size() + 16 * kRiceBlock, 0xff);
+  std::vector<T> values(into.size() / sizeof(T));
+  if (decode(packed.data(), length, values.data(), int(values.size()), kRiceBlock) != 0)
+    return false;
+  for (std::size_t at = 0; at < into.size(); ++at) {
+    into[at] = values[at / sizeof(T)] >> 8 * (sizeof(T) - 1 - at % sizeof(T));
+  }
+  return true;
+}
+
+/// GZIP_2 stores the first byte of every number, then the second of every number, and so on.
+Bytes unshuffled(const Bytes& bytes, std::size_t number_bytes) {
+  Bytes numbers(bytes.size());
+  const std::size_t count = bytes.size() / number_bytes;
+  for (std::size_t at = 0; at < bytes.size(); ++at) {
+    numbers[at] = bytes[at % number_bytes * count + at / number_bytes];
+  }
+  return numbers;
+}
+
+/// Fills `into` with a column's values, whose type is `code`. Returns false if they are damaged.
+bool uncompress_column(const std::string& algorithm, int code, Bytes packed, Bytes& into) {
+  if (algorithm == "RICE_1") {
+    return code == TBYTE    ? undo_rice(fits_rdecomp_byte, packed, into)
+           : code == TSHORT ? undo_rice(fits_rdecomp_short, packed, into)
+                            : code == TLONG && undo_rice(fits_rdecomp, packed, into);
+  }
+  if (!gunzip(packed, into)) return false;
+  if (algorithm == "GZIP_1") return true;
+  if (code == TSHORT) into = unshuffled(into, 2);
+  if (code == TLONG || code == TFLOAT) into = unshuffled(into, 4);
+  if (code == TLONGLONG || code == TDOUBLE) into = unshuffled(into, 8);
+  return algorithm == "GZIP_2";
+}
+
+/// Gives `plain` the header of an ordinary table of that many rows. A column that points into the
+/// heap becomes one of bytes, since the heap is not copied.
+void copy_plain_header(fitsfile* file, fitsfile* plain, LONGLONG rows, int& status) {
+  int columns = 0;
+  LONGLONG row_bytes = 0;
+  fits_get_num_cols(file, &columns, &status);
+  fits_read_key(file, TLONGLONG, "ZNAXIS1", &row_bytes, nullptr, &status);
+  fits_copy_header(file, plain, &status);
+  for (const auto& [name, value] :
+       {std::pair<const char*, LONGLONG>{"NAXIS1", row_bytes}, {"NAXIS2", rows}, {"PCOUNT", 0}}) {
+    fits_update_key_lng(plain, name, value, nullptr, &status);
+  }
+  for (int column = 1; column <= columns; ++column) {
+    std::string form = keyword(file, "ZFORM", column, status);
+    if (const int bytes = descriptor_bytes(form)) form = fmt::format("{}B", bytes);
+    fits_update_key_str(plain, fmt::format("TFORM{}", column).c_str(), form.c_str(), nullptr,
+                        &status);
+  }
+}
+
+/// One column of a tile, row after row. Sets `status` if it is damaged.
+Bytes read_column(fitsfile* file, int column, LONGLONG tile, std::uint64_t rows, int& status) {
+  std::string form = keyword(file, "ZFORM", column, status);
+  int code = 0;
+  long repeat = 0, width = 0;
+  LONGLONG length = 0, offset = 0;
+  fits_binary_tform(form.data(), &code, &repeat, &width, &status);
+  fits_read_descriptll(file, column, tile + 1, &length, &offset, &status);
+  const double bytes = double(rows) * (code < 0          ? descriptor_bytes(form)
+                                       : code == TBIT    ? (repeat + 7) / 8
+                                       : code == TSTRING ? repeat
+                                                         : double(repeat) * double(width));
+  const bool is_plausible = length >= 0 && length <= file->Fptr->heapsize && length < INT_MAX / 2 &&
+                            bytes >= 0 && bytes < INT_MAX &&
+                            bytes <= double(kMostCompression * length);
+  if (status == 0 && !is_plausible) status = DATA_DECOMPRESSION_ERR;
+  if (status != 0) return {};
+  Bytes values(static_cast<std::size_t>(bytes));
+  if (code < 0 || values.empty()) return values;
+  Bytes packed(length);
+  fits_set_tscale(file, column, 1, 0, &status);  // TSCAL and TZERO are not meant for these bytes.
+  fits_read_col_byt(file, column, tile + 1, 1, length, 0, packed.data(), nullptr, &status);
+  const std::string algorithm = keyword(file, "ZCTYP", column, status);
+  if (status == 0 && !uncompress_column(algorithm, code, std::move(packed), values)) {
+    status = DATA_DECOMPRESSION_ERR;
+  }
+  return values;
 }
 
 }  // namespace
@@ -126,7 +209,11 @@ std::optional<Tiling> tiling_of(fitsfile* file, const std::string& origin) {
     if (descriptor_bytes(keyword(file, "ZFORM", column, status)) == 0) continue;
     tiling.unread_columns.insert(keyword(file, "TTYPE", column, status));
   }
-  check(status == 0 && tiling.tile_rows == 0 ? BAD_DIMEN : status,
+  LONGLONG tiles = 0;
+  fits_get_num_rowsll(file, &tiles, &status);
+  const bool fits_its_tiles = tiling.rows > 0 && tiling.tile_rows > 0 &&
+                              (tiling.rows - 1) / tiling.tile_rows + 1 == std::uint64_t(tiles);
+  check(status == 0 && !fits_its_tiles ? BAD_DIMEN : status,
         origin + ": its compressed table can't be read");
   return tiling;
 }
@@ -134,30 +221,32 @@ std::optional<Tiling> tiling_of(fitsfile* file, const std::string& origin) {
 Handle uncompress_tile(fitsfile* file, const Tiling& tiling, std::uint64_t tile,
                        const std::string& origin) {
   int status = 0, columns = 0;
-  const Handle one = file_in_memory(status);
-  Handle plain = file_in_memory(status);
-  const auto rows =
-      static_cast<LONGLONG>(std::min(tiling.tile_rows, tiling.rows - tile * tiling.tile_rows));
-  fits_copy_header(file, one.get(), &status);
-  for (const auto& [name, value] : {std::pair<const char*, LONGLONG>{"NAXIS2", 1},
-                                    {"PCOUNT", 0},
-                                    {"ZNAXIS2", rows},
-                                    {"ZTILELEN", rows},
-                                    {"ZPCOUNT", 0}}) {
-    fits_update_key_lng(one.get(), name, value, nullptr, &status);
-  }
-  fits_set_hdustruc(one.get(), &status);
+  const std::string failure = fmt::format("{}: the tile from row {} on can't be uncompressed",
+                                          origin, tile * tiling.tile_rows);
+  const std::uint64_t rows = std::min(tiling.tile_rows, tiling.rows - tile * tiling.tile_rows);
   fits_get_num_cols(file, &columns, &status);
-  for (int column = 1; column <= columns && status == 0; ++column) {
-    if (const int bytes = descriptor_bytes(keyword(file, "ZFORM", column, status))) {
-      put_zeros(one.get(), column, bytes, rows, status);
-    } else {
-      copy_compressed_column(file, one.get(), column, LONGLONG(tile) + 1, status);
-    }
+  std::vector<Bytes> values;
+  std::size_t bytes = 0;
+  for (int column = 1; column <= columns; ++column) {
+    bytes += values.emplace_back(read_column(file, column, LONGLONG(tile), rows, status)).size();
   }
-  fits_uncompress_table(one.get(), plain.get(), &status);
-  check(status, fmt::format("{}: the tile from row {} on can't be uncompressed", origin,
-                            tile * tiling.tile_rows));
+  LONGLONG row_bytes = 0;
+  fits_read_key(file, TLONGLONG, "ZNAXIS1", &row_bytes, nullptr, &status);
+  const bool has_that_width = row_bytes > 0 && std::uint64_t(row_bytes) == bytes / rows;
+  check(status == 0 && !has_that_width ? BAD_ROW_WIDTH : status, failure);
+
+  std::vector<std::byte> table(bytes);
+  for (std::size_t offset = 0; const Bytes& column : values) {
+    if (!column.empty())
+      interleave(std::as_bytes(std::span(column)), column.size() / rows, offset, table);
+    offset += column.size() / rows;
+  }
+  Handle plain = file_in_memory(status);
+  copy_plain_header(file, plain.get(), LONGLONG(rows), status);
+  fits_set_hdustruc(plain.get(), &status);
+  fits_write_tblbytes(plain.get(), 1, 1, std::ssize(table),
+                      reinterpret_cast<unsigned char*>(table.data()), &status);
+  check(status, failure);
   return plain;
 }
 

@@ -1,5 +1,6 @@
 // Compressed FITS. CFITSIO can inflate a gzipped file or a tiled table only whole and into memory,
-// so we give it one small part at a time. Call these under `lock()`.
+// and trusts a tiled table's sizes. So we inflate them ourselves, a small part at a time. Call
+// these under `lock()`.
 #pragma once
 
 #include "dataflow/formats/fits_library.h"

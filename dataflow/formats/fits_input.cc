@@ -142,7 +142,7 @@ class FitsReader : public TableReader {
     fits_read_key(file_.get(), TLONGLONG, "NAXIS1", &stored_row_bytes_, nullptr, &status);
     fits_get_hduaddrll(file_.get(), nullptr, &data_offset, nullptr, &status);
     fits_get_rowsize(file_.get(), &buffered_rows_, &status);
-    check(status, origin);
+    check(status == 0 && count > 0 && stored_row_bytes_ == 0 ? BAD_ROW_WIDTH : status, origin);
     for (int number = 1; number <= count; ++number) add_column(number, kind == ASCII_TBL, unread);
     if (columns.empty()) throw UsageError(origin + ": its table has no column of fixed size");
     decode_annotations(text_keyword(file_.get(), kHeaderKeyword).value_or(""), *this);

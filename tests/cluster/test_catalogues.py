@@ -68,6 +68,42 @@ def test_a_table_that_fpack_compressed_in_tiles(read, folder):
     assert_same(got, expected)
 
 
+def fpack(folder, table, **keywords):
+    table = fits.table_to_hdu(table)
+    table.header.update(keywords)
+    table.writeto(folder / "in.fits")
+    subprocess.run(["fpack", "-table", "-D", "-Y", "in.fits"], cwd=folder, check=True, capture_output=True)
+    return folder / "in.fits.fz"
+
+
+@pytest.mark.parametrize("algorithm", ["RICE_1", "GZIP_1", "GZIP_2"])
+def test_every_type_comes_out_of_a_tile_as_it_went_in(read, folder, algorithm):
+    numbers = np.random.default_rng(1).integers(0, 200, (2500, 2))
+    expected = Table({f"c_{code}": numbers.astype(code) for code in "u1 i2 u2 i4 i8 f4 f8".split()})
+    expected["text"], expected["flag"] = numbers[:, 0].astype("S3"), numbers[:, 0] > 99
+    fpack(folder, expected, FZALGOR=algorithm, FZTILELN=1000)
+    assert_same(read("in.fits.fz"), expected)
+
+
+def with_keyword(content, name, value):
+    at = content.index(name.ljust(8) + b"=", 2880)
+    return content[:at + 10] + b"%20d" % value + content[at + 30:]
+
+
+@pytest.mark.sanitize
+def test_a_damaged_fits_table_is_refused_by_name(start, folder):
+    table = Table(np.random.default_rng(1).random((20_000, 3)), names=list("xyz"))
+    table["count"] = np.arange(len(table), dtype="i4")
+    whole = fpack(folder, table).read_bytes()
+    fits.TableHDU.from_columns([fits.Column(name, "E15.7", array=[1, 2]) for name in "xyz"]).writeto(folder / "ascii.fits")
+    for content in (*(whole[:-cut] + bytes(cut) for cut in (4000, 50_000, 200_000, 300_000)),
+                    *(with_keyword(whole, *change) for change in ((b"ZNAXIS1", 4), (b"ZNAXIS2", 9), (b"ZTILELEN", 9))),
+                    with_keyword((folder / "ascii.fits").read_bytes(), b"NAXIS1", 0)):
+        (folder / "bad.fits").write_bytes(content)
+        command = start("knn", "bad.fits", "-k", 1, "-o", "out.npy", "--max-restarts", 0, *CLUSTER)
+        assert command.wait() == 2 and "bad.fits" in command.cause
+
+
 @pytest.mark.parametrize("name, delimiter", [("in.ecsv", " "), ("in.ecsv", ","), ("in.csv.gz", ",")])
 def test_ecsv(read, folder, name, delimiter):
     expected = Table(stars(30_000 if name.endswith("gz") else 3000), masked=True)

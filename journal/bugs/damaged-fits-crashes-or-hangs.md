@@ -1,0 +1,15 @@
+# A damaged `.fits.fz` table corrupted a worker's heap, or made it spin for ever
+
+**How it showed.** Of 156 files with a run of zeros, 32 aborted the worker and one hung it. A wrong `ZNAXIS1` or `ZTILELEN`
+crashed it too, and an ASCII table with `NAXIS1 = 0` killed it with SIGFPE.
+
+**Cause.** Each tile went unchecked to CFITSIO's `fits_uncompress_table`, which trusts the header's sizes. Nothing checked
+`NAXIS1` before it was divided by.
+
+**Fix.** We undo a tile ourselves. A gzipped column must end properly, with the right checksum, at just its size. The columns'
+widths must add up, and the rows must fit the number of tiles. Only Rice is left to the library, with padding that stops its
+decoder. Rice has no checksum, so damage that leaves its lengths plausible goes unnoticed, as it does in a plain FITS file.
+
+**Test.** `test_a_damaged_fits_table_is_refused_by_name` in tests/cluster/test_catalogues.py.
+
+**Cost.** None.

@@ -6,6 +6,7 @@
 #include "commands.h"
 #include "epocharray/errors.hpp"
 #include "launcher/link/launcher_link.h"
+#include "monitoring/display/console.h"
 
 namespace epocharray::cli {
 namespace {
@@ -109,7 +110,10 @@ int main(int argc, char** argv) {
   using namespace epocharray;
   cli::arguments().assign(argv + 1, argv + argc);
   try {
-    return cli::parse_and_run(argc, argv);
+    const int code = cli::parse_and_run(argc, argv);
+    const std::optional<std::string> trouble = monitoring::check_standard_output();
+    if (code == 0 && trouble) throw std::runtime_error(*trouble);
+    return code;
   } catch (const UsageError& error) {
     report_failure(error.what());
     return cli::kExitUsage;

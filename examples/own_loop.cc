@@ -6,6 +6,7 @@
 // worker's cells still see the last sync, whatever that worker has written since.
 #include <cstdio>
 #include <epocharray/epocharray.hpp>
+#include <numeric>
 
 namespace ea = epocharray;
 
@@ -23,14 +24,18 @@ void diffuse(ea::Job& job, const ea::Array<double>& heat, int step) {
   heat.get(begin, std::span(old).subspan(1, end - begin));
 
   std::vector<double> fresh(end - begin);
-  double total = 0;
   for (std::size_t cell = 0; cell < fresh.size(); ++cell) {
     const double source = begin + cell == 0 ? 1 : 0;
-    total += fresh[cell] = (old[cell] + 2 * old[cell + 1] + old[cell + 2]) / 4 + source;
+    fresh[cell] = (old[cell] + 2 * old[cell + 1] + old[cell + 2]) / 4 + source;
   }
   heat.put(begin, fresh);
-  job.sum("total", total);
   job.set_attribute("steps", std::to_string(step + 1));
+}
+
+double total_of(const ea::Array<double>& heat) {
+  std::vector<double> cells(kCells);
+  heat.get(0, std::span(cells));
+  return std::accumulate(cells.begin(), cells.end(), 0.0);
 }
 
 }  // namespace
@@ -43,10 +48,13 @@ int main() {
       // The count of steps is saved with the array, so it is right after any recovery or restart.
       job.recover();
       const int step = std::stoi(job.attribute("steps").value_or("0"));
-      if (step >= kSteps) break;
+      if (step >= kSteps) {
+        // From the array, so that a worker which takes the place of rank 0 can print it too.
+        if (job.rank() == 0) std::printf("the total heat is %g\n", total_of(heat));
+        break;
+      }
       diffuse(job, heat, step);
-      const double total = job.sync().real("total");
-      if (job.rank() == 0 && step + 1 == kSteps) std::printf("the total heat is %g\n", total);
+      job.sync();
     } catch (const ea::EpochAborted& error) {
       std::printf("trying again: %s\n", error.what());
     } catch (const ea::Fenced& error) {

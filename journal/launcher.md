@@ -13,8 +13,8 @@ The launcher may be killed with SIGKILL, and a worker is often a script around t
 
 Each worker leads a process group, and inherits the reading end of a pipe with `O_ASYNC`, the group as
 its owner and SIGKILL as its signal. However the launcher ends, the writing end closes, and the group
-dies, stopped members too. Only this way was built. A program escapes only by leaving its group, or
-if every process in it closes that descriptor.
+dies, stopped members too. Only this way was built. A program that leaves its group is not reached,
+so the library [watches for the launcher's end itself](bugs/workers-under-timeout-outlive-the-launcher.md).
 
 Those children take a moment to die. An independent check restarted a killed launcher at once, as
 systemd would, and found etcd's port still taken. So a launcher waits three seconds for its ports.

@@ -5,6 +5,10 @@ include(CMakePackageConfigHelpers)
 
 set(headers ${CMAKE_INSTALL_INCLUDEDIR}/epocharray)
 
+# Links an installed target with its final search path at once. Otherwise CMake pads the path with
+# colons, to make room for that one, and the loader takes an empty entry for the working folder.
+set(final_search_path BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH_USE_LINK_PATH ON)
+
 # ea_shared_library(NAME FILE_NAME PARTS ... [USES ...]) makes a shared library of all objects of the
 # static PARTS. USES are the shared libraries below it. They come first on the linker's command line,
 # so that it takes from the static libraries only what those don't export.
@@ -16,7 +20,7 @@ function(ea_shared_library name file_name)
   target_link_options(${name} PRIVATE -Wl,--as-needed)
   # Until version 1, each minor version may break programs that were built against another.
   set_target_properties(${name} PROPERTIES
-    OUTPUT_NAME ${file_name} INSTALL_RPATH $ORIGIN
+    OUTPUT_NAME ${file_name} INSTALL_RPATH $ORIGIN ${final_search_path}
     VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
   add_dependencies(products ${name})
   install(TARGETS ${name} EXPORT targets)
@@ -42,6 +46,7 @@ target_compile_options(epocharray_shared INTERFACE
                        $<$<COMPILE_LANG_AND_ID:CXX,GNU,Clang>:-ffp-contract=off>)
 set_target_properties(epocharray_shared PROPERTIES EXPORT_NAME epocharray)
 
+set_target_properties(epocharray_cli PROPERTIES ${final_search_path})
 install(TARGETS epocharray_cli)
 install(TARGETS epocharray_shared EXPORT targets
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR} ${headers})

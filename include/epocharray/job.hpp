@@ -161,13 +161,14 @@ struct PhaseLoop {
 /// A worker that replaces a dead one, or resumes a job, *replays* the program: it runs the program
 /// from its first line, and skips the phases that were saved. So what a program does between phases
 /// may depend on Results, on the catalogue and on attributes, because a replay sees the same
-/// values. It must not depend on `rank` or `size`.
+/// values. It must not depend on `rank` or `size`, except that rank 0 may give the answers after
+/// the last phase: if it is lost before it leaves, a replacement replays the program as rank 0.
 class Job : public Accumulating {
  public:
   // ---- Joining and leaving
 
   /// Joins the job that the launcher started, and waits until that job runs. Without a launcher,
-  /// this starts a job of one worker.
+  /// this starts a job of one worker. With one, a worker can join only once.
   ///
   /// `interrupted` is for a language that handles signals itself, such as Python. Each thread that
   /// uses the library calls it about ten times a second, also while the thread waits. Once it

@@ -1,5 +1,7 @@
 #include "session.h"
 
+#include "launcher/link/launcher_link.h"
+
 namespace epocharray::python {
 
 SessionPtr Session::join() {
@@ -41,7 +43,9 @@ void Session::leave() {
 }
 
 void Session::fail(const std::string& cause) {
-  if (!is_open()) return;
+  if (is_forked()) return;
+  // The job may have been left, but its exit code is still open.
+  if (!job_) return settings_from_launcher() ? report_failure(cause) : void();
   const std::shared_ptr<Job> job = std::move(job_);
   const py::gil_scoped_release released;
   job->fail(cause);

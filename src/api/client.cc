@@ -4,7 +4,6 @@
 
 #include <cstdio>
 
-#include "base/log.h"
 #include "launcher/link/launcher_link.h"
 
 namespace epocharray::detail {
@@ -24,14 +23,12 @@ Worker::RankInfo wait_until_running(Runtime& runtime) {
 }
 
 /// A worker that was cut off, or came late, may find that the others have finished the program.
-/// There is then no job to return to and nothing has gone wrong, so the process exits with 0.
+/// There is then no job to return to and nothing has gone wrong, so the process just ends.
 Worker::RankInfo recover_or_retire(Runtime& runtime) try {
   return wait_until_running(runtime);
 } catch (const Fenced&) {
   if (!job_succeeded(runtime)) throw;
-  write_log_line(LogLevel::info, "the job has finished without this worker");
-  std::fflush(nullptr);
-  std::_Exit(0);
+  retire();
 }
 
 /// Unlike `cause_of`, this takes an exception that is not an Error for the program's own failure,
@@ -71,6 +68,12 @@ void Client::choose(Style style, std::string_view call) {
 const Worker::RankInfo& Client::rank_info() {
   runtime_.save_gate().before_looking_at_job();
   return rank_info_;
+}
+
+int Client::tell_rank() {
+  const int rank = rank_info().rank;
+  if (!rules_.is_in_phase()) told_rank_ = rank;
+  return rank;
 }
 
 const Catalogue& Client::catalogue() {
@@ -282,6 +285,7 @@ void Client::retry_between_phases(const std::function<void()>& action) {
 Results Client::sync() {
   choose(Style::own_loop, "sync");
   wire::Outcome outcome = commit(contribution_.outcome());
+  told_rank_ = 0;  // What the program did with it is committed.
   contribution_.clear();
   return results_of(std::move(outcome));
 }
@@ -303,14 +307,18 @@ void Client::leave() {
   if (rules_.is_in_phase()) throw UsageError("leave was called inside a phase");
   if (rules_.has_left()) return;
   rules_.note_leaving();
+  std::fflush(stdout);  // Once the barrier is passed, nobody prints it again.
   report_leaving();
   for (;;) {
     try {
-      wait_until_running(runtime_);
+      rank_info_ = wait_until_running(runtime_);
     } catch (const Fenced&) {
       if (job_succeeded(runtime_)) break;
       throw;
     }
+    // Programs give their answers on rank 0. This one has passed those lines with another rank.
+    if (rank_info_.rank == 0 && told_rank_ != 0 && !has_reported_result())
+      exit_to_run_as_rank_zero();
     try {
       runtime_.wait([](Worker& worker) { return worker.leave(); });
       break;
@@ -320,7 +328,7 @@ void Client::leave() {
   }
   runtime_.record([](Recorder& recorder) { recorder.left(); });
   runtime_.send_update();
-  report_left();
+  report_left(rank_info_.rank);
 }
 
 void Client::fail_job(const std::string& message) {

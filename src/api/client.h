@@ -24,6 +24,8 @@ class Client {
   const Catalogue& catalogue();
   ArrayHandles& handles() { return handles_; }
   const Worker::RankInfo& rank_info();
+  /// As Job::rank.
+  int tell_rank();
   uint32_t block_bytes() const { return block_bytes_; }
   Cache& cache() { return cache_; }
   uint64_t pinnable_bytes() const { return cache_.frames() * block_bytes_; }
@@ -93,6 +95,8 @@ class Client {
   Accumulators accumulators_;
   Rules rules_;
   std::atomic<bool> has_prefetched_parts_ = false;
+  /// The last rank that the program was told outside a phase, and so may have acted on for good.
+  std::atomic<int> told_rank_ = 0;
   std::optional<Cause> failure_;  // Why the latest phase failed, if it did.
 };
 

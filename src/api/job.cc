@@ -51,6 +51,7 @@ wire::Edit creation_of(const ArrayInfo& info, ArrayId id, uint32_t block_bytes) 
 Job Job::join(std::function<bool()> interrupted) {
   if (detail::has_client()) throw UsageError("this process has joined a job already");
   detail::catch_terminate();
+  report_joining();
   std::optional<Settings> settings = settings_from_launcher();
   if (!settings) {
     settings = standalone_settings();
@@ -155,7 +156,7 @@ void Job::set_progress(std::string_view words, double done, double total) {
 Results Job::sync() { return client_->sync(); }
 void Job::recover() { client_->recover(); }
 
-int Job::rank() const { return client_->rank_info().rank; }
+int Job::rank() const { return client_->tell_rank(); }
 int Job::size() const { return client_->rank_info().size; }
 int Job::machine() const { return client_->rank_info().machine; }
 int Job::machines() const { return client_->rank_info().machines; }

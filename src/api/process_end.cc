@@ -52,6 +52,7 @@ void fail_job(const std::string& message) {
 /// Leaves the library's threads with nothing to do, since static objects are about to be destroyed.
 void end_job_at_exit(int code, void* /*unused*/) {
   if (getpid() != g_client_pid) return;
+  report_exit(code);
   const std::lock_guard lock(g_exiting);
   Client* const client = g_client;
   if (client == nullptr) return;

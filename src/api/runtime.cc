@@ -88,11 +88,7 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
   const Settings& given = context_.settings;
   const Worker::Hooks hooks{
       .allow_hits_until = [this](Time until) { gate_.open_until(until, loop_); },
-      .disk_failed =
-          [](const DiskFailure& failure) {
-            report_failure(failure.what());
-            _exit(kExitRestartMe);
-          },
+      .disk_failed = [](const DiskFailure& failure) { exit_for_broken_disk(failure.what()); },
       .sync_observer = recorder_};
   try {
     loop_.enter([&] {

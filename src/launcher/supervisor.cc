@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "epocharray/errors.hpp"
 #include "launcher/link/launcher_link.h"
 #include "launcher/lost_ledger.h"
 #include "monitoring/display/console.h"
@@ -26,6 +27,12 @@ constexpr int kExitSignalBase = 128;
 
 void pass_on(int descriptor, const std::string& prefix, std::string_view line) {
   monitoring::print_line(descriptor, fmt::format("{}{}", prefix, line));
+}
+
+void fail_if_successful(Outcome& outcome, std::string cause) {
+  if (outcome.exit_code != 0) return monitoring::announce(LogLevel::warning, cause);
+  outcome.exit_code = 1;
+  outcome.cause = std::move(cause);
 }
 
 monitoring::Monitor::Job describe_job(const JobOptions& options,
@@ -69,16 +76,42 @@ Task<Outcome> Supervisor::run() {
   timers_.clear();
 
   Outcome outcome{.result = result_, .workers = status()};
-  // A job that has passed its last barrier is finished by the other hosts' workers.
-  const bool others_finish = job_left_ && workers_[0].settings.expected_workers > workers_.size();
-  if (failure_ || (!any_succeeded_ && !others_finish)) {
-    const Failure unexplained{.exit_code = 1, .cause = "every worker was lost"};
-    const Failure failure = failure_.value_or(first_loss_.value_or(unexplained));
-    outcome.exit_code = failure.exit_code;
-    outcome.cause = with_advice(failure.cause, options_);
+  if (const std::optional<Failure> failure = verdict()) {
+    outcome.exit_code = failure->exit_code;
+    outcome.cause = with_advice(failure->cause, options_);
   }
-  monitor_.finish(outcome.exit_code, outcome.exit_code == 0 ? outcome.result : outcome.cause);
+  try {
+    monitor_.finish(outcome.exit_code, outcome.exit_code == 0 ? outcome.result : outcome.cause);
+  } catch (const UsageError& unwritten_report) {
+    fail_if_successful(outcome, unwritten_report.what());
+  }
   co_return outcome;
+}
+
+std::optional<Supervisor::Failure> Supervisor::verdict() const {
+  if (failure_) return failure_;
+  // Past the last barrier, the other hosts' workers may be the ones to finish the job.
+  const bool others_finish = job_left_ && options_.is_on_several_hosts;
+  // A program that never joins, such as `true`, has only its exit code to go by.
+  const bool has_ended = (job_left_ || !any_joined_) && (any_succeeded_ || others_finish);
+  if (!has_ended)
+    return first_loss_.value_or(Failure{.exit_code = 1, .cause = "every worker was lost"});
+
+  // Programs give their answers on rank 0, unless they hand the launcher a result.
+  const bool lacks_rank_zero =
+      rank_zero_loss_ || (any_joined_ && !others_finish && !rank_zero_succeeded_);
+  if (lacks_rank_zero && result_.empty()) {
+    Failure failure =
+        rank_zero_loss_.value_or(Failure{.exit_code = 1, .cause = "a worker was lost"});
+    failure.cause +=
+        "; it was rank 0 at the job's end, so the program's last output may be missing";
+    if (!options_.folder.empty()) failure.cause += ". --resume runs that part again";
+    return failure;
+  }
+  if (std::optional<std::string> trouble = monitoring::check_standard_output()) {
+    return Failure{.exit_code = 1, .cause = std::move(*trouble)};
+  }
+  return std::nullopt;
 }
 
 Task<> Supervisor::keep_running(Worker& worker) {
@@ -91,13 +124,14 @@ Task<> Supervisor::keep_running(Worker& worker) {
     }
     const Exit exit = co_await worker.process->wait();
     worker.process.reset();
-    worker.pid = 0;
     worker.exits.push_back(exit);
     monitor_.note_exit(worker.index);
-    if (!handle_exit(worker, exit)) break;
-    const int doublings = std::min(int(worker.exits.size()) - 1, kMaxRestartDoublings);
+    const bool again = handle_exit(worker, exit_of_program(worker.heard, exit));
+    worker.pid = 0;
+    if (!again) break;
+    const int doublings = std::clamp(worker.losses - 1, 0, kMaxRestartDoublings);
     co_await sleep(loop_, kRestartDelay * (1 << doublings));
-    if (!restarting_) break;
+    if (job_left_) break;
   }
 }
 
@@ -116,14 +150,13 @@ Task<> Supervisor::keep_checking_folder() {
 void Supervisor::start(Worker& worker) {
   check_folder_();
   if (refresh_) refresh_(worker.settings);
-  worker.last_error_line.clear();
-  worker.reported_failure.clear();
+  worker.heard = {};
   const std::string prefix = options_.quiet ? "" : fmt::format("[{}] ", worker.settings.name);
   Process::Plan plan{options_.program, worker_environment(worker.settings)};
   plan.outputs = {[prefix](std::string_view line) { pass_on(STDOUT_FILENO, prefix, line); },
                   [prefix, &worker](std::string_view line) {
                     pass_on(STDERR_FILENO, prefix, line);
-                    if (!line.empty()) worker.last_error_line = line.substr(0, 500);
+                    if (!line.empty()) worker.heard.last_error_line = line.substr(0, 500);
                   },
                   [this, &worker](std::string_view line) { on_report(worker, line); }};
   EA_CHECK(plan.outputs.size() == kReportDescriptor);
@@ -134,11 +167,24 @@ void Supervisor::start(Worker& worker) {
 void Supervisor::on_report(Worker& worker, std::string_view line) {
   std::optional<Report> report = parse_report(line);
   if (!report) return;
+  Heard& heard = worker.heard;
+  const auto note_failure = [&](std::string cause) {
+    if (!heard.failure.empty()) return;
+    heard.failure = cause.empty() ? "the program failed, and gave no cause" : std::move(cause);
+    heard.failed_at = loop_.now();
+  };
+  const auto number = [&] { return int(strtol(report->text.c_str(), nullptr, 10)); };
   switch (report->kind) {
+    case Report::Kind::joining:
+      // It would find the job ended, and take itself for a worker that came late.
+      if (heard.left) note_failure(kJoinedTwice);
+      any_joined_ = true;
+      heard.program = number();
+      heard.exit_code.reset();
+      heard.wants_rerun = false;
+      break;
     case Report::Kind::failure:
-      if (!worker.reported_failure.empty()) break;
-      worker.reported_failure = std::move(report->text);
-      worker.reported_at = loop_.now();
+      note_failure(std::move(report->text));
       break;
     case Report::Kind::result:
       result_ = std::move(report->text);
@@ -150,34 +196,72 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       if (!job_left_) last_seen_running_ = loop_.now();
       break;
     case Report::Kind::left:
-      worker.left = true;
-      restarting_ = false;
-      if (!std::exchange(job_left_, true)) timers_.spawn(stop_stragglers());
+      heard.left = true;
+      heard.left_as_rank_zero = report->text == "0";
+      note_job_left();
+      break;
+    case Report::Kind::retired:
+      heard.retired = true;
+      note_job_left();
+      break;
+    case Report::Kind::rerun:
+      heard.wants_rerun = true;
+      break;
+    case Report::Kind::exit:
+      heard.exit_code = number() & 0xff;
       break;
   }
 }
 
+void Supervisor::note_job_left() {
+  if (!std::exchange(job_left_, true)) timers_.spawn(stop_stragglers());
+}
+
+Exit Supervisor::exit_of_program(const Heard& heard, Exit exit) {
+  if (exit.signal != 0) return exit;
+  if (exit.code == 0 || heard.exit_code == kExitRestartMe) exit.code = heard.exit_code.value_or(0);
+  if (!heard.failure.empty()) {
+    if (exit.code == 0 || heard.retired) exit.code = 1;
+  } else if (heard.retired) {
+    exit.code = 0;
+  } else if (const int signal = exit.code - kExitSignalBase;
+             !heard.exit_code && signal > 0 && signal < NSIG &&
+             (heard.program != 0 || signal == SIGKILL)) {
+    exit.signal = signal;  // That is how a shell tells of its child's death.
+    exit.code = 0;
+  }
+  return exit;
+}
+
 bool Supervisor::handle_exit(Worker& worker, const Exit& exit) {
-  if (exit.ok()) {
+  const Heard& heard = worker.heard;
+  const bool gave_a_cause = !heard.failure.empty();
+  if (heard.wants_rerun && !gave_a_cause) return !job_left_;
+  // Under a script that ends with 0, as a pipeline does, a killed program has only fallen silent.
+  const bool has_vanished =
+      exit.ok() && heard.program != worker.pid && !(heard.left && heard.exit_code);
+  const bool has_finished = heard.program == 0 || heard.retired || (heard.left && !has_vanished);
+  if (exit.ok() && has_finished) {
     any_succeeded_ = true;
-    restarting_ = false;
+    rank_zero_succeeded_ |= heard.left_as_rank_zero;
     return false;
   }
-  const bool gave_a_cause = !worker.reported_failure.empty();
   if (worker.dismissed && !(failure_ && gave_a_cause)) return false;
 
   // Death by a signal usually means a restart, with two exceptions. A worker that reported a cause
   // has failed by itself: an uncaught exception is reported, and then ends in SIGABRT. And a crash
   // after leaving the job is a failure, since that part of the program can't be run again.
-  const bool crashed_for_good = gave_a_cause || (worker.left && exit.signal != SIGKILL);
-  const bool own_failure = exit.signal != 0 ? crashed_for_good : exit.code != kExitRestartMe;
-  const bool straggler = job_left_ && !worker.left;
+  const bool crashed_for_good = gave_a_cause || (heard.left && exit.signal != SIGKILL);
+  const bool own_failure =
+      exit.signal != 0 ? crashed_for_good : !has_vanished && exit.code != kExitRestartMe;
+  const bool straggler = job_left_ && !heard.left;
   const Failure failure = failure_of(worker, exit);
   if (own_failure && !straggler) fail(failure);
   if (failure_) return false;
 
   if (!first_loss_) first_loss_ = failure;
-  const bool again = restarting_ && std::ssize(worker.exits) <= options_.max_restarts;
+  if (heard.left_as_rank_zero) rank_zero_loss_ = failure;
+  const bool again = !job_left_ && ++worker.losses <= options_.max_restarts;
   monitoring::announce(
       LogLevel::warning,
       fmt::format("{}; {}", failure.cause, again ? "restarting it" : "going on without it"));
@@ -185,19 +269,22 @@ bool Supervisor::handle_exit(Worker& worker, const Exit& exit) {
 }
 
 Supervisor::Failure Supervisor::failure_of(const Worker& worker, const Exit& exit) const {
-  Failure failure{loop_.now(), exit.signal != 0 ? kExitSignalBase + exit.signal : exit.code};
+  Failure failure{loop_.now(),
+                  exit.signal != 0 ? kExitSignalBase + exit.signal : std::max(exit.code, 1)};
   const std::string& name = worker.settings.name;
-  if (!worker.reported_failure.empty()) {
-    failure.at = worker.reported_at;
+  const Heard& heard = worker.heard;
+  if (!heard.failure.empty()) {
+    failure.at = heard.failed_at;
     failure.reporter = name;
-    if (exit.signal == 0) failure.reported = worker.reported_failure;
-    failure.cause = options_.quiet ? worker.reported_failure
-                                   : fmt::format("worker {}: {}", name, worker.reported_failure);
+    if (exit.signal == 0) failure.reported = heard.failure;
+    failure.cause =
+        options_.quiet ? heard.failure : fmt::format("worker {}: {}", name, heard.failure);
     return failure;
   }
-  failure.cause = fmt::format("worker {} {}", name, exit.describe());
-  if (exit.signal != SIGKILL && !worker.last_error_line.empty()) {
-    failure.cause += fmt::format(" after printing: {}", worker.last_error_line);
+  failure.cause = fmt::format("worker {} {}", name,
+                              exit.ok() ? "ended without finishing its program" : exit.describe());
+  if (exit.signal != SIGKILL && !heard.last_error_line.empty()) {
+    failure.cause += fmt::format(" after printing: {}", heard.last_error_line);
   }
   return failure;
 }
@@ -253,7 +340,7 @@ Task<> Supervisor::stop_all_after(Duration delay) {
   if (delay > 0s) co_await sleep(loop_, delay);
   for (Worker& worker : workers_) {
     // A worker that has reported a failure is ending, and its exit handlers may still be running.
-    if (signalled_ || worker.reported_failure.empty()) dismiss(worker, SIGTERM);
+    if (signalled_ || worker.heard.failure.empty()) dismiss(worker, SIGTERM);
   }
   co_await sleep(loop_, kTimeToStop);
   for (Worker& worker : workers_) dismiss(worker, SIGKILL);
@@ -262,7 +349,7 @@ Task<> Supervisor::stop_all_after(Duration delay) {
 Task<> Supervisor::stop_stragglers() {
   co_await sleep(loop_, kTimeToNotice + 2 * options_.worker.failure_timeout);
   for (Worker& worker : workers_) {
-    if (worker.left || !worker.process) continue;
+    if (worker.heard.left || !worker.process) continue;
     monitoring::announce(
         LogLevel::warning,
         fmt::format("the job ended without worker {}; stopping it", worker.settings.name));

@@ -25,10 +25,14 @@ struct Outcome {
   std::vector<WorkerStatus> workers;
 };
 
-/// - A worker that is killed, or exits with kExitRestartMe, is restarted a few times. After that
-///   the job goes on without it.
+/// It goes by what the workers report, since a script around a program may lose its exit code.
+///
+/// - A worker that is killed, exits with kExitRestartMe, or vanishes from the job, is restarted a
+/// few
+///   times. After that the job goes on without it.
 /// - A worker that fails by itself fails the job. The rest get a moment to notice, and are stopped.
 /// - Once a worker has left the job, those that don't follow soon are stragglers, and are stopped.
+/// - `verdict` has the conditions of success.
 ///
 /// Use it on the loop.
 class Supervisor {
@@ -60,13 +64,24 @@ class Supervisor {
   std::optional<Time> last_seen_running() const { return last_seen_running_; }
 
  private:
+  /// What a worker has told since it was last started.
+  struct Heard {
+    std::string last_error_line;
+    std::string failure;
+    Time failed_at;
+    /// The process that has joined the job, if one has.
+    pid_t program = 0;
+    std::optional<int> exit_code;
+    bool left = false;
+    bool left_as_rank_zero = false;
+    bool retired = false;
+    bool wants_rerun = false;
+  };
   struct Worker : WorkerStatus {
     size_t index = 0;
     std::unique_ptr<Process> process;
-    std::string last_error_line;
-    std::string reported_failure;
-    Time reported_at;
-    bool left = false;
+    Heard heard;
+    int losses = 0;
     /// The launcher has stopped this worker, so its exit says nothing about the job.
     bool dismissed = false;
   };
@@ -84,6 +99,11 @@ class Supervisor {
   void on_report(Worker& worker, std::string_view line);
   /// Decides what an exit means. True if the worker should be started again.
   bool handle_exit(Worker& worker, const Exit& exit);
+  void note_job_left();
+  /// How the program ended, given how the worker's process did, which may be a script around it.
+  static Exit exit_of_program(const Heard& heard, Exit exit);
+  /// Why the job has failed, or nothing if it has succeeded. For when no worker is left.
+  std::optional<Failure> verdict() const;
   Failure failure_of(const Worker& worker, const Exit& exit) const;
   void fail(Failure failure);
   void dismiss(Worker& worker, int signal);
@@ -97,14 +117,17 @@ class Supervisor {
   monitoring::Monitor monitor_;
   std::deque<Worker> workers_;
 
-  bool restarting_ = true;
+  bool any_joined_ = false;
   bool job_left_ = false;
   std::optional<Time> last_seen_running_;
   bool any_succeeded_ = false;
+  bool rank_zero_succeeded_ = false;
   bool signalled_ = false;
   std::optional<Failure> failure_;
   /// The first worker that was lost. It becomes the job's cause of failure if no worker finishes.
   std::optional<Failure> first_loss_;
+  /// Rank 0, if it was lost after the last barrier.
+  std::optional<Failure> rank_zero_loss_;
   std::string result_;
   Scope timers_;
 };

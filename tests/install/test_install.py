@@ -49,6 +49,15 @@ def programs(prefix, shell):
     return project / "build"
 
 
+def test_no_product_looks_for_libraries_in_the_working_folder(prefix):
+    """pip and `make dist` copy the files of the build."""
+    built = [*BUILD.glob("bin/*"), *BUILD.glob("lib/*.so"), *BUILD.glob("python/epocharray/*.so")]
+    for file in *built, *prefix.glob("bin/*"), *prefix.rglob("*.so"):
+        listing = subprocess.check_output(["readelf", "--dynamic", file], text=True)
+        for path in re.findall(r"\(R(?:UN)?PATH\).*\[(.*)\]", listing):
+            assert all(entry.startswith(("/", "$ORIGIN")) for entry in path.split(":")), file
+
+
 def test_a_c_program(start, programs):
     job = start("run", *CLUSTER, "--", programs / "squares").succeeds()
     assert f"the sum is {sum(i * i for i in range(10**6))}\n" in job.stdout

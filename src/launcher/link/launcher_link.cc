@@ -1,14 +1,21 @@
 #include "launcher/link/launcher_link.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <csignal>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <thread>
 
+#include "base/log.h"
 #include "epocharray/errors.hpp"
 #include "launcher/link/store_folder.h"
 #include "storage/store/files.h"
@@ -38,8 +45,12 @@ namespace {
 constexpr const char* kSettingsVariable = "EPOCHARRAY_SETTINGS";
 constexpr const char* kSecretVariable = "EPOCHARRAY_SECRET";
 /// By Report::Kind. A constant, since reports are sent while exit() destroys static objects.
-constexpr std::array kReportKinds{"failure", "result", "leaving", "left", "update"};
+constexpr std::array kReportKinds{"joining", "failure", "result", "leaving", "left",
+                                  "retired", "rerun",   "exit",   "update"};
 static_assert(kReportKinds.size() == size_t(Report::Kind::update) + 1);
+
+std::atomic<bool> g_has_left = false;
+std::atomic<bool> g_has_reported_result = false;
 
 bool has_launcher() {
   // A wrapper script may have closed the descriptor, and one of our files may now have its number.
@@ -58,6 +69,27 @@ bool send(const Report& report) {
   static std::mutex one_line_at_a_time;
   const std::lock_guard lock(one_line_at_a_time);
   return write_all(kReportDescriptor, line);
+}
+
+/// The launcher kills only the process group that it made, which `timeout` and `setsid` leave. But
+/// it closes its end of the pipe when the worker's script ends, or when it dies itself.
+void die_when_unheard() {
+  const int pipe = fcntl(kReportDescriptor, F_DUPFD_CLOEXEC, kReportDescriptor + 1);
+  if (pipe < 0) throw_errno("copy", "the pipe to the launcher");
+  std::thread([pipe] {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    pollfd closed{.fd = pipe};
+    while (poll(&closed, 1, -1) < 0) continue;
+    if ((closed.revents & POLLERR) != 0) kill(getpid(), SIGKILL);
+  }).detach();
+}
+
+[[noreturn]] void exit_after(Report::Kind kind) {
+  std::fflush(nullptr);
+  send({kind});
+  std::_Exit(kExitRestartMe);
 }
 
 }  // namespace
@@ -99,12 +131,44 @@ void report_failure(const std::string& cause) {
 }
 
 void report_result(const std::string& text) {
+  g_has_reported_result = true;
   if (!send({Report::Kind::result, text})) fmt::print("{}\n", text);
+}
+
+bool has_reported_result() { return g_has_reported_result; }
+
+void report_joining() {
+  if (g_has_left) throw UsageError(kJoinedTwice);
+  if (!send({Report::Kind::joining, std::to_string(getpid())})) return;
+  static std::once_flag once;
+  std::call_once(once, die_when_unheard);
 }
 
 void report_leaving() { send({Report::Kind::leaving}); }
 
-void report_left() { send({Report::Kind::left}); }
+void report_left(int rank) {
+  g_has_left = getenv(kSettingsVariable) != nullptr;
+  send({Report::Kind::left, std::to_string(rank)});
+}
+
+void report_exit(int code) { send({Report::Kind::exit, std::to_string(code)}); }
+
+void exit_for_broken_disk(const std::string& cause) {
+  report_failure(cause);
+  report_exit(kExitRestartMe);
+  std::_Exit(kExitRestartMe);
+}
+
+void exit_to_run_as_rank_zero() {
+  write_log_line(LogLevel::warning,
+                 "rank 0 was lost, so this worker starts again to end the program in its place");
+  exit_after(Report::Kind::rerun);
+}
+
+void retire() {
+  write_log_line(LogLevel::info, "the job has finished without this worker");
+  exit_after(Report::Kind::retired);
+}
 
 void report_update(const std::string& line) { send({Report::Kind::update, line}); }
 

@@ -27,16 +27,39 @@ void report_failure(const std::string& cause);
 /// the failed worker has caught the exception and reported the real one.
 inline constexpr char kUnreadException[] = "its program threw an exception";
 
+inline constexpr char kJoinedTwice[] =
+    "a worker can join its job only once, and what came after the first program has not run. Use "
+    "one `epocharray run` for each program";
+
 /// Hands the launcher a text that it prints last of all on its standard output, with no prefix: a
 /// benchmark's JSON, say. A later one replaces it. Prints it if there is no launcher.
 void report_result(const std::string& text);
+/// Whether this process has called `report_result`.
+bool has_reported_result();
 
+/// Tells the launcher that this process is about to join the job. From then on the process ends
+/// when the launcher no longer listens to it, even if a script has put it in another process group.
+/// Throws UsageError if the process has left the launcher's job already.
+void report_joining();
 /// Tells the launcher that this worker is about to enter the job's last barrier.
 void report_leaving();
-/// Tells the launcher that this worker has passed the job's last barrier. From then on no worker is
-/// restarted. A worker that does not pass the barrier soon is a straggler: it is stopped, and its
-/// exit does not fail the job.
-void report_left();
+/// Tells the launcher that this worker has passed the job's last barrier, with this rank. From then
+/// on no worker is restarted. A worker that does not pass the barrier soon is a straggler: it is
+/// stopped, and its exit does not fail the job.
+void report_left(int rank);
+/// Tells the launcher the code that exit() was given, which a wrapper script may lose.
+void report_exit(int code);
+
+// These three end the process with kExitRestartMe, so that a script around it does not go on as if
+// the program had run.
+
+/// The worker's disk has failed. Another process may fare better.
+[[noreturn]] void exit_for_broken_disk(const std::string& cause);
+/// The worker has become rank 0 too late for its program to act on that. The launcher starts it
+/// again, and does not count that against --max-restarts.
+[[noreturn]] void exit_to_run_as_rank_zero();
+/// The worker was cut off, or came late, and the others have finished the program.
+[[noreturn]] void retire();
 
 /// Hands the launcher a monitoring::Update, if there is one to hear it.
 void report_update(const std::string& line);
@@ -46,7 +69,7 @@ bool launcher_has_caught_up();
 
 /// Exit codes that the launcher understands. Any other but 0 is the program's own failure, and ends
 /// the job. A worker that dies of a signal is restarted.
-constexpr int kExitRestartMe = 75;  ///< Its disk failed: another process may fare better.
+constexpr int kExitRestartMe = 75;
 
 // The launcher's side.
 
@@ -57,7 +80,7 @@ std::vector<std::string> worker_environment(const Settings& settings);
 constexpr int kReportDescriptor = 3;
 
 struct Report {
-  enum class Kind { failure, result, leaving, left, update };
+  enum class Kind { joining, failure, result, leaving, left, retired, rerun, exit, update };
   Kind kind{};
   std::string text;
 };

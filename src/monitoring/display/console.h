@@ -9,8 +9,12 @@
 
 namespace epocharray::monitoring {
 
-/// Prints a line above the bar.
+/// Prints a line above the bar. A line that standard output does not take goes to standard error.
 void print_line(int descriptor, std::string line);
+
+/// Flushes standard output. Returns what went wrong if anything that this process has written
+/// there, with `print_line` or stdio, was lost.
+std::optional<std::string> check_standard_output();
 
 /// The same for a line of the launcher's log.
 void announce(LogLevel level, std::string_view message);

@@ -117,11 +117,7 @@ void Monitor::finish(int exit_code, std::string outcome) {
       (job_.workers.size() < job_.workers_in_job && !has_rank_zero(last))) {
     return;
   }
-  try {
-    write_report(options_.report, last);
-  } catch (const UsageError& error) {
-    announce(LogLevel::warning, error.what());
-  }
+  write_report(options_.report, last);
 }
 
 void Monitor::show() {
@@ -180,7 +176,8 @@ std::optional<Status> read_status_file(const fs::path& folder) {
 
 void write_report(const fs::path& path, const Status& status, std::string_view picture_png) {
   std::ofstream file(path);
-  file << html_report(status, picture_png) << std::flush;
+  file << html_report(status, picture_png);
+  file.close();
   if (!file) throw UsageError(fmt::format("can't write {}: {}", path.string(), strerror(errno)));
 }
 

@@ -1,0 +1,18 @@
+# A job that had failed exited with 0
+
+**How it showed.** The launcher exited with 0, and `status` said `succeeded`, after every worker had called
+`job.fail`, after an exception behind `| tee`, and after one worker's `_exit(0)` in a phase, whatever became of the
+others.
+
+**Cause.** The supervisor believed the first exit code of 0, before it looked at what that worker had reported.
+
+**Fix.** `Supervisor::verdict` decides success in one place, from reports. Workers now also report that they join,
+and the code that `exit` was given. A reported failure or code counts whatever the script around it returns. A
+worker that joined and ended without leaving has failed, or under a script counts as killed. In Python, `job.fail` after `leave` was
+dropped, and now counts too.
+
+**Test.** `tests/python/test_exit_codes.py`: `test_a_failed_job_fails_though_its_processes_exit_with_0`.
+
+**Cost.** Three more lines in the pipe to the launcher. A script can no longer hide a program's failure with `||
+true`. A program that ends with `_exit(0)` after leaving, under a script that does not `exec` it, can't be told
+from one that was killed, and counts as lost.

@@ -1,0 +1,15 @@
+# A result that could not be written was dropped, with exit code 0
+
+**How it showed.** With standard output on a full disk, `pairs --json`, `ls` and `run` wrote nothing, warned of
+nothing, and succeeded. So did a job whose `--report` could not be written, with a warning.
+
+**Cause.** `print_line` ignored the result of its write, and `main` never checked the last flush.
+
+**Fix.** A line that standard output refuses goes to standard error, and the failure is remembered. The job runs
+on. `check_standard_output` then makes the command exit with 1, and names the cause. It also closes a copy of the
+descriptor, which is when NFS tells of a full quota. A report that can't be written fails the command too.
+
+**Test.** `tests/python/test_exit_codes.py`: `test_output_that_is_lost_fails_the_command` and
+`test_a_report_that_is_lost_fails_the_command`.
+
+**Cost.** None.

@@ -1,0 +1,16 @@
+# Whatever joined a second time was skipped, with exit code 0
+
+**How it showed.** A second `with ea.join()`, or the second half of `sh -c 'epocharray generate ... && epocharray
+knn ...'` under one launcher, never ran, and the job succeeded.
+
+**Cause.** A process that found its job ended took itself for a replacement that had come late, and called
+`_Exit(0)`.
+
+**Fix.** `Job::join` throws `UsageError` in a process that has left its launcher's job. If another process of the
+same worker joins, the launcher fails the job. Both say to use one `epocharray run` for each program. A worker that
+really came late reports that, and exits with 75, so that a script around it does not go on as if it had run.
+
+**Test.** `tests/python/test_exit_codes.py`: `test_a_process_joins_only_once` and `test_a_script_joins_only_once`.
+
+**Cost.** A wrapper script sees 75 where it saw 0, for a worker that the job has finished without. The launcher's
+code stays 0 then.

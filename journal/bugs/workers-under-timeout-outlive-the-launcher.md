@@ -1,0 +1,13 @@
+# Workers under `timeout` outlived their launcher
+
+**How it showed.** A script started the program under `timeout`. After SIGTERM the launcher exited, but the workers
+went on committing, and `--resume` found their folders in use.
+
+**Cause.** The launcher signals the script's process group, which `timeout` and `setsid` leave.
+
+**Fix.** From its join on, a worker has a thread that waits for the launcher's end of descriptor 3 to close, and
+then kills the process. That happens when the script ends, and when the launcher dies.
+
+**Test.** `tests/python/test_exit_codes.py`: `test_workers_in_another_process_group_end_with_their_launcher`.
+
+**Cost.** One sleeping thread and one descriptor in each worker. Such a worker gets SIGKILL, and no SIGTERM first.

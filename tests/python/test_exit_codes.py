@@ -1,0 +1,124 @@
+"""Exit code 0 means that the program ran to its end, on rank 0 too, and that its output was written."""
+import re
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from harness import BUILD, EPOCHARRAY, is_running, send, wait_until
+
+PREAMBLE = """
+import os, signal, sys, time
+import epocharray as ea
+
+def first_time(name="struck"):
+    return not os.path.exists(name) and open(name, "w")
+
+def die(number=signal.SIGKILL):
+    os.kill(os.getpid(), number)
+
+job = ea.join()
+"""
+DIRECTLY, IN_A_PIPELINE, IN_A_SCRIPT = 'exec "$@"', '"$@" | cat', '"$@"; exit $?'
+
+
+@pytest.fixture
+def run(start, folder):
+    def run_program(source, *options, script=DIRECTLY):
+        (folder / "program.py").write_text(PREAMBLE + source)
+        return start("run", "--workers", 4, "--machines", 2, "--cache", "16MiB", "--dir", "store",
+                     *options, "--", "sh", "-c", script, "-", sys.executable, "program.py",
+                     env={"PYTHONPATH": str(BUILD / "python"), "OPENBLAS_NUM_THREADS": "1"})
+    return run_program
+
+
+@pytest.mark.parametrize("source, script, code, cause", [
+    ("job.fail('bad rows')", DIRECTLY, 1, "bad rows"),
+    ("job.leave(); job.fail('bad rows')", DIRECTLY, 1, "bad rows"),
+    ("job.phase('divide', lambda _: 1 / 0)", IN_A_PIPELINE, 1, "ZeroDivisionError"),
+    ("sys.exit(3)", IN_A_PIPELINE, 3, "exited with code 3"),
+    ("job.phase('end', lambda _: os._exit(0))", DIRECTLY, 1, "without finishing"),
+    ("job.phase('end', lambda _: die())", IN_A_PIPELINE, 1, "without finishing")],
+    ids=["fail", "fail after leave", "exception", "exit", "_exit", "killed"])
+def test_a_failed_job_fails_though_its_processes_exit_with_0(run, start, source, script, code, cause):
+    job = run(source, "--max-restarts", 0, script=script)
+    assert job.wait(60) == code and cause in job.cause
+    assert start("status", "--dir", "store", "--json").succeeds().result()["state"] == "failed"
+
+
+@pytest.mark.parametrize("script", [IN_A_SCRIPT, IN_A_PIPELINE])
+def test_a_worker_that_is_killed_under_a_script_is_restarted(run, script):
+    job = run("job.phase('work', lambda _: job.rank == 1 and first_time() and die())", script=script)
+    assert "restarting it" in job.succeeds(60).stderr
+
+
+def test_a_process_joins_only_once(run):
+    job = run("job.leave(); ea.join()")
+    assert job.wait(60) == 1 and "only once" in job.cause
+
+
+@pytest.mark.parametrize("script", ['"$@" && "$@" && touch went-on', '"$@"; "$@"; true'])
+def test_a_script_joins_only_once(run, folder, script):
+    job = run("", script=script)
+    assert job.wait(60) == 1 and "only once" in job.cause
+    assert not (folder / "went-on").exists()
+
+
+@pytest.mark.parametrize("fault", ["SIGKILL", "SIGSTOP"])
+def test_another_worker_gives_the_answer_of_a_lost_rank_0(run, fault):
+    job = run(f"""
+job.phase("work", lambda _: None)
+if job.rank == 0:
+    first_time() and die(signal.{fault})
+    print("the answer")
+""", "--max-restarts", 0, "--failure-timeout", 2)
+    assert "the answer" in job.succeeds(120).stdout
+
+
+@pytest.mark.parametrize("script", [DIRECTLY, IN_A_PIPELINE])
+def test_a_rank_0_that_is_killed_after_leaving_fails_the_job_until_it_is_resumed(run, script):
+    source = """
+job.phase("work", lambda _: print("working"))
+rank = job.rank
+job.leave()
+if rank == 0:
+    first_time() and die()
+    print("the answer")
+"""
+    job = run(source, script=script)
+    assert job.wait(60) != 0 and "--resume" in job.cause
+    output = run(source, "--resume", script=script).succeeds(60).stdout
+    assert "the answer" in output and "working" not in output
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+def test_workers_in_another_process_group_end_with_their_launcher(run, number):
+    job = run("print('pid', os.getpid()); time.sleep(600)", script='timeout 600 "$@"; exit $?')
+    job.wait_for_output("pid", 4)
+    pids = [int(pid) for pid in re.findall(r"pid (\d+)", job.stdout)]
+    try:
+        job.process.send_signal(number)
+        wait_until(lambda: not any(map(is_running, pids)), "the workers to end", timeout_s=30)
+    finally:
+        for pid in filter(is_running, pids):
+            send(pid, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("command, text", [
+    ("run --dir store -- echo the answer", "the answer"),
+    ("generate uniform -n 99 --array more --dir store", "more"),
+    ("ls --dir store", "")])
+def test_output_that_is_lost_fails_the_command(start, folder, command, text):
+    start("generate", "uniform", "-n", 99, "--array", "points", "--dir", "store", "--workers", 2).succeeds()
+    with open("/dev/full", "w") as full:
+        done = subprocess.run([EPOCHARRAY, *command.split()], cwd=folder, stdout=full,
+                              stderr=subprocess.PIPE, text=True, timeout=60)
+    assert done.returncode == 1 and text in done.stderr
+    assert "standard output: No space left" in done.stderr.splitlines()[-1]
+
+
+def test_a_report_that_is_lost_fails_the_command(start, folder):
+    (folder / "run.html").symlink_to("/dev/full")
+    job = start("run", "--report", "run.html", "--", "true")
+    assert job.wait(60) == 1 and "run.html: No space left" in job.cause

@@ -28,6 +28,8 @@ struct Packet {
   bool is_idempotent = false;
 };
 
+/// What the network adds to each packet.
+constexpr size_t kFrameHeaderBytes = 56;
 constexpr size_t kMaxHeadBytes = 16 << 20;
 constexpr size_t kMaxPayloadBytes = 256 << 20;
 /// An idempotent call of TrafficClass::read is cheaper if its `reply_space` is at most this large.

@@ -87,7 +87,7 @@ class TcpNetwork final : public Network {
     if (options.tls) return;  // Datagrams are signed, but not encrypted.
     try {
       const tcp::Endpoint local = tcp::listening_endpoint(options.host, listener->local_port());
-      small_reads_.emplace(loop, local, credentials_, client_);
+      small_reads_.emplace(loop, local, address_, credentials_, client_);
     } catch (const std::system_error&) {
       // Another program has the UDP port of that number. All calls then use connections.
     }

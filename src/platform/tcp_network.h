@@ -5,7 +5,7 @@
 //     Outgoing  matches replies to calls       Incoming  hands requests to the worker
 //     Dialer    connects                       Acceptor  authenticates new connections
 //
-//     Connection  moves frames both ways, with SendQueue and FrameReader
+//     Connection  moves frames both ways, with SendQueue and FrameReader, signed by FrameSigner
 //     Handshake   proves that both ends hold the secret
 //     Socket      makes the system calls, through a TlsSession if there is one
 //
@@ -24,7 +24,7 @@ struct TcpOptions {
   uint16_t port = 0;
   /// Both ends prove that they hold it before any request is looked at.
   std::string secret;
-  /// Encrypts what follows that proof. Without it, whoever can reach the wire can read and forge.
+  /// Encrypts what follows that proof. Without it, whoever sees the packets can read them.
   bool tls = false;
   /// How many workers may call this one. It needs file descriptors for all of them.
   uint32_t workers = 1;

@@ -29,7 +29,6 @@ TrafficClass traffic_class_of(const wire::Request& request) {
 }
 
 size_t bytes_on_wire(const Packet& packet) {
-  constexpr size_t kFrameHeaderBytes = 28;
   return kFrameHeaderBytes + packet.head.size() + packet.payload.size();
 }
 

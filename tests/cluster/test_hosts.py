@@ -23,7 +23,8 @@ pytestmark = pytest.mark.xdist_group("default ports")
 @pytest.fixture
 def lone_host(start, folder):
     """Starts a job of one host, on a loopback address that no other test run is likely to use."""
-    (folder / "secret").write_text("a secret of some length\n")
+    (folder / "secret").touch(0o600)
+    (folder / "secret").write_text("a secret of some length, and some more\n")
 
     def run(*arguments, **options):
         return start("run", "--secret-file", folder / "secret", *arguments, **options)
@@ -226,6 +227,18 @@ def test_strangers_and_garbage_get_nothing_from_any_port(lone_host, folder):
     job.wait_for_output("won", job.stdout.count("won") + 2)
     (folder / "stop").touch()
     job.succeeds(60)
+
+
+@pytest.mark.parametrize("text, mode, fault", [("andromeda", 0o600, "too short"),
+                                               ("5f" * 32, 0o644, "open to other users"),
+                                               ("5f" * 32, 0o620, "open to other users")])
+def test_a_weak_secret_is_refused_with_a_command_that_mends_it(lone_host, folder, text, mode, fault):
+    (folder / "secret").write_text(text)
+    (folder / "secret").chmod(mode)
+    job = lone_host("--hosts", lone_host.address, "--", "true")
+    assert job.wait(60) == 2 and fault in job.stderr
+    subprocess.run(job.stderr.partition("with: ")[2].splitlines()[0], shell=True, check=True)
+    lone_host("--hosts", lone_host.address, "--", "true").succeeds(60)
 
 
 def test_a_port_in_use_is_waited_for_briefly_and_then_named(lone_host):

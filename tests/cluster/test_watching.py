@@ -144,7 +144,8 @@ def test_status_of_several_hosts_needs_the_secret(make_hosts, folder):
     assert held["waiting_for"] == re.findall(HOLDER, "".join(each.stdout for each in launchers.values()))
     assert (len(held["workers"]), held["machines"], held["silent_hosts"]) == (6, 3, [absent])
 
-    (folder / "guess").write_text("not the secret")
+    (folder / "guess").touch(0o600)
+    (folder / "guess").write_text("not the secret, though it is long enough")
     assert not status_of(*listed, "--secret-file", folder / "guess", wrapper=hosts.wrapper(1))
 
     (folder / "go on.flag").touch()

@@ -23,6 +23,8 @@ endfunction()
 
 ea_fuzzer(framing_fuzzer SOURCES framing_fuzzer.cc DEPENDS ea_platform)
 ea_fuzzer(handshake_fuzzer SOURCES handshake_fuzzer.cc DEPENDS ea_platform)
+ea_fuzzer(datagram_fuzzer SOURCES datagram_fuzzer.cc DEPENDS ea_platform)
+ea_fuzzer(https_fuzzer SOURCES https_fuzzer.cc DEPENDS ea_https)
 ea_fuzzer(manifest_fuzzer SOURCES manifest_fuzzer.cc DEPENDS ea_store)
 ea_fuzzer(ledger_record_fuzzer SOURCES ledger_record_fuzzer.cc DEPENDS ea_membership)
 ea_fuzzer(metadata_fuzzer SOURCES metadata_fuzzer.cc DEPENDS ea_sim ea_commit)

@@ -10,6 +10,7 @@ namespace {
 struct Stream {
   std::string bytes;
   std::vector<std::string> leading_frames;
+  uint64_t frames = 0;
   bool intact = true;
 };
 
@@ -24,8 +25,7 @@ void append_frame(FuzzedDataProvider& input, Stream& stream) {
     mend_checksum(header);
     stream.intact = false;
   }
-  stream.bytes.append(reinterpret_cast<const char*>(header.data()), header.size());
-  stream.bytes.append(packet.head).append(packet.payload.view());
+  stream.bytes += signed_frame(header, packet, {}, stream.frames++);
   if (!stream.intact) return;
   stream.leading_frames.push_back(
       fmt::format("{}/{}/{}", call, packet.head, packet.payload.view()));

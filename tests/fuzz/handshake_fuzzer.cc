@@ -22,19 +22,25 @@ void check(FuzzedDataProvider input) {
       input.PickValueInArray({TrafficClass::control, TrafficClass::read, TrafficClass::write});
   Handshake caller(credentials, traffic_class);
   Handshake listener(credentials);
+  bool is_bound = false;
   for (Handshake* speaker : {&caller, &listener, &caller}) {
     Handshake& hearer = speaker == &caller ? listener : caller;
     const Greeting sent = speaker->say();
     const Greeting received = tamper(input, sent);
     const HandshakeResult result = hearer.hear(received);
     EA_CHECK((result == HandshakeResult::accepted) == (received == sent));
-    if (result == HandshakeResult::accepted) continue;
+    if (result == HandshakeResult::accepted) {
+      if (std::exchange(is_bound, true)) continue;
+      for (Handshake* end : {&caller, &listener}) end->bind_to({}, {});
+      continue;
+    }
     EA_CHECK(!hearer.explain(result).empty());
     EA_CHECK(speaker->hear(tamper(input, hearer.refusal(result))) != HandshakeResult::accepted);
     return;
   }
   EA_CHECK(listener.traffic_class() == traffic_class &&
-           listener.session_key() == caller.session_key());
+           listener.session_key() == caller.session_key() &&
+           listener.frame_signers().receiving.key == caller.frame_signers().sending.key);
 }
 
 }  // namespace

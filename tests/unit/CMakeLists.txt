@@ -6,6 +6,7 @@ ea_test(claims_test SOURCES data/claims/claim_map_test.cc storage/spill/extent_t
         data/claims/strides_test.cc DEPENDS ea_claims ea_sim)
 ea_test(codec_test COMPUTES SOURCES storage/codec/encoded_block_test.cc DEPENDS ea_codec)
 ea_test(file_disk_test SOURCES platform/disk/file_disk_test.cc DEPENDS ea_platform)
+ea_test(https_test SOURCES platform/https/guarded_port_test.cc DEPENDS ea_https)
 ea_test(io_test SOURCES io/buffer_pool_test.cc platform/loop/real_loop_test.cc io/task_test.cc
         DEPENDS ea_platform)
 ea_test(hosts_test SOURCES launcher/hosts/host_list_test.cc launcher/hosts/ports_test.cc
@@ -27,7 +28,7 @@ if(NOT EPOCHARRAY_SANITIZE STREQUAL "thread") # These are long, and have one thr
 endif()
 ea_test(tcp_test SOURCES platform/tcp/calls_test.cc platform/tcp/connections_test.cc
         platform/tcp/framing_test.cc platform/tcp/segments.cc platform/udp/small_reads_test.cc
-        platform/tcp/unproven_sockets_test.cc DEPENDS ea_platform)
+        platform/tcp/hidden_ports.cc platform/tcp/unproven_sockets_test.cc DEPENDS ea_platform)
 ea_test(trees_test COMPUTES SHARDS 4 SOURCES trees/local_tree_test.cc trees/space_test.cc
         trees/traversal_test.cc DEPENDS ea_knn_kernels)
 ea_test(exact_sum_test SOURCES dataflow/passes/exact_sum_test.cc DEPENDS ea_passes)

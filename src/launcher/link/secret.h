@@ -8,8 +8,8 @@ namespace epocharray {
 
 std::string generate_secret();
 
-/// Returns a digest of the file, so any bytes will do. Throws UsageError if it is missing or too
-/// short.
+/// Returns a digest of the file, so any bytes will do. Throws UsageError if it is missing, too
+/// short or open to other users.
 std::string read_secret(const std::string& path);
 
 /// Never 0.

@@ -126,6 +126,10 @@ Tls tls_from_secret(const std::string& secret, const std::string& host) {
            SSL_CTX_use_PrivateKey(context.get(), identity.key.get()));
   // The peer has the authority already, and checking a second signature would cost it time.
   SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN);
+  // A stranger must not be able to choose costly work for us: a slow group, or many certificates.
+  // Ours has under 1 KB, with the longest name that a host can have.
+  EA_CHECK(SSL_CTX_set1_groups_list(context.get(), "X25519") == 1);
+  SSL_CTX_set_max_cert_list(context.get(), 1 << 10);
   return {context};
 }
 

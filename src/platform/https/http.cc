@@ -14,21 +14,26 @@ namespace {
 namespace http = boost::beast::http;
 
 constexpr uint64_t kMaxResponseBytes = 256 << 20;
-constexpr uint64_t kMaxRequestBytes = 4 << 10;
+constexpr uint64_t kMaxRequestBytes = 16 << 10;
 /// Limits the input that the parser has not consumed yet. It consumes a header only once that is
-/// complete.
-constexpr size_t kMaxUnparsedBytes = 64 << 10;
+/// complete, and likewise a trailer.
+constexpr size_t kMaxUnparsedBytes = 32 << 10;
 constexpr size_t kReadBytes = 16 << 10;
+static_assert(kMaxUnparsedBytes + kReadBytes < 65'533, "Beast throws length_error at such a field");
 
 template <class Parser>
-Task<> parse_from(tcp::Socket& socket, Parser& parser) {
+Task<> parse_from(tcp::Socket& socket, Parser& parser, uint64_t max_bytes) {
   parser.eager(true);
+  parser.body_limit(max_bytes);
   std::string unparsed;
-  while (!parser.is_done()) {
-    unparsed += co_await socket.read_some(kReadBytes);
+  for (uint64_t total_bytes = 0; !parser.is_done();) {
+    const std::string bytes = co_await socket.read_some(kReadBytes);
+    total_bytes += bytes.size();
+    if (total_bytes > max_bytes) throw std::runtime_error("bad HTTP: the message is too long");
+    unparsed += bytes;
     boost::system::error_code error;
     unparsed.erase(0, parser.put(boost::asio::buffer(unparsed), error));
-    if (error && (error != http::error::need_more || unparsed.size() > kMaxUnparsedBytes)) {
+    if ((error && error != http::error::need_more) || unparsed.size() > kMaxUnparsedBytes) {
       throw std::runtime_error("bad HTTP: " + error.message());
     }
   }
@@ -78,16 +83,14 @@ Task<> write_request(tcp::Socket& socket, const Url& url, std::string_view path,
 
 Task<HttpResponse> read_response(tcp::Socket& socket) {
   http::response_parser<http::string_body> parser;
-  parser.body_limit(kMaxResponseBytes);
-  co_await parse_from(socket, parser);
+  co_await parse_from(socket, parser, kMaxResponseBytes);
   HttpResponse response{parser.get().result_int(), std::move(parser.get().body())};
   co_return response;
 }
 
 Task<std::string> read_request_path(tcp::Socket& socket) {
   http::request_parser<http::string_body> parser;
-  parser.body_limit(kMaxRequestBytes);
-  co_await parse_from(socket, parser);
+  co_await parse_from(socket, parser, kMaxRequestBytes);
   co_return std::string(parser.get().target());
 }
 

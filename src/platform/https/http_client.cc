@@ -62,8 +62,7 @@ Task<std::shared_ptr<Socket>> HttpClient::connect(const Url& url) {
       co_await socket->until(Socket::Event::writable);
       if (url.secure) {
         const std::string name = tls_.checks_names ? url.host : "";
-        co_await tcp::TlsSession::start(*socket, tcp::TlsSession::Role::caller, *tls_.context,
-                                        name);
+        co_await tcp::TlsSession::call(*socket, *tls_.context, name);
       } else if (const int error = socket->write({}).error; error != 0) {
         throw std::system_error(error, std::generic_category());
       }

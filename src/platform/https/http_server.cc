@@ -5,6 +5,8 @@
 #include <sys/resource.h>
 #include <sys/un.h>
 
+#include <boost/asio/post.hpp>
+
 #include "base/files.h"
 #include "epocharray/errors.hpp"
 #include "platform/tcp/address.h"
@@ -63,6 +65,10 @@ Task<> copy_bytes(Socket& from, Socket& to) {
   }
 }
 
+/// An exception is how every connection ends: it was closed, idle, garbled or not authenticated.
+/// None may end the process.
+void ignore(const std::exception_ptr& /*error*/) {}
+
 Task<> forward(RealLoop& loop, Socket& client, fs::path unix_socket) {
   const std::shared_ptr<Socket> server = connect_to_unix_socket(loop, unix_socket);
   client.keep_alive();
@@ -91,35 +97,54 @@ GuardedPort::GuardedPort(RealLoop& loop, const Url& url, Tls tls, Serve serve)
       secure_(url.secure),
       tls_(std::move(tls)),
       serve_(std::move(serve)),
-      listener_(listen_at(loop, url)),
-      silent_(unproven_limit()),
-      shaking_hands_(unproven_limit()) {
-  scope_.spawn(tcp::accept_forever(loop, *listener_, [this](std::shared_ptr<Socket> socket) {
-    scope_.spawn(handle(std::move(socket)));
-  }));
+      serving_(std::make_shared<Scope>(ignore)),
+      admitting_(ignore) {
+  door_.enter([&] {
+    listener_ = listen_at(door_, url);
+    silent_.emplace(door_, unproven_limit());
+    shaking_hands_.emplace(door_, unproven_limit());
+    admitting_.spawn(tcp::accept_forever(door_, *listener_, [this](std::shared_ptr<Socket> socket) {
+      admitting_.spawn(admit(std::move(socket)));
+    }));
+  });
 }
 
-Task<> GuardedPort::handle(std::shared_ptr<Socket> socket) {
-  try {
-    co_await admit(*socket);
-    // Without TLS no client is ever authenticated, so it counts as unproven for as long as it is
-    // served.
-    std::optional<tcp::UnprovenSockets::Entry> entry;
-    if (!secure_) entry.emplace(shaking_hands_, *socket);
+GuardedPort::~GuardedPort() {
+  door_.enter([this] {
+    admitting_.clear();
+    shaking_hands_.reset();
+    silent_.reset();
+    listener_.reset();
+  });
+}
+
+Task<> GuardedPort::admit(std::shared_ptr<Socket> socket) {
+  std::optional<tcp::UnprovenSockets::Entry> entry(std::in_place, *silent_, *socket);
+  auto deadline = door_.after(kHandshakeLimit, [&entry] { entry->drop(); });
+  co_await socket->until(Socket::Event::readable);
+  entry.emplace(*shaking_hands_, *socket);
+  if (secure_) {
+    co_await tcp::TlsSession::answer(*socket, *tls_.context, *entry);
+    let_in(std::move(socket));
+  } else {
+    deadline.reset();
     co_await serve_(*socket);
-  } catch (const std::runtime_error&) {
-    // This is how every connection ends: it was closed, idle, garbled or not authenticated.
   }
 }
 
-Task<> GuardedPort::admit(Socket& socket) {
-  const auto deadline = loop_.after(kHandshakeLimit, [&socket] { socket.close(); });
-  std::optional<tcp::UnprovenSockets::Entry> entry(std::in_place, silent_, socket);
-  co_await socket.until(Socket::Event::readable);
-  if (!secure_) co_return;
-  entry.emplace(shaking_hands_, socket);
-  co_await tcp::TlsSession::start(socket, tcp::TlsSession::Role::listener, *tls_.context);
+/// It goes through the other loop's own thread. A `dispatch` from here could have this thread run
+/// any of that loop's work, even the destruction of this port.
+void GuardedPort::let_in(std::shared_ptr<Socket> socket) {
+  socket->move_to(loop_);
+  auto start = [this, serving = std::weak_ptr(serving_), socket = std::move(socket)]() mutable {
+    if (const auto scope = serving.lock()) scope->spawn(serve(std::move(socket)));
+  };
+  boost::asio::post(loop_.context(), [&loop = loop_, start = std::move(start)]() mutable {
+    loop.dispatch(std::move(start));
+  });
 }
+
+Task<> GuardedPort::serve(std::shared_ptr<Socket> socket) { co_await serve_(*socket); }
 
 GuardingProxy::GuardingProxy(const std::vector<Route>& routes, const Tls& tls) {
   loop_.enter([&] {
@@ -143,13 +168,12 @@ constexpr Duration kIdleLimit = std::chrono::seconds(10);
 }
 
 HttpServer::HttpServer(RealLoop& loop, const Url& url, Tls tls, Answer answer)
-    : loop_(loop),
-      answer_(std::move(answer)),
+    : answer_(std::move(answer)),
       port_(loop, url, std::move(tls), [this](tcp::Socket& socket) { return serve(socket); }) {}
 
 Task<> HttpServer::serve(tcp::Socket& socket) {
   while (true) {
-    const auto deadline = loop_.after(kIdleLimit, [&socket] { socket.close(); });
+    const auto deadline = socket.loop().after(kIdleLimit, [&socket] { socket.close(); });
     const std::string path = co_await read_request_path(socket);
     const Page page = answer_(path);
     co_await write_response(socket, page.body, page.type);

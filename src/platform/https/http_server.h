@@ -13,30 +13,39 @@ namespace epocharray {
 /// Checks that the port can be bound, and releases it again. Throws UsageError if it is in use.
 void probe_port(const Url& url);
 
-/// Listens, and serves each client that TLS admits, or every client if the URL is not secure. Use
-/// it on the loop.
+/// Listens, and serves each client that TLS admits, on `loop`. All work for clients that have not
+/// proven themselves is done by a thread of the port's own, so none of it can hold `loop` up. If
+/// the URL is not secure, that is every client, and they are served on that thread. Make and
+/// destroy it on `loop`.
 class GuardedPort {
  public:
-  /// The connection is closed when this returns, or throws std::runtime_error.
+  /// The connection is closed when this returns or throws.
   using Serve = std::function<Task<>(tcp::Socket&)>;
 
   /// Throws UsageError if the port is in use.
   GuardedPort(RealLoop& loop, const Url& url, Tls tls, Serve serve);
+  ~GuardedPort();
 
  private:
-  Task<> handle(std::shared_ptr<tcp::Socket> socket);
-  Task<> admit(tcp::Socket& socket);
+  Task<> admit(std::shared_ptr<tcp::Socket> socket);
+  void let_in(std::shared_ptr<tcp::Socket> socket);
+  Task<> serve(std::shared_ptr<tcp::Socket> socket);
 
   RealLoop& loop_;
   const bool secure_;
   const Tls tls_;
   const Serve serve_;
-  const std::shared_ptr<tcp::Socket> listener_;
+  /// Clients that are on their way to `loop_` have a weak reference to it.
+  const std::shared_ptr<Scope> serving_;
+
+  /// What follows is used on this loop.
+  RealLoop door_;
+  std::shared_ptr<tcp::Socket> listener_;
   /// A real client sends at once. So connections that have sent nothing have a set of their own, in
   /// which they can't displace a client that is in its handshake.
-  tcp::UnprovenSockets silent_;
-  tcp::UnprovenSockets shaking_hands_;
-  Scope scope_;
+  std::optional<tcp::UnprovenSockets> silent_;
+  std::optional<tcp::UnprovenSockets> shaking_hands_;
+  Scope admitting_;
 };
 
 /// Puts guarded ports in front of a server that listens on Unix sockets, without TLS. It has a
@@ -66,6 +75,7 @@ class HttpServer {
     std::string body;
     std::string_view type = kJsonType;
   };
+  /// Called on the loop if the URL is secure, and otherwise on another thread.
   using Answer = std::function<Page(std::string_view path)>;
 
   /// Throws UsageError if the port is in use.
@@ -74,7 +84,6 @@ class HttpServer {
  private:
   Task<> serve(tcp::Socket& socket);
 
-  RealLoop& loop_;
   const Answer answer_;
   GuardedPort port_;
 };

@@ -47,6 +47,10 @@ Endpoint as_ipv6(Endpoint endpoint) {
   return endpoint;
 }
 
+PackedEndpoint pack(const Endpoint& endpoint) {
+  return {as_ipv6(endpoint).address().to_v6().to_bytes(), endpoint.port()};
+}
+
 std::optional<Address> literal_address(const std::string& host) {
   if (host == "localhost") return ip::address_v4::loopback();
   boost::system::error_code error;

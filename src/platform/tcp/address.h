@@ -1,6 +1,8 @@
 // Names and addresses, in IPv4 and IPv6, for the workers' connections and for HTTP alike.
 #pragma once
 
+#include <boost/endian/arithmetic.hpp>
+
 #include "platform/tcp/socket.h"
 
 namespace epocharray::tcp {
@@ -18,6 +20,13 @@ std::optional<HostAndPort> split_address(const std::string& address);
 /// Maps an IPv4 address into IPv6, as a dual-stack socket reports it. An IPv6 address stays as it
 /// is.
 Endpoint as_ipv6(Endpoint endpoint);
+
+/// An endpoint as bytes to sign. They are the same on all hosts, and for sockets of either family.
+struct PackedEndpoint {
+  boost::asio::ip::address_v6::bytes_type address;
+  boost::endian::little_uint16_t port;
+};
+PackedEndpoint pack(const Endpoint& endpoint);
 
 /// Empty if the host is a name that must be looked up.
 std::optional<Address> literal_address(const std::string& host);

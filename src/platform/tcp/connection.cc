@@ -1,7 +1,5 @@
 #include "platform/tcp/connection.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <system_error>
 
 #include "platform/tcp/socket.h"
@@ -32,8 +30,7 @@ SendQueue::Ticket SendQueue::push(FrameKind kind, uint64_t call, Packet packet) 
 }
 
 void SendQueue::withdraw(Ticket ticket) {
-  const bool begun = sent_bytes_ > 0 && frames_.begin()->first == ticket;
-  if (!begun && ticket > last_gathered_) frames_.erase(ticket);
+  if (ticket > last_gathered_) frames_.erase(ticket);
 }
 
 void SendQueue::clear() {
@@ -41,13 +38,17 @@ void SendQueue::clear() {
   sent_bytes_ = 0;
 }
 
-std::span<iovec> SendQueue::gather(std::span<iovec> parts) {
+std::span<iovec> SendQueue::gather(std::span<iovec> parts, Frames& to_sign) {
   size_t used = 0;
   size_t skip_bytes = sent_bytes_;
-  for (const auto& [ticket, frame] : frames_) {
-    last_gathered_ = ticket;
+  for (auto& [ticket, frame] : frames_) {
     for (const auto piece : frame.pieces()) {
       if (used == parts.size()) return parts;
+      if (ticket > last_gathered_) {
+        last_gathered_ = ticket;
+        frame.position = next_position_++;
+        to_sign.push_back(&frame);
+      }
       const size_t skipped = std::min(skip_bytes, piece.size());
       skip_bytes -= skipped;
       if (skipped < piece.size()) parts[used++] = iovec_of(piece.subspan(skipped));
@@ -57,7 +58,6 @@ std::span<iovec> SendQueue::gather(std::span<iovec> parts) {
 }
 
 void SendQueue::mark_sent(size_t bytes) {
-  last_gathered_ = 0;
   sent_bytes_ += bytes;
   while (!frames_.empty()) {
     size_t frame_bytes = 0;
@@ -71,6 +71,7 @@ void SendQueue::mark_sent(size_t bytes) {
 /// One system call's arguments and result.
 struct Connection::Transfer {
   absl::InlinedVector<iovec, kPartsPerFrame> parts;
+  SendQueue::Frames to_sign;
   std::span<std::byte> lookahead;  ///< One of the next two.
   std::array<std::byte, kShortLookaheadBytes> short_lookahead;
   std::unique_ptr<std::byte[]> long_lookahead;
@@ -83,8 +84,10 @@ Connection::Connection(RealLoop& loop, TrafficClass traffic_class)
       moves_blocks_(traffic_class != TrafficClass::control),
       write_at_end_of_turn_(loop, [this] { write(); }) {}
 
-void Connection::attach(std::shared_ptr<Socket> socket) {
-  socket_ = std::move(socket);
+void Connection::attach(ProvenSocket proven) {
+  socket_ = std::move(proven.socket);
+  signer_ = proven.signers.sending;
+  reader_ = FrameReader(proven.signers.receiving);
   if (moves_blocks_) socket_->move_to_next_io_thread();
   write_at_end_of_turn_.schedule();
 }
@@ -94,7 +97,7 @@ void Connection::close(const std::string& reason) {
   const auto keep_alive = shared_from_this();
   release_socket();
   unsent_.clear();
-  reader_ = {};
+  reader_ = FrameReader();
   on_closed(reason);
 }
 
@@ -122,10 +125,11 @@ void Connection::write() {
   if (!is_open() || writing_ || write_blocked_ || (unsent_.empty() && !has_backlog_)) return;
   const auto transfer = make_recycled<Transfer>();
   transfer->parts.resize(std::min(kPartsPerWrite, unsent_.size() * kPartsPerFrame));
-  transfer->parts.resize(unsent_.gather(transfer->parts).size());
-  const auto call = [socket = socket_.get(), transfer = transfer.get()] {
-    transfer->progress = socket->write(transfer->parts);
-    transfer->has_backlog = socket->has_backlog();
+  transfer->parts.resize(unsent_.gather(transfer->parts, transfer->to_sign).size());
+  const auto call = [this, transfer = transfer.get()] {
+    for (SendQueue::Frame* frame : transfer->to_sign) frame->sign(signer_);
+    transfer->progress = socket_->write(transfer->parts);
+    transfer->has_backlog = socket_->has_backlog();
   };
   writing_ = make_recycled<OffLoopWork>(call, [this, transfer] { after_write(*transfer); });
   loop_.offload_call(writing_);
@@ -169,7 +173,7 @@ void Connection::read() {
   transfer->parts = {iovec_of(space), iovec_of(transfer->lookahead)};
   const auto call = [this, transfer = transfer.get()] {
     transfer->progress = socket_->read(transfer->parts);
-    reader_.checksum_payload(std::min(transfer->progress.bytes, transfer->parts[0].iov_len));
+    reader_.digest_payload(std::min(transfer->progress.bytes, transfer->parts[0].iov_len));
   };
   reading_ = make_recycled<OffLoopWork>(call, [this, transfer] { after_read(*transfer); });
   loop_.offload_call(reading_);

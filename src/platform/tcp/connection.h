@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <sys/uio.h>
 
 #include <map>
@@ -11,6 +12,12 @@
 
 namespace epocharray::tcp {
 
+/// A socket whose other end has proven that it holds the secret.
+struct ProvenSocket {
+  std::shared_ptr<Socket> socket;
+  FrameSigners signers;
+};
+
 /// The frames that a connection has yet to send. It holds at most one for each open call, and the
 /// callers bound those.
 class SendQueue {
@@ -18,14 +25,25 @@ class SendQueue {
   /// Rises with each frame.
   using Ticket = uint64_t;
 
+  struct Frame {
+    std::array<std::span<const std::byte>, 3> pieces() const;
+    void sign(const FrameSigner& signer) { sign_frame(header, packet, signer, position); }
+
+    EncodedHeader header;
+    Packet packet;
+    uint64_t position = 0;  ///< In the stream. It is fixed when the frame is first gathered.
+  };
+  using Frames = absl::InlinedVector<Frame*, 4>;
+
   Ticket push(FrameKind kind, uint64_t call, Packet packet);
-  /// Does nothing if some of the frame has been sent, or is being sent.
+  /// Does nothing once the frame has been gathered.
   void withdraw(Ticket ticket);
   void clear();
 
   /// Points `parts` at the next bytes to send, and returns those of them that it used. Their
-  /// frames stay in place until `mark_sent`.
-  std::span<iovec> gather(std::span<iovec> parts);
+  /// frames stay in place until `mark_sent`. Those that it gathers for the first time are added to
+  /// `to_sign`, and must be signed before any of their bytes are sent.
+  std::span<iovec> gather(std::span<iovec> parts, Frames& to_sign);
   void mark_sent(size_t bytes);
 
   size_t size() const { return frames_.size(); }
@@ -34,22 +52,17 @@ class SendQueue {
   bool is_done_through(Ticket ticket) const { return empty() || frames_.begin()->first > ticket; }
 
  private:
-  struct Frame {
-    std::array<std::span<const std::byte>, 3> pieces() const;
-    EncodedHeader header;
-    Packet packet;
-  };
-
   std::map<Ticket, Frame, std::less<>, RecyclingAllocator<std::pair<const Ticket, Frame>>> frames_;
   /// Of the first frame.
   size_t sent_bytes_ = 0;
   Ticket last_ticket_ = 0;
   Ticket last_gathered_ = 0;
+  uint64_t next_position_ = 0;
 };
 
 /// Moves frames both ways over an authenticated socket: what the two ends of a call have in common.
-/// Its owner holds it by shared_ptr, as any callback may close it. Its system calls, with TLS and
-/// the payloads' checksums, are offloaded from the loop, one read and one write at a time.
+/// Its owner holds it by shared_ptr, as any callback may close it. Its system calls, with TLS,
+/// tags and checksums, are offloaded from the loop, one read and one write at a time.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   virtual ~Connection() { release_socket(); }
@@ -72,7 +85,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Connection(RealLoop& loop, TrafficClass traffic_class);
 
   /// Frames that were sent before there was a socket go out now.
-  void attach(std::shared_ptr<Socket> socket);
+  void attach(ProvenSocket proven);
   /// The two halves of `send`. A frame that is only queued goes out with the next that is sent.
   SendQueue::Ticket queue(FrameKind kind, uint64_t call, Packet packet);
   void send_queued() { write_at_end_of_turn_.schedule(); }
@@ -111,6 +124,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool closed_ = false;
 
   SendQueue unsent_;
+  FrameSigner signer_;
   RealLoop::EndOfTurn write_at_end_of_turn_;
   std::shared_ptr<OffLoopWork> writing_;
   bool write_blocked_ = false;

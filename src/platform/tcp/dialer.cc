@@ -15,7 +15,7 @@ constexpr Duration kLongestBackoff = 500ms;
 
 }  // namespace
 
-Task<std::shared_ptr<Socket>> Dialer::dial(std::string address, TrafficClass traffic_class) {
+Task<ProvenSocket> Dialer::dial(std::string address, TrafficClass traffic_class) {
   const std::optional<HostAndPort> peer = split_address(address);
   if (!peer) throw DialError("that is not of the form host:port");
   for (Duration backoff = kFirstBackoff;; backoff = std::min(2 * backoff, kLongestBackoff)) {
@@ -41,8 +41,8 @@ Task<Dialer::Addresses> Dialer::resolve(std::string host) {
 }
 
 /// If all addresses fail, throws the first one's error.
-Task<std::shared_ptr<Socket>> Dialer::try_each(Addresses addresses, uint16_t port,
-                                               TrafficClass traffic_class) {
+Task<ProvenSocket> Dialer::try_each(Addresses addresses, uint16_t port,
+                                    TrafficClass traffic_class) {
   std::exception_ptr first_error;
   for (const ip::address& address : addresses) {
     const Endpoint endpoint(address, port);
@@ -55,11 +55,12 @@ Task<std::shared_ptr<Socket>> Dialer::try_each(Addresses addresses, uint16_t por
   std::rethrow_exception(first_error);
 }
 
-Task<std::shared_ptr<Socket>> Dialer::introduce(Endpoint endpoint, TrafficClass traffic_class) {
+Task<ProvenSocket> Dialer::introduce(Endpoint endpoint, TrafficClass traffic_class) {
   const auto socket = Socket::connect(loop_, endpoint);
   Handshake handshake(credentials_, traffic_class);
   Greeting greeting = handshake.say();
   co_await socket->write_all(greeting);
+  handshake.bind_to(socket->local_endpoint(), socket->remote_endpoint());
   co_await socket->read_all(greeting);
   const HandshakeResult result = handshake.hear(greeting);
   if (result != HandshakeResult::accepted) throw DialError(handshake.explain(result));
@@ -70,7 +71,7 @@ Task<std::shared_ptr<Socket>> Dialer::introduce(Endpoint endpoint, TrafficClass 
     const Digest key = handshake.session_key();
     co_await TlsSession::start(*socket, TlsSession::Role::caller, key);
   }
-  co_return socket;
+  co_return ProvenSocket{socket, handshake.frame_signers()};
 }
 
 }  // namespace epocharray::tcp

@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "platform/tcp/address.h"
+#include "platform/tcp/connection.h"
 #include "platform/tcp/handshake.h"
 
 namespace epocharray::tcp {
@@ -24,15 +25,14 @@ class Dialer {
 
   /// Throws DialError if nothing listens there, or nothing that belongs to this job. Other errors
   /// may be transient, and no request has been sent yet, so it retries until it is cancelled.
-  Task<std::shared_ptr<Socket>> dial(std::string address, TrafficClass traffic_class);
+  Task<ProvenSocket> dial(std::string address, TrafficClass traffic_class);
 
  private:
   using Addresses = std::vector<Address>;
 
   Task<Addresses> resolve(std::string host);
-  Task<std::shared_ptr<Socket>> try_each(Addresses addresses, uint16_t port,
-                                         TrafficClass traffic_class);
-  Task<std::shared_ptr<Socket>> introduce(Endpoint endpoint, TrafficClass traffic_class);
+  Task<ProvenSocket> try_each(Addresses addresses, uint16_t port, TrafficClass traffic_class);
+  Task<ProvenSocket> introduce(Endpoint endpoint, TrafficClass traffic_class);
 
   RealLoop& loop_;
   const Credentials& credentials_;

@@ -15,15 +15,22 @@ struct WireHeader {
   boost::endian::little_uint64_t call;
   boost::endian::little_uint32_t head_bytes;
   boost::endian::little_uint32_t payload_bytes;
-  boost::endian::little_uint32_t head_checksum;
   boost::endian::little_uint32_t own_checksum;
+  Tag payload_tag;
+  Tag head_tag;  ///< Of the fields above, and of the head.
 };
 
 uint32_t checksum_of(const WireHeader& header) {
   return checksum(std::as_bytes(std::span(&header, 1)).first(offsetof(WireHeader, own_checksum)));
 }
 
-uint32_t checksum_of(const std::string& head) { return checksum(std::as_bytes(std::span(head))); }
+Tag head_tag_of(const WireHeader& header, const Packet& packet, const FrameSigner& signer,
+                uint64_t position) {
+  const auto fields = std::as_bytes(std::span(&header, 1)).first(offsetof(WireHeader, head_tag));
+  return signer.head_tag(position, fields, std::as_bytes(std::span(packet.head)));
+}
+
+constexpr const char* kBadTag = "a message was damaged or forged on its way";
 
 }  // namespace
 
@@ -32,10 +39,17 @@ EncodedHeader encode_header(FrameKind kind, uint64_t call, const Packet& packet)
   WireHeader header{.kind = static_cast<uint32_t>(kind),
                     .call = call,
                     .head_bytes = static_cast<uint32_t>(packet.head.size()),
-                    .payload_bytes = static_cast<uint32_t>(packet.payload.size()),
-                    .head_checksum = checksum_of(packet.head)};
+                    .payload_bytes = static_cast<uint32_t>(packet.payload.size())};
   header.own_checksum = checksum_of(header);
   return std::bit_cast<EncodedHeader>(header);
+}
+
+void sign_frame(EncodedHeader& header, const Packet& packet, const FrameSigner& signer,
+                uint64_t position) {
+  auto wire = std::bit_cast<WireHeader>(header);
+  wire.payload_tag = signer.payload_tag(position, packet.payload.span());
+  wire.head_tag = head_tag_of(wire, packet, signer, position);
+  header = std::bit_cast<EncodedHeader>(wire);
 }
 
 size_t FrameReader::part_bytes() const {
@@ -69,29 +83,28 @@ void FrameReader::advance(size_t bytes) {
   while (state_ == State::reading && filled_bytes_ == part_bytes()) finish_part();
 }
 
-void FrameReader::checksum_payload(size_t more_bytes) {
-  if (!packet_.payload) return;
-  const size_t end = state_ == State::complete ? header_.payload_bytes : filled_bytes_ + more_bytes;
-  const size_t begin = std::exchange(checksummed_bytes_, end);
-  payload_checksum_ =
-      checksum(packet_.payload.span().subspan(begin, end - begin), payload_checksum_);
+void FrameReader::digest_payload(size_t more_bytes) {
+  const size_t end = filled_bytes_ + more_bytes;
+  if (!packet_.payload || end == digested_bytes_) return;
+  const auto payload = packet_.payload.span();
+  const size_t begin = std::exchange(digested_bytes_, end);
+  payload_checksum_ = checksum(payload.subspan(begin, end - begin), payload_checksum_);
+  if (end == payload.size()) payload_tag_ = signer_.payload_tag(position_, payload);
 }
 
 void FrameReader::finish_part() {
-  filled_bytes_ = 0;
   switch (part_) {
     case Part::header:
-      part_ = Part::head;
-      return decode_header();
+      decode_header();
+      break;
     case Part::head:
-      if (checksum_of(packet_.head) != head_checksum_) return fail("a message failed its checksum");
-      part_ = Part::payload;
-      if (header_.payload_bytes > 0) state_ = State::needs_space;
-      return;
+      finish_head();
+      break;
     case Part::payload:
-      state_ = State::complete;
-      return;
+      finish_payload();
+      break;
   }
+  filled_bytes_ = 0;
 }
 
 void FrameReader::decode_header() {
@@ -105,8 +118,28 @@ void FrameReader::decode_header() {
     return fail("a message claims an absurd length");
   }
   header_ = {kind, wire.call, wire.head_bytes, wire.payload_bytes};
-  head_checksum_ = wire.head_checksum;
   packet_.head.resize(header_.head_bytes);
+  part_ = Part::head;
+}
+
+void FrameReader::finish_head() {
+  const auto wire = std::bit_cast<WireHeader>(encoded_);
+  if (!are_equal(wire.head_tag, head_tag_of(wire, packet_, signer_, position_))) {
+    return fail(kBadTag);
+  }
+  part_ = Part::payload;
+  if (header_.payload_bytes > 0) state_ = State::needs_space;
+}
+
+/// A payload that was skipped reaches nobody, and so needs no check.
+void FrameReader::finish_payload() {
+  if (packet_.payload) {
+    digest_payload(0);
+    const auto wire = std::bit_cast<WireHeader>(encoded_);
+    if (!are_equal(wire.payload_tag, payload_tag_)) return fail(kBadTag);
+    packet_.received_checksum = payload_checksum_;
+  }
+  state_ = State::complete;
 }
 
 void FrameReader::fail(const char* error) {
@@ -127,10 +160,9 @@ void FrameReader::skip_payload() {
 
 Packet FrameReader::take() {
   EA_CHECK(state_ == State::complete);
-  checksum_payload(0);
-  if (packet_.payload) packet_.received_checksum = payload_checksum_;
+  ++position_;
   payload_checksum_ = 0;
-  checksummed_bytes_ = 0;
+  digested_bytes_ = 0;
   state_ = State::reading;
   part_ = Part::header;
   header_ = {};

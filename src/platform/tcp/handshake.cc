@@ -43,6 +43,7 @@ Digest Handshake::sign(std::span<const std::byte> bytes) const {
 }
 
 Greeting Handshake::say() {
+  if (step_ == 0) is_caller_ = true;
   WireGreeting greeting{.version = credentials_.version,
                         .step = step_++,
                         .traffic_class = traffic_class_,
@@ -64,12 +65,19 @@ HandshakeResult Handshake::hear(const Greeting& bytes) {
 
   const Digest mac = sign(signed_part(greeting));
   if (CRYPTO_memcmp(mac.data(), greeting.mac.data(), mac.size()) != 0)
-    return HandshakeResult::other_secret;
+    return is_bound_ ? HandshakeResult::relayed : HandshakeResult::other_secret;
   if ((greeting.tls != 0) != credentials_.tls) return HandshakeResult::other_tls;
   last_mac_ = mac;
   traffic_class_ = greeting.traffic_class;
   ++step_;
   return HandshakeResult::accepted;
+}
+
+void Handshake::bind_to(const Endpoint& caller, const Endpoint& listener) {
+  if (credentials_.tls) return;
+  const std::array endpoints{pack(caller), pack(listener)};
+  last_mac_ = sign(std::as_bytes(std::span(endpoints)));
+  is_bound_ = true;
 }
 
 Greeting Handshake::refusal(HandshakeResult result) const {
@@ -87,11 +95,21 @@ std::string Handshake::explain(HandshakeResult result) const {
       return "it holds another secret, so it belongs to another job or has another --secret-file";
     case HandshakeResult::other_tls:
       return "only one of the two workers was started with --tls";
+    case HandshakeResult::relayed:
+      return "its proof of the secret is not for this connection: another program has taken its "
+             "port, or a NAT changes addresses on the way; behind a NAT, use --tls";
     default:
       return "what listens there is not an epocharray worker";
   }
 }
 
 Digest Handshake::session_key() const { return sign(std::as_bytes(std::span("session key"))); }
+
+FrameSigners Handshake::frame_signers() const {
+  const FrameSigner caller{sign(std::as_bytes(std::span("caller's frames"))), !credentials_.tls};
+  const FrameSigner listener{sign(std::as_bytes(std::span("listener's frames"))),
+                             !credentials_.tls};
+  return is_caller_ ? FrameSigners{caller, listener} : FrameSigners{listener, caller};
+}
 
 }  // namespace epocharray::tcp

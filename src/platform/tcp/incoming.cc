@@ -44,14 +44,14 @@ class TcpResponder final : public Responder, public Recycled {
 
 }  // namespace
 
-Incoming::Incoming(RealLoop& loop, const Service& service, std::shared_ptr<Socket> socket,
+Incoming::Incoming(RealLoop& loop, const Service& service, ProvenSocket proven,
                    TrafficClass traffic_class)
     : Connection(loop, traffic_class),
       service_(service),
       traffic_class_(traffic_class),
       longest_hold_(
-          service.reply_hold.value_or(hold_for(traffic_class, socket->least_round_trip()))) {
-  attach(std::move(socket));
+          service.reply_hold.value_or(hold_for(traffic_class, proven.socket->least_round_trip()))) {
+  attach(std::move(proven));
 }
 
 void Incoming::answer(FrameKind kind, uint64_t call, Packet packet) {

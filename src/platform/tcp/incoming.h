@@ -20,8 +20,7 @@ class Incoming final : public Connection {
   };
 
   /// Reads nothing until `resume_reading`.
-  Incoming(RealLoop& loop, const Service& service, std::shared_ptr<Socket> socket,
-           TrafficClass traffic_class);
+  Incoming(RealLoop& loop, const Service& service, ProvenSocket proven, TrafficClass traffic_class);
 
   /// Stops waiting for a buffer of the old pool.
   void on_new_write_pool();

@@ -20,8 +20,8 @@ Acceptor::Acceptor(RealLoop& loop, std::shared_ptr<Socket> listener, const Crede
       credentials_(credentials),
       limits_(limits),
       on_peer_(std::move(on_peer)),
-      unauthenticated_(limits.unauthenticated),
-      challenged_(limits.challenged) {
+      unauthenticated_(loop, limits.unauthenticated),
+      challenged_(loop, limits.challenged) {
   scope_.spawn(accept_forever(loop, *listener_, [this](std::shared_ptr<Socket> socket) {
     scope_.spawn(admit(std::move(socket)));
   }));
@@ -37,7 +37,7 @@ Task<> Acceptor::admit(std::shared_ptr<Socket> socket) {
   } catch (const std::system_error&) {
     co_return;  // It hung up, or was dropped.
   }
-  on_peer_(std::move(socket), handshake.traffic_class());
+  on_peer_({std::move(socket), handshake.frame_signers()}, handshake.traffic_class());
 }
 
 Task<bool> Acceptor::hear_greeting(Socket& socket, Handshake& handshake) {
@@ -55,6 +55,7 @@ Task<bool> Acceptor::hear_greeting(Socket& socket, Handshake& handshake) {
 
 Task<bool> Acceptor::challenge(Socket& socket, Handshake& handshake) {
   const UnprovenSockets::Entry entry(challenged_, socket);
+  handshake.bind_to(socket.remote_endpoint(), socket.local_endpoint());
   Greeting greeting = handshake.say();
   co_await socket.write_all(greeting);
   co_await socket.read_all(greeting);
@@ -74,9 +75,9 @@ Server::Server(RealLoop& loop, std::shared_ptr<Socket> listener, const Credentia
       acceptor_(loop, std::move(listener), credentials, limits,
                 std::bind_front(&Server::add, this)) {}
 
-void Server::add(std::shared_ptr<Socket> socket, TrafficClass traffic_class) {
+void Server::add(ProvenSocket proven, TrafficClass traffic_class) {
   const auto connection =
-      std::make_shared<Incoming>(loop_, service_, std::move(socket), traffic_class);
+      std::make_shared<Incoming>(loop_, service_, std::move(proven), traffic_class);
   connections_.emplace(connection.get(), connection);
   if (service_.handler) connection->resume_reading();
 }

@@ -25,7 +25,7 @@ class Acceptor {
     /// apart from the unauthenticated ones.
     size_t challenged = 0;
   };
-  using OnPeer = std::function<void(std::shared_ptr<Socket>, TrafficClass)>;
+  using OnPeer = std::function<void(ProvenSocket, TrafficClass)>;
 
   /// The credentials must outlive it. `on_peer` must not destroy it.
   Acceptor(RealLoop& loop, std::shared_ptr<Socket> listener, const Credentials& credentials,
@@ -69,7 +69,7 @@ class Server {
     std::unique_ptr<Pending> next_poll;
   };
 
-  void add(std::shared_ptr<Socket> socket, TrafficClass traffic_class);
+  void add(ProvenSocket proven, TrafficClass traffic_class);
   void watch(std::list<Flush>::iterator flush, Duration delay);
 
   RealLoop& loop_;

@@ -36,6 +36,13 @@ bool may_widen_window() {
   throw std::system_error(error, std::generic_category());
 }
 
+Endpoint endpoint_of(int descriptor, int (*get_name)(int, sockaddr*, socklen_t*)) {
+  Endpoint endpoint;
+  auto size = static_cast<socklen_t>(endpoint.capacity());
+  if (get_name(descriptor, endpoint.data(), &size) != 0) throw_socket_error();
+  return endpoint;
+}
+
 msghdr message_of(std::span<const iovec> parts) {
   return {.msg_iov = const_cast<iovec*>(parts.data()), .msg_iovlen = parts.size()};
 }
@@ -52,7 +59,7 @@ Progress progress_of(ssize_t result, std::span<const iovec> parts) {
 }  // namespace
 
 Socket::Socket(RealLoop& loop, int descriptor)
-    : loop_(loop), watched_(std::in_place, loop.context()) {
+    : loop_(&loop), watched_(std::in_place, loop.context()) {
   boost::system::error_code error;
   watched_->assign(descriptor, error);
   if (!error) return;
@@ -111,17 +118,14 @@ void Socket::delay_first_acks() { set_option(IPPROTO_TCP, TCP_QUICKACK, 0); }
 
 std::shared_ptr<Socket> Socket::accept() {
   const int accepted = accept4(descriptor(), nullptr, nullptr, kFlags);
-  if (accepted >= 0) return std::make_shared<Socket>(loop_, accepted);
+  if (accepted >= 0) return std::make_shared<Socket>(*loop_, accepted);
   if (errno != EAGAIN && errno != ECONNABORTED) throw_socket_error();
   return nullptr;
 }
 
-uint16_t Socket::local_port() {
-  Endpoint endpoint;
-  auto size = static_cast<socklen_t>(endpoint.capacity());
-  if (getsockname(descriptor(), endpoint.data(), &size) != 0) throw_socket_error();
-  return endpoint.port();
-}
+Endpoint Socket::local_endpoint() { return endpoint_of(descriptor(), getsockname); }
+
+Endpoint Socket::remote_endpoint() { return endpoint_of(descriptor(), getpeername); }
 
 Duration Socket::least_round_trip() { return tcp::least_round_trip(descriptor()); }
 
@@ -175,6 +179,9 @@ Task<> Socket::read_all(std::span<std::byte> bytes) {
 }
 
 Task<std::string> Socket::read_some(size_t max_bytes) {
+  Future<bool> turn(*loop_);
+  soon(Event::readable, [report = turn.callback()] { report(true); });
+  co_await turn.get();
   while (true) {
     std::string bytes(max_bytes, '\0');
     const iovec part = iovec_of(std::as_bytes(std::span(bytes)));
@@ -203,7 +210,7 @@ auto Socket::make_handler(Event event, std::function<void()> callback) {
   const auto index = static_cast<size_t>(event);
   EA_CHECK(!waiters_[index]);
   waiters_[index] = std::move(callback);
-  return [&loop = loop_, weak = weak_from_this(), index](boost::system::error_code = {}) {
+  return [&loop = *loop_, weak = weak_from_this(), index](boost::system::error_code = {}) {
     loop.dispatch([weak, index] {
       std::function<void()> waiter;
       if (const auto socket = weak.lock()) waiter = std::exchange(socket->waiters_[index], nullptr);
@@ -219,30 +226,34 @@ void Socket::when(Event event, std::function<void()> callback) {
 
 void Socket::when_after_turn(Event event, std::function<void()> callback) {
   const auto type = event == Event::readable ? watched_->wait_read : watched_->wait_write;
-  loop_.after_unlock(
+  loop_->after_unlock(
       [self = shared_from_this(), type, handler = make_handler(event, std::move(callback))] {
         self->watched_->async_wait(type, handler);
       });
 }
 
 void Socket::move_to_next_io_thread() {
-  if (loop_.io_threads() == 1) return;
+  if (loop_->io_threads() > 1) move_to(*loop_, loop_->next_io_thread());
+}
+
+void Socket::move_to(RealLoop& loop, size_t io_thread) {
+  loop_ = &loop;
   const int moved = watched_->release();
   boost::system::error_code error;
-  watched_.emplace(loop_.context(loop_.next_io_thread())).assign(moved, error);
+  watched_.emplace(loop.context(io_thread)).assign(moved, error);
   if (error) ::close(moved);  // Every later call then fails, which closes the connection.
 }
 
 void Socket::soon(Event event, std::function<void()> callback) {
   // Waking another thread is a system call.
-  loop_.after_unlock(
+  loop_->after_unlock(
       [executor = watched_->get_executor(), handler = make_handler(event, std::move(callback))] {
         boost::asio::post(executor, handler);
       });
 }
 
 Task<> Socket::until(Event event) {
-  Future<Event> happened(loop_);
+  Future<Event> happened(*loop_);
   when(event, [event, report = happened.callback()] { report(event); });
   co_await happened.get();
 }

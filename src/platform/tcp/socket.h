@@ -43,9 +43,13 @@ class Socket : public std::enable_shared_from_this<Socket> {
   Socket(RealLoop& loop, int descriptor);
   ~Socket();
 
+  RealLoop& loop() const { return *loop_; }
+
   /// Null if no connection is pending.
   std::shared_ptr<Socket> accept();
-  uint16_t local_port();
+  Endpoint local_endpoint();
+  Endpoint remote_endpoint();
+  uint16_t local_port() { return local_endpoint().port(); }
   /// See round_trip.h.
   Duration least_round_trip();
   /// Makes an idle connection fail within a few minutes of the death of the other host.
@@ -54,7 +58,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   Progress read(std::span<const iovec> parts);
   Progress write(std::span<const iovec> parts);
   Task<> read_all(std::span<std::byte> bytes);
-  /// Waits for at least one byte. It needs no buffer while it waits.
+  /// Waits for at least one byte. It needs no buffer while it waits. It always lets the other
+  /// sockets have a turn, so a peer that never pauses can't hold the loop.
   Task<std::string> read_some(size_t max_bytes);
   Task<> write_all(std::span<const std::byte> bytes);
   /// Has the bytes of the next write wait for those of the one after it, so that they share a
@@ -76,6 +81,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void forget_waiters() { waiters_ = {}; }
   /// Hands the socket to another I/O thread, chosen round robin. The socket must have no waiters.
   void move_to_next_io_thread();
+  /// Likewise to another loop, on which it must be used from then on.
+  void move_to(RealLoop& loop, size_t io_thread = 0);
   /// Like `when`, but assumes that the event has happened: it calls back once the other sockets
   /// have had their turn.
   void soon(Event event, std::function<void()> callback);
@@ -94,7 +101,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   auto make_handler(Event event, std::function<void()> callback);
   int descriptor() { return watched_->native_handle(); }
 
-  RealLoop& loop_;
+  RealLoop* loop_;
   /// Never empty. Asio can give a descriptor another context only by making it anew.
   std::optional<boost::asio::posix::basic_stream_descriptor<boost::asio::io_context::executor_type>>
       watched_;

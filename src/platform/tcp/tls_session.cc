@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 /// A default block and its head go out in one system call.
 constexpr size_t kBytesPerWrite = 5 * kRecordBytes;
+/// For what a handshake has besides certificates. That is 2 KB at most, with the largest keys.
+constexpr size_t kHandshakeBytes = 8 << 10;
 
 }  // namespace
 
@@ -91,15 +93,23 @@ Task<> TlsSession::start(Socket& socket, Role role, Digest key) {
   socket.encrypt_with(std::move(session));
 }
 
-Task<> TlsSession::start(Socket& socket, Role role, SSL_CTX& context, std::string peer_name) {
-  auto session = std::make_unique<TlsSession>(socket, role, context, Digest());
+Task<> TlsSession::call(Socket& socket, SSL_CTX& context, std::string peer_name) {
+  auto session = std::make_unique<TlsSession>(socket, Role::caller, context, Digest());
   if (!peer_name.empty()) SSL_set1_host(session->ssl_, peer_name.c_str());
   co_await session->shake_hands();
   socket.encrypt_with(std::move(session));
 }
 
-Task<> TlsSession::shake_hands() {
+Task<> TlsSession::answer(Socket& socket, SSL_CTX& context, UnprovenSockets::Entry& entry) {
+  auto session = std::make_unique<TlsSession>(socket, Role::listener, context, Digest());
+  co_await session->shake_hands(&entry);
+  socket.encrypt_with(std::move(session));
+}
+
+Task<> TlsSession::shake_hands(UnprovenSockets::Entry* entry) {
+  handshake_allowance_ = kHandshakeBytes + SSL_get_max_cert_list(ssl_);
   while (true) {
+    if (entry != nullptr) co_await entry->wait_for_turn();
     drained_ = false;
     ERR_clear_error();
     const int result = SSL_do_handshake(ssl_);
@@ -115,13 +125,18 @@ Task<> TlsSession::shake_hands() {
     if (result == 1) break;
     co_await socket_.until(Socket::Event::readable);
   }
+  handshake_allowance_.reset();
 }
 
 int TlsSession::receive(BIO* bio, std::span<char> space) {
   BIO_clear_retry_flags(bio);
-  if (!drained_) {
+  space = space.first(std::min(space.size(), handshake_allowance_.value_or(SIZE_MAX)));
+  if (space.empty()) {
+    error_ = EMSGSIZE;
+  } else if (!drained_) {
     const iovec part = iovec_of(std::as_bytes(space));
     const Progress progress = socket_.read_raw({&part, 1});
+    if (handshake_allowance_) *handshake_allowance_ -= progress.bytes;
     drained_ = progress.blocked;
     error_ = progress.error;
     if (progress.bytes > 0) return static_cast<int>(progress.bytes);

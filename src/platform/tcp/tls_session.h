@@ -6,6 +6,7 @@
 
 #include "platform/tcp/handshake.h"
 #include "platform/tcp/socket.h"
+#include "platform/tcp/unproven_sockets.h"
 
 namespace epocharray::tcp {
 
@@ -19,7 +20,9 @@ class TlsSession {
   static Task<> start(Socket& socket, Role role, Digest key);
   /// The same with the certificates of `context`, for HTTP. Unless `peer_name` is empty, the other
   /// end's certificate must bear it.
-  static Task<> start(Socket& socket, Role role, SSL_CTX& context, std::string peer_name = "");
+  static Task<> call(Socket& socket, SSL_CTX& context, std::string peer_name);
+  /// The listener's side of `call`. Each step of the cryptography waits for a turn of `entry`.
+  static Task<> answer(Socket& socket, SSL_CTX& context, UnprovenSockets::Entry& entry);
 
   TlsSession(Socket& socket, Role role, SSL_CTX& context, const Digest& key);
   TlsSession(const TlsSession&) = delete;
@@ -37,7 +40,7 @@ class TlsSession {
   static BIO* new_bio(TlsSession& session);
   static unsigned copy_key(SSL* ssl, unsigned char* key, unsigned capacity);
 
-  Task<> shake_hands();
+  Task<> shake_hands(UnprovenSockets::Entry* entry = nullptr);
   int receive(BIO* bio, std::span<char> space);
   int failure(int result);
   size_t encrypt(std::span<const iovec> parts);
@@ -48,6 +51,9 @@ class TlsSession {
   SSL* ssl_;
   /// Records that the socket has not taken yet: little more than a block.
   std::string backlog_;
+  /// How many more bytes the handshake may read. OpenSSL skips some records for as long as they
+  /// come, within one call.
+  std::optional<size_t> handshake_allowance_;
   /// The socket had no more to read, earlier in this call.
   bool drained_ = false;
   int error_ = 0;

@@ -1,5 +1,6 @@
 #include "platform/tcp/unproven_sockets.h"
 
+#include <algorithm>
 #include <system_error>
 
 namespace epocharray::tcp {
@@ -7,6 +8,15 @@ namespace {
 
 constexpr int kAcceptsPerTurn = 16;
 constexpr Duration kPauseWithoutDescriptors = std::chrono::milliseconds(10);
+
+/// Any user of this host can call from each of loopback's millions of addresses. They count as one.
+Address source_of(Socket& socket) {
+  const Address address = socket.remote_endpoint().address();
+  const bool is_mapped = address.is_v6() && address.to_v6().is_v4_mapped();
+  const Address plain =
+      is_mapped ? make_address_v4(boost::asio::ip::v4_mapped, address.to_v6()) : address;
+  return plain.is_loopback() ? Address() : plain;
+}
 
 }  // namespace
 
@@ -29,10 +39,67 @@ Task<> accept_forever(RealLoop& loop, Socket& listener,
 }
 
 UnprovenSockets::Entry::Entry(UnprovenSockets& set, Socket& socket)
-    : set_(set), arrival_(++set.arrivals_) {
-  auto& sockets = set.by_arrival_;
-  if (sockets.size() >= set.limit_) sockets.extract(sockets.begin()).mapped()->close();
-  sockets.emplace(arrival_, &socket);
+    : Entry(set, socket, source_of(socket)) {}
+
+UnprovenSockets::Entry::Entry(UnprovenSockets& set, Socket& socket, Address source)
+    : set_(set), socket_(socket), source_(std::move(source)), arrival_(++set.arrivals_) {
+  set.add(*this);
+}
+
+Task<> UnprovenSockets::Entry::wait_for_turn() {
+  struct Wait : std::suspend_always {
+    void await_suspend(std::coroutine_handle<> task) const { waiter->coroutine = task; }
+    Waiter* waiter;
+  };
+  if (!is_dropped_) {
+    set_.sources_.at(source_).waiting.push_back(waiter_);
+    set_.schedule_turn();
+    const Wait wait{{}, &waiter_};
+    co_await wait;
+  }
+  if (is_dropped_) throw std::system_error(ECONNABORTED, std::generic_category());
+}
+
+void UnprovenSockets::Entry::drop() {
+  is_dropped_ = true;
+  socket_.close();
+  if (waiter_.is_linked()) set_.loop_.wake(waiter_);
+  set_.remove(*this);
+}
+
+void UnprovenSockets::add(Entry& entry) {
+  if (size_ >= limit_) {
+    const auto largest = std::ranges::max_element(sources_, {}, [this](const auto& source) {
+      const auto& entries = source.second.by_arrival;
+      return std::pair(entries.size(), arrivals_ - entries.begin()->first);
+    });
+    largest->second.by_arrival.begin()->second->drop();
+  }
+  sources_[entry.source_].by_arrival.emplace(entry.arrival_, &entry);
+  ++size_;
+}
+
+void UnprovenSockets::remove(Entry& entry) {
+  const auto source = sources_.find(entry.source_);
+  if (source == sources_.end()) return;
+  size_ -= source->second.by_arrival.erase(entry.arrival_);
+  if (source->second.by_arrival.empty()) sources_.erase(source);
+}
+
+void UnprovenSockets::schedule_turn() {
+  if (!next_turn_) next_turn_ = loop_.after({}, [this] { give_turn(); });
+}
+
+void UnprovenSockets::give_turn() {
+  next_turn_.reset();
+  auto source = sources_.upper_bound(last_served_);
+  for (size_t left = sources_.size(); left > 0; --left, ++source) {
+    if (source == sources_.end()) source = sources_.begin();
+    if (source->second.waiting.empty()) continue;
+    last_served_ = source->first;
+    loop_.wake(source->second.waiting.back());
+    return schedule_turn();
+  }
 }
 
 }  // namespace epocharray::tcp

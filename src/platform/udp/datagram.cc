@@ -19,6 +19,7 @@ struct WireHeader {
   boost::endian::little_uint64_t call;
   boost::endian::little_uint32_t host;
   boost::endian::little_uint64_t cookie;
+  boost::endian::little_uint32_t answerer;
   boost::endian::little_uint16_t head_bytes;
 };
 
@@ -65,8 +66,9 @@ tcp::Digest Signer::sign(std::string_view bytes) {
 }
 
 std::string Signer::encode(const Datagram& datagram) {
-  const WireHeader header{datagram.kind, datagram.call, datagram.host, datagram.cookie,
-                          static_cast<uint16_t>(datagram.head.size())};
+  const WireHeader header{datagram.kind,     datagram.call,
+                          datagram.host,     datagram.cookie,
+                          datagram.answerer, static_cast<uint16_t>(datagram.head.size())};
   std::string bytes;
   bytes.reserve(kOverheadBytes + datagram.head.size() + datagram.payload.size());
   bytes.append(reinterpret_cast<const char*>(&header), sizeof header);
@@ -91,15 +93,13 @@ std::optional<Datagram> Signer::decode(std::string_view bytes) {
                   header.host,
                   std::string(body.substr(0, header.head_bytes)),
                   std::string(body.substr(header.head_bytes)),
-                  header.cookie};
+                  header.cookie,
+                  header.answerer};
 }
 
 /// What is signed here is shorter than a header, so it can't pass for a datagram.
 uint64_t Signer::cookie_of(const tcp::Endpoint& caller) {
-  struct {
-    boost::asio::ip::address_v6::bytes_type address;
-    boost::endian::little_uint16_t port;
-  } const source{tcp::as_ipv6(caller).address().to_v6().to_bytes(), caller.port()};
+  const tcp::PackedEndpoint source = tcp::pack(caller);
   static_assert(sizeof source < sizeof(WireHeader));
   const tcp::Digest digest = sign({reinterpret_cast<const char*>(&source), sizeof source});
   uint64_t cookie = 0;

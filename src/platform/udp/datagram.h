@@ -31,6 +31,9 @@ struct Datagram {
   /// Every answer carries the cookie of the caller's address and port, and every request must carry
   /// that cookie.
   uint64_t cookie = 0;
+  /// In an answer: the checksum of the address under which its sender is known. A stranger who
+  /// holds one worker's port could otherwise pass requests to another, and bring back its refusals.
+  uint32_t answerer = 0;
 };
 
 bool fits_in_datagram(const Packet& packet);

@@ -14,6 +14,10 @@ using Kind = Datagram::Kind;
 constexpr size_t kMaxOpenCalls = 128;
 constexpr size_t kMaxOpenRequests = 1024;
 
+uint32_t answerer_at(const std::string& address) {
+  return checksum(std::as_bytes(std::span(address)));
+}
+
 }  // namespace
 
 struct SmallReads::Call final : Pending, Recycled {
@@ -67,9 +71,10 @@ class SmallReads::Reply final : public Responder, public Recycled {
   Datagram answer_;
 };
 
-SmallReads::SmallReads(RealLoop& loop, const Endpoint& local, const tcp::Credentials& credentials,
-                       tcp::Client& connections)
+SmallReads::SmallReads(RealLoop& loop, const Endpoint& local, const std::string& address,
+                       const tcp::Credentials& credentials, tcp::Client& connections)
     : loop_(loop),
+      answerer_(answerer_at(address)),
       connections_(connections),
       port_(std::make_shared<Port>(loop, local, credentials,
                                    std::bind_front(&SmallReads::receive, this))),
@@ -126,7 +131,8 @@ void SmallReads::receive_request(const Endpoint& from, Datagram request) {
   Datagram declined{.kind = Kind::declined,
                     .call = request.call,
                     .host = request.host,
-                    .cookie = cookies_.cookie_of(from)};
+                    .cookie = cookies_.cookie_of(from),
+                    .answerer = answerer_};
   if (request.kind != Kind::request || request.cookie != declined.cookie || !handler_ ||
       *open_requests_ >= kMaxOpenRequests) {
     return port_->send(from, std::move(declined));
@@ -140,7 +146,8 @@ void SmallReads::receive_answer(const Endpoint& from, Datagram answer) {
   const auto found = calls_.find(answer.call);
   if (found == calls_.end()) return;
   Call& call = *found->second;
-  if (answer.kind == Kind::declined || answer.payload.size() > call.reply_space.size()) {
+  if (answer.kind == Kind::declined || answer.answerer != answerer_at(call.address) ||
+      answer.payload.size() > call.reply_space.size()) {
     return use_connection(call);
   }
   calls_.erase(found);

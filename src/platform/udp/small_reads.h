@@ -16,8 +16,9 @@ class SmallReads {
   using Done = std::function<void(Network::Outcome)>;
 
   /// Throws std::system_error if the endpoint can't be bound. `connections` must outlive it.
-  SmallReads(RealLoop& loop, const Endpoint& local, const tcp::Credentials& credentials,
-             tcp::Client& connections);
+  /// `address` is the one that peers call.
+  SmallReads(RealLoop& loop, const Endpoint& local, const std::string& address,
+             const tcp::Credentials& credentials, tcp::Client& connections);
   ~SmallReads();
 
   /// Until this is called, requests are declined, and their callers use connections.
@@ -40,6 +41,7 @@ class SmallReads {
   void receive_answer(const Endpoint& from, Datagram answer);
 
   RealLoop& loop_;
+  const uint32_t answerer_;
   tcp::Client& connections_;
   /// Each open Reply has a weak reference to it.
   const std::shared_ptr<Port> port_;

@@ -136,7 +136,7 @@ def test_status_and_report_name_who_holds_up_a_sync():
 @pytest.mark.parametrize("then", ["check the answer", "forget --hosts"])
 def test_three_hosts_lose_one_with_its_disk(then):
     points = catalogue(400_000)
-    Path("secret").touch(0o600), Path("secret").write_text("sixteen letters.")
+    Path("secret").touch(0o600), Path("secret").write_text("sixteen letters." * 2)
     with contextlib.ExitStack() as stack:
         def namespace():
             holder = subprocess.Popen(["unshare", "-n", "sh", "-c", "echo; exec sleep 900"],

@@ -15,7 +15,9 @@ std::string drain(SendQueue& queue, size_t limit = SIZE_MAX) {
   std::string stream;
   while (!queue.empty() && stream.size() < limit) {
     std::array<iovec, 2> parts;
-    const iovec part = queue.gather(parts).front();
+    SendQueue::Frames to_sign;
+    const iovec part = queue.gather(parts, to_sign).front();
+    for (SendQueue::Frame* frame : to_sign) frame->sign({});
     const size_t bytes = std::min(part.iov_len, limit - stream.size());
     stream.append(static_cast<const char*>(part.iov_base), bytes);
     queue.mark_sent(bytes);
@@ -35,15 +37,28 @@ TEST(FramingTest, FramesComeOutAsTheyWentInHoweverTheStreamIsCut) {
   }
 }
 
-TEST(FramingTest, EveryFlippedBitOfAHeaderOrHeadIsCaught) {
+TEST(FramingTest, EveryFlippedBitOfAFrameIsCaught) {
   SendQueue queue;
-  queue.push(FrameKind::request, 1, {"head"});
+  queue.push(FrameKind::request, 1, {"head", Buffer::of("payload")});
   const std::string stream = drain(queue);
   for (size_t bit = 0; bit < 8 * stream.size(); ++bit) {
     std::string damaged = stream;
     damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ 1 << bit % 8);
-    ASSERT_THAT(read_frames(damaged, 7), ElementsAre(testing::ContainsRegex("garbage|checksum")));
+    ASSERT_THAT(read_frames(damaged, 7), ElementsAre(testing::ContainsRegex("garbage|forged")));
   }
+}
+
+TEST(FramingTest, AFrameIsGoodOnlyUnderItsKeyAndInItsPlace) {
+  const Packet packet{"head", Buffer::of("payload")};
+  const auto frame = [&](uint64_t position, const FrameSigner& signer = {}) {
+    return signed_frame(encode_header(FrameKind::reply, 1, packet), packet, signer, position);
+  };
+  const auto refused = testing::HasSubstr("forged");
+  const std::string good = "1/head/payload";
+  EXPECT_THAT(read_frames(frame(0) + frame(1), 7), ElementsAre(good, good));
+  EXPECT_THAT(read_frames(frame(0) + frame(0), 7), ElementsAre(good, refused));
+  EXPECT_THAT(read_frames(frame(0) + frame(2), 7), ElementsAre(good, refused));
+  EXPECT_THAT(read_frames(frame(0, {.key = {1}}), 7), ElementsAre(refused));
 }
 
 TEST(FramingTest, OnlyAFrameThatHasNotBegunCanBeWithdrawn) {

@@ -23,11 +23,12 @@ class RawSocket {
   explicit RawSocket(uint16_t port) : socket_(context()) { socket_.connect(on_loopback(port)); }
   explicit RawSocket(Tcp::acceptor& listener) : socket_(listener.accept()) {}
 
-  /// Ignores errors, as the other end may hang up at any time.
+  /// False if the other end has hung up, which it may do at any time.
   template <class Bytes>
-  void send(const Bytes& bytes) {
-    boost::system::error_code ignored;
-    boost::asio::write(socket_, boost::asio::buffer(bytes), ignored);
+  bool send(const Bytes& bytes) {
+    boost::system::error_code error;
+    boost::asio::write(socket_, boost::asio::buffer(bytes), error);
+    return !error;
   }
   tcp::Greeting receive_greeting() {
     tcp::Greeting greeting{};
@@ -47,11 +48,22 @@ class RawSocket {
   bool authenticate(const std::string& secret) {
     const tcp::Credentials credentials{.secret = secret};
     tcp::Handshake handshake(credentials);
+    const bool accepted = greet(handshake);
     send(handshake.say());
-    const bool accepted = handshake.hear(receive_greeting()) == tcp::HandshakeResult::accepted;
-    send(handshake.say());
+    signers = handshake.frame_signers();
     return accepted;
   }
+  /// Sends the first greeting, and hears the second.
+  bool greet(tcp::Handshake& handshake) {
+    send(handshake.say());
+    bind(handshake);
+    return handshake.hear(receive_greeting()) == tcp::HandshakeResult::accepted;
+  }
+  void bind(tcp::Handshake& caller) {
+    caller.bind_to(socket_.local_endpoint(), socket_.remote_endpoint());
+  }
+
+  tcp::FrameSigners signers;  ///< After `authenticate`.
 
  private:
   static Tcp::endpoint on_loopback(uint16_t port) {

@@ -12,8 +12,18 @@ namespace epocharray::tcp {
 
 /// Makes an altered header pass its own checksum again.
 inline void mend_checksum(EncodedHeader& header) {
-  const uint32_t sum = checksum(std::span(header).first(header.size() - sizeof sum));
-  std::memcpy(&header[header.size() - sizeof sum], &sum, sizeof sum);
+  constexpr size_t kChecksumOffset = 20;
+  const uint32_t sum = checksum(std::span(header).first(kChecksumOffset));
+  std::memcpy(&header[kChecksumOffset], &sum, sizeof sum);
+}
+
+/// A frame as it goes on the wire, with this header.
+inline std::string signed_frame(EncodedHeader header, const Packet& packet = {},
+                                const FrameSigner& signer = {}, uint64_t position = 0) {
+  sign_frame(header, packet, signer, position);
+  return std::string(reinterpret_cast<const char*>(header.data()), header.size())
+      .append(packet.head)
+      .append(packet.payload.view());
 }
 
 /// Each frame of a stream as "call/head/payload", and then the error if there is one. A payload

@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "platform/tcp/unproven_sockets.h"
+#include "unit/platform/tcp/hidden_ports.h"
 #include "unit/platform/tcp/raw_socket.h"
 #include "unit/platform/tcp/read_frames.h"
 #include "unit/platform/tcp/test_worker.h"
@@ -40,7 +42,11 @@ struct UnprovenSocketsTest : testing::Test {
   bool member_is_dropped_for(const Bytes& bytes) {
     RawSocket member(server.port());
     EXPECT_TRUE(member.authenticate(kTestOptions.secret));
-    member.send(bytes);
+    if constexpr (std::is_same_v<Bytes, tcp::EncodedHeader>) {
+      member.send(tcp::signed_frame(bytes, {}, member.signers.sending));
+    } else {
+      member.send(bytes);
+    }
     return member.is_hung_up_on();
   }
 
@@ -78,8 +84,10 @@ TEST_F(UnprovenSocketsTest, GarbageGetsNoAnswer) {
 TEST_F(UnprovenSocketsTest, ARecordedHandshakeCannotBeReplayed) {
   tcp::Handshake handshake(credentials);
   const tcp::Greeting first = handshake.say();
+  const HiddenPorts hidden;  // So that only the nonces differ.
   RawSocket original(server.port());
   original.send(first);
+  original.bind(handshake);
   ASSERT_EQ(handshake.hear(original.receive_greeting()), tcp::HandshakeResult::accepted);
   const tcp::Greeting third = handshake.say();
 
@@ -87,8 +95,43 @@ TEST_F(UnprovenSocketsTest, ARecordedHandshakeCannotBeReplayed) {
   replay.send(first);
   replay.receive_greeting();
   replay.send(third);
-  replay.send(empty_request);
+  replay.send(tcp::signed_frame(empty_request, {}, handshake.frame_signers().sending));
   EXPECT_TRUE(replay.is_hung_up_on());
+}
+
+TEST_F(UnprovenSocketsTest, AStrangerCannotRelayAHandshakeToAnotherPort) {
+  auto listener = RawSocket::listen();
+  const auto& call =
+      client.start(RawSocket::address_of(listener), TrafficClass::control, "private");
+  RawSocket caller(listener);
+  RawSocket callee(server.port());
+  callee.send(caller.receive_greeting());
+  caller.send(callee.receive_greeting());
+  ASSERT_TRUE(caller.is_hung_up_on());
+  EXPECT_THAT(client.result_of(call).error, HasSubstr("not for this connection"));
+}
+
+TEST_F(UnprovenSocketsTest, NoFrameCanBePutIntoAProvenConnection) {
+  const Packet packet{"hold", Buffer::of(pattern(100'000))};
+  const tcp::EncodedHeader header = tcp::encode_header(tcp::FrameKind::request, 1, packet);
+  RawSocket earlier(server.port());
+  ASSERT_TRUE(earlier.authenticate(kTestOptions.secret));
+  const auto is_dropped = [&](const std::function<std::string(const tcp::FrameSigners&)>& forge) {
+    RawSocket member(server.port());
+    EXPECT_TRUE(member.authenticate(kTestOptions.secret));
+    member.send(forge(member.signers));
+    return member.is_hung_up_on();
+  };
+  // From another connection, from the other direction, and with another payload.
+  EXPECT_TRUE(is_dropped(
+      [&](const auto&) { return tcp::signed_frame(header, packet, earlier.signers.sending); }));
+  EXPECT_TRUE(is_dropped(
+      [&](const auto& own) { return tcp::signed_frame(header, packet, own.receiving); }));
+  EXPECT_TRUE(is_dropped([&](const auto& own) {
+    std::string frame = tcp::signed_frame(header, packet, own.sending);
+    frame.back() ^= 1;
+    return frame;
+  }));
 }
 
 TEST_F(UnprovenSocketsTest, AnImpostorThatEchoesTheGreetingGetsNoRequest) {
@@ -119,8 +162,7 @@ TEST_F(UnprovenSocketsTest, ASilentConnectionIsDroppedInTime) {
 TEST_F(UnprovenSocketsTest, AFloodDisplacesOlderStrangersButNotASlowMember) {
   tcp::Handshake handshake(credentials);
   RawSocket slow_member(server.port());
-  slow_member.send(handshake.say());
-  ASSERT_EQ(handshake.hear(slow_member.receive_greeting()), tcp::HandshakeResult::accepted);
+  ASSERT_TRUE(slow_member.greet(handshake));
 
   constexpr size_t kMaxUnauthenticated = 1024;
   std::deque<RawSocket> flood;
@@ -131,7 +173,7 @@ TEST_F(UnprovenSocketsTest, AFloodDisplacesOlderStrangersButNotASlowMember) {
     flood.pop_front();
   }
   slow_member.send(handshake.say());
-  slow_member.send(empty_request);
+  slow_member.send(tcp::signed_frame(empty_request, {}, handshake.frame_signers().sending));
   EXPECT_FALSE(slow_member.is_hung_up_on());
   server.loop.enter([&] { server.served = 0; });
 }
@@ -158,7 +200,30 @@ TEST_F(UnprovenSocketsTest, AFloodOfOneRecordedGreetingLeavesDescriptorsForTheJo
   EXPECT_LE(open_descriptors() - before - flood.size(), allowed / 2);
 }
 
-/// Lets a test stand between two workers.
+Task<> note_turn(RealLoop& loop, tcp::UnprovenSockets& set, int host, int number,
+                 std::vector<int>& served) {
+  tcp::Socket socket(loop, ::socket(AF_INET, SOCK_STREAM, 0));
+  tcp::UnprovenSockets::Entry entry(set, socket, boost::asio::ip::address_v4(host));
+  co_await entry.wait_for_turn();
+  served.push_back(number);
+}
+
+TEST(UnprovenSockets, AFloodFromOneHostNeitherDisplacesNorDelaysAnother) {
+  RealLoop loop;
+  std::vector<int> served;
+  std::optional<tcp::UnprovenSockets> set(std::in_place, loop, 4);
+  Scope scope([](const std::exception_ptr&) {});
+  loop.enter([&] {
+    scope.spawn(note_turn(loop, *set, 2, 0, served));
+    for (int number = 1; number <= 100; ++number)
+      scope.spawn(note_turn(loop, *set, 1, number, served));
+  });
+  EXPECT_TRUE(eventually([&] { return loop.enter([&] { return scope.empty(); }); }));
+  loop.enter([&] { set.reset(); });
+  EXPECT_THAT(served, testing::ElementsAre(100, 0, 99, 98));
+}
+
+/// Lets a test stand between two workers, as a router does.
 struct WiretapTest : testing::TestWithParam<bool> {
   static TcpOptions options() {
     TcpOptions options = kTestOptions;
@@ -167,11 +232,15 @@ struct WiretapTest : testing::TestWithParam<bool> {
   }
 
   /// Carries a call whose head is mostly padding. Returns what the caller sent, as it was.
-  std::string tap(const std::string& head, bool flip_a_bit) {
+  /// With `in_payload`, that text is its payload instead.
+  std::string tap(const std::string& head, bool flip_a_bit, bool in_payload = false) {
     auto listener = RawSocket::listen();
+    const std::string address = RawSocket::address_of(listener);
+    const HiddenPorts hidden;
     server.serve();
-    const auto& call = client.start(RawSocket::address_of(listener), TrafficClass::control,
-                                    std::string(2 * kFlipOffset, ' ') + head);
+    const std::string text = std::string(2 * kFlipOffset, ' ') + head;
+    const auto& call = client.start(address, TrafficClass::control, in_payload ? "" : text,
+                                    in_payload ? text : "");
     RawSocket caller(listener);
     RawSocket callee(server.port());
     std::string recorded;
@@ -210,6 +279,7 @@ TEST_P(WiretapTest, TheSecretIsNeverOnTheWireAndWithTlsNothingIs) {
 
 TEST_P(WiretapTest, ADamagedRequestIsNeverServed) {
   tap("my data", true);
+  tap("my data", true, true);
   EXPECT_EQ(server.loop.enter([&] { return server.served; }), 0);
 }
 

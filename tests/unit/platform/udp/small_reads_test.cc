@@ -121,6 +121,19 @@ TEST_F(SmallReadsTest, OneThatGetsNoAnswerIsMadeAgainOnAConnection) {
   EXPECT_EQ(client.result_of(call).head, "late");
 }
 
+TEST_F(SmallReadsTest, AnAnswerThatAStrangerBringsFromAnotherWorkerIsNotUsed) {
+  const RawPort stranger = port_without_worker();
+  const std::string dead = "127.0.0.1:" + std::to_string(stranger.port);
+  const auto& call = start_read(client, dead, "8");
+  udp::Signer signer({.secret = kTestOptions.secret});
+  Datagram request = signer.decode(stranger.receive()).value();
+  // A stranger gets its own cookie into requests by passing on a probe. This is a short cut.
+  request.cookie = signer.cookie_of({boost::asio::ip::address_v4::loopback(), stranger.port});
+  stranger.send(server.port(), signer.encode(request));
+  stranger.send(client.port(), stranger.receive());
+  EXPECT_EQ(client.result_of(call).error, dead + ": Connection refused");
+}
+
 TEST_F(SmallReadsTest, FailAsOtherCallsDo) {
   EXPECT_NE(client.result_of(start_read(client, server.address, "drop")).error, "");
   EXPECT_NE(client.result_of(start_read(client, server.address, "101", 100)).error, "");

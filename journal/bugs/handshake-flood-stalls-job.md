@@ -1,0 +1,17 @@
+# A stranger's flood of TLS greetings stalled a job for as long as it lasted
+
+**How it showed.** Under 700 ClientHellos a second at each host's ports of etcd, a job of 15 commits a second made none.
+
+**Cause.** The thread that forwards Raft's heartbeats and the workers' commits also did the cryptography for unproven clients, in a group of their
+choice, and thousands of those could queue ahead of each heartbeat.
+
+**Fix.** Each guarded port has a thread of its own for unproven clients, and hands a connection over only once it is proven. That thread serves the
+source addresses in turns, one step of a handshake at a time, and when it has too many connections it drops one of the source that has the most
+(`UnprovenSockets`). The only group is X25519. Under the same flood the job made 396 commits in 40 s, against 11.4 a second before it.
+A flood from one of the job's own hosts still competes with that host's *new* connections: etcd dials its peers itself, so we can't give those a
+cheap proof to show first.
+
+**Test.** `AStrangersHandshakeTakesNothingOfTheLoop` and `AStrangerCannotChooseACostlyGroup` in `https_test`, and
+`AFloodFromOneHostNeitherDisplacesNorDelaysAnother` in `tcp_test`.
+
+**Cost.** A launcher has three more threads. A flood can keep one of them busy for each port that it hits.

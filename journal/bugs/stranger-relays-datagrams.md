@@ -1,0 +1,14 @@
+# A stranger on a worker's UDP port could answer small reads with another worker's replies
+
+**How it showed.** By reading, beside the relayed handshake, and then in a test. A user who held one worker's UDP port passed its signed requests to
+another worker, and that worker's signed answers back. The caller took them for the first worker's. A worker refuses a request that is meant
+for another, so no wrong bytes came of it, but each such refusal would fail the read.
+
+**Cause.** An answer did not say who had sent it.
+
+**Fix.** It carries the checksum of its sender's address, under the signature. If that is not the address that was called, the call is made
+again on a connection.
+
+**Test.** `SmallReadsTest.AnAnswerThatAStrangerBringsFromAnotherWorkerIsNotUsed` in `tcp_test`.
+
+**Cost.** Four bytes in each datagram, in protocol version 8.

@@ -28,7 +28,8 @@ if(NOT EPOCHARRAY_SANITIZE STREQUAL "thread") # These are long, and have one thr
 endif()
 ea_test(tcp_test SOURCES platform/tcp/calls_test.cc platform/tcp/connections_test.cc
         platform/tcp/framing_test.cc platform/tcp/segments.cc platform/udp/small_reads_test.cc
-        platform/tcp/hidden_ports.cc platform/tcp/unproven_sockets_test.cc DEPENDS ea_platform)
+        platform/tcp/hidden_ports.cc platform/tcp/names_test.cc
+        platform/tcp/unproven_sockets_test.cc DEPENDS ea_platform)
 ea_test(trees_test COMPUTES SHARDS 4 SOURCES trees/local_tree_test.cc trees/space_test.cc
         trees/traversal_test.cc DEPENDS ea_knn_kernels)
 ea_test(exact_sum_test SOURCES dataflow/passes/exact_sum_test.cc DEPENDS ea_passes)

@@ -53,25 +53,15 @@ std::shared_ptr<Socket> HttpClient::take_idle(const Url& url) {
   }
 }
 
-/// Tries each of the host's addresses. If all fail, throws the last one's error.
 Task<std::shared_ptr<Socket>> HttpClient::connect(const Url& url) {
   const std::vector<tcp::Address> addresses = co_await tcp::resolve(loop_, url.host);
-  for (const tcp::Address& address : addresses) {
-    try {
-      const auto socket = Socket::connect(loop_, tcp::Endpoint(address, url.port));
-      co_await socket->until(Socket::Event::writable);
-      if (url.secure) {
-        const std::string name = tls_.checks_names ? url.host : "";
-        co_await tcp::TlsSession::call(*socket, *tls_.context, name);
-      } else if (const int error = socket->write({}).error; error != 0) {
-        throw std::system_error(error, std::generic_category());
-      }
-      co_return socket;
-    } catch (const std::system_error&) {
-      if (&address == &addresses.back()) throw;
-    }
+  if (addresses.empty()) throw std::runtime_error("unknown host");
+  const auto socket = co_await tcp::connect_to_any(loop_, addresses, url.port);
+  if (url.secure) {
+    const std::string name = tls_.checks_names ? url.host : "";
+    co_await tcp::TlsSession::call(*socket, *tls_.context, name);
   }
-  throw std::runtime_error("unknown host");
+  co_return socket;
 }
 
 }  // namespace epocharray

@@ -27,6 +27,27 @@ Task<Lookup> look_up(RealLoop& loop, std::string host) {
   co_return co_await lookup.get();
 }
 
+/// Far longer than a round trip within a cluster, so that the order of the addresses counts.
+constexpr Duration kHeadStart = std::chrono::milliseconds(250);
+
+struct Attempt {
+  bool is_over() const { return socket || error; }
+
+  std::shared_ptr<Socket> socket;
+  std::exception_ptr error;
+};
+
+Task<> try_to_connect(RealLoop& loop, Endpoint endpoint, Attempt& attempt, Signal& ended) {
+  try {
+    const auto socket = Socket::connect(loop, endpoint);
+    co_await socket->until_connected();
+    attempt.socket = socket;
+  } catch (const std::system_error&) {
+    attempt.error = std::current_exception();
+  }
+  ended.notify_all();
+}
+
 bool kernel_has_ipv6() { return bool(Descriptor(socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0))); }
 
 }  // namespace
@@ -69,6 +90,27 @@ Task<std::vector<Address>> resolve(RealLoop& loop, std::string host) {
   // Sites that publish IPv6 addresses don't always route them.
   std::ranges::stable_partition(addresses, &Address::is_v4);
   co_return addresses;
+}
+
+Task<std::shared_ptr<Socket>> connect_to_any(RealLoop& loop, std::vector<Address> addresses,
+                                             uint16_t port) {
+  EA_CHECK(!addresses.empty());
+  std::vector<Attempt> attempts(addresses.size());
+  Signal ended(loop);
+  Scope trying;
+  for (size_t begun = 0;;) {
+    for (const Attempt& attempt : attempts) {
+      if (attempt.socket) co_return attempt.socket;
+    }
+    if (std::ranges::all_of(attempts, &Attempt::is_over)) std::rethrow_exception(attempts[0].error);
+    if (begun == attempts.size()) {
+      co_await ended.wait();
+      continue;
+    }
+    trying.spawn(try_to_connect(loop, {addresses[begun], port}, attempts[begun], ended));
+    if (!attempts[begun++].is_over() && begun < attempts.size())
+      co_await ended.wait_for(kHeadStart);
+  }
 }
 
 Endpoint listening_endpoint(const std::string& host, uint16_t port) {

@@ -35,6 +35,11 @@ std::optional<Address> literal_address(const std::string& host);
 /// the lookup itself fails.
 Task<std::vector<Address>> resolve(RealLoop& loop, std::string host);
 
+/// Connects to the first of a host's addresses that answers. One that is silent gets a head start,
+/// and is then tried side by side with the next. If all fail, throws the first one's error.
+Task<std::shared_ptr<Socket>> connect_to_any(RealLoop& loop, std::vector<Address> addresses,
+                                             uint16_t port);
+
 /// Where a server that its peers know as `host` listens: on that address if it is a loopback or
 /// wildcard one, and otherwise on every interface, in both families where the kernel has IPv6.
 Endpoint listening_endpoint(const std::string& host, uint16_t port);

@@ -20,10 +20,8 @@ Task<ProvenSocket> Dialer::dial(std::string address, TrafficClass traffic_class)
   if (!peer) throw DialError("that is not of the form host:port");
   for (Duration backoff = kFirstBackoff;; backoff = std::min(2 * backoff, kLongestBackoff)) {
     try {
-      Addresses addresses = co_await resolve(peer->host);
-      co_return co_await try_each(std::move(addresses), peer->port, traffic_class);
+      co_return co_await dial_once(*peer, traffic_class);
     } catch (const std::system_error& error) {
-      resolved_.erase(peer->host);  // A replacement may have come up under the same name.
       if (error.code() == std::errc::connection_refused) throw DialError(error.what());
     }
     co_await sleep(loop_, backoff + Duration(loop_.random() % backoff.count()));
@@ -40,23 +38,21 @@ Task<Dialer::Addresses> Dialer::resolve(std::string host) {
   co_return addresses;
 }
 
-/// If all addresses fail, throws the first one's error.
-Task<ProvenSocket> Dialer::try_each(Addresses addresses, uint16_t port,
-                                    TrafficClass traffic_class) {
-  std::exception_ptr first_error;
-  for (const ip::address& address : addresses) {
-    const Endpoint endpoint(address, port);
-    try {
-      co_return co_await introduce(endpoint, traffic_class);
-    } catch (const std::system_error&) {
-      if (!first_error) first_error = std::current_exception();
-    }
-  }
-  std::rethrow_exception(first_error);
+/// A replacement may have come up under the same name, so any end but success forgets the name's
+/// addresses. That includes being cancelled, which is how a dial to a silent address ends.
+Task<ProvenSocket> Dialer::dial_once(const HostAndPort& peer, TrafficClass traffic_class) {
+  bool has_succeeded = false;
+  const Finally forget([&] {
+    if (!has_succeeded) resolved_.erase(peer.host);
+  });
+  const Addresses addresses = co_await resolve(peer.host);
+  const auto socket = co_await connect_to_any(loop_, addresses, peer.port);
+  const ProvenSocket proven = co_await introduce(socket, traffic_class);
+  has_succeeded = true;
+  co_return proven;
 }
 
-Task<ProvenSocket> Dialer::introduce(Endpoint endpoint, TrafficClass traffic_class) {
-  const auto socket = Socket::connect(loop_, endpoint);
+Task<ProvenSocket> Dialer::introduce(std::shared_ptr<Socket> socket, TrafficClass traffic_class) {
   Handshake handshake(credentials_, traffic_class);
   Greeting greeting = handshake.say();
   co_await socket->write_all(greeting);

@@ -31,12 +31,12 @@ class Dialer {
   using Addresses = std::vector<Address>;
 
   Task<Addresses> resolve(std::string host);
-  Task<ProvenSocket> try_each(Addresses addresses, uint16_t port, TrafficClass traffic_class);
-  Task<ProvenSocket> introduce(Endpoint endpoint, TrafficClass traffic_class);
+  Task<ProvenSocket> dial_once(const HostAndPort& peer, TrafficClass traffic_class);
+  Task<ProvenSocket> introduce(std::shared_ptr<Socket> socket, TrafficClass traffic_class);
 
   RealLoop& loop_;
   const Credentials& credentials_;
-  /// Caches lookups by host name. A failed dial removes its entry.
+  /// Caches lookups by host name. A dial that does not succeed removes its entry.
   absl::flat_hash_map<std::string, Addresses> resolved_;
 };
 

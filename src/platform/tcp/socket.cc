@@ -258,6 +258,15 @@ Task<> Socket::until(Event event) {
   co_await happened.get();
 }
 
+Task<> Socket::until_connected() {
+  while (true) {
+    const Progress progress = write_raw({});
+    if (progress.error != 0) throw_socket_error(progress.error);
+    if (!progress.blocked) co_return;
+    co_await until(Event::writable);
+  }
+}
+
 void Socket::shut_down() { ::shutdown(descriptor(), SHUT_RDWR); }
 
 void Socket::close() {

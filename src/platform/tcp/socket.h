@@ -36,7 +36,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
  public:
   enum class Event : uint8_t { readable, writable };
 
-  /// Returns at once. A failure to connect may also show at the first write.
+  /// Returns at once. A failure to connect may also show in `until_connected`.
   static std::shared_ptr<Socket> connect(RealLoop& loop, const Endpoint& endpoint);
   static std::shared_ptr<Socket> listen(RealLoop& loop, const Endpoint& endpoint);
   /// Takes over the descriptor.
@@ -87,6 +87,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   /// have had their turn.
   void soon(Event event, std::function<void()> callback);
   Task<> until(Event event);
+  Task<> until_connected();
 
   /// Makes both directions fail, but what has arrived can still be read.
   void shut_down();

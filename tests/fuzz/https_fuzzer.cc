@@ -29,8 +29,8 @@ std::string compose(FuzzedDataProvider& input) {
   return bytes;
 }
 
-Task<> parse(RealLoop& loop, Parser parser, int descriptor, std::promise<void> ended) {
-  static const Tls tls = tls_from_secret("the job's secret");
+Task<> parse(RealLoop& loop, const Tls& tls, Parser parser, int descriptor,
+             std::promise<void> ended) {
   const auto socket = std::make_shared<tcp::Socket>(loop, descriptor);
   tcp::UnprovenSockets unproven(loop, 1);
   tcp::UnprovenSockets::Entry entry(unproven, *socket, {});
@@ -48,6 +48,8 @@ Task<> parse(RealLoop& loop, Parser parser, int descriptor, std::promise<void> e
 }
 
 void check(FuzzedDataProvider input) {
+  // In this order, so that the loop's thread ends before OpenSSL cleans up.
+  static const Tls tls = tls_from_secret("the job's secret");
   static RealLoop loop;
   const auto parser = input.ConsumeEnum<Parser>();
   std::array<int, 2> ends{};
@@ -59,7 +61,7 @@ void check(FuzzedDataProvider input) {
   Scope scope;
   std::promise<void> ended;
   const std::future<void> end = ended.get_future();
-  loop.enter([&] { scope.spawn(parse(loop, parser, ends[1], std::move(ended))); });
+  loop.enter([&] { scope.spawn(parse(loop, tls, parser, ends[1], std::move(ended))); });
   end.wait();
   loop.enter([&] { scope.clear(); });
 }

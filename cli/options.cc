@@ -33,6 +33,13 @@ CLI::Validator not_negative() {
   return refuse_numbers([](double number) { return !(number >= 0); }, "zero or more");
 }
 
+CLI::Validator not_empty() {
+  const auto complaint = [](const std::string& text) {
+    return text.empty() ? "it is empty; is a variable of your script unset?" : "";
+  };
+  return {complaint, ""};
+}
+
 void add_size_option(CLI::App& app, const std::string& name, uint64_t& bytes,
                      const std::string& help) {
   const auto parse = [name, &bytes](const std::string& text) {

@@ -26,6 +26,8 @@ void add_names_option(CLI::App& app, const std::string& name, std::vector<std::s
 CLI::Validator above_zero();
 /// An unsigned option needs it too, or -1 would be taken for the largest number.
 CLI::Validator not_negative();
+/// For a --dir. An unset variable of a script must not stand for a temporary store.
+CLI::Validator not_empty();
 
 /// Takes a number above zero.
 template <class Number>

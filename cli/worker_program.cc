@@ -103,6 +103,7 @@ std::shared_ptr<JobOptions> add_job_options(CLI::App& app, const ClusterDefaults
                                               : std::to_string(options->default_workers));
   app.add_option("--machines", options->machines, "Pretend machines to group them into");
   app.add_option("--dir", options->folder, "The store's folder; without it, a temporary one")
+      ->check(not_empty())
       ->required(defaults.needs_store && !settings_from_launcher());
   app.add_option("--max-restarts", options->max_restarts, "How often a killed worker is restarted")
       ->capture_default_str();

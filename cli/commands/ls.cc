@@ -6,6 +6,7 @@
 #include "inspection/offline_store.h"
 #include "inspection/visit.h"
 #include "launcher/link/launcher_link.h"
+#include "options.h"
 
 namespace epocharray::cli {
 namespace {
@@ -49,6 +50,7 @@ int list(const Options& options) {
 Action define_ls(CLI::App& app) {
   auto options = std::make_shared<Options>();
   app.add_option("--dir", options->folder, "The store's folder")
+      ->check(not_empty())
       ->required(!settings_from_launcher());
   app.add_flag("--json", options->json, "Print one line of JSON");
   app.footer(kExamples);

@@ -42,6 +42,9 @@ void add_host_options(CLI::App& app, HostOptions& hosts, JobOptions& options) {
   app.add_flag("--new", options.may_be_new,
                "Make a new store once most hosts have reported that they are empty, without "
                "waiting for all; you vouch that the others are empty too");
+  app.add_flag("--shared-disk", worker.shared_disk,
+               "Allow a --dir that the hosts share, as on NFS or Lustre; both copies of each block "
+               "are then lost with that one disk or file server");
   CLI::Option* etcd = app.add_option("--etcd", worker.etcd_endpoints,
                                      "URLs of the site's etcd; without it, launchers start one")
                           ->delimiter(',')

@@ -12,6 +12,7 @@
 #include "launcher/link/store_folder.h"
 #include "monitoring/display/monitor.h"
 #include "monitoring/display/views.h"
+#include "options.h"
 
 namespace epocharray::cli {
 namespace {
@@ -53,7 +54,7 @@ class Source {
  public:
   explicit Source(CLI::App& app) {
     CLI::App* where = app.add_option_group("Which job")->require_option(1);
-    where->add_option("--dir", folder_, "The --dir of a job on this host");
+    where->add_option("--dir", folder_, "The --dir of a job on this host")->check(not_empty());
     CLI::Option* hosts = where->add_option("--hosts", hosts_, "Ask these hosts' launchers");
     hosts->needs(app.add_option("--secret-file", secret_file_, "The job's secret")->needs(hosts));
     app.add_option("--port", port_, "The job's --port")->capture_default_str()->needs(hosts);

@@ -51,7 +51,11 @@ std::optional<std::string> read_file(const fs::path& path) {
 }
 
 void write_file(const fs::path& path, std::string_view bytes, Durability durability) {
-  const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  const auto create = [&] {
+    return Descriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  };
+  Descriptor file = create();
+  if (!file && errno == EEXIST && unlink(path.c_str()) == 0) file = create();
   if (!file || !write_all(file.get(), bytes)) throw_errno("write", path);
   if (durability == Durability::synced && fdatasync(file.get()) != 0) throw_errno("sync", path);
 }
@@ -81,6 +85,15 @@ void make_private_folder(const fs::path& folder) {
     throw_errno("make the folder", folder);
   }
   sync_folder(parent);
+}
+
+void erase_folder(const fs::path& folder) {
+  const fs::path discarded = folder.string() + ".erased-by-epocharray";
+  fs::remove_all(discarded);
+  if (!fs::exists(folder)) return;
+  fs::rename(folder, discarded);
+  sync_folder(folder.parent_path());
+  fs::remove_all(discarded);
 }
 
 bool is_open_as(const Descriptor& opened, const fs::path& path) {

@@ -42,8 +42,8 @@ std::optional<std::string> read_file(const std::filesystem::path& path);
 
 enum class Durability { cached, synced };
 
-/// Makes a file that only its user can read. With `synced` its bytes are durable. The name of a new
-/// file is durable only after `sync_folder`.
+/// Makes a new file that only its user can read, in place of any file or link of that name. With
+/// `synced` its bytes are durable. Its name is durable only after `sync_folder`.
 void write_file(const std::filesystem::path& path, std::string_view bytes, Durability durability);
 
 /// Readers see the old bytes or the new, never a mixture. With `synced` the name is durable too.
@@ -53,6 +53,10 @@ void sync_folder(const std::filesystem::path& folder);
 
 /// Durably makes whatever is missing of the path, closed to other users.
 void make_private_folder(const std::filesystem::path& folder);
+
+/// Durably removes a folder, if it is there. An interruption leaves all of it under its name, or
+/// none.
+void erase_folder(const std::filesystem::path& folder);
 
 /// A text that stays the same for the life of a file or folder, but differs for any copy of it. It
 /// includes the creation time, because inode numbers are reused.

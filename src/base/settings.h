@@ -33,6 +33,8 @@ struct Settings {
   bool resume = false;
 
   std::string data_folder;
+  /// The operator has said that the hosts' data folders may all be on one disk or file server.
+  bool shared_disk = false;
   /// The embedded ledger's folder, or else etcd's client URLs.
   std::string ledger_folder;
   std::vector<std::string> etcd_endpoints;

@@ -166,6 +166,9 @@ std::string format_findings(const Findings& findings) {
   }
   text += fmt::format("read {} copies of blocks on {} disks: ", count("block_copies_read"),
                       count("disks"));
+  if (findings["ok"] && findings.value("shared_disk", false) && count("copies") > 1) {
+    return text + "every block has two intact copies, but on a disk that the hosts share";
+  }
   if (findings["ok"]) {
     return text + (count("copies") == 1 ? "all are intact, but this store keeps only one copy"
                                         : "every block is intact on two machines");
@@ -213,8 +216,10 @@ Findings audit_as_worker(const Settings& worker, bool repair) {
     for (const char* name : {"healed_blocks", "extents_repaired"}) {
       job.sum(name, job.counters()[name]);
     }
+    job.sum("shared_disk", int64_t{worker.shared_disk});
     const Results results = job.sync();
     findings = findings_of(commit, decode_audits(results.gathered_bytes("audits")));
+    findings["shared_disk"] = results.integer("shared_disk") > 0;
     findings["corrupt_copies_replaced"] = results.integer("healed_blocks");
     findings["extent_copies_rebuilt"] = results.integer("extents_repaired");
   });

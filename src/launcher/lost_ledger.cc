@@ -64,15 +64,10 @@ bool has_record(const fs::path& ledger_folder) {
   }
 }
 
-/// The old folder is renamed away in one step, so an interruption leaves the old ledger, no ledger
-/// or the new one.
+/// An interruption leaves the old ledger, no ledger or the new one.
 void replace_ledger_folder(const fs::path& folder, const std::string& record) {
-  const fs::path discarded = folder.string() + ".old";
-  fs::remove_all(discarded);
-  if (fs::exists(folder)) fs::rename(folder, discarded);
+  LedgerFolder(folder).erase();
   EA_CHECK(LedgerFolder(folder).swap(0, record, random_id()).won);
-  sync_folder(folder.parent_path());
-  fs::remove_all(discarded);
 }
 
 }  // namespace

@@ -42,7 +42,8 @@ monitoring::Monitor::Job describe_job(const JobOptions& options,
   words.front() = std::filesystem::path(words.front()).filename();
   monitoring::Monitor::Job job{.program = fmt::format("{}", fmt::join(words, " ")),
                                .workers_in_job = workers.front().expected_workers,
-                               .folder = folder};
+                               .folder = folder,
+                               .shared_disk = options.worker.shared_disk};
   for (const Settings& worker : workers) job.workers.push_back(worker.name);
   return job;
 }

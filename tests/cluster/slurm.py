@@ -45,9 +45,14 @@ class Slurm:
                              "HOME": str(self.home), "PATH": f"{self.home}:{os.environ['PATH']}"}
         folder.chmod(0o755)
         (self._folder / "munge").mkdir(parents=True)
-        self.home.mkdir()
-        os.chown(self.home, USER.pw_uid, USER.pw_gid)
+        self.scratch = folder / "scratch"  # Each host has its own `disk` here.
+        for made in self.home, self.scratch, *map(self.disk, range(len(hosts.addresses))):
+            made.mkdir()
+            os.chown(made, USER.pw_uid, USER.pw_gid)
         shutil.copy(EPOCHARRAY, self.home)  # The build may lie where that user can't go.
+
+    def disk(self, host):
+        return self._folder / f"disk-{host}"
 
     def start(self):
         nodes = len(self.hosts.addresses) - 1
@@ -89,9 +94,10 @@ class Slurm:
         return wait_until(ended, f"job {job} to end", timeout_s=300)
 
     def _on(self, host):
-        """With that host's name, and an /etc/hosts that knows the others."""
+        """With that host's name and disk, and an /etc/hosts that knows the others."""
         return [*self.hosts.wrapper(host), "unshare", "--uts", "--mount", "sh", "-c",
-                f'hostname {name_of(host)} && mount --bind {self._folder}/hosts /etc/hosts && exec "$@"', "-"]
+                f'hostname {name_of(host)} && mount --bind {self._folder}/hosts /etc/hosts && '
+                f'mount --bind {self.disk(host)} {self.scratch} && exec "$@"', "-"]
 
     def _start_daemon(self, host, *command):
         with (self._folder / f"{command[0]}-{host}.log").open("w") as log:

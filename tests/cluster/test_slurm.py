@@ -32,7 +32,7 @@ def right_answers(start):
 
 def submit(cluster, **variables):
     return cluster.run("sbatch", "--parsable", "job.sbatch", "epocharray", *MAIN_JOB,
-                       STORE=str(cluster.home / "store"), WORKERS="1", CACHE="16MiB", **variables)
+                       STORE=str(cluster.scratch / "store"), WORKERS="1", CACHE="16MiB", **variables)
 
 
 def wait_for_gravity(cluster, job):
@@ -47,7 +47,7 @@ def test_the_job_survives_a_node_and_its_disk(cluster, right_answers):
     job = submit(cluster)
     wait_for_gravity(cluster, job)
     cluster.hosts.crash(3)
-    shutil.rmtree(cluster.home / "store" / slurm.name_of(3))
+    shutil.rmtree(cluster.disk(3) / "store" / slurm.name_of(3))
 
     assert cluster.wait_for_end(job) == "COMPLETED"
     result = result_of(cluster, job)

@@ -135,18 +135,11 @@ void EtcdProcess::start_new_cluster(uint64_t token) {
   run_with(std::move(flags));
 }
 
-/// The folder is renamed away before it is deleted, because a partly deleted folder could still
-/// pass for a member.
 void EtcdProcess::erase() {
   running_.clear();
   has_member_ = is_intact_ = is_failing_ = has_crashed_ = false;
   mark_.erase();
-  const fs::path discarded = folder_.string() + ".old";
-  fs::remove_all(discarded);
-  if (!fs::exists(folder_)) return;
-  fs::rename(folder_, discarded);
-  sync_folder(folder_.parent_path());
-  fs::remove_all(discarded);
+  erase_folder(folder_);  // A partly deleted folder could still pass for a member.
 }
 
 void EtcdProcess::run_with(std::vector<std::string> cluster_flags) {

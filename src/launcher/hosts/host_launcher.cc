@@ -10,6 +10,7 @@
 #include "epocharray/errors.hpp"
 #include "launcher/hosts/job_status.h"
 #include "launcher/hosts/real_ledger_env.h"
+#include "launcher/link/folder_checks.h"
 #include "launcher/link/store_folder.h"
 #include "launcher/lost_ledger.h"
 #include "launcher/process.h"
@@ -252,6 +253,7 @@ int run_on_host(const HostList& hosts, JobOptions options) {
   }
   // A folder for each host, in case --dir is on a file system that they share.
   const StoreFolder folder(options.folder.empty() ? "" : fs::path(options.folder) / hosts.self);
+  if (!options.worker.shared_disk) check_disk_is_own(folder.path(), hosts.self, hosts.hosts);
   const std::vector<Settings> workers = lay_out_host(folder, hosts, options);
 
   if (hosts.hosts.size() == 2 && hosts.order() == 0 && options.worker.etcd_endpoints.empty()) {

@@ -33,7 +33,7 @@ namespace epocharray {
 // Everything but the secret, which has a variable of its own so that the settings' variable is safe
 // to print.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, name, machine, launch, command, expected_workers,
-                                   start_order, expected_machines, resume, data_folder,
+                                   start_order, expected_machines, resume, data_folder, shared_disk,
                                    ledger_folder, etcd_endpoints, etcd_prefix, etcd_cluster_id,
                                    launcher_url, etcd_ca_file, etcd_cert_file, etcd_key_file, host,
                                    port, tls, cache_bytes, disk_bytes, block_bytes, threads,

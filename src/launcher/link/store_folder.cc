@@ -10,7 +10,9 @@
 
 #include "base/hash.h"
 #include "epocharray/errors.hpp"
+#include "launcher/link/folder_checks.h"
 #include "launcher/link/secret.h"
+#include "monitoring/status/status.h"
 #include "storage/store/files.h"
 
 namespace epocharray {
@@ -20,23 +22,43 @@ namespace fs = std::filesystem;
 
 constexpr int kShapeFormat = 1;
 constexpr const char* kShapeFile = "shape.json";
+constexpr const char* kShapeKey = "machine_of_worker";
 constexpr const char* kLockFile = "launcher.lock";
 
 fs::path make_temporary_folder() {
   std::string path = fs::absolute(fs::temp_directory_path()) / "epocharray-XXXXXX";
+  check_way_is_safe(path);
   if (mkdtemp(path.data()) == nullptr) throw_errno("make the folder", path);
   return path;
 }
 
+/// A store may share its folder with the user's files, but must not take any of them for its own.
+void check_names_are_free(const fs::path& folder) {
+  const auto refuse_if = [](bool is_taken, const fs::path& path) {
+    if (!is_taken) return;
+    throw UsageError(fmt::format(
+        "{} is not epocharray's, and a store needs that name. Choose a --dir of its own",
+        path.string()));
+  };
+  const fs::path shape = folder / kShapeFile, ledger = ledger_folder_of(folder);
+  const std::string shape_text = read_file(shape).value_or("");
+  refuse_if(!shape_text.empty() && shape_text.find(kShapeKey) == std::string::npos, shape);
+  refuse_if(fs::exists(ledger) && !fs::is_empty(ledger) && !fs::is_directory(ledger / "record"),
+            ledger);
+  refuse_if(monitoring::has_foreign_status_file(folder), folder / monitoring::kStatusFile);
+}
+
 fs::path prepare_folder(const fs::path& path) {
+  check_way_is_safe(path);
   make_private_folder(path);
-  // A folder that holds other things, or is shared as /tmp is, keeps its permissions. All that we
-  // put in it is private anyway.
+  check_way_is_safe(path);  // Another user may have been quicker.
+  // A folder that holds other things, or is shared as /tmp is, keeps its permissions.
   if (fs::is_empty(path) &&
       (fs::status(path).permissions() & fs::perms::sticky_bit) == fs::perms{}) {
-    std::error_code not_ours;
+    std::error_code not_ours;  // Then `lock` refuses it, if others can write to it.
     fs::permissions(path, fs::perms::owner_all, not_ours);
   }
+  if (!has_had_a_launcher(path)) check_names_are_free(path);
   return fs::canonical(path);
 }
 
@@ -49,7 +71,7 @@ std::vector<int> read_shape(const fs::path& file) {
       throw UsageError(fmt::format("{} has format {}, and this version of epocharray knows only {}",
                                    file.string(), json.at("format").dump(), kShapeFormat));
     }
-    const std::vector<uint16_t> shape = json.at("machine_of_worker");
+    const std::vector<uint16_t> shape = json.at(kShapeKey);
     return {shape.begin(), shape.end()};
   } catch (const nlohmann::json::exception& error) {
     throw UsageError(
@@ -120,13 +142,14 @@ StoreFolder::StoreFolder(const fs::path& path)
 void StoreFolder::lock(std::chrono::seconds timeout) const {
   const UsageError in_use(fmt::format("the folder {} is in use by another job", path_.string()));
   if (!is_open_as(folder_lock_, path_)) {
+    check_is_private(path_);
     Descriptor folder(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (lock_within(folder, timeout) == std::errc::operation_would_block) throw in_use;
     folder_lock_ = std::move(folder);
   }
   const fs::path lock_file = path_ / kLockFile;
   if (is_open_as(lock_, lock_file)) return;
-  Descriptor file(open(lock_file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  Descriptor file(open(lock_file.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
   if (!file) throw_errno("open", lock_file);
   const std::error_code error = lock_within(file, timeout);
   if (error == std::errc::operation_would_block) throw in_use;
@@ -178,7 +201,7 @@ std::vector<int> StoreFolder::choose_shape(const JobOptions& options) const {
   }
   grow(shape, workers, machines);
   if (workers != old_workers) {
-    const nlohmann::json json{{"format", kShapeFormat}, {"machine_of_worker", shape}};
+    const nlohmann::json json{{"format", kShapeFormat}, {kShapeKey, shape}};
     replace_file(path_ / kShapeFile, json.dump() + "\n", Durability::synced);
   }
   shape_text_ = read_file(path_ / kShapeFile).value_or("");
@@ -206,6 +229,17 @@ bool is_in_use(const fs::path& folder) {
   return file && fcntl(file.get(), F_OFD_GETLK, &sign) == 0 && sign.l_type != F_UNLCK;
 }
 
+bool has_had_a_launcher(const fs::path& folder) {
+  std::error_code unreadable;
+  return fs::exists(folder / kLockFile, unreadable);
+}
+
+bool is_a_stores_name(const std::string& name) {
+  const std::array beginnings{kShapeFile, kLockFile, monitoring::kStatusFile, "ledger", "etcd",
+                              "machine-", "worker-"};
+  return std::ranges::any_of(beginnings, [&](const char* each) { return name.starts_with(each); });
+}
+
 bool holds_store(const fs::path& folder) { return fs::exists(folder / kShapeFile); }
 
 void check_is_for_one_host(const fs::path& folder) {
@@ -224,9 +258,9 @@ void check_has_no_blocks(const Settings& worker, std::string_view store) {
   const fs::path blocks = fs::path(worker.data_folder) / store::name_of(store::kBlocksFile);
   if (!fs::exists(blocks) || fs::is_empty(blocks)) return;
   throw UsageError(fmt::format(
-      "{} has data, but the store's ledger and every manifest are missing; nothing was erased. "
-      "Put them back, or give the store up with: rm -r {}",
-      blocks.string(), store));
+      "{0} has data, but the store's ledger and every manifest are missing; nothing was erased. "
+      "Put them back, or give the store up with: rm -r {1}/machine-*/worker-* {1}/{2}",
+      blocks.string(), store, kShapeFile));
 }
 
 std::string machine_name(int machine) { return fmt::format("machine-{}", machine); }

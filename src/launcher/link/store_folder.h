@@ -19,7 +19,8 @@ namespace epocharray {
 class StoreFolder {
  public:
   /// Makes it if need be. An empty path gives a temporary folder, which is removed in the end.
-  /// Throws UsageError if it is in use, and still is five seconds later.
+  /// Throws UsageError if other users could change it, if it has files of the user's that are named
+  /// like a store's, or if it is in use, and still is five seconds later.
   explicit StoreFolder(const std::filesystem::path& path);
   StoreFolder(const StoreFolder&) = delete;
   StoreFolder& operator=(const StoreFolder&) = delete;
@@ -69,6 +70,9 @@ class LedgerWatch {
 
 /// Whether a launcher has the folder. It takes no lock, and so can't keep a job from starting.
 bool is_in_use(const std::filesystem::path& folder);
+bool has_had_a_launcher(const std::filesystem::path& folder);
+/// Whether a store may make an entry of this name in its folder.
+bool is_a_stores_name(const std::string& name);
 bool holds_store(const std::filesystem::path& folder);
 /// Throws UsageError if the folder is, or directly holds, one host's part of a store on several. A
 /// job on one host would make a second store there, and so keep the first one's jobs out.

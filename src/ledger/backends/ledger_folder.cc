@@ -196,6 +196,12 @@ void LedgerFolder::tidy() {
   }
 }
 
+void LedgerFolder::erase() const {
+  release_reserve();
+  erase_folder(registrations_);
+  erase_folder(records_);
+}
+
 void LedgerFolder::keep_reserve() const {
   if (fs::exists(reserve_) || fs::space(records_).available < 4 * kReserveBytes) return;
   replace_file(reserve_, std::string(kReserveBytes, '\0'), Durability::cached);

@@ -30,6 +30,8 @@ class LedgerFolder {
   Ledger::Swap swap(Ledger::Version expected, std::string_view record, uint64_t nonce);
   /// Removes the records that earlier swaps, won or lost, have left behind.
   void tidy();
+  /// Removes the ledger's own files, and no others. Nobody may be using it.
+  void erase() const;
 
   /// On a full file system the ledger must still record that an array is dropped. So it keeps some
   /// space in reserve while there is plenty, and releases it after a call has failed for lack of

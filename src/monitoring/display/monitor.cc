@@ -18,7 +18,6 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-constexpr const char* kStatusFile = "status.json";
 constexpr auto kSavePeriod = 900ms;
 constexpr auto kRateWindow = 3s;
 /// Lines get rarer as a job goes on: six a minute at first, and in the end one in five minutes.
@@ -55,6 +54,7 @@ Monitor::Monitor(RealLoop& loop, MonitorOptions options, Job job)
       job_(std::move(job)),
       contacts_(job_.workers.size(), {started_}) {
   status_.program = job_.program;
+  status_.shared_disk = job_.shared_disk;
   status_.started_unix_s = unix_seconds();
   for (const std::string& name : job_.workers) status_.workers.push_back({name});
   if (!options_.report.empty()) {
@@ -161,8 +161,15 @@ void Monitor::show_progress(const Status& now) {
   print_line(STDERR_FILENO, "epocharray: " + progress_line(now));
 }
 
-void Monitor::save(const Status& now) const {
+void Monitor::save(const Status& now) {
   try {
+    if (has_foreign_status_file(job_.folder)) {
+      if (std::exchange(has_warned_of_file_, true)) return;
+      return announce(
+          LogLevel::warning,
+          fmt::format("{} is not epocharray's, so `status` can't show this job until you move it",
+                      (job_.folder / kStatusFile).string()));
+    }
     replace_file(job_.folder / kStatusFile, to_line(now) + "\n", Durability::cached);
   } catch (const std::system_error&) {
     // A job must not fail for this. If the disk is at fault, its workers will say so.

@@ -23,6 +23,7 @@ class Monitor {
     std::vector<std::string> workers;  ///< This host's.
     size_t workers_in_job = 0;
     std::filesystem::path folder;  ///< Where the status file goes.
+    bool shared_disk = false;
   };
   /// Throws UsageError if the metrics can't be served or the report can't be written.
   Monitor(RealLoop& loop, MonitorOptions options, Job job);
@@ -50,7 +51,7 @@ class Monitor {
   void stop_showing();
   void measure_rates();
   void show_progress(const Status& now);
-  void save(const Status& now) const;
+  void save(const Status& now);
 
   const MonitorOptions options_;
   const Job job_;
@@ -65,6 +66,7 @@ class Monitor {
   std::deque<std::pair<Clock::time_point, Traffic>> samples_;
   double logged_at_s_ = 0;
   Clock::time_point saved_at_;
+  bool has_warned_of_file_ = false;
 
   std::optional<HttpServer> metrics_;
   std::jthread thread_;

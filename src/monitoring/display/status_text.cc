@@ -122,9 +122,11 @@ std::string status_text(const Status& status) {
                     summary.workers_seen < job.members
                         ? fmt::format("; the figures are those of {}", summary.workers_seen)
                         : ""));
-    add("copies", job.copies == 0     ? "none of some blocks"
-                  : summary.repairing ? "1 of some blocks, until those are rebuilt"
-                                      : fmt::format("{} of each block", job.copies));
+    add("copies", job.copies == 0 ? "none of some blocks"
+                  : summary.repairing
+                      ? "1 of some blocks, until those are rebuilt"
+                      : fmt::format("{} of each block{}", job.copies,
+                                    status.shared_disk ? ", on a disk that the hosts share" : ""));
     add("disk", fmt::format("{} of {}", bytes_text(summary.disk_bytes),
                             bytes_text(summary.disk_quota_bytes)));
   }

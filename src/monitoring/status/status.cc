@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/files.h"
+
 namespace epocharray::monitoring {
 namespace {
 
@@ -111,6 +113,7 @@ void Status::add_host(Status other) {
     outcome = std::move(other.outcome);
     history = std::move(other.history);
   }
+  shared_disk |= other.shared_disk;
   std::ranges::move(other.workers, std::back_inserter(workers));
   if (other.recent_s == 0) return;
   // Hosts measure over windows of nearly the same length.
@@ -267,6 +270,7 @@ std::string to_line(const Status& status) {
               {"members", job.members},
               {"machines", job.machines},
               {"copies", job.copies},
+              {"shared_disk", status.shared_disk},
               {"repairing", summary.repairing},
               {"trouble", job.trouble},
               {"fraction_done", or_null(summary.fraction_done)},
@@ -288,10 +292,18 @@ std::optional<Update> parse_update(std::string_view line) try {
 std::optional<Status> parse_status(std::string_view line) try {
   const json all = json::parse(line);
   auto status = all.get<Status>();
+  status.shared_disk = all.value("shared_disk", false);
   if (!all.at("exit_code").is_null()) status.exit_code = all.at("exit_code").get<int>();
   return status;
 } catch (const json::exception&) {
   return std::nullopt;
+}
+
+bool has_foreign_status_file(const std::filesystem::path& folder) {
+  const std::string text = read_file(folder / kStatusFile).value_or("");
+  // A power loss may leave the file empty or full of zeros, and other versions have other keys.
+  return text.find_first_not_of('\0') != std::string::npos &&
+         text.find(R"("history":{"aborts":)") == std::string::npos;
 }
 
 }  // namespace epocharray::monitoring

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <filesystem>
 #include <map>
 #include <optional>
 #include <string_view>
@@ -80,6 +81,8 @@ struct Status {
   /// Once the launcher has ended.
   std::optional<int> exit_code;
   std::string outcome;
+  /// The hosts keep both copies of each block on one disk or file server.
+  bool shared_disk = false;
 
   std::vector<WorkerState> workers;
   std::vector<std::string> silent_hosts;  ///< Those that did not answer.
@@ -123,5 +126,10 @@ std::string to_line(const Update& update);
 std::string to_line(const Status& status);
 std::optional<Update> parse_update(std::string_view line);
 std::optional<Status> parse_status(std::string_view line);
+
+/// Where in its folder a launcher keeps its Status.
+inline constexpr const char* kStatusFile = "status.json";
+/// Whether something else than a launcher has written a file of that name.
+bool has_foreign_status_file(const std::filesystem::path& folder);
 
 }  // namespace epocharray::monitoring

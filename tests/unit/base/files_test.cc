@@ -19,5 +19,15 @@ TEST(Files, AReplacementLeavesNoTemporaryFileWhetherItSucceedsOrFails) {
   EXPECT_EQ(std::ranges::distance(fs::directory_iterator(folder.path())), 2);
 }
 
+TEST(Files, NothingIsWrittenThroughALink) {
+  const TemporaryFolder folder;
+  const fs::path thesis = folder.path() + "/thesis", link = folder.path() + "/link";
+  write_file(thesis, "chapter one", Durability::cached);
+  fs::create_symlink(thesis, link);
+  write_file(link, "bytes", Durability::cached);
+  EXPECT_EQ(read_file(thesis), "chapter one");
+  EXPECT_EQ(read_file(link), "bytes");
+}
+
 }  // namespace
 }  // namespace epocharray

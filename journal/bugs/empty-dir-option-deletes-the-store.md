@@ -1,0 +1,12 @@
+# `--dir ""` meant a temporary store, which was deleted
+
+**How it showed.** With `--dir "$STORE"` and the variable unset, `import` said that it had stored the rows, exited
+with 0, and left no store.
+
+**Cause.** An empty path stood for no `--dir`, while the commands checked only that the option was given.
+
+**Fix.** Every command refuses an empty `--dir`, and asks whether a variable is unset.
+
+**Test.** `tests/cluster/test_folders.py`: `test_an_empty_dir_is_refused`.
+
+**Cost.** None.

@@ -1,0 +1,21 @@
+// Which folders a store may use. Each check throws UsageError, and changes nothing.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace epocharray {
+
+/// No other user may be able to replace a folder on the way to `path`, as far as those exist.
+void check_way_is_safe(const std::filesystem::path& path);
+
+/// The same, and no other user may own the folder, or be able to write to it.
+void check_is_private(const std::filesystem::path& folder);
+
+/// The hosts of a job must not keep their copies on one disk. `folder` is that of the host `self`.
+/// It must be locked already, so that of two launchers that start at once, one sees the other.
+void check_disk_is_own(const std::filesystem::path& folder, const std::string& self,
+                       const std::vector<std::string>& hosts);
+
+}  // namespace epocharray

@@ -100,7 +100,7 @@ class RawArray {
   /// send only the records asked for, unless a block is read so often that it is worth caching. One
   /// call fetches its missing records concurrently, so give it thousands of indices if you have
   /// them. Throws UsageError, and copies nothing, if an index is out of bounds or `into` has the
-  /// wrong length.
+  /// wrong length. The gathers of all of a worker's threads take up to 20 MiB of memory together.
   void gather(std::span<const std::uint64_t> indices, std::span<std::byte> into) const;
   /// Like `gather`, but for ranges. Their records are copied back to back.
   void get_scattered(std::span<const Range> ranges, std::span<std::byte> into) const;

@@ -17,8 +17,8 @@ using monitoring::Use;
 /// How far `get` prefetches, and how many blocks `put` pins at once, if the cache is big enough.
 constexpr uint64_t kGetAheadBlocks = 128;
 constexpr uint64_t kPutBlocks = 16;
-/// A gather handles this many indices at a time, and reads each block once for all of them. Each
-/// index takes 8 bytes of memory outside the cache.
+/// A worker's threads together gather this many indices at a time, and each reads a block once for
+/// all of its indices. An index takes 8 bytes of memory outside the cache.
 constexpr size_t kGatherWindow = 1 << 21;
 
 Range records_of(const ArrayState& array, uint64_t first, size_t bytes) {
@@ -81,10 +81,16 @@ void group_by_index(std::vector<uint32_t>& positions, std::span<const uint64_t> 
   positions = std::move(grouped);
 }
 
+/// One thread's part of what all may take together.
+size_t share_of(const ArrayState& array, size_t all) {
+  return std::max<size_t>(1, all / array.client->runtime().settings().threads);
+}
+
 void gather_window(const ArrayState& array, std::span<const uint64_t> indices, std::byte* into) {
   const size_t record_bytes = array.info.record_bytes;
   // Hits need no lock, so only the misses go to the loop.
   std::vector<uint32_t> misses;
+  misses.reserve(indices.size());
   for (uint32_t position = 0; position < indices.size(); ++position) {
     const detail::Hit hit = detail::try_hit(&array, {indices[position], indices[position] + 1});
     if (hit.pin == nullptr) {
@@ -96,11 +102,11 @@ void gather_window(const ArrayState& array, std::span<const uint64_t> indices, s
   }
   // The loop takes the misses in slices. If they stayed in the caller's order, every slice might
   // read every block.
-  if (misses.size() > ScatteredReads::kMaxSegments) group_by_index(misses, indices);
+  const size_t slice = share_of(array, ScatteredReads::kMaxSegments);
+  if (misses.size() > slice) group_by_index(misses, indices);
   for (std::span<const uint32_t> rest = misses; !rest.empty();) {
     std::vector<WantedBytes> wanted;
-    for (const uint32_t position :
-         rest.first(std::min(rest.size(), ScatteredReads::kMaxSegments))) {
+    for (const uint32_t position : rest.first(std::min(rest.size(), slice))) {
       const uint64_t index = indices[position];
       const auto begin = static_cast<uint32_t>(index % array.records_per_block * record_bytes);
       wanted.push_back({array.block_of(index),
@@ -140,8 +146,9 @@ void RawArray::gather(std::span<const uint64_t> indices, std::span<std::byte> in
   const ArrayState& array = for_access(state_);
   detail::check_indices(array.info, indices, into.size());
   if (indices.size() > 1 && are_consecutive(indices)) return get(indices.front(), into);
-  for (size_t first = 0; first < indices.size(); first += kGatherWindow) {
-    gather_window(array, indices.subspan(first, std::min(kGatherWindow, indices.size() - first)),
+  const size_t window = share_of(array, kGatherWindow);
+  for (size_t first = 0; first < indices.size(); first += window) {
+    gather_window(array, indices.subspan(first, std::min(window, indices.size() - first)),
                   into.data() + first * array.info.record_bytes);
   }
 }

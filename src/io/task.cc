@@ -74,6 +74,11 @@ Task<bool> TaskGroup::wait_for(Duration limit) {
   co_return running_ == 0;
 }
 
+Task<> Turn::yield() {
+  co_await sleep(loop_, std::chrono::microseconds(1));
+  began_ = loop_.now();
+}
+
 Task<> sleep(Loop& loop, Duration duration) {
   Signal never(loop);
   co_await never.wait_for(duration);

@@ -189,6 +189,22 @@ class TaskGroup {
 
 Task<> sleep(Loop& loop, Duration duration);
 
+/// For long work that may never have to wait. It must leave the loop now and then, or the worker
+/// answers no heartbeat, and is taken for dead:
+///
+///     if (turn.is_over()) co_await turn.yield();
+class Turn {
+ public:
+  explicit Turn(Loop& loop) : loop_(loop), began_(loop.now()) {}
+
+  bool is_over() const { return loop_.now() - began_ > std::chrono::milliseconds(20); }
+  Task<> yield();
+
+ private:
+  Loop& loop_;
+  Time began_;
+};
+
 /// Runs a function when it goes out of scope. A cancelled task is never resumed, so this is how it
 /// clears up.
 template <class F>

@@ -41,6 +41,20 @@ def test_a_scatters_indices_may_lie_in_a_checkout_of_their_target(make_store):
     make_store(workers=2, block_size=MIB, cache=64 * MIB).passes("Driven.ScatterWithIndicesInACheckoutOfTheirTarget")
 
 
+def test_a_wide_scatter_silences_no_arbiter(make_store):
+    make_store(workers=2, cache=256 * MIB).passes("Driven.ScatterIntoManyExtentsOfAnotherWriter")
+
+
+def test_a_long_read_silences_nobody(make_store):
+    store = make_store(workers=2, block_size=MIB, cache=64 * MIB)
+    store.passes("Driven.ALongReadOfUnwrittenBlocksSilencesNobody", "--failure-timeout", 3, seconds=5)
+
+
+def test_large_gathers_keep_to_the_memory_bound(make_store):
+    store = make_store(workers=2, block_size=64 * KIB, cache=32 * MIB)
+    store.passes("Driven.TheThreadsGathersShareOneAllowanceOfMemory", "--threads", 8)
+
+
 def test_machines_may_differ_in_their_number_of_workers(make_store):
     make_store(workers=5, machines=3).passes("Arrays.EveryWorkerKnowsEachRanksMachine")
 

@@ -183,3 +183,9 @@ def test_without_options_it_fits_the_cores_that_it_may_use_and_says_so(start, fo
     workers, threads = re.search(r"using (\d+) workers, each with (\d+) thread.* of cache",
                                  job.succeeds().stderr).groups()
     assert abs(int(workers) * int(threads) - len(cores)) <= 1
+
+
+def test_a_search_finishes_with_threads_small_blocks_and_a_small_cache(start, folder):
+    np.save(folder / "line.npy", np.arange(41_030.0)[:, None] * [1, 0, 0])
+    start("knn", "line.npy", "-k", 32, "-o", "out.h5", "--workers", 1, "--threads", 2, "--cache", "4MiB",
+          "--block-size", "4KiB").succeeds()

@@ -71,7 +71,7 @@ Task<> Arbiter::claim(Incoming call) {
   auto open_entry = co_await entries_.open(id);
   Waiting waiting(id, std::move(open_entry), call.from(),
                   wire::decode(claim.bytes(), extent_bytes_));
-  waiting_.push_back(waiting);
+  waiting_.insert(waiting);
   ExtentClaims& extent = *waiting.extent;
   const IntervalSet& bytes = waiting.bytes;
   // End the claimant's previous lock-ahead before any wait. The claimant can't answer a recall of
@@ -196,7 +196,9 @@ Task<> Arbiter::claim_batch(Incoming call) {
     has_failed = progress == Progress::batch_fails;
     return progress != Progress::must_wait;
   };
+  Turn turn(context_.loop);
   for (const wire::ClaimBatch::Part& wanted : batch.parts()) {
+    if (turn.is_over()) co_await turn.yield();
     wire::Grant* const grant = reply.mutable_grants()->add_grants();
     if (has_failed) continue;
     const ExtentId id{wanted.extent()};
@@ -204,7 +206,7 @@ Task<> Arbiter::claim_batch(Incoming call) {
     Waiting& part = parts.emplace_back(id, std::move(extent), call.from(),
                                        wire::decode(wanted.bytes(), extent_bytes_));
     part.batch_grant = grant;
-    waiting_.push_back(part);
+    waiting_.insert(part);
     if (is_over(part)) parts.pop_back();
   }
   const Time deadline = context_.loop.now() + std::chrono::microseconds(batch.timeout_us());
@@ -233,10 +235,10 @@ Arbiter::Progress Arbiter::try_decide(Waiting& part, uint32_t batch_id) {
 }
 
 bool Arbiter::must_give_way(const Waiting& part) const {
-  return std::ranges::any_of(waiting_, [&](const Waiting& other) {
+  const auto [first, end] = waiting_.equal_range(part);
+  return std::any_of(first, end, [&](const Waiting& other) {
     const bool goes_first = other.batch_grant == nullptr || other.claimant < part.claimant;
-    return other.id == part.id && other.claimant != part.claimant && goes_first &&
-           other.bytes.first_overlap(part.bytes);
+    return other.claimant != part.claimant && goes_first && other.bytes.first_overlap(part.bytes);
   });
 }
 

@@ -1,7 +1,7 @@
 // The arbiter's side of claims: who may write which bytes of an extent in this epoch.
 #pragma once
 
-#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
 
 #include "cluster/ownership/placer.h"
 #include "data/claims/extent_claims.h"
@@ -53,7 +53,7 @@ class Arbiter {
 
  private:
   /// A claim of one extent that is not decided yet. It leaves `waiting_` when it is destroyed.
-  struct Waiting : boost::intrusive::list_base_hook<
+  struct Waiting : boost::intrusive::set_base_hook<
                        boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     Waiting(ExtentId id, ExtentTable<ExtentClaims>::Handle extent, WorkerId claimant,
             IntervalSet bytes)
@@ -64,6 +64,8 @@ class Arbiter {
     WorkerId claimant;
     IntervalSet bytes;
     wire::Grant* batch_grant = nullptr;  // Where the decision goes, if it is part of a batch.
+
+    bool operator<(const Waiting& other) const { return id < other.id; }
   };
   enum class Progress { granted, must_wait, batch_fails };
 
@@ -88,7 +90,8 @@ class Arbiter {
   Scope& scope_;
   const uint32_t extent_bytes_;
   ExtentTable<ExtentClaims> entries_;
-  boost::intrusive::list<Waiting, boost::intrusive::constant_time_size<false>> waiting_;
+  /// By extent.
+  boost::intrusive::multiset<Waiting, boost::intrusive::constant_time_size<false>> waiting_;
   Signal changed_;
 };
 

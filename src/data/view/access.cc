@@ -18,9 +18,6 @@ constexpr size_t kLeastStreams = 8;
 constexpr size_t kMostStreams = 128;
 
 constexpr size_t kMaxParallelMisses = 64;
-/// A discard of terabytes may never have to wait. It yields the loop now and then, so that it does
-/// not delay the heartbeats.
-constexpr uint64_t kExtentsPerYield = 2048;
 
 }  // namespace
 
@@ -81,7 +78,9 @@ Task<std::vector<Segment>> Access::read(ArrayId array, std::vector<Range> ranges
     co_await pin(segments[0]);
   } else {
     TaskGroup pins(context_.loop);
+    Turn turn(context_.loop);
     for (Segment& segment : segments) {
+      if (turn.is_over()) co_await turn.yield();
       pins.spawn(pin(segment));
       co_await pins.wait(kMaxParallelMisses);
     }
@@ -177,6 +176,7 @@ Task<> Access::discard(ArrayId array, Range range) {
   const std::span<const Range> ranges(&range, 1);
   const ArrayShape shape = shape_of(array, ranges);
   co_await claim_all(shape, ranges);
+  Turn turn(context_.loop);
   while (!range.empty()) {
     const ExtentId extent = extent_of(shape.block_of(range.begin));
     const Writer::Permit permit = co_await writer_.permit(extent);
@@ -184,8 +184,7 @@ Task<> Access::discard(ArrayId array, Range range) {
       const Segment segment = shape.take_block(range);
       if (!discard_whole(shape, permit, segment)) co_await write_zeros(shape, permit, segment);
     }
-    if (raw(next(extent)) % kExtentsPerYield == 0)
-      co_await sleep(context_.loop, std::chrono::microseconds(1));
+    if (turn.is_over()) co_await turn.yield();
   }
 }
 

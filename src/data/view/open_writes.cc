@@ -95,7 +95,9 @@ std::vector<OpenWrite> OpenWrites::reserve(const ArrayShape& shape,
 Task<> OpenWrites::prepare_all(std::span<const OpenWrite> writes, uint32_t record_bytes,
                                Intent intent) {
   TaskGroup copies(loop_);
+  Turn turn(loop_);
   for (const OpenWrite& write : writes) {
+    if (turn.is_over()) co_await turn.yield();
     Reservation& reservation = reservation_of(*write.copy);
     if (reservation.permit) continue;
     reservation.permit.emplace(co_await writer_.permit(extent_of(write.block())));

@@ -42,7 +42,8 @@ ScatteredReads::ScatteredReads(Context& context, Peers& peers, Fetcher& fetcher,
       cache_(cache),
       block_bytes_(block_bytes),
       policy_(policy),
-      prefetched_(context, peers, policy, block_bytes, std::move(on_error)) {}
+      prefetched_(context, peers, policy, block_bytes, std::move(on_error)),
+      turn_(context.loop) {}
 
 /// The replica to ask, or none if the block should come through the View.
 WorkerId ScatteredReads::part_source(BlockId block) {
@@ -91,6 +92,7 @@ Task<> ScatteredReads::copy(std::vector<WantedBytes> wanted) {
   };
 
   for (const Segments segments : blocks) {
+    if (turn_.is_over()) co_await turn_.yield();
     const BlockId block = segments[0].block;
     const WorkerId replica = part_source(block);
     const IntervalSet bytes = replica == WorkerId::none ? IntervalSet() : bytes_of(segments);
@@ -118,7 +120,8 @@ Task<> ScatteredReads::copy(std::vector<WantedBytes> wanted) {
 }
 
 Task<> ScatteredReads::copy_whole(Segments segments) {
-  const Pinned pinned = co_await view_.pin(segments[0].block);
+  Pinned loaded = co_await view_.pin(segments[0].block);
+  const BriefPin pinned(cache_, std::move(loaded));
   size_t bytes = 0;
   for (const WantedBytes& segment : segments) bytes += segment.bytes.size();
   OffLoop copying(context_.loop, bytes, [&] {

@@ -72,6 +72,7 @@ class ScatteredReads {
   PartPolicy& policy_;
   PrefetchedParts prefetched_;
   std::deque<BlockId> part_entries_;  // The latest entries that `pin_part` has made.
+  Turn turn_;  // One for all copies, since a long call is many short ones in a row.
 };
 
 }  // namespace epocharray

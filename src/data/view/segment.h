@@ -28,6 +28,24 @@ class Pinned {
   Cache::Pin pin_;
 };
 
+/// A pin that the library holds for a moment, and that ends whatever the program does. A task that
+/// needs a frame waits for those to end. Use it on the loop.
+class BriefPin {
+ public:
+  BriefPin(Cache& cache, Pinned pinned) : cache_(cache), pinned_(std::move(pinned)) {
+    cache_.begin_brief_pin();
+  }
+  BriefPin(const BriefPin&) = delete;
+  BriefPin& operator=(const BriefPin&) = delete;
+  ~BriefPin() { cache_.end_brief_pin(); }
+
+  std::byte* data() const { return pinned_.data(); }
+
+ private:
+  Cache& cache_;
+  Pinned pinned_;
+};
+
 /// Copies only the bytes that differ. This fills a frame in which other threads may be reading
 /// parts that were fetched earlier. The bytes of those parts are right already, and writing them
 /// again would be a data race with their readers.

@@ -77,9 +77,10 @@ Task<Buffer> View::allocate() {
 
 /// Called when every frame is pinned or lent. Frames that the claim tables and the PartLog have
 /// borrowed come back when they are asked for, and the frames of loads come back when the loads
-/// end. If all lent frames are with the program, none will come back, so this throws.
+/// end. If all lent frames and all pins are the program's, none will come back, so this throws.
 void View::recall_frames() {
-  if (cache_.lent_frames() <= scratch_frames_ + write_buffers_.cache_frames()) {
+  if (!cache_.has_brief_pins() &&
+      cache_.lent_frames() <= scratch_frames_ + write_buffers_.cache_frames()) {
     throw CacheExhausted(fmt::format(
         "worker {} has pinned all {} blocks that its cache can hold; release some checkouts, or "
         "give it a larger --cache",
@@ -129,7 +130,7 @@ Task<> View::load(BlockId block, std::shared_ptr<Load> load, Buffer frame) {
         load->is_demanded || load->is_for_child ? Arrival::demand : Arrival::prefetch;
     Cache::Entry& entry = install(block, std::move(frame), arrival);
     if (fetcher_.is_on_other_hosts(block)) cache_.note_remote(entry);
-    if (load->is_demanded) load->guard = Pinned(cache_.pin(entry));
+    if (load->is_demanded) load->guard.emplace(cache_, Pinned(cache_.pin(entry)));
   } catch (const CacheExhausted&) {
     load->error = std::current_exception();
   } catch (const DataUnavailable&) {
@@ -232,9 +233,11 @@ bool View::prefetches_fill_cache() {
 Task<> View::prefetch_for_ever() {
   const size_t max_loads =
       std::min(kMaxLoadsForPrefetch * io_threads_for(context_.settings), cache_.frames() / 4);
-  for (;;) {
+  for (Turn turn(context_.loop);;) {
     if (prefetch_queue_.empty()) {
       co_await may_prefetch_.wait();
+    } else if (turn.is_over()) {
+      co_await turn.yield();
     } else if (const BlockId block = prefetch_queue_.front();
                is_visible(block) || loads_.contains(block)) {
       prefetch_queue_.pop_front();

@@ -64,7 +64,7 @@ class View final : public CachedBlocks {
     bool is_demanded = false;  // The program is waiting for it.
     bool is_for_child = false;
     std::exception_ptr error;
-    Pinned guard;  // Pins the entry until the tasks that waited for it have run.
+    std::optional<BriefPin> guard;  // Pins the entry until the tasks that waited for it have run.
   };
 
   void recall_frames();

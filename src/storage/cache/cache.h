@@ -70,6 +70,13 @@ class Cache {
   void note_remote(const Entry& entry) { replacement_.note_remote(frame_of(entry)); }
   bool is_pinned(const Entry& entry) const;
   bool any_pinned() const { return pins_.any_pinned(); }
+  /// Counts the pins that are sure to end soon. Each end notifies `changed`.
+  void begin_brief_pin() { ++brief_pins_; }
+  void end_brief_pin() {
+    --brief_pins_;
+    notify();
+  }
+  bool has_brief_pins() const { return brief_pins_ > 0; }
 
   /// Lends a frame, evicting for it if need be. Empty if every frame is pinned, dirty or lent.
   /// Dropping the buffer frees the frame.
@@ -141,6 +148,7 @@ class Cache {
   PinTable pins_;
   Replacement replacement_;
   size_t entry_count_ = 0;
+  size_t brief_pins_ = 0;
   /// The frames of erased entries, which were pinned when last seen.
   std::vector<Buffer> erased_but_pinned_;
   Counters counters_;

@@ -74,6 +74,25 @@ TEST(Scatter, TheRecordsMayLieInACheckoutOfTheirTarget) { invert_in_place(false)
 /// It takes a block of more indices than are sorted at once.
 TEST(Driven, ScatterWithIndicesInACheckoutOfTheirTarget) { invert_in_place(true); }
 
+/// Every part of the batch waits for a recall.
+TEST(Driven, ScatterIntoManyExtentsOfAnotherWriter) {
+  constexpr uint64_t kExtents = 60'000;
+  Job job = Job::join();
+  const Words array = array_of_extents(job, "a", kExtents);
+  std::vector<uint64_t> indices;
+  for (uint64_t extent = 0; extent < kExtents; ++extent) {
+    indices.push_back(extent * array.records_per_extent() + job.rank());
+  }
+  if (job.rank() == 0) {
+    for (const uint64_t index : indices) array.set(index, 1);
+    raise_flag("written");
+  } else {
+    wait_for_flag("written");
+    array.scatter(indices, indices);
+  }
+  job.sync();
+}
+
 TEST(Scatter, OfRepeatedIndicesTheLastWins) {
   Job job = Job::join();
   const Words array = job.array<uint64_t>("a", 1000 * job.size());

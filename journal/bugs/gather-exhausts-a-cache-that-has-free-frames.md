@@ -1,0 +1,12 @@
+# `gather` threw CacheExhausted although the program had pinned nothing
+
+**How it showed.** With all but eight frames taken as scratch, every gather of 2,000 records failed.
+
+**Cause.** A gather starts more loads than there are free frames. A load that found all frames pinned could not tell the other
+loads' pins from the program's, and threw.
+
+**Fix.** The library's own pins are counted (`BriefPin`), and a task that needs a frame waits for them to end.
+
+**Test.** `LargeCalls.AGatherNeedsOnlyAFewFreeFrames`.
+
+**Cost.** None.

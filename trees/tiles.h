@@ -16,6 +16,12 @@ namespace epocharray::trees {
 /// A point's weight in a count of pairs is a float64 in its `user` field.
 inline double weight_of(const Point& point) { return std::bit_cast<double>(point.user); }
 
+/// A sum of weights, with the error of its rounding. That makes a total independent of the order in
+/// which a tree adds it up.
+struct WeightSum {
+  double high = 0, low = 0;
+};
+
 /// Consecutive points of a leaf, which lie close together: one of the groups of node.h.
 struct alignas(64) Tile {
   static constexpr std::uint32_t kPoints = kGroupPoints;
@@ -24,7 +30,7 @@ struct alignas(64) Tile {
   double weight[kPoints];       ///< Only after TiledLeaf::add_weights.
   Box box;
   std::uint32_t size;
-  double total_weight;
+  WeightSum total_weight;
 };
 
 inline constexpr std::size_t kMaxTiles = kMaxLeafPoints / Tile::kPoints;
@@ -83,7 +89,8 @@ class TileKernels {
   using Masks = std::array<PointMask, Tile::kPoints>;
   struct Sum {
     std::int64_t pairs = 0;
-    double weight = 0;  ///< The sum over pairs of the product of their weights.
+    double weight = 0;      ///< The sum over pairs of the product of their weights.
+    double weight_low = 0;  ///< As in WeightSum.
   };
 
   static std::unique_ptr<const TileKernels> make(const Space& space,
@@ -99,12 +106,13 @@ class TileKernels {
   virtual PointMask points_near(const Tile& tile, const Box& box, double limit) const = 0;
   /// For each point of `a`, those of `b` that are at most `limit` away.
   virtual Masks points_near(const Tile& a, const Tile& b, double limit) const = 0;
-  /// For each limit, counts the pairs that are at most that far apart. `weigh_within` also sums
-  /// their weights.
+  /// For each limit, counts the pairs that are at most that far apart.
   virtual void count_within(const Tile& a, const Tile& b, std::span<const double> limits,
                             Sum* sums) const = 0;
-  virtual void weigh_within(const Tile& a, const Tile& b, std::span<const double> limits,
-                            Sum* sums) const = 0;
+  /// For each limit but the last, counts and weighs the pairs that are farther apart, but at most
+  /// as far as the next limit.
+  virtual void weigh_between(const Tile& a, const Tile& b, std::span<const double> limits,
+                             Sum* sums) const = 0;
 
   /// Calls `visit(i, j)` for each tile i of `a` and j of `b` that may have points within `limit`.
   void for_each_near(const TiledLeaf& a, const TiledLeaf& b, double limit, auto visit) const {

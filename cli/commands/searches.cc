@@ -87,7 +87,8 @@ Report pairs(Job& job, const PairsTask& task) {
                  {"unweighted", counts},
                  {"points", outcome.points},
                  {"reference_points", outcome.references},
-                 {"box", outcome.space.periodic() ? Json(outcome.space.lengths()) : Json()},
+                 {"box", outcome.box ? Json(*outcome.box) : Json()},
+                 {"unit", outcome.unit.empty() ? Json() : Json(outcome.unit)},
                  {"skipped_rows", outcome.skipped_rows}},
                 fmt::format("{:>14} {:>14} {:>22}", "from", "below", "pairs")};
   for (std::size_t bin = 0; bin < counts.size(); ++bin) {

@@ -185,7 +185,9 @@ std::optional<double> conversion_factor(std::string_view from, std::string_view 
   if (const auto a = degrees_in(from), b = degrees_in(to); a && b) return *a / *b;
   const std::optional<Unit> a = parse_unit(from), b = parse_unit(to);
   if (!a || !b || a->dimension != b->dimension) return std::nullopt;
-  return a->in_cgs / b->in_cgs;
+  // Both sizes are rounded, but a kpc must be exactly 0.001 Mpc.
+  const double factor = a->in_cgs / b->in_cgs, round = std::pow(10, std::round(std::log10(factor)));
+  return std::abs(factor / round - 1) < 1e-15 ? round : factor;
 }
 
 bool is_logarithmic(std::string_view unit) {

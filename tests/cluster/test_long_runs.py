@@ -70,6 +70,13 @@ def test_time_goes_on_across_runs(nbody, ellipse, extension):
     assert (back["step"], back["time"], back["dt"]) == (11, 0, pytest.approx(-0.05))
 
 
+def test_a_run_from_a_csv_output_takes_its_velocities_and_not_the_copied_ones(nbody, folder):
+    (folder / "in.csv").write_text("x,y,z,vx,vy,vz,mass\n0,0,0,9,9,9,1\n1,0,0,9,9,9,1\n")
+    first = nbody("in.csv", "--velocity", 0, *STEPS, "-o", "out.csv").succeeds().result()
+    second = nbody("out.csv", *STEPS, "--steps", 0).succeeds().result()
+    assert second["first"]["kinetic"] == pytest.approx(first["last"]["kinetic"])
+
+
 def test_chosen_steps_follow_an_eccentric_orbit_better_than_as_many_equal_ones(nbody, ellipse, folder):
     options = ("--until", 2 * np.pi, "--softening", 0.001, "--accuracy", 1e-5)
     chosen = nbody(ellipse, *options, "-o", "out.npy").succeeds().result()

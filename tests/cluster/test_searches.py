@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from fractions import Fraction
 
 import h5py
 import numpy as np
@@ -14,6 +15,7 @@ from astropy.coordinates import SkyCoord
 from astropy.table import Table
 from astropy.units import deg
 from numpy.testing import assert_allclose, assert_array_equal, assert_equal
+from scipy.spatial.distance import pdist
 
 import scipy_searches as scipy
 from harness import BUILD, EPOCHARRAY, wait_until
@@ -23,6 +25,7 @@ SPACING = COUNT ** (-1 / 3)
 CLUSTER = ("--workers", 3, "--cache", "16MiB", "--threads", 1)
 # Buckets, runs and sorts are then as many as in a job that is a thousand times as large.
 TINY_CACHES = ("--workers", 3, "--threads", 2, "--cache", "1MiB", "--block-size", "4KiB")
+SMALL_STORE = ("--workers", 1, "--threads", 1, "--cache", "16MiB", "--json", "--dir", "store")
 BOXES = pytest.mark.parametrize("box", [None, np.array([1, 0.75, 0.5])], ids=["open", "periodic"])
 
 
@@ -121,6 +124,12 @@ def test_the_centre_of_a_group_that_is_nearly_as_long_as_the_box(search):
     assert_allclose(search("fof", line, "--link", 0.001, box=1)["groups"]["centre"], [[0.15, 0.01, 0.5]])
 
 
+@pytest.mark.parametrize("copies", [1, 4000])  # With many, the links are between parts, and end at cliques.
+def test_the_centre_of_a_group_whose_gap_is_no_wider_than_its_links(search, copies):
+    line = np.linspace([0.31, 0.3, 0.5], [1.23, 0.5, 0.5], 11).repeat(copies, axis=0)
+    assert_allclose(search("fof", line, "--link", 0.1, box=1)["groups"]["centre"], [line.mean(axis=0)])
+
+
 def test_a_million_identical_points_and_as_many_out_of_their_reach(search):
     count = max(COUNT, 500_000)
     points = np.repeat([[0.0, 0.5, 0.5], [0.75, 0.5, 0.5]], [count, count + 1], axis=0)
@@ -170,7 +179,43 @@ def test_weighted_counts_out_to_beyond_half_the_box(search, clustered, folder):
                         rtol=1e-10)
 
 
+def test_weighted_counts_are_rounded_once_on_any_number_of_workers(search):
+    random = np.random.default_rng(10)
+    points, weights, edges = random.random((1200, 3)), random.random(1200), np.linspace(0, 1, 401)
+    weights[7] = 1e18
+    whole = np.array([int(Fraction(weight) * 2**53) for weight in weights], object)
+    a, b = np.triu_indices(len(points), 1)
+    sums = np.zeros(len(edges), object)
+    np.add.at(sums, np.searchsorted(edges, pdist(points), "right") - 1, whole[a] * whole[b])
+    table = np.asarray(Table({"position": points, "w": weights}))
+    for cluster in ("--workers", 1), TINY_CACHES:
+        assert search("pairs", table, *edges_option(edges), "--weight", "w", cluster=cluster)["counts"] == list(sums[:-1] / 2**106)
+
+
+def test_the_saves_of_a_weighted_count_keep_nothing_for_each_bin(search, start):
+    """One exact total of these bins takes 80 KB, and there are a few dozen saves."""
+    search("pairs", np.random.default_rng(11).random((60_000, 3)), *edges_option(np.arange(1001) * 1e-7), "--weight", 1,
+           "--save-interval", "1ms", "--dir", "store",
+           cluster=("--workers", 1, "--threads", 1, "--cache", "640KiB", "--block-size", "4KiB"))
+    assert start("ls", "--dir", "store", "--json").succeeds().result()["saved_phase_bytes"] < 200_000
+
+
+def test_the_box_of_pair_counts_is_in_the_unit_of_their_edges(search, start):
+    options = ("--units", "=Mpc", "--length-unit", "kpc")
+    found = search("pairs", np.array([[0.0, 0, 0], [100, 0, 0]]), *options, "--edges", "0,1e-20", box=100_000)
+    assert (found["box"], found["unit"], found["counts"]) == ([100_000] * 3, "kpc", [1])
+    start("tree", "in.npy", *options, "--box", 100_000, "--name", "T", *SMALL_STORE).succeeds()
+    assert start("pairs", "T", "--edges", "0,1", *SMALL_STORE).succeeds().result()["box"] == [100_000] * 3
+
+
 # ---- Matches
+
+def test_matches_of_equal_distance_are_in_the_order_of_their_references(search):
+    grid = np.indices((10, 10, 10)).reshape(3, -1).T * 0.1
+    for points in grid, np.asarray(Table({"ra": grid[::10, 0], "dec": grid[::10, 1]})):
+        found = search("match", points, "--radius", 0.25)
+        assert_array_equal(np.lexsort((found["reference_row"], found["distance"], found["row"])), np.arange(len(found["row"])))
+
 
 @BOXES
 def test_matches_equal_scipy(search, clustered, box):
@@ -327,9 +372,6 @@ def test_a_saved_tree_serves_every_command_on_other_clusters_without_its_file(st
     start("drop", "T", "--dir", "store").succeeds()
     left = listing()
     assert not left["trees"] and "T" not in str([[array["name"] for array in left["arrays"]], *left["attributes"]])
-
-
-SMALL_STORE = ("--workers", 1, "--threads", 1, "--cache", "16MiB", "--json", "--dir", "store")
 
 
 @pytest.mark.parametrize("column, given", [("mass", ()), ("velocity", ()), ("w", ("--weight", "w"))])

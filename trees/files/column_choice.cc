@@ -56,13 +56,14 @@ Names usual_position(const Columns& columns) {
                                  {"coordinates_0", "coordinates_1", "coordinates_2"}});
 }
 
+/// The names that `nbody` writes come first, since its output may also have the input's others.
 Names usual_velocity(const Columns& columns) {
   return first_present(columns, {{"velocity"},
+                                 {"velocity_0", "velocity_1", "velocity_2"},
                                  {"velocities"},
                                  {"vel"},
                                  {"vx", "vy", "vz"},
                                  {"v_x", "v_y", "v_z"},
-                                 {"velocity_0", "velocity_1", "velocity_2"},
                                  {"velocities_0", "velocities_1", "velocities_2"}});
 }
 

@@ -38,7 +38,7 @@ class Fragments::Finder {
     for (std::size_t label = 0; label < sums_.size(); ++label) {
       if (found.may_go_on[label]) {
         const Slabs slabs = boxes_.empty() ? Slabs{} : slabs_of(boxes_[label], tree_.space);
-        const Subtotal subtotal{batch.first + label, slabs, sums_[label]};
+        const Subtotal subtotal{batch.first + label, slabs, found.linked[label], sums_[label]};
         subtotals.add(std::as_bytes(std::span(&subtotal, 1)));
       } else {
         entries.add(batch.first + label, sums_[label]);

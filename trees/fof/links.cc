@@ -10,6 +10,10 @@ std::uint32_t sole_among(std::span<const T> values, std::uint32_t otherwise) {
   return differences == 0 ? values[0] : otherwise;
 }
 
+Position position_in(const Tile& tile, std::uint32_t lane) {
+  return {tile.position[0][lane], tile.position[1][lane], tile.position[2][lane]};
+}
+
 }  // namespace
 
 Linker::Linker(const Space& space, double link)
@@ -24,11 +28,12 @@ const PartLinks& Linker::run(std::uint64_t first, std::span<const Node> nodes,
   find_sole_labels(0);
   sets_.reset(local.groups());
   first_members_.clear();
-  points_.clear();
+  ends_.clear();
   cliques_.clear();
   for (Neighbour& neighbour : neighbours_) neighbour.index.reset();
   found_.links.clear();
   found_.may_go_on.assign(local.groups(), false);
+  found_.linked.assign(local.groups(), {});
   traversal_.run(nodes, sources, *this);
   return found_;
 }
@@ -82,7 +87,7 @@ Verdict Linker::score_clique(std::uint32_t query, const Node& source) {
   if (space_.squared_span(nodes_[query].box, source.box) > limit_) {
     return open_the_larger(nodes_[query], source);
   }
-  join(label, first);
+  join(label, first, nodes_[query].box.low, source.box.low);  // Any two of their points will do.
   return Verdict::done;
 }
 
@@ -91,7 +96,8 @@ Linker::Clique& Linker::clique_around(const Node& source) {
   const auto around = cliques_.lower_bound(source.points.end);
   if (around != cliques_.end() && around->second.first_point <= source.points.begin)
     return around->second;
-  return cliques_[source.points.end] = {source.points.begin, new_member(source.points.begin)};
+  return cliques_[source.points.end] = {source.points.begin,
+                                        new_member({source.points.begin, source.box})};
 }
 
 void Linker::base_case(std::uint32_t query, const Source& source,
@@ -117,7 +123,9 @@ void Linker::base_case(std::uint32_t query, const Source& source,
     const TileKernels::Masks friends = kernels_->points_near(a, b, limit_);
     for_each_bit(points_with_any(friends), [&](std::uint32_t lane) {
       if (neighbour.members.empty()) find_members(neighbour, source);
-      for_each_bit(friends[lane], [&](std::uint32_t other) { join(of_a[lane], of_b()[other]); });
+      for_each_bit(friends[lane], [&](std::uint32_t other) {
+        join(of_a[lane], of_b()[other], position_in(a, lane), position_in(b, other));
+      });
     });
   });
 }
@@ -132,13 +140,15 @@ void Linker::find_members(Neighbour& neighbour, const Source& leaf) {
   const auto [entry, is_new] = first_members_.try_emplace(leaf.index, sets_.size());
   for (std::uint32_t i = 0; i < labels.size(); ++i) {
     neighbour.members.push_back(entry->second + labels[i]);
-    if (is_new && neighbour.members.back() == sets_.size()) new_member(leaf.node.points.begin + i);
+    if (!is_new || neighbour.members.back() != sets_.size()) continue;
+    const Position first = position_in(neighbour.tiles[i / Tile::kPoints], i % Tile::kPoints);
+    new_member({leaf.node.points.begin + i, {first, first}});
   }
   if (leaf_groups_.groups() == 1) neighbour.sole = entry->second;
 }
 
-Linker::Member Linker::new_member(std::uint64_t point) {
-  points_.push_back(point);
+Linker::Member Linker::new_member(const End& end) {
+  ends_.push_back(end);
   return sets_.add();
 }
 
@@ -146,10 +156,14 @@ bool Linker::are_joined(Member a, Member b) {
   return a != kSeveral && b != kSeveral && sets_.are_joined(a, b);
 }
 
-void Linker::join(Member label, Member other) {
+void Linker::join(Member label, Member other, const Position& from, const Position& to) {
   if (!sets_.join(label, other)) return;
-  found_.links.push_back({own_.begin + label, points_[other - local_->groups()]});
+  End end = ends_[other - local_->groups()];
+  found_.links.push_back({own_.begin + label, end.point});
   found_.may_go_on[label] = true;
+  end.around.include(to);
+  found_.linked[label] |= slabs_between(from, to, space_);
+  found_.linked[label] |= slabs_of(end.around, space_);
 }
 
 }  // namespace epocharray::trees::fof

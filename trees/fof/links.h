@@ -6,6 +6,7 @@
 
 #include "dataflow/shuffle/components.h"
 #include "trees/fof/local_groups.h"
+#include "trees/fof/subtotals.h"
 #include "trees/traversal.h"
 
 namespace epocharray::trees::fof {
@@ -17,6 +18,8 @@ struct PartLinks {
   std::vector<Components::Edge> links;
   /// For each label. False only if the fragment is a whole group.
   std::vector<std::uint8_t> may_go_on;
+  /// For each label, as in Subtotal.
+  std::vector<Slabs> linked;
 };
 
 /// The rule that finds a part's links. Later parts will find their links to this part themselves,
@@ -54,14 +57,22 @@ class Linker {
     Member member;
   };
 
+  /// The point at which the links to a Member end. `around` has that point, and lies within the
+  /// extent of its group.
+  struct End {
+    std::uint64_t point;
+    Box around;
+  };
+
   Member find_sole_labels(std::uint64_t node);
   Verdict score_later(std::uint32_t query, const Node& source);
   Verdict score_clique(std::uint32_t query, const Node& source);
   Clique& clique_around(const Node& source);
   void find_members(Neighbour& neighbour, const Source& leaf);
-  Member new_member(std::uint64_t point);
+  Member new_member(const End& end);
   bool are_joined(Member a, Member b);
-  void join(Member label, Member other);
+  /// `from` and `to` are the two friends that join them.
+  void join(Member label, Member other, const Position& from, const Position& to);
 
   Space space_;
   double limit_;
@@ -75,7 +86,7 @@ class Linker {
   // For each of `nodes_`, the label that all its points have, or kSeveral.
   std::vector<Member> sole_labels_;
   DisjointSets sets_;
-  std::vector<std::uint64_t> points_;                        // Of the members after the labels.
+  std::vector<End> ends_;                                    // Of the members after the labels.
   std::unordered_map<std::uint64_t, Member> first_members_;  // Of leaves, by their index.
   std::map<std::uint64_t, Clique> cliques_;                  // By the end of their points.
   std::array<Neighbour, 127> neighbours_;                    // By their index, as a cache.

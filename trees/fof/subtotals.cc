@@ -46,13 +46,14 @@ void send_to_roots(const Shuffle& subtotals, std::uint64_t item, const Component
     std::vector<std::uint64_t> roots;
     for (const Subtotal& subtotal : some) roots.push_back(subtotal.fragment);
     components.climb(roots);
-    std::map<std::pair<std::uint64_t, Slabs>, Sums> alike;
-    for (std::size_t i = 0; i < some.size(); ++i)
-      alike[{roots[i], some[i].slabs}].add(some[i].sums);
-    for (const auto& [key, sums] : alike) {
-      const Subtotal subtotal{key.first, key.second, sums};
-      writer.add(std::as_bytes(std::span(&subtotal, 1)));
+    std::map<std::pair<std::uint64_t, Slabs>, Subtotal> alike;
+    for (std::size_t i = 0; i < some.size(); ++i) {
+      const Subtotal empty{roots[i], some[i].slabs};
+      Subtotal& sum = alike.try_emplace({roots[i], some[i].slabs}, empty).first->second;
+      sum.linked |= some[i].linked;
+      sum.sums.add(some[i].sums);
     }
+    for (const auto& [key, subtotal] : alike) writer.add(std::as_bytes(std::span(&subtotal, 1)));
   });
   writer.close();
 }
@@ -62,7 +63,8 @@ void join(const Shuffle& by_root, std::uint64_t item, const Space& space, EntryW
   read_subtotals(by_root, item, [&](std::span<const Subtotal> some) {
     for (const Subtotal& subtotal : some) {
       Slabs& occupied = groups[subtotal.fragment].slabs;
-      for (int axis = 0; axis < 3; ++axis) occupied[axis] |= subtotal.slabs[axis];
+      occupied |= subtotal.slabs;
+      occupied |= subtotal.linked;
     }
   });
   for (auto& [root, group] : groups) {
@@ -92,6 +94,16 @@ Slabs slabs_of(const Box& box, const Space& space) {
     };
     slabs[axis] = (UINT64_MAX << slab_of(box.low[axis])) &
                   (UINT64_MAX >> (kSlabs - 1 - slab_of(box.high[axis])));
+  }
+  return slabs;
+}
+
+Slabs slabs_between(const Position& a, const Position& b, const Space& space) {
+  Box box{a, a};
+  box.include(b);
+  Slabs slabs = slabs_of(box, space);
+  for (int axis = 0; space.periodic() && axis < 3; ++axis) {
+    if (box.high[axis] - box.low[axis] > space.length(axis) / 2) slabs[axis] = ~slabs[axis];
   }
   return slabs;
 }

@@ -9,12 +9,19 @@ namespace epocharray::trees::fof {
 /// A periodic box is cut into 64 slabs along each axis. These are the ones that a box occupies.
 using Slabs = std::array<std::uint64_t, 3>;
 Slabs slabs_of(const Box& box, const Space& space);
+/// Those that lie between two points' nearest images.
+Slabs slabs_between(const Position& a, const Position& b, const Space& space);
+
+inline void operator|=(Slabs& slabs, const Slabs& more) {
+  for (int axis = 0; axis < 3; ++axis) slabs[axis] |= more[axis];
+}
 
 /// The sums of one fragment, or of several fragments of one group that occupy the same slabs. No
 /// fragment crosses a face, so a subtotal lies on one side of any gap in its group.
 struct Subtotal {
   std::uint64_t fragment;
   Slabs slabs;
+  Slabs linked;  ///< Those that its links span. They are no gap, even if they have no points.
   Sums sums;
 };
 

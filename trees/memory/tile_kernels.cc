@@ -1,10 +1,12 @@
 // The kernels of tiles.h. Compiled once for each instruction set.
 #include <cstring>
+#include <utility>
 
 #include "trees/tiles.h"
 
 #include "trees/simd/target_begin.h"
 
+#include "trees/memory/compensated.h"
 #include "trees/simd/metric.h"
 
 namespace epocharray::trees {
@@ -118,23 +120,15 @@ class Kernels final : public TileKernels {
     for (const double limit : limits) *sums++ = {count(all, limit)};
   }
 
-  void weigh_within(const Tile& a, const Tile& b, std::span<const double> limits,
-                    Sum* sums) const override {
+  void weigh_between(const Tile& a, const Tile& b, std::span<const double> limits,
+                     Sum* sums) const override {
     Reals all[kVectorsPerPair];
     measure(a, b, all);
-    for (const double limit : limits) {
-      Reals weights{};
-#pragma GCC unroll 2
-      for (std::size_t vector = 0; vector < kVectorsPerTile; ++vector) {
-        Reals partners{};
-#pragma GCC unroll 16
-        for (std::size_t i = 0; i < Tile::kPoints; ++i) {
-          const Mask near = at_most(all[i * kVectorsPerTile + vector], broadcast(limit));
-          partners = pick(near, partners + a.weight[i], partners);
-        }
-        weights += partners * load(b.weight + vector * kLanes);
-      }
-      *sums++ = {count(all, limit), total(weights)};
+    std::int64_t nearer = count(all, limits[0]);
+    for (std::size_t bin = 0; bin + 1 < limits.size(); ++bin) {
+      const std::int64_t within = count(all, limits[bin + 1]);
+      sums[bin] = within == nearer ? Sum{} : weigh(a, b, all, limits[bin], limits[bin + 1]);
+      sums[bin].pairs = within - std::exchange(nearer, within);
     }
   }
 
@@ -180,6 +174,28 @@ class Kernels final : public TileKernels {
       counts = plus_one(counts, at_most(all[i], broadcast(limit)));
     }
     return total(counts);
+  }
+
+  /// Each bin is summed by itself. As a difference of two sums, it would get the rounding errors of
+  /// heavier pairs in other bins.
+  static Sum weigh(const Tile& a, const Tile& b, const Reals* all, double above, double limit) {
+    Reals high{}, low{};
+#pragma GCC unroll 2
+    for (std::size_t vector = 0; vector < kVectorsPerTile; ++vector) {
+      Reals partners{}, partners_low{};
+#pragma GCC unroll 16
+      for (std::size_t i = 0; i < Tile::kPoints; ++i) {
+        const Reals squared = all[i * kVectorsPerTile + vector];
+        const Mask inside =
+            at_most(squared, broadcast(limit)) & ~at_most(squared, broadcast(above));
+        add_term(partners, partners_low, pick(inside, broadcast(a.weight[i]), Reals{}));
+      }
+      add_product(high, low, partners, partners_low, load(b.weight + vector * kLanes));
+    }
+    Sum sum;
+    for (std::size_t lane = 0; lane < kLanes; ++lane)
+      add_term<double>(sum.weight, sum.weight_low, high[lane], low[lane]);
+    return sum;
   }
 
   const Space space_;

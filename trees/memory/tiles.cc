@@ -1,6 +1,7 @@
 #include "trees/tiles.h"
 
 #include "dataflow/passes/integers.h"
+#include "trees/memory/compensated.h"
 
 namespace epocharray::trees {
 namespace {
@@ -54,10 +55,10 @@ void TiledLeaf::assign(std::span<const SourcePoint> points) { assign_positions(p
 void TiledLeaf::add_weights(std::span<const Point> points) {
   for (std::size_t first = 0; first < points.size(); first += Tile::kPoints) {
     Tile& tile = tiles_[first / Tile::kPoints];
-    tile.total_weight = 0;
+    tile.total_weight = {};
     for (std::size_t i = 0; i < Tile::kPoints; ++i) {
       tile.weight[i] = i < tile.size ? weight_of(points[first + i]) : 0;
-      tile.total_weight += tile.weight[i];
+      add_term(tile.total_weight.high, tile.total_weight.low, tile.weight[i]);
     }
   }
 }

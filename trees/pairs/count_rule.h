@@ -3,6 +3,7 @@
 
 #include <cstring>
 
+#include "trees/memory/compensated.h"
 #include "trees/tiles.h"
 #include "trees/traversal.h"
 
@@ -20,16 +21,26 @@ inline std::vector<double> limits_below(std::span<const double> edges) {
   return limits;
 }
 
-inline double total_weight(std::span<const Point> points) {
-  double sum = 0;
-  for (const Point& point : points) sum += weight_of(point);
+inline WeightSum operator+(WeightSum a, WeightSum b) {
+  add_term(a.high, a.low, b.high, b.low);
+  return a;
+}
+
+inline WeightSum total_weight(std::span<const Point> points) {
+  WeightSum sum;
+  for (const Point& point : points) add_term(sum.high, sum.low, weight_of(point));
   return sum;
 }
 
-inline double weight_in(const std::byte* summary) {
-  double weight = 0;
+inline WeightSum weight_in(const std::byte* summary) {
+  WeightSum weight;
   std::memcpy(&weight, summary, sizeof weight);
   return weight;
+}
+
+inline void operator+=(TileKernels::Sum& sum, const TileKernels::Sum& more) {
+  sum.pairs += more.pairs;
+  add_term(sum.weight, sum.weight_low, more.weight, more.weight_low);
 }
 
 /// Two nodes, or two tiles, whose pairs all fall into one bin are counted at once. For other tiles,
@@ -65,8 +76,8 @@ class CountRule {
     const Range places = places_for(a.box, b.box);
     if (places.begin == limits_.size() || places.end == 0) return Verdict::done;
     if (!places.empty() || overlap(a, b)) return open_the_larger(a, b);
-    const double weight = kWeighted ? weights_[query] * weight_in(source.summary) : 0;
-    add(places.begin, {static_cast<std::int64_t>(a.points.size() * b.points.size()), weight});
+    sums_[places.begin].pairs += static_cast<std::int64_t>(a.points.size() * b.points.size());
+    if constexpr (kWeighted) add_weight(places.begin, weights_[query], weight_in(source.summary));
     return Verdict::done;
   }
 
@@ -95,7 +106,7 @@ class CountRule {
     if constexpr (kWeighted) leaf.add_weights(points);
   }
 
-  double sum_weights(std::uint64_t index) {
+  WeightSum sum_weights(std::uint64_t index) {
     const Node& node = nodes_[index];
     return weights_[index] =
                node.is_leaf() ? total_weight(points_.subspan(node.points.begin, node.points.size()))
@@ -130,23 +141,32 @@ class CountRule {
           own.begin += limits_[place] < bounds.gap[j];
           own.end += limits_[place] < bounds.span[j];
         }
-        count(a[i], b[j], own);
+        kWeighted ? weigh(a[i], b[j], own) : count(a[i], b[j], own);
       });
     }
   }
 
   void count(const Tile& a, const Tile& b, Range places) {
-    Sum nearer;
-    if (!places.empty()) {
-      const auto limits = limits_.subspan(places.begin, places.size());
-      kWeighted ? kernels_.weigh_within(a, b, limits, within_.data())
-                : kernels_.count_within(a, b, limits, within_.data());
-    }
-    within_[places.size()] = {a.size * b.size, kWeighted ? a.total_weight * b.total_weight : 0};
+    if (!places.empty())
+      kernels_.count_within(a, b, limits_.subspan(places.begin, places.size()), within_.data());
+    within_[places.size()].pairs = a.size * b.size;
+    std::int64_t nearer = 0;
     for (std::size_t i = 0; i <= places.size(); ++i) {
-      add(places.begin + i, {within_[i].pairs - nearer.pairs, within_[i].weight - nearer.weight});
-      nearer = within_[i];
+      sums_[places.begin + i].pairs += within_[i].pairs - nearer;
+      nearer = within_[i].pairs;
     }
+  }
+
+  void weigh(const Tile& a, const Tile& b, Range places) {
+    if (places.empty()) {
+      sums_[places.begin].pairs += a.size * b.size;
+      return add_weight(places.begin, a.total_weight, b.total_weight);
+    }
+    // The first and the last place are no bins.
+    const std::size_t first = std::max<std::size_t>(places.begin, 1);
+    const std::size_t last = std::min<std::size_t>(places.end, limits_.size() - 1);
+    kernels_.weigh_between(a, b, limits_.subspan(first - 1, last - first + 2), within_.data());
+    for (std::size_t place = first; place <= last; ++place) sums_[place] += within_[place - first];
   }
 
   void count_within_tile(std::span<const Point> points) {
@@ -154,15 +174,15 @@ class CountRule {
       for (const Point& earlier : points.first(i)) {
         const double squared = space_.squared_distance(points[i].position, earlier.position);
         if (squared > limits_.back()) continue;
-        add(place_of(squared), {1, kWeighted ? weight_of(points[i]) * weight_of(earlier) : 0});
+        const std::size_t place = place_of(squared);
+        ++sums_[place].pairs;
+        if constexpr (kWeighted) add_weight(place, {weight_of(points[i])}, {weight_of(earlier)});
       }
     }
   }
 
-  /// If `sum` has no pairs, its weight is only a rounding error, which an empty bin must not get.
-  void add(std::size_t place, Sum sum) {
-    sums_[place].pairs += sum.pairs;
-    if (kWeighted && sum.pairs != 0) sums_[place].weight += sum.weight;
+  void add_weight(std::size_t place, WeightSum a, WeightSum b) {
+    add_product(sums_[place].weight, sums_[place].weight_low, a.high, a.low, b.high, b.low);
   }
 
   const std::span<const Node> nodes_;
@@ -171,8 +191,8 @@ class CountRule {
   const TileKernels& kernels_;
   const std::span<const double> limits_;
   const std::optional<std::uint64_t> own_first_;
-  std::vector<double> weights_;  // Of each of `nodes_`.
-  std::vector<Sum> sums_;        // For each place.
+  std::vector<WeightSum> weights_;  // Of each of `nodes_`.
+  std::vector<Sum> sums_;           // For each place.
   std::vector<Sum> within_;
   TileCache query_tiles_, source_tiles_;
   TiledLeaf earlier_;

@@ -2,19 +2,22 @@
 
 #include <fmt/format.h>
 
+#include "dataflow/passes/arrays.h"
 #include "trees/pairs/count_rule.h"
 
 namespace epocharray::trees {
 namespace {
 
-/// This limit keeps the reductions of a sweep small.
+/// This limit keeps the reductions small.
 constexpr std::size_t kMaxEdges = 10'000;
 /// A little less than an int64 holds.
 constexpr double kMaxPairs = 9e18;
 
+using Sum = TileKernels::Sum;
+
 class WeightSums final : public Summarizer {
  public:
-  std::size_t summary_bytes() const override { return sizeof(double); }
+  std::size_t summary_bytes() const override { return sizeof(WeightSum); }
   void of_leaf(const Node&, std::span<const Point> points, std::byte* out) const override {
     store(total_weight(points), out);
   }
@@ -23,25 +26,32 @@ class WeightSums final : public Summarizer {
   }
 
  private:
-  static void store(double weight, std::byte* out) { std::memcpy(out, &weight, sizeof weight); }
+  static void store(WeightSum weight, std::byte* out) { std::memcpy(out, &weight, sizeof weight); }
 };
 
 template <class P>
 void count_batch(const Batch& batch, const Tree& references, const TileKernels& kernels,
-                 std::span<const double> limits, std::optional<std::uint64_t> own_first) {
+                 std::span<const double> limits, std::optional<std::uint64_t> own_first,
+                 std::span<Sum> sums) {
   StoredTreeReader sources(references, /*with_summaries=*/CountRule<P>::kWeighted);
   CountRule<P> rule(batch.nodes, batch.points, references.space, kernels, limits, own_first);
   Traversal().run(batch.nodes, sources, rule);
+  for (std::size_t bin = 0; bin < sums.size(); ++bin) sums[bin] += rule.sums()[bin];
+}
 
+void contribute(const Phase& phase, std::span<const Sum> sums, bool weighted) {
   std::vector<std::int64_t> pairs;
-  std::vector<double> weights;
-  for (const TileKernels::Sum& sum : rule.sums()) {
+  std::vector<double> high, low;
+  for (const Sum& sum : sums) {
     pairs.push_back(sum.pairs);
-    weights.push_back(sum.weight);
+    high.push_back(sum.weight);
+    low.push_back(std::isfinite(sum.weight_low) ? sum.weight_low : 0);  // It overflows first.
   }
-  batch.phase.reduce("pairs", Reduce::sum, pairs);
-  if (CountRule<P>::kWeighted) sum_exactly(batch.phase, "weights", weights);
-  batch.phase.reduce("rough", Reduce::sum, std::vector<double>(pairs.begin(), pairs.end()));
+  phase.reduce("pairs", Reduce::sum, pairs);
+  phase.reduce("rough", Reduce::sum, std::vector<double>(pairs.begin(), pairs.end()));
+  if (!weighted) return;
+  sum_exactly(phase, "weights", high);
+  sum_exactly(phase, "weights", low);
 }
 
 PairTotals count(Job& job, const Tree& queries, const Tree& references, const PairBins& bins,
@@ -54,17 +64,33 @@ PairTotals count(Job& job, const Tree& queries, const Tree& references, const Pa
   const std::vector<double> limits = limits_below(bins.edges);
   const auto kernels = TileKernels::make(references.space);
   const auto count_one = bins.weighted ? count_batch<Point> : count_batch<SourcePoint>;
-  const PassResults results =
-      sweep(job, "count pairs of " + queries.name, queries, [&](const Batch& batch) {
-        count_one(batch, references, *kernels, limits,
-                  within_one_set ? std::optional(batch.first) : std::nullopt);
-      });
+
+  // The sums go to an array, because the results of every save would stay in memory.
+  const std::size_t count = bins.edges.size() - 1;
+  const std::uint64_t items = queries.layout.items();
+  const auto of_items = fresh_array<Sum>(job, queries.name + ".pair_sums", items * count);
+  sweep_items(job, "count pairs of " + queries.name, queries, [&](const SweepItem& item) {
+    std::vector<Sum> sums(count);
+    item.for_each_batch([&](const Batch& batch) {
+      count_one(batch, references, *kernels, limits,
+                within_one_set ? std::optional(batch.first) : std::nullopt, sums);
+    });
+    of_items.put(item.index * count, sums);
+  });
+  const PassResults results{{job.phase("add up the pairs", [&](Phase& phase) {
+    phase.for_each(items, [&](std::uint64_t item) {
+      std::vector<Sum> sums(count);
+      of_items.get(item * count, sums);
+      contribute(phase, sums, bins.weighted);
+    });
+  })}};
+  of_items.drop();
 
   for (const double pairs : results.reals("rough", Reduce::sum)) {
     if (pairs > kMaxPairs) throw UsageError("a bin has more pairs than an int64 holds");
   }
   PairTotals totals{results.integers("pairs", Reduce::sum), results.exact_sums("weights")};
-  totals.pairs.resize(bins.edges.size() - 1);
+  totals.pairs.resize(count);
   totals.weights.resize(bins.weighted ? totals.pairs.size() : 0);
   return totals;
 }

@@ -17,10 +17,11 @@ constexpr std::size_t kMatchesPerWrite = 1 << 15;
 /// Fills a range of an array.
 class MatchWriter {
  public:
-  MatchWriter(const Array<Match>& array, Range range) : array_(array), left_(range) {}
+  MatchWriter(const Array<Match>& array, Range range, const Matches::Measure& measure)
+      : array_(array), left_(range), measure_(measure) {}
 
-  void add(const Match& match) {
-    buffer_.push_back(match);
+  void add(std::uint64_t id, std::uint64_t reference_id, double squared_distance) {
+    buffer_.push_back({id, measure_(squared_distance), reference_id});
     if (buffer_.size() == kMatchesPerWrite) flush();
   }
   void close() {
@@ -37,6 +38,7 @@ class MatchWriter {
 
   const Array<Match>& array_;
   Range left_;
+  const Matches::Measure& measure_;
   std::vector<Match> buffer_;
 };
 
@@ -99,10 +101,10 @@ class MatchRule {
     count_ += std::popcount(matched);
     if (writer_ == nullptr) return;
     for_each_bit(matched, [&](std::uint32_t lane) {
-      Match match{point.id, references_.space.squared_distance(point.position, tile[lane].where()),
-                  tile[lane].id};
-      if (within_one_set_ && match.reference_id < match.id) std::swap(match.id, match.reference_id);
-      writer_->add(match);
+      std::uint64_t id = point.id, other = tile[lane].id;
+      if (within_one_set_ && other < id) std::swap(id, other);
+      writer_->add(id, other,
+                   references_.space.squared_distance(point.position, tile[lane].where()));
     });
   }
 
@@ -123,7 +125,7 @@ void Match::sort(std::span<Match> matches) {
       matches.begin(), matches.end(), [](const Match& a, const Match& b) {
         // Distances are not negative, and so order as their bits do.
         const auto bits = [](const Match& match) {
-          return std::bit_cast<std::uint64_t>(match.squared_distance);
+          return std::bit_cast<std::uint64_t>(match.distance);
         };
         return a.id < b.id + (bits(a) < bits(b) + (a.reference_id < b.reference_id));
       });
@@ -148,12 +150,12 @@ Matches::Matches(Job& job, const std::string& name, const Tree& queries, const T
   counts.drop();
 }
 
-Array<Match> Matches::store() const {
+Array<Match> Matches::store(const Measure& measure) const {
   const Array<Match> matches = fresh_array<Match>(job_, name_, size());
   const Tree& sources = references_ ? *references_ : queries_;
   sweep_items(job_, "find " + name_, queries_, [&](const SweepItem& item) {
     if (offsets_[item.index].empty()) return;
-    MatchWriter writer(matches, offsets_[item.index]);
+    MatchWriter writer(matches, offsets_[item.index], measure);
     item.for_each_batch([&](const Batch& batch) {
       MatchRule(batch, sources, !references_, radius_, &writer).run();
     });

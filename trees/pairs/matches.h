@@ -1,6 +1,7 @@
 // All pairs of points within a radius, as in a cross-match. They need not fit in memory.
 #pragma once
 
+#include <cmath>
 #include <compare>
 
 #include "dataflow/passes/offsets.h"
@@ -8,13 +9,13 @@
 
 namespace epocharray::trees {
 
-/// Matches are ordered by query, and then nearest first.
+/// Matches are ordered by query, then nearest first, and then by reference.
 struct Match {
   static constexpr char kRecordType[] =
-      "[('id', '<u8'), ('squared_distance', '<f8'), ('reference_id', '<u8')]";
+      "[('id', '<u8'), ('distance', '<f8'), ('reference_id', '<u8')]";
 
   std::uint64_t id;
-  double squared_distance;
+  double distance;
   std::uint64_t reference_id;
 
   friend auto operator<=>(const Match&, const Match&) = default;
@@ -30,11 +31,16 @@ class Matches {
   Matches(Job& job, const std::string& name, const Tree& queries, const Tree* references,
           double radius);
 
+  /// Turns a squared distance into the one that is stored and sorted by. It must not be negative.
+  using Measure = std::function<double(double squared)>;
+
   std::uint64_t size() const { return offsets_.total(); }
 
   /// Collective. Call exactly one of these two. `store` is a sweep that makes the array `name`,
   /// with the pairs in no particular order. SortedRecords can sort them.
-  Array<Match> store() const;
+  Array<Match> store(const Measure& measure = [](double squared) {
+    return std::sqrt(squared);
+  }) const;
   void abandon() const { offsets_.drop(); }
 
  private:

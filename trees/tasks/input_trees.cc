@@ -4,6 +4,8 @@
 
 #include <numbers>
 
+#include "trees/pairs/counts.h"
+
 namespace epocharray::trees {
 namespace {
 
@@ -21,7 +23,9 @@ const char* difference(const OpenedInputs& inputs, std::size_t set, const TreeRe
       (wanted.velocity != saved.velocity || wanted.mass != saved.mass)) {
     return "other velocities or masses";
   }
-  if (!wanted.weight.empty() && wanted.weight != saved.weight) return "other weights";
+  const bool has_weight_sums = tree.nodes.summary_bytes() == weight_sums().summary_bytes();
+  if (!wanted.weight.empty() && (wanted.weight != saved.weight || !has_weight_sums))
+    return "other weights";
   const bool has_own_weights = !saved.weight.empty() && find_column(table.columns, saved.weight);
   if (tree.layout.skipped_rows > 0 &&
       (!recipe.keeps_bad_dynamics || (has_own_weights && wanted.weight.empty()))) {

@@ -65,14 +65,14 @@ struct Row {
   double distance;
 };
 
-void write_rows(std::uint64_t first, std::span<const Match> matches, const Distances& distances,
+void write_rows(std::uint64_t first, std::span<const Match> matches,
                 const OutputTable::Sink& sink) {
   std::vector<Row> rows;
   for (std::size_t done = 0; done < matches.size(); done += rows.size()) {
     rows.clear();
     for (const Match& match :
          matches.subspan(done, std::min(kRowsPerWrite, matches.size() - done))) {
-      rows.push_back({match.id, match.reference_id, distances.for_user(match.squared_distance)});
+      rows.push_back({match.id, match.reference_id, match.distance});
     }
     sink(first + done, std::as_writable_bytes(std::span(rows)));
   }
@@ -96,6 +96,16 @@ void write_bins(Job& job, const PairsTask& task, const PairTotals& totals,
         std::vector<std::int64_t> copy = words;
         sink(0, std::as_writable_bytes(std::span(copy)));
       });
+}
+
+/// In the unit of the options.
+std::optional<Position> box_for_user(const PairsTask& task, const OpenedInputs& inputs) {
+  if (!inputs.space.periodic()) return std::nullopt;
+  if (const std::vector<double>& given = task.input.box; !given.empty())
+    return Position{given.front(), given[given.size() / 2], given.back()};
+  Position box = inputs.space.lengths();
+  for (double& length : box) length /= inputs.length_factor;
+  return box;
 }
 
 }  // namespace
@@ -154,13 +164,13 @@ MatchOutcome run_match(Job& job, const MatchTask& task) {
   const OutputTable output(
       job, task.output, matches.size(),
       {{"row", "<i8"}, {"reference_row", "<i8"}, {"distance", "<f8", {}, distances.unit()}});
-  const Array<Match> found = matches.store();
+  const Array<Match> found = matches.store(std::bind_front(&Distances::for_user, &distances));
   trees.drop();
 
   SortedRecords<Match> sorted(job, found, trees.points().layout);
   output.write(sorted.schedule(), [&](Phase&, std::uint64_t bucket, const OutputTable::Sink& sink) {
     sorted.read(bucket, [&](std::uint64_t first, std::span<const Match> some) {
-      write_rows(first, some, distances, sink);
+      write_rows(first, some, sink);
     });
   });
   sorted.drop();
@@ -190,7 +200,11 @@ PairsOutcome run_pairs(Job& job, const PairsTask& task) {
   const std::string& unit =
       inputs.options.length_unit.empty() ? distances.unit() : inputs.options.length_unit;
   if (!task.output.name.empty()) write_bins(job, task, totals, unit);
-  return {totals, trees.points().layout.points, trees.references().layout.points, inputs.space,
+  return {totals,
+          trees.points().layout.points,
+          trees.references().layout.points,
+          box_for_user(task, inputs),
+          unit,
           *inputs.skipped_rows};
 }
 

@@ -40,7 +40,8 @@ struct PairsOutcome {
   PairTotals totals;
   /// The sizes of the two sets. Without references, both are the size of the one set.
   std::uint64_t points = 0, references = 0;
-  Space space;
+  std::optional<Position> box;  ///< If space is periodic.
+  std::string unit;             ///< Of the edges and the box. Empty if the points have none.
   std::uint64_t skipped_rows = 0;
 };
 PairsOutcome run_pairs(Job& job, const PairsTask& task);
